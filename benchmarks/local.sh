@@ -20,3 +20,4 @@ endpoints=$(grep -oP '"grpc_address": *"\K[^"]+' "$directory/cluster.json" | pas
 # OBSERVER is a command that runs beside the load, with the cluster's directory as its argument.
 if [[ -n ${OBSERVER:-} ]]; then $OBSERVER "$directory" >&2 & fi
 taskset -c "${CLIENT_CPUS:-24-31}" "$qcommit" bench --json --endpoints "$endpoints" "$@"
+if [[ -n ${WAIT_FOR_OBSERVER:-} ]]; then wait $!; fi

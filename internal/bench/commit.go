@@ -60,7 +60,7 @@ func (c *pendingCommit) submitAndUnlock() {
 	}
 	c.prepareLocked()
 	session.mutex.Unlock()
-	if c.largeMessageSize > 0 {
+	if c.largeMessageSize > 0 || c.run.workload.messageSize.mean >= largeCommitSize {
 		go c.sendRequest() // Encoding it would hold up the generator for milliseconds.
 	} else {
 		c.sendRequest()

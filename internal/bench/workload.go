@@ -55,6 +55,16 @@ var workloads = map[string]workload{
 		largeCommitShare: 0.002, replacementShare: 0.01, tailReadShare: 0.1, fullReadShare: 0.1,
 		rateSpread: 1, isSerial: true, meanLifetime: 200 * time.Second,
 	},
+	// upload and history disturb another workload, with commits of 16 MiB and with reads of about 15 MB.
+	"upload": {
+		defaultRate: 10, defaultSessionCount: 64,
+		messageCount: logNormal{1, 4, 0}, messageSize: logNormal{minMessageSize, maxMessageSize, 0}, isSerial: true,
+	},
+	"history": {
+		defaultRate: 200, defaultSessionCount: 4,
+		messageCount: logNormal{1, 15, 0}, messageSize: logNormal{minMessageSize, 4000, 0},
+		replacementShare: 1.0 / 250, fullReadShare: 0.1, isSerial: true,
+	},
 	// The session count of resume is that of the stored sessions.
 	"resume": {
 		defaultRate: 2000, defaultSessionCount: 200_000,
