@@ -1,14 +1,20 @@
 #!/usr/bin/env bash
 # Runs one benchmark on a new cluster of 3 nodes with 4 pinned cores each, and prints its JSON report.
 # Arguments go to "qcommit bench", for example: benchmarks/local.sh --workload append --rate 300000
+# SECURE=1 turns on TLS and tokens.
 set -euo pipefail
 qcommit=${QCOMMIT:-bin/qcommit}
 directory=$(mktemp -d)
 export AWS_ACCESS_KEY_ID=fake AWS_SECRET_ACCESS_KEY=fake AWS_EC2_METADATA_DISABLED=true
 
+dev_flags=()
+if [[ ${SECURE:-0} == 1 ]]; then
+  dev_flags=(--secure)
+  export QCOMMIT_TLS_CA=$directory/credentials/ca.crt QCOMMIT_TOKEN_FILE=$directory/credentials/admin.token
+fi
 read -ra node_flags <<<"${NODE_FLAGS:-}"
 "$qcommit" dev --dir "$directory" --node-cpus "${NODE_CPUS:-12-15 16-19 20-23}" --store-cpus "${STORE_CPUS:-10-11}" \
-  --store-in-memory --store-flags "${STORE_FLAGS:-}" -- "${node_flags[@]}" >/dev/null &
+  "${dev_flags[@]}" --store-in-memory --store-flags "${STORE_FLAGS:-}" -- "${node_flags[@]}" >/dev/null &
 dev_pid=$!
 trap 'kill $dev_pid; wait; rm -rf "$directory"' EXIT
 until [[ -f $directory/cluster.json ]]; do

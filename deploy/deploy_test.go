@@ -134,6 +134,26 @@ func TestSecuredClusterFromDocumentation(t *testing.T) {
 	s.expectSuccess(`! grep -e hello -e qct_ node-*.log`, "")
 }
 
+func TestTLSFlagsOnSecureDevelopmentCluster(t *testing.T) {
+	s := newShell(t)
+	s.expectSuccess(`qcommit dev --secure --dir dev > dev.log &
+until grep -q 'Status page: https' dev.log; do kill -0 $!; sleep 0.1; done
+grep export dev.log > environment.sh; qcommit credentials --credentials-dir foreign`, "")
+	const qcommit = ". ./environment.sh; QCOMMIT_REQUEST_TIMEOUT=2s qcommit "
+	s.expectSuccess(qcommit+`commit chat '{"a":1}' --request-timeout 30s`, "")
+	s.expectSuccess(qcommit+"read chat --tls-server-name node.qcommit.internal --request-timeout 30s", `{"a":1}`)
+	s.expectFailure(qcommit+"read chat --tls-server-name other.invalid", "not other.invalid")
+	s.expectFailure(qcommit+"read chat --tls-ca foreign/ca.crt", "unknown authority")
+	s.expectFailure(qcommit+"read chat --tls-ca '' --tls", "unknown authority")
+	s.expectFailure(qcommit+"read chat --tls-ca ''", "--tls-ca")
+	s.expectFailure(qcommit+"status --tls-ca ''", "--tls-ca")
+	s.expectFailure(qcommit+"read chat --tls-ca dev.log", "no PEM certificate")
+	s.expectFailure(qcommit+"read chat --token-file foreign/admin.token", "unauthenticated")
+	s.expectFailure(qcommit+"read chat --token-file '' --tls-cert foreign/node.crt --tls-key foreign/node.key", "")
+	s.expectFailure(qcommit+"read chat --tls-cert foreign/node.crt", "--tls-key")
+	s.expectFailure(qcommit+"read chat --token secret", "mutually exclusive")
+}
+
 // checkForeignNodesAreRefused starts two foreign nodes and then one with the cluster's credentials.
 // By the time that one has joined, the others have tried for longer.
 func checkForeignNodesAreRefused(t *testing.T, s *shell) {

@@ -51,7 +51,7 @@ func callAdmin[Request, Response any](
 		}
 		failure = address + ": " + status.Convert(err).Message()
 	}
-	return response, fmt.Errorf("%w; %s", errUnreachable, failure)
+	return response, flags.addTLSHint(fmt.Errorf("%w; %s", errUnreachable, failure))
 }
 
 // waitForConnection returns Ready, TransientFailure, or Connecting after adminConnectTimeout.

@@ -63,9 +63,21 @@ func (f *connectionFlags) loadOptions() (client.Options, error) {
 	return options, err
 }
 
+func (f *connectionFlags) hasTLSFlag() bool {
+	return f.useTLS || f.tlsCAFile+f.tlsCertFile+f.tlsKeyFile+f.tlsServerName != ""
+}
+
+// addTLSHint explains the error that gRPC reports when a TLS server closes a plaintext connection.
+func (f *connectionFlags) addTLSHint(err error) error {
+	if f.hasTLSFlag() || !strings.Contains(err.Error(), "preface") {
+		return err
+	}
+	return fmt.Errorf("%w; if the cluster uses TLS, pass --tls-ca", err)
+}
+
 // loadTLS returns nil if no TLS flag is set.
 func (f *connectionFlags) loadTLS() (*tls.Config, error) {
-	if !f.useTLS && f.tlsCAFile+f.tlsCertFile+f.tlsKeyFile+f.tlsServerName == "" {
+	if !f.hasTLSFlag() {
 		return nil, nil
 	}
 	config := &tls.Config{ServerName: f.tlsServerName, MinVersion: tls.VersionTLS12}
@@ -104,7 +116,7 @@ func (f *connectionFlags) newClient() (*client.Client, error) {
 	}
 	if err := cluster.Connect(context.Background()); err != nil {
 		cluster.Close()
-		return nil, fmt.Errorf("connect to --endpoints %s: %w", strings.Join(f.endpoints, ","), err)
+		return nil, fmt.Errorf("connect to --endpoints %s: %w", strings.Join(f.endpoints, ","), f.addTLSHint(err))
 	}
 	return cluster, nil
 }

@@ -49,6 +49,7 @@ func newDevCommand() *cobra.Command {
 	flags.StringVar(&dev.options.StoreURL, "store", "", "use this store URL instead of a fake store")
 	flags.BoolVar(&dev.shouldRestore, "restore", false, "initialize a new cluster from the data in --store")
 	flags.BoolVar(&dev.options.IsStoreInMemory, "store-in-memory", false, "keep the fake store in memory; the cluster cannot resume")
+	flags.BoolVar(&dev.options.IsSecure, "secure", false, "require TLS and tokens, with credentials generated in DIR/credentials")
 	flags.StringVar(&dev.storeFlags, "store-flags", "", "space-separated flags for qcommit fakestore")
 	flags.StringVar(&dev.nodeCPUs, "node-cpus", "", `pin the nodes to these CPU lists in rotation, such as "0-3 4-7 8-11"`)
 	flags.StringVar(&dev.storeCPUs, "store-cpus", "", "pin the fake store to this CPU list")
@@ -108,8 +109,11 @@ func (d *devFlags) runCluster(ctx context.Context, output io.Writer) error {
 	} else {
 		fmt.Fprintf(output, "%d nodes are ready after %v. Details are in %s. Press Ctrl-C to stop.\n\n",
 			len(cluster.Nodes), time.Since(startTime).Round(10*time.Millisecond), descriptionPath)
-		fmt.Fprintf(output, "  export QCOMMIT_ENDPOINTS=%s\n  Store:       %s\n  Status page: http://%s/\n",
-			strings.Join(cluster.GetEndpoints()[:devcluster.MinNodeCount], ","), cluster.StoreURL, cluster.Nodes[0].HTTPAddress)
+		fmt.Fprintf(output, "  export QCOMMIT_ENDPOINTS=%s\n", strings.Join(cluster.GetEndpoints()[:devcluster.MinNodeCount], ","))
+		for _, variable := range cluster.GetCredentialVariables() {
+			fmt.Fprintf(output, "  export %s\n", variable)
+		}
+		fmt.Fprintf(output, "  Store:       %s\n  Status page: %s\n", cluster.StoreURL, cluster.GetStatusPageURL())
 	}
 	if err == nil {
 		<-ctx.Done()

@@ -17,6 +17,8 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/qcommit/qcommit/internal/security"
 )
 
 const (
@@ -40,6 +42,8 @@ type Options struct {
 	// StoreURL selects an external store instead of the fake store.
 	StoreURL        string
 	IsStoreInMemory bool
+	// IsSecure turns on TLS and tokens. RunCommand then has admin rights.
+	IsSecure bool
 	// These arguments are appended to the commands.
 	NodeArguments, StoreArguments, InitArguments []string
 	// NodeCPUs are assigned to the nodes in rotation. Empty lists pin nothing.
@@ -54,7 +58,10 @@ type Cluster struct {
 	// Store is nil with an external store.
 	Store    *FakeStore
 	StoreURL string
+	// CredentialsDirectory is empty unless Options.IsSecure is set.
+	CredentialsDirectory string
 
+	access      access
 	options     Options
 	layout      layout
 	ports       portReservations
@@ -152,7 +159,14 @@ func (c *Cluster) removeDescription() error {
 	return nil
 }
 
-func (c *Cluster) startProcesses(ctx context.Context) error {
+func (c *Cluster) startProcesses(ctx context.Context) (err error) {
+	if c.options.IsSecure {
+		c.CredentialsDirectory = filepath.Join(c.options.Directory, "credentials")
+		if c.access, err = prepareCredentials(c.CredentialsDirectory); err != nil {
+			return err
+		}
+		c.environment = append(c.environment, c.GetCredentialVariables()...)
+	}
 	c.StoreURL = c.layout.ExternalStoreURL
 	if c.StoreURL == "" {
 		c.Store = newFakeStore(c.options, c.layout.FakeStoreAddress)
@@ -168,11 +182,11 @@ func (c *Cluster) startProcesses(ctx context.Context) error {
 	for index := range c.layout.Nodes {
 		c.Nodes = append(c.Nodes, c.newNode(index))
 	}
-	err := c.visitNodes(ctx, func(ctx context.Context, node *Node) error {
+	err = c.visitNodes(ctx, func(ctx context.Context, node *Node) error {
 		if err := node.Start(); err != nil {
 			return err
 		}
-		return node.waitForURL(ctx, "http://"+node.HTTPAddress+"/healthz")
+		return node.waitForURL(ctx, c.access.formatURL(node.HTTPAddress, "/healthz"))
 	})
 	if err != nil {
 		return err
@@ -200,7 +214,11 @@ func (c *Cluster) newNode(index int) *Node {
 	if c.options.ZoneCount > 0 {
 		command = append(command, "--zone", fmt.Sprintf("zone-%d", index%c.options.ZoneCount))
 	}
+	if c.options.IsSecure {
+		command = append(command, "--credentials-dir", c.CredentialsDirectory)
+	}
 	node.Process = Process{
+		access:      c.access,
 		name:        name,
 		logPath:     node.DataDirectory + ".log",
 		command:     append(command, c.options.NodeArguments...),
@@ -272,6 +290,22 @@ func (c *Cluster) AddNode(ctx context.Context) (*Node, error) {
 		return nil, err
 	}
 	return node, node.WaitUntilReady(ctx)
+}
+
+// GetCredentialVariables returns the environment variables that give client commands admin access.
+func (c *Cluster) GetCredentialVariables() []string {
+	if !c.options.IsSecure {
+		return nil
+	}
+	return []string{
+		"QCOMMIT_TLS_CA=" + filepath.Join(c.CredentialsDirectory, security.AuthorityFileName),
+		"QCOMMIT_TOKEN_FILE=" + filepath.Join(c.CredentialsDirectory, security.AdminTokenFileName),
+	}
+}
+
+// GetStatusPageURL returns the URL of the first node's status page.
+func (c *Cluster) GetStatusPageURL() string {
+	return c.access.formatURL(c.Nodes[0].HTTPAddress, "/")
 }
 
 // GetEndpoints returns the gRPC addresses of all nodes.

@@ -26,6 +26,7 @@ type Process struct {
 	name        string
 	logPath     string
 	command     []string
+	access      access
 	environment []string
 	cpus        []int
 

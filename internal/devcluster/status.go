@@ -14,12 +14,12 @@ const statusPollInterval = 200 * time.Millisecond
 
 // GetStatus returns the cluster's status as the node reports it.
 func (n *Node) GetStatus(ctx context.Context) (*pb.ClusterStatus, error) {
-	connection, err := grpcdial.Dial(n.GRPCAddress, nil, "")
+	connection, err := grpcdial.Dial(n.GRPCAddress, n.access.tls, n.access.adminToken)
 	if err != nil {
 		return nil, err
 	}
 	defer connection.Close()
-	ctx, cancel := context.WithTimeout(ctx, httpClient.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return pb.NewAdminClient(connection).GetStatus(ctx, &pb.GetStatusRequest{})
 }
