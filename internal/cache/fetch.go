@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/objstore"
@@ -96,29 +97,41 @@ func (c *Cache) readCachedRanges(ranges []Range) [][]byte {
 	return results
 }
 
-func coalesceMissingRanges(ranges []Range, results [][]byte) []*span {
+func coalesceMissingRanges(ranges []Range, results [][]byte) (spans []*span) {
 	var indexes []int
 	for index, result := range results {
 		if result == nil && ranges[index].Length > 0 {
 			indexes = append(indexes, index)
 		}
 	}
-	slices.SortFunc(indexes, func(a, b int) int {
-		return cmp.Or(cmp.Compare(ranges[a].Key, ranges[b].Key), cmp.Compare(ranges[a].Offset, ranges[b].Offset))
-	})
-	var spans []*span
-	var last *span
-	for _, index := range indexes {
-		next := ranges[index]
-		if last == nil || last.Key != next.Key || next.Offset-last.getEnd() > maxGapSize ||
-			next.getEnd()-last.Offset > max(last.Length, maxCoalescedSize) {
-			last = &span{Range: next}
-			spans = append(spans, last)
-		}
-		last.Length = max(last.Length, next.getEnd()-last.Offset)
-		last.rangeIndexes = append(last.rangeIndexes, index)
+	for covering, covered := range CoalesceRanges(indexes, func(index int) Range { return ranges[index] }, maxCoalescedSize) {
+		spans = append(spans, &span{Range: covering, rangeIndexes: covered})
 	}
 	return spans
+}
+
+// CoalesceRanges sorts items by their ranges, and yields the range of each GET with the items that it
+// covers. A GET exceeds maxSize only if a single range does.
+func CoalesceRanges[T any](items []T, getRange func(T) Range, maxSize int64) iter.Seq2[Range, []T] {
+	slices.SortFunc(items, func(a, b T) int {
+		first, second := getRange(a), getRange(b)
+		return cmp.Or(cmp.Compare(first.Key, second.Key), cmp.Compare(first.Offset, second.Offset))
+	})
+	return func(yield func(Range, []T) bool) {
+		for start, end := 0, 0; start < len(items); start = end {
+			covering := getRange(items[start])
+			for end = start + 1; end < len(items); end++ {
+				next := getRange(items[end])
+				if next.Key != covering.Key || next.Offset-covering.getEnd() > maxGapSize || next.getEnd()-covering.Offset > max(covering.Length, maxSize) {
+					break
+				}
+				covering.Length = max(covering.Length, next.getEnd()-covering.Offset)
+			}
+			if !yield(covering, items[start:end:end]) {
+				return
+			}
+		}
+	}
 }
 
 // joinOrStartFetch sets missing.fetch. It blocks while the fetch limit is reached.

@@ -1,12 +1,11 @@
 package tree
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
+	"github.com/qcommit/qcommit/internal/cache"
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/sched"
@@ -16,8 +15,7 @@ const (
 	// A loader fetches when it has queued loadBatchSize bytes or loadBatchLength steps.
 	loadBatchSize   = 16 << 20
 	loadBatchLength = 1 << 16
-	// One GET spans gaps of up to maxLoadGap, and ends after maxLoadSize.
-	maxLoadGap  = 128 << 10
+	// A batch is fetched with up to loadCount parallel GETs of maxLoadSize.
 	maxLoadSize = 2 << 20
 	loadCount   = 16
 )
@@ -93,28 +91,24 @@ func (l *Loader) runBatches(ctx context.Context, remainingCount int) error {
 }
 
 func (l *Loader) fetchExtents(ctx context.Context, queued []loadStep) error {
-	var sorted []*loadStep
+	var extentSteps []*loadStep
 	for index := range queued {
 		if queued[index].key != "" {
-			sorted = append(sorted, &queued[index])
+			extentSteps = append(extentSteps, &queued[index])
 		}
 	}
-	slices.SortFunc(sorted, func(a, b *loadStep) int {
-		return cmp.Or(strings.Compare(a.key, b.key), cmp.Compare(a.extent.Offset, b.extent.Offset))
-	})
+	getRange := func(step *loadStep) cache.Range {
+		return cache.Range{Key: step.key, Offset: step.extent.Offset, Length: step.extent.Length}
+	}
 	fetches := sched.NewGroup(l.runtime, loadCount)
-	for len(sorted) > 0 && fetches.Err() == nil {
-		key, start := sorted[0].key, sorted[0].extent.Offset
-		end, count := start, 0
-		for ; count < len(sorted) && sorted[count].key == key && sorted[count].extent.Offset-end <= maxLoadGap && end-start < maxLoadSize; count++ {
-			end = max(end, sorted[count].extent.Offset+sorted[count].extent.Length)
+	for covering, steps := range cache.CoalesceRanges(extentSteps, getRange, maxLoadSize) {
+		if fetches.Err() != nil {
+			break
 		}
-		steps := sorted[:count]
-		sorted = sorted[count:]
 		fetches.Go(func() error {
-			data, err := l.store.Get(ctx, key, start, end-start)
+			data, err := l.store.Get(ctx, covering.Key, covering.Offset, covering.Length)
 			if err != nil {
-				return fmt.Errorf("fetch %s: %w", key, err)
+				return fmt.Errorf("fetch %s: %w", covering.Key, err)
 			}
 			var neededSize int64
 			for _, step := range steps {
@@ -122,7 +116,7 @@ func (l *Loader) fetchExtents(ctx context.Context, queued []loadStep) error {
 			}
 			for _, step := range steps {
 				// A copy lets the garbage collector free the gaps of a sparse range.
-				if step.data = data[step.extent.Offset-start:][:step.extent.Length]; 2*neededSize < end-start {
+				if step.data = data[step.extent.Offset-covering.Offset:][:step.extent.Length]; 2*neededSize < covering.Length {
 					step.data = slices.Clone(step.data)
 				}
 			}
