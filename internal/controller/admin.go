@@ -117,19 +117,24 @@ func (a *Agent) buildStatus(clusterMap *clustermap.Map, observed *observations) 
 func (a *Agent) queryAllNodes(ctx context.Context, timeout time.Duration) (*clustermap.Map, *observations) {
 	clusterMap := a.getMap()
 	nodes := slices.DeleteFunc(slices.Clone(clusterMap.Nodes), clustermap.HasLeft)
+	observed := newObservations()
+	for index, report := range a.probeNodes(ctx, nodes, timeout) {
+		if report != nil {
+			observed.reports[nodes[index].Id] = report
+		}
+	}
+	return observed.correctMap(clusterMap), observed
+}
+
+// probeNodes returns the report of each node, or nil for one that is silent.
+func (a *Agent) probeNodes(ctx context.Context, nodes []*clustermap.Node, timeout time.Duration) []*controllerpb.NodeReport {
 	reports := make([]*controllerpb.NodeReport, len(nodes))
 	_ = runConcurrently(a.options.Runtime, 0, len(nodes), func(index int) error {
 		response, _ := a.endpoint.call(ctx, nodes[index].Address, newProbe(nodes[index].Id, ""), timeout) // Silence is a result.
 		reports[index] = response.GetReport()
 		return nil
 	})
-	observed := newObservations()
-	for index, report := range reports {
-		if report != nil {
-			observed.reports[nodes[index].Id] = report
-		}
-	}
-	return observed.correctMap(clusterMap), observed
+	return reports
 }
 
 // Decommission starts removing a node and returns the progress. Its errors are gRPC statuses.

@@ -311,3 +311,32 @@ func TestIdleClusterSendsFewFramesAndDetectsPause(t *testing.T) {
 		}
 	})
 }
+
+func TestRetiredLogIsKeptUntilPredecessorAtAnotherAddressIsReplaced(t *testing.T) {
+	runInitializedCluster(t, 3, func(c *testCluster) {
+		m := c.machines[2]
+		previousAddress := m.address
+		m.kill()
+		const retiredLog = "retired-wal-0"
+		if err := m.disk.Rename("wal", retiredLog); err != nil {
+			c.Fatal(err)
+		}
+		hasRetiredLog := func() bool {
+			names, _ := m.disk.List(".")
+			return slices.Contains(names, retiredLog)
+		}
+		m.address = "moved:1"
+		m.start()
+		c.waitForStatus("the replacement of the previous node's replicas", 10*deadNodeTimeout, func(cluster *pb.ClusterStatus) bool {
+			hasReplicas := findNode(cluster, previousAddress).GetReplicaCount() > 0
+			if hasReplicas && !hasRetiredLog() {
+				c.Fatal("the retired log was removed while groups still name its replicas")
+			}
+			return !hasReplicas
+		})
+		if c.sleep(10 * time.Second); hasRetiredLog() {
+			c.Error("the retired log remains after its replicas were replaced")
+		}
+		c.checkSessions(1)
+	})
+}

@@ -5,16 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
-
-	"github.com/qcommit/qcommit/internal/sched"
 )
 
 const (
 	logDirectory     = "wal"
 	retiredLogPrefix = "retired-wal-"
-	// retiredLogInterval is the period of the check for retired logs that are no longer needed.
-	retiredLogInterval = 2 * time.Second
 )
 
 // retire sets the log aside, which holds the node's identity, and returns ErrRetired. The log may
@@ -28,17 +23,15 @@ func (n *Node) retire(cause error) error {
 	return fmt.Errorf("%w: %w", ErrRetired, cause)
 }
 
-// removeRetiredLogs waits until no group has a replica of an earlier node at this address.
+// removeRetiredLogs waits until no group has a replica of the node that wrote them.
 func (n *Node) removeRetiredLogs() error {
 	names, err := n.config.FS.List(".")
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, retiredLogPrefix) })
 	if err != nil || len(names) == 0 {
 		return err
 	}
-	for n.agent.HasPredecessor() {
-		if err := sched.Sleep(n.ctx, n.config.Runtime, retiredLogInterval); err != nil {
-			return err
-		}
+	if err := n.agent.WaitUntilPredecessorIsReplaced(n.ctx); err != nil {
+		return err
 	}
 	for _, name := range names {
 		if err := n.config.FS.Remove(name); err != nil {
