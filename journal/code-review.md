@@ -13,15 +13,31 @@ tree for dead code, duplication and vocabulary. Each test below failed before it
 Rejected for the last one: waiting on the request's context. It needs a second wake-up source for each
 read, and leaves the callbacks queued.
 
-Found by reading, neither reproduced nor fixed:
+## Second pass
 
-- A node that retires and returns at another address deletes `retired-wal-*` as soon as it has joined,
-  because it recognizes its predecessor by address.
-- An ancestor's index file is collected once its descendants have stored manifests without it, which
-  can precede their `published` entries. A partition whose three replicas all lack that file locally
-  at that moment cannot open its tree.
-- The first retention scan runs up to an hour after an election, so more frequent elections postpone it.
-- `Host.peers` keeps one small entry per node ID ever seen.
+| Bug | Fix | Test |
+| --- | --- | --- |
+| An ancestor's index file is collected once its descendants have stored manifests without it, which can precede their `published` entries. If all replicas then lacked the local file, none could open a tree, and a leader without a tree published nothing. The partition never served again. | A leader without a tree still stores its newest manifest and commits the `published` entry. | `TestPartitionOpensAfterCollectionOfAncestorsIndexFile` |
+| A node that retired and returned at another address deleted `retired-wal-*` as soon as it had joined. | Every node with replicas counts as the predecessor until it answers a probe. | `TestRetiredLogIsKeptUntilPredecessorAtAnotherAddressIsReplaced` |
+| Each election restarted the hour before the retention scan, and the scan itself. | The replica keeps the due time and the position. | `TestFrequentElectionsDoNotPostponeRetention` |
+| Each election or split restarted the delays before the rewrite of inherited objects and before the search for orphans, so erased bytes stayed in a parent's objects. | `compaction.History` keeps the timers per node. | `TestFrequent{ElectionsDoNotPostponeCollectionOfSplitParent,SplitsDoNotPostponeErasure}` |
+| Elections more frequent than `--dedup-window` kept every deduplication section, so manifests and index files grew without bound. | The same | `TestFrequentElectionsDoNotPostponeDedupExpiry` |
+| An erasure job of up to 16 GiB that outlasted every term never finished. | A canceled job halves the next one. | `TestErasureThatOutlastsEveryTermIsDivided` |
+
+Rejected:
+
+- Delaying the collection of an ancestor until the bucket proves the `published` entry. A half's first
+  manifest can already lack a file that its last published one needs, so no manifest is such a proof.
+- Storing the node ID beside the WAL. Directories that the first release retired do not have it.
+- Deriving the timers from wall times in the manifest. The first release would drop the new fields, and a
+  manifest's key would no longer determine its content.
+
+Not a bug: `maxUnsyncedBytes` applies only during a stall. A stall is an oldest unsynced record above 400 ms,
+which includes its time in the queue (`TestSyncAgeIncludesBacklogOfSlowDisk`). A leader therefore holds at most
+256 MiB or 0.5 s of writes, and a follower 4 MiB per group, which is raft's window.
+
+Left as they are: the timers and the WAL's erase interval restart with the process, and `Host.peers` keeps one
+small entry per node ID ever seen.
 
 `deadcode -test ./...` reports nothing. The largest matches of `duplicates` outside generated code are
 schemas, import blocks and flag declarations.

@@ -22,13 +22,14 @@ const (
 type testCluster struct {
 	*treetest.Cluster
 	eraseDeadline time.Duration
+	history       *History
 	cancel        context.CancelFunc
 	maintainers   *sched.Group
 }
 
 func runSeededTest(t treetest.T, seed uint64, eraseDeadline time.Duration, test func(*testCluster)) {
 	treetest.Run(t, seed, func(cluster *treetest.Cluster) {
-		c := &testCluster{Cluster: cluster, eraseDeadline: eraseDeadline, maintainers: sched.NewGroup(cluster.Runtime, 0)}
+		c := &testCluster{Cluster: cluster, eraseDeadline: eraseDeadline, history: NewHistory(), maintainers: sched.NewGroup(cluster.Runtime, 0)}
 		c.startMaintainers()
 		test(c)
 	})
@@ -41,7 +42,7 @@ func runClusterTest(t treetest.T, eraseDeadline time.Duration, test func(*testCl
 func (c *testCluster) getOptions() Options {
 	return Options{
 		Runtime: c.Runtime, Trees: c.Trees, Store: c.Store, EraseDeadline: c.eraseDeadline, DedupWindow: dedupWindow,
-		Limiter: NewLimiter(c.Runtime), Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
+		Limiter: NewLimiter(c.Runtime), History: c.history, Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
 	}
 }
 

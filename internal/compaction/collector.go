@@ -26,8 +26,9 @@ type collector struct {
 	options   Options
 	partition Partition
 
-	// nextOrphanSearchAt belongs to the task of searchOrphans, and the fields after hasSearched to that of collect.
+	// The first two fields belong to the task of searchOrphans, and those after hasSearched to that of collect.
 	nextOrphanSearchAt time.Duration
+	isSearchFailing    bool
 	hasSearched        atomic.Bool
 
 	lastCollectionAt time.Duration
@@ -55,7 +56,7 @@ func (c *collector) collect(ctx context.Context, current *tree.Tree) error {
 	manifest, now := current.Manifest(), c.options.Runtime.Elapsed()
 	if manifest.LogIndex != c.logIndex || c.firstSeenAt == nil {
 		c.logIndex, c.changedAt, c.isCollected = manifest.LogIndex, now, false
-		c.observeDedupSections(manifest, now)
+		c.firstSeenAt = c.options.History.observeDedupSections(manifest, now)
 	}
 	if c.hasSearched.Swap(false) {
 		c.isCollected = false // Each search is followed by a check for late manifests.
@@ -93,19 +94,6 @@ func (c *collector) collect(ctx context.Context, current *tree.Tree) error {
 		return nil
 	}
 	return c.partition.CommitEdit(ctx, edit)
-}
-
-func (c *collector) observeDedupSections(manifest *format.Manifest, now time.Duration) {
-	firstSeenAt := make(map[format.ObjectID]time.Duration, len(manifest.DedupSections))
-	for _, section := range manifest.DedupSections {
-		id := format.GetFileID(section.File)
-		seenAt, ok := c.firstSeenAt[id]
-		if !ok {
-			seenAt = now
-		}
-		firstSeenAt[id] = seenAt
-	}
-	c.firstSeenAt = firstSeenAt
 }
 
 // listOldManifests returns the keys of the manifests that the published one supersedes.

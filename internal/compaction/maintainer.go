@@ -62,6 +62,7 @@ type Options struct {
 	Store                      objstore.Store
 	EraseDeadline, DedupWindow time.Duration
 	Limiter                    *sched.Semaphore
+	History                    *History
 	Logger                     *slog.Logger
 	Metrics                    *Metrics
 }
@@ -70,7 +71,6 @@ type Options struct {
 type Maintainer struct {
 	options   Options
 	partition Partition
-	startedAt time.Duration
 
 	// The fields below belong to the compaction task.
 	flushedIndex uint64
@@ -83,8 +83,7 @@ type Maintainer struct {
 
 // NewMaintainer returns the maintainer of partition.
 func NewMaintainer(options Options, partition Partition) *Maintainer {
-	now := options.Runtime.Elapsed()
-	return &Maintainer{options: options, partition: partition, startedAt: now, lastFlushAt: now}
+	return &Maintainer{options: options, partition: partition, lastFlushAt: options.Runtime.Elapsed()}
 }
 
 // Run works until ctx is canceled.
@@ -135,7 +134,7 @@ func (m *Maintainer) choosePlan(manifest *format.Manifest) (plan, bool) {
 	cutoff := m.options.Runtime.Now().Add(-delay).UnixMicro()
 	isRemovalDue := func(removalTime int64) bool { return removalTime <= cutoff || now-m.removalSeenAt >= delay }
 	merge, hasMerge := planMerge(manifest.Runs, now-m.lastFlushAt >= idleTimeout)
-	erasure, hasErasure := planErasure(manifest, isRemovalDue, now-m.startedAt >= min(inheritanceDelay, delay/10))
+	erasure, hasErasure := planErasure(manifest, isRemovalDue, m.options.History.observeInheritance(manifest, now) >= min(inheritanceDelay, delay/10))
 	// A long erasure yields to a merge of later runs between its jobs.
 	if hasErasure && (!hasMerge || merge.start < erasure.end) {
 		return erasure, true
@@ -175,6 +174,7 @@ func (m *Maintainer) mergeRuns(ctx context.Context, job *tree.Job, current *tree
 	if input.Objects, err = tree.ReadObjectTables(input.Runs); err != nil {
 		return nil, err
 	}
+	selected.objectLimit = m.options.History.getObjectLimit(input.Manifest)
 	input.Rewritten = selectRewrittenObjects(input.Manifest, selected, input.Objects)
 	rate := max(minPace, paceFactor*m.flushRate)
 	if selected.isErasure {
@@ -182,7 +182,11 @@ func (m *Maintainer) mergeRuns(ctx context.Context, job *tree.Job, current *tree
 		rate = max(rate, float64(format.GetStoredBytes(input.Manifest))/(m.options.EraseDeadline/8).Seconds())
 	}
 	input.Pace = newPacer(ctx, m.options.Runtime, rate)
-	return m.options.Trees.MergeRuns(ctx, job, input)
+	edit, err := m.options.Trees.MergeRuns(ctx, job, input)
+	if err == nil || ctx.Err() != nil {
+		m.options.History.recordJob(input.Manifest, len(input.Rewritten), err != nil)
+	}
+	return edit, err
 }
 
 // newPacer returns a function that sleeps in short steps, so that the bytes passed to it average at

@@ -143,7 +143,9 @@ func TestStaleMaintainerDeletesNothingThatIsNeeded(t *testing.T) {
 		c.appendToSessions(8, 100)
 		c.Flush()
 		current, _ := c.Partitions[0].AcquireTree(context.Background())
-		stale := NewMaintainer(c.getOptions(), stalePartition{current, c.Partitions[0].GetKeyAllocator()})
+		options := c.getOptions()
+		options.History = NewHistory()
+		stale := NewMaintainer(options, stalePartition{current, c.Partitions[0].GetKeyAllocator()})
 		c.Runtime.Go(func() { stale.Run(context.Background()) })
 		for round := range 20 {
 			if round == 10 {

@@ -31,11 +31,17 @@ type listedObject struct {
 // can arrive long after it timed out.
 func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error {
 	now := c.options.Runtime.Elapsed()
-	if now < c.nextOrphanSearchAt {
+	manifest, history := current.Manifest(), c.options.History
+	// A search that an earlier maintainer scheduled does not replace this one's first search, which
+	// leaves time for the uploads of the previous leader to arrive.
+	isScheduled := now >= c.nextOrphanSearchAt
+	if !isScheduled && (c.isSearchFailing || now < history.limitOrphanSearchTime(manifest, c.nextOrphanSearchAt)) {
 		return nil
 	}
-	c.nextOrphanSearchAt = now + min(collectionInterval, c.options.EraseDeadline/8) // applies after a failure
-	manifest, fence := current.Manifest(), c.partition.GetKeyAllocator().GetFence()
+	if c.isSearchFailing = true; isScheduled {
+		c.nextOrphanSearchAt = now + min(collectionInterval, c.options.EraseDeadline/8) // applies after a failure
+	}
+	fence := c.partition.GetKeyAllocator().GetFence()
 	var own []listedObject
 	others := newSupersededRanges(c.options.Store, manifest)
 	err := listRangeKeys(ctx, c.options.Store, format.ObjectPrefix, format.GetRange(manifest), func(key string) error {
@@ -64,7 +70,10 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	if others.hasNeededKeys || len(keys) >= maxOrphanCount {
 		interval = min(ancestorInterval, c.options.EraseDeadline/16)
 	}
-	c.nextOrphanSearchAt = c.options.Runtime.Elapsed() + interval
+	if c.isSearchFailing = false; isScheduled {
+		c.nextOrphanSearchAt = c.options.Runtime.Elapsed() + interval
+	}
+	history.finishOrphanSearch(manifest)
 	c.hasSearched.Store(true)
 	if len(keys) == 0 {
 		return nil

@@ -25,6 +25,8 @@ const (
 type plan struct {
 	start, end int
 	isErasure  bool
+	// objectLimit bounds the rewritten objects. 0 means no limit.
+	objectLimit int
 }
 
 func getTier(run *formatpb.Run) int {
@@ -95,9 +97,17 @@ func selectRewrittenObjects(manifest *format.Manifest, selected plan, tables [][
 	}
 	objects := slices.Concat(tables...)
 	slices.SortStableFunc(objects, func(a, b format.Object) int { return cmp.Compare(a.Size, b.Size) })
+	isErased := func(object format.Object) bool {
+		return selected.isErasure && (object.HasGarbage || object.ID.Range != format.GetRange(manifest))
+	}
+	if selected.objectLimit > 0 && len(objects) > selected.objectLimit {
+		others := slices.DeleteFunc(slices.Clone(objects), isErased)
+		erased := slices.DeleteFunc(objects, func(object format.Object) bool { return !isErased(object) })
+		objects = slices.Concat(erased, others)[:selected.objectLimit]
+	}
 	rewritten, erasedCount := map[format.ObjectID]bool{}, 0
 	for _, object := range objects {
-		if selected.isErasure && erasedCount < maxErasedObjectCount && (object.HasGarbage || object.ID.Range != format.GetRange(manifest)) {
+		if isErased(object) && erasedCount < maxErasedObjectCount {
 			rewritten[object.ID] = true
 			erasedCount++
 		} else if len(tables) > 1 && object.Size <= credit {

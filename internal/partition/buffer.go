@@ -9,10 +9,12 @@ import (
 )
 
 const (
-	// maxUnsyncedBytes bounds the memory of a leader whose own disk is slower than its followers'.
+	// maxUnsyncedBytes bounds the memory of a leader whose own disk is slower than its followers'. It
+	// applies only during a stall, which is the age of the oldest unsynced record and so includes a
+	// backlog on a slow disk. Before that, the backlog is at most half a second of writes.
 	maxUnsyncedBytes = 256 << 20
-	// deleteRetryDelay is the retry delay of a refusal that the admission controller did not compute.
-	deleteRetryDelay = time.Second
+	// fixedRetryDelay is the retry delay of a refusal that the admission controller did not compute.
+	fixedRetryDelay = time.Second
 )
 
 // GetBufferFill returns the used fraction of the buffer, whose capacity is also limited by the disk.
@@ -40,7 +42,7 @@ func (m *Manager) isBufferUnderPressure(group *replication.Group) bool {
 
 // admit returns buffer_full unless the buffer has room for write.
 func (m *Manager) admit(write *backend.Write, sessionBytes int64, quorumFill float64) *pb.Error {
-	retryAfter, isAdmitted := deleteRetryDelay, false
+	retryAfter, isAdmitted := fixedRetryDelay, false
 	switch {
 	case m.host.IsStalled() && m.options.Log.GetUnsyncedBytes() > maxUnsyncedBytes:
 	case write.IsDelete:

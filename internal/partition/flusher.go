@@ -103,6 +103,14 @@ func (f *flusher) post(callback func()) {
 
 func (f *flusher) advance() {
 	p := f.partition
+	if p.tree == nil {
+		// The published manifest's index files may have been collected, once a newer manifest was stored.
+		// Only a published entry for that one lets the replicas open a tree.
+		if f.startPublication(); p.group.CanPropose() {
+			f.proposePublished()
+		}
+		return
+	}
 	if !f.isMaintained && p.tree.Manifest().Depth == p.manifest.Depth {
 		f.isMaintained = true
 		f.startMaintenance()
@@ -110,23 +118,28 @@ func (f *flusher) advance() {
 	f.releaseWaiters()
 	f.startUploads()
 	f.startPublication()
-	if f.isSplitting || !f.hasProposal() || !p.group.CanPropose() {
+	needsSeal := f.needsSeal()
+	if f.isSplitting || !needsSeal && !f.hasProposal() || !p.group.CanPropose() {
 		return
 	}
-	if f.needsSeal() {
+	if needsSeal {
 		f.sealIndex = p.propose(appendEntryHeader(nil, sealEntry))
 	}
 	f.proposeEdits()
-	if f.storedIndex > f.announcedIndex {
-		f.announcedIndex = f.storedIndex
-		p.propose(binary.AppendUvarint(appendEntryHeader(nil, publishedEntry), f.storedIndex))
-	}
+	f.proposePublished()
 	f.proposeSplit()
 }
 
-// hasProposal is a cheap test of whether advance may have something to propose.
+func (f *flusher) proposePublished() {
+	if f.storedIndex > f.announcedIndex {
+		f.announcedIndex = f.storedIndex
+		f.partition.propose(binary.AppendUvarint(appendEntryHeader(nil, publishedEntry), f.storedIndex))
+	}
+}
+
+// hasProposal is a cheap test of whether advance may have something other than a seal to propose.
 func (f *flusher) hasProposal() bool {
-	return f.needsSeal() || len(f.uploads) > 0 || len(f.edits) > 0 || f.storedIndex > f.announcedIndex || f.splitRequestedAt != 0
+	return len(f.uploads) > 0 || len(f.edits) > 0 || f.storedIndex > f.announcedIndex || f.splitRequestedAt != 0
 }
 
 func (f *flusher) needsSeal() bool {

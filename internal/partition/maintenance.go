@@ -20,6 +20,12 @@ const (
 	maxRetentionInterval   = time.Hour
 )
 
+// retentionState says when the retention scan continues, and after which session.
+type retentionState struct {
+	dueAt   time.Duration
+	afterID string
+}
+
 // startMaintenance starts the background tasks that end with the flusher.
 func (f *flusher) startMaintenance() {
 	m := f.partition.manager
@@ -65,16 +71,31 @@ func (f *flusher) CommitEdit(ctx context.Context, edit *formatpb.Edit) error {
 // enforceRetention deletes flushed sessions that have been idle for the retention time. Each delete
 // expects the flushed version, so it fails if the session has changed since.
 func (f *flusher) enforceRetention() {
-	m := f.partition.manager
-	interval := min(m.options.Retention/4, maxRetentionInterval)
-	for sched.Sleep(f.ctx, m.options.Runtime, interval) == nil {
-		for afterID, hasMore := "", true; hasMore && sched.Sleep(f.ctx, m.options.Runtime, retentionBatchInterval) == nil; {
-			var err error
-			if afterID, hasMore, err = f.deleteIdleSessions(afterID); err != nil && f.ctx.Err() == nil {
-				f.partition.logger.Warn("retention scan failed", "error", err)
-			}
+	p, m := f.partition, f.partition.manager
+	for {
+		state := *p.retention.Load()
+		if sched.Sleep(f.ctx, m.options.Runtime, max(retentionBatchInterval, state.dueAt-m.options.Runtime.Elapsed())) != nil {
+			return
 		}
+		lastID, hasMore, err := f.deleteIdleSessions(state.afterID)
+		switch now := m.options.Runtime.Elapsed(); {
+		case f.ctx.Err() != nil:
+			return
+		case err != nil:
+			p.logger.Warn("retention scan failed", "error", err)
+			state.dueAt = now + m.getRetentionRetryDelay()
+		case hasMore:
+			state.afterID = lastID
+		default:
+			state = retentionState{dueAt: now + min(m.options.Retention/4, maxRetentionInterval)}
+		}
+		p.retention.Store(&state)
 	}
+}
+
+// getRetentionRetryDelay also precedes the first scan of a replica.
+func (m *Manager) getRetentionRetryDelay() time.Duration {
+	return min(m.options.Retention/4, time.Minute)
 }
 
 func (f *flusher) deleteIdleSessions(afterID string) (lastID string, hasMore bool, err error) {

@@ -82,7 +82,7 @@ func NewManager(ctx context.Context, options Options) *Manager {
 		maintainerOptions: compaction.Options{
 			Runtime: options.Runtime, Trees: options.Trees, Store: options.Store, Logger: options.Logger,
 			EraseDeadline: options.EraseDeadline, DedupWindow: options.DedupWindow,
-			Limiter: compaction.NewLimiter(options.Runtime), Metrics: compaction.NewMetrics(options.Registerer),
+			Limiter: compaction.NewLimiter(options.Runtime), History: compaction.NewHistory(), Metrics: compaction.NewMetrics(options.Registerer),
 		},
 		uploadMemory: sched.NewSemaphore(options.Runtime, 2*options.MemtableSize), uploadRetries: sched.NewSemaphore(options.Runtime, 1),
 		subscribers: map[uint64]backend.Sink{}, outgoingBatches: map[backend.Sink]*pb.ResponseBatch{},
@@ -93,6 +93,7 @@ func NewManager(ctx context.Context, options Options) *Manager {
 // NewStateMachine returns the state machine of a partition's group.
 func (m *Manager) NewStateMachine(group *replication.Group) replication.StateMachine {
 	p := &partition{manager: m, group: group, logger: m.options.Logger.With("partition", fmt.Sprintf("%016x", group.ID()))}
+	p.retention.Store(&retentionState{dueAt: m.options.Runtime.Elapsed() + m.getRetentionRetryDelay()})
 	m.partitions = append(m.partitions, p)
 	slices.SortFunc(m.partitions, func(a, b *partition) int { return cmp.Compare(a.group.ID(), b.group.ID()) })
 	return p

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/format"
@@ -53,7 +54,9 @@ type partition struct {
 	// writer and flusher are nil unless the replica is leading.
 	writer  *writer
 	flusher *flusher
-	watches map[string][]*sched.Future[struct{}]
+	// retention outlives the flushers, so that elections neither postpone nor restart a scan.
+	retention atomic.Pointer[retentionState]
+	watches   map[string][]*sched.Future[struct{}]
 
 	commitCount, writtenBytes uint64
 	lastStoreError            string
@@ -118,7 +121,7 @@ func (p *partition) SetLeading(isLeading bool) {
 
 // Process implements replication.StateMachine.
 func (p *partition) Process() {
-	if p.flusher != nil && p.tree != nil {
+	if p.flusher != nil {
 		p.flusher.advance()
 	}
 	p.processQueue()

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 func TestFastClockOfLeaderDoesNotDeleteSessions(t *testing.T) {
@@ -51,5 +53,26 @@ func TestFastClockOfLeaderDoesNotExpireLaterCommitIDs(t *testing.T) {
 		request := s.newAppend(s.sessions[0].id)
 		request.commit.CommitId = fmt.Sprintf("qc1-%014x-x", s.a.process.Now().UnixMicro())
 		s.requireWrite(request)
+	})
+}
+
+func TestFrequentElectionsDoNotPostponeRetention(t *testing.T) {
+	runScenario(t, func(s *settings) { s.Retention = 2 * time.Minute }, func(s *scenario) {
+		// The history has no record of a retention delete, so the session is not part of it.
+		operationCount := len(s.operations)
+		s.requireWrite(s.newAppend("expiring"))
+		s.requireFlush()
+		for end := s.scheduler.Elapsed() + 2*s.settings.Retention; s.scheduler.Elapsed() < end; {
+			for _, m := range s.machines {
+				unblock := s.isolateMachine(m)
+				s.sleep(3 * time.Second)
+				unblock()
+				s.sleep(3 * time.Second)
+			}
+		}
+		if _, err := s.statSession("expiring", 100); !isErrorCode(err, pb.ErrorCode_ERROR_CODE_NOT_FOUND) {
+			s.fail("stat returned the error %v after twice the retention time, expected not_found", err)
+		}
+		s.operations = s.operations[:operationCount]
 	})
 }

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -8,6 +10,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/disk/memdisk"
 	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -206,4 +209,50 @@ func TestErasureMeetsDeadlineWhilePartitionsKeepSplitting(t *testing.T) {
 		}
 		s.checkErasure(liveMarkers)
 	})
+}
+
+// The right half stores a manifest without the parent's index file, and its leader never learns that.
+// The file is then collected, although the newest published entry of that half still needs it.
+func TestPartitionOpensAfterCollectionOfAncestorsIndexFile(t *testing.T) {
+	runScenario(t, func(s *settings) { s.EraseDeadline, s.sessionCount = 20*time.Second, 16 }, func(s *scenario) {
+		for _, committed := range s.sessions {
+			request := s.newAppend(committed.id)
+			request.commit.CommitId = "" // A deduplication section would keep the file referenced.
+			s.requireWrite(request)
+		}
+		s.requireFlush()
+		parentKeys := s.listKeys(format.ObjectPrefix + format.AllHashes.String())
+		var splitManifestKey string
+		s.store.intercept = func(call storeCall) storeOutcome {
+			if !call.isPut(format.ManifestPrefix + "8000000000000000-") {
+				return storeOutcome{}
+			}
+			if splitManifestKey = cmp.Or(splitManifestKey, call.key); call.key == splitManifestKey {
+				return storeOutcome{}
+			}
+			return storeOutcome{effectDelay: time.Millisecond, isFailure: true}
+		}
+		s.splitPartition(s.a)
+		for _, key := range parentKeys {
+			s.requireAbsence(key)
+		}
+		s.loseAllPower()
+		for _, m := range s.machines {
+			if err := m.disk.Remove("index"); err != nil {
+				s.fail("remove the index files: %w", err)
+			}
+		}
+		s.store.intercept = nil
+		s.readAllSessions()
+	})
+}
+
+func (s *scenario) listKeys(prefix string) (keys []string) {
+	if err := objstore.ListAll(context.Background(), s.store.content, prefix, func(object objstore.ObjectInfo) error {
+		keys = append(keys, object.Key)
+		return nil
+	}); err != nil || len(keys) == 0 {
+		s.fail("the list of %s returned %d keys and the error %v", prefix, len(keys), err)
+	}
+	return keys
 }

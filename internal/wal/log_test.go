@@ -189,3 +189,23 @@ func TestEncodingDoesNotAllocatePerRecord(t *testing.T) {
 type discardingFile struct{ disk.File }
 
 func (discardingFile) WriteAt(data []byte, _ int64) (int, error) { return len(data), nil }
+
+// A node refuses commits by the sync age, so a backlog must raise it even if every sync is quick.
+func TestSyncAgeIncludesBacklogOfSlowDisk(t *testing.T) {
+	runSimulation(t, func(runtime sched.Runtime, device *memdisk.Disk) {
+		const recordSize, interval = maximumBatchSize, 10 * time.Millisecond
+		log := openLog(t, Options{FS: device, Runtime: runtime, SyncDelay: 10 * interval})
+		record := newRecord(1, recordSize)
+		for range 40 {
+			log.Append(record)
+			log.Submit()
+			advanceTime(runtime, interval)
+			if backlog := time.Duration(log.GetUnsyncedBytes()/recordSize) * interval; log.GetSyncAge() < backlog {
+				t.Fatalf("the sync age is %v, expected at least the %v of writes that are unsynced", log.GetSyncAge(), backlog)
+			}
+		}
+		if age := log.GetSyncAge(); age < 2*log.options.SyncDelay {
+			t.Fatalf("the sync age is %v, expected a backlog of at least two syncs", age)
+		}
+	})
+}
