@@ -112,12 +112,27 @@ func (w *worker) commitMessages(ctx context.Context, request *client.CommitReque
 	for range w.random.IntN(5) {
 		request.Messages = append(request.Messages, []byte(w.formatUniqueName()+strings.Repeat(" ", w.random.IntN(300))))
 	}
+	if w.random.IntN(largeCommitInterval) == 0 {
+		request.Messages = append(request.Messages, w.generateLargeMessage())
+	}
 	w.sendWrite(ctx, &request.CommitId, func(ctx context.Context) error {
 		endCall := w.load.beginCall(w.index)
 		response, err := w.client.Commit(ctx, request)
 		w.load.recordOperation(history.NewCommit(endCall(), request, response, err))
 		return err
 	})
+}
+
+// largeCommitInterval is the mean number of commits per large one.
+const largeCommitInterval = 200
+
+// generateLargeMessage returns 200 to 1,200 KiB of random letters, which a leader replicates in fragments.
+func (w *worker) generateLargeMessage() []byte {
+	message := []byte(w.formatUniqueName() + " ")
+	for range (200 + w.random.IntN(1000)) << 10 {
+		message = append(message, byte('0'+w.random.IntN(64)))
+	}
+	return message
 }
 
 func (w *worker) deleteSession(ctx context.Context, request *client.DeleteRequest) {

@@ -51,6 +51,8 @@ type Settings struct {
 	SegmentSize int64
 	// MaxProposalCount bounds a partition's entries in flight.
 	MaxProposalCount int
+	// FragmentSize is the size of the log entries into which a larger commit is divided.
+	FragmentSize int
 	// SyncDelay is added to each sync of the WAL, for tests and benchmarks.
 	SyncDelay time.Duration
 }
@@ -60,7 +62,7 @@ func GetDefaultSettings() Settings {
 	return Settings{
 		BufferLimit: 4 << 30, MemtableSize: 64 << 20, FlushInterval: 10 * time.Second,
 		EraseDeadline: 24 * time.Hour, DedupWindow: 5 * time.Minute, DeadNodeTimeout: time.Minute,
-		MemoryCacheSize: 448 << 20, DiskCacheSize: 4 << 30, MaxProposalCount: 16,
+		MemoryCacheSize: 448 << 20, DiskCacheSize: 4 << 30, MaxProposalCount: 16, FragmentSize: 128 << 10,
 	}
 }
 

@@ -112,6 +112,7 @@ func (n *Node) open() (err error) {
 		FindRoute:   func(hash uint64) *pb.Route { return n.agent.FindRoute(hash) },
 		BufferLimit: c.BufferLimit, MemtableSize: c.MemtableSize, FlushInterval: min(c.FlushInterval, eraseInterval),
 		EraseDeadline: c.EraseDeadline, DedupWindow: c.DedupWindow, Retention: c.Retention, MaxProposalCount: c.MaxProposalCount,
+		FragmentSize: c.FragmentSize,
 	})
 	n.agent, err = controller.NewAgent(controller.AgentOptions{
 		Runtime: c.Runtime, FS: c.FS, Store: c.Store, Network: c.Network, Host: n.host, Partitions: n.partitions, Logger: c.Logger, Registerer: c.Registerer,

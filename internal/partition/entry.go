@@ -12,6 +12,8 @@ import (
 const (
 	entryVersion    = 1
 	entryHeaderSize = 2
+	// fragmentEntryVersion is the version of a fragmentEntry, and of a writesEntry with an isFragmented record.
+	fragmentEntryVersion = 2
 )
 
 type entryKind byte
@@ -27,6 +29,8 @@ const (
 	publishedEntry
 	// splitEntry has the replicationpb.Membership of the new right half.
 	splitEntry
+	// fragmentEntry has a part of a large payload.
+	fragmentEntry
 )
 
 var errTruncatedEntry = errors.New("log entry is truncated")
@@ -39,8 +43,8 @@ func decodeEntryKind(data []byte) (entryKind, error) {
 	if len(data) < entryHeaderSize {
 		return 0, errTruncatedEntry
 	}
-	if data[0] != entryVersion {
-		return 0, fmt.Errorf("log entry has format version %d, expected %d", data[0], entryVersion)
+	if data[0] != entryVersion && data[0] != fragmentEntryVersion {
+		return 0, fmt.Errorf("log entry has format version %d, expected %d or %d", data[0], entryVersion, fragmentEntryVersion)
 	}
 	return entryKind(data[1]), nil
 }
@@ -77,6 +81,8 @@ const (
 	hasCommitID
 	hasCommitIDTime
 	hasClient
+	// isFragmented marks a record whose payload is a fragmentList.
+	isFragmented
 )
 
 // result is the outcome of one write, as decided by the leader. Its head has version 0 for the delete

@@ -145,7 +145,7 @@ func (f *flusher) hasProposal() bool {
 func (f *flusher) needsSeal() bool {
 	p, options := f.partition, &f.partition.manager.options
 	active := p.getActiveMemtable()
-	if active.size == 0 || f.sealIndex > p.group.AppliedIndex() {
+	if active.size == 0 || f.sealIndex > p.group.AppliedIndex() || p.writer.largeWrites.current != nil {
 		return false
 	}
 	if active.size >= p.manager.getMemtableSize() {

@@ -48,6 +48,8 @@ type Options struct {
 	Retention time.Duration
 	// MaxProposalCount bounds a partition's entries in flight. Further writes join the next entry.
 	MaxProposalCount int
+	// FragmentSize is the size of the entries into which a larger payload is divided.
+	FragmentSize int
 }
 
 // Manager holds a node's partitions and implements backend.Backend.
@@ -126,7 +128,7 @@ func (m *Manager) SubmitWrites(writes []backend.Write, sink backend.Sink) {
 		for index := range writes {
 			write := &writes[index]
 			if p := m.findPartition(write.SessionHash); p != nil {
-				p.queue = append(p.queue, queuedWrite{write, getSessionKey(write.SessionID), sink, arrivedAt})
+				p.queue = append(p.queue, queuedWrite{Write: write, key: getSessionKey(write.SessionID), sink: sink, arrivedAt: arrivedAt})
 				p.group.Wake()
 			} else {
 				m.respond(sink, &pb.Response{Id: write.RequestID, Error: m.newNotLeaderError(write.SessionHash)})

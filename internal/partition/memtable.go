@@ -86,7 +86,7 @@ func (m *memtable) addRecord(entryIndex uint64, r *record) {
 		slot = m.sessions.insert(key)
 		slot.sessionIndex = noSession
 	}
-	slot.maxCommitIDTime, slot.payloadBytes = max(slot.maxCommitIDTime, r.commitIDTime), slot.payloadBytes+uint32(len(r.payload))
+	slot.maxCommitIDTime, slot.payloadBytes = max(slot.maxCommitIDTime, r.commitIDTime), slot.payloadBytes+r.getPayloadSize()
 	indexed.maxCommitIDTime = slot.maxCommitIDTime
 	if r.head.Version != 0 {
 		if slot.sessionIndex == noSession {

@@ -124,7 +124,7 @@ func (p *partition) Process() {
 	if p.flusher != nil {
 		p.flusher.advance()
 	}
-	p.processQueue()
+	p.processWrites()
 }
 
 // Apply implements replication.StateMachine.
@@ -137,6 +137,8 @@ func (p *partition) Apply(index uint64, data []byte) error {
 	switch kind {
 	case writesEntry:
 		err = p.applyWrites(index, data)
+	case fragmentEntry:
+		p.applyFragment(index, data)
 	case sealEntry:
 		sealed := p.getActiveMemtable()
 		sealed.sealIndex = index

@@ -174,7 +174,7 @@ func (v *sessionView) collectCommits(ctx context.Context, sessionID string, low,
 		if collected.size >= pageSize || collected.nextIndex < flushedHigh {
 			break
 		}
-		data, err := v.log.ReadEntryData(commit.entryIndex, int(commit.payloadOffset), int(commit.payloadSize))
+		data, err := v.readPayload(commit.indexedRecord)
 		if err == nil {
 			err = collected.addCommit(commit.withPayload(data))
 		}

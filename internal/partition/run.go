@@ -86,7 +86,7 @@ func (s *runSource) yieldChanges(yield func(tree.SessionChange) bool) {
 
 // getCommit returns commit without its replaced messages and those before trimIndex.
 func (s *runSource) getCommit(commit liveCommit, trimIndex uint64) format.Commit {
-	stored := commit.withPayload(s.entries[commit.entryIndex-s.table.startIndex-1][commit.payloadOffset:][:commit.payloadSize])
+	stored := commit.withPayload(s.getPayload(commit.indexedRecord))
 	if s.err == nil && (stored.MessageCount != commit.messageCount || stored.FirstIndex < trimIndex) {
 		stored, s.err = format.CutCommit(stored, trimIndex)
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// targetEntrySize ends an entry. A single larger commit has an entry of its own.
+	// targetEntrySize ends an entry. A single larger commit has fragments or an entry of its own.
 	targetEntrySize = 256 << 10
 	// maxProposedBytes bounds the entries that are proposed and not yet committed.
 	maxProposedBytes = 4 << 20
@@ -30,6 +30,8 @@ type queuedWrite struct {
 	key       sessionKey
 	sink      backend.Sink
 	arrivedAt time.Duration
+	// isFragmented marks an admitted write whose Payload is a fragmentList.
+	isFragmented bool
 }
 
 // acceptedWrite is a write in a proposed entry.
@@ -58,6 +60,7 @@ type writer struct {
 
 	proposals     []proposal
 	proposedBytes int
+	largeWrites   largeWrites
 }
 
 func newWriter(p *partition) *writer {
@@ -107,7 +110,8 @@ func (w *writer) hasCapacity() bool {
 }
 
 func (w *writer) isBlocked() bool {
-	return !w.hasCapacity() && w.partition.manager.host.Now()-w.proposals[0].proposedAt > proposalTimeout
+	now := w.partition.manager.host.Now()
+	return !w.hasCapacity() && now-w.proposals[0].proposedAt > proposalTimeout || w.largeWrites.window.getOldestAge(now) > proposalTimeout
 }
 
 // proposeEntry evaluates a prefix of queue, proposes the accepted writes and returns the prefix's length.
@@ -118,6 +122,10 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 	accepted := make([]acceptedWrite, 0, min(len(queue), 256))
 	quorumFill := p.group.GetQuorumFill()
 	for _, write := range queue {
+		if w.deferWrite(write) {
+			consumedCount++
+			continue
+		}
 		if len(accepted) > 0 && len(buffer)+len(write.Payload) > targetEntrySize {
 			break
 		}
@@ -125,6 +133,9 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 		var r record
 		if !w.evaluate(write, header.baseTime, quorumFill, &r) {
 			continue
+		}
+		if write.isFragmented {
+			buffer[0] = fragmentEntryVersion
 		}
 		buffer = appendRecord(buffer, header.baseTime, &r, write.SessionID, write.Payload)
 		outcome := r.getDedupRecord()
@@ -188,7 +199,9 @@ func (w *writer) evaluate(write queuedWrite, now int64, quorumFill float64, r *r
 	if err := computeResult(write.Write, head, w.lastVersion+1, now, &r.result); err != nil {
 		return w.respondAfterBarrier(write, &pb.Response{Id: write.RequestID, Error: err})
 	}
-	if err := m.admit(write.Write, p.getSessionBytes(write.key), quorumFill); err != nil {
+	if write.isFragmented {
+		r.flags |= isFragmented
+	} else if err := m.admit(write.Write, p.getSessionBytes(write.key), quorumFill); err != nil {
 		return w.refuse(write, err)
 	}
 	if write.HasCommitID {
@@ -285,6 +298,7 @@ func (w *writer) completeProposal(index uint64) {
 }
 
 func (w *writer) abandonProposals() {
+	w.refuseLargeWrites(w.partition.manager.newNotLeaderError(w.partition.group.ID()))
 	err := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 		"the leader of partition %016x stepped down before the write committed; retry with the same commit_id", w.partition.group.ID())
 	for _, abandoned := range w.proposals {

@@ -38,6 +38,8 @@ type peer struct {
 	refusesLeadership   bool
 	// wallTime is the peer's wall clock at its last frame, in microseconds since the Unix epoch.
 	wallTime int64
+	// maxEntryVersion is 0 for a binary that decodes only version 1, and before the first frame.
+	maxEntryVersion uint32
 	// isChecked is true once the positions that the peer witnessed were compared with the local disk.
 	isChecked bool
 
@@ -121,7 +123,7 @@ func (h *Host) sendFrame(p *peer) {
 	frame.ProtocolVersion, frame.ClusterId = protocolVersion, h.ClusterID()
 	frame.FromNodeId, frame.ToNodeId, frame.FromAddress = h.nodeID, p.nodeID, h.options.Address
 	frame.Position, frame.WallTime = h.getPosition(), h.options.Runtime.Now().UnixMicro()
-	frame.Token, frame.EchoedToken = p.token, p.echoedToken
+	frame.Token, frame.EchoedToken, frame.MaxEntryVersion = p.token, p.echoedToken, MaxEntryVersion
 	frame.BufferFill = float32(h.application.GetBufferFill())
 	frame.RefusesLeadership, frame.IsDegraded, frame.IsIdle = h.refusesLeadership(), h.isDegraded, h.IsIdle()
 	h.options.Network.Send(transport.Replication, p.address, frame)
@@ -191,6 +193,7 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 		p.bootID, p.token, p.isConnected = frame.Position.BootId, h.generateID(), false
 		p.address = string([]byte(frame.FromAddress)) // The copy does not retain the frame's buffer.
 	}
+	p.maxEntryVersion = frame.MaxEntryVersion
 	if p.echoedToken != frame.Token || frame.EchoedToken != p.token {
 		p.echoedToken = frame.Token
 		h.getFrame(p, true)

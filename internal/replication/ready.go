@@ -90,6 +90,9 @@ func (g *Group) send(message *raftpb.Message) {
 	} else if p = g.election.contacts.find(wire.To); p == nil {
 		return
 	}
+	if !g.canDecode(p, message) {
+		return
+	}
 	isResponse := message.GetType() == raftpb.MsgHeartbeatResp
 	isPeriodic := (isResponse || message.GetType() == raftpb.MsgHeartbeat) && len(wire.Context) == 0
 	if !isPeriodic {

@@ -34,12 +34,16 @@ type machine struct {
 	hasDiskFault, hasSeenDiskFault bool
 	// mayRetire is true from a rollback or a bit flip in the WAL until the node retires.
 	mayRetire bool
+	// hasOldBinary applies to the next process. oldTokens holds the tokens that such processes have issued.
+	hasOldBinary bool
+	oldTokens    map[uint64]bool
 }
 
 func (w *world) addMachine() *machine {
 	m := &machine{
 		world: w, address: fmt.Sprintf("node%d:7400", len(w.machines)), disk: w.newDisk(),
-		recorder: &syncRecorder{unsynced: map[string][]marker{}, synced: map[marker]bool{}},
+		recorder:     &syncRecorder{unsynced: map[string][]marker{}, synced: map[marker]bool{}},
+		hasOldBinary: w.random.drawChance(w.settings.oldBinaryProbability), oldTokens: map[uint64]bool{},
 	}
 	w.machines = append(w.machines, m)
 	m.startProcess()
@@ -65,6 +69,7 @@ func (m *machine) startProcess() {
 		Store: &storeClient{w.store, m.process, m.address}, Logger: w.newLogger(m.address),
 		Address: m.address, HTTPAddress: m.address + "1", Settings: w.settings.Settings,
 	}
+	m.emulateEntryVersion(&config)
 	for _, seed := range w.getMembers() {
 		config.Seeds = append(config.Seeds, seed.address)
 	}

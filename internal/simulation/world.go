@@ -48,6 +48,8 @@ type settings struct {
 	thinkTime, syncLatency                      time.Duration
 	removalProbability, largeMessageProbability float64
 	clientsFlush                                bool
+	// oldBinaryProbability applies to each new machine, and upgradeProbability to each start of such a machine.
+	oldBinaryProbability, upgradeProbability float64
 }
 
 func drawSettings(random generator) settings {
@@ -70,6 +72,8 @@ func drawSettings(random generator) settings {
 	drawn.DiskCacheSize = drawElement[int64](random, 0, 1<<20, 16<<20)
 	drawn.SegmentSize = drawElement[int64](random, 32<<10, 128<<10)
 	drawn.MaxProposalCount = drawElement(random, 1, 2, 16)
+	drawn.FragmentSize = drawElement(random, 256, 256, 4<<10, 128<<10)
+	drawn.oldBinaryProbability, drawn.upgradeProbability = drawElement(random, 0, 0, 0, 0.5), 0.3
 	return drawn
 }
 

@@ -53,7 +53,9 @@ type attempt struct {
 	request        writeRequest
 	operationIndex int
 	markers        []marker
-	result         *sched.Future[*pb.Response]
+	// uncutMarkers omits those that a boundary between fragments may cut.
+	uncutMarkers []marker
+	result       *sched.Future[*pb.Response]
 
 	replicaAcks       []*pb.ReplicaAck
 	hasLeaderResponse bool
@@ -85,6 +87,7 @@ func (c *client) submitWrites(target *machine, delay time.Duration, requests ...
 			request: request, operationIndex: len(c.operations),
 			markers: request.findLiteralMarkers(write.Payload), result: sched.NewFuture[*pb.Response](c.main),
 		}
+		created.uncutMarkers = findUncutMarkers(created.markers, write.Payload, c.settings.FragmentSize)
 		c.operations = append(c.operations, request.describeCall(c.finishCall(c.startCall()), nil, sched.ErrTimeout))
 		c.attempts, attempts, writes = append(c.attempts, created), append(attempts, created), append(writes, write)
 	}
@@ -154,7 +157,7 @@ func (c *client) receiveResponse(answered *attempt, response *pb.Response) {
 }
 
 func (w *world) checkSyncedCopies(acknowledged *attempt) {
-	for _, value := range acknowledged.markers {
+	for _, value := range acknowledged.uncutMarkers {
 		copyCount := 0
 		for _, m := range w.machines {
 			if m.recorder.synced[value] {

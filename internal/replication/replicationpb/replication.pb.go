@@ -840,9 +840,11 @@ type Frame struct {
 	// The sender ticks at the idle interval, so its next frame can take that long.
 	IsIdle bool `protobuf:"varint,15,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`
 	// The sender's wall clock, in microseconds since the Unix epoch.
-	WallTime      int64 `protobuf:"fixed64,16,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WallTime int64 `protobuf:"fixed64,16,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	// The newest format of log entries that the sender decodes. 0 means 1.
+	MaxEntryVersion uint32 `protobuf:"varint,20,opt,name=max_entry_version,json=maxEntryVersion,proto3" json:"max_entry_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
@@ -987,6 +989,13 @@ func (x *Frame) GetWallTime() int64 {
 	return 0
 }
 
+func (x *Frame) GetMaxEntryVersion() uint32 {
+	if x != nil {
+		return x.MaxEntryVersion
+	}
+	return 0
+}
+
 var File_qcommit_internal_replication_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_replication_proto_rawDesc = "" +
@@ -1064,7 +1073,7 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"membership\x12\x19\n" +
 	"\bis_ready\x18\a \x01(\bR\aisReady\x12K\n" +
 	"\x13witnessed_positions\x18\b \x03(\v2\x1a.qcommit.internal.PositionR\x12witnessedPositions\x12,\n" +
-	"\x12has_checked_bucket\x18\t \x01(\bR\x10hasCheckedBucket\"\xfc\x04\n" +
+	"\x12has_checked_bucket\x18\t \x01(\bR\x10hasCheckedBucket\"\xa8\x05\n" +
 	"\x05Frame\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -1087,7 +1096,8 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\vis_degraded\x18\x0e \x01(\bR\n" +
 	"isDegraded\x12\x17\n" +
 	"\ais_idle\x18\x0f \x01(\bR\x06isIdle\x12\x1b\n" +
-	"\twall_time\x18\x10 \x01(\x10R\bwallTimeB?Z=github.com/qcommit/qcommit/internal/replication/replicationpbb\x06proto3"
+	"\twall_time\x18\x10 \x01(\x10R\bwallTime\x12*\n" +
+	"\x11max_entry_version\x18\x14 \x01(\rR\x0fmaxEntryVersionB?Z=github.com/qcommit/qcommit/internal/replication/replicationpbb\x06proto3"
 
 var (
 	file_qcommit_internal_replication_proto_rawDescOnce sync.Once

@@ -297,6 +297,7 @@ func (m *Frame) CloneVT() *Frame {
 	r.IsDegraded = m.IsDegraded
 	r.IsIdle = m.IsIdle
 	r.WallTime = m.WallTime
+	r.MaxEntryVersion = m.MaxEntryVersion
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*RaftMessage, len(rhs))
 		for k, v := range rhs {
@@ -1036,6 +1037,13 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxEntryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxEntryVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.WallTime != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WallTime))
@@ -1503,6 +1511,9 @@ func (m *Frame) SizeVT() (n int) {
 	}
 	if m.WallTime != 0 {
 		n += 10
+	}
+	if m.MaxEntryVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxEntryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3367,6 +3378,25 @@ func (m *Frame) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxEntryVersion", wireType)
+			}
+			m.MaxEntryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxEntryVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5244,6 +5274,25 @@ func (m *Frame) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.WallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxEntryVersion", wireType)
+			}
+			m.MaxEntryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxEntryVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,67 @@
+package partition
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// The window holds between minWindowSize and maxWindowSize fragments.
+	minWindowSize, maxWindowSize = 2, 24
+	// minDelayTarget is the queueing delay that fragments may always cause.
+	minDelayTarget = time.Millisecond
+	// basePeriod is the time after which a minimum latency starts to expire.
+	basePeriod = 5 * time.Second
+)
+
+// fragmentWindow bounds a partition's uncommitted fragments by the delay that they cause, as LEDBAT
+// (RFC 6817) does. It grows while a fragment commits within half as much again as the recent minimum,
+// and shrinks otherwise, whether the network, the disks or the processors are the bottleneck.
+type fragmentWindow struct {
+	proposals []fragmentProposal
+	// extraSize is the window's size beyond minWindowSize.
+	extraSize float64
+	// minLatencies holds the minimum of the current and of the previous period, or 0.
+	minLatencies [2]time.Duration
+	periodStart  time.Duration
+}
+
+type fragmentProposal struct {
+	index      uint64
+	proposedAt time.Duration
+}
+
+func (w *fragmentWindow) hasCapacity() bool { return len(w.proposals) < minWindowSize+int(w.extraSize) }
+
+func (w *fragmentWindow) addFragment(index uint64, now time.Duration) {
+	w.proposals = append(w.proposals, fragmentProposal{index, now})
+}
+
+// getOldestAge returns 0 if no fragment is uncommitted.
+func (w *fragmentWindow) getOldestAge(now time.Duration) time.Duration {
+	if len(w.proposals) == 0 {
+		return 0
+	}
+	return now - w.proposals[0].proposedAt
+}
+
+func (w *fragmentWindow) completeFragment(index uint64, now time.Duration) {
+	if len(w.proposals) == 0 || w.proposals[0].index != index {
+		return
+	}
+	latency := max(1, w.getOldestAge(now))
+	w.proposals = slices.Delete(w.proposals, 0, 1)
+	if now-w.periodStart > basePeriod || w.minLatencies[0] == 0 {
+		w.minLatencies, w.periodStart = [2]time.Duration{latency, w.minLatencies[0]}, now
+	}
+	w.minLatencies[0] = min(w.minLatencies[0], latency)
+	base := w.minLatencies[0]
+	if w.minLatencies[1] != 0 {
+		base = min(base, w.minLatencies[1])
+	}
+	if latency-base <= max(minDelayTarget, base/2) {
+		w.extraSize = min(w.extraSize+0.25, maxWindowSize-minWindowSize)
+	} else {
+		w.extraSize = max(w.extraSize-0.5, 0)
+	}
+}

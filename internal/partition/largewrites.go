@@ -1,0 +1,159 @@
+package partition
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+const (
+	// largeWriteTimeout bounds the wait of a large write for its turn.
+	largeWriteTimeout = 5 * time.Second
+	// delayPerByte orders the waiting large writes: one of 16 MiB lets smaller ones go first for 1 s.
+	delayPerByte = 60 * time.Nanosecond
+)
+
+// largeWrite is a write whose payload exceeds the fragment size.
+type largeWrite struct {
+	queuedWrite
+	// successors holds the later writes to its session, which must be evaluated after it.
+	successors []queuedWrite
+	// fragments describes the proposed prefix of the payload.
+	fragments fragmentList
+}
+
+// largeWrites proposes one large write at a time, as paced fragments between the entries of other
+// sessions and then as a record. A small commit therefore waits for one window of fragments at most.
+// See journal/isolation.md.
+type largeWrites struct {
+	// sessions holds current and the elements of waiting.
+	sessions map[sessionKey]*largeWrite
+	waiting  []*largeWrite
+	// current is nil or admitted. No seal is proposed before its record.
+	current *largeWrite
+	window  fragmentWindow
+}
+
+// deferWrite takes over write and returns true if it is large or follows a large one to its session.
+func (w *writer) deferWrite(write queuedWrite) bool {
+	l, p := &w.largeWrites, w.partition
+	if predecessor := l.sessions[write.key]; predecessor != nil {
+		predecessor.successors = append(predecessor.successors, write)
+		return true
+	}
+	if len(write.Payload) <= p.manager.options.FragmentSize || write.isFragmented || !p.group.SupportsEntryVersion(fragmentEntryVersion) {
+		return false
+	}
+	if l.sessions == nil {
+		l.sessions = map[sessionKey]*largeWrite{}
+	}
+	l.sessions[write.key] = &largeWrite{queuedWrite: write}
+	l.waiting = append(l.waiting, l.sessions[write.key])
+	return true
+}
+
+// processWrites gives the large writes the first turn, so that a full queue cannot starve their records.
+func (p *partition) processWrites() {
+	p.advanceLargeWrites()
+	p.processQueue()
+	for p.advanceLargeWrites() {
+		p.processQueue()
+	}
+}
+
+// advanceLargeWrites returns true if it has ended a write, whose successors are then in the queue.
+func (p *partition) advanceLargeWrites() bool {
+	w := p.writer
+	if w == nil || len(w.largeWrites.sessions) == 0 {
+		return false
+	}
+	l := &w.largeWrites
+	switch {
+	case p.tree == nil || p.group.GetVoterCount() == 1:
+		w.refuseLargeWrites(p.newUnreadyError())
+		return false
+	case w.isBlocked():
+		w.refuseLargeWrites(p.newStalledError())
+		return false
+	case !p.group.CanPropose() || l.current == nil && p.flusher.needsSeal():
+		return false
+	}
+	if l.current == nil {
+		if next := l.takeNext(); w.admitLargeWrite(next) {
+			l.current = next
+		} else {
+			w.endLargeWrite(next)
+			return true
+		}
+	}
+	current := l.current
+	if !w.proposeFragments(current) || !w.hasCapacity() {
+		return false
+	}
+	w.endLargeWrite(current)
+	final := *current.Write
+	final.Payload = current.fragments.encode()
+	current.Write, current.isFragmented = &final, true
+	w.proposeEntry([]queuedWrite{current.queuedWrite})
+	return true
+}
+
+func (l *largeWrites) takeNext() *largeWrite {
+	getTurn := func(write *largeWrite) time.Duration {
+		return write.arrivedAt + time.Duration(len(write.Payload))*delayPerByte
+	}
+	next := slices.MinFunc(l.waiting, func(a, b *largeWrite) int { return cmp.Compare(getTurn(a), getTurn(b)) })
+	l.waiting = slices.DeleteFunc(l.waiting, func(other *largeWrite) bool { return other == next })
+	return next
+}
+
+// admitLargeWrite returns true or answers write. It spares the log the fragments of a duplicate, a
+// conflict or a refusal. The evaluation that counts is that of the record.
+func (w *writer) admitLargeWrite(write *largeWrite) bool {
+	p := w.partition
+	if p.manager.host.Now()-write.arrivedAt > largeWriteTimeout {
+		return w.refuse(write.queuedWrite, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"partition %016x has replicated other large commits for %s", p.group.ID(), largeWriteTimeout))
+	}
+	return w.evaluate(write.queuedWrite, p.group.GetCommitTime().UnixMicro(), p.group.GetQuorumFill(), &record{})
+}
+
+// proposeFragments fills the window, and returns true once the whole payload is proposed.
+func (w *writer) proposeFragments(write *largeWrite) bool {
+	p, m, window := w.partition, w.partition.manager, &w.largeWrites.window
+	for list := &write.fragments; list.payloadSize < len(write.Payload); {
+		if !window.hasCapacity() {
+			return false
+		}
+		fragment := write.Payload[list.payloadSize:min(len(write.Payload), list.payloadSize+m.options.FragmentSize)]
+		m.entryBuffer = append(append(m.entryBuffer[:0], fragmentEntryVersion, byte(fragmentEntry)), fragment...)
+		index := p.propose(m.entryBuffer)
+		window.addFragment(index, m.host.Now())
+		list.payloadSize, list.indexes = list.payloadSize+len(fragment), append(list.indexes, index)
+		m.metrics.fragments.Inc()
+	}
+	return true
+}
+
+func (w *writer) endLargeWrite(write *largeWrite) {
+	w.largeWrites.current = nil
+	delete(w.largeWrites.sessions, write.key)
+	w.partition.queue = slices.Insert(w.partition.queue, 0, write.successors...)
+}
+
+// refuseLargeWrites answers the deferred writes. None has a record, so none takes effect.
+func (w *writer) refuseLargeWrites(err *pb.Error) {
+	l := &w.largeWrites
+	if l.current != nil {
+		l.waiting = append(l.waiting, l.current)
+	}
+	for _, write := range l.waiting {
+		w.refuse(write.queuedWrite, err)
+		for _, successor := range write.successors {
+			w.refuse(successor, err)
+		}
+	}
+	*l = largeWrites{window: l.window}
+}
