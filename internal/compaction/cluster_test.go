@@ -25,6 +25,7 @@ type testCluster struct {
 	history       *History
 	cancel        context.CancelFunc
 	maintainers   *sched.Group
+	isFlushLate   bool
 }
 
 func runSeededTest(t treetest.T, seed uint64, eraseDeadline time.Duration, test func(*testCluster)) {
@@ -43,6 +44,7 @@ func (c *testCluster) getOptions() Options {
 	return Options{
 		Runtime: c.Runtime, Trees: c.Trees, Store: c.Store, EraseDeadline: c.eraseDeadline, DedupWindow: dedupWindow,
 		Limiter: NewLimiter(c.Runtime), History: c.history, Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
+		IsFlushLate: func() bool { return c.isFlushLate },
 	}
 }
 

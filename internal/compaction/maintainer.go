@@ -27,6 +27,8 @@ const (
 	idleTimeout = 25 * time.Second
 	// inheritanceDelay leaves a new half time to move or split again before it rewrites its data.
 	inheritanceDelay = 10 * time.Minute
+	// maxYieldTime bounds one merge's wait for late flushes, and so the runs that accumulate meanwhile.
+	maxYieldTime = 2 * time.Minute
 )
 
 // Partition is the leader of a partition. Its methods fail when the leadership or the range ends.
@@ -65,6 +67,8 @@ type Options struct {
 	History                    *History
 	Logger                     *slog.Logger
 	Metrics                    *Metrics
+	// IsFlushLate reports whether the node's flushes need the store's bandwidth. Any task may call it.
+	IsFlushLate func() bool
 }
 
 // Maintainer does the background work of one partition during one leadership.
@@ -79,6 +83,8 @@ type Maintainer struct {
 	flushRate float64
 	// removalSeenAt is when a pending removal was first seen, or 0. It bounds the wait if the clock goes back.
 	removalSeenAt time.Duration
+	// yieldedTime is how long the next or current merge has waited for late flushes.
+	yieldedTime time.Duration
 }
 
 // NewMaintainer returns the maintainer of partition.
@@ -96,8 +102,21 @@ func (m *Maintainer) Run(ctx context.Context) {
 	_ = tasks.Wait() // All end with the error of ctx.
 }
 
+func (m *Maintainer) getPollInterval() time.Duration {
+	return min(time.Second, m.options.EraseDeadline/40)
+}
+
+// shouldYield reports whether a merge waits one more poll interval for late flushes.
+func (m *Maintainer) shouldYield(selected plan) bool {
+	if selected.isErasure || m.yieldedTime >= min(maxYieldTime, m.options.EraseDeadline/40) || !m.options.IsFlushLate() {
+		return false
+	}
+	m.yieldedTime += m.getPollInterval()
+	return true
+}
+
 func (m *Maintainer) repeat(ctx context.Context, name string, step func(context.Context, *tree.Tree) error) error {
-	interval, wasFailing := min(time.Second, m.options.EraseDeadline/40), false
+	interval, wasFailing := m.getPollInterval(), false
 	for sched.Sleep(ctx, m.options.Runtime, interval) == nil {
 		current, err := m.partition.AcquireTree(ctx)
 		if err == nil {
@@ -146,8 +165,13 @@ func (m *Maintainer) compact(ctx context.Context, current *tree.Tree) error {
 	manifest := current.Manifest()
 	selected, ok := m.choosePlan(manifest)
 	if !ok {
+		m.yieldedTime = 0
 		return nil
 	}
+	if m.shouldYield(selected) {
+		return nil
+	}
+	defer func() { m.yieldedTime = 0 }()
 	job := m.partition.GetKeyAllocator().BeginJob()
 	defer job.End()
 	edit, err := m.mergeRuns(ctx, job, current, selected)
@@ -181,7 +205,15 @@ func (m *Maintainer) mergeRuns(ctx context.Context, job *tree.Job, current *tree
 		// An erasure may have to rewrite the whole partition in a fraction of the deadline.
 		rate = max(rate, float64(format.GetStoredBytes(input.Manifest))/(m.options.EraseDeadline/8).Seconds())
 	}
-	input.Pace = newPacer(ctx, m.options.Runtime, rate)
+	pace := newPacer(ctx, m.options.Runtime, rate)
+	input.Pace = func(size int64) error {
+		for m.shouldYield(selected) {
+			if err := sched.Sleep(ctx, m.options.Runtime, m.getPollInterval()); err != nil {
+				return err
+			}
+		}
+		return pace(size)
+	}
 	edit, err := m.options.Trees.MergeRuns(ctx, job, input)
 	if err == nil || ctx.Err() != nil {
 		m.options.History.recordJob(input.Manifest, len(input.Rewritten), err != nil)

@@ -335,3 +335,26 @@ func TestClockJumpsNeitherDelayErasureNorExpireRecords(t *testing.T) {
 		})
 	}
 }
+
+func TestMergeYieldsToLateFlushesForABoundedTime(t *testing.T) {
+	runClusterTest(t, 24*time.Hour, func(c *testCluster) {
+		for _, isLateThroughout := range []bool{true, false} {
+			c.isFlushLate = true
+			for range minIdleRunCount {
+				c.appendToSessions(4, 100)
+				c.Flush()
+			}
+			c.AdvanceTime(maxYieldTime)
+			if runCount := len(c.Partitions[0].GetManifest().Runs); runCount < minIdleRunCount {
+				t.Fatalf("%d runs remain while a flush is late, expected no merge", runCount)
+			}
+			if c.isFlushLate = isLateThroughout; isLateThroughout {
+				c.AdvanceTime(idleTimeout)
+			}
+			c.AdvanceTime(5 * time.Second)
+			if runCount := len(c.Partitions[0].GetManifest().Runs); runCount != 1 {
+				t.Fatalf("%d runs remain with isFlushLate %v, expected 1", runCount, c.isFlushLate)
+			}
+		}
+	})
+}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/qcommit/qcommit/internal/fakestore"
 	"github.com/qcommit/qcommit/internal/objstore"
@@ -245,5 +246,23 @@ func BenchmarkPut(b *testing.B) {
 				}
 			})
 		})
+	}
+}
+
+// Each store stands for a node. An upload takes several times its initial timeout.
+func TestCongestedLinkCarriesMostlyUsefulBytes(t *testing.T) {
+	const storeCount, uploadCount, size = 4, 2, 3 << 20
+	server := startFakeStore(t, fakestore.Options{Faults: fakestore.Faults{TotalBytesPerS: 6 << 20}})
+	data := generateBytes(size)
+	var uploads errgroup.Group
+	for storeIndex := range storeCount {
+		store := openStore(t, server.URL(), objstore.Options{StallTimeout: 200 * time.Millisecond})
+		for uploadIndex := range uploadCount {
+			uploads.Go(func() error { return store.Put(t.Context(), fmt.Sprint(storeIndex, "-", uploadIndex), data) })
+		}
+	}
+	requireSuccess(t, uploads.Wait())
+	if stats := server.GetStats(); stats.UploadedBytes > 2*stats.StoredBytes {
+		t.Fatalf("uploaded %d bytes to store %d, expected at most twice as many", stats.UploadedBytes, stats.StoredBytes)
 	}
 }

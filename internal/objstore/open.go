@@ -63,9 +63,10 @@ func Open(ctx context.Context, url string, options Options) (Store, error) {
 		}
 		clientOptions.UsePathStyle = clientOptions.BaseEndpoint != nil
 	})
+	stallTimeout := cmp.Or(options.StallTimeout, defaultStallTimeout)
 	return &s3Store{
 		location: parsed, client: client, metrics: newMetrics(options.Registerer),
-		stallTimeout: cmp.Or(options.StallTimeout, defaultStallTimeout),
+		uploads: newLink(stallTimeout), downloads: newLink(stallTimeout),
 	}, nil
 }
 

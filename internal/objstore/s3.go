@@ -10,7 +10,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
@@ -29,9 +28,9 @@ var useUnsignedPayload = s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsigne
 
 type s3Store struct {
 	location
-	client       *s3.Client
-	metrics      *metrics
-	stallTimeout time.Duration
+	client             *s3.Client
+	metrics            *metrics
+	uploads, downloads *link
 }
 
 func (s *s3Store) Put(ctx context.Context, key string, data []byte) error {

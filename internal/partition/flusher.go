@@ -19,6 +19,9 @@ import (
 // maxUploadCount bounds one partition's memtables that are uploading or waiting for an earlier one.
 const maxUploadCount = 3
 
+// lateFlushDelay is the time after the flush interval at which a flush is late, so that compactions yield.
+const lateFlushDelay = 5 * time.Second
+
 var errFlusherStopped = errors.New("the partition split or its leader stepped down")
 
 // upload is the flush of one sealed memtable.
@@ -79,6 +82,10 @@ type flusher struct {
 func newFlusher(p *partition) *flusher {
 	ctx, cancel := context.WithCancel(p.manager.ctx)
 	return &flusher{partition: p, ctx: ctx, cancel: cancel, keys: tree.NewKeyAllocator(p.manifest, p.group.Term())}
+}
+
+func (p *partition) isFlushLate() bool {
+	return p.flusher != nil && p.getOldestUnflushedAge() > p.manager.options.FlushInterval+lateFlushDelay
 }
 
 func (f *flusher) stop() {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -61,6 +62,7 @@ type Manager struct {
 	maintainerOptions compaction.Options
 	uploadMemory      *sched.Semaphore
 	uploadRetries     *sched.Semaphore
+	isFlushLate       *atomic.Bool
 
 	// partitions is sorted by first hash.
 	partitions  []*partition
@@ -79,11 +81,12 @@ type Manager struct {
 
 // NewManager returns a Manager without partitions. Canceling ctx ends its tasks and waiting requests.
 func NewManager(ctx context.Context, options Options) *Manager {
+	isFlushLate := new(atomic.Bool)
 	return &Manager{
-		ctx: ctx, options: options, host: options.Host, metrics: newMetrics(options.Registerer),
+		isFlushLate: isFlushLate, ctx: ctx, options: options, host: options.Host, metrics: newMetrics(options.Registerer),
 		maintainerOptions: compaction.Options{
 			Runtime: options.Runtime, Trees: options.Trees, Store: options.Store, Logger: options.Logger,
-			EraseDeadline: options.EraseDeadline, DedupWindow: options.DedupWindow,
+			EraseDeadline: options.EraseDeadline, DedupWindow: options.DedupWindow, IsFlushLate: isFlushLate.Load,
 			Limiter: compaction.NewLimiter(options.Runtime), History: compaction.NewHistory(), Metrics: compaction.NewMetrics(options.Registerer),
 		},
 		uploadMemory: sched.NewSemaphore(options.Runtime, 2*options.MemtableSize), uploadRetries: sched.NewSemaphore(options.Runtime, 1),
@@ -182,6 +185,7 @@ func (m *Manager) StartIteration() {
 	m.writableBytes = m.options.Log.GetWritableBytes()
 	m.updateAdmission()
 	m.metrics.update(m)
+	m.isFlushLate.Store(slices.ContainsFunc(m.partitions, (*partition).isFlushLate))
 	if m.hasUnusedFiles && !slices.ContainsFunc(m.partitions, func(p *partition) bool { return p.tree == nil }) {
 		m.hasUnusedFiles = false
 		m.startTask(m.options.Trees.RemoveUnused)

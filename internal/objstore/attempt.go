@@ -1,0 +1,138 @@
+package objstore
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http/httptrace"
+	"sync"
+	"time"
+)
+
+const (
+	defaultStallTimeout = 2 * time.Second
+	// An attempt gets one more stall timeout in total for each bytesPerTimeout that it transfers.
+	bytesPerTimeout = 128 << 10
+	// The receiver's buffers hide the progress of up to socketBufferSize uploaded bytes, so an
+	// upload's stall timeout grows by its initial value for each bufferedBytesPerTimeout of them.
+	socketBufferSize        = 8 << 20
+	bufferedBytesPerTimeout = 2 << 20
+	// transferChunkSize bounds each read of a body, and so each socket write of an upload.
+	transferChunkSize = 64 << 10
+	// checksPerTimeout is the number of progress checks in the initial stall timeout.
+	checksPerTimeout = 8
+)
+
+var errAttemptTimeout = errors.New("timeout")
+
+// attempt is one request. It is canceled when it stalls, or when its average rate is too low.
+//
+// Times are in units of the store's initial stall timeout. They are counted in checks, so a pause of
+// the process does not count.
+type attempt struct {
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+	link         *link
+	stallLimit   float64
+	timeoutCount int
+
+	// bodyMutex is held while a body is read, which can block. It is taken before mutex.
+	bodyMutex sync.Mutex
+
+	mutex      sync.Mutex // guards the fields below; isEnded is written under both mutexes
+	timer      *time.Timer
+	connection net.Conn
+	isEnded    bool
+	// bodySize counts the bytes read from the bodies, and transferredSize those that had also left
+	// the socket's send queue at the last check.
+	bodySize, transferredSize int
+	elapsed, stalledTime      float64
+}
+
+func (a *attempt) setConnection(info httptrace.GotConnInfo) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.connection = info.Conn
+	if secured, isTLS := info.Conn.(*tls.Conn); isTLS {
+		a.connection = secured.NetConn()
+	}
+}
+
+func (a *attempt) checkProgress() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.isEnded {
+		return
+	}
+	scale := min(math.Ldexp(a.link.getTimeoutScale(), a.timeoutCount), maxTimeoutScale)
+	a.elapsed += 1.0 / checksPerTimeout
+	a.stalledTime += 1.0 / checksPerTimeout
+	if size := a.bodySize - getSendQueueSize(a.connection); size > a.transferredSize {
+		a.transferredSize, a.stalledTime = size, 0
+		a.link.recordProgress(size, a.elapsed)
+	}
+	totalLimit := 2*a.stallLimit + float64(a.transferredSize)/bytesPerTimeout
+	if a.stalledTime >= scale*a.stallLimit || a.elapsed >= scale*totalLimit {
+		a.cancel(errAttemptTimeout)
+	} else {
+		a.timer.Reset(a.link.stallTimeout / checksPerTimeout)
+	}
+}
+
+// progressReader reports the progress of a request or response body to its attempt. After the
+// attempt it fails, because net/http can read a request body after it has returned the response.
+type progressReader struct {
+	attempt *attempt
+	source  io.Reader
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	r.attempt.bodyMutex.Lock()
+	defer r.attempt.bodyMutex.Unlock()
+	if r.attempt.isEnded {
+		return 0, io.ErrClosedPipe
+	}
+	size, err := r.source.Read(buffer[:min(len(buffer), transferChunkSize)])
+	r.attempt.mutex.Lock()
+	defer r.attempt.mutex.Unlock()
+	r.attempt.bodySize += size
+	return size, err
+}
+
+func (l *link) runAttempt(ctx context.Context, timeoutCount, uploadSize int, request func(*attempt) error) error {
+	release, err := l.acquireSlot(ctx, uploadSize)
+	if err != nil {
+		return err
+	}
+	defer release()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	startTime := time.Now()
+	current := &attempt{
+		cancel: cancel, link: l, timeoutCount: timeoutCount,
+		stallLimit: 1 + float64(min(uploadSize, socketBufferSize))/bufferedBytesPerTimeout,
+	}
+	current.ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: current.setConnection})
+	current.mutex.Lock()
+	current.timer = time.AfterFunc(l.stallTimeout/checksPerTimeout, current.checkProgress)
+	current.mutex.Unlock()
+	err = request(current)
+	current.bodyMutex.Lock()
+	defer current.bodyMutex.Unlock()
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	current.isEnded = true
+	current.timer.Stop()
+	if err == nil {
+		l.recordProgress(current.bodySize, current.elapsed)
+		l.recordSuccess(current.bodySize, float64(time.Since(startTime))/float64(l.stallTimeout))
+	}
+	if err != nil && errors.Is(context.Cause(ctx), errAttemptTimeout) {
+		return fmt.Errorf("%w after %v: %s", errAttemptTimeout, time.Since(startTime).Round(time.Millisecond), err.Error())
+	}
+	return err
+}
