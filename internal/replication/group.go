@@ -15,9 +15,8 @@ import (
 const (
 	// quorumCheckTicks is the number of ticks without a quorum after which a leader steps down.
 	quorumCheckTicks = 4
-	// maxAppendSize and maxInflightSize also pace the catch-up of a lagging replica.
-	maxAppendSize   = 256 << 10
-	maxInflightSize = 4 << 20
+	maxAppendSize    = 256 << 10
+	maxInflightSize  = 4 << 20
 	// maxApplySize bounds the time that replay takes from one iteration of the event loop.
 	maxApplySize = 1 << 20
 	// bootstrapIndex is the index and the term of a new group's first snapshot.

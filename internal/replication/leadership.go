@@ -45,12 +45,16 @@ type leadership struct {
 	tickCount     int
 	changeIndex   uint64
 	lastTransfer  time.Duration
+	// hasDelayedAppends is true if any follower has a catchUp queue.
+	hasDelayedAppends bool
 }
 
 type follower struct {
 	isReplicating bool
 	isCurrent     bool
 	isWithheld    bool
+	isPaced       bool
+	catchUp       catchUp
 	// needsAppend permits one append without entries.
 	needsAppend bool
 	// readyAt and missingSince are 0 unless reports say that the replica is ready or does not exist.
@@ -164,9 +168,11 @@ func (g *Group) updateWithheldFollowers() {
 			availableCount++
 		}
 	}
+	hasQuorum := availableCount > g.GetVoterCount()/2
 	for _, f := range fullFollowers {
-		f.isWithheld = availableCount > g.GetVoterCount()/2
+		f.isWithheld = hasQuorum
 	}
+	g.updatePacedFollowers(hasQuorum)
 }
 
 // isServiceable reports whether member is current and has recently reported that it could lead. It

@@ -13,6 +13,9 @@ const (
 	// peerHeartbeatInterval applies to two followers of one group, which exchange nothing else. It
 	// keeps their connection ready for an election.
 	peerHeartbeatInterval = time.Second
+	// peerExpiry is the time without a frame in either direction after which a peer is forgotten.
+	// Members of a common group are sent one every peerHeartbeatInterval.
+	peerExpiry = time.Minute
 	// witnessedBootCount bounds the positions remembered per peer.
 	witnessedBootCount = 4
 	// frameEntryLimit is the size of entry data at which a frame is sent before the iteration ends.
@@ -56,7 +59,7 @@ func (p *peer) isLive(now time.Duration) bool {
 func (h *Host) getPeer(nodeID uint64, address string) *peer {
 	p := h.peers[nodeID]
 	if p == nil {
-		p = &peer{nodeID: nodeID, address: address, token: h.generateID()}
+		p = &peer{nodeID: nodeID, address: address, token: h.generateID(), lastSend: h.now}
 		h.peers[nodeID] = p
 		h.sortedPeers = append(h.sortedPeers, p)
 	}
@@ -152,6 +155,22 @@ func (h *Host) tickPeers() {
 			h.getFrame(p, true)
 		}
 	}
+	h.sortedPeers = slices.DeleteFunc(h.sortedPeers, h.removePeerIfExpired)
+}
+
+// removePeerIfExpired leaves the peer as unknown as it is after a restart of this node.
+func (h *Host) removePeerIfExpired(p *peer) bool {
+	if p.frame != nil || h.now-max(p.lastSend, p.liveUntil) < peerExpiry {
+		return false
+	}
+	delete(h.peers, p.nodeID)
+	for _, group := range h.sortedGroups {
+		group.election.contacts = slices.DeleteFunc(group.election.contacts, func(entry contact) bool { return entry.peer == p })
+		if group.gate.contact == p {
+			group.gate.contact = nil
+		}
+	}
+	return true
 }
 
 // frameHandler decodes frames outside the event loop.

@@ -36,10 +36,11 @@ func (g *Group) handleReady(ready raft.Ready) {
 			g.appendToLog(message)
 		case message.GetType() == raftpb.MsgStorageApply:
 			g.applyEntries(message)
-		case !g.leadership.shouldDrop(message):
+		case !g.leadership.shouldDrop(message) && !g.delayAppend(message):
 			g.send(message)
 		}
 	}
+	g.sendDelayedAppends()
 	g.barriers.handleReadStates(ready.ReadStates)
 	g.barriers.release(g.appliedIndex)
 }
