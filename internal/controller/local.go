@@ -157,7 +157,7 @@ func (a *Agent) completeReports(snapshots []replicaSnapshot) (reports []*control
 		if source.OldestPendingErasure != 0 {
 			report.Usage.OldestPendingErasureAgeMs = max(1, a.options.Runtime.Now().Sub(time.UnixMicro(source.OldestPendingErasure)).Milliseconds())
 		}
-		report.StoreError = source.LastStoreError
+		report.StoreError, report.IsLoadIndivisible = source.LastStoreError, source.IsLoadIndivisible
 	}
 	a.local.samples = samples
 	return reports

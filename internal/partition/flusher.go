@@ -63,6 +63,8 @@ type flusher struct {
 	confirmedTime atomic.Int64
 
 	isMaintained bool
+	// isLoadDivisible is true if the last sealed memtable had no dominant session.
+	isLoadDivisible bool
 	// sealIndex is the index of the last proposed seal.
 	sealIndex uint64
 	uploads   []*upload
@@ -189,6 +191,8 @@ func (f *flusher) startUploads() {
 // memory, and an outage is when the memtables' indexes need that memory.
 func (f *flusher) runUpload(target *upload, table *memtable, manifest *formatpb.Manifest) {
 	m := f.partition.manager
+	isLoadDivisible := !hasDominantSession(table)
+	f.post(func() { f.isLoadDivisible = isLoadDivisible })
 	for err := f.attemptUpload(target, table, manifest); err != nil; {
 		if sched.Sleep(f.ctx, m.options.Runtime, storeRetryDelay) != nil || m.uploadRetries.Acquire(f.ctx, 1) != nil {
 			return
@@ -196,6 +200,20 @@ func (f *flusher) runUpload(target *upload, table *memtable, manifest *formatpb.
 		err = f.attemptUpload(target, table, manifest)
 		m.uploadRetries.Release(1)
 	}
+}
+
+// hasDominantSession reports whether one session has more than half of the load of a sealed memtable.
+func hasDominantSession(table *memtable) bool {
+	const bytesPerCommit = 2048 // as in the controller's load
+	var totalLoad, highestLoad int64
+	for _, last := range table.lastRecords {
+		var load int64
+		for index := last; index != noRecord; index = table.records[index].previous {
+			load += bytesPerCommit + int64(table.records[index].payloadSize)
+		}
+		totalLoad, highestLoad = totalLoad+load, max(highestLoad, load)
+	}
+	return 2*highestLoad > totalLoad
 }
 
 func (f *flusher) attemptUpload(target *upload, table *memtable, manifest *formatpb.Manifest) error {

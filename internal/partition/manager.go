@@ -219,6 +219,8 @@ type Report struct {
 	OldestPendingErasure int64
 	// LastStoreError is empty unless the last call to the object store failed.
 	LastStoreError string
+	// IsLoadIndivisible is true unless the leader has flushed, and no session had most of the last flush.
+	IsLoadIndivisible bool
 }
 
 // GetReports describes the local replicas that have state, sorted by first hash.
@@ -232,6 +234,7 @@ func (m *Manager) GetReports() []Report {
 			FirstHash: p.group.ID(), LastHash: p.manifest.LastHash, Depth: p.manifest.Depth, IsLeading: p.writer != nil,
 			CommitCount: p.commitCount, WrittenBytes: p.writtenBytes, BufferedBytes: p.bufferedBytes, StoredBytes: format.GetStoredBytes(p.manifest),
 			OldestUnflushedAge: p.getOldestUnflushedAge(), OldestPendingErasure: format.GetOldestPendingErasure(p.published), LastStoreError: p.lastStoreError,
+			IsLoadIndivisible: p.flusher == nil || !p.flusher.isLoadDivisible,
 		}
 		for _, table := range p.memtables {
 			report.OldestPendingErasure = format.GetOlderTime(report.OldestPendingErasure, table.oldestRemovalTime)

@@ -438,8 +438,10 @@ type GroupReport struct {
 	Usage         *qcommitv1.PartitionUsage `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
 	SampleSeconds float64                   `protobuf:"fixed64,11,opt,name=sample_seconds,json=sampleSeconds,proto3" json:"sample_seconds,omitempty"`
 	StoreError    string                    `protobuf:"bytes,12,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A split would not divide the load: one session has most of it, or the leader has not flushed yet.
+	IsLoadIndivisible bool `protobuf:"varint,13,opt,name=is_load_indivisible,json=isLoadIndivisible,proto3" json:"is_load_indivisible,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -554,6 +556,13 @@ func (x *GroupReport) GetStoreError() string {
 		return x.StoreError
 	}
 	return ""
+}
+
+func (x *GroupReport) GetIsLoadIndivisible() bool {
+	if x != nil {
+		return x.IsLoadIndivisible
+	}
+	return false
 }
 
 // NodeReport goes to the controller leader periodically, and answers a ProbeRequest.
@@ -1338,7 +1347,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x06groups\x18\x06 \x03(\v2\x1d.qcommit.internal.GroupRecordR\x06groups\"\\\n" +
 	"\rBootstrapPlan\x12-\n" +
 	"\x03map\x18\x01 \x01(\v2\x1b.qcommit.internal.MapUpdateR\x03map\x12\x1c\n" +
-	"\tmanifests\x18\x02 \x03(\fR\tmanifests\"\xb0\x03\n" +
+	"\tmanifests\x18\x02 \x03(\fR\tmanifests\"\xe0\x03\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
@@ -1359,7 +1368,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	" \x01(\v2\x1a.qcommit.v1.PartitionUsageR\x05usage\x12%\n" +
 	"\x0esample_seconds\x18\v \x01(\x01R\rsampleSeconds\x12\x1f\n" +
 	"\vstore_error\x18\f \x01(\tR\n" +
-	"storeError\"\xb4\x02\n" +
+	"storeError\x12.\n" +
+	"\x13is_load_indivisible\x18\r \x01(\bR\x11isLoadIndivisible\"\xb4\x02\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.qcommit.internal.NodeRecordR\x04node\x125\n" +

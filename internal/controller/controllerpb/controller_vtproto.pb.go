@@ -150,6 +150,7 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.WaitReason = m.WaitReason
 	r.SampleSeconds = m.SampleSeconds
 	r.StoreError = m.StoreError
+	r.IsLoadIndivisible = m.IsLoadIndivisible
 	if rhs := m.Usage; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *qcommitv1.PartitionUsage
@@ -812,6 +813,16 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLoadIndivisible {
+		i--
+		if m.IsLoadIndivisible {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if len(m.StoreError) > 0 {
 		i -= len(m.StoreError)
@@ -1901,6 +1912,9 @@ func (m *GroupReport) SizeVT() (n int) {
 	l = len(m.StoreError)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsLoadIndivisible {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3310,6 +3324,26 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StoreError = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLoadIndivisible", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLoadIndivisible = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5968,6 +6002,26 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StoreError = stringValue
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLoadIndivisible", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLoadIndivisible = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

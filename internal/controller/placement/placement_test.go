@@ -213,6 +213,7 @@ func TestPlanSplits(t *testing.T) {
 		"heavy load":             {Range{Width: 1.0 / 6, CommitsPerSecond: 20000}, []int{0}},
 		"large commits":          {Range{Width: 1.0 / 6, BytesPerSecond: 100 << 20}, []int{0}},
 		"one hot session":        {Range{Width: 1.0 / 12, CommitsPerSecond: 20000}, nil},
+		"dominant session":       {Range{Width: 1.0 / 6, CommitsPerSecond: 20000, IsLoadIndivisible: true}, nil},
 		"stored size":            {Range{Width: 1.0 / 6, StoredBytes: 101}, []int{0}},
 		"most of the hash space": {Range{Width: 0.6}, []int{0}},
 		"already splitting":      {Range{Width: 0.6, IsSplitting: true}, nil},

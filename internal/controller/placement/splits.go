@@ -15,7 +15,7 @@ const (
 	// maxShare is the largest part of the load or of the hash space, times the node count, that a
 	// partition holds without splitting.
 	maxShare = 1.5
-	// minimumSplitWidth, divided by the node count, ends the splitting around one hot session.
+	// minimumSplitWidth, divided by the node count, ends the splitting around a few hot sessions.
 	minimumSplitWidth = 0.3
 )
 
@@ -25,6 +25,8 @@ type Range struct {
 	Width                            float64
 	CommitsPerSecond, BytesPerSecond float64
 	StoredBytes                      int64
+	// IsLoadIndivisible reports that one session may have most of the load.
+	IsLoadIndivisible bool
 	// IsSplitting reports that a split is requested. CanSplit permits requesting one.
 	IsSplitting, CanSplit bool
 }
@@ -70,7 +72,7 @@ func PlanSplits(ranges []Range, nodeCount int, maxStoredBytes int64) []int {
 		r, partitionCount := ranges[index], len(ranges)+splittingCount+len(splits)
 		isTooWide := r.Width*nodes > maxShare || partitionCount < nodeCount && r.Width*nodes > 1
 		// Each active partition costs store calls, which bounds the partitions that load can create.
-		isTooBusy := weights[index]*nodes > maxShare && r.getLoad() > minimumSplitLoad &&
+		isTooBusy := weights[index]*nodes > maxShare && r.getLoad() > minimumSplitLoad && !r.IsLoadIndivisible &&
 			r.Width*nodes > minimumSplitWidth && partitionCount < nodeCount+nodeCount/4+8
 		if isTooWide || isTooBusy || r.StoredBytes > maxStoredBytes {
 			splits = append(splits, index)
