@@ -22,7 +22,7 @@ func (s *scenario) restartFollowerWithLag() {
 }
 
 func keepLogUnflushed(s *settings) {
-	s.BufferLimit, s.MemtableSize, s.SegmentSize = 1<<30, 64<<20, 4<<20
+	s.BufferLimit, s.MemtableSize, s.SegmentSize, s.FragmentSize = 1<<30, 64<<20, 4<<20, 128<<10
 }
 
 func TestLaggingFollowerIsPacedUntilTheQuorumNeedsIt(t *testing.T) {
