@@ -9,12 +9,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/qcommit/qcommit/internal/bulk"
 	"github.com/qcommit/qcommit/internal/controller"
 	"github.com/qcommit/qcommit/internal/disk"
 	"github.com/qcommit/qcommit/internal/node"
@@ -70,6 +72,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	configureGarbageCollector(options.Settings)
+	bulk.SetParallelism(runtime.GOMAXPROCS(0) / 2)
 	for {
 		if err := runNode(ctx, options); !errors.Is(err, node.ErrRetired) {
 			return err

@@ -3,7 +3,8 @@ package partition
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
+
+	"github.com/qcommit/qcommit/internal/bulk"
 )
 
 // A large payload is stored in fragmentEntries, and the record of its commit has a fragment list as
@@ -55,7 +56,7 @@ func joinFragments(encodedList []byte, low, high uint64, readEntry func(index ui
 	if reader.err != nil || joinedSize != size {
 		return nil, fmt.Errorf("the fragments before log index %d have %d bytes, expected %d", high, joinedSize, size)
 	}
-	return slices.Concat(fragments...), nil
+	return bulk.Concat(fragments), nil
 }
 
 func (p *partition) applyFragment(index uint64, data []byte) {

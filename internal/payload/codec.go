@@ -65,18 +65,22 @@ func (s *scratch) compress(content []byte) (codec byte, body []byte) {
 			codec, body = codecHuffman, compressed
 		}
 	default:
-		if s.zstandardEncoder == nil {
-			// The options are constant and valid, so there is no error.
-			s.zstandardEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-				zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true))
-		}
-		s.compressed = s.zstandardEncoder.EncodeAll(content, s.compressed[:0])
+		s.compressed = s.getZstandardEncoder().EncodeAll(content, s.compressed[:0])
 		codec, body = codecZstandard, s.compressed
 	}
 	if body == nil || len(body) > len(content)-len(content)/16 {
 		return codecUncompressed, content
 	}
 	return codec, body
+}
+
+func (s *scratch) getZstandardEncoder() *zstd.Encoder {
+	if s.zstandardEncoder == nil {
+		// The options are constant and valid, so there is no error.
+		s.zstandardEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true))
+	}
+	return s.zstandardEncoder
 }
 
 // isRandom counts the distinct values among 128 evenly spaced bytes of content. Random bytes have

@@ -12,7 +12,7 @@
 //
 //	1  uncompressed
 //	2  Huffman: a table and four streams, as in a Zstandard literals section (RFC 8878, 3.1.1.3.1)
-//	3  Zstandard frame without a dictionary
+//	3  One or more Zstandard frames without a dictionary
 //	4  Huffman: the four streams alone, with the table in static_table.go
 //
 // The codec byte is also the format version. The lengths are uncompressed so that the limits are
@@ -59,6 +59,9 @@ type header struct {
 // Append appends the payload of messages to destination. It compresses only when that saves space.
 // Equal messages give equal bytes. It does not check the limits.
 func Append(destination []byte, messages [][]byte) []byte {
+	if getTotalSize(messages) > frameSize {
+		return appendFrames(destination, messages)
+	}
 	scratch := acquireScratch()
 	defer scratch.release()
 	var content []byte
@@ -91,12 +94,17 @@ func Decode(payload []byte) ([][]byte, error) {
 		return nil, err
 	}
 	content := parsed.body
-	if parsed.codec != codecUncompressed {
+	switch {
+	case parsed.codec == codecUncompressed:
+	case parsed.size > frameSize:
+		content, err = decompressLarge(parsed)
+	default:
 		scratch := acquireScratch()
 		defer scratch.release()
-		if content, err = scratch.decompress(nil, parsed); err != nil {
-			return nil, err
-		}
+		content, err = scratch.decompress(nil, parsed)
+	}
+	if err != nil {
+		return nil, err
 	}
 	messages := make([][]byte, parsed.messageCount)
 	for index := range messages {
@@ -114,14 +122,20 @@ func Inspect(payload []byte) (Summary, error) {
 	}
 	scratch := acquireScratch()
 	defer scratch.release()
-	content := parsed.body
-	if parsed.codec != codecUncompressed {
-		if content, err = scratch.decompress(scratch.content, parsed); err != nil {
-			return Summary{}, err
-		}
-		scratch.content = content
+	var contentHash uint64
+	switch {
+	case parsed.size > frameSize:
+		contentHash, err = hashLarge(parsed)
+	case parsed.codec == codecUncompressed:
+		contentHash = xxhash.Sum64(parsed.body)
+	default:
+		scratch.content, err = scratch.decompress(scratch.content, parsed)
+		contentHash = xxhash.Sum64(scratch.content)
 	}
-	scratch.prefix = binary.LittleEndian.AppendUint64(scratch.prefix[:0], xxhash.Sum64(content))
+	if err != nil {
+		return Summary{}, err
+	}
+	scratch.prefix = binary.LittleEndian.AppendUint64(scratch.prefix[:0], contentHash)
 	for range parsed.messageCount {
 		scratch.prefix = binary.LittleEndian.AppendUint32(scratch.prefix, uint32(parsed.takeLength()))
 	}
@@ -134,7 +148,7 @@ func Summarize(messages [][]byte) Summary {
 	defer scratch.release()
 	digest, size := xxhash.New(), 0
 	for _, message := range messages {
-		_, _ = digest.Write(message) // It never fails.
+		writeInSteps(digest, message)
 		size += len(message)
 	}
 	scratch.prefix = binary.LittleEndian.AppendUint64(scratch.prefix[:0], digest.Sum64())
@@ -148,6 +162,12 @@ func Summarize(messages [][]byte) Summary {
 func GetDecodedSize(payload []byte) (int, error) {
 	parsed, err := parseHeader(payload)
 	return parsed.size, err
+}
+
+// GetMessageCount returns the number of messages in a payload whose header is valid.
+func GetMessageCount(payload []byte) int {
+	count, _ := binary.Uvarint(payload[1:])
+	return int(count)
 }
 
 func parseHeader(payload []byte) (header, error) {
