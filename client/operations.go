@@ -152,9 +152,18 @@ func (c *Client) Read(ctx context.Context, request *ReadRequest) (*ReadResponse,
 		return nil, newRequestError(err)
 	}
 	call := &call{request: pb.Request{Read: request.CloneVT()}}
+	call.request.Read.AcceptsPayloads = true
 	call.setSession(request.SessionId, reads)
 	response, err := c.execute(ctx, call)
-	return response.GetRead(), err
+	page := response.GetRead()
+	if len(page.GetPayloads()) == 0 {
+		return page, err
+	}
+	if page.Messages, err = payload.DecodeAll(page.Payloads); err != nil {
+		return nil, newRequestError(pb.NewError(pb.ErrorCode_ERROR_CODE_STORE_UNAVAILABLE, "decode a page of session %q: %v", request.SessionId, err))
+	}
+	page.Payloads = nil
+	return page, nil
 }
 
 // Stat returns the version and index range of a session.

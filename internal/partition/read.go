@@ -24,6 +24,8 @@ const (
 	pageSize = 4 << 20
 	// messageOverhead counts toward pageSize, so that empty messages fill a page too.
 	messageOverhead = 32
+	// minEncodedPageSize is the decoded size from which a page is left to the client to decompress.
+	minEncodedPageSize = 32 << 10
 	// maxReadAttempts bounds the restarts of a read whose snapshot was released or collected.
 	maxReadAttempts = 8
 )
@@ -121,6 +123,24 @@ func (p *page) addCommit(commit format.Commit) error {
 	return err
 }
 
+// getPayloads returns payloads that hold exactly the messages [low, high). Only a commit that also has
+// other messages, which may be removed ones, is decoded.
+func (p *page) getPayloads(low, high uint64) ([][]byte, error) {
+	payloads := make([][]byte, 0, len(p.commits))
+	for _, commit := range p.commits {
+		encoded, start, end := commit.Payload, low-commit.FirstIndex, min(high, commit.GetNextIndex())-commit.FirstIndex
+		if start > 0 || end != uint64(payload.GetMessageCount(encoded)) {
+			messages, err := commit.DecodeMessages()
+			if err != nil {
+				return nil, err
+			}
+			encoded = payload.AppendUncompressed(nil, messages[start:end])
+		}
+		payloads, low = append(payloads, encoded), commit.FirstIndex+end
+	}
+	return payloads, nil
+}
+
 func (v *sessionView) readPage(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
 	low, high := getRequestedRange(request, v.head)
 	collected, err := v.collectCommits(ctx, request.SessionId, low, high)
@@ -132,9 +152,14 @@ func (v *sessionView) readPage(ctx context.Context, request *pb.ReadRequest) (*p
 	}
 	high = min(high, collected.nextIndex)
 	response := &pb.ReadResponse{
-		Messages: make([][]byte, 0, high-low), FirstIndex: low, NextIndex: high, HasMore: high < v.head.NextIndex,
+		FirstIndex: low, NextIndex: high, HasMore: high < v.head.NextIndex,
 		Version: v.head.Version, RewriteVersion: v.head.RewriteVersion,
 	}
+	if request.AcceptsPayloads && collected.size >= minEncodedPageSize {
+		response.Payloads, err = collected.getPayloads(low, high)
+		return response, err
+	}
+	response.Messages = make([][]byte, 0, high-low)
 	for _, commit := range collected.commits {
 		messages, err := commit.DecodeMessages()
 		if err != nil {

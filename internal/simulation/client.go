@@ -10,6 +10,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/backend"
 	"github.com/qcommit/qcommit/internal/history"
+	"github.com/qcommit/qcommit/internal/payload"
 	"github.com/qcommit/qcommit/internal/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -127,7 +128,14 @@ func callMachine[T any](w *world, m *machine, timeout time.Duration, method func
 
 func (c *client) readSession(request *pb.ReadRequest, attemptLimit int) (*pb.ReadResponse, error) {
 	return callBackend(c, backend.HashSessionID(request.SessionId), attemptLimit, c.timeout+time.Duration(request.WaitMs)*time.Millisecond,
-		func(ctx context.Context, b backend.Backend) (*pb.ReadResponse, error) { return b.Read(ctx, request) },
+		func(ctx context.Context, b backend.Backend) (*pb.ReadResponse, error) {
+			response, err := b.Read(ctx, request)
+			if len(response.GetPayloads()) > 0 {
+				c.countEvent("read of payloads")
+				response.Messages, err = payload.DecodeAll(response.Payloads)
+			}
+			return response, err
+		},
 		func(call history.Call, response *pb.ReadResponse, err error) history.Operation {
 			waited := time.Duration(call.ReturnTime - call.CallTime)
 			if err == nil && request.AfterVersion != nil && response.Version == *request.AfterVersion && waited.Milliseconds() < int64(request.WaitMs) {

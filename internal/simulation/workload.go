@@ -161,7 +161,7 @@ func (w *world) drawMessages(count int) (messages [][]byte) {
 }
 
 func (w *world) drawReadRequest(chosen *session) *pb.ReadRequest {
-	request := &pb.ReadRequest{SessionId: chosen.id}
+	request := &pb.ReadRequest{SessionId: chosen.id, AcceptsPayloads: w.random.drawChance(0.5)}
 	switch w.random.IntN(4) {
 	case 0:
 		request.FromIndex = new(w.drawIndex(chosen))

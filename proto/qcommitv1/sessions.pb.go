@@ -388,9 +388,11 @@ type ReadRequest struct {
 	WaitMs       uint32  `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// If nonzero, a page that takes more bytes of memory fails with TOO_LARGE and required_size, and
 	// is not transferred.
-	SizeLimit     uint32 `protobuf:"varint,7,opt,name=size_limit,json=sizeLimit,proto3" json:"size_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SizeLimit uint32 `protobuf:"varint,7,opt,name=size_limit,json=sizeLimit,proto3" json:"size_limit,omitempty"`
+	// Allows the node to answer with payloads instead of messages. The Go SDK sets it.
+	AcceptsPayloads bool `protobuf:"varint,8,opt,name=accepts_payloads,json=acceptsPayloads,proto3" json:"accepts_payloads,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -472,6 +474,13 @@ func (x *ReadRequest) GetSizeLimit() uint32 {
 	return 0
 }
 
+func (x *ReadRequest) GetAcceptsPayloads() bool {
+	if x != nil {
+		return x.AcceptsPayloads
+	}
+	return false
+}
+
 type ReadResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Messages   [][]byte               `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
@@ -481,8 +490,10 @@ type ReadResponse struct {
 	HasMore    bool                   `protobuf:"varint,5,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// The version that created or last truncated the session. Pages with equal values belong to one history.
 	RewriteVersion uint64 `protobuf:"varint,6,opt,name=rewrite_version,json=rewriteVersion,proto3" json:"rewrite_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The messages in the stored payload encoding, in order, instead of the messages field.
+	Payloads      [][]byte `protobuf:"bytes,7,rep,name=payloads,proto3" json:"payloads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -555,6 +566,13 @@ func (x *ReadResponse) GetRewriteVersion() uint64 {
 		return x.RewriteVersion
 	}
 	return 0
+}
+
+func (x *ReadResponse) GetPayloads() [][]byte {
+	if x != nil {
+		return x.Payloads
+	}
+	return nil
 }
 
 type StatRequest struct {
@@ -1813,7 +1831,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01B\x13\n" +
 	"\x11_expected_version\"*\n" +
 	"\x0eDeleteResponse\x12\x18\n" +
-	"\adeleted\x18\x01 \x01(\bR\adeleted\"\x9c\x02\n" +
+	"\adeleted\x18\x01 \x01(\bR\adeleted\"\xc7\x02\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\x12\"\n" +
@@ -1825,10 +1843,11 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\rafter_version\x18\x05 \x01(\x04H\x02R\fafterVersion\x88\x01\x01\x12\x17\n" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\x1d\n" +
 	"\n" +
-	"size_limit\x18\a \x01(\rR\tsizeLimitB\r\n" +
+	"size_limit\x18\a \x01(\rR\tsizeLimit\x12)\n" +
+	"\x10accepts_payloads\x18\b \x01(\bR\x0facceptsPayloadsB\r\n" +
 	"\v_from_indexB\r\n" +
 	"\v_last_countB\x10\n" +
-	"\x0e_after_version\"\xc8\x01\n" +
+	"\x0e_after_version\"\xe4\x01\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bmessages\x18\x01 \x03(\fR\bmessages\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -1837,7 +1856,8 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"next_index\x18\x03 \x01(\x04R\tnextIndex\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x19\n" +
 	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12'\n" +
-	"\x0frewrite_version\x18\x06 \x01(\x04R\x0erewriteVersion\",\n" +
+	"\x0frewrite_version\x18\x06 \x01(\x04R\x0erewriteVersion\x12\x1a\n" +
+	"\bpayloads\x18\a \x03(\fR\bpayloads\",\n" +
 	"\vStatRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\"\xa3\x01\n" +

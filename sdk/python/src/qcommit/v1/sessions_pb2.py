@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x19qcommit/v1/sessions.proto\x12\nqcommit.v1\"\xe5\x01\n\rCommitRequest\x12\x12\n\nsession_id\x18\x01 \x01(\t\x12\x10\n\x08messages\x18\x02 \x03(\x0c\x12\x11\n\tcommit_id\x18\x03 \x01(\t\x12\x1d\n\x10\x65xpected_version\x18\x04 \x01(\x04H\x00\x88\x01\x01\x12\x1a\n\rtruncate_from\x18\x05 \x01(\x04H\x01\x88\x01\x01\x12\x18\n\x0btrim_before\x18\x06 \x01(\x04H\x02\x88\x01\x01\x12\x0f\n\x07payload\x18\x07 \x01(\x0c\x42\x13\n\x11_expected_versionB\x10\n\x0e_truncate_fromB\x0e\n\x0c_trim_before\"_\n\x0e\x43ommitResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x13\n\x0b\x66irst_index\x18\x02 \x01(\x04\x12\x12\n\nnext_index\x18\x03 \x01(\x04\x12\x13\n\x0b\x63ommit_time\x18\x04 \x01(\x03\"j\n\rDeleteRequest\x12\x12\n\nsession_id\x18\x01 \x01(\t\x12\x11\n\tcommit_id\x18\x02 \x01(\t\x12\x1d\n\x10\x65xpected_version\x18\x03 \x01(\x04H\x00\x88\x01\x01\x42\x13\n\x11_expected_version\"!\n\x0e\x44\x65leteResponse\x12\x0f\n\x07\x64\x65leted\x18\x01 \x01(\x08\"\xd3\x01\n\x0bReadRequest\x12\x12\n\nsession_id\x18\x01 \x01(\t\x12\x17\n\nfrom_index\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\x17\n\nlast_count\x18\x03 \x01(\x04H\x01\x88\x01\x01\x12\r\n\x05limit\x18\x04 \x01(\x04\x12\x1a\n\rafter_version\x18\x05 \x01(\x04H\x02\x88\x01\x01\x12\x0f\n\x07wait_ms\x18\x06 \x01(\r\x12\x12\n\nsize_limit\x18\x07 \x01(\rB\r\n\x0b_from_indexB\r\n\x0b_last_countB\x10\n\x0e_after_version\"\x85\x01\n\x0cReadResponse\x12\x10\n\x08messages\x18\x01 \x03(\x0c\x12\x13\n\x0b\x66irst_index\x18\x02 \x01(\x04\x12\x12\n\nnext_index\x18\x03 \x01(\x04\x12\x0f\n\x07version\x18\x04 \x01(\x04\x12\x10\n\x08has_more\x18\x05 \x01(\x08\x12\x17\n\x0frewrite_version\x18\x06 \x01(\x04\"!\n\x0bStatRequest\x12\x12\n\nsession_id\x18\x01 \x01(\t\"n\n\x0cStatResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x13\n\x0b\x66irst_index\x18\x02 \x01(\x04\x12\x12\n\nnext_index\x18\x03 \x01(\x04\x12\x13\n\x0bupdate_time\x18\x04 \x01(\x03\x12\x0f\n\x07\x66lushed\x18\x05 \x01(\x08\"<\n\x0bListRequest\x12\x0e\n\x06prefix\x18\x01 \x01(\t\x12\x0e\n\x06\x63ursor\x18\x02 \x01(\t\x12\r\n\x05limit\x18\x03 \x01(\r\"J\n\x0eSessionSummary\x12\x12\n\nsession_id\x18\x01 \x01(\t\x12\x0f\n\x07version\x18\x02 \x01(\x04\x12\x13\n\x0bupdate_time\x18\x03 \x01(\x03\"L\n\x0cListResponse\x12,\n\x08sessions\x18\x01 \x03(\x0b\x32\x1a.qcommit.v1.SessionSummary\x12\x0e\n\x06\x63ursor\x18\x02 \x01(\t\"\"\n\x0c\x46lushRequest\x12\x12\n\nsession_id\x18\x01 \x01(\t\"\x0f\n\rFlushResponse\"c\n\x14ListPartitionRequest\x12\x12\n\nfirst_hash\x18\x01 \x01(\x06\x12\x0e\n\x06prefix\x18\x02 \x01(\t\x12\x18\n\x10\x61\x66ter_session_id\x18\x03 \x01(\t\x12\r\n\x05limit\x18\x04 \x01(\r\"j\n\x15ListPartitionResponse\x12,\n\x08sessions\x18\x01 \x03(\x0b\x32\x1a.qcommit.v1.SessionSummary\x12\x10\n\x08has_more\x18\x02 \x01(\x08\x12\x11\n\tlast_hash\x18\x03 \x01(\x06\"+\n\x15\x46lushPartitionRequest\x12\x12\n\nfirst_hash\x18\x01 \x01(\x06\"+\n\x16\x46lushPartitionResponse\x12\x11\n\tlast_hash\x18\x01 \x01(\x06\"\xaf\x02\n\x07Request\x12\n\n\x02id\x18\x01 \x01(\x04\x12)\n\x06\x63ommit\x18\x02 \x01(\x0b\x32\x19.qcommit.v1.CommitRequest\x12)\n\x06\x64\x65lete\x18\x03 \x01(\x0b\x32\x19.qcommit.v1.DeleteRequest\x12%\n\x04read\x18\x04 \x01(\x0b\x32\x17.qcommit.v1.ReadRequest\x12%\n\x04stat\x18\x05 \x01(\x0b\x32\x17.qcommit.v1.StatRequest\x12\x38\n\x0elist_partition\x18\x06 \x01(\x0b\x32 .qcommit.v1.ListPartitionRequest\x12:\n\x0f\x66lush_partition\x18\x07 \x01(\x0b\x32!.qcommit.v1.FlushPartitionRequest\"H\n\x0cRequestBatch\x12%\n\x08requests\x18\x01 \x03(\x0b\x32\x13.qcommit.v1.Request\x12\x11\n\tclient_id\x18\x02 \x01(\x06\"\xd8\x02\n\x08Response\x12\n\n\x02id\x18\x01 \x01(\x04\x12*\n\x06\x63ommit\x18\x02 \x01(\x0b\x32\x1a.qcommit.v1.CommitResponse\x12*\n\x06\x64\x65lete\x18\x03 \x01(\x0b\x32\x1a.qcommit.v1.DeleteResponse\x12&\n\x04read\x18\x04 \x01(\x0b\x32\x18.qcommit.v1.ReadResponse\x12&\n\x04stat\x18\x05 \x01(\x0b\x32\x18.qcommit.v1.StatResponse\x12\x39\n\x0elist_partition\x18\x06 \x01(\x0b\x32!.qcommit.v1.ListPartitionResponse\x12;\n\x0f\x66lush_partition\x18\x07 \x01(\x0b\x32\".qcommit.v1.FlushPartitionResponse\x12 \n\x05\x65rror\x18\x08 \x01(\x0b\x32\x11.qcommit.v1.Error\"y\n\nReplicaAck\x12\x11\n\tpartition\x18\x01 \x01(\x06\x12\x0c\n\x04term\x18\x02 \x01(\x04\x12\r\n\x05index\x18\x03 \x01(\x04\x12\x12\n\nreplica_id\x18\x04 \x01(\x06\x12\'\n\tresponses\x18\x05 \x03(\x0b\x32\x14.qcommit.v1.Response\"f\n\rResponseBatch\x12\'\n\tresponses\x18\x01 \x03(\x0b\x32\x14.qcommit.v1.Response\x12,\n\x0creplica_acks\x18\x02 \x03(\x0b\x32\x16.qcommit.v1.ReplicaAck\"\xbb\x01\n\x05\x45rror\x12#\n\x04\x63ode\x18\x01 \x01(\x0e\x32\x15.qcommit.v1.ErrorCode\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x16\n\x0eretry_after_ms\x18\x03 \x01(\r\x12\x17\n\x0f\x63urrent_version\x18\x04 \x01(\x04\x12 \n\x05route\x18\x05 \x01(\x0b\x32\x11.qcommit.v1.Route\x12\x12\n\nis_expired\x18\x06 \x01(\x08\x12\x15\n\rrequired_size\x18\x07 \x01(\r\"\x12\n\x10GetRoutesRequest\"Y\n\x05Route\x12\x12\n\nfirst_hash\x18\x01 \x01(\x06\x12\x11\n\tlast_hash\x18\x02 \x01(\x06\x12\x11\n\taddresses\x18\x03 \x03(\t\x12\x16\n\x0eleader_address\x18\x04 \x01(\t\"+\n\x06Routes\x12!\n\x06routes\x18\x01 \x03(\x0b\x32\x11.qcommit.v1.Route*\x95\x03\n\tErrorCode\x12\x1a\n\x16\x45RROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n\x1b\x45RROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x18\n\x14\x45RROR_CODE_TOO_LARGE\x10\x02\x12\x1e\n\x1a\x45RROR_CODE_UNAUTHENTICATED\x10\x03\x12 \n\x1c\x45RROR_CODE_PERMISSION_DENIED\x10\x04\x12\x18\n\x14\x45RROR_CODE_NOT_FOUND\x10\x05\x12\x1f\n\x1b\x45RROR_CODE_VERSION_CONFLICT\x10\x06\x12\x1f\n\x1b\x45RROR_CODE_COMMIT_ID_REUSED\x10\x07\x12\x1a\n\x16\x45RROR_CODE_BUFFER_FULL\x10\x08\x12\x1a\n\x16\x45RROR_CODE_UNAVAILABLE\x10\t\x12 \n\x1c\x45RROR_CODE_STORE_UNAVAILABLE\x10\n\x12\x1e\n\x1a\x45RROR_CODE_OUTCOME_UNKNOWN\x10\x0b\x12\x19\n\x15\x45RROR_CODE_NOT_LEADER\x10\x0c\x32\xfd\x03\n\x08Sessions\x12\x41\n\x06Stream\x12\x18.qcommit.v1.RequestBatch\x1a\x19.qcommit.v1.ResponseBatch(\x01\x30\x01\x12?\n\x06\x43ommit\x12\x19.qcommit.v1.CommitRequest\x1a\x1a.qcommit.v1.CommitResponse\x12?\n\x06\x44\x65lete\x12\x19.qcommit.v1.DeleteRequest\x1a\x1a.qcommit.v1.DeleteResponse\x12\x39\n\x04Read\x12\x17.qcommit.v1.ReadRequest\x1a\x18.qcommit.v1.ReadResponse\x12\x39\n\x04Stat\x12\x17.qcommit.v1.StatRequest\x1a\x18.qcommit.v1.StatResponse\x12\x39\n\x04List\x12\x17.qcommit.v1.ListRequest\x1a\x18.qcommit.v1.ListResponse\x12<\n\x05\x46lush\x12\x18.qcommit.v1.FlushRequest\x1a\x19.qcommit.v1.FlushResponse\x12=\n\tGetRoutes\x12\x1c.qcommit.v1.GetRoutesRequest\x1a\x12.qcommit.v1.RoutesB,Z*github.com/qcommit/qcommit/proto/qcommitv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x19qcommit/v1/sessions.proto\x12\nqcommit.v1\"\xe5\x01\n\rCommitRequest\x12\x12\n\nsession_id\x18\x01 \x01(\t\x12\x10\n\x08messages\x18\x02 \x03(\x0c\x12\x11\n\tcommit_id\x18\x03 \x01(\t\x12\x1d\n\x10\x65xpected_version\x18\x04 \x01(\x04H\x00\x88\x01\x01\x12\x1a\n\rtruncate_from\x18\x05 \x01(\x04H\x01\x88\x01\x01\x12\x18\n\x0btrim_before\x18\x06 \x01(\x04H\x02\x88\x01\x01\x12\x0f\n\x07payload\x18\x07 \x01(\x0c\x42\x13\n\x11_expected_versionB\x10\n\x0e_truncate_fromB\x0e\n\x0c_trim_before\"_\n\x0e\x43ommitResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x13\n\x0b\x66irst_index\x18\x02 \x01(\x04\x12\x12\n\nnext_index\x18\x03 \x01(\x04\x12\x13\n\x0b\x63ommit_time\x18\x04 \x01(\x03\"j\n\rDeleteRequest\x12\x12\n\nsession_id\x18\x01 \x01(\t\x12\x11\n\tcommit_id\x18\x02 \x01(\t\x12\x1d\n\x10\x65xpected_version\x18\x03 \x01(\x04H\x00\x88\x01\x01\x42\x13\n\x11_expected_version\"!\n\x0e\x44\x65leteResponse\x12\x0f\n\x07\x64\x65leted\x18\x01 \x01(\x08\"\xed\x01\n\x0bReadRequest\x12\x12\n\nsession_id\x18\x01 \x01(\t\x12\x17\n\nfrom_index\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\x17\n\nlast_count\x18\x03 \x01(\x04H\x01\x88\x01\x01\x12\r\n\x05limit\x18\x04 \x01(\x04\x12\x1a\n\rafter_version\x18\x05 \x01(\x04H\x02\x88\x01\x01\x12\x0f\n\x07wait_ms\x18\x06 \x01(\r\x12\x12\n\nsize_limit\x18\x07 \x01(\r\x12\x18\n\x10\x61\x63\x63\x65pts_payloads\x18\x08 \x01(\x08\x42\r\n\x0b_from_indexB\r\n\x0b_last_countB\x10\n\x0e_after_version\"\x97\x01\n\x0cReadResponse\x12\x10\n\x08messages\x18\x01 \x03(\x0c\x12\x13\n\x0b\x66irst_index\x18\x02 \x01(\x04\x12\x12\n\nnext_index\x18\x03 \x01(\x04\x12\x0f\n\x07version\x18\x04 \x01(\x04\x12\x10\n\x08has_more\x18\x05 \x01(\x08\x12\x17\n\x0frewrite_version\x18\x06 \x01(\x04\x12\x10\n\x08payloads\x18\x07 \x03(\x0c\"!\n\x0bStatRequest\x12\x12\n\nsession_id\x18\x01 \x01(\t\"n\n\x0cStatResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x13\n\x0b\x66irst_index\x18\x02 \x01(\x04\x12\x12\n\nnext_index\x18\x03 \x01(\x04\x12\x13\n\x0bupdate_time\x18\x04 \x01(\x03\x12\x0f\n\x07\x66lushed\x18\x05 \x01(\x08\"<\n\x0bListRequest\x12\x0e\n\x06prefix\x18\x01 \x01(\t\x12\x0e\n\x06\x63ursor\x18\x02 \x01(\t\x12\r\n\x05limit\x18\x03 \x01(\r\"J\n\x0eSessionSummary\x12\x12\n\nsession_id\x18\x01 \x01(\t\x12\x0f\n\x07version\x18\x02 \x01(\x04\x12\x13\n\x0bupdate_time\x18\x03 \x01(\x03\"L\n\x0cListResponse\x12,\n\x08sessions\x18\x01 \x03(\x0b\x32\x1a.qcommit.v1.SessionSummary\x12\x0e\n\x06\x63ursor\x18\x02 \x01(\t\"\"\n\x0c\x46lushRequest\x12\x12\n\nsession_id\x18\x01 \x01(\t\"\x0f\n\rFlushResponse\"c\n\x14ListPartitionRequest\x12\x12\n\nfirst_hash\x18\x01 \x01(\x06\x12\x0e\n\x06prefix\x18\x02 \x01(\t\x12\x18\n\x10\x61\x66ter_session_id\x18\x03 \x01(\t\x12\r\n\x05limit\x18\x04 \x01(\r\"j\n\x15ListPartitionResponse\x12,\n\x08sessions\x18\x01 \x03(\x0b\x32\x1a.qcommit.v1.SessionSummary\x12\x10\n\x08has_more\x18\x02 \x01(\x08\x12\x11\n\tlast_hash\x18\x03 \x01(\x06\"+\n\x15\x46lushPartitionRequest\x12\x12\n\nfirst_hash\x18\x01 \x01(\x06\"+\n\x16\x46lushPartitionResponse\x12\x11\n\tlast_hash\x18\x01 \x01(\x06\"\xaf\x02\n\x07Request\x12\n\n\x02id\x18\x01 \x01(\x04\x12)\n\x06\x63ommit\x18\x02 \x01(\x0b\x32\x19.qcommit.v1.CommitRequest\x12)\n\x06\x64\x65lete\x18\x03 \x01(\x0b\x32\x19.qcommit.v1.DeleteRequest\x12%\n\x04read\x18\x04 \x01(\x0b\x32\x17.qcommit.v1.ReadRequest\x12%\n\x04stat\x18\x05 \x01(\x0b\x32\x17.qcommit.v1.StatRequest\x12\x38\n\x0elist_partition\x18\x06 \x01(\x0b\x32 .qcommit.v1.ListPartitionRequest\x12:\n\x0f\x66lush_partition\x18\x07 \x01(\x0b\x32!.qcommit.v1.FlushPartitionRequest\"H\n\x0cRequestBatch\x12%\n\x08requests\x18\x01 \x03(\x0b\x32\x13.qcommit.v1.Request\x12\x11\n\tclient_id\x18\x02 \x01(\x06\"\xd8\x02\n\x08Response\x12\n\n\x02id\x18\x01 \x01(\x04\x12*\n\x06\x63ommit\x18\x02 \x01(\x0b\x32\x1a.qcommit.v1.CommitResponse\x12*\n\x06\x64\x65lete\x18\x03 \x01(\x0b\x32\x1a.qcommit.v1.DeleteResponse\x12&\n\x04read\x18\x04 \x01(\x0b\x32\x18.qcommit.v1.ReadResponse\x12&\n\x04stat\x18\x05 \x01(\x0b\x32\x18.qcommit.v1.StatResponse\x12\x39\n\x0elist_partition\x18\x06 \x01(\x0b\x32!.qcommit.v1.ListPartitionResponse\x12;\n\x0f\x66lush_partition\x18\x07 \x01(\x0b\x32\".qcommit.v1.FlushPartitionResponse\x12 \n\x05\x65rror\x18\x08 \x01(\x0b\x32\x11.qcommit.v1.Error\"y\n\nReplicaAck\x12\x11\n\tpartition\x18\x01 \x01(\x06\x12\x0c\n\x04term\x18\x02 \x01(\x04\x12\r\n\x05index\x18\x03 \x01(\x04\x12\x12\n\nreplica_id\x18\x04 \x01(\x06\x12\'\n\tresponses\x18\x05 \x03(\x0b\x32\x14.qcommit.v1.Response\"f\n\rResponseBatch\x12\'\n\tresponses\x18\x01 \x03(\x0b\x32\x14.qcommit.v1.Response\x12,\n\x0creplica_acks\x18\x02 \x03(\x0b\x32\x16.qcommit.v1.ReplicaAck\"\xbb\x01\n\x05\x45rror\x12#\n\x04\x63ode\x18\x01 \x01(\x0e\x32\x15.qcommit.v1.ErrorCode\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x16\n\x0eretry_after_ms\x18\x03 \x01(\r\x12\x17\n\x0f\x63urrent_version\x18\x04 \x01(\x04\x12 \n\x05route\x18\x05 \x01(\x0b\x32\x11.qcommit.v1.Route\x12\x12\n\nis_expired\x18\x06 \x01(\x08\x12\x15\n\rrequired_size\x18\x07 \x01(\r\"\x12\n\x10GetRoutesRequest\"Y\n\x05Route\x12\x12\n\nfirst_hash\x18\x01 \x01(\x06\x12\x11\n\tlast_hash\x18\x02 \x01(\x06\x12\x11\n\taddresses\x18\x03 \x03(\t\x12\x16\n\x0eleader_address\x18\x04 \x01(\t\"+\n\x06Routes\x12!\n\x06routes\x18\x01 \x03(\x0b\x32\x11.qcommit.v1.Route*\x95\x03\n\tErrorCode\x12\x1a\n\x16\x45RROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n\x1b\x45RROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x18\n\x14\x45RROR_CODE_TOO_LARGE\x10\x02\x12\x1e\n\x1a\x45RROR_CODE_UNAUTHENTICATED\x10\x03\x12 \n\x1c\x45RROR_CODE_PERMISSION_DENIED\x10\x04\x12\x18\n\x14\x45RROR_CODE_NOT_FOUND\x10\x05\x12\x1f\n\x1b\x45RROR_CODE_VERSION_CONFLICT\x10\x06\x12\x1f\n\x1b\x45RROR_CODE_COMMIT_ID_REUSED\x10\x07\x12\x1a\n\x16\x45RROR_CODE_BUFFER_FULL\x10\x08\x12\x1a\n\x16\x45RROR_CODE_UNAVAILABLE\x10\t\x12 \n\x1c\x45RROR_CODE_STORE_UNAVAILABLE\x10\n\x12\x1e\n\x1a\x45RROR_CODE_OUTCOME_UNKNOWN\x10\x0b\x12\x19\n\x15\x45RROR_CODE_NOT_LEADER\x10\x0c\x32\xfd\x03\n\x08Sessions\x12\x41\n\x06Stream\x12\x18.qcommit.v1.RequestBatch\x1a\x19.qcommit.v1.ResponseBatch(\x01\x30\x01\x12?\n\x06\x43ommit\x12\x19.qcommit.v1.CommitRequest\x1a\x1a.qcommit.v1.CommitResponse\x12?\n\x06\x44\x65lete\x12\x19.qcommit.v1.DeleteRequest\x1a\x1a.qcommit.v1.DeleteResponse\x12\x39\n\x04Read\x12\x17.qcommit.v1.ReadRequest\x1a\x18.qcommit.v1.ReadResponse\x12\x39\n\x04Stat\x12\x17.qcommit.v1.StatRequest\x1a\x18.qcommit.v1.StatResponse\x12\x39\n\x04List\x12\x17.qcommit.v1.ListRequest\x1a\x18.qcommit.v1.ListResponse\x12<\n\x05\x46lush\x12\x18.qcommit.v1.FlushRequest\x1a\x19.qcommit.v1.FlushResponse\x12=\n\tGetRoutes\x12\x1c.qcommit.v1.GetRoutesRequest\x1a\x12.qcommit.v1.RoutesB,Z*github.com/qcommit/qcommit/proto/qcommitv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -32,8 +32,8 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'qcommit.v1.sessions_pb2', _
 if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'Z*github.com/qcommit/qcommit/proto/qcommitv1'
-  _globals['_ERRORCODE']._serialized_start=2879
-  _globals['_ERRORCODE']._serialized_end=3284
+  _globals['_ERRORCODE']._serialized_start=2923
+  _globals['_ERRORCODE']._serialized_end=3328
   _globals['_COMMITREQUEST']._serialized_start=42
   _globals['_COMMITREQUEST']._serialized_end=271
   _globals['_COMMITRESPONSE']._serialized_start=273
@@ -43,49 +43,49 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_DELETERESPONSE']._serialized_start=478
   _globals['_DELETERESPONSE']._serialized_end=511
   _globals['_READREQUEST']._serialized_start=514
-  _globals['_READREQUEST']._serialized_end=725
-  _globals['_READRESPONSE']._serialized_start=728
-  _globals['_READRESPONSE']._serialized_end=861
-  _globals['_STATREQUEST']._serialized_start=863
-  _globals['_STATREQUEST']._serialized_end=896
-  _globals['_STATRESPONSE']._serialized_start=898
-  _globals['_STATRESPONSE']._serialized_end=1008
-  _globals['_LISTREQUEST']._serialized_start=1010
-  _globals['_LISTREQUEST']._serialized_end=1070
-  _globals['_SESSIONSUMMARY']._serialized_start=1072
-  _globals['_SESSIONSUMMARY']._serialized_end=1146
-  _globals['_LISTRESPONSE']._serialized_start=1148
-  _globals['_LISTRESPONSE']._serialized_end=1224
-  _globals['_FLUSHREQUEST']._serialized_start=1226
-  _globals['_FLUSHREQUEST']._serialized_end=1260
-  _globals['_FLUSHRESPONSE']._serialized_start=1262
-  _globals['_FLUSHRESPONSE']._serialized_end=1277
-  _globals['_LISTPARTITIONREQUEST']._serialized_start=1279
-  _globals['_LISTPARTITIONREQUEST']._serialized_end=1378
-  _globals['_LISTPARTITIONRESPONSE']._serialized_start=1380
-  _globals['_LISTPARTITIONRESPONSE']._serialized_end=1486
-  _globals['_FLUSHPARTITIONREQUEST']._serialized_start=1488
-  _globals['_FLUSHPARTITIONREQUEST']._serialized_end=1531
-  _globals['_FLUSHPARTITIONRESPONSE']._serialized_start=1533
-  _globals['_FLUSHPARTITIONRESPONSE']._serialized_end=1576
-  _globals['_REQUEST']._serialized_start=1579
-  _globals['_REQUEST']._serialized_end=1882
-  _globals['_REQUESTBATCH']._serialized_start=1884
-  _globals['_REQUESTBATCH']._serialized_end=1956
-  _globals['_RESPONSE']._serialized_start=1959
-  _globals['_RESPONSE']._serialized_end=2303
-  _globals['_REPLICAACK']._serialized_start=2305
-  _globals['_REPLICAACK']._serialized_end=2426
-  _globals['_RESPONSEBATCH']._serialized_start=2428
-  _globals['_RESPONSEBATCH']._serialized_end=2530
-  _globals['_ERROR']._serialized_start=2533
-  _globals['_ERROR']._serialized_end=2720
-  _globals['_GETROUTESREQUEST']._serialized_start=2722
-  _globals['_GETROUTESREQUEST']._serialized_end=2740
-  _globals['_ROUTE']._serialized_start=2742
-  _globals['_ROUTE']._serialized_end=2831
-  _globals['_ROUTES']._serialized_start=2833
-  _globals['_ROUTES']._serialized_end=2876
-  _globals['_SESSIONS']._serialized_start=3287
-  _globals['_SESSIONS']._serialized_end=3796
+  _globals['_READREQUEST']._serialized_end=751
+  _globals['_READRESPONSE']._serialized_start=754
+  _globals['_READRESPONSE']._serialized_end=905
+  _globals['_STATREQUEST']._serialized_start=907
+  _globals['_STATREQUEST']._serialized_end=940
+  _globals['_STATRESPONSE']._serialized_start=942
+  _globals['_STATRESPONSE']._serialized_end=1052
+  _globals['_LISTREQUEST']._serialized_start=1054
+  _globals['_LISTREQUEST']._serialized_end=1114
+  _globals['_SESSIONSUMMARY']._serialized_start=1116
+  _globals['_SESSIONSUMMARY']._serialized_end=1190
+  _globals['_LISTRESPONSE']._serialized_start=1192
+  _globals['_LISTRESPONSE']._serialized_end=1268
+  _globals['_FLUSHREQUEST']._serialized_start=1270
+  _globals['_FLUSHREQUEST']._serialized_end=1304
+  _globals['_FLUSHRESPONSE']._serialized_start=1306
+  _globals['_FLUSHRESPONSE']._serialized_end=1321
+  _globals['_LISTPARTITIONREQUEST']._serialized_start=1323
+  _globals['_LISTPARTITIONREQUEST']._serialized_end=1422
+  _globals['_LISTPARTITIONRESPONSE']._serialized_start=1424
+  _globals['_LISTPARTITIONRESPONSE']._serialized_end=1530
+  _globals['_FLUSHPARTITIONREQUEST']._serialized_start=1532
+  _globals['_FLUSHPARTITIONREQUEST']._serialized_end=1575
+  _globals['_FLUSHPARTITIONRESPONSE']._serialized_start=1577
+  _globals['_FLUSHPARTITIONRESPONSE']._serialized_end=1620
+  _globals['_REQUEST']._serialized_start=1623
+  _globals['_REQUEST']._serialized_end=1926
+  _globals['_REQUESTBATCH']._serialized_start=1928
+  _globals['_REQUESTBATCH']._serialized_end=2000
+  _globals['_RESPONSE']._serialized_start=2003
+  _globals['_RESPONSE']._serialized_end=2347
+  _globals['_REPLICAACK']._serialized_start=2349
+  _globals['_REPLICAACK']._serialized_end=2470
+  _globals['_RESPONSEBATCH']._serialized_start=2472
+  _globals['_RESPONSEBATCH']._serialized_end=2574
+  _globals['_ERROR']._serialized_start=2577
+  _globals['_ERROR']._serialized_end=2764
+  _globals['_GETROUTESREQUEST']._serialized_start=2766
+  _globals['_GETROUTESREQUEST']._serialized_end=2784
+  _globals['_ROUTE']._serialized_start=2786
+  _globals['_ROUTE']._serialized_end=2875
+  _globals['_ROUTES']._serialized_start=2877
+  _globals['_ROUTES']._serialized_end=2920
+  _globals['_SESSIONS']._serialized_start=3331
+  _globals['_SESSIONS']._serialized_end=3840
 # @@protoc_insertion_point(module_scope)

@@ -83,7 +83,7 @@ class DeleteResponse(_message.Message):
     def __init__(self, deleted: _Optional[bool] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("session_id", "from_index", "last_count", "limit", "after_version", "wait_ms", "size_limit")
+    __slots__ = ("session_id", "from_index", "last_count", "limit", "after_version", "wait_ms", "size_limit", "accepts_payloads")
     SESSION_ID_FIELD_NUMBER: _ClassVar[int]
     FROM_INDEX_FIELD_NUMBER: _ClassVar[int]
     LAST_COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -91,6 +91,7 @@ class ReadRequest(_message.Message):
     AFTER_VERSION_FIELD_NUMBER: _ClassVar[int]
     WAIT_MS_FIELD_NUMBER: _ClassVar[int]
     SIZE_LIMIT_FIELD_NUMBER: _ClassVar[int]
+    ACCEPTS_PAYLOADS_FIELD_NUMBER: _ClassVar[int]
     session_id: str
     from_index: int
     last_count: int
@@ -98,23 +99,26 @@ class ReadRequest(_message.Message):
     after_version: int
     wait_ms: int
     size_limit: int
-    def __init__(self, session_id: _Optional[str] = ..., from_index: _Optional[int] = ..., last_count: _Optional[int] = ..., limit: _Optional[int] = ..., after_version: _Optional[int] = ..., wait_ms: _Optional[int] = ..., size_limit: _Optional[int] = ...) -> None: ...
+    accepts_payloads: bool
+    def __init__(self, session_id: _Optional[str] = ..., from_index: _Optional[int] = ..., last_count: _Optional[int] = ..., limit: _Optional[int] = ..., after_version: _Optional[int] = ..., wait_ms: _Optional[int] = ..., size_limit: _Optional[int] = ..., accepts_payloads: _Optional[bool] = ...) -> None: ...
 
 class ReadResponse(_message.Message):
-    __slots__ = ("messages", "first_index", "next_index", "version", "has_more", "rewrite_version")
+    __slots__ = ("messages", "first_index", "next_index", "version", "has_more", "rewrite_version", "payloads")
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
     FIRST_INDEX_FIELD_NUMBER: _ClassVar[int]
     NEXT_INDEX_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     HAS_MORE_FIELD_NUMBER: _ClassVar[int]
     REWRITE_VERSION_FIELD_NUMBER: _ClassVar[int]
+    PAYLOADS_FIELD_NUMBER: _ClassVar[int]
     messages: _containers.RepeatedScalarFieldContainer[bytes]
     first_index: int
     next_index: int
     version: int
     has_more: bool
     rewrite_version: int
-    def __init__(self, messages: _Optional[_Iterable[bytes]] = ..., first_index: _Optional[int] = ..., next_index: _Optional[int] = ..., version: _Optional[int] = ..., has_more: _Optional[bool] = ..., rewrite_version: _Optional[int] = ...) -> None: ...
+    payloads: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, messages: _Optional[_Iterable[bytes]] = ..., first_index: _Optional[int] = ..., next_index: _Optional[int] = ..., version: _Optional[int] = ..., has_more: _Optional[bool] = ..., rewrite_version: _Optional[int] = ..., payloads: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
 class StatRequest(_message.Message):
     __slots__ = ("session_id",)

@@ -88,6 +88,8 @@ export interface ReadRequest {
    * is not transferred.
    */
   sizeLimit: number;
+  /** Allows the node to answer with payloads instead of messages. The Go SDK sets it. */
+  acceptsPayloads: boolean;
 }
 
 export interface ReadResponse {
@@ -98,6 +100,8 @@ export interface ReadResponse {
   hasMore: boolean;
   /** The version that created or last truncated the session. Pages with equal values belong to one history. */
   rewriteVersion: bigint;
+  /** The messages in the stored payload encoding, in order, instead of the messages field. */
+  payloads: Uint8Array[];
 }
 
 export interface StatRequest {
@@ -594,6 +598,7 @@ function createBaseReadRequest(): ReadRequest {
     afterVersion: undefined,
     waitMs: 0,
     sizeLimit: 0,
+    acceptsPayloads: false,
   };
 }
 
@@ -631,6 +636,9 @@ export const ReadRequest: MessageFns<ReadRequest> = {
     }
     if (message.sizeLimit !== 0) {
       writer.uint32(56).uint32(message.sizeLimit);
+    }
+    if (message.acceptsPayloads !== false) {
+      writer.uint32(64).bool(message.acceptsPayloads);
     }
     return writer;
   },
@@ -704,6 +712,14 @@ export const ReadRequest: MessageFns<ReadRequest> = {
             message.sizeLimit = reader.uint32();
             continue;
           }
+          case 8: {
+            if (tag !== 64) {
+              break;
+            }
+
+            message.acceptsPayloads = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -718,7 +734,7 @@ export const ReadRequest: MessageFns<ReadRequest> = {
 };
 
 function createBaseReadResponse(): ReadResponse {
-  return { messages: [], firstIndex: 0n, nextIndex: 0n, version: 0n, hasMore: false, rewriteVersion: 0n };
+  return { messages: [], firstIndex: 0n, nextIndex: 0n, version: 0n, hasMore: false, rewriteVersion: 0n, payloads: [] };
 }
 
 export const ReadResponse: MessageFns<ReadResponse> = {
@@ -752,6 +768,9 @@ export const ReadResponse: MessageFns<ReadResponse> = {
         throw new globalThis.Error("value provided for field message.rewriteVersion of type uint64 too large");
       }
       writer.uint32(48).uint64(message.rewriteVersion);
+    }
+    for (const v of message.payloads) {
+      writer.uint32(58).bytes(v!);
     }
     return writer;
   },
@@ -815,6 +834,14 @@ export const ReadResponse: MessageFns<ReadResponse> = {
             }
 
             message.rewriteVersion = reader.uint64() as bigint;
+            continue;
+          }
+          case 7: {
+            if (tag !== 58) {
+              break;
+            }
+
+            message.payloads.push(reader.bytes());
             continue;
           }
         }
