@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math"
+
+	"github.com/qcommit/qcommit/internal/bulk"
 )
 
 // A data object is a header followed by extents. An extent is a sequence of commits and a CRC-32C
@@ -16,7 +18,7 @@ func AppendDataHeader(destination []byte) []byte { return appendHeader(destinati
 // AppendCommit appends one commit of an extent.
 func AppendCommit(destination []byte, commit Commit) []byte {
 	destination = appendUvarints(destination, commit.Version, commit.FirstIndex, uint64(commit.MessageCount), uint64(commit.CommitTime))
-	return appendBytes(destination, commit.Payload)
+	return bulk.Append(binary.AppendUvarint(destination, uint64(len(commit.Payload))), commit.Payload)
 }
 
 // FinishExtent appends the checksum of the extent that starts at object[offset].

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"sync"
 
+	"github.com/qcommit/qcommit/internal/bulk"
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
 	"github.com/qcommit/qcommit/internal/payload"
@@ -118,6 +119,8 @@ func (w *runWriter) addCommit(commit format.Commit) error {
 	}
 	if needed := len(w.object) + size; needed > max(smallObjectSize, cap(w.object)) && needed <= targetObjectSize {
 		w.object = append(objectBufferPool.Get().(*[targetObjectSize]byte)[:0], w.object...)
+	} else if needed > targetObjectSize {
+		w.object = bulk.Grow(w.object, size)
 	}
 	if w.isExtentOpen && int64(len(w.object)+size)-w.extents[len(w.extents)-1].Offset > targetExtentSize {
 		w.finishExtent()
