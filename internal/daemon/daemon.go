@@ -124,6 +124,9 @@ func runNode(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go releaseIdleMemory(ctx, releaseInterval, running.Host().IsIdle)
 	return serve(ctx, running, serverOptions, network.ClientListener(), httpListener)
 }
 
