@@ -47,11 +47,15 @@ type maintainer struct {
 	shrinkTime          time.Duration
 	minimumSurplusBytes int64 // since shrinkTime
 	removableBytes      int64
+
+	parkTime             time.Duration
+	minimumUnparkedBytes int64 // since parkTime
+	unneededBytes        int64 // the minimum of the previous parkInterval, less what was parked since
 }
 
 func (l *Log) runMaintenance() error {
 	now := l.options.Runtime.Elapsed()
-	m := &maintainer{Log: l, sampleTime: now, shrinkTime: now}
+	m := &maintainer{Log: l, sampleTime: now, shrinkTime: now, parkTime: now}
 	for !l.isStopped() {
 		madeProgress, err := m.runStep()
 		if err != nil && !errors.Is(err, syscall.ENOSPC) {
@@ -70,6 +74,10 @@ func (m *maintainer) runStep() (madeProgress bool, err error) {
 	}
 	if err := m.measureFreeDiskBytes(); err != nil {
 		return false, err
+	}
+	// After ENOSPC, the removal of a spare below can make room.
+	if isRenamed, err := m.updateParking(); isRenamed || err != nil && !errors.Is(err, syscall.ENOSPC) {
+		return isRenamed, err
 	}
 	erased, err := m.eraseStaleBytes()
 	if err != nil {

@@ -25,6 +25,7 @@ type segment struct {
 	staleEnd  int64
 	staleTime time.Duration
 	isErasing bool // the maintenance task is writing to it, so it cannot become active
+	isParked  bool // recovery may skip its file, so it cannot become active
 }
 
 func (s *segment) hasStaleBytes() bool { return s.offset < s.staleEnd }
@@ -50,6 +51,8 @@ type segmentPool struct {
 	isHeadroomLow   bool
 	allocatedBytes  int64 // cumulative size of the batches
 	isRollRequested bool
+	// isUnparkingRequested is true while a batch on a full disk waits for a parked spare.
+	isUnparkingRequested bool
 }
 
 func newSegmentPool(segmentSize int64) segmentPool {
@@ -84,7 +87,7 @@ func (p *segmentPool) getSurplusSpares() []*segment {
 // findSpare returns the first of candidates with at least size bytes, or nil.
 func findSpare(candidates []*segment, size int64) *segment {
 	for _, candidate := range candidates {
-		if candidate.size >= size && !candidate.isErasing {
+		if candidate.size >= size && !candidate.isErasing && !candidate.isParked {
 			return candidate
 		}
 	}

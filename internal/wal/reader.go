@@ -45,6 +45,10 @@ func countAdjacentLocations(locations []Location) int {
 func (l *Log) appendRecordData(results [][]byte, locations []Location) ([][]byte, error) {
 	l.mutex.Lock()
 	source := l.pool.numbered[locations[0].SegmentNumber]
+	var path string
+	if source != nil {
+		path = source.path
+	}
 	l.mutex.Unlock()
 	if source == nil {
 		return nil, errors.New("the segment is released")
@@ -63,7 +67,7 @@ func (l *Log) appendRecordData(results [][]byte, locations []Location) ([][]byte
 		header, isValid := decodeHeader(stored, l.salt, location.Offset)
 		data := stored[HeaderSize:]
 		if !isValid || header.Location != location || header.dataChecksum != crc32.Checksum(data, castagnoliTable) {
-			return nil, fmt.Errorf("%w: checksum mismatch in %s at offset %d", ErrCorrupt, source.path, location.Offset)
+			return nil, fmt.Errorf("%w: checksum mismatch in %s at offset %d", ErrCorrupt, path, location.Offset)
 		}
 		if 2*dataLength < end-start {
 			data = append([]byte(nil), data...) // small results must not keep a large buffer alive

@@ -84,15 +84,16 @@ func (l *Log) openFiles() error {
 		path := directoryName + "/" + name
 		hasControlFile = hasControlFile || path == controlPath
 		prefix, isSegment := strings.CutSuffix(name, segmentSuffix)
+		prefix, isParked := strings.CutSuffix(prefix, parkedSuffix)
 		fileID, err := strconv.ParseUint(prefix, 10, 64)
-		if !isSegment || err != nil {
+		if isSegment == isParked || err != nil {
 			continue
 		}
 		file, err := filesystem.Open(path, disk.Direct)
 		if err != nil {
 			return err
 		}
-		l.pool.segments = append(l.pool.segments, &segment{path: path, file: file})
+		l.pool.segments = append(l.pool.segments, &segment{path: path, file: file, isParked: isParked})
 		l.pool.lastFileID = max(l.pool.lastFileID, fileID)
 	}
 	if !hasControlFile && len(l.pool.segments) == 0 {
@@ -125,7 +126,10 @@ func (l *Log) scanSegments() (map[*segment][]Header, error) {
 				if scanned.size, err = scanned.file.GetSize(); err != nil {
 					return err
 				}
-				scanned.size = disk.AlignUp(scanned.size)
+				if scanned.size = disk.AlignUp(scanned.size); scanned.isParked {
+					scanned.staleEnd = scanned.size
+					continue
+				}
 				if results[index], err = reader.scanSegment(scanned); err != nil {
 					return err
 				}

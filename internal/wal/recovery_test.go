@@ -3,6 +3,7 @@ package wal
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -216,6 +217,85 @@ func TestAppendsOfTwoEpochsAreNotCombined(t *testing.T) {
 	image.recoverContent(t, image.content, 0, func(_ *Log, recovery *Recovery) {
 		if recovery.LastSequence != 2 {
 			t.Fatalf("last sequence %d, expected 2", recovery.LastSequence)
+		}
+	})
+}
+
+// fillAndRelease writes segmentCount segments, releases all but the last and lets the maintenance task run.
+func fillAndRelease(t *testing.T, log *Log, value byte, segmentCount int) {
+	t.Helper()
+	for range segmentCount {
+		appendAndSync(t, log, newRecord(value, int(log.options.SegmentSize)-HeaderSize))
+	}
+	for number := range log.pool.lastNumber {
+		log.ReleaseSegment(number)
+	}
+	advanceTime(log.options.Runtime, 2*(parkInterval+maintenanceInterval))
+}
+
+func TestRecoveryDoesNotScanExcessSpares(t *testing.T) {
+	runSimulation(t, func(runtime sched.Runtime, device *memdisk.Disk) {
+		log := openLog(t, Options{FS: device.Mount(), Runtime: runtime})
+		fillAndRelease(t, log, 1, 200)
+		isRead := map[string]bool{}
+		device.SetFaultInjector(func(operation memdisk.Operation, name string) error {
+			if operation == memdisk.OperationRead {
+				isRead[name] = true
+			}
+			return nil
+		})
+		const limit = 1 + 1 + reserveSegmentCount + maximumUnparkedCount // with the control file and the active segment
+		if recovery := reopenLog(t, log); recovery.LastSequence != 200 || len(isRead) > limit {
+			t.Fatalf("recovery read %d files up to sequence %d, expected at most %d up to 200", len(isRead), recovery.LastSequence, limit)
+		}
+	})
+}
+
+// The disk is full, so every batch needs a parked file.
+func TestRecordsInFormerlyParkedFilesAreRecovered(t *testing.T) {
+	runSimulation(t, func(runtime sched.Runtime, device *memdisk.Disk) {
+		log := openLog(t, Options{FS: device.Mount(), Runtime: runtime})
+		fillAndRelease(t, log, 1, 60)
+		device.SetCapacity(device.GetUsedBytes())
+		for count := 1; count <= 50; count++ {
+			appendAndSync(t, log, newRecord(2, int(log.options.SegmentSize)-HeaderSize))
+			options := log.options
+			options.FS = device.Clone()
+			recovered, recovery, err := Open(options)
+			if err != nil {
+				t.Fatal(err)
+			}
+			headers := slices.DeleteFunc(recovery.Headers, func(header Header) bool { return header.Label[0] != 2 || header.IsDamaged })
+			if err := recovered.Close(); len(headers) != count || err != nil {
+				t.Fatalf("recovery found %d of %d records, and Close returned %v", len(headers), count, err)
+			}
+		}
+		device.Crash()
+		_, recovery, err := Open(Options{FS: device.Mount(), Runtime: runtime})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if last := recovery.Headers[len(recovery.Headers)-50:]; last[0].Sequence != 61 || last[49].Sequence != 110 {
+			t.Fatalf("the last 50 records after a power loss span sequences [%d, %d], expected [61, 110]", last[0].Sequence, last[49].Sequence)
+		}
+	})
+}
+
+func TestParkedFilesAreErasedAfterRestart(t *testing.T) {
+	runSimulation(t, func(runtime sched.Runtime, device *memdisk.Disk) {
+		log := openLog(t, Options{FS: device, Runtime: runtime})
+		fillAndRelease(t, log, 1, 40)
+		log.options.EraseDelay = time.Second
+		reopenLog(t, log)
+		advanceTime(runtime, 5*time.Second)
+		parkedNames := slices.DeleteFunc(device.ListFiles(), func(name string) bool { return !strings.HasSuffix(name, parkedSuffix) })
+		if len(parkedNames) == 0 {
+			t.Fatal("no file is parked")
+		}
+		for _, name := range parkedNames {
+			if bytes.Contains(readFile(t, device, name), bytes.Repeat([]byte{1}, 64)) {
+				t.Fatalf("%s holds released data after the erase delay", name)
+			}
 		}
 	})
 }

@@ -49,8 +49,7 @@ func (l *Log) chooseSegment(size int64) (*segment, error) {
 // createSegment durably creates an empty file that is neither active nor spare.
 func (l *Log) createSegment() (*segment, error) {
 	l.mutex.Lock()
-	l.pool.lastFileID++
-	path := fmt.Sprintf("%s/%08d%s", directoryName, l.pool.lastFileID, segmentSuffix)
+	path := l.allocatePathLocked(segmentSuffix)
 	l.mutex.Unlock()
 	file, err := l.options.FS.Open(path, disk.Create|disk.Direct)
 	if err != nil {
@@ -115,17 +114,20 @@ func (l *Log) switchToReserve(full *segment, size int64, cause error) (*segment,
 	}
 }
 
-// activateReserve reports canRetry if it found no spare while a segment is being erased.
+// activateReserve reports canRetry if it found no spare while one is being erased or is parked.
 func (l *Log) activateReserve(full *segment, fileSize, size int64) (spare *segment, canRetry bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	pool, now := &l.pool, l.options.Runtime.Elapsed()
 	if spare = findSpare(pool.spares, size); spare == nil {
 		for _, candidate := range pool.spares {
-			canRetry = canRetry || candidate.isErasing && l.getStopErrorLocked() == nil
+			canRetry = canRetry || candidate.isErasing || candidate.isParked
 		}
-		return nil, canRetry
+		pool.isUnparkingRequested = true
+		l.maintenanceSignal.Notify()
+		return nil, canRetry && l.getStopErrorLocked() == nil
 	}
+	pool.isUnparkingRequested = false
 	pool.growSegment(full, fileSize)
 	pool.freeDiskBytes = 0
 	full.markStale(full.size, now)
