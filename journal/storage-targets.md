@@ -38,7 +38,7 @@ and the disk tier wrote at most 25 MB/s per node.
 A restart 100 s after a full buffer had drained took 9 s instead of 2 s. The first guess was the removal of
 the disk cache, but the normal restart also removed 1.2 GB of it. The WAL still had 2.8 GB in 436 files,
 nearly all spares, and recovery scans them all. Reading one such WAL with `dd iflag=direct` takes 1.9 s, and
-three nodes shared the disk. The WAL starts to remove spares after one to two minutes, one per second. Not fixed.
+three nodes shared the disk. The WAL starts to remove spares after one to two minutes, one per second. [wal.md](wal.md#recovery-time) has the fix.
 
 ## Admission
 

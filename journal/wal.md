@@ -101,3 +101,27 @@ bytes per record in memory, and no data.
 
 `go test ./internal/logstore -run 'Crashes|BitFlip' -seeds 1500` passes. Full disks were tested on the
 simulated disk only.
+
+## Recovery time
+
+Problem: a restart took 9 s after a full buffer had drained, because recovery scanned 2.8 GB of spares. With
+the buffer still full, it was much worse than anyone had measured. Three nodes of 4 cores on a tmpfs, 3.2 GB
+of WAL each, three alternating runs on a loaded machine:
+
+| Version | Read per node (GB) | Serving after (s) |
+| --- | --- | --- |
+| First release | 26 to 36 | 14.8, 21.0, 19.5 |
+| No campaign before the replay has ended | 9.5 to 11.5 | 8.2, 7.6, 7.2 |
+| And one read-ahead for all groups | 5.6 to 6.6 | 3.4, 3.2, 3.7 |
+
+The guess was that the scan dominates. It took 0.8 s. The profile showed raft's `hasUnappliedConfChanges`,
+which reads every unapplied entry for each campaign. Next, each group read the whole interleaved log for its
+own entries, on the event loop. What remains is 2.4 s of building memtables on the loop, and two reads of the
+log. A single read would need an index of each segment, which is a new format.
+
+| Option for the spares | Verdict |
+| --- | --- |
+| A marker in the first block, or a list in the control file | Rejected. A reuse whose first block is torn hides records with a new segment number, which a later scan could find and take for current ones. |
+| Deleting them at once | Rejected. Discards delay syncs, and the next burst needs the files again. |
+| Renaming every spare above 512 MiB | Renamed files in each flush cycle; `TestSteadyLoadReusesFilesAndIdlePoolShrinks` caught it. |
+| Renaming those that were not needed for 12 s | Chosen. The scan fell from 3.2 to 0.55 GB. |

@@ -42,6 +42,7 @@ func (g *Group) SetApplied(index uint64, retain bool) {
 	defer g.store.mutex.Unlock()
 	g.appliedIndex, g.retainsData = index, retain
 	g.releaseAppliedDataLocked()
+	g.store.advanceReadAheadLocked()
 }
 
 func (g *Group) releaseAppliedDataLocked() {

@@ -22,7 +22,7 @@ func (s *Store) startCopyLocked(now time.Duration) {
 		return
 	}
 	s.isCopying = true
-	s.copyTasks.Go(func() error {
+	s.tasks.Go(func() error {
 		for source := s.chooseCopySource(); source != nil; source = s.chooseCopySource() {
 			if !s.copySegment(source) {
 				s.mutex.Lock()

@@ -27,6 +27,7 @@ type Group struct {
 	appliedIndex    uint64
 	retainsData     bool
 	lastCachedIndex uint64 // data up to here was dropped or handed to the cache
+	readAheadIndex  uint64 // the read-ahead loads the entries up to here
 	isDeleted       bool
 }
 

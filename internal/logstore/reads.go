@@ -186,6 +186,9 @@ func (g *Group) planReadLocked(low, high, sizeLimit uint64) (data [][]byte, loca
 	if high < low || high > g.image.LastIndex+1 {
 		return nil, nil, raft.ErrUnavailable
 	}
+	if sizeLimit != math.MaxUint64 && low <= g.readAheadIndex {
+		high = g.limitReplayLocked(low, high)
+	}
 	var size uint64
 	for index := low; index < high; index++ {
 		entry := g.findEntryLocked(index)

@@ -143,4 +143,5 @@ func (s *Store) Maintain() {
 	}
 	s.log.Submit()
 	s.startCopyLocked(now)
+	s.advanceReadAheadLocked() // A snapshot or a deletion may have discarded its entries.
 }

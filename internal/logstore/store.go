@@ -64,7 +64,7 @@ type Options struct {
 type Store struct {
 	options     Options
 	log         *wal.Log
-	copyTasks   *sched.Group
+	tasks       *sched.Group
 	copiedBytes prometheus.Counter
 
 	mutex         sync.Mutex // guards the fields below and every Group; acquired before the mutex of log
@@ -76,6 +76,7 @@ type Store struct {
 	imageSequence uint64
 	segments      []*segmentUsage // ascending; only the last one receives records
 	cache         entryCache
+	readAhead     readAhead
 	lastRollTime  time.Duration
 	isCopying     bool
 	isOpen        bool
@@ -85,11 +86,11 @@ type Store struct {
 func Open(options Options) (*Store, error) {
 	options.EraseInterval = cmp.Or(options.EraseInterval, defaultEraseInterval)
 	s := &Store{
-		options:   options,
-		copyTasks: sched.NewGroup(options.Runtime, 0),
-		groups:    map[uint64]*Group{},
-		metadata:  map[string][]byte{},
-		cache:     entryCache{capacity: cmp.Or(options.CacheSize, defaultCacheSize)},
+		options:  options,
+		tasks:    sched.NewGroup(options.Runtime, 0),
+		groups:   map[uint64]*Group{},
+		metadata: map[string][]byte{},
+		cache:    entryCache{capacity: cmp.Or(options.CacheSize, defaultCacheSize)},
 		copiedBytes: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "qcommit_wal_copied_bytes_total", Help: "Bytes of entries copied forward so that their segments can be released.",
 		}),
@@ -143,7 +144,7 @@ func (s *Store) Close() error {
 	s.mutex.Lock()
 	s.isOpen = false
 	s.mutex.Unlock()
-	return errors.Join(s.copyTasks.Wait(), s.log.Close())
+	return errors.Join(s.tasks.Wait(), s.log.Close())
 }
 
 // Groups returns the groups in ascending order of ID.

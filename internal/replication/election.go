@@ -143,8 +143,16 @@ func (g *Group) forgetLeader() {
 }
 
 func (g *Group) handleElectionTimeout() {
-	if status := g.node.BasicStatus(); status.Lead != raft.None {
+	status := g.node.BasicStatus()
+	if status.Lead != raft.None {
 		g.forgetLeader()
+		return
+	}
+	if status.GetCommit() > g.appliedIndex {
+		// For each campaign, raft would read all unapplied entries in search of a membership change.
+		// After a restart that is the whole buffer, and the replica cannot lead before its replay ends.
+		g.election.deadline = g.host.now + campaignInterval
+		g.queryMembers()
 		return
 	}
 	g.election.deadline = g.host.now + g.getBackoff(campaignInterval, g.election.campaignCount)

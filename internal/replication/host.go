@@ -189,6 +189,7 @@ func (h *Host) Run(ctx context.Context, application Application) error {
 	h.application = application
 	h.now = h.options.Runtime.Elapsed()
 	h.nextTick, h.lastActivity = h.now, h.now
+	h.options.Log.StartReadAhead()
 	for _, log := range h.options.Log.Groups() {
 		h.loadGroup(log).closeGate()
 	}

@@ -48,14 +48,14 @@ type maintainer struct {
 	minimumSurplusBytes int64 // since shrinkTime
 	removableBytes      int64
 
-	parkTime             time.Duration
+	startTime, parkTime  time.Duration
 	minimumUnparkedBytes int64 // since parkTime
 	unneededBytes        int64 // the minimum of the previous parkInterval, less what was parked since
 }
 
 func (l *Log) runMaintenance() error {
 	now := l.options.Runtime.Elapsed()
-	m := &maintainer{Log: l, sampleTime: now, shrinkTime: now, parkTime: now}
+	m := &maintainer{Log: l, sampleTime: now, shrinkTime: now, startTime: now, parkTime: now}
 	for !l.isStopped() {
 		madeProgress, err := m.runStep()
 		if err != nil && !errors.Is(err, syscall.ENOSPC) {

@@ -36,13 +36,15 @@ func (m *maintainer) chooseParkingChangeLocked() *segment {
 			largestParked = spare
 		}
 	}
-	reserveSize := m.pool.getReserveSize()
+	reserveSize, now := m.pool.getReserveSize(), m.options.Runtime.Elapsed()
 	m.minimumUnparkedBytes = min(m.minimumUnparkedBytes, unparkedBytes)
-	if now := m.options.Runtime.Elapsed(); now-m.parkTime >= parkInterval {
+	if now-m.parkTime >= parkInterval {
 		m.unneededBytes, m.minimumUnparkedBytes, m.parkTime = m.minimumUnparkedBytes, unparkedBytes, now
 	}
 	m.unneededBytes = min(m.unneededBytes, unparkedBytes)
-	if m.pool.isUnparkingRequested || unparkedBytes < reserveSize+minimumUnparkedCount*m.options.SegmentSize {
+	// At the start, the caller of Open has yet to release the spares that recovery found.
+	isLow := unparkedBytes < reserveSize+minimumUnparkedCount*m.options.SegmentSize && now-m.startTime >= maintenanceInterval
+	if m.pool.isUnparkingRequested || isLow {
 		return largestParked
 	}
 	surplus := m.pool.getSurplusSpares()
