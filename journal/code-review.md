@@ -22,6 +22,7 @@ read, and leaves the callbacks queued.
 | Each election restarted the hour before the retention scan, and the scan itself. | The replica keeps the due time and the position. | `TestFrequentElectionsDoNotPostponeRetention` |
 | Each election or split restarted the delays before the rewrite of inherited objects and before the search for orphans, so erased bytes stayed in a parent's objects. | `compaction.History` keeps the timers per node. | `TestFrequent{ElectionsDoNotPostponeCollectionOfSplitParent,SplitsDoNotPostponeErasure}` |
 | Elections more frequent than `--dedup-window` kept every deduplication section, so manifests and index files grew without bound. | The same | `TestFrequentElectionsDoNotPostponeDedupExpiry` |
+| If all nodes came back at new addresses, none ever reached another, although `--join` named them. The compatibility test found it. | A report that arrives through a seed makes the receiver try the reported address. | `TestAllNodesMoveToOtherAddresses` |
 | An erasure job of up to 16 GiB that outlasted every term never finished. | A canceled job halves the next one. | `TestErasureThatOutlastsEveryTermIsDivided` |
 
 Rejected:

@@ -340,3 +340,24 @@ func TestRetiredLogIsKeptUntilPredecessorAtAnotherAddressIsReplaced(t *testing.T
 		c.checkSessions(1)
 	})
 }
+
+func TestAllNodesMoveToOtherAddresses(t *testing.T) {
+	const nodeCount = 5
+	runInitializedCluster(t, nodeCount, func(c *testCluster) {
+		var seeds []string
+		for _, m := range c.machines {
+			m.kill()
+			m.address = "moved-" + m.address
+			seeds = append(seeds, m.address)
+		}
+		for _, m := range c.machines {
+			m.seeds = seeds[:3]
+			m.start()
+		}
+		c.waitForStatus("all nodes at their new addresses", 30*time.Second, func(cluster *pb.ClusterStatus) bool {
+			return cluster.IsHealthy && len(cluster.Nodes) == nodeCount &&
+				!slices.ContainsFunc(seeds, func(address string) bool { return findNode(cluster, address) == nil })
+		})
+		c.checkSessions(1)
+	})
+}

@@ -131,6 +131,10 @@ func (a *Agent) handleReport(report *controllerpb.NodeReport) {
 	if report.Node.GetId() == 0 || report.Node.Address == "" {
 		return
 	}
+	if known := a.getMap().GetNode(report.Node.Id); known != nil && known.Address != report.Node.Address && a.leader == nil {
+		// If all controller members have moved, they reach each other only through their seeds.
+		a.options.Host.Post(func() { a.options.Host.TryAddress(report.Node.Id, report.Node.Address) })
+	}
 	reply := &controllerpb.ReportReply{}
 	if clusterMap := a.getMap(); clusterMap.IsNewerThan(report.MapEpoch, report.MapVersion) {
 		reply.Update = clusterMap.GetUpdate(report.MapEpoch, report.MapVersion)

@@ -77,6 +77,14 @@ func (h *Host) SetAddress(nodeID uint64, address string) {
 	}
 }
 
+// TryAddress is SetAddress followed by a frame, from which the peer learns this node's address.
+func (h *Host) TryAddress(nodeID uint64, address string) {
+	if p := h.peers[nodeID]; p != nil && !p.isLive(h.now) {
+		p.address = address
+		h.getFrame(p, true)
+	}
+}
+
 // GetAddress returns the newest known address of member.
 func (h *Host) GetAddress(member *rpb.Member) string {
 	if member.NodeId == h.nodeID {
