@@ -2,6 +2,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,7 +77,7 @@ func startFixture(t *testing.T, nodeArguments ...string) *fixture {
 
 func startCluster(t *testing.T, options devcluster.Options) *fixture {
 	t.Helper()
-	options.Executable, options.Directory = executable, t.TempDir()
+	options.Executable, options.Directory = cmp.Or(options.Executable, executable), cmp.Or(options.Directory, t.TempDir())
 	f := &fixture{t: t, ctx: newTestContext(t)}
 	var err error
 	f.Cluster, err = devcluster.Start(f.ctx, options)

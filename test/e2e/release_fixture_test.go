@@ -1,0 +1,192 @@
+package e2e
+
+import (
+	"archive/tar"
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/internal/bucket"
+	"github.com/qcommit/qcommit/internal/devcluster"
+	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/format/formatpb"
+	"github.com/qcommit/qcommit/internal/payload"
+)
+
+// scripts/write-release-fixture runs this file in the source tree of a release, so it may use only
+// what that release has.
+
+const expectedFileName = "expected.json"
+
+// releaseContent is what a release stored.
+type releaseContent struct {
+	// Flushed is the content of the bucket, and Final includes the commits that are only in the WALs.
+	Flushed, Final map[string]storedSession
+	// Export is the release's own export of the bucket.
+	Export []byte
+	// Retries are commits whose IDs must still be recognized.
+	Retries []storedCommit
+}
+
+type storedSession struct {
+	IsDeleted           bool
+	Version, FirstIndex uint64
+	Messages            [][]byte
+}
+
+type storedCommit struct {
+	SessionID, CommitID string
+	Messages            [][]byte
+	Version             uint64
+}
+
+// releaseWriter applies each write to the cluster and to an independent model.
+type releaseWriter struct {
+	*fixture
+	random   *rand.Rand
+	sessions map[string]storedSession
+	retries  []storedCommit
+}
+
+func (w *releaseWriter) generateText(alphabet string, size int) []byte {
+	text := make([]byte, size)
+	for index := range text {
+		text[index] = alphabet[w.random.IntN(len(alphabet))]
+	}
+	return text
+}
+
+// generateMessages returns the messages of a commit that the payload codec with number codec encodes.
+func (w *releaseWriter) generateMessages(codec byte) (messages [][]byte) {
+	for index := range 3 {
+		text := fmt.Sprintf(`{"role":"user","content":"message %d, which says that the weather is fine today"}`, w.random.Uint32())
+		switch codec {
+		case 1:
+			messages = append(messages, w.generateText("\x00\xff\nabc", 20*index))
+		case 2:
+			messages = append(messages, w.generateText("\x80\x81\x82\x83", 100))
+		case 3:
+			messages = append(messages, []byte("["+strings.Repeat(text+",", 20)+"0]"))
+		case 4:
+			messages = append(messages, []byte(text))
+		}
+	}
+	if actual := payload.Append(nil, messages)[0]; actual != codec {
+		w.t.Fatalf("the messages have codec %d, expected %d", actual, codec)
+	}
+	return messages
+}
+
+func (w *releaseWriter) applyCommit(request *client.CommitRequest) {
+	session := w.sessions[request.SessionId]
+	if request.TruncateFrom != nil {
+		session.Messages = session.Messages[:*request.TruncateFrom-session.FirstIndex]
+	}
+	session.Messages = slices.Concat(session.Messages, request.Messages)
+	if request.TrimBefore != nil {
+		session.Messages, session.FirstIndex = session.Messages[*request.TrimBefore-session.FirstIndex:], *request.TrimBefore
+	}
+	session.Version, session.IsDeleted = w.commitRequest(request).Version, false
+	w.sessions[request.SessionId] = session
+}
+
+// writeRound appends to 24 sessions with every codec, and removes messages of a different few in each round.
+func (w *releaseWriter) writeRound(round int) {
+	for index := range 24 {
+		request := &client.CommitRequest{SessionId: fmt.Sprintf("tenant-%d/é %d", index%3, index), Messages: w.generateMessages(byte(1 + (index+round)%4))}
+		session := w.sessions[request.SessionId]
+		switch removal := (index + 5*round) % 12; {
+		case len(session.Messages) == 0:
+		case removal == 0:
+			w.deleteSession(request.SessionId)
+			w.sessions[request.SessionId] = storedSession{IsDeleted: true}
+			continue
+		case removal == 1:
+			request.TrimBefore = new(session.FirstIndex + 1)
+		case removal == 2:
+			request.TruncateFrom = new(session.FirstIndex + uint64(len(session.Messages)) - 1)
+		case removal == 3:
+			request.Messages, request.TrimBefore = nil, new(session.FirstIndex+uint64(len(session.Messages)))
+		}
+		w.applyCommit(request)
+	}
+	large := &client.CommitRequest{SessionId: fmt.Sprint("large-", round%2), Messages: [][]byte{bytes.Repeat(w.generateText("abcdefgh", 500), 600)}}
+	w.applyCommit(large)
+	retried := &client.CommitRequest{SessionId: "retried", CommitId: fmt.Sprint("round-", round), Messages: w.generateMessages(1)}
+	w.applyCommit(retried)
+	w.retries = append(w.retries, storedCommit{retried.SessionId, retried.CommitId, retried.Messages, w.sessions[retried.SessionId].Version})
+}
+
+// waitForRun waits until a manifest in the bucket has a run that matches.
+func (w *releaseWriter) waitForRun(description string, isMatch func(*format.Manifest, *formatpb.Run) bool) {
+	store, err := w.OpenStore(w.ctx)
+	requireNoError(w.t, err)
+	waitUntil(w.ctx, w.t, func() error {
+		manifests, err := bucket.LoadManifests(w.ctx, store, format.AllHashes)
+		for _, manifest := range manifests {
+			if slices.ContainsFunc(manifest.Runs, func(run *formatpb.Run) bool { return isMatch(manifest, run) }) {
+				return nil
+			}
+		}
+		return fmt.Errorf("no manifest has %s; error: %w", description, err)
+	})
+}
+
+func (f *fixture) runCommand(arguments ...string) []byte {
+	f.t.Helper()
+	output, err := f.RunCommand(f.ctx, arguments...)
+	requireNoError(f.t, err)
+	return output
+}
+
+func TestWriteReleaseFixture(t *testing.T) {
+	outputPath := os.Getenv("QCOMMIT_FIXTURE_OUTPUT")
+	if outputPath == "" {
+		t.Skip("scripts/write-release-fixture runs this test")
+	}
+	f := startCluster(t, devcluster.Options{NodeArguments: []string{"--flush-interval=1h"}})
+	w := &releaseWriter{fixture: f, random: rand.New(rand.NewPCG(1, 2)), sessions: map[string]storedSession{}}
+	for round := range 4 {
+		w.writeRound(round)
+		w.flushAll()
+	}
+	w.waitForRun("a compacted run", func(_ *format.Manifest, run *formatpb.Run) bool { return run.FlushCount > 1 })
+	time.Sleep(20 * time.Second) // The replaced objects are collected.
+	w.runCommand("split", "--endpoints", w.GetEndpoints()[0], "0")
+	w.writeRound(4)
+	w.flushAll()
+	w.waitForRun("an inherited run", func(manifest *format.Manifest, run *formatpb.Run) bool {
+		return format.GetRange(run.File) != format.GetRange(manifest)
+	})
+	content := releaseContent{Flushed: maps.Clone(w.sessions)}
+	w.writeRound(5)
+	w.writeRound(6)
+	w.KillNodes()
+	content.Final, content.Retries, content.Export = w.sessions, w.retries, w.runCommand("export", "--store", w.StoreURL)
+	w.Kill()
+
+	directory := filepath.Dir(w.Nodes[0].DataDirectory)
+	logPaths, err := filepath.Glob(filepath.Join(directory, "*.log"))
+	for _, path := range logPaths {
+		requireNoError(t, os.Remove(path))
+	}
+	requireNoError(t, err, os.RemoveAll(filepath.Join(directory, devcluster.DescriptionFileName)))
+	encoded, err := json.Marshal(content)
+	requireNoError(t, err, os.WriteFile(filepath.Join(directory, expectedFileName), encoded, 0o644))
+	var archive bytes.Buffer
+	writer := tar.NewWriter(&archive)
+	requireNoError(t, writer.AddFS(os.DirFS(directory)), writer.Close())
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithWindowSize(32<<20))
+	requireNoError(t, err, os.WriteFile(outputPath, encoder.EncodeAll(archive.Bytes(), nil), 0o644))
+}
