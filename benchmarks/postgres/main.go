@@ -13,6 +13,7 @@ import (
 	"log"
 	"math/rand/v2"
 	"os"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"syscall"
@@ -39,6 +40,10 @@ type scheduler struct {
 	ready       chan commit
 	outstanding sync.WaitGroup
 	measureFrom time.Time
+
+	batchInterval time.Duration
+	batchMutex    sync.Mutex // guards nextBatchTime, and receiving from ready
+	nextBatchTime time.Time
 
 	mutex     sync.Mutex // guards the fields below
 	backlogs  [sessionCount][]commit
@@ -72,18 +77,34 @@ func (s *scheduler) complete(commits []commit) {
 	}
 }
 
-// runConnection inserts everything that is waiting with one statement.
+// sleepUntil does not use time.Sleep, which can round up to a millisecond and so count against PostgreSQL.
+func sleepUntil(deadline time.Time) {
+	for time.Until(deadline) > 0 {
+		delay := syscall.NsecToTimespec(int64(max(time.Until(deadline), 50*time.Microsecond)))
+		_ = syscall.Nanosleep(&delay, nil) // The loop repeats an interrupted sleep.
+	}
+}
+
+// takeBatch returns the waiting commits, at least batchInterval after the previous batch, or nil at the end.
+func (s *scheduler) takeBatch() []commit {
+	s.batchMutex.Lock()
+	defer s.batchMutex.Unlock()
+	sleepUntil(s.nextBatchTime)
+	first, isOpen := <-s.ready
+	if !isOpen {
+		return nil
+	}
+	commits := []commit{first}
+	for len(s.ready) > 0 && len(commits) < maxBatchLength {
+		commits = append(commits, <-s.ready)
+	}
+	s.nextBatchTime = time.Now().Add(s.batchInterval)
+	return commits
+}
+
+// runConnection inserts each batch with one statement.
 func (s *scheduler) runConnection(ctx context.Context, connection *pgx.Conn, text []byte) error {
-	for first := range s.ready {
-		commits := []commit{first}
-		for hasMore := true; hasMore && len(commits) < maxBatchLength; {
-			select {
-			case next := <-s.ready:
-				commits = append(commits, next)
-			default:
-				hasMore = false
-			}
-		}
+	for commits := s.takeBatch(); commits != nil; commits = s.takeBatch() {
 		var sessions, positions []int
 		var payloads [][]byte
 		for _, next := range commits {
@@ -101,18 +122,14 @@ func (s *scheduler) runConnection(ctx context.Context, connection *pgx.Conn, tex
 
 func (s *scheduler) generateArrivals(rate float64, duration time.Duration) (count int) {
 	for next := time.Now(); next.Before(s.measureFrom.Add(duration)); count++ {
-		// time.Sleep can round up to a millisecond, which would count against PostgreSQL.
-		for time.Until(next) > 0 {
-			delay := syscall.NsecToTimespec(int64(max(time.Until(next), 100*time.Microsecond)))
-			_ = syscall.Nanosleep(&delay, nil) // The loop repeats an interrupted sleep.
-		}
+		sleepUntil(next)
 		s.submit(rand.IntN(sessionCount), next)
 		next = next.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second)))
 	}
 	return count
 }
 
-func runBenchmark(ctx context.Context, url string, rate float64, duration time.Duration, connectionCount int) error {
+func runBenchmark(ctx context.Context, url string, rate float64, duration, batchInterval time.Duration, connectionCount int) error {
 	control, err := pgx.Connect(ctx, url)
 	if err != nil {
 		return err
@@ -124,7 +141,7 @@ func runBenchmark(ctx context.Context, url string, rate float64, duration time.D
 	// PostgreSQL does not compress rows of this size, so their content does not matter.
 	text := make([]byte, 1<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(text) // It never fails.
-	s := &scheduler{ready: make(chan commit, sessionCount)}
+	s := &scheduler{ready: make(chan commit, sessionCount), batchInterval: batchInterval}
 	var workers errgroup.Group
 	for range connectionCount {
 		connection, err := pgx.Connect(ctx, url)
@@ -161,12 +178,14 @@ func main() {
 	url := flag.String("url", "", "connection URL of the primary")
 	rate := flag.Float64("rate", 30_000, "commits per second")
 	duration := flag.Duration("duration", 20*time.Second, "measured time, after 3 s of warm-up")
-	connectionCount := flag.Int("connections", 4, "concurrent transactions")
+	connectionCount := flag.Int("connections", 16, "concurrent transactions")
+	batchInterval := flag.Duration("batch-interval", 300*time.Microsecond, "minimum time between the starts of two transactions")
 	flag.Parse()
+	debug.SetGCPercent(400)
 	if *rate < 1 || *duration < time.Second || *connectionCount < 1 {
 		log.Fatalf("-rate %v, -duration %v and -connections %d must be at least 1, 1s and 1", *rate, *duration, *connectionCount)
 	}
-	if err := runBenchmark(context.Background(), *url, *rate, *duration, *connectionCount); err != nil {
+	if err := runBenchmark(context.Background(), *url, *rate, *duration, *batchInterval, *connectionCount); err != nil {
 		log.Fatal(err)
 	}
 }

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Measures PostgreSQL 15 to 18 with a commit synced on 2 of 3 replicas. initdb, pg_ctl, pg_basebackup and psql
+# Measures PostgreSQL 15 to 18 with a commit synced on 2 of 3 replicas. initdb and pg_ctl
 # must be on PATH. Arguments go to the load generator, for example: run.sh -rate 30000
+# WAL_SEGMENT_COUNT segments of 16 MiB are preallocated; each holds about 9,000 commits.
 # POSTGRES_SETTINGS holds additional lines of postgresql.conf.
 set -euo pipefail
 read -ra node_cpus <<<"${NODE_CPUS:-12-15 16-19 20-23}"
@@ -41,15 +42,15 @@ checkpoint_timeout = 1h
 autovacuum = off
 ${POSTGRES_SETTINGS:-}
 SETTINGS
-start_node 0
 for index in 1 2; do
-  run_unprivileged pg_basebackup -h 127.0.0.1 -p "$port" -U postgres -D "node$index" -R -c fast
-  start_node "$index"
+  cp -a node0 "node$index"
+  run_unprivileged touch "node$index/standby.signal"
+  echo "primary_conninfo = 'host=127.0.0.1 port=$port user=postgres'" >>"node$index/postgresql.conf"
 done
-url="postgres://postgres@127.0.0.1:$port/postgres"
-# A long-running server reuses its WAL segments. The first pass creates them, and a checkpoint recycles them.
-taskset -c "${CLIENT_CPUS:-24-31}" ./load -url "$url" "$@" >/dev/null
-psql -q "$url" -c "DROP TABLE commits" -c CHECKPOINT -c CHECKPOINT
-for index in 1 2; do psql -q -h 127.0.0.1 -p $((port + index)) -U postgres -c CHECKPOINT; done
+# A long-running server reuses its WAL segments, so it does not pay for their allocation.
+for ((segment = 2; segment < ${WAL_SEGMENT_COUNT:-200}; segment++)); do
+  for index in 0 1 2; do printf 'node%d/pg_wal/00000001%08X%08X\n' "$index" $((segment / 256)) $((segment % 256)); done
+done | run_unprivileged xargs -P 4 -I{} dd if=/dev/zero of={} bs=4M count=4 oflag=direct status=none
 sync -f .
-taskset -c "${CLIENT_CPUS:-24-31}" ./load -url "$url" "$@"
+for index in 0 1 2; do start_node "$index"; done
+taskset -c "${CLIENT_CPUS:-24-31}" ./load -url "postgres://postgres@127.0.0.1:$port/postgres" "$@"
