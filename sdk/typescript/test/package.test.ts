@@ -19,3 +19,12 @@ test("runs the README's example with the installed package and no peer dependenc
   await writeFile(join(cwd, "example.mjs"), example.replace("127.0.0.1:7400", cluster.endpoints[0] ?? ""));
   expect(await runFile(process.execPath, ["example.mjs"], { cwd })).toEqual({ stdout: "user Hello\n", stderr: "" });
 });
+
+// npm installs from a git URL only if package.json is in the repository's root.
+test("the root package.json describes the same package", async () => {
+  const readManifest = async (directory: string) => {
+    const manifest = JSON.parse(await readFile(join(directory, "package.json"), "utf8")) as object;
+    return { ...manifest, scripts: undefined, prettier: undefined, devDependencies: undefined };
+  };
+  expect(await readManifest(join(packageDirectory, "../.."))).toEqual(await readManifest(packageDirectory));
+});
