@@ -13,13 +13,16 @@ import (
 const watchWaitMilliseconds = 20_000
 
 // ReadPages returns the pages of a read. Limit and LastCount apply to all pages together. The pages
-// form one contiguous history: otherwise the iteration ends with ErrHistoryChanged.
+// form one contiguous history: otherwise the iteration ends with ErrHistoryChanged. The page after a
+// large one is requested before that is returned.
 func (c *Client) ReadPages(ctx context.Context, request *ReadRequest) iter.Seq2[*ReadResponse, error] {
 	return func(yield func(*ReadResponse, error) bool) {
-		reader := pageReader{client: c, request: request.CloneVT()}
+		reader := pageReader{client: c, request: request.CloneVT(), mayPrefetch: true}
 		if lastCount := request.GetLastCount(); lastCount > 0 && (request.Limit == 0 || lastCount < request.Limit) {
 			reader.request.Limit = lastCount
 		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
 		for {
 			page, err := reader.readPage(ctx)
 			if !yield(page, err) || err != nil || !page.HasMore || reader.isLimitReached {
@@ -62,11 +65,38 @@ type pageReader struct {
 	hasPage        bool
 	rewriteVersion uint64
 	isLimitReached bool
+	mayPrefetch    bool
+	// prefetched is nil or receives the result of request.
+	prefetched chan pageResult
+}
+
+type pageResult struct {
+	page *ReadResponse
+	err  error
+}
+
+// startPrefetch overlaps the transfer of the next page with the decoding and the use of the current one.
+func (r *pageReader) startPrefetch(ctx context.Context) {
+	request, prefetched := r.request, make(chan pageResult, 1)
+	r.prefetched = prefetched
+	go func() {
+		page, err := r.client.readEncodedPage(ctx, request)
+		prefetched <- pageResult{page, err}
+	}()
+}
+
+func (r *pageReader) receivePage(ctx context.Context) (*ReadResponse, error) {
+	if r.prefetched == nil {
+		return r.client.readEncodedPage(ctx, r.request)
+	}
+	result := <-r.prefetched
+	r.prefetched = nil
+	return result.page, result.err
 }
 
 func (r *pageReader) readPage(ctx context.Context) (*ReadResponse, error) {
 	request := r.request
-	page, err := r.client.Read(ctx, request)
+	page, err := r.receivePage(ctx)
 	switch {
 	case r.hasPage && errors.Is(err, ErrNotFound):
 		return nil, fmt.Errorf("%w: session %q was deleted", ErrHistoryChanged, request.SessionId)
@@ -80,10 +110,13 @@ func (r *pageReader) readPage(ctx context.Context) (*ReadResponse, error) {
 	r.hasPage, r.rewriteVersion = true, page.RewriteVersion
 	r.request = &ReadRequest{SessionId: request.SessionId, FromIndex: new(max(page.NextIndex, request.GetFromIndex()))}
 	if request.Limit > 0 {
-		r.request.Limit = request.Limit - uint64(len(page.Messages))
+		r.request.Limit = request.Limit - (page.NextIndex - page.FirstIndex)
 		r.isLimitReached = r.request.Limit == 0
 	}
-	return page, nil
+	if r.mayPrefetch && len(page.Payloads) > 0 && page.HasMore && !r.isLimitReached {
+		r.startPrefetch(ctx)
+	}
+	return decodePage(request.SessionId, page)
 }
 
 // ListAll returns every session whose ID starts with prefix, sorted by ID. It ends after an error.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/payload"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -28,6 +29,33 @@ func TestReadPages(t *testing.T) {
 		if messages := readMessages(t, c, test.request); !slices.Equal(messages, test.expected) {
 			t.Errorf("%v: %d messages, expected %d", test.request, len(messages), len(test.expected))
 		}
+	}
+}
+
+func TestReadPagesDecodesAndPrefetchesPayloads(t *testing.T) {
+	cluster, c := startClient(t, 1, Options{})
+	all := generateNumbers(350)
+	mustCommit(t, c, newCommit("s", all...))
+	requestedIndexes := make(chan uint64, 100)
+	cluster.SetInterceptor(func(_ int, request *pb.Request, execute func() *pb.Response) *pb.Response {
+		response := execute()
+		if page := response.GetRead(); page != nil && request.Read.AcceptsPayloads {
+			page.Payloads, page.Messages = [][]byte{payload.Append(nil, page.Messages[:1]), payload.Append(nil, page.Messages[1:])}, nil
+			requestedIndexes <- request.Read.GetFromIndex()
+		}
+		return response
+	})
+	for page, err := range c.ReadPages(t.Context(), &ReadRequest{SessionId: "s"}) {
+		if err != nil || len(page.Payloads) > 0 {
+			t.Fatalf("the page has %d payloads and the error %v, expected neither", len(page.GetPayloads()), err)
+		}
+		if first, second := <-requestedIndexes, <-requestedIndexes; first != 0 || second != page.NextIndex {
+			t.Fatalf("the requests start at %d and %d, expected 0 and %d", first, second, page.NextIndex)
+		}
+		break
+	}
+	if messages := readMessages(t, c, &ReadRequest{SessionId: "s", FromIndex: new(uint64(30)), Limit: 250}); !slices.Equal(messages, all[30:280]) {
+		t.Errorf("read %d messages, expected the 250 from index 30", len(messages))
 	}
 }
 

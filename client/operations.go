@@ -148,6 +148,15 @@ func (c *Client) Delete(ctx context.Context, request *DeleteRequest) (*DeleteRes
 // Read returns one page of a session, and is a long poll with AfterVersion and WaitMs. ReadPages
 // returns all pages.
 func (c *Client) Read(ctx context.Context, request *ReadRequest) (*ReadResponse, error) {
+	page, err := c.readEncodedPage(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return decodePage(request.SessionId, page)
+}
+
+// readEncodedPage returns a page that may have payloads instead of messages.
+func (c *Client) readEncodedPage(ctx context.Context, request *ReadRequest) (*ReadResponse, error) {
 	if err := backend.ValidateRead(request); err != nil {
 		return nil, newRequestError(err)
 	}
@@ -155,12 +164,15 @@ func (c *Client) Read(ctx context.Context, request *ReadRequest) (*ReadResponse,
 	call.request.Read.AcceptsPayloads = true
 	call.setSession(request.SessionId, reads)
 	response, err := c.execute(ctx, call)
-	page := response.GetRead()
+	return response.GetRead(), err
+}
+
+func decodePage(sessionID string, page *ReadResponse) (_ *ReadResponse, err error) {
 	if len(page.GetPayloads()) == 0 {
-		return page, err
+		return page, nil
 	}
 	if page.Messages, err = payload.DecodeAll(page.Payloads); err != nil {
-		return nil, newRequestError(pb.NewError(pb.ErrorCode_ERROR_CODE_STORE_UNAVAILABLE, "decode a page of session %q: %v", request.SessionId, err))
+		return nil, newRequestError(pb.NewError(pb.ErrorCode_ERROR_CODE_STORE_UNAVAILABLE, "decode a page of session %q: %v", sessionID, err))
 	}
 	page.Payloads = nil
 	return page, nil
