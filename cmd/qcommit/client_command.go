@@ -3,10 +3,11 @@ package main
 import (
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
+
+	"github.com/qcommit/qcommit/internal/messagetext"
 )
 
 // clientFlags holds the flags that the session commands share.
@@ -54,5 +55,5 @@ func isTerminalStream(stream any) bool {
 }
 
 func formatUnixMicroseconds(microseconds int64) string {
-	return time.UnixMicro(microseconds).UTC().Format("2006-01-02T15:04:05.000000Z07:00")
+	return string(messagetext.AppendTime(nil, microseconds))
 }

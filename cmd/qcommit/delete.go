@@ -16,7 +16,7 @@ import (
 func init() { commandConstructors = append(commandConstructors, newDeleteCommand) }
 
 // deleteParallelism bounds the concurrent deletes of --prefix.
-const deleteParallelism = 256
+const deleteParallelism = 2048
 
 type deleteFlags struct {
 	clientFlags

@@ -43,7 +43,7 @@ Repeating an import resumes it: stored messages are compared with the input, and
 	command.Flags().StringVar(&flags.sessionID, "session", "", "session ID for a single conversation file")
 	command.Flags().StringVar(&flags.prefix, "prefix", "", "prepend this to every session ID")
 	command.Flags().StringVar(&flags.format, "format", string(importer.FormatAuto), "messages, export, or auto to decide by each file's first line")
-	command.Flags().IntVar(&flags.parallelism, "parallelism", 128, "number of sessions written concurrently")
+	command.Flags().IntVar(&flags.parallelism, "parallelism", 1024, "number of sessions written concurrently")
 	return command
 }
 

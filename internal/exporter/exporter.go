@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strconv"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,7 +28,6 @@ const (
 	lineOverhead = 128
 	// maxWorkerCount bounds the chunks in memory, each of which can hold a commit of 16 MiB.
 	maxWorkerCount = 8
-	timeLayout     = "2006-01-02T15:04:05.000000Z"
 )
 
 // Options configure Export.
@@ -156,8 +155,11 @@ func appendLine(line, quotedID []byte, commit format.Commit, messages [][]byte, 
 	if forcesBase64 || slices.ContainsFunc(messages, func(message []byte) bool { return !messagetext.IsEmbeddableJSON(message) }) {
 		encoding = messagetext.Base64
 	}
-	line = fmt.Appendf(line, `{"session_id":%s,"version":%d,"first_index":%d,"commit_time":"%s","encoding":"%s","messages":[`,
-		quotedID, commit.Version, commit.FirstIndex, time.UnixMicro(commit.CommitTime).UTC().Format(timeLayout), encoding)
+	line = append(append(line, `{"session_id":`...), quotedID...)
+	line = strconv.AppendUint(append(line, `,"version":`...), commit.Version, 10)
+	line = strconv.AppendUint(append(line, `,"first_index":`...), commit.FirstIndex, 10)
+	line = messagetext.AppendTime(append(line, `,"commit_time":"`...), commit.CommitTime)
+	line = append(append(append(line, `","encoding":"`...), encoding...), `","messages":[`...)
 	for index, message := range messages {
 		if index > 0 {
 			line = append(line, ',')

@@ -15,13 +15,19 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/backend"
 )
 
-// writerQueueLength is the number of chunks that can wait for each writer.
-const writerQueueLength = 2
+const (
+	// writerQueueLength is the number of chunks that can wait for each writer. With a short queue, the
+	// reader would block on one writer while most others are idle.
+	writerQueueLength = 32
+	// maxQueuedSize bounds the memory of the chunks that are waiting or being written.
+	maxQueuedSize = 128 << 20
+)
 
 // Cluster is the part of *client.Client that an import uses.
 type Cluster interface {
@@ -54,6 +60,7 @@ type importer struct {
 	cluster Cluster
 	options Options
 	queues  []chan *chunk
+	memory  *semaphore.Weighted
 
 	// mutex guards sourceNames and serializes ReportError.
 	mutex sync.Mutex
@@ -69,7 +76,7 @@ func Import(ctx context.Context, cluster Cluster, sources []Source, options Opti
 	if options.Parallelism < 1 || options.Parallelism > 4096 {
 		return fmt.Errorf("parallelism is %d; expected 1 to 4096", options.Parallelism)
 	}
-	i := &importer{cluster: cluster, options: options, sourceNames: map[string]string{}}
+	i := &importer{cluster: cluster, options: options, memory: semaphore.NewWeighted(maxQueuedSize), sourceNames: map[string]string{}}
 	writers, writerContext := errgroup.WithContext(ctx)
 	for range options.Parallelism {
 		queue := make(chan *chunk, writerQueueLength)
@@ -105,6 +112,9 @@ func (i *importer) readSource(ctx context.Context, source Source) error {
 	defer i.options.Progress.FileCount.Add(1)
 	p := parser{source: source, format: i.options.Format, prefix: i.options.Prefix, claimSession: i.claimSession}
 	p.emit = func(c *chunk) error {
+		if err := i.memory.Acquire(ctx, c.getMemorySize()); err != nil {
+			return err
+		}
 		select {
 		case i.queues[backend.HashSessionID(c.sessionID)%uint64(len(i.queues))] <- c:
 			return nil
@@ -129,10 +139,11 @@ func (i *importer) runWriter(ctx context.Context, queue <-chan *chunk) error {
 	w := writer{cluster: i.cluster, progress: i.options.Progress}
 	failedSessions := map[string]bool{}
 	for c := range queue {
-		if failedSessions[c.sessionID] {
-			continue
+		var err error
+		if !failedSessions[c.sessionID] {
+			err = w.writeChunk(ctx, c)
 		}
-		err := w.writeChunk(ctx, c)
+		i.memory.Release(c.getMemorySize())
 		if err == nil {
 			continue
 		}

@@ -2,12 +2,15 @@ package importer
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/jsonscan"
 	"github.com/qcommit/qcommit/internal/messagetext"
 )
 
@@ -41,6 +44,9 @@ type chunk struct {
 }
 
 func (c *chunk) getNextIndex() uint64 { return c.firstIndex + uint64(len(c.messages)) }
+
+// getMemorySize estimates the memory of the chunk, whose messages can keep their whole lines alive.
+func (c *chunk) getMemorySize() int64 { return int64(c.size + 200*len(c.messages)) }
 
 // parser turns the lines of one source into chunks.
 type parser struct {
@@ -132,12 +138,21 @@ type exportLine struct {
 	Messages   []json.RawMessage `json:"messages"`
 }
 
+// decodeExportLine returns messages that do not alias line.
 func decodeExportLine(line []byte) (decoded exportLine, err error) {
+	messages, remainder, isCut := jsonscan.CutArray(bytes.Clone(line), "messages", backend.MaxMessageCount)
+	if isCut {
+		line = remainder
+	}
 	if err := json.Unmarshal(line, &decoded); err != nil {
 		return decoded, fmt.Errorf("invalid export line: %w", err)
 	}
 	if decoded.SessionID == nil || decoded.FirstIndex == nil || decoded.Encoding == "" || decoded.Messages == nil {
 		return decoded, errors.New("invalid export line: expected session_id, first_index, encoding and messages")
+	}
+	decoded.Messages = slices.Grow(decoded.Messages, len(messages))
+	for _, message := range messages {
+		decoded.Messages = append(decoded.Messages, message)
 	}
 	return decoded, nil
 }
@@ -158,9 +173,21 @@ func (p *parser) parseExport(line []byte) (*chunk, error) {
 	for index, value := range decoded.Messages {
 		if encoding == messagetext.JSON {
 			next.messages[index] = value
-		} else if value[0] != '"' || json.Unmarshal(value, &next.messages[index]) != nil {
+		} else if next.messages[index], err = decodeBase64String(value); err != nil {
 			return nil, fmt.Errorf("messages[%d] is %.40s; expected a base64 string", index, value)
 		}
 	}
 	return next, nil
+}
+
+func decodeBase64String(value []byte) (message []byte, err error) {
+	switch {
+	case value[0] != '"':
+		return nil, errors.New("the value is not a string")
+	case bytes.IndexByte(value, '\\') >= 0:
+		err = json.Unmarshal(value, &message)
+		return message, err
+	default:
+		return base64.StdEncoding.AppendDecode(nil, value[1:len(value)-1])
+	}
 }

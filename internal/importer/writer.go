@@ -23,15 +23,18 @@ type writer struct {
 	// The last known head of sessionID. A missing session has version 0.
 	sessionID                      string
 	version, firstIndex, nextIndex uint64
+	// isResuming is set if the last session whose head was loaded existed.
+	isResuming bool
 }
 
 // writeChunk makes the session contain the chunk. Every commit is conditional on the version whose
 // next index it relies on, so no message is appended twice, whatever ran before or runs concurrently.
 func (w *writer) writeChunk(ctx context.Context, c *chunk) error {
 	if w.sessionID != c.sessionID {
-		// Assuming a new session saves a round trip; a conflict corrects it.
+		// Assuming a new session saves a round trip; a conflict corrects it. A resumed import finds
+		// long sequences of existing sessions.
 		w.sessionID, w.version, w.firstIndex, w.nextIndex = c.sessionID, 0, 0, 0
-		if c.firstIndex > 0 {
+		if c.firstIndex > 0 || w.isResuming {
 			if err := w.loadHead(ctx); err != nil {
 				return err
 			}
@@ -54,6 +57,7 @@ func (w *writer) loadHead(ctx context.Context) error {
 		return err
 	}
 	w.version, w.firstIndex, w.nextIndex = head.GetVersion(), head.GetFirstIndex(), head.GetNextIndex()
+	w.isResuming = err == nil
 	return nil
 }
 

@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/qcommit/qcommit/internal/jsonscan"
 )
 
 // Encoding is the text form of a message. It implements pflag.Value; the zero value is unset.
@@ -55,11 +57,11 @@ func (e Encoding) Parse(text []byte) ([]byte, error) {
 const jsonWhitespace = " \t\r\n"
 
 func validateJSON(text []byte) error {
+	if jsonscan.IsValid(text) {
+		return nil
+	}
 	if !utf8.Valid(text) {
 		return errors.New("invalid UTF-8")
-	}
-	if json.Valid(text) {
-		return nil
 	}
 	return fmt.Errorf("invalid JSON: %w", json.Unmarshal(text, new(json.RawMessage)))
 }
@@ -111,7 +113,7 @@ func (e Encoding) FormatValue(message []byte) (any, error) {
 // valid JSON without line breaks or surrounding whitespace.
 func IsEmbeddableJSON(message []byte) bool {
 	return len(bytes.Trim(message, jsonWhitespace)) == len(message) && bytes.IndexByte(message, '\n') < 0 && bytes.IndexByte(message, '\r') < 0 &&
-		json.Valid(message) && utf8.Valid(message)
+		jsonscan.IsValid(message)
 }
 
 // SelectEncoding returns the first of JSON, Text and Base64 that can format every message as a value.
@@ -119,7 +121,7 @@ func SelectEncoding(messages [][]byte) Encoding {
 	switch {
 	case slices.ContainsFunc(messages, func(message []byte) bool { return !utf8.Valid(message) }):
 		return Base64
-	case slices.ContainsFunc(messages, func(message []byte) bool { return !json.Valid(message) }):
+	case slices.ContainsFunc(messages, func(message []byte) bool { return !jsonscan.IsValid(message) }):
 		return Text
 	default:
 		return JSON

@@ -11,15 +11,18 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// maxLineSize holds the largest commit in base64.
-const maxLineSize = 32 << 20
+const (
+	// maxLineSize holds the largest commit in base64.
+	maxLineSize = 32 << 20
+	readSize    = 64 << 10
+)
 
 // ReadLines calls visit with each line that is not blank, without its line ending. It accepts CRLF, a
 // byte order mark (also of UTF-16) and a missing final newline. line is valid only during the call.
 // An error starts with name and the line number, which counts from 1.
 func ReadLines(name string, input io.Reader, visit func(lineNumber int, line []byte) error) error {
-	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
-	scanner.Buffer(nil, maxLineSize)
+	scanner := bufio.NewScanner(decodeByteOrderMark(input))
+	scanner.Buffer(make([]byte, readSize), maxLineSize)
 	scanner.Split(newLineSplitter())
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
@@ -37,6 +40,24 @@ func ReadLines(name string, input io.Reader, visit func(lineNumber int, line []b
 	}
 	return nil
 }
+
+// decodeByteOrderMark bypasses the decoder, which reads only 4 KiB at a time, if input has no mark.
+func decodeByteOrderMark(input io.Reader) io.Reader {
+	reader := bufio.NewReaderSize(input, 16) // Larger reads skip its buffer.
+	first, err := reader.Peek(1)
+	switch {
+	case err != nil:
+		return errorReader{err}
+	case first[0] == 0xef || first[0] >= 0xfe:
+		return transform.NewReader(reader, unicode.BOMOverride(transform.Nop))
+	default:
+		return reader
+	}
+}
+
+type errorReader struct{ err error }
+
+func (r errorReader) Read([]byte) (int, error) { return 0, r.err }
 
 // newLineSplitter returns bufio.ScanLines without its repeated search of an incomplete line. The
 // decoder returns 4 KiB per read, so that search takes quadratic time: seconds for a line of 16 MiB.

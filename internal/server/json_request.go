@@ -15,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/jsonscan"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -31,17 +32,7 @@ type requestDecoder func(body []byte) (message, messageEncoding, error)
 
 // requestDecoders is keyed by operation name.
 var requestDecoders = map[string]requestDecoder{
-	"commit": func(body []byte) (message, messageEncoding, error) {
-		request, encoding := new(pb.CommitRequest), encodingJSON
-		err := decodeObject(body, jsonField{"session_id", &request.SessionId}, jsonField{"messages", &request.Messages},
-			jsonField{"encoding", &encoding}, jsonField{"commit_id", &request.CommitId},
-			jsonField{"expected_version", &request.ExpectedVersion},
-			jsonField{"truncate_from", &request.TruncateFrom}, jsonField{"trim_before", &request.TrimBefore})
-		if err == nil && encoding == encodingBase64 {
-			err = decodeBase64Messages(request.Messages)
-		}
-		return request, encoding, err
-	},
+	"commit": decodeCommit,
 	"read": func(body []byte) (message, messageEncoding, error) {
 		request, encoding := new(pb.ReadRequest), encodingJSON
 		err := decodeObject(body, jsonField{"session_id", &request.SessionId}, jsonField{"encoding", &encoding},
@@ -73,6 +64,29 @@ var requestDecoders = map[string]requestDecoder{
 		}
 		return &pb.FlushRequest{SessionId: *sessionID}, encodingJSON, nil
 	},
+}
+
+// decodeCommit leaves only the fields other than messages to the decoder. An invalid body is decoded
+// again as a whole, so that the error has its byte offset.
+func decodeCommit(body []byte) (message, messageEncoding, error) {
+	var request *pb.CommitRequest
+	var encoding messageEncoding
+	decodeFields := func(object []byte) error {
+		request, encoding = new(pb.CommitRequest), encodingJSON
+		return decodeObject(object, jsonField{"session_id", &request.SessionId}, jsonField{"messages", &request.Messages},
+			jsonField{"encoding", &encoding}, jsonField{"commit_id", &request.CommitId},
+			jsonField{"expected_version", &request.ExpectedVersion},
+			jsonField{"truncate_from", &request.TruncateFrom}, jsonField{"trim_before", &request.TrimBefore})
+	}
+	if messages, remainder, isCut := jsonscan.CutArray(body, "messages", backend.MaxMessageCount); isCut && decodeFields(remainder) == nil {
+		request.Messages = messages
+	} else if err := decodeFields(body); err != nil {
+		return nil, encoding, err
+	}
+	if encoding == encodingBase64 {
+		return request, encoding, decodeBase64Messages(request.Messages)
+	}
+	return request, encoding, nil
 }
 
 // jsonField is a member of a request object. The type of target selects the JSON type.

@@ -3,18 +3,18 @@ package server
 import (
 	"encoding/base64"
 	"fmt"
-	"time"
-	"unicode/utf8"
+	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/jsonscan"
+	"github.com/qcommit/qcommit/internal/messagetext"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// formatTime returns Unix microseconds in RFC 3339. The fixed width makes the strings sortable.
-func formatTime(microseconds int64) string {
-	return time.UnixMicro(microseconds).UTC().Format("2006-01-02T15:04:05.000000Z")
+func formatTime(microseconds int64) []byte {
+	return messagetext.AppendTime(make([]byte, 0, 32), microseconds)
 }
 
 // quoteJSON replaces invalid UTF-8, which only an error message can have.
@@ -62,8 +62,9 @@ func appendSessions(body []byte, response *pb.ListResponse) []byte {
 		if index > 0 {
 			body = append(body, ',')
 		}
-		body = fmt.Appendf(body, `{"session_id":%s,"version":%d,"update_time":"%s"}`,
-			quoteJSON(session.SessionId), session.Version, formatTime(session.UpdateTime))
+		body, _ = jsontext.AppendQuote(append(body, `{"session_id":`...), session.SessionId) // An ID is valid UTF-8.
+		body = strconv.AppendUint(append(body, `,"version":`...), session.Version, 10)
+		body = append(messagetext.AppendTime(append(body, `,"update_time":"`...), session.UpdateTime), `"}`...)
 	}
 	body = append(body, ']')
 	if response.Cursor != "" {
@@ -81,7 +82,7 @@ func appendMessages(body []byte, response *pb.ReadResponse, encoding messageEnco
 		switch {
 		case encoding == encodingBase64:
 			body = append(base64.StdEncoding.AppendEncode(append(body, '"'), data), '"')
-		case utf8.Valid(data) && jsontext.Value(data).IsValid(permissiveSyntax...):
+		case jsonscan.IsValid(data):
 			body = append(body, data...)
 		default:
 			return nil, backend.NewInvalidArgumentError(`the message at index %d is not JSON; read it with "encoding": "base64"`,

@@ -14,7 +14,7 @@ from .v1 import sessions_pb2 as pb
 
 DEFAULT_TIMEOUT = 30.0
 _MAX_WAIT = 60.0
-_MAX_LIST_LIMIT = 10_000
+MAX_LIST_LIMIT = 10_000
 
 
 class AsyncClient:
@@ -188,8 +188,8 @@ class AsyncClient:
         self, prefix: str = "", *, cursor: str | None = None, limit: int | None = None, timeout: float | None = None
     ) -> ListPage:
         """Return one page of the sessions whose ID starts with `prefix`. `limit` is 1,000 by default."""
-        if limit is not None and limit > _MAX_LIST_LIMIT:
-            raise InvalidArgumentError(f"limit is {limit}; expected at most {_MAX_LIST_LIMIT}")
+        if limit is not None and limit > MAX_LIST_LIMIT:
+            raise InvalidArgumentError(f"limit is {limit}; expected at most {MAX_LIST_LIMIT}")
         request = pb.ListRequest(prefix=prefix, cursor=cursor, limit=_check_limit(limit))
         data = await self._dispatcher.execute_unary("List", request, self._get_timeout(timeout))
         response = pb.ListResponse.FromString(data)
@@ -203,7 +203,7 @@ class AsyncClient:
         """Yield every session whose ID starts with `prefix`, sorted by ID. `timeout` applies to each page."""
         cursor = None
         while True:
-            page = await self.list(prefix, cursor=cursor, limit=_MAX_LIST_LIMIT, timeout=timeout)
+            page = await self.list(prefix, cursor=cursor, limit=MAX_LIST_LIMIT, timeout=timeout)
             for session in page.sessions:
                 yield session
             if (cursor := page.cursor) is None:

@@ -5,9 +5,10 @@ import os
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-from ._async_client import DEFAULT_TIMEOUT, AsyncClient
+from ._async_client import DEFAULT_TIMEOUT, MAX_LIST_LIMIT, AsyncClient
 from ._connector import TLSConfig
 from ._loop_thread import run_coroutine
+from ._results import SessionSummary
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
@@ -71,5 +72,14 @@ class Client:
     read_pages = _wrap_iterator(AsyncClient.read_pages)
     stat = _wrap_method(AsyncClient.stat)
     list = _wrap_method(AsyncClient.list)
-    list_all = _wrap_iterator(AsyncClient.list_all)
     flush = _wrap_method(AsyncClient.flush)
+
+    def list_all(self, prefix: str = "", *, timeout: float | None = None) -> Iterator[SessionSummary]:
+        """Yield every session whose ID starts with `prefix`, sorted by ID. `timeout` applies to each page."""
+        # Wrapping AsyncClient.list_all would switch threads for each session instead of each page.
+        cursor = None
+        while True:
+            page = self.list(prefix, cursor=cursor, limit=MAX_LIST_LIMIT, timeout=timeout)
+            yield from page.sessions
+            if (cursor := page.cursor) is None:
+                return
