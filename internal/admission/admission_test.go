@@ -224,3 +224,15 @@ func TestSessionAndQuorumLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestOutageAfterTheFirstReleaseDoesNotLowerTheEstimate(t *testing.T) {
+	var estimator drainEstimator
+	now, counter := time.Duration(0), int64(0)
+	for _, gapSeconds := range []time.Duration{1, 80, 5, 5, 5} {
+		now, counter = now+gapSeconds*time.Second, counter+50*mebibyte
+		estimator.addSample(now, counter)
+	}
+	if rate, isKnown := estimator.getRate(now); !isKnown || rate < 9*mebibyte || rate > 11*mebibyte {
+		t.Fatalf("the rate is %.0f and isKnown is %v, expected 10 MiB/s", rate, isKnown)
+	}
+}

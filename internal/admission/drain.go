@@ -49,8 +49,25 @@ func (e *drainEstimator) addSample(now time.Duration, counter int64) int64 {
 	for len(e.samples) > minimumWindowSamples && now-e.samples[0].time > drainWindow {
 		e.samples = slices.Delete(e.samples, 0, 1)
 	}
+	if e.startsWithOutage() {
+		e.samples = slices.Delete(e.samples, 0, 1)
+	}
 	e.fitLine()
 	return releasedBytes
+}
+
+// startsWithOutage reports whether the first gap, which could not be compared with an earlier one,
+// would count as an outage after the later ones.
+func (e *drainEstimator) startsWithOutage() bool {
+	last := len(e.samples) - 1
+	if last < 2 || e.samples[last].time-e.samples[1].time < minimumStallTimeout {
+		return false
+	}
+	var longestGap time.Duration
+	for index := 2; index <= last; index++ {
+		longestGap = max(longestGap, e.samples[index].time-e.samples[index-1].time)
+	}
+	return e.samples[1].time-e.samples[0].time > max(minimumStallTimeout, 2*longestGap)
 }
 
 func (e *drainEstimator) fitLine() {
