@@ -22,6 +22,13 @@ const maxUploadCount = 3
 // lateFlushDelay is the time after the flush interval at which a flush is late, so that compactions yield.
 const lateFlushDelay = 5 * time.Second
 
+// A split flushes again, up to maxSplitRetryCount times, while it would copy more than maxSplitCopySize.
+// Each flush is shorter than the one before.
+const (
+	maxSplitCopySize   = 2 << 20
+	maxSplitRetryCount = 2
+)
+
 var errFlusherStopped = errors.New("the partition split or its leader stepped down")
 
 // upload is the flush of one sealed memtable.
@@ -78,6 +85,7 @@ type flusher struct {
 
 	// splitRequestedAt is 0 unless a split is requested.
 	splitRequestedAt time.Duration
+	splitRetryCount  int
 	isSplitting      bool
 }
 
@@ -342,6 +350,11 @@ func (f *flusher) proposeSplit() {
 	}
 	membership := p.group.Membership()
 	if len(membership.Members) != p.group.GetVoterCount() || p.group.HasPendingMembership() || len(p.group.GetStatus().LaggingNodeIDs) > 0 {
+		return
+	}
+	if active.size > maxSplitCopySize && f.splitRetryCount < maxSplitRetryCount {
+		f.splitRequestedAt = p.manager.host.Now()
+		f.splitRetryCount++
 		return
 	}
 	f.isSplitting = true

@@ -4,12 +4,20 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/qcommit/qcommit/internal/partition"
 )
 
 // restartFollowerWithLag returns a second after C has restarted without the last 24 MiB of the log.
 func (s *scenario) restartFollowerWithLag() {
 	release := s.c.holdDown(false)
-	for range 96 {
+	s.commitMebibytes(24)
+	release()
+	s.sleep(time.Second)
+}
+
+func (s *scenario) commitMebibytes(count int) {
+	for range 4 * count {
 		request, message := s.newAppend(s.sessions[0].id), make([]byte, 256<<10)
 		for index := range message {
 			message[index] = byte(s.random.IntN(256))
@@ -17,8 +25,6 @@ func (s *scenario) restartFollowerWithLag() {
 		request.commit.Messages = append(request.commit.Messages, message)
 		s.requireWrite(request)
 	}
-	release()
-	s.sleep(time.Second)
 }
 
 func keepLogUnflushed(s *settings) {
@@ -50,4 +56,28 @@ func TestLaggingFollowerIsPacedUntilTheQuorumNeedsIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSplitFlushesTheLogThatGrewDuringItsFirstFlush(t *testing.T) {
+	runScenario(t, keepLogUnflushed, func(s *scenario) {
+		s.commitToAllSessions()
+		s.sleep(time.Second)
+		s.store.outageCount++
+		manager := s.a.node.Backend().(*partition.Manager)
+		s.a.node.Host().Post(func() { manager.RequestSplit(0, 0) })
+		s.sleep(100 * time.Millisecond)
+		s.commitMebibytes(4)
+		s.store.outageCount--
+		s.waitUntil("the split", func() error {
+			if groupCount := len(s.inspectGroups()); groupCount < 3 {
+				return fmt.Errorf("the cluster has %d groups", groupCount)
+			}
+			return nil
+		})
+		for _, report := range manager.GetReports() {
+			if report.BufferedBytes > 1<<20 {
+				s.fail("partition %016x has %d unflushed bytes after the split", report.FirstHash, report.BufferedBytes)
+			}
+		}
+	})
 }
