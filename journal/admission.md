@@ -60,3 +60,21 @@ kept in 256 hashed slots, so with thousands of clients only a dominant one is di
   until the estimate follows, and single seconds can be uneven.
 - One nearly full follower throttles all partitions that the node leads, because they share one bucket.
 - These figures are from a model of one node, not from a cluster.
+
+## A slow store after an outage
+
+Three nodes with 1 GiB buffers, `append` at 30,000/s with `--fail-on-buffer-full`, an outage of 22 s and then
+20 MB/s, which is about 19,000 commits/s. One run each, on a busy machine. A full buffer admits nothing before
+its first release, and the parallel uploads of a partition end together, 7 s apart.
+
+| Version | Seconds with nothing admitted | Within 20% in every second from |
+| --- | --- | --- |
+| As it is | 14 | 33 s |
+| Near a full buffer, spread the free space over the duration of the last upload | 8 | Not within 60 s |
+| Space the starts of uploads by a share of that duration | 13 | 39 s |
+| Both | 14 | 24 s |
+
+None is clearly better, so all were dropped. An even rate needs a drain signal finer than a memtable.
+
+One run with 4 GiB admitted 4,000 to 10,000/s for 85 s. The outage had followed the very first release, so
+nothing marked the gap as one, and it stayed in the fit. Such a gap is now dropped once later ones are much shorter.

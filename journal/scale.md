@@ -1,6 +1,6 @@
 # Scale
 
-Except in the last section, all figures are single runs on one 32-core machine over loopback, with data directories on tmpfs (so
+Unless a section says otherwise, all figures are single runs on one 32-core machine over loopback, with data directories on tmpfs (so
 syncs are free) and the fake store in memory. Other builds and tests ran on the machine at the same
 time. They show the cost of the control plane, not the commit latency of a real cluster.
 
@@ -75,7 +75,7 @@ instead of 450 ms. Stopping heartbeats entirely would need a separate failure de
 | T2, an earlier run on the same VMs | p50 9.2 and p99 58 ms; 5.3 and 16 ms at 1,000/s |
 | `status` and `list` from the store VM during the overload of 1,000 nodes | Timed out, as did `flush`. That VM's link was saturated: after the load, `status` still failed there, and took 86 ms from another VM. |
 
-### Congestion collapse of the store link (open)
+## Congestion collapse of the store link
 
 After 30 s at 300,000 commits/s on 1,000 nodes, the store received 200 MB/s and its stored bytes grew by
 44 MB/s. On the three nodes inspected, 32 to 46% of all PUT attempts had failed; the logs showed timeouts.
@@ -83,5 +83,54 @@ After 30 s at 300,000 commits/s on 1,000 nodes, the store received 200 MB/s and 
 The guess was that each operation starts again with the shortest timeout. The attempt: keep four times the
 timeout for the whole node until a call is fast, and back off failed compactions to a minute. Stored bytes then grew
 by 76 MB/s, but the backlog fell only from 10.96 to 10.76 GiB in 78 s, so the change was dropped. Even the longer
-timeouts expired. Not tried: suspending compaction while a flush is late, and a per-node limit on concurrent
-transfers that shrinks after a timeout.
+timeouts expired.
+
+It needs no large cluster, only about 100 KB/s per node. The reproduction is `qcommit dev --nodes 30` with
+`total_bytes_per_s` 3,000,000 and 53 s of `append` at 9,000 commits/s, which leaves a backlog of about 800 MB.
+
+| Version | Uploaded | In successful PUTs | Failed attempts | Backlog |
+| --- | --- | --- | --- | --- |
+| Before | 710 MB in 256 s | 0 | 1,755 | Unchanged |
+| Progress from the socket's send queue; timeouts that follow *ended* attempts | 541 MB in 195 s | 4 MB | 830 | Unchanged |
+| **Timeouts that follow *running* transfers; two uploads at once; merges yield** | 584 MB | 523 MB | 52, of which 48 in the first wave | Empty after 215 s |
+
+The root cause is that the timeouts assumed 1 MiB/s for the bytes that buffers hide, and a flow got 25 KB/s. The
+wrong guess in the second row was that the send queue hides all of them. A store that reads slowly, as this
+limit or a proxy does, hides megabytes in its own receive buffer. Every attempt then looks like a hang, none
+succeeds, and so nothing raises the timeouts. Letting timeouts raise them was rejected, because an outage would
+leave hung calls with limits of minutes. A transfer that is *still advancing* after 2 s separates the two cases.
+The three parts of the last row were not measured separately.
+
+The competing compactions were probably idle merges: a partition whose flush is stuck for 25 s counted as idle.
+Keeping the finished objects of a failed flush was not built, because no flush failed any more. Hedging already
+stops by itself, since only successes earn its tokens.
+
+## Catch-up pacing
+
+12 VMs at 50,000 commits/s, with the store limited to 15 MB/s so that each partition has about 30 s of log when a
+killed node's three replicas are rebuilt. One run each. Every tenth second has a flush, and a p99 of 100 to 260 ms.
+
+| | p99 of the four worst seconds | Longest commit | Rebuilt within |
+| --- | --- | --- | --- |
+| Limited only by 4 MiB in flight | 975, 770, 420, 259 ms | 1,105 ms | 15 s |
+| Paced | 668, 618, 266, 219 ms | 795 ms | 25 s |
+
+Appends are delayed outside raft, which then sees a slow network. The schedule counts entries and not bytes,
+because the leader knows the lag only in entries. Feedback from commit latency was not tried: it gives no bound on the
+time with two copies.
+
+## The worst second of growth
+
+On one machine at 6,000 commits/s, a split held commits for at most 58 ms, and a leadership transfer for about
+10 to 40 ms. On VMs the same events took 150 to 300 ms at that rate and up to 1 s at 20,000/s, mostly in the seconds
+of splits, on three VMs that were already 80% busy. So it is work and not a timer. A split copied and
+replayed all that arrived during its flush, and now flushes again first.
+
+## Hot sessions, idle memory
+
+A split by load went on to the width limit around one hot session. The flush task now finds whether one session has
+over half of a memtable, which costs the commit path nothing.
+
+Of 100 idle nodes on one machine, the two with 43 and 48 MiB had 17 and 22 MiB of private memory, against 9 for
+the others, and were still growing after 2 minutes. A forced collection in idle nodes with a heap under 12 MiB
+gave a median of 32 MiB and a maximum of 38 after one minute. About 25 MiB of that is the executable.
