@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -59,7 +60,11 @@ func checkRecord(operations []operation) []string {
 		switch code := o.Result.Error.Code; {
 		case code == codeOutcomeUnknown && (o.Kind == "commit" || o.Kind == "delete"):
 			c.reportViolation("S9", o, "retries did not resolve the outcome")
-		case slices.Contains([]string{codeOutcomeUnknown, codeUnavailable, "store_unavailable", "buffer_full"}, code):
+		case slices.Contains([]string{codeOutcomeUnknown, codeUnavailable, "store_unavailable", "buffer_full", codeHistoryChanged}, code):
+		case o.Kind == "callbacks":
+			if !slices.IsSortedFunc(o.Result.Sessions, func(a, b result) int { return cmp.Compare(a.Version, b.Version) }) {
+				c.reportViolation("S17", o, "the callbacks of one client are not in version order")
+			}
 		case code != "" && code != codeConflict && (code != codeNotFound || o.Kind == "commit"):
 			c.reportViolation("S6", o, "a valid request got the code %s", code)
 		case o.Request.SessionID == "":
@@ -68,8 +73,9 @@ func checkRecord(operations []operation) []string {
 			bySession[o.Request.SessionID] = append(bySession[o.Request.SessionID], o)
 		}
 	}
+	sessionIDs := slices.Sorted(maps.Keys(bySession))
 	for _, scan := range scans {
-		c.distributeScan(scan, bySession)
+		c.distributeScan(scan, sessionIDs, bySession)
 	}
 	for _, sessionOperations := range bySession {
 		c.checkSession(sessionOperations)
@@ -78,7 +84,7 @@ func checkRecord(operations []operation) []string {
 }
 
 // distributeScan gives each session its part of a list, an export or a flush of all sessions.
-func (c *checker) distributeScan(scan operation, bySession map[string][]operation) {
+func (c *checker) distributeScan(scan operation, sessionIDs []string, bySession map[string][]operation) {
 	if scan.Kind == "list" && !slices.IsSortedFunc(scan.Result.Sessions, func(a, b result) int { return cmp.Compare(a.SessionID, b.SessionID) }) {
 		c.reportViolation("S11", scan, "the sessions are not sorted")
 	}
@@ -89,11 +95,13 @@ func (c *checker) distributeScan(scan operation, bySession map[string][]operatio
 		}
 		parts[line.SessionID] = append(parts[line.SessionID], line)
 	}
-	for sessionID := range bySession {
-		if strings.HasPrefix(sessionID, scan.Request.Prefix) {
-			scan.Request.SessionID, scan.Result.Sessions = sessionID, parts[sessionID]
-			bySession[sessionID] = append(bySession[sessionID], scan)
+	firstIndex, _ := slices.BinarySearch(sessionIDs, scan.Request.Prefix)
+	for _, sessionID := range sessionIDs[firstIndex:] {
+		if !strings.HasPrefix(sessionID, scan.Request.Prefix) {
+			break
 		}
+		scan.Request.SessionID, scan.Result.Sessions = sessionID, parts[sessionID]
+		bySession[sessionID] = append(bySession[sessionID], scan)
 	}
 }
 
@@ -101,17 +109,36 @@ func isAppliedWrite(o operation) bool {
 	return (o.Kind == "commit" || o.Kind == "delete") && o.Result.Error.Code == ""
 }
 
-// buildStates applies the acknowledged writes in version order, or in call order if there is a
-// delete, which has no version but only occurs in sessions with one writer.
-func (c *checker) buildStates(operations []operation) []sessionState {
-	writes := slices.DeleteFunc(slices.Clone(operations), func(o operation) bool { return !isAppliedWrite(o) })
-	if !slices.ContainsFunc(writes, func(o operation) bool { return o.Kind == "delete" }) {
-		slices.SortStableFunc(writes, func(a, b operation) int { return cmp.Compare(a.Result.Version, b.Result.Version) })
+// orderWrites returns the acknowledged commits in version order. A delete has no version. It precedes
+// the first commit that started after it, or an earlier concurrent commit that recreated the session.
+func orderWrites(operations []operation) (writes []operation) {
+	var commits, deletes []operation
+	for _, o := range operations {
+		if isAppliedWrite(o) && o.Kind == "commit" {
+			commits = append(commits, o)
+		} else if isAppliedWrite(o) {
+			deletes = append(deletes, o)
+		}
 	}
+	slices.SortStableFunc(commits, func(a, b operation) int { return cmp.Compare(a.Result.Version, b.Result.Version) })
+	for len(commits) > 0 && len(deletes) > 0 {
+		commit, deletion := commits[0], deletes[0]
+		exists := len(writes) > 0 && writes[len(writes)-1].Kind == "commit"
+		isRecreation := exists && commit.Result.FirstIndex == 0 && commit.Request.TruncateFrom == nil
+		if deletion.ReturnTime < commit.CallTime || deletion.CallTime <= commit.ReturnTime && (isRecreation || !deletion.Result.Deleted) {
+			writes, deletes = append(writes, deletion), deletes[1:]
+		} else {
+			writes, commits = append(writes, commit), commits[1:]
+		}
+	}
+	return slices.Concat(writes, commits, deletes)
+}
+
+func (c *checker) buildStates(operations []operation) []sessionState {
 	states := []sessionState{{}}
 	var highestVersion uint64
 	var latestCallTime time.Duration
-	for _, write := range writes {
+	for _, write := range orderWrites(operations) {
 		previous := states[len(states)-1]
 		if write.ReturnTime < latestCallTime {
 			c.reportViolation("S5", write, "ordered after a write that started at %v", latestCallTime)
@@ -219,7 +246,7 @@ func matchesState(s sessionState, o operation) bool {
 	case o.Kind == "stat":
 		return r.FirstIndex == s.firstIndex && r.NextIndex == s.getNextIndex()
 	}
-	return matchesPage(s, o.Request, r)
+	return matchesPage(s, o)
 }
 
 func matchesExport(s sessionState, commits []result) bool {
@@ -235,8 +262,8 @@ func matchesExport(s sessionState, commits []result) bool {
 	return len(remaining) == 0
 }
 
-func matchesPage(s sessionState, q request, page result) bool {
-	expected := s.messages
+func matchesPage(s sessionState, o operation) bool {
+	q, page, expected := o.Request, o.Result, s.messages
 	if q.FromIndex != nil {
 		expected = expected[sort.Search(len(expected), func(i int) bool { return expected[i].index >= *q.FromIndex }):]
 	} else if q.LastCount != nil {
@@ -245,6 +272,11 @@ func matchesPage(s sessionState, q request, page result) bool {
 	hasMore := q.Limit != 0 && int(q.Limit) < len(expected)
 	if hasMore {
 		expected = expected[:q.Limit]
+	}
+	// A page of large messages may end earlier, but only between two commits.
+	if count := len(page.Messages); o.Kind == "read" && count > 0 && count < len(expected) &&
+		strings.HasPrefix(q.SessionID, largeSessionDirectory) && expected[count-1].version != expected[count].version {
+		expected, hasMore = expected[:count], true
 	}
 	return page.HasMore == hasMore && page.NextIndex == page.FirstIndex+uint64(len(expected)) &&
 		(len(expected) == 0 || page.FirstIndex == expected[0].index) &&

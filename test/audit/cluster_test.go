@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -21,10 +22,12 @@ import (
 )
 
 var (
-	roundCount  = flag.Int("rounds", 0, "times that each fault is injected in each configuration; 0 divides one round between them")
-	writerCount = flag.Int("writers", 8, "concurrent writers")
-	runsSlow    = flag.Bool("slow", false, "also wait for the server's timeouts, and enforce the exact erase deadline")
-	binaryPath  = os.Getenv("QCOMMIT_TEST_BINARY")
+	roundCount       = flag.Int("rounds", 0, "times that each fault is injected in each configuration; 0 divides one round between them")
+	writerCount      = flag.Int("writers", 8, "concurrent writers")
+	largeWriterCount = flag.Int("large-writers", 1, "concurrent writers of commits from 100 KiB to 16 MiB")
+	backgroundRate   = flag.Int("background-rate", 0, "commits per second that \"qcommit bench\" adds during the local faults")
+	runsSlow         = flag.Bool("slow", false, "also wait for the server's timeouts, and enforce the exact erase deadline")
+	binaryPath       = os.Getenv("QCOMMIT_TEST_BINARY")
 )
 
 func TestMain(m *testing.M) {
@@ -159,17 +162,35 @@ func (c *cluster) newClient(options client.Options) *client.Client {
 }
 
 func (c *cluster) runCommand(arguments ...string) ([]byte, error) {
+	var output []byte
+	err := c.streamCommand(func(line []byte) { output = append(output, line...) }, arguments...)
+	return output, err
+}
+
+func (c *cluster) streamCommand(handleLine func(line []byte), arguments ...string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	defer cancel()
 	var standardError bytes.Buffer
 	command := exec.CommandContext(ctx, binaryPath, arguments...)
 	command.Env = append(os.Environ(), "QCOMMIT_ENDPOINTS="+strings.Join(c.getEndpoints(), ","))
 	command.Stderr = &standardError
-	output, err := command.Output()
-	if err != nil {
-		return output, fmt.Errorf("qcommit %v: %w: %s", arguments, err, standardError.Bytes())
+	output, err := command.StdoutPipe()
+	if err == nil {
+		err = command.Start()
 	}
-	return output, nil
+	if err != nil {
+		return err
+	}
+	for reader := bufio.NewReaderSize(output, 1<<20); err == nil; {
+		var line []byte
+		if line, err = reader.ReadBytes('\n'); len(line) > 0 {
+			handleLine(line)
+		}
+	}
+	if err := command.Wait(); err != nil {
+		return fmt.Errorf("qcommit %v: %w: %s", arguments, err, standardError.Bytes())
+	}
+	return nil
 }
 
 func sendHTTP(ctx context.Context, method, url, body string) (*http.Response, []byte, error) {

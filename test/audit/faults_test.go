@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -133,6 +135,10 @@ func TestFaultsWithFrequentFlushAndErasure(t *testing.T) {
 
 // injectFaults runs -rounds rounds of all faults, or by default those whose index has the given parity.
 func injectFaults(c *cluster, parity int, beforeFault func()) {
+	if *backgroundRate > 0 {
+		startProcess(c.t, filepath.Join(c.directory, "bench.log"), syscall.SIGKILL, binaryPath, "bench",
+			"--endpoints", strings.Join(c.getEndpoints(), ","), "--rate", strconv.Itoa(*backgroundRate), "--duration", "1h")
+	}
 	for range max(1, *roundCount) {
 		for _, index := range rand.Perm(len(faults)) {
 			if *roundCount == 0 && index%2 != parity {
@@ -191,27 +197,49 @@ func findFiles(c *cluster, markers [][]byte) (paths []string) {
 }
 
 func finishAndCheck(r *recorder) {
-	t := r.cluster.t
+	r.recordFinalState()
+	r.cluster.stopNodes(syscall.SIGKILL, r.cluster.Nodes...)
+	requireNoError(r.cluster.t, r.recordExport(sessionPrefix))
+	r.requireValidRecord(loadOperationKinds...)
+}
+
+var loadOperationKinds = []string{"commit", "delete", "read", "read_pages", "stat", "list", "replay", "export"}
+
+// recordFinalState stops the load, reads every session in full, and flushes.
+func (r *recorder) recordFinalState() {
 	r.stopWorkers()
 	requireSuccess := func(kind string, q request) {
-		if code := r.recordCall(kind, q, time.Minute).Error.Code; code != "" && code != codeNotFound {
-			t.Errorf("final %s of %q: %s", kind, q.SessionID, code)
+		if response := r.recordCall(kind, q, time.Minute); response.Error.Code != "" && response.Error.Code != codeNotFound {
+			r.cluster.t.Errorf("final %s of %q: %v", kind, q.SessionID, response.Error)
 		}
 	}
-	for _, sessionID := range r.sessionIDs[1:] {
-		r.workers.Go(func() { requireSuccess("read", request{SessionID: sessionID}) })
+	readSessions := func(sessionIDs []string, concurrency int) {
+		for chunk := range slices.Chunk(sessionIDs, len(sessionIDs)/concurrency+1) {
+			r.workers.Go(func() {
+				for _, sessionID := range chunk {
+					requireSuccess("read_pages", request{SessionID: sessionID})
+				}
+			})
+		}
 	}
+	readSessions(slices.Concat(r.sessionIDs[1:], r.coldSessionIDs), 256)
+	readSessions(r.largeSessionIDs, 4)
 	r.workers.Wait()
 	requireSuccess("flush", request{})
-	r.cluster.stopNodes(syscall.SIGKILL, r.cluster.Nodes...)
-	requireNoError(t, r.recordExport())
+}
 
+// requireValidRecord checks the record, which must have a successful operation of each given kind.
+func (r *recorder) requireValidRecord(kinds ...string) {
+	t := r.cluster.t
 	counts := map[string]int{}
 	for _, o := range r.operations {
 		counts[strings.TrimSuffix(o.Kind+":"+o.Result.Error.Code, ":")]++
+		if isAppliedWrite(o) && len(o.Request.Messages) > 0 && o.Request.Messages[0][0] == '*' {
+			counts["large commit"]++
+		}
 	}
 	t.Logf("%d operations: %v", len(r.operations), counts)
-	for _, kind := range []string{"commit", "delete", "read", "stat", "list", "replay"} {
+	for _, kind := range kinds {
 		if counts[kind] == 0 {
 			t.Errorf("the record has no successful %s", kind)
 		}

@@ -181,7 +181,7 @@ func checkLimits(t *testing.T, c *cluster) {
 func TestExpiredCommitIDIsNotAppliedAgain(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, "--dedup-window", "1s", "--flush-interval", "200ms")
-	r := &recorder{transports: []transport{newHTTPTransport(c), newSDKTransport(c, false)}}
+	r := &recorder{transports: []transport{newHTTPTransport(c), newSDKTransport(c.newClient(client.Options{}))}}
 	q := request{SessionID: "s", CommitID: client.NewCommitID(), Messages: []string{"once"}}
 	first := c.requireResponse(t, "commit", encodeJSON(q), 200, `*`)
 	waitUntil(t, time.Minute, func() error {

@@ -87,7 +87,7 @@ func TestRefusedCommitsHaveNoEffect(t *testing.T) {
 		})
 	}
 	c.stopNodes(syscall.SIGKILL, c.Nodes[1:]...)
-	code := (&recorder{transports: []transport{newSDKTransport(c, false)}}).callOnce("commit", request{SessionID: "minority"}, time.Second).Error.Code
+	code := (&recorder{transports: []transport{newSDKTransport(c.newClient(client.Options{}))}}).callOnce("commit", request{SessionID: "minority"}, time.Second).Error.Code
 	if code != codeUnavailable && code != codeOutcomeUnknown && code != "buffer_full" {
 		t.Errorf("a commit with one of three nodes got the code %q", code)
 	}

@@ -1,12 +1,11 @@
 package audit
 
 import (
-	"bytes"
 	"context"
 	cryptorand "crypto/rand"
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,8 +18,9 @@ const (
 	sessionPrefix      = "audit/"
 	sharedSessionCount = 3
 	// A writer moves to a new session after this many writes on average, so that old sessions turn cold.
-	writesPerSession = 40
-	requestInterval  = 5 * time.Millisecond
+	writesPerSession     = 40
+	sessionsPerDirectory = 1000
+	requestInterval      = 5 * time.Millisecond
 )
 
 // operation is what a client sent and received. The kind "replay" repeats an acknowledged write.
@@ -32,32 +32,55 @@ type operation struct {
 	Result     result
 }
 
-// recorder runs the load. A session has either one writer, which uses every kind of write, or many
-// writers that only append, so the order of its writes follows from the record without a search.
+// recorder runs the load. Versions order the commits of a session, and a session has one delete at a
+// time, so the order of its writes follows from the record without a search.
 type recorder struct {
 	cluster    *cluster
+	clients    []*client.Client
 	transports []transport
 	startTime  time.Time
 	isStopped  atomic.Bool
 	workers    sync.WaitGroup
 
-	mutex      sync.Mutex
-	operations []operation
-	sessionIDs []string
+	mutex                                       sync.Mutex
+	operations                                  []operation
+	sessionIDs, largeSessionIDs, coldSessionIDs []string
+}
+
+func newRecorder(c *cluster) *recorder {
+	r := &recorder{cluster: c, startTime: time.Now(), sessionIDs: []string{getSharedSessionID()}}
+	for _, disablesDirectAck := range []bool{false, false, true} {
+		sdk := c.newClient(client.Options{DisableDirectAck: disablesDirectAck, Timeout: time.Minute})
+		r.clients, r.transports = append(r.clients, sdk), append(r.transports, newSDKTransport(sdk))
+	}
+	r.transports = append(r.transports, newHTTPTransport(c))
+	c.t.Cleanup(r.stopWorkers)
+	return r
 }
 
 func startRecorder(c *cluster) *recorder {
-	r := &recorder{cluster: c, startTime: time.Now(), sessionIDs: []string{getSharedSessionID()}}
-	r.transports = []transport{newHTTPTransport(c), newSDKTransport(c, false), newSDKTransport(c, false), newSDKTransport(c, true)}
+	r := newRecorder(c)
 	for index := range *writerCount {
 		w := &writer{recorder: r, prefix: fmt.Sprintf("%s%d/", sessionPrefix, index)}
 		r.startWorker(requestInterval, w.writeOnce)
 		r.startWorker(requestInterval, r.readOnce)
 	}
-	r.startWorker(time.Second, func() { _ = r.recordExport() })
+	for index := range *largeWriterCount {
+		r.startWorker(time.Second, (&burstWriter{recorder: r, index: index}).writeBurst)
+		r.startWorker(time.Second, r.readLargeSession)
+	}
+	r.startWorker(4*requestInterval, (&coldWriter{recorder: r}).writeOnce)
+	r.startWorker(time.Second, func() { _ = r.recordExport(r.choosePrefix()) })
 	r.startWorker(3*time.Second, func() { r.recordCall("flush", request{SessionID: r.chooseSessionID()}, time.Second) })
-	c.t.Cleanup(r.stopWorkers)
 	return r
+}
+
+func (r *recorder) addSessionID(sessionIDs *[]string, sessionID string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !slices.Contains((*sessionIDs)[max(0, len(*sessionIDs)-100):], sessionID) {
+		*sessionIDs = append(*sessionIDs, sessionID)
+	}
 }
 
 func (r *recorder) startWorker(interval time.Duration, step func()) {
@@ -84,7 +107,11 @@ func (r *recorder) addOperation(o operation) {
 func (r *recorder) callOnce(kind string, q request, timeout time.Duration) result {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	return r.transports[rand.IntN(len(r.transports))](ctx, kind, q)
+	transports := r.transports
+	if kind == "read_pages" {
+		transports = transports[:len(r.clients)]
+	}
+	return transports[rand.IntN(len(transports))](ctx, kind, q)
 }
 
 func (r *recorder) recordCall(kind string, q request, timeout time.Duration) result {
@@ -94,7 +121,6 @@ func (r *recorder) recordCall(kind string, q request, timeout time.Duration) res
 	return response
 }
 
-// recordWrite repeats a write only after outcome_unknown. Any other error must mean "no effect".
 func (r *recorder) recordWrite(kind string, q request) operation {
 	q.CommitID = client.NewCommitID()
 	if rand.IntN(2) == 0 {
@@ -103,8 +129,17 @@ func (r *recorder) recordWrite(kind string, q request) operation {
 	o := operation{Kind: kind, CallTime: time.Since(r.startTime), Request: q}
 	timeouts := []time.Duration{time.Millisecond, 50 * time.Millisecond, 300 * time.Millisecond, time.Second}
 	o.Result = r.callOnce(kind, q, timeouts[rand.IntN(len(timeouts))])
+	return r.resolveWrite(o)
+}
+
+// resolveWrite repeats a write only after outcome_unknown. Any other error must mean "no effect".
+func (r *recorder) resolveWrite(o operation) operation {
+	timeout := time.Second
+	if strings.HasPrefix(o.Request.SessionID, largeSessionDirectory) {
+		timeout = largeRequestTimeout
+	}
 	for o.Result.Error.Code == codeOutcomeUnknown && time.Since(r.startTime)-o.CallTime < 2*time.Minute {
-		if retry := r.callOnce(kind, q, time.Second); retry.Error.Code == "" || retry.Error.Code == codeConflict {
+		if retry := r.callOnce(o.Kind, o.Request, timeout); retry.Error.Code == "" || retry.Error.Code == codeConflict {
 			o.Result = retry
 		} else {
 			time.Sleep(requestInterval)
@@ -114,19 +149,15 @@ func (r *recorder) recordWrite(kind string, q request) operation {
 	return o
 }
 
-func (r *recorder) recordExport() error {
-	o := operation{Kind: "export", CallTime: time.Since(r.startTime), Request: request{Prefix: sessionPrefix}}
-	if !r.isStopped.Load() {
-		o.Request.Prefix = r.choosePrefix()
-	}
-	output, err := r.cluster.runCommand("export", "--store", r.cluster.Store.URL, "--prefix", o.Request.Prefix)
-	for line := range bytes.Lines(output) {
-		var commit result
-		if err == nil {
-			err = json.Unmarshal(line, &commit)
+func (r *recorder) recordExport(prefix string) error {
+	o := operation{Kind: "export", CallTime: time.Since(r.startTime), Request: request{Prefix: prefix}}
+	err := r.cluster.streamCommand(func(line []byte) {
+		commit, err := decodeResult(line)
+		if err != nil {
+			commit.SessionID = fmt.Sprintf("malformed line: %.100s", line)
 		}
 		o.Result.Sessions = append(o.Result.Sessions, commit)
-	}
+	}, "export", "--store", r.cluster.Store.URL, "--prefix", prefix)
 	if err != nil {
 		o.Result = newErrorResult("store_unavailable", err)
 	}
@@ -139,7 +170,10 @@ func getSharedSessionID() string {
 }
 
 func (r *recorder) choosePrefix() string {
-	sessionID := r.chooseSessionID()
+	return getDirectory(r.chooseSessionID())
+}
+
+func getDirectory(sessionID string) string {
 	return sessionID[:strings.LastIndex(sessionID, "/")+1]
 }
 
@@ -188,7 +222,7 @@ func generateMessages() (messages []string) {
 func (w *writer) writeOnce() {
 	if w.sessionID == "" || rand.IntN(writesPerSession) == 0 {
 		w.mutex.Lock()
-		w.sessionID, w.head = fmt.Sprint(w.prefix, len(w.sessionIDs)), result{}
+		w.sessionID, w.head = fmt.Sprint(w.prefix, len(w.sessionIDs)/sessionsPerDirectory, "/", len(w.sessionIDs)), result{}
 		w.sessionIDs = append(w.sessionIDs, w.sessionID)
 		w.mutex.Unlock()
 	}
