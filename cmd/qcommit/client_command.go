@@ -49,6 +49,17 @@ func getOptionalUint64(command *cobra.Command, name string) *uint64 {
 	return &value
 }
 
+// reduceGarbageCollection suits a command that streams data through a small heap, which would
+// otherwise be collected after every few megabytes. GOGC and GOMEMLIMIT take precedence.
+func reduceGarbageCollection() {
+	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
+		minimumHeap = make([]byte, 64<<20)
+	}
+}
+
+// minimumHeap is never touched, so it raises the collector's target without using memory itself.
+var minimumHeap []byte
+
 func isTerminalStream(stream any) bool {
 	file, isFile := stream.(*os.File)
 	return isFile && term.IsTerminal(int(file.Fd()))

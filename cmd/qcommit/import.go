@@ -65,6 +65,7 @@ func (f *importFlags) findSources(command *cobra.Command, paths []string) ([]imp
 }
 
 func (f *importFlags) run(command *cobra.Command, cluster *client.Client, sources []importer.Source) error {
+	reduceGarbageCollection()
 	var progress importer.Progress
 	describe := func() string {
 		return fmt.Sprintf("%d of %d files, %.1f MB read: %d messages imported, %d already stored", progress.FileCount.Load(), len(sources),

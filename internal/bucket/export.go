@@ -13,6 +13,14 @@ import (
 	"github.com/qcommit/qcommit/internal/tree"
 )
 
+const (
+	// manifestTaskCount is the number of manifests that are read at once.
+	manifestTaskCount = 8
+	// maxEarlySize bounds the bytes that a task fetches before it may emit, with sessionOverhead per session.
+	maxEarlySize    = 8 << 20
+	sessionOverhead = 256
+)
+
 // ExportOptions select the sessions of Export.
 type ExportOptions struct {
 	Prefix string
@@ -49,14 +57,22 @@ func (e *exporter) exportRange(ctx context.Context, hashRange format.HashRange, 
 			e.storedBytes += format.GetStoredBytes(manifest)
 		}
 	}
-	for _, manifest := range manifests {
-		lastID, previousFailureCount := afterID, failureCount
-		err := e.exportManifest(ctx, manifest, &lastID)
-		if lastID != afterID {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks := make([]*manifestTask, 0, len(manifests))
+	for index, manifest := range manifests {
+		for len(tasks) < min(len(manifests), index+manifestTaskCount) {
+			tasks = append(tasks, e.startTask(ctx, manifests[len(tasks)], afterID))
+		}
+		task, previousFailureCount := tasks[index], failureCount
+		task.permission.Set(struct{}{}, nil)
+		// The task ends with ctx, and must not emit after the export has returned.
+		_, err := task.result.Wait(context.WithoutCancel(ctx), sched.NoTimeout)
+		if task.lastID != afterID {
 			previousFailureCount = 0
 		}
 		if errors.Is(err, objstore.ErrNotFound) && previousFailureCount < maxLoadAttempts {
-			err = e.exportRange(ctx, format.GetRange(manifest), lastID, previousFailureCount+1)
+			err = e.exportRange(ctx, format.GetRange(manifest), task.lastID, previousFailureCount+1)
 		}
 		if err != nil {
 			return err
@@ -65,8 +81,22 @@ func (e *exporter) exportRange(ctx context.Context, hashRange format.HashRange, 
 	return nil
 }
 
-// exportManifest exports the sessions after *lastID, and advances it with each one.
-func (e *exporter) exportManifest(ctx context.Context, manifest *format.Manifest, lastID *string) error {
+// manifestTask exports one manifest. It starts early to hide the store's latency, but emits only once
+// it has permission.
+type manifestTask struct {
+	// lastID is the last session that was emitted.
+	lastID             string
+	permission, result *sched.Future[struct{}]
+}
+
+func (e *exporter) startTask(ctx context.Context, manifest *format.Manifest, afterID string) *manifestTask {
+	task := &manifestTask{lastID: afterID, permission: sched.NewFuture[struct{}](e.runtime), result: sched.NewFuture[struct{}](e.runtime)}
+	e.runtime.Go(func() { task.result.Set(struct{}{}, e.exportManifest(ctx, manifest, task)) })
+	return task
+}
+
+// exportManifest exports the sessions after task.lastID, and advances it with each one.
+func (e *exporter) exportManifest(ctx context.Context, manifest *format.Manifest, task *manifestTask) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	runs, objects, err := openRemoteRuns(ctx, e.runtime, e.store, manifest.Runs)
@@ -76,7 +106,15 @@ func (e *exporter) exportManifest(ctx context.Context, manifest *format.Manifest
 	var spool sessionSpool
 	defer spool.close()
 	loader := tree.NewLoader(e.runtime, e.store, prefetchBatchCount)
-	sessions := tree.NewSessionIterator(runs, format.GetRange(manifest), max(e.options.Prefix, *lastID+"\x00"))
+	sessions := tree.NewSessionIterator(runs, format.GetRange(manifest), max(e.options.Prefix, task.lastID+"\x00"))
+	hasPermission, queuedSize := false, int64(0)
+	waitForPermission := func() (err error) {
+		if !hasPermission {
+			_, err = task.permission.Wait(ctx, sched.NoTimeout)
+			hasPermission = err == nil
+		}
+		return err
+	}
 	for sessions.Next() && strings.HasPrefix(sessions.ID, e.options.Prefix) {
 		sessionID, hash, head := sessions.ID, sessions.Hash, sessions.Head
 		if head.IsDeleted {
@@ -84,6 +122,15 @@ func (e *exporter) exportManifest(ctx context.Context, manifest *format.Manifest
 		}
 		if !sessions.IsCovered() {
 			return sessions.NewCoverageError()
+		}
+		queuedSize += sessionOverhead
+		for _, extent := range sessions.Extents {
+			queuedSize += extent.Length
+		}
+		if queuedSize > maxEarlySize {
+			if err := waitForPermission(); err != nil {
+				return err
+			}
 		}
 		for _, extent := range sessions.Extents {
 			key := objects[extent.RunIndex][extent.ObjectIndex].ID.GetDataKey()
@@ -93,7 +140,10 @@ func (e *exporter) exportManifest(ctx context.Context, manifest *format.Manifest
 			}
 		}
 		loader.AddStep(func() error {
-			*lastID = sessionID
+			if err := waitForPermission(); err != nil {
+				return err
+			}
+			task.lastID = sessionID
 			return e.emitSession(&spool, sessionID, hash, head)
 		})
 		if err := loader.RunIfFull(ctx); err != nil {

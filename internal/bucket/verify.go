@@ -153,7 +153,7 @@ func (v *verifier) addVerifiedBytes(size int64) {
 }
 
 func (v *verifier) verifyDedupSection(ctx context.Context, section *formatpb.DedupSection) error {
-	return v.verifyTable(newRemoteReader(ctx, v.store, section.File), section.File, section.Records, func(key, value []byte) (uint64, error) {
+	return v.verifyTable(newRemoteReader(ctx, v.runtime, v.store, section.File), section.File, section.Records, func(key, value []byte) (uint64, error) {
 		var record format.DedupRecord
 		if len(key) != len(record.Key) {
 			return 0, fmt.Errorf("%w: deduplication key has %d bytes, expected %d", format.ErrCorrupt, len(key), len(record.Key))

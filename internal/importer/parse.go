@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/qcommit/qcommit/internal/backend"
 	"github.com/qcommit/qcommit/internal/jsonscan"
@@ -138,14 +140,36 @@ type exportLine struct {
 	Messages   []json.RawMessage `json:"messages"`
 }
 
+// exportLayout holds the text around the values of a line as export writes it, without messages.
+var exportLayout = [...]string{`{"session_id":"`, `","version":`, `,"first_index":`, `,"commit_time":"`, `","encoding":"`, `","messages":[]}`}
+
+// matchExportLayout avoids the reflection of encoding/json. It returns the zero value for any other layout.
+func matchExportLayout(line []byte) exportLine {
+	var values [len(exportLayout)]string
+	remainder := string(line)
+	for index, separator := range exportLayout {
+		var isFound bool
+		if values[index], remainder, isFound = strings.Cut(remainder, separator); !isFound || strings.ContainsAny(values[index], `"\`) {
+			return exportLine{}
+		}
+	}
+	firstIndex, err := strconv.ParseUint(values[3], 10, 64)
+	if err != nil || values[0] != "" || remainder != "" || !jsonscan.IsValid(line) {
+		return exportLine{}
+	}
+	return exportLine{SessionID: new(values[1]), FirstIndex: &firstIndex, Encoding: values[5], Messages: []json.RawMessage{}}
+}
+
 // decodeExportLine returns messages that do not alias line.
 func decodeExportLine(line []byte) (decoded exportLine, err error) {
 	messages, remainder, isCut := jsonscan.CutArray(bytes.Clone(line), "messages", backend.MaxMessageCount)
 	if isCut {
 		line = remainder
 	}
-	if err := json.Unmarshal(line, &decoded); err != nil {
-		return decoded, fmt.Errorf("invalid export line: %w", err)
+	if decoded = matchExportLayout(line); decoded.SessionID == nil {
+		if err := json.Unmarshal(line, &decoded); err != nil {
+			return decoded, fmt.Errorf("invalid export line: %w", err)
+		}
 	}
 	if decoded.SessionID == nil || decoded.FirstIndex == nil || decoded.Encoding == "" || decoded.Messages == nil {
 		return decoded, errors.New("invalid export line: expected session_id, first_index, encoding and messages")
