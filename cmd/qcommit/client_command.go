@@ -10,6 +10,9 @@ import (
 	"github.com/qcommit/qcommit/internal/messagetext"
 )
 
+// clientCommandAnnotation marks the commands that usually send one request and exit.
+const clientCommandAnnotation = "client"
+
 // clientFlags holds the flags that the session commands share.
 type clientFlags struct {
 	connectionFlags
@@ -18,6 +21,7 @@ type clientFlags struct {
 
 func (f *clientFlags) register(command *cobra.Command) {
 	f.connectionFlags.register(command)
+	command.Annotations = map[string]string{clientCommandAnnotation: ""}
 	command.Flags().BoolVar(&f.isJSON, "json", false, "print JSON")
 }
 
@@ -58,7 +62,7 @@ func reduceGarbageCollection() {
 }
 
 // minimumHeap is never touched, so it raises the collector's target without using memory itself.
-var minimumHeap []byte
+var minimumHeap []byte //nolint:unused // Only the garbage collector reads it.
 
 func isTerminalStream(stream any) bool {
 	file, isFile := stream.(*os.File)

@@ -43,7 +43,6 @@ func (f *exportFlags) run(command *cobra.Command) error {
 	if encoding != messagetext.JSON && encoding != messagetext.Base64 {
 		return fmt.Errorf("--encoding is %q; expected json or base64", f.encoding)
 	}
-	reduceGarbageCollection()
 	store, err := f.openStore(command)
 	if err != nil {
 		return err

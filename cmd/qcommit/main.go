@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/qcommit/qcommit/internal/gcdelay"
 	"github.com/qcommit/qcommit/internal/hugepages"
 )
 
@@ -20,12 +21,17 @@ var commandConstructors []func() *cobra.Command
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:               "qcommit",
-		Short:             "Durable millisecond commits in front of an object store",
-		Long:              "Durable millisecond commits in front of an object store.\n\nEvery flag can also be set by a variable: --data-dir by QCOMMIT_DATA_DIR.",
-		SilenceUsage:      true,
-		SilenceErrors:     true,
-		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applyEnvironment(command.Flags()) },
+		Use:           "qcommit",
+		Short:         "Durable millisecond commits in front of an object store",
+		Long:          "Durable millisecond commits in front of an object store.\n\nEvery flag can also be set by a variable: --data-dir by QCOMMIT_DATA_DIR.",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			if _, isClientCommand := command.Annotations[clientCommandAnnotation]; !isClientCommand {
+				gcdelay.Cancel()
+			}
+			return applyEnvironment(command.Flags())
+		},
 	}
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())

@@ -84,6 +84,7 @@ export class QcommitClient {
       afterVersion: convertInteger("afterVersion", options.afterVersion),
       waitMs: validateInteger("waitMs", options.waitMs ?? 0, 0, maxWaitMs),
       sizeLimit: 0,
+      acceptsPayloads: false,
     };
     const page = getResult(await this.#execute(sessionId, { read }, options), "read");
     return {

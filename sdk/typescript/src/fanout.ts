@@ -2,7 +2,7 @@ import type { Dispatcher } from "./dispatcher.js";
 import { type HashRange, maxHash } from "./routing.js";
 import type { ListOptions, RequestOptions, SessionList, SessionSummary } from "./types.js";
 import { validateInteger, validateKey } from "./validation.js";
-import { convertTime, getResult } from "./wire.js";
+import { convertTime, getResult, type pb } from "./wire.js";
 
 export const maxListLimit = 10_000;
 
@@ -68,9 +68,8 @@ async function listAfterCursor(
   options: RequestOptions & { prefix: string; cursor: string; limit: number },
 ): Promise<SessionList> {
   const { prefix, cursor: afterSessionId } = options;
-  // The order of UTF-8 bytes differs from JavaScript's order of UTF-16 code units.
-  const entries: { key: Buffer; session: SessionSummary }[] = [];
-  const lastKeys: Buffer[] = [];
+  const entries: Entry[] = [];
+  let lastEntry: Pick<Entry, "key" | "sessionId"> | undefined;
   await visitPartitions(dispatcher, async ({ firstHash, lastHash }) => {
     // IDs are spread evenly over the hashes, so a partition needs little more than its share.
     const share = (options.limit * Number(lastHash - firstHash)) / Number(maxHash);
@@ -81,16 +80,33 @@ async function listAfterCursor(
       // The partition can be wider than the range that this visit covers.
       const hash = hashId(sessionId);
       if (hash < firstHash || hash > lastHash) continue;
-      const session = { sessionId, version: Number(version), updateTime: convertTime(updateTime) };
-      entries.push({ key: Buffer.from(sessionId), session });
+      entries.push({ key: getSortKey(sessionId), sessionId, version, updateTime });
     }
-    const lastSession = page.sessions.at(-1);
-    if (page.hasMore && lastSession) lastKeys.push(Buffer.from(lastSession.sessionId));
+    const sessionId = page.hasMore ? page.sessions.at(-1)?.sessionId : undefined;
+    if (sessionId !== undefined && (!lastEntry || getSortKey(sessionId) < lastEntry.key)) {
+      lastEntry = { key: getSortKey(sessionId), sessionId };
+    }
     return page.lastHash;
   });
-  const [lastKey] = lastKeys.sort((a, b) => a.compare(b));
-  const covered = entries
-    .filter(({ key }) => !lastKey || key.compare(lastKey) <= 0)
-    .sort((a, b) => a.key.compare(b.key));
-  return { sessions: covered.map(({ session }) => session), cursor: lastKey?.toString() };
+  const sessions = entries
+    .filter(({ key }) => !lastEntry || key <= lastEntry.key)
+    .sort((a, b) => (a.key < b.key ? -1 : 1))
+    .map(({ sessionId, version, updateTime }) => ({
+      sessionId,
+      version: Number(version),
+      updateTime: convertTime(updateTime),
+    }));
+  return { sessions, cursor: lastEntry?.sessionId };
+}
+
+interface Entry extends pb.SessionSummary {
+  key: string;
+}
+
+/** JavaScript compares UTF-16 code units. For the order of UTF-8 bytes, surrogates must sort last. */
+function getSortKey(sessionId: string): string {
+  return sessionId.replace(/[\ud800-\uffff]/g, (unit) => {
+    const code = unit.charCodeAt(0);
+    return String.fromCharCode(code < 0xe000 ? code + 0x2000 : code - 0x800);
+  });
 }

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import enum
+import functools
 import itertools
 import time
 from collections import deque
@@ -23,6 +24,17 @@ _RECONNECT_DELAY = 0.1
 # A connection is replaced after this many seconds of silence. The longer timeout allows 16 MiB at 5 Mbit/s.
 _SMALL_WRITES_CLOSE_TIMEOUT = 3.0
 _BULK_CLOSE_TIMEOUT = 30.0
+
+
+@functools.lru_cache(maxsize=4096)
+def _encode_request_header(size: int) -> bytes:
+    """Return the tag of RequestBatch.requests and `size` as a varint."""
+    header = bytearray(b"\x0a")
+    while size >= 0x80:
+        header.append(size & 0x7F | 0x80)
+        size >>= 7
+    header.append(size)
+    return bytes(header)
 
 
 class StreamClass(enum.IntEnum):
@@ -139,14 +151,16 @@ class Stream:
                 await call.send_message(b"" if is_ping else self._encode_batch())
 
     def _encode_batch(self) -> bytes:
-        batch = pb.RequestBatch()
-        requests, count, size = batch.requests, 0, 0
+        """Frame the RequestBatch directly, because appending to a message would copy each request again."""
+        parts: list[bytes] = []
+        count, size = 0, 0
         while self._unsent_ids and count < _MAX_BATCH_COUNT and size < _MAX_BATCH_SIZE:
             if attempt := self.attempts.get(self._unsent_ids.popleft()):
                 attempt.is_sent, attempt.request.id = True, attempt.id
-                requests.append(attempt.request)
+                data = attempt.request.SerializeToString()
+                parts += _encode_request_header(len(data)), data
                 count, size = count + 1, size + attempt.size
-        return batch.SerializeToString()
+        return b"".join(parts)
 
     def _handle_batch(self, batch: pb.ResponseBatch) -> None:
         self._activity_time, self._ping_time = time.monotonic(), None
