@@ -66,6 +66,7 @@ func getCases() []benchmarkCase {
 		},
 		{name: "read last 10 of 100,000 x 20 B", operation: "tail", sessionID: "tiny", expectedCount: tailCount, prepare: prepareTiny},
 		{name: "read 100,000 x 20 B", operation: "read", sessionID: "tiny", expectedCount: 100_000, prepare: prepareTiny},
+		{name: "read 100,000 x 20 B, not flushed", operation: "read", sessionID: "buffered", expectedCount: 100_000, prepare: prepareBuffered},
 		{name: "read 1,024 x 64 KiB", operation: "read", sessionID: "large", expectedCount: 1024, prepare: prepareLarge},
 		{name: "list 10", operation: "list", sessionID: listedPrefix + "0000001", expectedCount: 10, prepare: prepareListed},
 		{name: "list all", operation: "list", sessionID: listedPrefix, expectedCount: *listedCount, prepare: prepareListed},
@@ -133,6 +134,17 @@ func prepareSession(sessionID string, commitCount, messageSize int) func(context
 	return func(ctx context.Context, b *benchmark) error {
 		return b.prepareCommits(ctx, commitCount, messageSize, func(int) string { return sessionID })
 	}
+}
+
+// prepareBuffered writes the session again, so that a short case reads it before the next flush.
+func prepareBuffered(ctx context.Context, b *benchmark) error {
+	if err := b.deleteSessions(ctx, []string{"buffered"}); err != nil {
+		return err
+	}
+	return runConcurrently(ctx, 100_000, func(ctx context.Context, _ int) error {
+		_, err := b.client.Commit(ctx, &client.CommitRequest{SessionId: "buffered", Messages: [][]byte{generateMessage(20)}})
+		return err
+	})
 }
 
 func prepareListed(ctx context.Context, b *benchmark) error {

@@ -147,16 +147,16 @@ func formatCell(measured result, workerCount int) string {
 }
 
 func (b *benchmark) runCase(ctx context.Context, c benchmarkCase, interfaceNames []string) error {
-	if c.prepare != nil {
-		if err := c.prepare(ctx, b); err != nil {
-			return fmt.Errorf("prepare %s: %w", c.name, err)
-		}
-	}
 	var cells []string
 	for _, name := range interfaceNames {
 		if c.interfaces != nil && !slices.Contains(c.interfaces, name) {
 			cells = append(cells, "")
 			continue
+		}
+		if c.prepare != nil {
+			if err := c.prepare(ctx, b); err != nil {
+				return fmt.Errorf("prepare %s: %w", c.name, err)
+			}
 		}
 		j := c.newJob(b.endpoints)
 		measured, err := b.runJob(ctx, name, j)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math"
+	"slices"
 
 	"github.com/qcommit/qcommit/internal/bulk"
 )
@@ -45,6 +46,9 @@ func DecodeExtent(commits []Commit, data []byte, extent Extent, sessionHash, low
 		}
 		commit.MessageCount = uint32(min(uint64(commit.MessageCount), extent.NextIndex-nextIndex))
 		if nextIndex = commit.GetNextIndex(); nextIndex > low {
+			if len(commits) == cap(commits) {
+				commits = slices.Grow(commits, len(commits)) // append grows a large slice by only a quarter.
+			}
 			commits = append(commits, commit)
 		}
 	}

@@ -26,6 +26,8 @@ const (
 	messageOverhead = 32
 	// minEncodedPageSize is the decoded size from which a page is left to the client to decompress.
 	minEncodedPageSize = 32 << 10
+	// minEncodedCommitSize is the mean commit size below which payloads cost more than plain messages.
+	minEncodedCommitSize = 128
 	// maxReadAttempts bounds the restarts of a read whose snapshot was released or collected.
 	maxReadAttempts = 8
 )
@@ -155,7 +157,7 @@ func (v *sessionView) readPage(ctx context.Context, request *pb.ReadRequest) (*p
 		FirstIndex: low, NextIndex: high, HasMore: high < v.head.NextIndex,
 		Version: v.head.Version, RewriteVersion: v.head.RewriteVersion,
 	}
-	if request.AcceptsPayloads && collected.size >= minEncodedPageSize {
+	if request.AcceptsPayloads && collected.size >= max(minEncodedPageSize, minEncodedCommitSize*len(collected.commits)) {
 		response.Payloads, err = collected.getPayloads(low, high)
 		return response, err
 	}
@@ -185,6 +187,7 @@ func (v *sessionView) collectCommits(ctx context.Context, sessionID string, low,
 		if err != nil {
 			return nil, err
 		}
+		collected.commits = commits[:0] // Each commit replaces itself.
 		for _, commit := range commits {
 			commit.MessageCount = uint32(min(commit.GetNextIndex(), flushedHigh) - commit.FirstIndex)
 			if err := collected.addCommit(commit); err != nil || collected.size >= pageSize {
