@@ -54,9 +54,13 @@ func TestDevResumesAndBenchVerifies(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	runBench := func(description devcluster.Description, workload string) {
+		rateFlag := "--rate=300"
+		if workload == "upload" {
+			rateFlag = "--rate=2" // Each commit has 16 MiB.
+		}
 		var report bench.Report
 		runJSONCommand(t, &report, "bench", "--endpoints", description.Nodes[len(description.Nodes)-1].GRPCAddress, "--store", description.Store.URL,
-			"--workload", workload, "--rate=300", "--sessions=500", "--warmup=0s", "--duration=2s")
+			"--workload", workload, rateFlag, "--sessions=500", "--warmup=0s", "--duration=2s")
 		if report.ErrorCount != 0 || report.CommitsPerSecond == 0 || len(report.Seconds) != 2 || report.ExportVerification.MessageCount == 0 {
 			t.Fatalf("%s: figures = %+v, findings = %+v", workload, report.CommitFigures, report.Findings)
 		}
