@@ -15,6 +15,9 @@ import (
 // copyStepSize bounds one copy, which cannot be preempted and so delays the garbage collector's pauses.
 const copyStepSize = 256 << 10
 
+// minBoundedSize takes about a millisecond to convert from or to JSON.
+const minBoundedSize = 1 << 20
+
 // slots has one element per running step. Its waiters are served in order.
 var slots atomic.Pointer[chan struct{}]
 
@@ -31,9 +34,7 @@ func RunSteps(count int, step func(index int)) {
 	var nextIndex atomic.Int64
 	runWorker := func() {
 		for index := int(nextIndex.Add(1) - 1); index < count; index = int(nextIndex.Add(1) - 1) {
-			running <- struct{}{}
-			step(index)
-			<-running
+			runStep(running, step, index)
 		}
 	}
 	var workers sync.WaitGroup
@@ -42,6 +43,22 @@ func RunSteps(count int, step func(index int)) {
 	}
 	runWorker()
 	workers.Wait()
+}
+
+// runStep frees its slot also after a panic, from which an HTTP server recovers.
+func runStep(running chan struct{}, step func(index int), index int) {
+	running <- struct{}{}
+	defer func() { <-running }()
+	step(index)
+}
+
+// RunIfLarge calls step, which processes size bytes: as by RunSteps if that takes long, and otherwise at once.
+func RunIfLarge(size int, step func()) {
+	if size <= minBoundedSize {
+		step()
+		return
+	}
+	RunSteps(1, func(int) { step() })
 }
 
 // Grow is slices.Grow without spare capacity. Unlike that, it can be preempted while it clears memory.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/bulk"
 	"github.com/qcommit/qcommit/internal/grpccodec"
 	"github.com/qcommit/qcommit/internal/security"
 )
@@ -28,7 +29,8 @@ func (s *Server) newOperationHandler(decode requestDecoder) httpHandler {
 		// Base64 takes 4/3 of the size, and JSON syntax up to 4 times that of a tiny message.
 		buffer := grpccodec.BufferPool.Get(response.SizeVT()*3/2 + 256)
 		defer grpccodec.BufferPool.Put(buffer)
-		body, err := appendResponse((*buffer)[:0], response, encoding)
+		var body []byte
+		bulk.RunIfLarge(len(*buffer), func() { body, err = appendResponse((*buffer)[:0], response, encoding) })
 		if err != nil {
 			return err
 		}
@@ -44,7 +46,9 @@ func (s *Server) executeHTTP(writer http.ResponseWriter, request *http.Request, 
 		return nil, "", err
 	}
 	defer buffer.release()
-	operation, encoding, err := decode(body)
+	var operation message
+	var encoding messageEncoding
+	bulk.RunIfLarge(len(body), func() { operation, encoding, err = decode(body) })
 	if err != nil {
 		return nil, "", err
 	}
