@@ -91,6 +91,10 @@ func (c *Cluster) prepareLayout() (err error) {
 	if c.layout, err = readLayout(c.options.Directory); err != nil {
 		return err
 	}
+	// A shell that uses the cluster has QCOMMIT_STORE set to the URL of its fake store.
+	if c.options.StoreURL == formatFakeStoreURL("http://"+c.layout.FakeStoreAddress) {
+		c.options.StoreURL, c.layout.ExternalStoreURL = "", ""
+	}
 	if c.options.NodeCount == 0 {
 		c.options.NodeCount = max(MinNodeCount, len(c.layout.Nodes))
 	}
@@ -170,7 +174,7 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 	c.StoreURL = c.layout.ExternalStoreURL
 	if c.StoreURL == "" {
 		c.Store = newFakeStore(c.options, c.layout.FakeStoreAddress)
-		c.StoreURL = "s3://qcommit/dev?endpoint=" + c.Store.Endpoint
+		c.StoreURL = formatFakeStoreURL(c.Store.Endpoint)
 		c.environment = append(c.environment, FakeStoreEnvironment...)
 		if err := c.Store.Start(); err != nil {
 			return err
@@ -199,6 +203,8 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 	}
 	return writeJSONFile(filepath.Join(c.options.Directory, DescriptionFileName), c.Describe())
 }
+
+func formatFakeStoreURL(endpoint string) string { return "s3://qcommit/dev?endpoint=" + endpoint }
 
 func (c *Cluster) newNode(index int) *Node {
 	name := fmt.Sprintf("node-%d", index)
