@@ -79,6 +79,7 @@ type Cache struct {
 	lastSegmentID  uint64
 	freeBuffers    [][]byte // zeroed
 	slots          slotAllocator
+	prefetchBytes  int64
 }
 
 // New removes the disk tier of an earlier run and returns an empty Cache.

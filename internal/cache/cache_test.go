@@ -2,6 +2,7 @@ package cache
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +59,8 @@ type fixture struct {
 func runWithCache(t *testing.T, options Options, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t, disk: memdisk.New(memdisk.Options{}), store: &slowStore{Store: memstore.New()}, content: map[string][]byte{}}
-		options.Runtime, options.FS, options.Store, options.MemorySize = sched.NewSystemRuntime(), f.disk, f.store, testMemorySize
+		options.Runtime, options.FS, options.Store = sched.NewSystemRuntime(), f.disk, f.store
+		options.MemorySize = cmp.Or(options.MemorySize, testMemorySize)
 		var err error
 		if f.Cache, err = New(options); err != nil {
 			t.Fatal(err)
@@ -278,6 +280,26 @@ func TestReadCoalescesAndSharesFetches(t *testing.T) {
 		if elapsed := time.Since(startTime); elapsed != storeLatency {
 			f.t.Errorf("the reads took %v, expected one store latency", elapsed)
 		}
+	})
+}
+
+func TestReadJoinsPrefetches(t *testing.T) {
+	runWithCache(t, Options{MemorySize: 8 * minFetchWeight}, func(f *fixture) {
+		f.putObject("a", 300)
+		f.putObject("b", 100)
+		// The second call adds one range, and the third exceeds a quarter of the memory.
+		for _, ranges := range [][]Range{{{"a", 0, 100}}, {{"a", 0, 100}, {"a", 100, 100}}, {{"b", 0, 100}}} {
+			f.Prefetch(ranges)
+			synctest.Wait()
+		}
+		f.checkRead(Range{"a", 0, 100}, Range{"a", 100, 100})
+		f.checkGetCount(2)
+		synctest.Wait()
+		f.Prefetch([]Range{{"a", 0, 200}, {"b", 0, 100}})
+		time.Sleep(2 * storeLatency)
+		f.checkGetCount(3)
+		f.checkRead(Range{"b", 0, 100})
+		f.checkGetCount(3)
 	})
 }
 

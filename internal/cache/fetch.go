@@ -20,6 +20,8 @@ const (
 	maxFetchBytes       = 64 << 20
 	minFetchWeight      = 256 << 10
 	diskReadConcurrency = 8
+	// maxPrefetchBytes leaves the rest of maxFetchBytes to the reads that a caller waits for.
+	maxPrefetchBytes = maxFetchBytes / 2
 )
 
 // fetch is one range GET, shared by every reader whose ranges it contains.
@@ -46,7 +48,7 @@ func (c *Cache) Read(ctx context.Context, ranges []Range) ([][]byte, error) {
 		}
 	}
 	results := c.readCachedRanges(ranges)
-	spans := coalesceMissingRanges(ranges, results)
+	spans := c.coalesceMissingRanges(ranges, results)
 	defer c.leaveFetches(spans)
 	for _, missing := range spans {
 		c.metrics.storeReads.Add(float64(len(missing.rangeIndexes)))
@@ -97,10 +99,46 @@ func (c *Cache) readCachedRanges(ranges []Range) [][]byte {
 	return results
 }
 
-func coalesceMissingRanges(ranges []Range, results [][]byte) (spans []*span) {
+// Prefetch starts to cache ranges in the background, as far as maxPrefetchBytes and the memory tier allow.
+func (c *Cache) Prefetch(ranges []Range) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var missing []Range
+	for _, requested := range ranges {
+		if _, isCached := c.findCoveringExtentsLocked(requested); !isCached && c.findFetchLocked(requested) == nil {
+			missing = append(missing, requested)
+		}
+	}
+	limit := min(maxPrefetchBytes, int64(c.maxMemorySegments*c.segmentSize)/4)
+	for covering, covered := range CoalesceRanges(missing, func(requested Range) Range { return requested }, maxCoalescedSize) {
+		weight := max(covering.Length, minFetchWeight)
+		if c.ctx.Err() != nil || c.prefetchBytes+weight > limit {
+			return
+		}
+		c.prefetchBytes += weight
+		c.tasks.Go(func() error {
+			_, _ = c.Read(c.ctx, covered) // The read that needs the bytes reports the error.
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.prefetchBytes -= weight
+			return nil
+		})
+	}
+}
+
+// coalesceMissingRanges gives a range that a running fetch contains its own span, which joins that fetch.
+func (c *Cache) coalesceMissingRanges(ranges []Range, results [][]byte) (spans []*span) {
 	var indexes []int
 	for index, result := range results {
-		if result == nil && ranges[index].Length > 0 {
+		if result != nil || ranges[index].Length == 0 {
+			continue
+		}
+		c.mutex.Lock()
+		isRunning := c.findFetchLocked(ranges[index]) != nil
+		c.mutex.Unlock()
+		if isRunning {
+			spans = append(spans, &span{Range: ranges[index], rangeIndexes: []int{index}})
+		} else {
 			indexes = append(indexes, index)
 		}
 	}
@@ -174,19 +212,24 @@ func (c *Cache) joinOrStartFetch(ctx context.Context, missing *span, ranges []Ra
 }
 
 func (c *Cache) joinFetchLocked(missing *span) bool {
-	target := c.objects[missing.Key]
-	if target == nil {
+	if missing.fetch = c.findFetchLocked(missing.Range); missing.fetch == nil {
 		return false
 	}
-	for _, running := range target.fetches {
-		if running.readerCount > 0 && running.Offset <= missing.Offset && missing.getEnd() <= running.getEnd() {
-			running.readerCount++
-			missing.fetch = running
-			c.metrics.sharedFetches.Inc()
-			return true
+	missing.fetch.readerCount++
+	c.metrics.sharedFetches.Inc()
+	return true
+}
+
+// findFetchLocked returns a running fetch that contains requested, or nil.
+func (c *Cache) findFetchLocked(requested Range) *fetch {
+	if target := c.objects[requested.Key]; target != nil {
+		for _, running := range target.fetches {
+			if running.readerCount > 0 && running.Offset <= requested.Offset && requested.getEnd() <= running.getEnd() {
+				return running
+			}
 		}
 	}
-	return false
+	return nil
 }
 
 // leaveFetches cancels each fetch of spans that has no other reader.

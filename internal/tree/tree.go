@@ -17,6 +17,9 @@ import (
 // maxPageExtentCount bounds the ranges that one ReadCommits fetches.
 const maxPageExtentCount = 4096
 
+// prefetchedPageCount is the number of following pages that a read of a longer range starts to fetch.
+const prefetchedPageCount = 8
+
 // Tree is an immutable view of one manifest. It is safe for concurrent use.
 type Tree struct {
 	store           *Store
@@ -119,17 +122,12 @@ func (t *Tree) ReadCommits(ctx context.Context, sessionID string, low, high uint
 		return nil, fmt.Errorf("%w: the index has no extent for messages %d to %d", format.ErrCorrupt, low, resolver.high)
 	}
 	extents := resolver.finish()
-	var ranges []cache.Range
-	var decodedSize int64
-	for _, extent := range extents {
-		object, err := t.runs[extent.RunIndex].ReadObject(extent.ObjectIndex)
-		if err != nil {
-			return nil, err
-		}
-		ranges = append(ranges, cache.Range{Key: object.ID.GetDataKey(), Offset: extent.Offset, Length: extent.Length})
-		if decodedSize += extent.DecodedSize; decodedSize >= int64(sizeLimit) || len(ranges) == maxPageExtentCount {
-			break
-		}
+	ranges, err := t.getRanges(extents, sizeLimit)
+	if err != nil {
+		return nil, err
+	}
+	if following, err := t.getRanges(extents[len(ranges):], prefetchedPageCount*sizeLimit); err == nil && len(following) > 0 {
+		t.store.options.Cache.Prefetch(following)
 	}
 	contents, err := t.store.options.Cache.Read(ctx, ranges)
 	if err != nil {
@@ -143,6 +141,22 @@ func (t *Tree) ReadCommits(ctx context.Context, sessionID string, low, high uint
 		}
 	}
 	return commits, nil
+}
+
+// getRanges locates the first extents, up to the one that reaches a decoded size of sizeLimit.
+func (t *Tree) getRanges(extents []RunExtent, sizeLimit int) (ranges []cache.Range, err error) {
+	var decodedSize int64
+	for _, extent := range extents {
+		object, err := t.runs[extent.RunIndex].ReadObject(extent.ObjectIndex)
+		if err != nil {
+			return nil, err
+		}
+		ranges = append(ranges, cache.Range{Key: object.ID.GetDataKey(), Offset: extent.Offset, Length: extent.Length})
+		if decodedSize += extent.DecodedSize; decodedSize >= int64(sizeLimit) || len(ranges) == maxPageExtentCount {
+			break
+		}
+	}
+	return ranges, nil
 }
 
 // ScanHeads visits the partition's live sessions with prefix after afterID, in order, until visit returns false.
