@@ -37,7 +37,7 @@ func TestInterface(t *testing.T) {
 	c := startCluster(t, 3)
 	for name, check := range map[string]func(*testing.T, *cluster){
 		"operations": checkOperations, "long poll": checkLongPoll, "list": checkList, "paging": checkPaging,
-		"malformed": checkMalformedRequests, "gRPC": checkMalformedGRPCRequests,
+		"malformed": checkMalformedRequests, "gRPC": checkMalformedGRPCRequests, "payloads": checkMutatedPayloads,
 		"limits": checkLimits, "stalled connections": checkStalledConnections,
 	} {
 		t.Run(name, func(t *testing.T) { check(t, c) })
