@@ -4,4 +4,6 @@
 //
 //	go test ./test/audit
 //	go test ./test/audit -timeout 1h -args -rounds 5 -writers 64 -slow
+//
+// docs/testing.md describes how to audit a cluster on other machines.
 package audit

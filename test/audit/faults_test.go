@@ -60,6 +60,12 @@ var faults = []struct {
 		requireNoError(c.t, err)
 		replaceDisk(c, syscall.SIGTERM, n)
 	}},
+	{"one-way partition", func(c *cluster, n *node) {
+		c.setBlockedPeers(n, c.getEndpoints()...)
+		time.Sleep(faultDuration)
+		c.setBlockedPeers(n)
+	}},
+	{"handover", func(c *cluster, n *node) { restartNodes(c, syscall.SIGTERM, n) }},
 }
 
 func restartNodes(c *cluster, signal syscall.Signal, nodes ...*node) {
