@@ -84,7 +84,7 @@ The tail with 500 clients (2.1/18.6) is not explained.
 "That" is the client sleep of 0.7 ms. Sleeping to form larger batches gains nothing beyond the variation. A server spent 38%
 of its 4 cores in the kernel, the network tunnels took one core, and qcommit took 1.2 with no dominant function (system calls
 19%). Proposal to commit averaged 4.0 to 4.8 ms with a sync of 1.0 ms. T2 is missed. The 2-hop path for a single writer
-is not built: in `remnant` any client writes to any session.
+does not meet it either: see [two-hop.md](two-hop.md).
 
 ## Five minutes of `remnant`
 
