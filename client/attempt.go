@@ -18,6 +18,7 @@ type attempt struct {
 	hasAck       bool
 	ackEntry     entryID
 	ackReplicaID uint64
+	twoHopAttempt
 }
 
 type entryID struct{ partition, term, index uint64 }
@@ -57,6 +58,10 @@ func (c *Client) handleBatchLocked(batch *pb.ResponseBatch) {
 		}
 	}
 	for _, ack := range batch.ReplicaAcks {
+		if ack.Index == 0 {
+			c.handleTentativeAckLocked(ack)
+			continue
+		}
 		entry := entryID{ack.Partition, ack.Term, ack.Index}
 		for _, response := range ack.Responses {
 			call := c.pending.findAttempt(response.Id)

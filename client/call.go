@@ -34,6 +34,7 @@ type call struct {
 	class             streamClass
 	hasCallerCommitID bool
 	weight            int64
+	messageCount      int
 	ctx               context.Context
 	// Either callback is called or done is closed.
 	callback func(*CommitResponse, error)
@@ -185,7 +186,7 @@ func reportResult(completed *call) {
 	}
 	completed.callback(completed.response.GetCommit(), completed.err)
 	// A response to the only attempt proves that no stream still references the call.
-	if completed.err == nil && completed.attemptCount == 1 && cap(completed.commit.Payload) <= maxPooledPayloadSize {
+	if completed.err == nil && completed.attemptCount == 1 && !completed.attempt.isCompletedByFollowers && cap(completed.commit.Payload) <= maxPooledPayloadSize {
 		*completed = call{commit: pb.CommitRequest{Payload: completed.commit.Payload[:0]}}
 		callPool.Put(completed)
 	}

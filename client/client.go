@@ -57,6 +57,9 @@ type Options struct {
 	// DisableDirectAck completes commits only on the leader's response. That adds one network hop
 	// to each commit, and saves the connections to followers and their packets.
 	DisableDirectAck bool
+	// TwoHop is an experiment that must not be used for real data: nodes do not recover its commits
+	// after a leader change. See journal/two-hop.md.
+	TwoHop TwoHopMode
 	// GetRoutes, if set, supplies the partition map instead of Endpoints. It may return nil.
 	GetRoutes func() *pb.Routes
 }
@@ -90,6 +93,8 @@ type Client struct {
 	// partitions is sorted and covers every hash.
 	partitions []*partition
 	streams    map[streamKey]*stream
+
+	twoHop twoHopState
 
 	isSweepScheduled bool
 	isRefreshing     bool
@@ -130,6 +135,9 @@ func validateOptions(options Options) error {
 		if _, port, err := net.SplitHostPort(endpoint); err != nil || port == "" || strings.Contains(endpoint, "/") {
 			return fmt.Errorf("endpoint %q is invalid; expected host:port, such as 127.0.0.1:7400", endpoint)
 		}
+	}
+	if !slices.Contains([]TwoHopMode{"", TwoHopEager, TwoHopDeferred, TwoHopAnyTwo}, options.TwoHop) {
+		return fmt.Errorf("option TwoHop is %q; expected %s, %s or %s", options.TwoHop, TwoHopEager, TwoHopDeferred, TwoHopAnyTwo)
 	}
 	if options.Timeout < 0 || options.MaxInFlightCount < 0 || options.MaxInFlightBytes < 0 {
 		return fmt.Errorf("options Timeout (%v), MaxInFlightCount (%d) and MaxInFlightBytes (%d) must not be negative",

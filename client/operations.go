@@ -77,7 +77,7 @@ func newCommitCall(request *CommitRequest) (*call, error) {
 	commit.ExpectedVersion = clonePointer(request.ExpectedVersion)
 	commit.TruncateFrom = clonePointer(request.TruncateFrom)
 	commit.TrimBefore = clonePointer(request.TrimBefore)
-	call.request.Commit = commit
+	call.request.Commit, call.messageCount = commit, len(request.Messages)
 	call.setSession(request.SessionId, smallWrites)
 	if len(commit.Payload) >= largeCommitSize {
 		call.class = largeWrites

@@ -148,6 +148,9 @@ func (c *Client) sendLocked(q *queue) {
 		if call.class == smallWrites {
 			c.subscribeLocked(target, now)
 		}
+		if c.options.TwoHop != "" && call.isWrite() {
+			c.sendCopiesLocked(call, target, now)
+		}
 	}
 }
 
@@ -161,10 +164,12 @@ func (c *Client) handleResponseLocked(call *call, response *pb.Response) {
 	details := response.Error
 	if details == nil {
 		call.state, call.response, call.queue.lastError = callSucceeded, response, nil
+		c.recordEpochLocked(call)
 		c.advanceLocked(call.queue)
 		return
 	}
-	if details.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && call.isWrite() {
+	// A follower's copy can take effect although the leader refused the request.
+	if details.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && call.isWrite() || call.attempt.epoch.version != 0 {
 		call.markOutcomeUnknown(c.options.Timeout)
 	}
 	switch {

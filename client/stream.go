@@ -45,6 +45,8 @@ type stream struct {
 	// unsentIDs may name attempts that have ended.
 	unsentIDs     []uint64
 	inFlightCount int
+	// unsentCopies is the next RequestBatch.Copies.
+	unsentCopies []byte
 	// activityTime is when a batch last arrived or the stream began to expect one.
 	activityTime      time.Time
 	hasReceived       bool
@@ -139,7 +141,7 @@ func (c *Client) fillBatch(s *stream, batch *pb.RequestBatch) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	requests := batch.Requests[:0]
-	batch.Requests = requests
+	batch.Requests, batch.Copies = requests, batch.Copies[:0]
 	if s.isPingDue {
 		s.isPingDue = false
 		notify(s.hasWork)
@@ -161,13 +163,15 @@ func (c *Client) fillBatch(s *stream, batch *pb.RequestBatch) bool {
 		**request = pb.Request{
 			Id: call.attempt.id, Commit: call.request.Commit, Delete: call.request.Delete, Read: call.request.Read,
 			Stat: call.request.Stat, ListPartition: call.request.ListPartition, FlushPartition: call.request.FlushPartition,
+			Epoch: call.attempt.epoch.version, DefersProposal: call.attempt.epoch.version != 0 && c.options.TwoHop != TwoHopEager,
 		}
 	}
 	if s.unsentIDs = slices.Delete(s.unsentIDs, 0, takenCount); len(s.unsentIDs) > 0 {
 		notify(s.hasWork)
 	}
 	batch.Requests = requests
-	return len(requests) > 0
+	batch.Copies, s.unsentCopies = s.unsentCopies, batch.Copies
+	return len(requests) > 0 || len(batch.Copies) > 0
 }
 
 // failStreamLocked closes s and retries its attempts in submission order.

@@ -61,6 +61,8 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&options.ClientCount, "clients", 0, "SDK clients in this process (default: one per 50,000 commits/s)")
 	flags.BoolVar(&options.Client.DisableDirectAck, "no-direct-ack", false, "wait for the leader's response instead of two replicas'")
 	flags.BoolVar(&options.Client.FailOnBufferFull, "fail-on-buffer-full", false, "count buffer_full as an error instead of retrying")
+	flags.StringVar((*string)(&options.Client.TwoHop), "two-hop", "", "experimental 2-hop path: eager, deferred or any-two")
+	flags.BoolVar(&options.PrimesSessions, "prime-sessions", false, "commit once to each session before the warmup, which grants the epochs")
 	flags.IntVar(&options.ProcessIndex, "client-index", 0, "index of this process among --client-count")
 	flags.IntVar(&options.ProcessCount, "client-count", 1, "processes that share the load; combine their --json reports with 'bench merge'")
 	flags.StringVar(&b.startTime, "start-time", "", "start of the warmup, as RFC 3339 or Unix seconds; equal for all processes")
@@ -88,6 +90,7 @@ func (b *benchFlags) buildOptions() (options bench.Options, err error) {
 		return options, err
 	}
 	options.Client.DisableDirectAck, options.Client.FailOnBufferFull = b.options.Client.DisableDirectAck, b.options.Client.FailOnBufferFull
+	options.Client.TwoHop = b.options.Client.TwoHop
 	if !(b.verifyShare >= 0 && b.verifyShare <= 1) {
 		return options, fmt.Errorf("--verify-share is %v; expected 0 to 1", b.verifyShare)
 	}
@@ -126,6 +129,9 @@ func (b *benchFlags) runBenchmark(ctx context.Context, output io.Writer) error {
 	}
 	if err := b.generateLoad(ctx, run); err != nil {
 		return err
+	}
+	if options.Client.TwoHop != "" {
+		fmt.Fprintf(os.Stderr, "2-hop counts: %+v\n", run.GetTwoHopCounts())
 	}
 	if err = run.VerifyReads(ctx, b.verifyShare); err == nil && store != nil {
 		err = run.VerifyExport(ctx, store)

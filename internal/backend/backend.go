@@ -54,4 +54,8 @@ type Write struct {
 	Fingerprint uint64
 	// CommitIDTime is the creation time in an SDK-generated commit ID, and 0 for any other ID.
 	CommitIDTime int64
+
+	// Epoch and DefersProposal are those of a 2-hop Request.
+	Epoch          uint64
+	DefersProposal bool
 }

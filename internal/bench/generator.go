@@ -48,6 +48,9 @@ func (g *generator) generateLoad(ctx context.Context) error {
 	}
 	defer timer.Close()
 	options := &g.run.options
+	if options.PrimesSessions {
+		g.primeSessions()
+	}
 	// A process that starts late skips the missed part of the warmup.
 	firstTime := min(0, max(-options.Warmup, g.run.getOffset()))
 	requestTime, burstTime := g.drawNextTime(firstTime), never

@@ -40,6 +40,9 @@ type Options struct {
 	// ClientCount is the number of SDK clients in this process; 0 derives it from Rate.
 	ClientCount int
 
+	// PrimesSessions commits once to each session of this process before the warmup.
+	PrimesSessions bool
+
 	// Several processes form one run if they differ only in ProcessIndex and share a StartTime.
 	ProcessIndex, ProcessCount int
 	StartTime                  time.Time

@@ -20,6 +20,7 @@ const (
 	kindEntryCopy       recordKind = 8  // like kindEntry, but only changes the entry's location
 	kindCheckpoint      recordKind = 9  // data: raftpb.Snapshot
 	kindInstallSnapshot recordKind = 10 // data: raftpb.Snapshot
+	kindTentative       recordKind = 11 // data: 2-hop commits that are not in a Raft log yet
 )
 
 // label is the part of a record that stays readable when its data is damaged. Every record of a group

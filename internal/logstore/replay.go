@@ -91,7 +91,7 @@ func (s *Store) replayRecord(record label, data []byte) error {
 			return err
 		}
 		s.addGroup(image)
-	case kindEntryCopy:
+	case kindEntryCopy, kindTentative:
 	case kindDeleteGroup:
 		delete(s.groups, record.groupID)
 	default:

@@ -66,7 +66,6 @@ type Manager struct {
 	// outgoingSinks lists the keys of outgoingBatches in insertion order.
 	outgoingBatches map[backend.Sink]*pb.ResponseBatch
 	outgoingSinks   []backend.Sink
-	entryBuffer     []byte
 
 	admission                                  *admission.Controller
 	bufferedBytes, drainedBytes, writableBytes int64
@@ -193,9 +192,6 @@ func (m *Manager) FinishIteration() {
 	}
 	clear(m.outgoingSinks)
 	m.outgoingSinks = m.outgoingSinks[:0]
-	if cap(m.entryBuffer) > 4*targetEntrySize {
-		m.entryBuffer = nil
-	}
 }
 
 // Report describes one local replica.

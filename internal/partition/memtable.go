@@ -94,7 +94,7 @@ func (m *memtable) addRecord(entryIndex uint64, r *record) {
 			m.sessionIDs, m.lastRecords = append(m.sessionIDs, string(r.sessionID)), append(m.lastRecords, noRecord)
 			m.size += sessionOverhead + int64(2*len(r.sessionID))
 		}
-		m.lastVersion = r.head.Version
+		m.lastVersion = max(m.lastVersion, r.head.Version)
 		indexed.previous, m.lastRecords[slot.sessionIndex] = m.lastRecords[slot.sessionIndex], recordIndex
 	} else {
 		slot.payloadBytes |= unchainedFlag

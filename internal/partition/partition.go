@@ -122,6 +122,9 @@ func (p *partition) Process() {
 		p.flusher.advance()
 	}
 	p.processQueue()
+	if p.writer != nil && p.writer.isOpenEntryDue() {
+		p.writer.proposeOpenEntry()
+	}
 }
 
 // Apply implements replication.StateMachine.

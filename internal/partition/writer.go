@@ -58,6 +58,7 @@ type writer struct {
 
 	proposals     []proposal
 	proposedBytes int
+	open          openEntry
 }
 
 func newWriter(p *partition) *writer {
@@ -113,12 +114,16 @@ func (w *writer) isBlocked() bool {
 // proposeEntry evaluates a prefix of queue, proposes the accepted writes and returns the prefix's length.
 func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 	p, m := w.partition, w.partition.manager
-	header := writesHeader{baseTime: p.group.GetCommitTime().UnixMicro(), voterIDs: w.getDirectAckVoters()}
-	buffer := appendWritesHeader(m.entryBuffer[:0], header)
-	accepted := make([]acceptedWrite, 0, min(len(queue), 256))
+	if len(w.open.writes) == 0 {
+		header := writesHeader{baseTime: p.group.GetCommitTime().UnixMicro(), voterIDs: w.getDirectAckVoters()}
+		w.open = openEntry{header, appendWritesHeader(w.open.data[:0], header), make([]acceptedWrite, 0, min(len(queue), 256)), m.host.Now()}
+	}
+	header, buffer, accepted := w.open.header, w.open.data, w.open.writes
+	firstOffset, firstIndex, isDeferred := len(buffer), len(accepted), true
 	quorumFill := p.group.GetQuorumFill()
 	for _, write := range queue {
 		if len(accepted) > 0 && len(buffer)+len(write.Payload) > targetEntrySize {
+			isDeferred = false
 			break
 		}
 		consumedCount++
@@ -132,21 +137,22 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 			w.dedupRecords[write.DedupKey] = outcome
 		}
 		if r.head.Version != 0 {
-			w.heads[write.key], w.lastVersion = r.head, r.head.Version
+			w.heads[write.key], w.lastVersion = r.head, max(w.lastVersion, r.head.Version)
 		}
 		accepted = append(accepted, acceptedWrite{write, outcome})
+		isDeferred = isDeferred && write.Epoch != 0 && write.DefersProposal
 	}
-	m.entryBuffer = buffer
-	if len(accepted) > 0 {
-		w.proposals = append(w.proposals, proposal{p.propose(buffer), len(buffer), m.host.Now(), accepted})
-		w.proposedBytes += len(buffer)
-		m.metrics.queueDuration.Observe((m.host.Now() - accepted[0].arrivedAt).Seconds())
+	w.open.data, w.open.writes = buffer, accepted
+	w.acknowledgeTentatively(buffer[firstOffset:], accepted[firstIndex:])
+	if !isDeferred {
+		w.proposeOpenEntry()
 	}
 	return consumedCount
 }
 
 // propose requires that Group.CanPropose was true in this iteration.
 func (p *partition) propose(data []byte) uint64 {
+	p.writer.proposeOpenEntry()
 	index, ok := p.group.Propose(data)
 	if !ok {
 		p.manager.host.Fail(fmt.Errorf("partition %016x: raft dropped a proposal of its leader", p.group.ID()))
@@ -185,7 +191,14 @@ func (w *writer) evaluate(write queuedWrite, now int64, quorumFill float64, r *r
 			return w.refuse(write, newIndexError(err))
 		}
 	}
-	if err := computeResult(write.Write, head, w.lastVersion+1, now, &r.result); err != nil {
+	version := w.lastVersion + 1
+	if w.holdsEpoch(write.Write, head, now) {
+		// A new leader must derive the same result from a follower's copy.
+		version, now = write.Epoch+1, write.CommitIDTime
+	} else {
+		write.Epoch = 0
+	}
+	if err := computeResult(write.Write, head, version, now, &r.result); err != nil {
 		return w.respondAfterBarrier(write, &pb.Response{Id: write.RequestID, Error: err})
 	}
 	if err := m.admit(write.Write, p.getSessionBytes(write.key), quorumFill); err != nil {
@@ -199,7 +212,7 @@ func (w *writer) evaluate(write queuedWrite, now int64, quorumFill float64, r *r
 		r.flags |= hasCommitIDTime
 		r.commitIDTime = write.CommitIDTime
 	}
-	if write.ClientID != 0 {
+	if write.ClientID != 0 && write.Epoch == 0 {
 		r.flags |= hasClient
 		r.clientID, r.requestID = write.ClientID, write.RequestID
 	}
@@ -287,7 +300,7 @@ func (w *writer) completeProposal(index uint64) {
 func (w *writer) abandonProposals() {
 	err := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 		"the leader of partition %016x stepped down before the write committed; retry with the same commit_id", w.partition.group.ID())
-	for _, abandoned := range w.proposals {
+	for _, abandoned := range append(w.proposals, proposal{writes: w.open.writes}) {
 		for _, write := range abandoned.writes {
 			w.refuse(write.queuedWrite, err)
 		}

@@ -78,7 +78,7 @@ func (o *outbox) Deliver(batch *pb.ResponseBatch) {
 		for _, ack := range batch.ReplicaAcks {
 			if o.ackCount < maxQueuedAckCount {
 				o.acks = append(o.acks, ack)
-				o.ackCount += max(1, len(ack.Responses))
+				o.ackCount += max(1, len(ack.Responses)+len(ack.CopyIds))
 			}
 		}
 	}

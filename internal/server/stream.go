@@ -111,7 +111,8 @@ func (s *stream) processBatch(buffer requestBuffer) error {
 		s.unsubscribe()
 		s.subscribedClientID, s.unsubscribe = clientID, s.server.options.Backend.Subscribe(clientID, s.outbox)
 	}
-	if requestCount == 0 {
+	hasCopies := s.submitCopies(*buffer.data, principal)
+	if requestCount == 0 && !hasCopies {
 		s.outbox.addPing()
 		return nil
 	}
@@ -131,6 +132,7 @@ func (s *stream) processBatch(buffer requestBuffer) error {
 		}
 		if write, isWrite := s.processRequest(field.value, principal, sink.startTime); isWrite {
 			write.RequestID, write.ClientID = s.request.Id, clientID
+			write.Epoch, write.DefersProposal = s.request.Epoch, s.request.DefersProposal
 			writes = append(writes, write)
 		}
 		if admittedCount--; admittedCount == 0 && len(writes) > 0 {

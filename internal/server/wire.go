@@ -17,6 +17,7 @@ import (
 const (
 	batchRequestsField  protowire.Number = 1
 	batchClientIDField  protowire.Number = 2
+	batchCopiesField    protowire.Number = 3
 	requestIDField      protowire.Number = 1
 	requestCommitField  protowire.Number = 2
 	commitMessagesField protowire.Number = 2

@@ -1162,6 +1162,11 @@ type Request struct {
 	Stat           *StatRequest           `protobuf:"bytes,5,opt,name=stat,proto3" json:"stat,omitempty"`
 	ListPartition  *ListPartitionRequest  `protobuf:"bytes,6,opt,name=list_partition,json=listPartition,proto3" json:"list_partition,omitempty"`
 	FlushPartition *FlushPartitionRequest `protobuf:"bytes,7,opt,name=flush_partition,json=flushPartition,proto3" json:"flush_partition,omitempty"`
+	// Nonzero for a 2-hop commit: the version of this client's previous commit to the session. A client
+	// uses an epoch for one request, and sends that request to the followers too.
+	Epoch uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Lets the leader collect 2-hop commits for some milliseconds before it proposes them.
+	DefersProposal bool `protobuf:"varint,9,opt,name=defers_proposal,json=defersProposal,proto3" json:"defers_proposal,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1245,13 +1250,29 @@ func (x *Request) GetFlushPartition() *FlushPartitionRequest {
 	return nil
 }
 
+func (x *Request) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Request) GetDefersProposal() bool {
+	if x != nil {
+		return x.DefersProposal
+	}
+	return false
+}
+
 // RequestBatch without requests is a ping, which the node answers with an empty ResponseBatch.
 type RequestBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	// A random nonzero value subscribes this stream to the ReplicaAcks of that client and requests
 	// ReplicaAcks for the commits in this batch.
-	ClientId      uint64 `protobuf:"fixed64,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	ClientId uint64 `protobuf:"fixed64,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	// An encoded RequestBatch of the 2-hop commits for which this node is a follower. They get no Response.
+	Copies        []byte `protobuf:"bytes,3,opt,name=copies,proto3" json:"copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1298,6 +1319,13 @@ func (x *RequestBatch) GetClientId() uint64 {
 		return x.ClientId
 	}
 	return 0
+}
+
+func (x *RequestBatch) GetCopies() []byte {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
 }
 
 // Response has either error or the field of the request's operation.
@@ -1404,12 +1432,16 @@ func (x *Response) GetError() *Error {
 // ReplicaAck states that one of three voters has synced a log entry in the entry's term. Two with
 // different replica_id and equal partition, term and index prove that the responses are committed.
 type ReplicaAck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     uint64                 `protobuf:"fixed64,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	ReplicaId     uint64                 `protobuf:"fixed64,4,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	Responses     []*Response            `protobuf:"bytes,5,rep,name=responses,proto3" json:"responses,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint64                 `protobuf:"fixed64,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Term      uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index     uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	ReplicaId uint64                 `protobuf:"fixed64,4,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Responses []*Response            `protobuf:"bytes,5,rep,name=responses,proto3" json:"responses,omitempty"`
+	// With index 0 the replica has synced tentative records. The leader sets responses and voter_ids,
+	// and a follower sets copy_ids. The leader and one of its voters in one term prove the commit.
+	CopyIds       []uint64 `protobuf:"varint,6,rep,packed,name=copy_ids,json=copyIds,proto3" json:"copy_ids,omitempty"`
+	VoterIds      []uint64 `protobuf:"fixed64,7,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1475,6 +1507,20 @@ func (x *ReplicaAck) GetReplicaId() uint64 {
 func (x *ReplicaAck) GetResponses() []*Response {
 	if x != nil {
 		return x.Responses
+	}
+	return nil
+}
+
+func (x *ReplicaAck) GetCopyIds() []uint64 {
+	if x != nil {
+		return x.CopyIds
+	}
+	return nil
+}
+
+func (x *ReplicaAck) GetVoterIds() []uint64 {
+	if x != nil {
+		return x.VoterIds
 	}
 	return nil
 }
@@ -1881,7 +1927,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\"5\n" +
 	"\x16FlushPartitionResponse\x12\x1b\n" +
-	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\xee\x02\n" +
+	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\xad\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06commit\x18\x02 \x01(\v2\x19.qcommit.v1.CommitRequestR\x06commit\x121\n" +
@@ -1889,10 +1935,13 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x04read\x18\x04 \x01(\v2\x17.qcommit.v1.ReadRequestR\x04read\x12+\n" +
 	"\x04stat\x18\x05 \x01(\v2\x17.qcommit.v1.StatRequestR\x04stat\x12G\n" +
 	"\x0elist_partition\x18\x06 \x01(\v2 .qcommit.v1.ListPartitionRequestR\rlistPartition\x12J\n" +
-	"\x0fflush_partition\x18\a \x01(\v2!.qcommit.v1.FlushPartitionRequestR\x0eflushPartition\"\\\n" +
+	"\x0fflush_partition\x18\a \x01(\v2!.qcommit.v1.FlushPartitionRequestR\x0eflushPartition\x12\x14\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12'\n" +
+	"\x0fdefers_proposal\x18\t \x01(\bR\x0edefersProposal\"t\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.qcommit.v1.RequestR\brequests\x12\x1b\n" +
-	"\tclient_id\x18\x02 \x01(\x06R\bclientId\"\x9e\x03\n" +
+	"\tclient_id\x18\x02 \x01(\x06R\bclientId\x12\x16\n" +
+	"\x06copies\x18\x03 \x01(\fR\x06copies\"\x9e\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1a.qcommit.v1.CommitResponseR\x06commit\x122\n" +
@@ -1901,7 +1950,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x04stat\x18\x05 \x01(\v2\x18.qcommit.v1.StatResponseR\x04stat\x12H\n" +
 	"\x0elist_partition\x18\x06 \x01(\v2!.qcommit.v1.ListPartitionResponseR\rlistPartition\x12K\n" +
 	"\x0fflush_partition\x18\a \x01(\v2\".qcommit.v1.FlushPartitionResponseR\x0eflushPartition\x12'\n" +
-	"\x05error\x18\b \x01(\v2\x11.qcommit.v1.ErrorR\x05error\"\xa7\x01\n" +
+	"\x05error\x18\b \x01(\v2\x11.qcommit.v1.ErrorR\x05error\"\xdf\x01\n" +
 	"\n" +
 	"ReplicaAck\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x12\n" +
@@ -1909,7 +1958,9 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x04 \x01(\x06R\treplicaId\x122\n" +
-	"\tresponses\x18\x05 \x03(\v2\x14.qcommit.v1.ResponseR\tresponses\"~\n" +
+	"\tresponses\x18\x05 \x03(\v2\x14.qcommit.v1.ResponseR\tresponses\x12\x19\n" +
+	"\bcopy_ids\x18\x06 \x03(\x04R\acopyIds\x12\x1b\n" +
+	"\tvoter_ids\x18\a \x03(\x06R\bvoterIds\"~\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.qcommit.v1.ResponseR\tresponses\x129\n" +
 	"\freplica_acks\x18\x02 \x03(\v2\x16.qcommit.v1.ReplicaAckR\vreplicaAcks\"\x88\x02\n" +
