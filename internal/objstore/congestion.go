@@ -62,15 +62,15 @@ func (l *link) recordProgress(size int, elapsed float64) {
 	}
 }
 
-// recordSuccess ends the congestion after a fast transfer. Any that is still slow has a bad
-// connection, and times out.
+// recordSuccess lowers the scale to twice what a large transfer needed. One that is much slower has
+// a bad connection. It must time out, and must not limit the node's share of the link.
 func (l *link) recordSuccess(size int, elapsed float64) {
-	if size < minLargeSize || float64(size) < expectedRate*elapsed {
+	if size < minLargeSize {
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.scale = 1
+	l.scale = min(l.scale, 2*expectedRate*elapsed/float64(size))
 }
 
 // acquireSlot waits until a transfer of size bytes may start.
