@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/qcommit/qcommit/internal/gcdelay"
-	"github.com/qcommit/qcommit/internal/hugepages"
+	"github.com/qcommit/qcommit/internal/heaptuning"
 )
 
 // commandConstructors holds one entry per subcommand, added by that subcommand's file.
@@ -53,7 +53,7 @@ func applyEnvironment(flags *pflag.FlagSet) (err error) {
 }
 
 func main() {
-	hugepages.EnableOnGrowth()
+	heaptuning.Start()
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal terminates the process.
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {

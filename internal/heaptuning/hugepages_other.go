@@ -1,0 +1,10 @@
+//go:build !linux
+
+package heaptuning
+
+// region is empty, because only Linux has transparent huge pages.
+type region struct{}
+
+func adviseRegion() *region { return &region{} }
+
+func (*region) prefault(uint64, float64) {}
