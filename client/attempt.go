@@ -28,7 +28,7 @@ func (c *Client) startAttemptLocked(call *call, s *stream, now time.Time) {
 	if s.inFlightCount++; s.inFlightCount == 1 && !s.isPingOutstanding {
 		s.activityTime = now
 	}
-	if s.unsentIDs = append(s.unsentIDs, call.attempt.id); len(s.unsentIDs) == 1 {
+	if s.unsentIDs = append(s.unsentIDs, call.attempt.id); len(s.unsentIDs) == 1 || len(s.unsentIDs) == s.targetCount {
 		notify(s.hasWork)
 	}
 }

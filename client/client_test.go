@@ -253,3 +253,24 @@ func TestLargeCommitAndReadDoNotBlockSmallCommit(t *testing.T) {
 	close(release)
 	calls.Wait()
 }
+
+// The unanswered commits make the sender wait for a larger batch, which never arrives.
+func TestCommitIsSentBehindManyUnansweredOnes(t *testing.T) {
+	const unansweredCount = 500
+	cluster, c := startClient(t, 1, Options{Timeout: time.Hour})
+	receivedCount := interceptCommits(cluster, func(number int64, _ *pb.Request, execute func() *pb.Response) *pb.Response {
+		if number <= unansweredCount {
+			return nil
+		}
+		return execute()
+	})
+	for _, sessionID := range generateNumbers(unansweredCount) {
+		c.CommitAsync(t.Context(), newCommit(sessionID, "x"), func(*CommitResponse, error) {})
+	}
+	waitUntil(t, "the node has the unanswered commits", func() bool { return receivedCount.Load() == unansweredCount })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := c.Commit(ctx, newCommit("last", "x")); err != nil {
+		t.Fatal(err)
+	}
+}

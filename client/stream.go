@@ -17,6 +17,10 @@ const (
 	// Small commits then stay below the 256 KiB from which a node queues a batch with the large ones.
 	maxBatchCount = 256
 	maxBatchSize  = 144 << 10
+	// A stream with at least minCoalescingCount small writes in flight waits up to coalescingDelay until a
+	// quarter of them are unsent. At such rates, system calls cost more latency than the wait.
+	minCoalescingCount = 24
+	coalescingDelay    = 200 * time.Microsecond
 	// redialDelay is the time between the failure of a stream and the next connection attempt.
 	redialDelay = 50 * time.Millisecond
 )
@@ -45,6 +49,8 @@ type stream struct {
 	// unsentIDs may name attempts that have ended.
 	unsentIDs     []uint64
 	inFlightCount int
+	// targetCount is the length of unsentIDs that ends the sender's wait for a larger batch.
+	targetCount int
 	// activityTime is when a batch last arrived or the stream began to expect one.
 	activityTime      time.Time
 	hasReceived       bool
@@ -111,18 +117,27 @@ func (c *Client) runStream(ctx context.Context, s *stream) error {
 	}
 }
 
-// runSender sends everything that is waiting. There is no timer: a batch is whatever accumulated
-// during the previous send.
+// runSender sends everything that is waiting. A batch is whatever accumulated during the previous send
+// and, on a busy stream, during coalescingDelay.
 func (c *Client) runSender(ctx context.Context, s *stream, rpc pb.Sessions_StreamClient) {
 	batch := new(pb.RequestBatch)
 	if s.class == smallWrites {
 		batch.ClientId = c.clientID
 	}
+	timer := time.NewTimer(coalescingDelay)
 	for {
 		select {
 		case <-s.hasWork:
 		case <-ctx.Done():
 			return
+		}
+		if s.class == smallWrites && c.needsLargerBatch(s) {
+			timer.Reset(coalescingDelay)
+			select {
+			case <-s.hasWork:
+			case <-timer.C:
+			}
+			timer.Stop()
 		}
 		// A failed send also fails the receive, which has the status.
 		if c.fillBatch(s, batch) && rpc.Send(batch) != nil {
@@ -132,6 +147,13 @@ func (c *Client) runSender(ctx context.Context, s *stream, rpc pb.Sessions_Strea
 			*request = pb.Request{}
 		}
 	}
+}
+
+func (c *Client) needsLargerBatch(s *stream) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	s.targetCount = min(s.inFlightCount, maxBatchCount) / 4
+	return s.inFlightCount >= minCoalescingCount && len(s.unsentIDs) < s.targetCount && !s.isPingDue
 }
 
 // fillBatch moves unsent attempts into batch, whose Requests it reuses, and reports whether to send it.
