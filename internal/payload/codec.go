@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/huff0"
+	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 )
 
@@ -21,7 +22,7 @@ const (
 	minCompressionSize = 192
 	// Below minZstandardSize, a match search doubles the time and saves only a sixth of the bytes.
 	minZstandardSize = 2048
-	// From maxSampledSize on, Zstandard itself skips random bytes quickly, and may find repeated ones.
+	// From maxSampledSize on, all content goes to Zstandard, which skips random bytes quickly.
 	maxSampledSize = 16 << 10
 	// maxPooledSize bounds each buffer that a pooled scratch retains.
 	maxPooledSize = 1 << 20
@@ -55,7 +56,7 @@ func (s *scratch) compress(content []byte) (codec byte, body []byte) {
 	switch {
 	case len(content) < minCompressionSize || len(content) < maxSampledSize && isRandom(content):
 		return codecUncompressed, content
-	case len(content) < minZstandardSize:
+	case len(content) < minZstandardSize || len(content) < maxSampledSize && !isRepetitive(content):
 		if compressed := s.compressWithStaticTable(content); compressed != nil {
 			return codecStaticHuffman, compressed
 		}
@@ -81,6 +82,13 @@ func (s *scratch) getZstandardEncoder() *zstd.Encoder {
 			zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true))
 	}
 	return s.zstandardEncoder
+}
+
+// isRepetitive reports whether matches alone would halve content. Only then is Zstandard worth its hash
+// table of 256 KiB, whose cache misses take most of the time for a commit of a few KiB.
+func isRepetitive(content []byte) bool {
+	size := s2.EstimateBlockSize(content)
+	return size >= 0 && size <= len(content)/2
 }
 
 // isRandom counts the distinct values among 128 evenly spaced bytes of content. Random bytes have

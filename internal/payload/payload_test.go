@@ -97,6 +97,7 @@ func TestCodecSelection(t *testing.T) {
 		expected          byte
 	}{
 		{50, 20, codecUncompressed}, {1500, 20, codecHuffman}, {1500, 256, codecUncompressed},
+		{4000, 20, codecHuffman}, {4000, 1, codecZstandard}, {4000, 256, codecUncompressed},
 		{100_000, 20, codecZstandard}, {100_000, 256, codecUncompressed}, {MaxSize, 1, codecZstandard},
 	} {
 		encoded := Append(nil, [][]byte{generateBytes(1, test.size, test.symbolCount)})
