@@ -52,6 +52,8 @@ type Options struct {
 	MemorySize int64
 	// DiskSize bounds the disk tier. With 0 there is no disk tier.
 	DiskSize int64
+	// IsDiskBusy, unless it is nil, suspends new copies to the disk tier while it returns true.
+	IsDiskBusy func() bool
 	// MaxAge bounds the time for which inserted bytes stay in memory and on disk. 0 means no bound.
 	MaxAge     time.Duration
 	Logger     *slog.Logger

@@ -164,6 +164,21 @@ func TestDiskWritesArePaced(t *testing.T) {
 	})
 }
 
+func TestBusyDiskGetsNoCopies(t *testing.T) {
+	var isBusy atomic.Bool
+	isBusy.Store(true)
+	runWithCache(t, Options{DiskSize: 1 << 30, IsDiskBusy: isBusy.Load}, func(f *fixture) {
+		f.insertObjects("busy", 100)
+		if used := f.disk.GetUsedBytes(); used != 0 {
+			f.t.Errorf("%d bytes were written to the busy disk, expected 0", used)
+		}
+		isBusy.Store(false)
+		if keys := f.insertObjects("free", 100); !f.isOnDisk(keys[0]) {
+			f.t.Errorf("%s is not on the disk, which is no longer busy", keys[0])
+		}
+	})
+}
+
 func TestDiskKeepsEveryObjectAtTheRateOfCompaction(t *testing.T) {
 	runWithCache(t, Options{DiskSize: 1 << 30}, func(f *fixture) {
 		const objectCount, objectSize = 1000, 8000

@@ -113,6 +113,9 @@ func (m *maintainer) runDiskStep() (bool, error) {
 	isErasureDue := len(m.slots.stale) > 0 && now-m.slots.stale[0].releaseTime >= m.getEraseDelay()
 	isDiskUsed := unwritten != nil || len(m.slots.files) > 0
 	m.mutex.Unlock()
+	if m.options.IsDiskBusy != nil && m.options.IsDiskBusy() {
+		unwritten = nil
+	}
 	if isDiskUsed && now >= m.freeSpaceCheckTime {
 		m.freeSpaceCheckTime = now + freeSpaceInterval
 		if err := m.checkFreeSpace(); err != nil {

@@ -198,6 +198,9 @@ func (s *Store) GetSyncAge() time.Duration { return s.log.GetSyncAge() }
 // GetUnsyncedBytes returns the size of the mutations that are not synced.
 func (s *Store) GetUnsyncedBytes() int64 { return s.log.GetUnsyncedBytes() }
 
+// GetWriteRate returns the recent bytes written per second.
+func (s *Store) GetWriteRate() int64 { return s.log.GetWriteRate() }
+
 // GetWritableBytes returns the space in spare segments and on the disk, without the reserve and
 // the headroom for other files. At 0 or less, writes continue in those two until both are exhausted.
 func (s *Store) GetWritableBytes() int64 { return s.log.GetWritableBytes() }

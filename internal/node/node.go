@@ -20,6 +20,9 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
+// busyWriteRate is the WAL's bytes per second from which the cache leaves the disk to it.
+const busyWriteRate = 100_000_000
+
 const (
 	// drainTimeout bounds the handover of leaderships before a shutdown.
 	drainTimeout = 3 * time.Second
@@ -94,6 +97,7 @@ func (n *Node) open() (err error) {
 	if n.cache, err = cache.New(cache.Options{
 		Runtime: c.Runtime, FS: c.FS, Store: store, Logger: c.Logger, Registerer: c.Registerer,
 		MemorySize: c.MemoryCacheSize / 7 * 3, DiskSize: c.DiskCacheSize, MaxAge: eraseInterval,
+		IsDiskBusy: func() bool { return n.log.GetWriteRate() > busyWriteRate },
 	}); err != nil {
 		return err
 	}

@@ -57,6 +57,7 @@ type Log struct {
 	tasks             *sched.Group
 	maintenanceSignal sched.Signal
 	syncedSequence    atomic.Uint64 // modified under mutex
+	writeRate         atomic.Int64
 
 	mutex sync.Mutex // guards the fields below and every segment
 	pool  segmentPool
@@ -188,6 +189,9 @@ func (l *Log) GetUnsyncedBytes() int64 {
 	defer l.mutex.Unlock()
 	return l.unsyncedBytes
 }
+
+// GetWriteRate returns the bytes written per second, averaged over about a second.
+func (l *Log) GetWriteRate() int64 { return l.writeRate.Load() }
 
 // Fail stops the log and reports err through Options.OnFailure, unless the log has already stopped.
 func (l *Log) Fail(err error) {

@@ -128,6 +128,7 @@ func (m *maintainer) planPoolChange() (newSegmentSize int64, removed *segment) {
 		rate := float64(pool.allocatedBytes-m.sampledBytes) / seconds
 		m.bytesPerSecond += (rate - m.bytesPerSecond) * (1 - math.Exp(-seconds))
 		m.sampleTime, m.sampledBytes = now, pool.allocatedBytes
+		m.writeRate.Store(int64(m.bytesPerSecond))
 	}
 	targetBytes := min(max(int64(m.bytesPerSecond), pool.smallestSize), maximumSpareSegmentCount*m.options.SegmentSize)
 	surplusBytes := sumSizes(pool.getSurplusSpares())
