@@ -70,7 +70,10 @@ type Manager struct {
 	// outgoingSinks lists the keys of outgoingBatches in insertion order.
 	outgoingBatches map[backend.Sink]*pb.ResponseBatch
 	outgoingSinks   []backend.Sink
-	entryBuffer     []byte
+	// lastSink and lastBatch spare consecutive responses to one sink the map lookup.
+	lastSink    backend.Sink
+	lastBatch   *pb.ResponseBatch
+	entryBuffer []byte
 
 	admission                                  *admission.Controller
 	bufferedBytes, drainedBytes, writableBytes int64
@@ -163,11 +166,15 @@ func (m *Manager) newNotLeaderError(hash uint64) *pb.Error {
 }
 
 func (m *Manager) getOutgoingBatch(sink backend.Sink) *pb.ResponseBatch {
+	if sink == m.lastSink {
+		return m.lastBatch
+	}
 	batch := m.outgoingBatches[sink]
 	if batch == nil {
 		batch = &pb.ResponseBatch{}
 		m.outgoingBatches[sink], m.outgoingSinks = batch, append(m.outgoingSinks, sink)
 	}
+	m.lastSink, m.lastBatch = sink, batch
 	return batch
 }
 
@@ -198,6 +205,7 @@ func (m *Manager) FinishIteration() {
 		sink.Deliver(m.outgoingBatches[sink])
 		delete(m.outgoingBatches, sink)
 	}
+	m.lastSink, m.lastBatch = nil, nil
 	clear(m.outgoingSinks)
 	m.outgoingSinks = m.outgoingSinks[:0]
 	if cap(m.entryBuffer) > 4*targetEntrySize {

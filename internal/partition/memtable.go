@@ -40,7 +40,7 @@ type memtable struct {
 	firstWriteAt time.Duration
 
 	sessions   sessionTable
-	sessionIDs []string
+	sessionIDs idList
 	// lastRecords holds each session's newest record, by session index.
 	lastRecords []int32
 	records     []indexedRecord
@@ -56,13 +56,13 @@ type memtable struct {
 
 // newMemtable sizes the index like that of previous, which may be nil, so that it rarely grows.
 func newMemtable(startIndex uint64, previous *memtable) *memtable {
-	sessionCount, recordCount := 0, 0
-	if previous != nil {
-		sessionCount, recordCount = len(previous.sessionIDs), len(previous.records)
+	if previous == nil {
+		previous = &memtable{}
 	}
+	sessionCount, recordCount := previous.sessionIDs.getCount(), len(previous.records)
 	return &memtable{
 		startIndex: startIndex, sessions: newSessionTable(sessionCount), dedupIndex: map[[16]byte]int32{},
-		sessionIDs: make([]string, 0, sessionCount+sessionCount/8), records: make([]indexedRecord, 0, recordCount+recordCount/16),
+		sessionIDs: newIDList(previous.sessionIDs), records: make([]indexedRecord, 0, recordCount+recordCount/16),
 	}
 }
 
@@ -90,8 +90,9 @@ func (m *memtable) addRecord(entryIndex uint64, r *record) {
 	indexed.maxCommitIDTime = slot.maxCommitIDTime
 	if r.head.Version != 0 {
 		if slot.sessionIndex == noSession {
-			slot.sessionIndex = int32(len(m.sessionIDs))
-			m.sessionIDs, m.lastRecords = append(m.sessionIDs, string(r.sessionID)), append(m.lastRecords, noRecord)
+			slot.sessionIndex = int32(m.sessionIDs.getCount())
+			m.sessionIDs.addID(r.sessionID)
+			m.lastRecords = append(m.lastRecords, noRecord)
 			m.size += sessionOverhead + int64(2*len(r.sessionID))
 		}
 		m.lastVersion = r.head.Version

@@ -134,7 +134,7 @@ func (v *listView) listSessions(request *pb.ListPartitionRequest, limit int) ([]
 	buffered := map[string]*format.Head{}
 	var liveIDs []string
 	for _, table := range slices.Backward(v.memtables) {
-		for index, sessionID := range table.sessionIDs {
+		for index, sessionID := range table.sessionIDs.iterateIDs() {
 			if sessionID <= request.AfterSessionId || !strings.HasPrefix(sessionID, request.Prefix) || buffered[sessionID] != nil {
 				continue
 			}

@@ -60,18 +60,19 @@ type runSource struct {
 }
 
 func (s *runSource) yieldChanges(yield func(tree.SessionChange) bool) {
+	ids := &s.table.sessionIDs
 	var sessionIndexes []int32
-	for index, sessionID := range s.table.sessionIDs {
+	for index, sessionID := range ids.iterateIDs() {
 		if s.hashRange.ContainsHash(backend.HashSessionID(sessionID)) {
 			sessionIndexes = append(sessionIndexes, int32(index))
 		}
 	}
-	slices.SortFunc(sessionIndexes, func(a, b int32) int { return strings.Compare(s.table.sessionIDs[a], s.table.sessionIDs[b]) })
+	slices.SortFunc(sessionIndexes, func(a, b int32) int { return strings.Compare(ids.getID(int(a)), ids.getID(int(b))) })
 	var live []liveCommit
 	var commits []format.Commit
 	for _, sessionIndex := range sessionIndexes {
 		records := chain{s.table.records, s.table.lastRecords[sessionIndex]}
-		change := tree.SessionChange{ID: s.table.sessionIDs[sessionIndex], Head: records.getLast().head}
+		change := tree.SessionChange{ID: ids.getID(int(sessionIndex)), Head: records.getLast().head}
 		live, _ = records.appendLiveCommits(live[:0], change.Head.FirstIndex, change.Head.NextIndex)
 		commits = commits[:0]
 		for _, commit := range slices.Backward(live) {
