@@ -20,6 +20,9 @@ const (
 	// proposalTimeout is the age of the oldest uncommitted entry at which writes that cannot be
 	// proposed are refused. They would otherwise use up the node's limit for all partitions.
 	proposalTimeout = 2 * time.Second
+	// Above maxDirectAckUtilization of the event loop, acknowledging each write four times costs more
+	// than the hop that it saves.
+	maxDirectAckUtilization = 0.4
 	// maxDeleteFill leaves deletes a reserve beyond the buffer limit.
 	maxDeleteFill = 1.1
 )
@@ -165,10 +168,10 @@ func (p *partition) propose(data []byte) uint64 {
 	return index
 }
 
-// getDirectAckVoters names the voters only while any two of them are a quorum.
+// getDirectAckVoters names the voters only while any two of them are a quorum and the node is not busy.
 func (w *writer) getDirectAckVoters() (voterIDs [directAckVoterCount]uint64) {
 	group := w.partition.group
-	if group.GetVoterCount() != directAckVoterCount || group.HasPendingMembership() {
+	if group.GetVoterCount() != directAckVoterCount || group.HasPendingMembership() || w.partition.manager.host.GetUtilization() > maxDirectAckUtilization {
 		return voterIDs
 	}
 	ids := voterIDs[:0]

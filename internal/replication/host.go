@@ -86,6 +86,7 @@ type Host struct {
 	now            time.Duration
 	nextTick       time.Duration
 	lastActivity   time.Duration
+	utilization    utilization
 	activitySignal sched.Signal
 	groups         map[uint64]*Group
 	sortedGroups   []*Group
@@ -196,6 +197,7 @@ func (h *Host) Run(ctx context.Context, application Application) error {
 	h.options.Network.SetHandler(transport.Replication, frameHandler{h})
 	for h.err == nil && ctx.Err() == nil {
 		h.runIteration()
+		h.utilization.addInterval(h.now, h.options.Runtime.Elapsed())
 		if len(h.awakeGroups) > 0 {
 			h.options.Signal.Notify()
 		}

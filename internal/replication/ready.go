@@ -36,6 +36,7 @@ func (g *Group) handleReady(ready raft.Ready) {
 			g.appendToLog(message)
 		case message.GetType() == raftpb.MsgStorageApply:
 			g.applyEntries(message)
+		case message.GetType() == raftpb.MsgReadIndex: // A deposed leader forwards it, but fails its barriers.
 		case !g.leadership.shouldDrop(message) && !g.delayAppend(message):
 			g.send(message)
 		}
