@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"runtime"
 	"time"
 
@@ -26,6 +27,9 @@ import (
 	"github.com/qcommit/qcommit/internal/server"
 	"github.com/qcommit/qcommit/internal/transport"
 )
+
+// diskProcessorCount is the number of Go processors beyond the cores.
+const diskProcessorCount = 2
 
 // shutdownTimeout bounds the wait for requests in flight.
 const shutdownTimeout = 3 * time.Second
@@ -73,6 +77,10 @@ func Run(ctx context.Context, options Options) error {
 	}
 	configureGarbageCollector(options.Settings)
 	bulk.SetParallelism(runtime.GOMAXPROCS(0) / 2)
+	// A goroutine keeps its processor for a part of each disk call, and only an idle processor polls the network.
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + diskProcessorCount)
+	}
 	for {
 		if err := runNode(ctx, options); !errors.Is(err, node.ErrRetired) {
 			return err
