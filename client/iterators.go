@@ -66,32 +66,33 @@ type pageReader struct {
 	rewriteVersion uint64
 	isLimitReached bool
 	mayPrefetch    bool
-	// prefetched is nil or receives the result of request.
-	prefetched chan pageResult
-}
-
-type pageResult struct {
-	page *ReadResponse
-	err  error
+	// prefetched is nil or receives the page of request, which is nil after an error.
+	prefetched chan *ReadResponse
 }
 
 // startPrefetch overlaps the transfer of the next page with the decoding and the use of the current one.
 func (r *pageReader) startPrefetch(ctx context.Context) {
-	request, prefetched := r.request, make(chan pageResult, 1)
+	request, prefetched := r.request, make(chan *ReadResponse, 1)
 	r.prefetched = prefetched
 	go func() {
-		page, err := r.client.readEncodedPage(ctx, request)
-		prefetched <- pageResult{page, err}
+		page, _ := r.client.readEncodedPage(ctx, request) // receivePage repeats a read that failed.
+		prefetched <- page
 	}()
 }
 
+// receivePage uses a prefetched page only if the session has not changed since, because the caller may
+// have seen messages removed meanwhile. A session that changes is read without further prefetches.
 func (r *pageReader) receivePage(ctx context.Context) (*ReadResponse, error) {
-	if r.prefetched == nil {
-		return r.client.readEncodedPage(ctx, r.request)
+	if r.prefetched != nil {
+		current, err := r.client.Stat(ctx, &StatRequest{SessionId: r.request.SessionId})
+		page := <-r.prefetched
+		r.prefetched = nil
+		if err == nil && page != nil && page.Version == current.Version {
+			return page, nil
+		}
+		r.mayPrefetch = false
 	}
-	result := <-r.prefetched
-	r.prefetched = nil
-	return result.page, result.err
+	return r.client.readEncodedPage(ctx, r.request)
 }
 
 func (r *pageReader) readPage(ctx context.Context) (*ReadResponse, error) {

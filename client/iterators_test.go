@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/qcommit/qcommit/internal/backend"
@@ -60,7 +61,21 @@ func TestReadPagesDecodesAndPrefetchesPayloads(t *testing.T) {
 }
 
 func TestChangeBetweenPages(t *testing.T) {
-	_, c := startClient(t, 1, Options{})
+	t.Run("plain", func(t *testing.T) { checkChangesBetweenPages(t, false) })
+	t.Run("prefetched", func(t *testing.T) { checkChangesBetweenPages(t, true) })
+}
+
+func checkChangesBetweenPages(t *testing.T, isPrefetched bool) {
+	cluster, c := startClient(t, 1, Options{})
+	var pageCount atomic.Int64
+	cluster.SetInterceptor(func(_ int, _ *pb.Request, execute func() *pb.Response) *pb.Response {
+		response := execute()
+		if page := response.GetRead(); page != nil && isPrefetched {
+			page.Payloads, page.Messages = [][]byte{payload.Append(nil, page.Messages)}, nil
+			pageCount.Add(1)
+		}
+		return response
+	})
 	all := generateNumbers(150)
 	remove := func(id string) {
 		if _, err := c.Delete(t.Context(), &DeleteRequest{SessionId: id}); err != nil {
@@ -80,10 +95,12 @@ func TestChangeBetweenPages(t *testing.T) {
 		{"recreate", func(id string) { remove(id); mustCommit(t, c, newCommit(id, all...)) }, ErrHistoryChanged},
 	} {
 		mustCommit(t, c, newCommit(test.name, all...))
+		pageCount.Store(0)
 		next, stop := iter.Pull2(c.ReadPages(t.Context(), &ReadRequest{SessionId: test.name}))
 		if _, err, _ := next(); err != nil {
 			t.Fatal(err)
 		}
+		waitUntil(t, "the second page is prefetched", func() bool { return !isPrefetched || pageCount.Load() == 2 })
 		test.change(test.name)
 		if _, err, hasPage := next(); !hasPage || !errors.Is(err, test.expected) {
 			t.Errorf("%s: error = %v, expected %v", test.name, err, test.expected)
