@@ -74,7 +74,7 @@ func (p *parser) parseLine(lineNumber int, line []byte) error {
 			return errors.New("the file starts with a JSON array; convert it with `jq -c '.[]'`, or pass --format messages if each line is one message")
 		}
 		p.format = FormatMessages
-		if _, err := decodeExportLine(line); err == nil {
+		if hasExportFields(line) {
 			p.format = FormatExport
 		}
 	}
@@ -138,6 +138,16 @@ type exportLine struct {
 	FirstIndex *uint64           `json:"first_index"`
 	Encoding   string            `json:"encoding"`
 	Messages   []json.RawMessage `json:"messages"`
+}
+
+// hasExportFields ignores the values, so that an export with an invalid one is an error and not a conversation.
+func hasExportFields(line []byte) bool {
+	var fields struct {
+		SessionID json.RawMessage `json:"session_id"`
+		Encoding  json.RawMessage `json:"encoding"`
+		Messages  json.RawMessage `json:"messages"`
+	}
+	return json.Unmarshal(line, &fields) == nil && fields.SessionID != nil && fields.Encoding != nil && fields.Messages != nil
 }
 
 // exportLayout holds the text around the values of a line as export writes it, without messages.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -19,6 +20,16 @@ func TestExportLayoutAgreesWithDecoder(t *testing.T) {
 			if actual := matchExportLayout(changed); actual.SessionID != nil && (json.Unmarshal(changed, &expected) != nil || !reflect.DeepEqual(actual, expected)) {
 				t.Fatalf("%q gives %+v; expected %+v", changed, actual, expected)
 			}
+		}
+	}
+}
+
+func TestExportWithInvalidFirstLineIsNotAConversation(t *testing.T) {
+	cluster := startClient(t)
+	for _, firstIndex := range []string{"0.0", `"0"`, "-1", "null"} {
+		line := `{"session_id":"e","first_index":` + firstIndex + `,"encoding":"json","messages":[1]}`
+		if _, err := runImport(t, cluster, newSource("x", line)); err == nil || !strings.Contains(err.Error(), "x.jsonl:1: ") || !strings.Contains(err.Error(), "first_index") {
+			t.Errorf("first_index %s gives error %v; expected one that names the line and the field", firstIndex, err)
 		}
 	}
 }

@@ -174,3 +174,12 @@ def test_blocking_client_after_fork(endpoints, session_id):
         child.start()
         child.join()
         assert client.read(session_id).messages == [b"parent", b"child"]
+
+
+def test_invalid_text_is_refused_before_sending() -> None:
+    with qcommit.Client("127.0.0.1:1") as client:
+        for method in (client.commit, client.delete, client.read, client.stat, client.list, client.flush):
+            with pytest.raises(qcommit.InvalidArgumentError, match="lone surrogate"):
+                method("a\ud800")
+        with pytest.raises(qcommit.InvalidArgumentError, match="session_id is empty"):
+            client.flush("")

@@ -1,6 +1,7 @@
 import { isIP } from "node:net";
 import { checkServerIdentity } from "node:tls";
 import * as grpc from "@grpc/grpc-js";
+import { InvalidArgumentError } from "./errors.js";
 import type { ClientOptions } from "./types.js";
 import { createFailure, pb, wrapBytes } from "./wire.js";
 
@@ -39,6 +40,10 @@ export class Dialer {
 
   constructor({ tls, token }: ClientOptions) {
     this.#tls = tls;
+    // The error of grpc-js would contain the token.
+    if (token && !/^[ -~]*$/.test(token.trim())) {
+      throw new InvalidArgumentError("token contains a character other than printable ASCII");
+    }
     if (token) this.#metadata.set("authorization", `Bearer ${token.trim()}`);
   }
 

@@ -1,4 +1,5 @@
 import { expect, test, vi } from "vitest";
+import { InvalidArgumentError, QcommitClient } from "../src/index.js";
 import { Call } from "../src/call.js";
 import { createFailure, pb } from "../src/wire.js";
 
@@ -22,3 +23,9 @@ test.each([
     );
   },
 );
+
+test("refuses a token with a control character without printing it", async () => {
+  await expect(QcommitClient.connect({ endpoints: ["127.0.0.1:1"], token: "secret\nsecret" })).rejects.toThrow(
+    new InvalidArgumentError("token contains a character other than printable ASCII"),
+  );
+});

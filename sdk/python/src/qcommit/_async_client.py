@@ -68,7 +68,8 @@ class AsyncClient:
         """
         if isinstance(messages, (bytes, str)):
             raise TypeError(f"messages has type {type(messages).__name__}; expected a sequence of bytes")
-        commit_id = commit_id or generate_commit_id()
+        _check_text("session_id", session_id)
+        commit_id = _check_text("commit_id", commit_id or generate_commit_id())
         request = pb.Request()
         commit = request.commit
         commit.session_id, commit.commit_id = session_id, commit_id
@@ -99,7 +100,8 @@ class AsyncClient:
         timeout: float | None = None,
     ) -> bool:
         """Delete the session. Return False if it did not exist."""
-        commit_id = commit_id or generate_commit_id()
+        _check_text("session_id", session_id)
+        commit_id = _check_text("commit_id", commit_id or generate_commit_id())
         validate_write(commit_id, 0, 0)
         request = pb.Request(delete=pb.DeleteRequest(session_id=session_id, commit_id=commit_id))
         if expected_version is not None:
@@ -125,6 +127,7 @@ class AsyncClient:
         """
         if not 0 <= wait <= _MAX_WAIT:
             raise InvalidArgumentError(f"wait is {wait}; expected 0 to {_MAX_WAIT:g} seconds")
+        _check_text("session_id", session_id)
         read = pb.ReadRequest(session_id=session_id, limit=_check_limit(limit), wait_ms=math.ceil(wait * 1000))
         if from_index is not None:
             read.from_index = _check_unsigned("from_index", from_index)
@@ -176,6 +179,7 @@ class AsyncClient:
 
     async def stat(self, session_id: str, *, timeout: float | None = None) -> SessionStat:
         """Return the session's version and index range."""
+        _check_text("session_id", session_id)
         call = Call(
             pb.Request(stat=pb.StatRequest(session_id=session_id)), session_id, self._get_timeout(timeout), "", 0
         )
@@ -190,7 +194,8 @@ class AsyncClient:
         """Return one page of the sessions whose ID starts with `prefix`. `limit` is 1,000 by default."""
         if limit is not None and limit > MAX_LIST_LIMIT:
             raise InvalidArgumentError(f"limit is {limit}; expected at most {MAX_LIST_LIMIT}")
-        request = pb.ListRequest(prefix=prefix, cursor=cursor, limit=_check_limit(limit))
+        _check_text("cursor", cursor or "")
+        request = pb.ListRequest(prefix=_check_text("prefix", prefix), cursor=cursor, limit=_check_limit(limit))
         data = await self._dispatcher.execute_unary("List", request, self._get_timeout(timeout))
         response = pb.ListResponse.FromString(data)
         sessions = [
@@ -211,6 +216,8 @@ class AsyncClient:
 
     async def flush(self, session_id: str | None = None, *, timeout: float | None = None) -> None:
         """Return when the earlier acknowledged changes of one session, or of all, are in the bucket."""
+        if session_id is not None and not _check_text("session_id", session_id):
+            raise InvalidArgumentError("session_id is empty; pass None to flush all sessions")
         await self._dispatcher.execute_unary(
             "Flush", pb.FlushRequest(session_id=session_id), self._get_timeout(timeout)
         )
@@ -221,6 +228,15 @@ class AsyncClient:
         if not 0 < timeout < math.inf:
             raise InvalidArgumentError(f"timeout is {timeout}; expected a positive, finite number of seconds")
         return timeout
+
+
+def _check_text(name: str, value: str) -> str:
+    if isinstance(value, str) and not value.isascii():
+        try:
+            value.encode()
+        except UnicodeEncodeError as error:
+            raise InvalidArgumentError(f"{name} has a lone surrogate at index {error.start}") from None
+    return value
 
 
 def _check_unsigned(name: str, value: int) -> int:
