@@ -29,7 +29,7 @@ minlz (fastest level, in the slower run, not kept in the benchmark) had 1.29, 2.
 - Below 192 bytes: uncompressed. That bound is an estimate from the size of a Huffman table.
 - Below 2 KiB: huff0, with a static table where that fits (see below). zstd would store 12 to 19% fewer bytes, but takes twice the time to compress, half
   of the client's budget, and all of the leader's.
-- From 2 KiB on: zstd. Sizes are heavy-tailed, so these are few commits with a large share of the bytes,
+- From 2 KiB on: zstd (narrowed in the last section). Sizes are heavy-tailed, so these are few commits with a large share of the bytes,
   and the gap in ratio grows with the size.
 - No zstd checksum: it costs little time, but the WAL record and the data object already have one.
 - No dictionary: it has the best ratio, but exceeds both budgets, and this one came from the same text as
@@ -58,3 +58,21 @@ distribution than those of the benchmark. `BenchmarkPayload` at 1,550 B, three a
 
 Not storing the table almost pays for its worse fit. Text in other scripts pays for a failed first attempt,
 which was not measured.
+
+## Wrong guess: the benchmark above shows what Zstandard costs
+
+Under `remnant`, 22% of the load generator's CPU was Zstandard: about 110 us for each commit of 2 KiB or more, where
+the benchmark gives 28 to 41 us at 4,000 bytes. Three quarters of the match finder's time were two loads from its hash
+table. The table has 256 KiB whatever the input's size, and goroutines move between cores, so it is rarely in the cache.
+The library has no option for a smaller one. The delay queued the commits behind it, and was most of the generator's lag.
+
+From 2 to 16 KiB, content now gets Zstandard only if `s2.EstimateBlockSize` says that matches alone halve it. Other
+content gets Huffman coding. Single runs of `remnant` in one sitting, 12 s each:
+
+| | Generator lag, p99 (ms) | Commit p99 (ms) | Generator cores | WAL MB/s, all nodes |
+| --- | --- | --- | --- | --- |
+| Zstandard from 2 KiB | 1.4 | 3.8 | 3.7 | 125 |
+| With the estimate (four runs, each with another unrelated switch) | 0.4 to 0.5 | 2.6 to 3.4 | 3.1 to 3.4 | 140 to 155 |
+
+The cost is 12 to 24% more bytes for the benchmark's text. We accept it because latency is the first target, and because
+the content that gains most from Zstandard, such as repetitive tool output, still gets it. The earlier rule is in `ea17c28`.
