@@ -39,6 +39,8 @@ type attempt struct {
 	link         *link
 	stallLimit   float64
 	timeoutCount int
+	uploadSize   int
+	startTime    time.Time
 
 	// bodyMutex is held while a body is read, which can block. It is taken before mutex.
 	bodyMutex sync.Mutex
@@ -76,11 +78,18 @@ func (a *attempt) checkProgress() {
 		a.link.recordProgress(size, a.elapsed)
 	}
 	totalLimit := 2*a.stallLimit + float64(a.transferredSize)/bytesPerTimeout
-	if a.stalledTime >= scale*a.stallLimit || a.elapsed >= scale*totalLimit {
+	if a.stalledTime >= scale*a.stallLimit || a.elapsed >= scale*totalLimit || a.shouldChangeConnectionLocked() {
 		a.cancel(errAttemptTimeout)
 	} else {
 		a.timer.Reset(a.link.stallTimeout / checksPerTimeout)
 	}
+}
+
+// shouldChangeConnectionLocked reports whether an upload would end sooner if it started again. That
+// happens once, and loses less than half of it.
+func (a *attempt) shouldChangeConnectionLocked() bool {
+	return a.timeoutCount == 0 && a.uploadSize >= minLargeSize && a.bodySize > 0 && a.elapsed >= a.stallLimit &&
+		2*a.transferredSize < a.uploadSize && a.link.isStraggler(a.startTime, float64(a.transferredSize)/a.elapsed)
 }
 
 // progressReader reports the progress of a request or response body to its attempt. After the
@@ -113,7 +122,7 @@ func (l *link) runAttempt(ctx context.Context, timeoutCount, uploadSize int, req
 	defer cancel(nil)
 	startTime := time.Now()
 	current := &attempt{
-		cancel: cancel, link: l, timeoutCount: timeoutCount,
+		cancel: cancel, link: l, timeoutCount: timeoutCount, uploadSize: uploadSize, startTime: startTime,
 		stallLimit: 1 + float64(min(uploadSize, socketBufferSize))/bufferedBytesPerTimeout,
 	}
 	current.ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: current.setConnection})

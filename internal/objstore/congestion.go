@@ -21,6 +21,8 @@ const (
 	congestedScale         = 8
 	congestedTransferCount = 2
 	transferSlotCount      = 1024
+	// An upload that is stragglerFactor times slower than a concurrent one has a bad connection.
+	stragglerFactor = 8
 )
 
 // link is one direction of the path to the store. While it is congested, its timeouts are longer and
@@ -36,6 +38,9 @@ type link struct {
 	mutex     sync.Mutex // guards the fields below
 	scale     float64
 	scaleTime time.Time
+	// finishRate and finishTime describe the last large transfer that succeeded.
+	finishRate float64
+	finishTime time.Time
 }
 
 func newLink(stallTimeout time.Duration) *link {
@@ -62,8 +67,7 @@ func (l *link) recordProgress(size int, elapsed float64) {
 	}
 }
 
-// recordSuccess lowers the scale to twice what a large transfer needed. One that is much slower has
-// a bad connection. It must time out, and must not limit the node's share of the link.
+// recordSuccess lowers the scale to twice what a large transfer needed.
 func (l *link) recordSuccess(size int, elapsed float64) {
 	if size < minLargeSize {
 		return
@@ -71,6 +75,14 @@ func (l *link) recordSuccess(size int, elapsed float64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.scale = min(l.scale, 2*expectedRate*elapsed/float64(size))
+	l.finishRate, l.finishTime = float64(size)/elapsed, time.Now()
+}
+
+// isStraggler reports whether a much faster transfer has finished since startTime.
+func (l *link) isStraggler(startTime time.Time, rate float64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.finishTime.After(startTime) && stragglerFactor*rate < l.finishRate
 }
 
 // acquireSlot waits until a transfer of size bytes may start.

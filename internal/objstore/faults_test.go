@@ -266,3 +266,32 @@ func TestCongestedLinkCarriesMostlyUsefulBytes(t *testing.T) {
 		t.Fatalf("uploaded %d bytes to store %d, expected at most twice as many", stats.UploadedBytes, stats.StoredBytes)
 	}
 }
+
+// The first connection accepts 640 KiB/s, so that it never stalls and would need 50 s.
+func TestUploadLeavesAConnectionThatIsMuchSlowerThanOthers(t *testing.T) {
+	isStarted, isFinished := make(chan struct{}), new(atomic.Bool)
+	store, requestCount := openMockStore(t, objstore.Options{StallTimeout: 300 * time.Millisecond},
+		func(number int64, _ http.ResponseWriter, request *http.Request) {
+			if number == 1 {
+				close(isStarted)
+			}
+			for {
+				if _, err := io.CopyN(io.Discard, request.Body, 64<<10); err != nil || isFinished.Load() {
+					return
+				}
+				if number == 1 {
+					time.Sleep(100 * time.Millisecond)
+				}
+			}
+		})
+	data := generateBytes(32 << 20)
+	var uploads errgroup.Group
+	uploads.Go(func() error { return store.Put(t.Context(), "slow", data) })
+	<-isStarted
+	requireSuccess(t, store.Put(t.Context(), "fast", data))
+	requireSuccess(t, uploads.Wait())
+	isFinished.Store(true)
+	if requestCount.Load() < 3 {
+		t.Fatalf("got %d requests, expected a second attempt of the slow upload", requestCount.Load())
+	}
+}
