@@ -137,6 +137,9 @@ func TestFaultsWithFrequentFlushAndErasure(t *testing.T) {
 		return nil
 	})
 	finishAndCheck(r)
+	if paths := findFiles(c, markers); len(paths) > 0 {
+		t.Errorf("S12: removed messages are in %v after the nodes have stopped", paths)
+	}
 }
 
 // injectFaults runs -rounds rounds of all faults, or by default those whose index has the given parity.
@@ -163,7 +166,7 @@ func injectFaults(c *cluster, parity int, beforeFault func()) {
 
 // commitAndRemoveMarker publishes an incompressible message, removes it, and returns a part of it.
 func commitAndRemoveMarker(c *cluster, sdk *client.Client, sequence int) []byte {
-	ctx, sessionID, message := context.Background(), fmt.Sprint("erasure/", sequence), make([]byte, 4096)
+	ctx, sessionID, message := context.Background(), fmt.Sprint("erasure/", sequence), make([]byte, []int{4 << 10, 1 << 20}[sequence%2])
 	_, _ = cryptorand.Read(message)
 	marker := message[2000:2032]
 	_, err := sdk.Commit(ctx, &client.CommitRequest{SessionId: sessionID, Messages: [][]byte{message}})
@@ -188,17 +191,25 @@ func commitAndRemoveMarker(c *cluster, sdk *client.Client, sequence int) []byte 
 	return marker
 }
 
-// findFiles searches the data directories, the logs and the bucket. Files may disappear meanwhile.
+// findFiles searches the data directories, the logs and the bucket. It opens all files before it
+// reads any, because compaction moves a message to a new object faster than the bucket can be read.
 func findFiles(c *cluster, markers [][]byte) (paths []string) {
+	var files []*os.File
 	_ = filepath.WalkDir(c.directory, func(path string, _ fs.DirEntry, _ error) error {
-		content, _ := os.ReadFile(path)
-		for _, marker := range markers {
-			if bytes.Contains(content, marker) {
-				paths = append(paths, path)
-			}
+		if file, err := os.Open(path); err == nil {
+			files = append(files, file)
 		}
 		return nil
 	})
+	var content bytes.Buffer
+	for _, file := range files {
+		content.Reset()
+		_, _ = content.ReadFrom(file)
+		_ = file.Close()
+		if slices.ContainsFunc(markers, func(marker []byte) bool { return bytes.Contains(content.Bytes(), marker) }) {
+			paths = append(paths, file.Name())
+		}
+	}
 	return paths
 }
 
