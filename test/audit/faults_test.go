@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -64,6 +65,11 @@ var faults = []struct {
 		c.setBlockedPeers(n, c.getEndpoints()...)
 		time.Sleep(faultDuration)
 		c.setBlockedPeers(n)
+	}},
+	{"stalled disk and kill", func(c *cluster, n *node) {
+		c.setFaults(http.MethodPost, "http://"+n.HTTPAddress+"/debug/faults", `{"sync_delay_ms":700}`)
+		time.Sleep(faultDuration)
+		restartNodes(c, syscall.SIGKILL, n)
 	}},
 	{"handover", func(c *cluster, n *node) { restartNodes(c, syscall.SIGTERM, n) }},
 }
