@@ -61,6 +61,10 @@ every 3 s, as the controller does. There the old code fails on the first seed an
   deleted session's half received no more flushes.
 - The flag for logs was first `-trace`, which `go test` takes for itself.
 
+Seed 621 once reported a commit that was acknowledged with one synced copy. A backup had been taken between a write and its
+stalled sync. After the rollback to it, recovery synced that record and the replica acknowledged it, but the recorder had
+forgotten the write. A backup now carries its unsynced markers, which still count only after a sync of their file.
+
 ## Planted bugs
 
 `scripts/planted-bugs`. The seed is that of the first failure among 200 that run in parallel.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -94,9 +95,9 @@ func (w *world) flipLogBit(target *machine) {
 }
 
 func (w *world) rollBackDisk(target *machine) {
-	backup := target.disk.Clone()
+	backup, unsyncedMarkers := target.disk.Clone(), target.recorder.copyUnsynced()
 	if target.firstBackup != nil && w.random.drawChance(0.1) {
-		backup = target.firstBackup.Clone()
+		backup, unsyncedMarkers = target.firstBackup.Clone(), nil
 	}
 	backup.SetCapacity(0) // A clone has the capacity of a temporarily full disk.
 	w.sleep(w.drawFaultDuration())
@@ -121,6 +122,8 @@ func (w *world) rollBackDisk(target *machine) {
 		}
 		target.mayRetire = true
 		target.replaceDisk(backup)
+		// The backup holds these writes, so the sync of its recovery covers them.
+		maps.Copy(target.recorder.unsynced, unsyncedMarkers)
 	})
 }
 

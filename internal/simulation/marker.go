@@ -43,6 +43,14 @@ type syncRecorder struct {
 	synced   map[marker]bool
 }
 
+func (r *syncRecorder) copyUnsynced() map[string][]marker {
+	copied := map[string][]marker{}
+	for name, markers := range r.unsynced {
+		copied[name] = slices.Clone(markers)
+	}
+	return copied
+}
+
 type recordingFS struct {
 	disk.FS
 	recorder *syncRecorder
