@@ -35,19 +35,26 @@ func mutatePayload(payload []byte) []byte {
 // checkMutatedPayloads commits damaged copies of stored payloads. A node may accept one that is
 // still valid, but then its own decoder, that of the Go SDK and that of export must agree on it.
 func checkMutatedPayloads(t *testing.T, c *cluster) {
-	connection, err := grpc.NewClient(c.Nodes[0].GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithNoProxy(), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(32<<20)))
-	requireNoError(t, err)
-	defer connection.Close()
-	sessions, sdk := pb.NewSessionsClient(connection), c.newClient(client.Options{})
+	var nodeClients []pb.SessionsClient
+	for _, address := range c.getEndpoints() {
+		connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithNoProxy(), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(32<<20)))
+		requireNoError(t, err)
+		defer connection.Close()
+		nodeClients = append(nodeClients, pb.NewSessionsClient(connection))
+	}
+	sdk := c.newClient(client.Options{})
 	var payloads [][]byte
 	for _, size := range []int{20 << 10, 100 << 10, 400 << 10} {
 		q := request{SessionID: fmt.Sprint("payload-source/", size), Messages: []string{fmt.Sprintf("*a*%d*", size), "", fmt.Sprintf("*b*%d*", size)}}
 		_, err := sdk.Commit(t.Context(), newCommitRequest(q))
 		requireNoError(t, err)
-		page, err := sessions.Read(t.Context(), &pb.ReadRequest{SessionId: q.SessionID, AcceptsPayloads: true})
-		requireNoError(t, err)
-		payloads = append(payloads, page.Payloads...)
+		// A node may ignore accepts_payloads, so ask each.
+		for _, sessions := range nodeClients {
+			page, err := sessions.Read(t.Context(), &pb.ReadRequest{SessionId: q.SessionID, AcceptsPayloads: true})
+			requireNoError(t, err)
+			payloads = append(payloads, page.Payloads...)
+		}
 	}
 	if len(payloads) == 0 {
 		t.Fatal("no read with accepts_payloads returned a payload")
@@ -57,7 +64,7 @@ func checkMutatedPayloads(t *testing.T, c *cluster) {
 		mutationCount = 3000
 	}
 	for index := range mutationCount {
-		sessionID := fmt.Sprint("payload/", index)
+		sessionID, sessions := fmt.Sprint("payload/", index), nodeClients[rand.IntN(len(nodeClients))]
 		if _, err := sessions.Commit(t.Context(), &pb.CommitRequest{SessionId: sessionID, Payload: mutatePayload(payloads[index%len(payloads)])}); err != nil {
 			c.requireResponse(t, "stat", encodeJSON(request{SessionID: sessionID}), 404, `*`)
 			continue
