@@ -78,3 +78,11 @@ None is clearly better, so all were dropped. An even rate needs a drain signal f
 
 One run with 4 GiB admitted 4,000 to 10,000/s for 85 s. The outage had followed the very first release, so
 nothing marked the gap as one, and it stayed in the fit. Such a gap is now dropped once later ones are much shorter.
+
+## A slow store for minutes
+
+The same load and 20 MB/s without an outage, one run each. With 4 GiB buffers the rate stayed at 21,000 to 23,000/s
+for 185 s. It then fell to 17,000/s in 100 s, probably as merges ended their wait for late flushes, and 9 of the last 50
+seconds were more than 40% below that. With 1 GiB it was 21,000/s with a dip about every 12 s. A likely
+cause of the dips is that a commit is charged without its share of the per-session and per-entry overhead, while
+releases include it, so the fill rises to the limit. That was not tested.

@@ -64,7 +64,9 @@ instead of 450 ms. Stopping heartbeats entirely would need a separate failure de
 
 ## On 100 VMs
 
-[docs/scale.md](../docs/scale.md) has the method and the results. These are the other attempts, one run each.
+[docs/scale.md](../docs/scale.md) has the method and the results. These are other attempts with the first release,
+one run each. It had a p99 of 8.0 and 9.7 ms at 1,000 commits/s on 10 and 30 VMs, took 5.8 s to restart 1,000 nodes, and
+during a rebuild on 100 VMs with 46 s of backlog had a p99 of 0.6 to 2.5 s.
 
 | Attempt | Result |
 | --- | --- |
@@ -101,6 +103,14 @@ succeeds, and so nothing raises the timeouts. Letting timeouts raise them was re
 leave hung calls with limits of minutes. A transfer that is *still advancing* after 2 s separates the two cases.
 The three parts of the last row were not measured separately.
 
+On VMs, with 48 nodes and the store's link capped at 48 Mbit/s, the first release stored 100 of 468 uploaded MB
+in 90 s and this version 412 of 448. That reproduces the 22% of 1,000 nodes.
+
+This version had a flaw, which only a 5-minute run on 3 nodes showed. About once per run, one connection
+advanced at 100 KB/s while the others had 1.5 MB/s. It extended its own timeout, limited its node to two uploads, and
+held up its partition's flush for 70 to 110 s. A finished upload now lowers the scale, and an upload that is 8
+times slower than a finished one restarts once.
+
 The competing compactions were probably idle merges: a partition whose flush is stuck for 25 s counted as idle.
 Keeping the finished objects of a failed flush was not built, because no flush failed any more. Hedging already
 stops by itself, since only successes earn its tokens.
@@ -124,7 +134,8 @@ time with two copies.
 On one machine at 6,000 commits/s, a split held commits for at most 58 ms, and a leadership transfer for about
 10 to 40 ms. On VMs the same events took 150 to 300 ms at that rate and up to 1 s at 20,000/s, mostly in the seconds
 of splits, on three VMs that were already 80% busy. So it is work and not a timer. A split copied and
-replayed all that arrived during its flush, and now flushes again first.
+replayed all that arrived during its flush, and now flushes again first. The worst second at 20,000/s fell from 1,004 to
+367 ms, in one run each on different VMs and with other changes to the commit path in between.
 
 ## Hot sessions, idle memory
 
@@ -134,3 +145,24 @@ over half of a memtable, which costs the commit path nothing.
 Of 100 idle nodes on one machine, the two with 43 and 48 MiB had 17 and 22 MiB of private memory, against 9 for
 the others, and were still growing after 2 minutes. A forced collection in idle nodes with a heap under 12 MiB
 gave a median of 32 MiB and a maximum of 38 after one minute. About 25 MiB of that is the executable.
+
+## The loss of a zone (open)
+
+At 100 nodes and 300,000 commits/s, the current build was worse than the first release on the same VMs. Each row
+is one run on a new cluster.
+
+| Nodes | Build | VMs busy before | Worst second after | Longest commit |
+| --- | --- | --- | --- | --- |
+| 100 | First release | 82% | 2.3 s | 5.0 s |
+| | `4cae808` | 86, 88, 90% | 14, 7.1, 3.2 s | 18, 12, 11 s |
+| | Without `heaptuning` | 91% | 5.7 s | 13 s |
+| 30, at 100,000/s | First release | 81, 80% | 1.6, 0.8 s | 2.6, 1.9 s |
+| | `4cae808` | 85, 85% | 0.6, 0.6 s | 0.8, 1.1 s |
+| | With `GOMAXPROCS=2` | 83% | 0.9 s | 1.7 s |
+| | Without catch-up pacing | 85% | 0.5 s | 1.1 s |
+
+In the one run with status samples, every partition had a leader again 3 s after the fault, so the survivors were
+probably saturated. The 30-node runs did not reproduce the difference, so they clear none of the suspects.
+
+With `heaptuning`, one or two nodes of most new clusters reached 1.2 to 1.6 GB within seconds of the first load, and used a
+whole core. None did in the run without it.
