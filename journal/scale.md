@@ -166,3 +166,6 @@ probably saturated. The 30-node runs did not reproduce the difference, so they c
 
 With `heaptuning`, one or two nodes of most new clusters reached 1.2 to 1.6 GB within seconds of the first load, and used a
 whole core. None did in the run without it.
+The cause was that `make` clears the whole advised region if its first page was used before. The region is now allocated without
+clearing (`TestAllocationAfterUsedPagesIsNotMapped`). Nodes with fewer than 4 cores no longer get extra Go processors. Neither
+change was measured again on 100 VMs.

@@ -28,8 +28,9 @@ import (
 	"github.com/qcommit/qcommit/internal/transport"
 )
 
-// diskProcessorCount is the number of Go processors beyond the cores.
-const diskProcessorCount = 2
+// A node with at least minCoreCount cores has diskProcessorCount Go processors beyond them. On a smaller
+// one they would compete with the kernel's work.
+const diskProcessorCount, minCoreCount = 2, 4
 
 // shutdownTimeout bounds the wait for requests in flight.
 const shutdownTimeout = 3 * time.Second
@@ -78,7 +79,7 @@ func Run(ctx context.Context, options Options) error {
 	configureGarbageCollector(options.Settings)
 	bulk.SetParallelism(runtime.GOMAXPROCS(0) / 2)
 	// A goroutine keeps its processor for a part of each disk call, and only an idle processor polls the network.
-	if os.Getenv("GOMAXPROCS") == "" {
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) >= minCoreCount {
 		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + diskProcessorCount)
 	}
 	for {

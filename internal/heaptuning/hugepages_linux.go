@@ -2,6 +2,7 @@ package heaptuning
 
 import (
 	"runtime/debug"
+	"strings"
 	"time"
 	"unsafe"
 
@@ -31,10 +32,19 @@ func adviseRegion() *region {
 	}
 	precedingSize := readMetric("/memory/classes/heap/objects:bytes")
 	defer debug.FreeOSMemory()
-	memory := make([]byte, min(maxRegionSize, system.Totalram/4))
+	memory := allocateUntouched(int(min(maxRegionSize, system.Totalram/4)))
 	// Without the advice, the process is only slower.
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
 	return &region{address: uintptr(unsafe.Pointer(&memory[0])), size: uintptr(len(memory)), precedingSize: uintptr(precedingSize)}
+}
+
+// allocateUntouched returns heap memory that is not cleared. make clears all of an allocation whose first
+// page was used before, and so maps it.
+func allocateUntouched(size int) []byte {
+	var builder strings.Builder
+	builder.Grow(size)
+	builder.WriteByte(0)
+	return unsafe.Slice(unsafe.StringData(builder.String()), size)
 }
 
 // prefault maps the pages that a heap of heapSize bytes uses, given that the runtime allocates the lowest

@@ -2,11 +2,36 @@ package heaptuning
 
 import (
 	"math"
+	"runtime"
 	"testing"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+var garbage []byte
+
+func isResident(t *testing.T, page *byte) bool {
+	var residency byte
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(page)), 1, uintptr(unsafe.Pointer(&residency))); errno != 0 {
+		t.Fatal(errno)
+	}
+	return residency&1 != 0
+}
+
+func TestAllocationAfterUsedPagesIsNotMapped(t *testing.T) {
+	const usedSize, size = 16 << 20, 256 << 20
+	for range 8 {
+		garbage = make([]byte, usedSize)
+		garbage = nil
+		runtime.GC()
+		memory := allocateUntouched(size)
+		if isResident(t, &memory[size-usedSize]) {
+			t.Fatalf("the page at offset %d is mapped, expected it to be untouched", size-usedSize)
+		}
+		defer runtime.KeepAlive(memory)
+	}
+}
 
 func TestPrefaultMapsPagesAndKeepsTheirContent(t *testing.T) {
 	const size, heapSize = 8 * pageSize, 4 * pageSize
@@ -18,13 +43,9 @@ func TestPrefaultMapsPagesAndKeepsTheirContent(t *testing.T) {
 	memory[1] = 7
 	target := region{address: uintptr(unsafe.Pointer(&memory[0])), size: size}
 	target.prefault(heapSize, math.Inf(1))
-	for offset, expected := range map[int]byte{heapSize - unix.Getpagesize(): 1, size - unix.Getpagesize(): 0} {
-		var residency byte
-		if _, _, errno := unix.Syscall(unix.SYS_MINCORE, target.address+uintptr(offset), 1, uintptr(unsafe.Pointer(&residency))); errno != 0 {
-			t.Fatal(errno)
-		}
-		if residency&1 != expected {
-			t.Errorf("the page at offset %d has residency %d, expected %d", offset, residency&1, expected)
+	for offset, expected := range map[int]bool{heapSize - unix.Getpagesize(): true, size - unix.Getpagesize(): false} {
+		if actual := isResident(t, &memory[offset]); actual != expected {
+			t.Errorf("the page at offset %d has residency %t, expected %t", offset, actual, expected)
 		}
 	}
 	if memory[1] != 7 {
