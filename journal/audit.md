@@ -61,7 +61,7 @@ earlier, and the default interval never got that far. The new test flushes 60 ti
 | Finding | Resolution |
 | --- | --- |
 | Go's `ReadPages` returned a prefetched page after an acknowledged delete or truncation, without `ErrHistoryChanged` (S19; not in the first release) | b1f1e99 confirms the page first |
-| The TypeScript SDK did not compile after a new field in `sessions.proto`, so it could not be installed (not in the first release) | Fixed |
+| The TypeScript SDK did not compile after a new field in `sessions.proto`, so it could not be installed (not in the first release) | e61b224 |
 | `import` stored an export as a conversation, with exit status 0, if its first line had `"first_index": 0.0`, `"0"` or `-1` | bb87863 |
 | The TypeScript SDK printed a token that contains a control character. The Python SDK raised `UnicodeEncodeError` for a lone surrogate, and `flush("")` flushed all sessions. | bb87863 |
 | The TypeScript SDK stores a lone surrogate in a string message without an error | Unchanged |
