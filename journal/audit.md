@@ -51,6 +51,10 @@ It reports each of 16 mutated records. Bugs of `scripts/planted-bugs` were compi
 | `acknowledge_with_one_copy` | 8,429; 1,284 violations |
 | `read_without_confirming_leadership` | 143; 35 violations |
 | `seal_between_fragments` | Missed; the test fails because the flush stops |
+| `acknowledge_before_sync` | On VMs only: missed in 3 power losses of all nodes; 99 violations in 2 with the disks capped at 150 IOPS |
+
+The last row limits what a power loss on fast disks shows. The likely cause is that a sync there takes less than the
+network round trip, so it ends before the acknowledgment arrives anyway. A power-loss test needs slow disks.
 
 The first audit missed `drop_tombstone` because of its workload, not its checker. A tombstone matters only in a merge
 that excludes the oldest run, and the first such merge comes after 35 flushes. A short erase deadline merges all runs
@@ -78,6 +82,43 @@ Local runs shared 14 cores with other work and had their data on a tmpfs, so the
 | Between 7553fc3 and 96d2fa5 | Flush 300 ms, erasure 10 s, 12 large writers | 24 | 112,874 | 1,960 | 0 |
 | After 96d2fa5 | Buffer 48 MiB, caches 32 MiB, both flush intervals | 52 | 280,858 | 1,411 | 0 |
 | 7553fc3 | 5 VMs, default, beside 30,000 commits/s | 20 | 1,577,011 | 1,498 | 0 |
+
+### Repeat on the final commit, d3984e1
+
+| Settings | Faults | Operations | Large commits | Violations |
+| --- | --- | --- | --- | --- |
+| Local, default, 24 writers | 39 | 642,278 | 759 | 0 |
+| Local, flush 300 ms, erasure 10 s, 24 writers | 39 | 760,999 | 883 | 0 |
+| Local, default, beside 30,000 commits/s | 26 | 292,817 | 350 | 0 |
+| Local, buffer 48 MiB, caches 32 MiB, both flush intervals | 26 | 158,264 | 635 | 0 |
+| 5 VMs of 8 cores, default, beside 30,000 commits/s for 435 s | 21 | 1,320,110 | 1,467 | 0 |
+| 3 VMs of 4 cores, disks capped at 150 IOPS, power loss of all | 2 | 21,924 | 17 | 0 |
+
+The five VMs had power losses of one node and of all (one during a store outage, one with an old disk), kills, a
+SIGTERM, a pause, isolation, one-way partitions, a 2:3 partition, two old disks, an empty disk, store errors, two splits
+and a decommission with a rejoin. `qcommit bench` supplied the load: 13.2 million commits, 0 violations by its own check,
+and 6,644 `store_unavailable` and 9 `unavailable` errors. Its longest stall was 6.6 s. No node exited by itself.
+The highest peak RSS read was 1,452 MiB; in the earlier VM run one node reached 1,844 MiB.
+
+| Other check | Result |
+| --- | --- |
+| 132 calls through the Python SDK, the TypeScript SDK and the CLI, malformed or at a limit | An error that names the cause, or the correct result. A Python message that is `None` or an integer gives only a `TypeError` about `len()`. |
+| HTTP, gRPC and Go SDK limits, stalled connections (`TestInterface -slow`) | Passed |
+| 3,000 mutated payloads | 1,098 accepted, and equal through all three decoders; the others had no effect |
+| 111 variants of a conversation and of an export (line ends, encodings, retyped values) | Each imported as written, or refused |
+| 200 unread responses, 100 incomplete bodies and 100 concurrent commits of 16 MiB | Small requests took under 10 ms, peak RSS was 1,371 MiB, and all 100 commits were stored |
+| The examples of getting-started, api, cli, security, bucket-format and the three SDK pages | Work as written, with stub models for the agents |
+| The runbook's downgrade, rolling upgrade, `recover` and `init --restore`, with commits of 4 MB | All data was read back |
+
+On earlier revisions, `make demo`, `qcommit chaos` (90 s), `scripts/rolling-upgrade` and short runs of `benchmarks/local.sh`
+and `benchmarks/interfaces/run.sh` worked. `make test` failed only by the `ReadPages` finding.
+
+### Not covered
+
+- The Python and TypeScript SDKs, TLS and tokens during faults; clock jumps; a full disk; torn writes.
+- Power loss with slow disks at peak load. Erasure with the default deadline, and on VMs.
+- The commands for systemd, Docker, Kubernetes, AWS S3, versitygw and PostgreSQL, and the long benchmarks. No figure was checked.
+- Dependencies of the Python SDK came from conda-forge, not PyPI.
 
 ## First audit
 
