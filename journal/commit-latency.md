@@ -96,3 +96,29 @@ Short runs never reach a compaction, which starts after about 85 s. Two 5-minute
 | Quiet, prefaulted | 1.38 | 4.96 | 3.2 to 8.8 | 2.9 |
 
 The guess that compaction causes the slow windows was not confirmed: in both runs, slow windows also precede the first one.
+
+## From 150,000 to 180,000 commits/s
+
+The sections above describe the first release. PostgreSQL 18.6, tuned, holds 60,000 to 75,000/s, so our earlier ratios were too high.
+The disk alone does 3 GB/s, but under load its one queue and the event loop both add waits. Pairs are p50/p99 from single 12 s
+runs. Equal configurations differ by up to 30%, so small differences prove nothing.
+
+| Change, by itself | Without | With | Decision |
+| --- | --- | --- | --- |
+| The SDK coalesces a busy stream (240,000/s) | 4.0/16 | 2.9/12 | Kept; a longer wait gained nothing |
+| Two more Go processors (240,000/s) | 4.7/21 | 4.2/14 | Kept from 4 cores on; four gained nothing |
+| No direct acknowledgment (220,000/s) | 4.5/20, 6.8/40 | 4.5/16, 6.2/26 | Kept above 40% loop utilization; that rule alone saved only CPU |
+| No disk cache writes (220,000/s) | 4.0/14 | 3.1/14 | Kept above 100 MB/s of WAL |
+| Prefaulting the heap (`remnant`, noisy host not prefaulted) | p99 22, 13 | 7.6, 7.3, 4.8 | Kept |
+| Huge pages and prefaulting (220,000/s) | 5.0/70 | 3.6/12 | Kept |
+| Compression (220,000/s; `remnant`) | 4.5/22; 1.5/5.2 | 3.6/12; 1.5/3.6 | Kept |
+| Overlapping syncs (`remnant`, 2 ms syncs) | 5.1/7.1 | 3.8/5.2 | Kept |
+| Dropping commit-only appends (220,000/s) | 3.6/14 | 3.6/12 | Kept; within the noise |
+| Acknowledging without the leader's sync (220,000/s) | 3.4/12 | 3.3/11 | Kept; no gain while all disks are equal |
+| Background threads under `SCHED_IDLE`, 8 processors (220,000/s) | 4.0/14, 3.9/18 | 3.7/16, 3.1/11 | Rejected: a starved thread can hold a lock or delay a collection |
+| Collections 10 s apart (`remnant`, noisy host not prefaulted) | p99 4.8 | 22, 20 | Wrong guess: fresh memory costs more than collections |
+| Prefetching hash slots; a huge-page WAL buffer; memtables of 128 MiB | | | Wrong guesses: no gain |
+
+Pointer-free session IDs were not measured by themselves. A node's mark phase took 12 to 16 ms before and 5 to 8 ms after.
+Still open: one slow second when the first compaction starts, with the heap at its limit. These changes were not compared
+with the first release on 5 VMs, where the utilization rule and the larger payloads could cost latency.
