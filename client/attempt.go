@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	"github.com/qcommit/qcommit/internal/directack"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -14,13 +15,9 @@ type attempt struct {
 	startTime time.Time
 	// isSent is false while the attempt waits in its stream and cannot have reached the node.
 	isSent bool
-	// The first ReplicaAck that named this attempt. Storing it here bounds the unmatched state.
-	hasAck       bool
-	ackEntry     entryID
-	ackReplicaID uint64
+	// tally holds the ReplicaAcks that named this attempt. Storing it here bounds the unmatched state.
+	tally directack.Tally
 }
-
-type entryID struct{ partition, term, index uint64 }
 
 func (c *Client) startAttemptLocked(call *call, s *stream, now time.Time) {
 	call.state, call.attempt = callInFlight, attempt{id: c.pending.newAttemptID(call), stream: s, startTime: now}
@@ -57,16 +54,11 @@ func (c *Client) handleBatchLocked(batch *pb.ResponseBatch) {
 		}
 	}
 	for _, ack := range batch.ReplicaAcks {
-		entry := entryID{ack.Partition, ack.Term, ack.Index}
+		statement := ack.GetStatement()
 		for _, response := range ack.Responses {
 			call := c.pending.findAttempt(response.Id)
-			if call == nil {
-				continue
-			}
-			if a := &call.attempt; a.hasAck && a.ackEntry == entry && a.ackReplicaID != ack.ReplicaId {
+			if call != nil && call.attempt.tally.AddStatement(statement) {
 				c.handleResponseLocked(call, response)
-			} else {
-				a.hasAck, a.ackEntry, a.ackReplicaID = true, entry, ack.ReplicaId
 			}
 		}
 	}

@@ -1,11 +1,22 @@
 package partition
 
 import (
-	"slices"
-
 	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/directack"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
+
+// Above maxDirectAckUtilization of the event loop, acknowledging each write four times costs more
+// than the hop that it saves.
+const maxDirectAckUtilization = 0.4
+
+// getDirectAckVoters returns the voters that the leader's next entry names.
+func (p *partition) getDirectAckVoters() directack.Voters {
+	if p.manager.host.GetUtilization() > maxDirectAckUtilization {
+		return directack.Voters{}
+	}
+	return directack.NameVoters(p.group.Membership().Members, p.group.HasPendingMembership())
+}
 
 // Subscribe implements backend.Backend.
 func (m *Manager) Subscribe(clientID uint64, sink backend.Sink) (unsubscribe func()) {
@@ -31,7 +42,7 @@ func (p *partition) HandleSynced(term, index uint64, data []byte) {
 		return
 	}
 	reader := newRecordReader(data)
-	if !slices.Contains(reader.header.voterIDs[:], p.group.ReplicaID()) {
+	if !reader.header.voterIDs.MayAcknowledge(p.group.ReplicaID(), p.group.Term(), term) {
 		return
 	}
 	var r record

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/qcommit/qcommit/internal/directack"
 	"github.com/qcommit/qcommit/internal/format"
 )
 
@@ -49,20 +50,17 @@ func decodeEntryKind(data []byte) (entryKind, error) {
 	return entryKind(data[1]), nil
 }
 
-// directAckVoterCount is the size of the only configuration in which two ReplicaAcks are a quorum.
-const directAckVoterCount = 3
-
 // writesHeader is an 8-byte time, a flag byte and, if the flag is 1, three 8-byte voter IDs.
 type writesHeader struct {
 	// baseTime is the leader's clock. Records hold their times as differences from it.
 	baseTime int64
 	// voterIDs are the replicas that acknowledge directly to clients, or all 0.
-	voterIDs [directAckVoterCount]uint64
+	voterIDs directack.Voters
 }
 
 func appendWritesHeader(buffer []byte, header writesHeader) []byte {
 	buffer = binary.LittleEndian.AppendUint64(appendEntryHeader(buffer, writesEntry), uint64(header.baseTime))
-	if header.voterIDs[0] == 0 {
+	if header.voterIDs.IsEmpty() {
 		return append(buffer, 0)
 	}
 	buffer = append(buffer, 1)

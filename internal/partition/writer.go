@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/directack"
 	"github.com/qcommit/qcommit/internal/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -20,9 +21,6 @@ const (
 	// proposalTimeout is the age of the oldest uncommitted entry at which writes that cannot be
 	// proposed are refused. They would otherwise use up the node's limit for all partitions.
 	proposalTimeout = 2 * time.Second
-	// Above maxDirectAckUtilization of the event loop, acknowledging each write four times costs more
-	// than the hop that it saves.
-	maxDirectAckUtilization = 0.4
 	// maxDeleteFill leaves deletes a reserve beyond the buffer limit.
 	maxDeleteFill = 1.1
 )
@@ -74,8 +72,7 @@ func newWriter(p *partition) *writer {
 }
 
 func (p *partition) processQueue() {
-	// With one voter, which only an operator's recovery leaves, a commit would have a single copy.
-	canServe := p.writer != nil && p.tree != nil && p.group.GetVoterCount() > 1
+	canServe := p.writer != nil && p.tree != nil && directack.MayAcceptWrites(p.group.GetVoterCount())
 	switch {
 	case len(p.queue) == 0:
 	case canServe && p.writer.isBlocked():
@@ -120,7 +117,7 @@ func (w *writer) isBlocked() bool {
 // proposeEntry evaluates a prefix of queue, proposes the accepted writes and returns the prefix's length.
 func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 	p, m := w.partition, w.partition.manager
-	header := writesHeader{baseTime: p.group.GetCommitTime().UnixMicro(), voterIDs: w.getDirectAckVoters()}
+	header := writesHeader{baseTime: p.group.GetCommitTime().UnixMicro(), voterIDs: p.getDirectAckVoters()}
 	buffer := appendWritesHeader(m.entryBuffer[:0], header)
 	accepted := make([]acceptedWrite, 0, min(len(queue), 256))
 	quorumFill := p.group.GetQuorumFill()
@@ -166,21 +163,6 @@ func (p *partition) propose(data []byte) uint64 {
 		p.manager.host.Fail(fmt.Errorf("partition %016x: raft dropped a proposal of its leader", p.group.ID()))
 	}
 	return index
-}
-
-// getDirectAckVoters names the voters only while any two of them are a quorum and the node is not busy.
-func (w *writer) getDirectAckVoters() (voterIDs [directAckVoterCount]uint64) {
-	group := w.partition.group
-	if group.GetVoterCount() != directAckVoterCount || group.HasPendingMembership() || w.partition.manager.host.GetUtilization() > maxDirectAckUtilization {
-		return voterIDs
-	}
-	ids := voterIDs[:0]
-	for _, member := range group.Membership().Members {
-		if !member.IsLearner {
-			ids = append(ids, member.ReplicaId)
-		}
-	}
-	return voterIDs
 }
 
 // evaluate fills r and returns true, or answers write without a change.

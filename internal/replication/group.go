@@ -41,7 +41,7 @@ type StateMachine interface {
 
 // SyncObserver is implemented by a StateMachine that acknowledges entries directly to clients.
 type SyncObserver interface {
-	// HandleSynced receives an entry that was appended and synced while the replica was in its term.
+	// HandleSynced receives each synced entry with the entry's term, which can be below Group.Term.
 	HandleSynced(term, index uint64, data []byte)
 }
 

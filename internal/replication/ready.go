@@ -137,8 +137,8 @@ func (g *Group) handleSynced(entries []*raftpb.Entry, responses []*raftpb.Messag
 	}
 	if observer, ok := g.machine.(SyncObserver); ok {
 		for _, entry := range entries {
-			if entry.GetTerm() == g.term && entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
-				observer.HandleSynced(g.term, entry.GetIndex(), entry.GetData())
+			if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
+				observer.HandleSynced(entry.GetTerm(), entry.GetIndex(), entry.GetData())
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/directack"
 	"github.com/qcommit/qcommit/internal/history"
 	"github.com/qcommit/qcommit/internal/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -57,7 +58,7 @@ type attempt struct {
 	uncutMarkers []marker
 	result       *sched.Future[*pb.Response]
 
-	replicaAcks       []*pb.ReplicaAck
+	tally             directack.Tally
 	hasLeaderResponse bool
 	// outcome is the first response that resolves the outcome.
 	outcome *pb.Response
@@ -117,13 +118,10 @@ func (s *sink) Deliver(batch *pb.ResponseBatch) {
 	for _, ack := range batch.ReplicaAcks {
 		for _, response := range ack.Responses {
 			answered := c.attempts[response.Id]
-			if slices.ContainsFunc(answered.replicaAcks, func(other *pb.ReplicaAck) bool {
-				return other.ReplicaId != ack.ReplicaId && other.Partition == ack.Partition && other.Term == ack.Term && other.Index == ack.Index
-			}) {
+			if answered.tally.AddStatement(ack.GetStatement()) {
 				c.countEvent("direct acknowledgment")
 				c.receiveResponse(answered, response)
 			}
-			answered.replicaAcks = append(answered.replicaAcks, ack)
 		}
 	}
 }
