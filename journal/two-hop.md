@@ -7,7 +7,8 @@ the product and measured it.
 
 **Decision: not shipped.** With one writer per session it lowers p50 by 1 to 2 ms, but no variant reached 10 ms at
 30,000 commits/s. In `remnant` it is slower than the default. Commit `38cb384` holds the implementation. The merge after it
-discards that tree, so no later commit contains it. The model stays in `internal/twohopmodel`.
+discards that tree, so no later commit contains it. Commit `73c4f65` holds the model, `internal/twohopmodel`. It was
+removed afterwards, because it checks no code that ships.
 
 ## Design
 
@@ -30,7 +31,7 @@ different sessions, on which `stat`'s `flushed` relies.
 
 ## Model check
 
-`go test -v ./internal/twohopmodel -long -timeout 0` (6 minutes) searches 13 configurations with 58.8 million states
+At `73c4f65`, `go test -v ./internal/twohopmodel -long -timeout 0` (6 minutes) searches 13 configurations with 58.8 million states
 in all, and finds no violation. They have one session, up to 3 operations (commits with an epoch, another client's
 commit, a delete), retries, up to 3 terms, and one membership change (only with 2 terms). Each state is checked for: two
 disks per acknowledged commit; its version and index on every later leader; stale reads; reused versions; repeated or
