@@ -26,6 +26,7 @@ var (
 	ErrUnavailable      error = codeError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
 	ErrStoreUnavailable error = codeError(pb.ErrorCode_ERROR_CODE_STORE_UNAVAILABLE)
 	ErrOutcomeUnknown   error = codeError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
+	ErrDataLoss         error = codeError(pb.ErrorCode_ERROR_CODE_DATA_LOSS)
 )
 
 // ErrClosed is also matched by the error of a request that Close interrupted, as the context's

@@ -34,6 +34,7 @@ var errorStatuses = map[pb.ErrorCode]struct {
 	pb.ErrorCode_ERROR_CODE_STORE_UNAVAILABLE: {http.StatusServiceUnavailable, codes.Unavailable},
 	pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:   {http.StatusGatewayTimeout, codes.DeadlineExceeded},
 	pb.ErrorCode_ERROR_CODE_NOT_LEADER:        {http.StatusServiceUnavailable, codes.Unavailable},
+	pb.ErrorCode_ERROR_CODE_DATA_LOSS:         {http.StatusInternalServerError, codes.DataLoss},
 }
 
 func newOverloadError(subject string, limit int) *pb.Error {

@@ -40,6 +40,8 @@ const (
 	ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN   ErrorCode = 11
 	// Only on Stream. The request had no effect.
 	ErrorCode_ERROR_CODE_NOT_LEADER ErrorCode = 12
+	// Only on reads. The messages are damaged or missing in the bucket, so a retry does not help.
+	ErrorCode_ERROR_CODE_DATA_LOSS ErrorCode = 13
 )
 
 // Enum value maps for ErrorCode.
@@ -58,6 +60,7 @@ var (
 		10: "ERROR_CODE_STORE_UNAVAILABLE",
 		11: "ERROR_CODE_OUTCOME_UNKNOWN",
 		12: "ERROR_CODE_NOT_LEADER",
+		13: "ERROR_CODE_DATA_LOSS",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":       0,
@@ -73,6 +76,7 @@ var (
 		"ERROR_CODE_STORE_UNAVAILABLE": 10,
 		"ERROR_CODE_OUTCOME_UNKNOWN":   11,
 		"ERROR_CODE_NOT_LEADER":        12,
+		"ERROR_CODE_DATA_LOSS":         13,
 	}
 )
 
@@ -1950,7 +1954,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12%\n" +
 	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress\"3\n" +
 	"\x06Routes\x12)\n" +
-	"\x06routes\x18\x01 \x03(\v2\x11.qcommit.v1.RouteR\x06routes*\x95\x03\n" +
+	"\x06routes\x18\x01 \x03(\v2\x11.qcommit.v1.RouteR\x06routes*\xaf\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x18\n" +
@@ -1965,7 +1969,8 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x1cERROR_CODE_STORE_UNAVAILABLE\x10\n" +
 	"\x12\x1e\n" +
 	"\x1aERROR_CODE_OUTCOME_UNKNOWN\x10\v\x12\x19\n" +
-	"\x15ERROR_CODE_NOT_LEADER\x10\f2\xfd\x03\n" +
+	"\x15ERROR_CODE_NOT_LEADER\x10\f\x12\x18\n" +
+	"\x14ERROR_CODE_DATA_LOSS\x10\r2\xfd\x03\n" +
 	"\bSessions\x12A\n" +
 	"\x06Stream\x12\x18.qcommit.v1.RequestBatch\x1a\x19.qcommit.v1.ResponseBatch(\x010\x01\x12?\n" +
 	"\x06Commit\x12\x19.qcommit.v1.CommitRequest\x1a\x1a.qcommit.v1.CommitResponse\x12?\n" +
