@@ -212,7 +212,9 @@ type ClusterStatus struct {
 	// Sorted by first_hash.
 	Partitions []*PartitionStatus `protobuf:"bytes,6,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	// The sums and maxima over all partitions.
-	Total         *PartitionUsage `protobuf:"bytes,7,opt,name=total,proto3" json:"total,omitempty"`
+	Total *PartitionUsage `protobuf:"bytes,7,opt,name=total,proto3" json:"total,omitempty"`
+	// Absent until a new or upgraded cluster has adopted its first settings.
+	Settings      *ClusterSettings `protobuf:"bytes,12,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +294,13 @@ func (x *ClusterStatus) GetPartitions() []*PartitionStatus {
 func (x *ClusterStatus) GetTotal() *PartitionUsage {
 	if x != nil {
 		return x.Total
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetSettings() *ClusterSettings {
+	if x != nil {
+		return x.Settings
 	}
 	return nil
 }
@@ -853,6 +862,133 @@ func (x *DecommissionResponse) GetIsComplete() bool {
 	return false
 }
 
+// ClusterSettings are the settings that can delete data or change a promise.
+type ClusterSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Starts at 1 and increases by 1 with each change. A restore keeps it.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The time without a commit after which a session is deleted. 0 keeps sessions.
+	RetentionMs int64 `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	// The time in which removed data leaves the bucket and all disks.
+	EraseDeadlineMs int64 `protobuf:"varint,3,opt,name=erase_deadline_ms,json=eraseDeadlineMs,proto3" json:"erase_deadline_ms,omitempty"`
+	// The minimum time for which a commit_id is remembered.
+	DedupWindowMs int64 `protobuf:"varint,4,opt,name=dedup_window_ms,json=dedupWindowMs,proto3" json:"dedup_window_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterSettings) Reset() {
+	*x = ClusterSettings{}
+	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterSettings) ProtoMessage() {}
+
+func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
+func (*ClusterSettings) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ClusterSettings) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetRetentionMs() int64 {
+	if x != nil {
+		return x.RetentionMs
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetEraseDeadlineMs() int64 {
+	if x != nil {
+		return x.EraseDeadlineMs
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetDedupWindowMs() int64 {
+	if x != nil {
+		return x.DedupWindowMs
+	}
+	return 0
+}
+
+type ChangeSettingsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All values, with the revision that follows the one in ClusterStatus.
+	Settings *ClusterSettings `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Required if the change enables or shortens the retention.
+	IsDeletionConfirmed bool `protobuf:"varint,2,opt,name=is_deletion_confirmed,json=isDeletionConfirmed,proto3" json:"is_deletion_confirmed,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ChangeSettingsRequest) Reset() {
+	*x = ChangeSettingsRequest{}
+	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeSettingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeSettingsRequest) ProtoMessage() {}
+
+func (x *ChangeSettingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeSettingsRequest.ProtoReflect.Descriptor instead.
+func (*ChangeSettingsRequest) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ChangeSettingsRequest) GetSettings() *ClusterSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *ChangeSettingsRequest) GetIsDeletionConfirmed() bool {
+	if x != nil {
+		return x.IsDeletionConfirmed
+	}
+	return false
+}
+
 type SplitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Any hash in the partition's range.
@@ -863,7 +999,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +1011,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +1024,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SplitRequest) GetHash() string {
@@ -909,7 +1045,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1057,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1070,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SplitResponse) GetLeftFirstHash() string {
@@ -963,7 +1099,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1111,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1124,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecoverRequest) GetLostNodes() []string {
@@ -1015,7 +1151,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1163,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1176,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecoverResponse) GetLostNodeIds() []string {
@@ -1072,7 +1208,7 @@ type RecoveredGroup struct {
 
 func (x *RecoveredGroup) Reset() {
 	*x = RecoveredGroup{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1220,7 @@ func (x *RecoveredGroup) String() string {
 func (*RecoveredGroup) ProtoMessage() {}
 
 func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1233,7 @@ func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredGroup.ProtoReflect.Descriptor instead.
 func (*RecoveredGroup) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecoveredGroup) GetName() string {
@@ -1141,7 +1277,7 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"node_count\x18\x03 \x01(\rR\tnodeCount\x12'\n" +
 	"\x0fpartition_count\x18\x04 \x01(\rR\x0epartitionCount\"\x12\n" +
-	"\x10GetStatusRequest\"\xd9\x02\n" +
+	"\x10GetStatusRequest\"\x92\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1d\n" +
@@ -1155,7 +1291,8 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x06 \x03(\v2\x1b.qcommit.v1.PartitionStatusR\n" +
 	"partitions\x120\n" +
-	"\x05total\x18\a \x01(\v2\x1a.qcommit.v1.PartitionUsageR\x05total\"O\n" +
+	"\x05total\x18\a \x01(\v2\x1a.qcommit.v1.PartitionUsageR\x05total\x127\n" +
+	"\bsettings\x18\f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\"O\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
@@ -1205,7 +1342,15 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x126\n" +
 	"\x17remaining_replica_count\x18\x03 \x01(\rR\x15remainingReplicaCount\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
-	"isComplete\"\"\n" +
+	"isComplete\"\xa4\x01\n" +
+	"\x0fClusterSettings\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12!\n" +
+	"\fretention_ms\x18\x02 \x01(\x03R\vretentionMs\x12*\n" +
+	"\x11erase_deadline_ms\x18\x03 \x01(\x03R\x0feraseDeadlineMs\x12&\n" +
+	"\x0fdedup_window_ms\x18\x04 \x01(\x03R\rdedupWindowMs\"\x84\x01\n" +
+	"\x15ChangeSettingsRequest\x127\n" +
+	"\bsettings\x18\x01 \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\x122\n" +
+	"\x15is_deletion_confirmed\x18\x02 \x01(\bR\x13isDeletionConfirmed\"\"\n" +
 	"\fSplitRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\"a\n" +
 	"\rSplitResponse\x12&\n" +
@@ -1222,12 +1367,13 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x10survivor_address\x18\x02 \x01(\tR\x0fsurvivorAddress\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex2\xef\x02\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex2\xc1\x03\n" +
 	"\x05Admin\x12K\n" +
 	"\n" +
 	"Initialize\x12\x1d.qcommit.v1.InitializeRequest\x1a\x1e.qcommit.v1.InitializeResponse\x12D\n" +
 	"\tGetStatus\x12\x1c.qcommit.v1.GetStatusRequest\x1a\x19.qcommit.v1.ClusterStatus\x12Q\n" +
-	"\fDecommission\x12\x1f.qcommit.v1.DecommissionRequest\x1a .qcommit.v1.DecommissionResponse\x12<\n" +
+	"\fDecommission\x12\x1f.qcommit.v1.DecommissionRequest\x1a .qcommit.v1.DecommissionResponse\x12P\n" +
+	"\x0eChangeSettings\x12!.qcommit.v1.ChangeSettingsRequest\x1a\x1b.qcommit.v1.ClusterSettings\x12<\n" +
 	"\x05Split\x12\x18.qcommit.v1.SplitRequest\x1a\x19.qcommit.v1.SplitResponse\x12B\n" +
 	"\aRecover\x12\x1a.qcommit.v1.RecoverRequest\x1a\x1b.qcommit.v1.RecoverResponseB,Z*github.com/qcommit/qcommit/proto/qcommitv1b\x06proto3"
 
@@ -1243,24 +1389,26 @@ func file_qcommit_v1_admin_proto_rawDescGZIP() []byte {
 	return file_qcommit_v1_admin_proto_rawDescData
 }
 
-var file_qcommit_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_qcommit_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_qcommit_v1_admin_proto_goTypes = []any{
-	(*InitializeRequest)(nil),    // 0: qcommit.v1.InitializeRequest
-	(*InitializeResponse)(nil),   // 1: qcommit.v1.InitializeResponse
-	(*GetStatusRequest)(nil),     // 2: qcommit.v1.GetStatusRequest
-	(*ClusterStatus)(nil),        // 3: qcommit.v1.ClusterStatus
-	(*Problem)(nil),              // 4: qcommit.v1.Problem
-	(*ControllerStatus)(nil),     // 5: qcommit.v1.ControllerStatus
-	(*NodeStatus)(nil),           // 6: qcommit.v1.NodeStatus
-	(*PartitionStatus)(nil),      // 7: qcommit.v1.PartitionStatus
-	(*PartitionUsage)(nil),       // 8: qcommit.v1.PartitionUsage
-	(*DecommissionRequest)(nil),  // 9: qcommit.v1.DecommissionRequest
-	(*DecommissionResponse)(nil), // 10: qcommit.v1.DecommissionResponse
-	(*SplitRequest)(nil),         // 11: qcommit.v1.SplitRequest
-	(*SplitResponse)(nil),        // 12: qcommit.v1.SplitResponse
-	(*RecoverRequest)(nil),       // 13: qcommit.v1.RecoverRequest
-	(*RecoverResponse)(nil),      // 14: qcommit.v1.RecoverResponse
-	(*RecoveredGroup)(nil),       // 15: qcommit.v1.RecoveredGroup
+	(*InitializeRequest)(nil),     // 0: qcommit.v1.InitializeRequest
+	(*InitializeResponse)(nil),    // 1: qcommit.v1.InitializeResponse
+	(*GetStatusRequest)(nil),      // 2: qcommit.v1.GetStatusRequest
+	(*ClusterStatus)(nil),         // 3: qcommit.v1.ClusterStatus
+	(*Problem)(nil),               // 4: qcommit.v1.Problem
+	(*ControllerStatus)(nil),      // 5: qcommit.v1.ControllerStatus
+	(*NodeStatus)(nil),            // 6: qcommit.v1.NodeStatus
+	(*PartitionStatus)(nil),       // 7: qcommit.v1.PartitionStatus
+	(*PartitionUsage)(nil),        // 8: qcommit.v1.PartitionUsage
+	(*DecommissionRequest)(nil),   // 9: qcommit.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),  // 10: qcommit.v1.DecommissionResponse
+	(*ClusterSettings)(nil),       // 11: qcommit.v1.ClusterSettings
+	(*ChangeSettingsRequest)(nil), // 12: qcommit.v1.ChangeSettingsRequest
+	(*SplitRequest)(nil),          // 13: qcommit.v1.SplitRequest
+	(*SplitResponse)(nil),         // 14: qcommit.v1.SplitResponse
+	(*RecoverRequest)(nil),        // 15: qcommit.v1.RecoverRequest
+	(*RecoverResponse)(nil),       // 16: qcommit.v1.RecoverResponse
+	(*RecoveredGroup)(nil),        // 17: qcommit.v1.RecoveredGroup
 }
 var file_qcommit_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: qcommit.v1.ClusterStatus.problems:type_name -> qcommit.v1.Problem
@@ -1268,23 +1416,27 @@ var file_qcommit_v1_admin_proto_depIdxs = []int32{
 	6,  // 2: qcommit.v1.ClusterStatus.nodes:type_name -> qcommit.v1.NodeStatus
 	7,  // 3: qcommit.v1.ClusterStatus.partitions:type_name -> qcommit.v1.PartitionStatus
 	8,  // 4: qcommit.v1.ClusterStatus.total:type_name -> qcommit.v1.PartitionUsage
-	8,  // 5: qcommit.v1.PartitionStatus.usage:type_name -> qcommit.v1.PartitionUsage
-	15, // 6: qcommit.v1.RecoverResponse.groups:type_name -> qcommit.v1.RecoveredGroup
-	0,  // 7: qcommit.v1.Admin.Initialize:input_type -> qcommit.v1.InitializeRequest
-	2,  // 8: qcommit.v1.Admin.GetStatus:input_type -> qcommit.v1.GetStatusRequest
-	9,  // 9: qcommit.v1.Admin.Decommission:input_type -> qcommit.v1.DecommissionRequest
-	11, // 10: qcommit.v1.Admin.Split:input_type -> qcommit.v1.SplitRequest
-	13, // 11: qcommit.v1.Admin.Recover:input_type -> qcommit.v1.RecoverRequest
-	1,  // 12: qcommit.v1.Admin.Initialize:output_type -> qcommit.v1.InitializeResponse
-	3,  // 13: qcommit.v1.Admin.GetStatus:output_type -> qcommit.v1.ClusterStatus
-	10, // 14: qcommit.v1.Admin.Decommission:output_type -> qcommit.v1.DecommissionResponse
-	12, // 15: qcommit.v1.Admin.Split:output_type -> qcommit.v1.SplitResponse
-	14, // 16: qcommit.v1.Admin.Recover:output_type -> qcommit.v1.RecoverResponse
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	11, // 5: qcommit.v1.ClusterStatus.settings:type_name -> qcommit.v1.ClusterSettings
+	8,  // 6: qcommit.v1.PartitionStatus.usage:type_name -> qcommit.v1.PartitionUsage
+	11, // 7: qcommit.v1.ChangeSettingsRequest.settings:type_name -> qcommit.v1.ClusterSettings
+	17, // 8: qcommit.v1.RecoverResponse.groups:type_name -> qcommit.v1.RecoveredGroup
+	0,  // 9: qcommit.v1.Admin.Initialize:input_type -> qcommit.v1.InitializeRequest
+	2,  // 10: qcommit.v1.Admin.GetStatus:input_type -> qcommit.v1.GetStatusRequest
+	9,  // 11: qcommit.v1.Admin.Decommission:input_type -> qcommit.v1.DecommissionRequest
+	12, // 12: qcommit.v1.Admin.ChangeSettings:input_type -> qcommit.v1.ChangeSettingsRequest
+	13, // 13: qcommit.v1.Admin.Split:input_type -> qcommit.v1.SplitRequest
+	15, // 14: qcommit.v1.Admin.Recover:input_type -> qcommit.v1.RecoverRequest
+	1,  // 15: qcommit.v1.Admin.Initialize:output_type -> qcommit.v1.InitializeResponse
+	3,  // 16: qcommit.v1.Admin.GetStatus:output_type -> qcommit.v1.ClusterStatus
+	10, // 17: qcommit.v1.Admin.Decommission:output_type -> qcommit.v1.DecommissionResponse
+	11, // 18: qcommit.v1.Admin.ChangeSettings:output_type -> qcommit.v1.ClusterSettings
+	14, // 19: qcommit.v1.Admin.Split:output_type -> qcommit.v1.SplitResponse
+	16, // 20: qcommit.v1.Admin.Recover:output_type -> qcommit.v1.RecoverResponse
+	15, // [15:21] is the sub-list for method output_type
+	9,  // [9:15] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_v1_admin_proto_init() }
@@ -1298,7 +1450,7 @@ func file_qcommit_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_v1_admin_proto_rawDesc), len(file_qcommit_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,11 +21,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Initialize_FullMethodName   = "/qcommit.v1.Admin/Initialize"
-	Admin_GetStatus_FullMethodName    = "/qcommit.v1.Admin/GetStatus"
-	Admin_Decommission_FullMethodName = "/qcommit.v1.Admin/Decommission"
-	Admin_Split_FullMethodName        = "/qcommit.v1.Admin/Split"
-	Admin_Recover_FullMethodName      = "/qcommit.v1.Admin/Recover"
+	Admin_Initialize_FullMethodName     = "/qcommit.v1.Admin/Initialize"
+	Admin_GetStatus_FullMethodName      = "/qcommit.v1.Admin/GetStatus"
+	Admin_Decommission_FullMethodName   = "/qcommit.v1.Admin/Decommission"
+	Admin_ChangeSettings_FullMethodName = "/qcommit.v1.Admin/ChangeSettings"
+	Admin_Split_FullMethodName          = "/qcommit.v1.Admin/Split"
+	Admin_Recover_FullMethodName        = "/qcommit.v1.Admin/Recover"
 )
 
 // AdminClient is the client API for Admin service.
@@ -41,6 +42,9 @@ type AdminClient interface {
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
 	// Decommission starts moving a node's replicas away. Repeat the call to follow the progress.
 	Decommission(ctx context.Context, in *DecommissionRequest, opts ...grpc.CallOption) (*DecommissionResponse, error)
+	// ChangeSettings replaces the cluster's settings, and returns when they are also in the bucket. It
+	// fails with ABORTED if another change came first. An interrupted call can be repeated.
+	ChangeSettings(ctx context.Context, in *ChangeSettingsRequest, opts ...grpc.CallOption) (*ClusterSettings, error)
 	// Split divides a partition into two halves, and returns when both are in the partition map.
 	Split(ctx context.Context, in *SplitRequest, opts ...grpc.CallOption) (*SplitResponse, error)
 	// Recover forces new memberships on the groups that have permanently lost their quorum.
@@ -85,6 +89,16 @@ func (c *adminClient) Decommission(ctx context.Context, in *DecommissionRequest,
 	return out, nil
 }
 
+func (c *adminClient) ChangeSettings(ctx context.Context, in *ChangeSettingsRequest, opts ...grpc.CallOption) (*ClusterSettings, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClusterSettings)
+	err := c.cc.Invoke(ctx, Admin_ChangeSettings_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) Split(ctx context.Context, in *SplitRequest, opts ...grpc.CallOption) (*SplitResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SplitResponse)
@@ -118,6 +132,9 @@ type AdminServer interface {
 	GetStatus(context.Context, *GetStatusRequest) (*ClusterStatus, error)
 	// Decommission starts moving a node's replicas away. Repeat the call to follow the progress.
 	Decommission(context.Context, *DecommissionRequest) (*DecommissionResponse, error)
+	// ChangeSettings replaces the cluster's settings, and returns when they are also in the bucket. It
+	// fails with ABORTED if another change came first. An interrupted call can be repeated.
+	ChangeSettings(context.Context, *ChangeSettingsRequest) (*ClusterSettings, error)
 	// Split divides a partition into two halves, and returns when both are in the partition map.
 	Split(context.Context, *SplitRequest) (*SplitResponse, error)
 	// Recover forces new memberships on the groups that have permanently lost their quorum.
@@ -140,6 +157,9 @@ func (UnimplementedAdminServer) GetStatus(context.Context, *GetStatusRequest) (*
 }
 func (UnimplementedAdminServer) Decommission(context.Context, *DecommissionRequest) (*DecommissionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Decommission not implemented")
+}
+func (UnimplementedAdminServer) ChangeSettings(context.Context, *ChangeSettingsRequest) (*ClusterSettings, error) {
+	return nil, status.Error(codes.Unimplemented, "method ChangeSettings not implemented")
 }
 func (UnimplementedAdminServer) Split(context.Context, *SplitRequest) (*SplitResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Split not implemented")
@@ -222,6 +242,24 @@ func _Admin_Decommission_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ChangeSettings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChangeSettingsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ChangeSettings(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ChangeSettings_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ChangeSettings(ctx, req.(*ChangeSettingsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Split_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SplitRequest)
 	if err := dec(in); err != nil {
@@ -276,6 +314,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Decommission",
 			Handler:    _Admin_Decommission_Handler,
+		},
+		{
+			MethodName: "ChangeSettings",
+			Handler:    _Admin_ChangeSettings_Handler,
 		},
 		{
 			MethodName: "Split",

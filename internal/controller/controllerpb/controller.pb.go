@@ -94,11 +94,14 @@ type NodeRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The map version that last changed this record.
-	Version       uint64    `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Address       string    `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	HttpAddress   string    `protobuf:"bytes,4,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
-	Zone          string    `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
-	State         NodeState `protobuf:"varint,6,opt,name=state,proto3,enum=qcommit.internal.NodeState" json:"state,omitempty"`
+	Version     uint64    `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Address     string    `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	HttpAddress string    `protobuf:"bytes,4,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	Zone        string    `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
+	State       NodeState `protobuf:"varint,6,opt,name=state,proto3,enum=qcommit.internal.NodeState" json:"state,omitempty"`
+	// True from the node's registration until every group has been complete once. The node may be the
+	// replacement of any other.
+	IsJoining     bool `protobuf:"varint,10,opt,name=is_joining,json=isJoining,proto3" json:"is_joining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +178,13 @@ func (x *NodeRecord) GetState() NodeState {
 	return NodeState_ACTIVE
 }
 
+func (x *NodeRecord) GetIsJoining() bool {
+	if x != nil {
+		return x.IsJoining
+	}
+	return false
+}
+
 // GroupRecord describes a partition, or the controller if first_hash is the maximum.
 type GroupRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -189,8 +199,11 @@ type GroupRecord struct {
 	// The newest membership that a leader reported. With index 0 it is an assumption.
 	Membership       *replicationpb.Membership `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
 	IsSplitRequested bool                      `protobuf:"varint,8,opt,name=is_split_requested,json=isSplitRequested,proto3" json:"is_split_requested,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only in the controller's record. A node that predates a field preserves it in a record, but not
+	// in a MapUpdate.
+	Settings      *qcommitv1.ClusterSettings `protobuf:"bytes,12,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -279,6 +292,121 @@ func (x *GroupRecord) GetIsSplitRequested() bool {
 	return false
 }
 
+func (x *GroupRecord) GetSettings() *qcommitv1.ClusterSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+// StoredSettings is the copy of the cluster's settings in the bucket and in each node's log.
+type StoredSettings struct {
+	state         protoimpl.MessageState     `protogen:"open.v1"`
+	FormatVersion uint32                     `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Settings      *qcommitv1.ClusterSettings `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredSettings) Reset() {
+	*x = StoredSettings{}
+	mi := &file_qcommit_internal_controller_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredSettings) ProtoMessage() {}
+
+func (x *StoredSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_controller_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredSettings.ProtoReflect.Descriptor instead.
+func (*StoredSettings) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoredSettings) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *StoredSettings) GetSettings() *qcommitv1.ClusterSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+// SettingFlags describes a node's command line.
+type SettingFlags struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revision is 0. A flag that was not given has its default.
+	Values *qcommitv1.ClusterSettings `protobuf:"bytes,1,opt,name=values,proto3" json:"values,omitempty"`
+	// The names of the flags that were given, such as "retention".
+	ExplicitNames []string `protobuf:"bytes,2,rep,name=explicit_names,json=explicitNames,proto3" json:"explicit_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingFlags) Reset() {
+	*x = SettingFlags{}
+	mi := &file_qcommit_internal_controller_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingFlags) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingFlags) ProtoMessage() {}
+
+func (x *SettingFlags) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_controller_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingFlags.ProtoReflect.Descriptor instead.
+func (*SettingFlags) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SettingFlags) GetValues() *qcommitv1.ClusterSettings {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *SettingFlags) GetExplicitNames() []string {
+	if x != nil {
+		return x.ExplicitNames
+	}
+	return nil
+}
+
 // MapUpdate holds the records that changed after base_version, or all records if that is 0. It is
 // the controller's log entry, its checkpoint, the map file and the update that agents receive.
 type MapUpdate struct {
@@ -296,7 +424,7 @@ type MapUpdate struct {
 
 func (x *MapUpdate) Reset() {
 	*x = MapUpdate{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[2]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +436,7 @@ func (x *MapUpdate) String() string {
 func (*MapUpdate) ProtoMessage() {}
 
 func (x *MapUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[2]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +449,7 @@ func (x *MapUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapUpdate.ProtoReflect.Descriptor instead.
 func (*MapUpdate) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{2}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MapUpdate) GetFormatVersion() uint32 {
@@ -378,7 +506,7 @@ type BootstrapPlan struct {
 
 func (x *BootstrapPlan) Reset() {
 	*x = BootstrapPlan{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[3]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +518,7 @@ func (x *BootstrapPlan) String() string {
 func (*BootstrapPlan) ProtoMessage() {}
 
 func (x *BootstrapPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[3]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +531,7 @@ func (x *BootstrapPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapPlan.ProtoReflect.Descriptor instead.
 func (*BootstrapPlan) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{3}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BootstrapPlan) GetMap() *MapUpdate {
@@ -446,7 +574,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[4]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +586,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[4]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +599,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{4}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupReport) GetFirstHash() uint64 {
@@ -577,14 +705,17 @@ type NodeReport struct {
 	HintEpoch   uint64 `protobuf:"varint,6,opt,name=hint_epoch,json=hintEpoch,proto3" json:"hint_epoch,omitempty"`
 	HintVersion uint64 `protobuf:"varint,7,opt,name=hint_version,json=hintVersion,proto3" json:"hint_version,omitempty"`
 	// The challenge of the last ReportReply.
-	Challenge     uint64 `protobuf:"fixed64,8,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Challenge    uint64        `protobuf:"fixed64,8,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	SettingFlags *SettingFlags `protobuf:"bytes,14,opt,name=setting_flags,json=settingFlags,proto3" json:"setting_flags,omitempty"`
+	// The newest settings that the node has received.
+	Settings      *qcommitv1.ClusterSettings `protobuf:"bytes,15,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[5]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +727,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[5]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +740,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{5}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeReport) GetNode() *NodeRecord {
@@ -668,6 +799,20 @@ func (x *NodeReport) GetChallenge() uint64 {
 	return 0
 }
 
+func (x *NodeReport) GetSettingFlags() *SettingFlags {
+	if x != nil {
+		return x.SettingFlags
+	}
+	return nil
+}
+
+func (x *NodeReport) GetSettings() *qcommitv1.ClusterSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 type LeaderHint struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	FirstHash uint64                 `protobuf:"fixed64,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
@@ -679,7 +824,7 @@ type LeaderHint struct {
 
 func (x *LeaderHint) Reset() {
 	*x = LeaderHint{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[6]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +836,7 @@ func (x *LeaderHint) String() string {
 func (*LeaderHint) ProtoMessage() {}
 
 func (x *LeaderHint) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[6]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +849,7 @@ func (x *LeaderHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHint.ProtoReflect.Descriptor instead.
 func (*LeaderHint) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{6}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LeaderHint) GetFirstHash() uint64 {
@@ -740,7 +885,7 @@ type ReportReply struct {
 
 func (x *ReportReply) Reset() {
 	*x = ReportReply{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[7]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +897,7 @@ func (x *ReportReply) String() string {
 func (*ReportReply) ProtoMessage() {}
 
 func (x *ReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[7]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +910,7 @@ func (x *ReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReply.ProtoReflect.Descriptor instead.
 func (*ReportReply) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{7}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReportReply) GetUpdate() *MapUpdate {
@@ -820,7 +965,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[8]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +977,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[8]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +990,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{8}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProbeRequest) GetStoreKey() string {
@@ -853,6 +998,42 @@ func (x *ProbeRequest) GetStoreKey() string {
 		return x.StoreKey
 	}
 	return ""
+}
+
+type GetSettingsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSettingsRequest) Reset() {
+	*x = GetSettingsRequest{}
+	mi := &file_qcommit_internal_controller_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSettingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSettingsRequest) ProtoMessage() {}
+
+func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_controller_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
+func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{11}
 }
 
 // Invitation asks a node without a cluster ID to join a cluster.
@@ -865,7 +1046,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[9]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +1058,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[9]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +1071,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{9}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Invitation) GetClusterId() uint64 {
@@ -914,7 +1095,7 @@ type LostNodes struct {
 
 func (x *LostNodes) Reset() {
 	*x = LostNodes{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[10]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1107,7 @@ func (x *LostNodes) String() string {
 func (*LostNodes) ProtoMessage() {}
 
 func (x *LostNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[10]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1120,7 @@ func (x *LostNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostNodes.ProtoReflect.Descriptor instead.
 func (*LostNodes) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{10}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LostNodes) GetNodeIds() []uint64 {
@@ -974,7 +1155,7 @@ type ControlError struct {
 
 func (x *ControlError) Reset() {
 	*x = ControlError{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[11]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1167,7 @@ func (x *ControlError) String() string {
 func (*ControlError) ProtoMessage() {}
 
 func (x *ControlError) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[11]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1180,7 @@ func (x *ControlError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlError.ProtoReflect.Descriptor instead.
 func (*ControlError) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{11}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ControlError) GetCode() uint32 {
@@ -1042,6 +1223,9 @@ type ControlMessage struct {
 	//	*ControlMessage_RecordLoss
 	//	*ControlMessage_ClusterStatus
 	//	*ControlMessage_DecommissionProgress
+	//	*ControlMessage_GetSettings
+	//	*ControlMessage_ChangeSettings
+	//	*ControlMessage_Settings_
 	Content       isControlMessage_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1049,7 +1233,7 @@ type ControlMessage struct {
 
 func (x *ControlMessage) Reset() {
 	*x = ControlMessage{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[12]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1245,7 @@ func (x *ControlMessage) String() string {
 func (*ControlMessage) ProtoMessage() {}
 
 func (x *ControlMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[12]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1258,7 @@ func (x *ControlMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlMessage.ProtoReflect.Descriptor instead.
 func (*ControlMessage) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{12}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ControlMessage) GetProtocolVersion() uint32 {
@@ -1234,6 +1418,33 @@ func (x *ControlMessage) GetDecommissionProgress() *qcommitv1.DecommissionRespon
 	return nil
 }
 
+func (x *ControlMessage) GetGetSettings() *GetSettingsRequest {
+	if x != nil {
+		if x, ok := x.Content.(*ControlMessage_GetSettings); ok {
+			return x.GetSettings
+		}
+	}
+	return nil
+}
+
+func (x *ControlMessage) GetChangeSettings() *qcommitv1.ChangeSettingsRequest {
+	if x != nil {
+		if x, ok := x.Content.(*ControlMessage_ChangeSettings); ok {
+			return x.ChangeSettings
+		}
+	}
+	return nil
+}
+
+func (x *ControlMessage) GetSettings_() *qcommitv1.ClusterSettings {
+	if x != nil {
+		if x, ok := x.Content.(*ControlMessage_Settings_); ok {
+			return x.Settings_
+		}
+	}
+	return nil
+}
+
 type isControlMessage_Content interface {
 	isControlMessage_Content()
 }
@@ -1289,6 +1500,19 @@ type ControlMessage_DecommissionProgress struct {
 	DecommissionProgress *qcommitv1.DecommissionResponse `protobuf:"bytes,21,opt,name=decommission_progress,json=decommissionProgress,proto3,oneof"`
 }
 
+type ControlMessage_GetSettings struct {
+	// Both requests are answered with settings.
+	GetSettings *GetSettingsRequest `protobuf:"bytes,40,opt,name=get_settings,json=getSettings,proto3,oneof"`
+}
+
+type ControlMessage_ChangeSettings struct {
+	ChangeSettings *qcommitv1.ChangeSettingsRequest `protobuf:"bytes,41,opt,name=change_settings,json=changeSettings,proto3,oneof"`
+}
+
+type ControlMessage_Settings_ struct {
+	Settings_ *qcommitv1.ClusterSettings `protobuf:"bytes,42,opt,name=settings,proto3,oneof"`
+}
+
 func (*ControlMessage_Report) isControlMessage_Content() {}
 
 func (*ControlMessage_ReportReply) isControlMessage_Content() {}
@@ -1313,11 +1537,17 @@ func (*ControlMessage_ClusterStatus) isControlMessage_Content() {}
 
 func (*ControlMessage_DecommissionProgress) isControlMessage_Content() {}
 
+func (*ControlMessage_GetSettings) isControlMessage_Content() {}
+
+func (*ControlMessage_ChangeSettings) isControlMessage_Content() {}
+
+func (*ControlMessage_Settings_) isControlMessage_Content() {}
+
 var File_qcommit_internal_controller_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
-	"!qcommit/internal/controller.proto\x12\x10qcommit.internal\x1a\"qcommit/internal/replication.proto\x1a\x16qcommit/v1/admin.proto\"\xba\x01\n" +
+	"!qcommit/internal/controller.proto\x12\x10qcommit.internal\x1a\"qcommit/internal/replication.proto\x1a\x16qcommit/v1/admin.proto\"\xd9\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -1325,7 +1555,10 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x04 \x01(\tR\vhttpAddress\x12\x12\n" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x121\n" +
-	"\x05state\x18\x06 \x01(\x0e2\x1b.qcommit.internal.NodeStateR\x05state\"\xb7\x02\n" +
+	"\x05state\x18\x06 \x01(\x0e2\x1b.qcommit.internal.NodeStateR\x05state\x12\x1d\n" +
+	"\n" +
+	"is_joining\x18\n" +
+	" \x01(\bR\tisJoining\"\xf0\x02\n" +
 	"\vGroupRecord\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x18\n" +
@@ -1337,7 +1570,14 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\a \x01(\v2\x1c.qcommit.internal.MembershipR\n" +
 	"membership\x12,\n" +
-	"\x12is_split_requested\x18\b \x01(\bR\x10isSplitRequested\"\xf0\x01\n" +
+	"\x12is_split_requested\x18\b \x01(\bR\x10isSplitRequested\x127\n" +
+	"\bsettings\x18\f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\"p\n" +
+	"\x0eStoredSettings\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x127\n" +
+	"\bsettings\x18\x02 \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\"j\n" +
+	"\fSettingFlags\x123\n" +
+	"\x06values\x18\x01 \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\x06values\x12%\n" +
+	"\x0eexplicit_names\x18\x02 \x03(\tR\rexplicitNames\"\xf0\x01\n" +
 	"\tMapUpdate\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -1369,7 +1609,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x0esample_seconds\x18\v \x01(\x01R\rsampleSeconds\x12\x1f\n" +
 	"\vstore_error\x18\f \x01(\tR\n" +
 	"storeError\x12.\n" +
-	"\x13is_load_indivisible\x18\r \x01(\bR\x11isLoadIndivisible\"\xb4\x02\n" +
+	"\x13is_load_indivisible\x18\r \x01(\bR\x11isLoadIndivisible\"\xb2\x03\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.qcommit.internal.NodeRecordR\x04node\x125\n" +
@@ -1382,7 +1622,9 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
 	"hint_epoch\x18\x06 \x01(\x04R\thintEpoch\x12!\n" +
 	"\fhint_version\x18\a \x01(\x04R\vhintVersion\x12\x1c\n" +
-	"\tchallenge\x18\b \x01(\x06R\tchallenge\"D\n" +
+	"\tchallenge\x18\b \x01(\x06R\tchallenge\x12C\n" +
+	"\rsetting_flags\x18\x0e \x01(\v2\x1e.qcommit.internal.SettingFlagsR\fsettingFlags\x127\n" +
+	"\bsettings\x18\x0f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\"D\n" +
 	"\n" +
 	"LeaderHint\x12\x1d\n" +
 	"\n" +
@@ -1397,7 +1639,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\tchallenge\x18\x05 \x01(\x06R\tchallenge\x12)\n" +
 	"\x10redirect_address\x18\x06 \x01(\tR\x0fredirectAddress\"+\n" +
 	"\fProbeRequest\x12\x1b\n" +
-	"\tstore_key\x18\x01 \x01(\tR\bstoreKey\"+\n" +
+	"\tstore_key\x18\x01 \x01(\tR\bstoreKey\"\x14\n" +
+	"\x12GetSettingsRequest\"+\n" +
 	"\n" +
 	"Invitation\x12\x1d\n" +
 	"\n" +
@@ -1408,7 +1651,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x06groups\x18\x03 \x03(\v2\x1d.qcommit.internal.GroupRecordR\x06groups\"<\n" +
 	"\fControlError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xf6\a\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xca\t\n" +
 	"\x0eControlMessage\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -1436,7 +1679,10 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\vrecord_loss\x18\x13 \x01(\v2\x1b.qcommit.internal.LostNodesH\x00R\n" +
 	"recordLoss\x12B\n" +
 	"\x0ecluster_status\x18\x14 \x01(\v2\x19.qcommit.v1.ClusterStatusH\x00R\rclusterStatus\x12W\n" +
-	"\x15decommission_progress\x18\x15 \x01(\v2 .qcommit.v1.DecommissionResponseH\x00R\x14decommissionProgressB\t\n" +
+	"\x15decommission_progress\x18\x15 \x01(\v2 .qcommit.v1.DecommissionResponseH\x00R\x14decommissionProgress\x12I\n" +
+	"\fget_settings\x18( \x01(\v2$.qcommit.internal.GetSettingsRequestH\x00R\vgetSettings\x12L\n" +
+	"\x0fchange_settings\x18) \x01(\v2!.qcommit.v1.ChangeSettingsRequestH\x00R\x0echangeSettings\x129\n" +
+	"\bsettings\x18* \x01(\v2\x1b.qcommit.v1.ClusterSettingsH\x00R\bsettingsB\t\n" +
 	"\acontent*o\n" +
 	"\tNodeState\x12\n" +
 	"\n" +
@@ -1461,59 +1707,72 @@ func file_qcommit_internal_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_internal_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_qcommit_internal_controller_proto_goTypes = []any{
-	(NodeState)(0),                         // 0: qcommit.internal.NodeState
-	(*NodeRecord)(nil),                     // 1: qcommit.internal.NodeRecord
-	(*GroupRecord)(nil),                    // 2: qcommit.internal.GroupRecord
-	(*MapUpdate)(nil),                      // 3: qcommit.internal.MapUpdate
-	(*BootstrapPlan)(nil),                  // 4: qcommit.internal.BootstrapPlan
-	(*GroupReport)(nil),                    // 5: qcommit.internal.GroupReport
-	(*NodeReport)(nil),                     // 6: qcommit.internal.NodeReport
-	(*LeaderHint)(nil),                     // 7: qcommit.internal.LeaderHint
-	(*ReportReply)(nil),                    // 8: qcommit.internal.ReportReply
-	(*ProbeRequest)(nil),                   // 9: qcommit.internal.ProbeRequest
-	(*Invitation)(nil),                     // 10: qcommit.internal.Invitation
-	(*LostNodes)(nil),                      // 11: qcommit.internal.LostNodes
-	(*ControlError)(nil),                   // 12: qcommit.internal.ControlError
-	(*ControlMessage)(nil),                 // 13: qcommit.internal.ControlMessage
-	(*replicationpb.Membership)(nil),       // 14: qcommit.internal.Membership
-	(*qcommitv1.PartitionUsage)(nil),       // 15: qcommit.v1.PartitionUsage
-	(*qcommitv1.GetStatusRequest)(nil),     // 16: qcommit.v1.GetStatusRequest
-	(*qcommitv1.DecommissionRequest)(nil),  // 17: qcommit.v1.DecommissionRequest
-	(*qcommitv1.ClusterStatus)(nil),        // 18: qcommit.v1.ClusterStatus
-	(*qcommitv1.DecommissionResponse)(nil), // 19: qcommit.v1.DecommissionResponse
+	(NodeState)(0),                          // 0: qcommit.internal.NodeState
+	(*NodeRecord)(nil),                      // 1: qcommit.internal.NodeRecord
+	(*GroupRecord)(nil),                     // 2: qcommit.internal.GroupRecord
+	(*StoredSettings)(nil),                  // 3: qcommit.internal.StoredSettings
+	(*SettingFlags)(nil),                    // 4: qcommit.internal.SettingFlags
+	(*MapUpdate)(nil),                       // 5: qcommit.internal.MapUpdate
+	(*BootstrapPlan)(nil),                   // 6: qcommit.internal.BootstrapPlan
+	(*GroupReport)(nil),                     // 7: qcommit.internal.GroupReport
+	(*NodeReport)(nil),                      // 8: qcommit.internal.NodeReport
+	(*LeaderHint)(nil),                      // 9: qcommit.internal.LeaderHint
+	(*ReportReply)(nil),                     // 10: qcommit.internal.ReportReply
+	(*ProbeRequest)(nil),                    // 11: qcommit.internal.ProbeRequest
+	(*GetSettingsRequest)(nil),              // 12: qcommit.internal.GetSettingsRequest
+	(*Invitation)(nil),                      // 13: qcommit.internal.Invitation
+	(*LostNodes)(nil),                       // 14: qcommit.internal.LostNodes
+	(*ControlError)(nil),                    // 15: qcommit.internal.ControlError
+	(*ControlMessage)(nil),                  // 16: qcommit.internal.ControlMessage
+	(*replicationpb.Membership)(nil),        // 17: qcommit.internal.Membership
+	(*qcommitv1.ClusterSettings)(nil),       // 18: qcommit.v1.ClusterSettings
+	(*qcommitv1.PartitionUsage)(nil),        // 19: qcommit.v1.PartitionUsage
+	(*qcommitv1.GetStatusRequest)(nil),      // 20: qcommit.v1.GetStatusRequest
+	(*qcommitv1.DecommissionRequest)(nil),   // 21: qcommit.v1.DecommissionRequest
+	(*qcommitv1.ClusterStatus)(nil),         // 22: qcommit.v1.ClusterStatus
+	(*qcommitv1.DecommissionResponse)(nil),  // 23: qcommit.v1.DecommissionResponse
+	(*qcommitv1.ChangeSettingsRequest)(nil), // 24: qcommit.v1.ChangeSettingsRequest
 }
 var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	0,  // 0: qcommit.internal.NodeRecord.state:type_name -> qcommit.internal.NodeState
-	14, // 1: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
-	1,  // 2: qcommit.internal.MapUpdate.nodes:type_name -> qcommit.internal.NodeRecord
-	2,  // 3: qcommit.internal.MapUpdate.groups:type_name -> qcommit.internal.GroupRecord
-	3,  // 4: qcommit.internal.BootstrapPlan.map:type_name -> qcommit.internal.MapUpdate
-	14, // 5: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
-	15, // 6: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
-	1,  // 7: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
-	5,  // 8: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
-	3,  // 9: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
-	7,  // 10: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
-	2,  // 11: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
-	6,  // 12: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
-	8,  // 13: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
-	10, // 14: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
-	12, // 15: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
-	9,  // 16: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
-	11, // 17: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
-	16, // 18: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
-	17, // 19: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
-	2,  // 20: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
-	11, // 21: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
-	18, // 22: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
-	19, // 23: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	17, // 1: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
+	18, // 2: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
+	18, // 3: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
+	18, // 4: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
+	1,  // 5: qcommit.internal.MapUpdate.nodes:type_name -> qcommit.internal.NodeRecord
+	2,  // 6: qcommit.internal.MapUpdate.groups:type_name -> qcommit.internal.GroupRecord
+	5,  // 7: qcommit.internal.BootstrapPlan.map:type_name -> qcommit.internal.MapUpdate
+	17, // 8: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
+	19, // 9: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
+	1,  // 10: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
+	7,  // 11: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
+	4,  // 12: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
+	18, // 13: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
+	5,  // 14: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
+	9,  // 15: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
+	2,  // 16: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
+	8,  // 17: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
+	10, // 18: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
+	13, // 19: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
+	15, // 20: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
+	11, // 21: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
+	14, // 22: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
+	20, // 23: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
+	21, // 24: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
+	2,  // 25: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
+	14, // 26: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
+	22, // 27: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
+	23, // 28: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
+	12, // 29: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
+	24, // 30: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
+	18, // 31: qcommit.internal.ControlMessage.settings:type_name -> qcommit.v1.ClusterSettings
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_controller_proto_init() }
@@ -1521,7 +1780,7 @@ func file_qcommit_internal_controller_proto_init() {
 	if File_qcommit_internal_controller_proto != nil {
 		return
 	}
-	file_qcommit_internal_controller_proto_msgTypes[12].OneofWrappers = []any{
+	file_qcommit_internal_controller_proto_msgTypes[15].OneofWrappers = []any{
 		(*ControlMessage_Report)(nil),
 		(*ControlMessage_ReportReply)(nil),
 		(*ControlMessage_Invitation)(nil),
@@ -1534,6 +1793,9 @@ func file_qcommit_internal_controller_proto_init() {
 		(*ControlMessage_RecordLoss)(nil),
 		(*ControlMessage_ClusterStatus)(nil),
 		(*ControlMessage_DecommissionProgress)(nil),
+		(*ControlMessage_GetSettings)(nil),
+		(*ControlMessage_ChangeSettings)(nil),
+		(*ControlMessage_Settings_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1541,7 +1803,7 @@ func file_qcommit_internal_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_controller_proto_rawDesc), len(file_qcommit_internal_controller_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
