@@ -570,8 +570,10 @@ type PartitionStatus struct {
 	Addresses        []string `protobuf:"bytes,5,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	LearnerAddresses []string `protobuf:"bytes,6,rep,name=learner_addresses,json=learnerAddresses,proto3" json:"learner_addresses,omitempty"`
 	// Whether the members differ from the controller's target.
-	IsMoving      bool            `protobuf:"varint,7,opt,name=is_moving,json=isMoving,proto3" json:"is_moving,omitempty"`
-	Usage         *PartitionUsage `protobuf:"bytes,8,opt,name=usage,proto3" json:"usage,omitempty"`
+	IsMoving bool            `protobuf:"varint,7,opt,name=is_moving,json=isMoving,proto3" json:"is_moving,omitempty"`
+	Usage    *PartitionUsage `protobuf:"bytes,8,opt,name=usage,proto3" json:"usage,omitempty"`
+	// Absent unless the partition has damaged objects.
+	Damage        *BucketDamage `protobuf:"bytes,30,opt,name=damage,proto3" json:"damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -662,6 +664,84 @@ func (x *PartitionStatus) GetUsage() *PartitionUsage {
 	return nil
 }
 
+func (x *PartitionStatus) GetDamage() *BucketDamage {
+	if x != nil {
+		return x.Damage
+	}
+	return nil
+}
+
+// BucketDamage describes the corrupt, truncated and missing data objects of one partition.
+type BucketDamage struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ObjectCount uint32                 `protobuf:"varint,1,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
+	// The number of sessions with messages that cannot be read.
+	SessionCount uint32 `protobuf:"varint,2,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
+	// At most 20 of each. qcommit verify lists all.
+	ObjectKeys    []string `protobuf:"bytes,3,rep,name=object_keys,json=objectKeys,proto3" json:"object_keys,omitempty"`
+	SessionIds    []string `protobuf:"bytes,4,rep,name=session_ids,json=sessionIds,proto3" json:"session_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketDamage) Reset() {
+	*x = BucketDamage{}
+	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketDamage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketDamage) ProtoMessage() {}
+
+func (x *BucketDamage) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketDamage.ProtoReflect.Descriptor instead.
+func (*BucketDamage) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BucketDamage) GetObjectCount() uint32 {
+	if x != nil {
+		return x.ObjectCount
+	}
+	return 0
+}
+
+func (x *BucketDamage) GetSessionCount() uint32 {
+	if x != nil {
+		return x.SessionCount
+	}
+	return 0
+}
+
+func (x *BucketDamage) GetObjectKeys() []string {
+	if x != nil {
+		return x.ObjectKeys
+	}
+	return nil
+}
+
+func (x *BucketDamage) GetSessionIds() []string {
+	if x != nil {
+		return x.SessionIds
+	}
+	return nil
+}
+
 type PartitionUsage struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	CommitsPerS      float64                `protobuf:"fixed64,1,opt,name=commits_per_s,json=commitsPerS,proto3" json:"commits_per_s,omitempty"`
@@ -678,7 +758,7 @@ type PartitionUsage struct {
 
 func (x *PartitionUsage) Reset() {
 	*x = PartitionUsage{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +770,7 @@ func (x *PartitionUsage) String() string {
 func (*PartitionUsage) ProtoMessage() {}
 
 func (x *PartitionUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +783,7 @@ func (x *PartitionUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionUsage.ProtoReflect.Descriptor instead.
 func (*PartitionUsage) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PartitionUsage) GetCommitsPerS() float64 {
@@ -758,7 +838,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +850,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +863,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DecommissionRequest) GetNode() string {
@@ -806,7 +886,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +898,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +911,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DecommissionResponse) GetNodeId() string {
@@ -879,7 +959,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +971,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +984,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClusterSettings) GetRevision() uint64 {
@@ -947,7 +1027,7 @@ type ChangeSettingsRequest struct {
 
 func (x *ChangeSettingsRequest) Reset() {
 	*x = ChangeSettingsRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1039,7 @@ func (x *ChangeSettingsRequest) String() string {
 func (*ChangeSettingsRequest) ProtoMessage() {}
 
 func (x *ChangeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1052,7 @@ func (x *ChangeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangeSettingsRequest) GetSettings() *ClusterSettings {
@@ -999,7 +1079,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1091,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1104,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SplitRequest) GetHash() string {
@@ -1045,7 +1125,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1137,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1150,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SplitResponse) GetLeftFirstHash() string {
@@ -1099,7 +1179,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1191,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1204,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecoverRequest) GetLostNodes() []string {
@@ -1151,7 +1231,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1243,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1256,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecoverResponse) GetLostNodeIds() []string {
@@ -1208,7 +1288,7 @@ type RecoveredGroup struct {
 
 func (x *RecoveredGroup) Reset() {
 	*x = RecoveredGroup{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1300,7 @@ func (x *RecoveredGroup) String() string {
 func (*RecoveredGroup) ProtoMessage() {}
 
 func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1313,7 @@ func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredGroup.ProtoReflect.Descriptor instead.
 func (*RecoveredGroup) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecoveredGroup) GetName() string {
@@ -1317,7 +1397,7 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\rrelative_load\x18\n" +
 	" \x01(\x01R\frelativeLoad\x12\x1f\n" +
 	"\vbuffer_fill\x18\v \x01(\x01R\n" +
-	"bufferFill\"\xa4\x02\n" +
+	"bufferFill\"\xd6\x02\n" +
 	"\x0fPartitionStatus\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\tR\tfirstHash\x12\x1b\n" +
@@ -1327,7 +1407,15 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\taddresses\x18\x05 \x03(\tR\taddresses\x12+\n" +
 	"\x11learner_addresses\x18\x06 \x03(\tR\x10learnerAddresses\x12\x1b\n" +
 	"\tis_moving\x18\a \x01(\bR\bisMoving\x120\n" +
-	"\x05usage\x18\b \x01(\v2\x1a.qcommit.v1.PartitionUsageR\x05usage\"\xa6\x02\n" +
+	"\x05usage\x18\b \x01(\v2\x1a.qcommit.v1.PartitionUsageR\x05usage\x120\n" +
+	"\x06damage\x18\x1e \x01(\v2\x18.qcommit.v1.BucketDamageR\x06damage\"\x98\x01\n" +
+	"\fBucketDamage\x12!\n" +
+	"\fobject_count\x18\x01 \x01(\rR\vobjectCount\x12#\n" +
+	"\rsession_count\x18\x02 \x01(\rR\fsessionCount\x12\x1f\n" +
+	"\vobject_keys\x18\x03 \x03(\tR\n" +
+	"objectKeys\x12\x1f\n" +
+	"\vsession_ids\x18\x04 \x03(\tR\n" +
+	"sessionIds\"\xa6\x02\n" +
 	"\x0ePartitionUsage\x12\"\n" +
 	"\rcommits_per_s\x18\x01 \x01(\x01R\vcommitsPerS\x12-\n" +
 	"\x13written_bytes_per_s\x18\x02 \x01(\x01R\x10writtenBytesPerS\x12%\n" +
@@ -1389,7 +1477,7 @@ func file_qcommit_v1_admin_proto_rawDescGZIP() []byte {
 	return file_qcommit_v1_admin_proto_rawDescData
 }
 
-var file_qcommit_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_qcommit_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_qcommit_v1_admin_proto_goTypes = []any{
 	(*InitializeRequest)(nil),     // 0: qcommit.v1.InitializeRequest
 	(*InitializeResponse)(nil),    // 1: qcommit.v1.InitializeResponse
@@ -1399,44 +1487,46 @@ var file_qcommit_v1_admin_proto_goTypes = []any{
 	(*ControllerStatus)(nil),      // 5: qcommit.v1.ControllerStatus
 	(*NodeStatus)(nil),            // 6: qcommit.v1.NodeStatus
 	(*PartitionStatus)(nil),       // 7: qcommit.v1.PartitionStatus
-	(*PartitionUsage)(nil),        // 8: qcommit.v1.PartitionUsage
-	(*DecommissionRequest)(nil),   // 9: qcommit.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),  // 10: qcommit.v1.DecommissionResponse
-	(*ClusterSettings)(nil),       // 11: qcommit.v1.ClusterSettings
-	(*ChangeSettingsRequest)(nil), // 12: qcommit.v1.ChangeSettingsRequest
-	(*SplitRequest)(nil),          // 13: qcommit.v1.SplitRequest
-	(*SplitResponse)(nil),         // 14: qcommit.v1.SplitResponse
-	(*RecoverRequest)(nil),        // 15: qcommit.v1.RecoverRequest
-	(*RecoverResponse)(nil),       // 16: qcommit.v1.RecoverResponse
-	(*RecoveredGroup)(nil),        // 17: qcommit.v1.RecoveredGroup
+	(*BucketDamage)(nil),          // 8: qcommit.v1.BucketDamage
+	(*PartitionUsage)(nil),        // 9: qcommit.v1.PartitionUsage
+	(*DecommissionRequest)(nil),   // 10: qcommit.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),  // 11: qcommit.v1.DecommissionResponse
+	(*ClusterSettings)(nil),       // 12: qcommit.v1.ClusterSettings
+	(*ChangeSettingsRequest)(nil), // 13: qcommit.v1.ChangeSettingsRequest
+	(*SplitRequest)(nil),          // 14: qcommit.v1.SplitRequest
+	(*SplitResponse)(nil),         // 15: qcommit.v1.SplitResponse
+	(*RecoverRequest)(nil),        // 16: qcommit.v1.RecoverRequest
+	(*RecoverResponse)(nil),       // 17: qcommit.v1.RecoverResponse
+	(*RecoveredGroup)(nil),        // 18: qcommit.v1.RecoveredGroup
 }
 var file_qcommit_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: qcommit.v1.ClusterStatus.problems:type_name -> qcommit.v1.Problem
 	5,  // 1: qcommit.v1.ClusterStatus.controller:type_name -> qcommit.v1.ControllerStatus
 	6,  // 2: qcommit.v1.ClusterStatus.nodes:type_name -> qcommit.v1.NodeStatus
 	7,  // 3: qcommit.v1.ClusterStatus.partitions:type_name -> qcommit.v1.PartitionStatus
-	8,  // 4: qcommit.v1.ClusterStatus.total:type_name -> qcommit.v1.PartitionUsage
-	11, // 5: qcommit.v1.ClusterStatus.settings:type_name -> qcommit.v1.ClusterSettings
-	8,  // 6: qcommit.v1.PartitionStatus.usage:type_name -> qcommit.v1.PartitionUsage
-	11, // 7: qcommit.v1.ChangeSettingsRequest.settings:type_name -> qcommit.v1.ClusterSettings
-	17, // 8: qcommit.v1.RecoverResponse.groups:type_name -> qcommit.v1.RecoveredGroup
-	0,  // 9: qcommit.v1.Admin.Initialize:input_type -> qcommit.v1.InitializeRequest
-	2,  // 10: qcommit.v1.Admin.GetStatus:input_type -> qcommit.v1.GetStatusRequest
-	9,  // 11: qcommit.v1.Admin.Decommission:input_type -> qcommit.v1.DecommissionRequest
-	12, // 12: qcommit.v1.Admin.ChangeSettings:input_type -> qcommit.v1.ChangeSettingsRequest
-	13, // 13: qcommit.v1.Admin.Split:input_type -> qcommit.v1.SplitRequest
-	15, // 14: qcommit.v1.Admin.Recover:input_type -> qcommit.v1.RecoverRequest
-	1,  // 15: qcommit.v1.Admin.Initialize:output_type -> qcommit.v1.InitializeResponse
-	3,  // 16: qcommit.v1.Admin.GetStatus:output_type -> qcommit.v1.ClusterStatus
-	10, // 17: qcommit.v1.Admin.Decommission:output_type -> qcommit.v1.DecommissionResponse
-	11, // 18: qcommit.v1.Admin.ChangeSettings:output_type -> qcommit.v1.ClusterSettings
-	14, // 19: qcommit.v1.Admin.Split:output_type -> qcommit.v1.SplitResponse
-	16, // 20: qcommit.v1.Admin.Recover:output_type -> qcommit.v1.RecoverResponse
-	15, // [15:21] is the sub-list for method output_type
-	9,  // [9:15] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 4: qcommit.v1.ClusterStatus.total:type_name -> qcommit.v1.PartitionUsage
+	12, // 5: qcommit.v1.ClusterStatus.settings:type_name -> qcommit.v1.ClusterSettings
+	9,  // 6: qcommit.v1.PartitionStatus.usage:type_name -> qcommit.v1.PartitionUsage
+	8,  // 7: qcommit.v1.PartitionStatus.damage:type_name -> qcommit.v1.BucketDamage
+	12, // 8: qcommit.v1.ChangeSettingsRequest.settings:type_name -> qcommit.v1.ClusterSettings
+	18, // 9: qcommit.v1.RecoverResponse.groups:type_name -> qcommit.v1.RecoveredGroup
+	0,  // 10: qcommit.v1.Admin.Initialize:input_type -> qcommit.v1.InitializeRequest
+	2,  // 11: qcommit.v1.Admin.GetStatus:input_type -> qcommit.v1.GetStatusRequest
+	10, // 12: qcommit.v1.Admin.Decommission:input_type -> qcommit.v1.DecommissionRequest
+	13, // 13: qcommit.v1.Admin.ChangeSettings:input_type -> qcommit.v1.ChangeSettingsRequest
+	14, // 14: qcommit.v1.Admin.Split:input_type -> qcommit.v1.SplitRequest
+	16, // 15: qcommit.v1.Admin.Recover:input_type -> qcommit.v1.RecoverRequest
+	1,  // 16: qcommit.v1.Admin.Initialize:output_type -> qcommit.v1.InitializeResponse
+	3,  // 17: qcommit.v1.Admin.GetStatus:output_type -> qcommit.v1.ClusterStatus
+	11, // 18: qcommit.v1.Admin.Decommission:output_type -> qcommit.v1.DecommissionResponse
+	12, // 19: qcommit.v1.Admin.ChangeSettings:output_type -> qcommit.v1.ClusterSettings
+	15, // 20: qcommit.v1.Admin.Split:output_type -> qcommit.v1.SplitResponse
+	17, // 21: qcommit.v1.Admin.Recover:output_type -> qcommit.v1.RecoverResponse
+	16, // [16:22] is the sub-list for method output_type
+	10, // [10:16] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_v1_admin_proto_init() }
@@ -1450,7 +1540,7 @@ func file_qcommit_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_v1_admin_proto_rawDesc), len(file_qcommit_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

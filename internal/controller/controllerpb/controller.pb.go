@@ -9,6 +9,7 @@
 package controllerpb
 
 import (
+	formatpb "github.com/qcommit/qcommit/internal/format/formatpb"
 	replicationpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
 	qcommitv1 "github.com/qcommit/qcommit/proto/qcommitv1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -568,8 +569,14 @@ type GroupReport struct {
 	StoreError    string                    `protobuf:"bytes,12,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
 	// A split would not divide the load: one session has most of it, or the leader has not flushed yet.
 	IsLoadIndivisible bool `protobuf:"varint,13,opt,name=is_load_indivisible,json=isLoadIndivisible,proto3" json:"is_load_indivisible,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Absent unless the partition has damaged objects.
+	Damage *qcommitv1.BucketDamage `protobuf:"bytes,30,opt,name=damage,proto3" json:"damage,omitempty"`
+	// The errors of background work that has failed repeatedly.
+	CompactionError string `protobuf:"bytes,31,opt,name=compaction_error,json=compactionError,proto3" json:"compaction_error,omitempty"`
+	CollectionError string `protobuf:"bytes,32,opt,name=collection_error,json=collectionError,proto3" json:"collection_error,omitempty"`
+	ScrubError      string `protobuf:"bytes,33,opt,name=scrub_error,json=scrubError,proto3" json:"scrub_error,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -691,6 +698,34 @@ func (x *GroupReport) GetIsLoadIndivisible() bool {
 		return x.IsLoadIndivisible
 	}
 	return false
+}
+
+func (x *GroupReport) GetDamage() *qcommitv1.BucketDamage {
+	if x != nil {
+		return x.Damage
+	}
+	return nil
+}
+
+func (x *GroupReport) GetCompactionError() string {
+	if x != nil {
+		return x.CompactionError
+	}
+	return ""
+}
+
+func (x *GroupReport) GetCollectionError() string {
+	if x != nil {
+		return x.CollectionError
+	}
+	return ""
+}
+
+func (x *GroupReport) GetScrubError() string {
+	if x != nil {
+		return x.ScrubError
+	}
+	return ""
 }
 
 // NodeReport goes to the controller leader periodically, and answers a ProbeRequest.
@@ -1144,6 +1179,59 @@ func (x *LostNodes) GetGroups() []*GroupRecord {
 	return nil
 }
 
+// IndexPagesRequest asks a node for stored pages of its local copy of an index file.
+type IndexPagesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          *formatpb.IndexFile    `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexPagesRequest) Reset() {
+	*x = IndexPagesRequest{}
+	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexPagesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexPagesRequest) ProtoMessage() {}
+
+func (x *IndexPagesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexPagesRequest.ProtoReflect.Descriptor instead.
+func (*IndexPagesRequest) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *IndexPagesRequest) GetFile() *formatpb.IndexFile {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *IndexPagesRequest) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 type ControlError struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A gRPC status code.
@@ -1155,7 +1243,7 @@ type ControlError struct {
 
 func (x *ControlError) Reset() {
 	*x = ControlError{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1255,7 @@ func (x *ControlError) String() string {
 func (*ControlError) ProtoMessage() {}
 
 func (x *ControlError) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1268,7 @@ func (x *ControlError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlError.ProtoReflect.Descriptor instead.
 func (*ControlError) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{14}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ControlError) GetCode() uint32 {
@@ -1217,6 +1305,8 @@ type ControlMessage struct {
 	//	*ControlMessage_Error
 	//	*ControlMessage_Probe
 	//	*ControlMessage_ForceMembership
+	//	*ControlMessage_GetIndexPages
+	//	*ControlMessage_IndexPages_
 	//	*ControlMessage_GetStatus
 	//	*ControlMessage_Decommission
 	//	*ControlMessage_Split
@@ -1233,7 +1323,7 @@ type ControlMessage struct {
 
 func (x *ControlMessage) Reset() {
 	*x = ControlMessage{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1335,7 @@ func (x *ControlMessage) String() string {
 func (*ControlMessage) ProtoMessage() {}
 
 func (x *ControlMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1348,7 @@ func (x *ControlMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlMessage.ProtoReflect.Descriptor instead.
 func (*ControlMessage) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{15}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ControlMessage) GetProtocolVersion() uint32 {
@@ -1359,6 +1449,24 @@ func (x *ControlMessage) GetForceMembership() *LostNodes {
 	if x != nil {
 		if x, ok := x.Content.(*ControlMessage_ForceMembership); ok {
 			return x.ForceMembership
+		}
+	}
+	return nil
+}
+
+func (x *ControlMessage) GetGetIndexPages() *IndexPagesRequest {
+	if x != nil {
+		if x, ok := x.Content.(*ControlMessage_GetIndexPages); ok {
+			return x.GetIndexPages
+		}
+	}
+	return nil
+}
+
+func (x *ControlMessage) GetIndexPages_() []byte {
+	if x != nil {
+		if x, ok := x.Content.(*ControlMessage_IndexPages_); ok {
+			return x.IndexPages_
 		}
 	}
 	return nil
@@ -1474,6 +1582,15 @@ type ControlMessage_ForceMembership struct {
 	ForceMembership *LostNodes `protobuf:"bytes,15,opt,name=force_membership,json=forceMembership,proto3,oneof"`
 }
 
+type ControlMessage_GetIndexPages struct {
+	// Any node answers get_index_pages with index_pages.
+	GetIndexPages *IndexPagesRequest `protobuf:"bytes,50,opt,name=get_index_pages,json=getIndexPages,proto3,oneof"`
+}
+
+type ControlMessage_IndexPages_ struct {
+	IndexPages_ []byte `protobuf:"bytes,51,opt,name=index_pages,json=indexPages,proto3,oneof"`
+}
+
 type ControlMessage_GetStatus struct {
 	// The controller leader answers these.
 	GetStatus *qcommitv1.GetStatusRequest `protobuf:"bytes,16,opt,name=get_status,json=getStatus,proto3,oneof"`
@@ -1525,6 +1642,10 @@ func (*ControlMessage_Probe) isControlMessage_Content() {}
 
 func (*ControlMessage_ForceMembership) isControlMessage_Content() {}
 
+func (*ControlMessage_GetIndexPages) isControlMessage_Content() {}
+
+func (*ControlMessage_IndexPages_) isControlMessage_Content() {}
+
 func (*ControlMessage_GetStatus) isControlMessage_Content() {}
 
 func (*ControlMessage_Decommission) isControlMessage_Content() {}
@@ -1547,7 +1668,7 @@ var File_qcommit_internal_controller_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
-	"!qcommit/internal/controller.proto\x12\x10qcommit.internal\x1a\"qcommit/internal/replication.proto\x1a\x16qcommit/v1/admin.proto\"\xd9\x01\n" +
+	"!qcommit/internal/controller.proto\x12\x10qcommit.internal\x1a\x1dqcommit/internal/format.proto\x1a\"qcommit/internal/replication.proto\x1a\x16qcommit/v1/admin.proto\"\xd9\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -1587,7 +1708,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x06groups\x18\x06 \x03(\v2\x1d.qcommit.internal.GroupRecordR\x06groups\"\\\n" +
 	"\rBootstrapPlan\x12-\n" +
 	"\x03map\x18\x01 \x01(\v2\x1b.qcommit.internal.MapUpdateR\x03map\x12\x1c\n" +
-	"\tmanifests\x18\x02 \x03(\fR\tmanifests\"\xe0\x03\n" +
+	"\tmanifests\x18\x02 \x03(\fR\tmanifests\"\x89\x05\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
@@ -1609,7 +1730,12 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x0esample_seconds\x18\v \x01(\x01R\rsampleSeconds\x12\x1f\n" +
 	"\vstore_error\x18\f \x01(\tR\n" +
 	"storeError\x12.\n" +
-	"\x13is_load_indivisible\x18\r \x01(\bR\x11isLoadIndivisible\"\xb2\x03\n" +
+	"\x13is_load_indivisible\x18\r \x01(\bR\x11isLoadIndivisible\x120\n" +
+	"\x06damage\x18\x1e \x01(\v2\x18.qcommit.v1.BucketDamageR\x06damage\x12)\n" +
+	"\x10compaction_error\x18\x1f \x01(\tR\x0fcompactionError\x12)\n" +
+	"\x10collection_error\x18  \x01(\tR\x0fcollectionError\x12\x1f\n" +
+	"\vscrub_error\x18! \x01(\tR\n" +
+	"scrubError\"\xb2\x03\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.qcommit.internal.NodeRecordR\x04node\x125\n" +
@@ -1648,10 +1774,14 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\tLostNodes\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x125\n" +
-	"\x06groups\x18\x03 \x03(\v2\x1d.qcommit.internal.GroupRecordR\x06groups\"<\n" +
+	"\x06groups\x18\x03 \x03(\v2\x1d.qcommit.internal.GroupRecordR\x06groups\"\\\n" +
+	"\x11IndexPagesRequest\x12/\n" +
+	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"<\n" +
 	"\fControlError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xca\t\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xbc\n" +
+	"\n" +
 	"\x0eControlMessage\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -1671,7 +1801,10 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"invitation\x126\n" +
 	"\x05error\x18\r \x01(\v2\x1e.qcommit.internal.ControlErrorH\x00R\x05error\x126\n" +
 	"\x05probe\x18\x0e \x01(\v2\x1e.qcommit.internal.ProbeRequestH\x00R\x05probe\x12H\n" +
-	"\x10force_membership\x18\x0f \x01(\v2\x1b.qcommit.internal.LostNodesH\x00R\x0fforceMembership\x12=\n" +
+	"\x10force_membership\x18\x0f \x01(\v2\x1b.qcommit.internal.LostNodesH\x00R\x0fforceMembership\x12M\n" +
+	"\x0fget_index_pages\x182 \x01(\v2#.qcommit.internal.IndexPagesRequestH\x00R\rgetIndexPages\x12!\n" +
+	"\vindex_pages\x183 \x01(\fH\x00R\n" +
+	"indexPages\x12=\n" +
 	"\n" +
 	"get_status\x18\x10 \x01(\v2\x1c.qcommit.v1.GetStatusRequestH\x00R\tgetStatus\x12E\n" +
 	"\fdecommission\x18\x11 \x01(\v2\x1f.qcommit.v1.DecommissionRequestH\x00R\fdecommission\x125\n" +
@@ -1707,7 +1840,7 @@ func file_qcommit_internal_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_internal_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_qcommit_internal_controller_proto_goTypes = []any{
 	(NodeState)(0),                          // 0: qcommit.internal.NodeState
 	(*NodeRecord)(nil),                      // 1: qcommit.internal.NodeRecord
@@ -1724,55 +1857,61 @@ var file_qcommit_internal_controller_proto_goTypes = []any{
 	(*GetSettingsRequest)(nil),              // 12: qcommit.internal.GetSettingsRequest
 	(*Invitation)(nil),                      // 13: qcommit.internal.Invitation
 	(*LostNodes)(nil),                       // 14: qcommit.internal.LostNodes
-	(*ControlError)(nil),                    // 15: qcommit.internal.ControlError
-	(*ControlMessage)(nil),                  // 16: qcommit.internal.ControlMessage
-	(*replicationpb.Membership)(nil),        // 17: qcommit.internal.Membership
-	(*qcommitv1.ClusterSettings)(nil),       // 18: qcommit.v1.ClusterSettings
-	(*qcommitv1.PartitionUsage)(nil),        // 19: qcommit.v1.PartitionUsage
-	(*qcommitv1.GetStatusRequest)(nil),      // 20: qcommit.v1.GetStatusRequest
-	(*qcommitv1.DecommissionRequest)(nil),   // 21: qcommit.v1.DecommissionRequest
-	(*qcommitv1.ClusterStatus)(nil),         // 22: qcommit.v1.ClusterStatus
-	(*qcommitv1.DecommissionResponse)(nil),  // 23: qcommit.v1.DecommissionResponse
-	(*qcommitv1.ChangeSettingsRequest)(nil), // 24: qcommit.v1.ChangeSettingsRequest
+	(*IndexPagesRequest)(nil),               // 15: qcommit.internal.IndexPagesRequest
+	(*ControlError)(nil),                    // 16: qcommit.internal.ControlError
+	(*ControlMessage)(nil),                  // 17: qcommit.internal.ControlMessage
+	(*replicationpb.Membership)(nil),        // 18: qcommit.internal.Membership
+	(*qcommitv1.ClusterSettings)(nil),       // 19: qcommit.v1.ClusterSettings
+	(*qcommitv1.PartitionUsage)(nil),        // 20: qcommit.v1.PartitionUsage
+	(*qcommitv1.BucketDamage)(nil),          // 21: qcommit.v1.BucketDamage
+	(*formatpb.IndexFile)(nil),              // 22: qcommit.internal.IndexFile
+	(*qcommitv1.GetStatusRequest)(nil),      // 23: qcommit.v1.GetStatusRequest
+	(*qcommitv1.DecommissionRequest)(nil),   // 24: qcommit.v1.DecommissionRequest
+	(*qcommitv1.ClusterStatus)(nil),         // 25: qcommit.v1.ClusterStatus
+	(*qcommitv1.DecommissionResponse)(nil),  // 26: qcommit.v1.DecommissionResponse
+	(*qcommitv1.ChangeSettingsRequest)(nil), // 27: qcommit.v1.ChangeSettingsRequest
 }
 var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	0,  // 0: qcommit.internal.NodeRecord.state:type_name -> qcommit.internal.NodeState
-	17, // 1: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
-	18, // 2: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
-	18, // 3: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
-	18, // 4: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
+	18, // 1: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
+	19, // 2: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
+	19, // 3: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
+	19, // 4: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
 	1,  // 5: qcommit.internal.MapUpdate.nodes:type_name -> qcommit.internal.NodeRecord
 	2,  // 6: qcommit.internal.MapUpdate.groups:type_name -> qcommit.internal.GroupRecord
 	5,  // 7: qcommit.internal.BootstrapPlan.map:type_name -> qcommit.internal.MapUpdate
-	17, // 8: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
-	19, // 9: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
-	1,  // 10: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
-	7,  // 11: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
-	4,  // 12: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
-	18, // 13: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
-	5,  // 14: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
-	9,  // 15: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
-	2,  // 16: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
-	8,  // 17: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
-	10, // 18: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
-	13, // 19: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
-	15, // 20: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
-	11, // 21: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
-	14, // 22: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
-	20, // 23: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
-	21, // 24: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
-	2,  // 25: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
-	14, // 26: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
-	22, // 27: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
-	23, // 28: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
-	12, // 29: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
-	24, // 30: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
-	18, // 31: qcommit.internal.ControlMessage.settings:type_name -> qcommit.v1.ClusterSettings
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	18, // 8: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
+	20, // 9: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
+	21, // 10: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
+	1,  // 11: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
+	7,  // 12: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
+	4,  // 13: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
+	19, // 14: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
+	5,  // 15: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
+	9,  // 16: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
+	2,  // 17: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
+	22, // 18: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
+	8,  // 19: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
+	10, // 20: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
+	13, // 21: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
+	16, // 22: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
+	11, // 23: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
+	14, // 24: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
+	15, // 25: qcommit.internal.ControlMessage.get_index_pages:type_name -> qcommit.internal.IndexPagesRequest
+	23, // 26: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
+	24, // 27: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
+	2,  // 28: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
+	14, // 29: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
+	25, // 30: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
+	26, // 31: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
+	12, // 32: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
+	27, // 33: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
+	19, // 34: qcommit.internal.ControlMessage.settings:type_name -> qcommit.v1.ClusterSettings
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_controller_proto_init() }
@@ -1780,13 +1919,15 @@ func file_qcommit_internal_controller_proto_init() {
 	if File_qcommit_internal_controller_proto != nil {
 		return
 	}
-	file_qcommit_internal_controller_proto_msgTypes[15].OneofWrappers = []any{
+	file_qcommit_internal_controller_proto_msgTypes[16].OneofWrappers = []any{
 		(*ControlMessage_Report)(nil),
 		(*ControlMessage_ReportReply)(nil),
 		(*ControlMessage_Invitation)(nil),
 		(*ControlMessage_Error)(nil),
 		(*ControlMessage_Probe)(nil),
 		(*ControlMessage_ForceMembership)(nil),
+		(*ControlMessage_GetIndexPages)(nil),
+		(*ControlMessage_IndexPages_)(nil),
 		(*ControlMessage_GetStatus)(nil),
 		(*ControlMessage_Decommission)(nil),
 		(*ControlMessage_Split)(nil),
@@ -1803,7 +1944,7 @@ func file_qcommit_internal_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_controller_proto_rawDesc), len(file_qcommit_internal_controller_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type QuarantinedObject_State int32
+
+const (
+	// The object exists, and must not be deleted.
+	QuarantinedObject_CORRUPT QuarantinedObject_State = 0
+	// The object holds removed bytes, and awaits its deletion.
+	QuarantinedObject_RELEASED QuarantinedObject_State = 1
+	// The object does not exist, and must not be deleted if it is restored.
+	QuarantinedObject_MISSING QuarantinedObject_State = 2
+)
+
+// Enum value maps for QuarantinedObject_State.
+var (
+	QuarantinedObject_State_name = map[int32]string{
+		0: "CORRUPT",
+		1: "RELEASED",
+		2: "MISSING",
+	}
+	QuarantinedObject_State_value = map[string]int32{
+		"CORRUPT":  0,
+		"RELEASED": 1,
+		"MISSING":  2,
+	}
+)
+
+func (x QuarantinedObject_State) Enum() *QuarantinedObject_State {
+	p := new(QuarantinedObject_State)
+	*p = x
+	return p
+}
+
+func (x QuarantinedObject_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (QuarantinedObject_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_qcommit_internal_format_proto_enumTypes[0].Descriptor()
+}
+
+func (QuarantinedObject_State) Type() protoreflect.EnumType {
+	return &file_qcommit_internal_format_proto_enumTypes[0]
+}
+
+func (x QuarantinedObject_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use QuarantinedObject_State.Descriptor instead.
+func (QuarantinedObject_State) EnumDescriptor() ([]byte, []int) {
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{7, 0}
+}
+
 // Manifest describes everything that one partition has flushed. It is immutable once built.
 type Manifest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -465,8 +517,10 @@ type Run struct {
 	OldestRemovalTime int64 `protobuf:"varint,9,opt,name=oldest_removal_time,json=oldestRemovalTime,proto3" json:"oldest_removal_time,omitempty"`
 	// This is the oldest run, and some of its objects are marked as holding garbage.
 	IsErasureIncomplete bool `protobuf:"varint,10,opt,name=is_erasure_incomplete,json=isErasureIncomplete,proto3" json:"is_erasure_incomplete,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The objects of the object table to which only damaged extents refer. data_ranges omits them.
+	QuarantinedObjects []*QuarantinedObject `protobuf:"bytes,11,rep,name=quarantined_objects,json=quarantinedObjects,proto3" json:"quarantined_objects,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -569,6 +623,13 @@ func (x *Run) GetIsErasureIncomplete() bool {
 	return false
 }
 
+func (x *Run) GetQuarantinedObjects() []*QuarantinedObject {
+	if x != nil {
+		return x.QuarantinedObjects
+	}
+	return nil
+}
+
 // DedupSection holds the deduplication records of one flush.
 type DedupSection struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -638,6 +699,87 @@ func (x *DedupSection) GetHasOpaqueCommitIds() bool {
 	return false
 }
 
+// QuarantinedObject is a data object that a merge could not read completely. The merge has copied the
+// intact extents. The others still refer to key, so they are readable once the object is restored.
+type QuarantinedObject struct {
+	state protoimpl.MessageState  `protogen:"open.v1"`
+	Key   string                  `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	State QuarantinedObject_State `protobuf:"varint,2,opt,name=state,proto3,enum=qcommit.internal.QuarantinedObject_State" json:"state,omitempty"`
+	// The oldest removal whose bytes may remain in a CORRUPT object. 0 means none.
+	OldestRemovalTime int64 `protobuf:"varint,3,opt,name=oldest_removal_time,json=oldestRemovalTime,proto3" json:"oldest_removal_time,omitempty"`
+	// A copy of a released object in which all bytes outside the damaged extents are zero, or empty.
+	CopyKey string `protobuf:"bytes,4,opt,name=copy_key,json=copyKey,proto3" json:"copy_key,omitempty"`
+	// The total length of the extents in that copy.
+	CopiedBytes   int64 `protobuf:"varint,5,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuarantinedObject) Reset() {
+	*x = QuarantinedObject{}
+	mi := &file_qcommit_internal_format_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuarantinedObject) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuarantinedObject) ProtoMessage() {}
+
+func (x *QuarantinedObject) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_format_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuarantinedObject.ProtoReflect.Descriptor instead.
+func (*QuarantinedObject) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *QuarantinedObject) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *QuarantinedObject) GetState() QuarantinedObject_State {
+	if x != nil {
+		return x.State
+	}
+	return QuarantinedObject_CORRUPT
+}
+
+func (x *QuarantinedObject) GetOldestRemovalTime() int64 {
+	if x != nil {
+		return x.OldestRemovalTime
+	}
+	return 0
+}
+
+func (x *QuarantinedObject) GetCopyKey() string {
+	if x != nil {
+		return x.CopyKey
+	}
+	return ""
+}
+
+func (x *QuarantinedObject) GetCopiedBytes() int64 {
+	if x != nil {
+		return x.CopiedBytes
+	}
+	return 0
+}
+
 // DeleteBatch holds the keys that one edit made unreachable.
 type DeleteBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -651,7 +793,7 @@ type DeleteBatch struct {
 
 func (x *DeleteBatch) Reset() {
 	*x = DeleteBatch{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[7]
+	mi := &file_qcommit_internal_format_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +805,7 @@ func (x *DeleteBatch) String() string {
 func (*DeleteBatch) ProtoMessage() {}
 
 func (x *DeleteBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[7]
+	mi := &file_qcommit_internal_format_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +818,7 @@ func (x *DeleteBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBatch.ProtoReflect.Descriptor instead.
 func (*DeleteBatch) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{7}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeleteBatch) GetLogIndex() uint64 {
@@ -725,7 +867,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[8]
+	mi := &file_qcommit_internal_format_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +879,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[8]
+	mi := &file_qcommit_internal_format_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +892,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{8}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Edit) GetGeneration() uint64 {
@@ -836,7 +978,7 @@ type FlushEdit struct {
 
 func (x *FlushEdit) Reset() {
 	*x = FlushEdit{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[9]
+	mi := &file_qcommit_internal_format_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +990,7 @@ func (x *FlushEdit) String() string {
 func (*FlushEdit) ProtoMessage() {}
 
 func (x *FlushEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[9]
+	mi := &file_qcommit_internal_format_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +1003,7 @@ func (x *FlushEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushEdit.ProtoReflect.Descriptor instead.
 func (*FlushEdit) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{9}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FlushEdit) GetFlushedIndex() uint64 {
@@ -907,7 +1049,7 @@ type CompactionEdit struct {
 
 func (x *CompactionEdit) Reset() {
 	*x = CompactionEdit{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[10]
+	mi := &file_qcommit_internal_format_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1061,7 @@ func (x *CompactionEdit) String() string {
 func (*CompactionEdit) ProtoMessage() {}
 
 func (x *CompactionEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[10]
+	mi := &file_qcommit_internal_format_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1074,7 @@ func (x *CompactionEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionEdit.ProtoReflect.Descriptor instead.
 func (*CompactionEdit) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{10}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CompactionEdit) GetInputs() []*IndexFile {
@@ -1006,7 +1148,7 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\rfilter_offset\x18\x04 \x01(\x03R\ffilterOffset\x12,\n" +
 	"\x12filter_block_count\x18\x05 \x01(\x03R\x10filterBlockCount\x12\x1f\n" +
 	"\ventry_count\x18\x06 \x01(\x03R\n" +
-	"entryCount\"\xd1\x03\n" +
+	"entryCount\"\xa7\x04\n" +
 	"\x03Run\x12/\n" +
 	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x128\n" +
 	"\bsessions\x18\x02 \x01(\v2\x1c.qcommit.internal.IndexTableR\bsessions\x12.\n" +
@@ -1021,12 +1163,23 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\x0erewrite_credit\x18\b \x01(\x03R\rrewriteCredit\x12.\n" +
 	"\x13oldest_removal_time\x18\t \x01(\x03R\x11oldestRemovalTime\x122\n" +
 	"\x15is_erasure_incomplete\x18\n" +
-	" \x01(\bR\x13isErasureIncomplete\"\xd7\x01\n" +
+	" \x01(\bR\x13isErasureIncomplete\x12T\n" +
+	"\x13quarantined_objects\x18\v \x03(\v2#.qcommit.internal.QuarantinedObjectR\x12quarantinedObjects\"\xd7\x01\n" +
 	"\fDedupSection\x12/\n" +
 	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x126\n" +
 	"\arecords\x18\x02 \x01(\v2\x1c.qcommit.internal.IndexTableR\arecords\x12+\n" +
 	"\x12max_commit_id_time\x18\x03 \x01(\x03R\x0fmaxCommitIdTime\x121\n" +
-	"\x15has_opaque_commit_ids\x18\x04 \x01(\bR\x12hasOpaqueCommitIds\"n\n" +
+	"\x15has_opaque_commit_ids\x18\x04 \x01(\bR\x12hasOpaqueCommitIds\"\x85\x02\n" +
+	"\x11QuarantinedObject\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12?\n" +
+	"\x05state\x18\x02 \x01(\x0e2).qcommit.internal.QuarantinedObject.StateR\x05state\x12.\n" +
+	"\x13oldest_removal_time\x18\x03 \x01(\x03R\x11oldestRemovalTime\x12\x19\n" +
+	"\bcopy_key\x18\x04 \x01(\tR\acopyKey\x12!\n" +
+	"\fcopied_bytes\x18\x05 \x01(\x03R\vcopiedBytes\"/\n" +
+	"\x05State\x12\v\n" +
+	"\aCORRUPT\x10\x00\x12\f\n" +
+	"\bRELEASED\x10\x01\x12\v\n" +
+	"\aMISSING\x10\x02\"n\n" +
 	"\vDeleteBatch\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12.\n" +
@@ -1071,44 +1224,49 @@ func file_qcommit_internal_format_proto_rawDescGZIP() []byte {
 	return file_qcommit_internal_format_proto_rawDescData
 }
 
-var file_qcommit_internal_format_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_qcommit_internal_format_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_qcommit_internal_format_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_qcommit_internal_format_proto_goTypes = []any{
-	(*Manifest)(nil),       // 0: qcommit.internal.Manifest
-	(*KeyPosition)(nil),    // 1: qcommit.internal.KeyPosition
-	(*PartitionRange)(nil), // 2: qcommit.internal.PartitionRange
-	(*IndexFile)(nil),      // 3: qcommit.internal.IndexFile
-	(*IndexTable)(nil),     // 4: qcommit.internal.IndexTable
-	(*Run)(nil),            // 5: qcommit.internal.Run
-	(*DedupSection)(nil),   // 6: qcommit.internal.DedupSection
-	(*DeleteBatch)(nil),    // 7: qcommit.internal.DeleteBatch
-	(*Edit)(nil),           // 8: qcommit.internal.Edit
-	(*FlushEdit)(nil),      // 9: qcommit.internal.FlushEdit
-	(*CompactionEdit)(nil), // 10: qcommit.internal.CompactionEdit
+	(QuarantinedObject_State)(0), // 0: qcommit.internal.QuarantinedObject.State
+	(*Manifest)(nil),             // 1: qcommit.internal.Manifest
+	(*KeyPosition)(nil),          // 2: qcommit.internal.KeyPosition
+	(*PartitionRange)(nil),       // 3: qcommit.internal.PartitionRange
+	(*IndexFile)(nil),            // 4: qcommit.internal.IndexFile
+	(*IndexTable)(nil),           // 5: qcommit.internal.IndexTable
+	(*Run)(nil),                  // 6: qcommit.internal.Run
+	(*DedupSection)(nil),         // 7: qcommit.internal.DedupSection
+	(*QuarantinedObject)(nil),    // 8: qcommit.internal.QuarantinedObject
+	(*DeleteBatch)(nil),          // 9: qcommit.internal.DeleteBatch
+	(*Edit)(nil),                 // 10: qcommit.internal.Edit
+	(*FlushEdit)(nil),            // 11: qcommit.internal.FlushEdit
+	(*CompactionEdit)(nil),       // 12: qcommit.internal.CompactionEdit
 }
 var file_qcommit_internal_format_proto_depIdxs = []int32{
-	5,  // 0: qcommit.internal.Manifest.runs:type_name -> qcommit.internal.Run
-	6,  // 1: qcommit.internal.Manifest.dedup_sections:type_name -> qcommit.internal.DedupSection
-	7,  // 2: qcommit.internal.Manifest.delete_list:type_name -> qcommit.internal.DeleteBatch
-	1,  // 3: qcommit.internal.Manifest.fence:type_name -> qcommit.internal.KeyPosition
-	3,  // 4: qcommit.internal.Run.file:type_name -> qcommit.internal.IndexFile
-	4,  // 5: qcommit.internal.Run.sessions:type_name -> qcommit.internal.IndexTable
-	2,  // 6: qcommit.internal.Run.data_ranges:type_name -> qcommit.internal.PartitionRange
-	3,  // 7: qcommit.internal.DedupSection.file:type_name -> qcommit.internal.IndexFile
-	4,  // 8: qcommit.internal.DedupSection.records:type_name -> qcommit.internal.IndexTable
-	1,  // 9: qcommit.internal.Edit.job:type_name -> qcommit.internal.KeyPosition
-	9,  // 10: qcommit.internal.Edit.flush:type_name -> qcommit.internal.FlushEdit
-	10, // 11: qcommit.internal.Edit.compaction:type_name -> qcommit.internal.CompactionEdit
-	3,  // 12: qcommit.internal.Edit.expired_dedup_files:type_name -> qcommit.internal.IndexFile
-	1,  // 13: qcommit.internal.Edit.fence:type_name -> qcommit.internal.KeyPosition
-	5,  // 14: qcommit.internal.FlushEdit.run:type_name -> qcommit.internal.Run
-	6,  // 15: qcommit.internal.FlushEdit.dedup_section:type_name -> qcommit.internal.DedupSection
-	3,  // 16: qcommit.internal.CompactionEdit.inputs:type_name -> qcommit.internal.IndexFile
-	5,  // 17: qcommit.internal.CompactionEdit.output:type_name -> qcommit.internal.Run
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	6,  // 0: qcommit.internal.Manifest.runs:type_name -> qcommit.internal.Run
+	7,  // 1: qcommit.internal.Manifest.dedup_sections:type_name -> qcommit.internal.DedupSection
+	9,  // 2: qcommit.internal.Manifest.delete_list:type_name -> qcommit.internal.DeleteBatch
+	2,  // 3: qcommit.internal.Manifest.fence:type_name -> qcommit.internal.KeyPosition
+	4,  // 4: qcommit.internal.Run.file:type_name -> qcommit.internal.IndexFile
+	5,  // 5: qcommit.internal.Run.sessions:type_name -> qcommit.internal.IndexTable
+	3,  // 6: qcommit.internal.Run.data_ranges:type_name -> qcommit.internal.PartitionRange
+	8,  // 7: qcommit.internal.Run.quarantined_objects:type_name -> qcommit.internal.QuarantinedObject
+	4,  // 8: qcommit.internal.DedupSection.file:type_name -> qcommit.internal.IndexFile
+	5,  // 9: qcommit.internal.DedupSection.records:type_name -> qcommit.internal.IndexTable
+	0,  // 10: qcommit.internal.QuarantinedObject.state:type_name -> qcommit.internal.QuarantinedObject.State
+	2,  // 11: qcommit.internal.Edit.job:type_name -> qcommit.internal.KeyPosition
+	11, // 12: qcommit.internal.Edit.flush:type_name -> qcommit.internal.FlushEdit
+	12, // 13: qcommit.internal.Edit.compaction:type_name -> qcommit.internal.CompactionEdit
+	4,  // 14: qcommit.internal.Edit.expired_dedup_files:type_name -> qcommit.internal.IndexFile
+	2,  // 15: qcommit.internal.Edit.fence:type_name -> qcommit.internal.KeyPosition
+	6,  // 16: qcommit.internal.FlushEdit.run:type_name -> qcommit.internal.Run
+	7,  // 17: qcommit.internal.FlushEdit.dedup_section:type_name -> qcommit.internal.DedupSection
+	4,  // 18: qcommit.internal.CompactionEdit.inputs:type_name -> qcommit.internal.IndexFile
+	6,  // 19: qcommit.internal.CompactionEdit.output:type_name -> qcommit.internal.Run
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_format_proto_init() }
@@ -1121,13 +1279,14 @@ func file_qcommit_internal_format_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_format_proto_rawDesc), len(file_qcommit_internal_format_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   11,
+			NumEnums:      1,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_qcommit_internal_format_proto_goTypes,
 		DependencyIndexes: file_qcommit_internal_format_proto_depIdxs,
+		EnumInfos:         file_qcommit_internal_format_proto_enumTypes,
 		MessageInfos:      file_qcommit_internal_format_proto_msgTypes,
 	}.Build()
 	File_qcommit_internal_format_proto = out.File
