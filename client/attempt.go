@@ -13,6 +13,8 @@ type attempt struct {
 	id        uint64
 	stream    *stream
 	startTime time.Time
+	// precedingCommitIDs orders a write after the earlier calls of its queue.
+	precedingCommitIDs []string
 	// isSent is false while the attempt waits in its stream and cannot have reached the node.
 	isSent bool
 	// tally holds the ReplicaAcks that named this attempt. Storing it here bounds the unmatched state.

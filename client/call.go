@@ -19,7 +19,7 @@ const (
 	// callWaiting has no attempt in flight.
 	callWaiting callState = iota
 	callInFlight
-	// callSucceeded has its response, and waits for calls to its session that may have lower versions.
+	// callSucceeded has its response, and waits for the earlier calls to its session.
 	callSucceeded
 	callCompleted
 )
@@ -63,6 +63,10 @@ func (call *call) setSession(sessionID string, class streamClass) {
 }
 
 func (call *call) isWrite() bool { return call.request.Commit != nil || call.request.Delete != nil }
+
+func (call *call) getCommitID() string {
+	return cmp.Or(call.request.Commit.GetCommitId(), call.request.Delete.GetCommitId())
+}
 
 // execute submits call and waits for its result.
 func (c *Client) execute(ctx context.Context, call *call) (*pb.Response, error) {
@@ -134,7 +138,7 @@ func (c *Client) abortLocked(call *call, cause error) {
 			lastError = newUnavailableError("no response from %s", call.attempt.stream.address)
 		}
 	case callSucceeded:
-		// Reporting the version now could break the version order of completions.
+		// Reporting the success now would break the order of completions.
 		call.isOutcomeUnknown = true
 	case callWaiting:
 		if target := c.findPartitionLocked(call.hash); target.leader == "" {

@@ -93,12 +93,8 @@ func (call *call) newInterruptionError(cause error, lastError *Error) error {
 }
 
 func (call *call) newOutcomeUnknownError(reason string) *Error {
-	commitID := call.request.Commit.GetCommitId()
-	if call.request.Delete != nil {
-		commitID = call.request.Delete.CommitId
-	}
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-		"the change may have taken effect; retry with commit_id %q: %s", commitID, reason)
+		"the change may have taken effect; retry with commit_id %q: %s", call.getCommitID(), reason)
 }
 
 // isConclusive reports whether details proves that no attempt of the write has taken effect and

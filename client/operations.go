@@ -44,8 +44,8 @@ func (c *Client) Commit(ctx context.Context, request *CommitRequest) (*CommitRes
 }
 
 // CommitAsync starts a commit and calls callback exactly once with its result. It blocks only while
-// the client is at MaxInFlightCount or MaxInFlightBytes. Commits to one session get versions in call
-// order unless one of them is rejected or retried, and always complete in version order.
+// the client is at MaxInFlightCount or MaxInFlightBytes. Writes to one session take effect and
+// succeed in call order.
 //
 // All callbacks run on one goroutine and must not block. Only for a commit that is refused before
 // it is queued does callback run before CommitAsync returns. A deadline or cancellation of ctx takes

@@ -1,12 +1,11 @@
 package client
 
 import (
-	"cmp"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/backend"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -19,15 +18,14 @@ const (
 	minAttemptDuration = 50 * time.Millisecond
 )
 
-// queue holds the incomplete writes to one session in submission order, or a single read.
-// It completes writes in version order, by these invariants:
+// queue holds the incomplete writes to one session in call order, or a single read. The writes take
+// effect and succeed in that order, by these invariants:
 //
-//  1. All attempts in flight are on one stream, in queue order. A node evaluates a stream in order,
-//     so without retries the queue order is the version order.
-//  2. From the first retry on, the queue is recovering. It completes no success, and sends only when
-//     no attempt is in flight, and then only calls that were attempted before.
-//  3. Recovery ends when no attempt is in flight and no outcome is unknown. The successes then
-//     complete sorted by version. Every other call can only get a higher version.
+//  1. An attempt names the incomplete writes before it, and a leader that has not accepted them
+//     refuses it with OUT_OF_ORDER.
+//  2. All attempts in flight are on one stream, in queue order, so that refusal is rare.
+//  3. After a refusal the queue is recovering: it sends nothing until no attempt is in flight. It
+//     then starts again from its first call.
 type queue struct {
 	calls []*call
 	// initialCalls saves an allocation for a session with one write.
@@ -38,6 +36,9 @@ type queue struct {
 	// stream carries the attempts in flight.
 	stream       *stream
 	isRecovering bool
+	// window bounds inFlightCount, unless it is 0. It restarts at 1 after a refusal and grows with each
+	// success, so that a long queue is not resent whole for every refusal.
+	window int
 	// retryTime is the earliest time of the next send, and lastError the reason.
 	retryTime time.Time
 	lastError *Error
@@ -68,30 +69,33 @@ func (c *Client) enqueueLocked(call *call) {
 
 // advanceLocked completes and sends whatever the invariants allow.
 func (c *Client) advanceLocked(q *queue) {
+	for len(q.calls) > 0 && q.calls[0].state == callSucceeded {
+		c.dequeueLocked(q, 0)
+	}
 	if q.isRecovering {
 		if q.inFlightCount > 0 {
 			return
 		}
-		q.sendIndex = 0
-		if !slices.ContainsFunc(q.calls, func(call *call) bool { return call.state == callWaiting && call.isOutcomeUnknown }) {
-			q.isRecovering = false
-			// Successes move to the front in version order. The others keep their order.
-			slices.SortStableFunc(q.calls, func(a, b *call) int { return cmp.Compare(a.getSortKey(), b.getSortKey()) })
-		}
-	}
-	for !q.isRecovering && len(q.calls) > 0 && q.calls[0].state == callSucceeded {
-		c.dequeueLocked(q, 0)
+		q.sendIndex, q.isRecovering = 0, false
 	}
 	if q.sendIndex < len(q.calls) && !q.isDelayed && !q.isParked && !c.isClosed {
 		c.sendLocked(q)
 	}
 }
 
-func (call *call) getSortKey() uint64 {
-	if call.state == callSucceeded {
-		return call.response.Commit.GetVersion()
+// getPrecedingCommitIDs returns the commit IDs whose acceptance proves that of q.calls[:index], or false
+// if they exceed the limit. A caller's ID may be a replay, which proves nothing about earlier calls.
+func (q *queue) getPrecedingCommitIDs(index int) (commitIDs []string, ok bool) {
+	for _, call := range slices.Backward(q.calls[:index]) {
+		if len(commitIDs) == backend.MaxPrecedingCommitIDCount {
+			return nil, false
+		}
+		commitIDs = append(commitIDs, call.getCommitID())
+		if !call.hasCallerCommitID {
+			break
+		}
 	}
-	return math.MaxUint64
+	return commitIDs, true
 }
 
 // dequeueLocked removes and completes q.calls[index].
@@ -131,7 +135,11 @@ func (c *Client) sendLocked(q *queue) {
 		if call.state != callWaiting {
 			continue
 		}
-		if q.isRecovering && call.attemptCount == 0 {
+		if q.window > 0 && q.inFlightCount >= q.window {
+			return
+		}
+		precedingCommitIDs, ok := q.getPrecedingCommitIDs(q.sendIndex)
+		if !ok {
 			return
 		}
 		s := c.getStreamLocked(target.leader, call.class, now)
@@ -145,6 +153,7 @@ func (c *Client) sendLocked(q *queue) {
 		q.stream = s
 		q.inFlightCount++
 		c.startAttemptLocked(call, s, now)
+		call.attempt.precedingCommitIDs = precedingCommitIDs
 		if call.class == smallWrites {
 			c.subscribeLocked(target, now)
 		}
@@ -161,15 +170,27 @@ func (c *Client) handleResponseLocked(call *call, response *pb.Response) {
 	details := response.Error
 	if details == nil {
 		call.state, call.response, call.queue.lastError = callSucceeded, response, nil
+		if call.queue.window > 0 {
+			call.queue.window++
+		}
 		c.advanceLocked(call.queue)
 		return
 	}
 	if details.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && call.isWrite() {
 		call.markOutcomeUnknown(c.options.Timeout)
 	}
+	if details.Code == pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER && hasCode(call.queue.lastError, pb.ErrorCode_ERROR_CODE_BUFFER_FULL) {
+		details = call.queue.lastError
+	}
+	if details.Code == pb.ErrorCode_ERROR_CODE_BUFFER_FULL {
+		call.queue.lastError = details
+	}
 	switch {
 	case details.IsExpired:
 		c.failLocked(call, newRequestError(details))
+	case details.Code == pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER:
+		call.queue.startRecovery()
+		c.advanceLocked(call.queue)
 	case isLeaderError(details):
 		c.applyRouteLocked(details.Route)
 		c.suspectLeaderLocked(c.findPartitionLocked(call.hash), call.attempt.stream.address, details)
@@ -192,13 +213,16 @@ func (call *call) markOutcomeUnknown(timeout time.Duration) {
 	call.isOutcomeUnknown = true
 }
 
+func (q *queue) startRecovery() { q.isRecovering, q.window = true, 1 }
+
 // retryLocked schedules another attempt of call, whose last attempt has ended with reason.
 func (c *Client) retryLocked(call *call, reason *Error) {
 	q := call.queue
 	if retryTime := time.Now().Add(getRetryDelay(reason, call.attemptCount)); retryTime.After(q.retryTime) {
 		q.retryTime = retryTime
 	}
-	call.lastError, q.lastError, q.isRecovering = reason, reason, true
+	call.lastError, q.lastError = reason, reason
+	q.startRecovery()
 	if reason.Code == pb.ErrorCode_ERROR_CODE_BUFFER_FULL && !call.isOutcomeUnknown && call.deadline.Sub(q.retryTime) < minAttemptDuration {
 		c.failLocked(call, newRequestError(reason))
 		return
@@ -218,7 +242,7 @@ func getRetryDelay(reason *Error, attemptCount int) time.Duration {
 	return delay + rand.N(delay/4)
 }
 
-// failLocked completes call, which has no attempt in flight. An error has no version to wait for.
+// failLocked completes call, which has no attempt in flight. An error does not wait for earlier calls.
 func (c *Client) failLocked(call *call, err error) {
 	q := call.queue
 	call.response, call.err = nil, err

@@ -188,9 +188,9 @@ func TestDirectAck(t *testing.T) {
 	}
 }
 
-// TestVersionOrderUnderRandomFaults checks that pipelined commits are applied exactly once and
-// complete in version order, while attempts fail before and after they take effect.
-func TestVersionOrderUnderRandomFaults(t *testing.T) {
+// TestCallOrderUnderRandomFaults checks that pipelined commits are applied exactly once and complete,
+// both in call order, while attempts fail before and after they take effect.
+func TestCallOrderUnderRandomFaults(t *testing.T) {
 	const sessionCount, commitCount = 40, 6000
 	cluster, c := startClient(t, 2, Options{MaxInFlightCount: 300})
 	interceptCommits(cluster, func(_ int64, _ *pb.Request, execute func() *pb.Response) *pb.Response {
@@ -207,7 +207,7 @@ func TestVersionOrderUnderRandomFaults(t *testing.T) {
 		}
 		return execute()
 	})
-	completed := map[string][]string{}
+	called, completed := map[string][]string{}, map[string][]string{}
 	var callbacks sync.WaitGroup
 	for index, message := range generateNumbers(commitCount) {
 		sessionID := fmt.Sprint(rand.N(1 + rand.N(sessionCount)))
@@ -215,8 +215,13 @@ func TestVersionOrderUnderRandomFaults(t *testing.T) {
 			message = generateLargeMessage(message)
 			cluster.SetPartitionCount(2 + index/1000)
 		}
+		called[sessionID] = append(called[sessionID], message)
+		request := newCommit(sessionID, message)
+		if index%3 > 0 {
+			request.CommitId = fmt.Sprint(index)
+		}
 		callbacks.Add(1)
-		c.CommitAsync(t.Context(), newCommit(sessionID, message), func(response *CommitResponse, err error) {
+		c.CommitAsync(t.Context(), request, func(response *CommitResponse, err error) {
 			defer callbacks.Done()
 			if err != nil || response.FirstIndex != uint64(len(completed[sessionID])) {
 				t.Errorf("completion %d of session %s is %v, %v", len(completed[sessionID]), sessionID, response, err)
@@ -226,6 +231,9 @@ func TestVersionOrderUnderRandomFaults(t *testing.T) {
 	}
 	callbacks.Wait()
 	for sessionID, expected := range completed {
+		if !slices.Equal(called[sessionID], expected) {
+			t.Errorf("the completions of session %s are not in call order", sessionID)
+		}
 		if !slices.Equal(readMessages(t, c, &ReadRequest{SessionId: sessionID}), expected) {
 			t.Errorf("session %s differs from its completions", sessionID)
 		}

@@ -183,6 +183,7 @@ func (c *Client) fillBatch(s *stream, batch *pb.RequestBatch) bool {
 		**request = pb.Request{
 			Id: call.attempt.id, Commit: call.request.Commit, Delete: call.request.Delete, Read: call.request.Read,
 			Stat: call.request.Stat, ListPartition: call.request.ListPartition, FlushPartition: call.request.FlushPartition,
+			PrecedingCommitIds: call.attempt.precedingCommitIDs,
 		}
 	}
 	if s.unsentIDs = slices.Delete(s.unsentIDs, 0, takenCount); len(s.unsentIDs) > 0 {

@@ -54,4 +54,7 @@ type Write struct {
 	Fingerprint uint64
 	// CommitIDTime is the creation time in an SDK-generated commit ID, and 0 for any other ID.
 	CommitIDTime int64
+
+	// Predecessors are the writes that the leader must have accepted before this one.
+	Predecessors []Predecessor
 }

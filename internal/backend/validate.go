@@ -19,6 +19,8 @@ const (
 	MaxCommitSize       = payload.MaxSize
 	MaxWaitMilliseconds = 60_000
 	MaxListLimit        = 10_000
+	// MaxPrecedingCommitIDCount bounds Request.preceding_commit_ids.
+	MaxPrecedingCommitIDCount = 16
 )
 
 const (

@@ -32,6 +32,8 @@ type result struct {
 func (s *state) execute(request *pb.Request, sessionID string, route *pb.Route) *pb.Response {
 	current := s.sessions[sessionID]
 	switch {
+	case !s.hasAcceptedPredecessors(sessionID, request.PrecedingCommitIds):
+		return &pb.Response{Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER}}
 	case request.Commit != nil:
 		return s.executeWrite(backend.PrepareCommit(request.Commit))
 	case request.Delete != nil:
@@ -47,6 +49,12 @@ func (s *state) execute(request *pb.Request, sessionID string, route *pb.Route) 
 	default:
 		return &pb.Response{Stat: &pb.StatResponse{Version: current.version, FirstIndex: current.firstIndex, NextIndex: uint64(len(current.messages))}}
 	}
+}
+
+func (s *state) hasAcceptedPredecessors(sessionID string, commitIDs []string) bool {
+	write := backend.Write{SessionID: sessionID}
+	return write.SetPredecessors(commitIDs) == nil && !slices.ContainsFunc(write.Predecessors,
+		func(predecessor backend.Predecessor) bool { return s.results[predecessor.DedupKey].response == nil })
 }
 
 func (s *state) executeWrite(write backend.Write, err *pb.Error) *pb.Response {

@@ -171,6 +171,9 @@ func (w *writer) evaluate(write queuedWrite, now int64, quorumFill float64, r *r
 	if write.SessionHash > w.lastHash {
 		return w.refuse(write, m.newNotLeaderError(write.SessionHash))
 	}
+	if !w.hasAcceptedPredecessors(write) {
+		return w.refuse(write, errOutOfOrder)
+	}
 	if write.HasCommitID && !w.checkCommitID(write) {
 		return false
 	}

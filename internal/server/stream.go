@@ -153,7 +153,11 @@ func (s *stream) processRequest(data []byte, principal *security.Principal, star
 	switch {
 	case err != nil:
 	case request.Commit != nil || request.Delete != nil:
-		if write, err = prepareWrite(principal, request.Commit, request.Delete, startTime); err == nil {
+		write, err = prepareWrite(principal, request.Commit, request.Delete, startTime)
+		if err == nil {
+			err = write.SetPredecessors(request.PrecedingCommitIds)
+		}
+		if err == nil {
 			return write, true
 		}
 	default:

@@ -15,11 +15,12 @@ import (
 
 // Field numbers of sessions.proto.
 const (
-	batchRequestsField  protowire.Number = 1
-	batchClientIDField  protowire.Number = 2
-	requestIDField      protowire.Number = 1
-	requestCommitField  protowire.Number = 2
-	commitMessagesField protowire.Number = 2
+	batchRequestsField    protowire.Number = 1
+	batchClientIDField    protowire.Number = 2
+	requestIDField        protowire.Number = 1
+	requestCommitField    protowire.Number = 2
+	requestPrecedingField protowire.Number = 8
+	commitMessagesField   protowire.Number = 2
 )
 
 // wireField is one field of an encoded message.
@@ -106,6 +107,9 @@ func decodeRequest(data []byte, request *pb.Request) *pb.Error {
 		}
 		if messageCount > backend.MaxMessageCount {
 			return newMessageCountError(messageCount)
+		}
+		if err := backend.ValidatePredecessorCount(countFields(data, requestPrecedingField)); err != nil {
+			return err
 		}
 	}
 	if err := request.UnmarshalVTUnsafe(data); err != nil {

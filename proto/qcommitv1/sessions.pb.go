@@ -42,6 +42,8 @@ const (
 	ErrorCode_ERROR_CODE_NOT_LEADER ErrorCode = 12
 	// Only on reads. The messages are damaged or missing in the bucket, so a retry does not help.
 	ErrorCode_ERROR_CODE_DATA_LOSS ErrorCode = 13
+	// Only on Stream. The request had no effect; send it again when its preceding writes have completed.
+	ErrorCode_ERROR_CODE_OUT_OF_ORDER ErrorCode = 14
 )
 
 // Enum value maps for ErrorCode.
@@ -61,6 +63,7 @@ var (
 		11: "ERROR_CODE_OUTCOME_UNKNOWN",
 		12: "ERROR_CODE_NOT_LEADER",
 		13: "ERROR_CODE_DATA_LOSS",
+		14: "ERROR_CODE_OUT_OF_ORDER",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":       0,
@@ -77,6 +80,7 @@ var (
 		"ERROR_CODE_OUTCOME_UNKNOWN":   11,
 		"ERROR_CODE_NOT_LEADER":        12,
 		"ERROR_CODE_DATA_LOSS":         13,
+		"ERROR_CODE_OUT_OF_ORDER":      14,
 	}
 )
 
@@ -1184,8 +1188,11 @@ type Request struct {
 	Stat           *StatRequest           `protobuf:"bytes,5,opt,name=stat,proto3" json:"stat,omitempty"`
 	ListPartition  *ListPartitionRequest  `protobuf:"bytes,6,opt,name=list_partition,json=listPartition,proto3" json:"list_partition,omitempty"`
 	FlushPartition *FlushPartitionRequest `protobuf:"bytes,7,opt,name=flush_partition,json=flushPartition,proto3" json:"flush_partition,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a commit or delete: at most 16 commit IDs of earlier writes to the same session that are still
+	// in flight. Unless the leader has recently accepted them all, it answers OUT_OF_ORDER.
+	PrecedingCommitIds []string `protobuf:"bytes,8,rep,name=preceding_commit_ids,json=precedingCommitIds,proto3" json:"preceding_commit_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -1263,6 +1270,13 @@ func (x *Request) GetListPartition() *ListPartitionRequest {
 func (x *Request) GetFlushPartition() *FlushPartitionRequest {
 	if x != nil {
 		return x.FlushPartition
+	}
+	return nil
+}
+
+func (x *Request) GetPrecedingCommitIds() []string {
+	if x != nil {
+		return x.PrecedingCommitIds
 	}
 	return nil
 }
@@ -1905,7 +1919,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\"5\n" +
 	"\x16FlushPartitionResponse\x12\x1b\n" +
-	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\xee\x02\n" +
+	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\xa0\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06commit\x18\x02 \x01(\v2\x19.qcommit.v1.CommitRequestR\x06commit\x121\n" +
@@ -1913,7 +1927,8 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x04read\x18\x04 \x01(\v2\x17.qcommit.v1.ReadRequestR\x04read\x12+\n" +
 	"\x04stat\x18\x05 \x01(\v2\x17.qcommit.v1.StatRequestR\x04stat\x12G\n" +
 	"\x0elist_partition\x18\x06 \x01(\v2 .qcommit.v1.ListPartitionRequestR\rlistPartition\x12J\n" +
-	"\x0fflush_partition\x18\a \x01(\v2!.qcommit.v1.FlushPartitionRequestR\x0eflushPartition\"\\\n" +
+	"\x0fflush_partition\x18\a \x01(\v2!.qcommit.v1.FlushPartitionRequestR\x0eflushPartition\x120\n" +
+	"\x14preceding_commit_ids\x18\b \x03(\tR\x12precedingCommitIds\"\\\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.qcommit.v1.RequestR\brequests\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\x06R\bclientId\"\x9e\x03\n" +
@@ -1954,7 +1969,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12%\n" +
 	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress\"3\n" +
 	"\x06Routes\x12)\n" +
-	"\x06routes\x18\x01 \x03(\v2\x11.qcommit.v1.RouteR\x06routes*\xaf\x03\n" +
+	"\x06routes\x18\x01 \x03(\v2\x11.qcommit.v1.RouteR\x06routes*\xcc\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x18\n" +
@@ -1970,7 +1985,8 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x12\x1e\n" +
 	"\x1aERROR_CODE_OUTCOME_UNKNOWN\x10\v\x12\x19\n" +
 	"\x15ERROR_CODE_NOT_LEADER\x10\f\x12\x18\n" +
-	"\x14ERROR_CODE_DATA_LOSS\x10\r2\xfd\x03\n" +
+	"\x14ERROR_CODE_DATA_LOSS\x10\r\x12\x1b\n" +
+	"\x17ERROR_CODE_OUT_OF_ORDER\x10\x0e2\xfd\x03\n" +
 	"\bSessions\x12A\n" +
 	"\x06Stream\x12\x18.qcommit.v1.RequestBatch\x1a\x19.qcommit.v1.ResponseBatch(\x010\x01\x12?\n" +
 	"\x06Commit\x12\x19.qcommit.v1.CommitRequest\x1a\x1a.qcommit.v1.CommitResponse\x12?\n" +

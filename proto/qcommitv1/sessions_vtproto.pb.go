@@ -420,6 +420,11 @@ func (m *Request) CloneVT() *Request {
 	r.Stat = m.Stat.CloneVT()
 	r.ListPartition = m.ListPartition.CloneVT()
 	r.FlushPartition = m.FlushPartition.CloneVT()
+	if rhs := m.PrecedingCommitIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PrecedingCommitIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1566,6 +1571,15 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PrecedingCommitIds) > 0 {
+		for iNdEx := len(m.PrecedingCommitIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PrecedingCommitIds[iNdEx])
+			copy(dAtA[i:], m.PrecedingCommitIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PrecedingCommitIds[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
 	if m.FlushPartition != nil {
 		size, err := m.FlushPartition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2529,6 +2543,12 @@ func (m *Request) SizeVT() (n int) {
 	if m.FlushPartition != nil {
 		l = m.FlushPartition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.PrecedingCommitIds) > 0 {
+		for _, s := range m.PrecedingCommitIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5114,6 +5134,38 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			if err := m.FlushPartition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrecedingCommitIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrecedingCommitIds = append(m.PrecedingCommitIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -8733,6 +8785,42 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.FlushPartition.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrecedingCommitIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.PrecedingCommitIds = append(m.PrecedingCommitIds, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
