@@ -61,8 +61,11 @@ func TestBufferIsKeptUntilManifestIsPublished(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
 		s.store.intercept = func(call storeCall) storeOutcome { return storeOutcome{isFailure: call.isPut(format.ManifestPrefix)} }
 		s.commitToAllSessions()
-		if s.flushSessions("", 1) == nil {
-			s.fail("a flush succeeded although no manifest was stored")
+		// The first failed PUT ends the first flush, so only a later one can see a false publication.
+		for range 3 {
+			if s.flushSessions("", 1) == nil {
+				s.fail("a flush succeeded although no manifest was stored")
+			}
 		}
 		s.loseAllPower()
 		// The commits are readable only if they are still in the log.
@@ -79,7 +82,9 @@ func TestReadSurvivesCollectionOfItsObjects(t *testing.T) {
 	runScenario(t, useShortErasure, func(s *scenario) {
 		const getDelay = 20 * time.Second
 		s.commitToAllSessions()
+		lastIndex := s.a.getReplica(0).GetStatus().LastIndex
 		s.requireFlush()
+		s.waitForSyncedCheckpoints(lastIndex) // A restarted leader would otherwise serve the read from its log.
 		s.loseAllPower()
 		for _, m := range s.machines {
 			if err := m.disk.Remove("cache"); err != nil {
