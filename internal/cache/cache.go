@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -72,6 +73,7 @@ type Cache struct {
 	maintenanceSignal sched.Signal
 	fetchSemaphore    *sched.Semaphore
 	hedging           *hedgePolicy
+	maxAge            atomic.Int64 // a time.Duration
 
 	mutex          sync.Mutex // guards the fields below, and every object, segment and fetch
 	objects        map[string]*object
@@ -114,6 +116,7 @@ func New(options Options) (*Cache, error) {
 		}
 		c.slots.capacity = int(options.DiskSize / segmentSize)
 	}
+	c.maxAge.Store(int64(options.MaxAge))
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.tasks.Go(c.runMaintenance)
 	return c, nil

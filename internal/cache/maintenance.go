@@ -58,14 +58,22 @@ func (c *Cache) runMaintenance() error {
 	return m.removeFiles()
 }
 
+// SetMaxAge replaces Options.MaxAge, also for the bytes that are already cached.
+func (c *Cache) SetMaxAge(maxAge time.Duration) {
+	c.maxAge.Store(int64(maxAge))
+	c.maintenanceSignal.Notify()
+}
+
+func (c *Cache) getMaxAge() time.Duration { return time.Duration(c.maxAge.Load()) }
+
 // getExpiryAge leaves a quarter of MaxAge for the erasure on disk.
-func (m *maintainer) getExpiryAge() time.Duration { return m.options.MaxAge - m.options.MaxAge/4 }
+func (m *maintainer) getExpiryAge() time.Duration { return m.getMaxAge() - m.getMaxAge()/4 }
 
 func (m *maintainer) getEraseDelay() time.Duration {
-	if m.options.MaxAge == 0 {
+	if m.getMaxAge() == 0 {
 		return maxEraseDelay
 	}
-	return min(m.options.MaxAge/16, maxEraseDelay)
+	return min(m.getMaxAge()/16, maxEraseDelay)
 }
 
 func (m *maintainer) getIdleTimeout() time.Duration {
@@ -73,7 +81,7 @@ func (m *maintainer) getIdleTimeout() time.Duration {
 	defer m.mutex.Unlock()
 	now := m.options.Runtime.Elapsed()
 	var deadlines []time.Duration
-	if len(m.segments) > 0 && m.options.MaxAge > 0 {
+	if len(m.segments) > 0 && m.getMaxAge() > 0 {
 		deadlines = append(deadlines, m.segments[0].creationTime+m.getExpiryAge())
 	}
 	if len(m.slots.stale) > 0 {
@@ -89,7 +97,7 @@ func (m *maintainer) getIdleTimeout() time.Duration {
 }
 
 func (m *maintainer) expireSegments() {
-	for isExpired := m.options.MaxAge > 0; isExpired; {
+	for isExpired := m.getMaxAge() > 0; isExpired; {
 		m.mutex.Lock()
 		isExpired = len(m.segments) > 0 && m.options.Runtime.Elapsed()-m.segments[0].creationTime >= m.getExpiryAge()
 		if isExpired {

@@ -46,6 +46,12 @@ func (s *adminServer) Decommission(ctx context.Context, request *pb.Decommission
 	return s.agent.Decommission(ctx, request)
 }
 
+func (s *adminServer) ChangeSettings(
+	ctx context.Context, request *pb.ChangeSettingsRequest,
+) (*pb.ClusterSettings, error) {
+	return s.agent.ChangeSettings(ctx, request)
+}
+
 func (s *adminServer) Split(ctx context.Context, request *pb.SplitRequest) (*pb.SplitResponse, error) {
 	return s.agent.Split(ctx, request)
 }
@@ -109,7 +115,8 @@ func (a *Agent) GetStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 func (a *Agent) buildStatus(clusterMap *clustermap.Map, observed *observations) *pb.ClusterStatus {
 	return status.BuildStatus(status.Input{
 		ClusterID: a.clusterID.Load(), Map: clusterMap, Observations: observed,
-		FlushInterval: a.options.FlushInterval, EraseDeadline: a.options.EraseDeadline,
+		FlushInterval: a.options.FlushInterval, EraseDeadline: a.options.Settings.Get().EraseDeadline,
+		Settings: a.options.Settings.GetRecord(),
 	})
 }
 

@@ -18,6 +18,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/qcommit/qcommit/internal/clustersettings"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/controllerpb"
 	"github.com/qcommit/qcommit/internal/disk"
@@ -26,6 +27,7 @@ import (
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/sched"
 	"github.com/qcommit/qcommit/internal/transport"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 const (
@@ -64,8 +66,15 @@ type AgentOptions struct {
 	DeadNodeTimeout time.Duration
 	// SplitSize is the number of stored bytes above which a partition splits.
 	SplitSize int64
-	// FlushInterval and EraseDeadline decide when the status reports a delay as a problem.
-	FlushInterval, EraseDeadline time.Duration
+	// FlushInterval decides when the status reports a delay as a problem.
+	FlushInterval time.Duration
+
+	// Settings apply on this node. The agent's task changes them through ApplySettings.
+	Settings      *clustersettings.Current
+	ApplySettings func(*pb.ClusterSettings)
+	SettingFlags  *controllerpb.SettingFlags
+	// GuardedStore is Store, but fails unless the bucket belongs to the node's cluster.
+	GuardedStore objstore.Store
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -90,6 +99,11 @@ type Agent struct {
 	// plannedMap passes the initial map from the joining task to the agent's task.
 	plannedMap atomic.Pointer[clustermap.Map]
 
+	// settingsSignal wakes the task that copies the cluster's settings to the bucket.
+	settingsSignal sched.Signal
+	bucketSettings atomic.Pointer[bucketSettings]
+	confirmation   atomic.Pointer[settingsConfirmation]
+
 	// The fields below belong to the agent's task.
 	reporter reporter
 	local    localState
@@ -109,6 +123,7 @@ func NewAgent(options AgentOptions) (*Agent, error) {
 	a := &Agent{
 		options: options, nodeID: options.Host.NodeID(), metrics: newMetrics(options.Registerer),
 		signal: runtime.NewSignal(), saveSignal: runtime.NewSignal(), joinSignal: runtime.NewSignal(),
+		settingsSignal: runtime.NewSignal(),
 	}
 	a.endpoint = newEndpoint(a)
 	a.clusterID.Store(options.Host.ClusterID())
@@ -122,7 +137,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tasks := sched.NewGroup(a.options.Runtime, 0)
-	for _, task := range []func(context.Context) error{a.runMembership, a.runMapWriter} {
+	for _, task := range []func(context.Context) error{a.runMembership, a.runMapWriter, a.runSettingsUploader} {
 		tasks.Go(func() error {
 			err := task(ctx)
 			if err != nil {
@@ -184,6 +199,7 @@ func (a *Agent) getTimeUntilStep() time.Duration {
 
 func (a *Agent) takeStep(ctx context.Context) {
 	a.lastStep = a.options.Runtime.Elapsed()
+	a.followSettings()
 	if a.exchangeWithGroups(ctx) != nil || a.clusterID.Load() == 0 {
 		return
 	}

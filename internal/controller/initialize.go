@@ -35,7 +35,8 @@ const (
 // initialNode is a node that answered init's probe.
 type initialNode struct {
 	*clustermap.Node
-	clusterID uint64
+	clusterID  uint64
+	flagValues *pb.ClusterSettings
 }
 
 // initialization is one call of Initialize.
@@ -145,6 +146,7 @@ func (i *initialization) probeNodes(ctx context.Context) error {
 	err := runConcurrently(i.agent.options.Runtime, initConcurrency, len(addresses), func(index int) error {
 		response, err := i.callNode(ctx, addresses[index], newProbe(0, ""))
 		i.nodes[index] = initialNode{Node: response.GetReport().GetNode(), clusterID: response.GetClusterId()}
+		i.nodes[index].flagValues = response.GetReport().GetSettingFlags().GetValues()
 		return err
 	})
 	if err != nil {
@@ -204,6 +206,9 @@ func (i *initialization) commitPlan(ctx context.Context, previous bucket.Cluster
 		nodes = append(nodes, node.Node)
 	}
 	plan := &bootstrapPlan{clusterMap: clustermap.NewInitialMap(nodes, manifests)}
+	if err := i.addSettings(ctx, plan.clusterMap); err != nil {
+		return nil, marker, err
+	}
 	for _, manifest := range manifests {
 		plan.manifests = append(plan.manifests, format.EncodeManifest(manifest))
 	}

@@ -117,6 +117,7 @@ func (l *leader) takeStep() {
 	l.observations.followReports(draft)
 	l.observations.smoothRates(&draft.Map, elapsed)
 	l.updateHints()
+	l.reconcileSettings(draft)
 	l.serveRequests(draft, now)
 	l.planMoves(draft, now)
 	l.agent.metrics.setLeader(l)

@@ -45,6 +45,7 @@ func (a *Agent) newReportMessage() *message {
 		Node: a.describeNode(), Groups: a.local.groups, BufferFill: a.local.bufferFill,
 		MapEpoch: clusterMap.Epoch, MapVersion: clusterMap.Version,
 		HintEpoch: a.reporter.hintEpoch, HintVersion: a.reporter.hintVersion, Challenge: a.reporter.challenge,
+		SettingFlags: a.options.SettingFlags, Settings: a.options.Settings.GetRecord(),
 	}}}
 }
 

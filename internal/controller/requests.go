@@ -24,11 +24,17 @@ type pendingRequest struct {
 	expiration time.Duration
 }
 
+func (a *Agent) newNotLeaderResponse() *message {
+	return newErrorResponse(codes.Unavailable, "node %s does not lead the controller", a.options.Address)
+}
+
 func (a *Agent) handleLeaderRequest(request *message) {
 	l, now := a.leader, a.options.Runtime.Elapsed()
 	switch {
 	case l == nil:
-		a.endpoint.respond(request, newErrorResponse(codes.Unavailable, "node %s does not lead the controller", a.options.Address))
+		a.endpoint.respond(request, a.newNotLeaderResponse())
+	case request.GetGetSettings() != nil:
+		a.options.Host.Post(func() { l.machine.serveSettings(request) })
 	case request.GetGetStatus() != nil:
 		a.endpoint.respond(request, l.serveStatus(now))
 	case len(l.requests) < maxPendingRequestCount:
@@ -44,6 +50,8 @@ func (l *leader) serveRequests(draft *clustermap.Draft, now time.Duration) {
 		switch content := request.Content.(type) {
 		case *controllerpb.ControlMessage_Decommission:
 			response = l.serveDecommission(draft, content.Decommission.GetNode())
+		case *controllerpb.ControlMessage_ChangeSettings:
+			response = l.serveSettingsChange(draft, content.ChangeSettings)
 		case *controllerpb.ControlMessage_Split:
 			response = l.serveSplit(draft, content.Split)
 		case *controllerpb.ControlMessage_RecordLoss:

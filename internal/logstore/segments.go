@@ -106,6 +106,14 @@ func (s *Store) recordLocations(records []wal.Record) {
 // left for the I/O.
 func (s *Store) getEraseDelay() time.Duration { return s.options.EraseInterval / 4 }
 
+// SetEraseInterval replaces Options.EraseInterval, also for entries that are already discarded.
+func (s *Store) SetEraseInterval(interval time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.options.EraseInterval = interval
+	s.log.SetEraseDelay(s.getEraseDelay())
+}
+
 func (s *Store) isErasureDue(usage *segmentUsage, now time.Duration) bool {
 	return usage.hasGarbage && now-usage.garbageTime >= s.getEraseDelay()
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/qcommit/qcommit/internal/clustersettings"
 	"github.com/qcommit/qcommit/internal/disk"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/sched"
@@ -33,15 +34,16 @@ type Config struct {
 
 // Settings are a node's sizes and intervals. Start from GetDefaultSettings.
 type Settings struct {
+	// Values is the node's proposal for the cluster's first settings. It has no effect once those exist.
+	clustersettings.Values
+	// ExplicitFlagNames lists the settings in Values that the operator gave.
+	ExplicitFlagNames []string
+
 	// BufferLimit bounds the unflushed bytes of all replicas on the node.
 	BufferLimit int64
 	// MemtableSize and FlushInterval are the size and the age at which a partition flushes.
-	MemtableSize  int64
-	FlushInterval time.Duration
-	EraseDeadline time.Duration
-	DedupWindow   time.Duration
-	// Retention is the idle time after which a session is deleted. 0 keeps sessions.
-	Retention       time.Duration
+	MemtableSize    int64
+	FlushInterval   time.Duration
 	DeadNodeTimeout time.Duration
 
 	// MemoryCacheSize is divided among unflushed entries, flushed commits and index pages.
@@ -61,27 +63,21 @@ type Settings struct {
 func GetDefaultSettings() Settings {
 	return Settings{
 		BufferLimit: 4 << 30, MemtableSize: 64 << 20, FlushInterval: 10 * time.Second,
-		EraseDeadline: 24 * time.Hour, DedupWindow: 5 * time.Minute, DeadNodeTimeout: time.Minute,
+		Values: clustersettings.GetDefaults(), DeadNodeTimeout: time.Minute,
 		MemoryCacheSize: 448 << 20, DiskCacheSize: 4 << 30, MaxProposalCount: 16, FragmentSize: 128 << 10,
 	}
 }
 
 // Validate checks the settings that the command line exposes, and names their flags.
 func (s Settings) Validate() error {
-	var retentionError error
-	if s.Retention != 0 {
-		retentionError = checkMinimum("--retention", s.Retention, time.Second)
-	}
 	return cmp.Or(
 		checkMinimum("--buffer-limit", s.BufferLimit, 1<<20),
 		checkMinimum("--memory-cache", s.MemoryCacheSize, 16<<20),
 		checkMinimum("--disk-cache", s.DiskCacheSize, 0),
 		checkMinimum("--flush-interval", s.FlushInterval, 10*time.Millisecond),
-		checkMinimum("--erase-deadline", s.EraseDeadline, 5*time.Second),
-		checkMinimum("--dedup-window", s.DedupWindow, time.Second),
 		checkMinimum("--dead-node-timeout", s.DeadNodeTimeout, time.Second),
 		checkMinimum("--test-sync-delay", s.SyncDelay, 0),
-		retentionError,
+		s.Values.Validate(),
 	)
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/backend"
 	"github.com/qcommit/qcommit/internal/cache"
+	"github.com/qcommit/qcommit/internal/clustersettings"
 	"github.com/qcommit/qcommit/internal/controller"
 	"github.com/qcommit/qcommit/internal/logstore"
 	"github.com/qcommit/qcommit/internal/partition"
@@ -40,6 +41,7 @@ type Node struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	tasks      *sched.Group
+	settings   *clustersettings.Current
 	log        *logstore.Store
 	cache      *cache.Cache
 	trees      *tree.Store
@@ -83,20 +85,22 @@ func (n *Node) open() (err error) {
 	c := n.config
 	signal := c.Runtime.NewSignal()
 	store := controller.GuardStore(c.Store, func() uint64 { return n.host.ClusterID() })
-	// Removed bytes first wait for a flush, and then leave the log, the cache and the bucket in parallel.
-	eraseInterval := c.EraseDeadline / 4
+	n.settings = clustersettings.NewCurrent(c.Values)
 	logOptions := logstore.Options{
 		FS: c.FS, Runtime: c.Runtime, Logger: c.Logger, Registerer: c.Registerer, SegmentSize: c.SegmentSize, CacheSize: c.MemoryCacheSize / 7 * 3,
-		SyncDelay: c.SyncDelay, EraseInterval: eraseInterval, OnSynced: signal.Notify, OnFailure: n.fail,
+		SyncDelay: c.SyncDelay, EraseInterval: n.getEraseInterval(), OnSynced: signal.Notify, OnFailure: n.fail,
 	}
 	if n.log, err = logstore.Open(logOptions); errors.Is(err, logstore.ErrCorrupt) {
 		return n.retire(err)
 	} else if err != nil {
 		return err
 	}
+	if err = n.loadSettings(); err != nil {
+		return err
+	}
 	if n.cache, err = cache.New(cache.Options{
 		Runtime: c.Runtime, FS: c.FS, Store: store, Logger: c.Logger, Registerer: c.Registerer,
-		MemorySize: c.MemoryCacheSize / 7 * 3, DiskSize: c.DiskCacheSize, MaxAge: eraseInterval,
+		MemorySize: c.MemoryCacheSize / 7 * 3, DiskSize: c.DiskCacheSize, MaxAge: n.getEraseInterval(),
 		IsDiskBusy: func() bool { return n.log.GetWriteRate() > busyWriteRate },
 	}); err != nil {
 		return err
@@ -114,14 +118,18 @@ func (n *Node) open() (err error) {
 	n.partitions = partition.NewManager(n.ctx, partition.Options{
 		Runtime: c.Runtime, Host: n.host, Log: n.log, Store: store, Trees: n.trees, Logger: c.Logger, Registerer: c.Registerer, Tasks: n.tasks,
 		FindRoute:   func(hash uint64) *pb.Route { return n.agent.FindRoute(hash) },
-		BufferLimit: c.BufferLimit, MemtableSize: c.MemtableSize, FlushInterval: min(c.FlushInterval, eraseInterval),
-		EraseDeadline: c.EraseDeadline, DedupWindow: c.DedupWindow, Retention: c.Retention, MaxProposalCount: c.MaxProposalCount,
+		BufferLimit: c.BufferLimit, MemtableSize: c.MemtableSize, FlushInterval: c.FlushInterval,
+		ConfirmSettings: func(ctx context.Context, values clustersettings.Values) error {
+			return n.agent.ConfirmSettings(ctx, values)
+		},
+		Settings: n.settings, MaxProposalCount: c.MaxProposalCount,
 		FragmentSize: c.FragmentSize,
 	})
 	n.agent, err = controller.NewAgent(controller.AgentOptions{
 		Runtime: c.Runtime, FS: c.FS, Store: c.Store, Network: c.Network, Host: n.host, Partitions: n.partitions, Logger: c.Logger, Registerer: c.Registerer,
 		Address: c.Address, HTTPAddress: c.HTTPAddress, Zone: c.Zone, Seeds: c.Seeds, DeadNodeTimeout: c.DeadNodeTimeout,
-		FlushInterval: c.FlushInterval, EraseDeadline: c.EraseDeadline,
+		FlushInterval: c.FlushInterval, GuardedStore: store,
+		Settings: n.settings, SettingFlags: c.describeFlags(), ApplySettings: n.applySettings,
 	})
 	return err
 }

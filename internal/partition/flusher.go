@@ -95,7 +95,7 @@ func newFlusher(p *partition) *flusher {
 }
 
 func (p *partition) isFlushLate() bool {
-	return p.flusher != nil && p.getOldestUnflushedAge() > p.manager.options.FlushInterval+lateFlushDelay
+	return p.flusher != nil && p.getOldestUnflushedAge() > p.manager.getFlushInterval()+lateFlushDelay
 }
 
 func (f *flusher) stop() {
@@ -160,7 +160,7 @@ func (f *flusher) hasProposal() bool {
 }
 
 func (f *flusher) needsSeal() bool {
-	p, options := f.partition, &f.partition.manager.options
+	p := f.partition
 	active := p.getActiveMemtable()
 	if active.size == 0 || f.sealIndex > p.group.AppliedIndex() || p.writer.largeWrites.current != nil {
 		return false
@@ -174,7 +174,7 @@ func (f *flusher) needsSeal() bool {
 	}
 	isRequested := len(f.waiters) > 0 && f.waiters[len(f.waiters)-1].index > active.startIndex
 	isUnderPressure := len(p.memtables) == 1 && p.manager.isBufferUnderPressure(p.group)
-	return isRequested || isUnderPressure || f.splitRequestedAt > active.firstWriteAt || p.manager.host.Now()-active.firstWriteAt >= options.FlushInterval
+	return isRequested || isUnderPressure || f.splitRequestedAt > active.firstWriteAt || p.manager.host.Now()-active.firstWriteAt >= p.manager.getFlushInterval()
 }
 
 func (f *flusher) startUploads() {
@@ -292,7 +292,7 @@ func (f *flusher) startPublication() {
 	// A maintainer's edit shares the manifest of the next flush, if that is due soon.
 	isFlushDue := p.getActiveMemtable().size > 0 || len(f.uploads) > 0
 	if isFlushDue && manifest.FlushedIndex == p.published.FlushedIndex && len(f.edits) > 0 &&
-		m.host.Now()-f.edits[0].submittedAt < min(m.options.FlushInterval, m.options.EraseDeadline/40) {
+		m.host.Now()-f.edits[0].submittedAt < min(m.options.FlushInterval, m.options.Settings.Get().EraseDeadline/40) {
 		return
 	}
 	f.isPublishing = true

@@ -14,6 +14,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/clustersettings"
 	"github.com/qcommit/qcommit/internal/compaction"
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/logstore"
@@ -43,10 +44,9 @@ type Options struct {
 	// MemtableSize and FlushInterval are the size and the age at which a partition flushes.
 	MemtableSize  int64
 	FlushInterval time.Duration
-	EraseDeadline time.Duration
-	DedupWindow   time.Duration
-	// Retention is the idle time after which a session is deleted. 0 keeps sessions.
-	Retention time.Duration
+	Settings      *clustersettings.Current
+	// ConfirmSettings returns nil if the controller still has these values.
+	ConfirmSettings func(context.Context, clustersettings.Values) error
 	// MaxProposalCount bounds a partition's entries in flight. Further writes join the next entry.
 	MaxProposalCount int
 	// FragmentSize is the size of the entries into which a larger payload is divided.
@@ -89,8 +89,8 @@ func NewManager(ctx context.Context, options Options) *Manager {
 		isFlushLate: isFlushLate, ctx: ctx, options: options, host: options.Host, metrics: newMetrics(options.Registerer),
 		maintainerOptions: compaction.Options{
 			Runtime: options.Runtime, Trees: options.Trees, Store: options.Store, Logger: options.Logger,
-			EraseDeadline: options.EraseDeadline, DedupWindow: options.DedupWindow, IsFlushLate: isFlushLate.Load,
-			Limiter: compaction.NewLimiter(options.Runtime), History: compaction.NewHistory(), Metrics: compaction.NewMetrics(options.Registerer),
+			IsFlushLate: isFlushLate.Load,
+			Limiter:     compaction.NewLimiter(options.Runtime), History: compaction.NewHistory(), Metrics: compaction.NewMetrics(options.Registerer),
 		},
 		uploadMemory: sched.NewSemaphore(options.Runtime, 2*options.MemtableSize), uploadRetries: sched.NewSemaphore(options.Runtime, 1),
 		subscribers: map[uint64]backend.Sink{}, outgoingBatches: map[backend.Sink]*pb.ResponseBatch{},

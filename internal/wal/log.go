@@ -58,6 +58,7 @@ type Log struct {
 	maintenanceSignal sched.Signal
 	syncedSequence    atomic.Uint64 // modified under mutex
 	writeRate         atomic.Int64
+	eraseDelay        atomic.Int64 // a time.Duration
 
 	mutex sync.Mutex // guards the fields below and every segment
 	pool  segmentPool
@@ -92,6 +93,7 @@ func Open(options Options) (*Log, *Recovery, error) {
 		pool:              newSegmentPool(options.SegmentSize),
 		pending:           &batch{},
 	}
+	l.SetEraseDelay(options.EraseDelay)
 	recovery, err := l.recoverState()
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open the write-ahead log: %w", err), l.closeFiles())
@@ -104,6 +106,11 @@ func Open(options Options) (*Log, *Recovery, error) {
 	l.startTask(l.runMaintenance)
 	return l, recovery, nil
 }
+
+// SetEraseDelay replaces Options.EraseDelay.
+func (l *Log) SetEraseDelay(delay time.Duration) { l.eraseDelay.Store(int64(delay)) }
+
+func (l *Log) getEraseDelay() time.Duration { return time.Duration(l.eraseDelay.Load()) }
 
 func (l *Log) startTask(task func() error) {
 	l.tasks.Go(func() error {

@@ -62,7 +62,7 @@ func (l *Log) runMaintenance() error {
 			return fmt.Errorf("maintain WAL segments: %w", err)
 		}
 		if err != nil || !madeProgress {
-			l.maintenanceSignal.Wait(context.Background(), min(maintenanceInterval, max(l.options.EraseDelay/2, zeroStepInterval)))
+			l.maintenanceSignal.Wait(context.Background(), min(maintenanceInterval, max(l.getEraseDelay()/2, zeroStepInterval)))
 		}
 	}
 	return nil
@@ -194,7 +194,7 @@ func (m *maintainer) deleteSegment(removed *segment) error {
 }
 
 func (l *Log) isErasureDueLocked(candidate *segment) bool {
-	return candidate.hasStaleBytes() && l.options.Runtime.Elapsed()-candidate.staleTime >= l.options.EraseDelay
+	return candidate.hasStaleBytes() && l.options.Runtime.Elapsed()-candidate.staleTime >= l.getEraseDelay()
 }
 
 // eraseStaleBytes overwrites the stale bytes of the inactive segment that has waited longest.

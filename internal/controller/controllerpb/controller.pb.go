@@ -1315,7 +1315,7 @@ type ControlMessage struct {
 	//	*ControlMessage_DecommissionProgress
 	//	*ControlMessage_GetSettings
 	//	*ControlMessage_ChangeSettings
-	//	*ControlMessage_Settings_
+	//	*ControlMessage_ClusterSettings
 	Content       isControlMessage_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1544,10 +1544,10 @@ func (x *ControlMessage) GetChangeSettings() *qcommitv1.ChangeSettingsRequest {
 	return nil
 }
 
-func (x *ControlMessage) GetSettings_() *qcommitv1.ClusterSettings {
+func (x *ControlMessage) GetClusterSettings() *qcommitv1.ClusterSettings {
 	if x != nil {
-		if x, ok := x.Content.(*ControlMessage_Settings_); ok {
-			return x.Settings_
+		if x, ok := x.Content.(*ControlMessage_ClusterSettings); ok {
+			return x.ClusterSettings
 		}
 	}
 	return nil
@@ -1618,7 +1618,7 @@ type ControlMessage_DecommissionProgress struct {
 }
 
 type ControlMessage_GetSettings struct {
-	// Both requests are answered with settings.
+	// Both requests are answered with cluster_settings.
 	GetSettings *GetSettingsRequest `protobuf:"bytes,40,opt,name=get_settings,json=getSettings,proto3,oneof"`
 }
 
@@ -1626,8 +1626,8 @@ type ControlMessage_ChangeSettings struct {
 	ChangeSettings *qcommitv1.ChangeSettingsRequest `protobuf:"bytes,41,opt,name=change_settings,json=changeSettings,proto3,oneof"`
 }
 
-type ControlMessage_Settings_ struct {
-	Settings_ *qcommitv1.ClusterSettings `protobuf:"bytes,42,opt,name=settings,proto3,oneof"`
+type ControlMessage_ClusterSettings struct {
+	ClusterSettings *qcommitv1.ClusterSettings `protobuf:"bytes,42,opt,name=cluster_settings,json=clusterSettings,proto3,oneof"`
 }
 
 func (*ControlMessage_Report) isControlMessage_Content() {}
@@ -1662,7 +1662,7 @@ func (*ControlMessage_GetSettings) isControlMessage_Content() {}
 
 func (*ControlMessage_ChangeSettings) isControlMessage_Content() {}
 
-func (*ControlMessage_Settings_) isControlMessage_Content() {}
+func (*ControlMessage_ClusterSettings) isControlMessage_Content() {}
 
 var File_qcommit_internal_controller_proto protoreflect.FileDescriptor
 
@@ -1780,7 +1780,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\"<\n" +
 	"\fControlError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xbc\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xcb\n" +
 	"\n" +
 	"\x0eControlMessage\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
@@ -1814,8 +1814,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x0ecluster_status\x18\x14 \x01(\v2\x19.qcommit.v1.ClusterStatusH\x00R\rclusterStatus\x12W\n" +
 	"\x15decommission_progress\x18\x15 \x01(\v2 .qcommit.v1.DecommissionResponseH\x00R\x14decommissionProgress\x12I\n" +
 	"\fget_settings\x18( \x01(\v2$.qcommit.internal.GetSettingsRequestH\x00R\vgetSettings\x12L\n" +
-	"\x0fchange_settings\x18) \x01(\v2!.qcommit.v1.ChangeSettingsRequestH\x00R\x0echangeSettings\x129\n" +
-	"\bsettings\x18* \x01(\v2\x1b.qcommit.v1.ClusterSettingsH\x00R\bsettingsB\t\n" +
+	"\x0fchange_settings\x18) \x01(\v2!.qcommit.v1.ChangeSettingsRequestH\x00R\x0echangeSettings\x12H\n" +
+	"\x10cluster_settings\x18* \x01(\v2\x1b.qcommit.v1.ClusterSettingsH\x00R\x0fclusterSettingsB\t\n" +
 	"\acontent*o\n" +
 	"\tNodeState\x12\n" +
 	"\n" +
@@ -1906,7 +1906,7 @@ var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	26, // 31: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
 	12, // 32: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
 	27, // 33: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
-	19, // 34: qcommit.internal.ControlMessage.settings:type_name -> qcommit.v1.ClusterSettings
+	19, // 34: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
 	35, // [35:35] is the sub-list for method output_type
 	35, // [35:35] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
@@ -1936,7 +1936,7 @@ func file_qcommit_internal_controller_proto_init() {
 		(*ControlMessage_DecommissionProgress)(nil),
 		(*ControlMessage_GetSettings)(nil),
 		(*ControlMessage_ChangeSettings)(nil),
-		(*ControlMessage_Settings_)(nil),
+		(*ControlMessage_ClusterSettings)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -666,18 +666,18 @@ func (m *ControlMessage_ChangeSettings) CloneVT() isControlMessage_Content {
 	return r
 }
 
-func (m *ControlMessage_Settings_) CloneVT() isControlMessage_Content {
+func (m *ControlMessage_ClusterSettings) CloneVT() isControlMessage_Content {
 	if m == nil {
-		return (*ControlMessage_Settings_)(nil)
+		return (*ControlMessage_ClusterSettings)(nil)
 	}
-	r := new(ControlMessage_Settings_)
-	if rhs := m.Settings_; rhs != nil {
+	r := new(ControlMessage_ClusterSettings)
+	if rhs := m.ClusterSettings; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *qcommitv1.ClusterSettings
 		}); ok {
-			r.Settings_ = vtpb.CloneVT()
+			r.ClusterSettings = vtpb.CloneVT()
 		} else {
-			r.Settings_ = proto.Clone(rhs).(*qcommitv1.ClusterSettings)
+			r.ClusterSettings = proto.Clone(rhs).(*qcommitv1.ClusterSettings)
 		}
 	}
 	return r
@@ -2315,15 +2315,15 @@ func (m *ControlMessage_ChangeSettings) MarshalToSizedBufferVT(dAtA []byte) (int
 	}
 	return len(dAtA) - i, nil
 }
-func (m *ControlMessage_Settings_) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ControlMessage_ClusterSettings) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ControlMessage_Settings_) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ControlMessage_ClusterSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Settings_ != nil {
-		if vtmsg, ok := interface{}(m.Settings_).(interface {
+	if m.ClusterSettings != nil {
+		if vtmsg, ok := interface{}(m.ClusterSettings).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
 		}); ok {
 			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -2333,7 +2333,7 @@ func (m *ControlMessage_Settings_) MarshalToSizedBufferVT(dAtA []byte) (int, err
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		} else {
-			encoded, err := proto.Marshal(m.Settings_)
+			encoded, err := proto.Marshal(m.ClusterSettings)
 			if err != nil {
 				return 0, err
 			}
@@ -3112,19 +3112,19 @@ func (m *ControlMessage_ChangeSettings) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *ControlMessage_Settings_) SizeVT() (n int) {
+func (m *ControlMessage_ClusterSettings) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Settings_ != nil {
-		if size, ok := interface{}(m.Settings_).(interface {
+	if m.ClusterSettings != nil {
+		if size, ok := interface{}(m.ClusterSettings).(interface {
 			SizeVT() int
 		}); ok {
 			l = size.SizeVT()
 		} else {
-			l = proto.Size(m.Settings_)
+			l = proto.Size(m.ClusterSettings)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
@@ -6575,7 +6575,7 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 42:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Settings_", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterSettings", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6602,15 +6602,15 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Content.(*ControlMessage_Settings_); ok {
-				if unmarshal, ok := interface{}(oneof.Settings_).(interface {
+			if oneof, ok := m.Content.(*ControlMessage_ClusterSettings); ok {
+				if unmarshal, ok := interface{}(oneof.ClusterSettings).(interface {
 					UnmarshalVT([]byte) error
 				}); ok {
 					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 						return err
 					}
 				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Settings_); err != nil {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ClusterSettings); err != nil {
 						return err
 					}
 				}
@@ -6627,7 +6627,7 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 						return err
 					}
 				}
-				m.Content = &ControlMessage_Settings_{Settings_: v}
+				m.Content = &ControlMessage_ClusterSettings{ClusterSettings: v}
 			}
 			iNdEx = postIndex
 		case 50:
@@ -10196,7 +10196,7 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 42:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Settings_", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterSettings", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -10223,15 +10223,15 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Content.(*ControlMessage_Settings_); ok {
-				if unmarshal, ok := interface{}(oneof.Settings_).(interface {
+			if oneof, ok := m.Content.(*ControlMessage_ClusterSettings); ok {
+				if unmarshal, ok := interface{}(oneof.ClusterSettings).(interface {
 					UnmarshalVTUnsafe([]byte) error
 				}); ok {
 					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 						return err
 					}
 				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Settings_); err != nil {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ClusterSettings); err != nil {
 						return err
 					}
 				}
@@ -10248,7 +10248,7 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 						return err
 					}
 				}
-				m.Content = &ControlMessage_Settings_{Settings_: v}
+				m.Content = &ControlMessage_ClusterSettings{ClusterSettings: v}
 			}
 			iNdEx = postIndex
 		case 50:

@@ -38,6 +38,10 @@ var problemKinds = []problemKind{
 	{"node_unreachable", "Nodes do not report", "Restart each node or repair its network. Its replicas move after --dead-node-timeout."},
 	{"partition_underreplicated", "Groups with fewer than 3 live voters stop at the next failure", "Restart the missing nodes or wait for the repair. Add a node if fewer than 3 are live."},
 	{"erasure_overdue", "Removed messages are still in the bucket after --erase-deadline", "Check that the object store accepts PUT and DELETE, and the leaders' logs."},
+	{
+		"flag_ignored", "Nodes have flags that differ from the cluster's settings, and have no effect",
+		"Restart each node without the flag, or change the cluster's value with qcommit settings set.",
+	},
 }
 
 // findings holds the subjects of each problem code.
@@ -62,6 +66,7 @@ func findProblems(input Input, status *pb.ClusterStatus) (problems []*pb.Problem
 	for _, group := range input.Map.Groups {
 		found.inspectGroup(input, group)
 	}
+	found.inspectSettingFlags(input)
 	for _, kind := range problemKinds {
 		if subjects := found[kind.code]; len(subjects) > 0 {
 			message := kind.summary + ": " + strings.Join(subjects[:min(len(subjects), maxNamedSubjects)], "; ")

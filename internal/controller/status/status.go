@@ -26,7 +26,9 @@ type Input struct {
 	ClusterID    uint64
 	Map          *clustermap.Map
 	Observations clustermap.Observations
-	// The node settings that decide when a delay is a problem.
+	// Settings is nil until the cluster has adopted its first.
+	Settings *pb.ClusterSettings
+	// The settings that decide when a delay is a problem.
 	FlushInterval, EraseDeadline time.Duration
 }
 
@@ -42,6 +44,7 @@ func BuildStatus(input Input) *pb.ClusterStatus {
 		status.Partitions = append(status.Partitions, partition)
 		addUsage(status.Total, partition.Usage)
 	}
+	status.Settings = input.Settings
 	status.Nodes = buildNodes(input)
 	status.Problems = findProblems(input, status)
 	status.IsHealthy = len(status.Problems) == 0

@@ -1,0 +1,179 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/qcommit/qcommit/internal/clustersettings"
+	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/controller/controllerpb"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// The cluster's settings are part of the map. The bucket and each node's log hold a copy. Only
+// ChangeSettings creates a revision after the first. A restore or a recovery discards map versions, so
+// the leader always adopts the highest revision among all copies.
+
+// confirmationLifetime is the time for which one answer of the leader serves all calls of ConfirmSettings.
+const confirmationLifetime = time.Second
+
+// settingsConfirmation holds values that the cluster had at some time after requestedAt.
+type settingsConfirmation struct {
+	values      clustersettings.Values
+	requestedAt time.Duration
+}
+
+// followSettings passes the settings in the node's map to the node, unless it has a higher revision.
+func (a *Agent) followSettings() {
+	settings, applied := a.getMap().GetSettings(), a.options.Settings.GetRecord()
+	if settings != nil && settings.Revision >= applied.GetRevision() && !proto.Equal(settings, applied) {
+		a.options.ApplySettings(settings)
+	}
+}
+
+// ConfirmSettings returns nil if a quorum of the controller had these values within confirmationLifetime.
+// A node that was stopped or disconnected may have missed a change.
+func (a *Agent) ConfirmSettings(ctx context.Context, values clustersettings.Values) error {
+	confirmation, now := a.confirmation.Load(), a.options.Runtime.Elapsed()
+	if confirmation == nil || confirmation.values != values || now-confirmation.requestedAt > confirmationLifetime {
+		content := &controllerpb.ControlMessage_GetSettings{GetSettings: &controllerpb.GetSettingsRequest{}}
+		response, err := a.callLeader(ctx, &message{Content: content}, requestTimeout)
+		if err != nil {
+			return fmt.Errorf("confirm the cluster settings: %w", err)
+		}
+		confirmation = &settingsConfirmation{values: clustersettings.FromProto(response.GetClusterSettings()), requestedAt: now}
+		a.confirmation.Store(confirmation)
+	}
+	if confirmation.values != values {
+		return fmt.Errorf("the node has the settings %+v, but the cluster has %+v", values, confirmation.values)
+	}
+	return nil
+}
+
+// ChangeSettings replaces the cluster's settings. Its errors are gRPC statuses.
+func (a *Agent) ChangeSettings(ctx context.Context, request *pb.ChangeSettingsRequest) (*pb.ClusterSettings, error) {
+	if err := clustersettings.FromProto(request.GetSettings()).Validate(); err != nil {
+		return nil, grpcstatus.Error(codes.InvalidArgument, err.Error())
+	}
+	content := &controllerpb.ControlMessage_ChangeSettings{ChangeSettings: request}
+	response, err := a.callLeader(ctx, &message{Content: content}, requestTimeout)
+	if grpcstatus.Code(err) == codes.Unavailable && proto.Equal(a.getMap().GetSettings(), request.Settings) {
+		return nil, grpcstatus.Errorf(codes.Unavailable,
+			"settings revision %d is in effect, but its copy in the bucket is not confirmed, so a restore could lose it; "+
+				"the controller retries the upload", request.Settings.Revision)
+	}
+	return response.GetClusterSettings(), err
+}
+
+func newSettingsResponse(settings *pb.ClusterSettings) *message {
+	if settings == nil {
+		return newErrorResponse(codes.Unavailable, "the cluster has not adopted its first settings")
+	}
+	return &message{Content: &controllerpb.ControlMessage_ClusterSettings{ClusterSettings: settings}}
+}
+
+// serveSettings answers after a barrier, because a deposed leader has outdated settings. It runs on the
+// event loop.
+func (m *stateMachine) serveSettings(request *message) {
+	m.group.Barrier(func(isConfirmed bool) {
+		response := m.agent.newNotLeaderResponse()
+		if isConfirmed {
+			response = newSettingsResponse(m.clusterMap.GetSettings())
+		}
+		m.agent.endpoint.respond(request, response)
+	})
+}
+
+// serveSettingsChange answers once the requested revision is committed and in the bucket.
+func (l *leader) serveSettingsChange(draft *clustermap.Draft, request *pb.ChangeSettingsRequest) *message {
+	committed, requested := l.clusterMap.GetSettings(), request.GetSettings()
+	oldRetention := clustersettings.FromProto(committed).Retention
+	newRetention := clustersettings.FromProto(requested).Retention
+	switch {
+	case committed == nil || !proto.Equal(draft.GetSettings(), committed):
+	case proto.Equal(committed, requested):
+		if proto.Equal(l.getBucketSettings().getIntactSettings(), committed) {
+			return newSettingsResponse(committed)
+		}
+	case requested.GetRevision() != committed.Revision+1:
+		return newErrorResponse(codes.Aborted,
+			"settings.revision is %d, expected %d; another change came first, and this one had no effect",
+			requested.GetRevision(), committed.Revision+1)
+	case clustersettings.IsRetentionShorter(newRetention, oldRetention) && !request.IsDeletionConfirmed:
+		return newErrorResponse(codes.FailedPrecondition,
+			"a retention of %s deletes sessions that the cluster now keeps, and is_deletion_confirmed is false",
+			clustersettings.FormatDuration(newRetention))
+	default:
+		draft.SetSettings(requested)
+	}
+	return nil
+}
+
+// reconcileSettings adopts the highest revision among the map, the bucket and the nodes. If there is
+// none, because the cluster was initialized by a release without them, it creates the first from the flags.
+func (l *leader) reconcileSettings(draft *clustermap.Draft) {
+	inBucket := l.getBucketSettings()
+	newest := draft.GetSettings()
+	for _, node := range draft.Nodes {
+		if reported := l.observations.reports[node.Id].GetSettings(); reported.GetRevision() > newest.GetRevision() {
+			newest = reported
+		}
+	}
+	switch {
+	case inBucket == nil:
+	case inBucket.settings.GetRevision() > newest.GetRevision():
+		newest = inBucket.settings
+	case newest == nil:
+		newest = l.chooseInitialSettings(draft)
+	}
+	if newest != draft.GetSettings() {
+		draft.SetSettings(newest)
+	}
+}
+
+// chooseInitialSettings returns nil until enough nodes have reported their flags. A node of a release
+// without cluster settings reports none.
+func (l *leader) chooseInitialSettings(draft *clustermap.Draft) *pb.ClusterSettings {
+	var reported []clustersettings.Values
+	nodeCount := 0
+	for _, node := range draft.Nodes {
+		if !clustermap.OccupiesAddress(node) {
+			continue
+		}
+		nodeCount++
+		if flags := l.observations.reports[node.Id].GetSettingFlags(); flags != nil {
+			reported = append(reported, clustersettings.FromProto(flags.Values))
+		}
+	}
+	return clustersettings.ChooseInitial(reported, nodeCount)
+}
+
+// addSettings completes a new cluster's map with the settings of the restored cluster, or else with the
+// nodes' flags.
+func (i *initialization) addSettings(ctx context.Context, initialMap *clustermap.Map) error {
+	inBucket, err := i.agent.readBucketSettings(ctx, i.agent.options.Store)
+	if err != nil {
+		return err
+	}
+	settings := inBucket.settings
+	if settings != nil && !i.request.Restore {
+		return grpcstatus.Errorf(codes.FailedPrecondition,
+			"the store holds %s of another cluster; use another bucket or prefix", getSettingsKey(settings.Revision))
+	}
+	if settings == nil {
+		var reported []clustersettings.Values
+		for _, node := range i.nodes {
+			if node.flagValues != nil {
+				reported = append(reported, clustersettings.FromProto(node.flagValues))
+			}
+		}
+		settings = clustersettings.ChooseInitial(reported, len(i.nodes))
+	}
+	initialMap.GetGroup(GroupID).Settings = settings
+	return nil
+}

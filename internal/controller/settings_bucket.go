@@ -1,0 +1,118 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/qcommit/qcommit/internal/clustersettings"
+	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/sched"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+const (
+	// settingsPrefix has one object per revision, so that a late PUT cannot replace newer settings.
+	settingsPrefix        = "settings/"
+	settingsRetryInterval = 2 * time.Second
+)
+
+func getSettingsKey(revision uint64) string { return fmt.Sprintf("%s%016x", settingsPrefix, revision) }
+
+// bucketSettings is the bucket's highest revision, as read or written in one term of the controller.
+type bucketSettings struct {
+	leaderTerm uint64
+	// settings is nil if the bucket has none. If isDamaged, it has the object's revision and the default
+	// values, which delete nothing.
+	settings  *pb.ClusterSettings
+	isDamaged bool
+}
+
+func (b *bucketSettings) getIntactSettings() *pb.ClusterSettings {
+	if b == nil || b.isDamaged {
+		return nil
+	}
+	return b.settings
+}
+
+// getBucketSettings returns nil until the bucket has been read in this term.
+func (l *leader) getBucketSettings() *bucketSettings {
+	if known := l.agent.bucketSettings.Load(); known != nil && known.leaderTerm == l.term {
+		return known
+	}
+	return nil
+}
+
+// runSettingsUploader keeps the bucket's copy current while this node leads the controller. It reads
+// once per term and writes once per revision.
+func (a *Agent) runSettingsUploader(ctx context.Context) error {
+	for a.settingsSignal.Wait(ctx, sched.NoTimeout) && ctx.Err() == nil {
+		state := a.machineState.Load()
+		if state.leaderTerm == 0 {
+			continue
+		}
+		if err := a.uploadSettings(ctx, state); err != nil && ctx.Err() == nil {
+			a.options.Logger.Warn("cannot synchronize the cluster settings with the bucket", "error", err)
+			a.settingsSignal.Notify()
+			_ = sched.Sleep(ctx, a.options.Runtime, settingsRetryInterval) // The loop condition checks ctx.
+		}
+	}
+	return nil
+}
+
+func (a *Agent) uploadSettings(ctx context.Context, state *machineState) (err error) {
+	known := a.bucketSettings.Load()
+	if known == nil || known.leaderTerm != state.leaderTerm {
+		if known, err = a.readBucketSettings(ctx, a.options.GuardedStore); err != nil {
+			return err
+		}
+		known.leaderTerm = state.leaderTerm
+		a.bucketSettings.Store(known)
+	}
+	committed := state.clusterMap.GetSettings()
+	if committed.GetRevision() < known.settings.GetRevision() || proto.Equal(committed, known.getIntactSettings()) {
+		return nil
+	}
+	key := getSettingsKey(committed.Revision)
+	if err := a.options.GuardedStore.Put(ctx, key, clustermap.EncodeSettings(committed)); err != nil {
+		return fmt.Errorf("write %s: %w", key, err)
+	}
+	a.bucketSettings.Store(&bucketSettings{leaderTerm: state.leaderTerm, settings: committed})
+	return nil
+}
+
+func (a *Agent) readBucketSettings(ctx context.Context, store objstore.Store) (*bucketSettings, error) {
+	var revision uint64
+	err := objstore.ListAll(ctx, store, settingsPrefix, func(object objstore.ObjectInfo) error {
+		listed, err := strconv.ParseUint(strings.TrimPrefix(object.Key, settingsPrefix), 16, 64)
+		if err == nil && object.Key == getSettingsKey(listed) {
+			revision = max(revision, listed)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("list %s: %w", settingsPrefix, err)
+	}
+	if revision == 0 {
+		return &bucketSettings{}, nil
+	}
+	key := getSettingsKey(revision)
+	data, err := store.Get(ctx, key, 0, objstore.WholeObject)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", key, err)
+	}
+	settings, err := clustermap.DecodeSettings(data)
+	if errors.Is(err, format.ErrCorrupt) {
+		a.options.Logger.Error("replacing damaged settings in the bucket with the cluster's, or else the defaults",
+			"key", key, "error", err)
+		return &bucketSettings{settings: clustersettings.GetDefaults().ToProto(revision), isDamaged: true}, nil
+	}
+	return &bucketSettings{settings: settings}, err
+}

@@ -1,0 +1,112 @@
+package partition
+
+import (
+	"context"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/clustersettings"
+	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/sched"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+const (
+	// retentionBatchSize deletes are submitted every retentionBatchInterval.
+	retentionBatchSize     = 256
+	retentionBatchInterval = 50 * time.Millisecond
+	maxRetentionInterval   = time.Hour
+)
+
+// retentionState says when the retention scan continues, and after which session.
+type retentionState struct {
+	dueAt   time.Duration
+	afterID string
+}
+
+// enforceRetention deletes flushed sessions that have been idle for settings.Retention. Each delete
+// expects the flushed version, so it fails if the session has changed since.
+func (f *flusher) enforceRetention(ctx context.Context, settings clustersettings.Values) {
+	p, m := f.partition, f.partition.manager
+	scanInterval := min(settings.Retention/4, maxRetentionInterval)
+	for {
+		state := *p.retention.Load()
+		// state.dueAt may have been computed for a longer retention.
+		delay := min(state.dueAt-m.options.Runtime.Elapsed(), scanInterval)
+		if sched.Sleep(ctx, m.options.Runtime, max(retentionBatchInterval, delay)) != nil {
+			return
+		}
+		lastID, hasMore, err := f.deleteIdleSessions(ctx, settings, state.afterID)
+		switch now := m.options.Runtime.Elapsed(); {
+		case ctx.Err() != nil:
+			return
+		case err != nil:
+			p.logger.Warn("retention scan failed", "error", err)
+			state.dueAt = now + m.getRetentionRetryDelay()
+		case hasMore:
+			state = retentionState{dueAt: now, afterID: lastID}
+		default:
+			state = retentionState{dueAt: now + scanInterval}
+		}
+		p.retention.Store(&state)
+	}
+}
+
+// getRetentionRetryDelay also precedes the first scan of a replica.
+func (m *Manager) getRetentionRetryDelay() time.Duration {
+	return min(m.options.Settings.Get().Retention/4, time.Minute)
+}
+
+func (f *flusher) deleteIdleSessions(
+	ctx context.Context, settings clustersettings.Values, afterID string,
+) (lastID string, hasMore bool, err error) {
+	const scanLimit = 100 * retentionBatchSize
+	m := f.partition.manager
+	flushed, err := f.AcquireTree(ctx)
+	if err != nil {
+		return "", false, err
+	}
+	cutoff := f.GetConfirmedTime().Add(-settings.Retention).UnixMicro()
+	var deletes []backend.Write
+	scannedCount := 0
+	err = flushed.ScanHeads("", afterID, func(sessionID string, head format.Head) bool {
+		if head.UpdateTime < cutoff {
+			deletes = append(deletes, backend.Write{
+				SessionID: sessionID, SessionHash: backend.HashSessionID(sessionID), IsDelete: true, ExpectedVersion: &head.Version,
+			})
+		}
+		scannedCount++
+		lastID, hasMore = sessionID, len(deletes) == retentionBatchSize || scannedCount == scanLimit
+		return !hasMore
+	})
+	flushed.Release()
+	if len(deletes) > 0 {
+		if err := m.options.ConfirmSettings(ctx, settings); err != nil {
+			return "", false, err
+		}
+		m.SubmitWrites(deletes, &expirationSink{partition: f.partition, retention: settings.Retention})
+	}
+	return lastID, hasMore && err == nil, err
+}
+
+// expirationSink logs and counts the deletes that succeed. The next scan repeats the others. It logs no
+// session ID, because erasure cannot reach a log.
+type expirationSink struct {
+	partition *partition
+	retention time.Duration
+}
+
+// Deliver implements backend.Sink.
+func (s *expirationSink) Deliver(batch *pb.ResponseBatch) {
+	sessionCount := 0
+	for _, response := range batch.Responses {
+		if response.GetDelete().GetDeleted() {
+			sessionCount++
+		}
+	}
+	if sessionCount > 0 {
+		s.partition.manager.metrics.expirations.Add(float64(sessionCount))
+		s.partition.logger.Info("deleted expired sessions",
+			"session_count", sessionCount, "retention", clustersettings.FormatDuration(s.retention))
+	}
+}
