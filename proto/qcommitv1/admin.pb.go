@@ -447,9 +447,11 @@ type NodeStatus struct {
 	// The node's load divided by the mean load.
 	RelativeLoad float64 `protobuf:"fixed64,10,opt,name=relative_load,json=relativeLoad,proto3" json:"relative_load,omitempty"`
 	// The fraction of --buffer-limit that is in use.
-	BufferFill    float64 `protobuf:"fixed64,11,opt,name=buffer_fill,json=bufferFill,proto3" json:"buffer_fill,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BufferFill float64 `protobuf:"fixed64,11,opt,name=buffer_fill,json=bufferFill,proto3" json:"buffer_fill,omitempty"`
+	// The age of the oldest removal whose bytes may be on the node's disk, or 0.
+	OldestPendingErasureAgeMs int64 `protobuf:"varint,20,opt,name=oldest_pending_erasure_age_ms,json=oldestPendingErasureAgeMs,proto3" json:"oldest_pending_erasure_age_ms,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -555,6 +557,13 @@ func (x *NodeStatus) GetRelativeLoad() float64 {
 func (x *NodeStatus) GetBufferFill() float64 {
 	if x != nil {
 		return x.BufferFill
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetOldestPendingErasureAgeMs() int64 {
+	if x != nil {
+		return x.OldestPendingErasureAgeMs
 	}
 	return 0
 }
@@ -750,7 +759,7 @@ type PartitionUsage struct {
 	BufferedBytes        int64 `protobuf:"varint,3,opt,name=buffered_bytes,json=bufferedBytes,proto3" json:"buffered_bytes,omitempty"`
 	StoredBytes          int64 `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	OldestUnflushedAgeMs int64 `protobuf:"varint,5,opt,name=oldest_unflushed_age_ms,json=oldestUnflushedAgeMs,proto3" json:"oldest_unflushed_age_ms,omitempty"`
-	// The age of the oldest removal whose bytes are still in the bucket, or 0.
+	// The age of the oldest removal whose bytes may remain, or 0. The total also covers the nodes' disks.
 	OldestPendingErasureAgeMs int64 `protobuf:"varint,6,opt,name=oldest_pending_erasure_age_ms,json=oldestPendingErasureAgeMs,proto3" json:"oldest_pending_erasure_age_ms,omitempty"`
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
@@ -831,9 +840,11 @@ func (x *PartitionUsage) GetOldestPendingErasureAgeMs() int64 {
 type DecommissionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An address or a node ID.
-	Node          string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The operator confirms that the disk of a silent node is erased or destroyed.
+	IsDiskDestroyed bool `protobuf:"varint,20,opt,name=is_disk_destroyed,json=isDiskDestroyed,proto3" json:"is_disk_destroyed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DecommissionRequest) Reset() {
@@ -873,15 +884,24 @@ func (x *DecommissionRequest) GetNode() string {
 	return ""
 }
 
+func (x *DecommissionRequest) GetIsDiskDestroyed() bool {
+	if x != nil {
+		return x.IsDiskDestroyed
+	}
+	return false
+}
+
 type DecommissionResponse struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	NodeId                string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Address               string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	RemainingReplicaCount uint32                 `protobuf:"varint,3,opt,name=remaining_replica_count,json=remainingReplicaCount,proto3" json:"remaining_replica_count,omitempty"`
 	// The node has left the cluster, and its process and disk can be removed.
-	IsComplete    bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsComplete bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// The node left without erasing its disk. Erasures stay pending until is_disk_destroyed is given.
+	HasUnerasedDisk bool `protobuf:"varint,20,opt,name=has_unerased_disk,json=hasUnerasedDisk,proto3" json:"has_unerased_disk,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DecommissionResponse) Reset() {
@@ -938,6 +958,13 @@ func (x *DecommissionResponse) GetRemainingReplicaCount() uint32 {
 func (x *DecommissionResponse) GetIsComplete() bool {
 	if x != nil {
 		return x.IsComplete
+	}
+	return false
+}
+
+func (x *DecommissionResponse) GetHasUnerasedDisk() bool {
+	if x != nil {
+		return x.HasUnerasedDisk
 	}
 	return false
 }
@@ -1381,7 +1408,7 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
-	"mapVersion\"\xdd\x02\n" +
+	"mapVersion\"\x9f\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
@@ -1397,7 +1424,8 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\rrelative_load\x18\n" +
 	" \x01(\x01R\frelativeLoad\x12\x1f\n" +
 	"\vbuffer_fill\x18\v \x01(\x01R\n" +
-	"bufferFill\"\xd6\x02\n" +
+	"bufferFill\x12@\n" +
+	"\x1doldest_pending_erasure_age_ms\x18\x14 \x01(\x03R\x19oldestPendingErasureAgeMs\"\xd6\x02\n" +
 	"\x0fPartitionStatus\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\tR\tfirstHash\x12\x1b\n" +
@@ -1422,15 +1450,17 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x0ebuffered_bytes\x18\x03 \x01(\x03R\rbufferedBytes\x12!\n" +
 	"\fstored_bytes\x18\x04 \x01(\x03R\vstoredBytes\x125\n" +
 	"\x17oldest_unflushed_age_ms\x18\x05 \x01(\x03R\x14oldestUnflushedAgeMs\x12@\n" +
-	"\x1doldest_pending_erasure_age_ms\x18\x06 \x01(\x03R\x19oldestPendingErasureAgeMs\")\n" +
+	"\x1doldest_pending_erasure_age_ms\x18\x06 \x01(\x03R\x19oldestPendingErasureAgeMs\"U\n" +
 	"\x13DecommissionRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"\xa2\x01\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
+	"\x11is_disk_destroyed\x18\x14 \x01(\bR\x0fisDiskDestroyed\"\xce\x01\n" +
 	"\x14DecommissionResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x126\n" +
 	"\x17remaining_replica_count\x18\x03 \x01(\rR\x15remainingReplicaCount\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
-	"isComplete\"\xa4\x01\n" +
+	"isComplete\x12*\n" +
+	"\x11has_unerased_disk\x18\x14 \x01(\bR\x0fhasUnerasedDisk\"\xa4\x01\n" +
 	"\x0fClusterSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x03R\vretentionMs\x12*\n" +

@@ -100,6 +100,10 @@ type NodeRecord struct {
 	HttpAddress string    `protobuf:"bytes,4,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	Zone        string    `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
 	State       NodeState `protobuf:"varint,6,opt,name=state,proto3,enum=qcommit.internal.NodeState" json:"state,omitempty"`
+	// The oldest removal whose bytes the disk may hold because the node was silent. 0 means none.
+	PendingErasureTime int64 `protobuf:"varint,20,opt,name=pending_erasure_time,json=pendingErasureTime,proto3" json:"pending_erasure_time,omitempty"`
+	// The node was decommissioned while silent, so its disk may still hold sessions.
+	HasUnerasedDisk bool `protobuf:"varint,21,opt,name=has_unerased_disk,json=hasUnerasedDisk,proto3" json:"has_unerased_disk,omitempty"`
 	// True from the node's registration until every group has been complete once. The node may be the
 	// replacement of any other.
 	IsJoining     bool `protobuf:"varint,10,opt,name=is_joining,json=isJoining,proto3" json:"is_joining,omitempty"`
@@ -179,6 +183,20 @@ func (x *NodeRecord) GetState() NodeState {
 	return NodeState_ACTIVE
 }
 
+func (x *NodeRecord) GetPendingErasureTime() int64 {
+	if x != nil {
+		return x.PendingErasureTime
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetHasUnerasedDisk() bool {
+	if x != nil {
+		return x.HasUnerasedDisk
+	}
+	return false
+}
+
 func (x *NodeRecord) GetIsJoining() bool {
 	if x != nil {
 		return x.IsJoining
@@ -200,6 +218,8 @@ type GroupRecord struct {
 	// The newest membership that a leader reported. With index 0 it is an assumption.
 	Membership       *replicationpb.Membership `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
 	IsSplitRequested bool                      `protobuf:"varint,8,opt,name=is_split_requested,json=isSplitRequested,proto3" json:"is_split_requested,omitempty"`
+	// The oldest removal whose bytes may be in the ancestors' objects that the partition needs. 0 means none.
+	PendingErasureTime int64 `protobuf:"varint,20,opt,name=pending_erasure_time,json=pendingErasureTime,proto3" json:"pending_erasure_time,omitempty"`
 	// Only in the controller's record. A node that predates a field preserves it in a record, but not
 	// in a MapUpdate.
 	Settings      *qcommitv1.ClusterSettings `protobuf:"bytes,12,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -291,6 +311,13 @@ func (x *GroupRecord) GetIsSplitRequested() bool {
 		return x.IsSplitRequested
 	}
 	return false
+}
+
+func (x *GroupRecord) GetPendingErasureTime() int64 {
+	if x != nil {
+		return x.PendingErasureTime
+	}
+	return 0
 }
 
 func (x *GroupRecord) GetSettings() *qcommitv1.ClusterSettings {
@@ -569,6 +596,8 @@ type GroupReport struct {
 	StoreError    string                    `protobuf:"bytes,12,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
 	// A split would not divide the load: one session has most of it, or the leader has not flushed yet.
 	IsLoadIndivisible bool `protobuf:"varint,13,opt,name=is_load_indivisible,json=isLoadIndivisible,proto3" json:"is_load_indivisible,omitempty"`
+	// The partition needs, or has yet to delete, objects of an ancestor that hold messages or session IDs.
+	HasAncestorObjects bool `protobuf:"varint,20,opt,name=has_ancestor_objects,json=hasAncestorObjects,proto3" json:"has_ancestor_objects,omitempty"`
 	// Absent unless the partition has damaged objects.
 	Damage *qcommitv1.BucketDamage `protobuf:"bytes,30,opt,name=damage,proto3" json:"damage,omitempty"`
 	// The errors of background work that has failed repeatedly.
@@ -700,6 +729,13 @@ func (x *GroupReport) GetIsLoadIndivisible() bool {
 	return false
 }
 
+func (x *GroupReport) GetHasAncestorObjects() bool {
+	if x != nil {
+		return x.HasAncestorObjects
+	}
+	return false
+}
+
 func (x *GroupReport) GetDamage() *qcommitv1.BucketDamage {
 	if x != nil {
 		return x.Damage
@@ -740,7 +776,13 @@ type NodeReport struct {
 	HintEpoch   uint64 `protobuf:"varint,6,opt,name=hint_epoch,json=hintEpoch,proto3" json:"hint_epoch,omitempty"`
 	HintVersion uint64 `protobuf:"varint,7,opt,name=hint_version,json=hintVersion,proto3" json:"hint_version,omitempty"`
 	// The challenge of the last ReportReply.
-	Challenge    uint64        `protobuf:"fixed64,8,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Challenge uint64 `protobuf:"fixed64,8,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// The oldest removal whose bytes may be on this disk or in its partitions' objects. 0 means none.
+	PendingErasureAgeMs int64 `protobuf:"varint,20,opt,name=pending_erasure_age_ms,json=pendingErasureAgeMs,proto3" json:"pending_erasure_age_ms,omitempty"`
+	// A leaving node sets this once its disk holds no message and no session ID.
+	IsDiskErased bool `protobuf:"varint,21,opt,name=is_disk_erased,json=isDiskErased,proto3" json:"is_disk_erased,omitempty"`
+	// The node erases its disk when it leaves.
+	CanEraseDisk bool          `protobuf:"varint,22,opt,name=can_erase_disk,json=canEraseDisk,proto3" json:"can_erase_disk,omitempty"`
 	SettingFlags *SettingFlags `protobuf:"bytes,14,opt,name=setting_flags,json=settingFlags,proto3" json:"setting_flags,omitempty"`
 	// The newest settings that the node has received.
 	Settings      *qcommitv1.ClusterSettings `protobuf:"bytes,15,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -832,6 +874,27 @@ func (x *NodeReport) GetChallenge() uint64 {
 		return x.Challenge
 	}
 	return 0
+}
+
+func (x *NodeReport) GetPendingErasureAgeMs() int64 {
+	if x != nil {
+		return x.PendingErasureAgeMs
+	}
+	return 0
+}
+
+func (x *NodeReport) GetIsDiskErased() bool {
+	if x != nil {
+		return x.IsDiskErased
+	}
+	return false
+}
+
+func (x *NodeReport) GetCanEraseDisk() bool {
+	if x != nil {
+		return x.CanEraseDisk
+	}
+	return false
 }
 
 func (x *NodeReport) GetSettingFlags() *SettingFlags {
@@ -1668,7 +1731,7 @@ var File_qcommit_internal_controller_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
-	"!qcommit/internal/controller.proto\x12\x10qcommit.internal\x1a\x1dqcommit/internal/format.proto\x1a\"qcommit/internal/replication.proto\x1a\x16qcommit/v1/admin.proto\"\xd9\x01\n" +
+	"!qcommit/internal/controller.proto\x12\x10qcommit.internal\x1a\x1dqcommit/internal/format.proto\x1a\"qcommit/internal/replication.proto\x1a\x16qcommit/v1/admin.proto\"\xb7\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -1676,10 +1739,12 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x04 \x01(\tR\vhttpAddress\x12\x12\n" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x121\n" +
-	"\x05state\x18\x06 \x01(\x0e2\x1b.qcommit.internal.NodeStateR\x05state\x12\x1d\n" +
+	"\x05state\x18\x06 \x01(\x0e2\x1b.qcommit.internal.NodeStateR\x05state\x120\n" +
+	"\x14pending_erasure_time\x18\x14 \x01(\x03R\x12pendingErasureTime\x12*\n" +
+	"\x11has_unerased_disk\x18\x15 \x01(\bR\x0fhasUnerasedDisk\x12\x1d\n" +
 	"\n" +
 	"is_joining\x18\n" +
-	" \x01(\bR\tisJoining\"\xf0\x02\n" +
+	" \x01(\bR\tisJoining\"\xa2\x03\n" +
 	"\vGroupRecord\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x18\n" +
@@ -1691,7 +1756,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\a \x01(\v2\x1c.qcommit.internal.MembershipR\n" +
 	"membership\x12,\n" +
-	"\x12is_split_requested\x18\b \x01(\bR\x10isSplitRequested\x127\n" +
+	"\x12is_split_requested\x18\b \x01(\bR\x10isSplitRequested\x120\n" +
+	"\x14pending_erasure_time\x18\x14 \x01(\x03R\x12pendingErasureTime\x127\n" +
 	"\bsettings\x18\f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\"p\n" +
 	"\x0eStoredSettings\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x127\n" +
@@ -1708,7 +1774,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x06groups\x18\x06 \x03(\v2\x1d.qcommit.internal.GroupRecordR\x06groups\"\\\n" +
 	"\rBootstrapPlan\x12-\n" +
 	"\x03map\x18\x01 \x01(\v2\x1b.qcommit.internal.MapUpdateR\x03map\x12\x1c\n" +
-	"\tmanifests\x18\x02 \x03(\fR\tmanifests\"\x89\x05\n" +
+	"\tmanifests\x18\x02 \x03(\fR\tmanifests\"\xbb\x05\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
@@ -1731,11 +1797,12 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\vstore_error\x18\f \x01(\tR\n" +
 	"storeError\x12.\n" +
 	"\x13is_load_indivisible\x18\r \x01(\bR\x11isLoadIndivisible\x120\n" +
+	"\x14has_ancestor_objects\x18\x14 \x01(\bR\x12hasAncestorObjects\x120\n" +
 	"\x06damage\x18\x1e \x01(\v2\x18.qcommit.v1.BucketDamageR\x06damage\x12)\n" +
 	"\x10compaction_error\x18\x1f \x01(\tR\x0fcompactionError\x12)\n" +
 	"\x10collection_error\x18  \x01(\tR\x0fcollectionError\x12\x1f\n" +
 	"\vscrub_error\x18! \x01(\tR\n" +
-	"scrubError\"\xb2\x03\n" +
+	"scrubError\"\xb3\x04\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.qcommit.internal.NodeRecordR\x04node\x125\n" +
@@ -1748,7 +1815,10 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
 	"hint_epoch\x18\x06 \x01(\x04R\thintEpoch\x12!\n" +
 	"\fhint_version\x18\a \x01(\x04R\vhintVersion\x12\x1c\n" +
-	"\tchallenge\x18\b \x01(\x06R\tchallenge\x12C\n" +
+	"\tchallenge\x18\b \x01(\x06R\tchallenge\x123\n" +
+	"\x16pending_erasure_age_ms\x18\x14 \x01(\x03R\x13pendingErasureAgeMs\x12$\n" +
+	"\x0eis_disk_erased\x18\x15 \x01(\bR\fisDiskErased\x12$\n" +
+	"\x0ecan_erase_disk\x18\x16 \x01(\bR\fcanEraseDisk\x12C\n" +
 	"\rsetting_flags\x18\x0e \x01(\v2\x1e.qcommit.internal.SettingFlagsR\fsettingFlags\x127\n" +
 	"\bsettings\x18\x0f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\"D\n" +
 	"\n" +

@@ -517,6 +517,9 @@ type Run struct {
 	OldestRemovalTime int64 `protobuf:"varint,9,opt,name=oldest_removal_time,json=oldestRemovalTime,proto3" json:"oldest_removal_time,omitempty"`
 	// This is the oldest run, and some of its objects are marked as holding garbage.
 	IsErasureIncomplete bool `protobuf:"varint,10,opt,name=is_erasure_incomplete,json=isErasureIncomplete,proto3" json:"is_erasure_incomplete,omitempty"`
+	// By session hash: digests of the requests with a caller's own commit ID, and removals. Either can be absent.
+	Requests *IndexTable `protobuf:"bytes,20,opt,name=requests,proto3" json:"requests,omitempty"`
+	Removals *IndexTable `protobuf:"bytes,21,opt,name=removals,proto3" json:"removals,omitempty"`
 	// The objects of the object table to which only damaged extents refer. data_ranges omits them.
 	QuarantinedObjects []*QuarantinedObject `protobuf:"bytes,11,rep,name=quarantined_objects,json=quarantinedObjects,proto3" json:"quarantined_objects,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -623,6 +626,20 @@ func (x *Run) GetIsErasureIncomplete() bool {
 	return false
 }
 
+func (x *Run) GetRequests() *IndexTable {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+func (x *Run) GetRemovals() *IndexTable {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
 func (x *Run) GetQuarantinedObjects() []*QuarantinedObject {
 	if x != nil {
 		return x.QuarantinedObjects
@@ -637,8 +654,12 @@ type DedupSection struct {
 	Records            *IndexTable            `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
 	MaxCommitIdTime    int64                  `protobuf:"varint,3,opt,name=max_commit_id_time,json=maxCommitIdTime,proto3" json:"max_commit_id_time,omitempty"`
 	HasOpaqueCommitIds bool                   `protobuf:"varint,4,opt,name=has_opaque_commit_ids,json=hasOpaqueCommitIds,proto3" json:"has_opaque_commit_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The file has no session table, and so no session ID.
+	HasOwnFile bool `protobuf:"varint,20,opt,name=has_own_file,json=hasOwnFile,proto3" json:"has_own_file,omitempty"`
+	// The oldest delete whose session ID may remain in the file of this or an older section. 0 means none.
+	OldestDeleteTime int64 `protobuf:"varint,21,opt,name=oldest_delete_time,json=oldestDeleteTime,proto3" json:"oldest_delete_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DedupSection) Reset() {
@@ -697,6 +718,20 @@ func (x *DedupSection) GetHasOpaqueCommitIds() bool {
 		return x.HasOpaqueCommitIds
 	}
 	return false
+}
+
+func (x *DedupSection) GetHasOwnFile() bool {
+	if x != nil {
+		return x.HasOwnFile
+	}
+	return false
+}
+
+func (x *DedupSection) GetOldestDeleteTime() int64 {
+	if x != nil {
+		return x.OldestDeleteTime
+	}
+	return 0
 }
 
 // QuarantinedObject is a data object that a merge could not read completely. The merge has copied the
@@ -1148,7 +1183,7 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\rfilter_offset\x18\x04 \x01(\x03R\ffilterOffset\x12,\n" +
 	"\x12filter_block_count\x18\x05 \x01(\x03R\x10filterBlockCount\x12\x1f\n" +
 	"\ventry_count\x18\x06 \x01(\x03R\n" +
-	"entryCount\"\xa7\x04\n" +
+	"entryCount\"\x9b\x05\n" +
 	"\x03Run\x12/\n" +
 	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x128\n" +
 	"\bsessions\x18\x02 \x01(\v2\x1c.qcommit.internal.IndexTableR\bsessions\x12.\n" +
@@ -1163,13 +1198,18 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\x0erewrite_credit\x18\b \x01(\x03R\rrewriteCredit\x12.\n" +
 	"\x13oldest_removal_time\x18\t \x01(\x03R\x11oldestRemovalTime\x122\n" +
 	"\x15is_erasure_incomplete\x18\n" +
-	" \x01(\bR\x13isErasureIncomplete\x12T\n" +
-	"\x13quarantined_objects\x18\v \x03(\v2#.qcommit.internal.QuarantinedObjectR\x12quarantinedObjects\"\xd7\x01\n" +
+	" \x01(\bR\x13isErasureIncomplete\x128\n" +
+	"\brequests\x18\x14 \x01(\v2\x1c.qcommit.internal.IndexTableR\brequests\x128\n" +
+	"\bremovals\x18\x15 \x01(\v2\x1c.qcommit.internal.IndexTableR\bremovals\x12T\n" +
+	"\x13quarantined_objects\x18\v \x03(\v2#.qcommit.internal.QuarantinedObjectR\x12quarantinedObjects\"\xa7\x02\n" +
 	"\fDedupSection\x12/\n" +
 	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x126\n" +
 	"\arecords\x18\x02 \x01(\v2\x1c.qcommit.internal.IndexTableR\arecords\x12+\n" +
 	"\x12max_commit_id_time\x18\x03 \x01(\x03R\x0fmaxCommitIdTime\x121\n" +
-	"\x15has_opaque_commit_ids\x18\x04 \x01(\bR\x12hasOpaqueCommitIds\"\x85\x02\n" +
+	"\x15has_opaque_commit_ids\x18\x04 \x01(\bR\x12hasOpaqueCommitIds\x12 \n" +
+	"\fhas_own_file\x18\x14 \x01(\bR\n" +
+	"hasOwnFile\x12,\n" +
+	"\x12oldest_delete_time\x18\x15 \x01(\x03R\x10oldestDeleteTime\"\x85\x02\n" +
 	"\x11QuarantinedObject\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12?\n" +
 	"\x05state\x18\x02 \x01(\x0e2).qcommit.internal.QuarantinedObject.StateR\x05state\x12.\n" +
@@ -1249,24 +1289,26 @@ var file_qcommit_internal_format_proto_depIdxs = []int32{
 	4,  // 4: qcommit.internal.Run.file:type_name -> qcommit.internal.IndexFile
 	5,  // 5: qcommit.internal.Run.sessions:type_name -> qcommit.internal.IndexTable
 	3,  // 6: qcommit.internal.Run.data_ranges:type_name -> qcommit.internal.PartitionRange
-	8,  // 7: qcommit.internal.Run.quarantined_objects:type_name -> qcommit.internal.QuarantinedObject
-	4,  // 8: qcommit.internal.DedupSection.file:type_name -> qcommit.internal.IndexFile
-	5,  // 9: qcommit.internal.DedupSection.records:type_name -> qcommit.internal.IndexTable
-	0,  // 10: qcommit.internal.QuarantinedObject.state:type_name -> qcommit.internal.QuarantinedObject.State
-	2,  // 11: qcommit.internal.Edit.job:type_name -> qcommit.internal.KeyPosition
-	11, // 12: qcommit.internal.Edit.flush:type_name -> qcommit.internal.FlushEdit
-	12, // 13: qcommit.internal.Edit.compaction:type_name -> qcommit.internal.CompactionEdit
-	4,  // 14: qcommit.internal.Edit.expired_dedup_files:type_name -> qcommit.internal.IndexFile
-	2,  // 15: qcommit.internal.Edit.fence:type_name -> qcommit.internal.KeyPosition
-	6,  // 16: qcommit.internal.FlushEdit.run:type_name -> qcommit.internal.Run
-	7,  // 17: qcommit.internal.FlushEdit.dedup_section:type_name -> qcommit.internal.DedupSection
-	4,  // 18: qcommit.internal.CompactionEdit.inputs:type_name -> qcommit.internal.IndexFile
-	6,  // 19: qcommit.internal.CompactionEdit.output:type_name -> qcommit.internal.Run
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	5,  // 7: qcommit.internal.Run.requests:type_name -> qcommit.internal.IndexTable
+	5,  // 8: qcommit.internal.Run.removals:type_name -> qcommit.internal.IndexTable
+	8,  // 9: qcommit.internal.Run.quarantined_objects:type_name -> qcommit.internal.QuarantinedObject
+	4,  // 10: qcommit.internal.DedupSection.file:type_name -> qcommit.internal.IndexFile
+	5,  // 11: qcommit.internal.DedupSection.records:type_name -> qcommit.internal.IndexTable
+	0,  // 12: qcommit.internal.QuarantinedObject.state:type_name -> qcommit.internal.QuarantinedObject.State
+	2,  // 13: qcommit.internal.Edit.job:type_name -> qcommit.internal.KeyPosition
+	11, // 14: qcommit.internal.Edit.flush:type_name -> qcommit.internal.FlushEdit
+	12, // 15: qcommit.internal.Edit.compaction:type_name -> qcommit.internal.CompactionEdit
+	4,  // 16: qcommit.internal.Edit.expired_dedup_files:type_name -> qcommit.internal.IndexFile
+	2,  // 17: qcommit.internal.Edit.fence:type_name -> qcommit.internal.KeyPosition
+	6,  // 18: qcommit.internal.FlushEdit.run:type_name -> qcommit.internal.Run
+	7,  // 19: qcommit.internal.FlushEdit.dedup_section:type_name -> qcommit.internal.DedupSection
+	4,  // 20: qcommit.internal.CompactionEdit.inputs:type_name -> qcommit.internal.IndexFile
+	6,  // 21: qcommit.internal.CompactionEdit.output:type_name -> qcommit.internal.Run
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_format_proto_init() }
