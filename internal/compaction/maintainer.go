@@ -198,6 +198,7 @@ func (m *Maintainer) mergeRuns(ctx context.Context, job *tree.Job, current *tree
 	if input.Objects, err = tree.ReadObjectTables(input.Runs); err != nil {
 		return nil, err
 	}
+	input.Now = m.partition.GetConfirmedTime().UnixMicro()
 	selected.objectLimit = m.options.History.getObjectLimit(input.Manifest)
 	input.Rewritten = selectRewrittenObjects(input.Manifest, selected, input.Objects)
 	rate := max(minPace, paceFactor*m.flushRate)

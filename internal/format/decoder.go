@@ -18,6 +18,16 @@ func (d *decoder) readUvarint() uint64 {
 	return value
 }
 
+func (d *decoder) readFixed64() uint64 {
+	if len(d.data) < 8 {
+		d.fail()
+		return 0
+	}
+	value := binary.LittleEndian.Uint64(d.data)
+	d.data = d.data[8:]
+	return value
+}
+
 // readBounded reads a varint of at most limit.
 func (d *decoder) readBounded(limit int64) int64 {
 	value := d.readUvarint()

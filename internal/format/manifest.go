@@ -53,6 +53,11 @@ func validateManifest(manifest *Manifest) error {
 		if err := validateTable(run.File, run.Sessions); err != nil {
 			return err
 		}
+		for _, table := range GetHashTables(run) {
+			if err := validateTable(run.File, table); err != nil {
+				return err
+			}
+		}
 		if !isSectionValid(run.File, run.ObjectTableOffset, run.ObjectCount, objectRecordSize) {
 			return newCorruptionError("object table with offset %d and %d objects exceeds its file of %d bytes", run.ObjectTableOffset, run.ObjectCount, run.File.Size)
 		}

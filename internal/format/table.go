@@ -22,6 +22,7 @@ type TableWriter struct {
 	levels     []*blockBuilder
 	filter     filterBuilder
 	entryCount int64
+	lastHash   uint64
 }
 
 type blockBuilder struct {
@@ -34,10 +35,16 @@ func NewTableWriter(file *FileWriter, maxKeyCount int64) *TableWriter {
 	return &TableWriter{file: file, levels: []*blockBuilder{{}}, filter: filterBuilder{maxKeyCount: maxKeyCount}}
 }
 
+// IsEmpty reports whether the table has no entry.
+func (w *TableWriter) IsEmpty() bool { return w.entryCount == 0 }
+
 // AddEntry appends a key that is greater than all earlier ones. hash is its key in the filter.
 func (w *TableWriter) AddEntry(key, value []byte, hash uint64) {
+	if w.IsEmpty() || hash != w.lastHash {
+		w.filter.addHash(hash)
+	}
 	w.entryCount++
-	w.filter.addHash(hash)
+	w.lastHash = hash
 	w.addToLevel(0, key, value)
 }
 
@@ -102,11 +109,16 @@ func (c *Cursor) Reset(reader ContentReader, file *formatpb.IndexFile, table *fo
 
 // Find reports whether the table has key, and positions the cursor on it.
 func (c *Cursor) Find(key []byte, hash uint64) bool {
+	return c.TestFilter(hash) && c.Seek(key) && bytes.Equal(c.Key, key)
+}
+
+// TestFilter reports whether the table may have a key with hash.
+func (c *Cursor) TestFilter(hash uint64) bool {
 	offset, selectors := locateFilterBits(hash, c.table.FilterBlockCount)
 	if c.Err = c.reader.ReadContent(c.filter[:], c.table.FilterOffset+offset); c.Err != nil {
 		return false
 	}
-	return testFilterBits(c.filter[:], selectors) && c.Seek(key) && bytes.Equal(c.Key, key)
+	return testFilterBits(c.filter[:], selectors)
 }
 
 // Seek moves to the first key that is not less than key, and reports whether there is one.

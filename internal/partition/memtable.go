@@ -3,6 +3,8 @@ package partition
 import (
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/qcommit/qcommit/internal/format"
 )
 
@@ -44,6 +46,10 @@ type memtable struct {
 	// lastRecords holds each session's newest record, by session index.
 	lastRecords []int32
 	records     []indexedRecord
+	// hasRemoval is true, by session index, if a record deleted the session or removed messages.
+	hasRemoval []bool
+	// unchainedDeletes identifies the sessions of the records that no chain has, as far as a run needs them.
+	unchainedDeletes []unchainedDelete
 
 	// dedupIndex covers the first dedupIndexedCount records. It is built only when a lookup needs it.
 	dedupIndex         map[[16]byte]int32
@@ -51,6 +57,7 @@ type memtable struct {
 	maxCommitIDTime    int64
 	hasOpaqueCommitIDs bool
 	oldestRemovalTime  int64
+	oldestDeleteTime   int64
 	lastVersion        uint64
 }
 
@@ -79,6 +86,9 @@ func (m *memtable) addRecord(entryIndex uint64, r *record) {
 	if r.flags&hasRemoval != 0 {
 		m.oldestRemovalTime = format.GetOlderTime(m.oldestRemovalTime, r.head.UpdateTime)
 	}
+	if r.flags&hasRemoval != 0 && r.head.IsDeleted {
+		m.oldestDeleteTime = format.GetOlderTime(m.oldestDeleteTime, r.head.UpdateTime)
+	}
 	// Every record has a slot, also one that changed nothing, so that the slot bounds its commit ID time.
 	key := getSessionKeyOfBytes(r.sessionID)
 	slot := m.sessions.find(key)
@@ -93,12 +103,19 @@ func (m *memtable) addRecord(entryIndex uint64, r *record) {
 			slot.sessionIndex = int32(m.sessionIDs.getCount())
 			m.sessionIDs.addID(r.sessionID)
 			m.lastRecords = append(m.lastRecords, noRecord)
+			m.hasRemoval = append(m.hasRemoval, false)
 			m.size += sessionOverhead + int64(2*len(r.sessionID))
 		}
 		m.lastVersion = r.head.Version
 		indexed.previous, m.lastRecords[slot.sessionIndex] = m.lastRecords[slot.sessionIndex], recordIndex
+		if r.flags&hasRemoval != 0 {
+			m.hasRemoval[slot.sessionIndex] = true
+		}
 	} else {
 		slot.payloadBytes |= unchainedFlag
+		if r.hasOpaqueCommitID() {
+			m.unchainedDeletes = append(m.unchainedDeletes, unchainedDelete{xxhash.Sum64(r.sessionID), recordIndex})
+		}
 	}
 	m.records = append(m.records, indexed)
 }

@@ -38,6 +38,7 @@ func (m *Manager) writeRun(ctx context.Context, job *tree.Job, log *logstore.Gro
 		FlushedIndex: table.sealIndex, LastVersion: max(table.lastVersion, manifest.LastVersion), Sessions: sessions,
 		Dedup: make([]format.DedupRecord, 0, len(table.records)), MaxCommitIDTime: table.maxCommitIDTime,
 		HasOpaqueCommitIDs: table.hasOpaqueCommitIDs, OldestRemovalTime: table.oldestRemovalTime,
+		Requests: table.collectRequests(),
 	}
 	for index := range table.records {
 		if r := &table.records[index]; r.flags&hasCommitID != 0 {

@@ -56,6 +56,8 @@ type writer struct {
 	heads        map[sessionKey]format.Head
 	dedupRecords map[[16]byte]format.DedupRecord
 	lastVersion  uint64
+	// hasProposedRemoval holds the sessions of heads that a write has deleted, trimmed or truncated.
+	hasProposedRemoval map[sessionKey]bool
 	// lastHash shrinks when a split is proposed.
 	lastHash uint64
 
@@ -67,7 +69,7 @@ type writer struct {
 func newWriter(p *partition) *writer {
 	return &writer{
 		partition: p, heads: map[sessionKey]format.Head{}, dedupRecords: map[[16]byte]format.DedupRecord{},
-		lastVersion: p.lastVersion, lastHash: p.manifest.LastHash,
+		lastVersion: p.lastVersion, lastHash: p.manifest.LastHash, hasProposedRemoval: map[sessionKey]bool{},
 	}
 }
 
@@ -145,6 +147,9 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 		if r.head.Version != 0 {
 			w.heads[write.key], w.lastVersion = r.head, r.head.Version
 		}
+		if r.flags&hasRemoval != 0 {
+			w.hasProposedRemoval[write.key] = true
+		}
 		accepted = append(accepted, acceptedWrite{write, outcome})
 	}
 	m.entryBuffer = buffer
@@ -219,7 +224,9 @@ func (w *writer) checkCommitID(write queuedWrite) bool {
 	case isFound:
 		return w.respondAfterBarrier(write, &pb.Response{Id: write.RequestID, Error: pb.NewError(pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED,
 			"commit_id was already used for a different request to session %q", write.SessionID)})
-	case write.CommitIDTime != 0 && write.CommitIDTime <= w.partition.tree.Manifest().DedupWatermark:
+	case write.CommitIDTime == 0:
+		return w.checkReplay(write)
+	case write.CommitIDTime <= w.partition.tree.Manifest().DedupWatermark:
 		expiration := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 			"commit_id was created at %s, before the deduplication window; if the request is new, correct the client's clock",
 			time.UnixMicro(write.CommitIDTime).UTC().Format(time.RFC3339))
@@ -277,6 +284,7 @@ func (w *writer) completeProposal(index uint64) {
 	for offset, write := range completed.writes {
 		if w.heads[write.key].Version == write.outcome.Version {
 			delete(w.heads, write.key)
+			delete(w.hasProposedRemoval, write.key)
 		}
 		delete(w.dedupRecords, write.DedupKey)
 		m.respond(write.sink, responses[offset].fill(write.RequestID, write.IsDelete, write.outcome))

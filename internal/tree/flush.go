@@ -31,6 +31,8 @@ type FlushInput struct {
 	FlushedIndex, LastVersion uint64
 	// Sessions is sorted by ID. A change is valid only while it is yielded.
 	Sessions iter.Seq[SessionChange]
+	// Requests is sorted by session hash.
+	Requests []format.SessionRequests
 	// Dedup is sorted in place.
 	Dedup              []format.DedupRecord
 	MaxCommitIDTime    int64
@@ -57,6 +59,9 @@ func (s *Store) WriteRun(ctx context.Context, job *Job, input FlushInput) (*form
 		if w.sessionCount%64 == 0 && w.getError() != nil {
 			return nil, w.getError()
 		}
+	}
+	for _, session := range input.Requests {
+		w.addRequests(session)
 	}
 	edit := job.newEdit()
 	flush := &formatpb.FlushEdit{FlushedIndex: input.FlushedIndex, LastVersion: input.LastVersion, Run: w.finishRun()}

@@ -19,6 +19,8 @@ type MergeInput struct {
 	Objects [][]format.Object
 	// IncludesOldestRun permits dropping tombstones.
 	IncludesOldestRun bool
+	// Now is a confirmed wall time, at which remembered requests expire.
+	Now int64
 	// Rewritten holds the objects whose live messages are copied. The others stay referenced.
 	Rewritten map[format.ObjectID]bool
 	// Pace is called with the number of bytes processed since its last call. It may block.
@@ -69,6 +71,9 @@ func (s *Store) MergeRuns(ctx context.Context, job *Job, input MergeInput) (*for
 		return nil, sessions.Err
 	}
 	if err := m.loader.Run(ctx); err != nil {
+		return nil, err
+	}
+	if err := m.mergeRequests(); err != nil {
 		return nil, err
 	}
 	edit := job.newEdit()

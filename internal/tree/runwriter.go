@@ -42,6 +42,8 @@ type runWriter struct {
 	copy     *fileWriter
 	file     *format.FileWriter
 	sessions *format.TableWriter
+	requests *format.TableWriter
+	removals *format.TableWriter
 
 	objects []format.Object
 	// object is the content of objects[objectIndex], or nil.
@@ -67,6 +69,8 @@ func (s *Store) newRunWriter(ctx context.Context, job *Job, maxSessionCount int6
 		w.copy.writePart(part)
 	})
 	w.sessions = format.NewTableWriter(w.file, maxSessionCount)
+	w.requests = format.NewTableWriter(w.file, 0)
+	w.removals = format.NewTableWriter(w.file, 0)
 	return w
 }
 
@@ -180,13 +184,15 @@ func (w *runWriter) finishSession(sessionID string, head format.Head) {
 	w.countWork(entryCost)
 }
 
-// finishRun returns the run without its File, or nil if it has no session.
+// finishRun returns the run without its File, or nil if all its tables are empty.
 func (w *runWriter) finishRun() *formatpb.Run {
 	w.finishObject()
-	if w.sessionCount == 0 {
+	if w.sessions.IsEmpty() && w.requests.IsEmpty() && w.removals.IsEmpty() {
 		return nil
 	}
 	run := &formatpb.Run{Sessions: w.sessions.Finish(), ObjectCount: int64(len(w.objects)), LiveBytes: w.liveBytes}
+	run.Requests = finishOptionalTable(w.requests)
+	run.Removals = finishOptionalTable(w.removals)
 	run.ObjectTableOffset = format.WriteObjectTable(w.file, w.objects)
 	for _, object := range w.objects {
 		if !format.HasDataOfRange(run, object.ID.Range) {

@@ -1,0 +1,120 @@
+package partition
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/format"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// A request that has left the deduplication window never restores removed messages and never removes
+// newer ones. An SDK-generated commit ID is refused by its creation time. For any other ID, the runs
+// keep a digest until format.ReplayWindow after the removal of the request's last message.
+// See journal/replays.md.
+
+// checkReplay answers a replay and returns false, or returns true. write has the caller's own commit
+// ID and no deduplication record, so no memtable has it.
+func (w *writer) checkReplay(write queuedWrite) bool {
+	isReplay, err := w.isHarmfulReplay(write)
+	if err != nil {
+		return w.refuse(write, newIndexError(err))
+	}
+	if !isReplay {
+		return true
+	}
+	refusal := pb.NewError(pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED,
+		"this request was applied to session %q before the deduplication window, and is not applied again; "+
+			"a new request needs a new commit_id", write.SessionID)
+	refusal.IsExpired = true
+	return w.respondAfterBarrier(write, &pb.Response{Id: write.RequestID, Error: refusal})
+}
+
+// isHarmfulReplay spares the common case, an append to a session without removals, the request tables.
+func (w *writer) isHarmfulReplay(write queuedWrite) (bool, error) {
+	flushed := w.partition.tree
+	if !write.IsDelete && write.TruncateFrom == nil && !w.hasUnflushedRemoval(write.key) {
+		if hasRemoval, err := flushed.HasRemoval(write.SessionHash); !hasRemoval {
+			return false, err
+		}
+	}
+	return flushed.HasRequest(write.SessionHash, format.GetRequestDigest(&write.DedupKey, write.Fingerprint))
+}
+
+func (w *writer) hasUnflushedRemoval(key sessionKey) bool {
+	return w.hasProposedRemoval[key] || slices.ContainsFunc(w.partition.memtables, func(table *memtable) bool {
+		slot := table.sessions.find(key)
+		return slot != nil && slot.sessionIndex != noSession && table.hasRemoval[slot.sessionIndex]
+	})
+}
+
+// unchainedDelete is the delete of a missing session, with the caller's own commit ID.
+type unchainedDelete struct {
+	sessionHash uint64
+	recordIndex int32
+}
+
+func (r *result) hasOpaqueCommitID() bool {
+	return r.flags&(hasCommitID|hasCommitIDTime) == hasCommitID
+}
+
+func (r *result) getRequest() format.Request {
+	request := format.Request{Digest: format.GetRequestDigest(&r.dedupKey, r.fingerprint)}
+	switch {
+	case r.flags&isDelete != 0:
+		request.RemovalTime = r.head.UpdateTime
+	case r.messageCount == 0:
+		request.Messages = format.AllIndexes // Its replay could still recreate the session.
+	default:
+		request.Messages = format.IndexRange{First: r.head.NextIndex - uint64(r.messageCount), Next: r.head.NextIndex}
+	}
+	return request
+}
+
+func (c chain) collectRequests() (session format.SessionRequests) {
+	for index := c.last; index != noRecord; index = c.records[index].previous {
+		r := &c.records[index]
+		if r.hasOpaqueCommitID() {
+			session.AddOlderRequest(r.getRequest())
+		}
+		if r.flags&hasRemoval != 0 {
+			kept := format.IndexRange{First: r.head.FirstIndex, Next: r.head.NextIndex - uint64(r.messageCount)}
+			session.AddOlderRemoval(format.Removal{Time: r.head.UpdateTime, Kept: kept})
+		}
+	}
+	return session
+}
+
+// collectRequests returns what the run of a sealed memtable remembers, sorted by session hash.
+func (m *memtable) collectRequests() (sessions []format.SessionRequests) {
+	for index, sessionID := range m.sessionIDs.iterateIDs() {
+		if m.hasOpaqueCommitIDs || m.hasRemoval[index] {
+			session := chain{m.records, m.lastRecords[index]}.collectRequests()
+			session.SessionHash = backend.HashSessionID(sessionID)
+			sessions = append(sessions, session)
+		}
+	}
+	for _, unchained := range m.unchainedDeletes {
+		requests := []format.Request{m.records[unchained.recordIndex].getRequest()}
+		sessions = append(sessions, format.SessionRequests{SessionHash: unchained.sessionHash, Requests: requests})
+	}
+	return combineEqualHashes(sessions)
+}
+
+func combineEqualHashes(sessions []format.SessionRequests) []format.SessionRequests {
+	slices.SortFunc(sessions, func(a, b format.SessionRequests) int { return cmp.Compare(a.SessionHash, b.SessionHash) })
+	combined := sessions[:0]
+	for _, session := range sessions {
+		if len(combined) == 0 || combined[len(combined)-1].SessionHash != session.SessionHash {
+			combined = append(combined, session)
+			continue
+		}
+		last := &combined[len(combined)-1]
+		last.Requests = append(last.Requests, session.Requests...)
+		if session.Removal.Time != 0 {
+			last.AddOlderRemoval(session.Removal)
+		}
+	}
+	return combined
+}
