@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -15,6 +16,8 @@ import (
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/objstore/s3test"
 )
+
+var externalURL = flag.String("store", "", "URL of an empty prefix for TestStoreContract")
 
 func requireSuccess(t testing.TB, err error) {
 	t.Helper()
@@ -63,6 +66,12 @@ func TestStoreContract(t *testing.T) {
 			return openFake(t, fakestore.Options{Faults: fakestore.Faults{
 				FailureRate: 0.02, LostResponseRate: 0.02, TruncatedGetRate: 0.05, DeleteKeyFailureRate: 0.02,
 			}})
+		},
+		"external": func(t *testing.T) objstore.Store {
+			if *externalURL == "" {
+				t.Skip("-store is not set")
+			}
+			return openStore(t, *externalURL, objstore.Options{})
 		},
 		"versitygw": func(t *testing.T) objstore.Store { return openStore(t, s3test.StartVersityGW(t), objstore.Options{}) },
 	} {

@@ -28,11 +28,17 @@ func requireErrorText(t *testing.T, err error, expected string) {
 	}
 }
 
-// openMockStore returns a store whose request number n, from 1, is served by handle.
+const checksumHeader = "X-Amz-Checksum-Crc32c"
+
+// openMockStore returns a store whose request number n, from 1, is served by handle. The response
+// already has the headers of S3.
 func openMockStore(t *testing.T, options objstore.Options, handle func(int64, http.ResponseWriter, *http.Request)) (objstore.Store, *atomic.Int64) {
 	s3test.SetCredentials(t)
 	requestCount := new(atomic.Int64)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("ETag", `"mock"`)
+		writer.Header().Set("Content-Type", "application/xml")
+		writer.Header()[checksumHeader] = request.Header[checksumHeader]
 		handle(requestCount.Add(1), writer, request)
 	}))
 	t.Cleanup(server.Close)

@@ -46,14 +46,26 @@ func Open(ctx context.Context, url string, options Options) (Store, error) {
 		transport.Protocols = new(http.Protocols)
 		transport.Protocols.SetHTTP1(true)
 	})
-	configuration, err := config.LoadDefaultConfig(ctx, config.WithHTTPClient(httpClient), config.WithRegion(parsed.region),
-		config.WithCredentialsProvider(options.Credentials), config.WithLogger(logging.Nop{}))
+	loadConfiguration := func(ctx context.Context) (aws.Config, error) {
+		return config.LoadDefaultConfig(ctx, config.WithHTTPClient(httpClient), config.WithRegion(parsed.region),
+			config.WithDefaultRegion(defaultRegion), config.WithCredentialsProvider(options.Credentials),
+			config.WithLogger(logging.Nop{}))
+	}
+	credentials := &credentialsCache{load: func(ctx context.Context) (aws.Credentials, error) {
+		reloaded, err := loadConfiguration(ctx)
+		if err != nil {
+			return aws.Credentials{}, err
+		}
+		return reloaded.Credentials.Retrieve(ctx)
+	}}
+	configuration, err := loadConfiguration(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("load the AWS configuration: %w", err)
 	}
 	client := s3.NewFromConfig(configuration, func(clientOptions *s3.Options) {
-		clientOptions.Region = cmp.Or(configuration.Region, defaultRegion)
-		clientOptions.Credentials = credentialsProvider{configuration.Credentials}
+		clientOptions.Credentials = credentials
+		clientOptions.HTTPClient = storeHTTPClient{clientOptions.HTTPClient}
+		clientOptions.APIOptions = append(clientOptions.APIOptions, addPortableSigning)
 		clientOptions.Retryer, clientOptions.RetryMaxAttempts = aws.NopRetryer{}, 0
 		clientOptions.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 		clientOptions.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
@@ -65,18 +77,7 @@ func Open(ctx context.Context, url string, options Options) (Store, error) {
 	})
 	stallTimeout := cmp.Or(options.StallTimeout, defaultStallTimeout)
 	return &s3Store{
-		location: parsed, client: client, metrics: newMetrics(options.Registerer),
+		location: parsed, client: client, credentials: credentials, metrics: newMetrics(options.Registerer),
 		uploads: newLink(stallTimeout), downloads: newLink(stallTimeout),
 	}, nil
-}
-
-// credentialsProvider makes the errors of source, which has its own retries, permanent.
-type credentialsProvider struct{ source aws.CredentialsProvider }
-
-func (p credentialsProvider) Retrieve(ctx context.Context) (aws.Credentials, error) {
-	credentials, err := p.source.Retrieve(ctx)
-	if err != nil {
-		err = permanentError{fmt.Errorf("no AWS credentials (set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, a profile or a role): %w", err)}
-	}
-	return credentials, err
 }

@@ -29,6 +29,7 @@ func (e permanentError) Unwrap() error { return e.error }
 // returns the last error. The SDK's retryer is off: its shared quota stops all retries in an outage.
 func (s *s3Store) runWithRetries(ctx context.Context, operation, key string, uploadSize int, request func(*attempt) error) error {
 	backoff, timeoutCount := minBackoff, 0
+	hasRefreshedCredentials := false
 	direction := s.uploads
 	if operation == "get" || operation == "list" {
 		direction = s.downloads
@@ -51,7 +52,12 @@ func (s *s3Store) runWithRetries(ctx context.Context, operation, key string, upl
 		if errors.Is(err, errAttemptTimeout) {
 			timeoutCount++
 		}
-		if !isRetryable(err) || attemptCount == maxAttemptCount || timeoutCount == maxTimeoutCount {
+		mayRetry := isRetryable(err)
+		if isCredentialsRefusal(err) && !hasRefreshedCredentials {
+			s.credentials.markRefused()
+			hasRefreshedCredentials, mayRetry = true, true
+		}
+		if !mayRetry || attemptCount == maxAttemptCount || timeoutCount == maxTimeoutCount {
 			s.metrics.failures.WithLabelValues(operation).Inc()
 			return fmt.Errorf("%s: attempt %d: %w", subject, attemptCount, err)
 		}
@@ -69,6 +75,14 @@ func getErrorCode(err error) string {
 		return apiError.ErrorCode()
 	}
 	return ""
+}
+
+// getStatusCode returns 0 if err has no response.
+func getStatusCode(err error) int {
+	if response, hasResponse := errors.AsType[*smithyhttp.ResponseError](err); hasResponse {
+		return response.HTTPStatusCode()
+	}
+	return 0
 }
 
 // translateError goes by the error code, not the status: a 404 from a proxy is no missing key.
@@ -95,11 +109,7 @@ func isRetryable(err error) bool {
 	case "RequestTimeout", "BadDigest", "IncompleteBody", "OperationAborted", "RequestTimeTooSkewed":
 		return true
 	}
-	response, hasResponse := errors.AsType[*smithyhttp.ResponseError](err)
-	if !hasResponse {
-		return true
-	}
-	status := response.HTTPStatusCode() // 0 after a network error, 2xx for a damaged body
+	status := getStatusCode(err) // 2xx for a damaged body
 	return status < http.StatusMultipleChoices || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests ||
 		(status >= http.StatusInternalServerError && status != http.StatusNotImplemented)
 }

@@ -1,18 +1,15 @@
 package objstore
 
 import (
-	"bytes"
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 )
@@ -23,35 +20,13 @@ const (
 	maxGetSize = 2 << 30
 )
 
-// useUnsignedPayload omits the SHA-256 pass over an upload. The signed CRC-32C header detects damage.
-var useUnsignedPayload = s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
-
 type s3Store struct {
 	location
 	client             *s3.Client
+	credentials        *credentialsCache
 	metrics            *metrics
 	uploads, downloads *link
-}
-
-func (s *s3Store) Put(ctx context.Context, key string, data []byte) error {
-	hash := crc32.New(crc32.MakeTable(crc32.Castagnoli))
-	for chunk := range slices.Chunk(data, transferChunkSize) { // Assembly is not preemptible, so one call would delay a GC pause.
-		hash.Write(chunk)
-	}
-	checksum := base64.StdEncoding.EncodeToString(hash.Sum(nil))
-	return s.runWithRetries(ctx, "put", key, len(data), func(current *attempt) error {
-		input := &s3.PutObjectInput{
-			Bucket: &s.bucket, Key: new(s.prefix + key), ContentLength: new(int64(len(data))), ChecksumCRC32C: &checksum,
-		}
-		if len(data) > 0 {
-			input.Body = progressReader{current, bytes.NewReader(data)}
-		}
-		_, err := s.client.PutObject(current.ctx, input, useUnsignedPayload)
-		if err == nil {
-			s.metrics.bytes.WithLabelValues("put").Add(float64(len(data)))
-		}
-		return err
-	})
+	needsMD5           atomic.Bool
 }
 
 func (s *s3Store) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
@@ -73,6 +48,9 @@ func (s *s3Store) Get(ctx context.Context, key string, offset, length int64) ([]
 			return err
 		}
 		defer output.Body.Close()
+		if output.ETag == nil {
+			return errMissingETag
+		}
 		size, err := getResponseSize(output, offset, length)
 		if err != nil {
 			return permanentError{err}
@@ -170,24 +148,33 @@ func (s *s3Store) Delete(ctx context.Context, keys []string) error {
 	return nil
 }
 
-// deleteObjects returns the objects that may remain. S3 reports their errors in a 200 response.
+// deleteObjects returns the objects that the response does not name as deleted. S3 reports their errors
+// in a 200 response. The request is not quiet, because any empty document would then be a success.
 func (s *s3Store) deleteObjects(ctx context.Context, objects []types.ObjectIdentifier) ([]types.ObjectIdentifier, error) {
-	output, err := s.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{
-		Bucket: &s.bucket, Delete: &types.Delete{Objects: objects, Quiet: new(true)},
-	})
+	input := &s3.DeleteObjectsInput{Bucket: &s.bucket, Delete: &types.Delete{Objects: objects}}
+	output, err := s.client.DeleteObjects(ctx, input, useContentMD5)
 	if err != nil {
 		return objects, err
 	}
-	failedKeys := map[string]bool{}
+	isDeleted := map[string]bool{}
+	for _, deleted := range output.Deleted {
+		isDeleted[aws.ToString(deleted.Key)] = true
+	}
 	for _, failure := range output.Errors {
-		if code := aws.ToString(failure.Code); code != "NoSuchKey" {
-			failedKeys[aws.ToString(failure.Key)] = true
-			err = fmt.Errorf("key %q: %s: %s", aws.ToString(failure.Key), code, aws.ToString(failure.Message))
+		key, code := aws.ToString(failure.Key), aws.ToString(failure.Code)
+		isDeleted[key] = code == "NoSuchKey"
+		if !isDeleted[key] {
+			err = fmt.Errorf("key %q: %s: %s", key, code, aws.ToString(failure.Message))
 		}
 	}
-	remaining := slices.DeleteFunc(slices.Clone(objects), func(object types.ObjectIdentifier) bool { return !failedKeys[*object.Key] })
-	if len(remaining) < len(failedKeys) { // The response names a key that was not requested.
-		return objects, err
+	remaining := slices.DeleteFunc(slices.Clone(objects), func(object types.ObjectIdentifier) bool {
+		return isDeleted[*object.Key]
+	})
+	if len(remaining) == 0 {
+		return nil, nil
+	}
+	if err == nil {
+		err = fmt.Errorf("the response has no result for key %q", *remaining[0].Key)
 	}
 	return remaining, err
 }
