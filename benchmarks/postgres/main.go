@@ -1,8 +1,8 @@
 // Command postgres sends the append workload to PostgreSQL, the fastest durable peer, and prints the
 // commit latency. run.sh starts the three replicas.
 //
-// Arrivals are open-loop and each session has at most one commit in flight. Many sessions share one
-// transaction, which is PostgreSQL's best case.
+// Arrivals are open-loop and each session has at most one commit in flight. All commits that wait in
+// one client share a transaction, which is PostgreSQL's best case.
 package main
 
 import (
@@ -35,15 +35,19 @@ type commit struct {
 	scheduledAt       time.Time
 }
 
-// scheduler releases each session's commits one at a time and records their latency.
-type scheduler struct {
-	ready       chan commit
-	outstanding sync.WaitGroup
-	measureFrom time.Time
-
+// client is one independent application process, whose connections share a queue.
+type client struct {
+	ready         chan commit
 	batchInterval time.Duration
 	batchMutex    sync.Mutex // guards nextBatchTime, and receiving from ready
 	nextBatchTime time.Time
+}
+
+// scheduler releases each session's commits one at a time, to its client, and records their latency.
+type scheduler struct {
+	clients     []*client
+	outstanding sync.WaitGroup
+	measureFrom time.Time
 
 	mutex     sync.Mutex // guards the fields below
 	backlogs  [sessionCount][]commit
@@ -58,8 +62,12 @@ func (s *scheduler) submit(session int, scheduledAt time.Time) {
 	s.positions[session]++
 	s.backlogs[session] = append(s.backlogs[session], commit{session, s.positions[session], scheduledAt})
 	if len(s.backlogs[session]) == 1 {
-		s.ready <- s.backlogs[session][0]
+		s.releaseCommit(session)
 	}
+}
+
+func (s *scheduler) releaseCommit(session int) {
+	s.clients[session%len(s.clients)].ready <- s.backlogs[session][0]
 }
 
 func (s *scheduler) complete(commits []commit) {
@@ -71,7 +79,7 @@ func (s *scheduler) complete(commits []commit) {
 			s.latencies = append(s.latencies, now.Sub(completed.scheduledAt))
 		}
 		if s.backlogs[completed.session] = s.backlogs[completed.session][1:]; len(s.backlogs[completed.session]) > 0 {
-			s.ready <- s.backlogs[completed.session][0]
+			s.releaseCommit(completed.session)
 		}
 		s.outstanding.Done()
 	}
@@ -86,25 +94,25 @@ func sleepUntil(deadline time.Time) {
 }
 
 // takeBatch returns the waiting commits, at least batchInterval after the previous batch, or nil at the end.
-func (s *scheduler) takeBatch() []commit {
-	s.batchMutex.Lock()
-	defer s.batchMutex.Unlock()
-	sleepUntil(s.nextBatchTime)
-	first, isOpen := <-s.ready
+func (c *client) takeBatch() []commit {
+	c.batchMutex.Lock()
+	defer c.batchMutex.Unlock()
+	sleepUntil(c.nextBatchTime)
+	first, isOpen := <-c.ready
 	if !isOpen {
 		return nil
 	}
 	commits := []commit{first}
-	for len(s.ready) > 0 && len(commits) < maxBatchLength {
-		commits = append(commits, <-s.ready)
+	for len(c.ready) > 0 && len(commits) < maxBatchLength {
+		commits = append(commits, <-c.ready)
 	}
-	s.nextBatchTime = time.Now().Add(s.batchInterval)
+	c.nextBatchTime = time.Now().Add(c.batchInterval)
 	return commits
 }
 
 // runConnection inserts each batch with one statement.
-func (s *scheduler) runConnection(ctx context.Context, connection *pgx.Conn, text []byte) error {
-	for commits := s.takeBatch(); commits != nil; commits = s.takeBatch() {
+func (s *scheduler) runConnection(ctx context.Context, owner *client, connection *pgx.Conn, text []byte) error {
+	for commits := owner.takeBatch(); commits != nil; commits = owner.takeBatch() {
 		var sessions, positions []int
 		var payloads [][]byte
 		for _, next := range commits {
@@ -129,7 +137,8 @@ func (s *scheduler) generateArrivals(rate float64, duration time.Duration) (coun
 	return count
 }
 
-func runBenchmark(ctx context.Context, url string, rate float64, duration, batchInterval time.Duration, connectionCount int) error {
+func runBenchmark(ctx context.Context, url string, rate float64, duration, batchInterval time.Duration,
+	clientCount, connectionCount int) error {
 	control, err := pgx.Connect(ctx, url)
 	if err != nil {
 		return err
@@ -141,19 +150,25 @@ func runBenchmark(ctx context.Context, url string, rate float64, duration, batch
 	// PostgreSQL does not compress rows of this size, so their content does not matter.
 	text := make([]byte, 1<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(text) // It never fails.
-	s := &scheduler{ready: make(chan commit, sessionCount), batchInterval: batchInterval}
+	s := &scheduler{}
+	for range clientCount {
+		ready := make(chan commit, sessionCount/clientCount+1)
+		s.clients = append(s.clients, &client{ready: ready, batchInterval: batchInterval})
+	}
 	var workers errgroup.Group
-	for range connectionCount {
+	for index := range clientCount * connectionCount {
 		connection, err := pgx.Connect(ctx, url)
 		if err != nil {
 			return err
 		}
-		workers.Go(func() error { return s.runConnection(ctx, connection, text) })
+		workers.Go(func() error { return s.runConnection(ctx, s.clients[index%clientCount], connection, text) })
 	}
 	s.measureFrom = time.Now().Add(warmup)
 	sentCount := s.generateArrivals(rate, duration)
 	s.outstanding.Wait()
-	close(s.ready)
+	for _, finished := range s.clients {
+		close(finished.ready)
+	}
 	if err := workers.Wait(); err != nil {
 		return err
 	}
@@ -178,14 +193,17 @@ func main() {
 	url := flag.String("url", "", "connection URL of the primary")
 	rate := flag.Float64("rate", 30_000, "commits per second")
 	duration := flag.Duration("duration", 20*time.Second, "measured time, after 3 s of warm-up")
-	connectionCount := flag.Int("connections", 16, "concurrent transactions")
+	clientCount := flag.Int("clients", 1, "independent clients, which share no transaction")
+	connectionCount := flag.Int("connections", 16, "concurrent transactions of each client")
 	batchInterval := flag.Duration("batch-interval", 300*time.Microsecond, "minimum time between the starts of two transactions")
 	flag.Parse()
 	debug.SetGCPercent(400)
-	if *rate < 1 || *duration < time.Second || *connectionCount < 1 {
-		log.Fatalf("-rate %v, -duration %v and -connections %d must be at least 1, 1s and 1", *rate, *duration, *connectionCount)
+	if *rate < 1 || *duration < time.Second || *clientCount < 1 || *connectionCount < 1 {
+		log.Fatalf("-rate %v, -duration %v, -clients %d and -connections %d must be at least 1, 1s, 1 and 1",
+			*rate, *duration, *clientCount, *connectionCount)
 	}
-	if err := runBenchmark(context.Background(), *url, *rate, *duration, *batchInterval, *connectionCount); err != nil {
+	err := runBenchmark(context.Background(), *url, *rate, *duration, *batchInterval, *clientCount, *connectionCount)
+	if err != nil {
 		log.Fatal(err)
 	}
 }

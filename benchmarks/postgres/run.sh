@@ -34,6 +34,7 @@ run_unprivileged initdb -D node0 -U postgres "${initdb_flags[@]}" >/dev/null
 cat >>node0/postgresql.conf <<SETTINGS
 unix_socket_directories = ''
 synchronous_standby_names = 'ANY 1 (node1, node2)'
+max_connections = 1100
 shared_buffers = 4GB
 wal_buffers = 64MB
 min_wal_size = 8GB

@@ -28,6 +28,7 @@ type benchFlags struct {
 	connection                          connectionFlags
 	options                             bench.Options
 	startTime, storeURL, cpuProfilePath string
+	childCount                          int
 	verifyShare                         float64
 	isPreloadOnly, isJSON               bool
 }
@@ -58,7 +59,9 @@ func newBenchCommand() *cobra.Command {
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the schedule and the sizes")
 	flags.StringVar(&options.Payload, "payload", bench.PayloadText, "text (JSON messages) or random")
 	flags.IntVar(&options.SessionCount, "sessions", 0, "live sessions, or stored sessions for resume (default: the workload's)")
-	flags.IntVar(&options.ClientCount, "clients", 0, "SDK clients in this process (default: one per 50,000 commits/s)")
+	flags.IntVar(&options.ClientCount, "clients", 0,
+		"SDK clients in each process (default: 1,000 in all for fleet, otherwise one per 50,000 commits/s)")
+	flags.IntVar(&b.childCount, "processes", 1, "processes on this machine that share its load")
 	flags.BoolVar(&options.Client.DisableDirectAck, "no-direct-ack", false, "wait for the leader's response instead of two replicas'")
 	flags.BoolVar(&options.Client.FailOnBufferFull, "fail-on-buffer-full", false, "count buffer_full as an error instead of retrying")
 	flags.IntVar(&options.ProcessIndex, "client-index", 0, "index of this process among --client-count")
@@ -91,6 +94,9 @@ func (b *benchFlags) buildOptions() (options bench.Options, err error) {
 	if !(b.verifyShare >= 0 && b.verifyShare <= 1) {
 		return options, fmt.Errorf("--verify-share is %v; expected 0 to 1", b.verifyShare)
 	}
+	if b.childCount < 1 {
+		return options, fmt.Errorf("--processes is %d; expected at least 1", b.childCount)
+	}
 	if b.isPreloadOnly && options.Workload != "resume" {
 		return options, fmt.Errorf("--preload requires --workload resume, not %q", options.Workload)
 	}
@@ -106,6 +112,9 @@ func (b *benchFlags) runBenchmark(ctx context.Context, output io.Writer) error {
 	options, err := b.buildOptions()
 	if err != nil {
 		return err
+	}
+	if b.childCount > 1 && !b.isPreloadOnly {
+		return b.runProcesses(ctx, output)
 	}
 	var store objstore.Store
 	if b.storeURL != "" {
@@ -161,11 +170,18 @@ func (b *benchFlags) mergeReports(output io.Writer, paths []string) error {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
+	return b.printMergedReports(output, reports, false)
+}
+
+// printMergedReports keeps the histograms if isPartial, so that the result can be merged again.
+func (b *benchFlags) printMergedReports(output io.Writer, reports []*bench.Report, isPartial bool) error {
 	merged, err := bench.MergeReports(reports)
 	if err != nil {
 		return err
 	}
-	merged.Measurements = nil
+	if !isPartial {
+		merged.Measurements = nil
+	}
 	return printReport(output, merged, merged.ViolationCount, b.isJSON)
 }
 

@@ -112,11 +112,11 @@ func (g *generator) sendRequest(scheduledTime, now time.Duration) {
 
 // drawClient returns one of the generator's own clients, or a shared one if there are too few.
 func (g *generator) drawClient() *client.Client {
-	clients := g.run.clients
-	if len(clients) <= g.count {
-		return clients[g.index%len(clients)]
+	index := g.index
+	if clientCount := g.run.options.ClientCount; clientCount > g.count {
+		index += g.count * g.random.IntN((clientCount-g.index+g.count-1)/g.count)
 	}
-	return clients[g.index+g.count*g.random.IntN((len(clients)-g.index+g.count-1)/g.count)]
+	return g.run.clients.getClient(index)
 }
 
 // lockSession returns the session of a slot with its mutex locked, and deletes the one that it replaced.

@@ -37,7 +37,7 @@ type Options struct {
 	Payload string
 	// SessionCount 0 is the workload's default.
 	SessionCount int
-	// ClientCount is the number of SDK clients in this process; 0 derives it from Rate.
+	// ClientCount is the number of SDK clients in this process; 0 is the workload's default.
 	ClientCount int
 
 	// Several processes form one run if they differ only in ProcessIndex and share a StartTime.
@@ -54,7 +54,8 @@ func (o *Options) applyDefaults() {
 	o.Payload = cmp.Or(o.Payload, PayloadText)
 	o.SessionCount = cmp.Or(o.SessionCount, workloads[o.Workload].defaultSessionCount)
 	o.ProcessCount = cmp.Or(o.ProcessCount, 1)
-	o.ClientCount = cmp.Or(o.ClientCount, min(o.getGeneratorCount(), 1+int(o.getPeakRate()/ratePerClient)))
+	o.ClientCount = cmp.Or(o.ClientCount, workloads[o.Workload].defaultClientCount/o.ProcessCount,
+		min(o.getGeneratorCount(), 1+int(o.getPeakRate()/ratePerClient)))
 	o.StoredCommitCount = cmp.Or(o.StoredCommitCount, 1)
 	o.StoredCommitSize = cmp.Or(o.StoredCommitSize, 400)
 	o.Client.Timeout = cmp.Or(o.Client.Timeout, client.DefaultTimeout)

@@ -33,7 +33,7 @@ func (r *Run) Preload(ctx context.Context) error {
 	}
 	// The last session is written after all others, so it marks a complete preload.
 	lastIndex := r.options.SessionCount - 1
-	last, err := r.clients[0].Stat(ctx, &client.StatRequest{SessionId: r.options.formatStoredID(lastIndex)})
+	last, err := r.clients.getClient(0).Stat(ctx, &client.StatRequest{SessionId: r.options.formatStoredID(lastIndex)})
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return fmt.Errorf("preload: %w", err)
 	}
@@ -71,7 +71,7 @@ func (r *Run) preloadRange(ctx context.Context, firstIndex, endIndex int) error 
 				var builder commitBuilder
 				for index := firstIndex + worker; index < endIndex && ctx.Err() == nil; index += workerCount {
 					window <- struct{}{}
-					r.clients[worker%len(r.clients)].CommitAsync(ctx, r.buildStoredCommit(&builder, index, round), callback)
+					r.clients.getClient(worker).CommitAsync(ctx, r.buildStoredCommit(&builder, index, round), callback)
 				}
 				for range cap(window) {
 					window <- struct{}{}

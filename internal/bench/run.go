@@ -16,8 +16,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
-
-	"github.com/qcommit/qcommit/client"
 )
 
 // A commit key is the writing process's tag followed by sequenceBits of a sequence number. The tag 0
@@ -30,7 +28,7 @@ type Run struct {
 	options  Options
 	workload workload
 	codec    *messageCodec
-	clients  []*client.Client
+	clients  *clientPool
 	table    *sessionTable
 	recorder *recorder
 
@@ -56,21 +54,13 @@ func New(ctx context.Context, options Options) (*Run, error) {
 	if err := options.validateValues(); err != nil {
 		return nil, err
 	}
+	clients, err := newClientPool(options.Client, options.ClientCount)
+	if err != nil {
+		return nil, err
+	}
 	run := newRun(options)
-	for range options.ClientCount {
-		connection, err := client.New(options.Client)
-		if err != nil {
-			run.Close()
-			return nil, err
-		}
-		run.clients = append(run.clients, connection)
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(16)
-	for _, connection := range run.clients {
-		group.Go(func() error { return connection.Connect(ctx) })
-	}
-	if err := group.Wait(); err != nil {
+	run.clients = clients
+	if err := clients.connectClients(ctx); err != nil {
 		run.Close()
 		return nil, fmt.Errorf("connect to %v: %w", options.Client.Endpoints, err)
 	}
@@ -91,11 +81,7 @@ func newRun(options Options) *Run {
 }
 
 // Close closes the clients.
-func (r *Run) Close() {
-	for _, connection := range r.clients {
-		connection.Close()
-	}
-}
+func (r *Run) Close() { r.clients.closeClients() }
 
 // Generate sends the load and waits for all responses. The end of ctx ends the load early, without an error.
 func (r *Run) Generate(ctx context.Context) error {
@@ -113,7 +99,14 @@ func (r *Run) Generate(ctx context.Context) error {
 	for index := range generatorErrors {
 		generators.Go(func() { generatorErrors[index] = newGenerator(r, index, len(generatorErrors)).generateLoad(ctx) })
 	}
+	replacementContext, stopReplacements := context.WithCancel(ctx)
+	var replacements errgroup.Group
+	if lifetime := r.workload.meanClientLifetime; lifetime > 0 {
+		replacements.Go(func() error { return r.clients.runReplacements(replacementContext, lifetime) })
+	}
 	generators.Wait()
+	stopReplacements()
+	generatorErrors = append(generatorErrors, replacements.Wait())
 	if r.duration = r.options.Duration; ctx.Err() != nil {
 		r.duration = max(0, min(r.duration, r.getOffset()))
 	}

@@ -30,7 +30,7 @@ func (r *Run) VerifyReads(ctx context.Context, share float64) error {
 			continue
 		}
 		group.Go(func() error {
-			checker, err := r.readFinalHistory(groupContext, r.clients[index%len(r.clients)], session)
+			checker, err := r.readFinalHistory(groupContext, r.clients.getClient(index), session)
 			if err != nil {
 				return fmt.Errorf("verify session %q: %w", session.id, err)
 			}
@@ -65,7 +65,7 @@ const flushTimeout = 10 * time.Minute
 func (r *Run) Flush(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
-	if _, err := r.clients[0].Flush(ctx, &client.FlushRequest{}); err != nil {
+	if _, err := r.clients.getClient(0).Flush(ctx, &client.FlushRequest{}); err != nil {
 		return fmt.Errorf("flush: %w", err)
 	}
 	return nil

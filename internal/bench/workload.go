@@ -12,6 +12,10 @@ import (
 type workload struct {
 	defaultRate         float64
 	defaultSessionCount int
+	// defaultClientCount is the number of SDK clients of all processes; 0 derives it from the rate.
+	defaultClientCount int
+	// meanClientLifetime is the time after which a new client replaces an old one; 0 is never.
+	meanClientLifetime time.Duration
 
 	// messageCount and messageSize are drawn independently for each commit and message.
 	messageCount, messageSize logNormal
@@ -35,14 +39,26 @@ type workload struct {
 	hasRemovals bool
 }
 
+var remnantWorkload = workload{
+	defaultRate: 30_000, defaultSessionCount: 60_000,
+	messageCount: logNormal{1, 5, 1}, messageSize: logNormal{minMessageSize, 310, 1.2},
+	tailReadShare: 0.1, fullReadShare: 0.002, listShare: 1.0 / 30_000,
+	rateSpread: 1, hotShare: 0.1, hotRateLimit: math.Inf(1), hasBursts: true,
+	meanLifetime: 200 * time.Second, hasRemovals: true,
+}
+
+// newFleetWorkload returns remnant as many short-lived worker processes send it.
+func newFleetWorkload() workload {
+	fleet := remnantWorkload
+	fleet.defaultClientCount = 1000
+	fleet.meanClientLifetime = 2 * time.Minute
+	fleet.tailReadShare = 0.2
+	return fleet
+}
+
 var workloads = map[string]workload{
-	"remnant": {
-		defaultRate: 30_000, defaultSessionCount: 60_000,
-		messageCount: logNormal{1, 5, 1}, messageSize: logNormal{minMessageSize, 310, 1.2},
-		tailReadShare: 0.1, fullReadShare: 0.002, listShare: 1.0 / 30_000,
-		rateSpread: 1, hotShare: 0.1, hotRateLimit: math.Inf(1), hasBursts: true,
-		meanLifetime: 200 * time.Second, hasRemovals: true,
-	},
+	"remnant": remnantWorkload,
+	"fleet":   newFleetWorkload(),
 	// append has exactly the sizes and session rates with which the peers are measured.
 	"append": {
 		defaultRate: 30_000, defaultSessionCount: 60_000,
