@@ -1,13 +1,14 @@
 // Package rejoinmodel is an executable model of the rejoin protocol of package replication. Its
-// tests search every state of three Raft voters within small bounds, and show that the protocol is
-// safe and that it is unsafe without any one of its rules. docs/guarantees.md states the fault model.
+// replicas and its client decide with the production code of packages rejoin and directack. The tests
+// search every state of three Raft voters within small bounds, and show that the protocol is safe and
+// that it is unsafe without any one of its rules. docs/guarantees.md states the fault model.
 //
 // The model makes these abstractions:
 //
 //   - One node, B, can have its disk rolled back or emptied, once. Any node can restart.
 //   - A disk position is one bit: whether it is newer than the backup that B is rolled back to.
 //   - A message is delivered at once, lost, or held in a single slot and delivered at any later time.
-//   - An entry is acknowledged once two nodes have synced it in its term. This covers the leader's
-//     reply and the replicas' direct acknowledgments.
+//   - A client receives every direct acknowledgment at once. The leader's reply is never earlier.
+//   - There is no clock. At each decision of a replica, any set of the other voters can count as silent.
 //   - A node that is down or partitioned is a node that takes no step. A retired node never returns.
 package rejoinmodel

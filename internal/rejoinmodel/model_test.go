@@ -15,10 +15,10 @@ var (
 	allVotersAnswer = model{fault: anyRollback}
 	// A witnessed rollback, where a voter can be silent at any time or forever. This includes "all
 	// restart and one never returns" and "the only other holder is down".
-	voterIsSilent = model{fault: witnessedRollback, canProceedWithMajority: true}
-	diskIsEmptied = model{fault: emptiedDisk, canProceedWithMajority: true}
+	voterIsSilent = model{fault: witnessedRollback, canReadBucket: true}
+	diskIsEmptied = model{fault: emptiedDisk, canReadBucket: true}
 	// A rollback that no bucket record and no reachable peer witnessed, where a voter is silent.
-	rollbackIsUnwitnessed = model{fault: anyRollback, canProceedWithMajority: true}
+	rollbackIsUnwitnessed = model{fault: anyRollback, canReadBucket: true}
 )
 
 var (
@@ -90,6 +90,7 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		{"bucket witness", ruleBucketWitness, voterIsSilent, minimalBounds, lostEntry},
 		{"reporter bucket witness", ruleReporterBucketWitness, voterIsSilent, restartBounds, lostEntry},
 		{"check before write", ruleCheckBeforeWrite, voterIsSilent, minimalBounds, lostEntry},
+		{"acknowledge in term", ruleAcknowledgeInTerm, diskIsEmptied, bounds{termLimit: 3, logLengthLimit: 1}, lostEntry},
 	} {
 		test.model.omittedRule = test.rule
 		t.Run(test.name, func(t *testing.T) { checkModel(t, test.model, test.bounds, test.expected) })

@@ -1,8 +1,13 @@
 package rejoinmodel
 
-import "math/bits"
+import (
+	"math/bits"
 
-// rule is one rule of the protocol. A model omits at most one.
+	"github.com/qcommit/qcommit/internal/directack"
+)
+
+// rule is one rule of the protocol. A model omits at most one. For a rule of package rejoin or
+// directack, it does so by falsifying an input.
 type rule uint8
 
 const (
@@ -38,6 +43,8 @@ const (
 	ruleReporterBucketWitness
 	// A node overwrites its bucket record only after it has compared the record with its disk.
 	ruleCheckBeforeWrite
+	// A replica acknowledges to a client only the entries of its current term.
+	ruleAcknowledgeInTerm
 )
 
 func (m *model) has(r rule) bool { return m.omittedRule != r }
@@ -64,6 +71,7 @@ func (m *model) newReport(s *state, from, to nodeID) message {
 		log = s.nodes[from].getSyncedLog()
 	}
 	response := s.newMessage(report, from, to, log)
+	response.hasCheckedBucket = s.nodes[from].hasCheckedBucket || !m.has(ruleReporterBucketWitness)
 	if to == nodeB {
 		response.isNewerThanBackup = s.nodes[from].hasWitnessedB
 	}
@@ -92,8 +100,11 @@ func (m *model) deliver(s *state, request message) (response message) {
 	if !recipient.isActive() || request.term < recipient.term || m.has(ruleSenderReport) && !recipient.hasReport[request.from] {
 		return response
 	}
+	if request.kind == voteRequest && !m.mayVote(*recipient, request.term, request.log) {
+		return response
+	}
 	if request.term > recipient.term {
-		s.syncLog(request.to)
+		m.syncLog(s, request.to)
 		s.writeDisk(request.to)
 		recipient.term, recipient.vote, recipient.role, recipient.matchOfB = request.term, noVote, follower, 0
 	}
@@ -113,7 +124,7 @@ func (m *model) deliver(s *state, request message) (response message) {
 
 func (s *state) receiveVoteRequest(request message) (response message) {
 	voter := &s.nodes[request.to]
-	if voter.vote != noVote && voter.vote != request.from || request.log.getRank() < max(voter.log.getRank(), voter.getFloor()) {
+	if voter.vote != noVote && voter.vote != request.from || request.log.getEnd().IsOlderThan(voter.log.getEnd()) {
 		return response
 	}
 	if voter.vote == noVote {
@@ -132,96 +143,49 @@ func (m *model) receiveAppend(s *state, request message) (response message) {
 	if !recipient.log.hasPrefix(request.log) {
 		s.writeDisk(request.to)
 		recipient.log = request.log
-		s.recordSync(request.to)
+		m.recordSync(s, request.to)
 	}
 	if !m.has(ruleKeepFloor) {
-		recipient.floor = [nodeCount]logRank{}
+		clear(recipient.otherVoters[:])
 	}
-	recipient.releaseFloor()
+	m.releaseFloor(recipient)
 	if request.to != nodeB {
 		return response // only B's log can regress, so other responses affect no invariant
 	}
 	return s.newMessage(appendResponse, request.to, request.from, request.log)
 }
 
-func (n *node) releaseFloor() {
-	for id, floor := range n.floor {
-		if floor <= n.log.getRank() {
-			n.floor[id] = 0
-		}
-	}
-}
-
-func (m *model) needsReport(n *node, peer nodeID) bool {
-	return !n.hasReport[peer] || n.floor[peer] != 0 && m.has(ruleRefreshFloor)
-}
-
-func (m *model) receiveReport(s *state, response message) {
-	recipient := &s.nodes[response.to]
-	if response.to == nodeB && response.isNewerThanBackup && s.phase == afterDiskFault && m.has(rulePeerWitness) {
-		s.retireB()
-		return
-	}
-	if !m.needsReport(recipient, response.from) {
-		return
-	}
-	recipient.hasReport[response.from] = true
-	if m.has(ruleFloor) {
-		recipient.floor[response.from] = response.log.getRank()
-		recipient.releaseFloor()
-	}
-	if recipient.role == gated {
-		recipient.reportedTerm = max(recipient.reportedTerm, response.term)
-		if recipient.hasReport[getThirdNode(response.from, response.to)] || !m.has(ruleAllReports) {
-			m.openGate(s, response.to)
-		}
-	}
-}
-
-func (m *model) openGate(s *state, id nodeID) {
-	opened := &s.nodes[id]
-	if opened.reportedTerm > opened.term && m.has(ruleAdoptTerm) {
-		opened.term, opened.vote = opened.reportedTerm, noVote
-	}
-	if opened.vote == noVote && m.has(ruleAbstain) {
-		opened.vote = abstention
-	}
-	opened.role, opened.reportedTerm = follower, 0
-}
-
-// proceedWithout is the step of a node that does not hear from silent, and includes the bucket reads.
-func (m *model) proceedWithout(s *state, id, silent nodeID) {
-	checksB := id == nodeB && m.has(ruleBucketWitness) || id != nodeB && silent != nodeB && m.has(ruleReporterBucketWitness)
-	if checksB && s.phase == afterDiskFault && s.isBucketNewer {
-		s.retireB()
-		return
-	}
-	s.nodes[id].floor[silent] = 0
-	if s.nodes[id].role == gated {
-		m.openGate(s, id)
-	}
-}
-
 func (s *state) retireB() { s.nodes[nodeB] = node{memory: memory{role: retired}} }
 
-func (s *state) syncLog(id nodeID) {
+func (m *model) syncLog(s *state, id nodeID) {
 	if s.nodes[id].unsyncedCount > 0 {
 		s.writeDisk(id)
 		s.nodes[id].unsyncedCount = 0
-		s.recordSync(id)
+		m.recordSync(s, id)
 	}
 }
 
-// recordSync acknowledges each entry of the node's term that a second node has now synced.
-func (s *state) recordSync(id nodeID) {
-	synced := &s.nodes[id]
-	for index, term := range synced.log {
-		if term != synced.term {
+// isProven replaces the first statement about an entry after the second, which merges equivalent states.
+const isProven = 0xff
+
+// recordSync delivers the node's statements about its log to a client.
+func (m *model) recordSync(s *state, id nodeID) {
+	synced, voters := &s.nodes[id], directack.NameVoters([]nodeID{nodeA, nodeB, nodeC}, false)
+	for index, term := range synced.log[:synced.log.getLength()] {
+		first, replicaTerm := &s.firstStatements[term][index], synced.term
+		if !m.has(ruleAcknowledgeInTerm) {
+			replicaTerm = term
+		}
+		if *first == isProven || !voters.MayAcknowledge(id.GetReplicaId(), uint64(replicaTerm), uint64(term)) {
 			continue
 		}
-		s.syncingNodes[term][index] |= 1 << id
-		if bits.OnesCount8(s.syncingNodes[term][index]) >= 2 {
-			s.syncingNodes[term][index] = 1<<nodeCount - 1 // merges equivalent states
+		var tally directack.Tally
+		if *first != 0 {
+			tally.AddStatement(directack.Statement{ReplicaID: uint64(*first)})
+		}
+		*first = uint8(id.GetReplicaId())
+		if tally.AddStatement(directack.Statement{ReplicaID: id.GetReplicaId()}) {
+			*first = isProven
 			s.acknowledge(synced.log.getPrefix(uint8(index)+1), term)
 		}
 	}
@@ -246,10 +210,13 @@ func (m *model) restart(s *state, id nodeID) {
 	}
 	s.writeDisk(id) // a start records a new boot
 	restarted.log = restarted.getSyncedLog()
-	restarted.memory = memory{role: gated}
+	// The bucket check is a step of its own only where it can fail.
+	restarted.memory = memory{hasCheckedBucket: m.canReadBucket && (id != nodeB || s.phase != afterDiskFault)}
 	restarted.hasReport[id] = true
-	if !m.has(ruleGate) {
-		restarted.role, restarted.hasReport = follower, [nodeCount]bool{true, true, true}
+	if m.has(ruleGate) {
+		restarted.gate.Close()
+	} else {
+		restarted.hasReport = [nodeCount]bool{true, true, true}
 	}
 	if id == nodeB && s.phase == afterDiskFault && !m.has(ruleCheckBeforeWrite) {
 		s.isBucketNewer = false
@@ -281,25 +248,4 @@ func (m *model) findViolation(s *state) violation {
 		return noElectableNode
 	}
 	return s.violation
-}
-
-// hasElectableNode reports whether two nodes would vote for the newest log if every node answered.
-// A retired B is silent, and its floor is dropped.
-func (m *model) hasElectableNode(s *state) bool {
-	var newestLog logRank
-	for _, current := range s.nodes {
-		newestLog = max(newestLog, current.log.getRank())
-	}
-	willingCount := 0
-	for _, voter := range s.nodes {
-		for peer := range nodeCount {
-			if s.nodes[peer].role == retired || m.needsReport(&voter, peer) {
-				voter.floor[peer] = s.nodes[peer].log.getRank()
-			}
-		}
-		if voter.role != retired && voter.getFloor() <= newestLog {
-			willingCount++
-		}
-	}
-	return willingCount >= 2
 }

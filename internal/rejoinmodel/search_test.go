@@ -21,10 +21,9 @@ const (
 
 // model is a protocol, a fault model and the bounds of a search.
 type model struct {
-	omittedRule rule
-	fault       diskFault
-	// canProceedWithMajority is false if the bucket is unreachable or no voter is silent for long.
-	canProceedWithMajority bool
+	omittedRule   rule
+	fault         diskFault
+	canReadBucket bool
 	bounds
 }
 
@@ -68,7 +67,7 @@ func (m *model) visitSuccessors(s *state, visit visitor) {
 		m.visitLocalSteps(s, id, visit)
 		for peer := range nodeCount {
 			if peer != id {
-				m.visitRejoinSteps(s, id, peer, visit)
+				m.visitReports(s, id, peer, visit)
 				m.visitRaftRequests(s, id, peer, visit)
 			}
 		}
@@ -77,8 +76,8 @@ func (m *model) visitSuccessors(s *state, visit visitor) {
 
 func (m *model) visitLocalSteps(s *state, id nodeID, visit visitor) {
 	current := &s.nodes[id]
-	isAboveFloor := current.log.getRank() >= current.getFloor() || !m.has(ruleFloorForSelf)
-	if current.role < leader && current.term < m.termLimit && isAboveFloor {
+	m.visitGateSteps(s, id, visit)
+	if current.role < leader && current.term < m.termLimit && m.mayCampaign(current) {
 		next := *s
 		next.writeDisk(id)
 		next.nodes[id].term++
@@ -93,24 +92,32 @@ func (m *model) visitLocalSteps(s *state, id nodeID, visit visitor) {
 	}
 	if current.unsyncedCount > 0 {
 		next := *s
-		next.syncLog(id)
+		m.syncLog(&next, id)
 		visit(step{action: "syncs its log", node: id}, &next)
 	}
 }
 
-func (m *model) visitRejoinSteps(s *state, id, peer nodeID, visit visitor) {
-	current := &s.nodes[id]
-	if m.needsReport(current, peer) && s.nodes[peer].role != retired {
+func (m *model) visitGateSteps(s *state, id nodeID, visit visitor) {
+	if m.canReadBucket && !s.nodes[id].hasCheckedBucket {
+		next := *s
+		next.nodes[id].hasCheckedBucket = true
+		if s.isBucketNewer {
+			next.retireB()
+		}
+		visit(step{action: "reads its bucket record", node: id}, &next)
+	}
+	for silentVoters := voterSet(1); silentVoters <= bothVoters && s.nodes[id].gate.IsClosed(); silentVoters++ {
+		next := *s
+		m.tryOpenGate(&next.nodes[id], silentVoters)
+		visit(step{action: "proceeds without a silent voter", node: id}, &next)
+	}
+}
+
+func (m *model) visitReports(s *state, id, peer nodeID, visit visitor) {
+	if m.needsReport(&s.nodes[id], peer) && s.nodes[peer].role != retired {
 		next := *s
 		response := m.newReport(&next, peer, id)
 		m.visitSends(next, response, visit)
-	}
-	isWaiting := current.role == gated || current.floor[peer] != 0
-	if m.canProceedWithMajority && isWaiting && current.hasReport[getThirdNode(id, peer)] {
-		next := *s
-		m.proceedWithout(&next, id, peer)
-		action := [...]string{"proceeds without A", "proceeds without B", "proceeds without C"}[peer]
-		visit(step{action: action, node: id}, &next)
 	}
 }
 
@@ -225,7 +232,7 @@ func (m *model) search(sought violation) result {
 		// Every field is one byte wide, so the struct has no padding.
 		return maphash.Bytes(seed, unsafe.Slice((*byte)(unsafe.Pointer(s)), unsafe.Sizeof(*s)))
 	}
-	initial := newInitialState()
+	initial := m.newInitialState()
 	parents := map[uint64]uint64{hashState(&initial): 0}
 	for frontier := []state{initial}; len(frontier) > 0; {
 		var successors []state
@@ -260,7 +267,7 @@ func (m *model) traceSteps(lastHash uint64, parents map[uint64]uint64, hashState
 	for hash := lastHash; parents[hash] != 0; hash = parents[hash] {
 		path = append(path, hash)
 	}
-	current := newInitialState()
+	current := m.newInitialState()
 	for _, hash := range slices.Backward(path) {
 		previous, stepCount := current, len(steps)
 		m.visitSuccessors(&previous, func(taken step, next *state) {

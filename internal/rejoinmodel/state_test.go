@@ -1,6 +1,10 @@
 package rejoinmodel
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/qcommit/qcommit/internal/rejoin"
+)
 
 type nodeID uint8
 
@@ -10,9 +14,7 @@ const (
 	nodeC
 	nodeCount
 
-	// noVote and abstention are the values of disk.vote that are not a node.
-	noVote     = nodeCount
-	abstention = nodeCount + 1
+	noVote = nodeCount
 
 	maxLogLength = 3
 	maxTerm      = 4
@@ -20,8 +22,12 @@ const (
 
 func (id nodeID) String() string { return string(rune('A' + id)) }
 
-// getThirdNode returns the node that is neither first nor second.
-func getThirdNode(first, second nodeID) nodeID { return nodeA + nodeB + nodeC - first - second }
+// GetReplicaId and GetIsLearner implement directack.Member.
+func (id nodeID) GetReplicaId() uint64 { return uint64(id) + 1 }
+func (id nodeID) GetIsLearner() bool   { return false }
+
+// getVoterIndex returns the index of peer among the two voters other than id.
+func getVoterIndex(id, peer nodeID) nodeID { return (peer + nodeCount - id - 1) % nodeCount }
 
 // raftLog holds the term of each entry, followed by zeros.
 type raftLog [maxLogLength]uint8
@@ -41,15 +47,11 @@ func (l raftLog) getPrefix(length uint8) (prefix raftLog) {
 
 func (l raftLog) hasPrefix(prefix raftLog) bool { return l.getPrefix(prefix.getLength()) == prefix }
 
-// logRank orders logs as Raft's vote rule does: by last term, then by length.
-type logRank uint8
-
-func (l raftLog) getRank() logRank {
-	length := l.getLength()
-	if length == 0 {
-		return 0
+func (l raftLog) getEnd() (end rejoin.LogEnd[uint8]) {
+	if end.Index = l.getLength(); end.Index > 0 {
+		end.Term = l[end.Index-1]
 	}
-	return logRank(l[length-1]<<4 | length)
+	return end
 }
 
 type disk struct {
@@ -64,7 +66,6 @@ const (
 	follower role = iota
 	candidate
 	leader
-	gated
 	retired
 )
 
@@ -78,9 +79,12 @@ type memory struct {
 	// hasWitnessedB reports that a frame from B carried a position newer than the backup.
 	hasWitnessedB bool
 
-	hasReport    [nodeCount]bool
-	floor        [nodeCount]logRank
-	reportedTerm uint8
+	// hasReport is true for the nodes whose witnessed positions were compared with the disk.
+	hasReport        [nodeCount]bool
+	hasCheckedBucket bool
+	gate             rejoin.Gate[uint8]
+	// otherVoters is indexed by getVoterIndex.
+	otherVoters [nodeCount - 1]rejoin.Voter[uint8]
 }
 
 type node struct {
@@ -88,11 +92,9 @@ type node struct {
 	memory
 }
 
-func (n *node) isActive() bool { return n.role < gated }
+func (n *node) isActive() bool { return n.role != retired && !n.gate.IsClosed() }
 
 func (n *node) getSyncedLog() raftLog { return n.log.getPrefix(n.log.getLength() - n.unsyncedCount) }
-
-func (n *node) getFloor() logRank { return max(n.floor[nodeA], n.floor[nodeB], n.floor[nodeC]) }
 
 type messageKind uint8
 
@@ -113,6 +115,7 @@ type message struct {
 	// isNewerThanBackup is B's position: its own if B is the sender, the witnessed one in a report to B.
 	isNewerThanBackup bool
 	isFromEarlierBoot bool
+	hasCheckedBucket  bool
 }
 
 func (m message) String() string {
@@ -142,9 +145,10 @@ type state struct {
 	restartCount, delayCount uint8
 
 	// The remaining fields record history for the invariants.
-	electedNodes [maxTerm + 1]uint8               // by term: a set of nodes
-	syncingNodes [maxTerm + 1][maxLogLength]uint8 // by term and index: the nodes that synced the entry in its term
-	acknowledged raftLog
+	electedNodes [maxTerm + 1]uint8 // by term: a set of nodes
+	// firstStatements holds, by term and index, the replica ID of a client's first statement, or isProven.
+	firstStatements [maxTerm + 1][maxLogLength]uint8
+	acknowledged    raftLog
 	// acknowledgedTerm is the term in which the entry at each index was first acknowledged.
 	acknowledgedTerm [maxLogLength]uint8
 	violation        violation
@@ -171,9 +175,10 @@ func (v violation) String() string {
 }
 
 // newInitialState returns a group with empty logs that A leads in term 1.
-func newInitialState() (s state) {
+func (m *model) newInitialState() (s state) {
 	for id := range nodeCount {
 		s.nodes[id] = node{disk{term: 1, vote: nodeA}, memory{hasReport: [nodeCount]bool{true, true, true}}}
+		s.nodes[id].hasCheckedBucket = m.canReadBucket
 	}
 	s.nodes[nodeA].role = leader
 	s.electedNodes[1] = 1 << nodeA

@@ -106,7 +106,7 @@ func (g *Group) handleRoleChange(previousState raft.StateType) {
 		g.election.deadline = math.MaxInt64
 	case previousState == raft.StateLeader:
 		g.election.leaderlessSince, g.election.deadline = g.host.now, g.host.now+leaderTimeout
-	case g.leaderID == raft.None && g.state != raft.StatePreCandidate && g.term > g.gate.adoptedTerm &&
+	case g.leaderID == raft.None && g.state != raft.StatePreCandidate && g.term > g.gate.AdoptedTerm() &&
 		g.node.BasicStatus().GetVote() != raft.None && g.getLogEnd().term < g.term:
 		// This replica has voted in a term that has no leader yet.
 		g.extendElectionDeadline(g.getBackoff(voteTimeout, g.election.voteCount))

@@ -1,13 +1,13 @@
 package replication
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/qcommit/qcommit/internal/rejoin"
 	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
 )
 
@@ -17,36 +17,22 @@ const silenceTimeout = time.Second
 // logEnd identifies the last entry of a log.
 type logEnd struct{ term, index uint64 }
 
-func (a logEnd) isOlderThan(b logEnd) bool {
-	return cmp.Or(cmp.Compare(a.term, b.term), cmp.Compare(a.index, b.index)) < 0
+func (e logEnd) toRejoinLogEnd() rejoin.LogEnd[uint64] {
+	return rejoin.LogEnd[uint64]{Term: e.term, Index: e.index}
 }
 
-// gate protects a group from a replica whose disk was rolled back. A disk cannot reveal its own
-// rollback, so after every start:
-//
-//  1. The replica steps no Raft message until every other voter has reported, or until a majority
-//     has whose witness records in the bucket agree with their disks.
-//  2. It adopts the highest reported term and does not vote in it.
-//  3. It votes only for logs as new as every reported one, until its own log is. The log of a voter
-//     that falls silent stops counting under the bucket condition of rule 1.
+// gate supplies the rejoin check with reports and timeouts.
 type gate struct {
-	isClosed bool
-	// hasFloor is true while rule 3 applies.
-	hasFloor    bool
-	closedAt    time.Duration
-	adoptedTerm uint64
-	// highestIndex is the highest last index among the reported logs and the replica's own.
-	highestIndex uint64
-	reports      map[uint64]*voterReport
+	rejoin.Gate[uint64]
+	closedAt time.Duration
+	reports  map[uint64]voterReport // by replica ID
 	// contact is the last node that sent a Raft message. It knows the membership if this replica does not.
 	contact *peer
 }
 
 type voterReport struct {
-	term             uint64
-	logEnd           logEnd
-	receivedAt       time.Duration
-	hasCheckedBucket bool
+	rejoin.Voter[uint64]
+	receivedAt time.Duration
 }
 
 func (g *Group) getLogEnd() logEnd {
@@ -58,15 +44,34 @@ func (g *Group) getLogEnd() logEnd {
 }
 
 func (g *Group) closeGate() {
-	g.gate = gate{isClosed: true, hasFloor: true, closedAt: g.host.now, reports: map[uint64]*voterReport{}}
+	g.gate = gate{closedAt: g.host.now, reports: map[uint64]voterReport{}}
+	g.gate.Close()
+}
+
+func (g *Group) buildRejoinView() rejoin.View[uint64] {
+	view := rejoin.View[uint64]{IsLearner: true}
+	view.Own.Term, view.Own.LogEnd = g.term, g.getLogEnd().toRejoinLogEnd()
+	view.Own.HasCheckedBucket = g.host.witness.isVerified.Load()
+	for _, member := range g.knownMembership.Members {
+		if member.ReplicaId == g.replicaID {
+			view.IsLearner = member.IsLearner
+		} else if !member.IsLearner {
+			report := g.gate.reports[member.ReplicaId]
+			report.IsSilent = g.host.now-max(g.gate.closedAt, report.receivedAt) >= silenceTimeout
+			view.OtherVoters = append(view.OtherVoters, report.Voter)
+		}
+	}
+	return view
 }
 
 func (g *Group) tickGate() {
-	g.tryOpenGate()
-	if !g.gate.isClosed && g.gate.hasFloor && g.meetsFloor(g.getLogEnd(), false) {
-		g.gate.hasFloor, g.gate.reports = false, nil
+	if !g.gate.NeedsReports() {
+		return
 	}
-	if g.gate.hasFloor {
+	g.tryOpenGate()
+	if g.gate.TryReleaseFloor(g.buildRejoinView()) {
+		g.gate.reports = nil
+	} else {
 		g.queryMembers()
 	}
 }
@@ -94,7 +99,7 @@ func (h *Host) sendReport(p *peer, groupID uint64) {
 		end := g.getLogEnd()
 		report.ReplicaId, report.Term = g.replicaID, g.node.BasicStatus().GetTerm()
 		report.LastTerm, report.LastIndex = end.term, end.index
-		report.Membership, report.IsReady = g.knownMembership, !g.gate.isClosed && g.machine.IsReady()
+		report.Membership, report.IsReady = g.knownMembership, !g.gate.IsClosed() && g.machine.IsReady()
 	}
 	frame := h.getFrame(p, true)
 	frame.Reports = append(frame.Reports, report)
@@ -123,80 +128,33 @@ func (h *Host) handleReport(p *peer, report *rpb.ReplicaReport) {
 		return
 	}
 	g.recordFollowerReport(p, report)
-	if !g.gate.hasFloor || report.ReplicaId == 0 {
+	if !g.gate.NeedsReports() || report.ReplicaId == 0 {
 		return
 	}
-	received := &voterReport{term: report.Term, logEnd: logEnd{report.LastTerm, report.LastIndex}, receivedAt: h.now, hasCheckedBucket: report.HasCheckedBucket}
-	// Entries appended since the first report do not depend on what this disk forgot. A shorter log
-	// means that the reporter lost an unsynced tail.
-	if previous := g.gate.reports[report.ReplicaId]; previous != nil && previous.logEnd.isOlderThan(received.logEnd) {
-		received.logEnd = previous.logEnd
-	}
-	g.gate.reports[report.ReplicaId] = received
+	voter := g.gate.reports[report.ReplicaId].Voter
+	voter.AddReport(rejoin.Report[uint64]{
+		Term:             report.Term,
+		LogEnd:           rejoin.LogEnd[uint64]{Term: report.LastTerm, Index: report.LastIndex},
+		HasCheckedBucket: report.HasCheckedBucket,
+	})
+	g.gate.reports[report.ReplicaId] = voterReport{voter, h.now}
 	g.tryOpenGate()
 }
 
 func (g *Group) tryOpenGate() {
-	if !g.gate.isClosed || g.knownMembership.Index < g.metadata.CreationIndex {
+	if g.knownMembership.Index < g.metadata.CreationIndex || !g.gate.TryOpen(g.buildRejoinView()) {
 		return
 	}
-	voterCount, reportCount := 0, 0
-	term, highestIndex := g.term, g.getLogEnd().index
-	for _, member := range g.knownMembership.Members {
-		if member.IsLearner {
-			continue
-		}
-		voterCount++
-		if member.ReplicaId == g.replicaID {
-			reportCount++
-		} else if report := g.gate.reports[member.ReplicaId]; report != nil {
-			reportCount++
-			term, highestIndex = max(term, report.term), max(highestIndex, report.logEnd.index)
-		}
-	}
-	if reportCount < voterCount && (g.host.now-g.gate.closedAt < silenceTimeout || !g.hasVerifiedMajority()) {
-		return
-	}
-	g.gate.isClosed, g.gate.contact, g.gate.adoptedTerm, g.gate.highestIndex = false, nil, term, highestIndex
-	g.check(g.node.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term}))
+	g.gate.contact = nil
+	g.check(g.node.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(g.gate.AdoptedTerm())}))
 	g.election.campaignCount = 0
 	g.startElectionTimer(0)
 	g.Wake()
 }
 
-// hasVerifiedMajority reports whether this node and a majority of the voters in contact have found
-// their disks in agreement with the bucket.
-func (g *Group) hasVerifiedMajority() bool {
-	voterCount, verifiedCount := 0, 0
-	for _, member := range g.knownMembership.Members {
-		if member.IsLearner {
-			continue
-		}
-		voterCount++
-		report := g.gate.reports[member.ReplicaId]
-		if member.ReplicaId == g.replicaID || report != nil && report.hasCheckedBucket && g.host.now-report.receivedAt < silenceTimeout {
-			verifiedCount++
-		}
-	}
-	return g.host.witness.isVerified.Load() && verifiedCount > voterCount/2
-}
-
-func (g *Group) meetsFloor(candidate logEnd, mayOmitSilentVoters bool) bool {
-	for _, member := range g.knownMembership.Members {
-		report := g.gate.reports[member.ReplicaId]
-		if report == nil || member.IsLearner || mayOmitSilentVoters && g.host.now-report.receivedAt >= silenceTimeout {
-			continue
-		}
-		if candidate.isOlderThan(report.logEnd) {
-			return false
-		}
-	}
-	return true
-}
-
 // mayVote reports whether the gate permits a vote in term for a candidate with the given log.
 func (g *Group) mayVote(term uint64, candidate logEnd) bool {
-	return !g.gate.isClosed && term > g.gate.adoptedTerm && g.meetsFloor(candidate, g.hasVerifiedMajority())
+	return g.gate.MayVote(g.buildRejoinView(), term, candidate.toRejoinLogEnd())
 }
 
 // rejectStalePreVote tells a pre-candidate this replica's term. A pre-vote raises no term, so the
@@ -209,12 +167,12 @@ func (g *Group) rejectStalePreVote(request *rpb.RaftMessage) {
 
 // describeGate explains why the replica does not take part in its group, or returns "".
 func (g *Group) describeGate() string {
-	if !g.gate.isClosed {
+	if !g.gate.IsClosed() {
 		return ""
 	}
 	var silent []string
 	for _, member := range g.knownMembership.Members {
-		if !member.IsLearner && member.ReplicaId != g.replicaID && g.gate.reports[member.ReplicaId] == nil {
+		if !member.IsLearner && member.ReplicaId != g.replicaID && !g.gate.reports[member.ReplicaId].HasReported {
 			silent = append(silent, g.host.GetAddress(member))
 		}
 	}

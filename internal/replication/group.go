@@ -255,7 +255,7 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 		g.logger.Warn("dropped a Raft message", "peer", p.address, "error", err)
 		return
 	}
-	if g.gate.isClosed {
+	if g.gate.IsClosed() {
 		g.gate.contact = p
 		return
 	}
@@ -305,7 +305,7 @@ func (g *Group) Fork(childID, index uint64, members []*rpb.Member, startIndex ui
 			Entries:   entries,
 		}))
 		// An entry that predates this boot may have forked before, on a disk that was then rolled back.
-		if g.gate.isClosed || index <= g.gate.highestIndex {
+		if g.gate.MayPredateBoot(index) {
 			child.closeGate()
 		}
 		if g.isLeading {
