@@ -12,9 +12,9 @@ import (
 
 func init() { commandConstructors = append(commandConstructors, newInitCommand) }
 
-const restoreWarning = `The cluster has the last state that was published in the bucket. Commits, trims and deletes that
-were only on the lost disks are gone, so recently deleted messages can be present again. Never start
-a node of the old cluster again.`
+const restoreWarning = `The cluster has the last state that was published in the bucket. It lacks the commits, trims and
+deletes that were only on the old disks, so recently deleted messages can be present again. If those
+disks still exist, "qcommit extract" reads these changes from them.`
 
 func newInitCommand() *cobra.Command {
 	var flags clientFlags
@@ -55,7 +55,14 @@ func newInitCommand() *cobra.Command {
 	}
 	flags.register(command)
 	command.Flags().Uint32Var(&request.PartitionCount, "partitions", 0, "initial partition count (default: one per node)")
-	command.Flags().BoolVar(&request.Restore, "restore", false, "start from the data in the bucket after the loss of all disks; the old cluster must be stopped")
+	command.Flags().BoolVar(&request.Restore, "restore", false,
+		"start from the data in the bucket after the loss of all disks")
+	command.Flags().BoolVar(&request.Force, "force", false,
+		"fence the store's previous cluster even if its nodes are running or do not answer")
+	command.Flags().BoolVar(&request.AllowMissingData, "allow-missing-data", false,
+		"restore even if data objects are missing; the sessions in them are unreadable")
+	command.Flags().BoolVar(&request.IsStoreNew, "new-store", false, "for qcommit dev: no other cluster knows the store")
+	command.Flags().Lookup("new-store").Hidden = true
 	command.Flags().DurationVar(&wait, "wait", 30*time.Second, "how long to wait for each node to come up")
 	return command
 }

@@ -2,7 +2,6 @@ package bucket_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -40,29 +39,6 @@ func TestUnpublishedHalfIsDerivedFromItsParent(t *testing.T) {
 			}
 			c.CheckBucket()
 		}
-	})
-}
-
-func TestInterruptedRestoreIsRepeatedWithTheSameResult(t *testing.T) {
-	treetest.Run(t, 1, func(c *treetest.Cluster) {
-		c.Split(0)
-		flushSessions(c)
-		c.Store.DelayPuts(func(key string) bool { return strings.HasPrefix(key, format.ManifestPrefix+"8") })
-		if _, err := bucket.PrepareRestore(context.Background(), c.Store, 2); !errors.Is(err, treetest.ErrInjected) {
-			t.Fatalf("PrepareRestore returned %v, expected the injected failure", err)
-		}
-		c.Store.DelayPuts(nil)
-		manifests, err := bucket.PrepareRestore(context.Background(), c.Store, 2)
-		c.Check(err)
-		for index, manifest := range manifests {
-			if expected := c.Partitions[index].GetManifest().LastVersion + 1<<40; manifest.LastVersion != expected || manifest.Generation != 2 || manifest.FlushedIndex != 0 {
-				t.Fatalf("the restored manifest is %v, expected last version %d", manifest, expected)
-			}
-		}
-		if _, err := bucket.PrepareRestore(context.Background(), c.Store, 1); err == nil {
-			t.Fatal("a restore to an older generation was accepted")
-		}
-		c.CheckBucket()
 	})
 }
 

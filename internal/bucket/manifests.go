@@ -12,13 +12,8 @@ import (
 	"github.com/qcommit/qcommit/internal/objstore"
 )
 
-const (
-	// maxLoadAttempts bounds the repetitions of a read that races with garbage collection.
-	maxLoadAttempts = 10
-	// restoreVersionOffset exceeds the versions that a partition can issue without publishing them.
-	restoreVersionOffset = 1 << 40
-	versionLimit         = 1 << 53
-)
+// maxLoadAttempts bounds the repetitions of a read that races with garbage collection.
+const maxLoadAttempts = 10
 
 // PublishManifest stores manifest. Its key determines its content, so a repeated or late PUT is harmless.
 func PublishManifest(ctx context.Context, store objstore.Store, manifest *format.Manifest) error {
@@ -68,6 +63,11 @@ func loadRangeStateOnce(ctx context.Context, store objstore.Store, hashRange for
 	if len(ids) == 0 {
 		return RangeState{}, errors.New("the store holds no qcommit cluster; check the bucket and the prefix of the store URL")
 	}
+	generation, err := FindCurrentGeneration(ctx, store, ids)
+	if err != nil {
+		return RangeState{}, err
+	}
+	ids = slices.DeleteFunc(ids, func(id format.ManifestID) bool { return id.Generation > generation })
 	slices.SortStableFunc(ids, func(a, b format.ManifestID) int { return b.Compare(a) })
 	for hash := hashRange.First; ; hash++ {
 		index := slices.IndexFunc(ids, func(id format.ManifestID) bool { return id.Range.ContainsHash(hash) })
@@ -103,32 +103,4 @@ func readManifest(ctx context.Context, store objstore.Store, id format.ManifestI
 		return nil, fmt.Errorf("read %s: %w", id.GetKey(), err)
 	}
 	return manifest, nil
-}
-
-// PrepareRestore publishes the newest state of every range as the first manifest of generation. After
-// an interruption, a repetition returns the same manifests.
-func PrepareRestore(ctx context.Context, store objstore.Store, generation uint64) ([]*format.Manifest, error) {
-	manifests, err := LoadManifests(ctx, store, format.AllHashes)
-	if err != nil {
-		return nil, err
-	}
-	for _, manifest := range manifests {
-		switch {
-		case manifest.Generation == generation && manifest.LogIndex == 0:
-			continue
-		case manifest.Generation >= generation:
-			return nil, fmt.Errorf("cannot restore as generation %d: range %v already has generation %d", generation, format.GetRange(manifest), manifest.Generation)
-		case manifest.LastVersion >= versionLimit-2*restoreVersionOffset:
-			return nil, fmt.Errorf("cannot restore range %v: version %d is too near the limit 2^53", format.GetRange(manifest), manifest.LastVersion)
-		}
-		// The search for orphans finds the keys of the old delete list again.
-		manifest.Generation, manifest.LastVersion = generation, manifest.LastVersion+restoreVersionOffset
-		manifest.LogIndex, manifest.FlushedIndex, manifest.Fence, manifest.DeleteList = 0, 0, nil, nil
-	}
-	for _, manifest := range manifests {
-		if err := PublishManifest(ctx, store, manifest); err != nil {
-			return nil, err
-		}
-	}
-	return manifests, nil
 }

@@ -113,11 +113,11 @@ func (a *Agent) GetStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 }
 
 func (a *Agent) buildStatus(clusterMap *clustermap.Map, observed *observations) *pb.ClusterStatus {
-	return status.BuildStatus(status.Input{
+	return a.addOwnershipProblem(status.BuildStatus(status.Input{
 		ClusterID: a.clusterID.Load(), Map: clusterMap, Observations: observed,
 		FlushInterval: a.options.FlushInterval, EraseDeadline: a.options.Settings.Get().EraseDeadline,
 		Settings: a.options.Settings.GetRecord(),
-	})
+	}))
 }
 
 // queryAllNodes probes every node of the local map, and returns that map corrected by their reports.

@@ -73,8 +73,10 @@ type AgentOptions struct {
 	Settings      *clustersettings.Current
 	ApplySettings func(*pb.ClusterSettings)
 	SettingFlags  *controllerpb.SettingFlags
-	// GuardedStore is Store, but fails unless the bucket belongs to the node's cluster.
-	GuardedStore objstore.Store
+	// Guard is Store, but fails unless the bucket belongs to the node's cluster.
+	Guard *Guard
+	// RefusesConnection reports whether the host of address is up and has no listener on its port.
+	RefusesConnection func(ctx context.Context, address string) bool
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -93,6 +95,7 @@ type Agent struct {
 	clusterID        atomic.Uint64
 	invitedClusterID atomic.Uint64
 	isInitializing   atomic.Bool
+	isJoining        atomic.Bool
 	storeProbeCount  atomic.Int32
 	machineState     atomic.Pointer[machineState]
 	view             atomic.Pointer[view]
@@ -128,6 +131,9 @@ func NewAgent(options AgentOptions) (*Agent, error) {
 	a.endpoint = newEndpoint(a)
 	a.clusterID.Store(options.Host.ClusterID())
 	a.view.Store(&view{clusterMap: a.loadMap()})
+	options.Guard.notifyPeers = a.notifyPeers
+	// Fence notices must arrive before Run.
+	options.Network.SetHandler(transport.Control, a.endpoint)
 	return a, nil
 }
 
@@ -137,7 +143,9 @@ func (a *Agent) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tasks := sched.NewGroup(a.options.Runtime, 0)
-	for _, task := range []func(context.Context) error{a.runMembership, a.runMapWriter, a.runSettingsUploader} {
+	for _, task := range []func(context.Context) error{
+		a.runMembership, a.runMapWriter, a.runSettingsUploader, a.runStorePoller,
+	} {
 		tasks.Go(func() error {
 			err := task(ctx)
 			if err != nil {
@@ -146,7 +154,6 @@ func (a *Agent) Run(ctx context.Context) error {
 			return err
 		})
 	}
-	a.options.Network.SetHandler(transport.Control, a.endpoint)
 	a.options.Host.Post(func() { a.options.Host.SetActivitySignal(a.signal) })
 	for ctx.Err() == nil {
 		if planned := a.plannedMap.Swap(nil); planned != nil {

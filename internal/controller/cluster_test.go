@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -103,8 +104,12 @@ func (m *machine) start() {
 	settings.DeadNodeTimeout, settings.SegmentSize, settings.MemoryCacheSize, settings.DiskCacheSize = deadNodeTimeout, 256<<10, 16<<20, 0
 	started, err := node.Start(node.Config{
 		Runtime: process, FS: m.disk.Mount(), Store: m.store, Network: m, Logger: logger, Address: m.address, Seeds: m.seeds, Settings: settings,
+		RefusesConnection: func(_ context.Context, address string) bool { return c.findMachine(address).node == nil },
 	})
-	if err != nil {
+	if errors.Is(err, controller.ErrWrongStore) || errors.Is(err, controller.ErrFenced) {
+		m.exitError, m.handlers = err, [transport.ChannelCount]transport.Handler{}
+		return
+	} else if err != nil {
 		c.Fatalf("start %s: %v", m.address, err)
 	}
 	m.process, m.node, m.exitError = process, started, nil

@@ -118,6 +118,10 @@ func (e *endpoint) receive(incoming *message, size int) {
 		e.logRefusal(incoming, fmt.Sprintf("protocol version %d, expected %d", incoming.ProtocolVersion, protocolVersion))
 		return
 	}
+	if notice := incoming.GetFenceNotice(); notice != nil {
+		e.agent.options.Guard.handleNotice(notice)
+		return
+	}
 	if incoming.ResponseId == 0 && !e.acceptRequest(incoming) {
 		return
 	}
@@ -146,6 +150,7 @@ func (e *endpoint) acceptRequest(incoming *message) bool {
 		reason := fmt.Sprintf("node %s belongs to cluster %016x, but node %s belongs to cluster %016x",
 			incoming.FromAddress, incoming.ClusterId, e.agent.options.Address, clusterID)
 		e.logRefusal(incoming, reason)
+		e.agent.notifyIfReplaced(incoming.FromAddress, incoming.ClusterId)
 		e.respond(incoming, newErrorResponse(codes.FailedPrecondition, "%s", reason))
 		return false
 	}

@@ -4,81 +4,185 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/bucket"
+	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/objstore"
 )
 
-// ErrWrongStore is wrapped by the error of Agent.Run, and of a guarded store's methods, when the
-// store does not belong to the node's cluster.
+// ownershipLease is how long after a read of the marker a node starts PUTs. It is shorter than
+// takeoverWait, so the old cluster of an emptied bucket does not overwrite the keys of the next one.
+const ownershipLease = 2 * time.Second
+
+// ErrWrongStore is wrapped by the error of a node, and of a Guard's methods, when the store does not
+// belong to the node's cluster.
 var ErrWrongStore = errors.New("--store does not belong to this node's cluster")
 
-func checkMarker(ctx context.Context, store objstore.Store, clusterID uint64) error {
-	marker, err := bucket.ReadClusterMarker(ctx, store)
+// foreignOwnerError reports that another cluster owns the store.
+type foreignOwnerError struct {
+	clusterID uint64
+	owner     bucket.ClusterMarker
+	// isSuccessor is true if owner was restored from the data of clusterID.
+	isSuccessor bool
+}
+
+func (e *foreignOwnerError) Unwrap() error { return ErrWrongStore }
+
+func (e *foreignOwnerError) Error() string {
+	return fmt.Sprintf("%v: the cluster is %016x, and the store belongs to cluster %016x (generation %d)",
+		ErrWrongStore, e.clusterID, e.owner.ClusterID, e.owner.Generation)
+}
+
+// readOwnership is bucket.ReadOwnership, and also finds the owner of a store without a marker that
+// only release 73c4f65 has used. That release wrote plans, but no claims. clusterID is preferred
+// among the plans of one generation.
+func readOwnership(ctx context.Context, store objstore.Store, clusterID uint64) (bucket.Ownership, error) {
+	ownership, err := bucket.ReadOwnership(ctx, store)
+	if err != nil || ownership.GetOwner().ClusterID != 0 || len(ownership.PlannedClusterIDs) == 0 {
+		return ownership, err
+	}
+	ids, err := bucket.ListManifests(ctx, store, "")
+	if err != nil {
+		return ownership, err
+	}
+	owner := bucket.ClusterMarker{}
+	if owner.Generation, err = bucket.FindCurrentGeneration(ctx, store, ids); err != nil {
+		return ownership, err
+	}
+	for _, plannedID := range ownership.PlannedClusterIDs {
+		plan, err := loadPlan(ctx, store, plannedID)
+		if err != nil {
+			return ownership, err
+		}
+		first, err := format.DecodeManifest(plan.manifests[0])
+		if err != nil {
+			return ownership, err
+		}
+		// The caller's own cluster has started, even if it has not published since its restore.
+		if plannedID == clusterID && first.Generation >= owner.Generation {
+			owner = bucket.ClusterMarker{ClusterID: clusterID, Generation: first.Generation}
+			break
+		} else if first.Generation == owner.Generation {
+			owner.ClusterID = plannedID
+		}
+	}
+	if owner.ClusterID != 0 {
+		ownership.Claims = slices.Insert(ownership.Claims, 0, owner)
+	}
+	return ownership, nil
+}
+
+// confirmOwner returns an error unless clusterID owns the store. It repairs the owner's marker.
+func (g *Guard) confirmOwner(ctx context.Context, clusterID uint64) (bucket.ClusterMarker, error) {
+	ownership, err := readOwnership(ctx, g.options.Store, clusterID)
+	owner := ownership.GetOwner()
 	switch {
-	case errors.Is(err, objstore.ErrNotFound):
-		return fmt.Errorf("%w: the cluster is %016x, and the store has no cluster marker", ErrWrongStore, clusterID)
-	case err == nil && marker.ClusterID != clusterID:
-		return fmt.Errorf("%w: the cluster is %016x, and the store belongs to cluster %016x (generation %d); after a restore, every node needs an empty data directory",
-			ErrWrongStore, clusterID, marker.ClusterID, marker.Generation)
+	case errors.Is(err, objstore.ErrBucketNotFound):
+		return owner, fmt.Errorf("%w: %w", ErrWrongStore, err)
+	case err != nil:
+		return owner, err
+	case owner.ClusterID == 0 && errors.Is(ownership.MarkerError, format.ErrCorrupt):
+		// Without %w, because callers of the store must not take this for damage to their own object.
+		return owner, errors.New(ownership.MarkerError.Error())
+	case owner.ClusterID == 0:
+		return owner, fmt.Errorf("%w: the cluster is %016x, and the store has no cluster marker and no record of it; "+
+			"check the bucket and the prefix", ErrWrongStore, clusterID)
+	case owner.ClusterID != clusterID:
+		return owner, &foreignOwnerError{clusterID, owner, slices.Contains(ownership.PlannedClusterIDs, clusterID)}
+	case owner != ownership.Marker:
+		g.options.Logger.Warn("rewriting the cluster marker, which is missing, damaged or outdated")
+		return owner, bucket.WriteClusterMarker(ctx, g.options.Store, owner)
+	}
+	return owner, nil
+}
+
+// verifyOwnership reads all records of ownership, and fences the node if another cluster has the store.
+func (g *Guard) verifyOwnership(ctx context.Context) error {
+	startTime := g.options.Runtime.Elapsed()
+	owner, err := g.confirmOwner(ctx, g.options.GetClusterID())
+	if err == nil {
+		g.owner.Store(&owner)
+		g.renewLease(startTime)
+	} else if errors.Is(err, ErrWrongStore) {
+		g.refusal.Store(&err)
+		g.handleWrongStore(err)
 	}
 	return err
 }
 
-// GuardStore returns a store whose calls fail until the cluster marker has been read and matches
-// getClusterID. A node starts during a store outage, so without the guard it could flush to a
-// wrong bucket, and release its buffer, before Agent.Run has refused that bucket.
-func GuardStore(store objstore.Store, getClusterID func() uint64) objstore.Store {
-	return &guardedStore{store: store, getClusterID: getClusterID}
+func (g *Guard) renewLease(startTime time.Duration) {
+	g.leaseEnd.Store(int64(startTime + ownershipLease))
+	g.refusal.Store(nil)
 }
 
-type guardedStore struct {
-	store        objstore.Store
-	getClusterID func() uint64
-	isVerified   atomic.Bool
+func (g *Guard) isVerified() bool { return g.owner.Load() != nil && g.refusal.Load() == nil }
+
+// verifyMarker is verifyOwnership with a single GET if the marker is unchanged.
+func (g *Guard) verifyMarker(ctx context.Context) error {
+	if !g.isVerified() {
+		return g.verifyOwnership(ctx)
+	}
+	startTime := g.options.Runtime.Elapsed()
+	marker, err := bucket.ReadClusterMarker(ctx, g.options.Store)
+	isMissing := errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrBucketNotFound)
+	if marker == *g.owner.Load() {
+		g.renewLease(startTime)
+	} else if err == nil || isMissing || errors.Is(err, format.ErrCorrupt) {
+		return g.verifyOwnership(ctx)
+	}
+	return err
 }
 
-func (s *guardedStore) verifyMarker(ctx context.Context) error {
-	if s.isVerified.Load() {
+func (g *Guard) requireOwnership(ctx context.Context) error {
+	if g.isVerified() {
 		return nil
 	}
-	if err := checkMarker(ctx, s.store, s.getClusterID()); err != nil {
-		return err
-	}
-	s.isVerified.Store(true)
-	return nil
+	return g.verifyOwnership(ctx)
 }
 
-func (s *guardedStore) Put(ctx context.Context, key string, data []byte) error {
-	if err := s.verifyMarker(ctx); err != nil {
+// Put implements objstore.Store. A manifest counts as stored only if the marker is unchanged after
+// its PUT. A restore reads the manifests after it has written its marker, so it includes every
+// commit that the old cluster has released from its log.
+func (g *Guard) Put(ctx context.Context, key string, data []byte) error {
+	isManifest := strings.HasPrefix(key, format.ManifestPrefix)
+	needsLease := isManifest || strings.HasPrefix(key, format.ObjectPrefix)
+	verify := g.requireOwnership
+	if needsLease && g.options.Runtime.Elapsed() >= time.Duration(g.leaseEnd.Load()) {
+		verify = g.verifyMarker
+	}
+	if err := verify(ctx); err != nil {
 		return err
 	}
-	return s.store.Put(ctx, key, data)
+	if err := g.options.Store.Put(ctx, key, data); err != nil || !isManifest {
+		return err
+	}
+	return g.verifyMarker(ctx)
 }
 
-func (s *guardedStore) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	if err := s.verifyMarker(ctx); err != nil {
+// Get implements objstore.Store.
+func (g *Guard) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	if err := g.requireOwnership(ctx); err != nil {
 		return nil, err
 	}
-	return s.store.Get(ctx, key, offset, length)
+	return g.options.Store.Get(ctx, key, offset, length)
 }
 
-func (s *guardedStore) List(ctx context.Context, prefix, startAfter string) ([]objstore.ObjectInfo, bool, error) {
-	if err := s.verifyMarker(ctx); err != nil {
+// List implements objstore.Store.
+func (g *Guard) List(ctx context.Context, prefix, startAfter string) ([]objstore.ObjectInfo, bool, error) {
+	if err := g.requireOwnership(ctx); err != nil {
 		return nil, false, err
 	}
-	return s.store.List(ctx, prefix, startAfter)
+	return g.options.Store.List(ctx, prefix, startAfter)
 }
 
-// Delete reads the marker every time. A cluster that was left running during a restore must not
-// collect the objects that its successor references.
-func (s *guardedStore) Delete(ctx context.Context, keys []string) error {
-	if err := checkMarker(ctx, s.store, s.getClusterID()); err != nil {
-		if errors.Is(err, ErrWrongStore) {
-			s.isVerified.Store(false)
-		}
+// Delete implements objstore.Store. It reads the marker every time, because a replaced cluster must
+// not collect the objects that its successor references.
+func (g *Guard) Delete(ctx context.Context, keys []string) error {
+	if err := g.verifyMarker(ctx); err != nil {
 		return err
 	}
-	return s.store.Delete(ctx, keys)
+	return g.options.Store.Delete(ctx, keys)
 }

@@ -6,14 +6,25 @@ import (
 
 	"github.com/qcommit/qcommit/internal/bucket"
 	"github.com/qcommit/qcommit/internal/controller"
+	"github.com/qcommit/qcommit/internal/disk/memdisk"
+	"github.com/qcommit/qcommit/internal/logstore"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
+	"github.com/qcommit/qcommit/internal/sched"
 )
 
 func TestReplacedClusterCannotDeleteObjects(t *testing.T) {
 	ctx, store := t.Context(), memstore.New()
-	guarded := controller.GuardStore(store, func() uint64 { return 1 })
-	if err := errors.Join(
+	runtime := sched.NewSystemRuntime()
+	log, err := logstore.Open(logstore.Options{FS: memdisk.New(memdisk.Options{}).Mount(), Runtime: runtime})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	guarded, err := controller.NewGuard(controller.GuardOptions{
+		Runtime: runtime, Store: store, Log: log, GetClusterID: func() uint64 { return 1 }, StopNode: func(error) {},
+	})
+	if err := errors.Join(err,
 		bucket.WriteClusterMarker(ctx, store, bucket.ClusterMarker{ClusterID: 1, Generation: 1}),
 		guarded.Put(ctx, "object", []byte("content")),
 		bucket.WriteClusterMarker(ctx, store, bucket.ClusterMarker{ClusterID: 2, Generation: 2}),

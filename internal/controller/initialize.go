@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
@@ -17,7 +16,6 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/placement"
 	"github.com/qcommit/qcommit/internal/format"
-	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -50,9 +48,9 @@ type initialization struct {
 
 // Initialize forms a cluster from running nodes. Its errors are gRPC statuses.
 //
-// It writes a bootstrap plan and then the cluster marker, which is the commit point. Each node
-// reads the plan and creates its own replicas, so a repetition with the same nodes only has to
-// publish the manifests and invite the nodes again.
+// It takes the store over and writes a bootstrap plan. Each node reads the plan and creates its own
+// replicas, so a repetition with the same nodes only has to publish the manifests and invite the
+// nodes again. Any other repetition starts a new generation.
 func (a *Agent) Initialize(ctx context.Context, request *pb.InitializeRequest) (*pb.InitializeResponse, error) {
 	if err := validateInitializeRequest(request); err != nil {
 		return nil, grpcstatus.Error(codes.InvalidArgument, err.Error())
@@ -76,6 +74,8 @@ func validateInitializeRequest(request *pb.InitializeRequest) error {
 		return fmt.Errorf("init has %d node addresses, expected %d to %d", nodeCount, placement.ReplicaCount, maxInitialNodeCount)
 	case int(request.PartitionCount) > maxInitialPartitionsPerNode*nodeCount:
 		return fmt.Errorf("partition count is %d, expected at most %d for %d nodes", request.PartitionCount, maxInitialPartitionsPerNode*nodeCount, nodeCount)
+	case request.AllowMissingData && !request.Restore:
+		return errors.New("--allow-missing-data requires --restore")
 	case request.Restore && request.PartitionCount != 0:
 		return fmt.Errorf("partition count is %d, but a restore keeps the partitions of the bucket", request.PartitionCount)
 	}
@@ -94,16 +94,21 @@ func (i *initialization) run(ctx context.Context) (*pb.InitializeResponse, error
 	if !slices.ContainsFunc(i.nodes, func(node initialNode) bool { return node.clusterID == 0 }) {
 		return nil, grpcstatus.Errorf(codes.AlreadyExists, "cluster %016x is already initialized, and nothing was changed", i.nodes[0].clusterID)
 	}
-	marker, err := bucket.ReadClusterMarker(ctx, i.agent.options.Store)
-	if err != nil && !errors.Is(err, objstore.ErrNotFound) {
-		return nil, fmt.Errorf("read the cluster marker: %w", err)
+	ownership, err := readOwnership(ctx, i.agent.options.Store, 0)
+	if err != nil {
+		return nil, err
 	}
-	plan, err := i.findInterruptedPlan(ctx, marker)
+	marker := ownership.GetOwner()
+	plan, err := i.findInterruptedPlan(ctx, ownership)
 	if err == nil && plan == nil {
-		plan, marker, err = i.commitPlan(ctx, marker)
+		if err := i.checkNodesAreUninitialized(); err != nil {
+			return nil, err
+		}
+		plan, marker, err = i.takeOverStore(ctx, ownership)
 	}
-	if err == nil {
-		err = i.publishManifests(ctx, plan)
+	// These steps have completed once if any node has joined.
+	if err == nil && i.checkNodesAreUninitialized() == nil {
+		err = i.publishManifests(ctx, plan, marker)
 	}
 	if err == nil {
 		err = i.inviteNodes(ctx, marker.ClusterID)
@@ -165,13 +170,14 @@ func (i *initialization) probeNodes(ctx context.Context) error {
 	return nil
 }
 
-// findInterruptedPlan returns the plan of the marker's cluster if it has exactly these nodes, or nil.
-func (i *initialization) findInterruptedPlan(ctx context.Context, marker bucket.ClusterMarker) (*bootstrapPlan, error) {
-	if marker.ClusterID == 0 {
+// findInterruptedPlan returns the plan of the store's owner if it has exactly these nodes, or nil.
+func (i *initialization) findInterruptedPlan(ctx context.Context, ownership bucket.Ownership) (*bootstrapPlan, error) {
+	marker := ownership.GetOwner()
+	if marker.ClusterID == 0 || ownership.HasCompetingClaim(marker) && i.checkNodesAreUninitialized() == nil {
 		return nil, nil
 	}
-	plan, err := i.agent.loadPlan(ctx, marker.ClusterID)
-	if errors.Is(err, objstore.ErrNotFound) {
+	plan, err := loadOptionalPlan(ctx, i.agent.options.Store, marker.ClusterID)
+	if errors.Is(err, format.ErrCorrupt) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
@@ -185,94 +191,30 @@ func (i *initialization) findInterruptedPlan(ctx context.Context, marker bucket.
 	return plan, nil
 }
 
-// commitPlan checks the nodes and the bucket, and writes a new plan and its marker.
-func (i *initialization) commitPlan(ctx context.Context, previous bucket.ClusterMarker) (*bootstrapPlan, bucket.ClusterMarker, error) {
-	store, marker := i.agent.options.Store, bucket.ClusterMarker{Generation: previous.Generation + 1}
-	if err := i.checkPreconditions(ctx, previous); err != nil {
-		return nil, marker, err
-	}
-	if err := i.checkSharedStore(ctx); err != nil {
-		return nil, marker, err
-	}
-	manifests := clustermap.NewEmptyManifests(marker.Generation, cmp.Or(int(i.request.PartitionCount), len(i.nodes)))
-	if i.request.Restore {
-		var err error
-		if manifests, err = bucket.PrepareRestore(ctx, store, marker.Generation); err != nil {
-			return nil, marker, fmt.Errorf("prepare the restore: %w", err)
-		}
-	}
-	var nodes []*clustermap.Node
-	for _, node := range i.nodes {
-		nodes = append(nodes, node.Node)
-	}
-	plan := &bootstrapPlan{clusterMap: clustermap.NewInitialMap(nodes, manifests)}
-	if err := i.addSettings(ctx, plan.clusterMap); err != nil {
-		return nil, marker, err
-	}
-	for _, manifest := range manifests {
-		plan.manifests = append(plan.manifests, format.EncodeManifest(manifest))
-	}
-	data := plan.encode()
-	if _, err := decodePlan(data); err != nil {
-		return nil, marker, grpcstatus.Errorf(codes.FailedPrecondition, "the manifests in the bucket do not form a cluster: %v", err)
-	}
-	// A repetition computes the same ID, so a PUT of an interrupted attempt that arrives late changes nothing.
-	marker.ClusterID = xxhash.Sum64(data) | 1
-	if err := store.Put(ctx, getPlanKey(marker.ClusterID), data); err != nil {
-		return nil, marker, fmt.Errorf("write the bootstrap plan: %w", err)
-	}
-	if err := bucket.WriteClusterMarker(ctx, store, marker); err != nil {
-		return nil, marker, fmt.Errorf("write the cluster marker: %w", err)
-	}
-	return plan, marker, nil
-}
-
-func (i *initialization) checkPreconditions(ctx context.Context, marker bucket.ClusterMarker) error {
+func (i *initialization) checkNodesAreUninitialized() error {
 	for _, node := range i.nodes {
 		if node.clusterID != 0 {
-			return grpcstatus.Errorf(codes.AlreadyExists, "node %s is already initialized in cluster %016x, and nothing was changed; a new node joins with --join", node.Address, node.clusterID)
+			return grpcstatus.Errorf(codes.AlreadyExists, "node %s is already initialized in cluster %016x, and nothing "+
+				"was changed; a new node joins with --join", node.Address, node.clusterID)
 		}
-	}
-	switch {
-	case marker.ClusterID != 0 && !i.request.Restore:
-		return grpcstatus.Errorf(codes.FailedPrecondition, "the store already holds cluster %016x; use another bucket or prefix, or --restore if all disks of that cluster are lost", marker.ClusterID)
-	case marker.ClusterID == 0 && i.request.Restore:
-		return grpcstatus.Error(codes.FailedPrecondition, "the store has no cluster marker, so there is nothing to restore; check the nodes' --store")
-	case i.request.Restore:
-		return nil
-	}
-	objects, _, err := i.agent.options.Store.List(ctx, format.ManifestPrefix, "")
-	if err != nil {
-		return fmt.Errorf("list the store: %w", err)
-	}
-	if len(objects) > 0 {
-		return grpcstatus.Errorf(codes.FailedPrecondition, "the store has no cluster marker but holds %s; use another bucket or prefix", objects[0].Key)
 	}
 	return nil
 }
 
-// checkSharedStore makes every node read an object written here. Equal URLs would prove nothing,
-// and different URLs can name one bucket.
-func (i *initialization) checkSharedStore(ctx context.Context) error {
-	options := &i.agent.options
-	key := "init/probe-" + clustermap.FormatID(options.Runtime.Uint64())
-	if err := options.Store.Put(ctx, key, []byte(options.Address)); err != nil {
-		return fmt.Errorf("write to the store: %w", err)
+func (i *initialization) listNodes() (nodes []*clustermap.Node) {
+	for _, node := range i.nodes {
+		nodes = append(nodes, node.Node)
 	}
-	err := runConcurrently(options.Runtime, initConcurrency, len(i.nodes), func(index int) error {
-		_, err := i.callNode(ctx, i.nodes[index].Address, newProbe(i.nodes[index].Id, key))
-		return err
-	})
-	if deleteError := options.Store.Delete(ctx, []string{key}); err == nil && deleteError != nil {
-		return fmt.Errorf("delete from the store: %w", deleteError)
-	}
-	return err
+	return nodes
 }
 
-// publishManifests gives every range a manifest. It has completed once if any node has joined.
-func (i *initialization) publishManifests(ctx context.Context, plan *bootstrapPlan) error {
-	if slices.ContainsFunc(i.nodes, func(node initialNode) bool { return node.clusterID != 0 }) {
-		return nil
+// publishManifests gives every range a manifest, unless another init has claimed the store. One that
+// claims it later finds the plan, and therefore this cluster's nodes.
+func (i *initialization) publishManifests(ctx context.Context, plan *bootstrapPlan, marker bucket.ClusterMarker) error {
+	if ownership, err := bucket.ReadOwnership(ctx, i.agent.options.Store); err != nil {
+		return err
+	} else if ownership.HasCompetingClaim(marker) {
+		return errCompetingInit
 	}
 	return runConcurrently(i.agent.options.Runtime, initConcurrency/4, len(plan.manifests), func(index int) error {
 		manifest, err := format.DecodeManifest(plan.manifests[index])

@@ -7,27 +7,33 @@ import (
 	"slices"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/bucket"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/controllerpb"
+	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/sched"
 )
 
 const (
-	// joinInterval is the period at which a node without a cluster ID asks its seeds, and at which
-	// a failed read of the cluster marker is repeated.
+	// joinInterval is the period at which a node without a cluster ID asks its seeds.
 	joinInterval = time.Second
 	// maxSeedProbeCount bounds the seeds asked in one round.
 	maxSeedProbeCount = 3
 )
 
-func getPlanKey(clusterID uint64) string { return "init/plan-" + clustermap.FormatID(clusterID) }
-
-// runMembership joins a cluster, or checks that the store still belongs to the node's cluster.
+// runMembership joins a cluster if necessary, and then fences the clusters that it has replaced.
 func (a *Agent) runMembership(ctx context.Context) error {
-	if a.clusterID.Load() != 0 {
-		return a.verifyStore(ctx)
+	if a.clusterID.Load() == 0 {
+		if err := a.waitUntilJoined(ctx); err != nil {
+			return err
+		}
 	}
+	a.notifyReplacedClusters(ctx)
+	return nil
+}
+
+func (a *Agent) waitUntilJoined(ctx context.Context) error {
 	a.options.Logger.Info("waiting for qcommit init or an initialized seed", "seeds", a.options.Seeds)
 	for ctx.Err() == nil {
 		clusterID, seed := a.invitedClusterID.Swap(0), ""
@@ -51,19 +57,6 @@ func (a *Agent) runMembership(ctx context.Context) error {
 	return nil
 }
 
-func (a *Agent) verifyStore(ctx context.Context) error {
-	for {
-		err := checkMarker(ctx, a.options.Store, a.clusterID.Load())
-		if err == nil || errors.Is(err, ErrWrongStore) {
-			return err
-		}
-		if sched.Sleep(ctx, a.options.Runtime, 5*joinInterval) != nil {
-			return nil
-		}
-		a.options.Logger.Warn("cannot read the cluster marker", "error", err)
-	}
-}
-
 // querySeeds returns the cluster ID of the first initialized seed to answer, or 0.
 func (a *Agent) querySeeds(ctx context.Context) (clusterID uint64, seed string) {
 	seeds := slices.DeleteFunc(slices.Clone(a.options.Seeds), func(seed string) bool { return seed == a.options.Address })
@@ -84,12 +77,15 @@ func newProbe(nodeID uint64, storeKey string) *message {
 
 // bootstrapPlan is a decoded and validated controllerpb.BootstrapPlan.
 type bootstrapPlan struct {
-	clusterMap *clustermap.Map
-	manifests  [][]byte
+	clusterMap   *clustermap.Map
+	manifests    [][]byte
+	predecessors []*clusterRecord
 }
 
 func (p *bootstrapPlan) encode() []byte {
-	return clustermap.EncodeRecord(&controllerpb.BootstrapPlan{Map: p.clusterMap.GetUpdate(0, 0), Manifests: p.manifests})
+	return clustermap.EncodeRecord(&controllerpb.BootstrapPlan{
+		Map: p.clusterMap.GetUpdate(0, 0), Manifests: p.manifests, Predecessors: p.predecessors,
+	})
 }
 
 func decodePlan(data []byte) (*bootstrapPlan, error) {
@@ -104,32 +100,47 @@ func decodePlan(data []byte) (*bootstrapPlan, error) {
 	if count := len(clusterMap.GetPartitions()); count == 0 || count != len(stored.Manifests) {
 		return nil, fmt.Errorf("plan has %d partitions and %d manifests", count, len(stored.Manifests))
 	}
-	return &bootstrapPlan{clusterMap: clusterMap, manifests: stored.Manifests}, nil
+	return &bootstrapPlan{clusterMap: clusterMap, manifests: stored.Manifests, predecessors: stored.Predecessors}, nil
 }
 
-func (a *Agent) loadPlan(ctx context.Context, clusterID uint64) (plan *bootstrapPlan, err error) {
-	data, err := a.options.Store.Get(ctx, getPlanKey(clusterID), 0, objstore.WholeObject)
-	if err == nil {
-		plan, err = decodePlan(data)
-	}
+func loadPlan(ctx context.Context, store objstore.Store, clusterID uint64) (*bootstrapPlan, error) {
+	key := bucket.GetPlanKey(clusterID)
+	data, err := store.Get(ctx, key, 0, objstore.WholeObject)
 	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", getPlanKey(clusterID), err)
+		return nil, fmt.Errorf("read %s: %w", key, err)
+	}
+	plan, err := decodePlan(data)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", format.ErrCorrupt, key, err)
 	}
 	return plan, nil
+}
+
+// loadOptionalPlan returns an empty plan if the store has none.
+func loadOptionalPlan(ctx context.Context, store objstore.Store, clusterID uint64) (*bootstrapPlan, error) {
+	plan, err := loadPlan(ctx, store, clusterID)
+	if errors.Is(err, objstore.ErrNotFound) {
+		return &bootstrapPlan{clusterMap: &clustermap.Map{}}, nil
+	}
+	return plan, err
 }
 
 // joinCluster binds the node to a cluster. If the cluster's bootstrap plan names this node's ID, it
 // creates the planned replicas in the same step, whether init or a seed led it here.
 func (a *Agent) joinCluster(ctx context.Context, clusterID uint64) error {
-	if err := checkMarker(ctx, a.options.Store, clusterID); err != nil {
+	a.isJoining.Store(true)
+	defer a.isJoining.Store(false)
+	guard := a.options.Guard
+	owner, err := guard.confirmOwner(ctx, clusterID)
+	if err != nil {
 		return err
 	}
-	plan, err := a.loadPlan(ctx, clusterID)
-	if errors.Is(err, objstore.ErrNotFound) {
-		plan = &bootstrapPlan{clusterMap: &clustermap.Map{}}
-	} else if err != nil {
+	plan, err := loadOptionalPlan(ctx, a.options.Store, clusterID)
+	if err != nil {
 		return err
 	}
+	guard.owner.Store(&owner)
+	guard.updateState(func(state *controllerpb.FenceState) { state.Predecessors = plan.predecessors })
 	host, result := a.options.Host, sched.NewFuture[struct{}](a.options.Runtime)
 	host.Post(func() {
 		host.SetClusterID(clusterID)

@@ -190,7 +190,8 @@ func (a *Agent) handleProbe(ctx context.Context, tasks *sched.Group, request *me
 		a.endpoint.respond(request, response)
 		return
 	}
-	if a.storeProbeCount.Load() >= maxStoreProbeCount {
+	// A takeover must not count a node as stopped that has read the old marker and is about to serve.
+	if a.isJoining.Load() || a.storeProbeCount.Load() >= maxStoreProbeCount {
 		return
 	}
 	a.storeProbeCount.Add(1)

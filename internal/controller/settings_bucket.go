@@ -70,7 +70,7 @@ func (a *Agent) runSettingsUploader(ctx context.Context) error {
 func (a *Agent) uploadSettings(ctx context.Context, state *machineState) (err error) {
 	known := a.bucketSettings.Load()
 	if known == nil || known.leaderTerm != state.leaderTerm {
-		if known, err = a.readBucketSettings(ctx, a.options.GuardedStore); err != nil {
+		if known, err = a.readBucketSettings(ctx, a.options.Guard); err != nil {
 			return err
 		}
 		known.leaderTerm = state.leaderTerm
@@ -81,7 +81,7 @@ func (a *Agent) uploadSettings(ctx context.Context, state *machineState) (err er
 		return nil
 	}
 	key := getSettingsKey(committed.Revision)
-	if err := a.options.GuardedStore.Put(ctx, key, clustermap.EncodeSettings(committed)); err != nil {
+	if err := a.options.Guard.Put(ctx, key, clustermap.EncodeSettings(committed)); err != nil {
 		return fmt.Errorf("write %s: %w", key, err)
 	}
 	a.bucketSettings.Store(&bucketSettings{leaderTerm: state.leaderTerm, settings: committed})

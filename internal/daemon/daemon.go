@@ -123,7 +123,7 @@ func runNode(ctx context.Context, options Options) error {
 	config := node.Config{
 		Runtime: sched.NewSystemRuntime(), FS: directory, Store: store, Network: network, Logger: options.Logger, Registerer: registry,
 		Address: cmp.Or(options.AdvertiseAddress, listener.Addr().String()), HTTPAddress: httpListener.Addr().String(),
-		Zone: options.Zone, Seeds: options.Seeds, Settings: options.Settings,
+		Zone: options.Zone, Seeds: options.Seeds, Settings: options.Settings, RefusesConnection: refusesConnection,
 	}
 	serverOptions := server.Options{Security: options.Security, Registerer: registry, Gatherer: registry, Logger: options.Logger}
 	if options.HasTestFaults {

@@ -241,7 +241,9 @@ func (c *Cluster) initializeOnce(ctx context.Context) error {
 		return nil
 	}
 	arguments := slices.Concat([]string{"init", "--endpoints", strings.Join(c.GetEndpoints(), ",")}, c.options.InitArguments)
-	if _, err := c.RunCommand(ctx, arguments...); err != nil {
+	// An earlier release ignores the variable, but would refuse the flag.
+	environment := append(slices.Clone(c.environment), fmt.Sprint("QCOMMIT_NEW_STORE=", c.Store != nil))
+	if _, err := c.runBinary(ctx, environment, arguments); err != nil {
 		// An earlier Start may have been interrupted after its init.
 		if status, statusError := c.Nodes[0].GetStatus(ctx); statusError != nil || status.ClusterId == "" {
 			return err
@@ -273,9 +275,13 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 
 // RunCommand runs the qcommit binary with the nodes' environment and returns its standard output.
 func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+	return c.runBinary(ctx, c.environment, arguments)
+}
+
+func (c *Cluster) runBinary(ctx context.Context, environment, arguments []string) ([]byte, error) {
 	command := exec.CommandContext(ctx, c.options.Executable, arguments...)
 	var standardError strings.Builder
-	command.Env, command.Stderr = c.environment, &standardError
+	command.Env, command.Stderr = environment, &standardError
 	output, err := command.Output()
 	if err != nil {
 		return output, fmt.Errorf("qcommit %s: %w: %s", arguments[0], err, strings.TrimSpace(standardError.String()))

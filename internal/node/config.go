@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"time"
@@ -28,6 +29,8 @@ type Config struct {
 	Address, HTTPAddress, Zone string
 	// Seeds are addresses through which a node without a cluster joins one.
 	Seeds []string
+	// RefusesConnection reports whether the host of address is up and has no listener on its port.
+	RefusesConnection func(ctx context.Context, address string) bool
 
 	Settings
 }

@@ -43,6 +43,7 @@ type Node struct {
 	tasks      *sched.Group
 	settings   *clustersettings.Current
 	log        *logstore.Store
+	guard      *controller.Guard
 	cache      *cache.Cache
 	trees      *tree.Store
 	host       *replication.Host
@@ -59,7 +60,11 @@ func Start(config Config) (*Node, error) {
 		failure: sched.NewFuture[struct{}](config.Runtime), result: sched.NewFuture[struct{}](config.Runtime),
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	if err := n.open(); err != nil {
+	err := n.open()
+	if err == nil {
+		err = n.startGuard()
+	}
+	if err != nil {
 		n.cancel()
 		return nil, errors.Join(err, n.closeStorage())
 	}
@@ -84,7 +89,6 @@ func Start(config Config) (*Node, error) {
 func (n *Node) open() (err error) {
 	c := n.config
 	signal := c.Runtime.NewSignal()
-	store := controller.GuardStore(c.Store, func() uint64 { return n.host.ClusterID() })
 	n.settings = clustersettings.NewCurrent(c.Values)
 	logOptions := logstore.Options{
 		FS: c.FS, Runtime: c.Runtime, Logger: c.Logger, Registerer: c.Registerer, SegmentSize: c.SegmentSize, CacheSize: c.MemoryCacheSize / 7 * 3,
@@ -96,6 +100,10 @@ func (n *Node) open() (err error) {
 		return err
 	}
 	if err = n.loadSettings(); err != nil {
+		return err
+	}
+	store, err := n.openGuard()
+	if err != nil {
 		return err
 	}
 	if n.cache, err = cache.New(cache.Options{
@@ -128,7 +136,7 @@ func (n *Node) open() (err error) {
 	n.agent, err = controller.NewAgent(controller.AgentOptions{
 		Runtime: c.Runtime, FS: c.FS, Store: c.Store, Network: c.Network, Host: n.host, Partitions: n.partitions, Logger: c.Logger, Registerer: c.Registerer,
 		Address: c.Address, HTTPAddress: c.HTTPAddress, Zone: c.Zone, Seeds: c.Seeds, DeadNodeTimeout: c.DeadNodeTimeout,
-		FlushInterval: c.FlushInterval, GuardedStore: store,
+		FlushInterval: c.FlushInterval, Guard: store, RefusesConnection: c.RefusesConnection,
 		Settings: n.settings, SettingFlags: c.describeFlags(), ApplySettings: n.applySettings,
 	})
 	return err

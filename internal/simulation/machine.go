@@ -68,6 +68,7 @@ func (m *machine) startProcess() {
 		Runtime: m.process, FS: recordingFS{m.disk.Mount(), m.recorder}, Network: m.endpoint,
 		Store: &storeClient{w.store, m.process, m.address}, Logger: w.newLogger(m.address),
 		Address: m.address, HTTPAddress: m.address + "1", Settings: w.settings.Settings,
+		RefusesConnection: m.isConnectionRefused,
 	}
 	m.emulateEntryVersion(&config)
 	for _, seed := range w.getMembers() {

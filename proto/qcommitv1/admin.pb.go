@@ -29,10 +29,17 @@ type InitializeRequest struct {
 	Addresses []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// 0 selects one per node. It must be 0 with restore.
 	PartitionCount uint32 `protobuf:"varint,2,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
-	// Start from the last published state in the bucket. The old cluster must be stopped.
+	// Start from the last published state in the bucket.
 	Restore bool `protobuf:"varint,3,opt,name=restore,proto3" json:"restore,omitempty"`
 	// How long to wait for the nodes to answer. 0 selects 30 seconds.
-	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Fence the store's previous cluster even if its nodes are running or silent. Without it, the call
+	// then fails with FAILED_PRECONDITION.
+	Force bool `protobuf:"varint,10,opt,name=force,proto3" json:"force,omitempty"`
+	// Restore even if data objects are missing. The sessions in them are unreadable.
+	AllowMissingData bool `protobuf:"varint,11,opt,name=allow_missing_data,json=allowMissingData,proto3" json:"allow_missing_data,omitempty"`
+	// The caller has just created the store, so init does not wait for another cluster to answer there.
+	IsStoreNew    bool `protobuf:"varint,12,opt,name=is_store_new,json=isStoreNew,proto3" json:"is_store_new,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,6 +100,27 @@ func (x *InitializeRequest) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *InitializeRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *InitializeRequest) GetAllowMissingData() bool {
+	if x != nil {
+		return x.AllowMissingData
+	}
+	return false
+}
+
+func (x *InitializeRequest) GetIsStoreNew() bool {
+	if x != nil {
+		return x.IsStoreNew
+	}
+	return false
 }
 
 type InitializeResponse struct {
@@ -1369,12 +1397,17 @@ var File_qcommit_v1_admin_proto protoreflect.FileDescriptor
 const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16qcommit/v1/admin.proto\x12\n" +
-	"qcommit.v1\"\x8d\x01\n" +
+	"qcommit.v1\"\xf3\x01\n" +
 	"\x11InitializeRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12'\n" +
 	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\x12\x18\n" +
 	"\arestore\x18\x03 \x01(\bR\arestore\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\x9b\x01\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x14\n" +
+	"\x05force\x18\n" +
+	" \x01(\bR\x05force\x12,\n" +
+	"\x12allow_missing_data\x18\v \x01(\bR\x10allowMissingData\x12 \n" +
+	"\fis_store_new\x18\f \x01(\bR\n" +
+	"isStoreNew\"\x9b\x01\n" +
 	"\x12InitializeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +

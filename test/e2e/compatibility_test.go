@@ -124,7 +124,8 @@ func TestDataOfReleasesOpens(t *testing.T) {
 		})
 		t.Run(filepath.Base(archivePath)+"/bucket alone", func(t *testing.T) {
 			directory, content := extractRelease(t, archivePath)
-			for _, name := range []string{"node-0", "node-1", "node-2", "layout.json"} {
+			keepRecordedAddresses(t, directory)
+			for _, name := range []string{"node-0", "node-1", "node-2"} {
 				requireNoError(t, os.RemoveAll(filepath.Join(directory, name)))
 			}
 			f := startCluster(t, devcluster.Options{Directory: directory, InitArguments: []string{"--restore"}})

@@ -527,7 +527,9 @@ type BootstrapPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Map   *MapUpdate             `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
 	// The encoded manifest of each partition, in hash order.
-	Manifests     [][]byte `protobuf:"bytes,2,rep,name=manifests,proto3" json:"manifests,omitempty"`
+	Manifests [][]byte `protobuf:"bytes,2,rep,name=manifests,proto3" json:"manifests,omitempty"`
+	// The replaced clusters, whose nodes receive fence notices.
+	Predecessors  []*ClusterRecord `protobuf:"bytes,10,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +578,217 @@ func (x *BootstrapPlan) GetManifests() [][]byte {
 	return nil
 }
 
+func (x *BootstrapPlan) GetPredecessors() []*ClusterRecord {
+	if x != nil {
+		return x.Predecessors
+	}
+	return nil
+}
+
+// ClusterRecord lists the nodes of a cluster. It is the content of the cluster's claim in the bucket.
+type ClusterRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	ClusterId     uint64                 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Sorted.
+	Addresses []string `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// When another cluster replaced this one, in Unix microseconds. 0 in a claim.
+	ReplacementTime int64 `protobuf:"varint,5,opt,name=replacement_time,json=replacementTime,proto3" json:"replacement_time,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ClusterRecord) Reset() {
+	*x = ClusterRecord{}
+	mi := &file_qcommit_internal_controller_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterRecord) ProtoMessage() {}
+
+func (x *ClusterRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_controller_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterRecord.ProtoReflect.Descriptor instead.
+func (*ClusterRecord) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ClusterRecord) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *ClusterRecord) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *ClusterRecord) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ClusterRecord) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *ClusterRecord) GetReplacementTime() int64 {
+	if x != nil {
+		return x.ReplacementTime
+	}
+	return 0
+}
+
+// FenceState is a node's durable knowledge about the ownership of its store. It is stored in the WAL.
+type FenceState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// Unless empty, the node does not start before the store has confirmed its cluster as the owner.
+	FenceReason string `protobuf:"bytes,2,opt,name=fence_reason,json=fenceReason,proto3" json:"fence_reason,omitempty"`
+	// The clusters whose fence notices the node's store has refuted.
+	RefutedClusterIds []uint64         `protobuf:"fixed64,3,rep,packed,name=refuted_cluster_ids,json=refutedClusterIds,proto3" json:"refuted_cluster_ids,omitempty"`
+	Predecessors      []*ClusterRecord `protobuf:"bytes,4,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *FenceState) Reset() {
+	*x = FenceState{}
+	mi := &file_qcommit_internal_controller_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceState) ProtoMessage() {}
+
+func (x *FenceState) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_controller_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceState.ProtoReflect.Descriptor instead.
+func (*FenceState) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FenceState) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *FenceState) GetFenceReason() string {
+	if x != nil {
+		return x.FenceReason
+	}
+	return ""
+}
+
+func (x *FenceState) GetRefutedClusterIds() []uint64 {
+	if x != nil {
+		return x.RefutedClusterIds
+	}
+	return nil
+}
+
+func (x *FenceState) GetPredecessors() []*ClusterRecord {
+	if x != nil {
+		return x.Predecessors
+	}
+	return nil
+}
+
+// FenceNotice makes a node of cluster_id read the owner of its store.
+type FenceNotice struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The cluster that was restored from the data of cluster_id, or 0 if the new owner is unrelated.
+	SuccessorId   uint64 `protobuf:"fixed64,2,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceNotice) Reset() {
+	*x = FenceNotice{}
+	mi := &file_qcommit_internal_controller_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceNotice) ProtoMessage() {}
+
+func (x *FenceNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_controller_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceNotice.ProtoReflect.Descriptor instead.
+func (*FenceNotice) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FenceNotice) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *FenceNotice) GetSuccessorId() uint64 {
+	if x != nil {
+		return x.SuccessorId
+	}
+	return 0
+}
+
 // GroupReport is the state of one replica.
 type GroupReport struct {
 	state      protoimpl.MessageState    `protogen:"open.v1"`
@@ -610,7 +823,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[6]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +835,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[6]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +848,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{6}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupReport) GetFirstHash() uint64 {
@@ -792,7 +1005,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[7]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +1017,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[7]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +1030,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{7}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeReport) GetNode() *NodeRecord {
@@ -922,7 +1135,7 @@ type LeaderHint struct {
 
 func (x *LeaderHint) Reset() {
 	*x = LeaderHint{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[8]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1147,7 @@ func (x *LeaderHint) String() string {
 func (*LeaderHint) ProtoMessage() {}
 
 func (x *LeaderHint) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[8]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1160,7 @@ func (x *LeaderHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHint.ProtoReflect.Descriptor instead.
 func (*LeaderHint) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{8}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LeaderHint) GetFirstHash() uint64 {
@@ -983,7 +1196,7 @@ type ReportReply struct {
 
 func (x *ReportReply) Reset() {
 	*x = ReportReply{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[9]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1208,7 @@ func (x *ReportReply) String() string {
 func (*ReportReply) ProtoMessage() {}
 
 func (x *ReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[9]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1221,7 @@ func (x *ReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReply.ProtoReflect.Descriptor instead.
 func (*ReportReply) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{9}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReportReply) GetUpdate() *MapUpdate {
@@ -1063,7 +1276,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[10]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1288,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[10]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1301,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{10}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProbeRequest) GetStoreKey() string {
@@ -1106,7 +1319,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[11]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1331,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[11]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1344,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{11}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{14}
 }
 
 // Invitation asks a node without a cluster ID to join a cluster.
@@ -1144,7 +1357,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[12]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1369,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[12]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1382,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{12}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Invitation) GetClusterId() uint64 {
@@ -1193,7 +1406,7 @@ type LostNodes struct {
 
 func (x *LostNodes) Reset() {
 	*x = LostNodes{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1418,7 @@ func (x *LostNodes) String() string {
 func (*LostNodes) ProtoMessage() {}
 
 func (x *LostNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1431,7 @@ func (x *LostNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostNodes.ProtoReflect.Descriptor instead.
 func (*LostNodes) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{13}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LostNodes) GetNodeIds() []uint64 {
@@ -1253,7 +1466,7 @@ type IndexPagesRequest struct {
 
 func (x *IndexPagesRequest) Reset() {
 	*x = IndexPagesRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1478,7 @@ func (x *IndexPagesRequest) String() string {
 func (*IndexPagesRequest) ProtoMessage() {}
 
 func (x *IndexPagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1491,7 @@ func (x *IndexPagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPagesRequest.ProtoReflect.Descriptor instead.
 func (*IndexPagesRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{14}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *IndexPagesRequest) GetFile() *formatpb.IndexFile {
@@ -1306,7 +1519,7 @@ type ControlError struct {
 
 func (x *ControlError) Reset() {
 	*x = ControlError{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1531,7 @@ func (x *ControlError) String() string {
 func (*ControlError) ProtoMessage() {}
 
 func (x *ControlError) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1544,7 @@ func (x *ControlError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlError.ProtoReflect.Descriptor instead.
 func (*ControlError) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{15}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ControlError) GetCode() uint32 {
@@ -1366,6 +1579,7 @@ type ControlMessage struct {
 	//	*ControlMessage_ReportReply
 	//	*ControlMessage_Invitation
 	//	*ControlMessage_Error
+	//	*ControlMessage_FenceNotice
 	//	*ControlMessage_Probe
 	//	*ControlMessage_ForceMembership
 	//	*ControlMessage_GetIndexPages
@@ -1386,7 +1600,7 @@ type ControlMessage struct {
 
 func (x *ControlMessage) Reset() {
 	*x = ControlMessage{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1612,7 @@ func (x *ControlMessage) String() string {
 func (*ControlMessage) ProtoMessage() {}
 
 func (x *ControlMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1625,7 @@ func (x *ControlMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlMessage.ProtoReflect.Descriptor instead.
 func (*ControlMessage) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{16}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ControlMessage) GetProtocolVersion() uint32 {
@@ -1494,6 +1708,15 @@ func (x *ControlMessage) GetError() *ControlError {
 	if x != nil {
 		if x, ok := x.Content.(*ControlMessage_Error); ok {
 			return x.Error
+		}
+	}
+	return nil
+}
+
+func (x *ControlMessage) GetFenceNotice() *FenceNotice {
+	if x != nil {
+		if x, ok := x.Content.(*ControlMessage_FenceNotice); ok {
+			return x.FenceNotice
 		}
 	}
 	return nil
@@ -1636,6 +1859,11 @@ type ControlMessage_Error struct {
 	Error *ControlError `protobuf:"bytes,13,opt,name=error,proto3,oneof"`
 }
 
+type ControlMessage_FenceNotice struct {
+	// It passes between clusters, and has no response.
+	FenceNotice *FenceNotice `protobuf:"bytes,60,opt,name=fence_notice,json=fenceNotice,proto3,oneof"`
+}
+
 type ControlMessage_Probe struct {
 	// Any node answers these: probe with a report, and force_membership without content.
 	Probe *ProbeRequest `protobuf:"bytes,14,opt,name=probe,proto3,oneof"`
@@ -1700,6 +1928,8 @@ func (*ControlMessage_ReportReply) isControlMessage_Content() {}
 func (*ControlMessage_Invitation) isControlMessage_Content() {}
 
 func (*ControlMessage_Error) isControlMessage_Content() {}
+
+func (*ControlMessage_FenceNotice) isControlMessage_Content() {}
 
 func (*ControlMessage_Probe) isControlMessage_Content() {}
 
@@ -1771,10 +2001,31 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x122\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x1c.qcommit.internal.NodeRecordR\x05nodes\x125\n" +
-	"\x06groups\x18\x06 \x03(\v2\x1d.qcommit.internal.GroupRecordR\x06groups\"\\\n" +
+	"\x06groups\x18\x06 \x03(\v2\x1d.qcommit.internal.GroupRecordR\x06groups\"\xa1\x01\n" +
 	"\rBootstrapPlan\x12-\n" +
 	"\x03map\x18\x01 \x01(\v2\x1b.qcommit.internal.MapUpdateR\x03map\x12\x1c\n" +
-	"\tmanifests\x18\x02 \x03(\fR\tmanifests\"\xbb\x05\n" +
+	"\tmanifests\x18\x02 \x03(\fR\tmanifests\x12C\n" +
+	"\fpredecessors\x18\n" +
+	" \x03(\v2\x1f.qcommit.internal.ClusterRecordR\fpredecessors\"\xbe\x01\n" +
+	"\rClusterRecord\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x1c\n" +
+	"\taddresses\x18\x04 \x03(\tR\taddresses\x12)\n" +
+	"\x10replacement_time\x18\x05 \x01(\x03R\x0freplacementTime\"\xcb\x01\n" +
+	"\n" +
+	"FenceState\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
+	"\ffence_reason\x18\x02 \x01(\tR\vfenceReason\x12.\n" +
+	"\x13refuted_cluster_ids\x18\x03 \x03(\x06R\x11refutedClusterIds\x12C\n" +
+	"\fpredecessors\x18\x04 \x03(\v2\x1f.qcommit.internal.ClusterRecordR\fpredecessors\"O\n" +
+	"\vFenceNotice\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
+	"\fsuccessor_id\x18\x02 \x01(\x06R\vsuccessorId\"\xbb\x05\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
@@ -1850,8 +2101,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\"<\n" +
 	"\fControlError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xcb\n" +
-	"\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x8f\v\n" +
 	"\x0eControlMessage\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -1869,7 +2119,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
 	"invitation\x18\f \x01(\v2\x1c.qcommit.internal.InvitationH\x00R\n" +
 	"invitation\x126\n" +
-	"\x05error\x18\r \x01(\v2\x1e.qcommit.internal.ControlErrorH\x00R\x05error\x126\n" +
+	"\x05error\x18\r \x01(\v2\x1e.qcommit.internal.ControlErrorH\x00R\x05error\x12B\n" +
+	"\ffence_notice\x18< \x01(\v2\x1d.qcommit.internal.FenceNoticeH\x00R\vfenceNotice\x126\n" +
 	"\x05probe\x18\x0e \x01(\v2\x1e.qcommit.internal.ProbeRequestH\x00R\x05probe\x12H\n" +
 	"\x10force_membership\x18\x0f \x01(\v2\x1b.qcommit.internal.LostNodesH\x00R\x0fforceMembership\x12M\n" +
 	"\x0fget_index_pages\x182 \x01(\v2#.qcommit.internal.IndexPagesRequestH\x00R\rgetIndexPages\x12!\n" +
@@ -1910,7 +2161,7 @@ func file_qcommit_internal_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_internal_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_qcommit_internal_controller_proto_goTypes = []any{
 	(NodeState)(0),                          // 0: qcommit.internal.NodeState
 	(*NodeRecord)(nil),                      // 1: qcommit.internal.NodeRecord
@@ -1919,69 +2170,75 @@ var file_qcommit_internal_controller_proto_goTypes = []any{
 	(*SettingFlags)(nil),                    // 4: qcommit.internal.SettingFlags
 	(*MapUpdate)(nil),                       // 5: qcommit.internal.MapUpdate
 	(*BootstrapPlan)(nil),                   // 6: qcommit.internal.BootstrapPlan
-	(*GroupReport)(nil),                     // 7: qcommit.internal.GroupReport
-	(*NodeReport)(nil),                      // 8: qcommit.internal.NodeReport
-	(*LeaderHint)(nil),                      // 9: qcommit.internal.LeaderHint
-	(*ReportReply)(nil),                     // 10: qcommit.internal.ReportReply
-	(*ProbeRequest)(nil),                    // 11: qcommit.internal.ProbeRequest
-	(*GetSettingsRequest)(nil),              // 12: qcommit.internal.GetSettingsRequest
-	(*Invitation)(nil),                      // 13: qcommit.internal.Invitation
-	(*LostNodes)(nil),                       // 14: qcommit.internal.LostNodes
-	(*IndexPagesRequest)(nil),               // 15: qcommit.internal.IndexPagesRequest
-	(*ControlError)(nil),                    // 16: qcommit.internal.ControlError
-	(*ControlMessage)(nil),                  // 17: qcommit.internal.ControlMessage
-	(*replicationpb.Membership)(nil),        // 18: qcommit.internal.Membership
-	(*qcommitv1.ClusterSettings)(nil),       // 19: qcommit.v1.ClusterSettings
-	(*qcommitv1.PartitionUsage)(nil),        // 20: qcommit.v1.PartitionUsage
-	(*qcommitv1.BucketDamage)(nil),          // 21: qcommit.v1.BucketDamage
-	(*formatpb.IndexFile)(nil),              // 22: qcommit.internal.IndexFile
-	(*qcommitv1.GetStatusRequest)(nil),      // 23: qcommit.v1.GetStatusRequest
-	(*qcommitv1.DecommissionRequest)(nil),   // 24: qcommit.v1.DecommissionRequest
-	(*qcommitv1.ClusterStatus)(nil),         // 25: qcommit.v1.ClusterStatus
-	(*qcommitv1.DecommissionResponse)(nil),  // 26: qcommit.v1.DecommissionResponse
-	(*qcommitv1.ChangeSettingsRequest)(nil), // 27: qcommit.v1.ChangeSettingsRequest
+	(*ClusterRecord)(nil),                   // 7: qcommit.internal.ClusterRecord
+	(*FenceState)(nil),                      // 8: qcommit.internal.FenceState
+	(*FenceNotice)(nil),                     // 9: qcommit.internal.FenceNotice
+	(*GroupReport)(nil),                     // 10: qcommit.internal.GroupReport
+	(*NodeReport)(nil),                      // 11: qcommit.internal.NodeReport
+	(*LeaderHint)(nil),                      // 12: qcommit.internal.LeaderHint
+	(*ReportReply)(nil),                     // 13: qcommit.internal.ReportReply
+	(*ProbeRequest)(nil),                    // 14: qcommit.internal.ProbeRequest
+	(*GetSettingsRequest)(nil),              // 15: qcommit.internal.GetSettingsRequest
+	(*Invitation)(nil),                      // 16: qcommit.internal.Invitation
+	(*LostNodes)(nil),                       // 17: qcommit.internal.LostNodes
+	(*IndexPagesRequest)(nil),               // 18: qcommit.internal.IndexPagesRequest
+	(*ControlError)(nil),                    // 19: qcommit.internal.ControlError
+	(*ControlMessage)(nil),                  // 20: qcommit.internal.ControlMessage
+	(*replicationpb.Membership)(nil),        // 21: qcommit.internal.Membership
+	(*qcommitv1.ClusterSettings)(nil),       // 22: qcommit.v1.ClusterSettings
+	(*qcommitv1.PartitionUsage)(nil),        // 23: qcommit.v1.PartitionUsage
+	(*qcommitv1.BucketDamage)(nil),          // 24: qcommit.v1.BucketDamage
+	(*formatpb.IndexFile)(nil),              // 25: qcommit.internal.IndexFile
+	(*qcommitv1.GetStatusRequest)(nil),      // 26: qcommit.v1.GetStatusRequest
+	(*qcommitv1.DecommissionRequest)(nil),   // 27: qcommit.v1.DecommissionRequest
+	(*qcommitv1.ClusterStatus)(nil),         // 28: qcommit.v1.ClusterStatus
+	(*qcommitv1.DecommissionResponse)(nil),  // 29: qcommit.v1.DecommissionResponse
+	(*qcommitv1.ChangeSettingsRequest)(nil), // 30: qcommit.v1.ChangeSettingsRequest
 }
 var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	0,  // 0: qcommit.internal.NodeRecord.state:type_name -> qcommit.internal.NodeState
-	18, // 1: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
-	19, // 2: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
-	19, // 3: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
-	19, // 4: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
+	21, // 1: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
+	22, // 2: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
+	22, // 3: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
+	22, // 4: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
 	1,  // 5: qcommit.internal.MapUpdate.nodes:type_name -> qcommit.internal.NodeRecord
 	2,  // 6: qcommit.internal.MapUpdate.groups:type_name -> qcommit.internal.GroupRecord
 	5,  // 7: qcommit.internal.BootstrapPlan.map:type_name -> qcommit.internal.MapUpdate
-	18, // 8: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
-	20, // 9: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
-	21, // 10: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
-	1,  // 11: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
-	7,  // 12: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
-	4,  // 13: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
-	19, // 14: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
-	5,  // 15: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
-	9,  // 16: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
-	2,  // 17: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
-	22, // 18: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
-	8,  // 19: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
-	10, // 20: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
-	13, // 21: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
-	16, // 22: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
-	11, // 23: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
-	14, // 24: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
-	15, // 25: qcommit.internal.ControlMessage.get_index_pages:type_name -> qcommit.internal.IndexPagesRequest
-	23, // 26: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
-	24, // 27: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
-	2,  // 28: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
-	14, // 29: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
-	25, // 30: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
-	26, // 31: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
-	12, // 32: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
-	27, // 33: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
-	19, // 34: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	7,  // 8: qcommit.internal.BootstrapPlan.predecessors:type_name -> qcommit.internal.ClusterRecord
+	7,  // 9: qcommit.internal.FenceState.predecessors:type_name -> qcommit.internal.ClusterRecord
+	21, // 10: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
+	23, // 11: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
+	24, // 12: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
+	1,  // 13: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
+	10, // 14: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
+	4,  // 15: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
+	22, // 16: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
+	5,  // 17: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
+	12, // 18: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
+	2,  // 19: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
+	25, // 20: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
+	11, // 21: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
+	13, // 22: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
+	16, // 23: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
+	19, // 24: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
+	9,  // 25: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
+	14, // 26: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
+	17, // 27: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
+	18, // 28: qcommit.internal.ControlMessage.get_index_pages:type_name -> qcommit.internal.IndexPagesRequest
+	26, // 29: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
+	27, // 30: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
+	2,  // 31: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
+	17, // 32: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
+	28, // 33: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
+	29, // 34: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
+	15, // 35: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
+	30, // 36: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
+	22, // 37: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_controller_proto_init() }
@@ -1989,11 +2246,12 @@ func file_qcommit_internal_controller_proto_init() {
 	if File_qcommit_internal_controller_proto != nil {
 		return
 	}
-	file_qcommit_internal_controller_proto_msgTypes[16].OneofWrappers = []any{
+	file_qcommit_internal_controller_proto_msgTypes[19].OneofWrappers = []any{
 		(*ControlMessage_Report)(nil),
 		(*ControlMessage_ReportReply)(nil),
 		(*ControlMessage_Invitation)(nil),
 		(*ControlMessage_Error)(nil),
+		(*ControlMessage_FenceNotice)(nil),
 		(*ControlMessage_Probe)(nil),
 		(*ControlMessage_ForceMembership)(nil),
 		(*ControlMessage_GetIndexPages)(nil),
@@ -2014,7 +2272,7 @@ func file_qcommit_internal_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_controller_proto_rawDesc), len(file_qcommit_internal_controller_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

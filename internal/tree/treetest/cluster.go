@@ -151,8 +151,15 @@ func (c *Cluster) Restart() {
 // Restore starts the next generation from the bucket, on an empty disk. Everything must be published.
 func (c *Cluster) Restore() {
 	c.Close()
-	manifests, err := bucket.PrepareRestore(context.Background(), c.Store, c.Partitions[0].GetManifest().Generation+1)
+	ctx, generation := context.Background(), c.Partitions[0].GetManifest().Generation+1
+	c.Check(bucket.WriteClusterMarker(ctx, c.Store, bucket.ClusterMarker{ClusterID: generation, Generation: generation}))
+	published, err := bucket.LoadManifests(ctx, c.Store, format.AllHashes)
 	c.Check(err)
+	manifests, err := bucket.BuildRestoredManifests(published, generation)
+	c.Check(err)
+	for _, manifest := range manifests {
+		c.Check(bucket.PublishManifest(ctx, c.Store, manifest))
+	}
 	c.Disk = memdisk.New(memdisk.Options{})
 	c.start(manifests)
 }

@@ -1,0 +1,233 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/qcommit/qcommit/internal/bucket"
+	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/controller/controllerpb"
+	"github.com/qcommit/qcommit/internal/logstore"
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/sched"
+)
+
+const (
+	// fenceFormatVersion is the version of FenceState and ClusterRecord.
+	fenceFormatVersion = 1
+	fenceStateKey      = "fence"
+	// startTimeout is how long a starting node waits for the store or a fence notice. It spans several
+	// noticeIntervals.
+	startTimeout = 2 * time.Second
+	// ownershipTimeout bounds a read of the owner outside the path of a store call.
+	ownershipTimeout = 5 * time.Second
+)
+
+// ErrFenced is wrapped by the error of a node whose cluster has been replaced by another.
+var ErrFenced = errors.New("this node's cluster is fenced")
+
+// GuardOptions configure a Guard.
+type GuardOptions struct {
+	Runtime      sched.Runtime
+	Store        objstore.Store
+	Log          *logstore.Store
+	Logger       *slog.Logger
+	GetClusterID func() uint64
+	// StopNode ends the node with an error. It must not block.
+	StopNode func(error)
+}
+
+// Guard is the store of a node. With takeover, it maintains the invariant that at most one cluster
+// acknowledges commits for a store:
+//
+//  1. No call reaches a store that the node has not found to belong to its cluster.
+//  2. A node that finds another owner is fenced: it records that in its WAL, notifies the other
+//     nodes and stops. It does not start again unless the store confirms its cluster.
+//  3. A fence notice makes the node read the store, which decides. A notice from a successor also
+//     fences a node that cannot read the store.
+//  4. A starting node waits up to startTimeout for the store or a notice. No commit waits for either.
+type Guard struct {
+	options GuardOptions
+	signal  sched.Signal
+	// startResult is set when the node may start, or must not.
+	startResult *sched.Future[struct{}]
+	// notifyPeers is set by the agent.
+	notifyPeers func(*controllerpb.FenceNotice)
+
+	// owner is nil until the store has confirmed the node's cluster.
+	owner    atomic.Pointer[bucket.ClusterMarker]
+	leaseEnd atomic.Int64
+	// refusal is nil unless the last read of the owner returned ErrWrongStore.
+	refusal atomic.Pointer[error]
+	// notice is nil unless a notice awaits its check.
+	notice atomic.Pointer[controllerpb.FenceNotice]
+
+	mutex    sync.Mutex // guards the fields below
+	state    *controllerpb.FenceState
+	isFenced bool
+}
+
+// NewGuard loads the fence state from the log.
+func NewGuard(options GuardOptions) (*Guard, error) {
+	g := &Guard{
+		options: options, signal: options.Runtime.NewSignal(), startResult: sched.NewFuture[struct{}](options.Runtime),
+		notifyPeers: func(*controllerpb.FenceNotice) {}, state: &controllerpb.FenceState{FormatVersion: fenceFormatVersion},
+	}
+	if data := options.Log.GetMetadata(fenceStateKey); data != nil {
+		if err := clustermap.DecodeRecord(data, g.state); err != nil {
+			return nil, fmt.Errorf("decode the fence state: %w", err)
+		}
+	}
+	if version := g.state.FormatVersion; version != fenceFormatVersion {
+		return nil, fmt.Errorf("the fence state has format version %d, expected %d", version, fenceFormatVersion)
+	}
+	return g, nil
+}
+
+// getState returns an immutable state.
+func (g *Guard) getState() *controllerpb.FenceState {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.state
+}
+
+// updateState does nothing once this process is fenced. The log syncs the change at the latest when it closes.
+func (g *Guard) updateState(update func(*controllerpb.FenceState)) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	next := g.state.CloneVT()
+	if !g.isFenced {
+		update(next)
+	}
+	if !proto.Equal(next, g.state) {
+		g.state = next
+		g.options.Log.SetMetadata(fenceStateKey, clustermap.EncodeRecord(next))
+	}
+}
+
+// WaitUntilStartIsAllowed returns nil if the node may run its replicas. Run must be running.
+func (g *Guard) WaitUntilStartIsAllowed(ctx context.Context) error {
+	if g.options.GetClusterID() == 0 {
+		return nil
+	}
+	_, err := g.startResult.Wait(ctx, startTimeout)
+	if errors.Is(err, sched.ErrTimeout) && g.notice.Load().GetSuccessorId() == 0 && g.getState().FenceReason == "" {
+		g.options.Logger.Warn("starting before the store has confirmed that it belongs to this cluster")
+		return nil
+	}
+	_, err = g.startResult.Wait(ctx, sched.NoTimeout)
+	return err
+}
+
+// Run verifies the store once, and then after each fence notice, until ctx is canceled.
+func (g *Guard) Run(ctx context.Context) {
+	if g.options.GetClusterID() == 0 {
+		if _, err := bucket.ReadClusterMarker(ctx, g.options.Store); errors.Is(err, objstore.ErrBucketNotFound) {
+			g.stopNode(fmt.Errorf("--store: %w", err))
+		}
+		g.signal.Wait(ctx, sched.NoTimeout)
+	}
+	for retryDelay := startTimeout / 16; ctx.Err() == nil; retryDelay = min(2*retryDelay, ownershipTimeout) {
+		notice := g.notice.Load()
+		err := runWithTimeout(ctx, g.options.Runtime, ownershipTimeout, g.verifyOwnership)
+		if ctx.Err() != nil {
+			return
+		}
+		g.handleVerification(notice.GetSuccessorId(), err)
+		g.notice.CompareAndSwap(notice, nil)
+		if g.owner.Load() == nil {
+			g.signal.Wait(ctx, retryDelay)
+		} else {
+			g.signal.Wait(ctx, sched.NoTimeout)
+		}
+	}
+}
+
+// handleVerification takes the result of a read that began after the notice of successorID, if that is not 0.
+func (g *Guard) handleVerification(successorID uint64, err error) {
+	switch reason := g.getState().FenceReason; {
+	case err == nil:
+		g.updateState(func(state *controllerpb.FenceState) {
+			state.FenceReason = ""
+			if successorID != 0 && !slices.Contains(state.RefutedClusterIds, successorID) {
+				state.RefutedClusterIds = append(state.RefutedClusterIds, successorID)
+			}
+		})
+		g.startResult.Set(struct{}{}, nil)
+	case reason != "":
+		g.stopNode(newFencedError(reason))
+	case successorID != 0:
+		g.fenceNode(successorID, fmt.Sprintf("cluster %016x has been restored from cluster %016x, and the store does not "+
+			"confirm the latter as its owner (%v)", successorID, g.options.GetClusterID(), err))
+	default:
+		g.options.Logger.Warn("cannot verify the owner of the store", "error", err)
+	}
+}
+
+// handleWrongStore leaves a node running whose store has lost its content, as during an outage. A
+// store that was wrong from the start stops only this node, until its flag is corrected.
+func (g *Guard) handleWrongStore(err error) {
+	foreign, isForeign := errors.AsType[*foreignOwnerError](err)
+	switch {
+	case isForeign && foreign.isSuccessor:
+		g.fenceNode(foreign.owner.ClusterID, err.Error())
+	case g.getState().FenceReason != "":
+		g.stopNode(newFencedError(g.getState().FenceReason))
+	case g.owner.Load() == nil:
+		g.stopNode(err)
+	case isForeign:
+		g.fenceNode(0, err.Error())
+	}
+}
+
+func (g *Guard) fenceNode(successorID uint64, reason string) {
+	g.updateState(func(state *controllerpb.FenceState) {
+		state.FenceReason = reason
+		g.isFenced = true
+	})
+	g.stopNode(newFencedError(reason))
+	g.notifyPeers(&controllerpb.FenceNotice{ClusterId: g.options.GetClusterID(), SuccessorId: successorID})
+}
+
+func (g *Guard) stopNode(err error) {
+	g.startResult.Set(struct{}{}, err)
+	g.options.StopNode(err)
+}
+
+func newFencedError(reason string) error {
+	return fmt.Errorf("%w: %s; if --store is correct, save the unflushed commits with qcommit extract, "+
+		"and then empty the data directory", ErrFenced, reason)
+}
+
+// handleNotice does not block. A notice without a successor does not replace one that awaits its check.
+func (g *Guard) handleNotice(notice *controllerpb.FenceNotice) {
+	isRefuted := slices.Contains(g.getState().RefutedClusterIds, notice.SuccessorId)
+	if isRefuted || notice.ClusterId == 0 || notice.ClusterId != g.options.GetClusterID() {
+		return
+	}
+	if pending := g.notice.Load(); pending.GetSuccessorId() == 0 {
+		g.notice.CompareAndSwap(pending, notice)
+		g.signal.Notify()
+	}
+}
+
+// runWithTimeout cancels the context of call after timeout.
+func runWithTimeout(
+	ctx context.Context, runtime sched.Runtime, timeout time.Duration, call func(context.Context) error,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	runtime.Go(func() {
+		_ = sched.Sleep(ctx, runtime, timeout) // An error means that ctx is already canceled.
+		cancel()
+	})
+	return call(ctx)
+}
