@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/qcommit/qcommit/internal/bucket"
 	"github.com/qcommit/qcommit/internal/exporter"
 	"github.com/qcommit/qcommit/internal/messagetext"
 )
@@ -14,7 +15,7 @@ import (
 func init() { commandConstructors = append(commandConstructors, newExportCommand) }
 
 type exportFlags struct {
-	storeFlags
+	retryingStoreFlags
 	prefix, encoding, outputDirectory string
 }
 
@@ -26,7 +27,9 @@ func newExportCommand() *cobra.Command {
 		Long: `Print one JSON line for each published commit with live messages. No node is needed, and a cluster may be running.
 
 The lines of a session are consecutive and in order. A commit uses base64 if any of its messages is not
-single-line JSON. Run "qcommit flush" first to include the newest commits. Progress goes to standard error.`,
+single-line JSON. Run "qcommit flush" first to include the newest commits. Progress goes to standard error.
+
+A damaged session is skipped and named on standard error. All others are exported, and the exit status is 1.`,
 		Example: "  qcommit export --store s3://bucket/qcommit > sessions.jsonl\n  qcommit export --store s3://bucket/qcommit --prefix tenant-7/ --output-dir sessions",
 		Args:    withUsageHint(cobra.NoArgs),
 		RunE:    func(command *cobra.Command, _ []string) error { return flags.run(command) },
@@ -66,15 +69,27 @@ func (f *exportFlags) run(command *cobra.Command) error {
 		}
 		return fmt.Sprintf("%s (about %d%%)", describeProgress(), progress.Percent.Load())
 	})
-	err = exporter.Export(command.Context(), store, output, exporter.Options{Prefix: f.prefix, ForcesBase64: encoding == messagetext.Base64, Progress: &progress})
+	err = exporter.Export(command.Context(), store, output, exporter.Options{
+		Prefix: f.prefix, ForcesBase64: encoding == messagetext.Base64, Progress: &progress,
+		OnSkip: func(sessionID string, damage error) { printSkippedSession(command.ErrOrStderr(), sessionID, damage) },
+	})
 	stopProgress()
-	if closeError := output.Close(); err == nil {
-		err = closeError
+	isFinished := err == nil || errors.Is(err, bucket.ErrDamageSkipped)
+	if closeError := output.Close(); closeError != nil && isFinished {
+		err, isFinished = closeError, false
 	}
-	if err == nil {
+	if isFinished {
 		fmt.Fprintln(command.ErrOrStderr(), "exported", describeProgress())
 	} else if progress.WrittenBytes.Load() > 0 {
 		err = errors.Join(err, errors.New("the output is incomplete"))
 	}
 	return err
+}
+
+func printSkippedSession(output io.Writer, sessionID string, damage error) {
+	if sessionID == "" {
+		fmt.Fprintf(output, "skipped sessions whose IDs are unreadable: %v\n", damage)
+	} else {
+		fmt.Fprintf(output, "skipped session %q: %v\n", sessionID, damage)
+	}
 }

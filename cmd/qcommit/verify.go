@@ -13,7 +13,7 @@ import (
 func init() { commandConstructors = append(commandConstructors, newVerifyCommand) }
 
 type verifyFlags struct {
-	storeFlags
+	retryingStoreFlags
 	isJSON bool
 }
 
@@ -50,6 +50,9 @@ func (f *verifyFlags) run(command *cobra.Command) error {
 	} else {
 		for _, problem := range report.Problems {
 			fmt.Fprintln(output, problem)
+		}
+		for _, session := range report.DamagedSessions {
+			fmt.Fprintf(output, "damaged session %q: %s\n", session.SessionID, session.Problem)
 		}
 		_, err = fmt.Fprintf(output, "%d partitions, %d sessions, %d messages, %s verified, %d problems\n",
 			report.PartitionCount, report.SessionCount, report.MessageCount, formatBytes(float64(report.VerifiedBytes)), len(report.Problems))

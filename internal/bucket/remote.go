@@ -15,6 +15,7 @@ import (
 const (
 	// remoteChunkPageCount is the number of index pages in one GET.
 	remoteChunkPageCount = 128
+	remoteChunkSize      = remoteChunkPageCount * format.PageSize
 	// readAheadChunkCount is the number of those GETs that a sequential scan starts ahead.
 	readAheadChunkCount = 6
 	// prefetchBatchCount is the number of batches of extents that are fetched ahead of their use.
@@ -40,7 +41,7 @@ type pendingChunk struct {
 }
 
 func newRemoteReader(ctx context.Context, runtime sched.Runtime, store objstore.Store, file *formatpb.IndexFile) format.ContentReader {
-	const chunkSize, partChunkCount = remoteChunkPageCount * format.PageSize, format.PartPageCount / remoteChunkPageCount
+	const chunkSize, partChunkCount = remoteChunkSize, format.PartPageCount / remoteChunkPageCount
 	fileSize := format.GetFileStoredSize(file)
 	reader := &readAheadReader{runtime: runtime, chunkCount: (fileSize + chunkSize - 1) / chunkSize}
 	reader.fetch = func(chunkIndex int64) ([]byte, error) {

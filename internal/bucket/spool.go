@@ -54,8 +54,8 @@ func (s *sessionSpool) appendToFile(data []byte) (err error) {
 	return errors.Join(err, writeError)
 }
 
-// drainExtents passes the extents to visit in order, and empties the spool.
-func (s *sessionSpool) drainExtents(visit func(spooledExtent) error) error {
+// visitExtents passes the extents to visit in order.
+func (s *sessionSpool) visitExtents(visit func(spooledExtent) error) error {
 	for _, extent := range s.extents {
 		if extent.data == nil {
 			extent.data = make([]byte, extent.Length)
@@ -67,9 +67,12 @@ func (s *sessionSpool) drainExtents(visit func(spooledExtent) error) error {
 			return err
 		}
 	}
+	return nil
+}
+
+func (s *sessionSpool) discardExtents() {
 	clear(s.extents)
 	s.extents, s.memorySize, s.fileSize = s.extents[:0], 0, 0
-	return nil
 }
 
 func (s *sessionSpool) close() {

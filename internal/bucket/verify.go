@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -26,8 +28,16 @@ type VerifyReport struct {
 	MessageCount   int64 `json:"message_count"`
 	// VerifiedBytes is the size of the index files and extents that were read.
 	VerifiedBytes int64 `json:"verified_bytes"`
-	// Problems holds the first defect of each damaged run, deduplication section or manifest.
+	// Problems holds the first defect of each damaged data object, index file or manifest.
 	Problems []string `json:"problems"`
+	// DamagedSessions holds the sessions that cannot be read completely from the bucket.
+	DamagedSessions []DamagedSession `json:"damaged_sessions"`
+}
+
+// DamagedSession is a session and its first defect.
+type DamagedSession struct {
+	SessionID string `json:"session_id"`
+	Problem   string `json:"problem"`
 }
 
 // verifiedFile is a run or deduplication section, as one partition sees it.
@@ -43,6 +53,8 @@ type verifier struct {
 	report     VerifyReport
 	onProgress func(VerifyReport)
 	isVerified map[verifiedFile]bool
+	// damagedKeys holds the damaged data objects of each run. isVerified covers only its index.
+	damagedKeys map[verifiedFile]map[string]error
 	// progressMutex guards report.VerifiedBytes and serializes onProgress.
 	progressMutex sync.Mutex
 }
@@ -51,6 +63,8 @@ type verifier struct {
 // Damage is in the report; an error means that the check is incomplete. onProgress can be nil.
 func Verify(ctx context.Context, runtime sched.Runtime, store objstore.Store, onProgress func(VerifyReport)) (VerifyReport, error) {
 	v := &verifier{runtime: runtime, store: store, onProgress: onProgress, report: VerifyReport{Problems: []string{}}, isVerified: map[verifiedFile]bool{}}
+	v.report.DamagedSessions = []DamagedSession{}
+	v.damagedKeys = map[verifiedFile]map[string]error{}
 	manifests, err := LoadManifests(ctx, store, format.AllHashes)
 	if err == nil {
 		_, err = ReadClusterMarker(ctx, store)
@@ -74,6 +88,7 @@ func (v *verifier) recordDamage(err error) error {
 // they may have been collected. It reports them only if the newest manifest still needs them.
 func (v *verifier) verifyManifests(ctx context.Context, manifests []*format.Manifest, attemptCount int) error {
 	for _, manifest := range manifests {
+		sessionCount, messageCount := v.report.SessionCount, v.report.MessageCount
 		damage, err := v.verifyManifest(ctx, manifest)
 		if err != nil {
 			return err
@@ -84,6 +99,7 @@ func (v *verifier) verifyManifests(ctx context.Context, manifests []*format.Mani
 				return err
 			}
 			if format.GetManifestID(newest[0]) != format.GetManifestID(manifest) && attemptCount < maxLoadAttempts {
+				v.report.SessionCount, v.report.MessageCount = sessionCount, messageCount
 				if err := v.verifyManifests(ctx, newest, attemptCount+1); err != nil {
 					return err
 				}
@@ -94,8 +110,28 @@ func (v *verifier) verifyManifests(ctx context.Context, manifests []*format.Mani
 		for _, cause := range damage {
 			v.report.Problems = append(v.report.Problems, fmt.Sprintf("partition %v: %v", format.GetRange(manifest), cause))
 		}
+		if len(damage) > 0 {
+			if err := v.findDamagedSessions(ctx, format.GetRange(manifest)); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
+}
+
+// findDamagedSessions reports what an export would skip. It reads no object again that is known to be intact.
+func (v *verifier) findDamagedSessions(ctx context.Context, hashRange format.HashRange) error {
+	search := &exporter{runtime: v.runtime, store: v.store}
+	search.isVerified = func(run *formatpb.Run, key string) bool {
+		file := verifiedFile{format.GetFileID(run.File), hashRange, true}
+		return v.isVerified[file] && v.damagedKeys[file][key] == nil
+	}
+	search.options.OnSkip = func(sessionID string, damage error) {
+		if sessionID != "" {
+			v.report.DamagedSessions = append(v.report.DamagedSessions, DamagedSession{sessionID, damage.Error()})
+		}
+	}
+	return search.exportRange(ctx, hashRange, "", 0)
 }
 
 func (v *verifier) verifyManifest(ctx context.Context, manifest *format.Manifest) (damage []error, err error) {
@@ -112,9 +148,17 @@ func (v *verifier) verifyManifest(ctx context.Context, manifest *format.Manifest
 		}
 		return cause == nil
 	}
+	var dataDamage []error
 	for _, run := range manifest.Runs {
 		file := verifiedFile{format.GetFileID(run.File), hashRange, true}
-		v.isVerified[file] = v.isVerified[file] || runCheck(func() error { return v.verifyRun(ctx, hashRange, run) })
+		if !v.isVerified[file] {
+			v.damagedKeys[file] = map[string]error{}
+			v.isVerified[file] = runCheck(func() error { return v.verifyRun(ctx, hashRange, run, v.damagedKeys[file]) })
+		}
+		damagedKeys := v.damagedKeys[file]
+		for _, key := range slices.Sorted(maps.Keys(damagedKeys)) {
+			dataDamage = append(dataDamage, fmt.Errorf("object %s: %w", key, damagedKeys[key]))
+		}
 	}
 	sectionErrors, checks := make([]error, len(manifest.DedupSections)), sched.NewGroup(v.runtime, sectionCheckCount)
 	for index, section := range manifest.DedupSections {
@@ -129,7 +173,7 @@ func (v *verifier) verifyManifest(ctx context.Context, manifest *format.Manifest
 	if len(damage) == 0 {
 		runCheck(func() error { return v.verifyCoverage(ctx, manifest) })
 	}
-	return damage, err
+	return append(damage, dataDamage...), err
 }
 
 func (v *verifier) verifyTable(content format.ContentReader, file *formatpb.IndexFile, table *formatpb.IndexTable, verifyEntry func(key, value []byte) (uint64, error)) error {
@@ -164,7 +208,10 @@ func (v *verifier) verifyDedupSection(ctx context.Context, section *formatpb.Ded
 }
 
 // verifyRun also reads the extents that newer runs have replaced, because a compaction may copy them.
-func (v *verifier) verifyRun(ctx context.Context, hashRange format.HashRange, run *formatpb.Run) error {
+// It returns the damage of the index, and adds the first defect of each data object to damagedKeys.
+func (v *verifier) verifyRun(
+	ctx context.Context, hashRange format.HashRange, run *formatpb.Run, damagedKeys map[string]error,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	readers, objects, err := openRemoteRuns(ctx, v.runtime, v.store, []*formatpb.Run{run})
@@ -175,17 +222,29 @@ func (v *verifier) verifyRun(ctx context.Context, hashRange format.HashRange, ru
 		return err
 	}
 	loader := tree.NewLoader(v.runtime, v.store, prefetchBatchCount)
+	queueCheck := func(key string, extent format.Extent, check func(data []byte) error) {
+		loader.AddExtent(key, extent, func(data []byte, damage error) error {
+			if damage == nil {
+				damage = check(data)
+			}
+			if damage != nil && damagedKeys[key] == nil {
+				damagedKeys[key] = damage
+			}
+			return nil
+		})
+	}
 	for _, object := range objects[0] {
-		if !format.HasDataOfRange(run, object.ID.Range) {
+		if !format.HasDataOfRange(run, object.ID.Range) && !format.IsQuarantined(run, object.ID) {
 			return fmt.Errorf("%w: the manifest omits the range of %s", format.ErrCorrupt, object.ID.GetDataKey())
 		}
-		loader.AddExtent(object.ID.GetDataKey(), format.Extent{Length: format.HeaderSize}, format.VerifyDataHeader)
+		queueCheck(object.ID.GetDataKey(), format.Extent{Length: format.HeaderSize}, format.VerifyDataHeader)
 	}
 	sessions := tree.NewSessionIterator(readers, hashRange, "")
 	for sessions.Next() {
 		hash := sessions.Hash
 		for _, extent := range sessions.Extents {
-			loader.AddExtent(objects[0][extent.ObjectIndex].ID.GetDataKey(), extent.Extent, func(data []byte) error { return v.verifyExtent(data, extent.Extent, hash) })
+			key := objects[0][extent.ObjectIndex].ID.GetDataKey()
+			queueCheck(key, extent.Extent, func(data []byte) error { return v.verifyExtent(data, extent.Extent, hash) })
 			if err := loader.RunIfFull(ctx); err != nil {
 				return err
 			}

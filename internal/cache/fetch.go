@@ -57,12 +57,18 @@ func (c *Cache) Read(ctx context.Context, ranges []Range) ([][]byte, error) {
 		}
 	}
 	for _, missing := range spans {
+		fetched := missing.fetch.Range
 		data, err := missing.fetch.result.Wait(ctx, sched.NoTimeout)
+		if errors.Is(err, objstore.ErrInvalidRange) && fetched != missing.Range {
+			// A truncated object can hold this part of another reader's range.
+			fetched = missing.Range
+			data, err = c.options.Store.Get(ctx, fetched.Key, fetched.Offset, fetched.Length)
+		}
 		if err != nil {
 			return nil, err
 		}
 		for _, index := range missing.rangeIndexes {
-			results[index] = missing.fetch.getPart(data, ranges[index])
+			results[index] = fetched.getPart(data, ranges[index])
 		}
 	}
 	return results, nil

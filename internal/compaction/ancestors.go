@@ -48,6 +48,9 @@ func newSupersededRanges(store objstore.Store, own *format.Manifest) *superseded
 
 func (s *supersededRanges) addObject(ctx context.Context, key string, id format.ObjectID, isData bool) error {
 	return s.addKey(ctx, key, id.Range, id.Generation, func(manifest *format.Manifest) bool {
+		if format.IsKeptInQuarantine(manifest, key) {
+			return true
+		}
 		if isData {
 			return slices.ContainsFunc(manifest.Runs, func(run *formatpb.Run) bool { return format.HasDataOfRange(run, id.Range) })
 		}

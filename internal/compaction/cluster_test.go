@@ -7,6 +7,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/sched"
+	"github.com/qcommit/qcommit/internal/scrub"
 	"github.com/qcommit/qcommit/internal/tree"
 	"github.com/qcommit/qcommit/internal/tree/treetest"
 )
@@ -44,6 +45,9 @@ func (c *testCluster) getOptions() Options {
 	return Options{
 		Runtime: c.Runtime, Trees: c.Trees, Store: c.Store, EraseDeadline: c.eraseDeadline, DedupWindow: dedupWindow,
 		Limiter: NewLimiter(c.Runtime), History: c.history, Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
+		Scrub: scrub.NewNode(scrub.Options{
+			Runtime: c.Runtime, Store: c.Store, Trees: c.Trees, Logger: slog.New(slog.DiscardHandler),
+		}),
 		IsFlushLate: func() bool { return c.isFlushLate },
 	}
 }

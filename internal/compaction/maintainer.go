@@ -14,6 +14,7 @@ import (
 	"github.com/qcommit/qcommit/internal/format/formatpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/sched"
+	"github.com/qcommit/qcommit/internal/scrub"
 	"github.com/qcommit/qcommit/internal/tree"
 )
 
@@ -29,6 +30,8 @@ const (
 	inheritanceDelay = 10 * time.Minute
 	// maxYieldTime bounds one merge's wait for late flushes, and so the runs that accumulate meanwhile.
 	maxYieldTime = 2 * time.Minute
+	// maxRetryDelay bounds the delay after a failed step, which doubles with each failure.
+	maxRetryDelay = 8 * time.Second
 )
 
 // Partition is the leader of a partition. Its methods fail when the leadership or the range ends.
@@ -65,6 +68,7 @@ type Options struct {
 	EraseDeadline, DedupWindow time.Duration
 	Limiter                    *sched.Semaphore
 	History                    *History
+	Scrub                      *scrub.Node
 	Logger                     *slog.Logger
 	Metrics                    *Metrics
 	// IsFlushLate reports whether the node's flushes need the store's bandwidth. Any task may call it.
@@ -75,6 +79,9 @@ type Options struct {
 type Maintainer struct {
 	options   Options
 	partition Partition
+	scrubber  *scrub.Scrubber
+
+	compactionTask, collectionTask, orphanTask, scanTask, inspectionTask task
 
 	// The fields below belong to the compaction task.
 	flushedIndex uint64
@@ -89,16 +96,21 @@ type Maintainer struct {
 
 // NewMaintainer returns the maintainer of partition.
 func NewMaintainer(options Options, partition Partition) *Maintainer {
-	return &Maintainer{options: options, partition: partition, lastFlushAt: options.Runtime.Elapsed()}
+	return &Maintainer{
+		options: options, partition: partition, lastFlushAt: options.Runtime.Elapsed(),
+		scrubber: options.Scrub.NewScrubber(partition, options.EraseDeadline),
+	}
 }
 
 // Run works until ctx is canceled.
 func (m *Maintainer) Run(ctx context.Context) {
 	tasks := sched.NewGroup(m.options.Runtime, 0)
 	collector := newCollector(m.options, m.partition)
-	tasks.Go(func() error { return m.repeat(ctx, "compaction", m.compact) })
-	tasks.Go(func() error { return m.repeat(ctx, "garbage collection", collector.collect) })
-	tasks.Go(func() error { return m.repeat(ctx, "search for orphans", collector.searchOrphans) })
+	tasks.Go(func() error { return m.repeat(ctx, "compaction", &m.compactionTask, m.compact) })
+	tasks.Go(func() error { return m.repeat(ctx, "garbage collection", &m.collectionTask, collector.collect) })
+	tasks.Go(func() error { return m.repeat(ctx, "search for orphans", &m.orphanTask, collector.searchOrphans) })
+	tasks.Go(func() error { return m.repeat(ctx, "scrub", &m.scanTask, m.scrubber.Scan) })
+	tasks.Go(func() error { return m.repeat(ctx, "inspection of damage", &m.inspectionTask, m.scrubber.Inspect) })
 	_ = tasks.Wait() // All end with the error of ctx.
 }
 
@@ -115,18 +127,24 @@ func (m *Maintainer) shouldYield(selected plan) bool {
 	return true
 }
 
-func (m *Maintainer) repeat(ctx context.Context, name string, step func(context.Context, *tree.Tree) error) error {
-	interval, wasFailing := m.getPollInterval(), false
+func (m *Maintainer) repeat(
+	ctx context.Context, name string, state *task, step func(context.Context, *tree.Tree) error,
+) error {
+	interval := m.getPollInterval()
 	for sched.Sleep(ctx, m.options.Runtime, interval) == nil {
 		current, err := m.partition.AcquireTree(ctx)
 		if err == nil {
 			err = step(ctx, current)
 			current.Release()
 		}
-		if err != nil && !wasFailing && ctx.Err() == nil {
+		if err != nil && state.failureCount == 0 && ctx.Err() == nil {
 			m.options.Logger.Warn("background work failed and will be retried", "work", name, "error", err)
 		}
-		wasFailing = err != nil
+		state.recordResult(err)
+		interval = min(2*interval, maxRetryDelay, m.options.EraseDeadline/40)
+		if state.failureCount < reportedFailureCount {
+			interval = m.getPollInterval()
+		}
 	}
 	return ctx.Err()
 }
@@ -163,7 +181,12 @@ func (m *Maintainer) choosePlan(manifest *format.Manifest) (plan, bool) {
 
 func (m *Maintainer) compact(ctx context.Context, current *tree.Tree) error {
 	manifest := current.Manifest()
+	findings := m.scrubber.GetFindings()
 	selected, ok := m.choosePlan(manifest)
+	if !ok {
+		selected, ok = planQuarantine(manifest, findings)
+	}
+	selected.findings = findings
 	if !ok {
 		m.yieldedTime = 0
 		return nil
@@ -201,6 +224,7 @@ func (m *Maintainer) mergeRuns(ctx context.Context, job *tree.Job, current *tree
 	input.Now = m.partition.GetConfirmedTime().UnixMicro()
 	selected.objectLimit = m.options.History.getObjectLimit(input.Manifest)
 	input.Rewritten = selectRewrittenObjects(input.Manifest, selected, input.Objects)
+	input.ConfirmedDamage = selected.findings.IsConfirmed
 	rate := max(minPace, paceFactor*m.flushRate)
 	if selected.isErasure {
 		// An erasure may have to rewrite the whole partition in a fraction of the deadline.

@@ -221,29 +221,6 @@ func TestTombstoneSurvivesMergesThatExcludeTheOldestRun(t *testing.T) {
 	})
 }
 
-func TestDamagedObjectIsNeitherCopiedNorDeleted(t *testing.T) {
-	runClusterTest(t, shortEraseDeadline, func(c *testCluster) {
-		c.appendToSessions(2, 100)
-		c.Flush()
-		key := c.FindBytes([][]byte{c.Sessions["session-1"].Messages[0].Data})
-		data, err := c.Store.Get(context.Background(), key, 0, objstore.WholeObject)
-		c.Check(err)
-		damaged := slices.Clone(data)
-		damaged[len(damaged)-10] ^= 1
-		c.Check(c.Store.Put(context.Background(), key, damaged))
-		c.Delete("session-0")
-		c.Flush()
-		c.AdvanceTime(2 * shortEraseDeadline)
-		if len(c.ListObjects(key)) != 1 || format.GetOldestPendingErasure(c.Partitions[0].GetManifest()) == 0 {
-			t.Fatalf("the erasure finished although %s is damaged", key)
-		}
-		c.Check(c.Store.Put(context.Background(), key, data))
-		c.AdvanceTime(shortEraseDeadline)
-		c.checkErased()
-		c.CheckBucket()
-	})
-}
-
 func TestDedupSectionsOutliveTheirRunsAndExpireAfterTheWindow(t *testing.T) {
 	runClusterTest(t, defaultEraseDeadline, func(c *testCluster) {
 		now := c.Runtime.Now()

@@ -139,7 +139,10 @@ func removeReferenced(current *tree.Tree, objects []listedObject) ([]listedObjec
 	for _, object := range slices.Concat(tables...) {
 		isReferenced[object.ID] = true
 	}
-	return slices.DeleteFunc(objects, func(object listedObject) bool { return isReferenced[object.id] || isListed[object.key] }), nil
+	return slices.DeleteFunc(objects, func(object listedObject) bool {
+		return isReferenced[object.id] || isListed[object.key] ||
+			format.IsKeptInQuarantine(current.Manifest(), object.key)
+	}), nil
 }
 
 func collectListedKeys(manifest *format.Manifest) map[string]bool {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
+	"github.com/qcommit/qcommit/internal/scrub"
 )
 
 const (
@@ -27,6 +28,7 @@ type plan struct {
 	isErasure  bool
 	// objectLimit bounds the rewritten objects. 0 means no limit.
 	objectLimit int
+	findings    scrub.Findings
 }
 
 func getTier(run *formatpb.Run) int {
@@ -88,14 +90,32 @@ func planErasure(manifest *format.Manifest, isRemovalDue func(removalTime int64)
 	return plan{end: end, isErasure: true}, isDue
 }
 
+// planQuarantine rewrites the oldest run in which the scrub has found a change of a damaged object.
+func planQuarantine(manifest *format.Manifest, findings scrub.Findings) (plan, bool) {
+	index := slices.IndexFunc(manifest.Runs, func(run *formatpb.Run) bool {
+		return len(findings.Rewrites[format.GetFileID(run.File)]) > 0
+	})
+	return plan{start: index, end: index + 1}, index >= 0
+}
+
 // selectRewrittenObjects spends the runs' credit on their smallest objects, which hold the shortest
-// extents. An erasure also takes the objects that are known to hold garbage.
+// extents. An erasure also takes the objects that are known to hold garbage. Every merge tries the
+// damaged objects again, outside all limits, so that they never displace others.
 func selectRewrittenObjects(manifest *format.Manifest, selected plan, tables [][]format.Object) map[format.ObjectID]bool {
 	var credit int64
+	rewritten := map[format.ObjectID]bool{}
 	for _, run := range manifest.Runs[selected.start:selected.end] {
 		credit += max(0, run.RewriteCredit) - format.GetRunIndexSize(run)
+		for _, quarantined := range run.QuarantinedObjects {
+			id, _, _ := format.ParseObjectKey(quarantined.Key)
+			rewritten[id] = true
+		}
+		for _, id := range selected.findings.Rewrites[format.GetFileID(run.File)] {
+			rewritten[id] = true
+		}
 	}
-	objects := slices.Concat(tables...)
+	isDamaged := func(object format.Object) bool { return rewritten[object.ID] }
+	objects := slices.DeleteFunc(slices.Concat(tables...), isDamaged)
 	slices.SortStableFunc(objects, func(a, b format.Object) int { return cmp.Compare(a.Size, b.Size) })
 	isErased := func(object format.Object) bool {
 		return selected.isErasure && (object.HasGarbage || object.ID.Range != format.GetRange(manifest))
@@ -105,7 +125,7 @@ func selectRewrittenObjects(manifest *format.Manifest, selected plan, tables [][
 		erased := slices.DeleteFunc(objects, func(object format.Object) bool { return !isErased(object) })
 		objects = slices.Concat(erased, others)[:selected.objectLimit]
 	}
-	rewritten, erasedCount := map[format.ObjectID]bool{}, 0
+	erasedCount := 0
 	for _, object := range objects {
 		if isErased(object) && erasedCount < maxErasedObjectCount {
 			rewritten[object.ID] = true

@@ -22,6 +22,7 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/controllerpb"
 	"github.com/qcommit/qcommit/internal/disk"
+	"github.com/qcommit/qcommit/internal/format/formatpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/replication"
@@ -57,6 +58,8 @@ type AgentOptions struct {
 	Network    transport.Network
 	Host       *replication.Host
 	Partitions Partitions
+	// ReadIndexPages reads a local index file for another replica.
+	ReadIndexPages func(file *formatpb.IndexFile, offset int64) ([]byte, error)
 
 	// Address is where other nodes and clients reach this node.
 	Address, HTTPAddress, Zone string
@@ -97,6 +100,7 @@ type Agent struct {
 	isInitializing   atomic.Bool
 	isJoining        atomic.Bool
 	storeProbeCount  atomic.Int32
+	indexReadCount   atomic.Int32
 	machineState     atomic.Pointer[machineState]
 	view             atomic.Pointer[view]
 	// plannedMap passes the initial map from the joining task to the agent's task.
@@ -233,6 +237,8 @@ func (a *Agent) handleInbox(ctx context.Context, tasks *sched.Group) {
 			a.joinSignal.Notify()
 		case *controllerpb.ControlMessage_Probe:
 			a.handleProbe(ctx, tasks, message)
+		case *controllerpb.ControlMessage_ReadIndexPages:
+			a.handleIndexPagesRequest(tasks, message)
 		case *controllerpb.ControlMessage_ForceMembership:
 			a.handleForceMembership(message)
 		default:

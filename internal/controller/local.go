@@ -158,6 +158,9 @@ func (a *Agent) completeReports(snapshots []replicaSnapshot) (reports []*control
 			report.Usage.OldestPendingErasureAgeMs = max(1, a.options.Runtime.Now().Sub(time.UnixMicro(source.OldestPendingErasure)).Milliseconds())
 		}
 		report.StoreError, report.IsLoadIndivisible = source.LastStoreError, source.IsLoadIndivisible
+		health := source.Maintenance
+		report.Damage, report.ScrubError = health.Damage, health.ScrubError
+		report.CompactionError, report.CollectionError = health.CompactionError, health.CollectionError
 	}
 	a.local.samples = samples
 	return reports

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -36,6 +37,8 @@ type Options struct {
 	ForcesBase64 bool
 	// Progress is updated during the export.
 	Progress *Progress
+	// OnSkip is that of bucket.ExportOptions.
+	OnSkip func(sessionID string, damage error)
 }
 
 // Progress can be read while an export runs.
@@ -68,6 +71,7 @@ type chunkSession struct {
 // Export writes one line for each commit with live messages.
 func Export(ctx context.Context, store objstore.Store, output Output, options Options) error {
 	chunks := make(chan *chunk, min(maxWorkerCount, runtime.GOMAXPROCS(0)))
+	var damage error
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return writeChunks(chunks, output, options.Progress) })
 	group.Go(func() error {
@@ -85,18 +89,23 @@ func Export(ctx context.Context, store objstore.Store, output Output, options Op
 			}
 		}
 		selection := bucket.ExportOptions{Prefix: options.Prefix, OnProgress: func(fraction float64) { options.Progress.Percent.Store(int64(100 * fraction)) }}
+		selection.OnSkip = options.OnSkip
 		err := bucket.Export(ctx, sched.NewSystemRuntime(), store, selection, func(sessionID string, commit format.Commit) error {
 			if current.addCommit(sessionID, commit); current.size < chunkSize {
 				return nil
 			}
 			return submitChunk()
 		})
-		if err != nil {
+		if err != nil && !errors.Is(err, bucket.ErrDamageSkipped) {
 			return err
 		}
+		damage = err
 		return submitChunk()
 	})
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return damage
 }
 
 func writeChunks(chunks <-chan *chunk, output Output, progress *Progress) error {

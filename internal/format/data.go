@@ -2,6 +2,7 @@ package format
 
 import (
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"math"
 	"slices"
@@ -12,6 +13,9 @@ import (
 // A data object is a header followed by extents. An extent is a sequence of commits and a CRC-32C
 // that is seeded with the session hash, so that another session's extent is never accepted.
 const dataMagic = "QCDATA_"
+
+// ErrCorruptExtent is the ErrCorrupt of a data object, of which no replica has a copy.
+var ErrCorruptExtent = fmt.Errorf("%w: invalid extent", ErrCorrupt)
 
 // AppendDataHeader starts a data object.
 func AppendDataHeader(destination []byte) []byte { return appendHeader(destination, dataMagic) }
@@ -33,7 +37,7 @@ func FinishExtent(object []byte, offset int64, sessionHash uint64) []byte {
 func DecodeExtent(commits []Commit, data []byte, extent Extent, sessionHash, low uint64) ([]Commit, error) {
 	size := len(data) - crc32.Size
 	if size < 0 || crc32.Update(uint32(sessionHash), castagnoliTable, data[:size]) != binary.LittleEndian.Uint32(data[size:]) {
-		return nil, newCorruptionError("extent of %d bytes at offset %d has an invalid checksum", len(data), extent.Offset)
+		return nil, fmt.Errorf("%w at offset %d: the checksum differs", ErrCorruptExtent, extent.Offset)
 	}
 	d := decoder{data: data[:size]}
 	for nextIndex := extent.FirstIndex; nextIndex < extent.NextIndex; {
@@ -42,7 +46,7 @@ func DecodeExtent(commits []Commit, data []byte, extent Extent, sessionHash, low
 			CommitTime: int64(d.readUvarint()), Payload: d.readBytes(),
 		}
 		if d.err != nil || commit.FirstIndex != nextIndex {
-			return nil, newCorruptionError("extent at offset %d has no commit for message %d", extent.Offset, nextIndex)
+			return nil, fmt.Errorf("%w at offset %d: it lacks message %d", ErrCorruptExtent, extent.Offset, nextIndex)
 		}
 		commit.MessageCount = uint32(min(uint64(commit.MessageCount), extent.NextIndex-nextIndex))
 		if nextIndex = commit.GetNextIndex(); nextIndex > low {

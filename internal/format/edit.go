@@ -93,7 +93,7 @@ func applyCompaction(manifest *Manifest, compaction *formatpb.CompactionEdit, ba
 	batch.Keys = append(batch.Keys, compaction.ReplacedKeys...)
 	if len(compaction.ReplacedKeys) > 0 {
 		for _, run := range manifest.Runs[start:end] {
-			batch.OldestRemovalTime = GetOlderTime(batch.OldestRemovalTime, run.OldestRemovalTime)
+			batch.OldestRemovalTime = GetOlderTime(batch.OldestRemovalTime, getPendingRemovalTime(run))
 		}
 	}
 	manifest.Runs = slices.Delete(manifest.Runs, start, end)

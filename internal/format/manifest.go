@@ -136,7 +136,7 @@ func GetIndexFiles(manifest *Manifest) []*formatpb.IndexFile {
 // the bucket, or 0.
 func GetOldestPendingErasure(manifest *Manifest) (oldestTime int64) {
 	for _, run := range manifest.Runs {
-		oldestTime = GetOlderTime(oldestTime, run.OldestRemovalTime)
+		oldestTime = GetOlderTime(oldestTime, getPendingRemovalTime(run))
 	}
 	for _, batch := range manifest.DeleteList {
 		oldestTime = GetOlderTime(oldestTime, batch.OldestRemovalTime)

@@ -35,3 +35,30 @@ func IsKeptInQuarantine(manifest *Manifest, key string) bool {
 		return slices.ContainsFunc(run.QuarantinedObjects, isKept)
 	})
 }
+
+// IsOwnKey reports whether the partition of manifest wrote the object key. Others may need the rest.
+func IsOwnKey(manifest *Manifest, key string) bool {
+	id, _, ok := ParseObjectKey(key)
+	return ok && id.Range == GetRange(manifest)
+}
+
+// NeedsRelease reports whether a corrupt object may hold removed bytes. Those of an inherited one can
+// belong to another partition.
+func NeedsRelease(manifest *Manifest, object *formatpb.QuarantinedObject) bool {
+	return object.OldestRemovalTime != 0 || !IsOwnKey(manifest, object.Key)
+}
+
+// getPendingRemovalTime returns the oldest removal whose bytes may be in run or its corrupt objects.
+func getPendingRemovalTime(run *formatpb.Run) int64 {
+	oldestTime := run.OldestRemovalTime
+	for _, object := range run.QuarantinedObjects {
+		oldestTime = GetOlderTime(oldestTime, object.OldestRemovalTime)
+	}
+	return oldestTime
+}
+
+// ContainsRuns reports whether newer has every run of older, so that none of their objects was collected.
+func ContainsRuns(newer, older *Manifest) bool {
+	isSameRun := func(first, second *formatpb.Run) bool { return GetFileID(first.File) == GetFileID(second.File) }
+	return slices.EqualFunc(newer.Runs[:min(len(newer.Runs), len(older.Runs))], older.Runs, isSameRun)
+}

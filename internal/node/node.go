@@ -13,6 +13,7 @@ import (
 	"github.com/qcommit/qcommit/internal/cache"
 	"github.com/qcommit/qcommit/internal/clustersettings"
 	"github.com/qcommit/qcommit/internal/controller"
+	"github.com/qcommit/qcommit/internal/format/formatpb"
 	"github.com/qcommit/qcommit/internal/logstore"
 	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/replication"
@@ -114,6 +115,9 @@ func (n *Node) open() (err error) {
 		return err
 	}
 	if n.trees, err = tree.NewStore(tree.Options{
+		ReadFromPeers: func(ctx context.Context, file *formatpb.IndexFile, offset int64) ([]byte, error) {
+			return n.agent.FetchIndexPages(ctx, file, offset)
+		},
 		Runtime: c.Runtime, FS: c.FS, Store: store, Cache: n.cache, IndexCacheSize: c.MemoryCacheSize / 7, Logger: c.Logger, Registerer: c.Registerer,
 	}); err != nil {
 		return err
@@ -134,7 +138,8 @@ func (n *Node) open() (err error) {
 		FragmentSize: c.FragmentSize,
 	})
 	n.agent, err = controller.NewAgent(controller.AgentOptions{
-		Runtime: c.Runtime, FS: c.FS, Store: c.Store, Network: c.Network, Host: n.host, Partitions: n.partitions, Logger: c.Logger, Registerer: c.Registerer,
+		ReadIndexPages: n.trees.ReadIndexPages,
+		Runtime:        c.Runtime, FS: c.FS, Store: c.Store, Network: c.Network, Host: n.host, Partitions: n.partitions, Logger: c.Logger, Registerer: c.Registerer,
 		Address: c.Address, HTTPAddress: c.HTTPAddress, Zone: c.Zone, Seeds: c.Seeds, DeadNodeTimeout: c.DeadNodeTimeout,
 		FlushInterval: c.FlushInterval, Guard: store, RefusesConnection: c.RefusesConnection,
 		Settings: n.settings, SettingFlags: c.describeFlags(), ApplySettings: n.applySettings,

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/bucket"
+	"github.com/qcommit/qcommit/internal/compaction"
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
 	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
@@ -68,6 +69,8 @@ type flusher struct {
 	keys      *tree.KeyAllocator
 	// confirmedTime passes Group.GetConfirmedTime, in microseconds, to the maintenance tasks.
 	confirmedTime atomic.Int64
+	// maintainer is nil until the maintenance has started.
+	maintainer atomic.Pointer[compaction.Maintainer]
 
 	isMaintained bool
 	// isLoadDivisible is true if the last sealed memtable had no dominant session.

@@ -22,9 +22,18 @@ func (f *flusher) startMaintenance() {
 			}
 			options := m.maintainerOptions
 			options.EraseDeadline, options.DedupWindow = settings.EraseDeadline, settings.DedupWindow
-			compaction.NewMaintainer(options, f).Run(ctx)
+			maintainer := compaction.NewMaintainer(options, f)
+			f.maintainer.Store(maintainer)
+			maintainer.Run(ctx)
 		}
 	})
+}
+
+func (p *partition) getMaintenanceHealth() compaction.Health {
+	if p.flusher == nil {
+		return compaction.Health{}
+	}
+	return p.flusher.maintainer.Load().GetHealth()
 }
 
 // getFlushInterval limits the wait for a flush to a quarter of the erase deadline.

@@ -21,6 +21,7 @@ import (
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/sched"
+	"github.com/qcommit/qcommit/internal/scrub"
 	"github.com/qcommit/qcommit/internal/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -91,6 +92,10 @@ func NewManager(ctx context.Context, options Options) *Manager {
 			Runtime: options.Runtime, Trees: options.Trees, Store: options.Store, Logger: options.Logger,
 			IsFlushLate: isFlushLate.Load,
 			Limiter:     compaction.NewLimiter(options.Runtime), History: compaction.NewHistory(), Metrics: compaction.NewMetrics(options.Registerer),
+			Scrub: scrub.NewNode(scrub.Options{
+				Runtime: options.Runtime, Store: options.Store, Trees: options.Trees,
+				Logger: options.Logger, Registerer: options.Registerer,
+			}),
 		},
 		uploadMemory: sched.NewSemaphore(options.Runtime, 2*options.MemtableSize), uploadRetries: sched.NewSemaphore(options.Runtime, 1),
 		subscribers: map[uint64]backend.Sink{}, outgoingBatches: map[backend.Sink]*pb.ResponseBatch{},
@@ -229,6 +234,8 @@ type Report struct {
 	LastStoreError string
 	// IsLoadIndivisible is true unless the leader has flushed, and no session had most of the last flush.
 	IsLoadIndivisible bool
+	// Maintenance is zero unless the replica leads.
+	Maintenance compaction.Health
 }
 
 // GetReports describes the local replicas that have state, sorted by first hash.
@@ -243,6 +250,7 @@ func (m *Manager) GetReports() []Report {
 			CommitCount: p.commitCount, WrittenBytes: p.writtenBytes, BufferedBytes: p.bufferedBytes, StoredBytes: format.GetStoredBytes(p.manifest),
 			OldestUnflushedAge: p.getOldestUnflushedAge(), OldestPendingErasure: format.GetOldestPendingErasure(p.published), LastStoreError: p.lastStoreError,
 			IsLoadIndivisible: p.flusher == nil || !p.flusher.isLoadDivisible,
+			Maintenance:       p.getMaintenanceHealth(),
 		}
 		for _, table := range p.memtables {
 			report.OldestPendingErasure = format.GetOlderTime(report.OldestPendingErasure, table.oldestRemovalTime)

@@ -13,6 +13,7 @@ type metrics struct {
 	writes, refusals, flushes, fragments, expirations                prometheus.Counter
 	bufferedBytes, bufferFill, oldestUnflushed, oldestPendingErasure prometheus.Gauge
 	queueDuration, replicationDuration                               prometheus.Observer
+	damagedObjects, damagedSessions, failingPartitions               prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -37,8 +38,12 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		bufferFill:           newGauge("qcommit_buffer_fill_ratio", "Used fraction of the buffer."),
 		oldestUnflushed:      newGauge("qcommit_oldest_unflushed_seconds", "Age of the oldest local write that is not published."),
 		oldestPendingErasure: newGauge("qcommit_oldest_pending_erasure_seconds", "Age of the oldest flushed removal whose bytes may still be in the bucket."),
-		queueDuration:        stages.WithLabelValues("queue"),
-		replicationDuration:  stages.WithLabelValues("replication"),
+		damagedObjects:       newGauge("qcommit_damaged_objects", "Damaged data objects of the led partitions."),
+		damagedSessions:      newGauge("qcommit_damaged_sessions", "Unreadable sessions of the led partitions."),
+		failingPartitions: newGauge("qcommit_maintenance_failing_partitions",
+			"Led partitions whose compaction, garbage collection or scrub fails repeatedly."),
+		queueDuration:       stages.WithLabelValues("queue"),
+		replicationDuration: stages.WithLabelValues("replication"),
 	}
 }
 
@@ -52,8 +57,24 @@ func (s *metrics) update(m *Manager) {
 			oldestErasure = format.GetOlderTime(oldestErasure, format.GetOldestPendingErasure(p.published))
 		}
 	}
+	s.updateMaintenance(m)
 	s.bufferedBytes.Set(float64(m.bufferedBytes))
 	s.bufferFill.Set(m.bufferFill)
 	s.oldestUnflushed.Set(oldestAge.Seconds())
 	s.oldestPendingErasure.Set(float64(now-oldestErasure) / 1e6)
+}
+
+func (s *metrics) updateMaintenance(m *Manager) {
+	var objectCount, sessionCount, failingCount uint32
+	for _, p := range m.partitions {
+		health := p.getMaintenanceHealth()
+		objectCount += health.Damage.GetObjectCount()
+		sessionCount += health.Damage.GetSessionCount()
+		if health.CompactionError != "" || health.CollectionError != "" || health.ScrubError != "" {
+			failingCount++
+		}
+	}
+	s.damagedObjects.Set(float64(objectCount))
+	s.damagedSessions.Set(float64(sessionCount))
+	s.failingPartitions.Set(float64(failingCount))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -12,7 +13,6 @@ import (
 	"github.com/qcommit/qcommit/internal/backend"
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/logstore"
-	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/payload"
 	"github.com/qcommit/qcommit/internal/sched"
 	"github.com/qcommit/qcommit/internal/tree"
@@ -39,13 +39,17 @@ type sessionView struct {
 	chains []chain
 	log    *logstore.Group
 	tree   *tree.Tree
-	watch  *watch
+	// manifest has every committed edit, and can be newer than tree.
+	manifest *format.Manifest
+	watch    *watch
 }
 
 // Read implements backend.Backend.
 func (m *Manager) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
 	runtime := m.options.Runtime
 	deadline := runtime.Elapsed() + time.Duration(request.WaitMs)*time.Millisecond
+	// damagedManifest is that of the previous attempt, if it could not read an object.
+	var damagedManifest *format.Manifest
 	for attemptCount := 1; ctx.Err() == nil; {
 		mayWait := request.AfterVersion != nil && runtime.Elapsed() < deadline
 		view, err := queryLeader(m, backend.HashSessionID(request.SessionId), func(p *partition) (sessionView, error) {
@@ -65,7 +69,15 @@ func (m *Manager) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRe
 		case err == nil, errors.As(err, &refusal):
 			return response, err
 		case ctx.Err() != nil:
-		case (errors.Is(err, raft.ErrCompacted) || errors.Is(err, objstore.ErrNotFound)) && attemptCount < maxReadAttempts:
+		case tree.IsObjectDamage(err) && damagedManifest != nil && format.ContainsRuns(view.manifest, damagedManifest):
+			// The object was still referenced after the previous attempt, so it had not been collected.
+			m.options.Trees.ReportSuspectSession(strings.Clone(request.SessionId))
+			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_DATA_LOSS,
+				"messages of session %q are damaged or missing in the bucket: %v", request.SessionId, err)
+		case (errors.Is(err, raft.ErrCompacted) || tree.IsObjectDamage(err)) && attemptCount < maxReadAttempts:
+			if damagedManifest = nil; tree.IsObjectDamage(err) {
+				damagedManifest = view.tree.Manifest()
+			}
 			_ = sched.Sleep(ctx, runtime, time.Duration(attemptCount-1)*20*time.Millisecond)
 			attemptCount++
 		default:
@@ -86,7 +98,7 @@ func (p *partition) getSessionView(request *pb.ReadRequest, mayWait bool) (sessi
 	case getLiveVersion(head) == 0:
 		return sessionView{}, newNotFoundError(request.SessionId)
 	}
-	view := sessionView{head: head, log: p.group.Log(), tree: p.tree}
+	view := sessionView{head: head, log: p.group.Log(), tree: p.tree, manifest: p.manifest}
 	for _, table := range slices.Backward(p.memtables) {
 		if records, ok := table.findChain(key); ok {
 			view.chains = append(view.chains, records)

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -37,8 +38,13 @@ type loadStep struct {
 	key    string
 	extent format.Extent
 	data   []byte
-	run    func(data []byte) error
+	damage error
+	run    ExtentFunc
 }
+
+// ExtentFunc receives the unverified bytes of an extent, or the damage that has removed them: its
+// object is missing or truncated.
+type ExtentFunc func(data []byte, damage error) error
 
 // NewLoader returns a Loader that fetches prefetchCount batches while it runs the steps of another.
 // After an error it must not be used again.
@@ -48,11 +54,11 @@ func NewLoader(runtime sched.Runtime, store objstore.Store, prefetchCount int) *
 
 // AddStep queues a step without an extent.
 func (l *Loader) AddStep(run func() error) {
-	l.steps = append(l.steps, loadStep{run: func([]byte) error { return run() }})
+	l.steps = append(l.steps, loadStep{run: func([]byte, error) error { return run() }})
 }
 
 // AddExtent queues a step that receives the bytes of extent in the object key.
-func (l *Loader) AddExtent(key string, extent format.Extent, run func(data []byte) error) {
+func (l *Loader) AddExtent(key string, extent format.Extent, run ExtentFunc) {
 	l.steps, l.size = append(l.steps, loadStep{key: key, extent: extent, run: run}), l.size+extent.Length
 }
 
@@ -78,7 +84,7 @@ func (l *Loader) runBatches(ctx context.Context, remainingCount int) error {
 		}
 		l.fetching = slices.Delete(l.fetching, 0, 1)
 		for _, step := range steps {
-			if err := step.run(step.data); err != nil && step.key != "" {
+			if err := step.run(step.data, step.damage); err != nil && step.key != "" {
 				return fmt.Errorf("object %s: %w", step.key, err)
 			} else if err != nil {
 				return err
@@ -105,23 +111,39 @@ func (l *Loader) fetchExtents(ctx context.Context, queued []loadStep) error {
 		if fetches.Err() != nil {
 			break
 		}
-		fetches.Go(func() error {
-			data, err := l.store.Get(ctx, covering.Key, covering.Offset, covering.Length)
-			if err != nil {
-				return fmt.Errorf("fetch %s: %w", covering.Key, err)
-			}
-			var neededSize int64
-			for _, step := range steps {
-				neededSize += step.extent.Length
-			}
-			for _, step := range steps {
-				// A copy lets the garbage collector free the gaps of a sparse range.
-				if step.data = data[step.extent.Offset-covering.Offset:][:step.extent.Length]; 2*neededSize < covering.Length {
-					step.data = slices.Clone(step.data)
-				}
-			}
-			return nil
-		})
+		fetches.Go(func() error { return l.fetchRange(ctx, covering, steps) })
 	}
 	return fetches.Wait()
+}
+
+// fetchRange sets the data or the damage of steps, whose extents are in covering.
+func (l *Loader) fetchRange(ctx context.Context, covering cache.Range, steps []*loadStep) error {
+	data, err := l.store.Get(ctx, covering.Key, covering.Offset, covering.Length)
+	damage := err
+	if errors.Is(err, objstore.ErrInvalidRange) {
+		// A truncated object can still hold the first extents.
+		data, err = l.store.Get(ctx, covering.Key, covering.Offset, objstore.WholeObject)
+	}
+	if IsObjectDamage(err) {
+		damage = err
+	} else if err != nil {
+		return fmt.Errorf("fetch %s: %w", covering.Key, err)
+	}
+	var neededSize int64
+	for _, step := range steps {
+		neededSize += step.extent.Length
+	}
+	for _, step := range steps {
+		start := step.extent.Offset - covering.Offset
+		if start+step.extent.Length > int64(len(data)) {
+			step.damage = damage
+			continue
+		}
+		step.data = data[start:][:step.extent.Length]
+		// A copy lets the garbage collector free the gaps of a sparse range.
+		if 2*neededSize < covering.Length {
+			step.data = slices.Clone(step.data)
+		}
+	}
+	return nil
 }

@@ -99,13 +99,9 @@ func (f *localFile) download(ctx context.Context, description *formatpb.IndexFil
 	writer := f.newWriter()
 	defer writer.abort()
 	for partIndex := range format.GetPartCount(description) {
-		key := f.id.GetIndexKey(partIndex)
-		part, err := f.store.options.Store.Get(ctx, key, 0, format.GetPartSize(description, partIndex))
-		if err == nil {
-			err = format.VerifyPages(f.id, int64(partIndex)*format.PartPageCount, part)
-		}
+		part, err := f.store.fetchPart(ctx, description, partIndex)
 		if err != nil {
-			return fmt.Errorf("fetch %s: %w", key, err)
+			return err
 		}
 		writer.writePart(part)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/cache"
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
 )
@@ -23,6 +24,8 @@ type MergeInput struct {
 	Now int64
 	// Rewritten holds the objects whose live messages are copied. The others stay referenced.
 	Rewritten map[format.ObjectID]bool
+	// ConfirmedDamage holds the corrupt objects that may be deleted if they hold removed bytes.
+	ConfirmedDamage map[format.ObjectID]bool
 	// Pace is called with the number of bytes processed since its last call. It may block.
 	Pace func(size int64) error
 }
@@ -41,11 +44,13 @@ type merger struct {
 	keys    [][]string
 	kept    [][]*keptObject
 	commits []format.Commit
+	damaged map[format.ObjectID]*damagedObject
 }
 
 // MergeRuns uploads one run that replaces the input runs, and returns the edit that installs it.
 func (s *Store) MergeRuns(ctx context.Context, job *Job, input MergeInput) (*formatpb.Edit, error) {
 	m := &merger{MergeInput: input, loader: NewLoader(s.options.Runtime, s.options.Store, 1)}
+	m.damaged = map[format.ObjectID]*damagedObject{}
 	var maxSessionCount int64
 	for runIndex, reader := range input.Runs {
 		maxSessionCount += reader.Run.Sessions.EntryCount
@@ -86,6 +91,9 @@ func (s *Store) MergeRuns(ctx context.Context, job *Job, input MergeInput) (*for
 		m.describeOutput(run)
 		edit.Compaction.Output = run
 	}
+	if err := m.quarantineObjects(ctx, edit.Compaction); err != nil {
+		return nil, err
+	}
 	return edit, nil
 }
 
@@ -101,7 +109,12 @@ func (m *merger) queueSession(ctx context.Context, sessions *SessionIterator) er
 		if *key == "" {
 			*key = object.ID.GetDataKey()
 		}
-		m.loader.AddExtent(*key, extent.Extent, func(data []byte) error { return m.copyExtent(data, extent.Extent, hash, head.FirstIndex) })
+		m.loader.AddExtent(*key, extent.Extent, func(data []byte, damage error) error {
+			if damage = m.decodeExtent(*key, data, damage, extent.Extent, hash, head.FirstIndex); damage != nil {
+				return m.keepDamagedExtent(extent, object, damage)
+			}
+			return m.copyCommits(extent.Extent, hash)
+		})
 		if err := m.loader.RunIfFull(ctx); err != nil {
 			return err
 		}
@@ -129,10 +142,27 @@ func (m *merger) keepExtent(extent RunExtent, object format.Object) {
 	w.addExtent(extent.Extent)
 }
 
-func (m *merger) copyExtent(data []byte, extent format.Extent, hash, trimIndex uint64) (err error) {
-	if m.commits, err = format.DecodeLiveCommits(m.commits[:0], data, extent, hash, trimIndex); err != nil {
+// decodeExtent sets m.commits from data or, if that is damaged, from the cache. It returns the damage.
+func (m *merger) decodeExtent(
+	key string, data []byte, damage error, extent format.Extent, hash, trimIndex uint64,
+) error {
+	decode := func(data []byte) (err error) {
+		m.commits, err = format.DecodeLiveCommits(m.commits[:0], data, extent, hash, trimIndex)
 		return err
 	}
+	if damage == nil {
+		damage = decode(data)
+	}
+	if damage != nil {
+		stored := cache.Range{Key: key, Offset: extent.Offset, Length: extent.Length}
+		if cached, isCached := m.writer.store.options.Cache.ReadCached(stored); isCached && decode(cached) == nil {
+			return nil
+		}
+	}
+	return damage
+}
+
+func (m *merger) copyCommits(extent format.Extent, hash uint64) error {
 	m.writer.sessionHash = hash
 	for _, commit := range m.commits {
 		if err := m.writer.addCommit(commit); err != nil {
@@ -168,7 +198,9 @@ func (m *merger) describeOutput(run *formatpb.Run) {
 	}
 	// Only a merge with the oldest run has seen every byte that its removals made invalid.
 	if m.IncludesOldestRun {
-		run.IsErasureIncomplete = slices.ContainsFunc(m.writer.objects, func(object format.Object) bool { return object.HasGarbage })
+		run.IsErasureIncomplete = slices.ContainsFunc(m.writer.objects, func(object format.Object) bool {
+			return object.HasGarbage && m.damaged[object.ID] == nil
+		})
 		if !run.IsErasureIncomplete {
 			run.OldestRemovalTime = 0
 		}

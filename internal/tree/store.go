@@ -40,6 +40,8 @@ type Options struct {
 	IndexCacheSize int64
 	Logger         *slog.Logger
 	Registerer     prometheus.Registerer
+	// ReadFromPeers, unless nil, supplies the index files that are damaged in the bucket.
+	ReadFromPeers PeerReadFunc
 }
 
 // Store holds the local index files of all partitions on a node. It is safe for concurrent use.
@@ -53,6 +55,8 @@ type Store struct {
 	fileCount    atomic.Uint64
 	localBytes   prometheus.Gauge
 	pageMisses   prometheus.Counter
+
+	suspectSessions, suspectIndexKeys suspectList
 
 	mutex sync.Mutex // guards files, and each file's references and expiry
 	files map[string]*localFile
@@ -84,9 +88,13 @@ func (s *Store) Close() {
 	}
 }
 
+func getFileName(id format.ObjectID) string {
+	return fmt.Sprintf("%v-%d-%d-%d", id.Range, id.Generation, id.Term, id.Sequence)
+}
+
 // acquireFile returns the file with id, which may have no content yet. The caller releases it.
 func (s *Store) acquireFile(id format.ObjectID) *localFile {
-	name := fmt.Sprintf("%v-%d-%d-%d", id.Range, id.Generation, id.Term, id.Sequence)
+	name := getFileName(id)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	file := s.files[name]

@@ -1582,8 +1582,8 @@ type ControlMessage struct {
 	//	*ControlMessage_FenceNotice
 	//	*ControlMessage_Probe
 	//	*ControlMessage_ForceMembership
-	//	*ControlMessage_GetIndexPages
-	//	*ControlMessage_IndexPages_
+	//	*ControlMessage_ReadIndexPages
+	//	*ControlMessage_IndexPages
 	//	*ControlMessage_GetStatus
 	//	*ControlMessage_Decommission
 	//	*ControlMessage_Split
@@ -1740,19 +1740,19 @@ func (x *ControlMessage) GetForceMembership() *LostNodes {
 	return nil
 }
 
-func (x *ControlMessage) GetGetIndexPages() *IndexPagesRequest {
+func (x *ControlMessage) GetReadIndexPages() *IndexPagesRequest {
 	if x != nil {
-		if x, ok := x.Content.(*ControlMessage_GetIndexPages); ok {
-			return x.GetIndexPages
+		if x, ok := x.Content.(*ControlMessage_ReadIndexPages); ok {
+			return x.ReadIndexPages
 		}
 	}
 	return nil
 }
 
-func (x *ControlMessage) GetIndexPages_() []byte {
+func (x *ControlMessage) GetIndexPages() []byte {
 	if x != nil {
-		if x, ok := x.Content.(*ControlMessage_IndexPages_); ok {
-			return x.IndexPages_
+		if x, ok := x.Content.(*ControlMessage_IndexPages); ok {
+			return x.IndexPages
 		}
 	}
 	return nil
@@ -1873,13 +1873,13 @@ type ControlMessage_ForceMembership struct {
 	ForceMembership *LostNodes `protobuf:"bytes,15,opt,name=force_membership,json=forceMembership,proto3,oneof"`
 }
 
-type ControlMessage_GetIndexPages struct {
-	// Any node answers get_index_pages with index_pages.
-	GetIndexPages *IndexPagesRequest `protobuf:"bytes,50,opt,name=get_index_pages,json=getIndexPages,proto3,oneof"`
+type ControlMessage_ReadIndexPages struct {
+	// Any node answers read_index_pages with index_pages.
+	ReadIndexPages *IndexPagesRequest `protobuf:"bytes,50,opt,name=read_index_pages,json=readIndexPages,proto3,oneof"`
 }
 
-type ControlMessage_IndexPages_ struct {
-	IndexPages_ []byte `protobuf:"bytes,51,opt,name=index_pages,json=indexPages,proto3,oneof"`
+type ControlMessage_IndexPages struct {
+	IndexPages []byte `protobuf:"bytes,51,opt,name=index_pages,json=indexPages,proto3,oneof"`
 }
 
 type ControlMessage_GetStatus struct {
@@ -1935,9 +1935,9 @@ func (*ControlMessage_Probe) isControlMessage_Content() {}
 
 func (*ControlMessage_ForceMembership) isControlMessage_Content() {}
 
-func (*ControlMessage_GetIndexPages) isControlMessage_Content() {}
+func (*ControlMessage_ReadIndexPages) isControlMessage_Content() {}
 
-func (*ControlMessage_IndexPages_) isControlMessage_Content() {}
+func (*ControlMessage_IndexPages) isControlMessage_Content() {}
 
 func (*ControlMessage_GetStatus) isControlMessage_Content() {}
 
@@ -2101,7 +2101,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\"<\n" +
 	"\fControlError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x8f\v\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x91\v\n" +
 	"\x0eControlMessage\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -2122,8 +2122,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x05error\x18\r \x01(\v2\x1e.qcommit.internal.ControlErrorH\x00R\x05error\x12B\n" +
 	"\ffence_notice\x18< \x01(\v2\x1d.qcommit.internal.FenceNoticeH\x00R\vfenceNotice\x126\n" +
 	"\x05probe\x18\x0e \x01(\v2\x1e.qcommit.internal.ProbeRequestH\x00R\x05probe\x12H\n" +
-	"\x10force_membership\x18\x0f \x01(\v2\x1b.qcommit.internal.LostNodesH\x00R\x0fforceMembership\x12M\n" +
-	"\x0fget_index_pages\x182 \x01(\v2#.qcommit.internal.IndexPagesRequestH\x00R\rgetIndexPages\x12!\n" +
+	"\x10force_membership\x18\x0f \x01(\v2\x1b.qcommit.internal.LostNodesH\x00R\x0fforceMembership\x12O\n" +
+	"\x10read_index_pages\x182 \x01(\v2#.qcommit.internal.IndexPagesRequestH\x00R\x0ereadIndexPages\x12!\n" +
 	"\vindex_pages\x183 \x01(\fH\x00R\n" +
 	"indexPages\x12=\n" +
 	"\n" +
@@ -2224,7 +2224,7 @@ var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	9,  // 25: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
 	14, // 26: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
 	17, // 27: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
-	18, // 28: qcommit.internal.ControlMessage.get_index_pages:type_name -> qcommit.internal.IndexPagesRequest
+	18, // 28: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
 	26, // 29: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
 	27, // 30: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
 	2,  // 31: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
@@ -2254,8 +2254,8 @@ func file_qcommit_internal_controller_proto_init() {
 		(*ControlMessage_FenceNotice)(nil),
 		(*ControlMessage_Probe)(nil),
 		(*ControlMessage_ForceMembership)(nil),
-		(*ControlMessage_GetIndexPages)(nil),
-		(*ControlMessage_IndexPages_)(nil),
+		(*ControlMessage_ReadIndexPages)(nil),
+		(*ControlMessage_IndexPages)(nil),
 		(*ControlMessage_GetStatus)(nil),
 		(*ControlMessage_Decommission)(nil),
 		(*ControlMessage_Split)(nil),

@@ -628,24 +628,24 @@ func (m *ControlMessage_ForceMembership) CloneVT() isControlMessage_Content {
 	return r
 }
 
-func (m *ControlMessage_GetIndexPages) CloneVT() isControlMessage_Content {
+func (m *ControlMessage_ReadIndexPages) CloneVT() isControlMessage_Content {
 	if m == nil {
-		return (*ControlMessage_GetIndexPages)(nil)
+		return (*ControlMessage_ReadIndexPages)(nil)
 	}
-	r := new(ControlMessage_GetIndexPages)
-	r.GetIndexPages = m.GetIndexPages.CloneVT()
+	r := new(ControlMessage_ReadIndexPages)
+	r.ReadIndexPages = m.ReadIndexPages.CloneVT()
 	return r
 }
 
-func (m *ControlMessage_IndexPages_) CloneVT() isControlMessage_Content {
+func (m *ControlMessage_IndexPages) CloneVT() isControlMessage_Content {
 	if m == nil {
-		return (*ControlMessage_IndexPages_)(nil)
+		return (*ControlMessage_IndexPages)(nil)
 	}
-	r := new(ControlMessage_IndexPages_)
-	if rhs := m.IndexPages_; rhs != nil {
+	r := new(ControlMessage_IndexPages)
+	if rhs := m.IndexPages; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
-		r.IndexPages_ = tmpBytes
+		r.IndexPages = tmpBytes
 	}
 	return r
 }
@@ -2705,15 +2705,15 @@ func (m *ControlMessage_ClusterSettings) MarshalToSizedBufferVT(dAtA []byte) (in
 	}
 	return len(dAtA) - i, nil
 }
-func (m *ControlMessage_GetIndexPages) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ControlMessage_ReadIndexPages) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ControlMessage_GetIndexPages) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ControlMessage_ReadIndexPages) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.GetIndexPages != nil {
-		size, err := m.GetIndexPages.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ReadIndexPages != nil {
+		size, err := m.ReadIndexPages.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2732,16 +2732,16 @@ func (m *ControlMessage_GetIndexPages) MarshalToSizedBufferVT(dAtA []byte) (int,
 	}
 	return len(dAtA) - i, nil
 }
-func (m *ControlMessage_IndexPages_) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ControlMessage_IndexPages) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ControlMessage_IndexPages_) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ControlMessage_IndexPages) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	i -= len(m.IndexPages_)
-	copy(dAtA[i:], m.IndexPages_)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IndexPages_)))
+	i -= len(m.IndexPages)
+	copy(dAtA[i:], m.IndexPages)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IndexPages)))
 	i--
 	dAtA[i] = 0x3
 	i--
@@ -3607,27 +3607,27 @@ func (m *ControlMessage_ClusterSettings) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *ControlMessage_GetIndexPages) SizeVT() (n int) {
+func (m *ControlMessage_ReadIndexPages) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.GetIndexPages != nil {
-		l = m.GetIndexPages.SizeVT()
+	if m.ReadIndexPages != nil {
+		l = m.ReadIndexPages.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
 	}
 	return n
 }
-func (m *ControlMessage_IndexPages_) SizeVT() (n int) {
+func (m *ControlMessage_IndexPages) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	l = len(m.IndexPages_)
+	l = len(m.IndexPages)
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
@@ -7701,7 +7701,7 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GetIndexPages", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadIndexPages", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7728,8 +7728,8 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Content.(*ControlMessage_GetIndexPages); ok {
-				if err := oneof.GetIndexPages.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Content.(*ControlMessage_ReadIndexPages); ok {
+				if err := oneof.ReadIndexPages.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
@@ -7737,12 +7737,12 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Content = &ControlMessage_GetIndexPages{GetIndexPages: v}
+				m.Content = &ControlMessage_ReadIndexPages{ReadIndexPages: v}
 			}
 			iNdEx = postIndex
 		case 51:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IndexPages_", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexPages", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -7771,7 +7771,7 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			v := make([]byte, postIndex-iNdEx)
 			copy(v, dAtA[iNdEx:postIndex])
-			m.Content = &ControlMessage_IndexPages_{IndexPages_: v}
+			m.Content = &ControlMessage_IndexPages{IndexPages: v}
 			iNdEx = postIndex
 		case 60:
 			if wireType != 2 {
@@ -11951,7 +11951,7 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GetIndexPages", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadIndexPages", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -11978,8 +11978,8 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Content.(*ControlMessage_GetIndexPages); ok {
-				if err := oneof.GetIndexPages.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Content.(*ControlMessage_ReadIndexPages); ok {
+				if err := oneof.ReadIndexPages.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
@@ -11987,12 +11987,12 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Content = &ControlMessage_GetIndexPages{GetIndexPages: v}
+				m.Content = &ControlMessage_ReadIndexPages{ReadIndexPages: v}
 			}
 			iNdEx = postIndex
 		case 51:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IndexPages_", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexPages", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -12020,7 +12020,7 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			v := dAtA[iNdEx:postIndex]
-			m.Content = &ControlMessage_IndexPages_{IndexPages_: v}
+			m.Content = &ControlMessage_IndexPages{IndexPages: v}
 			iNdEx = postIndex
 		case 60:
 			if wireType != 2 {

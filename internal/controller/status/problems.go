@@ -29,6 +29,7 @@ type problemKind struct{ code, summary, action string }
 // problemKinds is ordered by severity.
 var problemKinds = []problemKind{
 	{"partition_unavailable", "Partitions without a leader refuse commits and reads", recoverAction},
+	{"data_damaged", "Objects in the bucket are damaged or missing, so reads fail with data_loss", damageAction},
 	{"controller_unavailable", "The controller has no leader, so repair, balancing and joining are suspended; commits and reads continue", recoverAction},
 	{"replica_waiting", "Replicas wait before they rejoin their groups", "Restart the other replicas' nodes, or restore access to the object store."},
 	{"buffer_full", "Commits are limited or refused on nodes whose buffer is filling", "Restore the object store's throughput, lower the load, add nodes or raise --buffer-limit."},
@@ -37,6 +38,12 @@ var problemKinds = []problemKind{
 	{"node_dead", "Nodes are dead", "Restart each node, start an empty one at its address, or remove it with qcommit decommission."},
 	{"node_unreachable", "Nodes do not report", "Restart each node or repair its network. Its replicas move after --dead-node-timeout."},
 	{"partition_underreplicated", "Groups with fewer than 3 live voters stop at the next failure", "Restart the missing nodes or wait for the repair. Add a node if fewer than 3 are live."},
+	{"compaction_failing", "Compaction fails, so reads get slower and removed messages are not erased",
+		"Check that the object store accepts GET and PUT, and the leaders' logs."},
+	{"collection_failing", "Replaced objects cannot be deleted, so the bucket grows and keeps removed messages",
+		"Check that the credentials and the bucket policy permit s3:ListBucket and s3:DeleteObject."},
+	{"scrub_failing", "The bucket cannot be checked or repaired",
+		"Check that the object store accepts LIST, GET and PUT, and run qcommit verify."},
 	{"erasure_overdue", "Removed messages are still in the bucket after --erase-deadline", "Check that the object store accepts PUT and DELETE, and the leaders' logs."},
 	{
 		"flag_ignored", "Nodes have flags that differ from the cluster's settings, and have no effect",
@@ -111,6 +118,7 @@ func (f findings) inspectGroup(input Input, group *clustermap.Group) {
 	case liveCount < placement.ReplicaCount:
 		f.addSubject("partition_underreplicated", "%s", subject)
 	}
+	f.inspectMaintenance(name, leader)
 	if leader.GetStoreError() != "" {
 		f.addSubject("store_failing", "%s (%s)", name, leader.StoreError)
 	}

@@ -67,6 +67,7 @@ func buildPartition(input Input, group *clustermap.Group) *pb.PartitionStatus {
 	if report := input.Observations.GetLeaderReport(group); report != nil {
 		partition.LeaderAddress = input.Map.GetRoute(group, report.LeaderNodeId).LeaderAddress
 		addUsage(partition.Usage, report.Usage)
+		partition.Damage = report.Damage
 	}
 	for _, member := range group.Membership.GetMembers() {
 		if member.IsLearner {

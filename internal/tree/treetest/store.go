@@ -16,6 +16,8 @@ var ErrInjected = errors.New("injected store failure")
 type Store struct {
 	*memstore.Store
 	PutBytes, GetBytes atomic.Int64
+	// AlterResponse, unless nil, can change the bytes that a GET returns.
+	AlterResponse func(key string, data []byte)
 
 	mutex       sync.Mutex // guards the fields below
 	isDelayed   func(key string) bool
@@ -75,6 +77,9 @@ func (s *Store) Get(ctx context.Context, key string, offset, length int64) ([]by
 		beforeGet(key)
 	}
 	data, err := s.Store.Get(ctx, key, offset, length)
+	if s.AlterResponse != nil {
+		s.AlterResponse(key, data)
+	}
 	s.GetBytes.Add(int64(len(data)))
 	return data, err
 }

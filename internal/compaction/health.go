@@ -1,0 +1,59 @@
+package compaction
+
+import (
+	"sync/atomic"
+
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// reportedFailureCount is the number of consecutive failures from which a task's error is reported.
+const reportedFailureCount = 3
+
+// Health describes what a partition's background work has found, and what keeps it from working.
+type Health struct {
+	// Damage is nil if no session is known to be damaged.
+	Damage *pb.BucketDamage
+	// Each error is empty unless its task fails repeatedly.
+	CompactionError, CollectionError, ScrubError string
+}
+
+// task is the state of one repeated step of a Maintainer.
+type task struct {
+	failureCount int
+	// lastError is nil unless the step fails repeatedly. Any task may read it.
+	lastError atomic.Pointer[string]
+}
+
+func (t *task) recordResult(err error) {
+	if err == nil {
+		t.failureCount = 0
+		t.lastError.Store(nil)
+		return
+	}
+	t.failureCount++
+	if t.failureCount >= reportedFailureCount {
+		t.lastError.Store(new(err.Error()))
+	}
+}
+
+func getFirstError(tasks ...*task) string {
+	for _, candidate := range tasks {
+		if message := candidate.lastError.Load(); message != nil {
+			return *message
+		}
+	}
+	return ""
+}
+
+// GetHealth never blocks, and any task may call it. A nil Maintainer has found nothing.
+func (m *Maintainer) GetHealth() Health {
+	if m == nil {
+		return Health{}
+	}
+	return Health{
+		Damage:          m.scrubber.GetFindings().Damage,
+		CompactionError: getFirstError(&m.compactionTask),
+		CollectionError: getFirstError(&m.collectionTask),
+		ScrubError:      getFirstError(&m.inspectionTask, &m.scanTask),
+	}
+}
