@@ -811,6 +811,10 @@ type GroupReport struct {
 	IsLoadIndivisible bool `protobuf:"varint,13,opt,name=is_load_indivisible,json=isLoadIndivisible,proto3" json:"is_load_indivisible,omitempty"`
 	// The partition needs, or has yet to delete, objects of an ancestor that hold messages or session IDs.
 	HasAncestorObjects bool `protobuf:"varint,20,opt,name=has_ancestor_objects,json=hasAncestorObjects,proto3" json:"has_ancestor_objects,omitempty"`
+	// The manifest in the bucket that the log does not contain, and what the log has instead.
+	Divergence string `protobuf:"bytes,40,opt,name=divergence,proto3" json:"divergence,omitempty"`
+	// What a bucket that is older than the log lacks.
+	BucketGap string `protobuf:"bytes,41,opt,name=bucket_gap,json=bucketGap,proto3" json:"bucket_gap,omitempty"`
 	// Absent unless the partition has damaged objects.
 	Damage *qcommitv1.BucketDamage `protobuf:"bytes,30,opt,name=damage,proto3" json:"damage,omitempty"`
 	// The errors of background work that has failed repeatedly.
@@ -947,6 +951,20 @@ func (x *GroupReport) GetHasAncestorObjects() bool {
 		return x.HasAncestorObjects
 	}
 	return false
+}
+
+func (x *GroupReport) GetDivergence() string {
+	if x != nil {
+		return x.Divergence
+	}
+	return ""
+}
+
+func (x *GroupReport) GetBucketGap() string {
+	if x != nil {
+		return x.BucketGap
+	}
+	return ""
 }
 
 func (x *GroupReport) GetDamage() *qcommitv1.BucketDamage {
@@ -1583,6 +1601,7 @@ type ControlMessage struct {
 	//	*ControlMessage_Probe
 	//	*ControlMessage_ForceMembership
 	//	*ControlMessage_ReadIndexPages
+	//	*ControlMessage_CompareLogs
 	//	*ControlMessage_IndexPages
 	//	*ControlMessage_GetStatus
 	//	*ControlMessage_Decommission
@@ -1749,6 +1768,15 @@ func (x *ControlMessage) GetReadIndexPages() *IndexPagesRequest {
 	return nil
 }
 
+func (x *ControlMessage) GetCompareLogs() *LostNodes {
+	if x != nil {
+		if x, ok := x.Content.(*ControlMessage_CompareLogs); ok {
+			return x.CompareLogs
+		}
+	}
+	return nil
+}
+
 func (x *ControlMessage) GetIndexPages() []byte {
 	if x != nil {
 		if x, ok := x.Content.(*ControlMessage_IndexPages); ok {
@@ -1878,6 +1906,11 @@ type ControlMessage_ReadIndexPages struct {
 	ReadIndexPages *IndexPagesRequest `protobuf:"bytes,50,opt,name=read_index_pages,json=readIndexPages,proto3,oneof"`
 }
 
+type ControlMessage_CompareLogs struct {
+	// Any node answers without content if the log of each of its replicas among groups contains the bucket's state.
+	CompareLogs *LostNodes `protobuf:"bytes,70,opt,name=compare_logs,json=compareLogs,proto3,oneof"`
+}
+
 type ControlMessage_IndexPages struct {
 	IndexPages []byte `protobuf:"bytes,51,opt,name=index_pages,json=indexPages,proto3,oneof"`
 }
@@ -1936,6 +1969,8 @@ func (*ControlMessage_Probe) isControlMessage_Content() {}
 func (*ControlMessage_ForceMembership) isControlMessage_Content() {}
 
 func (*ControlMessage_ReadIndexPages) isControlMessage_Content() {}
+
+func (*ControlMessage_CompareLogs) isControlMessage_Content() {}
 
 func (*ControlMessage_IndexPages) isControlMessage_Content() {}
 
@@ -2025,7 +2060,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\vFenceNotice\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
-	"\fsuccessor_id\x18\x02 \x01(\x06R\vsuccessorId\"\xbb\x05\n" +
+	"\fsuccessor_id\x18\x02 \x01(\x06R\vsuccessorId\"\xfa\x05\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
@@ -2048,7 +2083,12 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\vstore_error\x18\f \x01(\tR\n" +
 	"storeError\x12.\n" +
 	"\x13is_load_indivisible\x18\r \x01(\bR\x11isLoadIndivisible\x120\n" +
-	"\x14has_ancestor_objects\x18\x14 \x01(\bR\x12hasAncestorObjects\x120\n" +
+	"\x14has_ancestor_objects\x18\x14 \x01(\bR\x12hasAncestorObjects\x12\x1e\n" +
+	"\n" +
+	"divergence\x18( \x01(\tR\n" +
+	"divergence\x12\x1d\n" +
+	"\n" +
+	"bucket_gap\x18) \x01(\tR\tbucketGap\x120\n" +
 	"\x06damage\x18\x1e \x01(\v2\x18.qcommit.v1.BucketDamageR\x06damage\x12)\n" +
 	"\x10compaction_error\x18\x1f \x01(\tR\x0fcompactionError\x12)\n" +
 	"\x10collection_error\x18  \x01(\tR\x0fcollectionError\x12\x1f\n" +
@@ -2101,7 +2141,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\"<\n" +
 	"\fControlError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x91\v\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xd3\v\n" +
 	"\x0eControlMessage\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -2123,7 +2163,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\ffence_notice\x18< \x01(\v2\x1d.qcommit.internal.FenceNoticeH\x00R\vfenceNotice\x126\n" +
 	"\x05probe\x18\x0e \x01(\v2\x1e.qcommit.internal.ProbeRequestH\x00R\x05probe\x12H\n" +
 	"\x10force_membership\x18\x0f \x01(\v2\x1b.qcommit.internal.LostNodesH\x00R\x0fforceMembership\x12O\n" +
-	"\x10read_index_pages\x182 \x01(\v2#.qcommit.internal.IndexPagesRequestH\x00R\x0ereadIndexPages\x12!\n" +
+	"\x10read_index_pages\x182 \x01(\v2#.qcommit.internal.IndexPagesRequestH\x00R\x0ereadIndexPages\x12@\n" +
+	"\fcompare_logs\x18F \x01(\v2\x1b.qcommit.internal.LostNodesH\x00R\vcompareLogs\x12!\n" +
 	"\vindex_pages\x183 \x01(\fH\x00R\n" +
 	"indexPages\x12=\n" +
 	"\n" +
@@ -2225,20 +2266,21 @@ var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	14, // 26: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
 	17, // 27: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
 	18, // 28: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
-	26, // 29: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
-	27, // 30: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
-	2,  // 31: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
-	17, // 32: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
-	28, // 33: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
-	29, // 34: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
-	15, // 35: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
-	30, // 36: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
-	22, // 37: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	17, // 29: qcommit.internal.ControlMessage.compare_logs:type_name -> qcommit.internal.LostNodes
+	26, // 30: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
+	27, // 31: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
+	2,  // 32: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
+	17, // 33: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
+	28, // 34: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
+	29, // 35: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
+	15, // 36: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
+	30, // 37: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
+	22, // 38: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_controller_proto_init() }
@@ -2255,6 +2297,7 @@ func file_qcommit_internal_controller_proto_init() {
 		(*ControlMessage_Probe)(nil),
 		(*ControlMessage_ForceMembership)(nil),
 		(*ControlMessage_ReadIndexPages)(nil),
+		(*ControlMessage_CompareLogs)(nil),
 		(*ControlMessage_IndexPages)(nil),
 		(*ControlMessage_GetStatus)(nil),
 		(*ControlMessage_Decommission)(nil),

@@ -742,6 +742,8 @@ type QuarantinedObject struct {
 	State QuarantinedObject_State `protobuf:"varint,2,opt,name=state,proto3,enum=qcommit.internal.QuarantinedObject_State" json:"state,omitempty"`
 	// The oldest removal whose bytes may remain in a CORRUPT object. 0 means none.
 	OldestRemovalTime int64 `protobuf:"varint,3,opt,name=oldest_removal_time,json=oldestRemovalTime,proto3" json:"oldest_removal_time,omitempty"`
+	// The data objects and index files of this partition that replace the keys.
+	Replacements *Replacements `protobuf:"bytes,30,opt,name=replacements,proto3" json:"replacements,omitempty"`
 	// A copy of a released object in which all bytes outside the damaged extents are zero, or empty.
 	CopyKey string `protobuf:"bytes,4,opt,name=copy_key,json=copyKey,proto3" json:"copy_key,omitempty"`
 	// The total length of the extents in that copy.
@@ -799,6 +801,13 @@ func (x *QuarantinedObject) GetOldestRemovalTime() int64 {
 		return x.OldestRemovalTime
 	}
 	return 0
+}
+
+func (x *QuarantinedObject) GetReplacements() *Replacements {
+	if x != nil {
+		return x.Replacements
+	}
+	return nil
 }
 
 func (x *QuarantinedObject) GetCopyKey() string {
@@ -877,6 +886,59 @@ func (x *DeleteBatch) GetOldestRemovalTime() int64 {
 	return 0
 }
 
+// Replacements names the data objects and index files that one compaction wrote.
+type Replacements struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Sequences     []uint64               `protobuf:"varint,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replacements) Reset() {
+	*x = Replacements{}
+	mi := &file_qcommit_internal_format_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replacements) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replacements) ProtoMessage() {}
+
+func (x *Replacements) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_format_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replacements.ProtoReflect.Descriptor instead.
+func (*Replacements) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Replacements) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Replacements) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
 // Edit is one atomic change of a manifest.
 type Edit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -895,14 +957,16 @@ type Edit struct {
 	// Unreferenced keys to add to the delete list.
 	OrphanKeys []string `protobuf:"bytes,9,rep,name=orphan_keys,json=orphanKeys,proto3" json:"orphan_keys,omitempty"`
 	// Raises the manifest's fence.
-	Fence         *KeyPosition `protobuf:"bytes,10,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence *KeyPosition `protobuf:"bytes,10,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Copied to the edit's delete batch.
+	Replacements  *Replacements `protobuf:"bytes,30,opt,name=replacements,proto3" json:"replacements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[9]
+	mi := &file_qcommit_internal_format_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +978,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[9]
+	mi := &file_qcommit_internal_format_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +991,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{9}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Edit) GetGeneration() uint64 {
@@ -1000,6 +1064,13 @@ func (x *Edit) GetFence() *KeyPosition {
 	return nil
 }
 
+func (x *Edit) GetReplacements() *Replacements {
+	if x != nil {
+		return x.Replacements
+	}
+	return nil
+}
+
 // FlushEdit appends a run and a deduplication section. Either can be absent.
 type FlushEdit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1013,7 +1084,7 @@ type FlushEdit struct {
 
 func (x *FlushEdit) Reset() {
 	*x = FlushEdit{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[10]
+	mi := &file_qcommit_internal_format_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1096,7 @@ func (x *FlushEdit) String() string {
 func (*FlushEdit) ProtoMessage() {}
 
 func (x *FlushEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[10]
+	mi := &file_qcommit_internal_format_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1109,7 @@ func (x *FlushEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushEdit.ProtoReflect.Descriptor instead.
 func (*FlushEdit) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{10}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FlushEdit) GetFlushedIndex() uint64 {
@@ -1084,7 +1155,7 @@ type CompactionEdit struct {
 
 func (x *CompactionEdit) Reset() {
 	*x = CompactionEdit{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[11]
+	mi := &file_qcommit_internal_format_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1167,7 @@ func (x *CompactionEdit) String() string {
 func (*CompactionEdit) ProtoMessage() {}
 
 func (x *CompactionEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[11]
+	mi := &file_qcommit_internal_format_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1180,7 @@ func (x *CompactionEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionEdit.ProtoReflect.Descriptor instead.
 func (*CompactionEdit) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{11}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CompactionEdit) GetInputs() []*IndexFile {
@@ -1209,11 +1280,12 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\x15has_opaque_commit_ids\x18\x04 \x01(\bR\x12hasOpaqueCommitIds\x12 \n" +
 	"\fhas_own_file\x18\x14 \x01(\bR\n" +
 	"hasOwnFile\x12,\n" +
-	"\x12oldest_delete_time\x18\x15 \x01(\x03R\x10oldestDeleteTime\"\x85\x02\n" +
+	"\x12oldest_delete_time\x18\x15 \x01(\x03R\x10oldestDeleteTime\"\xc9\x02\n" +
 	"\x11QuarantinedObject\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12?\n" +
 	"\x05state\x18\x02 \x01(\x0e2).qcommit.internal.QuarantinedObject.StateR\x05state\x12.\n" +
-	"\x13oldest_removal_time\x18\x03 \x01(\x03R\x11oldestRemovalTime\x12\x19\n" +
+	"\x13oldest_removal_time\x18\x03 \x01(\x03R\x11oldestRemovalTime\x12B\n" +
+	"\freplacements\x18\x1e \x01(\v2\x1e.qcommit.internal.ReplacementsR\freplacements\x12\x19\n" +
 	"\bcopy_key\x18\x04 \x01(\tR\acopyKey\x12!\n" +
 	"\fcopied_bytes\x18\x05 \x01(\x03R\vcopiedBytes\"/\n" +
 	"\x05State\x12\v\n" +
@@ -1223,7 +1295,10 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\vDeleteBatch\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12.\n" +
-	"\x13oldest_removal_time\x18\x03 \x01(\x03R\x11oldestRemovalTime\"\xd7\x03\n" +
+	"\x13oldest_removal_time\x18\x03 \x01(\x03R\x11oldestRemovalTime\"@\n" +
+	"\fReplacements\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1c\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\x9b\x04\n" +
 	"\x04Edit\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1241,7 +1316,8 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\vorphan_keys\x18\t \x03(\tR\n" +
 	"orphanKeys\x123\n" +
 	"\x05fence\x18\n" +
-	" \x01(\v2\x1d.qcommit.internal.KeyPositionR\x05fence\"\xc1\x01\n" +
+	" \x01(\v2\x1d.qcommit.internal.KeyPositionR\x05fence\x12B\n" +
+	"\freplacements\x18\x1e \x01(\v2\x1e.qcommit.internal.ReplacementsR\freplacements\"\xc1\x01\n" +
 	"\tFlushEdit\x12#\n" +
 	"\rflushed_index\x18\x01 \x01(\x04R\fflushedIndex\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12'\n" +
@@ -1265,7 +1341,7 @@ func file_qcommit_internal_format_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_internal_format_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qcommit_internal_format_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_qcommit_internal_format_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_qcommit_internal_format_proto_goTypes = []any{
 	(QuarantinedObject_State)(0), // 0: qcommit.internal.QuarantinedObject.State
 	(*Manifest)(nil),             // 1: qcommit.internal.Manifest
@@ -1277,9 +1353,10 @@ var file_qcommit_internal_format_proto_goTypes = []any{
 	(*DedupSection)(nil),         // 7: qcommit.internal.DedupSection
 	(*QuarantinedObject)(nil),    // 8: qcommit.internal.QuarantinedObject
 	(*DeleteBatch)(nil),          // 9: qcommit.internal.DeleteBatch
-	(*Edit)(nil),                 // 10: qcommit.internal.Edit
-	(*FlushEdit)(nil),            // 11: qcommit.internal.FlushEdit
-	(*CompactionEdit)(nil),       // 12: qcommit.internal.CompactionEdit
+	(*Replacements)(nil),         // 10: qcommit.internal.Replacements
+	(*Edit)(nil),                 // 11: qcommit.internal.Edit
+	(*FlushEdit)(nil),            // 12: qcommit.internal.FlushEdit
+	(*CompactionEdit)(nil),       // 13: qcommit.internal.CompactionEdit
 }
 var file_qcommit_internal_format_proto_depIdxs = []int32{
 	6,  // 0: qcommit.internal.Manifest.runs:type_name -> qcommit.internal.Run
@@ -1295,20 +1372,22 @@ var file_qcommit_internal_format_proto_depIdxs = []int32{
 	4,  // 10: qcommit.internal.DedupSection.file:type_name -> qcommit.internal.IndexFile
 	5,  // 11: qcommit.internal.DedupSection.records:type_name -> qcommit.internal.IndexTable
 	0,  // 12: qcommit.internal.QuarantinedObject.state:type_name -> qcommit.internal.QuarantinedObject.State
-	2,  // 13: qcommit.internal.Edit.job:type_name -> qcommit.internal.KeyPosition
-	11, // 14: qcommit.internal.Edit.flush:type_name -> qcommit.internal.FlushEdit
-	12, // 15: qcommit.internal.Edit.compaction:type_name -> qcommit.internal.CompactionEdit
-	4,  // 16: qcommit.internal.Edit.expired_dedup_files:type_name -> qcommit.internal.IndexFile
-	2,  // 17: qcommit.internal.Edit.fence:type_name -> qcommit.internal.KeyPosition
-	6,  // 18: qcommit.internal.FlushEdit.run:type_name -> qcommit.internal.Run
-	7,  // 19: qcommit.internal.FlushEdit.dedup_section:type_name -> qcommit.internal.DedupSection
-	4,  // 20: qcommit.internal.CompactionEdit.inputs:type_name -> qcommit.internal.IndexFile
-	6,  // 21: qcommit.internal.CompactionEdit.output:type_name -> qcommit.internal.Run
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	10, // 13: qcommit.internal.QuarantinedObject.replacements:type_name -> qcommit.internal.Replacements
+	2,  // 14: qcommit.internal.Edit.job:type_name -> qcommit.internal.KeyPosition
+	12, // 15: qcommit.internal.Edit.flush:type_name -> qcommit.internal.FlushEdit
+	13, // 16: qcommit.internal.Edit.compaction:type_name -> qcommit.internal.CompactionEdit
+	4,  // 17: qcommit.internal.Edit.expired_dedup_files:type_name -> qcommit.internal.IndexFile
+	2,  // 18: qcommit.internal.Edit.fence:type_name -> qcommit.internal.KeyPosition
+	10, // 19: qcommit.internal.Edit.replacements:type_name -> qcommit.internal.Replacements
+	6,  // 20: qcommit.internal.FlushEdit.run:type_name -> qcommit.internal.Run
+	7,  // 21: qcommit.internal.FlushEdit.dedup_section:type_name -> qcommit.internal.DedupSection
+	4,  // 22: qcommit.internal.CompactionEdit.inputs:type_name -> qcommit.internal.IndexFile
+	6,  // 23: qcommit.internal.CompactionEdit.output:type_name -> qcommit.internal.Run
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_format_proto_init() }
@@ -1322,7 +1401,7 @@ func file_qcommit_internal_format_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_format_proto_rawDesc), len(file_qcommit_internal_format_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
