@@ -114,6 +114,9 @@ func (c *collector) deleteKeys(ctx context.Context, keys []string) error {
 	if err := sched.Sleep(ctx, c.options.Runtime, min(readerGracePeriod, c.options.EraseDeadline/40)); err != nil {
 		return err
 	}
+	if err := c.partition.ConfirmPublication(ctx); err != nil {
+		return err
+	}
 	if err := c.options.Store.Delete(ctx, keys); err != nil {
 		return err
 	}

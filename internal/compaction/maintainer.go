@@ -43,6 +43,9 @@ type Partition interface {
 	GetConfirmedTime() time.Time
 	// CommitEdit returns when AcquireTree reflects edit. After an error, edit may still be applied.
 	CommitEdit(ctx context.Context, edit *formatpb.Edit) error
+	// ConfirmPublication reads the bucket. It returns nil if the newest manifest there is the partition's
+	// own, and no older than that of any earlier AcquireTree.
+	ConfirmPublication(ctx context.Context) error
 }
 
 // NewLimiter returns the bound on one node's concurrent compactions.

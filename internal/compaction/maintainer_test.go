@@ -132,8 +132,9 @@ func (p stalePartition) AcquireTree(context.Context) (*tree.Tree, error) {
 	p.current.Retain()
 	return p.current, nil
 }
-func (p stalePartition) GetKeyAllocator() *tree.KeyAllocator { return p.keys }
-func (stalePartition) GetConfirmedTime() time.Time           { return time.Time{} }
+func (p stalePartition) GetKeyAllocator() *tree.KeyAllocator    { return p.keys }
+func (stalePartition) GetConfirmedTime() time.Time              { return time.Time{} }
+func (stalePartition) ConfirmPublication(context.Context) error { return nil }
 func (stalePartition) CommitEdit(context.Context, *formatpb.Edit) error {
 	return errors.New("not the leader")
 }

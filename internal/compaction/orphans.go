@@ -2,13 +2,12 @@ package compaction
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/bucket"
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
-	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/tree"
 )
 
@@ -44,7 +43,7 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	fence := c.partition.GetKeyAllocator().GetFence()
 	var own []listedObject
 	others := newSupersededRanges(c.options.Store, manifest)
-	err := listRangeKeys(ctx, c.options.Store, format.ObjectPrefix, format.GetRange(manifest), func(key string) error {
+	err := bucket.ListRangeKeys(ctx, c.options.Store, format.ObjectPrefix, format.GetRange(manifest), func(key string) error {
 		id, isData, ok := format.ParseObjectKey(key)
 		switch {
 		case !ok || id.Generation > manifest.Generation:
@@ -56,7 +55,7 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 		return nil
 	})
 	if err == nil {
-		err = listRangeKeys(ctx, c.options.Store, format.ManifestPrefix, format.GetRange(manifest), func(key string) error { return others.addManifest(ctx, key) })
+		err = bucket.ListRangeKeys(ctx, c.options.Store, format.ManifestPrefix, format.GetRange(manifest), func(key string) error { return others.addManifest(ctx, key) })
 	}
 	if err != nil {
 		return err
@@ -81,24 +80,6 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	edit := format.NewEdit(manifest)
 	edit.OrphanKeys = keys[:min(len(keys), maxOrphanCount)]
 	return c.partition.CommitEdit(ctx, edit)
-}
-
-// listRangeKeys visits the keys of the partitions whose first hash is in hashRange.
-func listRangeKeys(ctx context.Context, store objstore.Store, prefix string, hashRange format.HashRange, visit func(key string) error) error {
-	// In a key, "-" follows the first hash, and sorts before ".".
-	startAfter, endKey := fmt.Sprintf("%s%016x", prefix, hashRange.First), fmt.Sprintf("%s%016x.", prefix, hashRange.Last)
-	for {
-		objects, hasMore, err := store.List(ctx, prefix, startAfter)
-		for index := 0; index < len(objects) && err == nil; index++ {
-			if startAfter = objects[index].Key; startAfter > endKey {
-				return nil
-			}
-			err = visit(startAfter)
-		}
-		if err != nil || !hasMore {
-			return err
-		}
-	}
 }
 
 // findOwnOrphans commits fence before it trusts the result: an edit of a finished job could still be

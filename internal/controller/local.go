@@ -157,6 +157,7 @@ func (a *Agent) completeReports(snapshots []replicaSnapshot) (reports []*control
 		if source.OldestPendingErasure != 0 {
 			report.Usage.OldestPendingErasureAgeMs = max(1, a.options.Runtime.Now().Sub(time.UnixMicro(source.OldestPendingErasure)).Milliseconds())
 		}
+		report.Divergence, report.BucketGap = source.Divergence, source.BucketGap
 		report.StoreError, report.IsLoadIndivisible = source.LastStoreError, source.IsLoadIndivisible
 		health := source.Maintenance
 		report.Damage, report.ScrubError = health.Damage, health.ScrubError

@@ -62,6 +62,8 @@ type flushWaiter struct {
 //  2. Sealed memtables are uploaded in parallel, and their edits are proposed in log order.
 //  3. The resulting manifest is stored in the bucket, and a published entry records that.
 //  4. Each replica opens that manifest's tree and only then releases its buffer.
+//
+// Steps 2 and 3 wait for a comparison of the log with the bucket; see lineageState.
 type flusher struct {
 	partition *partition
 	ctx       context.Context
@@ -71,6 +73,8 @@ type flusher struct {
 	confirmedTime atomic.Int64
 	// maintainer is nil until the maintenance has started.
 	maintainer atomic.Pointer[compaction.Maintainer]
+
+	lineage leaderLineage
 
 	isMaintained bool
 	// isLoadDivisible is true if the last sealed memtable had no dominant session.
@@ -94,7 +98,10 @@ type flusher struct {
 
 func newFlusher(p *partition) *flusher {
 	ctx, cancel := context.WithCancel(p.manager.ctx)
-	return &flusher{partition: p, ctx: ctx, cancel: cancel, keys: tree.NewKeyAllocator(p.manifest, p.group.Term())}
+	return &flusher{
+		partition: p, ctx: ctx, cancel: cancel, keys: tree.NewKeyAllocator(p.manifest, p.group.Term()),
+		lineage: leaderLineage{firstNumber: p.lineage.requestCheck()},
+	}
 }
 
 func (p *partition) isFlushLate() bool {
@@ -131,12 +138,14 @@ func (f *flusher) advance() {
 		}
 		return
 	}
-	if !f.isMaintained && p.tree.Manifest().Depth == p.manifest.Depth {
+	if !f.isMaintained && f.mayWriteBucket() && p.tree.Manifest().Depth == p.manifest.Depth {
 		f.isMaintained = true
 		f.startMaintenance()
 	}
 	f.releaseWaiters()
-	f.startUploads()
+	if f.mayWriteBucket() {
+		f.startUploads()
+	}
 	f.startPublication()
 	needsSeal := f.needsSeal()
 	if f.isSplitting || !needsSeal && !f.hasProposal() || !p.group.CanPropose() {
@@ -145,9 +154,11 @@ func (f *flusher) advance() {
 	if needsSeal {
 		f.sealIndex = p.propose(appendEntryHeader(nil, sealEntry))
 	}
-	f.proposeEdits()
-	f.proposePublished()
-	f.proposeSplit()
+	if f.mayWriteBucket() {
+		f.proposeEdits()
+		f.proposePublished()
+		f.proposeSplit()
+	}
 }
 
 func (f *flusher) proposePublished() {
@@ -289,13 +300,16 @@ func (f *flusher) handleAppliedEdit(index uint64, rejection error) {
 func (f *flusher) startPublication() {
 	p, m := f.partition, f.partition.manager
 	manifest := p.manifest
-	if f.isPublishing || manifest.LogIndex <= max(p.published.LogIndex, f.storedIndex) {
+	if f.isPublishing || manifest.LogIndex <= max(p.published.LogIndex, f.storedIndex) && !f.lineage.needsRepublication {
 		return
 	}
 	// A maintainer's edit shares the manifest of the next flush, if that is due soon.
 	isFlushDue := p.getActiveMemtable().size > 0 || len(f.uploads) > 0
 	if isFlushDue && manifest.FlushedIndex == p.published.FlushedIndex && len(f.edits) > 0 &&
 		m.host.Now()-f.edits[0].submittedAt < min(m.options.FlushInterval, m.options.Settings.Get().EraseDeadline/40) {
+		return
+	}
+	if !f.takePublicationCheck() {
 		return
 	}
 	f.isPublishing = true
@@ -309,6 +323,7 @@ func (f *flusher) startPublication() {
 			p.recordStoreResult("publish the manifest", err)
 			if err == nil {
 				f.storedIndex = manifest.LogIndex
+				f.lineage.needsRepublication = false
 			}
 		})
 	})

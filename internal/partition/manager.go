@@ -232,6 +232,8 @@ type Report struct {
 	OldestPendingErasure int64
 	// LastStoreError is empty unless the last call to the object store failed.
 	LastStoreError string
+	// Divergence is empty unless the log is behind the bucket, and BucketGap unless the bucket is behind the log.
+	Divergence, BucketGap string
 	// IsLoadIndivisible is true unless the leader has flushed, and no session had most of the last flush.
 	IsLoadIndivisible bool
 	// Maintenance is zero unless the replica leads.
@@ -254,6 +256,10 @@ func (m *Manager) GetReports() []Report {
 		}
 		for _, table := range p.memtables {
 			report.OldestPendingErasure = format.GetOlderTime(report.OldestPendingErasure, table.oldestRemovalTime)
+		}
+		if f := p.flusher; f != nil {
+			report.Divergence, report.BucketGap = f.lineage.divergence, f.lineage.bucketGap
+			report.LastStoreError = cmp.Or(report.LastStoreError, f.lineage.storeError)
 		}
 		reports = append(reports, report)
 	}

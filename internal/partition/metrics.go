@@ -12,6 +12,8 @@ import (
 type metrics struct {
 	writes, refusals, flushes, fragments, expirations                prometheus.Counter
 	bufferedBytes, bufferFill, oldestUnflushed, oldestPendingErasure prometheus.Gauge
+	republications                                                   prometheus.Counter
+	mismatches                                                       prometheus.Gauge
 	queueDuration, replicationDuration                               prometheus.Observer
 	damagedObjects, damagedSessions, failingPartitions               prometheus.Gauge
 }
@@ -29,6 +31,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Buckets: prometheus.ExponentialBuckets(25e-6, 2, 16),
 	}, []string{"stage"})
 	return &metrics{
+		republications: newCounter("qcommit_republished_manifests_total",
+			"Published manifests that this node found missing or corrupt in the bucket."),
+		mismatches: newGauge("qcommit_bucket_mismatch_partitions",
+			"Partitions led by this node whose log is older than the bucket, or newer than its objects."),
 		writes:               newCounter("qcommit_writes_total", "Commits and deletes that this node committed as leader."),
 		refusals:             newCounter("qcommit_buffer_full_total", "Writes refused with buffer_full."),
 		flushes:              newCounter("qcommit_flushes_total", "Memtables that this node flushed as leader."),
@@ -51,7 +57,11 @@ func (s *metrics) update(m *Manager) {
 	var oldestAge time.Duration
 	now := m.options.Runtime.Now().UnixMicro()
 	oldestErasure := now
+	mismatchCount := 0
 	for _, p := range m.partitions {
+		if f := p.flusher; f != nil && (f.lineage.divergence != "" || f.lineage.bucketGap != "") {
+			mismatchCount++
+		}
 		oldestAge = max(oldestAge, p.getOldestUnflushedAge())
 		if p.writer != nil {
 			oldestErasure = format.GetOlderTime(oldestErasure, format.GetOldestPendingErasure(p.published))
@@ -59,6 +69,7 @@ func (s *metrics) update(m *Manager) {
 	}
 	s.updateMaintenance(m)
 	s.bufferedBytes.Set(float64(m.bufferedBytes))
+	s.mismatches.Set(float64(mismatchCount))
 	s.bufferFill.Set(m.bufferFill)
 	s.oldestUnflushed.Set(oldestAge.Seconds())
 	s.oldestPendingErasure.Set(float64(now-oldestErasure) / 1e6)

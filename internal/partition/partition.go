@@ -50,6 +50,8 @@ type partition struct {
 	bufferedBytes int64
 	lastVersion   uint64
 
+	lineage lineageState
+
 	queue []queuedWrite
 	// writer and flusher are nil unless the replica is leading.
 	writer  *writer
@@ -105,7 +107,7 @@ func (p *partition) Close() {
 }
 
 // IsReady implements replication.StateMachine.
-func (p *partition) IsReady() bool { return p.tree != nil }
+func (p *partition) IsReady() bool { return p.tree != nil && p.mayServe() }
 
 // SetLeading implements replication.StateMachine.
 func (p *partition) SetLeading(isLeading bool) {
@@ -124,6 +126,7 @@ func (p *partition) Process() {
 	if p.flusher != nil {
 		p.flusher.advance()
 	}
+	p.advanceLineage()
 	p.processWrites()
 }
 
@@ -235,6 +238,9 @@ func (p *partition) applySplit(index uint64, body []byte) error {
 	// The checkpoint can lag by the whole buffer, which a full disk could not hold twice.
 	unpublished := p.memtables[slices.IndexFunc(p.memtables, func(table *memtable) bool { return !p.isPublished(table) })]
 	p.group.Fork(right.FirstHash, index, membership.Members, unpublished.startIndex, format.EncodeManifest(p.published))
+	if child := p.manager.findPartition(right.FirstHash); child != nil && child.lineage.lastNumber == 0 {
+		child.inheritLineage(p)
+	}
 	p.group.BroadcastCommitIndex()
 	if p.flusher != nil {
 		p.logger.Info("split the partition", "right_half", fmt.Sprintf("%016x", right.FirstHash))

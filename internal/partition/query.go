@@ -31,7 +31,7 @@ func queryLeader[T any](m *Manager, hash uint64, query func(p *partition) (T, er
 				result.Set(zero, p.newBarrierError(hash))
 			case !p.containsHash(hash):
 				result.Set(zero, m.newNotLeaderError(hash))
-			case p.tree == nil:
+			case !p.IsReady():
 				result.Set(zero, p.newUnreadyError())
 			default:
 				result.Set(query(p))

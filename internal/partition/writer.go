@@ -74,7 +74,7 @@ func newWriter(p *partition) *writer {
 }
 
 func (p *partition) processQueue() {
-	canServe := p.writer != nil && p.tree != nil && directack.MayAcceptWrites(p.group.GetVoterCount())
+	canServe := p.writer != nil && p.IsReady() && directack.MayAcceptWrites(p.group.GetVoterCount())
 	switch {
 	case len(p.queue) == 0:
 	case canServe && p.writer.isBlocked():
@@ -90,10 +90,6 @@ func (p *partition) processQueue() {
 	case p.manager.host.Now()-p.queue[0].arrivedAt > queueTimeout:
 		p.refuseQueue(p.newUnreadyError())
 	}
-}
-
-func (p *partition) newUnreadyError() *pb.Error {
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the leader of partition %016x is not ready to serve", p.group.ID())
 }
 
 func (p *partition) newStalledError() *pb.Error {

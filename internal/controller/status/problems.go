@@ -28,6 +28,10 @@ type problemKind struct{ code, summary, action string }
 
 // problemKinds is ordered by severity.
 var problemKinds = []problemKind{
+	{"log_behind_bucket", "Partitions whose disks are older than the bucket refuse commits and reads",
+		"Start the nodes with their current disks. If those are lost, run qcommit recover --from-bucket."},
+	{"bucket_behind_log", "The bucket is an older copy, so partitions neither flush nor delete",
+		"Correct --store, or copy the missing objects into the bucket. Commits continue until the buffer is full."},
 	{"partition_unavailable", "Partitions without a leader refuse commits and reads", recoverAction},
 	{"data_damaged", "Objects in the bucket are damaged or missing, so reads fail with data_loss", damageAction},
 	{"controller_unavailable", "The controller has no leader, so repair, balancing and joining are suspended; commits and reads continue", recoverAction},
@@ -119,6 +123,13 @@ func (f findings) inspectGroup(input Input, group *clustermap.Group) {
 		f.addSubject("partition_underreplicated", "%s", subject)
 	}
 	f.inspectMaintenance(name, leader)
+	if leader.GetDivergence() != "" {
+		f.addSubject("log_behind_bucket", "%s (%s; %d unflushed bytes)",
+			name, leader.Divergence, leader.GetUsage().GetBufferedBytes())
+	}
+	if leader.GetBucketGap() != "" {
+		f.addSubject("bucket_behind_log", "%s (%s)", name, leader.BucketGap)
+	}
 	if leader.GetStoreError() != "" {
 		f.addSubject("store_failing", "%s (%s)", name, leader.StoreError)
 	}

@@ -2,6 +2,7 @@ package treetest
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/bucket"
@@ -62,6 +63,15 @@ func (p *Partition) CommitEdit(ctx context.Context, edit *formatpb.Edit) error {
 	}
 	p.applied = manifest
 	return p.publishManifest(ctx)
+}
+
+// ConfirmPublication fails unless the bucket has the published manifest or a later one.
+func (p *Partition) ConfirmPublication(ctx context.Context) error {
+	stored, err := bucket.LoadManifestsSince(ctx, p.cluster.Store, p.published.Manifest())
+	if err == nil && len(stored) == 0 {
+		return errors.New("the published manifest is not in the bucket")
+	}
+	return err
 }
 
 // Publish stores the applied manifest.

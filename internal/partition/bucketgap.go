@@ -1,0 +1,30 @@
+package partition
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/qcommit/qcommit/internal/bucket"
+	"github.com/qcommit/qcommit/internal/format"
+)
+
+// describeBucketGap returns "" if manifest can be published in a bucket that has lost its predecessor.
+// It cannot if objects are missing while an older manifest exists: the bucket is then an older copy,
+// whose complete state the publication would supersede and the collector would delete.
+func (m *Manager) describeBucketGap(ctx context.Context, manifest *format.Manifest) (string, error) {
+	ids, err := bucket.ListManifests(ctx, m.options.Store, "")
+	ownID := format.GetManifestID(manifest)
+	ids = slices.DeleteFunc(ids, func(id format.ManifestID) bool {
+		return !id.Range.OverlapsRange(ownID.Range) || id.Compare(ownID) >= 0
+	})
+	if err != nil || len(ids) == 0 {
+		return "", err
+	}
+	missing, err := bucket.FindMissingObjects(ctx, m.options.Runtime, m.options.Store, []*format.Manifest{manifest})
+	if err != nil || len(missing.Examples) == 0 {
+		return "", err
+	}
+	newestKey := slices.MaxFunc(ids, format.ManifestID.Compare).GetKey()
+	return fmt.Sprintf("the bucket ends with %s, and lacks objects of %s", newestKey, missing.Examples[0]), nil
+}

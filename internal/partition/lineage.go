@@ -1,0 +1,259 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/bucket"
+	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/sched"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+const (
+	// firstCheckTimeout is how long a started replica waits for the bucket before it serves without it.
+	// journal/lineage.md has the trade-off.
+	firstCheckTimeout = 3 * time.Second
+	// checkInterval is the period of an idle leader's checks, and mismatchInterval follows a mismatch.
+	checkInterval    = time.Minute
+	mismatchInterval = 5 * time.Second
+)
+
+var errUnconfirmedPublication = errors.New("the newest manifest in the bucket is not the partition's")
+
+// lineageState compares a replica's log with the bucket. Raft orders the history only while a majority
+// of the disks keep what they synced, and an operator can replace those disks, or the bucket, by older
+// copies. These invariants hold then too:
+//
+//  1. A leader uploads nothing and proposes no edit or split until a check in its term has passed. Each
+//     publication and each deletion follows a check of its own.
+//  2. A replica does not serve while it knows a manifest that its log does not contain. It makes its
+//     first check when it starts, so a later failover does not wait for the store.
+//  3. While the bucket is behind the log, nothing is deleted. The leader publishes again only if that
+//     replaces no older state by one with missing objects.
+//
+// Checks are numbered from 1, and one runs at a time.
+type lineageState struct {
+	// lastNumber is that of the last started check, and passedNumber is 0 unless the last answered one passed.
+	lastNumber, requestedNumber, passedNumber uint64
+	isChecking, hasAnswer                     bool
+	firstCheckAt, lastCheckAt, retryAt        time.Duration
+	// unmatched holds the bucket's manifests while the log does not contain one of them.
+	unmatched []bucket.StoredManifest
+}
+
+// leaderLineage is the part of the comparison that ends with a flusher.
+type leaderLineage struct {
+	// firstNumber is that of the flusher's first check, and publicationNumber is 0 or that of the check
+	// before the next publication.
+	firstNumber, publicationNumber uint64
+	needsRepublication             bool
+	// divergence, bucketGap and storeError are empty, or explain why the last check did not pass.
+	divergence, bucketGap, storeError string
+	confirmations                     []confirmation
+}
+
+// confirmation waits for the check with a number.
+type confirmation struct {
+	number uint64
+	result *sched.Future[struct{}]
+}
+
+// requestCheck returns the number of a check that has not started yet.
+func (s *lineageState) requestCheck() uint64 {
+	s.requestedNumber = s.lastNumber + 1
+	return s.requestedNumber
+}
+
+func (p *partition) getLineage() bucket.Lineage {
+	return append(bucket.Lineage{p.published}, p.unpublished...)
+}
+
+// mayServe implements invariant 2.
+func (p *partition) mayServe() bool {
+	s := &p.lineage
+	if s.hasAnswer {
+		return s.unmatched == nil
+	}
+	return s.lastNumber != 0 && p.manager.host.Now()-s.firstCheckAt >= firstCheckTimeout
+}
+
+// mayWriteBucket implements the first part of invariant 1.
+func (f *flusher) mayWriteBucket() bool {
+	return f.partition.lineage.passedNumber >= f.lineage.firstNumber
+}
+
+// takePublicationCheck requests a check, and returns true once for each that has passed.
+func (f *flusher) takePublicationCheck() bool {
+	s := &f.partition.lineage
+	if f.lineage.publicationNumber == 0 {
+		f.lineage.publicationNumber = s.requestCheck()
+	}
+	if s.passedNumber < f.lineage.publicationNumber {
+		return false
+	}
+	f.lineage.publicationNumber = 0
+	return true
+}
+
+// ConfirmPublication implements compaction.Partition.
+func (f *flusher) ConfirmPublication(ctx context.Context) error {
+	result := sched.NewFuture[struct{}](f.partition.manager.options.Runtime)
+	f.post(func() {
+		number := f.partition.lineage.requestCheck()
+		f.lineage.confirmations = append(f.lineage.confirmations, confirmation{number, result})
+	})
+	_, err := result.Wait(ctx, sched.NoTimeout)
+	return err
+}
+
+// inheritLineage spares the right half of a split the wait for its first check.
+func (p *partition) inheritLineage(parent *partition) {
+	from := &parent.lineage
+	p.lineage = lineageState{
+		lastNumber: from.lastNumber, firstCheckAt: from.firstCheckAt, hasAnswer: from.hasAnswer, unmatched: from.unmatched,
+	}
+}
+
+// advanceLineage starts a check if one is due.
+func (p *partition) advanceLineage() {
+	s, now := &p.lineage, p.manager.host.Now()
+	if p.manifest == nil {
+		return
+	}
+	p.dropMatchedManifests()
+	isDue := !s.hasAnswer || p.flusher != nil && (s.passedNumber < s.requestedNumber || now-s.lastCheckAt >= checkInterval)
+	if isDue && !s.isChecking && now >= s.retryAt {
+		p.startCheck()
+	}
+}
+
+// dropMatchedManifests lets a follower serve once it has caught up with the bucket.
+func (p *partition) dropMatchedManifests() {
+	if s := &p.lineage; s.unmatched != nil {
+		if _, isForeign := p.getLineage().FindForeignManifest(s.unmatched); !isForeign {
+			s.unmatched = nil
+		}
+	}
+}
+
+func (p *partition) startCheck() {
+	s, m, f, lineage := &p.lineage, p.manager, p.flusher, p.getLineage()
+	if s.lastNumber == 0 {
+		s.firstCheckAt = m.host.Now()
+	}
+	s.lastNumber = s.requestCheck()
+	s.isChecking, s.lastCheckAt = true, m.host.Now()
+	m.startTask(func() {
+		var gap string
+		stored, err := bucket.LoadManifestsSince(m.ctx, m.options.Store, lineage[0])
+		_, isForeign := lineage.FindForeignManifest(stored)
+		isBehind := err == nil && f != nil && !isForeign && !lineage.IsStored(stored)
+		if isBehind {
+			gap, err = m.describeBucketGap(m.ctx, lineage[len(lineage)-1])
+		}
+		m.host.Post(func() {
+			s.isChecking = false
+			p.finishCheck(checkResult{stored, isBehind, gap, err})
+		})
+	})
+}
+
+// checkResult is what one check found in the bucket.
+type checkResult struct {
+	stored []bucket.StoredManifest
+	// isBehind is true if the published manifest is missing. gap is empty if it can be published again.
+	isBehind bool
+	gap      string
+	err      error
+}
+
+func (p *partition) finishCheck(result checkResult) {
+	s, now := &p.lineage, p.manager.host.Now()
+	if result.err != nil {
+		s.retryAt = now + storeRetryDelay
+	} else {
+		s.hasAnswer, s.unmatched, s.passedNumber = true, result.stored, s.lastNumber
+		p.dropMatchedManifests()
+		if s.unmatched != nil || result.gap != "" {
+			s.passedNumber, s.retryAt = 0, now+mismatchInterval
+		}
+	}
+	if f := p.flusher; f != nil && s.lastNumber >= f.lineage.firstNumber {
+		f.reportCheck(result)
+		f.releaseConfirmations(s.passedNumber == s.lastNumber && !result.isBehind, result.err)
+	}
+	p.group.Wake()
+}
+
+func (f *flusher) releaseConfirmations(isConfirmed bool, err error) {
+	if err == nil && !isConfirmed {
+		err = errUnconfirmedPublication
+	}
+	f.lineage.confirmations = slices.DeleteFunc(f.lineage.confirmations, func(waiting confirmation) bool {
+		if waiting.number <= f.partition.lineage.lastNumber {
+			waiting.result.Set(struct{}{}, err)
+		}
+		return waiting.result.IsSet()
+	})
+}
+
+func (f *flusher) reportCheck(result checkResult) {
+	p, l := f.partition, &f.lineage
+	if result.err != nil {
+		if l.storeError == "" {
+			p.logger.Warn("cannot compare the log with the bucket; will retry", "error", result.err)
+		}
+		l.storeError = result.err.Error()
+		return
+	}
+	if result.gap != "" && l.bucketGap == "" {
+		p.logger.Error("the bucket is older than the log; flushes and deletions are suspended", "cause", result.gap)
+	}
+	needsRepublication := result.isBehind && result.gap == ""
+	if needsRepublication && !l.needsRepublication {
+		key := format.GetManifestID(p.published).GetKey()
+		p.logger.Warn("the published manifest is missing or corrupt; publishing again", "key", key)
+		p.manager.metrics.republications.Inc()
+	}
+	l.storeError, l.bucketGap, l.needsRepublication = "", result.gap, needsRepublication
+	if p.lineage.unmatched == nil {
+		l.divergence = ""
+	} else if l.divergence == "" {
+		// A deposed leader also finds manifests that it lacks, but its barrier fails.
+		p.group.Barrier(f.reportDivergence)
+	}
+}
+
+func (f *flusher) reportDivergence(isLeadershipConfirmed bool) {
+	p := f.partition
+	if divergence := describeDivergence(p.getLineage(), p.lineage.unmatched); isLeadershipConfirmed && divergence != "" {
+		f.lineage.divergence = divergence
+		p.logger.Error("the log does not contain the bucket's state, so the partition has stopped; "+
+			"run qcommit recover --from-bucket", "cause", divergence, "unflushed_bytes", p.bufferedBytes)
+		p.wakeAllWatches()
+	}
+}
+
+// describeDivergence returns "" if lineage contains the stored manifests.
+func describeDivergence(lineage bucket.Lineage, stored []bucket.StoredManifest) string {
+	id, isForeign := lineage.FindForeignManifest(stored)
+	if !isForeign {
+		return ""
+	}
+	return fmt.Sprintf("the log, whose last manifest has index %d, does not contain %s",
+		lineage[len(lineage)-1].LogIndex, id.GetKey())
+}
+
+func (p *partition) newUnreadyError() *pb.Error {
+	if p.flusher != nil && p.flusher.lineage.divergence != "" {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"partition %016x has stopped, because its disks are older than the bucket: %s; see qcommit status",
+			p.group.ID(), p.flusher.lineage.divergence)
+	}
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"the leader of partition %016x is not ready to serve", p.group.ID())
+}

@@ -1,0 +1,100 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/qcommit/qcommit/internal/bucket"
+	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/format/formatpb"
+	"github.com/qcommit/qcommit/internal/logstore"
+	"github.com/qcommit/qcommit/internal/sched"
+)
+
+// replayBatchSize bounds the entries that CompareLogWithBucket holds in memory.
+const replayBatchSize = 4 << 20
+
+// ErrLogBehindBucket is wrapped by the error of CompareLogWithBucket for a log that lacks published state.
+var ErrLogBehindBucket = errors.New("the replica is older than the bucket")
+
+// unappliedLog is the part of a replica's log that it does not know to be committed.
+type unappliedLog struct {
+	log *logstore.Group
+	// firstIndex and lastIndex are inclusive.
+	firstIndex, lastIndex uint64
+	lineage               bucket.Lineage
+}
+
+// CompareLogWithBucket returns nil if a replica would contain the bucket's state after applying its whole
+// log, as the survivor of a recovery does. The length of the log does not decide that: a deposed leader
+// has entries of its own term at the indexes of its successor's edits. Any task may call it.
+func (m *Manager) CompareLogWithBucket(ctx context.Context, firstHash uint64) error {
+	result := sched.NewFuture[*unappliedLog](m.options.Runtime)
+	m.host.Post(func() {
+		p := m.findPartition(firstHash)
+		if p == nil || p.group.ID() != firstHash {
+			result.Set(nil, fmt.Errorf("%w: it has no state", ErrLogBehindBucket))
+			return
+		}
+		status := p.group.GetStatus()
+		result.Set(&unappliedLog{p.group.Log(), status.AppliedIndex + 1, status.LastIndex, p.getLineage()}, nil)
+	})
+	unapplied, err := result.Wait(ctx, sched.NoTimeout)
+	if err != nil {
+		return err
+	}
+	if err := unapplied.replayEntries(); err != nil {
+		return fmt.Errorf("read the log: %w", err)
+	}
+	stored, err := bucket.LoadManifestsSince(ctx, m.options.Store, unapplied.lineage[0])
+	if divergence := describeDivergence(unapplied.lineage, stored); divergence != "" {
+		return fmt.Errorf("%w: %s", ErrLogBehindBucket, divergence)
+	}
+	return err
+}
+
+// replayEntries extends the lineage by the edits and splits among the entries.
+func (u *unappliedLog) replayEntries() error {
+	for index := u.firstIndex; index <= u.lastIndex; {
+		entries, err := u.log.Entries(index, u.lastIndex+1, replayBatchSize)
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			if err := u.replayEntry(entry); err != nil {
+				return fmt.Errorf("index %d: %w", entry.GetIndex(), err)
+			}
+		}
+		index += uint64(len(entries))
+	}
+	return nil
+}
+
+func (u *unappliedLog) replayEntry(entry *raftpb.Entry) error {
+	manifest, data := u.lineage[len(u.lineage)-1], entry.GetData()
+	if entry.GetType() != raftpb.EntryNormal || len(data) == 0 || entry.GetIndex() <= manifest.LogIndex {
+		return nil
+	}
+	switch kind, err := decodeEntryKind(data); {
+	case err != nil:
+		return err
+	case kind == editEntry:
+		edit := &formatpb.Edit{}
+		if err := edit.UnmarshalVT(data[entryHeaderSize:]); err != nil {
+			return err
+		}
+		if edited, rejection := format.ApplyEdit(manifest, edit, entry.GetIndex()); rejection == nil {
+			u.lineage = append(u.lineage, edited)
+		}
+	case kind == splitEntry:
+		half, right := format.SplitManifest(manifest, entry.GetIndex())
+		if u.log.ID() >= right.FirstHash {
+			half = right
+		}
+		u.lineage = append(u.lineage, half)
+	}
+	return nil
+}
