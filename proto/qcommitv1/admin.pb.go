@@ -1227,9 +1227,14 @@ type RecoverRequest struct {
 	// The addresses or node IDs of the nodes whose disks are permanently lost.
 	LostNodes []string `protobuf:"bytes,1,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	// Without force, the call only reports what it would do.
-	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// Flush what can be flushed, and make all nodes except lost_nodes leave the cluster. The caller then
+	// calls Initialize with restore and the response's addresses.
+	FromBucket bool `protobuf:"varint,3,opt,name=from_bucket,json=fromBucket,proto3" json:"from_bucket,omitempty"`
+	// With from_bucket: proceed although data objects are missing.
+	AllowMissingData bool `protobuf:"varint,4,opt,name=allow_missing_data,json=allowMissingData,proto3" json:"allow_missing_data,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecoverRequest) Reset() {
@@ -1276,10 +1281,26 @@ func (x *RecoverRequest) GetForce() bool {
 	return false
 }
 
+func (x *RecoverRequest) GetFromBucket() bool {
+	if x != nil {
+		return x.FromBucket
+	}
+	return false
+}
+
+func (x *RecoverRequest) GetAllowMissingData() bool {
+	if x != nil {
+		return x.AllowMissingData
+	}
+	return false
+}
+
 type RecoverResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LostNodeIds   []string               `protobuf:"bytes,1,rep,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
-	Groups        []*RecoveredGroup      `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	LostNodeIds []string               `protobuf:"bytes,1,rep,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	Groups      []*RecoveredGroup      `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	// With from_bucket: the nodes of the next cluster. groups then has the partitions that cannot flush.
+	Addresses     []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1328,6 +1349,13 @@ func (x *RecoverResponse) GetGroups() []*RecoveredGroup {
 	return nil
 }
 
+func (x *RecoverResponse) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 // RecoveredGroup is a group without a quorum.
 type RecoveredGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1336,7 +1364,9 @@ type RecoveredGroup struct {
 	// Empty if no replica survives.
 	SurvivorAddress string `protobuf:"bytes,2,opt,name=survivor_address,json=survivorAddress,proto3" json:"survivor_address,omitempty"`
 	// The survivor's last log index. Acknowledged commits after it are lost.
-	LastIndex     uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastIndex uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// With from_bucket: why the partition cannot flush.
+	Cause         string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1390,6 +1420,13 @@ func (x *RecoveredGroup) GetLastIndex() uint64 {
 		return x.LastIndex
 	}
 	return 0
+}
+
+func (x *RecoveredGroup) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
 }
 
 var File_qcommit_v1_admin_proto protoreflect.FileDescriptor
@@ -1506,19 +1543,24 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\"a\n" +
 	"\rSplitResponse\x12&\n" +
 	"\x0fleft_first_hash\x18\x01 \x01(\tR\rleftFirstHash\x12(\n" +
-	"\x10right_first_hash\x18\x02 \x01(\tR\x0erightFirstHash\"E\n" +
+	"\x10right_first_hash\x18\x02 \x01(\tR\x0erightFirstHash\"\x94\x01\n" +
 	"\x0eRecoverRequest\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x01 \x03(\tR\tlostNodes\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"i\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12\x1f\n" +
+	"\vfrom_bucket\x18\x03 \x01(\bR\n" +
+	"fromBucket\x12,\n" +
+	"\x12allow_missing_data\x18\x04 \x01(\bR\x10allowMissingData\"\x87\x01\n" +
 	"\x0fRecoverResponse\x12\"\n" +
 	"\rlost_node_ids\x18\x01 \x03(\tR\vlostNodeIds\x122\n" +
-	"\x06groups\x18\x02 \x03(\v2\x1a.qcommit.v1.RecoveredGroupR\x06groups\"n\n" +
+	"\x06groups\x18\x02 \x03(\v2\x1a.qcommit.v1.RecoveredGroupR\x06groups\x12\x1c\n" +
+	"\taddresses\x18\x03 \x03(\tR\taddresses\"\x84\x01\n" +
 	"\x0eRecoveredGroup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x10survivor_address\x18\x02 \x01(\tR\x0fsurvivorAddress\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex2\xc1\x03\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x14\n" +
+	"\x05cause\x18\x04 \x01(\tR\x05cause2\xc1\x03\n" +
 	"\x05Admin\x12K\n" +
 	"\n" +
 	"Initialize\x12\x1d.qcommit.v1.InitializeRequest\x1a\x1e.qcommit.v1.InitializeResponse\x12D\n" +

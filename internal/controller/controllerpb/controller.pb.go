@@ -91,6 +91,55 @@ func (NodeState) EnumDescriptor() ([]byte, []int) {
 	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{0}
 }
 
+// AbandonmentStep is a step of recover --from-bucket on one node.
+type AbandonmentStep int32
+
+const (
+	// Refuse writes for some seconds, and flush.
+	AbandonmentStep_SUSPEND_WRITES AbandonmentStep = 0
+	// Set the log aside, and restart without a cluster.
+	AbandonmentStep_ABANDON_LOG AbandonmentStep = 1
+)
+
+// Enum value maps for AbandonmentStep.
+var (
+	AbandonmentStep_name = map[int32]string{
+		0: "SUSPEND_WRITES",
+		1: "ABANDON_LOG",
+	}
+	AbandonmentStep_value = map[string]int32{
+		"SUSPEND_WRITES": 0,
+		"ABANDON_LOG":    1,
+	}
+)
+
+func (x AbandonmentStep) Enum() *AbandonmentStep {
+	p := new(AbandonmentStep)
+	*p = x
+	return p
+}
+
+func (x AbandonmentStep) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AbandonmentStep) Descriptor() protoreflect.EnumDescriptor {
+	return file_qcommit_internal_controller_proto_enumTypes[1].Descriptor()
+}
+
+func (AbandonmentStep) Type() protoreflect.EnumType {
+	return &file_qcommit_internal_controller_proto_enumTypes[1]
+}
+
+func (x AbandonmentStep) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AbandonmentStep.Descriptor instead.
+func (AbandonmentStep) EnumDescriptor() ([]byte, []int) {
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{1}
+}
+
 type NodeRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1008,6 +1057,8 @@ type NodeReport struct {
 	HintVersion uint64 `protobuf:"varint,7,opt,name=hint_version,json=hintVersion,proto3" json:"hint_version,omitempty"`
 	// The challenge of the last ReportReply.
 	Challenge uint64 `protobuf:"fixed64,8,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// The directories with logs of an earlier cluster that may hold unflushed commits.
+	AbandonedLogs []string `protobuf:"bytes,70,rep,name=abandoned_logs,json=abandonedLogs,proto3" json:"abandoned_logs,omitempty"`
 	// The oldest removal whose bytes may be on this disk or in its partitions' objects. 0 means none.
 	PendingErasureAgeMs int64 `protobuf:"varint,20,opt,name=pending_erasure_age_ms,json=pendingErasureAgeMs,proto3" json:"pending_erasure_age_ms,omitempty"`
 	// A leaving node sets this once its disk holds no message and no session ID.
@@ -1105,6 +1156,13 @@ func (x *NodeReport) GetChallenge() uint64 {
 		return x.Challenge
 	}
 	return 0
+}
+
+func (x *NodeReport) GetAbandonedLogs() []string {
+	if x != nil {
+		return x.AbandonedLogs
+	}
+	return nil
 }
 
 func (x *NodeReport) GetPendingErasureAgeMs() int64 {
@@ -1601,7 +1659,8 @@ type ControlMessage struct {
 	//	*ControlMessage_Probe
 	//	*ControlMessage_ForceMembership
 	//	*ControlMessage_ReadIndexPages
-	//	*ControlMessage_CompareLogs
+	//	*ControlMessage_CompareLog
+	//	*ControlMessage_AbandonmentStep
 	//	*ControlMessage_IndexPages
 	//	*ControlMessage_GetStatus
 	//	*ControlMessage_Decommission
@@ -1768,13 +1827,22 @@ func (x *ControlMessage) GetReadIndexPages() *IndexPagesRequest {
 	return nil
 }
 
-func (x *ControlMessage) GetCompareLogs() *LostNodes {
+func (x *ControlMessage) GetCompareLog() *GroupRecord {
 	if x != nil {
-		if x, ok := x.Content.(*ControlMessage_CompareLogs); ok {
-			return x.CompareLogs
+		if x, ok := x.Content.(*ControlMessage_CompareLog); ok {
+			return x.CompareLog
 		}
 	}
 	return nil
+}
+
+func (x *ControlMessage) GetAbandonmentStep() AbandonmentStep {
+	if x != nil {
+		if x, ok := x.Content.(*ControlMessage_AbandonmentStep); ok {
+			return x.AbandonmentStep
+		}
+	}
+	return AbandonmentStep_SUSPEND_WRITES
 }
 
 func (x *ControlMessage) GetIndexPages() []byte {
@@ -1906,9 +1974,14 @@ type ControlMessage_ReadIndexPages struct {
 	ReadIndexPages *IndexPagesRequest `protobuf:"bytes,50,opt,name=read_index_pages,json=readIndexPages,proto3,oneof"`
 }
 
-type ControlMessage_CompareLogs struct {
-	// Any node answers without content if the log of each of its replicas among groups contains the bucket's state.
-	CompareLogs *LostNodes `protobuf:"bytes,70,opt,name=compare_logs,json=compareLogs,proto3,oneof"`
+type ControlMessage_CompareLog struct {
+	// Any node answers without content if the log of its replica contains the bucket's state.
+	CompareLog *GroupRecord `protobuf:"bytes,70,opt,name=compare_log,json=compareLog,proto3,oneof"`
+}
+
+type ControlMessage_AbandonmentStep struct {
+	// Any node answers with a report.
+	AbandonmentStep AbandonmentStep `protobuf:"varint,71,opt,name=abandonment_step,json=abandonmentStep,proto3,enum=qcommit.internal.AbandonmentStep,oneof"`
 }
 
 type ControlMessage_IndexPages struct {
@@ -1970,7 +2043,9 @@ func (*ControlMessage_ForceMembership) isControlMessage_Content() {}
 
 func (*ControlMessage_ReadIndexPages) isControlMessage_Content() {}
 
-func (*ControlMessage_CompareLogs) isControlMessage_Content() {}
+func (*ControlMessage_CompareLog) isControlMessage_Content() {}
+
+func (*ControlMessage_AbandonmentStep) isControlMessage_Content() {}
 
 func (*ControlMessage_IndexPages) isControlMessage_Content() {}
 
@@ -2093,7 +2168,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x10compaction_error\x18\x1f \x01(\tR\x0fcompactionError\x12)\n" +
 	"\x10collection_error\x18  \x01(\tR\x0fcollectionError\x12\x1f\n" +
 	"\vscrub_error\x18! \x01(\tR\n" +
-	"scrubError\"\xb3\x04\n" +
+	"scrubError\"\xda\x04\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.qcommit.internal.NodeRecordR\x04node\x125\n" +
@@ -2106,7 +2181,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
 	"hint_epoch\x18\x06 \x01(\x04R\thintEpoch\x12!\n" +
 	"\fhint_version\x18\a \x01(\x04R\vhintVersion\x12\x1c\n" +
-	"\tchallenge\x18\b \x01(\x06R\tchallenge\x123\n" +
+	"\tchallenge\x18\b \x01(\x06R\tchallenge\x12%\n" +
+	"\x0eabandoned_logs\x18F \x03(\tR\rabandonedLogs\x123\n" +
 	"\x16pending_erasure_age_ms\x18\x14 \x01(\x03R\x13pendingErasureAgeMs\x12$\n" +
 	"\x0eis_disk_erased\x18\x15 \x01(\bR\fisDiskErased\x12$\n" +
 	"\x0ecan_erase_disk\x18\x16 \x01(\bR\fcanEraseDisk\x12C\n" +
@@ -2141,7 +2217,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\"<\n" +
 	"\fControlError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xd3\v\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xa3\f\n" +
 	"\x0eControlMessage\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -2164,7 +2240,9 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x05probe\x18\x0e \x01(\v2\x1e.qcommit.internal.ProbeRequestH\x00R\x05probe\x12H\n" +
 	"\x10force_membership\x18\x0f \x01(\v2\x1b.qcommit.internal.LostNodesH\x00R\x0fforceMembership\x12O\n" +
 	"\x10read_index_pages\x182 \x01(\v2#.qcommit.internal.IndexPagesRequestH\x00R\x0ereadIndexPages\x12@\n" +
-	"\fcompare_logs\x18F \x01(\v2\x1b.qcommit.internal.LostNodesH\x00R\vcompareLogs\x12!\n" +
+	"\vcompare_log\x18F \x01(\v2\x1d.qcommit.internal.GroupRecordH\x00R\n" +
+	"compareLog\x12N\n" +
+	"\x10abandonment_step\x18G \x01(\x0e2!.qcommit.internal.AbandonmentStepH\x00R\x0fabandonmentStep\x12!\n" +
 	"\vindex_pages\x183 \x01(\fH\x00R\n" +
 	"indexPages\x12=\n" +
 	"\n" +
@@ -2187,7 +2265,10 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\bREPLACED\x10\x03\x12\b\n" +
 	"\x04LOST\x10\x06\x12\x12\n" +
 	"\x0eDECOMMISSIONED\x10\x04\x12\v\n" +
-	"\aREMOVED\x10\x05B=Z;github.com/qcommit/qcommit/internal/controller/controllerpbb\x06proto3"
+	"\aREMOVED\x10\x05*6\n" +
+	"\x0fAbandonmentStep\x12\x12\n" +
+	"\x0eSUSPEND_WRITES\x10\x00\x12\x0f\n" +
+	"\vABANDON_LOG\x10\x01B=Z;github.com/qcommit/qcommit/internal/controller/controllerpbb\x06proto3"
 
 var (
 	file_qcommit_internal_controller_proto_rawDescOnce sync.Once
@@ -2201,86 +2282,88 @@ func file_qcommit_internal_controller_proto_rawDescGZIP() []byte {
 	return file_qcommit_internal_controller_proto_rawDescData
 }
 
-var file_qcommit_internal_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_qcommit_internal_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_qcommit_internal_controller_proto_goTypes = []any{
 	(NodeState)(0),                          // 0: qcommit.internal.NodeState
-	(*NodeRecord)(nil),                      // 1: qcommit.internal.NodeRecord
-	(*GroupRecord)(nil),                     // 2: qcommit.internal.GroupRecord
-	(*StoredSettings)(nil),                  // 3: qcommit.internal.StoredSettings
-	(*SettingFlags)(nil),                    // 4: qcommit.internal.SettingFlags
-	(*MapUpdate)(nil),                       // 5: qcommit.internal.MapUpdate
-	(*BootstrapPlan)(nil),                   // 6: qcommit.internal.BootstrapPlan
-	(*ClusterRecord)(nil),                   // 7: qcommit.internal.ClusterRecord
-	(*FenceState)(nil),                      // 8: qcommit.internal.FenceState
-	(*FenceNotice)(nil),                     // 9: qcommit.internal.FenceNotice
-	(*GroupReport)(nil),                     // 10: qcommit.internal.GroupReport
-	(*NodeReport)(nil),                      // 11: qcommit.internal.NodeReport
-	(*LeaderHint)(nil),                      // 12: qcommit.internal.LeaderHint
-	(*ReportReply)(nil),                     // 13: qcommit.internal.ReportReply
-	(*ProbeRequest)(nil),                    // 14: qcommit.internal.ProbeRequest
-	(*GetSettingsRequest)(nil),              // 15: qcommit.internal.GetSettingsRequest
-	(*Invitation)(nil),                      // 16: qcommit.internal.Invitation
-	(*LostNodes)(nil),                       // 17: qcommit.internal.LostNodes
-	(*IndexPagesRequest)(nil),               // 18: qcommit.internal.IndexPagesRequest
-	(*ControlError)(nil),                    // 19: qcommit.internal.ControlError
-	(*ControlMessage)(nil),                  // 20: qcommit.internal.ControlMessage
-	(*replicationpb.Membership)(nil),        // 21: qcommit.internal.Membership
-	(*qcommitv1.ClusterSettings)(nil),       // 22: qcommit.v1.ClusterSettings
-	(*qcommitv1.PartitionUsage)(nil),        // 23: qcommit.v1.PartitionUsage
-	(*qcommitv1.BucketDamage)(nil),          // 24: qcommit.v1.BucketDamage
-	(*formatpb.IndexFile)(nil),              // 25: qcommit.internal.IndexFile
-	(*qcommitv1.GetStatusRequest)(nil),      // 26: qcommit.v1.GetStatusRequest
-	(*qcommitv1.DecommissionRequest)(nil),   // 27: qcommit.v1.DecommissionRequest
-	(*qcommitv1.ClusterStatus)(nil),         // 28: qcommit.v1.ClusterStatus
-	(*qcommitv1.DecommissionResponse)(nil),  // 29: qcommit.v1.DecommissionResponse
-	(*qcommitv1.ChangeSettingsRequest)(nil), // 30: qcommit.v1.ChangeSettingsRequest
+	(AbandonmentStep)(0),                    // 1: qcommit.internal.AbandonmentStep
+	(*NodeRecord)(nil),                      // 2: qcommit.internal.NodeRecord
+	(*GroupRecord)(nil),                     // 3: qcommit.internal.GroupRecord
+	(*StoredSettings)(nil),                  // 4: qcommit.internal.StoredSettings
+	(*SettingFlags)(nil),                    // 5: qcommit.internal.SettingFlags
+	(*MapUpdate)(nil),                       // 6: qcommit.internal.MapUpdate
+	(*BootstrapPlan)(nil),                   // 7: qcommit.internal.BootstrapPlan
+	(*ClusterRecord)(nil),                   // 8: qcommit.internal.ClusterRecord
+	(*FenceState)(nil),                      // 9: qcommit.internal.FenceState
+	(*FenceNotice)(nil),                     // 10: qcommit.internal.FenceNotice
+	(*GroupReport)(nil),                     // 11: qcommit.internal.GroupReport
+	(*NodeReport)(nil),                      // 12: qcommit.internal.NodeReport
+	(*LeaderHint)(nil),                      // 13: qcommit.internal.LeaderHint
+	(*ReportReply)(nil),                     // 14: qcommit.internal.ReportReply
+	(*ProbeRequest)(nil),                    // 15: qcommit.internal.ProbeRequest
+	(*GetSettingsRequest)(nil),              // 16: qcommit.internal.GetSettingsRequest
+	(*Invitation)(nil),                      // 17: qcommit.internal.Invitation
+	(*LostNodes)(nil),                       // 18: qcommit.internal.LostNodes
+	(*IndexPagesRequest)(nil),               // 19: qcommit.internal.IndexPagesRequest
+	(*ControlError)(nil),                    // 20: qcommit.internal.ControlError
+	(*ControlMessage)(nil),                  // 21: qcommit.internal.ControlMessage
+	(*replicationpb.Membership)(nil),        // 22: qcommit.internal.Membership
+	(*qcommitv1.ClusterSettings)(nil),       // 23: qcommit.v1.ClusterSettings
+	(*qcommitv1.PartitionUsage)(nil),        // 24: qcommit.v1.PartitionUsage
+	(*qcommitv1.BucketDamage)(nil),          // 25: qcommit.v1.BucketDamage
+	(*formatpb.IndexFile)(nil),              // 26: qcommit.internal.IndexFile
+	(*qcommitv1.GetStatusRequest)(nil),      // 27: qcommit.v1.GetStatusRequest
+	(*qcommitv1.DecommissionRequest)(nil),   // 28: qcommit.v1.DecommissionRequest
+	(*qcommitv1.ClusterStatus)(nil),         // 29: qcommit.v1.ClusterStatus
+	(*qcommitv1.DecommissionResponse)(nil),  // 30: qcommit.v1.DecommissionResponse
+	(*qcommitv1.ChangeSettingsRequest)(nil), // 31: qcommit.v1.ChangeSettingsRequest
 }
 var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	0,  // 0: qcommit.internal.NodeRecord.state:type_name -> qcommit.internal.NodeState
-	21, // 1: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
-	22, // 2: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
-	22, // 3: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
-	22, // 4: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
-	1,  // 5: qcommit.internal.MapUpdate.nodes:type_name -> qcommit.internal.NodeRecord
-	2,  // 6: qcommit.internal.MapUpdate.groups:type_name -> qcommit.internal.GroupRecord
-	5,  // 7: qcommit.internal.BootstrapPlan.map:type_name -> qcommit.internal.MapUpdate
-	7,  // 8: qcommit.internal.BootstrapPlan.predecessors:type_name -> qcommit.internal.ClusterRecord
-	7,  // 9: qcommit.internal.FenceState.predecessors:type_name -> qcommit.internal.ClusterRecord
-	21, // 10: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
-	23, // 11: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
-	24, // 12: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
-	1,  // 13: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
-	10, // 14: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
-	4,  // 15: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
-	22, // 16: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
-	5,  // 17: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
-	12, // 18: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
-	2,  // 19: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
-	25, // 20: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
-	11, // 21: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
-	13, // 22: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
-	16, // 23: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
-	19, // 24: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
-	9,  // 25: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
-	14, // 26: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
-	17, // 27: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
-	18, // 28: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
-	17, // 29: qcommit.internal.ControlMessage.compare_logs:type_name -> qcommit.internal.LostNodes
-	26, // 30: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
-	27, // 31: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
-	2,  // 32: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
-	17, // 33: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
-	28, // 34: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
-	29, // 35: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
-	15, // 36: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
-	30, // 37: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
-	22, // 38: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	22, // 1: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
+	23, // 2: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
+	23, // 3: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
+	23, // 4: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
+	2,  // 5: qcommit.internal.MapUpdate.nodes:type_name -> qcommit.internal.NodeRecord
+	3,  // 6: qcommit.internal.MapUpdate.groups:type_name -> qcommit.internal.GroupRecord
+	6,  // 7: qcommit.internal.BootstrapPlan.map:type_name -> qcommit.internal.MapUpdate
+	8,  // 8: qcommit.internal.BootstrapPlan.predecessors:type_name -> qcommit.internal.ClusterRecord
+	8,  // 9: qcommit.internal.FenceState.predecessors:type_name -> qcommit.internal.ClusterRecord
+	22, // 10: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
+	24, // 11: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
+	25, // 12: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
+	2,  // 13: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
+	11, // 14: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
+	5,  // 15: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
+	23, // 16: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
+	6,  // 17: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
+	13, // 18: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
+	3,  // 19: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
+	26, // 20: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
+	12, // 21: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
+	14, // 22: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
+	17, // 23: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
+	20, // 24: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
+	10, // 25: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
+	15, // 26: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
+	18, // 27: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
+	19, // 28: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
+	3,  // 29: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
+	1,  // 30: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
+	27, // 31: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
+	28, // 32: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
+	3,  // 33: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
+	18, // 34: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
+	29, // 35: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
+	30, // 36: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
+	16, // 37: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
+	31, // 38: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
+	23, // 39: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_controller_proto_init() }
@@ -2297,7 +2380,8 @@ func file_qcommit_internal_controller_proto_init() {
 		(*ControlMessage_Probe)(nil),
 		(*ControlMessage_ForceMembership)(nil),
 		(*ControlMessage_ReadIndexPages)(nil),
-		(*ControlMessage_CompareLogs)(nil),
+		(*ControlMessage_CompareLog)(nil),
+		(*ControlMessage_AbandonmentStep)(nil),
 		(*ControlMessage_IndexPages)(nil),
 		(*ControlMessage_GetStatus)(nil),
 		(*ControlMessage_Decommission)(nil),
@@ -2314,7 +2398,7 @@ func file_qcommit_internal_controller_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_controller_proto_rawDesc), len(file_qcommit_internal_controller_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,

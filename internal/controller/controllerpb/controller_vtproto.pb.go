@@ -359,6 +359,11 @@ func (m *NodeReport) CloneVT() *NodeReport {
 		}
 		r.Groups = tmpContainer
 	}
+	if rhs := m.AbandonedLogs; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AbandonedLogs = tmpContainer
+	}
 	if rhs := m.Settings; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *qcommitv1.ClusterSettings
@@ -639,12 +644,21 @@ func (m *ControlMessage_ReadIndexPages) CloneVT() isControlMessage_Content {
 	return r
 }
 
-func (m *ControlMessage_CompareLogs) CloneVT() isControlMessage_Content {
+func (m *ControlMessage_CompareLog) CloneVT() isControlMessage_Content {
 	if m == nil {
-		return (*ControlMessage_CompareLogs)(nil)
+		return (*ControlMessage_CompareLog)(nil)
 	}
-	r := new(ControlMessage_CompareLogs)
-	r.CompareLogs = m.CompareLogs.CloneVT()
+	r := new(ControlMessage_CompareLog)
+	r.CompareLog = m.CompareLog.CloneVT()
+	return r
+}
+
+func (m *ControlMessage_AbandonmentStep) CloneVT() isControlMessage_Content {
+	if m == nil {
+		return (*ControlMessage_AbandonmentStep)(nil)
+	}
+	r := new(ControlMessage_AbandonmentStep)
+	r.AbandonmentStep = m.AbandonmentStep
 	return r
 }
 
@@ -1695,6 +1709,17 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AbandonedLogs) > 0 {
+		for iNdEx := len(m.AbandonedLogs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AbandonedLogs[iNdEx])
+			copy(dAtA[i:], m.AbandonedLogs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AbandonedLogs[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.CanEraseDisk {
 		i--
@@ -2804,15 +2829,15 @@ func (m *ControlMessage_FenceNotice) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	}
 	return len(dAtA) - i, nil
 }
-func (m *ControlMessage_CompareLogs) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ControlMessage_CompareLog) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ControlMessage_CompareLogs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ControlMessage_CompareLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.CompareLogs != nil {
-		size, err := m.CompareLogs.MarshalToSizedBufferVT(dAtA[:i])
+	if m.CompareLog != nil {
+		size, err := m.CompareLog.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2829,6 +2854,20 @@ func (m *ControlMessage_CompareLogs) MarshalToSizedBufferVT(dAtA []byte) (int, e
 		i--
 		dAtA[i] = 0xb2
 	}
+	return len(dAtA) - i, nil
+}
+func (m *ControlMessage_AbandonmentStep) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControlMessage_AbandonmentStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbandonmentStep))
+	i--
+	dAtA[i] = 0x4
+	i--
+	dAtA[i] = 0xb8
 	return len(dAtA) - i, nil
 }
 func (m *NodeRecord) SizeVT() (n int) {
@@ -3246,6 +3285,12 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.CanEraseDisk {
 		n += 3
+	}
+	if len(m.AbandonedLogs) > 0 {
+		for _, s := range m.AbandonedLogs {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3709,18 +3754,27 @@ func (m *ControlMessage_FenceNotice) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *ControlMessage_CompareLogs) SizeVT() (n int) {
+func (m *ControlMessage_CompareLog) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.CompareLogs != nil {
-		l = m.CompareLogs.SizeVT()
+	if m.CompareLog != nil {
+		l = m.CompareLog.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *ControlMessage_AbandonmentStep) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.AbandonmentStep))
 	return n
 }
 func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
@@ -6157,6 +6211,38 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CanEraseDisk = bool(v != 0)
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedLogs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbandonedLogs = append(m.AbandonedLogs, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7958,7 +8044,7 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 70:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CompareLogs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CompareLog", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7985,18 +8071,38 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Content.(*ControlMessage_CompareLogs); ok {
-				if err := oneof.CompareLogs.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Content.(*ControlMessage_CompareLog); ok {
+				if err := oneof.CompareLog.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &LostNodes{}
+				v := &GroupRecord{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Content = &ControlMessage_CompareLogs{CompareLogs: v}
+				m.Content = &ControlMessage_CompareLog{CompareLog: v}
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonmentStep", wireType)
+			}
+			var v AbandonmentStep
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= AbandonmentStep(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Content = &ControlMessage_AbandonmentStep{AbandonmentStep: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10504,6 +10610,42 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CanEraseDisk = bool(v != 0)
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedLogs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.AbandonedLogs = append(m.AbandonedLogs, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12320,7 +12462,7 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 70:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CompareLogs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CompareLog", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -12347,18 +12489,38 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Content.(*ControlMessage_CompareLogs); ok {
-				if err := oneof.CompareLogs.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Content.(*ControlMessage_CompareLog); ok {
+				if err := oneof.CompareLog.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &LostNodes{}
+				v := &GroupRecord{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Content = &ControlMessage_CompareLogs{CompareLogs: v}
+				m.Content = &ControlMessage_CompareLog{CompareLog: v}
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonmentStep", wireType)
+			}
+			var v AbandonmentStep
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= AbandonmentStep(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Content = &ControlMessage_AbandonmentStep{AbandonmentStep: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
