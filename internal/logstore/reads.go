@@ -72,22 +72,7 @@ func (g *Group) Term(index uint64) (uint64, error) {
 // fails, it calls Options.OnFailure and returns raft.ErrCompacted, because Raft panics on other errors.
 func (g *Group) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	var entries []*raftpb.Entry
-	data, err := g.readData(low, high, maxSize, func(count int) {
-		type entryFields struct {
-			entry       raftpb.Entry
-			index, term uint64
-			entryType   raftpb.EntryType
-		}
-		allocation := make([]entryFields, count)
-		entries = make([]*raftpb.Entry, count)
-		for offset := range allocation {
-			fields, index := &allocation[offset], low+uint64(offset)
-			fields.index, fields.term = index, g.image.getTerm(index)
-			fields.entryType = raftpb.EntryType(g.findEntryLocked(index).entryType)
-			fields.entry.Index, fields.entry.Term, fields.entry.Type = &fields.index, &fields.term, &fields.entryType
-			entries[offset] = &fields.entry
-		}
-	})
+	data, err := g.readData(low, high, maxSize, func(count int) { entries = g.describeEntriesLocked(low, count) })
 	if err != nil && entries != nil {
 		return nil, raft.ErrCompacted
 	}
@@ -95,6 +80,25 @@ func (g *Group) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 		entry.Data = data[offset]
 	}
 	return entries, err
+}
+
+// describeEntriesLocked returns count entries from low, without data.
+func (g *Group) describeEntriesLocked(low uint64, count int) []*raftpb.Entry {
+	type entryFields struct {
+		entry       raftpb.Entry
+		index, term uint64
+		entryType   raftpb.EntryType
+	}
+	allocation := make([]entryFields, count)
+	entries := make([]*raftpb.Entry, count)
+	for offset := range allocation {
+		fields, index := &allocation[offset], low+uint64(offset)
+		fields.index, fields.term = index, g.image.getTerm(index)
+		fields.entryType = raftpb.EntryType(g.findEntryLocked(index).entryType)
+		fields.entry.Index, fields.entry.Term, fields.entry.Type = &fields.index, &fields.term, &fields.entryType
+		entries[offset] = &fields.entry
+	}
+	return entries
 }
 
 // ReadEntries returns the data of the entries in [low, high), with large sequential reads for those

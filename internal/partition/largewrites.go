@@ -36,14 +36,21 @@ type largeWrites struct {
 	window  fragmentWindow
 }
 
-// deferWrite takes over write and returns true if it is large or follows a large one to its session.
+// deferWrite takes over write and returns true if it is large or follows a deferred one to its session.
 func (w *writer) deferWrite(write queuedWrite) bool {
 	l, p := &w.largeWrites, w.partition
+	if write.isFragmented {
+		return false
+	}
+	if load := w.pageLoads.sessions[write.key]; load != nil && l.sessions[write.key] == nil {
+		load.writes = append(load.writes, write)
+		return true
+	}
 	if predecessor := l.sessions[write.key]; predecessor != nil {
 		predecessor.successors = append(predecessor.successors, write)
 		return true
 	}
-	if len(write.Payload) <= p.manager.options.FragmentSize || write.isFragmented || !p.group.SupportsEntryVersion(fragmentEntryVersion) {
+	if len(write.Payload) <= p.manager.options.FragmentSize || !p.group.SupportsEntryVersion(fragmentEntryVersion) {
 		return false
 	}
 	if l.sessions == nil {
@@ -56,6 +63,9 @@ func (w *writer) deferWrite(write queuedWrite) bool {
 
 // processWrites gives the large writes the first turn, so that a full queue cannot starve their records.
 func (p *partition) processWrites() {
+	if p.writer != nil {
+		p.writer.refusePageLoads(p.manager.host.Now(), errPageLoadTimeout)
+	}
 	p.advanceLargeWrites()
 	p.processQueue()
 	for p.advanceLargeWrites() {
@@ -89,14 +99,18 @@ func (p *partition) advanceLargeWrites() bool {
 		}
 	}
 	current := l.current
-	if !w.proposeFragments(current) || !w.hasCapacity() {
+	if w.isLoadingPages(current.key) || !w.proposeFragments(current) || !w.hasCapacity() {
+		return false
+	}
+	final := current.queuedWrite
+	final.Write = new(*current.Write)
+	final.Payload = current.fragments.encode()
+	final.isFragmented = true
+	w.proposeEntry([]queuedWrite{final})
+	if w.isLoadingPages(current.key) {
 		return false
 	}
 	w.endLargeWrite(current)
-	final := *current.Write
-	final.Payload = current.fragments.encode()
-	current.Write, current.isFragmented = &final, true
-	w.proposeEntry([]queuedWrite{current.queuedWrite})
 	return true
 }
 
@@ -147,6 +161,7 @@ func (w *writer) endLargeWrite(write *largeWrite) {
 func (w *writer) refuseLargeWrites(err *pb.Error) {
 	l := &w.largeWrites
 	if l.current != nil {
+		w.cancelPageLoad(l.current.key)
 		l.waiting = append(l.waiting, l.current)
 	}
 	for _, write := range l.waiting {

@@ -63,6 +63,7 @@ type Manager struct {
 	maintainerOptions compaction.Options
 	uploadMemory      *sched.Semaphore
 	uploadRetries     *sched.Semaphore
+	pageLoadSlots     *sched.Semaphore
 	isFlushLate       *atomic.Bool
 
 	// partitions is sorted by first hash.
@@ -98,7 +99,8 @@ func NewManager(ctx context.Context, options Options) *Manager {
 			}),
 		},
 		uploadMemory: sched.NewSemaphore(options.Runtime, 2*options.MemtableSize), uploadRetries: sched.NewSemaphore(options.Runtime, 1),
-		subscribers: map[uint64]backend.Sink{}, outgoingBatches: map[backend.Sink]*pb.ResponseBatch{},
+		pageLoadSlots: sched.NewSemaphore(options.Runtime, maxPageLoadCount),
+		subscribers:   map[uint64]backend.Sink{}, outgoingBatches: map[backend.Sink]*pb.ResponseBatch{},
 		admission: admission.NewController(options.BufferLimit), hasUnusedFiles: true,
 	}
 }

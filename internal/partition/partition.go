@@ -40,7 +40,8 @@ type partition struct {
 	unpublished []*format.Manifest
 	published   *format.Manifest
 	// tree is nil until the checkpoint's index files are on the local disk.
-	tree *tree.Tree
+	tree       *tree.Tree
+	cachedView tree.CachedView
 	// cancelOpen is not nil while a tree is being opened.
 	cancelOpen context.CancelFunc
 	// memtables is oldest first and ends with the active one.
@@ -234,9 +235,12 @@ func (p *partition) applySplit(index uint64, body []byte) error {
 		p.setManifest(right)
 		return nil
 	}
-	p.setManifest(left)
 	// The checkpoint can lag by the whole buffer, which a full disk could not hold twice.
 	unpublished := p.memtables[slices.IndexFunc(p.memtables, func(table *memtable) bool { return !p.isPublished(table) })]
+	if err := p.group.PrepareFork(unpublished.startIndex, index); err != nil {
+		return err
+	}
+	p.setManifest(left)
 	p.group.Fork(right.FirstHash, index, membership.Members, unpublished.startIndex, format.EncodeManifest(p.published))
 	if child := p.manager.findPartition(right.FirstHash); child != nil && child.lineage.lastNumber == 0 {
 		child.inheritLineage(p)
@@ -335,8 +339,8 @@ func (p *partition) recordStoreResult(operation string, err error) {
 }
 
 // getHead returns the committed head of a session, whose key is key. A missing session has the zero
-// Head, and a deleted one may have a tombstone.
-func (p *partition) getHead(sessionID string, key sessionKey) (format.Head, error) {
+// Head, and a deleted one may have a tombstone. The error can be a *tree.PageMissError.
+func (p *partition) getHead(sessionID string, key sessionKey, pages tree.Pages) (format.Head, error) {
 	for _, table := range slices.Backward(p.memtables) {
 		if chain, ok := table.findChain(key); ok {
 			return chain.getLast().head, nil
@@ -347,7 +351,7 @@ func (p *partition) getHead(sessionID string, key sessionKey) (format.Head, erro
 			return chain.getLast().head, nil
 		}
 	}
-	head, _, err := p.tree.GetHead(sessionID)
+	head, _, err := p.getCachedTree(pages).GetHead(sessionID)
 	return head, err
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/backend"
 	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/sched"
 	"github.com/qcommit/qcommit/internal/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -17,6 +18,13 @@ import (
 // write that was acknowledged before this call. The barrier ends in bounded time, so the call waits
 // for it even if the request is canceled, and the caller always owns what query retained.
 func queryLeader[T any](m *Manager, hash uint64, query func(p *partition) (T, error)) (T, error) {
+	return queryAfter(m, hash, (*replication.Group).Barrier, query)
+}
+
+// queryAfter is queryLeader with confirm in the role of the barrier.
+func queryAfter[T any](
+	m *Manager, hash uint64, confirm func(*replication.Group, func(bool)), query func(p *partition) (T, error),
+) (T, error) {
 	var zero T
 	result := sched.NewFuture[T](m.options.Runtime)
 	m.host.Post(func() {
@@ -25,7 +33,7 @@ func queryLeader[T any](m *Manager, hash uint64, query func(p *partition) (T, er
 			result.Set(zero, m.newNotLeaderError(hash))
 			return
 		}
-		p.group.Barrier(func(isConfirmed bool) {
+		confirm(p.group, func(isConfirmed bool) {
 			switch {
 			case !isConfirmed:
 				result.Set(zero, p.newBarrierError(hash))
@@ -45,6 +53,46 @@ func queryLeader[T any](m *Manager, hash uint64, query func(p *partition) (T, er
 	return value, err
 }
 
+// querySession is queryLeader for a query that needs the head of a session. The calling task loads the
+// index pages that are not in memory.
+func querySession[T any](
+	ctx context.Context, m *Manager, sessionID string, query func(p *partition, head format.Head) (T, error),
+) (T, error) {
+	var zero T
+	var pages tree.Pages
+	var confirmedGroup *replication.Group
+	// The state of a replica only advances, so one barrier covers all later attempts on it.
+	confirm := func(group *replication.Group, callback func(bool)) {
+		if group == confirmedGroup {
+			callback(group.IsLeading())
+		} else {
+			group.Barrier(callback)
+		}
+	}
+	for {
+		var source *tree.Tree
+		var miss *tree.PageMissError
+		value, err := queryAfter(m, backend.HashSessionID(sessionID), confirm, func(p *partition) (T, error) {
+			head, err := p.getHead(sessionID, getSessionKey(sessionID), pages)
+			if err == nil {
+				return query(p, head)
+			}
+			if !errors.As(err, &miss) {
+				return zero, newIndexError(err)
+			}
+			confirmedGroup, source = p.group, p.tree
+			source.Retain()
+			return zero, miss
+		})
+		if _, isMiss := errors.AsType[*tree.PageMissError](err); !isMiss {
+			return value, err
+		}
+		if pages, err = m.loadPages(ctx, source, miss, pages, &backend.Write{SessionID: sessionID}); err != nil {
+			return zero, newIndexError(err)
+		}
+	}
+}
+
 // newBarrierError explains a barrier that was not confirmed.
 func (p *partition) newBarrierError(hash uint64) *pb.Error {
 	if !p.group.IsLeading() {
@@ -58,12 +106,8 @@ func newNotFoundError(sessionID string) *pb.Error {
 }
 
 // Stat implements backend.Backend.
-func (m *Manager) Stat(_ context.Context, request *pb.StatRequest) (*pb.StatResponse, error) {
-	return queryLeader(m, backend.HashSessionID(request.SessionId), func(p *partition) (*pb.StatResponse, error) {
-		head, err := p.getHead(request.SessionId, getSessionKey(request.SessionId))
-		if err != nil {
-			return nil, newIndexError(err)
-		}
+func (m *Manager) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatResponse, error) {
+	return querySession(ctx, m, request.SessionId, func(p *partition, head format.Head) (*pb.StatResponse, error) {
 		if getLiveVersion(head) == 0 {
 			return nil, newNotFoundError(request.SessionId)
 		}

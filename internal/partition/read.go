@@ -52,8 +52,8 @@ func (m *Manager) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRe
 	var damagedManifest *format.Manifest
 	for attemptCount := 1; ctx.Err() == nil; {
 		mayWait := request.AfterVersion != nil && runtime.Elapsed() < deadline
-		view, err := queryLeader(m, backend.HashSessionID(request.SessionId), func(p *partition) (sessionView, error) {
-			return p.getSessionView(request, mayWait)
+		view, err := querySession(ctx, m, request.SessionId, func(p *partition, head format.Head) (sessionView, error) {
+			return p.getSessionView(request, head, mayWait)
 		})
 		if err != nil {
 			return nil, err
@@ -87,12 +87,9 @@ func (m *Manager) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRe
 	return nil, ctx.Err()
 }
 
-func (p *partition) getSessionView(request *pb.ReadRequest, mayWait bool) (sessionView, error) {
+func (p *partition) getSessionView(request *pb.ReadRequest, head format.Head, mayWait bool) (sessionView, error) {
 	key := getSessionKey(request.SessionId)
-	head, err := p.getHead(request.SessionId, key)
 	switch {
-	case err != nil:
-		return sessionView{}, newIndexError(err)
 	case mayWait && getLiveVersion(head) == request.GetAfterVersion():
 		return sessionView{watch: p.addWatch(request.SessionId)}, nil
 	case getLiveVersion(head) == 0:

@@ -19,7 +19,7 @@ import (
 func (w *writer) checkReplay(write queuedWrite) bool {
 	isReplay, err := w.isHarmfulReplay(write)
 	if err != nil {
-		return w.refuse(write, newIndexError(err))
+		return w.handleIndexError(write, err)
 	}
 	if !isReplay {
 		return true
@@ -33,7 +33,7 @@ func (w *writer) checkReplay(write queuedWrite) bool {
 
 // isHarmfulReplay spares the common case, an append to a session without removals, the request tables.
 func (w *writer) isHarmfulReplay(write queuedWrite) (bool, error) {
-	flushed := w.partition.tree
+	flushed := w.partition.getCachedTree(write.pages)
 	if !write.IsDelete && write.TruncateFrom == nil && !w.hasUnflushedRemoval(write.key) {
 		if hasRemoval, err := flushed.HasRemoval(write.SessionHash); !hasRemoval {
 			return false, err

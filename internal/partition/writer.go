@@ -2,12 +2,14 @@ package partition
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/backend"
 	"github.com/qcommit/qcommit/internal/directack"
 	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -33,6 +35,8 @@ type queuedWrite struct {
 	arrivedAt time.Duration
 	// isFragmented marks an admitted write whose Payload is a fragmentList.
 	isFragmented bool
+	// pages is nil unless an earlier evaluation has missed the page cache.
+	pages tree.Pages
 }
 
 // acceptedWrite is a write in a proposed entry.
@@ -64,6 +68,7 @@ type writer struct {
 	proposals     []proposal
 	proposedBytes int
 	largeWrites   largeWrites
+	pageLoads     pageLoads
 }
 
 func newWriter(p *partition) *writer {
@@ -181,8 +186,8 @@ func (w *writer) evaluate(write queuedWrite, now int64, quorumFill float64, r *r
 	head, isProposed := w.heads[write.key]
 	if !isProposed {
 		var err error
-		if head, err = p.getHead(write.SessionID, write.key); err != nil {
-			return w.refuse(write, newIndexError(err))
+		if head, err = p.getHead(write.SessionID, write.key, write.pages); err != nil {
+			return w.handleIndexError(write, err)
 		}
 	}
 	if err := computeResult(write.Write, head, w.lastVersion+1, now, &r.result); err != nil {
@@ -213,7 +218,7 @@ func (w *writer) checkCommitID(write queuedWrite) bool {
 	earlier, isFound, err := w.findDedupRecord(write)
 	switch {
 	case err != nil:
-		return w.refuse(write, newIndexError(err))
+		return w.handleIndexError(write, err)
 	case isFound && earlier.Fingerprint == write.Fingerprint:
 		response := &responseStorage{}
 		return w.respondAfterBarrier(write, response.fill(write.RequestID, write.IsDelete, earlier))
@@ -241,11 +246,11 @@ func (w *writer) findDedupRecord(write queuedWrite) (format.DedupRecord, bool, e
 			return earlier, true, nil
 		}
 	}
-	return w.partition.tree.FindDedup(write.DedupKey, write.CommitIDTime)
+	return w.partition.getCachedTree(write.pages).FindDedup(write.DedupKey, write.CommitIDTime)
 }
 
 func newIndexError(err error) *pb.Error {
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "a local index file is damaged and is being fetched again: %v", err)
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "cannot read an index file: %v", err)
 }
 
 // refuse answers with an error that says nothing about session state. It returns false.
@@ -290,6 +295,7 @@ func (w *writer) completeProposal(index uint64) {
 }
 
 func (w *writer) abandonProposals() {
+	w.refusePageLoads(math.MaxInt64, w.partition.manager.newNotLeaderError(w.partition.group.ID()))
 	w.refuseLargeWrites(w.partition.manager.newNotLeaderError(w.partition.group.ID()))
 	err := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 		"the leader of partition %016x stepped down before the write committed; retry with the same commit_id", w.partition.group.ID())

@@ -75,6 +75,7 @@ type Group struct {
 	election   election
 	gate       gate
 	barriers   barriers
+	logLoads   logLoads
 	leadership leadership
 	target     Target
 }
@@ -122,7 +123,7 @@ func (h *Host) loadGroup(log *logstore.Group) *Group {
 		g.restore(snapshot)
 	}
 	g.node, err = raft.NewRawNode(&raft.Config{
-		ID: g.replicaID, Storage: log, Applied: g.appliedIndex, Logger: raftLogger{g.logger},
+		ID: g.replicaID, Storage: logstore.MemoryStorage{Group: log}, Applied: g.appliedIndex, Logger: raftLogger{g.logger},
 		ElectionTick: quorumCheckTicks, HeartbeatTick: 1, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: maxAppendSize, MaxCommittedSizePerReady: maxApplySize,
@@ -286,16 +287,17 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 
 // Fork creates the group childID from a copy of this replica's log up to index, the entry being
 // applied. The child has the given members and replays that log from state at startIndex, which are
-// valid arguments for Checkpoint.
+// valid arguments for Checkpoint. PrepareFork must have returned nil.
 func (g *Group) Fork(childID, index uint64, members []*rpb.Member, startIndex uint64, state []byte) {
 	membership := &rpb.Membership{Index: index, Members: members}
 	if index <= g.metadata.ForkIndex {
 		return
 	}
+	entries := g.logLoads.forkEntries
+	g.logLoads.forkEntries = nil
 	if findMember(membership, g.replicaID) != nil && g.host.groups[childID] == nil {
-		entries, err := g.log.Entries(startIndex+1, index+1, math.MaxUint64)
-		startTerm, termError := g.log.Term(startIndex)
-		if !g.check(err) || !g.check(termError) {
+		startTerm, err := g.log.Term(startIndex)
+		if !g.check(err) {
 			return
 		}
 		child := g.host.loadGroup(g.host.options.Log.CreateGroup(childID, logstore.GroupState{

@@ -218,17 +218,11 @@ func (h *Host) getNextDeadline() time.Duration {
 	return deadline
 }
 
-// recoverFromLogFailure turns a panic into the failure of the log that caused it: raft panics when
-// it cannot read a committed entry.
-func (h *Host) recoverFromLogFailure() {
-	if err := h.options.Log.GetFailure(); err != nil {
-		_ = recover()
-		h.Fail(err)
-	}
-}
-
 func (h *Host) runIteration() {
-	defer h.recoverFromLogFailure()
+	if err := h.options.Log.GetFailure(); err != nil {
+		h.Fail(err)
+		return
+	}
 	h.now = h.options.Runtime.Elapsed()
 	if h.now-h.nextTick > 2*TickInterval {
 		// The loop itself was suspended, so the silence of a leader is no evidence of its failure.

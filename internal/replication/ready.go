@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"errors"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -13,7 +15,7 @@ func (g *Group) process() {
 	for round := 0; !g.isClosed && g.host.err == nil; round++ {
 		g.machine.Process()
 		g.requestReadIndex()
-		if !g.node.HasReady() {
+		if !g.node.HasReady() && !g.logLoads.applies.hasLoadedMessage() {
 			break
 		}
 		if round == maxReadyRounds {
@@ -35,11 +37,14 @@ func (g *Group) handleReady(ready raft.Ready) {
 		case message.GetType() == raftpb.MsgStorageAppend:
 			g.appendToLog(message)
 		case message.GetType() == raftpb.MsgStorageApply:
-			g.applyEntries(message)
+			g.logLoads.applies.addMessage(message)
 		case message.GetType() == raftpb.MsgReadIndex: // A deposed leader forwards it, but fails its barriers.
 		case !g.leadership.shouldDrop(message) && !g.delayAppend(message):
 			g.send(message)
 		}
+	}
+	if g.applyLoadedEntries(); g.isClosed || g.host.err != nil {
+		return
 	}
 	g.sendDelayedAppends()
 	g.barriers.handleReadStates(ready.ReadStates)
@@ -82,6 +87,12 @@ func (g *Group) setLeading(isLeading bool) {
 }
 
 func (g *Group) send(message *raftpb.Message) {
+	if message.GetType() != raftpb.MsgApp || !g.deferAppend(message) {
+		g.sendLoaded(message)
+	}
+}
+
+func (g *Group) sendLoaded(message *raftpb.Message) {
 	var p *peer
 	wire := encodeRaftMessage(g.id, message)
 	if member := findMember(g.membership, wire.To); member != nil {
@@ -152,17 +163,26 @@ func (g *Group) handleSynced(entries []*raftpb.Entry, responses []*raftpb.Messag
 	}
 }
 
-func (g *Group) applyEntries(message *raftpb.Message) {
+// applyEntries returns false if it must be called again with message, after ErrForkPending.
+func (g *Group) applyEntries(message *raftpb.Message) bool {
 	entries := message.GetEntries()
 	for _, entry := range entries {
+		if entry.GetIndex() <= g.appliedIndex {
+			continue // An earlier call applied it, or a snapshot has overtaken the message.
+		}
 		g.appliedIndex = entry.GetIndex()
 		if entry.GetType() != raftpb.EntryNormal {
 			g.applyMembership(entry)
 		} else if len(entry.GetData()) > 0 {
-			g.check(g.machine.Apply(entry.GetIndex(), entry.GetData()))
+			err := g.machine.Apply(entry.GetIndex(), entry.GetData())
+			if errors.Is(err, ErrForkPending) {
+				g.appliedIndex--
+				return false
+			}
+			g.check(err)
 		}
 		if g.isClosed || g.host.err != nil {
-			return
+			return true
 		}
 	}
 	g.log.SetApplied(g.appliedIndex, g.state == raft.StateLeader)
@@ -172,4 +192,5 @@ func (g *Group) applyEntries(message *raftpb.Message) {
 	if g.state == raft.StateLeader && entries[len(entries)-1].GetTerm() == g.term {
 		g.setLeading(true)
 	}
+	return true
 }

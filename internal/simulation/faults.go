@@ -35,6 +35,7 @@ var faults = []fault{
 	{"store faults", 2, (*world).degradeStore},
 	{"store outage", 1, (*world).stopStore},
 	{"disk stall", 2, (*world).stallDisk},
+	{"slow disk reads", 2, (*world).delayDiskReads},
 	{"disk errors", 1, (*world).failDiskOperations},
 	{"full disk", 1, (*world).fillDisk},
 	{"bit flip outside the WAL", 1, (*world).flipCachedBits},

@@ -19,6 +19,8 @@ type machine struct {
 	// firstBackup is the disk before the cluster was initialized, or nil.
 	firstBackup *memdisk.Disk
 	clockOffset time.Duration
+	// readLatency is the mean duration of a disk read.
+	readLatency time.Duration
 
 	// process is nil while the machine is down, and node also while it is starting.
 	process  *simsched.Process
@@ -65,7 +67,7 @@ func (m *machine) startProcess() {
 	m.process.JumpClock(m.clockOffset)
 	m.endpoint = w.network.openEndpoint(m.process, m.address)
 	config := node.Config{
-		Runtime: m.process, FS: recordingFS{m.disk.Mount(), m.recorder}, Network: m.endpoint,
+		Runtime: m.process, FS: recordingFS{slowReadFS{m.disk.Mount(), m}, m.recorder}, Network: m.endpoint,
 		Store: &storeClient{w.store, m.process, m.address}, Logger: w.newLogger(m.address),
 		Address: m.address, HTTPAddress: m.address + "1", Settings: w.settings.Settings,
 		RefusesConnection: m.isConnectionRefused,

@@ -79,17 +79,18 @@ func (c *pageCache) allocateSlotLocked() int {
 
 var pageBufferPool = sync.Pool{New: func() any { return new([format.PageSize]byte) }}
 
-// cachedReader is the format.ContentReader for lookups. It never blocks in a simulation.
+// cachedReader is the format.ContentReader for lookups.
 type cachedReader struct {
 	file        *localFile
 	description *formatpb.IndexFile
+	// access is nil except in a view.
+	access *pageAccess
 }
 
 func (r cachedReader) ReadContent(destination []byte, offset int64) error {
 	for len(destination) > 0 {
 		count, err := r.copyFromPage(destination, offset/format.PageContentSize, offset%format.PageContentSize)
 		if err != nil {
-			r.file.startRepair(r.description, err)
 			return err
 		}
 		destination, offset = destination[count:], offset+int64(count)
@@ -97,24 +98,54 @@ func (r cachedReader) ReadContent(destination []byte, offset int64) error {
 	return nil
 }
 
+func (r cachedReader) getPageKey(pageIndex int64) pageKey {
+	return pageKey(r.file.serial<<pageIndexBits | uint64(pageIndex))
+}
+
 func (r cachedReader) copyFromPage(destination []byte, pageIndex, pageOffset int64) (int, error) {
-	pages, key := r.file.store.pages, pageKey(r.file.serial<<pageIndexBits|uint64(pageIndex))
 	destination = destination[:min(int64(len(destination)), format.PageContentSize-pageOffset)]
-	if pages.readPage(key, pageOffset, destination) {
+	if r.file.store.pages.readPage(r.getPageKey(pageIndex), pageOffset, destination) {
 		return len(destination), nil
 	}
 	buffer := pageBufferPool.Get().(*[format.PageSize]byte)
 	defer pageBufferPool.Put(buffer)
-	page := buffer[:min(format.PageSize, format.GetFileStoredSize(r.description)-pageIndex*format.PageSize)]
-	if err := r.file.readStored(page, pageIndex*format.PageSize); err != nil {
+	page, err := r.getUncachedPage(pageIndex, buffer)
+	if err != nil {
 		return 0, err
 	}
-	if err := format.VerifyPages(r.file.id, pageIndex, page); err != nil {
-		return 0, err
+	return copy(destination, page[pageOffset:]), nil
+}
+
+// getUncachedPage uses buffer only if r.access is nil.
+func (r cachedReader) getUncachedPage(pageIndex int64, buffer *[format.PageSize]byte) ([]byte, error) {
+	key := r.getPageKey(pageIndex)
+	switch {
+	case r.access == nil:
+		return r.readPage(pageIndex, buffer)
+	case r.access.pages[key] != nil:
+		return r.access.pages[key], nil
+	case r.access.isMemoryOnly:
+		return nil, &PageMissError{r, pageIndex}
+	}
+	page, err := r.readPage(pageIndex, new([format.PageSize]byte))
+	r.access.pages[key] = page
+	return page, err
+}
+
+// readPage reads and verifies a page, and adds it to the page cache.
+func (r cachedReader) readPage(pageIndex int64, buffer *[format.PageSize]byte) ([]byte, error) {
+	page := buffer[:min(format.PageSize, format.GetFileStoredSize(r.description)-pageIndex*format.PageSize)]
+	err := r.file.readStored(page, pageIndex*format.PageSize)
+	if err == nil {
+		err = format.VerifyPages(r.file.id, pageIndex, page)
+	}
+	if err != nil {
+		r.file.startRepair(r.description, err)
+		return nil, err
 	}
 	r.file.store.pageMisses.Inc()
-	pages.insertPage(key, page)
-	return copy(destination, page[pageOffset:]), nil
+	r.file.store.pages.insertPage(r.getPageKey(pageIndex), page)
+	return page, nil
 }
 
 // scanReader is the format.ContentReader for one sequential scan. It bypasses the page cache.

@@ -116,7 +116,7 @@ func (s *Store) releaseFile(file *localFile, lifetime time.Duration) {
 
 // Open makes the index files of manifest local, and returns a Tree with one reference.
 func (s *Store) Open(ctx context.Context, manifest *format.Manifest) (*Tree, error) {
-	tree := &Tree{store: s, manifest: manifest}
+	tree := &Tree{store: s, manifest: manifest, referenceCount: new(atomic.Int64)}
 	tree.referenceCount.Store(1)
 	files := map[format.ObjectID]*localFile{}
 	downloads := sched.NewGroup(s.options.Runtime, downloadCount)
@@ -134,10 +134,10 @@ func (s *Store) Open(ctx context.Context, manifest *format.Manifest) (*Tree, err
 		return nil, err
 	}
 	for _, run := range manifest.Runs {
-		tree.runs = append(tree.runs, RunReader{run, cachedReader{files[format.GetFileID(run.File)], run.File}})
+		tree.runs = append(tree.runs, RunReader{run, cachedReader{files[format.GetFileID(run.File)], run.File, nil}})
 	}
 	for _, section := range manifest.DedupSections {
-		tree.dedupReaders = append(tree.dedupReaders, cachedReader{files[format.GetFileID(section.File)], section.File})
+		tree.dedupReaders = append(tree.dedupReaders, cachedReader{files[format.GetFileID(section.File)], section.File, nil})
 		tree.maxCommitIDTime = max(tree.maxCommitIDTime, section.MaxCommitIdTime)
 	}
 	return tree, nil

@@ -28,7 +28,7 @@ type Tree struct {
 	runs            []RunReader
 	dedupReaders    []format.ContentReader
 	maxCommitIDTime int64
-	referenceCount  atomic.Int64
+	referenceCount  *atomic.Int64
 }
 
 // lookup holds the buffers of one point lookup.
