@@ -26,10 +26,12 @@ type Member interface {
 // Voters holds the replica IDs that an entry names. The zero value names none.
 type Voters [VoterCount]uint64
 
-// NameVoters returns the voters that the leader's next entry names. members is the applied
-// membership. hasPendingChange is true while the leader's log has a change that is not applied: the
-// entry then belongs to another membership, in which two of these voters need not be a quorum.
-func NameVoters[M Member](members []M, hasPendingChange bool) Voters {
+// NameVoters returns the voters that the leader's next entry names. members is its applied membership.
+//
+// A change that is proposed and not yet applied needs no exception, because Raft allows only one at a
+// time and it affects one member. Two of three voters intersect every quorum of the two or four voters
+// that result, and any further change commits the entry. Two of four voters lack that property.
+func NameVoters[M Member](members []M) Voters {
 	var voters Voters
 	voterCount := 0
 	for _, member := range members {
@@ -41,7 +43,7 @@ func NameVoters[M Member](members []M, hasPendingChange bool) Voters {
 		}
 		voterCount++
 	}
-	if voterCount != VoterCount || hasPendingChange {
+	if voterCount != VoterCount {
 		return Voters{}
 	}
 	return voters

@@ -1,6 +1,9 @@
 package directack
 
-import "testing"
+import (
+	"math/bits"
+	"testing"
+)
 
 // member is a voter if positive and a learner if negative.
 type member int
@@ -10,18 +13,44 @@ func (m member) GetIsLearner() bool   { return m < 0 }
 
 func TestNameVoters(t *testing.T) {
 	for _, test := range []struct {
-		members          []member
-		hasPendingChange bool
-		expected         Voters
+		members  []member
+		expected Voters
 	}{
-		{[]member{1, 2, 3}, false, Voters{1, 2, 3}},
-		{[]member{1, -4, 2, 3}, false, Voters{1, 2, 3}},
-		{[]member{1, 2, 3}, true, Voters{}},
-		{[]member{1, 2, -3}, false, Voters{}},
-		{[]member{1, 2, 3, 4}, false, Voters{}},
+		{[]member{1, 2, 3}, Voters{1, 2, 3}},
+		{[]member{1, -4, 2, 3}, Voters{1, 2, 3}},
+		{[]member{1, 2, -3}, Voters{}},
+		{[]member{1, 2, 3, 4}, Voters{}},
 	} {
-		if voters := NameVoters(test.members, test.hasPendingChange); voters != test.expected {
+		if voters := NameVoters(test.members); voters != test.expected {
 			t.Errorf("%+v: NameVoters returned %v", test, voters)
+		}
+	}
+}
+
+// Each set of replicas is a bit mask in which bit N is the replica with ID N+1.
+func TestAcknowledgingPairIntersectsEveryQuorumAfterOneChange(t *testing.T) {
+	const replicaCount = 6
+	for applied := range uint(1 << replicaCount) {
+		var members []member
+		for bit := range replicaCount {
+			if applied&(1<<bit) != 0 {
+				members = append(members, member(bit+1))
+			}
+		}
+		var acknowledging uint
+		for bit := range uint64(replicaCount) {
+			if NameVoters(members).MayAcknowledge(bit+1, 1, 1) {
+				acknowledging |= 1 << bit
+			}
+		}
+		for _, change := range []uint{0, 1, 2, 4, 8, 16, 32} {
+			voters := applied ^ change
+			for quorum := range uint(1 << replicaCount) {
+				isQuorum := bits.OnesCount(quorum&voters) > bits.OnesCount(voters)/2
+				if isQuorum && bits.OnesCount(acknowledging&^quorum) >= 2 {
+					t.Fatalf("quorum %06b of the voters %06b omits two of %06b", quorum, voters, acknowledging)
+				}
+			}
 		}
 	}
 }
@@ -62,7 +91,7 @@ func TestRuleDoesNotAllocate(t *testing.T) {
 	members := []member{1, 2, 3}
 	var tally Tally
 	allocationCount := testing.AllocsPerRun(10, func() {
-		if NameVoters(members, false).MayAcknowledge(1, 1, 1) {
+		if NameVoters(members).MayAcknowledge(1, 1, 1) {
 			tally.AddStatement(Statement{ReplicaID: 1})
 		}
 	})

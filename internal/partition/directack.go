@@ -15,7 +15,7 @@ func (p *partition) getDirectAckVoters() directack.Voters {
 	if p.manager.host.GetUtilization() > maxDirectAckUtilization {
 		return directack.Voters{}
 	}
-	return directack.NameVoters(p.group.Membership().Members, p.group.HasPendingMembership())
+	return directack.NameVoters(p.group.Membership().Members)
 }
 
 // Subscribe implements backend.Backend.

@@ -170,7 +170,7 @@ const isProven = 0xff
 
 // recordSync delivers the node's statements about its log to a client.
 func (m *model) recordSync(s *state, id nodeID) {
-	synced, voters := &s.nodes[id], directack.NameVoters([]nodeID{nodeA, nodeB, nodeC}, false)
+	synced, voters := &s.nodes[id], directack.NameVoters([]nodeID{nodeA, nodeB, nodeC})
 	for index, term := range synced.log[:synced.log.getLength()] {
 		first, replicaTerm := &s.firstStatements[term][index], synced.term
 		if !m.has(ruleAcknowledgeInTerm) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
 	"github.com/qcommit/qcommit/internal/sched"
 	"github.com/qcommit/qcommit/internal/sched/simsched"
 	"github.com/qcommit/qcommit/internal/transport"
@@ -31,6 +32,8 @@ type network struct {
 	spikeProbability, breakProbability float64
 	// blockCounts holds the number of partitions that block each link.
 	blockCounts map[link]int
+	// filterFrame, unless nil, may edit each replication frame as it is sent. It returns false to lose the frame.
+	filterFrame func(route link, frame *rpb.Frame) bool
 }
 
 // endpoint is the transport.Network of one process.
@@ -93,6 +96,10 @@ func (e *endpoint) SetHandler(channel transport.Channel, handler transport.Handl
 // Send implements transport.Network.
 func (e *endpoint) Send(channel transport.Channel, address string, message transport.Message) {
 	if e.isClosed {
+		return
+	}
+	frame, isFrame := message.(*rpb.Frame)
+	if filter := e.network.filterFrame; isFrame && filter != nil && !filter(link{e.address, address}, frame) {
 		return
 	}
 	n, outgoing := e.network, e.getConnection(channel, address)
