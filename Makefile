@@ -3,7 +3,10 @@ export AWS_EC2_METADATA_DISABLED := true
 
 TOOLS := $(CURDIR)/.tools
 
-.PHONY: build demo test lint generate
+# The packages under test/ start clusters of processes. They run one at a time, after all others.
+UNIT_PACKAGES = $(shell go list -e ./... | sed 's|^github.com/qcommit/qcommit|.|' | grep -v '^./test/')
+
+.PHONY: build demo test race lint generate
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/qcommit ./cmd/qcommit
@@ -12,7 +15,15 @@ demo: build
 	bin/qcommit demo
 
 test:
-	go test -timeout 40m ./...
+	go test -timeout 40m $(UNIT_PACKAGES)
+	go test -timeout 40m -p 1 ./test/...
+
+# The end-to-end tests run nodes that have the detector too, and search their logs for its reports.
+# The model shares no state between goroutines.
+race:
+	go test -race -timeout 40m $(filter-out %/rejoinmodel,$(UNIT_PACKAGES))
+	go build -race -o bin/qcommit-race ./cmd/qcommit
+	QCOMMIT_TEST_BINARY=$(CURDIR)/bin/qcommit-race go test -race -timeout 40m -count 1 ./test/e2e
 
 lint: $(TOOLS)/golangci-lint
 	@unformatted=$$(gofmt -l $$(git ls-files '*.go')); test -z "$$unformatted" || { echo "gofmt: $$unformatted"; exit 1; }
