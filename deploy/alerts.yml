@@ -1,5 +1,5 @@
 # Prometheus alert rules for nodes scraped as job "qcommit". docs/runbook.md has the procedures.
-# The thresholds assume the default --flush-interval and --erase-deadline.
+# The thresholds assume the default --flush-interval and erase deadline.
 groups:
   - name: qcommit
     rules:

@@ -27,6 +27,7 @@ kind: PodDisruptionBudget
 metadata:
   name: qcommit
 spec:
+  # A pod is ready only when its replicas are complete, so this also waits for the rebuild of a lost volume.
   maxUnavailable: 1
   selector:
     matchLabels: {app: qcommit}
@@ -71,6 +72,8 @@ spec:
           args:
             - node
             - --credentials-dir=/credentials
+            # Leaves time for the removal of a terminating pod from the service.
+            - --shutdown-delay=5s
             - --advertise=$(POD_NAME).$(DOMAIN):7400
             - --join=qcommit-0.$(DOMAIN):7400,qcommit-1.$(DOMAIN):7400,qcommit-2.$(DOMAIN):7400
           env:
@@ -90,6 +93,7 @@ spec:
           readinessProbe:
             httpGet: {path: /readyz, port: http, scheme: HTTPS}
             periodSeconds: 2
+            failureThreshold: 2
           startupProbe:
             httpGet: {path: /healthz, port: http, scheme: HTTPS}
             periodSeconds: 2

@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())
 	}
+	addDayUnits(root)
 	return root
 }
 

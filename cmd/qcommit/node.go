@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -28,6 +29,7 @@ func newNodeCommand() *cobra.Command {
 			if options.DataDirectory == "" || options.StoreURL == "" {
 				return errors.New("--data-dir and --store are required")
 			}
+			options.ExplicitFlagNames = listExplicitSettings(command.Flags())
 			var level slog.Level
 			if err := level.UnmarshalText([]byte(logLevel)); err != nil {
 				return fmt.Errorf("--log-level is %q, expected debug, info, warn or error", logLevel)
@@ -54,9 +56,9 @@ func newNodeCommand() *cobra.Command {
 	flags.Var((*byteSize)(&options.MemoryCacheSize), "memory-cache", "memory for cached log entries, commits and index pages")
 	flags.Var((*byteSize)(&options.DiskCacheSize), "disk-cache", "disk space for cached commits")
 	flags.DurationVar(&options.FlushInterval, "flush-interval", options.FlushInterval, "age of the oldest commit at which a partition flushes")
-	flags.DurationVar(&options.EraseDeadline, "erase-deadline", options.EraseDeadline, "time in which removed messages leave the bucket and all disks")
-	flags.DurationVar(&options.DedupWindow, "dedup-window", options.DedupWindow, "time for which a commit_id is remembered")
-	flags.DurationVar(&options.Retention, "retention", 0, "delete sessions that are idle for this long (default: keep them)")
+	registerSettingFlags(flags, &options.Values, "initial value only (see qcommit settings): ")
+	flags.DurationVar(&options.ShutdownDelay, "shutdown-delay", 2*time.Second,
+		"time for which a stopping node still serves while /readyz fails")
 	flags.DurationVar(&options.DeadNodeTimeout, "dead-node-timeout", options.DeadNodeTimeout, "silence after which a node's replicas are rebuilt elsewhere")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.DurationVar(&options.SyncDelay, "test-sync-delay", 0, "for tests: latency added to each sync")

@@ -53,6 +53,7 @@ func printSummary(output io.Writer, cluster *pb.ClusterStatus) {
 	total := cluster.GetTotal()
 	fmt.Fprintf(output, "Cluster     %s, %d nodes, %d partitions\n", cmp.Or(cluster.ClusterId, "not initialized"), len(cluster.Nodes), len(cluster.Partitions))
 	fmt.Fprintf(output, "Controller  %s, map version %d\n", cmp.Or(cluster.Controller.GetLeaderAddress(), "no leader"), cluster.Controller.GetMapVersion())
+	fmt.Fprintf(output, "Settings    %s\n", formatSettings(cluster.Settings))
 	fmt.Fprintf(output, "Load        %.0f commits/s, %s/s\n", total.GetCommitsPerS(), formatBytes(total.GetWrittenBytesPerS()))
 	fmt.Fprintf(output, "Backlog     %s, oldest unflushed commit: %s\n", formatBytes(float64(total.GetBufferedBytes())), formatAge(total.GetOldestUnflushedAgeMs()))
 	fmt.Fprintf(output, "Stored      %s, oldest pending erasure: %s\n", formatBytes(float64(total.GetStoredBytes())), formatAge(total.GetOldestPendingErasureAgeMs()))

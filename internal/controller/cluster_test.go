@@ -49,6 +49,8 @@ type machine struct {
 	process  *simsched.Process
 	node     *node.Node
 	handlers [transport.ChannelCount]transport.Handler
+	// retentionFlag, unless 0, is the --retention of the next start.
+	retentionFlag time.Duration
 	// exitError is the result of the last node that stopped by itself.
 	exitError error
 }
@@ -102,6 +104,9 @@ func (m *machine) start() {
 	}
 	settings := node.GetDefaultSettings()
 	settings.DeadNodeTimeout, settings.SegmentSize, settings.MemoryCacheSize, settings.DiskCacheSize = deadNodeTimeout, 256<<10, 16<<20, 0
+	if m.retentionFlag != 0 {
+		settings.Retention, settings.ExplicitFlagNames = m.retentionFlag, []string{"retention"}
+	}
 	started, err := node.Start(node.Config{
 		Runtime: process, FS: m.disk.Mount(), Store: m.store, Network: m, Logger: logger, Address: m.address, Seeds: m.seeds, Settings: settings,
 		RefusesConnection: func(_ context.Context, address string) bool { return c.findMachine(address).node == nil },

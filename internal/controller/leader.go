@@ -31,6 +31,8 @@ type leader struct {
 	observations *observations
 	liveness     liveness
 	requests     []pendingRequest
+	// joinTimes holds, by node ID, when this leader first saw each joining node.
+	joinTimes map[uint64]time.Duration
 
 	// hintEpoch distinguishes this leader's hint versions from those of any other.
 	hintEpoch, hintVersion uint64
@@ -64,7 +66,8 @@ func (l *leader) setMap(next *clustermap.Map) {
 	}
 	changes := next.GetUpdate(next.Epoch, previous.Version)
 	for _, node := range changes.Nodes {
-		logger.Info("node changed", "node", clustermap.FormatID(node.Id), "address", node.Address, "state", node.State.String())
+		logger.Info("node changed", "node", clustermap.FormatID(node.Id), "address", node.Address, "state", node.State.String(),
+			"is_joining", node.IsJoining)
 	}
 	for _, group := range changes.Groups {
 		old := previous.GetGroup(group.FirstHash)
@@ -116,6 +119,7 @@ func (l *leader) takeStep() {
 	l.updateNodes(draft, now, elapsed)
 	l.observations.followReports(draft)
 	l.observations.smoothRates(&draft.Map, elapsed)
+	l.completeJoins(draft, now)
 	l.updateHints()
 	l.reconcileSettings(draft)
 	l.serveRequests(draft, now)

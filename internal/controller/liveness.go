@@ -115,6 +115,7 @@ func (l *leader) registerNode(draft *clustermap.Draft, reported *clustermap.Node
 	isReplacement := occupant != nil && clustermap.OccupiesAddress(occupant) && (record == nil || !clustermap.OccupiesAddress(record))
 	node := draft.EditNode(reported)
 	node.State = controllerpb.NodeState_ACTIVE
+	node.IsJoining = record == nil || record.IsJoining || isReplacement
 	if record.GetState() == controllerpb.NodeState_DECOMMISSIONING {
 		node.State = record.State
 	}

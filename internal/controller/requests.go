@@ -34,7 +34,7 @@ func (a *Agent) handleLeaderRequest(request *message) {
 	case l == nil:
 		a.endpoint.respond(request, a.newNotLeaderResponse())
 	case request.GetGetSettings() != nil:
-		a.options.Host.Post(func() { l.machine.serveSettings(request) })
+		l.serveSettings(request)
 	case request.GetGetStatus() != nil:
 		a.endpoint.respond(request, l.serveStatus(now))
 	case len(l.requests) < maxPendingRequestCount:

@@ -77,15 +77,22 @@ func newSettingsResponse(settings *pb.ClusterSettings) *message {
 	return &message{Content: &controllerpb.ControlMessage_ClusterSettings{ClusterSettings: settings}}
 }
 
-// serveSettings answers after a barrier, because a deposed leader has outdated settings. It runs on the
-// event loop.
-func (m *stateMachine) serveSettings(request *message) {
-	m.group.Barrier(func(isConfirmed bool) {
-		response := m.agent.newNotLeaderResponse()
-		if isConfirmed {
-			response = newSettingsResponse(m.clusterMap.GetSettings())
-		}
-		m.agent.endpoint.respond(request, response)
+// serveSettings answers only with the newest settings. A recovered controller may lack a revision that is
+// in the bucket, and a deposed leader one that its successor has committed.
+func (l *leader) serveSettings(request *message) {
+	a, machine, inBucket := l.agent, l.machine, l.getBucketSettings()
+	if inBucket == nil || inBucket.settings.GetRevision() > l.clusterMap.GetSettings().GetRevision() {
+		a.endpoint.respond(request, newErrorResponse(codes.Unavailable, "the controller has not read the bucket's settings"))
+		return
+	}
+	a.options.Host.Post(func() {
+		machine.group.Barrier(func(isConfirmed bool) {
+			response := a.newNotLeaderResponse()
+			if isConfirmed {
+				response = newSettingsResponse(machine.clusterMap.GetSettings())
+			}
+			a.endpoint.respond(request, response)
+		})
 	})
 }
 

@@ -43,6 +43,8 @@ type Options struct {
 	AdvertiseAddress string
 	Zone             string
 	Seeds            []string
+	// ShutdownDelay is the minimum time for which the node serves as unready before its listeners close.
+	ShutdownDelay time.Duration
 	// Security is nil for a node without TLS and tokens.
 	Security      *security.Config
 	HasTestFaults bool
@@ -67,6 +69,9 @@ func (o Options) validate() error {
 	}
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		return fmt.Errorf("%s is %q, at which others cannot reach this node; set --advertise to its host name and port", flag, address)
+	}
+	if o.ShutdownDelay < 0 {
+		return fmt.Errorf("--shutdown-delay is %v, but the minimum is 0", o.ShutdownDelay)
 	}
 	return o.Validate()
 }
@@ -136,11 +141,14 @@ func runNode(ctx context.Context, options Options) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go releaseIdleMemory(ctx, releaseInterval, running.Host().IsIdle)
-	return serve(ctx, running, serverOptions, network.ClientListener(), httpListener)
+	return serve(ctx, running, serverOptions, options.ShutdownDelay, network.ClientListener(), httpListener)
 }
 
 // serve hands over the node's leaderships before it stops the servers, so that clients see no error.
-func serve(ctx context.Context, running *node.Node, options server.Options, grpcListener, httpListener net.Listener) error {
+func serve(
+	ctx context.Context, running *node.Node, options server.Options, shutdownDelay time.Duration,
+	grpcListener, httpListener net.Listener,
+) error {
 	agent := running.Agent()
 	options.Backend, options.GetRoutes, options.GetReadiness = running.Backend(), agent.GetRoutes, running.GetReadiness
 	options.Admin = controller.NewAdminServer(agent)
@@ -157,7 +165,12 @@ func serve(ctx context.Context, running *node.Node, options server.Options, grpc
 	case err = <-failures:
 	case <-ctx.Done():
 		options.Logger.Info("shutting down")
+		delayExpired := time.After(shutdownDelay)
 		running.Drain()
+		select {
+		case err = <-failures:
+		case <-delayExpired:
+		}
 		timeout = shutdownTimeout
 	}
 	shutdownContext, cancel := context.WithTimeout(context.Background(), timeout)

@@ -71,7 +71,8 @@ type Cluster struct {
 // Start creates the cluster in options.Directory or resumes it, and returns when every node is
 // ready. ctx bounds only the start. After an error no process remains.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
-	cluster := &Cluster{options: options, environment: os.Environ()}
+	// A local cluster has no load balancer that must notice a shutdown.
+	cluster := &Cluster{options: options, environment: append([]string{"QCOMMIT_SHUTDOWN_DELAY=0"}, os.Environ()...)}
 	if err := cluster.prepareLayout(); err != nil {
 		cluster.ports.releaseAll()
 		return nil, err

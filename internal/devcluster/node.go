@@ -28,7 +28,7 @@ func (n *Node) SetFaults(ctx context.Context, faults Faults) error {
 	return n.access.callHTTP(ctx, http.MethodPost, n.access.formatURL(n.HTTPAddress, "/debug/faults"), faults)
 }
 
-// WaitUntilReady waits until the node belongs to the cluster and its groups have leaders.
+// WaitUntilReady waits until /readyz succeeds.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
 	return n.waitForURL(ctx, n.access.formatURL(n.HTTPAddress, "/readyz"))
 }

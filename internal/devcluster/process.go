@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -43,8 +44,8 @@ type execution struct {
 	waitError error
 }
 
-// Start starts the process, whose output is appended to LogPath.
-func (p *Process) Start() error {
+// Start starts the process, whose output is appended to LogPath. extraArguments apply to this run only.
+func (p *Process) Start(extraArguments ...string) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.current != nil && !p.current.hasExited() {
@@ -59,7 +60,7 @@ func (p *Process) Start() error {
 	if err != nil {
 		return err
 	}
-	command := exec.Command(p.command[0], p.command[1:]...)
+	command := exec.Command(p.command[0], slices.Concat(p.command[1:], extraArguments)...)
 	command.Env, command.Stdout, command.Stderr = p.environment, logFile, logFile
 	command.SysProcAttr = newProcessAttributes()
 	next := &execution{logOffset: logOffset, exited: make(chan struct{})}

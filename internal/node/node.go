@@ -50,6 +50,7 @@ type Node struct {
 	host       *replication.Host
 	partitions *partition.Manager
 	agent      *controller.Agent
+	readiness  readiness
 	// failure is the first fatal error, and result is the return value of Wait.
 	failure, result *sched.Future[struct{}]
 }
@@ -74,6 +75,7 @@ func Start(config Config) (*Node, error) {
 		func() error { return n.agent.Run(n.ctx) },
 		func() error { n.host.RunWitness(n.ctx); return nil },
 		n.removeRetiredLogs,
+		n.monitorReadiness,
 	} {
 		n.tasks.Go(func() error {
 			if err := task(); err != nil && n.ctx.Err() == nil {
@@ -230,11 +232,15 @@ func (n *Node) queryLoop(query func() error) error {
 	result := sched.NewFuture[struct{}](n.config.Runtime)
 	n.host.Post(func() { result.Set(struct{}{}, query()) })
 	_, err := result.Wait(n.ctx, loopTimeout)
+	if errors.Is(err, sched.ErrTimeout) {
+		return errUnresponsive
+	}
 	return err
 }
 
-// Drain hands the node's leaderships to other replicas, as far as drainTimeout allows.
+// Drain ends the node's readiness, and hands its leaderships to other replicas as far as drainTimeout allows.
 func (n *Node) Drain() {
+	n.readiness.isShuttingDown.Store(true)
 	errLeading := errors.New("the node still leads a group")
 	deadline := n.config.Runtime.Elapsed() + drainTimeout
 	n.host.Post(n.host.Drain)
@@ -248,25 +254,4 @@ func (n *Node) Drain() {
 			return
 		}
 	}
-}
-
-// GetReadiness returns nil if the node belongs to a cluster and each of its groups has a leader.
-func (n *Node) GetReadiness() error {
-	if n.host.ClusterID() == 0 {
-		return errors.New("the node does not belong to a cluster yet; run qcommit init, or start it with --join")
-	}
-	if len(n.agent.GetRoutes().GetRoutes()) == 0 {
-		return errors.New("the node has not received the partition map yet")
-	}
-	return n.queryLoop(func() error {
-		for _, group := range n.host.Groups() {
-			if reason := group.GetStatus().WaitReason; reason != "" {
-				return fmt.Errorf("group %016x: %s", group.ID(), reason)
-			}
-			if group.Leader() == nil {
-				return fmt.Errorf("group %016x has no leader", group.ID())
-			}
-		}
-		return nil
-	})
 }

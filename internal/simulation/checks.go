@@ -42,6 +42,7 @@ func (w *world) checkRecovery() {
 	}
 	w.waitUntil("the repair of all groups", w.checkReplication)
 	w.waitUntil("a healthy status without a backlog", w.checkStatus)
+	w.waitUntil("the readiness of all nodes", w.checkReadiness)
 	w.waitUntil("a list", func() error { return c.listSessions("", "", len(w.sessions)+1, 1) })
 	w.waitUntil("a flush", func() error { return c.flushSessions("", 1) })
 	liveMarkers := w.recordExport()

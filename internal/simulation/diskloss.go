@@ -60,7 +60,7 @@ func (w *world) loseDisk(target *machine, eventName string, destroy func()) {
 }
 
 func (w *world) emptyDisk(target *machine) {
-	w.loseDisk(target, "disk emptied", func() { target.replaceDisk(w.newDisk()) })
+	w.loseDisk(target, "disk emptied", func() { w.replaceDiskUntilReady(target) })
 }
 
 func (w *world) destroyMachine(target *machine) {

@@ -28,6 +28,8 @@ var faults = []fault{
 	{"power loss of all", 1, func(w *world, _ *machine) { w.crashMachines(true, w.machines...) }},
 	{"power loss during recovery", 1, (*world).crashRepeatedly},
 	{"clean restart", 1, (*world).restartCleanly},
+	{"restart with harmful flags", 1, (*world).restartWithHarmfulFlags},
+	{"settings change", 1, (*world).changeRetention},
 	{"pause", 3, (*world).pauseProcess},
 	{"clock jump", 1, (*world).jumpClock},
 	{"partition", 4, (*world).partitionNetwork},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/clustersettings"
 	"github.com/qcommit/qcommit/internal/disk/memdisk"
 	"github.com/qcommit/qcommit/internal/node"
 	"github.com/qcommit/qcommit/internal/sched/simsched"
@@ -21,6 +22,8 @@ type machine struct {
 	clockOffset time.Duration
 	// readLatency is the mean duration of a disk read.
 	readLatency time.Duration
+	// flags, unless nil, replaces the values with which the cluster was initialized.
+	flags *clustersettings.Values
 
 	// process is nil while the machine is down, and node also while it is starting.
 	process  *simsched.Process
@@ -71,6 +74,9 @@ func (m *machine) startProcess() {
 		Store: &storeClient{w.store, m.process, m.address}, Logger: w.newLogger(m.address),
 		Address: m.address, HTTPAddress: m.address + "1", Settings: w.settings.Settings,
 		RefusesConnection: m.isConnectionRefused,
+	}
+	if m.flags != nil {
+		config.Values = *m.flags
 	}
 	m.emulateEntryVersion(&config)
 	for _, seed := range w.getMembers() {

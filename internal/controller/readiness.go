@@ -1,0 +1,97 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/replication"
+)
+
+// CheckMembership returns nil if the node belongs to a cluster, and the rebuild that it may be part of
+// has ended.
+func (a *Agent) CheckMembership() error {
+	record := a.getMap().GetNode(a.nodeID)
+	switch {
+	case a.clusterID.Load() == 0:
+		return errors.New("the node does not belong to a cluster yet; run qcommit init, or start it with --join")
+	case record == nil:
+		return errors.New("the node has not received a cluster map that contains it yet")
+	case clustermap.HasLeft(record):
+		return nil
+	// A controller of a release without the joining state reveals only a predecessor at the same address.
+	case record.IsJoining || a.HasPredecessor():
+		return errors.New("the node is new, and waits until every partition has three live replicas")
+	}
+	return nil
+}
+
+// CheckReplicas returns nil if every group that depends on this node has it as a voter, and has a leader.
+// A group with three other voters does not depend on it, so a node stays ready while it receives the
+// replicas of a dead one. It runs on the event loop.
+func (a *Agent) CheckReplicas() error {
+	groups := a.ListVotingGroups()
+	if len(groups) == 0 && a.view.Load().controllerAddress == "" {
+		return errors.New("the node has no replica and no contact with the controller")
+	}
+	for _, record := range a.getMap().Groups {
+		if !slices.Contains(record.TargetNodeIds, a.nodeID) {
+			continue
+		}
+		isRequired := lacksVoters(record) || slices.Contains(listVoters(record.Membership), a.nodeID)
+		if isRequired && !slices.Contains(groups, a.options.Host.GetGroup(record.FirstHash)) {
+			return fmt.Errorf("group %s: the replica is being rebuilt", clustermap.FormatGroupID(record.FirstHash))
+		}
+	}
+	for _, group := range groups {
+		if err := checkVotingGroup(group); err != nil {
+			return fmt.Errorf("group %s: %w", clustermap.FormatGroupID(group.ID()), err)
+		}
+	}
+	return nil
+}
+
+func checkVotingGroup(group *replication.Group) error {
+	switch reason := group.GetStatus().WaitReason; {
+	case reason != "":
+		return errors.New(reason)
+	case group.Leader() == nil:
+		return errors.New("there is no leader")
+	case group.GetVoterCount() == 1:
+		return errors.New("a single voter accepts no write")
+	}
+	return nil
+}
+
+// ListVotingGroups returns the local replicas that are voters. It runs on the event loop.
+func (a *Agent) ListVotingGroups() []*replication.Group {
+	return slices.DeleteFunc(slices.Clone(a.options.Host.Groups()), func(group *replication.Group) bool {
+		return !slices.Contains(listVoters(group.Membership()), a.nodeID)
+	})
+}
+
+// QueryLeaderIndexes asks the leaders of the voting groups for their last log index, and returns the
+// answers by group ID.
+func (a *Agent) QueryLeaderIndexes(ctx context.Context) (map[uint64]uint64, error) {
+	leaders, err := runOnLoop(ctx, a, func() (leaders []*clustermap.Node) {
+		for _, group := range a.ListVotingGroups() {
+			member := group.Leader()
+			isListed := func(node *clustermap.Node) bool { return node.Id == member.NodeId }
+			if member != nil && !slices.ContainsFunc(leaders, isListed) {
+				leaders = append(leaders, &clustermap.Node{Id: member.NodeId, Address: a.options.Host.GetAddress(member)})
+			}
+		}
+		return leaders
+	})
+	lastIndexes := map[uint64]uint64{}
+	for _, report := range a.probeNodes(ctx, leaders, leaderCallTimeout) {
+		for _, replica := range report.GetGroups() {
+			if replica.IsLeading {
+				lastIndexes[replica.FirstHash] = replica.LastIndex
+			}
+		}
+	}
+	return lastIndexes, err
+}

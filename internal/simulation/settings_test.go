@@ -1,0 +1,38 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/clustersettings"
+)
+
+func TestFlagsOfRestartedOrEmptiedNodesDeleteNothing(t *testing.T) {
+	runScenario(t, func(s *settings) { s.partitionCount, s.sessionCount = 3, 12 }, func(s *scenario) {
+		s.commitToAllSessions()
+		s.requireFlush()
+		for _, m := range s.machines {
+			s.restartWithHarmfulFlags(m)
+			s.sleep(10 * time.Second)
+			s.readAllSessions()
+		}
+		s.replaceDiskUntilReady(s.a)
+		s.sleep(10 * time.Second)
+	})
+}
+
+// The final check searches the bucket, the logs and the disk caches after the new deadline.
+func TestShorterEraseDeadlineAppliesToEarlierDeletesWithoutRestart(t *testing.T) {
+	runScenario(t, useDiskCache, func(s *scenario) {
+		s.commitToAllSessions()
+		s.requireFlush()
+		s.readAllSessions()
+		s.deleteSession(0)
+		s.requireFlush()
+		s.sleep(2 * time.Minute) // All timers have been set for the long deadline.
+		useShortErasure(&s.settings)
+		if err := s.changeSettings(s.b, func(values *clustersettings.Values) { *values = s.settings.Values }); err != nil {
+			s.fail("change the settings: %w", err)
+		}
+	})
+}
