@@ -36,6 +36,8 @@ million states, in which a new leader truncates the reported, synced entry.
 
 ## Results
 
+These are the figures of the first model. [protocol-tests.md](protocol-tests.md) has those with the production gate.
+
 `go test -v ./internal/rejoinmodel -long`, 98 s on 4 cores. No violation in 21 searches with 69.5 million
 states in total; the largest has 19.3 million. Three fault models (any rollback while all voters answer,
 a witnessed rollback with a silent voter, an emptied disk) are each searched with these bounds:
