@@ -20,10 +20,13 @@ const (
 
 // IsValid reports whether data is one JSON value in valid UTF-8. Its result is exact at any depth.
 func IsValid(data []byte) bool {
-	if end := skipValue(data, skipWhitespace(data, 0), 0); end != rejected && skipWhitespace(data, end) == len(data) {
-		return true
-	}
-	return json.Valid(data) && utf8.Valid(data)
+	return isAccepted(data) || json.Valid(data) && utf8.Valid(data)
+}
+
+// isAccepted reports whether the fast path accepts data as one value.
+func isAccepted(data []byte) bool {
+	end := skipValue(data, skipWhitespace(data, 0), 0)
+	return end != rejected && skipWhitespace(data, end) == len(data)
 }
 
 // CutArray finds the first member of object that has the given name, without escapes. It returns the

@@ -109,11 +109,12 @@ func (e Encoding) FormatValue(message []byte) (any, error) {
 	}
 }
 
-// IsEmbeddableJSON reports whether message survives unchanged as a value in a line of JSON: it is
-// valid JSON without line breaks or surrounding whitespace.
+// IsEmbeddableJSON reports whether message survives unchanged as a value in a line of JSON, and leaves
+// that line readable by strict parsers: it is portable JSON without line breaks or surrounding whitespace.
 func IsEmbeddableJSON(message []byte) bool {
-	return len(bytes.Trim(message, jsonWhitespace)) == len(message) && bytes.IndexByte(message, '\n') < 0 && bytes.IndexByte(message, '\r') < 0 &&
-		jsonscan.IsValid(message)
+	return len(bytes.Trim(message, jsonWhitespace)) == len(message) &&
+		bytes.IndexByte(message, '\n') < 0 && bytes.IndexByte(message, '\r') < 0 &&
+		jsonscan.IsPortable(message)
 }
 
 // SelectEncoding returns the first of JSON, Text and Base64 that can format every message as a value.

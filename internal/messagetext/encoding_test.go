@@ -1,6 +1,9 @@
 package messagetext
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestAppendLine(t *testing.T) {
 	for _, test := range []struct {
@@ -25,6 +28,23 @@ func TestSelectEncoding(t *testing.T) {
 	for message, expected := range map[string]Encoding{`{"a":1}`: JSON, "": Text, "hello": Text, "\"\xff\"": Base64} {
 		if encoding := SelectEncoding([][]byte{[]byte("1"), []byte(message)}); encoding != expected {
 			t.Errorf("encoding of %q = %s, expected %s", message, encoding, expected)
+		}
+	}
+}
+
+func TestIsEmbeddableJSONRequiresPortableJSON(t *testing.T) {
+	nestArrays := func(depth int) string { return strings.Repeat("[", depth) + strings.Repeat("]", depth) }
+	for expected, messages := range map[bool][]string{
+		true: {`"\ud83d\uDE00"`, `"\\ud83d"`, `"\ufffd\ud7ff\ue000\n\\"`, nestArrays(256)},
+		false: {
+			`"\ud83d"`, `"\uDE00"`, `{"\ud83d":1}`, `"\\\ud83d"`, `"\ud83d\n"`, `"\ud83d\u0041"`, `"\ude00\ud83d"`,
+			`"\ud83d\ude00\ude00"`, `["\ud83d","\ude00"]`, nestArrays(10_000),
+		},
+	} {
+		for _, message := range messages {
+			if IsEmbeddableJSON([]byte(message)) != expected {
+				t.Errorf("IsEmbeddableJSON(%.40s) is not %t", message, expected)
+			}
 		}
 	}
 }
