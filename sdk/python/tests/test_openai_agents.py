@@ -1,4 +1,11 @@
 import asyncio
+import math
+import os
+import re
+import subprocess
+import sys
+import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import agents
 import pytest
@@ -91,3 +98,99 @@ async def test_replace_items(session):
     assert current_items == items
     await session.replace_items(summary, expected_version=version)
     assert await session.get_items() == summary
+
+
+@pytest.mark.parametrize(
+    ("items", "expected_text"),
+    [
+        ([{"score": [math.nan]}], "items[0]['score'][0] is nan"),
+        ([{}, {"score": math.inf}], "items[1]['score'] is inf"),
+        ([{"id": 2**53 + 1}], "items[0]['id'] has 54 bits"),
+        ([{1: "a"}], "key 1 of items[0] has type int"),
+        ([{"data": b"a"}], "items[0]['data'] has type bytes"),
+        (["text"], "items[0] has type str"),
+        ({"role": "user"}, "items has type dict"),
+        (None, "items has type NoneType"),
+    ],
+)
+async def test_invalid_items(session, items, expected_text):
+    for method in (session.add_items, session.replace_items):
+        with pytest.raises((TypeError, qcommit.InvalidArgumentError), match=re.escape(expected_text)):
+            await method(items)
+    assert await session.get_items_with_version() == ([], 0)
+
+
+async def test_invalid_session_arguments(session, client):
+    with pytest.raises(TypeError, match="session_id"):
+        QCommitSession(uuid.uuid4(), client)
+    with pytest.raises(TypeError, match="session_settings"):
+        QCommitSession("a", client, {"limit": 1})
+    with pytest.raises(TypeError, match="limit"):
+        await session.get_items(False)
+
+
+@pytest.mark.parametrize("message", [b"text", b'{"a":"\xff"}', b"", b"null", pytest.param(b"[" * 100_000, id="deep")])
+async def test_undecodable_message(session, client, message, caplog):
+    items = create_items(3)
+    await session.add_items(items)
+    await client.commit(session.session_id, [message])
+    assert await session.get_items() == items
+    assert "the first at index 3" in caplog.text
+    assert await session.get_items(2) == items[1:]
+    assert await session.pop_item() is None
+    assert (await client.stat(session.session_id)).next_index == 3
+    assert await session.pop_item() == items[2]
+
+
+async def test_stored_nan_stays_readable(session, client):
+    await client.commit(session.session_id, [b'{"score":NaN}'])
+    assert math.isnan((await session.get_items())[0]["score"])
+
+
+@pytest.mark.parametrize("client_type", [qcommit.AsyncClient, qcommit.Client])
+def test_session_on_several_event_loops_and_threads(endpoints, session_id, client_type):
+    client = client_type(endpoints)
+    session = QCommitSession(session_id, client)
+
+    def create_agent():
+        return agents.Agent(name="test", model=FakeModel([create_answer(str(uuid.uuid4()))]))
+
+    def run_turn(index):
+        agents.Runner.run_sync(create_agent(), str(index), session=session)
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(run_turn, range(12)))
+        for index in (12, 13):
+            asyncio.run(agents.Runner.run(create_agent(), str(index), session=session))
+        items = list(executor.map(lambda _: asyncio.run(session.pop_item()), range(28)))
+    assert sorted(int(item["content"]) for item in items if item["role"] == "user") == list(range(14))
+    assert asyncio.run(session.get_items()) == []
+    if closing := client.close():
+        asyncio.run(closing)
+    with pytest.raises(qcommit.UnavailableError, match="closed"):
+        asyncio.run(session.get_items())
+
+
+async def test_many_concurrent_pops(session):
+    items = create_items(300)
+    await session.add_items(items)
+    assert await asyncio.gather(*(session.pop_item() for _ in items)) == items[::-1]
+
+
+async def test_operations_take_effect_in_call_order(session):
+    first, second = create_items(2)
+    results = await asyncio.gather(session.add_items([first]), session.pop_item(), session.add_items([second]))
+    assert (results[1], await session.get_items()) == (first, [second])
+
+
+def test_script_with_run_sync_exits_without_warnings(endpoints, session_id):
+    script = f"""
+from test_openai_agents import *
+with qcommit.Client({endpoints!r}) as blocking_client:
+    for client in (blocking_client, qcommit.AsyncClient({endpoints!r})):
+        agent = agents.Agent(name="test", model=FakeModel([create_answer("answer")]))
+        print(agents.Runner.run_sync(agent, "Hello", session=QCommitSession({session_id!r}, client)).final_output)
+"""
+    environment = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
+    result = subprocess.run([sys.executable, "-c", script], env=environment, capture_output=True, text=True)
+    assert (result.stdout, result.stderr) == ("answer\nanswer\n", "")

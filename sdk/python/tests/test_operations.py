@@ -160,10 +160,17 @@ async def test_both_clients_in_one_process(client, endpoints, session_id):
     assert (await client.stat(session_id)).next_index == 400
 
 
-async def test_second_event_loop_is_refused(client, session_id):
-    await client.commit(session_id)
-    with pytest.raises(RuntimeError, match="another event loop"):
-        await asyncio.to_thread(asyncio.run, client.stat(session_id))
+async def test_second_event_loop(client, session_id):
+    result = await client.commit(session_id)
+    assert (await asyncio.to_thread(asyncio.run, client.stat(session_id))).version == result.version
+
+
+async def test_close_from_second_event_loop(client, session_id):
+    result = await client.commit(session_id)
+    poll = asyncio.create_task(client.read(session_id, after_version=result.version, wait=60))
+    await asyncio.to_thread(asyncio.run, client.close())
+    with pytest.raises(qcommit.UnavailableError, match="closed"):
+        await poll
 
 
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")

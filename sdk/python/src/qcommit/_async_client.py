@@ -1,24 +1,36 @@
 """The asyncio client."""
 
 import math
-import re
 from collections.abc import AsyncIterator, Sequence
 from typing import Self
 
-from ._call import Call, generate_commit_id, validate_write
+from ._call import Call, generate_commit_id
 from ._connector import Connector, TLSConfig
 from ._dispatcher import Dispatcher
+from ._dispatcher_pool import DispatcherPool
 from ._errors import HistoryChangedError, InvalidArgumentError, NotFoundError
 from ._results import CommitResult, ListPage, ReadPage, SessionStat, SessionSummary, convert_time
+from ._validation import (
+    check_commit_id,
+    check_limit,
+    check_messages,
+    check_seconds,
+    check_session_id,
+    check_text,
+    check_timeout,
+    check_unsigned,
+    parse_endpoints,
+)
 from .v1 import sessions_pb2 as pb
 
 DEFAULT_TIMEOUT = 30.0
 _MAX_WAIT = 60.0
+_MAX_CURSOR_SIZE = 4096
 MAX_LIST_LIMIT = 10_000
 
 
 class AsyncClient:
-    """A client for one event loop. Share it between tasks: their requests are batched together.
+    """A client for asyncio. Share it between tasks, event loops and threads: it batches concurrent requests.
 
     `endpoints` holds the "host:port" of some nodes, as a sequence or separated by commas; the others
     are discovered. `timeout` bounds a request with its retries, in seconds. Connections open on first use.
@@ -32,13 +44,9 @@ class AsyncClient:
         tls: TLSConfig | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> None:
-        addresses = [address.strip() for address in (endpoints.split(",") if isinstance(endpoints, str) else endpoints)]
-        if not addresses or not all(re.fullmatch(r"[^/\s]+:\d+", address) for address in addresses):
-            raise ValueError(f"endpoints is {endpoints!r}; expected one or more of host:port, without a URL scheme")
-        if not 0 < timeout < math.inf:
-            raise ValueError(f"timeout is {timeout}; expected a positive, finite number of seconds")
-        self._timeout = timeout
-        self._dispatcher = Dispatcher(addresses, Connector(token, tls))
+        addresses, connector = parse_endpoints(endpoints), Connector(token, tls)
+        self._timeout = check_timeout(timeout, ValueError)
+        self._dispatchers = DispatcherPool(lambda: Dispatcher(addresses, connector))
 
     async def __aenter__(self) -> Self:
         return self
@@ -48,7 +56,7 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Fail the incomplete requests and close the connections."""
-        await self._dispatcher.close()
+        await self._dispatchers.close()
 
     async def commit(
         self,
@@ -66,29 +74,22 @@ class AsyncClient:
         `expected_version` 0 requires that the session does not exist. If the task is canceled,
         the commit may still take effect.
         """
-        if isinstance(messages, (bytes, str)):
-            raise TypeError(f"messages has type {type(messages).__name__}; expected a sequence of bytes")
-        _check_text("session_id", session_id)
-        commit_id = _check_text("commit_id", commit_id or generate_commit_id())
+        check_session_id(session_id)
+        check_commit_id(commit_id)
+        messages, size = check_messages(messages)
+        commit_id = commit_id or generate_commit_id()
         request = pb.Request()
         commit = request.commit
         commit.session_id, commit.commit_id = session_id, commit_id
-        # The list makes the size correct for an iterator too.
-        messages = list(messages)
-        size = sum(map(len, messages))
-        validate_write(commit_id, len(messages), size)
-        try:
-            commit.messages.extend(messages)
-        except TypeError as error:
-            raise TypeError(f"messages must contain only bytes: {error}") from None
+        commit.messages.extend(messages)
         if expected_version is not None:
-            commit.expected_version = _check_unsigned("expected_version", expected_version)
+            commit.expected_version = check_unsigned("expected_version", expected_version)
         if truncate_from is not None:
-            commit.truncate_from = _check_unsigned("truncate_from", truncate_from)
+            commit.truncate_from = check_unsigned("truncate_from", truncate_from)
         if trim_before is not None:
-            commit.trim_before = _check_unsigned("trim_before", trim_before)
+            commit.trim_before = check_unsigned("trim_before", trim_before)
         call = Call(request, session_id, self._get_timeout(timeout), commit_id, size + 4 * len(messages))
-        result = (await self._dispatcher.execute_call(call)).commit
+        result = (await self._dispatchers.run_method(Dispatcher.execute_call, call)).commit
         return CommitResult(result.version, result.first_index, result.next_index, convert_time(result.commit_time))
 
     async def delete(
@@ -100,14 +101,14 @@ class AsyncClient:
         timeout: float | None = None,
     ) -> bool:
         """Delete the session. Return False if it did not exist."""
-        _check_text("session_id", session_id)
-        commit_id = _check_text("commit_id", commit_id or generate_commit_id())
-        validate_write(commit_id, 0, 0)
+        check_session_id(session_id)
+        check_commit_id(commit_id)
+        commit_id = commit_id or generate_commit_id()
         request = pb.Request(delete=pb.DeleteRequest(session_id=session_id, commit_id=commit_id))
         if expected_version is not None:
-            request.delete.expected_version = _check_unsigned("expected_version", expected_version)
+            request.delete.expected_version = check_unsigned("expected_version", expected_version)
         call = Call(request, session_id, self._get_timeout(timeout), commit_id, 0)
-        return (await self._dispatcher.execute_call(call)).delete.deleted
+        return (await self._dispatchers.run_method(Dispatcher.execute_call, call)).delete.deleted
 
     async def read(
         self,
@@ -125,18 +126,18 @@ class AsyncClient:
         With `after_version`, first wait up to `wait` seconds (at most 60, added to the timeout) for the
         session's version to differ from it. `after_version` 0 waits for the session to be created.
         """
-        if not 0 <= wait <= _MAX_WAIT:
+        if not 0 <= check_seconds("wait", wait) <= _MAX_WAIT:
             raise InvalidArgumentError(f"wait is {wait}; expected 0 to {_MAX_WAIT:g} seconds")
-        _check_text("session_id", session_id)
-        read = pb.ReadRequest(session_id=session_id, limit=_check_limit(limit), wait_ms=math.ceil(wait * 1000))
+        check_session_id(session_id)
+        read = pb.ReadRequest(session_id=session_id, limit=check_limit(limit), wait_ms=math.ceil(wait * 1000))
         if from_index is not None:
-            read.from_index = _check_unsigned("from_index", from_index)
+            read.from_index = check_unsigned("from_index", from_index)
         if last_count is not None:
-            read.last_count = _check_unsigned("last_count", last_count)
+            read.last_count = check_unsigned("last_count", last_count)
         if after_version is not None:
-            read.after_version = _check_unsigned("after_version", after_version)
+            read.after_version = check_unsigned("after_version", after_version)
         call = Call(pb.Request(read=read), session_id, self._get_timeout(timeout) + wait, "", 0)
-        page = (await self._dispatcher.execute_call(call)).read
+        page = (await self._dispatchers.run_method(Dispatcher.execute_call, call)).read
         return ReadPage(
             list(page.messages), page.first_index, page.next_index, page.version, page.has_more, page.rewrite_version
         )
@@ -179,11 +180,11 @@ class AsyncClient:
 
     async def stat(self, session_id: str, *, timeout: float | None = None) -> SessionStat:
         """Return the session's version and index range."""
-        _check_text("session_id", session_id)
+        check_session_id(session_id)
         call = Call(
             pb.Request(stat=pb.StatRequest(session_id=session_id)), session_id, self._get_timeout(timeout), "", 0
         )
-        stat = (await self._dispatcher.execute_call(call)).stat
+        stat = (await self._dispatchers.run_method(Dispatcher.execute_call, call)).stat
         return SessionStat(
             stat.version, stat.first_index, stat.next_index, convert_time(stat.update_time), stat.flushed
         )
@@ -192,11 +193,13 @@ class AsyncClient:
         self, prefix: str = "", *, cursor: str | None = None, limit: int | None = None, timeout: float | None = None
     ) -> ListPage:
         """Return one page of the sessions whose ID starts with `prefix`. `limit` is 1,000 by default."""
-        if limit is not None and limit > MAX_LIST_LIMIT:
+        limit = check_limit(limit)
+        if limit > MAX_LIST_LIMIT:
             raise InvalidArgumentError(f"limit is {limit}; expected at most {MAX_LIST_LIMIT}")
-        _check_text("cursor", cursor or "")
-        request = pb.ListRequest(prefix=_check_text("prefix", prefix), cursor=cursor, limit=_check_limit(limit))
-        data = await self._dispatcher.execute_unary("List", request, self._get_timeout(timeout))
+        if cursor is not None:
+            check_text("cursor", cursor, _MAX_CURSOR_SIZE)
+        request = pb.ListRequest(prefix=check_text("prefix", prefix), cursor=cursor, limit=limit)
+        data = await self._dispatchers.run_method(Dispatcher.execute_unary, "List", request, self._get_timeout(timeout))
         response = pb.ListResponse.FromString(data)
         sessions = [
             SessionSummary(session.session_id, session.version, convert_time(session.update_time))
@@ -216,39 +219,11 @@ class AsyncClient:
 
     async def flush(self, session_id: str | None = None, *, timeout: float | None = None) -> None:
         """Return when the earlier acknowledged changes of one session, or of all, are in the bucket."""
-        if session_id is not None and not _check_text("session_id", session_id):
+        if session_id is not None and not check_text("session_id", session_id):
             raise InvalidArgumentError("session_id is empty; pass None to flush all sessions")
-        await self._dispatcher.execute_unary(
-            "Flush", pb.FlushRequest(session_id=session_id), self._get_timeout(timeout)
+        await self._dispatchers.run_method(
+            Dispatcher.execute_unary, "Flush", pb.FlushRequest(session_id=session_id), self._get_timeout(timeout)
         )
 
     def _get_timeout(self, timeout: float | None) -> float:
-        if timeout is None:
-            return self._timeout
-        if not 0 < timeout < math.inf:
-            raise InvalidArgumentError(f"timeout is {timeout}; expected a positive, finite number of seconds")
-        return timeout
-
-
-def _check_text(name: str, value: str) -> str:
-    if isinstance(value, str) and not value.isascii():
-        try:
-            value.encode()
-        except UnicodeEncodeError as error:
-            raise InvalidArgumentError(f"{name} has a lone surrogate at index {error.start}") from None
-    return value
-
-
-def _check_unsigned(name: str, value: int) -> int:
-    if not 0 <= value < 1 << 64:
-        raise InvalidArgumentError(f"{name} is {value}; expected an unsigned 64-bit integer")
-    return value
-
-
-def _check_limit(limit: int | None) -> int:
-    """Return the wire value of `limit`, on which 0 means no limit."""
-    if limit is None:
-        return 0
-    if limit == 0:
-        raise InvalidArgumentError("limit is 0; expected a positive integer or None")
-    return _check_unsigned("limit", limit)
+        return self._timeout if timeout is None else check_timeout(timeout, InvalidArgumentError)

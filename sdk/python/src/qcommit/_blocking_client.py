@@ -1,7 +1,6 @@
 """The blocking client: an AsyncClient on a background event loop."""
 
 import functools
-import os
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
@@ -19,7 +18,7 @@ def _wrap_method(
 ) -> Callable[Concatenate["Client", _P], _T]:
     @functools.wraps(method)
     def call_method(self: "Client", /, *args: _P.args, **kwargs: _P.kwargs) -> _T:
-        return run_coroutine(method(self._get_client(), *args, **kwargs))
+        return run_coroutine(method(self._async_client, *args, **kwargs))
 
     return call_method
 
@@ -29,7 +28,7 @@ def _wrap_iterator(
 ) -> Callable[Concatenate["Client", _P], Iterator[_T]]:
     @functools.wraps(method)
     def iterate_results(self: "Client", /, *args: _P.args, **kwargs: _P.kwargs) -> Iterator[_T]:
-        iterator = method(self._get_client(), *args, **kwargs)
+        iterator = method(self._async_client, *args, **kwargs)
 
         async def get_next() -> _T | None:
             return await anext(iterator, None)
@@ -51,13 +50,7 @@ class Client:
         tls: TLSConfig | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> None:
-        self._create_client = functools.partial(AsyncClient, endpoints, token=token, tls=tls, timeout=timeout)
-        self._clients = {os.getpid(): self._create_client()}
-
-    def _get_client(self) -> AsyncClient:
-        """Return this process's client, which is new after a fork."""
-        process_id = os.getpid()
-        return self._clients.get(process_id) or self._clients.setdefault(process_id, self._create_client())
+        self._async_client = AsyncClient(endpoints, token=token, tls=tls, timeout=timeout)
 
     def __enter__(self) -> Self:
         return self

@@ -7,21 +7,10 @@ import time
 
 import xxhash
 
-from ._errors import (
-    InvalidArgumentError,
-    OutcomeUnknownError,
-    QCommitError,
-    TooLargeError,
-    create_exception,
-    create_unavailable_error,
-)
+from ._errors import OutcomeUnknownError, QCommitError, create_exception, create_unavailable_error
 from ._stream import Attempt, StreamClass
 from .v1 import sessions_pb2 as pb
 
-_MAX_SESSION_ID_SIZE = 1024
-_MAX_COMMIT_ID_SIZE = 128
-_MAX_MESSAGE_COUNT = 10_000
-_MAX_COMMIT_SIZE = 16 << 20
 _LARGE_WRITE_SIZE = 64 << 10
 _MIN_RETRY_DELAY = 0.002
 _MAX_RETRY_DELAY = 0.1
@@ -33,19 +22,11 @@ def generate_commit_id() -> str:
     return f"qc1-{time.time_ns() // 1000:014x}-{os.urandom(12).hex()}"
 
 
-def validate_write(commit_id: str, message_count: int, size: int) -> None:
-    """Reject what could exceed the node's batch size limit and so close a shared stream."""
-    if len(commit_id) > _MAX_COMMIT_ID_SIZE:
-        raise TooLargeError(f"commit_id has {len(commit_id)} characters; the limit is {_MAX_COMMIT_ID_SIZE}")
-    if message_count > _MAX_MESSAGE_COUNT:
-        raise TooLargeError(f"messages has {message_count} elements; the limit is {_MAX_MESSAGE_COUNT}")
-    if size > _MAX_COMMIT_SIZE:
-        raise TooLargeError(f"messages has {size} bytes; the limit is {_MAX_COMMIT_SIZE}")
-
-
 class Call:
     """`commit_id` is empty for a read. `response` holds a success until it can complete in version order."""
 
+    # Set by the dispatcher, on its event loop.
+    future: asyncio.Future[pb.Response]
     attempt: Attempt | None = None
     attempt_count = 0
     response: pb.Response | None = None
@@ -54,19 +35,13 @@ class Call:
     is_outcome_unknown = False
 
     def __init__(self, request: pb.Request, session_id: str, timeout: float, commit_id: str, size: int) -> None:
-        encoded_id = session_id.encode()
-        if not encoded_id:
-            raise InvalidArgumentError(f"session_id is empty; expected 1 to {_MAX_SESSION_ID_SIZE} bytes")
-        if len(encoded_id) > _MAX_SESSION_ID_SIZE:
-            raise TooLargeError(f"session_id has {len(encoded_id)} bytes; the limit is {_MAX_SESSION_ID_SIZE}")
         self.request = request
         self.session_id = session_id
-        self.session_hash = xxhash.xxh64_intdigest(encoded_id)
+        self.session_hash = xxhash.xxh64_intdigest(session_id.encode())
         self.commit_id = commit_id
         self.size = size
         self.timeout = timeout
         self.deadline = time.monotonic() + timeout
-        self.future: asyncio.Future[pb.Response] = asyncio.get_running_loop().create_future()
         if not commit_id:
             self.stream_class = StreamClass.READS
         else:

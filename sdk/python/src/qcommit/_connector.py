@@ -17,6 +17,7 @@ from grpclib.exceptions import GRPCError, ProtocolError, StreamTerminatedError
 from h2.exceptions import H2Error
 
 from ._errors import LEADER_ERROR_CODES, create_unavailable_error
+from ._validation import create_type_error
 from .v1 import sessions_pb2 as pb
 
 SERVICE_PATH = "/qcommit.v1.Sessions/"
@@ -37,6 +38,15 @@ class TLSConfig:
     ca_file: str | os.PathLike[str] | None = None
     certificate_file: str | os.PathLike[str] | None = None
     key_file: str | os.PathLike[str] | None = None
+
+    def __post_init__(self) -> None:
+        for name, path in vars(self).items():
+            if path is not None and not isinstance(path, (str, os.PathLike)):
+                raise create_type_error(name, path, "a path")
+            if path == "":
+                raise ValueError(f"{name} is empty; expected a path or None")
+        if self.key_file is not None and self.certificate_file is None:
+            raise ValueError("key_file is set without certificate_file")
 
 
 class _BytesCodec(CodecBase):
@@ -70,6 +80,10 @@ class Connector:
     """Opens channels with one client's credentials."""
 
     def __init__(self, token: str | None, tls: TLSConfig | None) -> None:
+        if token is not None and not isinstance(token, str):
+            raise create_type_error("token", token, "str")
+        if tls is not None and not isinstance(tls, TLSConfig):
+            raise create_type_error("tls", tls, "qcommit.TLSConfig")
         token = (token or "").strip()
         if not re.fullmatch(r"[!-~]*", token):
             raise ValueError("token contains a character other than printable ASCII")

@@ -25,7 +25,7 @@ _MIN_ATTEMPT_DURATION = 0.05
 _MAX_UNKNOWN_RETRY_DURATION = 30.0
 _UNARY_HEDGE_DELAY = 1.0
 _UNARY_RETRY_DELAY = 0.1
-_CLOSED_MESSAGE = "the client is closed"
+CLOSED_MESSAGE = "the client is closed"
 
 
 class _Queue:
@@ -48,13 +48,12 @@ class _Queue:
 
 
 class Dispatcher:
-    """All methods run on the event loop of the first request."""
+    """All methods run on one event loop."""
 
     def __init__(self, endpoints: Sequence[str], connector: Connector) -> None:
         self._connector = connector
         self._pool = StreamPool(connector)
         self._router = Router(endpoints, connector, self._pool, self._resume_queues, self._fail_parked_calls)
-        self._loop: asyncio.AbstractEventLoop | None = None
         self._calls: dict[Call, _Queue] = {}
         self._write_queues: dict[str, _Queue] = {}
         # The queues that wait for a leader.
@@ -64,7 +63,9 @@ class Dispatcher:
         self._is_closed = False
 
     async def execute_call(self, call: Call) -> pb.Response:
-        loop = self._check_usable()
+        self._check_usable()
+        loop = asyncio.get_running_loop()
+        call.future = loop.create_future()
         queue = self._write_queues.get(call.session_id) if call.commit_id else None
         if queue is None:
             queue = _Queue()
@@ -98,7 +99,7 @@ class Dispatcher:
                 result = await task
             except asyncio.CancelledError:
                 if self._is_closed:
-                    raise UnavailableError(_CLOSED_MESSAGE) from None
+                    raise UnavailableError(CLOSED_MESSAGE) from None
                 raise
             finally:
                 self._unary_tasks.discard(task)
@@ -111,22 +112,16 @@ class Dispatcher:
     async def close(self) -> None:
         self._is_closed = True
         for call in list(self._calls):
-            self._fail_call(call, create_unavailable_error(_CLOSED_MESSAGE))
+            self._fail_call(call, create_unavailable_error(CLOSED_MESSAGE))
         for task in self._unary_tasks:
             task.cancel()
         await asyncio.gather(*self._unary_tasks, return_exceptions=True)
         await self._router.close()
         await self._pool.close()
 
-    def _check_usable(self) -> asyncio.AbstractEventLoop:
-        loop = asyncio.get_running_loop()
+    def _check_usable(self) -> None:
         if self._is_closed:
-            raise UnavailableError(_CLOSED_MESSAGE)
-        if self._loop is None:
-            self._loop = loop
-        elif loop is not self._loop:
-            raise RuntimeError("the AsyncClient was first used on another event loop; create one client per loop")
-        return loop
+            raise UnavailableError(CLOSED_MESSAGE)
 
     def _advance_queue(self, queue: _Queue) -> None:
         """Complete and send whatever the queue's invariants allow."""

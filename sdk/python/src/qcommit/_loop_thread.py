@@ -1,4 +1,4 @@
-"""The background event loop that all blocking clients of a process share."""
+"""The background event loop that all clients of a process share."""
 
 import asyncio
 import os
@@ -65,6 +65,20 @@ _loop_threads: dict[int, _LoopThread] = {}
 
 def run_coroutine(coroutine: Coroutine[Any, Any, _T]) -> _T:
     """Run `coroutine` on this process's background loop, and block until it has a result."""
+    return _get_loop_thread().run_coroutine(coroutine)
+
+
+def is_background_loop(loop: asyncio.AbstractEventLoop) -> bool:
+    loop_thread = _loop_threads.get(os.getpid())
+    return loop_thread is not None and loop_thread.loop is loop
+
+
+async def await_in_background(coroutine: Coroutine[Any, Any, _T]) -> _T:
+    """Run `coroutine` on this process's background loop without blocking the caller's loop."""
+    return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(coroutine, _get_loop_thread().loop))
+
+
+def _get_loop_thread() -> _LoopThread:
     process_id = os.getpid()
     if process_id not in _loop_threads:
         loop_thread = _LoopThread()
@@ -72,4 +86,4 @@ def run_coroutine(coroutine: Coroutine[Any, Any, _T]) -> _T:
             threading.Thread(target=loop_thread.loop.run_forever, name="qcommit", daemon=True).start()
         else:
             loop_thread.loop.close()
-    return _loop_threads[process_id].run_coroutine(coroutine)
+    return _loop_threads[process_id]

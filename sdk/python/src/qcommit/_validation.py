@@ -1,0 +1,106 @@
+"""Argument checks. A wrong type raises `TypeError`, and every error names its parameter.
+
+A node validates every request. The size checks cover only what could exceed the node's batch size
+limit and so close a shared stream.
+"""
+
+import math
+import operator
+import re
+from collections.abc import Iterable, Mapping, Set
+from typing import SupportsIndex
+
+from ._errors import InvalidArgumentError, TooLargeError
+
+_MAX_SESSION_ID_SIZE = 1024
+_MAX_COMMIT_ID_SIZE = 128
+_MAX_MESSAGE_COUNT = 10_000
+_MAX_COMMIT_SIZE = 16 << 20
+
+
+def create_type_error(name: str, value: object, expected: str) -> TypeError:
+    return TypeError(f"{name} has type {type(value).__name__}; expected {expected}")
+
+
+def check_text(name: str, value: object, max_size: int = _MAX_SESSION_ID_SIZE) -> str:
+    if not isinstance(value, str):
+        raise create_type_error(name, value, "str")
+    try:
+        size = len(value.encode())
+    except UnicodeEncodeError as error:
+        raise InvalidArgumentError(f"{name} has a lone surrogate at index {error.start}") from None
+    if size > max_size:
+        raise TooLargeError(f"{name} has {size} bytes; the limit is {max_size}")
+    return value
+
+
+def check_session_id(session_id: object) -> None:
+    if not check_text("session_id", session_id):
+        raise InvalidArgumentError(f"session_id is empty; expected 1 to {_MAX_SESSION_ID_SIZE} bytes")
+
+
+def check_commit_id(commit_id: object) -> None:
+    if commit_id is not None and not check_text("commit_id", commit_id, _MAX_COMMIT_ID_SIZE):
+        raise InvalidArgumentError("commit_id is empty; pass None to generate one")
+
+
+def check_unsigned(name: str, value: object) -> int:
+    if isinstance(value, bool) or not isinstance(value, (int, SupportsIndex)):
+        raise create_type_error(name, value, "int")
+    number = operator.index(value)
+    if not 0 <= number < 1 << 64:
+        raise InvalidArgumentError(f"{name} is {number}; expected an unsigned 64-bit integer")
+    return number
+
+
+def check_limit(limit: object) -> int:
+    """Return the wire value of `limit`, on which 0 means no limit."""
+    if limit is None:
+        return 0
+    count = check_unsigned("limit", limit)
+    if count == 0:
+        raise InvalidArgumentError("limit is 0; expected a positive integer or None")
+    return count
+
+
+def check_seconds(name: str, value: object) -> float:
+    if isinstance(value, bool) or not isinstance(value, (int, float)):
+        raise create_type_error(name, value, "a number of seconds")
+    return value
+
+
+def check_timeout(timeout: object, exception_type: type[Exception]) -> float:
+    seconds = check_seconds("timeout", timeout)
+    if not 0 < seconds < math.inf:
+        raise exception_type(f"timeout is {timeout}; expected a positive, finite number of seconds")
+    return seconds
+
+
+def check_messages(messages: object) -> tuple[list[bytes], int]:
+    """Return `messages` as a list, and their total size."""
+    if not isinstance(messages, list):
+        if isinstance(messages, (str, bytes, bytearray, Mapping, Set)) or not isinstance(messages, Iterable):
+            raise create_type_error("messages", messages, "a sequence of bytes")
+        messages = list(messages)
+    if len(messages) > _MAX_MESSAGE_COUNT:
+        raise TooLargeError(f"messages has {len(messages)} elements; the limit is {_MAX_MESSAGE_COUNT}")
+    for index, message in enumerate(messages):
+        if not isinstance(message, bytes):
+            raise create_type_error(f"messages[{index}]", message, "bytes")
+    size = sum(map(len, messages))
+    if size > _MAX_COMMIT_SIZE:
+        raise TooLargeError(f"messages has {size} bytes; the limit is {_MAX_COMMIT_SIZE}")
+    return messages, size
+
+
+def parse_endpoints(endpoints: object) -> list[str]:
+    if isinstance(endpoints, bytes) or not isinstance(endpoints, Iterable):
+        raise create_type_error("endpoints", endpoints, "str or a sequence of str")
+    addresses = []
+    for index, address in enumerate(endpoints.split(",") if isinstance(endpoints, str) else endpoints):
+        if not isinstance(address, str):
+            raise create_type_error(f"endpoints[{index}]", address, "str")
+        addresses.append(address.strip())
+    if not addresses or not all(re.fullmatch(r"[^/\s]+:\d+", address) for address in addresses):
+        raise ValueError(f"endpoints is {endpoints!r}; expected one or more of host:port, without a URL scheme")
+    return addresses
