@@ -1,20 +1,31 @@
 import loadXxhash from "xxhash-wasm";
 import { createCommitId } from "./commit-id.js";
 import { Dispatcher } from "./dispatcher.js";
-import { HistoryChangedError, InvalidArgumentError, NotFoundError } from "./errors.js";
-import { flushPartitions, type HashFunction, listSessions, maxListLimit } from "./fanout.js";
+import { HistoryChangedError, NotFoundError } from "./errors.js";
+import { flushPartitions, type HashFunction, listSessions } from "./fanout.js";
+import {
+  clientSchema,
+  commitSchema,
+  listSchema,
+  maxListLimit,
+  rangeSchema,
+  readSchema,
+  requestSchema,
+  validateEndpoints,
+  validateOptions,
+  watchSchema,
+  writeSchema,
+} from "./options.js";
 import { iteratePages, watchPages } from "./page-reader.js";
 import type * as types from "./types.js";
-import { convertInteger, convertMessages, validateCommitId, validateInteger, validateSessionId } from "./validation.js";
-import { convertTime, getResult, type Operation, type pb, wrapBytes } from "./wire.js";
+import { convertMessages, validateSessionId } from "./validation.js";
+import { convertInteger, convertTime, getResult, type Operation, type pb, wrapBytes } from "./wire.js";
 
-const maxWaitMs = 60_000;
 const maxHistoryReadCount = 5;
 const emptyPayload = new Uint8Array();
 
 function convertWriteOptions({ commitId = createCommitId(), expectedVersion }: types.WriteOptions) {
-  validateCommitId(commitId);
-  return { commitId, expectedVersion: convertInteger("expectedVersion", expectedVersion) };
+  return { commitId, expectedVersion: convertInteger(expectedVersion) };
 }
 
 /** A client of a qcommit cluster. Share one in a process: it batches concurrent requests. */
@@ -29,13 +40,8 @@ export class QcommitClient {
 
   /** Returns a client once any endpoint has answered. It keeps the process alive until `close`. */
   static async connect(options: types.ClientOptions): Promise<QcommitClient> {
-    const endpoints: unknown = options.endpoints;
-    const isAddress = (endpoint: unknown) => typeof endpoint === "string" && /^[^\s/,]+:\d+$/.test(endpoint);
-    if (!Array.isArray(endpoints) || endpoints.length === 0 || !endpoints.every(isAddress)) {
-      throw new InvalidArgumentError(
-        `endpoints is ${JSON.stringify(endpoints)}; expected a nonempty array of "host:port"`,
-      );
-    }
+    validateOptions(options, clientSchema);
+    validateEndpoints("endpoints", options.endpoints);
     const xxhash = await loadXxhash();
     const client = new QcommitClient(options, (sessionId) => xxhash.h64(sessionId));
     await client.#dispatcher.connect();
@@ -51,11 +57,12 @@ export class QcommitClient {
     messages: readonly types.Message[],
     options: types.CommitOptions = {},
   ): Promise<types.CommitResult> {
+    validateOptions(options, commitSchema);
     const commit = {
       sessionId,
       messages: convertMessages(messages),
-      truncateFrom: convertInteger("truncateFrom", options.truncateFrom),
-      trimBefore: convertInteger("trimBefore", options.trimBefore),
+      truncateFrom: convertInteger(options.truncateFrom),
+      trimBefore: convertInteger(options.trimBefore),
       payload: emptyPayload,
       ...convertWriteOptions(options),
     };
@@ -70,19 +77,21 @@ export class QcommitClient {
 
   /** Deletes a session, and returns whether it existed. */
   async delete(sessionId: string, options: types.WriteOptions = {}): Promise<boolean> {
+    validateOptions(options, writeSchema);
     const operation = { delete: { sessionId, ...convertWriteOptions(options) } };
     return getResult(await this.#execute(sessionId, operation, options), "delete").deleted;
   }
 
   /** Returns one page of about 4 MiB. With `afterVersion` and `waitMs`, it is a long poll. */
   async read(sessionId: string, options: types.ReadOptions = {}): Promise<types.Page> {
+    validateOptions(options, readSchema);
     const read = {
       sessionId,
-      fromIndex: convertInteger("fromIndex", options.fromIndex),
-      lastCount: convertInteger("lastCount", options.lastCount),
-      limit: convertInteger("limit", options.limit) ?? 0n,
-      afterVersion: convertInteger("afterVersion", options.afterVersion),
-      waitMs: validateInteger("waitMs", options.waitMs ?? 0, 0, maxWaitMs),
+      fromIndex: convertInteger(options.fromIndex),
+      lastCount: convertInteger(options.lastCount),
+      limit: convertInteger(options.limit) ?? 0n,
+      afterVersion: convertInteger(options.afterVersion),
+      waitMs: options.waitMs ?? 0,
       sizeLimit: 0,
       acceptsPayloads: false,
     };
@@ -97,9 +106,13 @@ export class QcommitClient {
     };
   }
 
-  /** Iterates over pages that form one contiguous history, or throws `HistoryChangedError`. `limit` applies to all pages together. */
-  readPages(sessionId: string, options: types.ReadOptions = {}): AsyncGenerator<types.Page, void> {
-    return iteratePages(sessionId, (pageOptions) => this.read(sessionId, pageOptions), options);
+  /**
+   * Iterates over pages that form one contiguous history, or throws `HistoryChangedError`. `limit`
+   * applies to all pages together.
+   */
+  async *readPages(sessionId: string, options: types.ReadOptions = {}): AsyncGenerator<types.Page, void> {
+    validateOptions(options, readSchema);
+    yield* iteratePages(sessionId, (pageOptions) => this.read(sessionId, pageOptions), options);
   }
 
   /**
@@ -107,6 +120,7 @@ export class QcommitClient {
    * A missing session has version 0 and no messages.
    */
   async readAll(sessionId: string, options: types.RangeOptions = {}): Promise<types.Page> {
+    validateOptions(options, rangeSchema);
     for (let readCount = 1; ; readCount++) {
       const pages: types.Page[] = [];
       try {
@@ -120,13 +134,18 @@ export class QcommitClient {
     }
   }
 
-  /** Iterates like `readPages`, and then over each new commit's messages. It waits for a missing session. */
-  watch(sessionId: string, options: types.RangeOptions = {}): AsyncGenerator<types.Page, void> {
-    return watchPages(sessionId, (pageOptions) => this.read(sessionId, pageOptions), options);
+  /**
+   * Iterates like `readPages`, and then over each new commit's messages. It waits for a missing session.
+   * To resume, pass the last page's `nextIndex` as `fromIndex`, and its `rewriteVersion`.
+   */
+  async *watch(sessionId: string, options: types.WatchOptions = {}): AsyncGenerator<types.Page, void> {
+    validateOptions(options, watchSchema);
+    yield* watchPages(sessionId, (pageOptions) => this.read(sessionId, pageOptions), options);
   }
 
   /** Returns the version and index range of a session. */
   async stat(sessionId: string, options: types.RequestOptions = {}): Promise<types.SessionStatus> {
+    validateOptions(options, requestSchema);
     const status = getResult(await this.#execute(sessionId, { stat: { sessionId } }, options), "stat");
     return {
       version: Number(status.version),
@@ -138,12 +157,14 @@ export class QcommitClient {
   }
 
   /** Returns one page of sessions, sorted by ID. */
-  list(options: types.ListOptions = {}): Promise<types.SessionList> {
+  async list(options: types.ListOptions = {}): Promise<types.SessionList> {
+    validateOptions(options, listSchema);
     return listSessions(this.#dispatcher, this.#hashId, options);
   }
 
   /** Iterates over every session whose ID starts with `prefix`, sorted by ID. */
   async *listAll(prefix = "", options: types.RequestOptions = {}): AsyncGenerator<types.SessionSummary, void> {
+    validateOptions(options, requestSchema);
     let cursor: string | undefined;
     do {
       const page = await this.list({ ...options, prefix, cursor, limit: maxListLimit });
@@ -154,6 +175,7 @@ export class QcommitClient {
 
   /** Resolves when the earlier acknowledged changes of the session, or of every session, are published in the bucket. */
   async flush(sessionId?: string, options: types.RequestOptions = {}): Promise<void> {
+    validateOptions(options, requestSchema);
     if (sessionId === undefined) return flushPartitions(this.#dispatcher, options);
     validateSessionId(sessionId);
     await this.#execute(sessionId, { flushPartition: { firstHash: this.#hashId(sessionId) } }, options);

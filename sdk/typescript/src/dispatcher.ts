@@ -7,7 +7,6 @@ import { BufferFullError, type QcommitError, UnavailableError } from "./errors.j
 import { LeaderSearch } from "./leader-search.js";
 import { RoutingTable } from "./routing.js";
 import type { ClientOptions, RequestOptions } from "./types.js";
-import { validateInteger } from "./validation.js";
 import { convertFailure, createFailure, isAccessFailure, isLeaderFailure, type Operation, pb } from "./wire.js";
 import { WriteSequencer } from "./write-sequencer.js";
 
@@ -39,9 +38,9 @@ export class Dispatcher {
   #isClosed = false;
 
   constructor(private readonly options: ClientOptions) {
-    this.#timeoutMs = validateInteger("timeoutMs", options.timeoutMs ?? 30_000, 1);
-    this.#maxInFlightCount = validateInteger("maxInFlightCount", options.maxInFlightCount ?? 65_536, 1);
-    this.#maxInFlightBytes = validateInteger("maxInFlightBytes", options.maxInFlightBytes ?? 256 << 20, 1);
+    this.#timeoutMs = options.timeoutMs ?? 30_000;
+    this.#maxInFlightCount = options.maxInFlightCount ?? 65_536;
+    this.#maxInFlightBytes = options.maxInFlightBytes ?? 256 << 20;
     this.routes = new RoutingTable(options.endpoints);
     this.#dialer = new Dialer(options);
     this.#pool = new ConnectionPool(this.#dialer);
@@ -50,7 +49,7 @@ export class Dispatcher {
 
   /** Loads the partition map from any endpoint. */
   async connect(): Promise<void> {
-    const timeoutMs = validateInteger("connectTimeoutMs", this.options.connectTimeoutMs ?? 5000, 1);
+    const timeoutMs = this.options.connectTimeoutMs ?? 5000;
     const deadline = performance.now() + timeoutMs;
     for (let reasons = ""; ;) {
       const failures = await this.#loadRoutes(this.options.endpoints, deadline - performance.now());
@@ -78,7 +77,7 @@ export class Dispatcher {
     { timeoutMs = this.#timeoutMs, signal }: RequestOptions,
   ): Promise<pb.Response> {
     return new Promise((resolve, reject) => {
-      const deadline = performance.now() + validateInteger("timeoutMs", timeoutMs, 1) + (operation.read?.waitMs ?? 0);
+      const deadline = performance.now() + timeoutMs + (operation.read?.waitMs ?? 0);
       const call = new Call(operation, target, deadline, signal, resolve, reject);
       this.#admit(call);
       if (call.commitId === undefined) this.#send(call);

@@ -1,10 +1,7 @@
 import type { Dispatcher } from "./dispatcher.js";
 import { type HashRange, maxHash } from "./routing.js";
 import type { ListOptions, RequestOptions, SessionList, SessionSummary } from "./types.js";
-import { validateInteger, validateKey } from "./validation.js";
 import { convertTime, getResult, type pb } from "./wire.js";
-
-export const maxListLimit = 10_000;
 
 /** Computes the XXH64 hash of a session ID. */
 export type HashFunction = (sessionId: string) => bigint;
@@ -43,9 +40,6 @@ export async function listSessions(
 ): Promise<SessionList> {
   const { prefix = "", limit = 1000 } = options;
   let cursor: string | undefined = options.cursor ?? "";
-  validateKey("prefix", prefix);
-  validateKey("cursor", cursor);
-  validateInteger("limit", limit, 1, maxListLimit);
   let sessions: SessionSummary[] = [];
   while (cursor !== undefined && sessions.length < limit) {
     const page = await listAfterCursor(dispatcher, hashId, {

@@ -1,5 +1,6 @@
 // The records of a LangGraph thread. Each is one JSON message.
 import { type ChannelVersions, compareWritesSortKeys, writesSortKey } from "@langchain/langgraph-checkpoint";
+import type { Page } from "./types.js";
 
 export const formatVersion = 1;
 
@@ -41,6 +42,44 @@ export interface WriteRecord {
   value: SerializedValue;
 }
 
+/** The first record of a log while the values of a deleted thread may still exist. */
+export const tombstone = { formatVersion, kind: "tombstone" } as const;
+
+export type LogRecord = CheckpointRecord | WriteRecord | typeof tombstone;
+
+export function decodeRecords(sessionId: string, { messages, firstIndex }: Page): LogRecord[] {
+  return messages.map((message, offset) => {
+    const record = parseJson(message) as LogRecord | null | undefined;
+    if (record?.formatVersion !== formatVersion) {
+      throw new Error(
+        `message ${firstIndex + offset} of session ${JSON.stringify(sessionId)} has formatVersion ` +
+          `${record?.formatVersion}; expected a LangGraph record with formatVersion ${formatVersion}`,
+      );
+    }
+    return record;
+  });
+}
+
+/** Returns undefined for invalid JSON. */
+function parseJson(bytes: Buffer): unknown {
+  try {
+    return JSON.parse(bytes.toString());
+  } catch {
+    return undefined;
+  }
+}
+
+/** Embeds JSON only if `decodeValue` restores its exact bytes, which it would not for a 64-bit integer. */
+export function encodeValue(type: string, bytes: Buffer): SerializedValue {
+  const json = type === "json" ? parseJson(bytes) : undefined;
+  if (json !== undefined && decodeValue({ type, json }).equals(bytes)) return { type, json };
+  return { type, base64: bytes.toString("base64") };
+}
+
+export function decodeValue(value: SerializedValue): Buffer {
+  return "json" in value ? Buffer.from(JSON.stringify(value.json)) : Buffer.from(value.base64, "base64");
+}
+
 const createKey = (...parts: (string | number)[]) => JSON.stringify(parts);
 
 /** An index of the checkpoints and writes of one thread. */
@@ -52,20 +91,12 @@ export class ThreadLog {
 
   constructor(
     readonly threadId: string,
-    messages: Buffer[],
+    records: LogRecord[],
   ) {
     const checkpoints = new Map<string, CheckpointRecord>();
-    for (const message of messages) {
-      const record = JSON.parse(message.toString()) as CheckpointRecord | WriteRecord;
-      if (record.formatVersion !== formatVersion) {
-        throw new Error(
-          `thread "${threadId}" has a record with formatVersion ${record.formatVersion}; expected ${formatVersion}`,
-        );
-      }
-      if (record.kind === "write") {
-        this.#addWrite(record);
-        continue;
-      }
+    for (const record of records) {
+      if (record.kind === "write") this.#addWrite(record);
+      if (record.kind !== "checkpoint") continue;
       checkpoints.set(createKey(record.namespace, record.checkpointId), record);
       for (const { namespace, channel, version, index } of record.values) {
         this.#valueIndexes.set(createKey(namespace, channel, version), index);
@@ -74,8 +105,10 @@ export class ThreadLog {
     this.checkpoints = [...checkpoints.values()].sort((a, b) => (a.checkpointId < b.checkpointId ? 1 : -1));
   }
 
-  getValueIndex(namespace: string, channel: string, version: string | number): number | undefined {
-    return this.#valueIndexes.get(createKey(namespace, channel, version));
+  /** Prefers the value that `record` added, because a caller's versions need not differ between forks. */
+  getValueIndex(record: CheckpointRecord, channel: string, version: string | number): number | undefined {
+    const ownValue = record.values.find((value) => value.channel === channel && value.version === version);
+    return ownValue?.index ?? this.#valueIndexes.get(createKey(record.namespace, channel, version));
   }
 
   /** Returns the pending writes of a checkpoint in the order in which LangGraph applies them. */

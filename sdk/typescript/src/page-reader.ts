@@ -1,5 +1,5 @@
-import { HistoryChangedError, NotFoundError } from "./errors.js";
-import type { Page, RangeOptions, ReadOptions } from "./types.js";
+import { HistoryChangedError, InvalidArgumentError, NotFoundError } from "./errors.js";
+import type { Page, ReadOptions, WatchOptions } from "./types.js";
 
 /** The duration of each long poll of `watchPages`. */
 const watchWaitMs = 20_000;
@@ -11,12 +11,15 @@ class PageReader {
   isLimitReached = false;
   #rewriteVersion: number | undefined;
 
-  /** `options` selects the next page. */
+  /** `options` selects the next page. `rewriteVersion` is that of the previous page, if any. */
   constructor(
     private readonly sessionId: string,
     private readonly read: ReadFunction,
     public options: ReadOptions,
-  ) {}
+    rewriteVersion?: number,
+  ) {
+    this.#rewriteVersion = rewriteVersion;
+  }
 
   async readPage(): Promise<Page> {
     const { fromIndex = 0, limit, timeoutMs, signal } = this.options;
@@ -64,9 +67,17 @@ export async function* iteratePages(
 export async function* watchPages(
   sessionId: string,
   read: ReadFunction,
-  options: RangeOptions,
+  { rewriteVersion, ...options }: WatchOptions,
 ): AsyncGenerator<Page, void> {
-  const reader = new PageReader(sessionId, read, { ...options });
+  // A replacement of the history reuses indexes, so an index alone does not identify a position.
+  if (options.fromIndex && !rewriteVersion) {
+    throw new InvalidArgumentError(
+      `fromIndex is ${options.fromIndex} and rewriteVersion is ${rewriteVersion}; ` +
+        "pass the rewriteVersion of the last page read, so that a replaced history is detected",
+    );
+  }
+  // readAll reports a missing session with rewriteVersion 0.
+  const reader = new PageReader(sessionId, read, options, rewriteVersion === 0 ? undefined : rewriteVersion);
   while (!reader.isLimitReached) {
     const page = await reader.readPage().catch((error: unknown) => {
       if (!(error instanceof NotFoundError)) throw error;

@@ -42,7 +42,7 @@ export interface CommitOptions extends WriteOptions {
   trimBefore?: number;
 }
 
-/** Opaque bytes. A string is stored as UTF-8. */
+/** Opaque bytes. A string is stored as UTF-8, so it must not have an unpaired surrogate. */
 export type Message = Uint8Array | string;
 
 /** The result of `commit`. The new messages have the indexes from `firstIndex` to `nextIndex`, exclusive. */
@@ -59,6 +59,12 @@ export interface RangeOptions extends RequestOptions {
   lastCount?: number;
   /** The maximum message count. 0 means no limit. */
   limit?: number;
+}
+
+/** The options of `watch`. */
+export interface WatchOptions extends RangeOptions {
+  /** The `rewriteVersion` of the page that `fromIndex` comes from. Required if `fromIndex` is above 0. */
+  rewriteVersion?: number;
 }
 
 /** The options of `read`. */

@@ -1,64 +1,101 @@
-// A node validates every request. These checks cover only the values that the wire format would
-// alter, or that would exceed the gRPC message limit and so fail the shared stream.
+// A node validates every request. These checks cover only wrong types, and the values that the wire
+// format would alter, or that would exceed the gRPC message limit and so fail the shared stream.
+import { isUint8Array } from "node:util/types";
 import { InvalidArgumentError, TooLargeError } from "./errors.js";
-import type { Message } from "./types.js";
 
 const maxSessionIdSize = 1024;
 const maxCommitIdSize = 128;
-const maxMessageCount = 10_000;
-const maxCommitSize = 16 << 20;
+export const maxMessageCount = 10_000;
+export const maxCommitSize = 16 << 20;
+
+/** Like `typeof`, but distinguishes null and built-in classes such as Array, Date and Promise. */
+export function getTypeName(value: unknown): string {
+  if (value === null) return "null";
+  if (typeof value !== "object") return typeof value;
+  const tag = Object.prototype.toString.call(value);
+  return tag === "[object Object]" ? "object" : tag.slice("[object ".length, -1);
+}
+
+export function createTypeError(name: string, value: unknown, expected: string): InvalidArgumentError {
+  return new InvalidArgumentError(`${name} has type ${getTypeName(value)}; expected ${expected}`);
+}
 
 function validateSize(name: string, size: number, limit: number, unit: string): void {
   if (size > limit) throw new TooLargeError(`${name} has ${size} ${unit}; the limit is ${limit}`);
 }
 
-/** Validates a session ID or a prefix of one. UTF-8 encoding would map different unpaired surrogates to one ID. */
-export function validateKey(name: string, value: string): void {
-  if (typeof value !== "string") throw new InvalidArgumentError(`${name} has type ${typeof value}; expected a string`);
-  validateSize(name, Buffer.byteLength(value), maxSessionIdSize, "bytes");
-  if (/[\p{Cc}\p{Cs}]/u.test(value)) {
-    throw new InvalidArgumentError(`${name} ${JSON.stringify(value)} has a control character or an unpaired surrogate`);
+export function validateString(name: string, value: unknown): asserts value is string {
+  if (typeof value !== "string") throw createTypeError(name, value, "a string");
+}
+
+export function validateObject(name: string, value: unknown): asserts value is Record<string, unknown> {
+  if (getTypeName(value) !== "object") throw createTypeError(name, value, "an object");
+}
+
+export function validateArray(name: string, value: unknown): void {
+  if (!Array.isArray(value)) throw createTypeError(name, value, "an array");
+}
+
+/** Validates a string for UTF-8 encoding, which would replace an unpaired surrogate with U+FFFD. */
+export function validateText(name: string, value: unknown): asserts value is string {
+  validateString(name, value);
+  if (!value.isWellFormed()) {
+    throw new InvalidArgumentError(`${name} has an unpaired surrogate at index ${value.search(/\p{Cs}/u)}`);
   }
 }
 
-export function validateSessionId(sessionId: string): void {
+/** Validates a session ID or a prefix of one. */
+export function validateKey(name: string, value: unknown): void {
+  validateText(name, value);
+  validateSize(name, Buffer.byteLength(value), maxSessionIdSize, "bytes");
+  if (/\p{Cc}/u.test(value)) throw new InvalidArgumentError(`${name} ${JSON.stringify(value)} has a control character`);
+}
+
+export function validateSessionId(sessionId: unknown): void {
   validateKey("sessionId", sessionId);
   if (sessionId === "") throw new InvalidArgumentError(`sessionId is empty; expected 1 to ${maxSessionIdSize} bytes`);
 }
 
-export function validateCommitId(commitId: string): void {
-  if (commitId === "") throw new InvalidArgumentError("commitId is empty; omit it to generate one");
-  validateSize("commitId", Buffer.byteLength(commitId), maxCommitIdSize, "bytes");
+export function validateCommitId(name: string, value: unknown): void {
+  validateText(name, value);
+  if (value === "") throw new InvalidArgumentError(`${name} is empty; omit it to generate one`);
+  validateSize(name, Buffer.byteLength(value), maxCommitIdSize, "bytes");
 }
 
-export function validateInteger(name: string, value: number, min = 0, max = Number.MAX_SAFE_INTEGER): number {
+export function validateInteger(name: string, value: unknown, min = 0, max = Number.MAX_SAFE_INTEGER): void {
+  if (typeof value !== "number") throw createTypeError(name, value, "a number");
   if (!Number.isInteger(value) || value < min || value > max) {
     throw new InvalidArgumentError(`${name} is ${value}; expected an integer from ${min} to ${max}`);
   }
-  return value;
 }
 
-/** Validates an optional uint64 field and converts it to its wire type. */
-export function convertInteger(name: string, value: number | undefined): bigint | undefined {
-  return value === undefined ? undefined : BigInt(validateInteger(name, value));
+/** Validates the `limit` of a framework's interface, in which a negative value means 0 and Infinity means all. */
+export function validateLimit(name: string, value: unknown): void {
+  if (value !== Infinity) validateInteger(name, value, Number.MIN_SAFE_INTEGER);
+}
+
+/** Validates the `client` of an adapter by its shape, so that a wrapper of a client is accepted. */
+export function validateClient(client: unknown): void {
+  const isClient = typeof (client as { readAll?: unknown } | null | undefined)?.readAll === "function";
+  if (!isClient) throw createTypeError("client", client, "a QcommitClient");
 }
 
 /** Validates the messages of a commit and converts them to bytes. */
-export function convertMessages(messages: readonly Message[]): Uint8Array[] {
-  if (!Array.isArray(messages))
-    throw new InvalidArgumentError(`messages has type ${typeof messages}; expected an array`);
+export function convertMessages(messages: readonly unknown[]): Uint8Array[] {
+  validateArray("messages", messages);
   validateSize("messages", messages.length, maxMessageCount, "elements");
-  let size = 0;
-  const converted = messages.map((message: unknown, index) => {
-    const bytes = typeof message === "string" ? Buffer.from(message) : message;
-    if (!(bytes instanceof Uint8Array)) {
-      throw new InvalidArgumentError(
-        `messages[${index}] has type ${typeof message}; expected a string or a Uint8Array`,
-      );
-    }
-    size += bytes.length;
-    return bytes;
-  });
+  // The spread turns the holes of a sparse array, which map would skip, into undefined.
+  const converted = [...messages].map(convertMessage);
+  const size = converted.reduce((sum, { length }) => sum + length, 0);
   validateSize("messages", size, maxCommitSize, "bytes");
   return converted;
+}
+
+function convertMessage(message: unknown, index: number): Uint8Array {
+  if (typeof message === "string") {
+    validateText(`messages[${index}]`, message);
+    return Buffer.from(message);
+  }
+  if (!isUint8Array(message)) throw createTypeError(`messages[${index}]`, message, "a string or a Uint8Array");
+  return message;
 }

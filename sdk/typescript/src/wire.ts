@@ -11,6 +11,11 @@ export function wrapBytes(bytes: Uint8Array): Buffer {
   return Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length);
 }
 
+/** Converts an optional uint64 field to its wire type. */
+export function convertInteger(value: number | undefined): bigint | undefined {
+  return value === undefined ? undefined : BigInt(value);
+}
+
 export function convertTime(microseconds: bigint): Date {
   return new Date(Number(microseconds) / 1000);
 }

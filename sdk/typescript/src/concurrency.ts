@@ -1,0 +1,40 @@
+// Concurrency control for the adapters' read-modify-write operations.
+import { setTimeout as sleep } from "node:timers/promises";
+import { HistoryChangedError, VersionConflictError } from "./errors.js";
+
+const maxAttemptCount = 100;
+const maxRetryDelayMs = 100;
+
+/** Repeats `operation`, with exponential backoff and jitter, while it conflicts with other writers. */
+export async function retryOnConflict<Result>(operation: () => Promise<Result>): Promise<Result> {
+  for (let attemptCount = 1; ; attemptCount++) {
+    try {
+      return await operation();
+    } catch (error) {
+      const isConflict = error instanceof VersionConflictError || error instanceof HistoryChangedError;
+      if (!isConflict || attemptCount === maxAttemptCount) throw error;
+    }
+    if (attemptCount > 1) await sleep(Math.random() * Math.min(2 ** attemptCount, maxRetryDelayMs));
+  }
+}
+
+/** The completion of the last operation, by client and session ID. */
+const queueTails = new WeakMap<object, Map<string, Promise<unknown>>>();
+
+/**
+ * Starts `operation` after the earlier operations of `client` on `sessionId` have settled. Operations
+ * of several requests then take effect in call order, and conflict only with those of other clients.
+ */
+export function runExclusive<Result>(
+  client: object,
+  sessionId: string,
+  operation: () => Promise<Result>,
+): Promise<Result> {
+  const tails = queueTails.get(client) ?? new Map<string, Promise<unknown>>();
+  queueTails.set(client, tails);
+  const result = tails.get(sessionId)?.then(operation) ?? operation();
+  const releaseTail = () => tails.get(sessionId) === tail && tails.delete(sessionId);
+  const tail: Promise<unknown> = result.then(releaseTail, releaseTail);
+  tails.set(sessionId, tail);
+  return result;
+}

@@ -1,0 +1,113 @@
+// The options of each method. JavaScript callers, and objects built at run time, bypass the compiler's checks.
+import { isUint8Array } from "node:util/types";
+import { InvalidArgumentError } from "./errors.js";
+import type * as types from "./types.js";
+import {
+  createTypeError,
+  validateCommitId,
+  validateInteger,
+  validateKey,
+  validateObject,
+  validateString,
+} from "./validation.js";
+
+export const maxListLimit = 10_000;
+const maxWaitMs = 60_000;
+
+type Validator = (name: string, value: unknown) => void;
+
+/** Has a validator for every property of `Options`. */
+export type Schema<Options> = Record<keyof Options, Validator>;
+
+/** Refuses an unknown option or an invalid value. Only `undefined` selects an option's default. */
+export function validateOptions(options: unknown, schema: Record<string, Validator>, parameterName = "options"): void {
+  validateObject(parameterName, options);
+  for (const name in options) {
+    if (!Object.hasOwn(schema, name)) {
+      throw new InvalidArgumentError(
+        `${parameterName} has the unknown property ${JSON.stringify(name)}; expected ${Object.keys(schema).join(", ")}`,
+      );
+    }
+    if (options[name] !== undefined) schema[name]?.(name, options[name]);
+  }
+}
+
+const validatePositive: Validator = (name, value) => validateInteger(name, value, 1);
+
+export function validateEndpoints(name: string, value: unknown): void {
+  const expected = 'a nonempty array of "host:port"';
+  if (!Array.isArray(value)) throw createTypeError(name, value, expected);
+  if (value.length === 0) throw new InvalidArgumentError(`${name} is empty; expected ${expected}`);
+  for (const [index, endpoint] of (value as unknown[]).entries()) {
+    validateString(`${name}[${index}]`, endpoint);
+    if (!/^[^\s/,]+:\d+$/.test(endpoint)) {
+      throw new InvalidArgumentError(`${name}[${index}] is ${JSON.stringify(endpoint)}; expected "host:port"`);
+    }
+  }
+}
+
+const tlsSchema: Schema<NonNullable<types.ClientOptions["tls"]>> = {
+  ca(name, value) {
+    if (typeof value !== "string" && !isUint8Array(value)) {
+      throw createTypeError(`tls.${name}`, value, "a string or a Uint8Array");
+    }
+    if (!Buffer.from(value).includes("-----BEGIN ")) {
+      throw new InvalidArgumentError(`tls.${name} has no PEM block; expected the contents of a certificate file`);
+    }
+  },
+};
+
+export const clientSchema: Schema<types.ClientOptions> = {
+  endpoints: validateEndpoints,
+  token: validateString,
+  tls: (name, value) => validateOptions(value, tlsSchema, name),
+  timeoutMs: validatePositive,
+  connectTimeoutMs: validatePositive,
+  maxInFlightCount: validatePositive,
+  maxInFlightBytes: validatePositive,
+  failOnBufferFull(name, value) {
+    if (typeof value !== "boolean") throw createTypeError(name, value, "a boolean");
+  },
+};
+
+export const requestSchema: Schema<types.RequestOptions> = {
+  timeoutMs: validatePositive,
+  signal(name, value) {
+    const isSignal = typeof (value as Partial<AbortSignal> | null)?.aborted === "boolean";
+    if (!isSignal) throw createTypeError(name, value, "an AbortSignal");
+  },
+};
+
+export const writeSchema: Schema<types.WriteOptions> = {
+  commitId: validateCommitId,
+  expectedVersion: validateInteger,
+  ...requestSchema,
+};
+
+export const commitSchema: Schema<types.CommitOptions> = {
+  truncateFrom: validateInteger,
+  trimBefore: validateInteger,
+  ...writeSchema,
+};
+
+export const rangeSchema: Schema<types.RangeOptions> = {
+  fromIndex: validateInteger,
+  lastCount: validateInteger,
+  limit: validateInteger,
+  ...requestSchema,
+};
+
+export const readSchema: Schema<types.ReadOptions> = {
+  afterVersion: validateInteger,
+  waitMs: (name, value) => validateInteger(name, value, 0, maxWaitMs),
+  ...rangeSchema,
+};
+
+export const watchSchema: Schema<types.WatchOptions> = { rewriteVersion: validateInteger, ...rangeSchema };
+
+export const listSchema: Schema<types.ListOptions> = {
+  prefix: validateKey,
+  cursor: validateKey,
+  limit: (name, value) => validateInteger(name, value, 1, maxListLimit),
+  ...requestSchema,
+};
