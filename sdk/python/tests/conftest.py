@@ -32,10 +32,10 @@ def run_process(log_path, *arguments):
 
 
 @contextmanager
-def run_cluster(directory):
+def run_cluster(directory, *node_flags):
     """Yield the nodes of a new `qcommit dev` cluster."""
     log_path, cluster_path = directory / "dev.log", directory / "cluster" / "cluster.json"
-    with run_process(log_path, "dev", "--nodes", 3, "--dir", cluster_path.parent) as process:
+    with run_process(log_path, "dev", "--nodes", 3, "--dir", cluster_path.parent, "--", *node_flags) as process:
         deadline = time.monotonic() + 60
         while not cluster_path.exists():
             assert process.poll() is None, log_path.read_text()

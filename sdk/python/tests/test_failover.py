@@ -36,13 +36,15 @@ def pause_nodes(*nodes):
 
 
 @pytest.mark.parametrize("fault", ["kill", "terminate", "pause"])
-async def test_commits_apply_once_in_version_order(nodes, fault):
+async def test_commits_apply_once_in_call_order(nodes, fault):
     completions = {f"session/{index}": [] for index in range(16)}
+    calls = {session_id: [] for session_id in completions}
     is_running = True
 
     async def run_worker(session_id, worker_index):
         for sequence in itertools.count():
             message = f"{worker_index}/{sequence}".encode() + bytes(100_000 if sequence % 64 == 63 else 0)
+            calls[session_id].append(message)
             result = await client.commit(session_id, [message])
             completions[session_id].append((result.first_index, message))
             if not is_running:
@@ -69,6 +71,7 @@ async def test_commits_apply_once_in_version_order(nodes, fault):
             for session_id, results in completions.items():
                 messages = [message async for page in client.read_pages(session_id) for message in page.messages]
                 assert list(enumerate(messages)) == results
+                assert messages == calls[session_id]
             assert len((await client.list("session/")).sessions) == len(completions)
 
 

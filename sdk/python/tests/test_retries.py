@@ -17,6 +17,7 @@ class MockNode:
     def __init__(self, address):
         self.address = address
         self.requests = asyncio.Queue()
+        self.preceding_commit_ids = []
 
     def __mapping__(self):
         return {
@@ -39,12 +40,15 @@ class MockNode:
             for request in batch.requests:
                 if request.HasField("commit"):
                     self.requests.put_nowait((stream, request))
+                elif request.HasField("read"):
+                    responses.append(pb.Response(id=request.id, error=pb.Error(code=pb.ERROR_CODE_DATA_LOSS)))
                 else:
                     responses.append(pb.Response(id=request.id, stat=pb.StatResponse()))
             await stream.send_message(pb.ResponseBatch(responses=responses))
 
     async def answer_commit(self, code=None, version=0, **details):
         stream, request = await asyncio.wait_for(self.requests.get(), 30)
+        self.preceding_commit_ids.append(list(request.preceding_commit_ids))
         if code is None:
             response = pb.Response(id=request.id, commit=pb.CommitResponse(version=version))
         else:
@@ -109,8 +113,7 @@ async def test_buffer_full_beyond_deadline(client, node):
     assert rejection.value.retry_after == 60
 
 
-@pytest.mark.parametrize("retry_version", [1, 3])
-async def test_success_waits_for_unknown_outcome(client, node, retry_version):
+async def test_success_waits_for_unknown_outcome(client, node):
     versions = []
 
     async def commit_message():
@@ -120,9 +123,9 @@ async def test_success_waits_for_unknown_outcome(client, node, retry_version):
     await node.answer_commit(version=0)
     await node.answer_commit("OUTCOME_UNKNOWN")
     await node.answer_commit(version=2)
-    await node.answer_commit(version=retry_version)
+    await node.answer_commit(version=1)
     await tasks
-    assert versions == sorted([0, 2, retry_version])
+    assert versions == [0, 1, 2]
 
 
 async def test_cancellation_unblocks_session(client, node):
@@ -136,8 +139,21 @@ async def test_cancellation_unblocks_session(client, node):
 async def test_close_reports_each_outcome(client, node):
     sent = asyncio.create_task(client.commit("session"))
     await node.requests.get()
-    unsent = asyncio.create_task(client.commit("session"))
+    # A large commit needs another stream, so it waits for the first commit.
+    unsent = asyncio.create_task(client.commit("session", [bytes(1 << 20)]))
     await asyncio.sleep(0)
     await client.close()
     results = await asyncio.gather(sent, unsent, return_exceptions=True)
     assert [type(result) for result in results] == [qcommit.OutcomeUnknownError, qcommit.UnavailableError]
+
+
+async def test_attempt_names_preceding_writes_up_to_a_generated_id(client, node):
+    tasks = asyncio.gather(*(client.commit("session", commit_id=commit_id) for commit_id in (None, None, "own", None)))
+    commit_ids = [(await node.answer_commit()).commit_id for _ in range(4)]
+    await tasks
+    assert node.preceding_commit_ids == [[], commit_ids[:1], commit_ids[1:2], ["own", commit_ids[1]]]
+
+
+async def test_data_loss(client):
+    with pytest.raises(qcommit.DataLossError):
+        await client.read("session")

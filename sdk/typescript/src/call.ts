@@ -21,8 +21,9 @@ export class Call {
   readonly body: Uint8Array;
   /** Undefined for a read. */
   readonly commitId: string | undefined;
+  hasCallerCommitId = false;
   readonly #expectedVersion: bigint;
-  trafficClass: TrafficClass;
+  readonly trafficClass: TrafficClass;
   /** The attempt in flight. */
   attempt: Attempt | undefined;
   attemptCount = 0;

@@ -1,14 +1,15 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { Call, type Target } from "./call.js";
+import { CallQueue } from "./call-queue.js";
 import { hasCreationTime } from "./commit-id.js";
-import { type Attempt, ConnectionPool } from "./connection.js";
+import { type Attempt, type Connection, ConnectionPool } from "./connection.js";
 import { Dialer } from "./dialer.js";
+import { addPrecedingCommitIds } from "./encoding.js";
 import { BufferFullError, type QcommitError, UnavailableError } from "./errors.js";
 import { LeaderSearch } from "./leader-search.js";
 import { RoutingTable } from "./routing.js";
-import type { ClientOptions, RequestOptions } from "./types.js";
+import type { ClientOptions, WriteOptions } from "./types.js";
 import { convertFailure, createFailure, isAccessFailure, isLeaderFailure, type Operation, pb } from "./wire.js";
-import { WriteSequencer } from "./write-sequencer.js";
 
 /** One periodic sweep replaces a timer per call, and runs only while there are calls. */
 const sweepIntervalMs = 25;
@@ -28,8 +29,9 @@ export class Dispatcher {
   readonly #dialer: Dialer;
   readonly #pool: ConnectionPool;
   readonly #search: LeaderSearch;
-  readonly #sequencer = new WriteSequencer((call) => this.#send(call));
-  readonly #calls = new Set<Call>();
+  /** The calls without a result. */
+  readonly #calls = new Map<Call, CallQueue>();
+  readonly #writeQueues = new Map<string | undefined, CallQueue>();
   readonly #timeoutMs: number;
   readonly #maxInFlightCount: number;
   readonly #maxInFlightBytes: number;
@@ -44,7 +46,10 @@ export class Dispatcher {
     this.routes = new RoutingTable(options.endpoints);
     this.#dialer = new Dialer(options);
     this.#pool = new ConnectionPool(this.#dialer);
-    this.#search = new LeaderSearch(this.routes, this.#pool, options.endpoints, (call) => this.#send(call));
+    this.#search = new LeaderSearch(this.routes, this.#pool, options.endpoints, (call) => {
+      const queue = this.#calls.get(call);
+      if (queue) this.#advanceQueue(queue);
+    });
   }
 
   /** Loads the partition map from any endpoint. */
@@ -74,20 +79,19 @@ export class Dispatcher {
   execute(
     operation: Operation,
     target: Target,
-    { timeoutMs = this.#timeoutMs, signal }: RequestOptions,
+    { timeoutMs = this.#timeoutMs, signal, commitId }: WriteOptions,
   ): Promise<pb.Response> {
     return new Promise((resolve, reject) => {
       const deadline = performance.now() + timeoutMs + (operation.read?.waitMs ?? 0);
       const call = new Call(operation, target, deadline, signal, resolve, reject);
-      this.#admit(call);
-      if (call.commitId === undefined) this.#send(call);
-      else this.#sequencer.addCall(call);
+      call.hasCallerCommitId = commitId !== undefined;
+      this.#advanceQueue(this.#admit(call));
     });
   }
 
   close(): void {
     this.#isClosed = true;
-    for (const call of this.#calls) this.#interrupt(call, closedReason);
+    for (const [call, queue] of this.#calls) this.#interrupt(call, queue, closedReason);
     clearTimeout(this.#sweepTimer);
     this.#search.close();
     this.#pool.close(createFailure(closedReason));
@@ -100,47 +104,82 @@ export class Dispatcher {
     return [];
   }
 
-  #admit(call: Call): void {
+  #admit(call: Call): CallQueue {
     if (this.#isClosed) throw call.createInterruptionError(closedReason);
     if (call.signal?.aborted) throw call.createInterruptionError("the request was aborted");
     if (this.#calls.size >= this.#maxInFlightCount || this.#inFlightBytes >= this.#maxInFlightBytes) {
       const limits = `maxInFlightCount (${this.#maxInFlightCount}) or maxInFlightBytes (${this.#maxInFlightBytes})`;
       throw new BufferFullError(`the client is at ${limits}`, 0);
     }
-    this.#calls.add(call);
+    const isWrite = call.commitId !== undefined;
+    const queue = (isWrite ? this.#writeQueues.get(call.target.sessionId) : undefined) ?? new CallQueue();
+    if (isWrite) this.#writeQueues.set(call.target.sessionId, queue);
+    queue.addCall(call);
+    this.#calls.set(call, queue);
     this.#inFlightBytes += call.body.length;
     this.#scheduleSweep();
+    return queue;
   }
 
-  #send(call: Call): void {
-    if (call.isFinished || this.#isClosed) return;
-    const partition = this.routes.findPartition(call.target.hash);
-    const connection = partition.leader && this.#pool.getConnection(partition.leader, call.trafficClass);
-    if (!connection) {
-      partition.leader = undefined;
-      this.#search.addCall(partition, call);
-      return;
+  /** Sends whatever the invariants of `queue` allow, or makes it wait for its retry time or a leader. */
+  #advanceQueue(queue: CallQueue): void {
+    if (this.#isClosed || queue.retryTimer) return;
+    for (let next = queue.getNextCall(); next; next = queue.getNextCall()) {
+      if (queue.retryTime > 0 && queue.retryTime > performance.now()) {
+        this.#delayQueue(queue);
+        return;
+      }
+      const { call, precedingCommitIds } = next;
+      const partition = this.routes.findPartition(call.target.hash);
+      const connection = partition.leader && this.#pool.getConnection(partition.leader, call.trafficClass);
+      if (queue.inFlightCount > 0 && connection !== queue.connection) return;
+      if (!connection) {
+        partition.leader = undefined;
+        this.#search.addCall(partition, call);
+        return;
+      }
+      this.#startAttempt(call, queue, connection, precedingCommitIds);
     }
+  }
+
+  #delayQueue(queue: CallQueue): void {
+    const endDelay = () => {
+      queue.retryTimer = undefined;
+      this.#advanceQueue(queue);
+    };
+    // The sweep timer keeps the process alive while a call is incomplete.
+    queue.retryTimer = setTimeout(endDelay, queue.retryTime - performance.now() + 1).unref();
+  }
+
+  #startAttempt(call: Call, queue: CallQueue, connection: Connection, precedingCommitIds: string[]): void {
     const attempt: Attempt = connection.startAttempt(
-      call.body,
+      addPrecedingCommitIds(call.body, precedingCommitIds),
       (response) => {
         call.attempt = undefined;
-        if (response.error) this.#handleFailure(call, connection.address, response.error);
-        else this.#finish(call, response);
+        queue.inFlightCount--;
+        if (response.error) this.#handleFailure(call, queue, connection.address, response.error);
+        else this.#finish(call, queue, response);
       },
       (failure) => {
-        this.#abandonAttempt(call, attempt);
-        this.#handleFailure(call, connection.address, failure);
+        this.#abandonAttempt(call, queue, attempt);
+        this.#handleFailure(call, queue, connection.address, failure);
       },
     );
     call.attempt = attempt;
     call.attemptCount++;
+    queue.recordAttempt(connection);
   }
 
-  #abandonAttempt(call: Call, attempt: Attempt): void {
+  #abandonAttempt(call: Call, queue: CallQueue, attempt: Attempt): void {
     attempt.connection.cancelAttempt(attempt);
     call.attempt = undefined;
+    queue.inFlightCount--;
     if (attempt.isSent) this.#markOutcomeUnknown(call);
+  }
+
+  #retryQueue(queue: CallQueue): void {
+    queue.recordRefusal();
+    this.#advanceQueue(queue);
   }
 
   #markOutcomeUnknown(call: Call): void {
@@ -150,44 +189,57 @@ export class Dispatcher {
     if (!hasCreationTime(call.commitId)) call.deadline = Math.min(call.deadline, performance.now() + maxUndatedRetryMs);
   }
 
-  #handleFailure(call: Call, address: string, failure: pb.Error): void {
+  #handleFailure(call: Call, queue: CallQueue, address: string, failure: pb.Error): void {
+    if (failure.code === pb.ErrorCode.ERROR_CODE_OUT_OF_ORDER) {
+      this.#retryQueue(queue);
+      return;
+    }
     call.lastFailure = failure;
     if (failure.code === pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN) this.#markOutcomeUnknown(call);
-    const delayMs = call.getRetryDelayMs(failure);
+    const isBufferFull = failure.code === pb.ErrorCode.ERROR_CODE_BUFFER_FULL;
+    if (isBufferFull || isLeaderFailure(failure)) queue.lastFailure = failure;
+    const retryTime = Math.max(queue.retryTime, performance.now() + call.getRetryDelayMs(failure));
     if (isLeaderFailure(failure) && !failure.isExpired) {
       if (failure.route) this.routes.applyRoute(failure.route);
       const partition = this.routes.findPartition(call.target.hash);
       if (partition.leader === address) partition.leader = undefined;
-    } else if (failure.code !== pb.ErrorCode.ERROR_CODE_BUFFER_FULL || !this.#canRetryBufferFull(call, delayMs)) {
-      this.#finish(call, undefined, call.createError(failure));
+    } else if (!isBufferFull || !this.#canRetryBufferFull(call, retryTime)) {
+      this.#finish(call, queue, undefined, call.createError(failure));
       return;
     }
-    // The sweep timer keeps the process alive while the call is incomplete.
-    if (delayMs > 0) setTimeout(() => this.#send(call), delayMs).unref();
-    else this.#send(call);
+    queue.retryTime = retryTime;
+    this.#retryQueue(queue);
   }
 
-  #canRetryBufferFull(call: Call, delayMs: number): boolean {
+  #canRetryBufferFull(call: Call, retryTime: number): boolean {
     if (call.isOutcomeUnknown) return true;
-    return !this.options.failOnBufferFull && performance.now() + delayMs + minAttemptDurationMs < call.deadline;
+    return !this.options.failOnBufferFull && retryTime + minAttemptDurationMs < call.deadline;
   }
 
-  #interrupt(call: Call, reason: string): void {
+  #interrupt(call: Call, queue: CallQueue, reason: string): void {
+    call.lastFailure ??= queue.lastFailure;
     if (call.attempt) {
       call.lastFailure = createFailure(`no response from ${call.attempt.connection.address}`);
-      this.#abandonAttempt(call, call.attempt);
+      this.#abandonAttempt(call, queue, call.attempt);
     }
-    this.#finish(call, undefined, call.createInterruptionError(reason));
+    this.#finish(call, queue, undefined, call.createInterruptionError(reason));
   }
 
-  #finish(call: Call, response: pb.Response | undefined, error?: QcommitError): void {
+  #finish(call: Call, queue: CallQueue, response: pb.Response | undefined, error?: QcommitError): void {
     call.isFinished = true;
     call.response = response;
     this.#calls.delete(call);
     this.#inFlightBytes -= call.body.length;
     if (error) call.reject(error);
-    if (call.commitId !== undefined) this.#sequencer.finishCall(call);
-    else if (response) call.resolve(response);
+    queue.finishCall(call);
+    if (queue.isEmpty) {
+      if (call.commitId !== undefined) this.#writeQueues.delete(call.target.sessionId);
+    } else if (error) {
+      // Deferred, so that calls that expire together are not sent in between.
+      queueMicrotask(() => this.#advanceQueue(queue));
+    } else {
+      this.#advanceQueue(queue);
+    }
   }
 
   #scheduleSweep(): void {
@@ -198,25 +250,25 @@ export class Dispatcher {
   #sweep(): void {
     const now = performance.now();
     this.#pool.checkLiveness(now);
-    for (const call of this.#calls) {
-      if (call.signal?.aborted) this.#interrupt(call, "the request was aborted");
-      else if (now >= call.deadline) this.#interrupt(call, "the request timed out");
-      else if (call.attempt) this.#checkStall(call, call.attempt, now);
+    for (const [call, queue] of this.#calls) {
+      if (call.signal?.aborted) this.#interrupt(call, queue, "the request was aborted");
+      else if (now >= call.deadline) this.#interrupt(call, queue, "the request timed out");
+      else if (call.attempt) this.#checkStall(call, queue, call.attempt, now);
     }
     this.#sweepTimer = undefined;
     this.#scheduleSweep();
   }
 
   /** Moves a stalled call only if another node has proved to be the leader, and otherwise searches for one. */
-  #checkStall(call: Call, attempt: Attempt, now: number): void {
+  #checkStall(call: Call, queue: CallQueue, attempt: Attempt, now: number): void {
     const { connection } = attempt;
     const isSmallWrite = call.trafficClass === "smallWrites";
     const isSilent = connection.isSilent(now, stallTimeoutMs);
     if (!isSilent && !(isSmallWrite && now - attempt.startTime > stallTimeoutMs)) return;
     const partition = this.routes.findPartition(call.target.hash);
     if (partition.leader !== undefined && partition.leader !== connection.address) {
-      this.#abandonAttempt(call, attempt);
-      this.#send(call);
+      this.#abandonAttempt(call, queue, attempt);
+      this.#retryQueue(queue);
       return;
     }
     if (isSilent && isSmallWrite) partition.leader = undefined;

@@ -48,12 +48,18 @@ class FieldWriter {
 /** Encodes a Request without its ID, so that all attempts share the bytes. The result aliases no message. */
 export function encodeOperation(operation: Operation): Uint8Array {
   const { commit } = operation;
-  if (!commit) return pb.Request.encode({ id: 0n, ...operation } as pb.Request).finish();
+  if (!commit) return pb.Request.encode({ id: 0n, precedingCommitIds: [], ...operation } as pb.Request).finish();
   const otherFields = pb.CommitRequest.encode({ ...commit, messages: [] }, sharedWriter).finish();
   const size = commit.messages.reduce((sum, message) => sum + getFieldSize(message.length), otherFields.length);
   const writer = new FieldWriter(getFieldSize(size)).writeHeader(requestCommitTag, size).writeBytes(otherFields);
   for (const message of commit.messages) writer.writeHeader(commitMessagesTag, message.length).writeBytes(message);
   return writer.buffer;
+}
+
+/** Returns a result of `encodeOperation` with the field that differs between attempts. */
+export function addPrecedingCommitIds(body: Uint8Array, precedingCommitIds: string[]): Uint8Array {
+  if (precedingCommitIds.length === 0) return body;
+  return Buffer.concat([body, pb.Request.encode({ id: 0n, precedingCommitIds } as pb.Request, sharedWriter).finish()]);
 }
 
 /** Encodes a RequestBatch from results of `encodeOperation`. */

@@ -10,6 +10,7 @@ export type ErrorCode =
   | "buffer_full"
   | "unavailable"
   | "store_unavailable"
+  | "data_loss"
   | "outcome_unknown"
   | "history_changed";
 
@@ -82,6 +83,11 @@ export class UnavailableError extends QcommitError {
 /** A read requires the object store, which is unreachable. */
 export class StoreUnavailableError extends QcommitError {
   readonly code = "store_unavailable";
+}
+
+/** The messages are damaged or missing in the bucket, so a retry does not help. */
+export class DataLossError extends QcommitError {
+  readonly code = "data_loss";
 }
 
 /** The write may have taken effect. Repeat it with `commitId` within the deduplication window to get its result. */

@@ -4,7 +4,7 @@ import * as pb from "./generated/qcommit/v1/sessions.js";
 export { pb };
 
 /** The operation of a request. */
-export type Operation = Partial<Omit<pb.Request, "id">>;
+export type Operation = Partial<Omit<pb.Request, "id" | "precedingCommitIds">>;
 
 /** Returns a Buffer that shares the memory of `bytes`. */
 export function wrapBytes(bytes: Uint8Array): Buffer {
@@ -45,6 +45,7 @@ const errorClasses: Partial<Record<pb.ErrorCode, new (message: string) => errors
   [pb.ErrorCode.ERROR_CODE_NOT_FOUND]: errors.NotFoundError,
   [pb.ErrorCode.ERROR_CODE_COMMIT_ID_REUSED]: errors.CommitIdReusedError,
   [pb.ErrorCode.ERROR_CODE_STORE_UNAVAILABLE]: errors.StoreUnavailableError,
+  [pb.ErrorCode.ERROR_CODE_DATA_LOSS]: errors.DataLossError,
 };
 
 /** Converts the failure of a request that had no effect. */

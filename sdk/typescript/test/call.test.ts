@@ -1,7 +1,7 @@
 import { expect, test, vi } from "vitest";
-import { InvalidArgumentError, QcommitClient } from "../src/index.js";
+import { DataLossError, InvalidArgumentError, QcommitClient } from "../src/index.js";
 import { Call } from "../src/call.js";
-import { createFailure, pb } from "../src/wire.js";
+import { convertFailure, createFailure, pb } from "../src/wire.js";
 
 const { ERROR_CODE_VERSION_CONFLICT, ERROR_CODE_COMMIT_ID_REUSED, ERROR_CODE_PERMISSION_DENIED } = pb.ErrorCode;
 
@@ -28,4 +28,8 @@ test("refuses a token with a control character without printing it", async () =>
   await expect(QcommitClient.connect({ endpoints: ["127.0.0.1:1"], token: "secret\nsecret" })).rejects.toThrow(
     new InvalidArgumentError("token contains a character other than printable ASCII"),
   );
+});
+
+test("converts DATA_LOSS to its own error class", () => {
+  expect(convertFailure(createFailure("", pb.ErrorCode.ERROR_CODE_DATA_LOSS))).toBeInstanceOf(DataLossError);
 });

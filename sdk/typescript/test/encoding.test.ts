@@ -16,7 +16,9 @@ test.each([1, 127, 128, 2 ** 32, Number.MAX_SAFE_INTEGER])(
       payload: new Uint8Array(),
     }));
     const batch = encodeBatch(commits.map((commit) => ({ id, body: encodeOperation({ commit }) })));
-    const requests = commits.map((commit) => ({ id: BigInt(id), commit }) as unknown as pb.Request);
+    const requests = commits.map(
+      (commit) => ({ id: BigInt(id), commit, precedingCommitIds: [] }) as unknown as pb.Request,
+    );
     const normalizeBatch = (bytes: Uint8Array) =>
       Buffer.from(pb.RequestBatch.encode(pb.RequestBatch.decode(bytes)).finish());
     expect(normalizeBatch(batch).equals(pb.RequestBatch.encode({ requests, clientId: 0n }).finish())).toBe(true);

@@ -24,6 +24,7 @@ async function startLoad(): Promise<() => Promise<void>> {
       const { firstIndex } = await client.commit(`load/${sessionIndex}`, [message]);
       // This holds only if commits are applied once and complete in version order.
       expect(firstIndex).toBe(history.length);
+      expect(Number(message), "call order").toBeGreaterThan(Number(history.at(-1) ?? -1));
       history.push(message);
     }
   };

@@ -147,13 +147,7 @@ test("deletes the threads of one user by prefix", async () => {
   expect(await readStep(saver)).toBe(1);
   expect(await saver.migrateThreads()).toBe(1);
   expect(await saver.getTuple(config)).toEqual(storedTuple);
-  await runFile(binaryPath, [
-    "delete",
-    "--prefix",
-    "langgraph/user-7/",
-    "--endpoints",
-    cluster.endpoints.join(),
-  ]);
+  await runFile(binaryPath, ["delete", "--prefix", "langgraph/user-7/", "--endpoints", cluster.endpoints.join()]);
   const listedIds: unknown[] = [];
   for await (const tuple of saver.list({})) listedIds.push(tuple.config.configurable?.thread_id);
   expect(listedIds.sort()).toEqual(otherIds.sort());

@@ -7,6 +7,7 @@ from ._connector import TLSConfig
 from ._errors import (
     BufferFullError,
     CommitIDReusedError,
+    DataLossError,
     HistoryChangedError,
     InvalidArgumentError,
     NotFoundError,
@@ -27,6 +28,7 @@ __all__ = [
     "Client",
     "CommitIDReusedError",
     "CommitResult",
+    "DataLossError",
     "HistoryChangedError",
     "InvalidArgumentError",
     "ListPage",

@@ -77,10 +77,9 @@ class AsyncClient:
         check_session_id(session_id)
         check_commit_id(commit_id)
         messages, size = check_messages(messages)
-        commit_id = commit_id or generate_commit_id()
         request = pb.Request()
         commit = request.commit
-        commit.session_id, commit.commit_id = session_id, commit_id
+        commit.session_id, commit.commit_id = session_id, commit_id or generate_commit_id()
         commit.messages.extend(messages)
         if expected_version is not None:
             commit.expected_version = check_unsigned("expected_version", expected_version)
@@ -88,7 +87,8 @@ class AsyncClient:
             commit.truncate_from = check_unsigned("truncate_from", truncate_from)
         if trim_before is not None:
             commit.trim_before = check_unsigned("trim_before", trim_before)
-        call = Call(request, session_id, self._get_timeout(timeout), commit_id, size + 4 * len(messages))
+        call = Call(request, session_id, self._get_timeout(timeout), commit.commit_id, size + 4 * len(messages))
+        call.has_caller_commit_id = commit_id is not None
         result = (await self._dispatchers.run_method(Dispatcher.execute_call, call)).commit
         return CommitResult(result.version, result.first_index, result.next_index, convert_time(result.commit_time))
 
@@ -103,11 +103,13 @@ class AsyncClient:
         """Delete the session. Return False if it did not exist."""
         check_session_id(session_id)
         check_commit_id(commit_id)
-        commit_id = commit_id or generate_commit_id()
-        request = pb.Request(delete=pb.DeleteRequest(session_id=session_id, commit_id=commit_id))
+        request = pb.Request(
+            delete=pb.DeleteRequest(session_id=session_id, commit_id=commit_id or generate_commit_id())
+        )
         if expected_version is not None:
             request.delete.expected_version = check_unsigned("expected_version", expected_version)
-        call = Call(request, session_id, self._get_timeout(timeout), commit_id, 0)
+        call = Call(request, session_id, self._get_timeout(timeout), request.delete.commit_id, 0)
+        call.has_caller_commit_id = commit_id is not None
         return (await self._dispatchers.run_method(Dispatcher.execute_call, call)).delete.deleted
 
     async def read(

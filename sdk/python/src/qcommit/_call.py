@@ -23,7 +23,7 @@ def generate_commit_id() -> str:
 
 
 class Call:
-    """`commit_id` is empty for a read. `response` holds a success until it can complete in version order."""
+    """`commit_id` is empty for a read. `response` holds a success until it can complete in call order."""
 
     # Set by the dispatcher, on its event loop.
     future: asyncio.Future[pb.Response]
@@ -33,6 +33,7 @@ class Call:
     last_error: pb.Error | None = None
     # Set once an attempt of a write has ended without a definite result.
     is_outcome_unknown = False
+    has_caller_commit_id = False
 
     def __init__(self, request: pb.Request, session_id: str, timeout: float, commit_id: str, size: int) -> None:
         self.request = request

@@ -1,4 +1,4 @@
-"""Sends calls to partition leaders, retries them, and completes a session's writes in version order."""
+"""Sends calls to partition leaders, retries them, and keeps a session's writes in call order."""
 
 import asyncio
 import functools
@@ -10,6 +10,7 @@ from google.protobuf.message import Message
 from ._call import Call
 from ._connector import Connector
 from ._errors import LEADER_ERROR_CODES, UnavailableError, create_exception, create_unavailable_error
+from ._queue import CallQueue
 from ._router import Router
 from ._stream import StreamClass, StreamPool
 from .v1 import sessions_pb2 as pb
@@ -28,25 +29,6 @@ _UNARY_RETRY_DELAY = 0.1
 CLOSED_MESSAGE = "the client is closed"
 
 
-class _Queue:
-    """The incomplete writes to one session in submission order, or a single read.
-
-    1. Calls are sent in rounds. A round uses one stream, and starts when no attempt is in flight.
-    2. While any outcome is unknown, no success completes and a round has only calls attempted before.
-    3. Otherwise successes complete, sorted by version, between rounds. Every other call can only get
-       a higher version.
-    """
-
-    in_flight_count = 0
-    retry_time = 0.0
-    # True while a callback is scheduled to advance the queue.
-    is_scheduled = False
-
-    def __init__(self) -> None:
-        # A dict is an ordered set with removal in constant time.
-        self.calls: dict[Call, None] = {}
-
-
 class Dispatcher:
     """All methods run on one event loop."""
 
@@ -54,10 +36,10 @@ class Dispatcher:
         self._connector = connector
         self._pool = StreamPool(connector)
         self._router = Router(endpoints, connector, self._pool, self._resume_queues, self._fail_parked_calls)
-        self._calls: dict[Call, _Queue] = {}
-        self._write_queues: dict[str, _Queue] = {}
+        self._calls: dict[Call, CallQueue] = {}
+        self._write_queues: dict[str, CallQueue] = {}
         # The queues that wait for a leader.
-        self._parked_queues: dict[_Queue, None] = {}
+        self._parked_queues: dict[CallQueue, None] = {}
         self._unary_tasks: set[asyncio.Task[bytes | pb.Error]] = set()
         self._is_sweep_scheduled = False
         self._is_closed = False
@@ -68,16 +50,15 @@ class Dispatcher:
         call.future = loop.create_future()
         queue = self._write_queues.get(call.session_id) if call.commit_id else None
         if queue is None:
-            queue = _Queue()
+            queue = CallQueue()
             if call.commit_id:
                 self._write_queues[call.session_id] = queue
-        queue.calls[call] = None
+        queue.add_call(call)
         self._calls[call] = queue
         if not self._is_sweep_scheduled:
             self._is_sweep_scheduled = True
             loop.call_later(_SWEEP_INTERVAL, self._sweep_calls)
-        if queue not in self._parked_queues:
-            self._advance_queue(queue)
+        self._advance_queue(queue)
         try:
             return await call.future
         except asyncio.CancelledError:
@@ -123,48 +104,41 @@ class Dispatcher:
         if self._is_closed:
             raise UnavailableError(CLOSED_MESSAGE)
 
-    def _advance_queue(self, queue: _Queue) -> None:
-        """Complete and send whatever the queue's invariants allow."""
-        if queue.in_flight_count or self._is_closed:
+    def _advance_queue(self, queue: CallQueue) -> None:
+        """Send whatever the queue's invariants allow, or make it wait for its retry time or a leader."""
+        if queue.is_scheduled or queue in self._parked_queues or self._is_closed:
             return
-        waiting = [call for call in queue.calls if call.response is None]
-        if any(call.is_outcome_unknown for call in waiting):
-            waiting = [call for call in waiting if call.attempt_count]
-        elif len(waiting) < len(queue.calls):
-            successes = [(call, call.response) for call in queue.calls if call.response is not None]
-            if len(successes) > 1:
-                successes.sort(key=lambda success: success[1].commit.version)
-            for call, response in successes:
-                self._remove_call(call)
-                if not call.future.done():
-                    call.future.set_result(response)
-        if not waiting or queue.is_scheduled:
-            return
-        if queue.retry_time and (delay := queue.retry_time - time.monotonic()) > 0:
-            queue.is_scheduled = True
-            asyncio.get_running_loop().call_later(delay, self._end_delay, queue)
-        else:
-            self._send_round(queue, waiting)
+        while call := queue.prepare_next_call():
+            if queue.retry_time and (delay := queue.retry_time - time.monotonic()) > 0:
+                queue.is_scheduled = True
+                asyncio.get_running_loop().call_later(delay, self._end_delay, queue)
+                return
+            if not self._send_call(queue, call):
+                return
 
-    def _end_delay(self, queue: _Queue) -> None:
+    def _end_delay(self, queue: CallQueue) -> None:
         queue.is_scheduled = False
         self._advance_queue(queue)
 
-    def _send_round(self, queue: _Queue, calls: list[Call]) -> None:
-        first = calls[0]
-        leader = self._router.find_partition(first.session_hash).leader
-        stream = self._pool.get_stream(leader, first.stream_class) if leader else None
+    def _send_call(self, queue: CallQueue, call: Call) -> bool:
+        leader = self._router.find_partition(call.session_hash).leader
+        stream = self._pool.get_stream(leader, call.stream_class) if leader else None
+        if queue.in_flight_count and stream is not queue.stream:
+            return False
         if stream is None:
             self._parked_queues[queue] = None
-            self._router.probe_replicas(first.session_hash, first.session_id)
-            return
-        self._parked_queues.pop(queue, None)
-        for call in calls:
-            if call.stream_class is not first.stream_class:
-                break
-            call.attempt = stream.start_attempt(call.request, call.size, functools.partial(self._handle_response, call))
-            call.attempt_count += 1
-            queue.in_flight_count += 1
+            self._router.probe_replicas(call.session_hash, call.session_id)
+            return False
+        call.attempt = stream.start_attempt(call.request, call.size, functools.partial(self._handle_response, call))
+        call.attempt_count += 1
+        queue.record_attempt(call, stream)
+        return True
+
+    def _complete_successes(self, queue: CallQueue) -> None:
+        while (call := queue.get_first_call()) and call.response is not None:
+            self._remove_call(call)
+            if not call.future.done():
+                call.future.set_result(call.response)
 
     def _resume_queues(self) -> None:
         queues, self._parked_queues = self._parked_queues, {}
@@ -172,7 +146,7 @@ class Dispatcher:
             self._advance_queue(queue)
 
     def _fail_parked_calls(self, error: pb.Error) -> None:
-        for call in [call for queue in self._parked_queues for call in queue.calls]:
+        for call in [call for queue in self._parked_queues for call in queue]:
             self._fail_call(call, error)
 
     def _handle_response(self, call: Call, response: pb.Response) -> None:
@@ -184,49 +158,56 @@ class Dispatcher:
             self._handle_error(call, queue, address, response.error)
         else:
             call.response = response
+            queue.record_success()
+            self._complete_successes(queue)
             self._advance_queue(queue)
 
-    def _handle_error(self, call: Call, queue: _Queue, address: str, error: pb.Error) -> None:
+    def _handle_error(self, call: Call, queue: CallQueue, address: str, error: pb.Error) -> None:
+        if error.code == pb.ERROR_CODE_OUT_OF_ORDER:
+            queue.record_refusal()
+            self._advance_queue(queue)
+            return
         now = time.monotonic()
         if error.code == pb.ERROR_CODE_OUTCOME_UNKNOWN and call.commit_id:
             call.is_outcome_unknown = True
             call.deadline = min(call.deadline, now + _MAX_UNKNOWN_RETRY_DURATION)
         retry_time = max(queue.retry_time, now + call.get_retry_delay(error))
         if error.code == pb.ERROR_CODE_BUFFER_FULL:
+            queue.last_error = error
             should_retry = call.is_outcome_unknown or call.deadline - retry_time >= _MIN_ATTEMPT_DURATION
         elif should_retry := error.code in LEADER_ERROR_CODES and not error.is_expired:
             self._router.report_failure(call.session_hash, address, error)
         if should_retry:
-            call.last_error, queue.retry_time = error, retry_time
+            call.last_error, queue.last_error, queue.retry_time = error, error, retry_time
+            queue.record_refusal()
             self._advance_queue(queue)
         else:
             self._fail_call(call, error)
 
     def _fail_call(self, call: Call, error: pb.Error) -> None:
-        """Complete `call` at once unless it has completed. An error has no version to wait for."""
+        """Complete `call` at once unless it has a result. An error does not wait for earlier calls."""
         queue = self._calls.get(call)
-        if queue is None:
+        if queue is None or call.response is not None:
             return
-        # Reporting a held success now could break the version order.
-        may_have_effect = call.response is not None
         if call.attempt is not None:
             call.attempt.abandon()
-            may_have_effect, call.attempt = call.attempt.is_sent, None
+            if call.attempt.is_sent and call.commit_id:
+                call.is_outcome_unknown = True
+            call.attempt = None
             queue.in_flight_count -= 1
-        if may_have_effect and call.commit_id:
-            call.is_outcome_unknown = True
         self._remove_call(call)
         if not call.future.done():
             call.future.set_exception(call.create_exception(error))
-        if not queue.in_flight_count and not queue.is_scheduled:
+        self._complete_successes(queue)
+        if not queue.is_scheduled:
             # Deferred, so that calls that expire together are not sent in between.
             queue.is_scheduled = True
             asyncio.get_running_loop().call_soon(self._end_delay, queue)
 
     def _remove_call(self, call: Call) -> None:
         queue = self._calls.pop(call)
-        del queue.calls[call]
-        if not queue.calls:
+        queue.remove_call(call)
+        if queue.get_first_call() is None:
             self._parked_queues.pop(queue, None)
             if call.commit_id:
                 del self._write_queues[call.session_id]
@@ -239,8 +220,9 @@ class Dispatcher:
         asyncio.get_running_loop().call_later(_SWEEP_INTERVAL, self._sweep_calls)
         now = time.monotonic()
         self._pool.check_liveness(now)
-        for call in list(self._calls):
+        for call, queue in list(self._calls.items()):
             if now >= call.deadline:
+                call.last_error = queue.last_error or call.last_error
                 partition = self._router.find_partition(call.session_hash)
                 self._fail_call(call, call.create_timeout_error(None if partition.leader else partition.last_error))
             elif call.attempt is not None and now - call.attempt.start_time > _STALL_TIMEOUT:

@@ -51,6 +51,10 @@ class StoreUnavailableError(QCommitError):
     """The request needs the object store, and the cluster cannot reach it."""
 
 
+class DataLossError(QCommitError):
+    """The messages are damaged or missing in the bucket, so a retry does not help."""
+
+
 class OutcomeUnknownError(QCommitError):
     """The write may have taken effect. Repeat it with `commit_id` to resolve the outcome.
 
@@ -79,6 +83,7 @@ _EXCEPTION_TYPES: dict[int, type[QCommitError]] = {
     pb.ERROR_CODE_COMMIT_ID_REUSED: CommitIDReusedError,
     pb.ERROR_CODE_BUFFER_FULL: BufferFullError,
     pb.ERROR_CODE_STORE_UNAVAILABLE: StoreUnavailableError,
+    pb.ERROR_CODE_DATA_LOSS: DataLossError,
     **dict.fromkeys(LEADER_ERROR_CODES, UnavailableError),
 }
 

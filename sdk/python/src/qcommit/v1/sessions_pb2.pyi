@@ -22,6 +22,8 @@ class ErrorCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ERROR_CODE_STORE_UNAVAILABLE: _ClassVar[ErrorCode]
     ERROR_CODE_OUTCOME_UNKNOWN: _ClassVar[ErrorCode]
     ERROR_CODE_NOT_LEADER: _ClassVar[ErrorCode]
+    ERROR_CODE_DATA_LOSS: _ClassVar[ErrorCode]
+    ERROR_CODE_OUT_OF_ORDER: _ClassVar[ErrorCode]
 ERROR_CODE_UNSPECIFIED: ErrorCode
 ERROR_CODE_INVALID_ARGUMENT: ErrorCode
 ERROR_CODE_TOO_LARGE: ErrorCode
@@ -35,6 +37,8 @@ ERROR_CODE_UNAVAILABLE: ErrorCode
 ERROR_CODE_STORE_UNAVAILABLE: ErrorCode
 ERROR_CODE_OUTCOME_UNKNOWN: ErrorCode
 ERROR_CODE_NOT_LEADER: ErrorCode
+ERROR_CODE_DATA_LOSS: ErrorCode
+ERROR_CODE_OUT_OF_ORDER: ErrorCode
 
 class CommitRequest(_message.Message):
     __slots__ = ("session_id", "messages", "commit_id", "expected_version", "truncate_from", "trim_before", "payload")
@@ -213,7 +217,7 @@ class FlushPartitionResponse(_message.Message):
     def __init__(self, last_hash: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition")
+    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "preceding_commit_ids")
     ID_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
@@ -221,6 +225,7 @@ class Request(_message.Message):
     STAT_FIELD_NUMBER: _ClassVar[int]
     LIST_PARTITION_FIELD_NUMBER: _ClassVar[int]
     FLUSH_PARTITION_FIELD_NUMBER: _ClassVar[int]
+    PRECEDING_COMMIT_IDS_FIELD_NUMBER: _ClassVar[int]
     id: int
     commit: CommitRequest
     delete: DeleteRequest
@@ -228,7 +233,8 @@ class Request(_message.Message):
     stat: StatRequest
     list_partition: ListPartitionRequest
     flush_partition: FlushPartitionRequest
-    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., stat: _Optional[_Union[StatRequest, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionRequest, _Mapping]] = ...) -> None: ...
+    preceding_commit_ids: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., stat: _Optional[_Union[StatRequest, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionRequest, _Mapping]] = ..., preceding_commit_ids: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class RequestBatch(_message.Message):
     __slots__ = ("requests", "client_id")

@@ -23,6 +23,10 @@ export enum ErrorCode {
   ERROR_CODE_OUTCOME_UNKNOWN = 11,
   /** ERROR_CODE_NOT_LEADER - Only on Stream. The request had no effect. */
   ERROR_CODE_NOT_LEADER = 12,
+  /** ERROR_CODE_DATA_LOSS - Only on reads. The messages are damaged or missing in the bucket, so a retry does not help. */
+  ERROR_CODE_DATA_LOSS = 13,
+  /** ERROR_CODE_OUT_OF_ORDER - Only on Stream. The request had no effect; send it again when its preceding writes have completed. */
+  ERROR_CODE_OUT_OF_ORDER = 14,
   UNRECOGNIZED = -1,
 }
 
@@ -176,7 +180,14 @@ export interface Request {
   read: ReadRequest | undefined;
   stat: StatRequest | undefined;
   listPartition: ListPartitionRequest | undefined;
-  flushPartition: FlushPartitionRequest | undefined;
+  flushPartition:
+    | FlushPartitionRequest
+    | undefined;
+  /**
+   * For a commit or delete: at most 16 commit IDs of earlier writes to the same session that are still
+   * in flight. Unless the leader has recently accepted them all, it answers OUT_OF_ORDER.
+   */
+  precedingCommitIds: string[];
 }
 
 /** RequestBatch without requests is a ping, which the node answers with an empty ResponseBatch. */
@@ -1545,6 +1556,7 @@ function createBaseRequest(): Request {
     stat: undefined,
     listPartition: undefined,
     flushPartition: undefined,
+    precedingCommitIds: [],
   };
 }
 
@@ -1573,6 +1585,9 @@ export const Request: MessageFns<Request> = {
     }
     if (message.flushPartition !== undefined) {
       FlushPartitionRequest.encode(message.flushPartition, writer.uint32(58).fork()).join();
+    }
+    for (const v of message.precedingCommitIds) {
+      writer.uint32(66).string(v!);
     }
     return writer;
   },
@@ -1644,6 +1659,14 @@ export const Request: MessageFns<Request> = {
             }
 
             message.flushPartition = FlushPartitionRequest.decode(reader, reader.uint32());
+            continue;
+          }
+          case 8: {
+            if (tag !== 66) {
+              break;
+            }
+
+            message.precedingCommitIds.push(reader.string());
             continue;
           }
         }

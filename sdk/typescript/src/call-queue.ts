@@ -1,0 +1,100 @@
+import type { Call } from "./call.js";
+import type { Connection } from "./connection.js";
+import type { pb } from "./wire.js";
+
+const maxPrecedingCommitIdCount = 16;
+
+/**
+ * The incomplete writes to one session in call order, or a single read. The writes take effect and
+ * succeed in that order, by these invariants:
+ *
+ * 1. An attempt names the incomplete writes before it, and a leader that has not accepted them refuses
+ *    it with OUT_OF_ORDER.
+ * 2. All attempts in flight are on one connection, in call order, so that refusal is rare.
+ * 3. After a refusal, nothing is sent until no attempt is in flight. The queue then starts again from
+ *    its first call.
+ */
+export class CallQueue {
+  inFlightCount = 0;
+  /** Carries the attempts in flight. */
+  connection: Connection | undefined;
+  /** The earliest time of the next attempt, and the reason. */
+  retryTime = 0;
+  lastFailure: pb.Error | undefined;
+  retryTimer: NodeJS.Timeout | undefined;
+  readonly #calls: Call[] = [];
+  /** The calls before this index are not sent before the current attempts have ended. */
+  #sendIndex = 0;
+  #isRecovering = false;
+  /**
+   * Bounds `inFlightCount`. It restarts at 1 after a refusal and grows with each success, so that a long
+   * queue is not resent whole for every refusal.
+   */
+  #window = Infinity;
+
+  get isEmpty(): boolean {
+    return this.#calls.length === 0;
+  }
+
+  addCall(call: Call): void {
+    this.#calls.push(call);
+  }
+
+  /** Returns the call that the invariants allow to send now. */
+  getNextCall(): { call: Call; precedingCommitIds: string[] } | undefined {
+    if (this.#isRecovering) {
+      if (this.inFlightCount > 0) return undefined;
+      this.#sendIndex = 0;
+      this.#isRecovering = false;
+    }
+    while (this.#calls[this.#sendIndex]?.response) this.#sendIndex++;
+    const call = this.#calls[this.#sendIndex];
+    if (!call || this.inFlightCount >= this.#window) return undefined;
+    const precedingCommitIds = this.#getPrecedingCommitIds();
+    return precedingCommitIds && { call, precedingCommitIds };
+  }
+
+  /** Records an attempt of the result of `getNextCall`. */
+  recordAttempt(connection: Connection): void {
+    this.connection = connection;
+    this.inFlightCount++;
+    this.#sendIndex++;
+  }
+
+  recordRefusal(): void {
+    this.#isRecovering = true;
+    this.#window = 1;
+  }
+
+  /** Records that `call` has a response or has been rejected, and resolves the successes at the front. */
+  finishCall(call: Call): void {
+    if (call.response) {
+      this.#window++;
+      this.lastFailure = undefined;
+    } else {
+      this.#removeCall(this.#calls.indexOf(call));
+    }
+    for (let first = this.#calls[0]; first?.response; first = this.#calls[0]) {
+      first.resolve(first.response);
+      this.#removeCall(0);
+    }
+  }
+
+  #removeCall(index: number): void {
+    this.#calls.splice(index, 1);
+    if (index < this.#sendIndex) this.#sendIndex--;
+  }
+
+  /** Returns the commit IDs whose acceptance proves that of all sent calls, or undefined if they are too many. */
+  #getPrecedingCommitIds(): string[] | undefined {
+    const commitIds: string[] = [];
+    for (let index = this.#sendIndex - 1; index >= 0; index--) {
+      if (commitIds.length === maxPrecedingCommitIdCount) return undefined;
+      const { commitId = "", hasCallerCommitId } = this.#calls[index] as Call;
+      commitIds.push(commitId);
+      // A caller's ID may be a replay, which proves nothing about earlier calls.
+      if (!hasCallerCommitId) break;
+    }
+    return commitIds;
+  }
+}
