@@ -50,7 +50,7 @@ export class QcommitClient {
 
   /**
    * Changes a session atomically, and resolves once two replicas have synced the change. Concurrent
-   * commits to a session resolve in version order. `messages` is copied before the call returns.
+   * writes to a session take effect in call order. `messages` is copied before the call returns.
    */
   async commit(
     sessionId: string,
