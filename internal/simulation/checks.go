@@ -85,7 +85,8 @@ func (w *world) recordExport() map[marker]bool {
 	call := history.Call{CallTime: int64(w.scheduler.Elapsed())}
 	var commits []history.ExportedCommit
 	markers := map[marker]bool{}
-	err := bucket.Export(context.Background(), w.main, w.store.content, bucket.ExportOptions{}, func(id string, commit format.Commit) error {
+	options := bucket.ExportOptions{OnSkip: w.checkDamageReport}
+	err := bucket.Export(context.Background(), w.main, w.store.content, options, func(id string, commit format.Commit) error {
 		messages, err := payload.Decode(commit.Payload)
 		messages = messages[:min(len(messages), int(commit.MessageCount))]
 		commits = append(commits, history.ExportedCommit{
@@ -96,7 +97,10 @@ func (w *world) recordExport() map[marker]bool {
 		}
 		return err
 	})
-	if err != nil {
+	if errors.Is(err, bucket.ErrDamageSkipped) {
+		w.waitForIntactExport()
+		return w.recordExport()
+	} else if err != nil {
 		w.fail("%s: export: %w", history.PropertyBucketContent, err)
 		return nil
 	}

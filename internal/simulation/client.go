@@ -130,6 +130,9 @@ func (c *client) readSession(request *pb.ReadRequest, attemptLimit int) (*pb.Rea
 	return callBackend(c, backend.HashSessionID(request.SessionId), attemptLimit, c.timeout+time.Duration(request.WaitMs)*time.Millisecond,
 		func(ctx context.Context, b backend.Backend) (*pb.ReadResponse, error) {
 			response, err := b.Read(ctx, request)
+			if isErrorCode(err, pb.ErrorCode_ERROR_CODE_DATA_LOSS) {
+				c.checkDamageReport(request.SessionId, err)
+			}
 			if len(response.GetPayloads()) > 0 {
 				c.countEvent("read of payloads")
 				response.Messages, err = payload.DecodeAll(response.Payloads)

@@ -36,6 +36,7 @@ var faults = []fault{
 	{"lossy network", 2, (*world).degradeNetwork},
 	{"store faults", 2, (*world).degradeStore},
 	{"store outage", 1, (*world).stopStore},
+	{"bucket damage", 3, (*world).damageBucket},
 	{"disk stall", 2, (*world).stallDisk},
 	{"slow disk reads", 2, (*world).delayDiskReads},
 	{"disk errors", 1, (*world).failDiskOperations},

@@ -94,6 +94,8 @@ type world struct {
 	machines []*machine
 	// isDiskLossActive is true from the choice of a disk to lose until the cluster has replaced it.
 	isDiskLossActive bool
+	// damagedKeys holds the objects that were ever damaged.
+	damagedKeys []string
 
 	clients                 []*client
 	sessions                []*session
