@@ -66,8 +66,8 @@ func (l *leader) setMap(next *clustermap.Map) {
 	}
 	changes := next.GetUpdate(next.Epoch, previous.Version)
 	for _, node := range changes.Nodes {
-		logger.Info("node changed", "node", clustermap.FormatID(node.Id), "address", node.Address, "state", node.State.String(),
-			"is_joining", node.IsJoining)
+		logger.Info("node changed", "node", clustermap.FormatID(node.Id), "address", node.Address,
+			"state", node.State.String(), "is_joining", node.IsJoining)
 	}
 	for _, group := range changes.Groups {
 		old := previous.GetGroup(group.FirstHash)

@@ -80,7 +80,8 @@ func (a *Agent) QueryLeaderIndexes(ctx context.Context) (map[uint64]uint64, erro
 			member := group.Leader()
 			isListed := func(node *clustermap.Node) bool { return node.Id == member.NodeId }
 			if member != nil && !slices.ContainsFunc(leaders, isListed) {
-				leaders = append(leaders, &clustermap.Node{Id: member.NodeId, Address: a.options.Host.GetAddress(member)})
+				address := a.options.Host.GetAddress(member)
+				leaders = append(leaders, &clustermap.Node{Id: member.NodeId, Address: address})
 			}
 		}
 		return leaders

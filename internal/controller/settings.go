@@ -46,7 +46,8 @@ func (a *Agent) ConfirmSettings(ctx context.Context, values clustersettings.Valu
 		if err != nil {
 			return fmt.Errorf("confirm the cluster settings: %w", err)
 		}
-		confirmation = &settingsConfirmation{values: clustersettings.FromProto(response.GetClusterSettings()), requestedAt: now}
+		clusterValues := clustersettings.FromProto(response.GetClusterSettings())
+		confirmation = &settingsConfirmation{values: clusterValues, requestedAt: now}
 		a.confirmation.Store(confirmation)
 	}
 	if confirmation.values != values {
@@ -64,8 +65,8 @@ func (a *Agent) ChangeSettings(ctx context.Context, request *pb.ChangeSettingsRe
 	response, err := a.callLeader(ctx, &message{Content: content}, requestTimeout)
 	if grpcstatus.Code(err) == codes.Unavailable && proto.Equal(a.getMap().GetSettings(), request.Settings) {
 		return nil, grpcstatus.Errorf(codes.Unavailable,
-			"settings revision %d is in effect, but its copy in the bucket is not confirmed, so a restore could lose it; "+
-				"the controller retries the upload", request.Settings.Revision)
+			"settings revision %d is in effect, but its copy in the bucket is not confirmed, "+
+				"so a restore could lose it; the controller retries the upload", request.Settings.Revision)
 	}
 	return response.GetClusterSettings(), err
 }
@@ -82,7 +83,8 @@ func newSettingsResponse(settings *pb.ClusterSettings) *message {
 func (l *leader) serveSettings(request *message) {
 	a, machine, inBucket := l.agent, l.machine, l.getBucketSettings()
 	if inBucket == nil || inBucket.settings.GetRevision() > l.clusterMap.GetSettings().GetRevision() {
-		a.endpoint.respond(request, newErrorResponse(codes.Unavailable, "the controller has not read the bucket's settings"))
+		refusal := newErrorResponse(codes.Unavailable, "the controller has not read the bucket's settings")
+		a.endpoint.respond(request, refusal)
 		return
 	}
 	a.options.Host.Post(func() {

@@ -41,7 +41,8 @@ func (c *testCluster) expectRetention(expected time.Duration) {
 	c.sleep(2 * time.Second)
 	for _, m := range c.machines {
 		if m.node != nil && m.node.GetClusterSettings().Retention != expected {
-			c.Fatalf("%s has the settings %+v, expected a retention of %v", m.address, m.node.GetClusterSettings(), expected)
+			c.Fatalf("%s has the settings %+v, expected a retention of %v",
+				m.address, m.node.GetClusterSettings(), expected)
 		}
 	}
 }

@@ -39,7 +39,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		refusals:             newCounter("qcommit_buffer_full_total", "Writes refused with buffer_full."),
 		flushes:              newCounter("qcommit_flushes_total", "Memtables that this node flushed as leader."),
 		fragments:            newCounter("qcommit_fragments_total", "Fragments of large commits that this node proposed as leader."),
-		expirations:          newCounter("qcommit_expired_sessions_total", "Sessions that this node deleted for the retention."),
+		expirations:          newCounter("qcommit_expired_sessions_total", "Sessions deleted by the retention."),
 		bufferedBytes:        newGauge("qcommit_buffered_bytes", "Unflushed bytes of all local replicas, with their index overhead."),
 		bufferFill:           newGauge("qcommit_buffer_fill_ratio", "Used fraction of the buffer."),
 		oldestUnflushed:      newGauge("qcommit_oldest_unflushed_seconds", "Age of the oldest local write that is not published."),

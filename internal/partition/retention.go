@@ -72,7 +72,8 @@ func (f *flusher) deleteIdleSessions(
 	err = flushed.ScanHeads("", afterID, func(sessionID string, head format.Head) bool {
 		if head.UpdateTime < cutoff {
 			deletes = append(deletes, backend.Write{
-				SessionID: sessionID, SessionHash: backend.HashSessionID(sessionID), IsDelete: true, ExpectedVersion: &head.Version,
+				SessionID: sessionID, SessionHash: backend.HashSessionID(sessionID),
+				IsDelete: true, ExpectedVersion: &head.Version,
 			})
 		}
 		scannedCount++

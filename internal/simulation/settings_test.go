@@ -31,7 +31,8 @@ func TestShorterEraseDeadlineAppliesToEarlierDeletesWithoutRestart(t *testing.T)
 		s.requireFlush()
 		s.sleep(2 * time.Minute) // All timers have been set for the long deadline.
 		useShortErasure(&s.settings)
-		if err := s.changeSettings(s.b, func(values *clustersettings.Values) { *values = s.settings.Values }); err != nil {
+		err := s.changeSettings(s.b, func(values *clustersettings.Values) { *values = s.settings.Values })
+		if err != nil {
 			s.fail("change the settings: %w", err)
 		}
 	})

@@ -118,7 +118,9 @@ func TestRollingUpgradeKeepsSettingsOfFlags(t *testing.T) {
 		node := f.Nodes[index]
 		requireNoError(t, node.Stop(), node.Start(extraArguments...), node.WaitUntilReady(f.ctx))
 	}
-	waitUntil(f.ctx, t, func() error { return f.checkOutput("retention 3s, erase-deadline 2d, dedup-window 1m", "status") })
+	waitUntil(f.ctx, t, func() error {
+		return f.checkOutput("retention 3s, erase-deadline 2d, dedup-window 1m", "status")
+	})
 	f.createIdleSessions()
 	f.waitUntilIdleSessionsExpire()
 }

@@ -48,7 +48,7 @@ var problemKinds = []problemKind{
 		"Check that the credentials and the bucket policy permit s3:ListBucket and s3:DeleteObject."},
 	{"scrub_failing", "The bucket cannot be checked or repaired",
 		"Check that the object store accepts LIST, GET and PUT, and run qcommit verify."},
-	{"erasure_overdue", "Removed messages are still in the bucket after --erase-deadline", "Check that the object store accepts PUT and DELETE, and the leaders' logs."},
+	{"erasure_overdue", "Removed messages are still in the bucket after the erase deadline", "Check that the object store accepts PUT and DELETE, and the leaders' logs."},
 	{
 		"flag_ignored", "Nodes have flags that differ from the cluster's settings, and have no effect",
 		"Restart each node without the flag, or change the cluster's value with qcommit settings set.",
