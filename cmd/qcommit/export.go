@@ -16,7 +16,7 @@ func init() { commandConstructors = append(commandConstructors, newExportCommand
 
 type exportFlags struct {
 	retryingStoreFlags
-	prefix, encoding, outputDirectory string
+	prefix, encoding, outputDirectory, resumeToken string
 }
 
 func newExportCommand() *cobra.Command {
@@ -38,6 +38,7 @@ A damaged session is skipped and named on standard error. All others are exporte
 	command.Flags().StringVar(&flags.prefix, "prefix", "", "export only the sessions whose ID starts with this")
 	command.Flags().StringVar(&flags.encoding, "encoding", string(messagetext.JSON), "json where possible, or base64 for every commit")
 	command.Flags().StringVar(&flags.outputDirectory, "output-dir", "", "write one file per session to this new or empty directory")
+	command.Flags().StringVar(&flags.resumeToken, "resume", "", "continue with the token of an interrupted export")
 	return command
 }
 
@@ -50,11 +51,19 @@ func (f *exportFlags) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	var cursor *bucket.ExportCursor
+	if f.resumeToken != "" {
+		if cursor, err = bucket.ParseExportCursor(f.resumeToken); err != nil {
+			return fmt.Errorf("--resume: %w", err)
+		}
+	}
 	var output interface {
 		exporter.Output
 		io.Closer
 	} = exporter.NewStreamOutput(command.OutOrStdout())
-	if f.outputDirectory != "" {
+	if f.outputDirectory != "" && cursor != nil {
+		output = exporter.ResumeDirectoryOutput(f.outputDirectory)
+	} else if f.outputDirectory != "" {
 		if output, err = exporter.NewDirectoryOutput(f.outputDirectory); err != nil {
 			return fmt.Errorf("--output-dir: %w", err)
 		}
@@ -70,17 +79,21 @@ func (f *exportFlags) run(command *cobra.Command) error {
 		return fmt.Sprintf("%s (about %d%%)", describeProgress(), progress.Percent.Load())
 	})
 	err = exporter.Export(command.Context(), store, output, exporter.Options{
-		Prefix: f.prefix, ForcesBase64: encoding == messagetext.Base64, Progress: &progress,
+		Prefix: f.prefix, ForcesBase64: encoding == messagetext.Base64, Progress: &progress, Cursor: cursor,
 		OnSkip: func(sessionID string, damage error) { printSkippedSession(command.ErrOrStderr(), sessionID, damage) },
 	})
 	stopProgress()
 	isFinished := err == nil || errors.Is(err, bucket.ErrDamageSkipped)
-	if closeError := output.Close(); closeError != nil && isFinished {
+	if closeError := output.Close(); closeError != nil {
 		err, isFinished = closeError, false
 	}
+	hasOutput := progress.WrittenBytes.Load() > 0
 	if isFinished {
 		fmt.Fprintln(command.ErrOrStderr(), "exported", describeProgress())
-	} else if progress.WrittenBytes.Load() > 0 {
+	} else if interruption, isResumable := errors.AsType[*bucket.InterruptedError](err); isResumable && hasOutput {
+		err = fmt.Errorf("%w\nthe output is incomplete; to get the rest, repeat the command with --resume %s "+
+			"and append its output", err, interruption.Cursor)
+	} else if hasOutput {
 		err = errors.Join(err, errors.New("the output is incomplete"))
 	}
 	return err

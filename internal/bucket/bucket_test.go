@@ -107,6 +107,8 @@ func TestVerifyAndExportDetectDamageToEveryObject(t *testing.T) {
 			if strings.HasPrefix(key, format.ObjectPrefix) {
 				c.Check(c.Store.Delete(ctx, []string{key}))
 				checkDamage(key, "the loss", true)
+				c.Check(c.Store.Put(ctx, key, data[:len(data)-1]))
+				checkDamage(key, "a truncation", true)
 			}
 			c.Check(c.Store.Put(ctx, key, data))
 		}

@@ -119,6 +119,10 @@ func TestCorruptManifestHidesOnlyItsPartition(t *testing.T) {
 		if exportedCount, _ := exportDamagedBucket(c); exportedCount != expectedCount || expectedCount == 0 {
 			t.Fatalf("the export has %d sessions, expected %d", exportedCount, expectedCount)
 		}
+		report, err := bucket.Verify(context.Background(), c.Runtime, c.Store, nil)
+		if err != nil || len(report.Problems) != 1 || report.SessionCount != int64(expectedCount) {
+			t.Fatalf("Verify reports %+v and the error %v", report, err)
+		}
 	})
 }
 

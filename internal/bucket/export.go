@@ -10,6 +10,7 @@ import (
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/payload"
 	"github.com/qcommit/qcommit/internal/sched"
+	"github.com/qcommit/qcommit/internal/tree"
 )
 
 // manifestTaskCount is the number of manifests that are read at once.
@@ -21,6 +22,8 @@ var ErrDamageSkipped = errors.New("the bucket is damaged")
 // ExportOptions select the sessions of Export.
 type ExportOptions struct {
 	Prefix string
+	// Cursor, unless nil, continues an interrupted export with the same Prefix.
+	Cursor *ExportCursor
 	// OnProgress, if set, receives the estimated fraction of the stored bytes that is finished.
 	OnProgress func(fraction float64)
 	// OnSkip, if set, receives each session that is omitted because of damage. sessionID is empty for
@@ -40,6 +43,9 @@ type exporter struct {
 	skippedCount               int64
 	lastDamage                 error
 	hasUnknownSessions         bool
+	// remaining collects what an error has kept from being exported.
+	remaining         []remainingRange
+	hasPartialSession bool
 }
 
 // Export passes the live messages of each published session to emit, one commit at a time and one
@@ -49,8 +55,22 @@ type exporter struct {
 // session is skipped entirely.
 func Export(ctx context.Context, runtime sched.Runtime, store objstore.Store, options ExportOptions, emit func(sessionID string, commit format.Commit) error) error {
 	e := &exporter{runtime: runtime, store: store, options: options, emit: emit}
-	if err := e.exportRange(ctx, format.AllHashes, "", 0); err != nil || e.lastDamage == nil {
+	cursor := options.Cursor
+	if cursor == nil {
+		cursor = &ExportCursor{Prefix: options.Prefix, Ranges: []remainingRange{{HashRange: format.AllHashes}}}
+	}
+	if cursor.Prefix != options.Prefix {
+		return fmt.Errorf("the prefix is %q, but the interrupted export had %q", options.Prefix, cursor.Prefix)
+	}
+	err := e.exportRanges(ctx, cursor.Ranges)
+	hasSkipped := cursor.HasSkipped || e.lastDamage != nil
+	switch {
+	case err != nil && !e.hasPartialSession:
+		return &InterruptedError{err, &ExportCursor{Prefix: cursor.Prefix, Ranges: e.remaining, HasSkipped: hasSkipped}}
+	case err != nil || !hasSkipped:
 		return err
+	case e.lastDamage == nil:
+		return fmt.Errorf("%w: sessions were skipped before the interruption", ErrDamageSkipped)
 	}
 	skipped := fmt.Sprintf("%d sessions", e.skippedCount)
 	if e.hasUnknownSessions {
@@ -76,12 +96,23 @@ func (e *exporter) skipUnknownSessions(hashRange format.HashRange, damage error)
 	e.skipSession("", fmt.Errorf("partition %v: %w", hashRange, damage))
 }
 
+func (e *exporter) exportRanges(ctx context.Context, ranges []remainingRange) error {
+	for index, next := range ranges {
+		if err := e.exportRange(ctx, next.HashRange, next.AfterID, 0); err != nil {
+			e.remaining = append(e.remaining, ranges[index+1:]...)
+			return err
+		}
+	}
+	return nil
+}
+
 // exportRange exports the sessions after afterID. failureCount counts the attempts since the last progress.
 func (e *exporter) exportRange(ctx context.Context, hashRange format.HashRange, afterID string, failureCount int) error {
 	manifests, err := LoadManifests(ctx, e.store, hashRange)
-	if errors.Is(err, format.ErrCorrupt) {
+	if tree.IsDamage(err) {
 		return e.exportIntactParts(ctx, hashRange, afterID, err)
 	} else if err != nil {
+		e.remaining = append(e.remaining, remainingRange{hashRange, afterID})
 		return err
 	}
 	if failureCount == 0 {
@@ -105,8 +136,15 @@ func (e *exporter) exportRange(ctx context.Context, hashRange format.HashRange, 
 		}
 		if errors.Is(err, errCollected) && previousFailureCount < maxLoadAttempts {
 			err = e.exportRange(ctx, format.GetRange(manifest), task.lastID, previousFailureCount+1)
+		} else if err != nil {
+			e.remaining = append(e.remaining, remainingRange{format.GetRange(manifest), task.lastID})
+			e.hasPartialSession = task.isEmitting
 		}
 		if err != nil {
+			if manifest.LastHash < hashRange.Last {
+				hashRange.First = manifest.LastHash + 1
+				e.remaining = append(e.remaining, remainingRange{hashRange, afterID})
+			}
 			return err
 		}
 	}
@@ -119,18 +157,18 @@ func (e *exporter) exportIntactParts(
 ) error {
 	parts, err := divideRange(ctx, e.store, hashRange)
 	if err != nil {
+		e.remaining = append(e.remaining, remainingRange{hashRange, afterID})
 		return err
 	}
 	if len(parts) == 1 {
 		e.skipUnknownSessions(hashRange, damage)
 		return nil
 	}
+	var ranges []remainingRange
 	for _, part := range parts {
-		if err := e.exportRange(ctx, part, afterID, 0); err != nil {
-			return err
-		}
+		ranges = append(ranges, remainingRange{part, afterID})
 	}
-	return nil
+	return e.exportRanges(ctx, ranges)
 }
 
 func (e *exporter) emitSession(spool *sessionSpool, sessionID string, hash uint64, head format.Head) error {

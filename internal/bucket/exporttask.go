@@ -122,11 +122,13 @@ func (t *manifestTask) queueSalvagedSessions(ctx context.Context, firstID string
 	return sessions.Err
 }
 
-func (t *manifestTask) waitForPermission(ctx context.Context) (err error) {
-	if !t.hasPermission {
-		_, err = t.permission.Wait(ctx, sched.NoTimeout)
-		t.hasPermission = err == nil
+// waitForPermission fails once ctx is canceled, so that no further session is started.
+func (t *manifestTask) waitForPermission(ctx context.Context) error {
+	if t.hasPermission {
+		return ctx.Err()
 	}
+	_, err := t.permission.Wait(ctx, sched.NoTimeout)
+	t.hasPermission = err == nil
 	return err
 }
 

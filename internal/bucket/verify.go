@@ -65,19 +65,41 @@ func Verify(ctx context.Context, runtime sched.Runtime, store objstore.Store, on
 	v := &verifier{runtime: runtime, store: store, onProgress: onProgress, report: VerifyReport{Problems: []string{}}, isVerified: map[verifiedFile]bool{}}
 	v.report.DamagedSessions = []DamagedSession{}
 	v.damagedKeys = map[verifiedFile]map[string]error{}
-	manifests, err := LoadManifests(ctx, store, format.AllHashes)
-	if err == nil {
-		_, err = ReadClusterMarker(ctx, store)
-		err = errors.Join(v.recordDamage(err), v.verifyManifests(ctx, manifests, 0))
-	} else {
-		err = v.recordDamage(err)
+	if err := v.verifyRange(ctx, format.AllHashes); err != nil {
+		return v.report, err
 	}
+	_, err := ReadClusterMarker(ctx, store)
+	err = v.recordDamage(err)
 	return v.report, err
+}
+
+// verifyRange continues beside a corrupt manifest.
+func (v *verifier) verifyRange(ctx context.Context, hashRange format.HashRange) error {
+	manifests, damage := LoadManifests(ctx, v.store, hashRange)
+	if damage == nil {
+		return v.verifyManifests(ctx, manifests, 0)
+	}
+	if !tree.IsDamage(damage) {
+		return damage
+	}
+	parts, err := divideRange(ctx, v.store, hashRange)
+	if err != nil {
+		return err
+	}
+	if len(parts) == 1 {
+		return v.recordDamage(damage)
+	}
+	for _, part := range parts {
+		if err := v.verifyRange(ctx, part); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // recordDamage returns the errors that say nothing about the bucket's content.
 func (v *verifier) recordDamage(err error) error {
-	if !errors.Is(err, format.ErrCorrupt) && !errors.Is(err, objstore.ErrNotFound) {
+	if !tree.IsDamage(err) {
 		return err
 	}
 	v.report.Problems = append(v.report.Problems, err.Error())
@@ -141,7 +163,7 @@ func (v *verifier) verifyManifest(ctx context.Context, manifest *format.Manifest
 			return false
 		}
 		cause := check()
-		if errors.Is(cause, format.ErrCorrupt) || errors.Is(cause, objstore.ErrNotFound) {
+		if tree.IsDamage(cause) {
 			damage = append(damage, cause)
 		} else {
 			err = cause

@@ -2,10 +2,10 @@
 package exporter
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -37,7 +37,8 @@ type Options struct {
 	ForcesBase64 bool
 	// Progress is updated during the export.
 	Progress *Progress
-	// OnSkip is that of bucket.ExportOptions.
+	// Cursor and OnSkip are those of bucket.ExportOptions.
+	Cursor *bucket.ExportCursor
 	OnSkip func(sessionID string, damage error)
 }
 
@@ -68,44 +69,37 @@ type chunkSession struct {
 	lines   []byte
 }
 
-// Export writes one line for each commit with live messages.
+// Export writes one line for each commit with live messages. Unless the output fails, it finishes the
+// current session and writes all earlier ones, also after the cancellation of ctx.
 func Export(ctx context.Context, store objstore.Store, output Output, options Options) error {
 	chunks := make(chan *chunk, min(maxWorkerCount, runtime.GOMAXPROCS(0)))
-	var damage error
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return writeChunks(chunks, output, options.Progress) })
-	group.Go(func() error {
-		defer close(chunks)
-		current := &chunk{}
-		submitChunk := func() error {
-			submitted := current
-			current, submitted.done = &chunk{}, make(chan error, 1)
-			go func() { submitted.done <- submitted.encodeLines(options.ForcesBase64) }()
-			select {
-			case chunks <- submitted:
-				return nil
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+	writer, writerCtx := errgroup.WithContext(context.WithoutCancel(ctx))
+	writer.Go(func() error { return writeChunks(chunks, output, options.Progress) })
+	current := &chunk{}
+	submitChunk := func() error {
+		submitted := current
+		current, submitted.done = &chunk{}, make(chan error, 1)
+		go func() { submitted.done <- submitted.encodeLines(options.ForcesBase64) }()
+		select {
+		case chunks <- submitted:
+			return nil
+		case <-writerCtx.Done():
+			return writerCtx.Err()
 		}
-		selection := bucket.ExportOptions{Prefix: options.Prefix, OnProgress: func(fraction float64) { options.Progress.Percent.Store(int64(100 * fraction)) }}
-		selection.OnSkip = options.OnSkip
-		err := bucket.Export(ctx, sched.NewSystemRuntime(), store, selection, func(sessionID string, commit format.Commit) error {
-			if current.addCommit(sessionID, commit); current.size < chunkSize {
-				return nil
-			}
-			return submitChunk()
-		})
-		if err != nil && !errors.Is(err, bucket.ErrDamageSkipped) {
-			return err
-		}
-		damage = err
-		return submitChunk()
-	})
-	if err := group.Wait(); err != nil {
-		return err
 	}
-	return damage
+	emit := func(sessionID string, commit format.Commit) error {
+		if current.addCommit(sessionID, commit); current.size < chunkSize {
+			return nil
+		}
+		return submitChunk()
+	}
+	exportError := bucket.Export(ctx, sched.NewSystemRuntime(), store, bucket.ExportOptions{
+		Prefix: options.Prefix, Cursor: options.Cursor, OnSkip: options.OnSkip,
+		OnProgress: func(fraction float64) { options.Progress.Percent.Store(int64(100 * fraction)) },
+	}, emit)
+	_ = submitChunk() // It fails only with the writer.
+	close(chunks)
+	return cmp.Or(writer.Wait(), exportError)
 }
 
 func writeChunks(chunks <-chan *chunk, output Output, progress *Progress) error {

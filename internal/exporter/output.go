@@ -55,6 +55,11 @@ func NewDirectoryOutput(directory string) (*DirectoryOutput, error) {
 	return &DirectoryOutput{directory: directory}, nil
 }
 
+// ResumeDirectoryOutput returns an Output that adds files to directory. It overwrites none.
+func ResumeDirectoryOutput(directory string) *DirectoryOutput {
+	return &DirectoryOutput{directory: directory}
+}
+
 // WriteLines implements Output.
 func (o *DirectoryOutput) WriteLines(sessionID string, lines []byte) (err error) {
 	if sessionID != o.sessionID {

@@ -10,6 +10,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -186,16 +187,19 @@ func TestStatusReportsRefusedDeletes(t *testing.T) {
 	f.waitForStatusText("No problems")
 }
 
-func TestExportOutlastsAStoreOutage(t *testing.T) {
+func TestExportOutlastsAStoreOutageAndResumes(t *testing.T) {
 	f := startFixture(t)
-	f.commitMessages("s", `"a"`)
+	for index := range 20 {
+		f.commitMessages(fmt.Sprint("session", index), `"a"`)
+	}
 	f.flushAll()
 	f.KillNodes()
 	target, err := url.Parse(f.Store.Endpoint)
 	requireNoError(t, err)
 	var hasRecovered atomic.Bool
 	gateway := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if strings.HasSuffix(request.URL.Path, ".data") && !hasRecovered.Load() {
+		isFirstPartition := strings.Contains(request.URL.Path, format.ObjectPrefix+"0000")
+		if strings.HasSuffix(request.URL.Path, ".data") && !isFirstPartition && !hasRecovered.Load() {
 			response.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
@@ -203,7 +207,15 @@ func TestExportOutlastsAStoreOutage(t *testing.T) {
 	}))
 	defer gateway.Close()
 	storeURL := strings.Replace(f.StoreURL, f.Store.Endpoint, gateway.URL, 1)
-	command := exec.CommandContext(f.ctx, executable, "export", "--store", storeURL)
+	firstPart, err := f.RunCommand(f.ctx, "export", "--store", storeURL, "--outage-timeout=0")
+	requireSubstring(t, err, "--resume ")
+	token := regexp.MustCompile(`--resume (\S+)`).FindStringSubmatch(err.Error())[1]
+	_, err = f.RunCommand(f.ctx, "export", "--store", storeURL, "--resume", token[:len(token)-4])
+	requireSubstring(t, err, "--resume: expected the complete token")
+	_, err = f.RunCommand(f.ctx, "export", "--store", storeURL, "--resume", token, "--prefix=other")
+	requireSubstring(t, err, `the interrupted export had ""`)
+
+	command := exec.CommandContext(f.ctx, executable, "export", "--store", storeURL, "--resume", token)
 	var output strings.Builder
 	command.Stdout = &output
 	standardError, err := command.StderrPipe()
@@ -214,5 +226,8 @@ func TestExportOutlastsAStoreOutage(t *testing.T) {
 		}
 	}
 	requireNoError(t, command.Wait())
-	requireSubstring(t, &output, `"messages":["a"]`)
+	expected, err := f.RunCommand(f.ctx, "export", "--store", f.StoreURL)
+	if actual := string(firstPart) + output.String(); err != nil || actual != string(expected) {
+		t.Fatalf("both parts are %s; expected %s, error %v", actual, expected, err)
+	}
 }
