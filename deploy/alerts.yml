@@ -78,6 +78,25 @@ groups:
         annotations:
           summary: "Bytes removed {{ $value | humanizeDuration }} ago may still be in the bucket."
           action: "Run qcommit status, and check that the store accepts PUT and DELETE."
+      - alert: QcommitDataDamaged
+        expr: qcommit_damaged_sessions > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has found {{ $value }} sessions with damaged or missing objects."
+          action: "See Damaged objects in the runbook."
+      - alert: QcommitObjectsRepaired
+        expr: increase(qcommit_scrub_repairs_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has repaired damaged or missing objects."
+          action: "Find what changes the bucket, such as a lifecycle rule, and run qcommit verify."
+      - alert: QcommitMaintenanceFailing
+        expr: qcommit_maintenance_failing_partitions > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Compaction, deletion or the scrub fails in {{ $value }} partitions of {{ $labels.instance }}."
+          action: "See Failing background work in the runbook."
       - alert: QcommitConnectionLimit
         expr: rate(qcommit_client_connections_dropped_total{reason="limit"}[5m]) > 0
         labels: {severity: warning}
