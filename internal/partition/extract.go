@@ -1,0 +1,229 @@
+package partition
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/logstore"
+	"github.com/qcommit/qcommit/internal/payload"
+	"github.com/qcommit/qcommit/internal/replication"
+	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
+)
+
+// extractionBatchSize is the size of the entries that an extraction reads at once.
+const extractionBatchSize = 8 << 20
+
+// StoredRange is a hash range with the newest of its logs on the disks of stopped nodes.
+type StoredRange struct {
+	format.HashRange
+	// ReplicaCount is the number of logs found. Any two replicas hold every acknowledged write.
+	ReplicaCount int
+
+	log                                  *logstore.Group
+	checkpointIndex, lastTerm, lastIndex uint64
+}
+
+// FindStoredRanges divides all hashes among the partitions in logs, in order. A range that no log
+// covers has ReplicaCount 0.
+func FindStoredRanges(logs []*logstore.Store) ([]StoredRange, error) {
+	if err := checkSameCluster(logs); err != nil {
+		return nil, err
+	}
+	newest := map[uint64]StoredRange{}
+	for _, log := range logs {
+		for _, group := range log.Groups() {
+			replica, err := inspectStoredReplica(group)
+			if err != nil {
+				return nil, fmt.Errorf("partition %016x: %w", group.ID(), err)
+			} else if replica.log == nil {
+				continue
+			}
+			other := newest[group.ID()]
+			if cmp.Or(cmp.Compare(replica.lastTerm, other.lastTerm), cmp.Compare(replica.lastIndex, other.lastIndex)) < 0 {
+				replica = other
+			}
+			replica.ReplicaCount = other.ReplicaCount + 1
+			newest[group.ID()] = replica
+		}
+	}
+	// A checkpoint can precede a split, so each range ends before the next partition at the latest.
+	ranges := []StoredRange{{HashRange: format.AllHashes}}
+	for _, firstHash := range slices.Sorted(maps.Keys(newest)) {
+		ranges = slices.DeleteFunc(ranges, func(earlier StoredRange) bool { return earlier.First >= firstHash })
+		if len(ranges) > 0 {
+			ranges[len(ranges)-1].Last = firstHash - 1
+		}
+		ranges = append(ranges, newest[firstHash])
+		if lastHash := newest[firstHash].Last; lastHash < format.AllHashes.Last {
+			ranges = append(ranges, StoredRange{HashRange: format.HashRange{First: lastHash + 1, Last: format.AllHashes.Last}})
+		}
+	}
+	return ranges, nil
+}
+
+func checkSameCluster(logs []*logstore.Store) error {
+	var expectedID uint64
+	for index, log := range logs {
+		clusterID, err := replication.ReadClusterID(log)
+		if err != nil {
+			return err
+		}
+		if expectedID = cmp.Or(expectedID, clusterID); clusterID != expectedID && clusterID != 0 {
+			return fmt.Errorf("directory %d belongs to cluster %016x, and an earlier one to cluster %016x",
+				index+1, clusterID, expectedID)
+		}
+	}
+	return nil
+}
+
+// inspectStoredReplica returns the zero value for the controller's group and for a replica without state.
+func inspectStoredReplica(log *logstore.Group) (StoredRange, error) {
+	snapshot, err := log.Snapshot()
+	if log.ID() == format.AllHashes.Last || len(snapshot.GetData()) == 0 {
+		return StoredRange{}, err
+	}
+	var checkpoint rpb.Checkpoint
+	if err := checkpoint.UnmarshalVT(snapshot.GetData()); err != nil {
+		return StoredRange{}, err
+	}
+	manifest, err := format.DecodeManifest(checkpoint.State)
+	if err != nil {
+		return StoredRange{}, err
+	}
+	replica := StoredRange{
+		HashRange: format.HashRange{First: log.ID(), Last: manifest.LastHash},
+		log:       log, checkpointIndex: snapshot.GetMetadata().GetIndex(),
+	}
+	if replica.lastIndex, err = log.LastIndex(); err == nil {
+		replica.lastTerm, err = log.Term(replica.lastIndex)
+	}
+	return replica, err
+}
+
+// ExtractedSession is the combined effect of a session's writes after the checkpoint.
+type ExtractedSession struct {
+	ID   string
+	Head format.Head
+	// HasRemoval is true if a write deleted the session or removed messages.
+	HasRemoval bool
+	// KeptEndIndex is the index from which these writes replace the session's older messages.
+	KeptEndIndex uint64
+
+	log *logstore.Group
+	// commits have the bounds of their remaining messages, and no payload.
+	commits []extractedCommit
+}
+
+type extractedCommit struct {
+	format.Commit
+	record indexedRecord
+}
+
+// ExtractSessions returns the sessions that the log has writes of, sorted by ID. It includes the entries
+// after the commit index, because a direct acknowledgment precedes that. It keeps no payload in memory.
+func (r StoredRange) ExtractSessions() ([]*ExtractedSession, error) {
+	sessions := map[string]*ExtractedSession{}
+	for index := r.checkpointIndex + 1; index <= r.lastIndex; {
+		entries, err := r.log.Entries(index, r.lastIndex+1, extractionBatchSize)
+		if err != nil {
+			return nil, fmt.Errorf("read log index %d of partition %v: %w", index, r.HashRange, err)
+		}
+		for _, entry := range entries {
+			if err := r.extractEntry(sessions, entry); err != nil {
+				return nil, fmt.Errorf("decode log index %d of partition %v: %w", index, r.HashRange, err)
+			}
+			index++
+		}
+	}
+	compareIDs := func(a, b *ExtractedSession) int { return cmp.Compare(a.ID, b.ID) }
+	return slices.SortedFunc(maps.Values(sessions), compareIDs), nil
+}
+
+func (r StoredRange) extractEntry(sessions map[string]*ExtractedSession, entry *raftpb.Entry) error {
+	if entry.GetType() != raftpb.EntryNormal || len(entry.GetData()) == 0 {
+		return nil
+	}
+	if kind, err := decodeEntryKind(entry.GetData()); kind != writesEntry {
+		return err
+	}
+	reader := newRecordReader(entry.GetData())
+	var next record
+	for reader.readRecord(&next) {
+		if next.head.Version == 0 || !r.ContainsHash(xxhash.Sum64(next.sessionID)) {
+			continue
+		}
+		session := sessions[string(next.sessionID)]
+		if session == nil {
+			session = &ExtractedSession{ID: string(next.sessionID), KeptEndIndex: next.head.NextIndex, log: r.log}
+			sessions[session.ID] = session
+		}
+		session.addRecord(entry.GetIndex(), &next)
+	}
+	return reader.err
+}
+
+// addRecord treats a delete, whose head has no messages, as a truncation from index 0.
+func (s *ExtractedSession) addRecord(entryIndex uint64, r *record) {
+	firstIndex := r.head.NextIndex - uint64(r.messageCount)
+	s.Head, s.KeptEndIndex = r.head, min(s.KeptEndIndex, firstIndex)
+	s.HasRemoval = s.HasRemoval || r.flags&hasRemoval != 0
+	for len(s.commits) > 0 && s.commits[len(s.commits)-1].GetNextIndex() > firstIndex {
+		if last := &s.commits[len(s.commits)-1]; last.FirstIndex < firstIndex {
+			last.MessageCount = uint32(firstIndex - last.FirstIndex)
+		} else {
+			s.commits = s.commits[:len(s.commits)-1]
+		}
+	}
+	if r.messageCount == 0 {
+		return
+	}
+	s.commits = append(s.commits, extractedCommit{
+		format.Commit{
+			Version: r.head.Version, FirstIndex: firstIndex, MessageCount: r.messageCount, CommitTime: r.head.UpdateTime,
+		},
+		indexedRecord{
+			result: r.result, entryIndex: entryIndex,
+			payloadOffset: uint32(r.payloadOffset), payloadSize: uint32(len(r.payload)),
+		},
+	})
+}
+
+// ReadCommits passes the live messages to emit, as bucket.Export does.
+func (s *ExtractedSession) ReadCommits(emit func(format.Commit) error) error {
+	view, lastVersion := sessionView{log: s.log}, uint64(0)
+	for _, commit := range s.commits {
+		if commit.GetNextIndex() <= s.Head.FirstIndex {
+			continue
+		}
+		var err error
+		if commit.Payload, err = view.readPayload(&commit.record); err != nil {
+			return err
+		}
+		if commit.FirstIndex < s.Head.FirstIndex {
+			messages, err := commit.DecodeMessages()
+			if err != nil {
+				return err
+			}
+			messages = messages[s.Head.FirstIndex-commit.FirstIndex:]
+			commit.FirstIndex, commit.MessageCount = s.Head.FirstIndex, uint32(len(messages))
+			commit.Payload = payload.Append(nil, messages)
+		}
+		if err := emit(commit.Commit); err != nil {
+			return err
+		}
+		lastVersion = commit.Version
+	}
+	if s.Head.IsDeleted || lastVersion == s.Head.Version {
+		return nil
+	}
+	return emit(format.Commit{
+		Version: s.Head.Version, FirstIndex: s.Head.NextIndex, CommitTime: s.Head.UpdateTime,
+		Payload: payload.Append(nil, nil),
+	})
+}
