@@ -57,6 +57,17 @@ func (a *Agent) surveyCluster(ctx context.Context, cluster *clusterRecord, probe
 	return result
 }
 
+// waitForRefusal finds the intervals between the starts of a fenced node that its supervisor restarts.
+func (a *Agent) waitForRefusal(ctx context.Context, address string) bool {
+	runtime := a.options.Runtime
+	for deadline := runtime.Elapsed() + surveyTimeout; !a.options.RefusesConnection(ctx, address); {
+		if runtime.Elapsed() > deadline || sched.Sleep(ctx, runtime, joinPollInterval) != nil {
+			return false
+		}
+	}
+	return true
+}
+
 func (a *Agent) surveyNode(ctx context.Context, address string, clusterID uint64, probeKey string) nodeState {
 	if a.options.RefusesConnection(ctx, address) {
 		return nodeStopped
@@ -64,7 +75,7 @@ func (a *Agent) surveyNode(ctx context.Context, address string, clusterID uint64
 	_, storeError := a.endpoint.call(ctx, address, newProbe(0, probeKey), surveyTimeout)
 	response, err := a.endpoint.call(ctx, address, newProbe(0, ""), surveyTimeout)
 	switch {
-	case err != nil && a.options.RefusesConnection(ctx, address):
+	case err != nil && a.waitForRefusal(ctx, address):
 		return nodeStopped
 	case err != nil:
 		return nodeSilent

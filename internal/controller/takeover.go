@@ -164,7 +164,7 @@ func (t *takeover) surveyPredecessors(ctx context.Context) error {
 		case len(found[nodeOnOtherStore]) > 0 && len(found[nodeRunning]) == 0:
 			continue
 		case t.request.Force:
-		case len(found[nodeRunning]) > 0:
+		case len(found[nodeRunning]) > 0 && cluster.ClusterId == t.previous.GetOwner().ClusterID:
 			return newRunningClusterError(cluster.ClusterId, "at "+found.describeAddresses(nodeRunning))
 		case len(found[nodeSilent]) > 0:
 			return newRefusal("cluster %016x may be running, because %s neither answer nor refuse a connection, and nothing "+
