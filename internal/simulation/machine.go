@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/clustersettings"
+	"github.com/qcommit/qcommit/internal/controller"
 	"github.com/qcommit/qcommit/internal/disk/memdisk"
 	"github.com/qcommit/qcommit/internal/node"
 	"github.com/qcommit/qcommit/internal/sched/simsched"
@@ -39,17 +40,26 @@ type machine struct {
 	hasDiskFault, hasSeenDiskFault bool
 	// mayRetire is true from a rollback or a bit flip in the WAL until the node retires.
 	mayRetire bool
+	// isSpare is true while the machine awaits a restore, and must not join the world's cluster.
+	isSpare bool
+	// mayBeFenced is true from the start of a restore that replaces the machine's cluster.
+	mayBeFenced     bool
+	fencedExitCount int
 	// hasOldBinary applies to the next process. oldTokens holds the tokens that such processes have issued.
 	hasOldBinary bool
 	oldTokens    map[uint64]bool
 }
 
-func (w *world) addMachine() *machine {
-	m := &machine{
-		world: w, address: fmt.Sprintf("node%d:7400", len(w.machines)), disk: w.newDisk(),
+func (w *world) newMachine(address string) *machine {
+	return &machine{
+		world: w, address: address, disk: w.newDisk(),
 		recorder:     &syncRecorder{unsynced: map[string][]marker{}, synced: map[marker]bool{}},
 		hasOldBinary: w.random.drawChance(w.settings.oldBinaryProbability), oldTokens: map[uint64]bool{},
 	}
+}
+
+func (w *world) addMachine() *machine {
+	m := w.newMachine(fmt.Sprintf("node%d:7400", len(w.machines)))
 	w.machines = append(w.machines, m)
 	m.startProcess()
 	return m
@@ -82,6 +92,9 @@ func (m *machine) startProcess() {
 	for _, seed := range w.getMembers() {
 		config.Seeds = append(config.Seeds, seed.address)
 	}
+	if m.isSpare {
+		config.Seeds = nil
+	}
 	m.process.Go(func() { m.handleExit(m.runNode(config)) })
 }
 
@@ -102,6 +115,8 @@ func (m *machine) handleExit(err error) {
 	w := m.world
 	w.logger.Info("process exited", "address", m.address, "error", err)
 	switch {
+	case errors.Is(err, controller.ErrFenced) && m.mayBeFenced:
+		m.fencedExitCount++
 	case errors.Is(err, node.ErrRetired) && m.mayRetire:
 		w.countEvent("retirement")
 		m.mayRetire = false

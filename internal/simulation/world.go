@@ -27,6 +27,8 @@ const (
 	// recoveryTimeout bounds each liveness condition.
 	recoveryTimeout = 2 * time.Minute
 	pollInterval    = 100 * time.Millisecond
+	// One of restoreSeedInterval seeds continues with a restore.
+	restoreSeedInterval = 5
 )
 
 // Report describes one simulation.
@@ -92,6 +94,8 @@ type world struct {
 	network  *network
 	store    *objectStore
 	machines []*machine
+	// spareCount is the number of machines that were started for restores.
+	spareCount int
 	// isDiskLossActive is true from the choice of a disk to lose until the cluster has replaced it.
 	isDiskLossActive bool
 	// damagedKeys holds the objects that were ever damaged.
@@ -115,6 +119,11 @@ func RunSeed(seed uint64, logOutput io.Writer) (Report, error) {
 		w.startCluster()
 		w.startWorkload()
 		w.injectRandomFaults(w.random.drawDuration(10*time.Second, 40*time.Second))
+		// The choice draws no random number, so that the recovery is checked as in every other run.
+		if seed%restoreSeedInterval == 0 {
+			w.checkRecovery()
+			w.restoreRandomly()
+		}
 	})
 }
 
@@ -144,13 +153,18 @@ func runScript(seed uint64, logOutput io.Writer, script func(*world)) (Report, e
 		_, violation = w.result.Wait(context.Background(), sched.NoTimeout)
 	})
 	// A wrong answer often explains a later failure, so the history is checked in every case.
-	for _, found := range history.Check(w.operations, history.Options{StepLimit: 60 * history.DefaultStepLimit}) {
-		violation = errors.Join(violation, errors.New(found.String()))
-	}
+	violation = errors.Join(violation, w.checkHistory())
 	if violation != nil {
 		err = errors.Join(err, fmt.Errorf("seed %d at virtual time %v: %w", seed, scheduler.Elapsed(), violation))
 	}
 	return Report{scheduler.TraceHash(), scheduler.StepCount(), scheduler.Elapsed(), w.operations, w.eventCounts}, err
+}
+
+func (w *world) checkHistory() (violation error) {
+	for _, found := range history.Check(w.operations, history.Options{StepLimit: 60 * history.DefaultStepLimit}) {
+		violation = errors.Join(violation, errors.New(found.String()))
+	}
+	return violation
 }
 
 // fail ends the simulation with a violation. It returns to its caller.

@@ -2,12 +2,20 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/devcluster"
+	"github.com/qcommit/qcommit/internal/objstore"
 )
 
 // keepRecordedAddresses gives a new cluster in directory the addresses of the old one, because a
@@ -25,4 +33,187 @@ func keepRecordedAddresses(t *testing.T, directory string) {
 	}
 	layout, err := json.Marshal(map[string]any{"nodes": nodes})
 	requireNoError(t, err, os.WriteFile(filepath.Join(directory, "layout.json"), layout, 0o600))
+}
+
+func requireErrorText(t *testing.T, err error, text string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), text) {
+		t.Fatalf("error = %v; expected one with %q", err, text)
+	}
+}
+
+// requireInitRefusal starts three more nodes on storeURL.
+func (f *fixture) requireInitRefusal(storeURL, text string, initArguments ...string) {
+	f.t.Helper()
+	cluster, err := devcluster.Start(f.ctx, devcluster.Options{
+		Executable: executable, Directory: f.t.TempDir(), StoreURL: storeURL, InitArguments: initArguments,
+	})
+	if err == nil {
+		cluster.Kill()
+	}
+	requireErrorText(f.t, err, text)
+}
+
+func (f *fixture) requireExit(node *devcluster.Node, text string) {
+	f.t.Helper()
+	waitUntil(f.ctx, f.t, func() error {
+		if node.GetExitError() == nil {
+			return errors.New("the node is running")
+		}
+		return nil
+	})
+	requireErrorText(f.t, node.GetExitError(), text)
+}
+
+// formatStoreURL returns the URL of another bucket or prefix on the fixture's store.
+func (f *fixture) formatStoreURL(bucketAndPrefix string) string {
+	parsed, err := url.Parse(f.StoreURL)
+	requireNoError(f.t, err)
+	return "s3://" + bucketAndPrefix + "?" + parsed.RawQuery
+}
+
+func (f *fixture) listStoreKeys() (store objstore.Store, keys []string) {
+	store, err := f.OpenStore(f.ctx)
+	requireNoError(f.t, err)
+	requireNoError(f.t, objstore.ListAll(f.ctx, store, "", func(object objstore.ObjectInfo) error {
+		keys = append(keys, object.Key)
+		return nil
+	}))
+	return store, keys
+}
+
+func TestRestoreFencesRunningClusterAndExtractSavesItsCommits(t *testing.T) {
+	old := startFixture(t, "--flush-interval=1h")
+	old.commitMessages("continued", "a")
+	old.commitMessages("deleted", "flushed")
+	old.flushAll()
+	old.commitMessages("continued", "b", "c")
+	old.commitMessages("deleted", "unflushed")
+	old.deleteSession("deleted")
+	old.commitMessages("rewritten", "trimmed", "kept", "truncated")
+	old.commitRequest(&client.CommitRequest{
+		SessionId: "rewritten", Messages: convertMessages("new"), TrimBefore: new(uint64(1)), TruncateFrom: new(uint64(2)),
+	})
+	old.requireInitRefusal(old.StoreURL, "is running on this store", "--restore")
+	old.commitMessages("continued", "d")
+	first, second := old.Nodes[0].DataDirectory, old.Nodes[1].DataDirectory
+	_, err := old.RunCommand(old.ctx, "extract", first, second)
+	requireErrorText(t, err, "another process is using the data directory")
+
+	restored := startCluster(t, devcluster.Options{StoreURL: old.StoreURL, InitArguments: []string{"--restore", "--force"}})
+	for _, node := range old.Nodes {
+		old.requireExit(node, "qcommit extract")
+	}
+	_, err = old.RunCommand(old.ctx, "extract", first)
+	requireErrorText(t, err, "1 of 3 replicas")
+	_, err = old.RunCommand(old.ctx, "extract", t.TempDir())
+	requireErrorText(t, err, "expected a data directory")
+	renamed, path := filepath.Join(second, "retired-wal-1"), filepath.Join(t.TempDir(), "unflushed.jsonl")
+	requireNoError(t, os.Rename(filepath.Join(second, "wal"), renamed))
+	var removals strings.Builder
+	command := exec.CommandContext(old.ctx, executable, "extract", first, renamed)
+	command.Stderr = &removals
+	lines, err := command.Output()
+	requireNoError(t, err, os.WriteFile(path, lines, 0o600))
+	if !strings.Contains(removals.String(), `{"is_deleted":true,"session_id":"deleted"}`) {
+		t.Errorf("extract reported %q; expected the deleted session", removals.String())
+	}
+	_, err = restored.RunCommand(restored.ctx, "import", "--endpoints", restored.GetEndpoints()[0], path)
+	requireNoError(t, err)
+	restored.requireMessages("continued", "a", "b", "c", "d")
+	restored.requireMessages("rewritten", "kept", "new")
+	restored.requireMessages("deleted", "flushed")
+
+	restored.KillNodes()
+	old.Store.Kill()
+	requireNoError(t, old.Nodes[2].Start())
+	old.requireExit(old.Nodes[2], "is fenced")
+}
+
+func TestRestoreOfCopyChecksObjectsAndLeavesSourceRunning(t *testing.T) {
+	source := startFixture(t)
+	source.commitMessages("session", "a")
+	source.flushAll()
+	copyURL := source.formatStoreURL("qcommit/copy")
+	destination, err := objstore.Open(source.ctx, copyURL, objstore.Options{})
+	requireNoError(t, err)
+	store, keys := source.listStoreKeys()
+	copyObjects := func(isData bool) {
+		for _, key := range keys {
+			if strings.HasSuffix(key, ".data") != isData {
+				continue
+			}
+			// A superseded manifest can be collected during the copy.
+			if data, err := store.Get(source.ctx, key, 0, objstore.WholeObject); !errors.Is(err, objstore.ErrNotFound) {
+				requireNoError(t, err, destination.Put(source.ctx, key, data))
+			}
+		}
+	}
+	copyObjects(false)
+	source.requireInitRefusal(copyURL, "1 data objects are missing", "--restore")
+	copyObjects(true)
+	restored := startCluster(t, devcluster.Options{StoreURL: copyURL, InitArguments: []string{"--restore"}})
+	source.commitMessages("session", "b")
+	source.flushAll()
+	restored.requireMessages("session", "a")
+}
+
+func TestRestoreWithMissingDataServesOtherSessions(t *testing.T) {
+	old := startFixture(t)
+	old.commitMessages("lost", "a")
+	old.flushAll()
+	store, keys := old.listStoreKeys()
+	old.commitMessages("intact", "b")
+	old.flushAll()
+	old.KillNodes()
+	keys = slices.DeleteFunc(keys, func(key string) bool { return !strings.HasSuffix(key, ".data") })
+	requireNoError(t, store.Delete(old.ctx, keys))
+	arguments := []string{"--restore", "--allow-missing-data"}
+	startCluster(t, devcluster.Options{StoreURL: old.StoreURL, InitArguments: arguments}).requireMessages("intact", "b")
+}
+
+func TestInitOnEmptiedBucketIsRefused(t *testing.T) {
+	f := startFixture(t)
+	f.commitMessages("session", "a")
+	f.flushAll()
+	waitUntil(f.ctx, t, func() error {
+		status := string(f.runCommand("status", "--json", "--endpoints", f.GetEndpoints()[0]))
+		store, keys := f.listStoreKeys()
+		if len(keys) == 0 && strings.Contains(status, "wrong_store") {
+			return nil
+		}
+		return errors.Join(fmt.Errorf("the store has %d objects; status: %s", len(keys), status), store.Delete(f.ctx, keys))
+	})
+	f.requireInitRefusal(f.StoreURL, "is running on this store")
+}
+
+func TestNodesStartAfterMarkerIsDeleted(t *testing.T) {
+	f := startFixture(t, "--flush-interval=1h")
+	f.commitMessages("session", "unflushed")
+	f.KillNodes()
+	store, _ := f.listStoreKeys()
+	requireNoError(t, store.Delete(f.ctx, []string{"cluster.json"}))
+	f.restartAllNodes()
+	f.flushAll()
+	f.requireMessages("session", "unflushed")
+	f.runCommand("verify", "--store", f.StoreURL)
+}
+
+func TestNodeRefusesWrongOrMissingBucket(t *testing.T) {
+	f := startFixture(t)
+	f.commitMessages("session", "a")
+	node := f.Nodes[0]
+	node.Kill()
+	for _, test := range []struct{ directory, store, expected string }{
+		{node.DataDirectory, "qcommit/other", "no cluster marker"},
+		{node.DataDirectory, "missing/dev", "bucket does not exist"},
+		{t.TempDir(), "missing/dev", "bucket does not exist"},
+	} {
+		_, err := f.RunCommand(f.ctx, "node", "--data-dir", test.directory, "--store", f.formatStoreURL(test.store),
+			"--listen", node.GRPCAddress, "--http-listen", node.HTTPAddress)
+		requireErrorText(t, err, test.expected)
+		requireErrorText(t, err, "exit status 1")
+	}
+	f.restartAllNodes()
+	f.requireMessages("session", "a")
 }
