@@ -13,7 +13,7 @@ func init() { commandConstructors = append(commandConstructors, newDecommissionC
 
 func newDecommissionCommand() *cobra.Command {
 	var flags clientFlags
-	var returnsEarly bool
+	var returnsEarly, isDiskDestroyed bool
 	command := &cobra.Command{
 		Use:     "decommission NODE",
 		Short:   "Move all replicas off a node and remove it from the cluster",
@@ -21,7 +21,7 @@ func newDecommissionCommand() *cobra.Command {
 		Example: "  qcommit decommission 10.0.0.4:7400",
 		Args:    withUsageHint(cobra.ExactArgs(1)),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			request, lastLine := &pb.DecommissionRequest{Node: arguments[0]}, ""
+			request, lastLine := &pb.DecommissionRequest{Node: arguments[0], IsDiskDestroyed: isDiskDestroyed}, ""
 			for {
 				progress, err := callAdmin(command.Context(), &flags.connectionFlags, pb.AdminClient.Decommission, request)
 				if err != nil {
@@ -31,6 +31,9 @@ func newDecommissionCommand() *cobra.Command {
 				line := fmt.Sprintf("node %s has %d replicas left\n", progress.Address, progress.RemainingReplicaCount)
 				if progress.IsComplete {
 					line = fmt.Sprintf("node %s has left the cluster and can be stopped\n", progress.Address)
+				}
+				if progress.HasUnerasedDisk {
+					line += "its disk was not erased; erase or destroy it, then repeat this command with --disk-destroyed\n"
 				}
 				if progress.IsComplete || returnsEarly {
 					return flags.printMessage(command.OutOrStdout(), progress, func() { fmt.Fprint(command.OutOrStdout(), line) })
@@ -45,5 +48,7 @@ func newDecommissionCommand() *cobra.Command {
 	}
 	flags.register(command)
 	command.Flags().BoolVar(&returnsEarly, "no-wait", false, "return once the decommissioning has started")
+	command.Flags().BoolVar(&isDiskDestroyed, "disk-destroyed", false,
+		"confirm that the disk of a stopped node is erased or destroyed, so that no erasure waits for it")
 	return command
 }

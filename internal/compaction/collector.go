@@ -62,10 +62,12 @@ func (c *collector) collect(ctx context.Context, current *tree.Tree) error {
 		c.isCollected = false // Each search is followed by a check for late manifests.
 	}
 	isDue := now-c.lastCollectionAt >= min(collectionInterval, c.options.EraseDeadline/16, c.options.DedupWindow) || now-c.changedAt >= idleTimeout/2
-	if !isDue || c.isCollected && len(manifest.DeleteList) == 0 {
+	expiredFiles := c.findExpiredSections(manifest, now)
+	if !isDue || c.isCollected && len(manifest.DeleteList) == 0 && len(expiredFiles) == 0 {
 		return nil
 	}
 	edit := format.NewEdit(manifest)
+	edit.ExpiredDedupFiles = expiredFiles
 	keys, err := c.listOldManifests(ctx, manifest)
 	if err != nil {
 		return err
@@ -75,16 +77,6 @@ func (c *collector) collect(ctx context.Context, current *tree.Tree) error {
 	}
 	if err := c.deleteKeys(ctx, keys); err != nil {
 		return err
-	}
-	// Expired sections only cost space, so an idle partition keeps them.
-	if manifest.FlushedIndex != c.collectedFlushedIndex {
-		// An ID dated in the future would raise the watermark there, and block correct clients until then.
-		cutoff := c.partition.GetConfirmedTime().Add(-c.options.DedupWindow).UnixMicro()
-		for _, section := range manifest.DedupSections {
-			if now-c.firstSeenAt[format.GetFileID(section.File)] >= c.options.DedupWindow && section.MaxCommitIdTime < cutoff {
-				edit.ExpiredDedupFiles = append(edit.ExpiredDedupFiles, section.File)
-			}
-		}
 	}
 	c.isCollected, c.collectedFlushedIndex = true, manifest.FlushedIndex
 	if len(keys) > 0 {

@@ -67,18 +67,12 @@ func planMerge(runs []*formatpb.Run, isIdle bool) (plan, bool) {
 	return plan{end: len(runs)}, isIdleMerge
 }
 
-// isInherited reports whether run needs objects that an ancestor of the partition wrote.
-func isInherited(manifest *format.Manifest, run *formatpb.Run) bool {
-	own := format.GetRange(manifest)
-	return format.GetRange(run.File) != own || slices.ContainsFunc(run.DataRanges, func(r *formatpb.PartitionRange) bool { return format.GetRange(r) != own })
-}
-
 // planErasure merges from the oldest run to the newest one with a removal or inherited data. That
 // finds the objects with garbage. Further jobs on the resulting run rewrite those that are left.
 func planErasure(manifest *format.Manifest, isRemovalDue func(removalTime int64) bool, isInheritanceDue bool) (plan, bool) {
 	end, isDue := 0, false
 	for index, run := range manifest.Runs {
-		hasRemoval, hasInheritance := run.OldestRemovalTime != 0, isInherited(manifest, run)
+		hasRemoval, hasInheritance := run.OldestRemovalTime != 0, format.IsInherited(manifest, run)
 		if hasRemoval || hasInheritance {
 			end = index + 1
 			isDue = isDue || hasRemoval && isRemovalDue(run.OldestRemovalTime) || hasInheritance && isInheritanceDue

@@ -114,7 +114,7 @@ func (a *Agent) GetStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 
 func (a *Agent) buildStatus(clusterMap *clustermap.Map, observed *observations) *pb.ClusterStatus {
 	return a.addOwnershipProblem(status.BuildStatus(status.Input{
-		ClusterID: a.clusterID.Load(), Map: clusterMap, Observations: observed,
+		ClusterID: a.clusterID.Load(), Map: clusterMap, Observations: observed, Now: a.options.Runtime.Now(),
 		FlushInterval: a.options.FlushInterval, EraseDeadline: a.options.Settings.Get().EraseDeadline,
 		Settings: a.options.Settings.GetRecord(),
 	}))

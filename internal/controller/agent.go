@@ -106,6 +106,9 @@ type Agent struct {
 	// plannedMap passes the initial map from the joining task to the agent's task.
 	plannedMap atomic.Pointer[clustermap.Map]
 
+	erasure           localErasure
+	erasureProbeCount atomic.Int32
+
 	// settingsSignal wakes the task that copies the cluster's settings to the bucket.
 	settingsSignal sched.Signal
 	bucketSettings atomic.Pointer[bucketSettings]

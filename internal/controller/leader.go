@@ -30,6 +30,7 @@ type leader struct {
 	clusterMap   *clustermap.Map
 	observations *observations
 	liveness     liveness
+	erasure      erasureTracker
 	requests     []pendingRequest
 	// joinTimes holds, by node ID, when this leader first saw each joining node.
 	joinTimes map[uint64]time.Duration
@@ -48,7 +49,7 @@ func newLeader(agent *Agent, state *machineState) *leader {
 	agent.options.Logger.Info("leading the controller", "term", state.leaderTerm, "map_version", state.clusterMap.Version)
 	return &leader{
 		agent: agent, machine: state.machine, term: state.leaderTerm, clusterMap: state.clusterMap,
-		observations: newObservations(), liveness: newLiveness(now),
+		observations: newObservations(), liveness: newLiveness(now), erasure: newErasureTracker(),
 		hintEpoch: agent.options.Runtime.Uint64() | 1, hints: map[uint64]versionedHint{},
 		startTime: now, lastStep: now, nextBalancing: now + balancingDelay,
 	}
@@ -124,6 +125,7 @@ func (l *leader) takeStep() {
 	l.reconcileSettings(draft)
 	l.serveRequests(draft, now)
 	l.planMoves(draft, now)
+	l.trackErasures(draft, now)
 	l.agent.metrics.setLeader(l)
 	if !draft.IsChanged {
 		return
@@ -189,8 +191,8 @@ func (l *leader) removeEmptyNodes(draft *clustermap.Draft) (needsRepair bool) {
 		case node.State == controllerpb.NodeState_DEAD:
 		case node.State != controllerpb.NodeState_DECOMMISSIONING:
 			draft.EditNode(node).State = controllerpb.NodeState_REMOVED
-		case len(l.observations.reports[node.Id].GetGroups()) == 0:
-			draft.EditNode(node).State = controllerpb.NodeState_DECOMMISSIONED
+		default:
+			l.completeDecommission(draft, node)
 		}
 	}
 	return needsRepair

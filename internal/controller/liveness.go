@@ -53,6 +53,7 @@ func (l *leader) recordContact(report *controllerpb.NodeReport) (challenge uint6
 	node, now := report.Node, l.agent.options.Runtime.Elapsed()
 	record, candidates := l.clusterMap.GetNode(node.Id), l.liveness.candidates
 	if record != nil && clustermap.IsExcluded(record) {
+		l.erasure.isDiskErased[node.Id] = report.IsDiskErased
 		return 0
 	}
 	if isRegistered(record, node) {
@@ -116,6 +117,7 @@ func (l *leader) registerNode(draft *clustermap.Draft, reported *clustermap.Node
 	node := draft.EditNode(reported)
 	node.State = controllerpb.NodeState_ACTIVE
 	node.IsJoining = record == nil || record.IsJoining || isReplacement
+	node.PendingErasureTime = record.GetPendingErasureTime()
 	if record.GetState() == controllerpb.NodeState_DECOMMISSIONING {
 		node.State = record.State
 	}

@@ -61,6 +61,7 @@ func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 	a.logOwnState(previousMap, clusterMap)
 	a.local.appliedMap, a.local.bufferFill = clusterMap, bufferFill
 	a.local.groups = a.completeReports(snapshots)
+	a.updateErasure(clusterMap, snapshots)
 	if !slices.EqualFunc(a.local.groups, a.view.Load().localGroups, haveEqualRoutes) {
 		a.updateView(func(next *view) { next.localGroups = a.local.groups })
 		a.reporter.nextReport = 0
@@ -158,6 +159,7 @@ func (a *Agent) completeReports(snapshots []replicaSnapshot) (reports []*control
 			report.Usage.OldestPendingErasureAgeMs = max(1, a.options.Runtime.Now().Sub(time.UnixMicro(source.OldestPendingErasure)).Milliseconds())
 		}
 		report.Divergence, report.BucketGap = source.Divergence, source.BucketGap
+		report.HasAncestorObjects = source.HasAncestorObjects
 		report.StoreError, report.IsLoadIndivisible = source.LastStoreError, source.IsLoadIndivisible
 		health := source.Maintenance
 		report.Damage, report.ScrubError = health.Damage, health.ScrubError

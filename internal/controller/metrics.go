@@ -8,6 +8,8 @@ import (
 )
 
 type metrics struct {
+	oldestPendingErasure prometheus.Gauge
+
 	mapVersion                                        prometheus.Gauge
 	isLeader, unreachableNodes, unavailablePartitions prometheus.Gauge
 	reports, moves, splits                            prometheus.Counter
@@ -22,6 +24,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: "qcommit_controller_" + name, Help: help})
 	}
 	return &metrics{
+		oldestPendingErasure: promauto.With(registerer).NewGauge(prometheus.GaugeOpts{
+			Name: "qcommit_oldest_pending_erasure_seconds",
+			Help: "Age of the oldest removal whose bytes may remain. The controller leader includes the silent nodes.",
+		}),
 		mapVersion:            newGauge("map_version", "Version of this node's cluster map."),
 		isLeader:              newGauge("is_leader", "1 on the controller leader."),
 		unreachableNodes:      newGauge("unreachable_nodes", "Nodes that do not report. 0 except on the controller leader."),

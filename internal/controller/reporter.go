@@ -41,12 +41,12 @@ func (a *Agent) describeNode() *clustermap.Node {
 
 func (a *Agent) newReportMessage() *message {
 	clusterMap := a.getMap()
-	return &message{Content: &controllerpb.ControlMessage_Report{Report: &controllerpb.NodeReport{
+	return &message{Content: &controllerpb.ControlMessage_Report{Report: a.describeErasure(&controllerpb.NodeReport{
 		Node: a.describeNode(), Groups: a.local.groups, BufferFill: a.local.bufferFill,
 		MapEpoch: clusterMap.Epoch, MapVersion: clusterMap.Version,
 		HintEpoch: a.reporter.hintEpoch, HintVersion: a.reporter.hintVersion, Challenge: a.reporter.challenge,
 		SettingFlags: a.options.SettingFlags, Settings: a.options.Settings.GetRecord(),
-	}}}
+	})}}
 }
 
 func (a *Agent) setControllerAddress(address string) {
@@ -183,8 +183,11 @@ func (a *Agent) handleReportReply(fromAddress string, reply *controllerpb.Report
 	}
 }
 
-// handleProbe answers with the node's report, after reading the requested key in another task.
+// handleProbe answers with a current report, after reading the requested key in another task.
 func (a *Agent) handleProbe(ctx context.Context, tasks *sched.Group, request *message) {
+	if a.exchangeWithGroups(ctx) != nil {
+		return
+	}
 	response, key := a.newReportMessage(), request.GetProbe().GetStoreKey()
 	if key == "" {
 		a.endpoint.respond(request, response)

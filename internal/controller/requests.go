@@ -36,7 +36,7 @@ func (a *Agent) handleLeaderRequest(request *message) {
 	case request.GetGetSettings() != nil:
 		l.serveSettings(request)
 	case request.GetGetStatus() != nil:
-		a.endpoint.respond(request, l.serveStatus(now))
+		l.respondWithStatus(request, l.serveStatus(now))
 	case len(l.requests) < maxPendingRequestCount:
 		l.requests = slices.DeleteFunc(l.requests, func(other pendingRequest) bool { return other.RequestId == request.RequestId })
 		l.requests = append(l.requests, pendingRequest{message: request, expiration: now + requestLifetime})
@@ -49,7 +49,7 @@ func (l *leader) serveRequests(draft *clustermap.Draft, now time.Duration) {
 		var response *message
 		switch content := request.Content.(type) {
 		case *controllerpb.ControlMessage_Decommission:
-			response = l.serveDecommission(draft, content.Decommission.GetNode())
+			response = l.serveDecommission(draft, content.Decommission)
 		case *controllerpb.ControlMessage_ChangeSettings:
 			response = l.serveSettingsChange(draft, content.ChangeSettings)
 		case *controllerpb.ControlMessage_Split:
@@ -74,14 +74,19 @@ func (l *leader) serveStatus(now time.Duration) *message {
 	return &message{Content: &controllerpb.ControlMessage_ClusterStatus{ClusterStatus: status}}
 }
 
-func (l *leader) serveDecommission(draft *clustermap.Draft, addressOrID string) *message {
+func (l *leader) serveDecommission(draft *clustermap.Draft, request *pb.DecommissionRequest) *message {
+	addressOrID := request.GetNode()
 	node := l.clusterMap.FindNode(addressOrID)
 	if node == nil {
 		return newErrorResponse(codes.NotFound, "no node has the address or ID %q; qcommit status lists the nodes", addressOrID)
 	}
+	if node.HasUnerasedDisk && request.IsDiskDestroyed {
+		forgetDisk(draft, draft.GetNode(node.Id))
+		return nil
+	}
 	if !clustermap.OccupiesAddress(node) || node.State == controllerpb.NodeState_DECOMMISSIONING {
 		return &message{Content: &controllerpb.ControlMessage_DecommissionProgress{DecommissionProgress: &pb.DecommissionResponse{
-			NodeId: clustermap.FormatID(node.Id), Address: node.Address,
+			NodeId: clustermap.FormatID(node.Id), Address: node.Address, HasUnerasedDisk: node.HasUnerasedDisk,
 			RemainingReplicaCount: uint32(l.clusterMap.CountReplicas()[node.Id]), IsComplete: clustermap.HasLeft(node),
 		}}}
 	}

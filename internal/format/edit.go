@@ -34,7 +34,7 @@ func ApplyEdit(manifest *Manifest, edit *formatpb.Edit, logIndex uint64) (*Manif
 	if err != nil {
 		return nil, fmt.Errorf("%w at log index %d: %w", ErrEditRejected, logIndex, err)
 	}
-	expireDedupSections(result, edit.ExpiredDedupFiles)
+	expireDedupSections(result, edit.ExpiredDedupFiles, batch)
 	if ComparePositions(edit.Fence, result.Fence) > 0 {
 		result.Fence = edit.Fence
 	}
@@ -91,10 +91,8 @@ func applyCompaction(manifest *Manifest, compaction *formatpb.CompactionEdit, ba
 		return fmt.Errorf("one of the %d compaction inputs has left the manifest", len(compaction.Inputs))
 	}
 	batch.Keys = append(batch.Keys, compaction.ReplacedKeys...)
-	if len(compaction.ReplacedKeys) > 0 {
-		for _, run := range manifest.Runs[start:end] {
-			batch.OldestRemovalTime = GetOlderTime(batch.OldestRemovalTime, getPendingRemovalTime(run))
-		}
+	for _, run := range manifest.Runs[start:end] {
+		batch.OldestRemovalTime = GetOlderTime(batch.OldestRemovalTime, getPendingRemovalTime(run))
 	}
 	manifest.Runs = slices.Delete(manifest.Runs, start, end)
 	if compaction.Output != nil {
@@ -103,13 +101,14 @@ func applyCompaction(manifest *Manifest, compaction *formatpb.CompactionEdit, ba
 	return nil
 }
 
-func expireDedupSections(manifest *Manifest, files []*formatpb.IndexFile) {
+func expireDedupSections(manifest *Manifest, files []*formatpb.IndexFile, batch *formatpb.DeleteBatch) {
 	isExpired := collectFileIDs(files)
 	manifest.DedupSections = slices.DeleteFunc(manifest.DedupSections, func(section *formatpb.DedupSection) bool {
 		if !isExpired[GetFileID(section.File)] {
 			return false
 		}
 		manifest.DedupWatermark = max(manifest.DedupWatermark, section.MaxCommitIdTime)
+		batch.OldestRemovalTime = GetOlderTime(batch.OldestRemovalTime, section.GetOldestDeleteTime())
 		return true
 	})
 }

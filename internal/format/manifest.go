@@ -138,6 +138,9 @@ func GetOldestPendingErasure(manifest *Manifest) (oldestTime int64) {
 	for _, run := range manifest.Runs {
 		oldestTime = GetOlderTime(oldestTime, getPendingRemovalTime(run))
 	}
+	for _, section := range manifest.DedupSections {
+		oldestTime = GetOlderTime(oldestTime, section.GetOldestDeleteTime())
+	}
 	for _, batch := range manifest.DeleteList {
 		oldestTime = GetOlderTime(oldestTime, batch.OldestRemovalTime)
 	}

@@ -106,11 +106,14 @@ func (s *sessionState) findDuplicate(write *event) *event {
 
 func (s *sessionState) applyWrite(write *event) bool {
 	if duplicate := s.findDuplicate(write); duplicate != nil {
-		return write.Error == errorReused && !duplicate.hasSameContent(&write.Operation)
+		if duplicate.hasSameContent(&write.Operation) {
+			return write.Error == errorReplayed
+		}
+		return write.Error == errorReused
 	}
 	expectedVersion := write.Request.ExpectedVersion
 	switch write.Error {
-	case errorReused:
+	case errorReused, errorReplayed:
 		return false
 	case errorConflict:
 		return expectedVersion != nil && *expectedVersion != write.Result.Version && s.observeVersion(write.Result.Version)

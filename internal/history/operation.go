@@ -36,6 +36,8 @@ const (
 	errorConflict = "version_conflict"
 	errorReused   = "commit_id_reused"
 	errorInvalid  = "invalid_argument"
+	// errorReplayed is commit_id_reused with is_expired: the same request was applied before.
+	errorReplayed = "commit_id_replayed"
 )
 
 // Call says who called an operation and when. Times are nanoseconds on a clock common to all clients.
@@ -119,6 +121,8 @@ func newOperation(kind Kind, call Call, sessionID string, request Request, resul
 	switch {
 	case err == nil || (isProtocolError && protocolError == nil):
 		operation.Result = result
+	case protocolError.GetIsExpired() && protocolError.Code == pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED:
+		operation.Error = errorReplayed
 	case isProtocolError:
 		operation.Error, operation.Result.Version = protocolError.Code.Name(), protocolError.CurrentVersion
 	default:

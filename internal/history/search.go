@@ -43,7 +43,7 @@ func (s *sessionHistory) checkModel(stepLimit int) {
 // constrainsState is false for a write that was refused regardless of the session's state.
 func (e *event) constrainsState() bool {
 	switch e.Error {
-	case "", errorUnknown, errorNotFound, errorConflict, errorReused:
+	case "", errorUnknown, errorNotFound, errorConflict, errorReused, errorReplayed:
 		return true
 	}
 	return e.Error == errorInvalid && (e.Request.TruncateFrom != nil || e.Request.TrimBefore != nil)

@@ -76,6 +76,8 @@ func Start(config Config) (*Node, error) {
 		func() error { n.host.RunWitness(n.ctx); return nil },
 		n.removeRetiredLogs,
 		n.monitorReadiness,
+		n.reportSetAsideLogs,
+		n.eraseDiskWhenLeaving,
 	} {
 		n.tasks.Go(func() error {
 			if err := task(); err != nil && n.ctx.Err() == nil {
@@ -124,6 +126,7 @@ func (n *Node) open() (err error) {
 	}); err != nil {
 		return err
 	}
+	n.trees.SetEraseInterval(n.getEraseInterval())
 	if n.host, err = replication.NewHost(replication.Options{
 		Runtime: c.Runtime, Log: n.log, Network: c.Network, Store: store, Address: c.Address, Logger: c.Logger, Registerer: c.Registerer, Signal: signal,
 	}); err != nil {

@@ -37,7 +37,7 @@ func (n *Node) loadSettings() error {
 func (n *Node) applySettings(settings *pb.ClusterSettings) {
 	n.log.SetMetadata(settingsKey, clustermap.EncodeSettings(settings))
 	n.activateSettings(settings)
-	n.cache.SetMaxAge(n.getEraseInterval())
+	n.setEraseInterval(n.getEraseInterval())
 }
 
 func (n *Node) activateSettings(settings *pb.ClusterSettings) {

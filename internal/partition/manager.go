@@ -80,7 +80,7 @@ type Manager struct {
 	admission                                  *admission.Controller
 	bufferedBytes, drainedBytes, writableBytes int64
 	bufferFill                                 float64
-	nextUpdate                                 time.Duration
+	nextUpdate, lastFileRemoval                time.Duration
 	hasUnusedFiles                             bool
 }
 
@@ -200,8 +200,11 @@ func (m *Manager) StartIteration() {
 	m.updateAdmission()
 	m.metrics.update(m)
 	m.isFlushLate.Store(slices.ContainsFunc(m.partitions, (*partition).isFlushLate))
+	// A canceled job leaves files that no later change of an idle partition would remove.
+	m.hasUnusedFiles = m.hasUnusedFiles || m.host.Now()-m.lastFileRemoval >= m.options.Trees.GetUnopenedFileLifetime()
 	if m.hasUnusedFiles && !slices.ContainsFunc(m.partitions, func(p *partition) bool { return p.tree == nil }) {
 		m.hasUnusedFiles = false
+		m.lastFileRemoval = m.host.Now()
 		m.startTask(m.options.Trees.RemoveUnused)
 	}
 }
@@ -232,6 +235,8 @@ type Report struct {
 	OldestUnflushedAge         time.Duration
 	// OldestPendingErasure is the time of the oldest removal whose bytes may remain, or 0.
 	OldestPendingErasure int64
+	// HasAncestorObjects is true while the partition keeps objects of an ancestor in the bucket.
+	HasAncestorObjects bool
 	// LastStoreError is empty unless the last call to the object store failed.
 	LastStoreError string
 	// Divergence is empty unless the log is behind the bucket, and BucketGap unless the bucket is behind the log.
@@ -255,6 +260,11 @@ func (m *Manager) GetReports() []Report {
 			OldestUnflushedAge: p.getOldestUnflushedAge(), OldestPendingErasure: format.GetOldestPendingErasure(p.published), LastStoreError: p.lastStoreError,
 			IsLoadIndivisible: p.flusher == nil || !p.flusher.isLoadDivisible,
 			Maintenance:       p.getMaintenanceHealth(),
+		}
+		report.HasAncestorObjects = format.HasAncestorObjects(p.manifest) || format.HasAncestorObjects(p.published)
+		if p.tree != nil {
+			localTime := format.GetOldestPendingErasure(p.tree.Manifest())
+			report.OldestPendingErasure = format.GetOlderTime(report.OldestPendingErasure, localTime)
 		}
 		for _, table := range p.memtables {
 			report.OldestPendingErasure = format.GetOlderTime(report.OldestPendingErasure, table.oldestRemovalTime)

@@ -5,17 +5,15 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"github.com/qcommit/qcommit/internal/format"
 )
 
 type metrics struct {
-	writes, refusals, flushes, fragments, expirations                prometheus.Counter
-	bufferedBytes, bufferFill, oldestUnflushed, oldestPendingErasure prometheus.Gauge
-	republications                                                   prometheus.Counter
-	mismatches                                                       prometheus.Gauge
-	queueDuration, replicationDuration                               prometheus.Observer
-	damagedObjects, damagedSessions, failingPartitions               prometheus.Gauge
+	writes, refusals, flushes, fragments, expirations  prometheus.Counter
+	bufferedBytes, bufferFill, oldestUnflushed         prometheus.Gauge
+	republications                                     prometheus.Counter
+	mismatches                                         prometheus.Gauge
+	queueDuration, replicationDuration                 prometheus.Observer
+	damagedObjects, damagedSessions, failingPartitions prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -35,17 +33,16 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			"Published manifests that this node found missing or corrupt in the bucket."),
 		mismatches: newGauge("qcommit_bucket_mismatch_partitions",
 			"Partitions led by this node whose log is older than the bucket, or newer than its objects."),
-		writes:               newCounter("qcommit_writes_total", "Commits and deletes that this node committed as leader."),
-		refusals:             newCounter("qcommit_buffer_full_total", "Writes refused with buffer_full."),
-		flushes:              newCounter("qcommit_flushes_total", "Memtables that this node flushed as leader."),
-		fragments:            newCounter("qcommit_fragments_total", "Fragments of large commits that this node proposed as leader."),
-		expirations:          newCounter("qcommit_expired_sessions_total", "Sessions deleted by the retention."),
-		bufferedBytes:        newGauge("qcommit_buffered_bytes", "Unflushed bytes of all local replicas, with their index overhead."),
-		bufferFill:           newGauge("qcommit_buffer_fill_ratio", "Used fraction of the buffer."),
-		oldestUnflushed:      newGauge("qcommit_oldest_unflushed_seconds", "Age of the oldest local write that is not published."),
-		oldestPendingErasure: newGauge("qcommit_oldest_pending_erasure_seconds", "Age of the oldest flushed removal whose bytes may still be in the bucket."),
-		damagedObjects:       newGauge("qcommit_damaged_objects", "Damaged data objects of the led partitions."),
-		damagedSessions:      newGauge("qcommit_damaged_sessions", "Unreadable sessions of the led partitions."),
+		writes:          newCounter("qcommit_writes_total", "Commits and deletes that this node committed as leader."),
+		refusals:        newCounter("qcommit_buffer_full_total", "Writes refused with buffer_full."),
+		flushes:         newCounter("qcommit_flushes_total", "Memtables that this node flushed as leader."),
+		fragments:       newCounter("qcommit_fragments_total", "Fragments of large commits that this node proposed as leader."),
+		expirations:     newCounter("qcommit_expired_sessions_total", "Sessions deleted by the retention."),
+		bufferedBytes:   newGauge("qcommit_buffered_bytes", "Unflushed bytes of all local replicas, with their index overhead."),
+		bufferFill:      newGauge("qcommit_buffer_fill_ratio", "Used fraction of the buffer."),
+		oldestUnflushed: newGauge("qcommit_oldest_unflushed_seconds", "Age of the oldest local write that is not published."),
+		damagedObjects:  newGauge("qcommit_damaged_objects", "Damaged data objects of the led partitions."),
+		damagedSessions: newGauge("qcommit_damaged_sessions", "Unreadable sessions of the led partitions."),
 		failingPartitions: newGauge("qcommit_maintenance_failing_partitions",
 			"Led partitions whose compaction, garbage collection or scrub fails repeatedly."),
 		queueDuration:       stages.WithLabelValues("queue"),
@@ -55,24 +52,18 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 
 func (s *metrics) update(m *Manager) {
 	var oldestAge time.Duration
-	now := m.options.Runtime.Now().UnixMicro()
-	oldestErasure := now
 	mismatchCount := 0
 	for _, p := range m.partitions {
 		if f := p.flusher; f != nil && (f.lineage.divergence != "" || f.lineage.bucketGap != "") {
 			mismatchCount++
 		}
 		oldestAge = max(oldestAge, p.getOldestUnflushedAge())
-		if p.writer != nil {
-			oldestErasure = format.GetOlderTime(oldestErasure, format.GetOldestPendingErasure(p.published))
-		}
 	}
 	s.updateMaintenance(m)
 	s.bufferedBytes.Set(float64(m.bufferedBytes))
 	s.mismatches.Set(float64(mismatchCount))
 	s.bufferFill.Set(m.bufferFill)
 	s.oldestUnflushed.Set(oldestAge.Seconds())
-	s.oldestPendingErasure.Set(float64(now-oldestErasure) / 1e6)
 }
 
 func (s *metrics) updateMaintenance(m *Manager) {

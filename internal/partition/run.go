@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/compaction"
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
 	"github.com/qcommit/qcommit/internal/logstore"
@@ -39,6 +40,11 @@ func (m *Manager) writeRun(ctx context.Context, job *tree.Job, log *logstore.Gro
 		Dedup: make([]format.DedupRecord, 0, len(table.records)), MaxCommitIDTime: table.maxCommitIDTime,
 		HasOpaqueCommitIDs: table.hasOpaqueCommitIDs, OldestRemovalTime: table.oldestRemovalTime,
 		Requests: table.collectRequests(),
+	}
+	settings := m.options.Settings.Get()
+	input.HasOwnDedupFile = compaction.NeedsOwnDedupFile(settings.DedupWindow, settings.EraseDeadline)
+	if !input.HasOwnDedupFile || slices.ContainsFunc(manifest.DedupSections, format.HasSessionIDs) {
+		input.OldestDeleteTime = table.oldestDeleteTime
 	}
 	for index := range table.records {
 		if r := &table.records[index]; r.flags&hasCommitID != 0 {

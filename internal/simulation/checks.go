@@ -11,10 +11,8 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/bucket"
-	"github.com/qcommit/qcommit/internal/disk"
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/history"
-	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/payload"
 	"github.com/qcommit/qcommit/internal/replication"
 	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
@@ -47,14 +45,7 @@ func (w *world) checkRecovery() {
 	w.waitUntil("a flush", func() error { return c.flushSessions("", 1) })
 	liveMarkers := w.recordExport()
 	if w.settings.EraseDeadline < timeLimit {
-		w.sleep(w.settings.EraseDeadline)
-		w.checkErasure(liveMarkers)
-		for _, arrival := range slices.Sorted(maps.Values(w.store.latePuts)) {
-			if remaining := arrival + w.settings.EraseDeadline - w.scheduler.Elapsed(); remaining > 0 {
-				w.sleep(remaining)
-				w.checkErasure(liveMarkers)
-			}
-		}
+		w.checkFinalErasure(liveMarkers)
 		w.recordExport()
 	}
 }
@@ -109,47 +100,9 @@ func (w *world) recordExport() map[marker]bool {
 	return markers
 }
 
-// checkErasure requires that no object and no file has a message that a client removed. The deadline
-// of an object whose PUT arrived late starts at its arrival, because nothing can delete it earlier.
-func (w *world) checkErasure(liveMarkers map[marker]bool) {
-	removedMarkers := map[marker]bool{}
-	for _, submitted := range w.attempts {
-		for _, value := range submitted.markers {
-			if submitted.outcome.GetCommit() != nil && !liveMarkers[value] {
-				removedMarkers[value] = true
-			}
-		}
-	}
-	checkContent := func(location string, data []byte, err error) {
-		for value := range findMarkers(data) {
-			if removedMarkers[value] {
-				err = fmt.Errorf("it holds the removed message %d after the erase deadline of %v", value, w.settings.EraseDeadline)
-			}
-		}
-		if err != nil {
-			w.fail("erasure: %s: %w", location, err)
-		}
-	}
-	_ = objstore.ListAll(context.Background(), w.store.content, "", func(object objstore.ObjectInfo) error {
-		if arrival, isLate := w.store.latePuts[object.Key]; isLate && w.scheduler.Elapsed()-arrival < w.settings.EraseDeadline {
-			w.logger.Info("a late object is not due yet", "key", object.Key, "arrival", arrival)
-			return nil
-		}
-		data, err := w.store.content.Get(context.Background(), object.Key, 0, objstore.WholeObject)
-		checkContent("object "+object.Key, data, err)
-		return nil
-	})
-	for _, m := range w.getMembers() {
-		for _, name := range m.disk.ListFiles() {
-			data, err := disk.ReadFile(m.disk, name)
-			checkContent(m.address+" file "+name, data, err)
-		}
-	}
-}
-
 func (w *world) checkStatus() error {
 	m := drawElement(w.random, w.getMembers()...)
-	status, err := callMachine(w, m, 5*time.Second, func(ctx context.Context) (*pb.ClusterStatus, error) { return m.node.Agent().GetStatus(ctx) })
+	status, err := w.getStatus(m)
 	if err == nil && (!status.IsHealthy || status.Total.GetBufferedBytes() > 0) {
 		return fmt.Errorf("problems %v, %d buffered bytes", status.Problems, status.Total.GetBufferedBytes())
 	}

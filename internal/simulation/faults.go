@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -283,16 +284,25 @@ func (w *world) decommissionMachine(target *machine) {
 	target.removePermanently()
 }
 
+// waitForDecommission declares the disk destroyed if the node has not erased it.
 func (w *world) waitForDecommission(target *machine) {
+	isDiskDestroyed := false
 	w.waitUntil("the decommissioning of "+target.address, func() error {
 		caller := drawElement(w.random, w.getMembers()...)
 		response, err := callMachine(w, caller, 2*time.Second, func(ctx context.Context) (*pb.DecommissionResponse, error) {
-			return caller.node.Agent().Decommission(ctx, &pb.DecommissionRequest{Node: target.address})
+			return caller.node.Agent().Decommission(ctx, &pb.DecommissionRequest{Node: target.address, IsDiskDestroyed: isDiskDestroyed})
 		})
 		if err == nil && !response.IsComplete {
 			return fmt.Errorf("%d replicas remain", response.RemainingReplicaCount)
 		}
+		if response.GetHasUnerasedDisk() {
+			isDiskDestroyed = true
+			return errors.New("the disk is not erased")
+		}
 		return err
 	})
+	if !isDiskDestroyed {
+		target.checkDiskErasure()
+	}
 	w.countEvent("completed decommission")
 }

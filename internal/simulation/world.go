@@ -118,7 +118,9 @@ func RunSeed(seed uint64, logOutput io.Writer) (Report, error) {
 	return runScript(seed, logOutput, func(w *world) {
 		w.startCluster()
 		w.startWorkload()
+		w.startTransientSessions()
 		w.injectRandomFaults(w.random.drawDuration(10*time.Second, 40*time.Second))
+		w.checkErasureAfterFaults()
 		// The choice draws no random number, so that the recovery is checked as in every other run.
 		if seed%restoreSeedInterval == 0 {
 			w.checkRecovery()

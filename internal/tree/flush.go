@@ -1,8 +1,6 @@
 package tree
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -39,6 +37,10 @@ type FlushInput struct {
 	HasOpaqueCommitIDs bool
 	// OldestRemovalTime is 0 if no write removed messages.
 	OldestRemovalTime int64
+	// HasOwnDedupFile keeps the deduplication section out of the file that has the session IDs.
+	HasOwnDedupFile bool
+	// OldestDeleteTime is 0 unless the file of this or an older section can have a deleted session's ID.
+	OldestDeleteTime int64
 }
 
 // WriteRun uploads input and returns the edit that adds it to the manifest.
@@ -66,18 +68,23 @@ func (s *Store) WriteRun(ctx context.Context, job *Job, input FlushInput) (*form
 	edit := job.newEdit()
 	flush := &formatpb.FlushEdit{FlushedIndex: input.FlushedIndex, LastVersion: input.LastVersion, Run: w.finishRun()}
 	edit.Flush = flush
-	if len(input.Dedup) > 0 {
-		flush.DedupSection = &formatpb.DedupSection{
-			Records: w.writeDedupTable(input.Dedup), MaxCommitIdTime: input.MaxCommitIDTime, HasOpaqueCommitIds: input.HasOpaqueCommitIDs,
+	sharesFile := input.needsDedupSection() && !input.HasOwnDedupFile
+	if sharesFile {
+		flush.DedupSection = w.writeDedupSection(&input)
+	} else if input.needsDedupSection() {
+		var err error
+		if flush.DedupSection, err = s.writeDedupFile(ctx, job, &input); err != nil {
+			return nil, err
 		}
-	} else if flush.Run == nil {
+	}
+	if flush.Run == nil && !sharesFile {
 		return edit, nil
 	}
 	file, err := w.finishFile()
 	if err != nil {
 		return nil, err
 	}
-	if flush.DedupSection != nil {
+	if sharesFile {
 		flush.DedupSection.File = file
 	}
 	if run := flush.Run; run != nil {
@@ -101,22 +108,4 @@ func validateChange(change SessionChange, previousID []byte) error {
 		nextIndex = commit.FirstIndex
 	}
 	return nil
-}
-
-func (w *runWriter) writeDedupTable(records []format.DedupRecord) *formatpb.IndexTable {
-	slices.SortFunc(records, func(a, b format.DedupRecord) int {
-		w.countWork(comparisonCost)
-		if order := cmp.Compare(format.GetDedupHash(&a.Key), format.GetDedupHash(&b.Key)); order != 0 {
-			return order
-		}
-		return bytes.Compare(a.Key[:], b.Key[:])
-	})
-	table := format.NewTableWriter(w.file, int64(len(records)))
-	for index := range records {
-		record := &records[index]
-		w.value = format.AppendDedupValue(w.value[:0], *record)
-		table.AddEntry(record.Key[:], w.value, format.GetDedupHash(&record.Key))
-		w.countWork(entryCost)
-	}
-	return table.Finish()
 }

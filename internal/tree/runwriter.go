@@ -78,7 +78,7 @@ func (s *Store) newRunWriter(ctx context.Context, job *Job, maxSessionCount int6
 func (w *runWriter) close() {
 	_ = w.uploads.Wait() // finishFile has reported it.
 	w.copy.abort()
-	w.store.releaseFile(w.local, unopenedFileLifetime)
+	w.store.releaseFile(w.local, w.store.GetUnopenedFileLifetime())
 }
 
 func (w *runWriter) getError() error { return cmp.Or(w.uploads.Err(), w.ctx.Err()) }

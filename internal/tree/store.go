@@ -26,8 +26,8 @@ const (
 	uploadMemorySize = 128 << 20
 	// downloadCount is the number of index files that one Open fetches at once.
 	downloadCount = 4
-	// unopenedFileLifetime keeps a file that this node wrote until its manifest is published.
-	unopenedFileLifetime = time.Minute
+	// maxUnopenedFileLifetime keeps a file that this node wrote until its manifest is published.
+	maxUnopenedFileLifetime = time.Minute
 )
 
 // Options configure a Store.
@@ -46,15 +46,16 @@ type Options struct {
 
 // Store holds the local index files of all partitions on a node. It is safe for concurrent use.
 type Store struct {
-	options      Options
-	ctx          context.Context
-	cancel       context.CancelFunc
-	repairs      *sched.Group
-	pages        *pageCache
-	uploadMemory *sched.Semaphore
-	fileCount    atomic.Uint64
-	localBytes   prometheus.Gauge
-	pageMisses   prometheus.Counter
+	options       Options
+	ctx           context.Context
+	cancel        context.CancelFunc
+	repairs       *sched.Group
+	pages         *pageCache
+	uploadMemory  *sched.Semaphore
+	eraseInterval atomic.Int64
+	fileCount     atomic.Uint64
+	localBytes    prometheus.Gauge
+	pageMisses    prometheus.Counter
 
 	suspectSessions, suspectIndexKeys suspectList
 
@@ -129,7 +130,7 @@ func (s *Store) Open(ctx context.Context, manifest *format.Manifest) (*Tree, err
 	}
 	if err := downloads.Wait(); err != nil {
 		for _, file := range tree.files {
-			s.releaseFile(file, unopenedFileLifetime)
+			s.releaseFile(file, s.GetUnopenedFileLifetime())
 		}
 		return nil, err
 	}
@@ -151,6 +152,7 @@ func (s *Store) RemoveUnused() {
 	}
 	s.mutex.Lock()
 	for name, file := range s.files {
+		file.expiresAt = min(file.expiresAt, s.options.Runtime.Elapsed()+s.GetUnopenedFileLifetime())
 		if file.referenceCount == 0 && file.expiresAt <= s.options.Runtime.Elapsed() {
 			file.setContent(nil)
 			delete(s.files, name)

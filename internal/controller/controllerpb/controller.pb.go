@@ -1059,12 +1059,16 @@ type NodeReport struct {
 	Challenge uint64 `protobuf:"fixed64,8,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	// The directories with logs of an earlier cluster that may hold unflushed commits.
 	AbandonedLogs []string `protobuf:"bytes,70,rep,name=abandoned_logs,json=abandonedLogs,proto3" json:"abandoned_logs,omitempty"`
-	// The oldest removal whose bytes may be on this disk or in its partitions' objects. 0 means none.
+	// The age of the oldest removal whose bytes may be on this disk or in its partitions' objects. 0 means none.
 	PendingErasureAgeMs int64 `protobuf:"varint,20,opt,name=pending_erasure_age_ms,json=pendingErasureAgeMs,proto3" json:"pending_erasure_age_ms,omitempty"`
 	// A leaving node sets this once its disk holds no message and no session ID.
 	IsDiskErased bool `protobuf:"varint,21,opt,name=is_disk_erased,json=isDiskErased,proto3" json:"is_disk_erased,omitempty"`
 	// The node erases its disk when it leaves.
-	CanEraseDisk bool          `protobuf:"varint,22,opt,name=can_erase_disk,json=canEraseDisk,proto3" json:"can_erase_disk,omitempty"`
+	CanEraseDisk bool `protobuf:"varint,22,opt,name=can_erase_disk,json=canEraseDisk,proto3" json:"can_erase_disk,omitempty"`
+	// The data directory has a former log, which nothing erases.
+	HasSetAsideLog bool `protobuf:"varint,23,opt,name=has_set_aside_log,json=hasSetAsideLog,proto3" json:"has_set_aside_log,omitempty"`
+	// The node's clock, in Unix microseconds.
+	WallTime     int64         `protobuf:"varint,24,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	SettingFlags *SettingFlags `protobuf:"bytes,14,opt,name=setting_flags,json=settingFlags,proto3" json:"setting_flags,omitempty"`
 	// The newest settings that the node has received.
 	Settings      *qcommitv1.ClusterSettings `protobuf:"bytes,15,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -1184,6 +1188,20 @@ func (x *NodeReport) GetCanEraseDisk() bool {
 		return x.CanEraseDisk
 	}
 	return false
+}
+
+func (x *NodeReport) GetHasSetAsideLog() bool {
+	if x != nil {
+		return x.HasSetAsideLog
+	}
+	return false
+}
+
+func (x *NodeReport) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
+	}
+	return 0
 }
 
 func (x *NodeReport) GetSettingFlags() *SettingFlags {
@@ -2168,7 +2186,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x10compaction_error\x18\x1f \x01(\tR\x0fcompactionError\x12)\n" +
 	"\x10collection_error\x18  \x01(\tR\x0fcollectionError\x12\x1f\n" +
 	"\vscrub_error\x18! \x01(\tR\n" +
-	"scrubError\"\xda\x04\n" +
+	"scrubError\"\xa2\x05\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.qcommit.internal.NodeRecordR\x04node\x125\n" +
@@ -2185,7 +2203,9 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x0eabandoned_logs\x18F \x03(\tR\rabandonedLogs\x123\n" +
 	"\x16pending_erasure_age_ms\x18\x14 \x01(\x03R\x13pendingErasureAgeMs\x12$\n" +
 	"\x0eis_disk_erased\x18\x15 \x01(\bR\fisDiskErased\x12$\n" +
-	"\x0ecan_erase_disk\x18\x16 \x01(\bR\fcanEraseDisk\x12C\n" +
+	"\x0ecan_erase_disk\x18\x16 \x01(\bR\fcanEraseDisk\x12)\n" +
+	"\x11has_set_aside_log\x18\x17 \x01(\bR\x0ehasSetAsideLog\x12\x1b\n" +
+	"\twall_time\x18\x18 \x01(\x03R\bwallTime\x12C\n" +
 	"\rsetting_flags\x18\x0e \x01(\v2\x1e.qcommit.internal.SettingFlagsR\fsettingFlags\x127\n" +
 	"\bsettings\x18\x0f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\"D\n" +
 	"\n" +

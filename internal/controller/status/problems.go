@@ -49,6 +49,9 @@ var problemKinds = []problemKind{
 	{"scrub_failing", "The bucket cannot be checked or repaired",
 		"Check that the object store accepts LIST, GET and PUT, and run qcommit verify."},
 	{"erasure_overdue", "Removed messages are still in the bucket after the erase deadline", "Check that the object store accepts PUT and DELETE, and the leaders' logs."},
+	{"disk_erasure_overdue", "Disks may still hold removed messages after the erase deadline",
+		"Start each stopped node, and delete its former WAL directories. " +
+			"If its disk is gone, run qcommit decommission --disk-destroyed."},
 	{
 		"flag_ignored", "Nodes have flags that differ from the cluster's settings, and have no effect",
 		"Restart each node without the flag, or change the cluster's value with qcommit settings set.",
@@ -78,6 +81,7 @@ func findProblems(input Input, status *pb.ClusterStatus) (problems []*pb.Problem
 		found.inspectGroup(input, group)
 	}
 	found.inspectSettingFlags(input)
+	found.inspectErasures(input)
 	for _, kind := range problemKinds {
 		if subjects := found[kind.code]; len(subjects) > 0 {
 			message := kind.summary + ": " + strings.Join(subjects[:min(len(subjects), maxNamedSubjects)], "; ")
@@ -135,9 +139,6 @@ func (f findings) inspectGroup(input Input, group *clustermap.Group) {
 	}
 	if age := toDuration(leader.GetUsage().GetOldestUnflushedAgeMs()); age > input.FlushInterval+flushAllowance {
 		f.addSubject("flush_delayed", "%s (%s)", name, age)
-	}
-	if age := toDuration(leader.GetUsage().GetOldestPendingErasureAgeMs()); input.EraseDeadline > 0 && age > input.EraseDeadline {
-		f.addSubject("erasure_overdue", "%s (%s)", name, age)
 	}
 }
 

@@ -18,7 +18,9 @@ const (
 	NodeUnreachable     = "unreachable"
 	NodeDead            = "dead"
 	NodeDecommissioning = "decommissioning"
-	NodeReplaced        = "replaced"
+	// NodeDecommissioned is listed only while an erasure waits for its disk.
+	NodeDecommissioned = "decommissioned"
+	NodeReplaced       = "replaced"
 )
 
 // Input is everything that a status is computed from.
@@ -26,6 +28,7 @@ type Input struct {
 	ClusterID    uint64
 	Map          *clustermap.Map
 	Observations clustermap.Observations
+	Now          time.Time
 	// Settings is nil until the cluster has adopted its first.
 	Settings *pb.ClusterSettings
 	// The settings that decide when a delay is a problem.
@@ -46,6 +49,9 @@ func BuildStatus(input Input) *pb.ClusterStatus {
 	}
 	status.Settings = input.Settings
 	status.Nodes = buildNodes(input)
+	for _, node := range status.Nodes {
+		addUsage(status.Total, &pb.PartitionUsage{OldestPendingErasureAgeMs: node.OldestPendingErasureAgeMs})
+	}
 	status.Problems = findProblems(input, status)
 	status.IsHealthy = len(status.Problems) == 0
 	return status
@@ -64,6 +70,7 @@ func buildPartition(input Input, group *clustermap.Group) *pb.PartitionStatus {
 		FirstHash: clustermap.FormatID(group.FirstHash), LastHash: clustermap.FormatID(group.LastHash),
 		Depth: group.Depth, IsMoving: clustermap.IsMoving(group), Usage: &pb.PartitionUsage{},
 	}
+	partition.Usage.OldestPendingErasureAgeMs = getAgeMs(group.PendingErasureTime, input.Now)
 	if report := input.Observations.GetLeaderReport(group); report != nil {
 		partition.LeaderAddress = input.Map.GetRoute(group, report.LeaderNodeId).LeaderAddress
 		addUsage(partition.Usage, report.Usage)
@@ -92,11 +99,13 @@ func buildNodes(input Input) (nodes []*pb.NodeStatus) {
 	layout := input.Map.GetLayout(input.Observations)
 	byID := map[uint64]*pb.NodeStatus{}
 	for index, record := range input.Map.Nodes {
-		if clustermap.HasLeft(record) {
+		if clustermap.HasLeft(record) && record.PendingErasureTime == 0 {
 			continue
 		}
 		report := input.Observations.GetNodeReport(record.Id)
 		node := newNodeStatus(record, report != nil)
+		recordedAgeMs := getAgeMs(record.PendingErasureTime, input.Now)
+		node.OldestPendingErasureAgeMs = max(recordedAgeMs, report.GetPendingErasureAgeMs())
 		node.PeerCount = uint32(layout.GetUsage(index).GetPeerCount())
 		node.RelativeLoad, node.BufferFill = layout.GetRelativeLoad(index), report.GetBufferFill()
 		nodes, byID[record.Id] = append(nodes, node), node
@@ -122,6 +131,8 @@ func newNodeStatus(record *clustermap.Node, isReachable bool) *pb.NodeStatus {
 	switch {
 	case record.State == controllerpb.NodeState_DECOMMISSIONING:
 		node.State = NodeDecommissioning
+	case record.State == controllerpb.NodeState_DECOMMISSIONED:
+		node.State = NodeDecommissioned
 	case !clustermap.OccupiesAddress(record):
 		node.State = NodeReplaced
 	case isReachable:

@@ -656,8 +656,9 @@ type DedupSection struct {
 	HasOpaqueCommitIds bool                   `protobuf:"varint,4,opt,name=has_opaque_commit_ids,json=hasOpaqueCommitIds,proto3" json:"has_opaque_commit_ids,omitempty"`
 	// The file has no session table, and so no session ID.
 	HasOwnFile bool `protobuf:"varint,20,opt,name=has_own_file,json=hasOwnFile,proto3" json:"has_own_file,omitempty"`
-	// The oldest delete whose session ID may remain in the file of this or an older section. 0 means none.
-	OldestDeleteTime int64 `protobuf:"varint,21,opt,name=oldest_delete_time,json=oldestDeleteTime,proto3" json:"oldest_delete_time,omitempty"`
+	// The oldest delete whose session ID may remain in the file of this or an older section. 0 means none,
+	// and absent means unknown.
+	OldestDeleteTime *int64 `protobuf:"varint,21,opt,name=oldest_delete_time,json=oldestDeleteTime,proto3,oneof" json:"oldest_delete_time,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -728,8 +729,8 @@ func (x *DedupSection) GetHasOwnFile() bool {
 }
 
 func (x *DedupSection) GetOldestDeleteTime() int64 {
-	if x != nil {
-		return x.OldestDeleteTime
+	if x != nil && x.OldestDeleteTime != nil {
+		return *x.OldestDeleteTime
 	}
 	return 0
 }
@@ -1272,15 +1273,16 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	" \x01(\bR\x13isErasureIncomplete\x128\n" +
 	"\brequests\x18\x14 \x01(\v2\x1c.qcommit.internal.IndexTableR\brequests\x128\n" +
 	"\bremovals\x18\x15 \x01(\v2\x1c.qcommit.internal.IndexTableR\bremovals\x12T\n" +
-	"\x13quarantined_objects\x18\v \x03(\v2#.qcommit.internal.QuarantinedObjectR\x12quarantinedObjects\"\xa7\x02\n" +
+	"\x13quarantined_objects\x18\v \x03(\v2#.qcommit.internal.QuarantinedObjectR\x12quarantinedObjects\"\xc3\x02\n" +
 	"\fDedupSection\x12/\n" +
 	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x126\n" +
 	"\arecords\x18\x02 \x01(\v2\x1c.qcommit.internal.IndexTableR\arecords\x12+\n" +
 	"\x12max_commit_id_time\x18\x03 \x01(\x03R\x0fmaxCommitIdTime\x121\n" +
 	"\x15has_opaque_commit_ids\x18\x04 \x01(\bR\x12hasOpaqueCommitIds\x12 \n" +
 	"\fhas_own_file\x18\x14 \x01(\bR\n" +
-	"hasOwnFile\x12,\n" +
-	"\x12oldest_delete_time\x18\x15 \x01(\x03R\x10oldestDeleteTime\"\xc9\x02\n" +
+	"hasOwnFile\x121\n" +
+	"\x12oldest_delete_time\x18\x15 \x01(\x03H\x00R\x10oldestDeleteTime\x88\x01\x01B\x15\n" +
+	"\x13_oldest_delete_time\"\xc9\x02\n" +
 	"\x11QuarantinedObject\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12?\n" +
 	"\x05state\x18\x02 \x01(\x0e2).qcommit.internal.QuarantinedObject.StateR\x05state\x12.\n" +
@@ -1395,6 +1397,7 @@ func file_qcommit_internal_format_proto_init() {
 	if File_qcommit_internal_format_proto != nil {
 		return
 	}
+	file_qcommit_internal_format_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

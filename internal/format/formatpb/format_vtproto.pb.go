@@ -198,7 +198,10 @@ func (m *DedupSection) CloneVT() *DedupSection {
 	r.MaxCommitIdTime = m.MaxCommitIdTime
 	r.HasOpaqueCommitIds = m.HasOpaqueCommitIds
 	r.HasOwnFile = m.HasOwnFile
-	r.OldestDeleteTime = m.OldestDeleteTime
+	if rhs := m.OldestDeleteTime; rhs != nil {
+		tmpVal := *rhs
+		r.OldestDeleteTime = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -871,8 +874,8 @@ func (m *DedupSection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.OldestDeleteTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestDeleteTime))
+	if m.OldestDeleteTime != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OldestDeleteTime))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -1593,8 +1596,8 @@ func (m *DedupSection) SizeVT() (n int) {
 	if m.HasOwnFile {
 		n += 3
 	}
-	if m.OldestDeleteTime != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestDeleteTime))
+	if m.OldestDeleteTime != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.OldestDeleteTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3133,7 +3136,7 @@ func (m *DedupSection) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldestDeleteTime", wireType)
 			}
-			m.OldestDeleteTime = 0
+			var v int64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3143,11 +3146,12 @@ func (m *DedupSection) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OldestDeleteTime |= int64(b&0x7F) << shift
+				v |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.OldestDeleteTime = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5670,7 +5674,7 @@ func (m *DedupSection) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldestDeleteTime", wireType)
 			}
-			m.OldestDeleteTime = 0
+			var v int64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5680,11 +5684,12 @@ func (m *DedupSection) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OldestDeleteTime |= int64(b&0x7F) << shift
+				v |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.OldestDeleteTime = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

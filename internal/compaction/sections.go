@@ -1,0 +1,48 @@
+package compaction
+
+import (
+	"slices"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/format/formatpb"
+)
+
+// maxSectionDelay is how long a commit ID that is dated in the future can keep its section beyond the window.
+const maxSectionDelay = 10 * time.Minute
+
+// NeedsOwnDedupFile reports whether a deduplication section can live too long to share the index file
+// of its run, which has session IDs. An own file costs one more PUT per flush.
+func NeedsOwnDedupFile(dedupWindow, eraseDeadline time.Duration) bool {
+	return dedupWindow > eraseDeadline/4-maxSectionDelay
+}
+
+// hasDeletedSessionIDs reports whether an erasure may be waiting for the expiry of sections.
+func hasDeletedSessionIDs(manifest *format.Manifest) bool {
+	mayFollowDelete := func(section *formatpb.DedupSection) bool {
+		return section.OldestDeleteTime == nil || *section.OldestDeleteTime != 0
+	}
+	return slices.ContainsFunc(manifest.DedupSections, mayFollowDelete) || format.HasInheritedSessionIDs(manifest)
+}
+
+// findExpiredSections returns the files of the deduplication sections to drop.
+func (c *collector) findExpiredSections(manifest *format.Manifest, now time.Duration) (files []*formatpb.IndexFile) {
+	// Other expired sections only cost space, so an idle partition keeps them.
+	if manifest.FlushedIndex == c.collectedFlushedIndex && !hasDeletedSessionIDs(manifest) {
+		return nil
+	}
+	// An ID dated in the future would raise the watermark there, and block correct clients until then.
+	cutoff := c.partition.GetConfirmedTime().Add(-c.options.DedupWindow).UnixMicro()
+	keepsSessionIDs := false
+	for _, section := range manifest.DedupSections {
+		age := now - c.firstSeenAt[format.GetFileID(section.File)]
+		isExpired := age >= c.options.DedupWindow && section.MaxCommitIdTime < cutoff
+		// The section of a delete stays as its record for as long as an older file can have the session ID.
+		if isExpired && (!keepsSessionIDs || section.GetOldestDeleteTime() == 0) {
+			files = append(files, section.File)
+		} else if format.HasSessionIDs(section) {
+			keepsSessionIDs = true
+		}
+	}
+	return files
+}

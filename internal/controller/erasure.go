@@ -1,0 +1,145 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/controller/controllerpb"
+)
+
+const (
+	// erasureProbeTimeout leaves most of leaderCallTimeout to the response.
+	erasureProbeTimeout = 300 * time.Millisecond
+	// maxErasureProbeCount bounds the status requests that probe the nodes at once.
+	maxErasureProbeCount = 16
+)
+
+// erasureTracker follows the two holders of removed bytes that the removal's partition cannot report: a
+// silent node, and a partition that shares an ancestor's objects. The oldest removal that is pending
+// anywhere meanwhile is stored in the holder's map record, and stays until the holder has been clean for
+// one erase interval. The tracker itself is soft state of the controller leader.
+type erasureTracker struct {
+	// nodesCleanSince and groupsCleanSince are indexed by ID, and have only holders with a pending erasure.
+	nodesCleanSince, groupsCleanSince map[uint64]time.Duration
+	// isDiskErased has the decommissioned nodes that have reported so.
+	isDiskErased map[uint64]bool
+}
+
+func newErasureTracker() erasureTracker {
+	return erasureTracker{map[uint64]time.Duration{}, map[uint64]time.Duration{}, map[uint64]bool{}}
+}
+
+// erasureStep is the input of one update of the map records.
+type erasureStep struct {
+	now, eraseInterval time.Duration
+	// wallTime is the latest of the nodes' clocks, so that a slow one cannot make a removal look overdue.
+	wallTime int64
+	// pendingAge is that of the oldest removal that any node reports, or 0.
+	pendingAge time.Duration
+}
+
+// getPendingTime returns the next value of a record's pending_erasure_time.
+func (s erasureStep) getPendingTime(recorded int64, isHolder bool, cleanSince map[uint64]time.Duration, id uint64) int64 {
+	if isHolder || recorded == 0 {
+		delete(cleanSince, id)
+		if isHolder && s.pendingAge > 0 && (recorded == 0 || recorded > s.wallTime) {
+			return s.wallTime - s.pendingAge.Microseconds()
+		}
+		return recorded
+	}
+	if _, ok := cleanSince[id]; !ok {
+		cleanSince[id] = s.now
+	}
+	if s.now-cleanSince[id] > s.eraseInterval {
+		return 0
+	}
+	return recorded
+}
+
+func (l *leader) trackErasures(draft *clustermap.Draft, now time.Duration) {
+	step := erasureStep{now: now, eraseInterval: l.agent.getEraseInterval() + l.agent.getReportInterval()}
+	for _, report := range l.observations.reports {
+		step.wallTime = max(step.wallTime, report.WallTime)
+		step.pendingAge = max(step.pendingAge, time.Duration(report.PendingErasureAgeMs)*time.Millisecond)
+	}
+	for _, node := range draft.Nodes {
+		l.trackNodeErasure(draft, node, step)
+	}
+	for _, group := range draft.GetPartitions() {
+		report := l.observations.GetLeaderReport(group)
+		isHolder := report.GetHasAncestorObjects() || report == nil && group.PendingErasureTime != 0
+		pendingTime := step.getPendingTime(group.PendingErasureTime, isHolder, l.erasure.groupsCleanSince, group.FirstHash)
+		if pendingTime != group.PendingErasureTime {
+			draft.EditGroup(group).PendingErasureTime = pendingTime
+		}
+	}
+}
+
+func (l *leader) trackNodeErasure(draft *clustermap.Draft, node *clustermap.Node, step erasureStep) {
+	hasDisk := clustermap.OccupiesAddress(node)
+	if node.HasUnerasedDisk {
+		// As for any node, a successor at its address means that its disk is gone.
+		hasDisk = !l.erasure.isDiskErased[node.Id] && !clustermap.OccupiesAddress(draft.FindNode(node.Address))
+	}
+	if !hasDisk {
+		forgetDisk(draft, node)
+		return
+	}
+	report := l.observations.reports[node.Id]
+	if report == nil && step.now-l.liveness.observedSince < l.agent.getReportInterval()+2*pollInterval {
+		return // A new leader has not heard from every node yet.
+	}
+	isWaiting := func(replica *controllerpb.GroupReport) bool { return replica.WaitReason != "" }
+	isHolder := report == nil || report.HasSetAsideLog || slices.ContainsFunc(report.Groups, isWaiting)
+	pendingTime := step.getPendingTime(node.PendingErasureTime, isHolder, l.erasure.nodesCleanSince, node.Id)
+	if pendingTime != node.PendingErasureTime {
+		draft.EditNode(node).PendingErasureTime = pendingTime
+	}
+}
+
+// forgetDisk records that the disk of node holds nothing any more.
+func forgetDisk(draft *clustermap.Draft, node *clustermap.Node) {
+	if node.HasUnerasedDisk || node.PendingErasureTime != 0 {
+		edited := draft.EditNode(node)
+		edited.HasUnerasedDisk = false
+		edited.PendingErasureTime = 0
+	}
+}
+
+// completeDecommission gives the final state to a node that no group names. It waits for a reachable
+// node to erase its disk.
+func (l *leader) completeDecommission(draft *clustermap.Draft, node *clustermap.Node) {
+	report := l.observations.reports[node.Id]
+	if len(report.GetGroups()) > 0 || report.GetCanEraseDisk() && !report.IsDiskErased {
+		return
+	}
+	edited := draft.EditNode(node)
+	edited.State = controllerpb.NodeState_DECOMMISSIONED
+	edited.HasUnerasedDisk = !report.GetIsDiskErased()
+}
+
+// respondWithStatus confirms a status without a pending erasure with the reachable nodes, because their
+// last reports may precede an acknowledged removal.
+func (l *leader) respondWithStatus(request, response *message) {
+	a, total := l.agent, response.GetClusterStatus().GetTotal()
+	if total == nil || total.OldestPendingErasureAgeMs > 0 {
+		a.endpoint.respond(request, response)
+		return
+	}
+	if a.erasureProbeCount.Load() >= maxErasureProbeCount {
+		return // The sender repeats the request.
+	}
+	a.erasureProbeCount.Add(1)
+	nodes := slices.DeleteFunc(slices.Clone(l.clusterMap.Nodes), func(node *clustermap.Node) bool {
+		return !clustermap.OccupiesAddress(node) || l.observations.reports[node.Id] == nil
+	})
+	a.options.Runtime.Go(func() {
+		defer a.erasureProbeCount.Add(-1)
+		for _, report := range a.probeNodes(context.Background(), nodes, erasureProbeTimeout) {
+			total.OldestPendingErasureAgeMs = max(total.OldestPendingErasureAgeMs, report.GetPendingErasureAgeMs())
+		}
+		a.endpoint.respond(request, response)
+	})
+}

@@ -1,0 +1,111 @@
+package controller
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/controller/controllerpb"
+	"github.com/qcommit/qcommit/internal/controller/status"
+	"github.com/qcommit/qcommit/internal/format"
+)
+
+// localErasure is what a node knows about the removed bytes on its disk.
+type localErasure struct {
+	// removals and lastObservation belong to the agent's task.
+	removals        []observedRemoval
+	lastObservation time.Duration
+
+	// isLeaving is true once a decommissioning has moved the last replica.
+	isLeaving, isDiskErased, hasSetAsideLog atomic.Bool
+}
+
+// observedRemoval was the oldest pending removal of the node's replicas.
+type observedRemoval struct {
+	removalTime int64
+	// removedAt is removalTime on the monotonic clock.
+	removedAt time.Duration
+	// resolvedDuration is the running time since a replica last reported it.
+	resolvedDuration time.Duration
+}
+
+// getEraseInterval returns the running time in which a node's log, cache and index directory drop unused bytes.
+func (a *Agent) getEraseInterval() time.Duration { return a.options.Settings.Get().EraseDeadline / 4 }
+
+// updateErasure follows each reading of the local replicas.
+func (a *Agent) updateErasure(clusterMap *clustermap.Map, snapshots []replicaSnapshot) {
+	a.observeRemovals(snapshots)
+	a.observeDeparture(clusterMap)
+	age := a.erasure.getPendingAge(a.options.Runtime.Elapsed())
+	for _, report := range a.local.groups {
+		age = max(age, time.Duration(report.Usage.GetOldestPendingErasureAgeMs())*time.Millisecond)
+	}
+	if a.leader != nil {
+		age = max(age, status.GetRecordedErasureAge(clusterMap, a.options.Runtime.Now()))
+	}
+	a.metrics.oldestPendingErasure.Set(age.Seconds())
+}
+
+// observeRemovals keeps each removal pending for one erase interval after the replicas have dropped it.
+func (a *Agent) observeRemovals(snapshots []replicaSnapshot) {
+	e, now := &a.erasure, a.options.Runtime.Elapsed()
+	runningTime := min(now-e.lastObservation, a.getUnreachableTimeout()) // A suspended process erases nothing.
+	for index := range e.removals {
+		e.removals[index].resolvedDuration += runningTime
+	}
+	var oldestTime int64
+	for _, snapshot := range snapshots {
+		oldestTime = format.GetOlderTime(oldestTime, snapshot.partition.OldestPendingErasure)
+	}
+	index := slices.IndexFunc(e.removals, func(known observedRemoval) bool { return known.removalTime == oldestTime })
+	if index >= 0 {
+		e.removals[index].resolvedDuration = 0
+	} else if oldestTime != 0 {
+		// The removal reached this node after its last observation without one, whatever the wall clocks say.
+		age := min(a.options.Runtime.Now().Sub(time.UnixMicro(oldestTime)), e.getPendingAge(now)+runningTime)
+		e.removals = append(e.removals, observedRemoval{removalTime: oldestTime, removedAt: now - max(0, age)})
+	}
+	e.removals = slices.DeleteFunc(e.removals, func(known observedRemoval) bool {
+		return known.resolvedDuration > a.getEraseInterval()+a.getReportInterval()
+	})
+	e.lastObservation = now
+}
+
+func (a *Agent) observeDeparture(clusterMap *clustermap.Map) {
+	e, replicaCount := &a.erasure, len(a.local.groups)
+	state := clusterMap.GetNode(a.nodeID).GetState()
+	isDecommissioned := state == controllerpb.NodeState_DECOMMISSIONING || state == controllerpb.NodeState_DECOMMISSIONED
+	e.isLeaving.Store(isDecommissioned && replicaCount == 0)
+	if replicaCount > 0 {
+		e.isDiskErased.Store(false)
+	}
+}
+
+// getPendingAge returns 0 if no removal is pending.
+func (e *localErasure) getPendingAge(now time.Duration) (age time.Duration) {
+	for _, removal := range e.removals {
+		age = max(age, now-removal.removedAt, time.Millisecond)
+	}
+	return age
+}
+
+func (a *Agent) describeErasure(report *controllerpb.NodeReport) *controllerpb.NodeReport {
+	report.PendingErasureAgeMs = a.erasure.getPendingAge(a.options.Runtime.Elapsed()).Milliseconds()
+	report.WallTime = a.options.Runtime.Now().UnixMicro()
+	report.HasSetAsideLog = a.erasure.hasSetAsideLog.Load()
+	report.CanEraseDisk = !report.HasSetAsideLog
+	report.IsDiskErased = report.CanEraseDisk && a.erasure.isDiskErased.Load()
+	return report
+}
+
+// NeedsDiskErasure reports whether the node is leaving, has no replica and has not erased its disk.
+func (a *Agent) NeedsDiskErasure() bool {
+	return a.erasure.isLeaving.Load() && !a.erasure.isDiskErased.Load()
+}
+
+// RecordDiskErasure lets the node's decommissioning complete.
+func (a *Agent) RecordDiskErasure() { a.erasure.isDiskErased.Store(true) }
+
+// SetHasSetAsideLog records whether the data directory has a former log.
+func (a *Agent) SetHasSetAsideLog(exists bool) { a.erasure.hasSetAsideLog.Store(exists) }
