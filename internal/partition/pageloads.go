@@ -58,6 +58,9 @@ func (m *Manager) loadPages(
 		if write.HasCommitID {
 			_, _, _ = view.FindDedup(write.DedupKey, write.CommitIDTime)
 		}
+		if write.HasCommitID && write.CommitIDTime == 0 {
+			_, _ = isHarmfulReplay(view, write, false)
+		}
 	})
 }
 

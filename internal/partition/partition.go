@@ -320,7 +320,7 @@ func (p *partition) installTree(opened *tree.Tree) {
 func (p *partition) replaceTree(replacement *tree.Tree) {
 	if old := p.tree; old != nil {
 		p.manager.host.AfterSync(func() {
-			old.Release()
+			old.Retire()
 			p.manager.hasUnusedFiles = true
 		})
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/backend"
 	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -17,7 +18,7 @@ import (
 // checkReplay answers a replay and returns false, or returns true. write has the caller's own commit
 // ID and no deduplication record, so no memtable has it.
 func (w *writer) checkReplay(write queuedWrite) bool {
-	isReplay, err := w.isHarmfulReplay(write)
+	isReplay, err := isHarmfulReplay(w.partition.getCachedTree(write.pages), write.Write, w.hasUnflushedRemoval(write.key))
 	if err != nil {
 		return w.handleIndexError(write, err)
 	}
@@ -32,9 +33,8 @@ func (w *writer) checkReplay(write queuedWrite) bool {
 }
 
 // isHarmfulReplay spares the common case, an append to a session without removals, the request tables.
-func (w *writer) isHarmfulReplay(write queuedWrite) (bool, error) {
-	flushed := w.partition.getCachedTree(write.pages)
-	if !write.IsDelete && write.TruncateFrom == nil && !w.hasUnflushedRemoval(write.key) {
+func isHarmfulReplay(flushed *tree.Tree, write *backend.Write, hasUnflushedRemoval bool) (bool, error) {
+	if !write.IsDelete && write.TruncateFrom == nil && !hasUnflushedRemoval {
 		if hasRemoval, err := flushed.HasRemoval(write.SessionHash); !hasRemoval {
 			return false, err
 		}

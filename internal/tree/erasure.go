@@ -19,3 +19,32 @@ func (s *Store) IsEmpty() bool {
 	names, err := s.options.FS.List(indexDirectory)
 	return err == nil && len(names) == 0
 }
+
+// Retire releases a tree that its partition has replaced. Its remaining readers no longer keep its files
+// in the directory, so that a slow one cannot delay an erasure. They continue with the open handles.
+func (t *Tree) Retire() {
+	*t.isRetired = true
+	t.store.countRetiredReferences(t.files, 1)
+	t.Release()
+}
+
+func (s *Store) countRetiredReferences(files []*localFile, change int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, file := range files {
+		file.retiredReferenceCount += change
+		file.expiresAt = s.options.Runtime.Elapsed() + s.GetUnopenedFileLifetime()
+	}
+}
+
+// expireFileLocked reports whether file, which may be nil, is to leave the directory.
+func (s *Store) expireFileLocked(file *localFile) bool {
+	if file == nil {
+		return true
+	}
+	if file.referenceCount > file.retiredReferenceCount || file.expiresAt > s.options.Runtime.Elapsed() {
+		return false
+	}
+	file.isUnlinked.Store(true)
+	return true
+}

@@ -40,6 +40,10 @@ type localFile struct {
 
 	referenceCount int
 	expiresAt      time.Duration
+	// retiredReferenceCount is the part of referenceCount that belongs to retired trees.
+	retiredReferenceCount int
+	// isUnlinked marks a file that is still open but has left the directory.
+	isUnlinked atomic.Bool
 }
 
 // fileContent is on disk up to the first write that failed, and in memory from there on. A node with a

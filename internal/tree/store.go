@@ -5,6 +5,7 @@ package tree
 import (
 	"context"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -117,13 +118,16 @@ func (s *Store) releaseFile(file *localFile, lifetime time.Duration) {
 
 // Open makes the index files of manifest local, and returns a Tree with one reference.
 func (s *Store) Open(ctx context.Context, manifest *format.Manifest) (*Tree, error) {
-	tree := &Tree{store: s, manifest: manifest, referenceCount: new(atomic.Int64)}
+	tree := &Tree{store: s, isRetired: new(bool), manifest: manifest, referenceCount: new(atomic.Int64)}
 	tree.referenceCount.Store(1)
 	files := map[format.ObjectID]*localFile{}
 	downloads := sched.NewGroup(s.options.Runtime, downloadCount)
 	for _, description := range format.GetIndexFiles(manifest) {
 		file := s.acquireFile(format.GetFileID(description))
 		files[file.id], tree.files = file, append(tree.files, file)
+		if file.isUnlinked.Swap(false) && file.content.Load() != nil {
+			file.startRepair(description, fs.ErrNotExist)
+		}
 		if file.content.Load() == nil && downloads.Err() == nil {
 			downloads.Go(func() error { return file.load(ctx, description) })
 		}
@@ -161,7 +165,7 @@ func (s *Store) RemoveUnused() {
 	s.mutex.Unlock()
 	for _, name := range names {
 		s.mutex.Lock()
-		isUsed := s.files[trimTemporarySuffix(name)] != nil
+		isUsed := !s.expireFileLocked(s.files[trimTemporarySuffix(name)])
 		s.mutex.Unlock()
 		// If an Open races with this removal, its handle stays readable and a restart fetches the file again.
 		if !isUsed {

@@ -29,6 +29,8 @@ type Tree struct {
 	dedupReaders    []format.ContentReader
 	maxCommitIDTime int64
 	referenceCount  *atomic.Int64
+	// isRetired is set before the last Release.
+	isRetired *bool
 }
 
 // lookup holds the buffers of one point lookup.
@@ -48,6 +50,9 @@ func (t *Tree) Retain() { t.referenceCount.Add(1) }
 // Release drops a reference. The tree must not be used after the last one.
 func (t *Tree) Release() {
 	if t.referenceCount.Add(-1) == 0 {
+		if *t.isRetired {
+			t.store.countRetiredReferences(t.files, -1)
+		}
 		for _, file := range t.files {
 			t.store.releaseFile(file, 0)
 		}
