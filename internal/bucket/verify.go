@@ -240,6 +240,9 @@ func (v *verifier) verifyRun(
 	if err == nil {
 		err = v.verifyTable(readers[0].Content, run.File, run.Sessions, func(key, _ []byte) (uint64, error) { return xxhash.Sum64(key), nil })
 	}
+	if err == nil {
+		err = format.VerifyHashTables(readers[0].Content, run)
+	}
 	if err != nil {
 		return err
 	}

@@ -75,7 +75,7 @@ func (c *collector) collect(ctx context.Context, current *tree.Tree) error {
 	for _, batch := range manifest.DeleteList {
 		keys, edit.DeletedLogIndex = append(keys, batch.Keys...), batch.LogIndex
 	}
-	if err := c.deleteKeys(ctx, keys); err != nil {
+	if err := c.deleteKeys(ctx, keys, c.getGracePeriod(manifest)); err != nil {
 		return err
 	}
 	c.isCollected, c.collectedFlushedIndex = true, manifest.FlushedIndex
@@ -99,11 +99,21 @@ func (c *collector) listOldManifests(ctx context.Context, published *format.Mani
 	return keys, err
 }
 
-func (c *collector) deleteKeys(ctx context.Context, keys []string) error {
+// getGracePeriod returns 0 once an erasure has used half of its deadline, because leaderships that are
+// shorter than the period would postpone it forever. Readers then start again.
+func (c *collector) getGracePeriod(manifest *format.Manifest) time.Duration {
+	cutoff := c.options.Runtime.Now().Add(-c.options.EraseDeadline / 2).UnixMicro()
+	if removalTime := format.GetOldestPendingErasure(manifest); removalTime != 0 && removalTime < cutoff {
+		return 0
+	}
+	return min(readerGracePeriod, c.options.EraseDeadline/40)
+}
+
+func (c *collector) deleteKeys(ctx context.Context, keys []string, gracePeriod time.Duration) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	if err := sched.Sleep(ctx, c.options.Runtime, min(readerGracePeriod, c.options.EraseDeadline/40)); err != nil {
+	if err := sched.Sleep(ctx, c.options.Runtime, gracePeriod); err != nil {
 		return err
 	}
 	if err := c.partition.ConfirmPublication(ctx); err != nil {

@@ -4,6 +4,7 @@ package compaction
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -41,6 +42,8 @@ type Partition interface {
 	GetKeyAllocator() *tree.KeyAllocator
 	// GetConfirmedTime returns a wall time that two replicas had reached at the last AcquireTree.
 	GetConfirmedTime() time.Time
+	// SupportsRelocations reports whether every replica could apply Edit.Relocations at the last AcquireTree.
+	SupportsRelocations() bool
 	// CommitEdit returns when AcquireTree reflects edit. After an error, edit may still be applied.
 	CommitEdit(ctx context.Context, edit *formatpb.Edit) error
 	// ConfirmPublication reads the bucket. It returns nil if the newest manifest there is the partition's
@@ -183,6 +186,11 @@ func (m *Maintainer) choosePlan(manifest *format.Manifest) (plan, bool) {
 }
 
 func (m *Maintainer) compact(ctx context.Context, current *tree.Tree) error {
+	// A damaged deduplication section must not stop the merges.
+	return errors.Join(m.relocateSections(ctx, current), m.mergeIfDue(ctx, current))
+}
+
+func (m *Maintainer) mergeIfDue(ctx context.Context, current *tree.Tree) error {
 	manifest := current.Manifest()
 	findings := m.scrubber.GetFindings()
 	selected, ok := m.choosePlan(manifest)

@@ -1,15 +1,20 @@
 package compaction
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
+	"github.com/qcommit/qcommit/internal/tree"
 )
 
 // maxSectionDelay is how long a commit ID that is dated in the future can keep its section beyond the window.
 const maxSectionDelay = 10 * time.Minute
+
+// maxRelocationCount bounds the sections that one job copies.
+const maxRelocationCount = 32
 
 // NeedsOwnDedupFile reports whether a deduplication section can live too long to share the index file
 // of its run, which has session IDs. An own file costs one more PUT per flush.
@@ -45,4 +50,31 @@ func (c *collector) findExpiredSections(manifest *format.Manifest, now time.Dura
 		}
 	}
 	return files
+}
+
+// relocateSections copies sections out of the files that an erasure waits for, if they expire too late.
+// Such sections were flushed with other settings, or by an older binary.
+func (m *Maintainer) relocateSections(ctx context.Context, current *tree.Tree) error {
+	manifest := current.Manifest()
+	if !NeedsOwnDedupFile(m.options.DedupWindow, m.options.EraseDeadline) || !hasDeletedSessionIDs(manifest) ||
+		!m.partition.SupportsRelocations() {
+		return nil
+	}
+	var indexes []int
+	for index, section := range manifest.DedupSections {
+		if format.HasSessionIDs(section) && len(indexes) < maxRelocationCount {
+			indexes = append(indexes, index)
+		}
+	}
+	if len(indexes) == 0 {
+		// A flush that overlapped the last relocation has recorded a delete. Any relocation resolves it.
+		indexes = []int{len(manifest.DedupSections) - 1}
+	}
+	job := m.partition.GetKeyAllocator().BeginJob()
+	defer job.End()
+	edit, err := current.RelocateSections(ctx, job, indexes)
+	if err != nil {
+		return err
+	}
+	return m.partition.CommitEdit(ctx, edit)
 }

@@ -28,6 +28,9 @@ func ApplyEdit(manifest *Manifest, edit *formatpb.Edit, logIndex uint64) (*Manif
 	if err == nil && edit.Flush != nil {
 		err = applyFlush(result, edit.Flush)
 	}
+	if err == nil && len(edit.Relocations) > 0 {
+		err = applyRelocations(result, edit.Relocations, batch)
+	}
 	if err == nil {
 		err = validateManifest(result)
 	}
@@ -41,7 +44,7 @@ func ApplyEdit(manifest *Manifest, edit *formatpb.Edit, logIndex uint64) (*Manif
 	result.DeleteList = slices.DeleteFunc(result.DeleteList, func(listed *formatpb.DeleteBatch) bool {
 		return listed.LogIndex <= edit.DeletedLogIndex
 	})
-	if edit.Compaction != nil || len(edit.ExpiredDedupFiles) > 0 {
+	if edit.Compaction != nil || len(edit.ExpiredDedupFiles) > 0 || len(edit.Relocations) > 0 {
 		batch.Keys = appendDroppedIndexKeys(batch.Keys, manifest, result)
 	}
 	if len(batch.Keys) > 0 {
@@ -57,7 +60,8 @@ func validateEdit(manifest *Manifest, edit *formatpb.Edit, logIndex uint64) erro
 			GetRange(edit), edit.GetGeneration(), GetRange(manifest), manifest.Generation)
 	case logIndex <= manifest.LogIndex:
 		return fmt.Errorf("the manifest already has log index %d", manifest.LogIndex)
-	case (edit.Flush != nil || edit.Compaction != nil) && ComparePositions(edit.Job, manifest.Fence) < 0:
+	case (edit.Flush != nil || edit.Compaction != nil || len(edit.Relocations) > 0) &&
+		ComparePositions(edit.Job, manifest.Fence) < 0:
 		return fmt.Errorf("its job (term %d, sequence %d) precedes the fence (term %d, sequence %d)",
 			edit.Job.GetTerm(), edit.Job.GetSequence(), manifest.Fence.Term, manifest.Fence.Sequence)
 	}

@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"fmt"
 
 	"github.com/qcommit/qcommit/internal/format/formatpb"
 )
@@ -47,6 +48,26 @@ func VerifyTable(reader ContentReader, file *formatpb.IndexFile, table *formatpb
 		return newCorruptionError("the table has %d entries, expected %d", entryCount, table.EntryCount)
 	}
 	return cursor.Err
+}
+
+// VerifyHashTables checks the request table and the removal table of run.
+func VerifyHashTables(reader ContentReader, run *formatpb.Run) error {
+	for _, table := range GetHashTables(run) {
+		if err := VerifyTable(reader, run.File, table, func(key, value []byte) (hash uint64, err error) {
+			if table == run.Requests {
+				err = DecodeRequests(value, func(Request) {})
+			} else {
+				_, err = DecodeRemoval(value)
+			}
+			if err != nil {
+				return 0, err
+			}
+			return DecodeSessionHash(key)
+		}); err != nil {
+			return fmt.Errorf("index file %s: %w", GetFileID(run.File).GetIndexKey(0), err)
+		}
+	}
+	return nil
 }
 
 // VerifyDataHeader checks the first HeaderSize bytes of a data object. They have no checksum, and an

@@ -15,6 +15,8 @@ const (
 	entryHeaderSize = 2
 	// fragmentEntryVersion is the version of a fragmentEntry, and of a writesEntry with an isFragmented record.
 	fragmentEntryVersion = 2
+	// newestEntryVersion is the version of an editEntry with relocations.
+	newestEntryVersion = 3
 )
 
 type entryKind byte
@@ -44,8 +46,8 @@ func decodeEntryKind(data []byte) (entryKind, error) {
 	if len(data) < entryHeaderSize {
 		return 0, errTruncatedEntry
 	}
-	if data[0] != entryVersion && data[0] != fragmentEntryVersion {
-		return 0, fmt.Errorf("log entry has format version %d, expected %d or %d", data[0], entryVersion, fragmentEntryVersion)
+	if data[0] < entryVersion || data[0] > newestEntryVersion {
+		return 0, fmt.Errorf("log entry has format version %d, expected %d to %d", data[0], entryVersion, newestEntryVersion)
 	}
 	return entryKind(data[1]), nil
 }

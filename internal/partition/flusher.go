@@ -71,6 +71,8 @@ type flusher struct {
 	keys      *tree.KeyAllocator
 	// confirmedTime passes Group.GetConfirmedTime, in microseconds, to the maintenance tasks.
 	confirmedTime atomic.Int64
+	// supportsRelocations tells those tasks whether all members decode newestEntryVersion.
+	supportsRelocations atomic.Bool
 	// maintainer is nil until the maintenance has started.
 	maintainer atomic.Pointer[compaction.Maintainer]
 
@@ -275,7 +277,11 @@ func (f *flusher) proposeMessage(kind entryKind, message interface{ MarshalVT() 
 	if err != nil {
 		f.partition.manager.host.Fail(err)
 	}
-	return f.partition.propose(append(appendEntryHeader(nil, kind), body...))
+	data := append(appendEntryHeader(nil, kind), body...)
+	if edit, _ := message.(*formatpb.Edit); len(edit.GetRelocations()) > 0 {
+		data[0] = newestEntryVersion
+	}
+	return f.partition.propose(data)
 }
 
 func (f *flusher) handleAppliedEdit(index uint64, rejection error) {

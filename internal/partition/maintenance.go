@@ -47,6 +47,9 @@ func (f *flusher) GetKeyAllocator() *tree.KeyAllocator { return f.keys }
 // GetConfirmedTime implements compaction.Partition.
 func (f *flusher) GetConfirmedTime() time.Time { return time.UnixMicro(f.confirmedTime.Load()) }
 
+// SupportsRelocations implements compaction.Partition.
+func (f *flusher) SupportsRelocations() bool { return f.supportsRelocations.Load() }
+
 // AcquireTree implements compaction.Partition.
 func (f *flusher) AcquireTree(context.Context) (*tree.Tree, error) {
 	m := f.partition.manager
@@ -57,6 +60,7 @@ func (f *flusher) AcquireTree(context.Context) (*tree.Tree, error) {
 			return
 		}
 		f.confirmedTime.Store(f.partition.group.GetConfirmedTime().UnixMicro())
+		f.supportsRelocations.Store(f.partition.group.SupportsEntryVersion(newestEntryVersion))
 		f.partition.tree.Retain()
 		result.Set(f.partition.tree, nil)
 	})

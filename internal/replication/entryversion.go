@@ -9,7 +9,7 @@ import (
 )
 
 // MaxEntryVersion is the newest format of log entries that this binary decodes. Every frame announces it.
-const MaxEntryVersion = 2
+const MaxEntryVersion = 3
 
 // VersionedStateMachine is implemented by a StateMachine that has entries of a version above 1.
 type VersionedStateMachine interface {

@@ -69,12 +69,12 @@ func (w *world) collectRemovals() removals {
 	firstCallTimes := map[requestID]int64{}
 	commits := map[string][]*attempt{}
 	for _, submitted := range w.attempts {
-		if write := &w.operations[submitted.operationIndex]; write.Error == "" && write.Kind == history.KindCommit {
+		if write := &submitted.operation; write.Error == "" && write.Kind == history.KindCommit {
 			commits[write.SessionID] = append(commits[write.SessionID], submitted)
 		}
 	}
 	for _, submitted := range w.attempts {
-		write := w.operations[submitted.operationIndex]
+		write := submitted.operation
 		id := requestID{write.SessionID, write.Request.CommitID}
 		if callTime, isRetry := firstCallTimes[id]; isRetry && id.commitID != "" {
 			write.CallTime = callTime
@@ -88,15 +88,16 @@ func (w *world) collectRemovals() removals {
 			recordEarliest(removed.sessionIDs, write.SessionID, time.Duration(write.ReturnTime))
 		}
 		for _, commit := range commits[write.SessionID] {
-			removed.addMessages(&write, &w.operations[commit.operationIndex], commit.request.commit.Messages)
+			removed.addMessages(&write, &commit.operation, commit.request.commit.Messages)
 		}
 	}
 	return removed
 }
 
-// collectAllRemovals also counts every acknowledged message except liveMarkers as removed from the start.
+// collectAllRemovals counts every acknowledged message except liveMarkers as removed from the start.
 func (w *world) collectAllRemovals(liveMarkers map[marker]bool) removals {
 	removed := w.collectRemovals()
+	clear(removed.messages)
 	for _, submitted := range w.attempts {
 		for _, value := range submitted.markers {
 			if submitted.outcome.GetCommit() != nil && !liveMarkers[value] {

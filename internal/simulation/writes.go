@@ -62,6 +62,8 @@ type attempt struct {
 	hasLeaderResponse bool
 	// outcome is the first response that resolves the outcome.
 	outcome *pb.Response
+	// operation is a copy of its entry in the history, which a restore discards.
+	operation history.Operation
 }
 
 // sink is the backend.Sink of one client on one process.
@@ -90,6 +92,7 @@ func (c *client) submitWrites(target *machine, delay time.Duration, requests ...
 		}
 		created.uncutMarkers = findUncutMarkers(created.markers, write.Payload, c.settings.FragmentSize)
 		c.operations = append(c.operations, request.describeCall(c.finishCall(c.startCall()), nil, sched.ErrTimeout))
+		created.operation = c.operations[created.operationIndex]
 		c.attempts, attempts, writes = append(c.attempts, created), append(attempts, created), append(writes, write)
 	}
 	c.scheduler.AfterFunc(delay, func() {
@@ -150,6 +153,7 @@ func (c *client) receiveResponse(answered *attempt, response *pb.Response) {
 		}
 		operation := &c.operations[answered.operationIndex]
 		*operation = answered.request.describeCall(c.finishCall(operation.Call), response, err)
+		answered.operation = *operation
 		answered.result.Set(response, err)
 	})
 }

@@ -51,3 +51,41 @@ func (w *runWriter) writeDedupTable(records []format.DedupRecord) *formatpb.Inde
 	}
 	return table.Finish()
 }
+
+// RelocateSections copies each selected deduplication section to a file of its own, and returns the
+// edit that installs the copies.
+func (t *Tree) RelocateSections(ctx context.Context, job *Job, indexes []int) (*formatpb.Edit, error) {
+	edit := job.newEdit()
+	for _, index := range indexes {
+		source := t.manifest.DedupSections[index]
+		records, err := readDedupRecords(newScanReader(t.dedupReaders[index].(cachedReader)), source)
+		if err != nil {
+			return nil, err
+		}
+		section, err := t.store.writeDedupFile(ctx, job, &FlushInput{
+			Dedup: records, MaxCommitIDTime: source.MaxCommitIdTime, HasOpaqueCommitIDs: source.HasOpaqueCommitIds,
+			HasOwnDedupFile: true, OldestDeleteTime: source.GetOldestDeleteTime(),
+		})
+		if err != nil {
+			return nil, err
+		}
+		edit.Relocations = append(edit.Relocations, &formatpb.DedupRelocation{Source: source.File, Section: section})
+	}
+	return edit, nil
+}
+
+func readDedupRecords(content format.ContentReader, section *formatpb.DedupSection) ([]format.DedupRecord, error) {
+	var records []format.DedupRecord
+	var cursor format.Cursor
+	cursor.Reset(content, section.File, section.Records)
+	for isValid := cursor.Seek(nil); isValid; isValid = cursor.Next() {
+		var key [16]byte
+		copy(key[:], cursor.Key)
+		record, err := format.DecodeDedupValue(key, cursor.Value)
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, record)
+	}
+	return records, cursor.Err
+}

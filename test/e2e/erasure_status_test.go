@@ -32,7 +32,7 @@ func (f *fixture) requireErasure(markers ...string) {
 
 func TestErasureCoversSessionIDAndIsPendingUntilComplete(t *testing.T) {
 	f := startFixture(t, "--erase-deadline=10s")
-	sessionID, message := newRandomText(80), newRandomText(500)
+	sessionID, message := fmt.Sprintf("%x", newRandomText(40)), newRandomText(500)
 	f.commitMessages(sessionID, message)
 	f.flushAll()
 	if len(f.findFiles(sessionID)) == 0 {
@@ -44,12 +44,13 @@ func TestErasureCoversSessionIDAndIsPendingUntilComplete(t *testing.T) {
 
 func TestDecommissionErasesDiskOrKeepsErasurePending(t *testing.T) {
 	f := startFixture(t, "--erase-deadline=5s")
-	sessionID, message := newRandomText(80), newRandomText(500)
+	sessionID, message := fmt.Sprintf("%x", newRandomText(40)), newRandomText(500)
 	f.commitMessages(sessionID, message)
 	f.flushAll()
 	running, stopped := f.Nodes[1], f.Nodes[2]
 	decommission := func(node *devcluster.Node, flags ...string) string {
-		output, err := f.RunCommand(f.ctx, append([]string{"decommission", node.GRPCAddress}, flags...)...)
+		arguments := []string{"decommission", node.GRPCAddress, "--endpoints", f.Nodes[0].GRPCAddress}
+		output, err := f.RunCommand(f.ctx, append(arguments, flags...)...)
 		requireNoError(t, err)
 		return string(output)
 	}

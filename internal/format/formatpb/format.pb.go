@@ -959,6 +959,8 @@ type Edit struct {
 	OrphanKeys []string `protobuf:"bytes,9,rep,name=orphan_keys,json=orphanKeys,proto3" json:"orphan_keys,omitempty"`
 	// Raises the manifest's fence.
 	Fence *KeyPosition `protobuf:"bytes,10,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Only in a log entry of version 3.
+	Relocations []*DedupRelocation `protobuf:"bytes,20,rep,name=relocations,proto3" json:"relocations,omitempty"`
 	// Copied to the edit's delete batch.
 	Replacements  *Replacements `protobuf:"bytes,30,opt,name=replacements,proto3" json:"replacements,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1065,9 +1067,69 @@ func (x *Edit) GetFence() *KeyPosition {
 	return nil
 }
 
+func (x *Edit) GetRelocations() []*DedupRelocation {
+	if x != nil {
+		return x.Relocations
+	}
+	return nil
+}
+
 func (x *Edit) GetReplacements() *Replacements {
 	if x != nil {
 		return x.Replacements
+	}
+	return nil
+}
+
+// DedupRelocation replaces a deduplication section with a copy in a file of its own.
+type DedupRelocation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        *IndexFile             `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Section       *DedupSection          `protobuf:"bytes,2,opt,name=section,proto3" json:"section,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DedupRelocation) Reset() {
+	*x = DedupRelocation{}
+	mi := &file_qcommit_internal_format_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DedupRelocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DedupRelocation) ProtoMessage() {}
+
+func (x *DedupRelocation) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_format_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DedupRelocation.ProtoReflect.Descriptor instead.
+func (*DedupRelocation) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DedupRelocation) GetSource() *IndexFile {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *DedupRelocation) GetSection() *DedupSection {
+	if x != nil {
+		return x.Section
 	}
 	return nil
 }
@@ -1085,7 +1147,7 @@ type FlushEdit struct {
 
 func (x *FlushEdit) Reset() {
 	*x = FlushEdit{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[11]
+	mi := &file_qcommit_internal_format_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1159,7 @@ func (x *FlushEdit) String() string {
 func (*FlushEdit) ProtoMessage() {}
 
 func (x *FlushEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[11]
+	mi := &file_qcommit_internal_format_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1172,7 @@ func (x *FlushEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushEdit.ProtoReflect.Descriptor instead.
 func (*FlushEdit) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{11}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FlushEdit) GetFlushedIndex() uint64 {
@@ -1156,7 +1218,7 @@ type CompactionEdit struct {
 
 func (x *CompactionEdit) Reset() {
 	*x = CompactionEdit{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[12]
+	mi := &file_qcommit_internal_format_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1230,7 @@ func (x *CompactionEdit) String() string {
 func (*CompactionEdit) ProtoMessage() {}
 
 func (x *CompactionEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[12]
+	mi := &file_qcommit_internal_format_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1243,7 @@ func (x *CompactionEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionEdit.ProtoReflect.Descriptor instead.
 func (*CompactionEdit) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{12}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CompactionEdit) GetInputs() []*IndexFile {
@@ -1300,7 +1362,7 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\x13oldest_removal_time\x18\x03 \x01(\x03R\x11oldestRemovalTime\"@\n" +
 	"\fReplacements\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\x9b\x04\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xe0\x04\n" +
 	"\x04Edit\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1318,8 +1380,12 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\vorphan_keys\x18\t \x03(\tR\n" +
 	"orphanKeys\x123\n" +
 	"\x05fence\x18\n" +
-	" \x01(\v2\x1d.qcommit.internal.KeyPositionR\x05fence\x12B\n" +
-	"\freplacements\x18\x1e \x01(\v2\x1e.qcommit.internal.ReplacementsR\freplacements\"\xc1\x01\n" +
+	" \x01(\v2\x1d.qcommit.internal.KeyPositionR\x05fence\x12C\n" +
+	"\vrelocations\x18\x14 \x03(\v2!.qcommit.internal.DedupRelocationR\vrelocations\x12B\n" +
+	"\freplacements\x18\x1e \x01(\v2\x1e.qcommit.internal.ReplacementsR\freplacements\"\x80\x01\n" +
+	"\x0fDedupRelocation\x123\n" +
+	"\x06source\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x06source\x128\n" +
+	"\asection\x18\x02 \x01(\v2\x1e.qcommit.internal.DedupSectionR\asection\"\xc1\x01\n" +
 	"\tFlushEdit\x12#\n" +
 	"\rflushed_index\x18\x01 \x01(\x04R\fflushedIndex\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12'\n" +
@@ -1343,7 +1409,7 @@ func file_qcommit_internal_format_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_internal_format_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qcommit_internal_format_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_qcommit_internal_format_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_qcommit_internal_format_proto_goTypes = []any{
 	(QuarantinedObject_State)(0), // 0: qcommit.internal.QuarantinedObject.State
 	(*Manifest)(nil),             // 1: qcommit.internal.Manifest
@@ -1357,8 +1423,9 @@ var file_qcommit_internal_format_proto_goTypes = []any{
 	(*DeleteBatch)(nil),          // 9: qcommit.internal.DeleteBatch
 	(*Replacements)(nil),         // 10: qcommit.internal.Replacements
 	(*Edit)(nil),                 // 11: qcommit.internal.Edit
-	(*FlushEdit)(nil),            // 12: qcommit.internal.FlushEdit
-	(*CompactionEdit)(nil),       // 13: qcommit.internal.CompactionEdit
+	(*DedupRelocation)(nil),      // 12: qcommit.internal.DedupRelocation
+	(*FlushEdit)(nil),            // 13: qcommit.internal.FlushEdit
+	(*CompactionEdit)(nil),       // 14: qcommit.internal.CompactionEdit
 }
 var file_qcommit_internal_format_proto_depIdxs = []int32{
 	6,  // 0: qcommit.internal.Manifest.runs:type_name -> qcommit.internal.Run
@@ -1376,20 +1443,23 @@ var file_qcommit_internal_format_proto_depIdxs = []int32{
 	0,  // 12: qcommit.internal.QuarantinedObject.state:type_name -> qcommit.internal.QuarantinedObject.State
 	10, // 13: qcommit.internal.QuarantinedObject.replacements:type_name -> qcommit.internal.Replacements
 	2,  // 14: qcommit.internal.Edit.job:type_name -> qcommit.internal.KeyPosition
-	12, // 15: qcommit.internal.Edit.flush:type_name -> qcommit.internal.FlushEdit
-	13, // 16: qcommit.internal.Edit.compaction:type_name -> qcommit.internal.CompactionEdit
+	13, // 15: qcommit.internal.Edit.flush:type_name -> qcommit.internal.FlushEdit
+	14, // 16: qcommit.internal.Edit.compaction:type_name -> qcommit.internal.CompactionEdit
 	4,  // 17: qcommit.internal.Edit.expired_dedup_files:type_name -> qcommit.internal.IndexFile
 	2,  // 18: qcommit.internal.Edit.fence:type_name -> qcommit.internal.KeyPosition
-	10, // 19: qcommit.internal.Edit.replacements:type_name -> qcommit.internal.Replacements
-	6,  // 20: qcommit.internal.FlushEdit.run:type_name -> qcommit.internal.Run
-	7,  // 21: qcommit.internal.FlushEdit.dedup_section:type_name -> qcommit.internal.DedupSection
-	4,  // 22: qcommit.internal.CompactionEdit.inputs:type_name -> qcommit.internal.IndexFile
-	6,  // 23: qcommit.internal.CompactionEdit.output:type_name -> qcommit.internal.Run
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	12, // 19: qcommit.internal.Edit.relocations:type_name -> qcommit.internal.DedupRelocation
+	10, // 20: qcommit.internal.Edit.replacements:type_name -> qcommit.internal.Replacements
+	4,  // 21: qcommit.internal.DedupRelocation.source:type_name -> qcommit.internal.IndexFile
+	7,  // 22: qcommit.internal.DedupRelocation.section:type_name -> qcommit.internal.DedupSection
+	6,  // 23: qcommit.internal.FlushEdit.run:type_name -> qcommit.internal.Run
+	7,  // 24: qcommit.internal.FlushEdit.dedup_section:type_name -> qcommit.internal.DedupSection
+	4,  // 25: qcommit.internal.CompactionEdit.inputs:type_name -> qcommit.internal.IndexFile
+	6,  // 26: qcommit.internal.CompactionEdit.output:type_name -> qcommit.internal.Run
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_format_proto_init() }
@@ -1404,7 +1474,7 @@ func file_qcommit_internal_format_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_format_proto_rawDesc), len(file_qcommit_internal_format_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -60,6 +60,8 @@ type Cluster struct {
 	RemovedMessages [][]byte
 	// Dedup is added to the next flush of the first partition.
 	Dedup []format.DedupRecord
+	// AdjustInput, if set, can change the input of each flush.
+	AdjustInput func(*tree.FlushInput)
 	// AdjustRun, if set, can change each flushed run before it is committed.
 	AdjustRun func(*formatpb.Run)
 
@@ -275,6 +277,9 @@ func (c *Cluster) flushPartition(p *Partition, ids []string) error {
 		input.OldestRemovalTime = format.GetOlderTime(input.OldestRemovalTime, session.removalTime)
 	}
 	input.Sessions = slices.Values(changes)
+	if c.AdjustInput != nil {
+		c.AdjustInput(&input)
+	}
 	job := p.GetKeyAllocator().BeginJob()
 	defer job.End()
 	edit, err := c.Trees.WriteRun(context.Background(), job, input)
