@@ -120,6 +120,9 @@ func TestOldClusterThatStartsDuringStoreOutageIsFenced(t *testing.T) {
 		s.scheduler.AfterFunc(1200*time.Millisecond, r.separateNetworks())
 		s.startWorkload()
 		release()
+		if s.sleep(time.Second); s.a.node != nil {
+			s.fail("fencing: %s started its replicas before a notice could arrive", s.a.address)
+		}
 		s.requireNoService(10 * time.Second)
 		r.waitUntilOldClusterIsFenced()
 		s.store.outageCount--
