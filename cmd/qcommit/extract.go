@@ -47,7 +47,7 @@ Each DIRECTORY is a node's data directory or a WAL directory, or a copy of one. 
 its three replicas, because one alone can be outdated. "qcommit import" removes nothing, so each session
 with an unflushed delete, trim or truncation is listed on standard error, as a JSON line with the range of
 flushed messages that remain.`,
-		Example: "  qcommit extract old/node-0 old/node-1 old/node-2 > unflushed.jsonl\n  qcommit import unflushed.jsonl",
+		Example: "  qcommit extract old/node-0 old/node-1 > unflushed.jsonl\n  qcommit import unflushed.jsonl",
 		Args:    withUsageHint(cobra.MinimumNArgs(1)),
 		RunE: func(command *cobra.Command, paths []string) error {
 			e.output, e.errorOutput = exporter.NewStreamOutput(command.OutOrStdout()), command.ErrOrStderr()
@@ -125,7 +125,8 @@ func (e *extraction) extractDirectories(ctx context.Context, paths []string) err
 	for _, stored := range ranges {
 		if stored.ReplicaCount == 0 || stored.ReplicaCount == 1 && !e.allowsSingleReplica {
 			skippedCount++
-			fmt.Fprintf(e.errorOutput, "skipped the hashes %v: %d of 3 replicas found\n", stored.HashRange, stored.ReplicaCount)
+			fmt.Fprintf(e.errorOutput, "skipped the hashes %v: %d of 3 replicas found\n",
+				stored.HashRange, stored.ReplicaCount)
 		} else if err := e.extractRange(ctx, stored); err != nil {
 			return err
 		}
@@ -133,7 +134,7 @@ func (e *extraction) extractDirectories(ctx context.Context, paths []string) err
 	fmt.Fprintf(e.errorOutput, "extracted %d commits; %d of %d changed sessions have removals\n",
 		e.commitCount, e.removalCount, e.sessionCount)
 	if skippedCount > 0 {
-		return fmt.Errorf("%d hash ranges were skipped; add the directories of more nodes, or pass --allow-single-replica",
+		return fmt.Errorf("%d hash ranges were skipped; add more directories, or pass --allow-single-replica",
 			skippedCount)
 	}
 	return nil

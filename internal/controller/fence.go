@@ -79,7 +79,8 @@ type Guard struct {
 func NewGuard(options GuardOptions) (*Guard, error) {
 	g := &Guard{
 		options: options, signal: options.Runtime.NewSignal(), startResult: sched.NewFuture[struct{}](options.Runtime),
-		notifyPeers: func(*controllerpb.FenceNotice) {}, state: &controllerpb.FenceState{FormatVersion: fenceFormatVersion},
+		notifyPeers: func(*controllerpb.FenceNotice) {},
+		state:       &controllerpb.FenceState{FormatVersion: fenceFormatVersion},
 	}
 	if data := options.Log.GetMetadata(fenceStateKey); data != nil {
 		if err := clustermap.DecodeRecord(data, g.state); err != nil {
@@ -165,8 +166,8 @@ func (g *Guard) handleVerification(successorID uint64, err error) {
 	case reason != "":
 		g.stopNode(newFencedError(reason))
 	case successorID != 0:
-		g.fenceNode(successorID, fmt.Sprintf("cluster %016x has been restored from cluster %016x, and the store does not "+
-			"confirm the latter as its owner (%v)", successorID, g.options.GetClusterID(), err))
+		g.fenceNode(successorID, fmt.Sprintf("cluster %016x has been restored from cluster %016x, and the store "+
+			"does not confirm the latter as its owner (%v)", successorID, g.options.GetClusterID(), err))
 	default:
 		g.options.Logger.Warn("cannot verify the owner of the store", "error", err)
 	}

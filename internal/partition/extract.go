@@ -45,7 +45,8 @@ func FindStoredRanges(logs []*logstore.Store) ([]StoredRange, error) {
 				continue
 			}
 			other := newest[group.ID()]
-			if cmp.Or(cmp.Compare(replica.lastTerm, other.lastTerm), cmp.Compare(replica.lastIndex, other.lastIndex)) < 0 {
+			termOrder := cmp.Compare(replica.lastTerm, other.lastTerm)
+			if cmp.Or(termOrder, cmp.Compare(replica.lastIndex, other.lastIndex)) < 0 {
 				replica = other
 			}
 			replica.ReplicaCount = other.ReplicaCount + 1
@@ -61,7 +62,8 @@ func FindStoredRanges(logs []*logstore.Store) ([]StoredRange, error) {
 		}
 		ranges = append(ranges, newest[firstHash])
 		if lastHash := newest[firstHash].Last; lastHash < format.AllHashes.Last {
-			ranges = append(ranges, StoredRange{HashRange: format.HashRange{First: lastHash + 1, Last: format.AllHashes.Last}})
+			remainder := format.HashRange{First: lastHash + 1, Last: format.AllHashes.Last}
+			ranges = append(ranges, StoredRange{HashRange: remainder})
 		}
 	}
 	return ranges, nil
@@ -185,7 +187,8 @@ func (s *ExtractedSession) addRecord(entryIndex uint64, r *record) {
 	}
 	s.commits = append(s.commits, extractedCommit{
 		format.Commit{
-			Version: r.head.Version, FirstIndex: firstIndex, MessageCount: r.messageCount, CommitTime: r.head.UpdateTime,
+			Version: r.head.Version, FirstIndex: firstIndex, MessageCount: r.messageCount,
+			CommitTime: r.head.UpdateTime,
 		},
 		indexedRecord{
 			result: r.result, entryIndex: entryIndex,

@@ -158,7 +158,8 @@ func TestManifestAfterTheRestoreReleasesNoCommit(t *testing.T) {
 				isPublishing = true
 				return storeOutcome{effectDelay: 40 * time.Second, responseDelay: 41 * time.Second}
 			}
-			return storeOutcome{isFailure: isPublishing && (call.key == "cluster.json" || strings.HasPrefix(call.key, "init/"))}
+			isOwnershipCall := call.key == "cluster.json" || strings.HasPrefix(call.key, "init/")
+			return storeOutcome{isFailure: isPublishing && isOwnershipCall}
 		}
 		s.waitUntil("the PUT of a manifest", func() error {
 			if err := s.flushSessions(s.sessions[0].id, 1); !isPublishing {

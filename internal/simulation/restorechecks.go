@@ -37,7 +37,8 @@ func (s storedSessions) applyExtraction(session *partition.ExtractedSession) err
 	var kept []storedCommit
 	for _, commit := range s[session.ID] {
 		firstIndex := max(commit.firstIndex, session.Head.FirstIndex)
-		if endIndex := min(commit.firstIndex+uint64(len(commit.messages)), session.KeptEndIndex); firstIndex < endIndex {
+		endIndex := min(commit.firstIndex+uint64(len(commit.messages)), session.KeptEndIndex)
+		if firstIndex < endIndex {
 			messages := commit.messages[firstIndex-commit.firstIndex : endIndex-commit.firstIndex]
 			kept = append(kept, storedCommit{commit.version, firstIndex, messages})
 		}

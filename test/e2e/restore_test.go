@@ -86,13 +86,14 @@ func TestRestoreFencesRunningClusterAndExtractSavesItsCommits(t *testing.T) {
 	old := startFixture(t, "--flush-interval=1h")
 	old.commitMessages("continued", "a")
 	old.commitMessages("deleted", "flushed")
+	old.commitMessages("rewritten", "trimmed", "kept", "truncated")
 	old.flushAll()
 	old.commitMessages("continued", "b", "c")
 	old.commitMessages("deleted", "unflushed")
 	old.deleteSession("deleted")
-	old.commitMessages("rewritten", "trimmed", "kept", "truncated")
 	old.commitRequest(&client.CommitRequest{
-		SessionId: "rewritten", Messages: convertMessages("new"), TrimBefore: new(uint64(1)), TruncateFrom: new(uint64(2)),
+		SessionId: "rewritten", Messages: convertMessages("new"),
+		TrimBefore: new(uint64(1)), TruncateFrom: new(uint64(2)),
 	})
 	old.requireInitRefusal(old.StoreURL, "is running on this store", "--restore")
 	old.commitMessages("continued", "d")
@@ -100,7 +101,8 @@ func TestRestoreFencesRunningClusterAndExtractSavesItsCommits(t *testing.T) {
 	_, err := old.RunCommand(old.ctx, "extract", first, second)
 	requireErrorText(t, err, "another process is using the data directory")
 
-	restored := startCluster(t, devcluster.Options{StoreURL: old.StoreURL, InitArguments: []string{"--restore", "--force"}})
+	arguments := []string{"--restore", "--force"}
+	restored := startCluster(t, devcluster.Options{StoreURL: old.StoreURL, InitArguments: arguments})
 	for _, node := range old.Nodes {
 		old.requireExit(node, "qcommit extract")
 	}
@@ -115,14 +117,20 @@ func TestRestoreFencesRunningClusterAndExtractSavesItsCommits(t *testing.T) {
 	command.Stderr = &removals
 	lines, err := command.Output()
 	requireNoError(t, err, os.WriteFile(path, lines, 0o600))
-	if !strings.Contains(removals.String(), `{"is_deleted":true,"session_id":"deleted"}`) {
-		t.Errorf("extract reported %q; expected the deleted session", removals.String())
+	const expected = `{"is_deleted":true,"session_id":"deleted"}
+{"is_deleted":false,"session_id":"rewritten","trim_before":1,"truncate_from":2}`
+	for line := range strings.Lines(expected) {
+		if !strings.Contains(removals.String(), line) {
+			t.Errorf("extract reported %q; expected %q", removals.String(), line)
+		}
 	}
-	_, err = restored.RunCommand(restored.ctx, "import", "--endpoints", restored.GetEndpoints()[0], path)
-	requireNoError(t, err)
+	endpoints := "--endpoints=" + restored.GetEndpoints()[0]
+	restored.runCommand("delete", endpoints, "deleted")
+	restored.runCommand("commit", endpoints, "rewritten", "--empty", "--truncate-from=2", "--trim-before=1")
+	restored.runCommand("import", endpoints, path)
 	restored.requireMessages("continued", "a", "b", "c", "d")
 	restored.requireMessages("rewritten", "kept", "new")
-	restored.requireMessages("deleted", "flushed")
+	restored.requireMissing("deleted")
 
 	restored.KillNodes()
 	old.Store.Kill()
@@ -182,7 +190,8 @@ func TestInitOnEmptiedBucketIsRefused(t *testing.T) {
 		if len(keys) == 0 && strings.Contains(status, "wrong_store") {
 			return nil
 		}
-		return errors.Join(fmt.Errorf("the store has %d objects; status: %s", len(keys), status), store.Delete(f.ctx, keys))
+		requireNoError(t, store.Delete(f.ctx, keys))
+		return fmt.Errorf("the store has %d objects; status: %s", len(keys), status)
 	})
 	f.requireInitRefusal(f.StoreURL, "is running on this store")
 }
