@@ -14,10 +14,13 @@ import (
 // earlier generations. A key is an orphan once every partition that overlaps its range has published
 // a manifest without it. No later manifest has it either, because a partition adds only its own objects.
 type supersededRanges struct {
-	store    objstore.Store
-	own      *format.Manifest
-	isListed map[string]bool
-	states   map[format.HashRange]bucket.RangeState
+	store   objstore.Store
+	options Options
+	own     *format.Manifest
+	// isComplete holds whether every object of a manifest exists.
+	isComplete map[format.ManifestID]bool
+	isListed   map[string]bool
+	states     map[format.HashRange]bucket.RangeState
 
 	keys []string
 	// hasNeededKeys is true if keys remain that will become orphans.
@@ -41,9 +44,12 @@ func (c *manifestCache) Get(ctx context.Context, key string, offset, length int6
 	return content, err
 }
 
-func newSupersededRanges(store objstore.Store, own *format.Manifest) *supersededRanges {
-	store = &manifestCache{Store: store, contents: map[string][]byte{}}
-	return &supersededRanges{store: store, own: own, isListed: collectListedKeys(own), states: map[format.HashRange]bucket.RangeState{}}
+func newSupersededRanges(options Options, own *format.Manifest) *supersededRanges {
+	store := &manifestCache{Store: options.Store, contents: map[string][]byte{}}
+	return &supersededRanges{
+		store: store, options: options, own: own, isListed: collectListedKeys(own),
+		states: map[format.HashRange]bucket.RangeState{}, isComplete: map[format.ManifestID]bool{},
+	}
 }
 
 func (s *supersededRanges) addObject(ctx context.Context, key string, id format.ObjectID, isData bool) error {
@@ -88,8 +94,37 @@ func (s *supersededRanges) addKey(ctx context.Context, key string, hashRange for
 		return manifest.Generation != s.own.Generation || format.GetRange(manifest) == hashRange || hasReference(manifest)
 	}) {
 		s.hasNeededKeys = true
-	} else {
-		s.keys = append(s.keys, key)
+		return nil
 	}
-	return nil
+	isReplaced, err := s.confirmReplacements(ctx, state.Manifests, hashRange)
+	if isReplaced {
+		s.keys = append(s.keys, key)
+	} else {
+		s.hasNeededKeys = true
+	}
+	return err
+}
+
+// confirmReplacements checks the manifests that have rewritten objects of writer, unless their own
+// collectors have confirmed the results.
+func (s *supersededRanges) confirmReplacements(
+	ctx context.Context, manifests []*format.Manifest, writer format.HashRange,
+) (bool, error) {
+	for _, manifest := range manifests {
+		if !hasUnconfirmedReplacement(manifest, writer) {
+			continue
+		}
+		id := format.GetManifestID(manifest)
+		if _, isChecked := s.isComplete[id]; !isChecked {
+			missing, err := bucket.FindMissingObjects(ctx, s.options.Runtime, s.options.Store, []*format.Manifest{manifest})
+			if err != nil {
+				return false, err
+			}
+			s.isComplete[id] = len(missing.Examples) == 0
+		}
+		if !s.isComplete[id] {
+			return false, nil
+		}
+	}
+	return true, nil
 }

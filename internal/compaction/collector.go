@@ -2,6 +2,7 @@ package compaction
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -72,9 +73,8 @@ func (c *collector) collect(ctx context.Context, current *tree.Tree) error {
 	if err != nil {
 		return err
 	}
-	for _, batch := range manifest.DeleteList {
-		keys, edit.DeletedLogIndex = append(keys, batch.Keys...), batch.LogIndex
-	}
+	replacedKeys, retentionCause := c.selectBatches(ctx, current, edit)
+	keys = append(keys, replacedKeys...)
 	if err := c.deleteKeys(ctx, keys, c.getGracePeriod(manifest)); err != nil {
 		return err
 	}
@@ -82,10 +82,10 @@ func (c *collector) collect(ctx context.Context, current *tree.Tree) error {
 	if len(keys) > 0 {
 		c.lastCollectionAt = now
 	}
-	if len(manifest.DeleteList) == 0 && len(edit.ExpiredDedupFiles) == 0 {
-		return nil
+	if edit.DeletedLogIndex == 0 && len(edit.ExpiredDedupFiles) == 0 {
+		return c.delayRetry(ctx, retentionCause)
 	}
-	return c.partition.CommitEdit(ctx, edit)
+	return errors.Join(retentionCause, c.partition.CommitEdit(ctx, edit))
 }
 
 // listOldManifests returns the keys of the manifests that the published one supersedes.

@@ -212,6 +212,13 @@ func (m *Maintainer) mergeIfDue(ctx context.Context, current *tree.Tree) error {
 	if err != nil {
 		return err
 	}
+	edit.Replacements = job.GetReplacements()
+	// Objects that are missing from an older copy of the bucket are not damage.
+	if len(edit.Compaction.Output.GetQuarantinedObjects()) > 0 {
+		if err := m.partition.ConfirmPublication(ctx); err != nil {
+			return err
+		}
+	}
 	if err := m.partition.CommitEdit(ctx, edit); err != nil {
 		return err
 	}

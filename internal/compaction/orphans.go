@@ -42,7 +42,7 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	}
 	fence := c.partition.GetKeyAllocator().GetFence()
 	var own []listedObject
-	others := newSupersededRanges(c.options.Store, manifest)
+	others := newSupersededRanges(c.options, manifest)
 	err := bucket.ListRangeKeys(ctx, c.options.Store, format.ObjectPrefix, format.GetRange(manifest), func(key string) error {
 		id, isData, ok := format.ParseObjectKey(key)
 		switch {

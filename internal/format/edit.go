@@ -42,12 +42,13 @@ func ApplyEdit(manifest *Manifest, edit *formatpb.Edit, logIndex uint64) (*Manif
 		result.Fence = edit.Fence
 	}
 	result.DeleteList = slices.DeleteFunc(result.DeleteList, func(listed *formatpb.DeleteBatch) bool {
-		return listed.LogIndex <= edit.DeletedLogIndex
+		return listed.LogIndex <= edit.DeletedLogIndex && !slices.Contains(edit.RetainedLogIndexes, listed.LogIndex)
 	})
 	if edit.Compaction != nil || len(edit.ExpiredDedupFiles) > 0 || len(edit.Relocations) > 0 {
 		batch.Keys = appendDroppedIndexKeys(batch.Keys, manifest, result)
 	}
-	if len(batch.Keys) > 0 {
+	if len(batch.Keys) > 0 || len(batch.ReplacedRanges) > 0 {
+		batch.Replacements = edit.Replacements
 		result.DeleteList = append(result.DeleteList, batch)
 	}
 	return result, nil
@@ -98,11 +99,26 @@ func applyCompaction(manifest *Manifest, compaction *formatpb.CompactionEdit, ba
 	for _, run := range manifest.Runs[start:end] {
 		batch.OldestRemovalTime = GetOlderTime(batch.OldestRemovalTime, getPendingRemovalTime(run))
 	}
+	batch.ReplacedRanges = listInheritedRanges(manifest, manifest.Runs[start:end])
 	manifest.Runs = slices.Delete(manifest.Runs, start, end)
 	if compaction.Output != nil {
 		manifest.Runs = slices.Insert(manifest.Runs, start, compaction.Output)
 	}
 	return nil
+}
+
+// listInheritedRanges returns the ranges of the ancestors that wrote data objects of runs.
+func listInheritedRanges(manifest *Manifest, runs []*formatpb.Run) (ranges []*formatpb.PartitionRange) {
+	isSeen := map[HashRange]bool{GetRange(manifest): true}
+	for _, run := range runs {
+		for _, dataRange := range run.DataRanges {
+			if !isSeen[GetRange(dataRange)] {
+				isSeen[GetRange(dataRange)] = true
+				ranges = append(ranges, dataRange)
+			}
+		}
+	}
+	return ranges
 }
 
 func expireDedupSections(manifest *Manifest, files []*formatpb.IndexFile, batch *formatpb.DeleteBatch) {

@@ -100,8 +100,10 @@ type flusher struct {
 
 func newFlusher(p *partition) *flusher {
 	ctx, cancel := context.WithCancel(p.manager.ctx)
+	keys := tree.NewKeyAllocator(p.manifest, p.group.Term())
+	keys.StartAt(p.manager.options.Runtime.Now())
 	return &flusher{
-		partition: p, ctx: ctx, cancel: cancel, keys: tree.NewKeyAllocator(p.manifest, p.group.Term()),
+		partition: p, ctx: ctx, cancel: cancel, keys: keys,
 		lineage: leaderLineage{firstNumber: p.lineage.requestCheck()},
 	}
 }

@@ -3,6 +3,7 @@ package tree
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
@@ -23,12 +24,18 @@ type KeyAllocator struct {
 type Job struct {
 	allocator     *KeyAllocator
 	firstSequence uint64
+	// sequences holds those of the job's objects, in ascending order. The allocator's mutex guards it.
+	sequences []uint64
 }
 
 // NewKeyAllocator returns the allocator of the range and generation of manifest.
 func NewKeyAllocator(manifest *format.Manifest, term uint64) *KeyAllocator {
 	return &KeyAllocator{manifest: format.NewManifest(manifest.Generation, manifest.FirstHash, manifest.LastHash), term: term}
 }
+
+// StartAt must precede the first job, and makes the sequences start at the Unix microseconds of now.
+// Copies of the same disks can elect leaders in the same term, whose keys must differ too.
+func (a *KeyAllocator) StartAt(now time.Time) { a.nextSequence = uint64(max(0, now.UnixMicro())) }
 
 // BeginJob starts a job. The caller ends it when its edit is applied or abandoned.
 func (a *KeyAllocator) BeginJob() *Job {
@@ -61,8 +68,16 @@ func (j *Job) allocateID() format.ObjectID {
 	a := j.allocator
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	j.sequences = append(j.sequences, a.nextSequence)
 	a.nextSequence++
 	return format.ObjectID{Range: format.GetRange(a.manifest), Generation: a.manifest.Generation, Term: a.term, Sequence: a.nextSequence - 1}
+}
+
+// GetReplacements names the objects that the job has written.
+func (j *Job) GetReplacements() *formatpb.Replacements {
+	j.allocator.mutex.Lock()
+	defer j.allocator.mutex.Unlock()
+	return &formatpb.Replacements{Term: j.allocator.term, Sequences: slices.Clone(j.sequences)}
 }
 
 func (j *Job) newEdit() *formatpb.Edit {

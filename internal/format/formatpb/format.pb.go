@@ -743,8 +743,6 @@ type QuarantinedObject struct {
 	State QuarantinedObject_State `protobuf:"varint,2,opt,name=state,proto3,enum=qcommit.internal.QuarantinedObject_State" json:"state,omitempty"`
 	// The oldest removal whose bytes may remain in a CORRUPT object. 0 means none.
 	OldestRemovalTime int64 `protobuf:"varint,3,opt,name=oldest_removal_time,json=oldestRemovalTime,proto3" json:"oldest_removal_time,omitempty"`
-	// The data objects and index files of this partition that replace the keys.
-	Replacements *Replacements `protobuf:"bytes,30,opt,name=replacements,proto3" json:"replacements,omitempty"`
 	// A copy of a released object in which all bytes outside the damaged extents are zero, or empty.
 	CopyKey string `protobuf:"bytes,4,opt,name=copy_key,json=copyKey,proto3" json:"copy_key,omitempty"`
 	// The total length of the extents in that copy.
@@ -804,13 +802,6 @@ func (x *QuarantinedObject) GetOldestRemovalTime() int64 {
 	return 0
 }
 
-func (x *QuarantinedObject) GetReplacements() *Replacements {
-	if x != nil {
-		return x.Replacements
-	}
-	return nil
-}
-
 func (x *QuarantinedObject) GetCopyKey() string {
 	if x != nil {
 		return x.CopyKey
@@ -832,8 +823,12 @@ type DeleteBatch struct {
 	Keys     []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The oldest removal whose bytes may be in these objects. 0 means none.
 	OldestRemovalTime int64 `protobuf:"varint,3,opt,name=oldest_removal_time,json=oldestRemovalTime,proto3" json:"oldest_removal_time,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The data objects and index files of this partition that replace the keys.
+	Replacements *Replacements `protobuf:"bytes,30,opt,name=replacements,proto3" json:"replacements,omitempty"`
+	// The ancestors whose data objects they may replace too.
+	ReplacedRanges []*PartitionRange `protobuf:"bytes,31,rep,name=replaced_ranges,json=replacedRanges,proto3" json:"replaced_ranges,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DeleteBatch) Reset() {
@@ -885,6 +880,20 @@ func (x *DeleteBatch) GetOldestRemovalTime() int64 {
 		return x.OldestRemovalTime
 	}
 	return 0
+}
+
+func (x *DeleteBatch) GetReplacements() *Replacements {
+	if x != nil {
+		return x.Replacements
+	}
+	return nil
+}
+
+func (x *DeleteBatch) GetReplacedRanges() []*PartitionRange {
+	if x != nil {
+		return x.ReplacedRanges
+	}
+	return nil
 }
 
 // Replacements names the data objects and index files that one compaction wrote.
@@ -962,9 +971,11 @@ type Edit struct {
 	// Only in a log entry of version 3.
 	Relocations []*DedupRelocation `protobuf:"bytes,20,rep,name=relocations,proto3" json:"relocations,omitempty"`
 	// Copied to the edit's delete batch.
-	Replacements  *Replacements `protobuf:"bytes,30,opt,name=replacements,proto3" json:"replacements,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replacements *Replacements `protobuf:"bytes,30,opt,name=replacements,proto3" json:"replacements,omitempty"`
+	// The delete batches up to deleted_log_index that have not been executed.
+	RetainedLogIndexes []uint64 `protobuf:"varint,31,rep,packed,name=retained_log_indexes,json=retainedLogIndexes,proto3" json:"retained_log_indexes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Edit) Reset() {
@@ -1077,6 +1088,13 @@ func (x *Edit) GetRelocations() []*DedupRelocation {
 func (x *Edit) GetReplacements() *Replacements {
 	if x != nil {
 		return x.Replacements
+	}
+	return nil
+}
+
+func (x *Edit) GetRetainedLogIndexes() []uint64 {
+	if x != nil {
+		return x.RetainedLogIndexes
 	}
 	return nil
 }
@@ -1344,25 +1362,26 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\fhas_own_file\x18\x14 \x01(\bR\n" +
 	"hasOwnFile\x121\n" +
 	"\x12oldest_delete_time\x18\x15 \x01(\x03H\x00R\x10oldestDeleteTime\x88\x01\x01B\x15\n" +
-	"\x13_oldest_delete_time\"\xc9\x02\n" +
+	"\x13_oldest_delete_time\"\x85\x02\n" +
 	"\x11QuarantinedObject\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12?\n" +
 	"\x05state\x18\x02 \x01(\x0e2).qcommit.internal.QuarantinedObject.StateR\x05state\x12.\n" +
-	"\x13oldest_removal_time\x18\x03 \x01(\x03R\x11oldestRemovalTime\x12B\n" +
-	"\freplacements\x18\x1e \x01(\v2\x1e.qcommit.internal.ReplacementsR\freplacements\x12\x19\n" +
+	"\x13oldest_removal_time\x18\x03 \x01(\x03R\x11oldestRemovalTime\x12\x19\n" +
 	"\bcopy_key\x18\x04 \x01(\tR\acopyKey\x12!\n" +
 	"\fcopied_bytes\x18\x05 \x01(\x03R\vcopiedBytes\"/\n" +
 	"\x05State\x12\v\n" +
 	"\aCORRUPT\x10\x00\x12\f\n" +
 	"\bRELEASED\x10\x01\x12\v\n" +
-	"\aMISSING\x10\x02\"n\n" +
+	"\aMISSING\x10\x02\"\xfd\x01\n" +
 	"\vDeleteBatch\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12.\n" +
-	"\x13oldest_removal_time\x18\x03 \x01(\x03R\x11oldestRemovalTime\"@\n" +
+	"\x13oldest_removal_time\x18\x03 \x01(\x03R\x11oldestRemovalTime\x12B\n" +
+	"\freplacements\x18\x1e \x01(\v2\x1e.qcommit.internal.ReplacementsR\freplacements\x12I\n" +
+	"\x0freplaced_ranges\x18\x1f \x03(\v2 .qcommit.internal.PartitionRangeR\x0ereplacedRanges\"@\n" +
 	"\fReplacements\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xe0\x04\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\x92\x05\n" +
 	"\x04Edit\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1382,7 +1401,8 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\x05fence\x18\n" +
 	" \x01(\v2\x1d.qcommit.internal.KeyPositionR\x05fence\x12C\n" +
 	"\vrelocations\x18\x14 \x03(\v2!.qcommit.internal.DedupRelocationR\vrelocations\x12B\n" +
-	"\freplacements\x18\x1e \x01(\v2\x1e.qcommit.internal.ReplacementsR\freplacements\"\x80\x01\n" +
+	"\freplacements\x18\x1e \x01(\v2\x1e.qcommit.internal.ReplacementsR\freplacements\x120\n" +
+	"\x14retained_log_indexes\x18\x1f \x03(\x04R\x12retainedLogIndexes\"\x80\x01\n" +
 	"\x0fDedupRelocation\x123\n" +
 	"\x06source\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x06source\x128\n" +
 	"\asection\x18\x02 \x01(\v2\x1e.qcommit.internal.DedupSectionR\asection\"\xc1\x01\n" +
@@ -1441,25 +1461,26 @@ var file_qcommit_internal_format_proto_depIdxs = []int32{
 	4,  // 10: qcommit.internal.DedupSection.file:type_name -> qcommit.internal.IndexFile
 	5,  // 11: qcommit.internal.DedupSection.records:type_name -> qcommit.internal.IndexTable
 	0,  // 12: qcommit.internal.QuarantinedObject.state:type_name -> qcommit.internal.QuarantinedObject.State
-	10, // 13: qcommit.internal.QuarantinedObject.replacements:type_name -> qcommit.internal.Replacements
-	2,  // 14: qcommit.internal.Edit.job:type_name -> qcommit.internal.KeyPosition
-	13, // 15: qcommit.internal.Edit.flush:type_name -> qcommit.internal.FlushEdit
-	14, // 16: qcommit.internal.Edit.compaction:type_name -> qcommit.internal.CompactionEdit
-	4,  // 17: qcommit.internal.Edit.expired_dedup_files:type_name -> qcommit.internal.IndexFile
-	2,  // 18: qcommit.internal.Edit.fence:type_name -> qcommit.internal.KeyPosition
-	12, // 19: qcommit.internal.Edit.relocations:type_name -> qcommit.internal.DedupRelocation
-	10, // 20: qcommit.internal.Edit.replacements:type_name -> qcommit.internal.Replacements
-	4,  // 21: qcommit.internal.DedupRelocation.source:type_name -> qcommit.internal.IndexFile
-	7,  // 22: qcommit.internal.DedupRelocation.section:type_name -> qcommit.internal.DedupSection
-	6,  // 23: qcommit.internal.FlushEdit.run:type_name -> qcommit.internal.Run
-	7,  // 24: qcommit.internal.FlushEdit.dedup_section:type_name -> qcommit.internal.DedupSection
-	4,  // 25: qcommit.internal.CompactionEdit.inputs:type_name -> qcommit.internal.IndexFile
-	6,  // 26: qcommit.internal.CompactionEdit.output:type_name -> qcommit.internal.Run
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	10, // 13: qcommit.internal.DeleteBatch.replacements:type_name -> qcommit.internal.Replacements
+	3,  // 14: qcommit.internal.DeleteBatch.replaced_ranges:type_name -> qcommit.internal.PartitionRange
+	2,  // 15: qcommit.internal.Edit.job:type_name -> qcommit.internal.KeyPosition
+	13, // 16: qcommit.internal.Edit.flush:type_name -> qcommit.internal.FlushEdit
+	14, // 17: qcommit.internal.Edit.compaction:type_name -> qcommit.internal.CompactionEdit
+	4,  // 18: qcommit.internal.Edit.expired_dedup_files:type_name -> qcommit.internal.IndexFile
+	2,  // 19: qcommit.internal.Edit.fence:type_name -> qcommit.internal.KeyPosition
+	12, // 20: qcommit.internal.Edit.relocations:type_name -> qcommit.internal.DedupRelocation
+	10, // 21: qcommit.internal.Edit.replacements:type_name -> qcommit.internal.Replacements
+	4,  // 22: qcommit.internal.DedupRelocation.source:type_name -> qcommit.internal.IndexFile
+	7,  // 23: qcommit.internal.DedupRelocation.section:type_name -> qcommit.internal.DedupSection
+	6,  // 24: qcommit.internal.FlushEdit.run:type_name -> qcommit.internal.Run
+	7,  // 25: qcommit.internal.FlushEdit.dedup_section:type_name -> qcommit.internal.DedupSection
+	4,  // 26: qcommit.internal.CompactionEdit.inputs:type_name -> qcommit.internal.IndexFile
+	6,  // 27: qcommit.internal.CompactionEdit.output:type_name -> qcommit.internal.Run
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_format_proto_init() }
