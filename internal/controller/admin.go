@@ -93,7 +93,7 @@ func (a *Agent) GetStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 	if a.clusterID.Load() == 0 {
 		return status.BuildNodeStatus(a.describeNode(), &pb.Problem{
 			Code: "not_initialized", Message: "Node " + a.options.Address + " does not belong to a cluster.",
-			Action: "Run qcommit init for a new cluster, or start the node with --join and the address of an initialized node.",
+			Action: a.getInitializationAction(),
 		}), nil
 	}
 	if address := a.view.Load().controllerAddress; address != "" {

@@ -48,6 +48,10 @@ type Partitions interface {
 	GetReports() []partition.Report
 	RequestSplit(firstHash uint64, depth uint32)
 	GetBufferFill() float64
+	SuspendWrites(duration time.Duration)
+	HasUnflushedWrites() bool
+	// CompareLogWithBucket runs in any task.
+	CompareLogWithBucket(ctx context.Context, firstHash uint64) error
 }
 
 // AgentOptions configure an Agent.
@@ -101,6 +105,7 @@ type Agent struct {
 	isJoining        atomic.Bool
 	storeProbeCount  atomic.Int32
 	indexReadCount   atomic.Int32
+	oldLogs          atomic.Pointer[OldLogs]
 	machineState     atomic.Pointer[machineState]
 	view             atomic.Pointer[view]
 	// plannedMap passes the initial map from the joining task to the agent's task.
@@ -136,6 +141,7 @@ func NewAgent(options AgentOptions) (*Agent, error) {
 		settingsSignal: runtime.NewSignal(),
 	}
 	a.endpoint = newEndpoint(a)
+	a.SetOldLogs(OldLogs{})
 	a.clusterID.Store(options.Host.ClusterID())
 	a.view.Store(&view{clusterMap: a.loadMap()})
 	options.Guard.notifyPeers = a.notifyPeers
@@ -242,6 +248,10 @@ func (a *Agent) handleInbox(ctx context.Context, tasks *sched.Group) {
 			a.handleProbe(ctx, tasks, message)
 		case *controllerpb.ControlMessage_ReadIndexPages:
 			a.handleIndexPagesRequest(tasks, message)
+		case *controllerpb.ControlMessage_CompareLog:
+			a.handleCompareLog(ctx, tasks, message)
+		case *controllerpb.ControlMessage_AbandonmentStep:
+			a.handleAbandonmentStep(ctx, tasks, message)
 		case *controllerpb.ControlMessage_ForceMembership:
 			a.handleForceMembership(message)
 		default:

@@ -128,6 +128,9 @@ func loadOptionalPlan(ctx context.Context, store objstore.Store, clusterID uint6
 // joinCluster binds the node to a cluster. If the cluster's bootstrap plan names this node's ID, it
 // creates the planned replicas in the same step, whether init or a seed led it here.
 func (a *Agent) joinCluster(ctx context.Context, clusterID uint64) error {
+	if slices.Contains(a.oldLogs.Load().AbandonedClusterIDs, clusterID) {
+		return errAbandonedCluster
+	}
 	a.isJoining.Store(true)
 	defer a.isJoining.Store(false)
 	guard := a.options.Guard

@@ -2,28 +2,31 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
-	"github.com/qcommit/qcommit/internal/bucket"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/controllerpb"
-	"github.com/qcommit/qcommit/internal/format"
-	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/partition"
+	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // lossProbeTimeout is how long a node that is declared lost gets to answer.
 const lossProbeTimeout = 3 * time.Second
 
+const fromBucketAdvice = "nothing was changed; use recover --from-bucket"
+
 // recovery is one call of Recover.
 type recovery struct {
 	clusterMap *clustermap.Map
 	observed   *observations
-	store      objstore.Store
+	endpoint   *endpoint
 	loss       *controllerpb.LostNodes
 	response   *pb.RecoverResponse
 	// survivors lists the nodes that must force a membership.
@@ -32,15 +35,25 @@ type recovery struct {
 
 // Recover makes the surviving replica the only voter of each group that has lost its quorum with
 // the named nodes, and then records the loss, after which repair restores three replicas. It needs
-// no controller quorum and can be repeated. Its errors are gRPC statuses.
+// no controller quorum and can be repeated. Its errors are gRPC statuses. Its invariants:
+//
+//  1. Nothing changes unless every survivor's log contains its partition's published state.
+//  2. The lost nodes' disks are revoked before any group is forced, so they never form a second quorum.
+//  3. After an interruption, each group has either its old membership and log, or the forced ones.
 func (a *Agent) Recover(ctx context.Context, request *pb.RecoverRequest) (*pb.RecoverResponse, error) {
-	if len(request.LostNodes) == 0 {
+	if request.AllowMissingData && !request.FromBucket {
+		return nil, grpcstatus.Error(codes.InvalidArgument, "--allow-missing-data requires --from-bucket")
+	}
+	if len(request.LostNodes) == 0 && !request.FromBucket {
 		return nil, grpcstatus.Error(codes.InvalidArgument, "lost_nodes is empty, expected the addresses or IDs of the lost nodes")
+	}
+	if request.FromBucket && a.clusterID.Load() != 0 {
+		return a.abandonCluster(ctx, request)
 	}
 	if _, err := a.requireMap(); err != nil {
 		return nil, err
 	}
-	r := &recovery{store: a.options.Store, loss: &controllerpb.LostNodes{}, response: &pb.RecoverResponse{}}
+	r := &recovery{endpoint: a.endpoint, loss: &controllerpb.LostNodes{}, response: &pb.RecoverResponse{}}
 	r.clusterMap, r.observed = a.queryAllNodes(ctx, lossProbeTimeout)
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -55,6 +68,11 @@ func (a *Agent) Recover(ctx context.Context, request *pb.RecoverRequest) (*pb.Re
 	}
 	if !request.Force {
 		return r.response, nil
+	}
+	for _, id := range r.loss.NodeIds {
+		if err := replication.RevokeWitness(ctx, a.options.Guard, id); err != nil {
+			return nil, grpcstatus.Errorf(codes.Unavailable, "revoke the disk of node %016x: %v; recover can be repeated", id, err)
+		}
 	}
 	for _, node := range r.survivors {
 		loss := r.loss.CloneVT()
@@ -124,36 +142,70 @@ func (r *recovery) inspectGroup(ctx context.Context, group *clustermap.Group) er
 		return grpcstatus.Errorf(codes.FailedPrecondition, "node %016x at %q holds the surviving replica of group %s and does not answer; start it, or name it as lost",
 			survivors[0], node.GetAddress(), recovered.Name)
 	}
-	index := slices.IndexFunc(report.Groups, func(replica *controllerpb.GroupReport) bool { return replica.FirstHash == group.FirstHash })
-	if index < 0 {
-		return grpcstatus.Errorf(codes.FailedPrecondition, "node %s has no replica of group %s; nothing was changed; use init --restore", node.Address, recovered.Name)
+	replica := findReplicaReport(report, group)
+	if replica == nil {
+		return newRefusal("node %s has no replica of group %s; %s", node.Address, recovered.Name, fromBucketAdvice)
 	}
-	if err := r.compareWithBucket(ctx, group, report.Groups[index]); err != nil {
+	if err := r.compareWithBucket(ctx, node, group, replica); err != nil {
 		return err
 	}
-	recovered.SurvivorAddress, recovered.LastIndex = node.Address, report.Groups[index].LastIndex
+	recovered.SurvivorAddress, recovered.LastIndex = node.Address, replica.LastIndex
 	if !slices.Contains(r.survivors, node) {
 		r.survivors = append(r.survivors, node)
 	}
 	return nil
 }
 
-// compareWithBucket refuses a replica that lacks a split or a published manifest. Its objects may
-// have been collected, and the manifests that it would publish would sort before the existing one.
-func (r *recovery) compareWithBucket(ctx context.Context, group *clustermap.Group, replica *controllerpb.GroupReport) error {
+func findReplicaReport(report *controllerpb.NodeReport, group *clustermap.Group) *controllerpb.GroupReport {
+	for _, replica := range report.GetGroups() {
+		if replica.FirstHash == group.FirstHash {
+			return replica
+		}
+	}
+	return nil
+}
+
+// compareWithBucket refuses a replica that lacks a split or a published manifest.
+func (r *recovery) compareWithBucket(
+	ctx context.Context, node *clustermap.Node, group *clustermap.Group, replica *controllerpb.GroupReport,
+) error {
 	if group.FirstHash == GroupID {
 		return nil
 	}
-	manifests, err := bucket.LoadManifests(ctx, r.store, format.GetRange(group))
-	if err != nil {
-		return grpcstatus.Errorf(codes.Unavailable, "read the manifest of partition %016x, to compare it with the surviving replica: %v", group.FirstHash, err)
+	err := newRefusal("%v: it lacks a split", partition.ErrLogBehindBucket)
+	if replica.Depth >= group.Depth {
+		request := &message{ToNodeId: node.Id, Content: &controllerpb.ControlMessage_CompareLog{CompareLog: group}}
+		_, err = r.endpoint.call(ctx, node.Address, request, requestTimeout)
 	}
-	if replica.Depth < group.Depth || slices.ContainsFunc(manifests, func(manifest *format.Manifest) bool {
-		return manifest.Depth > replica.Depth || manifest.LogIndex > replica.LastIndex
-	}) {
-		return grpcstatus.Errorf(codes.FailedPrecondition, "the surviving replica of partition %016x is older than the bucket; nothing was changed; use init --restore", group.FirstHash)
+	switch cause := grpcstatus.Convert(err); cause.Code() {
+	case codes.OK:
+		return nil
+	case codes.FailedPrecondition:
+		return newRefusal("partition %016x on node %s: %s; %s", group.FirstHash, node.Address, cause.Message(), fromBucketAdvice)
+	default:
+		return grpcstatus.Errorf(codes.Unavailable, "compare partition %016x on node %s with the bucket: %s",
+			group.FirstHash, node.Address, cause.Message())
 	}
-	return nil
+}
+
+// handleCompareLog answers from another task. The caller repeats a request that is dropped.
+func (a *Agent) handleCompareLog(ctx context.Context, tasks *sched.Group, request *message) {
+	if a.storeProbeCount.Load() >= maxStoreProbeCount {
+		return
+	}
+	a.storeProbeCount.Add(1)
+	tasks.Go(func() error {
+		defer a.storeProbeCount.Add(-1)
+		response := &message{}
+		err := a.options.Partitions.CompareLogWithBucket(ctx, request.GetCompareLog().GetFirstHash())
+		if errors.Is(err, partition.ErrLogBehindBucket) {
+			response = newErrorResponse(codes.FailedPrecondition, "%v", err)
+		} else if err != nil {
+			response = newErrorResponse(codes.Unavailable, "%v", err)
+		}
+		a.endpoint.respond(request, response)
+		return nil
+	})
 }
 
 // handleForceMembership answers once the forced memberships are durable.

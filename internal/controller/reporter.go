@@ -43,7 +43,7 @@ func (a *Agent) newReportMessage() *message {
 	clusterMap := a.getMap()
 	return &message{Content: &controllerpb.ControlMessage_Report{Report: a.describeErasure(&controllerpb.NodeReport{
 		Node: a.describeNode(), Groups: a.local.groups, BufferFill: a.local.bufferFill,
-		MapEpoch: clusterMap.Epoch, MapVersion: clusterMap.Version,
+		MapEpoch: clusterMap.Epoch, MapVersion: clusterMap.Version, AbandonedLogs: a.oldLogs.Load().AbandonedNames,
 		HintEpoch: a.reporter.hintEpoch, HintVersion: a.reporter.hintVersion, Challenge: a.reporter.challenge,
 		SettingFlags: a.options.SettingFlags, Settings: a.options.Settings.GetRecord(),
 	})}}

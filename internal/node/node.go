@@ -64,6 +64,9 @@ func Start(config Config) (*Node, error) {
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	err := n.open()
 	if err == nil {
+		_, err = n.loadOldLogs()
+	}
+	if err == nil {
 		err = n.startGuard()
 	}
 	if err != nil {
@@ -174,7 +177,7 @@ func (n *Node) supervise() {
 	_ = n.tasks.Wait() // The tasks report through fail.
 	closeError := n.closeStorage()
 	switch {
-	case errors.Is(err, replication.ErrOldDisk), errors.Is(err, logstore.ErrCorrupt):
+	case needsRetirement(err):
 		err = n.retire(err)
 	case err == nil:
 		err = closeError

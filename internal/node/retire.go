@@ -5,39 +5,116 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/controller"
+	"github.com/qcommit/qcommit/internal/logstore"
+	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/sched"
 )
 
 const (
-	logDirectory     = "wal"
-	retiredLogPrefix = "retired-wal-"
+	logDirectory = "wal"
+	// abandonedLogInterval is the period at which the node checks whether an operator has removed its abandoned logs.
+	abandonedLogInterval = 2 * time.Second
 )
 
-// retire sets the log aside, which holds the node's identity, and returns ErrRetired. The log may
-// hold the last copy of some commits, so it stays until the cluster has replaced its replicas.
+// The kinds of logs that a node sets aside. The directory is KIND-wal-RANDOM-CLUSTER.
+const (
+	// A retiredLog stays until its cluster has replaced its replicas. In another cluster it is abandoned.
+	retiredLog = "retired"
+	// A flushedLog holds nothing that the bucket lacks, and stays until the node has joined the next cluster.
+	flushedLog = "flushed"
+	// An abandonedLog may hold the only copy of acknowledged commits. Only an operator removes it.
+	abandonedLog = "abandoned"
+)
+
+// oldLog is a directory with the log of an earlier identity of the node.
+type oldLog struct {
+	name, kind string
+	// clusterID is 0 if it is unknown.
+	clusterID uint64
+}
+
+// retire sets the log aside, which holds the node's identity, and returns ErrRetired.
 func (n *Node) retire(cause error) error {
-	fs, name := n.config.FS, fmt.Sprintf("%s%016x", retiredLogPrefix, n.config.Runtime.Uint64())
-	n.config.Logger.Error("the disk is old or damaged; rejoining as a new node", "cause", cause, "retired_directory", name)
+	kind, message := retiredLog, "the disk is old or damaged; rejoining as a new node"
+	if abandoned, ok := errors.AsType[*controller.AbandonedError](cause); ok {
+		kind, message = flushedLog, "leaving the cluster to continue from the bucket"
+		if abandoned.HasUnflushedWrites {
+			kind = abandonedLog
+		}
+	}
+	var clusterID uint64
+	if n.host != nil {
+		clusterID = n.host.ClusterID()
+	}
+	fs, name := n.config.FS, fmt.Sprintf("%s-wal-%016x-%016x", kind, n.config.Runtime.Uint64(), clusterID)
+	n.config.Logger.Error(message, "cause", cause, "retired_directory", name)
 	if err := errors.Join(fs.Rename(logDirectory, name), fs.SyncDirectory(".")); err != nil {
 		return fmt.Errorf("set the log aside after %q: %w", cause.Error(), err)
 	}
 	return fmt.Errorf("%w: %w", ErrRetired, cause)
 }
 
-// removeRetiredLogs waits until no group has a replica of the node that wrote them.
-func (n *Node) removeRetiredLogs() error {
+// needsRetirement reports whether failure ends the node's identity.
+func needsRetirement(failure error) bool {
+	_, isAbandoned := errors.AsType[*controller.AbandonedError](failure)
+	return isAbandoned || errors.Is(failure, replication.ErrOldDisk) || errors.Is(failure, logstore.ErrCorrupt)
+}
+
+// loadOldLogs lists the logs that were set aside, and passes them to the agent.
+func (n *Node) loadOldLogs() (logs []oldLog, err error) {
 	names, err := n.config.FS.List(".")
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, retiredLogPrefix) })
-	if err != nil || len(names) == 0 {
+	var summary controller.OldLogs
+	for _, name := range names {
+		kind, suffix, _ := strings.Cut(name, "-wal-")
+		if suffix == "" || !slices.Contains([]string{retiredLog, flushedLog, abandonedLog}, kind) {
+			continue
+		}
+		log := oldLog{name: name, kind: kind}
+		_, _ = fmt.Sscanf(suffix, "%x-%x", new(uint64), &log.clusterID) // Release 73c4f65 omits the cluster.
+		if current := n.host.ClusterID(); kind == retiredLog && current != 0 && log.clusterID != 0 && log.clusterID != current {
+			log.kind = abandonedLog
+		}
+		if log.kind == retiredLog {
+			summary.HasRetiredLog = true
+		} else {
+			summary.AbandonedClusterIDs = append(summary.AbandonedClusterIDs, log.clusterID)
+		}
+		if log.isAbandoned() {
+			summary.AbandonedNames = append(summary.AbandonedNames, name)
+		}
+		logs = append(logs, log)
+	}
+	n.agent.SetOldLogs(summary)
+	return logs, err
+}
+
+func (l oldLog) isAbandoned() bool { return l.kind == abandonedLog }
+
+// removeRetiredLogs waits until no group has a replica of the node that wrote them. It then keeps the
+// status of the abandoned logs current.
+func (n *Node) removeRetiredLogs() error {
+	logs, err := n.loadOldLogs()
+	if err != nil || len(logs) == 0 {
 		return err
 	}
 	if err := n.agent.WaitUntilPredecessorIsReplaced(n.ctx); err != nil {
 		return err
 	}
-	for _, name := range names {
-		if err := n.config.FS.Remove(name); err != nil {
+	for {
+		if logs, err = n.loadOldLogs(); err != nil || len(logs) == 0 {
 			return err
 		}
-		n.config.Logger.Info("removed a retired log", "directory", name)
+		for _, log := range slices.DeleteFunc(logs, oldLog.isAbandoned) {
+			if err := n.config.FS.Remove(log.name); err != nil {
+				return err
+			}
+			n.config.Logger.Info("removed a retired log", "directory", log.name)
+		}
+		if err := sched.Sleep(n.ctx, n.config.Runtime, abandonedLogInterval); err != nil {
+			return err
+		}
 	}
-	return nil
 }

@@ -81,7 +81,7 @@ func (p *partition) advanceLargeWrites() bool {
 	}
 	l := &w.largeWrites
 	switch {
-	case !p.IsReady() || p.group.GetVoterCount() == 1:
+	case !p.mayAcceptWrites() || p.group.GetVoterCount() == 1:
 		w.refuseLargeWrites(p.newUnreadyError())
 		return false
 	case w.isBlocked():

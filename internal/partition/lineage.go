@@ -75,10 +75,8 @@ func (p *partition) getLineage() bucket.Lineage {
 // mayServe implements invariant 2.
 func (p *partition) mayServe() bool {
 	s := &p.lineage
-	if s.hasAnswer {
-		return s.unmatched == nil
-	}
-	return s.lastNumber != 0 && p.manager.host.Now()-s.firstCheckAt >= firstCheckTimeout
+	hasTimedOut := s.lastNumber != 0 && p.manager.host.Now()-s.firstCheckAt >= firstCheckTimeout
+	return s.unmatched == nil && (hasTimedOut || s.hasAnswer && p.manager.host.HasVerifiedWitness())
 }
 
 // mayWriteBucket implements the first part of invariant 1.

@@ -81,7 +81,9 @@ type Manager struct {
 	bufferedBytes, drainedBytes, writableBytes int64
 	bufferFill                                 float64
 	nextUpdate, lastFileRemoval                time.Duration
-	hasUnusedFiles                             bool
+	// suspendedUntil is the time until which writes are refused.
+	suspendedUntil time.Duration
+	hasUnusedFiles bool
 }
 
 // NewManager returns a Manager without partitions. Canceling ctx ends its tasks and waiting requests.

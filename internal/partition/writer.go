@@ -79,7 +79,7 @@ func newWriter(p *partition) *writer {
 }
 
 func (p *partition) processQueue() {
-	canServe := p.writer != nil && p.IsReady() && directack.MayAcceptWrites(p.group.GetVoterCount())
+	canServe := p.writer != nil && p.mayAcceptWrites() && directack.MayAcceptWrites(p.group.GetVoterCount())
 	switch {
 	case len(p.queue) == 0:
 	case canServe && p.writer.isBlocked():

@@ -229,6 +229,7 @@ func (g *Group) Checkpoint(index uint64, state []byte) {
 	if g.check(err) {
 		g.checkpointIndex, g.checkpointState = index, state
 		g.log.Checkpoint(buildSnapshot(index, term, g.membership, state))
+		g.host.witness.noteCheckpoint()
 	}
 }
 

@@ -128,9 +128,10 @@ func (h *Host) ForceMembership(lostNodeIDs []uint64) []ForcedGroup {
 		for next := lastIndex + 1; next <= index; next++ {
 			entries = append(entries, &raftpb.Entry{Index: new(next), Term: &term})
 		}
-		g.log.Append(&raftpb.HardState{Term: &term, Vote: new(raft.None), Commit: &index}, entries)
+		// The membership is stored first. With the old one, the whole log must never count as committed.
 		g.setMembership(&rpb.Membership{Index: index, Members: survivors[:1]})
 		g.Checkpoint(g.checkpointIndex, g.checkpointState)
+		g.log.Append(&raftpb.HardState{Term: &term, Vote: new(raft.None), Commit: &index}, entries)
 		g.close()
 		h.loadGroup(g.log)
 		g.logger.Warn("forced a membership with one voter", "last_index", lastIndex)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,8 @@ import (
 const (
 	witnessInterval     = time.Second
 	witnessChecksumSize = 8
+	// routineWitnessInterval is the period of writes on a healthy node whose partitions flush.
+	routineWitnessInterval = time.Minute
 )
 
 // witness keeps the node's position in the bucket, where a rollback of the disk cannot change it.
@@ -28,13 +31,28 @@ type witness struct {
 	signal sched.Signal
 	// isVerified is true once the record of earlier boots was read and agrees with the disk.
 	isVerified atomic.Bool
+	// nextRoutineWrite belongs to the event loop.
+	nextRoutineWrite time.Duration
 }
 
 func newWitness(host *Host) *witness {
 	return &witness{host: host, signal: host.options.Runtime.NewSignal()}
 }
 
-func (w *witness) getKey() string { return fmt.Sprintf("witness/%016x", w.host.nodeID) }
+func getWitnessKey(nodeID uint64) string { return fmt.Sprintf("witness/%016x", nodeID) }
+
+// RevokeWitness stores a position that no disk contains, so that the node retires when it reads it.
+func RevokeWitness(ctx context.Context, store objstore.Store, nodeID uint64) error {
+	return store.Put(ctx, getWitnessKey(nodeID), encodeWitness(&rpb.Position{Sequence: math.MaxUint64}))
+}
+
+// noteCheckpoint bounds the age of a copy of a busy disk that agrees with the record.
+func (w *witness) noteCheckpoint() {
+	if now := w.host.now; now >= w.nextRoutineWrite {
+		w.nextRoutineWrite = now + routineWitnessInterval
+		w.signal.Notify()
+	}
+}
 
 // RunWitness verifies the node's witness record and then keeps it current until ctx is canceled.
 // It runs as its own task.
@@ -46,13 +64,14 @@ func (h *Host) RunWitness(ctx context.Context) {
 	var written *rpb.Position
 	for ctx.Err() == nil {
 		var err error
-		if !w.isVerified.Load() {
-			err = w.verify(ctx)
-		}
-		if position := h.getPosition(); err == nil && (written == nil || position.Sequence != written.Sequence) {
-			if err = h.WriteWitness(ctx); err == nil {
+		if position := h.getPosition(); written == nil || position.Sequence != written.Sequence {
+			if err = w.update(ctx); err == nil {
 				written = position
 			}
+		}
+		if errors.Is(err, ErrOldDisk) {
+			h.Post(func() { h.Fail(err) })
+			return
 		}
 		if err != nil && ctx.Err() == nil {
 			h.options.Logger.Warn("cannot update the witness record", "error", err)
@@ -63,36 +82,45 @@ func (h *Host) RunWitness(ctx context.Context) {
 	}
 }
 
-func (w *witness) verify(ctx context.Context) error {
+// update reads the record before every write. A revocation, or the record of another process with a
+// copy of this data directory, therefore ends this process instead of being overwritten.
+func (w *witness) update(ctx context.Context) error {
 	h := w.host
-	data, err := h.options.Store.Get(ctx, w.getKey(), 0, objstore.WholeObject)
-	if errors.Is(err, objstore.ErrNotFound) {
-		w.isVerified.Store(true)
-		return nil
-	}
-	if err != nil {
+	if err := w.verify(ctx); err != nil {
 		return err
 	}
-	position, err := decodeWitness(data)
-	if err != nil {
-		return fmt.Errorf("object %s: %w", w.getKey(), err)
-	}
-	result := sched.NewFuture[bool](h.options.Runtime)
-	h.Post(func() { result.Set(h.checkPosition(position, "the bucket"), nil) })
-	agrees, err := result.Wait(ctx, sched.NoTimeout)
-	if err == nil && !agrees {
-		return ErrOldDisk
-	}
-	w.isVerified.Store(agrees)
-	return err
+	w.isVerified.Store(true)
+	return h.options.Store.Put(ctx, getWitnessKey(h.nodeID), encodeWitness(h.getPosition()))
 }
+
+func (w *witness) verify(ctx context.Context) error {
+	options, key := &w.host.options, getWitnessKey(w.host.nodeID)
+	data, err := options.Store.Get(ctx, key, 0, objstore.WholeObject)
+	if errors.Is(err, objstore.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	switch position, err := decodeWitness(data); {
+	case err != nil && w.isVerified.Load(): // The write repairs the record.
+	case err != nil:
+		return fmt.Errorf("object %s: %w", key, err)
+	case !options.Log.ContainsPosition(position.GetBootId(), position.GetSequence()):
+		return fmt.Errorf("%w: the bucket recorded sequence %d of boot %016x",
+			ErrOldDisk, position.GetSequence(), position.GetBootId())
+	}
+	return nil
+}
+
+// HasVerifiedWitness reports whether the bucket's record has agreed with the disk. Any task may call it.
+func (h *Host) HasVerifiedWitness() bool { return h.witness.isVerified.Load() }
 
 // WriteWitness stores the current position, unless the earlier record is unverified. Any task may call it.
 func (h *Host) WriteWitness(ctx context.Context) error {
 	if !h.witness.isVerified.Load() {
 		return nil
 	}
-	return h.options.Store.Put(ctx, h.witness.getKey(), encodeWitness(h.getPosition()))
+	return h.witness.update(ctx)
 }
 
 func encodeWitness(position *rpb.Position) []byte {

@@ -52,6 +52,8 @@ var problemKinds = []problemKind{
 	{"disk_erasure_overdue", "Disks may still hold removed messages after the erase deadline",
 		"Start each stopped node, and delete its former WAL directories. " +
 			"If its disk is gone, run qcommit decommission --disk-destroyed."},
+	{"abandoned_log", "Logs of an earlier cluster may hold acknowledged commits that this cluster lacks",
+		"Read them with qcommit extract, commit what is needed again, and delete the directories."},
 	{
 		"flag_ignored", "Nodes have flags that differ from the cluster's settings, and have no effect",
 		"Restart each node without the flag, or change the cluster's value with qcommit settings set.",
@@ -75,6 +77,11 @@ func findProblems(input Input, status *pb.ClusterStatus) (problems []*pb.Problem
 			found.addSubject("node_unreachable", "%s", node.Address)
 		case node.BufferFill >= highBufferFill:
 			found.addSubject("buffer_full", "%s (%.0f%%)", node.Address, 100*node.BufferFill)
+		}
+	}
+	for _, node := range input.Map.Nodes {
+		if names := input.Observations.GetNodeReport(node.Id).GetAbandonedLogs(); len(names) > 0 {
+			found.addSubject("abandoned_log", "%s (%s)", node.Address, strings.Join(names, ", "))
 		}
 	}
 	for _, group := range input.Map.Groups {
