@@ -117,7 +117,7 @@ func (m *machine) handleExit(err error) {
 	switch {
 	case errors.Is(err, controller.ErrFenced) && m.mayBeFenced:
 		m.fencedExitCount++
-	case errors.Is(err, node.ErrRetired) && m.mayRetire:
+	case errors.Is(err, node.ErrRetired) && (m.mayRetire || w.isRecovering):
 		w.countEvent("retirement")
 		m.mayRetire = false
 	case errors.Is(err, node.ErrRetired):

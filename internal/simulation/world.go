@@ -100,6 +100,10 @@ type world struct {
 	isDiskLossActive bool
 	// damagedKeys holds the objects that were ever damaged.
 	damagedKeys []string
+	// isRecovering permits every node to retire during an operator's recovery.
+	isRecovering bool
+	// delayedWriteCount is the number of batches of writes that have yet to reach their node.
+	delayedWriteCount int
 
 	clients                 []*client
 	sessions                []*session
@@ -119,8 +123,11 @@ func RunSeed(seed uint64, logOutput io.Writer) (Report, error) {
 		w.startCluster()
 		w.startWorkload()
 		w.startTransientSessions()
-		w.injectRandomFaults(w.random.drawDuration(10*time.Second, 40*time.Second))
+		duration := w.random.drawDuration(10*time.Second, 40*time.Second)
+		saved := w.scheduleSnapshots(duration)
+		w.injectRandomFaults(duration)
 		w.checkErasureAfterFaults()
+		w.recoverRandomly(saved)
 		// The choice draws no random number, so that the recovery is checked as in every other run.
 		if seed%restoreSeedInterval == 0 {
 			w.checkRecovery()

@@ -95,7 +95,9 @@ func (c *client) submitWrites(target *machine, delay time.Duration, requests ...
 		created.operation = c.operations[created.operationIndex]
 		c.attempts, attempts, writes = append(c.attempts, created), append(attempts, created), append(writes, write)
 	}
+	c.delayedWriteCount++
 	c.scheduler.AfterFunc(delay, func() {
+		c.delayedWriteCount--
 		if target.node != nil {
 			target.process.Go(func() { target.node.Backend().SubmitWrites(writes, &sink{c}) })
 			return
