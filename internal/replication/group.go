@@ -278,6 +278,12 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 		}
 		// Entries that raft has not handed to the log yet are committed by a later message.
 		wire.Commit = min(wire.Commit, g.getLogEnd().index)
+	case raftpb.MsgAppResp:
+		// A follower answers an append below its commit index with that index. Only old disks elect a leader without it.
+		if g.IsElected() && wire.Term == g.term && !wire.Reject && wire.Index > g.getLogEnd().index {
+			g.check(fmt.Errorf("%w: a follower has committed index %d", ErrOldDisk, wire.Index))
+			return
+		}
 	case raftpb.MsgHeartbeatResp:
 		g.leadership.handleHeartbeatResponse(wire)
 	}

@@ -1,0 +1,117 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/qcommit/qcommit/internal/devcluster"
+	"github.com/qcommit/qcommit/internal/objstore"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+func (f *fixture) runRecover(arguments ...string) error {
+	command := []string{"recover", "--endpoints", strings.Join(f.GetEndpoints(), ",")}
+	_, err := f.RunCommand(f.ctx, append(command, arguments...)...)
+	return err
+}
+
+// waitForAdvice waits until the status of the first node has a problem whose action contains text.
+func (f *fixture) waitForAdvice(text string) {
+	f.t.Helper()
+	hasText := func(problem *pb.Problem) bool { return strings.Contains(problem.Action, text) }
+	waitUntil(f.ctx, f.t, func() error {
+		if status, err := f.Nodes[0].GetStatus(f.ctx); !slices.ContainsFunc(status.GetProblems(), hasText) {
+			return fmt.Errorf("problems = %v, %w; expected the action %q", status.GetProblems(), err, text)
+		}
+		return nil
+	})
+}
+
+// removeOldLogs waits until the cluster is healthy without the logs that its nodes have set aside.
+func (f *fixture) removeOldLogs() {
+	f.t.Helper()
+	for _, node := range f.Nodes {
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "*-wal-*"))
+		for _, path := range paths {
+			requireNoError(f.t, err, os.RemoveAll(path))
+		}
+	}
+	requireNoError(f.t, devcluster.WaitUntilRepaired(f.ctx, f.Nodes))
+}
+
+func TestRecoverFromBucketAfterStartFromSnapshots(t *testing.T) {
+	for name, hasWitnesses := range map[string]bool{"witnessed": true, "unwitnessed": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			f.commitMessages("deleted", "x")
+			f.commitMessages("kept", "a")
+			f.flushAll()
+			f.KillNodes()
+			for _, node := range f.Nodes {
+				requireNoError(t, os.CopyFS(node.DataDirectory+".old", os.DirFS(node.DataDirectory)), node.Start())
+			}
+			requireNoError(t, f.WaitUntilReady(f.ctx))
+			f.deleteSession("deleted")
+			version := f.commitMessages("kept", "b").Version
+			f.flushAll()
+			f.KillNodes()
+			if !hasWitnesses {
+				store, err := f.OpenStore(f.ctx)
+				requireNoError(t, err)
+				requireNoError(t, objstore.ListAll(f.ctx, store, "witness/", func(object objstore.ObjectInfo) error {
+					return store.Delete(f.ctx, []string{object.Key})
+				}))
+			}
+			for _, node := range f.Nodes {
+				requireNoError(t, node.Wipe(), os.Rename(node.DataDirectory+".old", node.DataDirectory), node.Start())
+			}
+			f.requireUnavailable("deleted")
+			f.waitForAdvice("qcommit recover")
+			if err := f.runRecover("--from-bucket"); err == nil || !strings.Contains(err.Error(), "add --force") {
+				t.Fatalf("recover without --force returned %v, expected a refusal", err)
+			}
+			requireNoError(t, f.runRecover("--from-bucket", "--force"))
+			f.removeOldLogs()
+			f.requireMissing("deleted")
+			if next := f.commitMessages("kept", "c").Version; next <= version {
+				t.Errorf("version after the recovery = %d; expected more than %d", next, version)
+			}
+			f.requireMessages("kept", "a", "b", "c")
+		})
+	}
+}
+
+func TestRecoverAfterLossOfTwoDisks(t *testing.T) {
+	for name, isSurvivorCurrent := range map[string]bool{"current survivor": true, "old survivor": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			survivor := f.Nodes[0]
+			f.commitMessages("s", "a")
+			requireNoError(t, devcluster.WaitUntilRepaired(f.ctx, f.Nodes))
+			survivor.Kill()
+			f.commitMessages("s", "b")
+			f.flushAll()
+			if isSurvivorCurrent {
+				requireNoError(t, survivor.Start(), survivor.WaitUntilReady(f.ctx))
+			}
+			f.KillNodes()
+			requireNoError(t, f.Nodes[1].Wipe(), f.Nodes[2].Wipe(), survivor.Start(), f.Nodes[1].Start(), f.Nodes[2].Start())
+			f.waitForAdvice("qcommit recover")
+			err := f.runRecover("--force", f.Nodes[1].GRPCAddress, f.Nodes[2].GRPCAddress)
+			if !isSurvivorCurrent {
+				if err == nil || !strings.Contains(err.Error(), "use recover --from-bucket") {
+					t.Fatalf("recover returned %v, expected a refusal", err)
+				}
+				err = f.runRecover("--from-bucket", "--force")
+			}
+			requireNoError(t, err)
+			f.removeOldLogs()
+			f.commitMessages("s", "c")
+			f.requireMessages("s", "a", "b", "c")
+		})
+	}
+}
