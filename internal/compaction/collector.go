@@ -23,6 +23,8 @@ const (
 
 // collector deletes the keys on the published delete list and old manifests, and expires
 // deduplication sections. It writes nothing once an idle partition is clean.
+//
+// It deletes a key only after it has read, in the bucket, the manifest and the objects that replace it.
 type collector struct {
 	options   Options
 	partition Partition
@@ -73,9 +75,14 @@ func (c *collector) collect(ctx context.Context, current *tree.Tree) error {
 	if err != nil {
 		return err
 	}
+	if len(keys) > 0 || len(manifest.DeleteList) > 0 {
+		if err := sched.Sleep(ctx, c.options.Runtime, c.getGracePeriod(manifest)); err != nil {
+			return err
+		}
+	}
 	replacedKeys, retentionCause := c.selectBatches(ctx, current, edit)
 	keys = append(keys, replacedKeys...)
-	if err := c.deleteKeys(ctx, keys, c.getGracePeriod(manifest)); err != nil {
+	if err := c.deleteKeys(ctx, keys); err != nil {
 		return err
 	}
 	c.isCollected, c.collectedFlushedIndex = true, manifest.FlushedIndex
@@ -109,12 +116,9 @@ func (c *collector) getGracePeriod(manifest *format.Manifest) time.Duration {
 	return min(readerGracePeriod, c.options.EraseDeadline/40)
 }
 
-func (c *collector) deleteKeys(ctx context.Context, keys []string, gracePeriod time.Duration) error {
+func (c *collector) deleteKeys(ctx context.Context, keys []string) error {
 	if len(keys) == 0 {
 		return nil
-	}
-	if err := sched.Sleep(ctx, c.options.Runtime, gracePeriod); err != nil {
-		return err
 	}
 	if err := c.partition.ConfirmPublication(ctx); err != nil {
 		return err

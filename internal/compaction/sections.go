@@ -76,5 +76,6 @@ func (m *Maintainer) relocateSections(ctx context.Context, current *tree.Tree) e
 	if err != nil {
 		return err
 	}
+	edit.Replacements = job.GetReplacements()
 	return m.partition.CommitEdit(ctx, edit)
 }

@@ -118,7 +118,7 @@ func TestTwoOldDisksDoNotServeBeforeIntactThirdStarts(t *testing.T) {
 
 // Nothing was flushed after the snapshots, so only C's log reveals that they are old.
 func TestIntactThirdDiskKeepsUnflushedCommitsOfTwoOldDisks(t *testing.T) {
-	runScenario(t, func(s *settings) { s.FlushInterval = time.Hour }, func(s *scenario) {
+	runScenario(t, nil, func(s *scenario) {
 		s.waitForInitialSplits()
 		saved := s.takeUnwitnessedSnapshots(s.a, s.b)
 		for range 10 {
