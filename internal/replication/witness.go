@@ -62,10 +62,11 @@ func (h *Host) RunWitness(ctx context.Context) {
 		w.signal.Wait(ctx, sched.NoTimeout)
 	}
 	var written *rpb.Position
-	for ctx.Err() == nil {
-		var err error
-		if position := h.getPosition(); written == nil || position.Sequence != written.Sequence {
-			if err = w.update(ctx); err == nil {
+	for isWriteRequested := true; ctx.Err() == nil; {
+		position := h.getPosition()
+		err := w.verify(ctx)
+		if err == nil && isWriteRequested && (written == nil || position.Sequence != written.Sequence) {
+			if err = w.write(ctx); err == nil {
 				written = position
 			}
 		}
@@ -76,27 +77,35 @@ func (h *Host) RunWitness(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			h.options.Logger.Warn("cannot update the witness record", "error", err)
 		}
-		if sched.Sleep(ctx, h.options.Runtime, witnessInterval) == nil && err == nil {
-			w.signal.Wait(ctx, sched.NoTimeout)
+		if sched.Sleep(ctx, h.options.Runtime, witnessInterval) == nil && (err == nil || !isWriteRequested) {
+			isWriteRequested = w.waitForWriteRequest(ctx, written)
 		}
 	}
 }
 
-// update reads the record before every write. A revocation, or the record of another process with a
-// copy of this data directory, therefore ends this process instead of being overwritten.
-func (w *witness) update(ctx context.Context) error {
-	h := w.host
-	if err := w.verify(ctx); err != nil {
-		return err
+// waitForWriteRequest returns true once a write is requested and the log has advanced beyond written,
+// or false after routineWitnessInterval.
+func (w *witness) waitForWriteRequest(ctx context.Context, written *rpb.Position) bool {
+	runtime := w.host.options.Runtime
+	for deadline := runtime.Elapsed() + routineWitnessInterval; runtime.Elapsed() < deadline && ctx.Err() == nil; {
+		if w.signal.Wait(ctx, max(0, deadline-runtime.Elapsed())) && w.host.getPosition().Sequence != written.Sequence {
+			return true
+		}
 	}
-	w.isVerified.Store(true)
-	return h.options.Store.Put(ctx, getWitnessKey(h.nodeID), encodeWitness(h.getPosition()))
+	return false
 }
 
+func (w *witness) write(ctx context.Context) error {
+	return w.host.options.Store.Put(ctx, getWitnessKey(w.host.nodeID), encodeWitness(w.host.getPosition()))
+}
+
+// verify precedes every write, so that no write replaces a revocation. Of two processes with copies of one
+// data directory it ends the later one, whose disk has an outdated position of the other's boot.
 func (w *witness) verify(ctx context.Context) error {
 	options, key := &w.host.options, getWitnessKey(w.host.nodeID)
 	data, err := options.Store.Get(ctx, key, 0, objstore.WholeObject)
 	if errors.Is(err, objstore.ErrNotFound) {
+		w.isVerified.Store(true)
 		return nil
 	} else if err != nil {
 		return err
@@ -105,10 +114,13 @@ func (w *witness) verify(ctx context.Context) error {
 	case err != nil && w.isVerified.Load(): // The write repairs the record.
 	case err != nil:
 		return fmt.Errorf("object %s: %w", key, err)
+	case w.isVerified.Load() && position.GetBootId() != 0 && !options.Log.ContainsPosition(position.BootId, 0):
+		options.Logger.Error("another process has started with a copy of this data directory; stop it", "key", key)
 	case !options.Log.ContainsPosition(position.GetBootId(), position.GetSequence()):
 		return fmt.Errorf("%w: the bucket recorded sequence %d of boot %016x",
 			ErrOldDisk, position.GetSequence(), position.GetBootId())
 	}
+	w.isVerified.Store(true)
 	return nil
 }
 
@@ -120,7 +132,10 @@ func (h *Host) WriteWitness(ctx context.Context) error {
 	if !h.witness.isVerified.Load() {
 		return nil
 	}
-	return h.witness.update(ctx)
+	if err := h.witness.verify(ctx); err != nil {
+		return err
+	}
+	return h.witness.write(ctx)
 }
 
 func encodeWitness(position *rpb.Position) []byte {

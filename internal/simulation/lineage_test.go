@@ -86,6 +86,13 @@ func TestOldDisksNeitherServeNorChangeBucket(t *testing.T) {
 				}
 				s.publishChanges()
 				s.startFromSnapshots(saved, getRestartDelay)
+				// The elections end before the first check does.
+				s.store.intercept = func(call storeCall) (outcome storeOutcome) {
+					if call.method == "list" && strings.HasPrefix(call.key, format.ManifestPrefix) {
+						outcome = storeOutcome{effectDelay: time.Second, responseDelay: 2 * time.Second}
+					}
+					return outcome
+				}
 				checkBucket := s.expectUnchangedData()
 				s.requireNoService(30 * time.Second)
 				s.waitForProblemCode("log_behind_bucket")
@@ -124,6 +131,7 @@ func TestIntactThirdDiskKeepsUnflushedCommitsOfTwoOldDisks(t *testing.T) {
 		for range 10 {
 			s.commitToAllSessions()
 		}
+		s.sleep(time.Second) // C syncs the last commit too.
 		release := s.c.holdDown(true)
 		s.startFromSnapshots(saved, getRestartDelay)
 		s.sleep(7 * time.Second)
@@ -204,20 +212,20 @@ func TestFailoverDoesNotWaitForStore(t *testing.T) {
 }
 
 // The copy has no contact with the cluster, so only the witness record connects the two processes.
-func TestOnlyOneCopyOfDataDirectoryKeepsItsIdentity(t *testing.T) {
+func TestCopyOfRunningDataDirectoryRetires(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
 		s.waitForInitialSplits()
 		nodeID, duplicate := s.b.node.Host().NodeID(), s.addMachine()
 		s.isolateMachine(duplicate)
-		duplicate.isLeaving, duplicate.mayRetire, s.b.mayRetire = true, true, true
+		duplicate.isLeaving, duplicate.mayRetire = true, true
 		duplicate.replaceDisk(s.b.disk.Clone())
 		for range 2 {
 			s.sleep(time.Minute)
 			s.publishChanges()
 		}
 		s.sleep(5 * time.Second)
-		if isOriginalKept := s.b.node.Host().NodeID() == nodeID; isOriginalKept == (duplicate.node.Host().NodeID() == nodeID) {
-			s.fail("expected that exactly one process keeps the node ID; the original keeps it: %t", isOriginalKept)
+		if s.b.node.Host().NodeID() != nodeID || duplicate.node.Host().NodeID() == nodeID {
+			s.fail("expected that only the original process keeps the node ID")
 		}
 		duplicate.removePermanently()
 	})
