@@ -29,7 +29,9 @@ async def test_commits_keep_order_with_full_buffer(client, session_id):
 
 
 async def test_retry_does_not_undo_later_delete(client, session_id):
-    *_, is_deleted = await asyncio.gather(*create_commits(client, session_id), client.delete(session_id, timeout=120))
+    # Commits below 64 KiB use the same stream as the delete.
+    commits = [client.commit(session_id, [os.urandom(60_000)], timeout=120) for _ in range(700)]
+    *_, is_deleted = await asyncio.gather(*commits, client.delete(session_id, timeout=120))
     assert is_deleted
     with pytest.raises(qcommit.NotFoundError):
         await client.stat(session_id)

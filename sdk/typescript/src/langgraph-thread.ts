@@ -5,8 +5,9 @@
 //    truncated or deleted since before the values were appended.
 // 3. A deletion replaces the log with a tombstone, deletes the values, and removes the tombstone. No
 //    checkpoint is appended after a tombstone: a writer that finds one completes the deletion first.
+import { appendToHistory, splitCommits } from "./appends.js";
 import type { QcommitClient } from "./client.js";
-import { retryOnConflict } from "./concurrency.js";
+import { retryOnConflict, runExclusive } from "./concurrency.js";
 import { NotFoundError } from "./errors.js";
 import {
   type CheckpointRecord,
@@ -17,7 +18,6 @@ import {
   type WriteRecord,
 } from "./langgraph-log.js";
 import type { Message, Page, RangeOptions } from "./types.js";
-import { maxCommitSize, maxMessageCount } from "./validation.js";
 
 export const logSuffix = "/log";
 const valuesSuffix = "/values";
@@ -29,24 +29,14 @@ export interface LogPage extends Page {
   records: LogRecord[];
 }
 
-const encodeRecord = (record: object) => JSON.stringify(record);
+/**
+ * The log's `rewriteVersion` at each of a client's recent checkpoints. While it is unchanged the log has
+ * that checkpoint, so parallel subgraphs need not search each other's records for their parents.
+ */
+const recentCheckpoints = new WeakMap<QcommitClient, Map<string, number>>();
+const maxRecentCheckpointCount = 10_000;
 
-/** Divides `messages` into the fewest commits. */
-function* splitCommits(messages: Message[]): Generator<Message[]> {
-  let commit: Message[] = [];
-  let commitSize = 0;
-  for (const message of messages) {
-    const size = Buffer.byteLength(message);
-    if (commit.length === maxMessageCount || (commit.length > 0 && commitSize + size > maxCommitSize)) {
-      yield commit;
-      commit = [];
-      commitSize = 0;
-    }
-    commit.push(message);
-    commitSize += size;
-  }
-  if (commit.length > 0) yield commit;
-}
+const encodeRecord = (record: object) => JSON.stringify(record);
 
 /** The log of checkpoints and pending writes, and the channel values, whose session IDs start with `baseId`. */
 export class ThreadSessions {
@@ -80,6 +70,8 @@ export class ThreadSessions {
   }
 
   async appendWrites(records: WriteRecord[]): Promise<void> {
+    // Without this wait, the writes of parallel tasks could starve the compare-and-swap of a checkpoint.
+    await runExclusive(this.#client, this.logId, () => Promise.resolve());
     await this.#client.commit(this.logId, records.map(encodeRecord));
   }
 
@@ -88,17 +80,12 @@ export class ThreadSessions {
     record: Omit<CheckpointRecord, "values">,
     getValues: (hasParent: boolean) => Promise<ValueRecord[]>,
   ): Promise<void> {
-    let values: CheckpointRecord["values"] = [];
-    let valuesRewriteVersion: number | undefined;
     await retryOnConflict(async () => {
       const parentPage = await this.#findParent(record);
       const page = parentPage ?? (await this.#prepareLog());
-      if (page.rewriteVersion !== valuesRewriteVersion) {
-        values = await this.#appendValueRecords(await getValues(parentPage !== undefined));
-        // A tombstone removes nothing from an empty log, so rewriteVersion need not reveal it.
-        valuesRewriteVersion = page.records.length > 0 ? page.rewriteVersion : undefined;
-      }
-      await this.#client.commit(this.logId, [encodeRecord({ ...record, values })], { expectedVersion: page.version });
+      const values = await this.#appendValueRecords(await getValues(parentPage !== undefined));
+      await appendToHistory(this.#client, this.logId, page, encodeRecord({ ...record, values }));
+      this.#cacheCheckpoint(this.#getCheckpointKey(record.namespace, record.checkpointId), page.rewriteVersion);
     });
   }
 
@@ -134,9 +121,24 @@ export class ThreadSessions {
     return this.#client.readAll(sessionId, { lastCount: 0 });
   }
 
-  /** Returns a suffix of the log that contains the parent checkpoint. */
-  async #findParent({ namespace, parentId }: Omit<CheckpointRecord, "values">): Promise<LogPage | undefined> {
+  #getCheckpointKey(namespace: string, checkpointId: string): string {
+    return JSON.stringify([this.logId, namespace, checkpointId]);
+  }
+
+  #cacheCheckpoint(key: string, rewriteVersion: number): void {
+    const cache = recentCheckpoints.get(this.#client) ?? new Map<string, number>();
+    if (cache.size === maxRecentCheckpointCount) cache.clear();
+    recentCheckpoints.set(this.#client, cache.set(key, rewriteVersion));
+  }
+
+  /** Returns a state of the log in which it contains the parent checkpoint. */
+  async #findParent({ namespace, parentId }: Omit<CheckpointRecord, "values">): Promise<Page | undefined> {
     if (parentId === undefined) return undefined;
+    const cachedVersion = recentCheckpoints.get(this.#client)?.get(this.#getCheckpointKey(namespace, parentId));
+    if (cachedVersion !== undefined) {
+      const state = await this.#readState(this.logId);
+      if (state.rewriteVersion === cachedVersion) return state;
+    }
     const isParent = (record: LogRecord) =>
       record.kind === "checkpoint" && record.namespace === namespace && record.checkpointId === parentId;
     for (let lastCount = tailGrowthFactor; ; lastCount *= tailGrowthFactor) {

@@ -151,7 +151,8 @@ export class QcommitSaver extends BaseCheckpointSaver {
       hasParent || !inheritsValues
         ? changedValues
         : this.#serializeValues(namespace, checkpoint, { ...checkpoint.channel_versions, ...newVersions });
-    await this.#runWrite(threadId, (sessions) => sessions.appendCheckpoint(record, getValues));
+    await this.#moveEncodedSessions(threadId);
+    await this.#getSessions(threadId).appendCheckpoint(record, getValues);
     return createConfig(threadId, namespace, checkpoint.id);
   }
 
@@ -175,9 +176,8 @@ export class QcommitSaver extends BaseCheckpointSaver {
       value: await this.#serialize(value),
     }));
     const records = await Promise.all(pendingRecords);
-    // The commit is awaited outside the exclusive section, so that the writes of parallel tasks are pipelined.
-    const { commit } = await this.#runWrite(threadId, (sessions) => ({ commit: sessions.appendWrites(records) }));
-    await commit;
+    await this.#moveEncodedSessions(threadId);
+    await this.#getSessions(threadId).appendWrites(records);
   }
 
   async deleteThread(threadId: string): Promise<void> {
@@ -216,16 +216,10 @@ export class QcommitSaver extends BaseCheckpointSaver {
 
   async #moveEncodedSessions(threadId: string): Promise<boolean> {
     const source = await this.#findEncodedSessions(threadId);
-    if (source) await this.#getSessions(threadId).moveFrom(source);
-    return source !== undefined;
-  }
-
-  #runWrite<Result>(threadId: string, write: (sessions: ThreadSessions) => Result | Promise<Result>): Promise<Result> {
+    if (!source) return false;
     const sessions = this.#getSessions(threadId);
-    return runExclusive(this.#client, sessions.logId, async () => {
-      await this.#moveEncodedSessions(threadId);
-      return write(sessions);
-    });
+    await runExclusive(this.#client, sessions.logId, () => sessions.moveFrom(source));
+    return true;
   }
 
   async *#listThreads(): AsyncGenerator<string> {

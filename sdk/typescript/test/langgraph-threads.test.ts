@@ -154,6 +154,16 @@ test("deletes the threads of one user by prefix", async () => {
   expect(await listSessionIds("langgraph/")).toHaveLength(2 * otherIds.length);
 });
 
+test("stores a whole checkpoint after another worker has deleted its parent", async () => {
+  const saver = new QcommitSaver(cluster.client, { prefix: "parent/" });
+  await putCheckpoint(saver, 1);
+  await putCheckpoint(saver, 2);
+  expect((await cluster.client.stat(`parent/${threadId}/values`)).nextIndex).toBe(3);
+  await new QcommitSaver(await cluster.connect(), { prefix: "parent/" }).deleteThread(threadId);
+  await putCheckpoint(saver, 3);
+  expect(await readStep(saver)).toBe(3);
+});
+
 test("reports a thread as missing once its values have expired", async () => {
   const saver = new QcommitSaver(cluster.client, { prefix: "expired/" });
   await putCheckpoint(saver, 1, "a");
