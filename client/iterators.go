@@ -35,9 +35,26 @@ func (c *Client) ReadPages(ctx context.Context, request *ReadRequest) iter.Seq2[
 // Watch returns the messages that request selects and then each new commit's, as nonempty pages.
 // It waits for a missing session to be created. It ends at Limit messages, or with an error:
 // ErrHistoryChanged as ReadPages does, or that of a read, which includes the end of ctx.
+// A FromIndex above 0 requires ResumeWatch.
 func (c *Client) Watch(ctx context.Context, request *ReadRequest) iter.Seq2[*ReadResponse, error] {
+	return c.ResumeWatch(ctx, request, 0)
+}
+
+// ResumeWatch is Watch after a page: request.FromIndex is its NextIndex, and rewriteVersion its RewriteVersion.
+// A replacement of the history reuses indexes, so an index alone does not identify a position.
+func (c *Client) ResumeWatch(
+	ctx context.Context, request *ReadRequest, rewriteVersion uint64,
+) iter.Seq2[*ReadResponse, error] {
 	return func(yield func(*ReadResponse, error) bool) {
-		reader := pageReader{client: c, request: request.CloneVT()}
+		if request.GetFromIndex() > 0 && rewriteVersion == 0 {
+			yield(nil, newRequestError(backend.NewInvalidArgumentError(
+				"FromIndex is %d without a rewriteVersion; call ResumeWatch with the last page's RewriteVersion",
+				request.GetFromIndex())))
+			return
+		}
+		reader := pageReader{
+			client: c, request: request.CloneVT(), hasPage: rewriteVersion > 0, rewriteVersion: rewriteVersion,
+		}
 		for !reader.isLimitReached {
 			page, err := reader.readPage(ctx)
 			switch {
@@ -105,7 +122,7 @@ func (r *pageReader) readPage(ctx context.Context) (*ReadResponse, error) {
 		return nil, err
 	case r.hasPage && page.RewriteVersion != r.rewriteVersion:
 		return nil, fmt.Errorf("%w: session %q was truncated or recreated at version %d", ErrHistoryChanged, request.SessionId, page.RewriteVersion)
-	case r.hasPage && page.FirstIndex > *request.FromIndex:
+	case r.hasPage && request.FromIndex != nil && page.FirstIndex > *request.FromIndex:
 		return nil, fmt.Errorf("%w: messages %d to %d of session %q were trimmed", ErrHistoryChanged, *request.FromIndex, page.FirstIndex-1, request.SessionId)
 	}
 	r.hasPage, r.rewriteVersion = true, page.RewriteVersion

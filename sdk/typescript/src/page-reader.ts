@@ -32,7 +32,7 @@ class PageReader {
       if (page.rewriteVersion !== this.#rewriteVersion) {
         throw this.#createError(`was truncated or recreated at version ${page.rewriteVersion}`);
       }
-      if (page.firstIndex > fromIndex)
+      if (this.options.fromIndex !== undefined && page.firstIndex > fromIndex)
         throw this.#createError(`was trimmed from index ${fromIndex} to ${page.firstIndex}`);
     }
     this.#rewriteVersion = page.rewriteVersion;
