@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/backend"
@@ -169,6 +170,10 @@ func (c *Client) readEncodedPage(ctx context.Context, request *ReadRequest) (*Re
 
 func decodePage(sessionID string, page *ReadResponse) (_ *ReadResponse, err error) {
 	if len(page.GetPayloads()) == 0 {
+		// The messages share the buffer of their frame, so an append to one must not reach the next.
+		for index, message := range page.GetMessages() {
+			page.Messages[index] = slices.Clip(message)
+		}
 		return page, nil
 	}
 	if page.Messages, err = payload.DecodeAll(page.Payloads); err != nil {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/grpcdial"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -125,12 +124,7 @@ func (c *Client) fetchRoutes(ctx context.Context, discovered []string) (*pb.Rout
 }
 
 func (c *Client) requestRoutes(ctx context.Context, address string) (*pb.Routes, *Error) {
-	connection, err := grpcdial.Dial(address, c.options.TLS, c.options.Token)
-	if err != nil {
-		return nil, convertStatus(address, err)
-	}
-	defer connection.Close()
-	routes, err := pb.NewSessionsClient(connection).GetRoutes(ctx, &pb.GetRoutesRequest{})
+	routes, err := c.loadRoutes(ctx, address)
 	if err != nil {
 		return nil, convertStatus(address, err)
 	}

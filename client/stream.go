@@ -2,13 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/qcommit/qcommit/internal/grpcdial"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -91,18 +91,13 @@ func (c *Client) getStreamLocked(address string, class streamClass, now time.Tim
 
 // runStream connects and receives until the stream fails.
 func (c *Client) runStream(ctx context.Context, s *stream) error {
-	connection, err := grpcdial.Dial(s.address, c.options.TLS, c.options.Token)
+	connection, err := c.connect(ctx, s.streamKey)
 	if err != nil {
 		return err
 	}
-	defer connection.Close()
-	rpc, err := pb.NewSessionsClient(connection).Stream(ctx)
-	if err != nil {
-		return err
-	}
-	c.goroutines.Go(func() { c.runSender(ctx, s, rpc) })
+	c.goroutines.Go(func() { c.runSender(ctx, s, connection) })
 	for batch := new(pb.ResponseBatch); ; {
-		if err := rpc.RecvMsg(batch); err != nil {
+		if err := connection.receiveBatch(batch); err != nil {
 			return err
 		}
 		now := time.Now()
@@ -110,7 +105,6 @@ func (c *Client) runStream(ctx context.Context, s *stream) error {
 		s.activityTime, s.hasReceived, s.isPingOutstanding = now, true, false
 		c.handleBatchLocked(batch)
 		c.mutex.Unlock()
-		// The codec appends to the slices.
 		clear(batch.Responses)
 		clear(batch.ReplicaAcks)
 		*batch = pb.ResponseBatch{Responses: batch.Responses[:0], ReplicaAcks: batch.ReplicaAcks[:0]}
@@ -119,7 +113,7 @@ func (c *Client) runStream(ctx context.Context, s *stream) error {
 
 // runSender sends everything that is waiting. A batch is whatever accumulated during the previous send
 // and, on a busy stream, during coalescingDelay.
-func (c *Client) runSender(ctx context.Context, s *stream, rpc pb.Sessions_StreamClient) {
+func (c *Client) runSender(ctx context.Context, s *stream, connection connection) {
 	batch := new(pb.RequestBatch)
 	if s.class == smallWrites {
 		batch.ClientId = c.clientID
@@ -140,7 +134,7 @@ func (c *Client) runSender(ctx context.Context, s *stream, rpc pb.Sessions_Strea
 			timer.Stop()
 		}
 		// A failed send also fails the receive, which has the status.
-		if c.fillBatch(s, batch) && rpc.Send(batch) != nil {
+		if c.fillBatch(s, batch) && connection.sendBatch(batch) != nil {
 			return
 		}
 		for _, request := range batch.Requests {
@@ -220,8 +214,11 @@ func (c *Client) failStreamLocked(s *stream, failure *Error) {
 }
 
 // convertStatus returns an access error for a refused token, and UNAVAILABLE for any other failure
-// of a gRPC call to address.
+// of a connection to address.
 func convertStatus(address string, err error) *Error {
+	if refusal, _ := errors.AsType[*Error](err); isAccessError(refusal) {
+		return pb.NewError(refusal.Code, "%s: %s", address, refusal.Message)
+	}
 	grpcStatus := status.Convert(err)
 	message := grpcStatus.Message()
 	for _, detail := range grpcStatus.Details() {

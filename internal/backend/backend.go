@@ -3,6 +3,7 @@ package backend
 
 import (
 	"context"
+	"time"
 
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -11,9 +12,11 @@ import (
 // others. It never forwards. Its errors are *pb.Error or the context's error. Requests have passed
 // this package's validation. All methods are safe for concurrent use.
 type Backend interface {
-	// SubmitWrites takes ownership of writes and does not block. It evaluates them in order, and
-	// delivers exactly one Response for each to sink. The caller bounds the writes in flight.
-	SubmitWrites(writes []Write, sink Sink)
+	// Submit takes ownership of submissions and does not block. It evaluates their writes in order. The
+	// caller bounds the requests in flight.
+	Submit(submissions ...Submission)
+	// GetRoundInterval returns the time for which a busy caller should collect submissions.
+	GetRoundInterval() time.Duration
 	// Subscribe delivers the ReplicaAcks of clientID to sink until unsubscribe is called.
 	Subscribe(clientID uint64, sink Sink) (unsubscribe func())
 	Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error)
@@ -21,6 +24,22 @@ type Backend interface {
 	ListPartition(ctx context.Context, request *pb.ListPartitionRequest) (*pb.ListPartitionResponse, error)
 	FlushPartition(ctx context.Context, request *pb.FlushPartitionRequest) (*pb.FlushPartitionResponse, error)
 }
+
+// Submission has either writes or a read.
+type Submission struct {
+	// Sink receives exactly one Response for each of Writes.
+	Writes []Write
+	Sink   Sink
+
+	// Read is not a long poll. It shares the replication round of the writes in the same call of Submit.
+	Read *pb.ReadRequest
+	// ContinueRead runs once on the event loop, and must not block. Another task then calls finish once
+	// with Read, in place of Backend.Read.
+	ContinueRead func(finish ReadFunction)
+}
+
+// ReadFunction has the signature of Backend.Read.
+type ReadFunction = func(context.Context, *pb.ReadRequest) (*pb.ReadResponse, error)
 
 // Sink receives results on the node's event loop, so its methods must not block. An implementation
 // is a pointer type.

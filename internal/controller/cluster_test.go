@@ -254,7 +254,7 @@ func (c *testCluster) commitToSessions() {
 	c.callLeaders(func(leader backend.Backend, sessionID string) error {
 		write, _ := backend.PrepareCommit(&pb.CommitRequest{SessionId: sessionID, CommitId: commitID, Messages: [][]byte{[]byte(sessionID)}})
 		sink := &futureSink{sched.NewFuture[*pb.Response](c.main)}
-		leader.SubmitWrites([]backend.Write{write}, sink)
+		leader.Submit(backend.Submission{Writes: []backend.Write{write}, Sink: sink})
 		response, err := sink.Wait(c.ctx, 5*time.Second)
 		if response.GetError() != nil {
 			return response.GetError()

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"runtime"
 	"time"
 
@@ -22,15 +21,12 @@ import (
 	"github.com/qcommit/qcommit/internal/disk"
 	"github.com/qcommit/qcommit/internal/node"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/poller"
 	"github.com/qcommit/qcommit/internal/sched"
 	"github.com/qcommit/qcommit/internal/security"
 	"github.com/qcommit/qcommit/internal/server"
 	"github.com/qcommit/qcommit/internal/transport"
 )
-
-// A node with at least minCoreCount cores has diskProcessorCount Go processors beyond them. On a smaller
-// one they would compete with the kernel's work.
-const diskProcessorCount, minCoreCount = 2, 4
 
 // shutdownTimeout bounds the wait for requests in flight.
 const shutdownTimeout = 3 * time.Second
@@ -83,33 +79,38 @@ func Run(ctx context.Context, options Options) error {
 	}
 	configureGarbageCollector(options.Settings)
 	bulk.SetParallelism(runtime.GOMAXPROCS(0) / 2)
-	// A goroutine keeps its processor for a part of each disk call, and only an idle processor polls the network.
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) >= minCoreCount {
-		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + diskProcessorCount)
-	}
+	intakeCount := configureProcessors()
 	for {
-		if err := runNode(ctx, options); !errors.Is(err, node.ErrRetired) {
+		if err := runNode(ctx, options, intakeCount); !errors.Is(err, node.ErrRetired) {
 			return err
 		}
 	}
 }
 
 // runNode runs one identity of the node.
-func runNode(ctx context.Context, options Options) error {
+func runNode(ctx context.Context, options Options, intakeCount int) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	store, err := objstore.Open(ctx, options.StoreURL, objstore.Options{Registerer: registry})
 	if err != nil {
 		return fmt.Errorf("--store: %w", err)
 	}
+	loopPoller, err := poller.New(poller.Options{})
+	if err != nil {
+		return err
+	}
+	defer loopPoller.Close()
 	listener, err := net.Listen("tcp", options.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	network := transport.NewTCP(transport.TCPOptions{
+	network, err := transport.NewTCP(transport.TCPOptions{
 		Listener: listener, ServerTLS: options.Security.NewPeerServerTLS(), ClientTLS: options.Security.NewPeerClientTLS(),
-		Logger: options.Logger, Registerer: registry,
+		Logger: options.Logger, Registerer: registry, ReplicationPoller: loopPoller,
 	})
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	defer network.Close()
 	httpListener, err := net.Listen("tcp", options.HTTPListenAddress)
 	if err != nil {
@@ -129,8 +130,9 @@ func runNode(ctx context.Context, options Options) error {
 		Runtime: sched.NewSystemRuntime(), FS: directory, Store: store, Network: network, Logger: options.Logger, Registerer: registry,
 		Address: cmp.Or(options.AdvertiseAddress, listener.Addr().String()), HTTPAddress: httpListener.Addr().String(),
 		Zone: options.Zone, Seeds: options.Seeds, Settings: options.Settings, RefusesConnection: refusesConnection,
+		LoopSignal: loopPoller,
 	}
-	serverOptions := server.Options{Security: options.Security, Registerer: registry, Gatherer: registry, Logger: options.Logger}
+	serverOptions := server.Options{IntakeCount: intakeCount, Security: options.Security, Registerer: registry, Gatherer: registry, Logger: options.Logger}
 	if options.HasTestFaults {
 		serverOptions.FaultHandler = installFaults(&config, network)
 	}

@@ -1,13 +1,16 @@
-// Package fakecluster serves the Sessions stream from three loopback gRPC servers that share one
+// Package fakecluster serves the Sessions stream from three loopback servers that share one
 // in-memory state. Tests of clients use it to script leader changes, lost responses and errors.
 package fakecluster
 
 import (
 	"context"
+	"log/slog"
 	"math"
 	"net"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -16,12 +19,16 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/framing"
 	"github.com/qcommit/qcommit/internal/grpccodec"
+	"github.com/qcommit/qcommit/internal/portshare"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // NodeCount is the number of nodes. Each is a replica of every partition.
 const NodeCount = 3
+
+const maxRequestSize = 32 << 20
 
 // Interceptor returns the response of a node to request, or nil to send none. execute does what the
 // node would do. Calls for one stream are sequential, and may block.
@@ -30,8 +37,9 @@ type Interceptor func(nodeIndex int, request *pb.Request, execute func() *pb.Res
 // Cluster is a running fake cluster.
 type Cluster struct {
 	// Addresses has one entry per node.
-	Addresses []string
-	nodes     []*node
+	Addresses      []string
+	nodes          []*node
+	servesOnlyGRPC atomic.Bool
 
 	// mutex guards the fields below and those of each node.
 	mutex       sync.Mutex
@@ -46,6 +54,7 @@ type node struct {
 	cluster  *Cluster
 	index    int
 	server   *grpc.Server
+	stop     func()
 	isPaused bool
 	// subscribers holds the send function of each stream with a client ID.
 	subscribers []func(*pb.ResponseBatch)
@@ -59,11 +68,19 @@ func Start(t testing.TB, partitionCount int) *Cluster {
 		if err != nil {
 			t.Fatal(err)
 		}
-		n := &node{cluster: c, index: index, server: grpc.NewServer(grpc.ForceServerCodecV2(grpccodec.Codec{}), grpc.MaxRecvMsgSize(32<<20))}
+		n := &node{cluster: c, index: index, server: grpc.NewServer(grpc.ForceServerCodecV2(grpccodec.Codec{}), grpc.MaxRecvMsgSize(maxRequestSize))}
 		pb.RegisterSessionsServer(n.server, n)
 		c.nodes, c.Addresses = append(c.nodes, n), append(c.Addresses, listener.Addr().String())
-		go n.server.Serve(listener) //nolint:errcheck // Stop ends it.
-		t.Cleanup(n.server.Stop)
+		ctx, cancel := context.WithCancel(context.Background())
+		shared := portshare.NewListener(listener)
+		go shared.Run(ctx, framing.Magic[0], func(socket net.Conn) { n.serveFramedConnection(ctx, socket) }, slog.Default())
+		go n.server.Serve(shared) //nolint:errcheck // Stop ends it.
+		n.stop = func() {
+			cancel()
+			listener.Close()
+			n.server.Stop()
+		}
+		t.Cleanup(n.stop)
 	}
 	c.SetPartitionCount(partitionCount)
 	return c
@@ -108,7 +125,7 @@ func (c *Cluster) RequireToken(token string) {
 }
 
 // Kill closes the listener and the connections of a node.
-func (c *Cluster) Kill(nodeIndex int) { c.nodes[nodeIndex].server.Stop() }
+func (c *Cluster) Kill(nodeIndex int) { c.nodes[nodeIndex].stop() }
 
 // Pause makes a node ignore every later batch, pings included.
 func (c *Cluster) Pause(nodeIndex int) {
@@ -128,10 +145,15 @@ func (c *Cluster) SendAck(nodeIndex int, ack *pb.ReplicaAck) bool {
 	return len(subscribers) > 0
 }
 
-func (c *Cluster) authenticate(ctx context.Context) error {
+func (c *Cluster) acceptsToken(token string) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.token != "" && !slices.Contains(metadata.ValueFromIncomingContext(ctx, "authorization"), "Bearer "+c.token) {
+	return c.token == "" || token == c.token
+}
+
+func (c *Cluster) authenticate(ctx context.Context) error {
+	authorization := strings.Join(metadata.ValueFromIncomingContext(ctx, "authorization"), "")
+	if _, token, _ := strings.Cut(authorization, "Bearer "); !c.acceptsToken(token) {
 		return status.Error(codes.Unauthenticated, "unknown token")
 	}
 	return nil
@@ -155,6 +177,10 @@ func (n *node) Stream(stream pb.Sessions_StreamServer) error {
 	if err := n.cluster.authenticate(stream.Context()); err != nil {
 		return err
 	}
+	return n.serveStream(stream)
+}
+
+func (n *node) serveStream(stream batchStream) error {
 	var sendMutex sync.Mutex
 	send := func(batch *pb.ResponseBatch) {
 		sendMutex.Lock()

@@ -24,6 +24,8 @@ type Config struct {
 	Network    transport.Network
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// LoopSignal, if set, is what the event loop waits on instead of a signal of Runtime.
+	LoopSignal sched.Signal
 
 	// Address is the address at which clients and peers reach the node.
 	Address, HTTPAddress, Zone string

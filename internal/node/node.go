@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -96,7 +97,7 @@ func Start(config Config) (*Node, error) {
 
 func (n *Node) open() (err error) {
 	c := n.config
-	signal := c.Runtime.NewSignal()
+	signal := cmp.Or(c.LoopSignal, c.Runtime.NewSignal())
 	n.settings = clustersettings.NewCurrent(c.Values)
 	logOptions := logstore.Options{
 		FS: c.FS, Runtime: c.Runtime, Logger: c.Logger, Registerer: c.Registerer, SegmentSize: c.SegmentSize, CacheSize: c.MemoryCacheSize / 7 * 3,

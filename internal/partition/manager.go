@@ -136,22 +136,6 @@ func (m *Manager) startTask(task func()) {
 	})
 }
 
-// SubmitWrites implements backend.Backend.
-func (m *Manager) SubmitWrites(writes []backend.Write, sink backend.Sink) {
-	arrivedAt := m.options.Runtime.Elapsed()
-	m.host.Post(func() {
-		for index := range writes {
-			write := &writes[index]
-			if p := m.findPartition(write.SessionHash); p != nil {
-				p.queue = append(p.queue, queuedWrite{Write: write, key: getSessionKey(write.SessionID), sink: sink, arrivedAt: arrivedAt})
-				p.group.Wake()
-			} else {
-				m.respond(sink, &pb.Response{Id: write.RequestID, Error: m.newNotLeaderError(write.SessionHash)})
-			}
-		}
-	})
-}
-
 func (m *Manager) newNotLeaderError(hash uint64) *pb.Error {
 	err := &pb.Error{Code: pb.ErrorCode_ERROR_CODE_NOT_LEADER, Message: "this node does not lead the session's partition"}
 	p := m.findPartition(hash)

@@ -28,20 +28,10 @@ func queryAfter[T any](
 	var zero T
 	result := sched.NewFuture[T](m.options.Runtime)
 	m.host.Post(func() {
-		p := m.findPartition(hash)
-		if p == nil {
-			result.Set(zero, m.newNotLeaderError(hash))
-			return
-		}
-		confirm(p.group, func(isConfirmed bool) {
-			switch {
-			case !isConfirmed:
-				result.Set(zero, p.newBarrierError(hash))
-			case !p.containsHash(hash):
-				result.Set(zero, m.newNotLeaderError(hash))
-			case !p.IsReady():
-				result.Set(zero, p.newUnreadyError())
-			default:
+		m.confirmLeader(hash, confirm, func(p *partition, err error) {
+			if err != nil {
+				result.Set(zero, err)
+			} else {
 				result.Set(query(p))
 			}
 		})
@@ -51,6 +41,29 @@ func queryAfter[T any](
 		return zero, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node is stopping")
 	}
 	return value, err
+}
+
+// confirmLeader calls callback with the partition of hash once confirm has succeeded, or with an error.
+func (m *Manager) confirmLeader(
+	hash uint64, confirm func(*replication.Group, func(bool)), callback func(*partition, error),
+) {
+	p := m.findPartition(hash)
+	if p == nil {
+		callback(nil, m.newNotLeaderError(hash))
+		return
+	}
+	confirm(p.group, func(isConfirmed bool) {
+		switch {
+		case !isConfirmed:
+			callback(nil, p.newBarrierError(hash))
+		case !p.containsHash(hash):
+			callback(nil, m.newNotLeaderError(hash))
+		case !p.IsReady():
+			callback(nil, p.newUnreadyError())
+		default:
+			callback(p, nil)
+		}
+	})
 }
 
 // querySession is queryLeader for a query that needs the head of a session. The calling task loads the

@@ -46,17 +46,25 @@ type sessionView struct {
 
 // Read implements backend.Backend.
 func (m *Manager) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
+	return m.readFromView(ctx, request, sessionView{})
+}
+
+// readFromView uses view for its first attempt, unless that is the zero value, and releases it.
+func (m *Manager) readFromView(ctx context.Context, request *pb.ReadRequest, view sessionView) (*pb.ReadResponse, error) {
 	runtime := m.options.Runtime
 	deadline := runtime.Elapsed() + time.Duration(request.WaitMs)*time.Millisecond
 	// damagedManifest is that of the previous attempt, if it could not read an object.
 	var damagedManifest *format.Manifest
-	for attemptCount := 1; ctx.Err() == nil; {
-		mayWait := request.AfterVersion != nil && runtime.Elapsed() < deadline
-		view, err := querySession(ctx, m, request.SessionId, func(p *partition, head format.Head) (sessionView, error) {
-			return p.getSessionView(request, head, mayWait)
-		})
-		if err != nil {
-			return nil, err
+	for attemptCount := 1; ctx.Err() == nil || view.tree != nil; view = (sessionView{}) {
+		if view.tree == nil {
+			mayWait := request.AfterVersion != nil && runtime.Elapsed() < deadline
+			var err error
+			view, err = querySession(ctx, m, request.SessionId, func(p *partition, head format.Head) (sessionView, error) {
+				return p.getSessionView(request, head, mayWait)
+			})
+			if err != nil {
+				return nil, err
+			}
 		}
 		if view.watch != nil {
 			view.watch.wait(ctx, max(0, deadline-runtime.Elapsed()))

@@ -85,7 +85,9 @@ func (f *flusher) deleteIdleSessions(
 		if err := m.options.ConfirmSettings(ctx, settings); err != nil {
 			return "", false, err
 		}
-		m.SubmitWrites(deletes, &expirationSink{partition: f.partition, retention: settings.Retention})
+		m.Submit(backend.Submission{
+			Writes: deletes, Sink: &expirationSink{partition: f.partition, retention: settings.Retention},
+		})
 	}
 	return lastID, hasMore && err == nil, err
 }

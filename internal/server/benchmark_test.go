@@ -83,3 +83,7 @@ func BenchmarkLargeJSON(b *testing.B) {
 		run("encode", func() error { _, err := appendMessages(buffer, page, encoding); return err })
 	}
 }
+
+func (b discardingBackend) Submit(submissions ...backend.Submission) {
+	runSubmissions(submissions, b.SubmitWrites, b.Read)
+}

@@ -21,13 +21,14 @@ type connectionSet struct {
 	refusedCount prometheus.Counter
 	stalledCount prometheus.Counter
 
-	mutex sync.Mutex
+	mutex      sync.Mutex
+	hasRemoved sync.Cond
 	// connections is guarded by mutex.
 	connections map[*trackedConnection]struct{}
 }
 
 func newConnectionSet(options Options, metrics *metrics, protocol string) *connectionSet {
-	return &connectionSet{
+	s := &connectionSet{
 		limit:        options.MaxConnections,
 		logger:       options.Logger.With("protocol", protocol),
 		logLimiter:   rate.Sometimes{Interval: 10 * time.Second},
@@ -36,6 +37,8 @@ func newConnectionSet(options Options, metrics *metrics, protocol string) *conne
 		stalledCount: metrics.droppedConnections.WithLabelValues(protocol, "stalled"),
 		connections:  map[*trackedConnection]struct{}{},
 	}
+	s.hasRemoved.L = &s.mutex
+	return s
 }
 
 func (s *connectionSet) wrapListener(listener net.Listener) net.Listener {
@@ -57,6 +60,7 @@ func (s *connectionSet) remove(connection *trackedConnection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.connections, connection)
+	s.hasRemoved.Broadcast()
 	s.openCount.Set(float64(len(s.connections)))
 }
 
@@ -83,12 +87,29 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if tracked := (&trackedConnection{Conn: connection, set: l.set}); l.set.add(tracked) {
+		if tracked := l.set.track(connection); tracked != nil {
 			return tracked, nil
 		}
-		connection.Close()
-		l.set.refusedCount.Inc()
-		l.set.logLimiter.Do(func() { l.set.logger.Warn("refusing client connections", "connection_limit", l.set.limit) })
+	}
+}
+
+// track adds connection to the set. At the limit it closes connection and returns nil.
+func (s *connectionSet) track(connection net.Conn) *trackedConnection {
+	if tracked := (&trackedConnection{Conn: connection, set: s}); s.add(tracked) {
+		return tracked
+	}
+	connection.Close()
+	s.refusedCount.Inc()
+	s.logLimiter.Do(func() { s.logger.Warn("refusing client connections", "connection_limit", s.limit) })
+	return nil
+}
+
+// waitUntilEmpty returns when every connection is closed.
+func (s *connectionSet) waitUntilEmpty() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.connections) > 0 {
+		s.hasRemoved.Wait()
 	}
 }
 

@@ -224,6 +224,9 @@ func (f *fixture) dial(token string) *grpc.ClientConn {
 }
 
 func (f *fixture) openStream(token string) pb.Sessions_StreamClient {
+	if strings.HasPrefix(f.t.Name(), "TestFramedProtocol/") {
+		return f.openFramedStream(token)
+	}
 	stream, err := pb.NewSessionsClient(f.dial(token)).Stream(f.t.Context())
 	requireNoError(f.t, err)
 	return stream
@@ -323,4 +326,20 @@ func (f *fixture) waitUntilReleased(t *testing.T) {
 		}
 		return true
 	})
+}
+
+func (b *memoryBackend) Submit(submissions ...backend.Submission) {
+	runSubmissions(submissions, b.SubmitWrites, b.Read)
+}
+
+func (*memoryBackend) GetRoundInterval() time.Duration { return 100 * time.Microsecond }
+
+func runSubmissions(submissions []backend.Submission, write func([]backend.Write, backend.Sink), read backend.ReadFunction) {
+	for _, submission := range submissions {
+		if submission.Read != nil {
+			submission.ContinueRead(read)
+		} else {
+			write(submission.Writes, submission.Sink)
+		}
+	}
 }

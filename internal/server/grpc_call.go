@@ -115,11 +115,16 @@ func (c *grpcCall) receiveOnly(b *budget) (requestBuffer, error) {
 	return c.receiveRest(b, size, head)
 }
 
+// getSendTimeout returns the time in which a client must receive a message of size bytes.
+func getSendTimeout(stallTimeout time.Duration, size int) time.Duration {
+	return stallTimeout + stallTimeout*time.Duration(size/transferChunkSize)/16
+}
+
 // send returns once gRPC holds at most trackedSendSize bytes of the call's messages, so that the caller
 // can release their reservations. It closes the connection of a client that does not read.
 func (c *grpcCall) send(response message) error {
 	size := response.SizeVT()
-	timeout := c.stallTimeout + c.stallTimeout*time.Duration(size/transferChunkSize)/16
+	timeout := getSendTimeout(c.stallTimeout, size)
 	if c.sendTimer == nil {
 		c.sendTimer = time.AfterFunc(timeout, c.connection.closeStalled)
 	} else {

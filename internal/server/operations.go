@@ -83,11 +83,9 @@ func (s *Server) executeQuery(ctx context.Context, request message, memory *rese
 	}
 }
 
-type readFunction = func(context.Context, *pb.ReadRequest) (*pb.ReadResponse, error)
-
 // deductWaitTime wraps read so that it subtracts its duration from the request's wait_ms. A long
 // poll that is forwarded or repeated then waits only for the remainder.
-func deductWaitTime(read readFunction) readFunction {
+func deductWaitTime(read backend.ReadFunction) backend.ReadFunction {
 	return func(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
 		if request.WaitMs == 0 {
 			return read(ctx, request)
@@ -101,7 +99,7 @@ func deductWaitTime(read readFunction) readFunction {
 
 // reserveBeforeTransfer wraps a remote read so that the leader sends a large page only once memory is
 // reserved for it here. Otherwise an overloaded node would spend its time on pages that it drops.
-func reserveBeforeTransfer(read readFunction, memory *reservation) readFunction {
+func reserveBeforeTransfer(read backend.ReadFunction, memory *reservation) backend.ReadFunction {
 	return func(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
 		for {
 			request.SizeLimit = uint32(max(memory.size, mediumSizeLimit))
@@ -205,7 +203,7 @@ func (s *responseSink) Deliver(batch *pb.ResponseBatch) {
 // bounds on calls and memory while the backend holds it.
 func (s *Server) submitWrite(write backend.Write) *pb.Response {
 	sink := &responseSink{responses: make(chan *pb.Response, 1)}
-	s.options.Backend.SubmitWrites([]backend.Write{write}, sink)
+	s.options.Backend.Submit(backend.Submission{Writes: []backend.Write{write}, Sink: sink})
 	select {
 	case response := <-sink.responses:
 		return response

@@ -66,3 +66,7 @@ func TestRequestsWithoutLeaderAreUnavailable(t *testing.T) {
 		f.post("stat", `{"session_id":"a"}`).expect(t, 503, expected)
 	}
 }
+
+func (b deposedBackend) Submit(submissions ...backend.Submission) {
+	runSubmissions(submissions, b.SubmitWrites, b.Read)
+}

@@ -28,14 +28,20 @@ type queryResult struct {
 // outbox holds what a stream has yet to send, and counts its unanswered requests. The sender takes
 // everything that is waiting, so batches grow with load and no timer delays a response.
 type outbox struct {
-	// wakeSender and wakeReceiver have capacity 1.
-	wakeSender, wakeReceiver chan struct{}
+	// wakeSender does not block, and is called without the mutex.
+	wakeSender func()
+	// wakeReceiver has capacity 1.
+	wakeReceiver chan struct{}
 	// requestCount is the number of admitted requests whose responses are unsent. It increases only
 	// under mutex.
 	requestCount   atomic.Int64
 	requestBytes   atomic.Int64
 	heartbeatTimer *time.Timer
 	isHeartbeating atomic.Bool
+
+	// The sender owns batch, and the reservations of its query results, from takeBatch to releaseBatch.
+	batch        pb.ResponseBatch
+	reservations []*reservation
 
 	// mutex guards the fields below.
 	mutex        sync.Mutex
@@ -51,8 +57,8 @@ type outbox struct {
 	isClosed bool
 }
 
-func newOutbox() *outbox {
-	o := &outbox{wakeSender: make(chan struct{}, 1), wakeReceiver: make(chan struct{}, 1)}
+func newOutbox(wakeSender func()) *outbox {
+	o := &outbox{wakeSender: wakeSender, wakeReceiver: make(chan struct{}, 1)}
 	o.heartbeatTimer = time.AfterFunc(time.Hour, func() {
 		if o.isHeartbeating.Load() {
 			o.addPing()
@@ -83,7 +89,7 @@ func (o *outbox) Deliver(batch *pb.ResponseBatch) {
 		}
 	}
 	o.mutex.Unlock()
-	signal(o.wakeSender)
+	o.wakeSender()
 }
 
 func (o *outbox) addQueryResult(result queryResult) {
@@ -94,14 +100,14 @@ func (o *outbox) addQueryResult(result queryResult) {
 		o.queryResults = append(o.queryResults, result)
 	}
 	o.mutex.Unlock()
-	signal(o.wakeSender)
+	o.wakeSender()
 }
 
 func (o *outbox) addPing() {
 	o.mutex.Lock()
 	o.pingCount = min(o.pingCount+1, maxQueuedPings)
 	o.mutex.Unlock()
-	signal(o.wakeSender)
+	o.wakeSender()
 }
 
 // startHeartbeats sends an empty batch every heartbeatInterval until stopHeartbeats.
@@ -133,11 +139,9 @@ func (o *outbox) waitUntil(ctx context.Context, condition func() bool) error {
 	return nil
 }
 
-// waitForCapacity returns when the stream may receive another batch.
-func (o *outbox) waitForCapacity(ctx context.Context) error {
-	return o.waitUntil(ctx, func() bool {
-		return o.requestBytes.Load() < maxStreamRequestBytes && o.requestCount.Load() < maxStreamRequestCount
-	})
+// hasCapacity reports whether the stream may receive another batch.
+func (o *outbox) hasCapacity() bool {
+	return o.requestBytes.Load() < maxStreamRequestBytes && o.requestCount.Load() < maxStreamRequestCount
 }
 
 // admit counts requests, each of which must then get exactly one response.
@@ -161,12 +165,12 @@ func (o *outbox) finish(err error) {
 		o.isFinishing, o.finalError = true, err
 	}
 	o.mutex.Unlock()
-	signal(o.wakeSender)
+	o.wakeSender()
 }
 
-// takeBatch moves waiting items into batch, and appends the reservations of its query results to
-// reservations. It returns false if there is nothing to send.
-func (o *outbox) takeBatch(batch *pb.ResponseBatch, reservations *[]*reservation) bool {
+// takeBatch moves waiting items into o.batch. It returns false if there is nothing to send.
+func (o *outbox) takeBatch() bool {
+	batch := &o.batch
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.pingCount > 0 {
@@ -183,7 +187,7 @@ func (o *outbox) takeBatch(batch *pb.ResponseBatch, reservations *[]*reservation
 		size += result.memory.size + 64
 		o.queryResults[0], o.queryResults = queryResult{}, o.queryResults[1:]
 		batch.Responses = append(batch.Responses, result.response)
-		*reservations = append(*reservations, result.memory)
+		o.reservations = append(o.reservations, result.memory)
 	}
 	return len(batch.Responses)+len(batch.ReplicaAcks) > 0
 }
@@ -195,34 +199,16 @@ func (o *outbox) getFinalError() (isFinished bool, err error) {
 	return o.isFinishing && o.requestCount.Load() == 0 && o.pingCount == 0, o.finalError
 }
 
-func (o *outbox) sendUntilFinished(call *grpcCall) error {
-	defer o.close()
-	var batch pb.ResponseBatch
-	var reservations []*reservation
-	for {
-		for o.takeBatch(&batch, &reservations) {
-			err := call.send(&batch)
-			for _, memory := range reservations {
-				memory.release()
-			}
-			if err != nil {
-				return err
-			}
-			o.requestCount.Add(-int64(len(batch.Responses)))
-			signal(o.wakeReceiver)
-			clear(batch.Responses)
-			clear(batch.ReplicaAcks)
-			batch.Responses, batch.ReplicaAcks, reservations = batch.Responses[:0], batch.ReplicaAcks[:0], reservations[:0]
-		}
-		if isFinished, err := o.getFinalError(); isFinished {
-			return err
-		}
-		select {
-		case <-o.wakeSender:
-		case <-call.Context().Done():
-			return call.Context().Err()
-		}
+// releaseBatch follows the attempt to send o.batch.
+func (o *outbox) releaseBatch() {
+	for _, memory := range o.reservations {
+		memory.release()
 	}
+	o.requestCount.Add(-int64(len(o.batch.Responses)))
+	signal(o.wakeReceiver)
+	o.batch.Responses = slices.Delete(o.batch.Responses, 0, len(o.batch.Responses))
+	o.batch.ReplicaAcks = slices.Delete(o.batch.ReplicaAcks, 0, len(o.batch.ReplicaAcks))
+	o.reservations = slices.Delete(o.reservations, 0, len(o.reservations))
 }
 
 func (o *outbox) close() {

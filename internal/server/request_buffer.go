@@ -19,7 +19,12 @@ func acquireRequestBuffer(ctx context.Context, b *budget, size int) (requestBuff
 			return requestBuffer{}, err
 		}
 	}
-	return requestBuffer{data: grpccodec.BufferPool.Get(size), budget: b, size: size}, nil
+	return newRequestBuffer(b, size), nil
+}
+
+// newRequestBuffer requires that size is reserved in b.
+func newRequestBuffer(b *budget, size int) requestBuffer {
+	return requestBuffer{data: grpccodec.BufferPool.Get(size), budget: b, size: size}
 }
 
 // release invalidates every slice and string that aliases the buffer.

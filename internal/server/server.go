@@ -9,11 +9,13 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,6 +26,8 @@ import (
 
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/framing"
+	"github.com/qcommit/qcommit/internal/portshare"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -31,6 +35,8 @@ import (
 const (
 	// DefaultMaxConnections is the default of Options.MaxConnections.
 	DefaultMaxConnections = 8192
+	// framedConnectionFactor multiplies the limit for the framed protocol, whose connections are small.
+	framedConnectionFactor = 8
 
 	defaultStallTimeout   = 20 * time.Second
 	defaultRequestTimeout = 10 * time.Second
@@ -62,6 +68,8 @@ type Options struct {
 	FaultHandler http.Handler
 	Logger       *slog.Logger
 
+	// IntakeCount is the number of goroutines that poll the connections of the framed protocol.
+	IntakeCount int
 	// MaxConnections bounds the client connections of each listener.
 	MaxConnections int
 	// StallTimeout is how long a client may pause while it sends a request or receives a response.
@@ -85,7 +93,12 @@ type Server struct {
 	calls, longPolls            *semaphore.Weighted
 	writes                      *semaphore.Weighted
 
-	grpcConnections, httpConnections *connectionSet
+	grpcConnections, httpConnections, framedConnections *connectionSet
+
+	framedTLS     *tls.Config
+	intakes       []*intake
+	acceptedCount atomic.Uint64
+	stopIntakes   context.CancelFunc
 
 	// draining is canceled when Shutdown starts.
 	draining      context.Context
@@ -120,6 +133,12 @@ func New(options Options) (*Server, error) {
 	s.grpcConnections = newConnectionSet(options, s.metrics, protocolGRPC)
 	s.httpConnections = newConnectionSet(options, s.metrics, protocolHTTP)
 	s.draining, s.startDraining = context.WithCancel(context.Background())
+	s.framedConnections = newConnectionSet(options, s.metrics, protocolStream)
+	s.framedConnections.limit *= framedConnectionFactor
+	s.framedTLS = options.Security.NewGRPCServerTLS()
+	if err := s.startIntakes(max(1, options.IntakeCount)); err != nil {
+		return nil, errors.Join(err, forwarder.Close())
+	}
 	s.grpc = s.newGRPCServer()
 	s.http = s.newHTTPServer()
 	return s, nil
@@ -133,8 +152,13 @@ func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
 		s.options.Security.Watch(ctx, s.options.Logger)
 		return nil
 	})
+	sharedListener := portshare.NewListener(grpcListener)
 	group.Go(func() error {
-		if err := s.grpc.Serve(s.grpcConnections.wrapListener(grpcListener)); err != nil && s.draining.Err() == nil {
+		sharedListener.Run(ctx, framing.Magic[0], s.acceptFramedConnection, s.options.Logger)
+		return nil
+	})
+	group.Go(func() error {
+		if err := s.grpc.Serve(s.grpcConnections.wrapListener(sharedListener)); err != nil && s.draining.Err() == nil {
 			return errors.Join(fmt.Errorf("serve gRPC on %s: %w", grpcListener.Addr(), err), s.http.Close())
 		}
 		return nil
@@ -154,14 +178,17 @@ func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.startDraining()
 	defer s.forwarder.Close()
+	defer s.stopIntakes()
 	defer context.AfterFunc(ctx, func() {
 		s.grpcConnections.closeAll()
 		s.httpConnections.closeAll()
+		s.framedConnections.closeAll()
 	})()
 	var group errgroup.Group
 	group.Go(func() error { return s.http.Shutdown(ctx) })
 	group.Go(func() error {
 		s.grpc.GracefulStop()
+		s.framedConnections.waitUntilEmpty()
 		return nil
 	})
 	return group.Wait()

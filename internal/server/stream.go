@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,22 +22,23 @@ const (
 	maxStreamLongPollCount = 16384
 	// maxNodeWriteCount bounds the writes that all streams together have submitted to the backend.
 	maxNodeWriteCount = 262144
-	// maxSubmissionCount bounds the writes of one SubmitWrites call.
+	// maxSubmissionCount bounds the writes of one backend.Submission.
 	maxSubmissionCount = 4096
 	// heartbeatInterval separates the empty batches that a stream sends while it is not receiving. A
 	// client's pings queue behind its requests, and it would otherwise take the node for dead.
 	heartbeatInterval = 100 * time.Millisecond
 )
 
-// stream serves one call of Sessions.Stream with two goroutines: the receiver decodes and submits
-// requests, and the call's handler sends what accumulates in the outbox.
+// stream processes the batches of one call of Sessions.Stream, or of one connection of the framed
+// protocol. Its receiver decodes and submits requests, and its sender empties the outbox.
 type stream struct {
-	server *Server
-	call   *grpcCall
-	outbox *outbox
-	// queryContext ends with the call or at shutdown.
-	queryContext  context.Context
-	longPollCount atomic.Int32
+	server     *Server
+	credential security.Credential
+	outbox     *outbox
+	// ctx ends with the connection, and queryContext also when the stream fails or the node shuts down.
+	ctx, queryContext context.Context
+	cancelQueries     context.CancelFunc
+	longPollCount     atomic.Int32
 	// responseBudgets has the stream's own budget first, so that one client cannot take the node's.
 	responseBudgets []*budget
 
@@ -46,64 +48,64 @@ type stream struct {
 	request            pb.Request
 }
 
-func (s *Server) serveStream(call *grpcCall, _ *security.Principal) error {
-	queryContext, cancel := context.WithCancel(call.Context())
-	defer cancel()
+// newStream returns a stream that calls wakeSender when its outbox has changed. ctx must end after it.
+func (s *Server) newStream(ctx context.Context, credential security.Credential, wakeSender func()) *stream {
 	st := &stream{
 		server:          s,
-		call:            call,
-		outbox:          newOutbox(),
-		queryContext:    queryContext,
+		credential:      credential,
+		outbox:          newOutbox(wakeSender),
+		ctx:             ctx,
 		responseBudgets: []*budget{newBudget(4<<20, 8<<20, 24<<20), s.streamBudgets.responses},
 		unsubscribe:     func() {},
 	}
-	defer context.AfterFunc(s.draining, func() {
-		st.outbox.finish(errDraining)
-		cancel()
-	})()
-	go func() {
-		err := st.receiveBatches()
-		st.unsubscribe()
-		if errors.Is(err, io.EOF) {
-			err = nil
-		} else {
-			cancel()
-		}
-		st.outbox.finish(err)
-	}()
-	return st.outbox.sendUntilFinished(call)
+	st.queryContext, st.cancelQueries = context.WithCancel(ctx)
+	return st
 }
 
-func (s *stream) receiveBatches() error {
-	for {
-		size, head, err := s.call.receiveHead()
-		if err != nil {
-			return err
-		}
-		s.outbox.startHeartbeats()
-		buffer, err := s.call.receiveRest(s.server.streamBudgets.requests, size, head)
-		if err == nil {
-			err = s.processBatch(buffer)
-		}
-		if err == nil {
-			err = s.outbox.waitForCapacity(s.call.Context())
-		}
-		s.outbox.stopHeartbeats()
-		if err != nil {
-			return err
-		}
+// finishAtShutdown makes the stream end when the node shuts down, unless stop is called first.
+func (s *stream) finishAtShutdown() (stop func() bool) {
+	return context.AfterFunc(s.server.draining, func() {
+		s.outbox.finish(errDraining)
+		s.cancelQueries()
+	})
+}
+
+// endInput is the receiver's last call. After io.EOF, the queries in progress are still answered.
+func (s *stream) endInput(err error) {
+	s.unsubscribe()
+	if errors.Is(err, io.EOF) {
+		err = nil
+	} else {
+		s.cancelQueries()
 	}
+	s.outbox.finish(err)
 }
 
-// processBatch takes ownership of buffer.
-func (s *stream) processBatch(buffer requestBuffer) error {
+// receiveBatch processes the batch that receive returns, and waits until the stream may receive another.
+func (s *stream) receiveBatch(receive func() (requestBuffer, error)) error {
+	s.outbox.startHeartbeats()
+	defer s.outbox.stopHeartbeats()
+	buffer, err := receive()
+	if err != nil {
+		return err
+	}
+	submit := func(submission backend.Submission) { s.server.options.Backend.Submit(submission) }
+	if err := s.processBatch(buffer, submit); err != nil {
+		return err
+	}
+	return s.outbox.waitUntil(s.ctx, s.outbox.hasCapacity)
+}
+
+// processBatch takes ownership of buffer. It does not block if the outbox has capacity and the batch has
+// at most maxSubmissionCount requests.
+func (s *stream) processBatch(buffer requestBuffer, submit func(backend.Submission)) error {
 	sink := newBatchSink(s, buffer)
 	defer sink.release(1)
 	requestCount, clientID, err := inspectBatch(*buffer.data)
 	if err != nil {
 		return err
 	}
-	principal, authenticationError := s.server.options.Security.Authenticate(s.call.credential)
+	principal, authenticationError := s.server.options.Security.Authenticate(s.credential)
 	if authenticationError != nil {
 		return authenticationError
 	}
@@ -124,21 +126,18 @@ func (s *stream) processBatch(buffer requestBuffer) error {
 		if admittedCount == 0 {
 			admittedCount = min(requestCount, maxSubmissionCount)
 			requestCount -= admittedCount
-			if err := s.outbox.admit(s.call.Context(), admittedCount); err != nil {
+			if err := s.outbox.admit(s.ctx, admittedCount); err != nil {
 				return err
 			}
-			writes = make([]backend.Write, 0, admittedCount)
 		}
-		if write, isWrite := s.processRequest(field.value, principal, sink.startTime); isWrite {
+		if write, isWrite := s.processRequest(field.value, principal, sink.startTime, submit); isWrite {
 			write.RequestID, write.ClientID = s.request.Id, clientID
-			writes = append(writes, write)
+			writes = append(slices.Grow(writes, admittedCount), write)
 		}
 		if admittedCount--; admittedCount == 0 && len(writes) > 0 {
-			if err := s.server.writes.Acquire(s.call.Context(), int64(len(writes))); err != nil {
-				return err
-			}
 			sink.referenceCount.Add(int64(len(writes)))
-			s.server.options.Backend.SubmitWrites(writes, sink)
+			submit(backend.Submission{Writes: writes, Sink: sink})
+			writes = nil
 		}
 	}
 	s.request = pb.Request{}
@@ -147,7 +146,9 @@ func (s *stream) processBatch(buffer requestBuffer) error {
 
 // processRequest decodes data into s.request. It returns a valid write, and otherwise answers the
 // request or starts its query.
-func (s *stream) processRequest(data []byte, principal *security.Principal, startTime time.Time) (write backend.Write, isWrite bool) {
+func (s *stream) processRequest(
+	data []byte, principal *security.Principal, startTime time.Time, submit func(backend.Submission),
+) (write backend.Write, isWrite bool) {
 	request := &s.request
 	err := decodeRequest(data, request)
 	switch {
@@ -157,70 +158,20 @@ func (s *stream) processRequest(data []byte, principal *security.Principal, star
 		if err == nil {
 			err = write.SetPredecessors(request.PrecedingCommitIds)
 		}
+		if err == nil && !s.server.writes.TryAcquire(1) {
+			err = newOverloadError("writes in progress", maxNodeWriteCount)
+		}
 		if err == nil {
 			return write, true
 		}
 	default:
-		err = s.startQuery(request.Id, copyQuery(request), principal, startTime)
+		err = s.startQuery(request.Id, copyQuery(request), principal, startTime, submit)
 	}
 	if err != nil {
 		s.server.metrics.countError(err)
 		s.outbox.Deliver(&pb.ResponseBatch{Responses: []*pb.Response{{Id: request.Id, Error: err}}})
 	}
 	return backend.Write{}, false
-}
-
-func (s *stream) startQuery(id uint64, query message, principal *security.Principal, startTime time.Time) *pb.Error {
-	if err := admitQuery(principal, query); err != nil {
-		return err
-	}
-	operation := getOperationLabel(query)
-	isLongPoll := operation == operationLongPoll
-	if isLongPoll && s.longPollCount.Load() >= maxStreamLongPollCount {
-		return newOverloadError("long polls on one stream", maxStreamLongPollCount)
-	}
-	calls, err := s.server.acquireCall(operation)
-	if err != nil {
-		return err
-	}
-	if isLongPoll {
-		s.longPollCount.Add(1)
-	}
-	go func() {
-		memory := &reservation{budgets: s.responseBudgets}
-		response, err := loadWithReservation(s.queryContext, query, memory, func(ctx context.Context) (*pb.Response, error) {
-			return runQuery(ctx, s.server.options.Backend, query)
-		})
-		if err != nil {
-			response = &pb.Response{Error: convertError(err)}
-			if s.queryContext.Err() == nil {
-				s.server.metrics.countError(response.Error)
-			}
-		}
-		response.Id = id
-		s.server.metrics.observeDuration(protocolStream, operation, startTime)
-		if isLongPoll {
-			s.longPollCount.Add(-1)
-		}
-		calls.Release(1)
-		s.outbox.addQueryResult(queryResult{response: response, memory: memory})
-	}()
-	return nil
-}
-
-func runQuery(ctx context.Context, b backend.Backend, query message) (response *pb.Response, err error) {
-	response = new(pb.Response)
-	switch query := query.(type) {
-	case *pb.ReadRequest:
-		response.Read, err = deductWaitTime(b.Read)(ctx, query)
-	case *pb.StatRequest:
-		response.Stat, err = b.Stat(ctx, query)
-	case *pb.ListPartitionRequest:
-		response.ListPartition, err = b.ListPartition(ctx, query)
-	case *pb.FlushPartitionRequest:
-		response.FlushPartition, err = b.FlushPartition(ctx, query)
-	}
-	return response, err
 }
 
 // batchSink receives the responses to the writes of one batch, whose payloads alias its buffer. One

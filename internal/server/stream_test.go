@@ -163,7 +163,7 @@ func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
 	}
 	sendRequests(t, f.openStream(""), reads...)
 	waitUntil(t, "the connection is closed", func() bool {
-		return strings.Contains(f.request("GET", "/metrics", nil).body, `{protocol="grpc",reason="stalled"} 1`)
+		return strings.Contains(f.request("GET", "/metrics", nil).body, `reason="stalled"} 1`)
 	})
 	f.waitUntilReleased(t)
 }

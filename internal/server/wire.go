@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/payload"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -20,6 +21,7 @@ const (
 	requestIDField        protowire.Number = 1
 	requestCommitField    protowire.Number = 2
 	requestPrecedingField protowire.Number = 8
+	commitPayloadField    protowire.Number = 7
 	commitMessagesField   protowire.Number = 2
 )
 
@@ -88,6 +90,28 @@ func inspectBatch(data []byte) (requestCount int, clientID uint64, err error) {
 		}
 	}
 	return requestCount, clientID, nil
+}
+
+// estimateWork returns the bytes that processing an encoded RequestBatch reads or decompresses, plus a
+// charge for each request.
+func estimateWork(batch []byte) int {
+	const requestCharge = 256
+	work := len(batch) + requestCharge
+	for request := range iterateFields(batch) {
+		work += requestCharge
+		for operation := range iterateFields(request.value) {
+			if operation.number != requestCommitField {
+				continue
+			}
+			for field := range iterateFields(operation.value) {
+				if field.number == commitPayloadField {
+					size, _ := payload.GetDecodedSize(field.value) // An invalid header ends the validation too.
+					work += size
+				}
+			}
+		}
+	}
+	return work
 }
 
 // decodeRequest decodes a Request that aliases data. After an error only request.Id is meaningful.

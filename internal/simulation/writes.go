@@ -99,7 +99,11 @@ func (c *client) submitWrites(target *machine, delay time.Duration, requests ...
 	c.scheduler.AfterFunc(delay, func() {
 		c.delayedWriteCount--
 		if target.node != nil {
-			target.process.Go(func() { target.node.Backend().SubmitWrites(writes, &sink{c}) })
+			target.process.Go(func() {
+				target.node.Backend().Submit(backend.Submission{
+					Writes: writes, Sink: &sink{c},
+				})
+			})
 			return
 		}
 		for _, refused := range attempts {

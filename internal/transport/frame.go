@@ -40,6 +40,15 @@ func appendFrame(buffer []byte, message Message, size int) ([]byte, error) {
 	return buffer, nil
 }
 
+// cutFrame returns the message of the first frame of input, or false if that is incomplete or damaged.
+func cutFrame(input []byte) (message []byte, isValid bool) {
+	if len(input) < frameHeaderSize || uint64(len(input)-frameHeaderSize) < uint64(binary.LittleEndian.Uint32(input)) {
+		return nil, false
+	}
+	message = input[frameHeaderSize:][:binary.LittleEndian.Uint32(input)]
+	return message, computeFrameChecksum(input, message) == binary.LittleEndian.Uint32(input[4:])
+}
+
 type frameReader struct {
 	source io.Reader
 	header [frameHeaderSize]byte

@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -10,13 +12,16 @@ import (
 	"time"
 )
 
-// The dialing node sends peerMagic, performs the TLS handshake if configured, and sends one byte
-// each for protocolVersion and the channel. The accepting node answers with its protocolVersion.
+// The dialing node sends peerMagic, performs the TLS handshake if configured, and sends one byte each
+// for the protocol version and the channel. The accepting node answers with that version. From version
+// 2 on, each then adds its instance ID in 8 bytes.
 const (
 	// peerMagic starts with a byte that starts neither HTTP nor TLS.
-	peerMagic        = "\xc7QCP"
-	protocolVersion  = 1
-	handshakeTimeout = 2 * time.Second
+	peerMagic       = "\xc7QCP"
+	protocolVersion = 2
+	// oneWayProtocolVersion carries messages only from the dialing node.
+	oneWayProtocolVersion = 1
+	handshakeTimeout      = 2 * time.Second
 )
 
 func requireClientCertificate(config *tls.Config) *tls.Config {
@@ -28,78 +33,92 @@ func requireClientCertificate(config *tls.Config) *tls.Config {
 	return config
 }
 
-// sendHandshake returns the stream that carries the frames of channel.
-func sendHandshake(socket net.Conn, address string, channel Channel, config *tls.Config) (net.Conn, error) {
-	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return nil, err
+func (l *link) sendHandshake(address string, version byte) error {
+	connection := l.connection
+	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
 	}
-	if _, err := io.WriteString(socket, peerMagic); err != nil {
-		return nil, err
+	if _, err := io.WriteString(connection, peerMagic); err != nil {
+		return err
 	}
-	stream := socket
-	if config != nil {
-		config = config.Clone()
-		config.DynamicRecordSizingDisabled = true // Each record costs a system call.
+	if config := l.network.options.ClientTLS.Clone(); config != nil {
+		config.DynamicRecordSizingDisabled = true
 		if config.ServerName == "" {
 			config.ServerName, _, _ = net.SplitHostPort(address) // The dial has validated address.
 		}
-		stream = tls.Client(socket, config)
+		if _, err := connection.StartTLS(tls.Client, config); err != nil {
+			return err
+		}
 	}
-	if _, err := stream.Write([]byte{protocolVersion, byte(channel)}); err != nil {
-		return nil, err
+	if _, err := connection.Write(l.appendInstanceID([]byte{version, byte(l.key.channel)}, version)); err != nil {
+		return err
 	}
 	var reply [1]byte
-	if _, err := io.ReadFull(stream, reply[:]); err != nil {
-		return nil, err
+	if _, err := io.ReadFull(connection, reply[:]); err != nil {
+		return err
 	}
-	if err := checkVersion(reply[0]); err != nil {
-		return nil, err
+	if reply[0] != version {
+		return newVersionError(reply[0])
 	}
-	return stream, socket.SetDeadline(time.Time{})
+	return cmp.Or(l.readInstanceID(version), connection.SetDeadline(time.Time{}))
 }
 
 // receiveHandshake is the counterpart of sendHandshake.
-func receiveHandshake(socket net.Conn, config *tls.Config) (net.Conn, Channel, error) {
-	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return nil, 0, err
+func (l *link) receiveHandshake() error {
+	connection := l.connection
+	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
 	}
 	var magic [len(peerMagic)]byte
-	if _, err := io.ReadFull(socket, magic[:]); err != nil {
-		return nil, 0, err
+	if _, err := io.ReadFull(connection, magic[:]); err != nil {
+		return err
 	}
 	if string(magic[:]) != peerMagic {
-		return nil, 0, fmt.Errorf("magic is %q, expected %q", magic, peerMagic)
+		return fmt.Errorf("magic is %q, expected %q", magic, peerMagic)
 	}
-	stream := socket
-	if config != nil {
-		secured := tls.Server(socket, config)
-		if err := secured.Handshake(); err != nil {
-			return nil, 0, err
+	if config := l.network.options.ServerTLS; config != nil {
+		state, err := connection.StartTLS(tls.Server, config)
+		if err != nil {
+			return err
 		}
-		if len(secured.ConnectionState().VerifiedChains) == 0 { // GetConfigForClient can override ClientAuth.
-			return nil, 0, errors.New("the peer presented no verified TLS certificate")
+		if len(state.VerifiedChains) == 0 { // GetConfigForClient can override ClientAuth.
+			return errors.New("the peer presented no verified TLS certificate")
 		}
-		stream = secured
 	}
 	var request [2]byte
-	if _, err := io.ReadFull(stream, request[:]); err != nil {
-		return nil, 0, err
+	if _, err := io.ReadFull(connection, request[:]); err != nil {
+		return err
 	}
-	if err := checkVersion(request[0]); err != nil {
-		return nil, 0, err
+	version := request[0]
+	l.key.channel = Channel(request[1])
+	if version < oneWayProtocolVersion || version > protocolVersion {
+		return newVersionError(version)
 	}
-	if request[1] >= byte(ChannelCount) {
-		return nil, 0, fmt.Errorf("channel is %d, expected less than %d", request[1], ChannelCount)
+	if l.key.channel >= ChannelCount {
+		return fmt.Errorf("channel is %d, expected less than %d", l.key.channel, ChannelCount)
 	}
-	if _, err := stream.Write([]byte{protocolVersion}); err != nil {
-		return nil, 0, err
+	if err := l.readInstanceID(version); err != nil {
+		return err
 	}
-	return stream, Channel(request[1]), socket.SetDeadline(time.Time{})
+	_, err := connection.Write(l.appendInstanceID([]byte{version}, version))
+	return cmp.Or(err, connection.SetDeadline(time.Time{}))
 }
 
-func checkVersion(version byte) error {
-	if version != protocolVersion {
-		return fmt.Errorf("peer protocol version is %d, expected %d: all nodes need compatible releases and TLS settings", version, protocolVersion)
+func (l *link) appendInstanceID(buffer []byte, version byte) []byte {
+	if version == oneWayProtocolVersion {
+		return buffer
 	}
-	return nil
+	return binary.LittleEndian.AppendUint64(buffer, l.network.instanceID)
+}
+
+func (l *link) readInstanceID(version byte) error {
+	if version == oneWayProtocolVersion {
+		return nil
+	}
+	return binary.Read(l.connection, binary.LittleEndian, &l.key.instanceID)
+}
+
+func newVersionError(version byte) error {
+	return fmt.Errorf("peer protocol version is %d, expected %d: all nodes need compatible releases and TLS settings",
+		version, protocolVersion)
 }

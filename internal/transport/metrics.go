@@ -22,3 +22,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		disconnects:     newCounter("disconnects", "Outgoing peer connections that failed or could not be established."),
 	}
 }
+
+func (m *metrics) countWrite(messageCount, size int) {
+	m.batches.Inc()
+	m.sentMessages.Add(float64(messageCount))
+	m.sentBytes.Add(float64(size))
+}

@@ -1,14 +1,11 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,6 +15,8 @@ const (
 	maxQueuedBytes = 64 << 20
 	// writeSize is the size at which a batch is written without adding more messages.
 	writeSize = 256 << 10
+	// maxInlineSize bounds a message that the caller of Send writes itself.
+	maxInlineSize = 64 << 10
 	// maxRetainedBufferSize bounds the buffer that each connection keeps.
 	maxRetainedBufferSize = 2 * writeSize
 	dialTimeout           = time.Second
@@ -30,8 +29,7 @@ const (
 )
 
 var (
-	errIdle         = errors.New("connection is idle")
-	errClosedByPeer = errors.New("connection closed by the peer")
+	errIdle = errors.New("connection is idle")
 	// largeBuffers holds *[]byte above maxRetainedBufferSize.
 	largeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 )
@@ -41,25 +39,64 @@ type queuedMessage struct {
 	size    int
 }
 
-// sender owns the queue and the connection of one channel and address. Its goroutine encodes and
-// writes, so that the caller of Send makes no copy and no system call.
+// sender owns the queue and the connection of one channel and address. The caller of Send writes a
+// small message to an idle connection itself, which costs less than waking the sender's goroutine.
 type sender struct {
 	network *TCP
 	channel Channel
 	address string
 	wakeup  chan struct{}
-
-	// Only the goroutine of run uses these.
-	batch  []queuedMessage
-	buffer []byte
+	// hasSent is set by each message, and cleared by each idle check.
+	hasSent atomic.Bool
+	// Only the goroutine of run uses batch.
+	batch []queuedMessage
 
 	mutex       sync.Mutex // guards the fields below
 	queue       []queuedMessage
 	queuedBytes int
+	// While isIdle is false, the goroutine of run owns the three fields after it.
+	isIdle bool
+	buffer []byte
+	// dialed is the outgoing link, and current the link of the last write.
+	dialed, current *link
+}
+
+// selectLink sets s.current, which must have no unwritten data.
+func (s *sender) selectLink() {
+	if s.current != s.dialed && s.current.ctx.Err() == nil {
+		return
+	}
+	s.current = s.dialed
+	if peerID := s.dialed.key.instanceID; peerID == 0 || peerID >= s.network.instanceID {
+		return
+	}
+	if value, isFound := s.network.incomingLinks.Load(s.dialed.key); isFound {
+		if incoming := value.(*link); incoming.ctx.Err() == nil && incoming.writer.CompareAndSwap(nil, s) {
+			s.current = incoming
+		}
+	}
+}
+
+func (s *sender) writeInlineLocked(queued queuedMessage) (err error) {
+	if s.buffer, err = appendFrame(s.buffer[:0], queued.message, queued.size); err != nil {
+		return err
+	}
+	s.selectLink()
+	if s.isIdle = s.current.connection.TryWrite(s.buffer); !s.isIdle {
+		s.wake()
+	}
+	s.network.metrics.countWrite(1, len(s.buffer))
+	return nil
 }
 
 func (s *sender) enqueue(queued queuedMessage) {
+	s.hasSent.Store(true)
 	s.mutex.Lock()
+	if s.isIdle && queued.size <= maxInlineSize && s.writeInlineLocked(queued) == nil {
+		s.mutex.Unlock()
+		return
+	}
+	s.isIdle = false
 	wasEmpty := len(s.queue) == 0
 	isFull := len(s.queue) >= maxQueuedMessages || s.queuedBytes >= maxQueuedBytes
 	if !isFull {
@@ -85,7 +122,16 @@ func (s *sender) wake() {
 func (s *sender) takeBatch() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.batch, s.queue, s.queuedBytes = s.queue, s.batch[:0], 0
+	s.batch, s.queue = s.queue, s.batch[:0]
+	s.queuedBytes = 0
+	s.isIdle = false
+}
+
+// setConnected allows inline writes if nothing is queued, or forbids them.
+func (s *sender) setConnected(isConnected bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isIdle = isConnected && len(s.queue) == 0
 }
 
 func (s *sender) dropQueue() {
@@ -144,32 +190,34 @@ func (s *sender) waitForMessages() bool {
 
 // runConnection dials and writes messages until it has an error to return.
 func (s *sender) runConnection() (wasEstablished bool, err error) {
-	ctx, cancel := context.WithCancelCause(s.network.ctx)
-	defer cancel(nil)
-	dialer := net.Dialer{Timeout: dialTimeout, Control: configureSocket}
-	socket, err := dialer.DialContext(ctx, "tcp", s.address)
-	if err != nil {
+	if s.dialed, err = s.network.dialLink(s.address, s.channel, protocolVersion); err != nil {
 		return false, err
 	}
-	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	stream, err := sendHandshake(socket, s.address, s.channel, s.network.options.ClientTLS)
-	if err != nil {
-		return false, fmt.Errorf("handshake: %w", err)
-	}
-	s.network.tasks.Go(func() {
-		_, err := io.Copy(io.Discard, stream) // The peer sends nothing, so this returns when the connection ends.
-		cancel(cmp.Or(err, errClosedByPeer))
-	})
+	s.current = s.dialed
+	defer func() {
+		s.setConnected(false)
+		s.dialed.cancel(err)
+		// A failure can leave a part of a frame in an incoming link.
+		if errors.Is(err, errIdle) {
+			s.current.writer.Store(nil)
+		} else {
+			s.current.cancel(err)
+		}
+	}()
+	ctx := s.dialed.ctx
 	idleTicker := time.NewTicker(s.network.options.IdleTimeout / idleTickCount)
 	defer idleTicker.Stop()
 	for idleTicks := 0; ; {
 		select {
 		case <-s.wakeup:
-			idleTicks = 0
-			if err := s.writeQueue(stream); err != nil {
+			if err := s.writeQueue(); err != nil {
 				return true, err
 			}
+			s.setConnected(true)
 		case <-idleTicker.C:
+			if s.hasSent.Swap(false) {
+				idleTicks = 0
+			}
 			if idleTicks++; idleTicks > idleTickCount && s.network.removeIdleSender(s) {
 				return true, errIdle
 			}
@@ -180,16 +228,19 @@ func (s *sender) runConnection() (wasEstablished bool, err error) {
 }
 
 // writeQueue writes all queued messages, with one system call if they fit in writeSize.
-func (s *sender) writeQueue(stream net.Conn) error {
+func (s *sender) writeQueue() error {
 	s.takeBatch()
 	defer clear(s.batch)
-	s.network.metrics.sentMessages.Add(float64(len(s.batch)))
+	if err := s.current.write(nil); err != nil {
+		return err
+	}
+	s.selectLink()
 	for pending := s.batch; len(pending) > 0; {
 		count, size := 0, 0
 		for ; count < len(pending) && size < writeSize; count++ {
 			size += frameHeaderSize + pending[count].size
 		}
-		if err := s.writeMessages(stream, pending[:count], size); err != nil {
+		if err := s.writeMessages(pending[:count], size); err != nil {
 			return err
 		}
 		pending = pending[count:]
@@ -198,7 +249,7 @@ func (s *sender) writeQueue(stream net.Conn) error {
 }
 
 // writeMessages writes messages, whose frames have size bytes in total.
-func (s *sender) writeMessages(stream net.Conn, messages []queuedMessage, size int) (err error) {
+func (s *sender) writeMessages(messages []queuedMessage, size int) (err error) {
 	buffer := &s.buffer
 	if size > maxRetainedBufferSize {
 		buffer = largeBuffers.Get().(*[]byte)
@@ -210,15 +261,6 @@ func (s *sender) writeMessages(stream net.Conn, messages []queuedMessage, size i
 			return err
 		}
 	}
-	for chunk := range slices.Chunk(*buffer, maxRetainedBufferSize) {
-		if err := stream.SetWriteDeadline(time.Now().Add(progressTimeout)); err != nil {
-			return err
-		}
-		if _, err := stream.Write(chunk); err != nil {
-			return err
-		}
-	}
-	s.network.metrics.batches.Inc()
-	s.network.metrics.sentBytes.Add(float64(size))
-	return nil
+	s.network.metrics.countWrite(len(messages), size)
+	return s.current.write(*buffer)
 }

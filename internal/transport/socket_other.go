@@ -2,7 +2,7 @@
 
 package transport
 
-import "syscall"
+import "net"
 
 // configureSocket does nothing: without TCP_USER_TIMEOUT, the write deadline detects a stalled connection.
-func configureSocket(_, _ string, _ syscall.RawConn) error { return nil }
+func configureSocket(net.Conn) error { return nil }

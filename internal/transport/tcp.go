@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -11,6 +13,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/qcommit/qcommit/internal/poller"
+	"github.com/qcommit/qcommit/internal/portshare"
 )
 
 const defaultIdleTimeout = time.Minute
@@ -24,20 +29,29 @@ type TCPOptions struct {
 	ServerTLS, ClientTLS *tls.Config
 	// IdleTimeout closes an outgoing connection without messages. 0 selects one minute.
 	IdleTimeout time.Duration
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	// ReplicationPoller, if set, receives that channel. The event loop that waits on it then needs no wake-up
+	// from another thread.
+	ReplicationPoller *poller.Poller
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
 }
 
-// TCP implements Network with one outgoing connection per channel and address. Messages flow in one
-// direction on each connection. frame.go describes the wire format.
+// TCP implements Network with one outgoing connection per channel and address. If two nodes have dialed
+// each other, both write to the connection of the lower instance ID, so that TCP acknowledgments share
+// packets with messages. frame.go describes the wire format.
 type TCP struct {
-	options  TCPOptions
-	metrics  *metrics
-	ctx      context.Context
-	cancel   context.CancelFunc
-	tasks    sync.WaitGroup
-	clients  *clientListener
-	handlers [ChannelCount]atomic.Pointer[Handler]
+	options TCPOptions
+	metrics *metrics
+	ctx     context.Context
+	cancel  context.CancelFunc
+	tasks   sync.WaitGroup
+	clients *portshare.Listener
+	pollers [ChannelCount]*poller.Poller
+	// instanceID is random. Unlike an address, no other process can claim it by mistake.
+	instanceID uint64
+	// incomingLinks maps a linkKey to its newest *link.
+	incomingLinks sync.Map
+	handlers      [ChannelCount]atomic.Pointer[Handler]
 
 	mutex            sync.RWMutex // guards the fields below; taken before sender.mutex
 	senders          [ChannelCount]map[string]*sender
@@ -45,7 +59,11 @@ type TCP struct {
 }
 
 // NewTCP starts to accept connections from options.Listener.
-func NewTCP(options TCPOptions) *TCP {
+func NewTCP(options TCPOptions) (*TCP, error) {
+	ownPoller, err := poller.New(poller.Options{})
+	if err != nil {
+		return nil, err
+	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -57,12 +75,15 @@ func NewTCP(options TCPOptions) *TCP {
 	}
 	t := &TCP{options: options, metrics: newMetrics(options.Registerer)}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	t.clients = newClientListener(t.ctx, options.Listener.Addr())
+	t.clients = portshare.NewListener(options.Listener)
+	t.instanceID = rand.Uint64() | 1
+	t.pollers[Replication], t.pollers[Control] = cmp.Or(options.ReplicationPoller, ownPoller), ownPoller
 	for channel := range t.senders {
 		t.senders[channel] = map[string]*sender{}
 	}
-	t.tasks.Go(t.acceptConnections)
-	return t
+	t.tasks.Go(func() { t.clients.Run(t.ctx, peerMagic[0], t.acceptLink, options.Logger) })
+	t.tasks.Go(func() { ownPoller.Run(t.ctx) })
+	return t, nil
 }
 
 // ClientListener returns the connections that do not start with the peer magic.
@@ -130,12 +151,11 @@ func (t *TCP) removeIdleSender(idle *sender) bool {
 	return true
 }
 
-// Close closes the listener and the peer connections, and waits for running Handler calls. It leaves
+// Close closes the listener and the peer connections. It leaves
 // open the connections that ClientListener has returned.
 func (t *TCP) Close() {
 	t.mutex.Lock()
 	t.cancel()
 	t.mutex.Unlock()
-	_ = t.options.Listener.Close() // The only failure is a repeated Close.
 	t.tasks.Wait()
 }

@@ -62,7 +62,9 @@ func startNode(t testing.TB, options TCPOptions) testNode {
 	if options.Listener == nil {
 		options.Listener = startListener(t, "127.0.0.1:0")
 	}
-	node := testNode{NewTCP(options), newRecorder(), options.Listener.Addr().String()}
+	network, err := NewTCP(options)
+	requireSuccess(t, err)
+	node := testNode{network, newRecorder(), options.Listener.Addr().String()}
 	node.SetHandler(Replication, node.recorder)
 	t.Cleanup(node.Close)
 	return node
@@ -151,7 +153,7 @@ func TestStalledPeerIsDisconnected(t *testing.T) {
 		socket, err := listener.Accept()
 		requireSuccess(t, err)
 		if completesHandshake {
-			_, _, err = receiveHandshake(socket, nil)
+			_, err = io.WriteString(socket, "\x02instance")
 			requireSuccess(t, err)
 		}
 		receiveValue(t, source.disconnects)
@@ -202,7 +204,7 @@ func TestClientsShareThePort(t *testing.T) {
 
 func TestInvalidInputClosesTheConnection(t *testing.T) {
 	node := startNode(t, TCPOptions{})
-	for _, input := range []string{"\xc7XXX", peerMagic + "\x02\x00", peerMagic + "\x01\x09", peerMagic + "\x01\x00\x01\x00\x00\x00crc!x"} {
+	for _, input := range []string{"\xc7XXX", peerMagic + "\x03\x00", peerMagic + "\x01\x09", peerMagic + "\x01\x00\x01\x00\x00\x00crc!x"} {
 		socket, err := net.Dial("tcp", node.address)
 		requireSuccess(t, err)
 		_, err = io.WriteString(socket, input)
@@ -228,4 +230,54 @@ func TestTLSRefusesUntrustedPeers(t *testing.T) {
 		receiveValue(t, source.disconnects)
 	}
 	requireDelivery(t, startNode(t, trusted), destination, "trusted")
+}
+
+func TestTwoNodesShareOneConnection(t *testing.T) {
+	for _, options := range []TCPOptions{{}, newTLSOptions(t)} {
+		first, second := startNode(t, options), startNode(t, options)
+		getConnection := func(source, destination testNode) net.Conn {
+			requireDelivery(t, source, destination, "message")
+			s := source.senders[Replication][destination.address]
+			for ; ; time.Sleep(time.Millisecond) {
+				s.mutex.Lock()
+				if s.isIdle {
+					defer s.mutex.Unlock()
+					return s.current.connection
+				}
+				s.mutex.Unlock()
+			}
+		}
+		requireDelivery(t, second, first, "dial")
+		deadline := time.Now().Add(testTimeout)
+		for getConnection(first, second).LocalAddr().String() != getConnection(second, first).RemoteAddr().String() {
+			if time.Now().After(deadline) {
+				t.Fatal("each node still writes to its own connection")
+			}
+		}
+		first.Close()
+		receiveValue(t, second.disconnects)
+	}
+}
+
+func TestPeerOfPreviousVersionIsReached(t *testing.T) {
+	source, listener := startNode(t, TCPOptions{}), startListener(t, "127.0.0.1:0")
+	source.Send(Replication, listener.Addr().String(), rawMessage("message"))
+	for {
+		socket, err := listener.Accept()
+		requireSuccess(t, err)
+		request := make([]byte, len(peerMagic)+2)
+		_, err = io.ReadFull(socket, request)
+		requireSuccess(t, err)
+		if request[len(peerMagic)] != oneWayProtocolVersion {
+			socket.Close()
+			continue
+		}
+		defer socket.Close()
+		_, err = socket.Write([]byte{oneWayProtocolVersion})
+		requireSuccess(t, err)
+		if message, err := (&frameReader{source: socket}).readMessage(); string(message) != "message" {
+			t.Fatalf("received %q, %v", message, err)
+		}
+		return
+	}
 }

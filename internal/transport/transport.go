@@ -25,7 +25,7 @@ type Message interface {
 
 // Handler receives one channel's traffic. Its methods are called concurrently.
 type Handler interface {
-	// HandleMessage takes ownership of data. It may block briefly to slow the sender.
+	// HandleMessage takes ownership of data. It must not block.
 	HandleMessage(data []byte)
 	// HandleDisconnect reports that the outgoing connection to address was closed by the peer or
 	// could not be established, and that messages may have been lost.

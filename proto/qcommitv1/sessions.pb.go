@@ -1516,9 +1516,13 @@ func (x *ReplicaAck) GetResponses() []*Response {
 }
 
 type ResponseBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Responses     []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
-	ReplicaAcks   []*ReplicaAck          `protobuf:"bytes,2,rep,name=replica_acks,json=replicaAcks,proto3" json:"replica_acks,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Responses   []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	ReplicaAcks []*ReplicaAck          `protobuf:"bytes,2,rep,name=replica_acks,json=replicaAcks,proto3" json:"replica_acks,omitempty"`
+	// Only in the framed protocol: why the node refuses or ends the connection.
+	Error *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// Only in the framed protocol: the answer to Hello.requests_routes.
+	Routes        *Routes `protobuf:"bytes,4,opt,name=routes,proto3" json:"routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1567,6 +1571,73 @@ func (x *ResponseBatch) GetReplicaAcks() []*ReplicaAck {
 	return nil
 }
 
+func (x *ResponseBatch) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *ResponseBatch) GetRoutes() *Routes {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
+// Hello is a client's first message in the framed protocol, which the node answers with a ResponseBatch.
+type Hello struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Token          string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	RequestsRoutes bool                   `protobuf:"varint,2,opt,name=requests_routes,json=requestsRoutes,proto3" json:"requests_routes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Hello) Reset() {
+	*x = Hello{}
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hello) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hello) ProtoMessage() {}
+
+func (x *Hello) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hello.ProtoReflect.Descriptor instead.
+func (*Hello) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Hello) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *Hello) GetRequestsRoutes() bool {
+	if x != nil {
+		return x.RequestsRoutes
+	}
+	return false
+}
+
 type Error struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Code         ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=qcommit.v1.ErrorCode" json:"code,omitempty"`
@@ -1586,7 +1657,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1669,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1682,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{22}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -1671,7 +1742,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1754,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1767,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{23}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{24}
 }
 
 // Route locates the sessions whose XXH64 hash (seed 0) of the ID is in first_hash to last_hash, inclusive.
@@ -1714,7 +1785,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1797,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1810,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{24}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Route) GetFirstHash() uint64 {
@@ -1780,7 +1851,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1863,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1876,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{25}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Routes) GetRoutes() []*Route {
@@ -1948,10 +2019,15 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x04 \x01(\x06R\treplicaId\x122\n" +
-	"\tresponses\x18\x05 \x03(\v2\x14.qcommit.v1.ResponseR\tresponses\"~\n" +
+	"\tresponses\x18\x05 \x03(\v2\x14.qcommit.v1.ResponseR\tresponses\"\xd3\x01\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.qcommit.v1.ResponseR\tresponses\x129\n" +
-	"\freplica_acks\x18\x02 \x03(\v2\x16.qcommit.v1.ReplicaAckR\vreplicaAcks\"\x88\x02\n" +
+	"\freplica_acks\x18\x02 \x03(\v2\x16.qcommit.v1.ReplicaAckR\vreplicaAcks\x12'\n" +
+	"\x05error\x18\x03 \x01(\v2\x11.qcommit.v1.ErrorR\x05error\x12*\n" +
+	"\x06routes\x18\x04 \x01(\v2\x12.qcommit.v1.RoutesR\x06routes\"F\n" +
+	"\x05Hello\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12'\n" +
+	"\x0frequests_routes\x18\x02 \x01(\bR\x0erequestsRoutes\"\x88\x02\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.qcommit.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2010,7 +2086,7 @@ func file_qcommit_v1_sessions_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_v1_sessions_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qcommit_v1_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_qcommit_v1_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_qcommit_v1_sessions_proto_goTypes = []any{
 	(ErrorCode)(0),                 // 0: qcommit.v1.ErrorCode
 	(*CommitRequest)(nil),          // 1: qcommit.v1.CommitRequest
@@ -2035,10 +2111,11 @@ var file_qcommit_v1_sessions_proto_goTypes = []any{
 	(*Response)(nil),               // 20: qcommit.v1.Response
 	(*ReplicaAck)(nil),             // 21: qcommit.v1.ReplicaAck
 	(*ResponseBatch)(nil),          // 22: qcommit.v1.ResponseBatch
-	(*Error)(nil),                  // 23: qcommit.v1.Error
-	(*GetRoutesRequest)(nil),       // 24: qcommit.v1.GetRoutesRequest
-	(*Route)(nil),                  // 25: qcommit.v1.Route
-	(*Routes)(nil),                 // 26: qcommit.v1.Routes
+	(*Hello)(nil),                  // 23: qcommit.v1.Hello
+	(*Error)(nil),                  // 24: qcommit.v1.Error
+	(*GetRoutesRequest)(nil),       // 25: qcommit.v1.GetRoutesRequest
+	(*Route)(nil),                  // 26: qcommit.v1.Route
+	(*Routes)(nil),                 // 27: qcommit.v1.Routes
 }
 var file_qcommit_v1_sessions_proto_depIdxs = []int32{
 	10, // 0: qcommit.v1.ListResponse.sessions:type_name -> qcommit.v1.SessionSummary
@@ -2056,34 +2133,36 @@ var file_qcommit_v1_sessions_proto_depIdxs = []int32{
 	8,  // 12: qcommit.v1.Response.stat:type_name -> qcommit.v1.StatResponse
 	15, // 13: qcommit.v1.Response.list_partition:type_name -> qcommit.v1.ListPartitionResponse
 	17, // 14: qcommit.v1.Response.flush_partition:type_name -> qcommit.v1.FlushPartitionResponse
-	23, // 15: qcommit.v1.Response.error:type_name -> qcommit.v1.Error
+	24, // 15: qcommit.v1.Response.error:type_name -> qcommit.v1.Error
 	20, // 16: qcommit.v1.ReplicaAck.responses:type_name -> qcommit.v1.Response
 	20, // 17: qcommit.v1.ResponseBatch.responses:type_name -> qcommit.v1.Response
 	21, // 18: qcommit.v1.ResponseBatch.replica_acks:type_name -> qcommit.v1.ReplicaAck
-	0,  // 19: qcommit.v1.Error.code:type_name -> qcommit.v1.ErrorCode
-	25, // 20: qcommit.v1.Error.route:type_name -> qcommit.v1.Route
-	25, // 21: qcommit.v1.Routes.routes:type_name -> qcommit.v1.Route
-	19, // 22: qcommit.v1.Sessions.Stream:input_type -> qcommit.v1.RequestBatch
-	1,  // 23: qcommit.v1.Sessions.Commit:input_type -> qcommit.v1.CommitRequest
-	3,  // 24: qcommit.v1.Sessions.Delete:input_type -> qcommit.v1.DeleteRequest
-	5,  // 25: qcommit.v1.Sessions.Read:input_type -> qcommit.v1.ReadRequest
-	7,  // 26: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
-	9,  // 27: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
-	12, // 28: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
-	24, // 29: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
-	22, // 30: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
-	2,  // 31: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
-	4,  // 32: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
-	6,  // 33: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
-	8,  // 34: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
-	11, // 35: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
-	13, // 36: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
-	26, // 37: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
-	30, // [30:38] is the sub-list for method output_type
-	22, // [22:30] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	24, // 19: qcommit.v1.ResponseBatch.error:type_name -> qcommit.v1.Error
+	27, // 20: qcommit.v1.ResponseBatch.routes:type_name -> qcommit.v1.Routes
+	0,  // 21: qcommit.v1.Error.code:type_name -> qcommit.v1.ErrorCode
+	26, // 22: qcommit.v1.Error.route:type_name -> qcommit.v1.Route
+	26, // 23: qcommit.v1.Routes.routes:type_name -> qcommit.v1.Route
+	19, // 24: qcommit.v1.Sessions.Stream:input_type -> qcommit.v1.RequestBatch
+	1,  // 25: qcommit.v1.Sessions.Commit:input_type -> qcommit.v1.CommitRequest
+	3,  // 26: qcommit.v1.Sessions.Delete:input_type -> qcommit.v1.DeleteRequest
+	5,  // 27: qcommit.v1.Sessions.Read:input_type -> qcommit.v1.ReadRequest
+	7,  // 28: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
+	9,  // 29: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
+	12, // 30: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
+	25, // 31: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
+	22, // 32: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
+	2,  // 33: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
+	4,  // 34: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
+	6,  // 35: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
+	8,  // 36: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
+	11, // 37: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
+	13, // 38: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
+	27, // 39: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
+	32, // [32:40] is the sub-list for method output_type
+	24, // [24:32] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_v1_sessions_proto_init() }
@@ -2100,7 +2179,7 @@ func file_qcommit_v1_sessions_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_v1_sessions_proto_rawDesc), len(file_qcommit_v1_sessions_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,132 @@
+// Package framing has the wire format of the framed client protocol, which docs/framed-protocol.md describes.
+package framing
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+const (
+	// Magic starts with a byte that starts neither HTTP, TLS nor the peer protocol, and ends with the version.
+	Magic = "\xc8QC1"
+	// HeaderSize is the size of the little-endian length before each message.
+	HeaderSize = 4
+	// MaxHelloSize bounds the client's first message, and maxWelcomeSize the node's.
+	MaxHelloSize   = 16 << 10
+	maxWelcomeSize = 16 << 20
+)
+
+// ErrHandshake is wrapped by the error of Dial if the address accepts connections, but not this protocol.
+var ErrHandshake = errors.New("the handshake of the framed protocol failed")
+
+// Message is a protobuf message with generated vtprotobuf methods.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+	UnmarshalVT(data []byte) error
+}
+
+// AppendFrame appends the length and the encoding of message to buffer.
+func AppendFrame(buffer []byte, message Message) []byte {
+	size := message.SizeVT()
+	buffer = binary.LittleEndian.AppendUint32(slices.Grow(buffer, HeaderSize+size), uint32(size))
+	buffer = buffer[:len(buffer)+size]
+	_, _ = message.MarshalToSizedBufferVT(buffer) // It fills the end of buffer, and cannot fail for these messages.
+	return buffer
+}
+
+// CutFrame returns the message of the first frame of input, or false if that frame is incomplete.
+func CutFrame(input []byte) (message []byte, isComplete bool) {
+	if len(input) < HeaderSize || uint64(len(input)-HeaderSize) < uint64(binary.LittleEndian.Uint32(input)) {
+		return nil, false
+	}
+	return input[HeaderSize:][:binary.LittleEndian.Uint32(input)], true
+}
+
+// ReadSize reads the header of a frame. A size above sizeLimit gives TOO_LARGE.
+func ReadSize(source io.Reader, sizeLimit int) (int, error) {
+	var header [HeaderSize]byte
+	if _, err := io.ReadFull(source, header[:]); err != nil {
+		return 0, err
+	}
+	size := binary.LittleEndian.Uint32(header[:])
+	if size > uint32(sizeLimit) {
+		return 0, pb.NewError(pb.ErrorCode_ERROR_CODE_TOO_LARGE, "the frame has %d bytes; the limit is %d", size, sizeLimit)
+	}
+	return int(size), nil
+}
+
+// ReadFrame returns the message of the next frame in a new buffer.
+func ReadFrame(source io.Reader, sizeLimit int) ([]byte, error) {
+	size, err := ReadSize(source, sizeLimit)
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	_, err = io.ReadFull(source, data)
+	return data, err
+}
+
+// ReadMessage decodes the next frame into message.
+func ReadMessage(source io.Reader, sizeLimit int, message Message) error {
+	data, err := ReadFrame(source, sizeLimit)
+	if err != nil {
+		return err
+	}
+	return message.UnmarshalVT(data)
+}
+
+// ReadMagic fails unless source continues with Magic.
+func ReadMagic(source io.Reader) error {
+	magic := make([]byte, len(Magic))
+	if _, err := io.ReadFull(source, magic); err != nil {
+		return err
+	}
+	if string(magic) != Magic {
+		return fmt.Errorf("magic is %q, expected %q", magic, Magic)
+	}
+	return nil
+}
+
+// Dial connects to a node and returns its answer to hello. tlsConfig is nil for a plain connection. ctx
+// bounds only the handshake. A node's refusal is a *pb.Error.
+func Dial(
+	ctx context.Context, address string, tlsConfig *tls.Config, hello *pb.Hello,
+) (net.Conn, *pb.ResponseBatch, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	connection, welcome := socket, new(pb.ResponseBatch)
+	request := AppendFrame([]byte(Magic), hello)
+	if tlsConfig != nil {
+		if tlsConfig = tlsConfig.Clone(); tlsConfig.ServerName == "" {
+			tlsConfig.ServerName, _, _ = net.SplitHostPort(address) // The dial has validated address.
+		}
+		_, _ = io.WriteString(socket, Magic) // The next write fails too.
+		connection, request = tls.Client(socket, tlsConfig), request[len(Magic):]
+	}
+	if _, err = connection.Write(request); err == nil {
+		err = ReadMagic(connection)
+	}
+	if err == nil {
+		err = ReadMessage(connection, maxWelcomeSize, welcome)
+	}
+	if err == nil && welcome.Error == nil {
+		return connection, welcome, nil
+	}
+	socket.Close()
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", ErrHandshake, err)
+	}
+	return nil, nil, welcome.Error
+}

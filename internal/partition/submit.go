@@ -1,0 +1,61 @@
+package partition
+
+import (
+	"context"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/replication"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// Submit implements backend.Backend.
+func (m *Manager) Submit(submissions ...backend.Submission) {
+	arrivedAt := m.options.Runtime.Elapsed()
+	m.host.Post(func() {
+		for _, submission := range submissions {
+			if submission.Read != nil {
+				m.startRead(submission.Read, submission.ContinueRead)
+			}
+			for index := range submission.Writes {
+				m.enqueueWrite(&submission.Writes[index], submission.Sink, arrivedAt)
+			}
+		}
+	})
+}
+
+// GetRoundInterval implements backend.Backend.
+func (m *Manager) GetRoundInterval() time.Duration {
+	return 200 * time.Microsecond
+}
+
+func (m *Manager) enqueueWrite(write *backend.Write, sink backend.Sink, arrivedAt time.Duration) {
+	p := m.findPartition(write.SessionHash)
+	if p == nil {
+		m.respond(sink, &pb.Response{Id: write.RequestID, Error: m.newNotLeaderError(write.SessionHash)})
+		return
+	}
+	p.queue = append(p.queue, queuedWrite{Write: write, key: getSessionKey(write.SessionID), sink: sink, arrivedAt: arrivedAt})
+	p.group.Wake()
+}
+
+// startRead takes the snapshot for the first attempt of a read. Manager.Read handles every obstacle.
+func (m *Manager) startRead(request *pb.ReadRequest, continueRead func(backend.ReadFunction)) {
+	m.confirmLeader(backend.HashSessionID(request.SessionId), (*replication.Group).Barrier, func(p *partition, err error) {
+		var view sessionView
+		if err == nil {
+			head, indexError := p.getHead(request.SessionId, getSessionKey(request.SessionId), nil)
+			if indexError != nil {
+				continueRead(m.Read)
+				return
+			}
+			view, err = p.getSessionView(request, head, false)
+		}
+		continueRead(func(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
+			if err != nil {
+				return nil, err
+			}
+			return m.readFromView(ctx, request, view)
+		})
+	})
+}

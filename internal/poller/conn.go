@@ -1,0 +1,174 @@
+package poller
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"slices"
+)
+
+// encryptionSize bounds the TLS records that a blocking write holds in memory.
+const encryptionSize = 256 << 10
+
+// Handler receives the messages of one connection. No two of its methods run at once.
+type Handler interface {
+	// HandleInput handles whole messages at the start of input without blocking, and returns their
+	// size. It must not retain input.
+	HandleInput(input []byte) int
+	// ReceiveMessage reads and handles one message that HandleInput left. It may block.
+	ReceiveMessage(source io.Reader) error
+	// HandleClose is the last call, after the input has ended or ReceiveMessage has failed. It must not
+	// block. The handler closes the connection once it has nothing more to write.
+	HandleClose(err error)
+}
+
+// Conn is a TCP connection, optionally with TLS, that the Go runtime does not poll. It is an ordinary
+// net.Conn until Poller.Add takes its input. Only one goroutine writes at a time.
+type Conn struct {
+	// Conn is socket, or a *tls.Conn on it.
+	net.Conn
+	socket  *socket
+	poller  *Poller
+	handler Handler
+	// remainder and readError pass from poll to receiveRemainder.
+	remainder []byte
+	readError error
+}
+
+// NewConn takes over the socket of source, and closes source also after an error.
+func NewConn(source net.Conn) (*Conn, error) {
+	socket, err := newSocket(source)
+	if err != nil {
+		return nil, err
+	}
+	return &Conn{Conn: socket, socket: socket}, nil
+}
+
+// StartTLS performs a handshake. newTLSConn is tls.Client or tls.Server.
+func (c *Conn) StartTLS(
+	newTLSConn func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
+) (*tls.ConnectionState, error) {
+	secured := newTLSConn(c.socket, config)
+	if err := secured.Handshake(); err != nil {
+		return nil, err
+	}
+	c.Conn = secured
+	c.socket.isBuffered = true
+	return new(secured.ConnectionState()), nil
+}
+
+// TryWrite writes data without blocking. If it returns false, it has kept a copy of the unwritten part,
+// and the caller must call Flush, which also reports any error.
+func (c *Conn) TryWrite(data []byte) bool {
+	if c.socket.isBuffered {
+		if _, err := c.Conn.Write(data); err != nil {
+			c.Close()
+		}
+		return c.socket.writeOutput() == nil
+	}
+	size, _ := c.socket.transfer(writeDescriptor, data)
+	if size < len(data) {
+		c.socket.appendOutput(data[size:])
+	}
+	return size == len(data)
+}
+
+// Flush blocks until the socket has taken all written data.
+func (c *Conn) Flush() error { return c.socket.flush() }
+
+// Write implements net.Conn.
+func (c *Conn) Write(data []byte) (writtenSize int, err error) {
+	for chunk := range slices.Chunk(data, encryptionSize) {
+		if _, err = c.Conn.Write(chunk); err == nil {
+			err = c.Flush()
+		}
+		if err != nil {
+			break
+		}
+		writtenSize += len(chunk)
+	}
+	return writtenSize, err
+}
+
+// Close implements net.Conn. It never blocks, and so sends no TLS alert.
+func (c *Conn) Close() error {
+	c.socket.mutex.Lock()
+	defer c.socket.mutex.Unlock()
+	if c.poller != nil && c.poller.unregister(c) {
+		c.poller.Post(func() { c.handler.HandleClose(net.ErrClosed) })
+	}
+	return c.socket.closeLocked()
+}
+
+// readAvailable reads into buffer without blocking, with at most callCount system calls.
+func (c *Conn) readAvailable(buffer []byte, callCount int) (input []byte, err error) {
+	c.socket.isPolling, c.socket.remainingCallCount = true, callCount
+	size := 0
+	for size < len(buffer) && err == nil {
+		var count int
+		count, err = c.Read(buffer[size:])
+		size += count
+	}
+	c.socket.isPolling = false
+	if errors.Is(err, errWouldBlock) {
+		err = nil
+	}
+	return buffer[:size], err
+}
+
+// poll handles the available input, and returns false if c needs receiveRemainder.
+func (c *Conn) poll(buffer []byte) bool {
+	var input []byte
+	input, c.readError = c.readAvailable(buffer, 1)
+	if size := c.handler.HandleInput(input); size < len(input) {
+		c.remainder = bytes.Clone(input[size:])
+	}
+	// After a full buffer, TLS may hold input that the socket no longer signals.
+	return c.remainder == nil && c.readError == nil && len(input) < len(buffer)
+}
+
+func (c *Conn) receiveRemainder() {
+	remainder, err := c.remainder, c.readError
+	c.remainder = nil
+	if len(remainder) > 0 || err == nil {
+		err = c.receiveUntilIdle(remainder)
+	}
+	if err != nil {
+		c.handler.HandleClose(err)
+	}
+}
+
+// receiveUntilIdle receives the messages that start in prefix or in the buffers of TLS, and then
+// registers c.
+func (c *Conn) receiveUntilIdle(prefix []byte) (err error) {
+	source := &prefixedReader{prefix: prefix, rest: c}
+	for err == nil {
+		if len(source.prefix) == 0 {
+			source.prefix, err = c.readAvailable(source.firstByte[:], 0)
+		}
+		if len(source.prefix) > 0 {
+			err = c.handler.ReceiveMessage(source)
+		} else if err == nil {
+			return c.poller.register(c)
+		}
+	}
+	return err
+}
+
+// prefixedReader is an io.MultiReader that shows what is left of its first part.
+type prefixedReader struct {
+	prefix    []byte
+	firstByte [1]byte
+	rest      io.Reader
+}
+
+func (r *prefixedReader) Read(buffer []byte) (int, error) {
+	if len(r.prefix) == 0 {
+		return r.rest.Read(buffer)
+	}
+	size := copy(buffer, r.prefix)
+	r.prefix = r.prefix[size:]
+	return size, nil
+}

@@ -1,0 +1,208 @@
+// Package poller serves many connections from one goroutine. A connection without a message in
+// transfer has no goroutine and no buffer, and one wake-up serves every connection that is ready.
+//
+// The polling goroutine handles only messages that arrive whole and are cheap. For any other, the
+// connection leaves the poller and a temporary goroutine receives it with blocking calls. Large
+// messages therefore run in parallel, and backpressure is that goroutine not reading.
+package poller
+
+import (
+	"context"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// readSize bounds what one pass takes from one connection.
+const readSize = 128 << 10
+
+// The values of Poller.state.
+const (
+	stateRunning int32 = iota
+	stateSleeping
+	stateNotified
+)
+
+// Options configure a Poller. The functions are optional, and run on the polling goroutine.
+type Options struct {
+	// FinishPass runs after each pass over the ready connections, and before a temporary goroutine
+	// receives from any of them. It returns the least time from the start of this pass to the next.
+	FinishPass func() time.Duration
+}
+
+// Poller serves its connections while a goroutine is in Wait. It implements sched.Signal, so an
+// event loop can be that goroutine.
+type Poller struct {
+	options  Options
+	selector *selector
+	state    atomic.Int32
+
+	// The polling goroutine owns these fields.
+	buffer         []byte
+	ready          []*Conn
+	spareTasks     []func()
+	nextPassTime   time.Time
+	watchedContext context.Context
+
+	mutex       sync.Mutex // guards the fields below; acquired after socket.mutex
+	connections map[int]*Conn
+	tasks       []func()
+	isClosed    bool
+}
+
+// New returns a Poller without connections.
+func New(options Options) (*Poller, error) {
+	selector, err := newSelector()
+	if err != nil {
+		return nil, err
+	}
+	p := &Poller{options: options, selector: selector, buffer: make([]byte, readSize), connections: map[int]*Conn{}}
+	return p, nil
+}
+
+// Add passes the input of c to handler until c is closed. After an error, handler gets no call.
+func (p *Poller) Add(c *Conn, handler Handler) error {
+	c.socket.mutex.Lock()
+	c.poller, c.handler = p, handler
+	c.socket.mutex.Unlock()
+	return c.receiveUntilIdle(nil)
+}
+
+func (p *Poller) register(c *Conn) error {
+	c.socket.mutex.RLock()
+	defer c.socket.mutex.RUnlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if c.socket.isClosed || p.isClosed {
+		return net.ErrClosed
+	}
+	if err := p.selector.add(c.socket); err != nil {
+		return err
+	}
+	p.connections[c.socket.descriptor] = c
+	return nil
+}
+
+// unregister returns true if c was registered. The caller then owns its input.
+func (p *Poller) unregister(c *Conn) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.connections[c.socket.descriptor] != c {
+		return false
+	}
+	delete(p.connections, c.socket.descriptor)
+	p.selector.remove(c.socket)
+	return true
+}
+
+// Post runs task on the polling goroutine. It never blocks.
+func (p *Poller) Post(task func()) {
+	p.mutex.Lock()
+	p.tasks = append(p.tasks, task)
+	p.mutex.Unlock()
+	p.Notify()
+}
+
+// Notify implements sched.Signal. It makes a system call only if the polling goroutine sleeps.
+func (p *Poller) Notify() {
+	if p.state.Swap(stateNotified) == stateSleeping {
+		p.selector.wake()
+	}
+}
+
+// Run serves the connections until ctx ends, and then closes p.
+func (p *Poller) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		p.Wait(ctx, -1)
+	}
+	p.Close()
+}
+
+// Wait implements sched.Signal. A negative timeout never expires.
+func (p *Poller) Wait(ctx context.Context, timeout time.Duration) bool {
+	if ctx != p.watchedContext {
+		p.watchedContext = ctx
+		context.AfterFunc(ctx, p.Notify)
+	}
+	now := time.Now()
+	for deadline := now.Add(timeout); ctx.Err() == nil; {
+		sleepTime := time.Hour
+		if timeout >= 0 {
+			sleepTime = deadline.Sub(now)
+		}
+		p.serveConnections(p.sleep(sleepTime, p.nextPassTime.Sub(now)))
+		if p.state.Swap(stateRunning) == stateNotified {
+			p.runTasks()
+			return true
+		}
+		if now = time.Now(); timeout >= 0 && !now.Before(deadline) {
+			break
+		}
+	}
+	return false
+}
+
+// sleep returns the descriptors that have input. It ignores them during passDelay.
+func (p *Poller) sleep(timeout, passDelay time.Duration) []int {
+	if !p.state.CompareAndSwap(stateRunning, stateSleeping) {
+		timeout = 0
+	}
+	defer p.state.CompareAndSwap(stateSleeping, stateRunning)
+	if passDelay <= 0 {
+		return p.selector.waitForInput(timeout)
+	}
+	if timeout > 0 {
+		p.selector.waitForWake(min(timeout, passDelay))
+	}
+	return nil
+}
+
+func (p *Poller) serveConnections(descriptors []int) {
+	if len(descriptors) == 0 {
+		return
+	}
+	startTime := time.Now()
+	p.mutex.Lock()
+	for _, descriptor := range descriptors {
+		if c := p.connections[descriptor]; c != nil {
+			p.ready = append(p.ready, c)
+		}
+	}
+	p.mutex.Unlock()
+	p.ready = slices.DeleteFunc(p.ready, func(c *Conn) bool { return c.poll(p.buffer) || !p.unregister(c) })
+	if p.options.FinishPass != nil {
+		p.nextPassTime = startTime.Add(p.options.FinishPass())
+	}
+	for _, c := range p.ready {
+		go c.receiveRemainder()
+	}
+	clear(p.ready)
+	p.ready = p.ready[:0]
+}
+
+func (p *Poller) runTasks() {
+	p.mutex.Lock()
+	tasks := p.tasks
+	p.tasks = p.spareTasks
+	p.mutex.Unlock()
+	for _, task := range tasks {
+		task()
+	}
+	clear(tasks)
+	p.spareTasks = tasks[:0]
+}
+
+// Close closes the registered connections, and the others when they return. No goroutine may be in Wait.
+func (p *Poller) Close() {
+	p.mutex.Lock()
+	p.isClosed = true
+	connections := slices.Collect(maps.Values(p.connections))
+	p.mutex.Unlock()
+	for _, c := range connections {
+		c.Close()
+	}
+	p.runTasks()
+}

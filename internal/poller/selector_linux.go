@@ -1,0 +1,92 @@
+//go:build !portablepoller
+
+package poller
+
+import (
+	"os"
+	"runtime"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// selector waits for input with level-triggered epoll.
+type selector struct {
+	epollDescriptor, wakeDescriptor int
+	events                          [1024]unix.EpollEvent
+	descriptors                     []int
+}
+
+func newSelector() (*selector, error) {
+	s := new(selector)
+	var err error
+	// The descriptors live as long as s, so that a late wake cannot write to a reused number.
+	closeDescriptor := func(descriptor int) { unix.Close(descriptor) }
+	if s.epollDescriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	runtime.AddCleanup(s, closeDescriptor, s.epollDescriptor)
+	if s.wakeDescriptor, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
+		return nil, os.NewSyscallError("eventfd", err)
+	}
+	runtime.AddCleanup(s, closeDescriptor, s.wakeDescriptor)
+	return s, s.add(&socket{descriptor: s.wakeDescriptor})
+}
+
+func (s *selector) add(added *socket) error {
+	event := &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(added.descriptor)}
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.epollDescriptor, unix.EPOLL_CTL_ADD, added.descriptor, event))
+}
+
+func (s *selector) remove(removed *socket) {
+	// This fails only for a descriptor that was not added.
+	_ = unix.EpollCtl(s.epollDescriptor, unix.EPOLL_CTL_DEL, removed.descriptor, nil)
+}
+
+func (s *selector) wake() {
+	_, _ = writeDescriptor(s.wakeDescriptor, []byte{1, 0, 0, 0, 0, 0, 0, 0}) // A full counter wakes too.
+	runtime.KeepAlive(s)
+}
+
+func (s *selector) consumeWake() { _, _ = readDescriptor(s.wakeDescriptor, make([]byte, 8)) }
+
+// waitForInput returns the descriptors that have input. It returns early after wake or a signal.
+func (s *selector) waitForInput(timeout time.Duration) []int {
+	count, _ := unix.EpollWait(s.epollDescriptor, s.events[:], int((timeout+time.Millisecond-1)/time.Millisecond))
+	s.descriptors = s.descriptors[:0]
+	for _, event := range s.events[:max(0, count)] {
+		if int(event.Fd) == s.wakeDescriptor {
+			s.consumeWake()
+		} else {
+			s.descriptors = append(s.descriptors, int(event.Fd))
+		}
+	}
+	return s.descriptors
+}
+
+// waitForWake returns after timeout, wake or a signal.
+func (s *selector) waitForWake(timeout time.Duration) {
+	descriptors := []unix.PollFd{{Fd: int32(s.wakeDescriptor), Events: unix.POLLIN}}
+	if count, _ := unix.Ppoll(descriptors, new(unix.NsecToTimespec(int64(timeout))), nil); count > 0 {
+		s.consumeWake()
+	}
+}
+
+func readDescriptor(descriptor int, buffer []byte) (int, error) {
+	return callNonblocking(unix.SYS_READ, descriptor, buffer)
+}
+
+func writeDescriptor(descriptor int, data []byte) (int, error) {
+	return callNonblocking(unix.SYS_WRITE, descriptor, data)
+}
+
+// callNonblocking keeps the goroutine's processor, which the runtime would hand over after 20 us.
+func callNonblocking(number uintptr, descriptor int, buffer []byte) (int, error) {
+	size, _, errno := unix.RawSyscall(
+		number, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(size), nil
+}

@@ -1,0 +1,188 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/framing"
+	"github.com/qcommit/qcommit/internal/grpccodec"
+	"github.com/qcommit/qcommit/internal/poller"
+	"github.com/qcommit/qcommit/internal/security"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+const (
+	// maxInlineWork bounds the estimateWork that one connection takes from one pass of its intake.
+	maxInlineWork = 160 << 10
+	// maxInlineResponseSize bounds a batch that is written without a goroutine of its own.
+	maxInlineResponseSize = 64 << 10
+)
+
+// framedConnection serves a stream over the framed protocol. It implements poller.Handler, and has a
+// goroutine only while it transfers a large message or waits for its client.
+type framedConnection struct {
+	*stream
+	connection *poller.Conn
+	tracked    *trackedConnection
+	intake     *intake
+	// release ends the stream's context and its wait for the shutdown.
+	release func()
+	// sendTask is sendWithoutBlocking, bound once.
+	sendTask func()
+	// wakeCount counts the unhandled changes of the outbox. The call that raises it from 0 starts the sender.
+	wakeCount atomic.Int64
+	// inputError passes from HandleInput to ReceiveMessage.
+	inputError error
+}
+
+func (c *framedConnection) start(s *Server, credential security.Credential) {
+	ctx, cancel := context.WithCancel(context.Background())
+	c.release, c.sendTask = cancel, c.sendWithoutBlocking
+	c.stream = s.newStream(ctx, credential, c.wakeSender)
+	stop := c.finishAtShutdown()
+	context.AfterFunc(ctx, func() { stop() })
+	if err := c.intake.poller.Add(c.connection, c); err != nil {
+		c.HandleClose(err)
+	}
+}
+
+// HandleInput implements poller.Handler.
+func (c *framedConnection) HandleInput(input []byte) int {
+	rest := input
+	for work := 0; ; {
+		batch, isComplete := framing.CutFrame(rest)
+		if !isComplete {
+			break
+		}
+		work += estimateWork(batch)
+		requests := c.server.streamBudgets.requests
+		if work > maxInlineWork || !c.outbox.hasCapacity() || !requests.tryAcquire(len(batch)) {
+			break
+		}
+		buffer := newRequestBuffer(requests, len(batch))
+		copy(*buffer.data, batch)
+		if c.inputError = c.processBatch(buffer, c.intake.addSubmission); c.inputError != nil {
+			break
+		}
+		rest = rest[framing.HeaderSize+len(batch):]
+	}
+	return len(input) - len(rest)
+}
+
+// ReceiveMessage implements poller.Handler.
+func (c *framedConnection) ReceiveMessage(source io.Reader) error {
+	if c.inputError != nil {
+		return c.inputError
+	}
+	return c.receiveBatch(func() (requestBuffer, error) { return c.receiveFrame(source) })
+}
+
+// receiveFrame reserves memory only after smallSizeLimit bytes of the frame have arrived.
+func (c *framedConnection) receiveFrame(source io.Reader) (requestBuffer, error) {
+	c.extendReadDeadline()
+	size, err := framing.ReadSize(source, maxRequestSize)
+	if err != nil {
+		return requestBuffer{}, err
+	}
+	head := grpccodec.BufferPool.Get(min(size, smallSizeLimit))
+	defer grpccodec.BufferPool.Put(head)
+	if _, err := io.ReadFull(source, *head); err != nil {
+		return requestBuffer{}, err
+	}
+	buffer, err := acquireRequestBuffer(c.ctx, c.server.streamBudgets.requests, size)
+	if err != nil {
+		return requestBuffer{}, err
+	}
+	headSize := copy(*buffer.data, *head)
+	for chunk := range slices.Chunk((*buffer.data)[headSize:], transferChunkSize) {
+		c.extendReadDeadline()
+		if _, err := io.ReadFull(source, chunk); err != nil {
+			buffer.release()
+			return requestBuffer{}, err
+		}
+	}
+	return buffer, nil
+}
+
+func (c *framedConnection) extendReadDeadline() {
+	_ = c.connection.SetReadDeadline(time.Now().Add(c.server.options.StallTimeout)) // It cannot fail.
+}
+
+// HandleClose implements poller.Handler. Only a client whose request was refused gets further responses.
+func (c *framedConnection) HandleClose(err error) {
+	if refusal, isRefusal := errors.AsType[*pb.Error](err); isRefusal {
+		c.server.metrics.countError(refusal)
+	} else {
+		c.close(err)
+	}
+	c.endInput(err)
+}
+
+func (c *framedConnection) close(err error) {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		c.tracked.closeStalled()
+	}
+	c.tracked.Close()
+	c.outbox.close()
+	c.release()
+}
+
+func (c *framedConnection) wakeSender() {
+	if c.wakeCount.Add(1) == 1 {
+		c.intake.poller.Post(c.sendTask)
+	}
+}
+
+// sendWithoutBlocking empties the outbox, or leaves the rest to a new goroutine.
+func (c *framedConnection) sendWithoutBlocking() {
+	for count := c.wakeCount.Load(); count > 0; count = c.wakeCount.Add(-count) {
+		for c.outbox.takeBatch() {
+			size := c.outbox.batch.SizeVT()
+			if size > maxInlineResponseSize {
+				go func() { c.finishSending(c.encodeBatch(size)) }()
+				return
+			}
+			frame := c.encodeBatch(size)
+			if !c.connection.TryWrite(*frame) {
+				*frame = (*frame)[:0]
+				go c.finishSending(frame)
+				return
+			}
+			grpccodec.BufferPool.Put(frame)
+			c.outbox.releaseBatch()
+		}
+		if isFinished, err := c.outbox.getFinalError(); isFinished {
+			c.connection.TryWrite(framing.AppendFrame(nil, &pb.ResponseBatch{Error: convertError(err)}))
+			c.close(nil)
+			return
+		}
+	}
+}
+
+func (c *framedConnection) encodeBatch(size int) *[]byte {
+	frame := grpccodec.BufferPool.Get(framing.HeaderSize + size)
+	*frame = framing.AppendFrame((*frame)[:0], &c.outbox.batch)
+	return frame
+}
+
+// finishSending writes the unwritten data of the connection and frame, and then continues as the sender.
+func (c *framedConnection) finishSending(frame *[]byte) {
+	deadline := time.Now().Add(getSendTimeout(c.server.options.StallTimeout, len(*frame)))
+	err := cmp.Or(c.connection.SetWriteDeadline(deadline), c.connection.Flush())
+	if err == nil {
+		_, err = c.connection.Write(*frame)
+	}
+	grpccodec.BufferPool.Put(frame)
+	c.outbox.releaseBatch()
+	if err != nil {
+		c.close(err)
+		return
+	}
+	c.sendWithoutBlocking()
+}
