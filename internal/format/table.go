@@ -48,6 +48,9 @@ func (w *TableWriter) AddEntry(key, value []byte, hash uint64) {
 	w.addToLevel(0, key, value)
 }
 
+// AddFilterHash adds a hash to the filter that belongs to no key.
+func (w *TableWriter) AddFilterHash(hash uint64) { w.filter.addHash(hash) }
+
 func (w *TableWriter) addToLevel(level int, key, value []byte) {
 	if level == len(w.levels) {
 		w.levels = append(w.levels, &blockBuilder{})

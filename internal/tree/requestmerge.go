@@ -66,6 +66,11 @@ func openHashCursors(runs []RunReader, firstHash uint64) (cursors []*hashCursor,
 
 // mergeRequests writes the unexpired requests of the partition's range. It holds those of one session.
 func (m *merger) mergeRequests() error {
+	var flushCount uint32
+	for _, reader := range m.Runs {
+		flushCount += reader.Run.FlushCount
+	}
+	m.writer.omitsDigestFilter = flushCount > maxDigestFilterFlushCount
 	cursors, err := openHashCursors(m.Runs, m.Manifest.FirstHash)
 	isFinished := func(c *hashCursor) bool { return c.isExhausted || c.sessionHash > m.Manifest.LastHash }
 	var session format.SessionRequests

@@ -36,7 +36,8 @@ func (t *Tree) HasRequest(sessionHash, digest uint64) (isFound bool, err error) 
 			continue
 		}
 		cursor.Reset(reader.Content, reader.Run.File, reader.Run.Requests)
-		if cursor.TestFilter(sessionHash) && cursor.Seek(l.key) && bytes.HasPrefix(cursor.Key, sessionKey) {
+		passesFilter := cursor.TestFilter(sessionHash) && (!reader.Run.HasDigestFilter || cursor.TestFilter(digest))
+		if passesFilter && cursor.Seek(l.key) && bytes.HasPrefix(cursor.Key, sessionKey) {
 			cursor.Err = format.DecodeRequests(cursor.Value, func(request format.Request) {
 				isFound = isFound || request.Digest == digest
 			})

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/format/formatpb"
 	"github.com/qcommit/qcommit/internal/tree"
 	"github.com/qcommit/qcommit/internal/tree/treetest"
 )
@@ -22,6 +23,9 @@ func flushRequests(c *treetest.Cluster, sessions ...format.SessionRequests) {
 	input := tree.FlushInput{FlushedIndex: p.GetManifest().FlushedIndex + 1, Requests: sessions, Sessions: func(func(tree.SessionChange) bool) {}}
 	edit, err := c.Trees.WriteRun(context.Background(), job, input)
 	c.Check(err)
+	if c.AdjustRun != nil && edit.Flush.Run != nil {
+		c.AdjustRun(edit.Flush.Run)
+	}
 	c.Check(p.CommitEdit(context.Background(), edit))
 }
 
@@ -56,6 +60,7 @@ func TestRequestIsRememberedUntilReplayWindowAfterItsRemoval(t *testing.T) {
 		treetest.Run(t, 1, func(c *treetest.Cluster) {
 			var model []*modelRequest
 			now := day
+			c.AdjustRun = func(run *formatpb.Run) { run.FlushCount = 30 } // Larger merges omit the digest filter.
 			for range 15 {
 				now += rapid.SampledFrom([]int64{0, 1, 15, 30}).Draw(t, "days") * day
 				session := format.SessionRequests{SessionHash: rapid.Uint64Range(0, 2).Draw(t, "session")}
@@ -119,7 +124,7 @@ func TestMergeAfterSplitDropsRequestsOfOtherHalf(t *testing.T) {
 
 // BenchmarkRequestLookup has 30 runs, each with 50 requests of every session and removals of every second one.
 func BenchmarkRequestLookup(b *testing.B) {
-	const runCount, sessionCount, requestCount = 30, 500, 50
+	const runCount, sessionCount, requestCount = 30, 8, 50 // The tables fit into the page cache.
 	for name, lookUp := range map[string]func(*tree.Tree, uint64) (bool, error){
 		"without removal": func(current *tree.Tree, n uint64) (bool, error) { return current.HasRemoval(n%sessionCount | 1) },
 		"with removal": func(current *tree.Tree, n uint64) (bool, error) {

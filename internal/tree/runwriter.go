@@ -44,6 +44,8 @@ type runWriter struct {
 	sessions *format.TableWriter
 	requests *format.TableWriter
 	removals *format.TableWriter
+	// omitsDigestFilter is true for a run of more than maxDigestFilterFlushCount flushes.
+	omitsDigestFilter bool
 
 	objects []format.Object
 	// object is the content of objects[objectIndex], or nil.
@@ -192,6 +194,7 @@ func (w *runWriter) finishRun() *formatpb.Run {
 	}
 	run := &formatpb.Run{Sessions: w.sessions.Finish(), ObjectCount: int64(len(w.objects)), LiveBytes: w.liveBytes}
 	run.Requests = finishOptionalTable(w.requests)
+	run.HasDigestFilter = run.Requests != nil && !w.omitsDigestFilter
 	run.Removals = finishOptionalTable(w.removals)
 	run.ObjectTableOffset = format.WriteObjectTable(w.file, w.objects)
 	for _, object := range w.objects {

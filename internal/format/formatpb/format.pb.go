@@ -520,6 +520,8 @@ type Run struct {
 	// By session hash: digests of the requests with a caller's own commit ID, and removals. Either can be absent.
 	Requests *IndexTable `protobuf:"bytes,20,opt,name=requests,proto3" json:"requests,omitempty"`
 	Removals *IndexTable `protobuf:"bytes,21,opt,name=removals,proto3" json:"removals,omitempty"`
+	// The filter of requests has each digest, besides each session hash.
+	HasDigestFilter bool `protobuf:"varint,22,opt,name=has_digest_filter,json=hasDigestFilter,proto3" json:"has_digest_filter,omitempty"`
 	// The objects of the object table to which only damaged extents refer. data_ranges omits them.
 	QuarantinedObjects []*QuarantinedObject `protobuf:"bytes,11,rep,name=quarantined_objects,json=quarantinedObjects,proto3" json:"quarantined_objects,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -638,6 +640,13 @@ func (x *Run) GetRemovals() *IndexTable {
 		return x.Removals
 	}
 	return nil
+}
+
+func (x *Run) GetHasDigestFilter() bool {
+	if x != nil {
+		return x.HasDigestFilter
+	}
+	return false
 }
 
 func (x *Run) GetQuarantinedObjects() []*QuarantinedObject {
@@ -1335,7 +1344,7 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\rfilter_offset\x18\x04 \x01(\x03R\ffilterOffset\x12,\n" +
 	"\x12filter_block_count\x18\x05 \x01(\x03R\x10filterBlockCount\x12\x1f\n" +
 	"\ventry_count\x18\x06 \x01(\x03R\n" +
-	"entryCount\"\x9b\x05\n" +
+	"entryCount\"\xc7\x05\n" +
 	"\x03Run\x12/\n" +
 	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x128\n" +
 	"\bsessions\x18\x02 \x01(\v2\x1c.qcommit.internal.IndexTableR\bsessions\x12.\n" +
@@ -1352,7 +1361,8 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\x15is_erasure_incomplete\x18\n" +
 	" \x01(\bR\x13isErasureIncomplete\x128\n" +
 	"\brequests\x18\x14 \x01(\v2\x1c.qcommit.internal.IndexTableR\brequests\x128\n" +
-	"\bremovals\x18\x15 \x01(\v2\x1c.qcommit.internal.IndexTableR\bremovals\x12T\n" +
+	"\bremovals\x18\x15 \x01(\v2\x1c.qcommit.internal.IndexTableR\bremovals\x12*\n" +
+	"\x11has_digest_filter\x18\x16 \x01(\bR\x0fhasDigestFilter\x12T\n" +
 	"\x13quarantined_objects\x18\v \x03(\v2#.qcommit.internal.QuarantinedObjectR\x12quarantinedObjects\"\xc3\x02\n" +
 	"\fDedupSection\x12/\n" +
 	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x126\n" +
