@@ -115,6 +115,10 @@ func (l *leader) completeDecommission(draft *clustermap.Draft, node *clustermap.
 	if len(report.GetGroups()) > 0 || report.GetCanEraseDisk() && !report.IsDiskErased {
 		return
 	}
+	silentSince := max(l.liveness.lastContacts[node.Id], l.liveness.observedSince)
+	if report == nil && l.lastStep-silentSince <= l.agent.getUnreachableTimeout() {
+		return // The node may be looking for this leader, to which it has just handed over the controller.
+	}
 	edited := draft.EditNode(node)
 	edited.State = controllerpb.NodeState_DECOMMISSIONED
 	edited.HasUnerasedDisk = !report.GetIsDiskErased()

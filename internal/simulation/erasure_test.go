@@ -139,3 +139,14 @@ func TestErasureIsPendingWhileOtherHalfNeedsParentObjects(t *testing.T) {
 		s.waitForErasure()
 	})
 }
+
+func TestDecommissionedNodeErasesItsDisk(t *testing.T) {
+	runScenario(t, useDiskCache, func(s *scenario) {
+		s.createTransientSession()
+		s.commitToAllSessions()
+		s.addMachine()
+		s.waitUntil("the join", s.checkReplication)
+		s.decommissionMachine(s.a)
+		s.a.checkDiskErasure()
+	})
+}

@@ -14,10 +14,10 @@ func (s *Store) GetUnopenedFileLifetime() time.Duration {
 	return maxUnopenedFileLifetime
 }
 
-// IsEmpty reports whether the node has no index file.
+// IsEmpty reports whether the node has no index file, even after a power loss.
 func (s *Store) IsEmpty() bool {
 	names, err := s.options.FS.List(indexDirectory)
-	return err == nil && len(names) == 0
+	return err == nil && len(names) == 0 && s.options.FS.SyncDirectory(indexDirectory) == nil
 }
 
 // Retire releases a tree that its partition has replaced. Its remaining readers no longer keep its files
