@@ -76,8 +76,8 @@ groups:
         expr: qcommit_oldest_pending_erasure_seconds > 86400
         labels: {severity: warning}
         annotations:
-          summary: "Bytes removed {{ $value | humanizeDuration }} ago may still be in the bucket."
-          action: "Run qcommit status, and check that the store accepts PUT and DELETE."
+          summary: "Bytes removed {{ $value | humanizeDuration }} ago may still be in the bucket or on a disk."
+          action: "Run qcommit status, which names the partition or the node."
       - alert: QcommitDataDamaged
         expr: qcommit_damaged_sessions > 0
         labels: {severity: critical}

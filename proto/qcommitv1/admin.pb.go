@@ -464,7 +464,7 @@ type NodeStatus struct {
 	Address     string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	HttpAddress string                 `protobuf:"bytes,3,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	Zone        string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
-	// One of live, unreachable, dead, decommissioning and replaced.
+	// One of live, unreachable, dead, decommissioning, decommissioned and replaced.
 	State        string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	ReplicaCount uint32 `protobuf:"varint,6,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	LeaderCount  uint32 `protobuf:"varint,7,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`

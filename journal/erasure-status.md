@@ -1,0 +1,39 @@
+# Session IDs and pending erasures
+
+## Session IDs
+
+A flush wrote its session table and its deduplication table into one file, which stayed until the records expired: never
+in an idle partition, and after the deadline if the window is long.
+
+| Option | Result |
+| --- | --- |
+| Always a second file | 4 PUTs per small flush instead of 3, for every user |
+| Expire sections in every idle partition | A store write 5 minutes into each idle period |
+| Expire them while idle only after a delete, and use a second file only if the window is too long | Chosen |
+
+The wrong guess was that this needs no new edit. A scenario that shortens the deadline of a running cluster then waited an
+hour for the shared files. Such sections are now copied, by the first edit of log entry version 3.
+
+The search for IDs in the simulation found one more holder: a paced scrub step kept a replaced tree, and so its local
+files, for 4 s with a deadline of 10 s. Canceling long steps would stop the scrub's progress, so the files are unlinked
+while they are open.
+
+## Status
+
+A partition knows only its own manifest. A silent node and a split's other half hold bytes long after that is clean, and
+must be remembered across restarts, so the cluster map has one time for each. It changes once when a removal is pending
+anywhere, and once when the holder is clean. Recording which node ever had which partition would be more exact, but the
+operator's action is the same.
+
+For running nodes the status uses the bound that the log and the cache already keep, a quarter of the deadline of running
+time. It therefore ends later than the erasure. A decommissioned node is switched off at once, so it observes its segments
+instead. Its first version did not sync the directories, and a power loss brought an index file back.
+
+Reports are up to a second old, and a script asks for the status milliseconds after its delete. Reporting sooner only
+narrows that race, so a status without a pending erasure is confirmed by a probe of each reachable node.
+
+## Short leaderships
+
+The collector waited 5 s for readers before each delete, and an election restarted that wait. It now skips the wait after
+half of the deadline, and leaderships of 1.5 s suffice for a small partition. One merge of the index must still fit into
+one leadership: a merge that resumes under another leader would need objects that survive the fence.
