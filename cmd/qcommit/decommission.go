@@ -33,7 +33,8 @@ func newDecommissionCommand() *cobra.Command {
 					line = fmt.Sprintf("node %s has left the cluster and can be stopped\n", progress.Address)
 				}
 				if progress.HasUnerasedDisk {
-					line += "its disk was not erased; erase or destroy it, then repeat this command with --disk-destroyed\n"
+					line += "its disk was not erased; erase or destroy it, " +
+						"then repeat this command with --disk-destroyed\n"
 				}
 				if progress.IsComplete || returnsEarly {
 					return flags.printMessage(command.OutOrStdout(), progress, func() { fmt.Fprint(command.OutOrStdout(), line) })

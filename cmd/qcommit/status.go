@@ -66,9 +66,12 @@ func printNodes(output io.Writer, nodes []*pb.NodeStatus, showsAll bool) {
 		}
 		return node.RelativeLoad
 	}
-	printTable(output, "NODE\tID\tZONE\tSTATE\tREPLICAS\tLEADERS\tCOMMITS/S\tLOAD/MEAN\tBUFFER\tERASURE", nodes, showsAll, getPriority, func(node *pb.NodeStatus) string {
-		return fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%d\t%.0f\t%.2f\t%.0f%%\t%s", node.Address, node.NodeId, cmp.Or(node.Zone, "-"), node.State,
-			node.ReplicaCount, node.LeaderCount, node.CommitsPerS, node.RelativeLoad, 100*node.BufferFill, formatAge(node.OldestPendingErasureAgeMs))
+	const header = "NODE\tID\tZONE\tSTATE\tREPLICAS\tLEADERS\tCOMMITS/S\tLOAD/MEAN\tBUFFER\tERASURE"
+	printTable(output, header, nodes, showsAll, getPriority, func(node *pb.NodeStatus) string {
+		return fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%d\t%.0f\t%.2f\t%.0f%%\t%s",
+			node.Address, node.NodeId, cmp.Or(node.Zone, "-"), node.State,
+			node.ReplicaCount, node.LeaderCount, node.CommitsPerS, node.RelativeLoad, 100*node.BufferFill,
+			formatAge(node.OldestPendingErasureAgeMs))
 	})
 }
 

@@ -13,7 +13,8 @@ const deletedID = "user@example.com"
 
 // deleteAfterSharedFlush deletes a session whose ID shares an index file with the returned record.
 func (c *testCluster) deleteAfterSharedFlush(beforeDelete func()) format.DedupRecord {
-	record := format.DedupRecord{Key: [16]byte{1}, Version: 1, CommitTime: c.Runtime.Now().Add(maxSectionDelay).UnixMicro()}
+	record := format.DedupRecord{Key: [16]byte{1}, Version: 1}
+	record.CommitTime = c.Runtime.Now().Add(maxSectionDelay).UnixMicro()
 	c.AdjustInput = func(input *tree.FlushInput) { input.OldestDeleteTime = input.OldestRemovalTime }
 	c.Dedup = []format.DedupRecord{record}
 	c.appendToSessions(8, 100)

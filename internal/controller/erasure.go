@@ -41,7 +41,9 @@ type erasureStep struct {
 }
 
 // getPendingTime returns the next value of a record's pending_erasure_time.
-func (s erasureStep) getPendingTime(recorded int64, isHolder bool, cleanSince map[uint64]time.Duration, id uint64) int64 {
+func (s erasureStep) getPendingTime(
+	recorded int64, isHolder bool, cleanSince map[uint64]time.Duration, id uint64,
+) int64 {
 	if isHolder || recorded == 0 {
 		delete(cleanSince, id)
 		if isHolder && s.pendingAge > 0 && (recorded == 0 || recorded > s.wallTime) {
@@ -70,7 +72,8 @@ func (l *leader) trackErasures(draft *clustermap.Draft, now time.Duration) {
 	for _, group := range draft.GetPartitions() {
 		report := l.observations.GetLeaderReport(group)
 		isHolder := report.GetHasAncestorObjects() || report == nil && group.PendingErasureTime != 0
-		pendingTime := step.getPendingTime(group.PendingErasureTime, isHolder, l.erasure.groupsCleanSince, group.FirstHash)
+		pendingTime := step.getPendingTime(group.PendingErasureTime, isHolder,
+			l.erasure.groupsCleanSince, group.FirstHash)
 		if pendingTime != group.PendingErasureTime {
 			draft.EditGroup(group).PendingErasureTime = pendingTime
 		}

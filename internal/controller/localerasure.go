@@ -75,7 +75,8 @@ func (a *Agent) observeRemovals(snapshots []replicaSnapshot) {
 func (a *Agent) observeDeparture(clusterMap *clustermap.Map) {
 	e, replicaCount := &a.erasure, len(a.local.groups)
 	state := clusterMap.GetNode(a.nodeID).GetState()
-	isDecommissioned := state == controllerpb.NodeState_DECOMMISSIONING || state == controllerpb.NodeState_DECOMMISSIONED
+	isDecommissioned := state == controllerpb.NodeState_DECOMMISSIONING ||
+		state == controllerpb.NodeState_DECOMMISSIONED
 	e.isLeaving.Store(isDecommissioned && replicaCount == 0)
 	if replicaCount > 0 {
 		e.isDiskErased.Store(false)

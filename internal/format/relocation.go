@@ -13,7 +13,9 @@ func applyRelocations(manifest *Manifest, relocations []*formatpb.DedupRelocatio
 	sections := manifest.DedupSections
 	for _, relocation := range relocations {
 		sourceID := GetFileID(relocation.Source)
-		index := slices.IndexFunc(sections, func(s *formatpb.DedupSection) bool { return GetFileID(s.File) == sourceID })
+		index := slices.IndexFunc(sections, func(section *formatpb.DedupSection) bool {
+			return GetFileID(section.File) == sourceID
+		})
 		if index < 0 || relocation.Section == nil {
 			return fmt.Errorf("the deduplication section of %s has left the manifest", sourceID.GetIndexKey(0))
 		}

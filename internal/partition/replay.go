@@ -18,7 +18,8 @@ import (
 // checkReplay answers a replay and returns false, or returns true. write has the caller's own commit
 // ID and no deduplication record, so no memtable has it.
 func (w *writer) checkReplay(write queuedWrite) bool {
-	isReplay, err := isHarmfulReplay(w.partition.getCachedTree(write.pages), write.Write, w.hasUnflushedRemoval(write.key))
+	flushed := w.partition.getCachedTree(write.pages)
+	isReplay, err := isHarmfulReplay(flushed, write.Write, w.hasUnflushedRemoval(write.key))
 	if err != nil {
 		return w.handleIndexError(write, err)
 	}
@@ -103,7 +104,9 @@ func (m *memtable) collectRequests() (sessions []format.SessionRequests) {
 }
 
 func combineEqualHashes(sessions []format.SessionRequests) []format.SessionRequests {
-	slices.SortFunc(sessions, func(a, b format.SessionRequests) int { return cmp.Compare(a.SessionHash, b.SessionHash) })
+	slices.SortFunc(sessions, func(a, b format.SessionRequests) int {
+		return cmp.Compare(a.SessionHash, b.SessionHash)
+	})
 	combined := sessions[:0]
 	for _, session := range sessions {
 		if len(combined) == 0 || combined[len(combined)-1].SessionHash != session.SessionHash {

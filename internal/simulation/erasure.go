@@ -22,7 +22,8 @@ const erasureCheckCount = 20
 func (w *world) findRemovedBytes(removed removals, cutoff time.Duration) error {
 	ctx := context.Background()
 	err := objstore.ListAll(ctx, w.store.content, "", func(object objstore.ObjectInfo) error {
-		if arrival, isLate := w.store.latePuts[object.Key]; isLate && w.scheduler.Elapsed()-arrival < w.settings.EraseDeadline {
+		arrival, isLate := w.store.latePuts[object.Key]
+		if isLate && w.scheduler.Elapsed()-arrival < w.settings.EraseDeadline {
 			return nil
 		}
 		data, err := w.store.content.Get(ctx, object.Key, 0, objstore.WholeObject)
@@ -33,7 +34,9 @@ func (w *world) findRemovedBytes(removed removals, cutoff time.Duration) error {
 	})
 	for _, m := range w.getMembers() {
 		if err == nil {
-			err = m.visitFiles(func(location string, data []byte) error { return removed.checkContent(location, data, cutoff) })
+			err = m.visitFiles(func(location string, data []byte) error {
+				return removed.checkContent(location, data, cutoff)
+			})
 		}
 	}
 	return err

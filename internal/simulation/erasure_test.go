@@ -96,9 +96,10 @@ func TestErasureIsPendingWhileDecommissionedDiskIsUnerased(t *testing.T) {
 				s.addMachine()
 				s.c.isLeaving = true
 				s.waitUntil("the decommissioning", func() error {
-					response, err := callMachine(s.world, s.a, time.Second, func(ctx context.Context) (*pb.DecommissionResponse, error) {
-						return s.a.node.Agent().Decommission(ctx, &pb.DecommissionRequest{Node: s.c.address})
-					})
+					response, err := callMachine(s.world, s.a, time.Second,
+						func(ctx context.Context) (*pb.DecommissionResponse, error) {
+							return s.a.node.Agent().Decommission(ctx, &pb.DecommissionRequest{Node: s.c.address})
+						})
 					if !response.GetIsComplete() || !response.HasUnerasedDisk {
 						return fmt.Errorf("the progress is %v: %w", response, err)
 					}

@@ -290,7 +290,8 @@ func (w *world) waitForDecommission(target *machine) {
 	w.waitUntil("the decommissioning of "+target.address, func() error {
 		caller := drawElement(w.random, w.getMembers()...)
 		response, err := callMachine(w, caller, 2*time.Second, func(ctx context.Context) (*pb.DecommissionResponse, error) {
-			return caller.node.Agent().Decommission(ctx, &pb.DecommissionRequest{Node: target.address, IsDiskDestroyed: isDiskDestroyed})
+			request := &pb.DecommissionRequest{Node: target.address, IsDiskDestroyed: isDiskDestroyed}
+			return caller.node.Agent().Decommission(ctx, request)
 		})
 		if err == nil && !response.IsComplete {
 			return fmt.Errorf("%d replicas remain", response.RemainingReplicaCount)

@@ -54,7 +54,8 @@ func (c *client) runTransientSession() {
 		if !c.isWorkloadRunning {
 			return
 		}
-		if _, err := c.writeSession(request, workloadAttemptLimit); isErrorCode(err, pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED) {
+		_, err := c.writeSession(request, workloadAttemptLimit)
+		if isErrorCode(err, pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED) {
 			c.countEvent("refused replay")
 		} else if err != nil {
 			return

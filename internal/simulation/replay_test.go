@@ -46,7 +46,8 @@ func (s *scenario) requireRefusedReplays(requests ...writeRequest) {
 		s.waitUntil("the refusal of a replay", func() error {
 			_, err := s.writeSession(request, 1)
 			if err == nil {
-				s.fail("the replay {%v%v} succeeded after the deduplication window", request.commit.GetCommitId(), request.delete)
+				s.fail("the replay {%v%v} succeeded after the deduplication window",
+					request.commit.GetCommitId(), request.delete)
 			}
 			if isErrorCode(err, pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED) {
 				return nil
@@ -99,7 +100,8 @@ func TestReplayedDeleteOfMissingSessionKeepsNewerMessages(t *testing.T) {
 
 func TestReplayNeverUndoesOrRepeatsTrimOrTruncation(t *testing.T) {
 	runScenario(t, useShortDedupWindow, func(s *scenario) {
-		replacement, trimmed, truncated := s.newOpaqueAppend(0, "0"), s.newOpaqueAppend(0, "1"), s.newOpaqueAppend(0, "2")
+		replacement := s.newOpaqueAppend(0, "0")
+		trimmed, truncated := s.newOpaqueAppend(0, "1"), s.newOpaqueAppend(0, "2")
 		replacement.commit.TruncateFrom = new(uint64(0)) // It removes nothing the first time.
 		for _, request := range []writeRequest{replacement, trimmed, truncated} {
 			s.requireWrite(request)

@@ -78,7 +78,9 @@ func (m *merger) mergeRequests() error {
 		if cursors = slices.DeleteFunc(cursors, isFinished); len(cursors) == 0 {
 			break
 		}
-		lowest := slices.MinFunc(cursors, func(a, b *hashCursor) int { return cmp.Compare(a.sessionHash, b.sessionHash) })
+		lowest := slices.MinFunc(cursors, func(a, b *hashCursor) int {
+			return cmp.Compare(a.sessionHash, b.sessionHash)
+		})
 		session = format.SessionRequests{SessionHash: lowest.sessionHash, Requests: session.Requests[:0]}
 		err = m.mergeSessionRequests(cursors, &session)
 	}

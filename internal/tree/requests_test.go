@@ -20,7 +20,8 @@ func flushRequests(c *treetest.Cluster, sessions ...format.SessionRequests) {
 	p := c.Partitions[0]
 	job := p.GetKeyAllocator().BeginJob()
 	defer job.End()
-	input := tree.FlushInput{FlushedIndex: p.GetManifest().FlushedIndex + 1, Requests: sessions, Sessions: func(func(tree.SessionChange) bool) {}}
+	input := tree.FlushInput{FlushedIndex: p.GetManifest().FlushedIndex + 1, Requests: sessions}
+	input.Sessions = func(func(tree.SessionChange) bool) {}
 	edit, err := c.Trees.WriteRun(context.Background(), job, input)
 	c.Check(err)
 	if c.AdjustRun != nil && edit.Flush.Run != nil {
@@ -65,10 +66,12 @@ func TestRequestIsRememberedUntilReplayWindowAfterItsRemoval(t *testing.T) {
 				now += rapid.SampledFrom([]int64{0, 1, 15, 30}).Draw(t, "days") * day
 				session := format.SessionRequests{SessionHash: rapid.Uint64Range(0, 2).Draw(t, "session")}
 				if rapid.Bool().Draw(t, "removes") {
-					kept := format.IndexRange{First: rapid.Uint64Range(0, 4).Draw(t, "first"), Next: rapid.Uint64Range(0, 8).Draw(t, "next")}
+					kept := format.IndexRange{First: rapid.Uint64Range(0, 4).Draw(t, "first")}
+					kept.Next = rapid.Uint64Range(0, 8).Draw(t, "next")
 					session.Removal = format.Removal{Time: now, Kept: kept}
 					for _, r := range model {
-						if r.sessionHash == session.SessionHash && r.removalTime == 0 && (r.index < kept.First || r.index >= kept.Next) {
+						if r.sessionHash == session.SessionHash && r.removalTime == 0 &&
+							(r.index < kept.First || r.index >= kept.Next) {
 							r.removalTime = now
 						}
 					}
@@ -86,7 +89,8 @@ func TestRequestIsRememberedUntilReplayWindowAfterItsRemoval(t *testing.T) {
 				}
 				for _, r := range model {
 					hasRequest, hasRemoval := findRequest(c, r.sessionHash, r.digest)
-					if r.removalTime == 0 && !hasRequest || r.removalTime != 0 && now-r.removalTime <= 30*day && (!hasRequest || !hasRemoval) {
+					if r.removalTime == 0 && !hasRequest ||
+						r.removalTime != 0 && now-r.removalTime <= 30*day && (!hasRequest || !hasRemoval) {
 						t.Fatalf("request %+v is forgotten at %d", r, now)
 					}
 					if hasOther, _ := findRequest(c, r.sessionHash+1, r.digest); hasOther {
@@ -126,7 +130,9 @@ func TestMergeAfterSplitDropsRequestsOfOtherHalf(t *testing.T) {
 func BenchmarkRequestLookup(b *testing.B) {
 	const runCount, sessionCount, requestCount = 30, 8, 50 // The tables fit into the page cache.
 	for name, lookUp := range map[string]func(*tree.Tree, uint64) (bool, error){
-		"without removal": func(current *tree.Tree, n uint64) (bool, error) { return current.HasRemoval(n%sessionCount | 1) },
+		"without removal": func(current *tree.Tree, n uint64) (bool, error) {
+			return current.HasRemoval(n%sessionCount | 1)
+		},
 		"with removal": func(current *tree.Tree, n uint64) (bool, error) {
 			return current.HasRequest(n%sessionCount, n*0xbf58476d1ce4e5b9+1)
 		},
@@ -137,10 +143,12 @@ func BenchmarkRequestLookup(b *testing.B) {
 				for run := range uint64(runCount) {
 					sessions := make([]format.SessionRequests, sessionCount)
 					for hash := range sessions {
-						sessions[hash] = format.SessionRequests{SessionHash: uint64(hash), Removal: format.Removal{Time: int64(1 - hash%2)}}
+						sessions[hash].SessionHash = uint64(hash)
+						sessions[hash].Removal.Time = int64(1 - hash%2)
 						for index := run * requestCount; index < (run+1)*requestCount; index++ {
 							messages := format.IndexRange{First: 5 * index, Next: 5*index + 5}
-							sessions[hash].Requests = append(sessions[hash].Requests, format.Request{Digest: index * 0x9e3779b97f4a7c15, Messages: messages})
+							sessions[hash].Requests = append(sessions[hash].Requests,
+								format.Request{Digest: index * 0x9e3779b97f4a7c15, Messages: messages})
 						}
 					}
 					flushRequests(c, sessions...)
