@@ -21,7 +21,8 @@ func exportDamagedBucket(c *treetest.Cluster) (exportedCount int, skippedIDs []s
 	c.Helper()
 	messageCounts, versions := map[string]int{}, map[string]uint64{}
 	options := bucket.ExportOptions{OnSkip: func(id string, _ error) { skippedIDs = append(skippedIDs, id) }}
-	err := bucket.Export(context.Background(), c.Runtime, c.Store, options, func(id string, commit format.Commit) error {
+	ctx := context.Background()
+	err := bucket.Export(ctx, c.Runtime, c.Store, options, func(id string, commit format.Commit) error {
 		messageCounts[id] += int(commit.MessageCount)
 		versions[id] = commit.Version
 		return nil
@@ -60,7 +61,7 @@ func TestExportAndVerifyNameTheSessionsOfADamagedObject(t *testing.T) {
 			report, err := bucket.Verify(context.Background(), c.Runtime, c.Store, nil)
 			hasID := func(session bucket.DamagedSession, id string) bool { return session.SessionID == id }
 			if err != nil || !slices.EqualFunc(report.DamagedSessions, expected, hasID) || report.SessionCount != 5 {
-				t.Fatalf("%s: Verify reports %+v and the error %v, expected the sessions %q", damage, report, err, expected)
+				t.Fatalf("%s: Verify reports %+v and the error %v, expected %q", damage, report, err, expected)
 			}
 		})
 	}

@@ -19,6 +19,8 @@ type Health struct {
 
 // task is the state of one repeated step of a Maintainer.
 type task struct {
+	// isDue, unless nil, spares an idle event loop the requests for a tree.
+	isDue        func() bool
 	failureCount int
 	// lastError is nil unless the step fails repeatedly. Any task may read it.
 	lastError atomic.Pointer[string]

@@ -112,6 +112,7 @@ func NewMaintainer(options Options, partition Partition) *Maintainer {
 func (m *Maintainer) Run(ctx context.Context) {
 	tasks := sched.NewGroup(m.options.Runtime, 0)
 	collector := newCollector(m.options, m.partition)
+	m.scanTask.isDue, m.inspectionTask.isDue = m.scrubber.IsScanDue, m.scrubber.IsInspectionDue
 	tasks.Go(func() error { return m.repeat(ctx, "compaction", &m.compactionTask, m.compact) })
 	tasks.Go(func() error { return m.repeat(ctx, "garbage collection", &m.collectionTask, collector.collect) })
 	tasks.Go(func() error { return m.repeat(ctx, "search for orphans", &m.orphanTask, collector.searchOrphans) })
@@ -138,6 +139,9 @@ func (m *Maintainer) repeat(
 ) error {
 	interval := m.getPollInterval()
 	for sched.Sleep(ctx, m.options.Runtime, interval) == nil {
+		if state.isDue != nil && state.failureCount == 0 && !state.isDue() {
+			continue
+		}
 		current, err := m.partition.AcquireTree(ctx)
 		if err == nil {
 			err = step(ctx, current)

@@ -57,7 +57,8 @@ func (s *Scrubber) Inspect(ctx context.Context, current *tree.Tree) error {
 	manifest, startedAt := current.Manifest(), s.options.Runtime.Elapsed()
 	state := s.getState(manifest)
 	previous := state.findings.Load()
-	if previous.hashRange == format.GetRange(manifest) {
+	s.hashRange = format.GetRange(manifest)
+	if previous.hashRange == s.hashRange {
 		s.findings.CompareAndSwap(nil, previous)
 	}
 	if startedAt < s.earliestInspectionAt {
@@ -69,7 +70,11 @@ func (s *Scrubber) Inspect(ctx context.Context, current *tree.Tree) error {
 	state.addSuspects(current.TakeSuspectIndexKeys()...)
 	keys := state.takeSuspects()
 	hasKnownDamage := len(previous.damagedKeys) > 0 || len(format.GetQuarantinedObjects(manifest.Runs...)) > 0
-	if len(keys) == 0 && (!hasKnownDamage || startedAt < s.nextInspectionAt) {
+	interval := min(inspectionInterval, s.eraseDeadline/40)
+	if !hasKnownDamage {
+		s.nextInspectionAt = startedAt + interval
+	}
+	if len(keys) == 0 && startedAt < s.nextInspectionAt {
 		return s.repairError
 	}
 	i := &inspection{
@@ -92,7 +97,7 @@ func (s *Scrubber) Inspect(ctx context.Context, current *tree.Tree) error {
 	s.findings.Store(findings)
 	now := s.options.Runtime.Elapsed()
 	s.earliestInspectionAt = now + min(inspectionPauseFactor*(now-startedAt), s.eraseDeadline/40)
-	s.nextInspectionAt = now + min(inspectionInterval, s.eraseDeadline/40)
+	s.nextInspectionAt = now + interval
 	return s.repairError
 }
 

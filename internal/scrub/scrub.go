@@ -112,10 +112,13 @@ type Scrubber struct {
 	eraseDeadline time.Duration
 	// findings is nil until the first call of Inspect.
 	findings atomic.Pointer[Findings]
+	// state is nil until the first step.
+	state atomic.Pointer[partitionState]
 
 	// The fields below belong to the task of Inspect. A new suspect waits for earliestInspectionAt, and
 	// known damage also for nextInspectionAt.
 	earliestInspectionAt, nextInspectionAt time.Duration
+	hashRange                              format.HashRange
 	// hasRepaired holds the data objects whose repair no inspection has checked yet.
 	hasRepaired map[format.ObjectID]bool
 	// repairError says why the last inspection could not repair an index file.
@@ -137,16 +140,39 @@ func (s *Scrubber) GetFindings() Findings {
 	return Findings{}
 }
 
-func (n *Node) getState(manifest *format.Manifest) *partitionState {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	state := n.partitions[manifest.FirstHash]
+// IsScanDue reports whether Scan may have work.
+func (s *Scrubber) IsScanDue() bool {
+	state := s.state.Load()
+	if state == nil {
+		return true
+	}
+	position := state.position.Load()
+	return position == nil || s.options.Runtime.Elapsed() >= min(position.nextListingAt, position.nextPassAt)
+}
+
+// IsInspectionDue reports whether Inspect may have work. Only the task of Inspect calls it.
+func (s *Scrubber) IsInspectionDue() bool {
+	return s.options.Runtime.Elapsed() >= s.nextInspectionAt || s.options.Trees.HasSuspects(s.hashRange) ||
+		s.state.Load().hasSuspects()
+}
+
+func (s *Scrubber) getState(manifest *format.Manifest) *partitionState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state := s.partitions[manifest.FirstHash]
 	if state == nil {
 		state = &partitionState{}
 		state.findings.Store(&Findings{})
-		n.partitions[manifest.FirstHash] = state
+		s.partitions[manifest.FirstHash] = state
 	}
+	s.state.Store(state)
 	return state
+}
+
+func (p *partitionState) hasSuspects() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.suspectKeys) > 0
 }
 
 func (p *partitionState) addSuspects(keys ...string) {

@@ -24,7 +24,9 @@ type testCluster struct {
 func runScrubTest(t *testing.T, test func(*testCluster)) {
 	treetest.Run(t, 1, func(cluster *treetest.Cluster) {
 		c := &testCluster{Cluster: cluster}
-		c.node = NewNode(Options{Runtime: c.Runtime, Store: c.Store, Trees: c.Trees, Logger: slog.New(slog.DiscardHandler)})
+		c.node = NewNode(Options{
+			Runtime: c.Runtime, Store: c.Store, Trees: c.Trees, Logger: slog.New(slog.DiscardHandler),
+		})
 		c.startLeadership()
 		test(c)
 	})

@@ -68,7 +68,8 @@ func (w *world) damageBucket(*machine) {
 		return
 	}
 	key := drawElement(w.random, keys...)
-	original := w.damageObject(key, drawElement(w.random, flipObjectBit, truncateObject, deleteObject), w.random.Float64())
+	damage := drawElement(w.random, flipObjectBit, truncateObject, deleteObject)
+	original := w.damageObject(key, damage, w.random.Float64())
 	w.sleep(w.random.drawDuration(time.Second, 30*time.Second))
 	w.restoreObject(key, original)
 	// An erasure that has already released the damaged object also deletes the restored one.

@@ -16,7 +16,9 @@ import (
 )
 
 func runDamageScenarios(t *testing.T, configure func(*settings), script func(*scenario, objectDamage)) {
-	damages := map[string]objectDamage{"bit flip": flipObjectBit, "truncation": truncateObject, "deletion": deleteObject}
+	damages := map[string]objectDamage{
+		"bit flip": flipObjectBit, "truncation": truncateObject, "deletion": deleteObject,
+	}
 	for name, damage := range damages {
 		t.Run(name, func(t *testing.T) { runScenario(t, configure, func(s *scenario) { script(s, damage) }) })
 	}
@@ -46,7 +48,9 @@ func (s *scenario) waitForProblemText(code, text string) {
 		status, err := callMachine(s.world, m, time.Second, func(ctx context.Context) (*pb.ClusterStatus, error) {
 			return m.node.Agent().GetStatus(ctx)
 		})
-		isExpected := func(problem *pb.Problem) bool { return problem.Code == code && strings.Contains(problem.Message, text) }
+		isExpected := func(problem *pb.Problem) bool {
+			return problem.Code == code && strings.Contains(problem.Message, text)
+		}
 		if err == nil && !slices.ContainsFunc(status.Problems, isExpected) {
 			return fmt.Errorf("the problems are %v", status.Problems)
 		}
@@ -65,7 +69,8 @@ func (s *scenario) waitForContent(key string, expected []byte) {
 }
 
 func TestDamagedObjectIsReportedAndStopsNoErasure(t *testing.T) {
-	runDamageScenarios(t, func(s *settings) { s.EraseDeadline = 20 * time.Second }, func(s *scenario, damage objectDamage) {
+	configure := func(s *settings) { s.EraseDeadline = 20 * time.Second }
+	runDamageScenarios(t, configure, func(s *scenario, damage objectDamage) {
 		key, original := s.damageLastSession(damage)
 		s.waitForProblemText("data_damaged", `"c/2"`)
 		s.deleteSession(0)

@@ -55,14 +55,31 @@ func (l *suspectList) takeSuspects(isSelected func(string) bool) (taken []string
 	return taken
 }
 
+func (l *suspectList) hasSuspect(isSelected func(string) bool) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(l.suspects, isSelected)
+}
+
+// HasSuspects reports whether a tree of hashRange may have suspect sessions or index keys.
+func (s *Store) HasSuspects(hashRange format.HashRange) bool {
+	isKeyInRange := func(key string) bool {
+		id, _, _ := format.ParseObjectKey(key)
+		return id.Range.OverlapsRange(hashRange)
+	}
+	return s.suspectSessions.hasSuspect(selectSessions(hashRange)) || s.suspectIndexKeys.hasSuspect(isKeyInRange)
+}
+
+func selectSessions(hashRange format.HashRange) func(sessionID string) bool {
+	return func(sessionID string) bool { return hashRange.ContainsHash(xxhash.Sum64String(sessionID)) }
+}
+
 // ReportSuspectSession asks the scrubber to check a session that a read found damaged.
 func (s *Store) ReportSuspectSession(sessionID string) { s.suspectSessions.addSuspect(sessionID) }
 
 // TakeSuspectSessions removes and returns the reported sessions in the tree's range.
 func (t *Tree) TakeSuspectSessions() []string {
-	return t.store.suspectSessions.takeSuspects(func(sessionID string) bool {
-		return format.GetRange(t.manifest).ContainsHash(xxhash.Sum64String(sessionID))
-	})
+	return t.store.suspectSessions.takeSuspects(selectSessions(format.GetRange(t.manifest)))
 }
 
 // TakeSuspectIndexKeys removes and returns the parts of the tree's index files that a replica could

@@ -82,7 +82,8 @@ func (f *fixture) waitForEmptyBuffers() {
 	for _, node := range f.Nodes {
 		waitUntil(f.ctx, f.t, func() error {
 			metrics := f.fetchHTTPText(node, http.MethodGet, "/metrics", "")
-			if !strings.Contains(metrics, "qcommit_buffered_bytes 0\n") || strings.Contains(metrics, "index_bytes 0\n") {
+			if !strings.Contains(metrics, "qcommit_buffered_bytes 0\n") ||
+				strings.Contains(metrics, "qcommit_index_bytes 0\n") {
 				return fmt.Errorf("%s has not opened the flushed data", node.GRPCAddress)
 			}
 			return nil
@@ -177,7 +178,9 @@ func TestRebuildSurvivesAndRepairsAMissingIndexFile(t *testing.T) {
 func TestStatusReportsRefusedDeletes(t *testing.T) {
 	f := startFixture(t, "--erase-deadline=20s")
 	setFailureRate := func(rate float64) {
-		requireNoError(t, f.Store.UpdateFaults(f.ctx, func(faults *fakestore.Faults) { faults.DeleteKeyFailureRate = rate }))
+		requireNoError(t, f.Store.UpdateFaults(f.ctx, func(faults *fakestore.Faults) {
+			faults.DeleteKeyFailureRate = rate
+		}))
 	}
 	setFailureRate(1)
 	f.commitMessages("s", "a")
