@@ -158,3 +158,31 @@ func TestStoreThatCorruptsEveryResponseCausesNoLoss(t *testing.T) {
 		c.CheckBucket()
 	})
 }
+
+// The collector keeps the inputs of a merge whose output is missing, and they hold the same messages.
+func TestLaterErasureCoversTheInputsOfAMissingReplacement(t *testing.T) {
+	const eraseDeadline = time.Hour
+	runClusterTest(t, eraseDeadline, func(c *testCluster) {
+		for range minIdleRunCount {
+			c.appendToSessions(3, 2000)
+			c.Flush()
+		}
+		inputKey := c.FindObjectOf("session-0")
+		for len(c.Partitions[0].GetManifest().Runs) > 1 {
+			c.AdvanceTime(100 * time.Millisecond)
+		}
+		current, _ := c.Partitions[0].AcquireTree(context.Background())
+		output, err := current.GetRuns()[0].ReadObject(0)
+		current.Release()
+		c.Check(err)
+		c.runWithoutMaintainers(func() { c.DamageObject(output.ID.GetDataKey(), treetest.Deletion) })
+		c.AdvanceTime(eraseDeadline)
+		if len(c.ListObjects(inputKey)) == 0 {
+			t.Fatalf("%s was deleted although its replacement is missing", inputKey)
+		}
+		c.Delete("session-0")
+		c.Flush()
+		c.AdvanceTime(eraseDeadline)
+		c.checkErased()
+	})
+}

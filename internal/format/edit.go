@@ -99,12 +99,24 @@ func applyCompaction(manifest *Manifest, compaction *formatpb.CompactionEdit, ba
 	for _, run := range manifest.Runs[start:end] {
 		batch.OldestRemovalTime = GetOlderTime(batch.OldestRemovalTime, getPendingRemovalTime(run))
 	}
+	markRemovalInDeleteList(manifest, batch.OldestRemovalTime)
 	batch.ReplacedRanges = listInheritedRanges(manifest, manifest.Runs[start:end])
 	manifest.Runs = slices.Delete(manifest.Runs, start, end)
 	if compaction.Output != nil {
 		manifest.Runs = slices.Insert(manifest.Runs, start, compaction.Output)
 	}
 	return nil
+}
+
+// markRemovalInDeleteList records that objects replaced earlier can also hold the removed bytes. A batch
+// whose replacement is missing would otherwise be kept forever.
+func markRemovalInDeleteList(manifest *Manifest, removalTime int64) {
+	for index, listed := range manifest.DeleteList {
+		if GetOlderTime(listed.OldestRemovalTime, removalTime) != listed.OldestRemovalTime {
+			manifest.DeleteList[index] = listed.CloneVT()
+			manifest.DeleteList[index].OldestRemovalTime = removalTime
+		}
+	}
 }
 
 // listInheritedRanges returns the ranges of the ancestors that wrote data objects of runs.
