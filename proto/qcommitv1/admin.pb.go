@@ -476,6 +476,8 @@ type NodeStatus struct {
 	RelativeLoad float64 `protobuf:"fixed64,10,opt,name=relative_load,json=relativeLoad,proto3" json:"relative_load,omitempty"`
 	// The fraction of --buffer-limit that is in use.
 	BufferFill float64 `protobuf:"fixed64,11,opt,name=buffer_fill,json=bufferFill,proto3" json:"buffer_fill,omitempty"`
+	// Unless empty, the node is slower than the others in this way, and other replicas lead its partitions.
+	SlowReason string `protobuf:"bytes,12,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
 	// The age of the oldest removal whose bytes may be on the node's disk, or 0.
 	OldestPendingErasureAgeMs int64 `protobuf:"varint,20,opt,name=oldest_pending_erasure_age_ms,json=oldestPendingErasureAgeMs,proto3" json:"oldest_pending_erasure_age_ms,omitempty"`
 	unknownFields             protoimpl.UnknownFields
@@ -587,6 +589,13 @@ func (x *NodeStatus) GetBufferFill() float64 {
 		return x.BufferFill
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetSlowReason() string {
+	if x != nil {
+		return x.SlowReason
+	}
+	return ""
 }
 
 func (x *NodeStatus) GetOldestPendingErasureAgeMs() int64 {
@@ -1478,7 +1487,7 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
-	"mapVersion\"\x9f\x03\n" +
+	"mapVersion\"\xc0\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
@@ -1494,7 +1503,9 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\rrelative_load\x18\n" +
 	" \x01(\x01R\frelativeLoad\x12\x1f\n" +
 	"\vbuffer_fill\x18\v \x01(\x01R\n" +
-	"bufferFill\x12@\n" +
+	"bufferFill\x12\x1f\n" +
+	"\vslow_reason\x18\f \x01(\tR\n" +
+	"slowReason\x12@\n" +
 	"\x1doldest_pending_erasure_age_ms\x18\x14 \x01(\x03R\x19oldestPendingErasureAgeMs\"\xd6\x02\n" +
 	"\x0fPartitionStatus\x12\x1d\n" +
 	"\n" +

@@ -155,7 +155,9 @@ type NodeRecord struct {
 	HasUnerasedDisk bool `protobuf:"varint,21,opt,name=has_unerased_disk,json=hasUnerasedDisk,proto3" json:"has_unerased_disk,omitempty"`
 	// True from the node's registration until every group has been complete once. The node may be the
 	// replacement of any other.
-	IsJoining     bool `protobuf:"varint,10,opt,name=is_joining,json=isJoining,proto3" json:"is_joining,omitempty"`
+	IsJoining bool `protobuf:"varint,10,opt,name=is_joining,json=isJoining,proto3" json:"is_joining,omitempty"`
+	// Unless empty, the measurement because of which other replicas lead the node's partitions.
+	SlowReason    string `protobuf:"bytes,11,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +253,13 @@ func (x *NodeRecord) GetIsJoining() bool {
 		return x.IsJoining
 	}
 	return false
+}
+
+func (x *NodeRecord) GetSlowReason() string {
+	if x != nil {
+		return x.SlowReason
+	}
+	return ""
 }
 
 // GroupRecord describes a partition, or the controller if first_hash is the maximum.
@@ -1044,6 +1053,122 @@ func (x *GroupReport) GetScrubError() string {
 	return ""
 }
 
+// LatencySummary describes the samples of the last seconds.
+type LatencySummary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MedianUs      int64                  `protobuf:"varint,1,opt,name=median_us,json=medianUs,proto3" json:"median_us,omitempty"`
+	P90Us         int64                  `protobuf:"varint,2,opt,name=p90_us,json=p90Us,proto3" json:"p90_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LatencySummary) Reset() {
+	*x = LatencySummary{}
+	mi := &file_qcommit_internal_controller_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LatencySummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LatencySummary) ProtoMessage() {}
+
+func (x *LatencySummary) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_controller_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LatencySummary.ProtoReflect.Descriptor instead.
+func (*LatencySummary) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LatencySummary) GetMedianUs() int64 {
+	if x != nil {
+		return x.MedianUs
+	}
+	return 0
+}
+
+func (x *LatencySummary) GetP90Us() int64 {
+	if x != nil {
+		return x.P90Us
+	}
+	return 0
+}
+
+// NodeLatency holds the parts of a commit's latency that depend on its leader. A part with too few samples is absent.
+type NodeLatency struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the node's event loop to that of its nearest peer and back.
+	RoundTrip *LatencySummary `protobuf:"bytes,1,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	// How late the event loop serves a timer.
+	LoopDelay     *LatencySummary `protobuf:"bytes,2,opt,name=loop_delay,json=loopDelay,proto3" json:"loop_delay,omitempty"`
+	Sync          *LatencySummary `protobuf:"bytes,3,opt,name=sync,proto3" json:"sync,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeLatency) Reset() {
+	*x = NodeLatency{}
+	mi := &file_qcommit_internal_controller_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeLatency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeLatency) ProtoMessage() {}
+
+func (x *NodeLatency) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_controller_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeLatency.ProtoReflect.Descriptor instead.
+func (*NodeLatency) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *NodeLatency) GetRoundTrip() *LatencySummary {
+	if x != nil {
+		return x.RoundTrip
+	}
+	return nil
+}
+
+func (x *NodeLatency) GetLoopDelay() *LatencySummary {
+	if x != nil {
+		return x.LoopDelay
+	}
+	return nil
+}
+
+func (x *NodeLatency) GetSync() *LatencySummary {
+	if x != nil {
+		return x.Sync
+	}
+	return nil
+}
+
 // NodeReport goes to the controller leader periodically, and answers a ProbeRequest.
 type NodeReport struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1072,13 +1197,14 @@ type NodeReport struct {
 	SettingFlags *SettingFlags `protobuf:"bytes,14,opt,name=setting_flags,json=settingFlags,proto3" json:"setting_flags,omitempty"`
 	// The newest settings that the node has received.
 	Settings      *qcommitv1.ClusterSettings `protobuf:"bytes,15,opt,name=settings,proto3" json:"settings,omitempty"`
+	Latency       *NodeLatency               `protobuf:"bytes,16,opt,name=latency,proto3" json:"latency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[10]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1216,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[10]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1229,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{10}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeReport) GetNode() *NodeRecord {
@@ -1218,6 +1344,13 @@ func (x *NodeReport) GetSettings() *qcommitv1.ClusterSettings {
 	return nil
 }
 
+func (x *NodeReport) GetLatency() *NodeLatency {
+	if x != nil {
+		return x.Latency
+	}
+	return nil
+}
+
 type LeaderHint struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	FirstHash uint64                 `protobuf:"fixed64,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
@@ -1229,7 +1362,7 @@ type LeaderHint struct {
 
 func (x *LeaderHint) Reset() {
 	*x = LeaderHint{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[11]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1374,7 @@ func (x *LeaderHint) String() string {
 func (*LeaderHint) ProtoMessage() {}
 
 func (x *LeaderHint) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[11]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1387,7 @@ func (x *LeaderHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHint.ProtoReflect.Descriptor instead.
 func (*LeaderHint) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{11}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LeaderHint) GetFirstHash() uint64 {
@@ -1290,7 +1423,7 @@ type ReportReply struct {
 
 func (x *ReportReply) Reset() {
 	*x = ReportReply{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[12]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1435,7 @@ func (x *ReportReply) String() string {
 func (*ReportReply) ProtoMessage() {}
 
 func (x *ReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[12]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1448,7 @@ func (x *ReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReply.ProtoReflect.Descriptor instead.
 func (*ReportReply) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{12}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReportReply) GetUpdate() *MapUpdate {
@@ -1370,7 +1503,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1515,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1528,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{13}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProbeRequest) GetStoreKey() string {
@@ -1413,7 +1546,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1558,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1571,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{14}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{16}
 }
 
 // Invitation asks a node without a cluster ID to join a cluster.
@@ -1451,7 +1584,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1596,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1609,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{15}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Invitation) GetClusterId() uint64 {
@@ -1500,7 +1633,7 @@ type LostNodes struct {
 
 func (x *LostNodes) Reset() {
 	*x = LostNodes{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1645,7 @@ func (x *LostNodes) String() string {
 func (*LostNodes) ProtoMessage() {}
 
 func (x *LostNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1658,7 @@ func (x *LostNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostNodes.ProtoReflect.Descriptor instead.
 func (*LostNodes) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{16}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LostNodes) GetNodeIds() []uint64 {
@@ -1560,7 +1693,7 @@ type IndexPagesRequest struct {
 
 func (x *IndexPagesRequest) Reset() {
 	*x = IndexPagesRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1705,7 @@ func (x *IndexPagesRequest) String() string {
 func (*IndexPagesRequest) ProtoMessage() {}
 
 func (x *IndexPagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1718,7 @@ func (x *IndexPagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPagesRequest.ProtoReflect.Descriptor instead.
 func (*IndexPagesRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{17}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *IndexPagesRequest) GetFile() *formatpb.IndexFile {
@@ -1613,7 +1746,7 @@ type ControlError struct {
 
 func (x *ControlError) Reset() {
 	*x = ControlError{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1758,7 @@ func (x *ControlError) String() string {
 func (*ControlError) ProtoMessage() {}
 
 func (x *ControlError) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1771,7 @@ func (x *ControlError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlError.ProtoReflect.Descriptor instead.
 func (*ControlError) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{18}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ControlError) GetCode() uint32 {
@@ -1696,7 +1829,7 @@ type ControlMessage struct {
 
 func (x *ControlMessage) Reset() {
 	*x = ControlMessage{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1841,7 @@ func (x *ControlMessage) String() string {
 func (*ControlMessage) ProtoMessage() {}
 
 func (x *ControlMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1854,7 @@ func (x *ControlMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlMessage.ProtoReflect.Descriptor instead.
 func (*ControlMessage) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{19}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ControlMessage) GetProtocolVersion() uint32 {
@@ -2089,7 +2222,7 @@ var File_qcommit_internal_controller_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
-	"!qcommit/internal/controller.proto\x12\x10qcommit.internal\x1a\x1dqcommit/internal/format.proto\x1a\"qcommit/internal/replication.proto\x1a\x16qcommit/v1/admin.proto\"\xb7\x02\n" +
+	"!qcommit/internal/controller.proto\x12\x10qcommit.internal\x1a\x1dqcommit/internal/format.proto\x1a\"qcommit/internal/replication.proto\x1a\x16qcommit/v1/admin.proto\"\xd8\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -2102,7 +2235,9 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x11has_unerased_disk\x18\x15 \x01(\bR\x0fhasUnerasedDisk\x12\x1d\n" +
 	"\n" +
 	"is_joining\x18\n" +
-	" \x01(\bR\tisJoining\"\xa2\x03\n" +
+	" \x01(\bR\tisJoining\x12\x1f\n" +
+	"\vslow_reason\x18\v \x01(\tR\n" +
+	"slowReason\"\xa2\x03\n" +
 	"\vGroupRecord\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x18\n" +
@@ -2186,7 +2321,16 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x10compaction_error\x18\x1f \x01(\tR\x0fcompactionError\x12)\n" +
 	"\x10collection_error\x18  \x01(\tR\x0fcollectionError\x12\x1f\n" +
 	"\vscrub_error\x18! \x01(\tR\n" +
-	"scrubError\"\xa2\x05\n" +
+	"scrubError\"D\n" +
+	"\x0eLatencySummary\x12\x1b\n" +
+	"\tmedian_us\x18\x01 \x01(\x03R\bmedianUs\x12\x15\n" +
+	"\x06p90_us\x18\x02 \x01(\x03R\x05p90Us\"\xc5\x01\n" +
+	"\vNodeLatency\x12?\n" +
+	"\n" +
+	"round_trip\x18\x01 \x01(\v2 .qcommit.internal.LatencySummaryR\troundTrip\x12?\n" +
+	"\n" +
+	"loop_delay\x18\x02 \x01(\v2 .qcommit.internal.LatencySummaryR\tloopDelay\x124\n" +
+	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\xdb\x05\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.qcommit.internal.NodeRecordR\x04node\x125\n" +
@@ -2207,7 +2351,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x11has_set_aside_log\x18\x17 \x01(\bR\x0ehasSetAsideLog\x12\x1b\n" +
 	"\twall_time\x18\x18 \x01(\x03R\bwallTime\x12C\n" +
 	"\rsetting_flags\x18\x0e \x01(\v2\x1e.qcommit.internal.SettingFlagsR\fsettingFlags\x127\n" +
-	"\bsettings\x18\x0f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\"D\n" +
+	"\bsettings\x18\x0f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\x127\n" +
+	"\alatency\x18\x10 \x01(\v2\x1d.qcommit.internal.NodeLatencyR\alatency\"D\n" +
 	"\n" +
 	"LeaderHint\x12\x1d\n" +
 	"\n" +
@@ -2303,7 +2448,7 @@ func file_qcommit_internal_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_internal_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_qcommit_internal_controller_proto_goTypes = []any{
 	(NodeState)(0),                          // 0: qcommit.internal.NodeState
 	(AbandonmentStep)(0),                    // 1: qcommit.internal.AbandonmentStep
@@ -2317,73 +2462,79 @@ var file_qcommit_internal_controller_proto_goTypes = []any{
 	(*FenceState)(nil),                      // 9: qcommit.internal.FenceState
 	(*FenceNotice)(nil),                     // 10: qcommit.internal.FenceNotice
 	(*GroupReport)(nil),                     // 11: qcommit.internal.GroupReport
-	(*NodeReport)(nil),                      // 12: qcommit.internal.NodeReport
-	(*LeaderHint)(nil),                      // 13: qcommit.internal.LeaderHint
-	(*ReportReply)(nil),                     // 14: qcommit.internal.ReportReply
-	(*ProbeRequest)(nil),                    // 15: qcommit.internal.ProbeRequest
-	(*GetSettingsRequest)(nil),              // 16: qcommit.internal.GetSettingsRequest
-	(*Invitation)(nil),                      // 17: qcommit.internal.Invitation
-	(*LostNodes)(nil),                       // 18: qcommit.internal.LostNodes
-	(*IndexPagesRequest)(nil),               // 19: qcommit.internal.IndexPagesRequest
-	(*ControlError)(nil),                    // 20: qcommit.internal.ControlError
-	(*ControlMessage)(nil),                  // 21: qcommit.internal.ControlMessage
-	(*replicationpb.Membership)(nil),        // 22: qcommit.internal.Membership
-	(*qcommitv1.ClusterSettings)(nil),       // 23: qcommit.v1.ClusterSettings
-	(*qcommitv1.PartitionUsage)(nil),        // 24: qcommit.v1.PartitionUsage
-	(*qcommitv1.BucketDamage)(nil),          // 25: qcommit.v1.BucketDamage
-	(*formatpb.IndexFile)(nil),              // 26: qcommit.internal.IndexFile
-	(*qcommitv1.GetStatusRequest)(nil),      // 27: qcommit.v1.GetStatusRequest
-	(*qcommitv1.DecommissionRequest)(nil),   // 28: qcommit.v1.DecommissionRequest
-	(*qcommitv1.ClusterStatus)(nil),         // 29: qcommit.v1.ClusterStatus
-	(*qcommitv1.DecommissionResponse)(nil),  // 30: qcommit.v1.DecommissionResponse
-	(*qcommitv1.ChangeSettingsRequest)(nil), // 31: qcommit.v1.ChangeSettingsRequest
+	(*LatencySummary)(nil),                  // 12: qcommit.internal.LatencySummary
+	(*NodeLatency)(nil),                     // 13: qcommit.internal.NodeLatency
+	(*NodeReport)(nil),                      // 14: qcommit.internal.NodeReport
+	(*LeaderHint)(nil),                      // 15: qcommit.internal.LeaderHint
+	(*ReportReply)(nil),                     // 16: qcommit.internal.ReportReply
+	(*ProbeRequest)(nil),                    // 17: qcommit.internal.ProbeRequest
+	(*GetSettingsRequest)(nil),              // 18: qcommit.internal.GetSettingsRequest
+	(*Invitation)(nil),                      // 19: qcommit.internal.Invitation
+	(*LostNodes)(nil),                       // 20: qcommit.internal.LostNodes
+	(*IndexPagesRequest)(nil),               // 21: qcommit.internal.IndexPagesRequest
+	(*ControlError)(nil),                    // 22: qcommit.internal.ControlError
+	(*ControlMessage)(nil),                  // 23: qcommit.internal.ControlMessage
+	(*replicationpb.Membership)(nil),        // 24: qcommit.internal.Membership
+	(*qcommitv1.ClusterSettings)(nil),       // 25: qcommit.v1.ClusterSettings
+	(*qcommitv1.PartitionUsage)(nil),        // 26: qcommit.v1.PartitionUsage
+	(*qcommitv1.BucketDamage)(nil),          // 27: qcommit.v1.BucketDamage
+	(*formatpb.IndexFile)(nil),              // 28: qcommit.internal.IndexFile
+	(*qcommitv1.GetStatusRequest)(nil),      // 29: qcommit.v1.GetStatusRequest
+	(*qcommitv1.DecommissionRequest)(nil),   // 30: qcommit.v1.DecommissionRequest
+	(*qcommitv1.ClusterStatus)(nil),         // 31: qcommit.v1.ClusterStatus
+	(*qcommitv1.DecommissionResponse)(nil),  // 32: qcommit.v1.DecommissionResponse
+	(*qcommitv1.ChangeSettingsRequest)(nil), // 33: qcommit.v1.ChangeSettingsRequest
 }
 var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	0,  // 0: qcommit.internal.NodeRecord.state:type_name -> qcommit.internal.NodeState
-	22, // 1: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
-	23, // 2: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
-	23, // 3: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
-	23, // 4: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
+	24, // 1: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
+	25, // 2: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
+	25, // 3: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
+	25, // 4: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
 	2,  // 5: qcommit.internal.MapUpdate.nodes:type_name -> qcommit.internal.NodeRecord
 	3,  // 6: qcommit.internal.MapUpdate.groups:type_name -> qcommit.internal.GroupRecord
 	6,  // 7: qcommit.internal.BootstrapPlan.map:type_name -> qcommit.internal.MapUpdate
 	8,  // 8: qcommit.internal.BootstrapPlan.predecessors:type_name -> qcommit.internal.ClusterRecord
 	8,  // 9: qcommit.internal.FenceState.predecessors:type_name -> qcommit.internal.ClusterRecord
-	22, // 10: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
-	24, // 11: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
-	25, // 12: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
-	2,  // 13: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
-	11, // 14: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
-	5,  // 15: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
-	23, // 16: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
-	6,  // 17: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
-	13, // 18: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
-	3,  // 19: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
-	26, // 20: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
-	12, // 21: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
-	14, // 22: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
-	17, // 23: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
-	20, // 24: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
-	10, // 25: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
-	15, // 26: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
-	18, // 27: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
-	19, // 28: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
-	3,  // 29: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
-	1,  // 30: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
-	27, // 31: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
-	28, // 32: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
-	3,  // 33: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
-	18, // 34: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
-	29, // 35: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
-	30, // 36: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
-	16, // 37: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
-	31, // 38: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
-	23, // 39: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	24, // 10: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
+	26, // 11: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
+	27, // 12: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
+	12, // 13: qcommit.internal.NodeLatency.round_trip:type_name -> qcommit.internal.LatencySummary
+	12, // 14: qcommit.internal.NodeLatency.loop_delay:type_name -> qcommit.internal.LatencySummary
+	12, // 15: qcommit.internal.NodeLatency.sync:type_name -> qcommit.internal.LatencySummary
+	2,  // 16: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
+	11, // 17: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
+	5,  // 18: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
+	25, // 19: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
+	13, // 20: qcommit.internal.NodeReport.latency:type_name -> qcommit.internal.NodeLatency
+	6,  // 21: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
+	15, // 22: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
+	3,  // 23: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
+	28, // 24: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
+	14, // 25: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
+	16, // 26: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
+	19, // 27: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
+	22, // 28: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
+	10, // 29: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
+	17, // 30: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
+	20, // 31: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
+	21, // 32: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
+	3,  // 33: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
+	1,  // 34: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
+	29, // 35: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
+	30, // 36: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
+	3,  // 37: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
+	20, // 38: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
+	31, // 39: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
+	32, // 40: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
+	18, // 41: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
+	33, // 42: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
+	25, // 43: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_controller_proto_init() }
@@ -2391,7 +2542,7 @@ func file_qcommit_internal_controller_proto_init() {
 	if File_qcommit_internal_controller_proto != nil {
 		return
 	}
-	file_qcommit_internal_controller_proto_msgTypes[19].OneofWrappers = []any{
+	file_qcommit_internal_controller_proto_msgTypes[21].OneofWrappers = []any{
 		(*ControlMessage_Report)(nil),
 		(*ControlMessage_ReportReply)(nil),
 		(*ControlMessage_Invitation)(nil),
@@ -2419,7 +2570,7 @@ func file_qcommit_internal_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_controller_proto_rawDesc), len(file_qcommit_internal_controller_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -843,6 +843,12 @@ type Frame struct {
 	WallTime int64 `protobuf:"fixed64,16,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// The newest format of log entries that the sender decodes. 0 means 1.
 	MaxEntryVersion uint32 `protobuf:"varint,20,opt,name=max_entry_version,json=maxEntryVersion,proto3" json:"max_entry_version,omitempty"`
+	// The sender leads a group of the recipient, and sends its next frame within the keepalive interval.
+	SendsKeepalives bool `protobuf:"varint,17,opt,name=sends_keepalives,json=sendsKeepalives,proto3" json:"sends_keepalives,omitempty"`
+	// The sender's monotonic clock in microseconds if it requests an echo, or 0.
+	ProbeTime int64 `protobuf:"varint,18,opt,name=probe_time,json=probeTime,proto3" json:"probe_time,omitempty"`
+	// A probe_time of the recipient plus the time for which the sender has held it, or 0.
+	EchoedProbeTime int64 `protobuf:"varint,19,opt,name=echoed_probe_time,json=echoedProbeTime,proto3" json:"echoed_probe_time,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -996,6 +1002,27 @@ func (x *Frame) GetMaxEntryVersion() uint32 {
 	return 0
 }
 
+func (x *Frame) GetSendsKeepalives() bool {
+	if x != nil {
+		return x.SendsKeepalives
+	}
+	return false
+}
+
+func (x *Frame) GetProbeTime() int64 {
+	if x != nil {
+		return x.ProbeTime
+	}
+	return 0
+}
+
+func (x *Frame) GetEchoedProbeTime() int64 {
+	if x != nil {
+		return x.EchoedProbeTime
+	}
+	return 0
+}
+
 var File_qcommit_internal_replication_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_replication_proto_rawDesc = "" +
@@ -1073,7 +1100,7 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"membership\x12\x19\n" +
 	"\bis_ready\x18\a \x01(\bR\aisReady\x12K\n" +
 	"\x13witnessed_positions\x18\b \x03(\v2\x1a.qcommit.internal.PositionR\x12witnessedPositions\x12,\n" +
-	"\x12has_checked_bucket\x18\t \x01(\bR\x10hasCheckedBucket\"\xa8\x05\n" +
+	"\x12has_checked_bucket\x18\t \x01(\bR\x10hasCheckedBucket\"\x9e\x06\n" +
 	"\x05Frame\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -1097,7 +1124,11 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"isDegraded\x12\x17\n" +
 	"\ais_idle\x18\x0f \x01(\bR\x06isIdle\x12\x1b\n" +
 	"\twall_time\x18\x10 \x01(\x10R\bwallTime\x12*\n" +
-	"\x11max_entry_version\x18\x14 \x01(\rR\x0fmaxEntryVersionB?Z=github.com/qcommit/qcommit/internal/replication/replicationpbb\x06proto3"
+	"\x11max_entry_version\x18\x14 \x01(\rR\x0fmaxEntryVersion\x12)\n" +
+	"\x10sends_keepalives\x18\x11 \x01(\bR\x0fsendsKeepalives\x12\x1d\n" +
+	"\n" +
+	"probe_time\x18\x12 \x01(\x03R\tprobeTime\x12*\n" +
+	"\x11echoed_probe_time\x18\x13 \x01(\x03R\x0fechoedProbeTimeB?Z=github.com/qcommit/qcommit/internal/replication/replicationpbb\x06proto3"
 
 var (
 	file_qcommit_internal_replication_proto_rawDescOnce sync.Once

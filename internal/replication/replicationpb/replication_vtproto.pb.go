@@ -298,6 +298,9 @@ func (m *Frame) CloneVT() *Frame {
 	r.IsIdle = m.IsIdle
 	r.WallTime = m.WallTime
 	r.MaxEntryVersion = m.MaxEntryVersion
+	r.SendsKeepalives = m.SendsKeepalives
+	r.ProbeTime = m.ProbeTime
+	r.EchoedProbeTime = m.EchoedProbeTime
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*RaftMessage, len(rhs))
 		for k, v := range rhs {
@@ -1044,6 +1047,32 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.EchoedProbeTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoedProbeTime))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.ProbeTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProbeTime))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.SendsKeepalives {
+		i--
+		if m.SendsKeepalives {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.WallTime != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WallTime))
@@ -1511,6 +1540,15 @@ func (m *Frame) SizeVT() (n int) {
 	}
 	if m.WallTime != 0 {
 		n += 10
+	}
+	if m.SendsKeepalives {
+		n += 3
+	}
+	if m.ProbeTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProbeTime))
+	}
+	if m.EchoedProbeTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoedProbeTime))
 	}
 	if m.MaxEntryVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxEntryVersion))
@@ -3378,6 +3416,64 @@ func (m *Frame) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendsKeepalives", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SendsKeepalives = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeTime", wireType)
+			}
+			m.ProbeTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProbeTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoedProbeTime", wireType)
+			}
+			m.EchoedProbeTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoedProbeTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxEntryVersion", wireType)
@@ -5274,6 +5370,64 @@ func (m *Frame) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.WallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendsKeepalives", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SendsKeepalives = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeTime", wireType)
+			}
+			m.ProbeTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProbeTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoedProbeTime", wireType)
+			}
+			m.EchoedProbeTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoedProbeTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxEntryVersion", wireType)
