@@ -73,7 +73,7 @@ That exposed two weak ones:
 - `TestBufferIsKeptUntilManifestIsPublished` missed the early release of the buffer, which only random faults caught. The
   first failed PUT ended its only flush before the false publication took effect. It now flushes three times.
 - The scenarios for the vote floor and for a seal between fragments catch their bugs in only some seeds, so their
-  files request 20 seeds.
+  files request 20 seeds. With a single other seed, 2 of 70 bugs were missed, so every scenario gets at least 10.
 
 `TestReadSurvivesCollectionOfItsObjects` missed its precondition in 10 of 300 seeds: the power loss came before the sync
 of the checkpoint, and the leader served the read from its log. It now waits for that sync, and passes all 300.

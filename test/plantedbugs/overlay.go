@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -8,6 +9,10 @@ import (
 	"path/filepath"
 	"strings"
 )
+
+// defaultFlags applies, by directory, to a test without flags. A scenario gets 10 seeds instead of 3: some
+// catch their bug in only a part of the seeds, and every source change gives each seed another schedule.
+var defaultFlags = map[string]string{"internal/simulation": "-seeds 200"}
 
 // runWithOverlay calls run with the path of a temporary file for the go command's -overlay flag.
 func runWithOverlay(planted bug, run func(overlayPath string) error) error {
@@ -56,5 +61,6 @@ func runGo(overlayPath string, arguments ...string) (string, error) {
 
 func runTest(overlayPath string, named test) (string, error) {
 	arguments := []string{"test", "./" + named.directory, "-vet=off", "-count=1", "-failfast", "-run=^" + named.name + "$"}
-	return runGo(overlayPath, append(arguments, strings.Fields(named.flags)...)...)
+	flags := strings.Fields(cmp.Or(named.flags, defaultFlags[named.directory]))
+	return runGo(overlayPath, append(arguments, flags...)...)
 }
