@@ -8,7 +8,8 @@ import (
 )
 
 func TestConvertKeepsNumbersAndZeroValues(t *testing.T) {
-	const expected = `{"groups":[{"last_index":7,"name":"","survivor_address":""}],"lost_node_ids":[]}`
+	const expected = `{"addresses":[],"groups":[{"cause":"","last_index":7,"name":"","survivor_address":""}],` +
+		`"lost_node_ids":[]}`
 	actual, err := json.Marshal(Convert(&pb.RecoverResponse{Groups: []*pb.RecoveredGroup{{LastIndex: 7}}}))
 	if err != nil || string(actual) != expected {
 		t.Errorf("got %s, %v; expected %s", actual, err, expected)

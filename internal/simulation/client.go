@@ -203,5 +203,7 @@ func (c *client) flushSessions(sessionID string, attemptLimit int) (err error) {
 		_, err = flushPartition(backend.HashSessionID(sessionID))
 	}
 	c.operations = append(c.operations, history.NewFlush(c.finishCall(call), sessionID, err))
+	// An export at the same instant would count as concurrent with the flush, and could be stale.
+	c.sleep(time.Nanosecond)
 	return err
 }
