@@ -12,6 +12,18 @@ JOB = json.load(sys.stdin)
 OPERATION = JOB["operation"]
 MESSAGES = [message.encode() for message in JOB["messages"]]
 TAIL_COUNT = 10
+if OPERATION.endswith("_items"):
+    from qcommit.openai_agents import QCommitSession
+
+    ITEMS = [json.loads(message) for message in MESSAGES]
+
+
+async def run_adapter_operation(client: qcommit.AsyncClient, session_id: str) -> int:
+    session = QCommitSession(session_id, client)
+    if OPERATION == "get_items":
+        return len(await session.get_items())
+    await session.add_items(ITEMS)
+    return len(ITEMS)
 
 
 async def run_async_operation(client: qcommit.AsyncClient, session_id: str) -> int:
@@ -60,6 +72,7 @@ class Measurement:
     def __init__(self, duration: float) -> None:
         self.latencies: list[float] = []
         self.start_time = time.perf_counter()
+        self.start_cpu_time = time.process_time()
         self.end_time = self.start_time + duration
 
     def record_call(self, call_time: float, count: int) -> bool:
@@ -71,12 +84,15 @@ class Measurement:
         return now < self.end_time
 
     def format_result(self) -> str:
-        return json.dumps({"elapsed_s": time.perf_counter() - self.start_time, "latencies_s": self.latencies})
+        elapsed, cpu_time = time.perf_counter() - self.start_time, time.process_time() - self.start_cpu_time
+        return json.dumps({"elapsed_s": elapsed, "cpu_s": cpu_time, "latencies_s": self.latencies})
 
 
 async def run_tasks() -> str:
+    run_operation = run_adapter_operation if OPERATION.endswith("_items") else run_async_operation
+
     async def run_worker(session_id: str) -> None:
-        while measurement.record_call(time.perf_counter(), await run_async_operation(client, session_id)):
+        while measurement.record_call(time.perf_counter(), await run_operation(client, session_id)):
             pass
 
     async with qcommit.AsyncClient(JOB["endpoints"]) as client:

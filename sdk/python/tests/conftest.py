@@ -32,10 +32,11 @@ def run_process(log_path, *arguments):
 
 
 @contextmanager
-def run_cluster(directory, *node_flags):
+def run_cluster(directory, *node_flags, dev_flags=()):
     """Yield the nodes of a new `qcommit dev` cluster."""
     log_path, cluster_path = directory / "dev.log", directory / "cluster" / "cluster.json"
-    with run_process(log_path, "dev", "--nodes", 3, "--dir", cluster_path.parent, "--", *node_flags) as process:
+    arguments = ["dev", "--nodes", 3, "--dir", cluster_path.parent, *dev_flags, "--", *node_flags]
+    with run_process(log_path, *arguments) as process:
         deadline = time.monotonic() + 60
         while not cluster_path.exists():
             assert process.poll() is None, log_path.read_text()

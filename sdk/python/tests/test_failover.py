@@ -19,8 +19,8 @@ def nodes(tmp_path):
 
 async def find_leader(client, nodes, session_id):
     await client.commit(session_id)
-    [dispatcher] = client._dispatchers._dispatchers.values()
-    address = dispatcher._router.find_partition(xxhash.xxh64_intdigest(session_id.encode())).leader
+    [dispatcher] = client._executor.dispatchers._dispatchers.values()
+    address = dispatcher.router.find_partition(xxhash.xxh64_intdigest(session_id.encode())).leader
     return next(node for node in nodes if node["grpc_address"] == address)
 
 

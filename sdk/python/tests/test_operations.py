@@ -85,6 +85,30 @@ async def test_concurrent_commits_keep_call_order(client, session_id):
     assert (await client.read(session_id)).messages == messages
 
 
+async def test_tail_read_above_small_size(client, session_id):
+    messages = [os.urandom(40_000) for _ in range(3)]
+    await client.commit(session_id, messages)
+    assert (await client.read(session_id, last_count=2)).messages == messages[1:]
+
+
+async def test_messages_are_copied_at_the_call(client, session_id):
+    messages = [b"a"]
+    task = asyncio.create_task(client.commit(session_id, messages))
+    await asyncio.sleep(0)
+    messages[0] = b"b"
+    await task
+    assert (await client.read(session_id)).messages == [b"a"]
+
+
+async def test_control_characters(client):
+    with pytest.raises(qcommit.InvalidArgumentError, match="session_id has the control character"):
+        await client.flush("a\n")
+    with pytest.raises(qcommit.InvalidArgumentError, match="cursor has the control character"):
+        await client.list(cursor="a\n")
+    with pytest.raises(qcommit.InvalidArgumentError, match="prefix"):
+        await client.list("a\n")
+
+
 async def test_long_poll(client, session_id):
     poll = asyncio.create_task(client.read(session_id, after_version=0, wait=30))
     await asyncio.sleep(0.5)

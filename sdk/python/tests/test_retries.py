@@ -1,68 +1,16 @@
 """Retry rules against a mock node, for sequences of responses that a real cluster produces rarely."""
 
 import asyncio
-import socket
 
 import pytest
-from grpclib.const import Cardinality, Handler
-from grpclib.server import Server
+from mock_node import MockNode
 
 import qcommit
-from qcommit.v1 import sessions_pb2 as pb
-
-
-class MockNode:
-    """Leads every partition. The test receives each commit from `requests` and answers it."""
-
-    def __init__(self, address):
-        self.address = address
-        self.requests = asyncio.Queue()
-        self.preceding_commit_ids = []
-
-    def __mapping__(self):
-        return {
-            "/qcommit.v1.Sessions/GetRoutes": Handler(
-                self.get_routes, Cardinality.UNARY_UNARY, pb.GetRoutesRequest, pb.Routes
-            ),
-            "/qcommit.v1.Sessions/Stream": Handler(
-                self.serve_stream, Cardinality.STREAM_STREAM, pb.RequestBatch, pb.ResponseBatch
-            ),
-        }
-
-    async def get_routes(self, stream):
-        await stream.recv_message()
-        route = pb.Route(last_hash=2**64 - 1, addresses=[self.address], leader_address=self.address)
-        await stream.send_message(pb.Routes(routes=[route]))
-
-    async def serve_stream(self, stream):
-        async for batch in stream:
-            responses = []
-            for request in batch.requests:
-                if request.HasField("commit"):
-                    self.requests.put_nowait((stream, request))
-                elif request.HasField("read"):
-                    responses.append(pb.Response(id=request.id, error=pb.Error(code=pb.ERROR_CODE_DATA_LOSS)))
-                else:
-                    responses.append(pb.Response(id=request.id, stat=pb.StatResponse()))
-            await stream.send_message(pb.ResponseBatch(responses=responses))
-
-    async def answer_commit(self, code=None, version=0, **details):
-        stream, request = await asyncio.wait_for(self.requests.get(), 30)
-        self.preceding_commit_ids.append(list(request.preceding_commit_ids))
-        if code is None:
-            response = pb.Response(id=request.id, commit=pb.CommitResponse(version=version))
-        else:
-            response = pb.Response(id=request.id, error=pb.Error(code=f"ERROR_CODE_{code}", **details))
-        await stream.send_message(pb.ResponseBatch(responses=[response]))
-        return request.commit
 
 
 @pytest.fixture
 async def node():
-    listener = socket.create_server(("127.0.0.1", 0))
-    node = MockNode(f"127.0.0.1:{listener.getsockname()[1]}")
-    async with Server([node]) as server:
-        await server.start(sock=listener)
+    async with MockNode() as node:
         yield node
 
 

@@ -3,7 +3,7 @@
 from ._async_client import AsyncClient
 from ._blocking_client import Client
 from ._call import generate_commit_id
-from ._connector import TLSConfig
+from ._credentials import TLSConfig
 from ._errors import (
     BufferFullError,
     CommitIDReusedError,

@@ -5,6 +5,8 @@ import math
 from collections.abc import Sequence
 from typing import Any
 
+import jiter
+
 from ._errors import InvalidArgumentError
 from ._validation import create_type_error
 
@@ -19,13 +21,24 @@ def encode_items(items: object) -> list[bytes]:
     return [_encode_item(f"items[{index}]", item) for index, item in enumerate(items)]
 
 
-def decode_item(message: bytes) -> Any:
-    """Return None unless `message` is a JSON object in UTF-8."""
+def decode_items(messages: Sequence[bytes]) -> list[Any]:
+    """Return None for each message that is not a JSON object in UTF-8."""
+    items = []
+    for message in messages:
+        try:
+            item = jiter.from_json(message)
+        except ValueError:
+            item = _decode_leniently(message)
+        items.append(item if isinstance(item, dict) else None)
+    return items
+
+
+def _decode_leniently(message: bytes) -> Any:
+    """Accept what jiter refuses: a byte order mark, an escaped lone surrogate, or deep nesting."""
     try:
-        item = json.loads(message.decode("utf-8-sig"))
+        return json.loads(message.decode("utf-8-sig"))
     except (ValueError, RecursionError):
         return None
-    return item if isinstance(item, dict) else None
 
 
 def _encode_item(path: str, item: object) -> bytes:

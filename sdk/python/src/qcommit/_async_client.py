@@ -4,14 +4,16 @@ import math
 from collections.abc import AsyncIterator, Sequence
 from typing import Self
 
-from ._call import Call, generate_commit_id
-from ._connector import Connector, TLSConfig
-from ._dispatcher import Dispatcher
+from ._call import MAX_SMALL_SIZE, Call, StreamClass
+from ._credentials import Credentials, TLSConfig
 from ._dispatcher_pool import DispatcherPool
 from ._errors import HistoryChangedError, InvalidArgumentError, NotFoundError
+from ._executor import Executor
+from ._fanout import create_flush_call, flush_partitions, list_sessions
 from ._results import CommitResult, ListPage, ReadPage, SessionStat, SessionSummary, convert_time
 from ._validation import (
     check_commit_id,
+    check_control_characters,
     check_limit,
     check_messages,
     check_seconds,
@@ -25,7 +27,9 @@ from .v1 import sessions_pb2 as pb
 
 DEFAULT_TIMEOUT = 30.0
 _MAX_WAIT = 60.0
-_MAX_CURSOR_SIZE = 4096
+# A read of at most this many messages is expected to fit in MAX_SMALL_SIZE.
+_MAX_SMALL_READ_COUNT = 32
+_DEFAULT_LIST_LIMIT = 1000
 MAX_LIST_LIMIT = 10_000
 
 
@@ -44,9 +48,8 @@ class AsyncClient:
         tls: TLSConfig | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> None:
-        addresses, connector = parse_endpoints(endpoints), Connector(token, tls)
+        self._executor = Executor(DispatcherPool(parse_endpoints(endpoints), Credentials(token, tls)))
         self._timeout = check_timeout(timeout, ValueError)
-        self._dispatchers = DispatcherPool(lambda: Dispatcher(addresses, connector))
 
     async def __aenter__(self) -> Self:
         return self
@@ -56,7 +59,7 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Fail the incomplete requests and close the connections."""
-        await self._dispatchers.close()
+        await self._executor.close()
 
     async def commit(
         self,
@@ -75,21 +78,16 @@ class AsyncClient:
         the commit may still take effect.
         """
         check_session_id(session_id)
-        check_commit_id(commit_id)
+        if commit_id is not None:
+            check_commit_id(commit_id)
         messages, size = check_messages(messages)
-        request = pb.Request()
-        commit = request.commit
-        commit.session_id, commit.commit_id = session_id, commit_id or generate_commit_id()
-        commit.messages.extend(messages)
-        if expected_version is not None:
-            commit.expected_version = check_unsigned("expected_version", expected_version)
-        if truncate_from is not None:
-            commit.truncate_from = check_unsigned("truncate_from", truncate_from)
-        if trim_before is not None:
-            commit.trim_before = check_unsigned("trim_before", trim_before)
-        call = Call(request, session_id, self._get_timeout(timeout), commit.commit_id, size + 4 * len(messages))
-        call.has_caller_commit_id = commit_id is not None
-        result = (await self._dispatchers.run_method(Dispatcher.execute_call, call)).commit
+        size += 4 * len(messages)
+        request = None
+        if expected_version is not None or truncate_from is not None or trim_before is not None:
+            request = _create_commit_options(expected_version, truncate_from, trim_before)
+        stream_class = StreamClass.SMALL if size < MAX_SMALL_SIZE else StreamClass.LARGE_WRITES
+        call = Call(request, session_id, self._get_timeout(timeout), stream_class, True, commit_id, messages, size)
+        result = (await self._executor.execute_call(call)).commit
         return CommitResult(result.version, result.first_index, result.next_index, convert_time(result.commit_time))
 
     async def delete(
@@ -103,14 +101,11 @@ class AsyncClient:
         """Delete the session. Return False if it did not exist."""
         check_session_id(session_id)
         check_commit_id(commit_id)
-        request = pb.Request(
-            delete=pb.DeleteRequest(session_id=session_id, commit_id=commit_id or generate_commit_id())
-        )
+        request = pb.Request(delete=pb.DeleteRequest(session_id=session_id))
         if expected_version is not None:
             request.delete.expected_version = check_unsigned("expected_version", expected_version)
-        call = Call(request, session_id, self._get_timeout(timeout), request.delete.commit_id, 0)
-        call.has_caller_commit_id = commit_id is not None
-        return (await self._dispatchers.run_method(Dispatcher.execute_call, call)).delete.deleted
+        call = Call(request, session_id, self._get_timeout(timeout), is_write=True, commit_id=commit_id)
+        return (await self._executor.execute_call(call)).delete.deleted
 
     async def read(
         self,
@@ -138,10 +133,14 @@ class AsyncClient:
             read.last_count = check_unsigned("last_count", last_count)
         if after_version is not None:
             read.after_version = check_unsigned("after_version", after_version)
-        call = Call(pb.Request(read=read), session_id, self._get_timeout(timeout) + wait, "", 0)
-        page = (await self._dispatchers.run_method(Dispatcher.execute_call, call)).read
+        stream_class = StreamClass.LARGE_READS
+        if not wait and 0 < (read.limit or read.last_count) <= _MAX_SMALL_READ_COUNT:
+            # The dispatcher repeats the read on the other stream if it exceeds the limit.
+            stream_class, read.size_limit = StreamClass.SMALL, MAX_SMALL_SIZE
+        call = Call(pb.Request(read=read), session_id, self._get_timeout(timeout) + wait, stream_class)
+        page = (await self._executor.execute_call(call)).read
         return ReadPage(
-            list(page.messages), page.first_index, page.next_index, page.version, page.has_more, page.rewrite_version
+            page.messages[:], page.first_index, page.next_index, page.version, page.has_more, page.rewrite_version
         )
 
     async def read_pages(
@@ -183,10 +182,8 @@ class AsyncClient:
     async def stat(self, session_id: str, *, timeout: float | None = None) -> SessionStat:
         """Return the session's version and index range."""
         check_session_id(session_id)
-        call = Call(
-            pb.Request(stat=pb.StatRequest(session_id=session_id)), session_id, self._get_timeout(timeout), "", 0
-        )
-        stat = (await self._dispatchers.run_method(Dispatcher.execute_call, call)).stat
+        call = Call(pb.Request(stat=pb.StatRequest(session_id=session_id)), session_id, self._get_timeout(timeout))
+        stat = (await self._executor.execute_call(call)).stat
         return SessionStat(
             stat.version, stat.first_index, stat.next_index, convert_time(stat.update_time), stat.flushed
         )
@@ -199,15 +196,11 @@ class AsyncClient:
         if limit > MAX_LIST_LIMIT:
             raise InvalidArgumentError(f"limit is {limit}; expected at most {MAX_LIST_LIMIT}")
         if cursor is not None:
-            check_text("cursor", cursor, _MAX_CURSOR_SIZE)
-        request = pb.ListRequest(prefix=check_text("prefix", prefix), cursor=cursor, limit=limit)
-        data = await self._dispatchers.run_method(Dispatcher.execute_unary, "List", request, self._get_timeout(timeout))
-        response = pb.ListResponse.FromString(data)
-        sessions = [
-            SessionSummary(session.session_id, session.version, convert_time(session.update_time))
-            for session in response.sessions
-        ]
-        return ListPage(sessions, response.cursor or None)
+            check_control_characters("cursor", check_text("cursor", cursor))
+        check_text("prefix", prefix)
+        return await self._executor.run_function(
+            list_sessions, prefix, cursor or "", limit or _DEFAULT_LIST_LIMIT, self._get_timeout(timeout)
+        )
 
     async def list_all(self, prefix: str = "", *, timeout: float | None = None) -> AsyncIterator[SessionSummary]:
         """Yield every session whose ID starts with `prefix`, sorted by ID. `timeout` applies to each page."""
@@ -221,11 +214,26 @@ class AsyncClient:
 
     async def flush(self, session_id: str | None = None, *, timeout: float | None = None) -> None:
         """Return when the earlier acknowledged changes of one session, or of all, are in the bucket."""
-        if session_id is not None and not check_text("session_id", session_id):
+        if session_id is None:
+            await self._executor.run_function(flush_partitions, self._get_timeout(timeout))
+            return
+        if not check_text("session_id", session_id):
             raise InvalidArgumentError("session_id is empty; pass None to flush all sessions")
-        await self._dispatchers.run_method(
-            Dispatcher.execute_unary, "Flush", pb.FlushRequest(session_id=session_id), self._get_timeout(timeout)
-        )
+        check_control_characters("session_id", session_id)
+        await self._executor.execute_call(create_flush_call(session_id, self._get_timeout(timeout)))
 
     def _get_timeout(self, timeout: float | None) -> float:
         return self._timeout if timeout is None else check_timeout(timeout, InvalidArgumentError)
+
+
+def _create_commit_options(
+    expected_version: int | None, truncate_from: int | None, trim_before: int | None
+) -> pb.Request:
+    request = pb.Request()
+    if expected_version is not None:
+        request.commit.expected_version = check_unsigned("expected_version", expected_version)
+    if truncate_from is not None:
+        request.commit.truncate_from = check_unsigned("truncate_from", truncate_from)
+    if trim_before is not None:
+        request.commit.trim_before = check_unsigned("trim_before", trim_before)
+    return request

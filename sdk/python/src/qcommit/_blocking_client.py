@@ -1,16 +1,25 @@
-"""The blocking client: an AsyncClient on a background event loop."""
+"""The blocking client. It runs the methods of AsyncClient on the caller's thread, where they never suspend."""
 
+import copy
 import functools
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator, Sequence
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-from ._async_client import DEFAULT_TIMEOUT, MAX_LIST_LIMIT, AsyncClient
-from ._connector import TLSConfig
-from ._loop_thread import run_coroutine
-from ._results import SessionSummary
+from ._async_client import DEFAULT_TIMEOUT, AsyncClient
+from ._credentials import TLSConfig
+from ._executor import BlockingExecutor
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
+
+
+def _get_result(awaitable: Awaitable[_T]) -> _T:
+    try:
+        next(awaitable.__await__())
+    except StopIteration as stop:
+        result: _T = stop.value
+        return result
+    raise AssertionError(f"{awaitable} was suspended; expected it to await only a BlockingExecutor")
 
 
 def _wrap_method(
@@ -18,7 +27,7 @@ def _wrap_method(
 ) -> Callable[Concatenate["Client", _P], _T]:
     @functools.wraps(method)
     def call_method(self: "Client", /, *args: _P.args, **kwargs: _P.kwargs) -> _T:
-        return run_coroutine(method(self._async_client, *args, **kwargs))
+        return _get_result(method(self._inline_client, *args, **kwargs))
 
     return call_method
 
@@ -28,12 +37,12 @@ def _wrap_iterator(
 ) -> Callable[Concatenate["Client", _P], Iterator[_T]]:
     @functools.wraps(method)
     def iterate_results(self: "Client", /, *args: _P.args, **kwargs: _P.kwargs) -> Iterator[_T]:
-        iterator = method(self._async_client, *args, **kwargs)
-
-        async def get_next() -> _T | None:
-            return await anext(iterator, None)
-
-        while (result := run_coroutine(get_next())) is not None:
+        iterator = method(self._inline_client, *args, **kwargs)
+        while True:
+            try:
+                result = _get_result(anext(iterator))
+            except StopAsyncIteration:
+                return
             yield result
 
     return iterate_results
@@ -51,6 +60,8 @@ class Client:
         timeout: float = DEFAULT_TIMEOUT,
     ) -> None:
         self._async_client = AsyncClient(endpoints, token=token, tls=tls, timeout=timeout)
+        self._inline_client = copy.copy(self._async_client)
+        self._inline_client._executor = BlockingExecutor(self._async_client._executor.dispatchers)
 
     def __enter__(self) -> Self:
         return self
@@ -65,14 +76,5 @@ class Client:
     read_pages = _wrap_iterator(AsyncClient.read_pages)
     stat = _wrap_method(AsyncClient.stat)
     list = _wrap_method(AsyncClient.list)
+    list_all = _wrap_iterator(AsyncClient.list_all)
     flush = _wrap_method(AsyncClient.flush)
-
-    def list_all(self, prefix: str = "", *, timeout: float | None = None) -> Iterator[SessionSummary]:
-        """Yield every session whose ID starts with `prefix`, sorted by ID. `timeout` applies to each page."""
-        # Wrapping AsyncClient.list_all would switch threads for each session instead of each page.
-        cursor = None
-        while True:
-            page = self.list(prefix, cursor=cursor, limit=MAX_LIST_LIMIT, timeout=timeout)
-            yield from page.sessions
-            if (cursor := page.cursor) is None:
-                return

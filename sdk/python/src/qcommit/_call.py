@@ -1,17 +1,22 @@
 """One request with all its attempts, and the rules that decide its outcome."""
 
-import asyncio
+import enum
 import os
 import random
 import time
+from collections.abc import Callable, Iterator, Sequence
+from typing import TYPE_CHECKING, Protocol
 
-import xxhash
+from xxhash import xxh64_intdigest
 
 from ._errors import OutcomeUnknownError, QCommitError, create_exception, create_unavailable_error
-from ._stream import Attempt, StreamClass
 from .v1 import sessions_pb2 as pb
 
-_LARGE_WRITE_SIZE = 64 << 10
+if TYPE_CHECKING:
+    from ._stream import Stream
+
+# The largest commit or page on a stream of the class SMALL.
+MAX_SMALL_SIZE = 64 << 10
 _MIN_RETRY_DELAY = 0.002
 _MAX_RETRY_DELAY = 0.1
 _MAX_BUFFER_FULL_RETRY_DELAY = 1.0
@@ -19,34 +24,129 @@ _MAX_BUFFER_FULL_RETRY_DELAY = 1.0
 
 def generate_commit_id() -> str:
     """Return a unique ID with its creation time. A node refuses it after the deduplication window."""
-    return f"qc1-{time.time_ns() // 1000:014x}-{os.urandom(12).hex()}"
+    return next(generate_commit_ids())
+
+
+def generate_commit_ids() -> Iterator[str]:
+    """Yield IDs with consecutive suffixes. The iterator must not be used on both sides of a fork."""
+    suffix = int.from_bytes(os.urandom(12))
+    while True:
+        suffix += 1
+        yield f"qc1-{time.time_ns() // 1000:014x}-{suffix:x}"
+
+
+def hash_session_id(session_id: str) -> int:
+    return xxh64_intdigest(session_id.encode())
+
+
+class StreamClass(enum.IntEnum):
+    """Each class has its own connection, so that large transfers do not delay small commits."""
+
+    SMALL = enum.auto()
+    LARGE_WRITES = enum.auto()
+    # Also for the requests that a node holds for a long time.
+    LARGE_READS = enum.auto()
+
+
+class ResponseFuture(Protocol):
+    """The part of `asyncio.Future` through which a dispatcher completes a call."""
+
+    def done(self) -> bool: ...
+    def set_result(self, response: pb.Response, /) -> None: ...
+    def set_exception(self, exception: BaseException, /) -> None: ...
 
 
 class Call:
-    """`commit_id` is empty for a read. `response` holds a success until it can complete in call order."""
+    """A commit has `messages`, and its `request` holds only its options, so that a plain one needs none."""
 
-    # Set by the dispatcher, on its event loop.
-    future: asyncio.Future[pb.Response]
-    attempt: Attempt | None = None
-    attempt_count = 0
-    response: pb.Response | None = None
-    last_error: pb.Error | None = None
-    # Set once an attempt of a write has ended without a definite result.
-    is_outcome_unknown = False
-    has_caller_commit_id = False
+    __slots__ = (
+        "attempt_count",
+        "attempt_id",
+        "attempt_time",
+        "callback",
+        "commit_id",
+        "deadline",
+        "future",
+        "has_caller_commit_id",
+        "is_outcome_unknown",
+        "is_pending",
+        "is_write",
+        "last_error",
+        "messages",
+        "preceding_commit_ids",
+        "queue_key",
+        "request",
+        "response",
+        "session_hash",
+        "session_id",
+        "size",
+        "stream",
+        "stream_class",
+        "timeout",
+    )
 
-    def __init__(self, request: pb.Request, session_id: str, timeout: float, commit_id: str, size: int) -> None:
+    future: ResponseFuture
+    # These describe the last attempt. `attempt_id` is 0 unless it is in flight.
+    stream: "Stream"
+    callback: Callable[["Call", pb.Response], None]
+
+    def __init__(
+        self,
+        request: pb.Request | None,
+        session_id: str,
+        timeout: float,
+        stream_class: StreamClass = StreamClass.SMALL,
+        is_write: bool = False,
+        commit_id: str | None = None,
+        messages: Sequence[bytes] | None = None,
+        size: int = 0,
+    ) -> None:
         self.request = request
         self.session_id = session_id
-        self.session_hash = xxhash.xxh64_intdigest(session_id.encode())
-        self.commit_id = commit_id
-        self.size = size
+        self.session_hash = hash_session_id(session_id)
         self.timeout = timeout
-        self.deadline = time.monotonic() + timeout
-        if not commit_id:
-            self.stream_class = StreamClass.READS
-        else:
-            self.stream_class = StreamClass.SMALL_WRITES if size < _LARGE_WRITE_SIZE else StreamClass.LARGE_WRITES
+        self.stream_class = stream_class
+        self.is_write = is_write
+        self.commit_id = commit_id or ""
+        self.has_caller_commit_id = commit_id is not None
+        self.messages = messages
+        self.size = size
+        # Calls with equal keys take effect in call order.
+        self.queue_key = session_id if is_write else object()
+        self.preceding_commit_ids: Sequence[str] = ()
+        self.attempt_time = time.monotonic()
+        self.deadline = self.attempt_time + timeout
+        self.attempt_count = 0
+        self.attempt_id = 0
+        # Holds a success until it can complete in call order.
+        self.response: pb.Response | None = None
+        self.last_error: pb.Error | None = None
+        # Set once an attempt of a write has ended without a definite result.
+        self.is_outcome_unknown = False
+        # True from the submission until the completion.
+        self.is_pending = False
+
+    def fill_request(self, request: pb.Request) -> None:
+        """Write the current attempt into an element of a batch."""
+        request.id = self.attempt_id
+        if self.request is not None:
+            request.MergeFrom(self.request)
+        if self.messages is not None:
+            commit = request.commit
+            commit.session_id = self.session_id
+            commit.commit_id = self.commit_id
+            commit.messages.extend(self.messages)
+        elif self.is_write:
+            request.delete.commit_id = self.commit_id
+        if self.preceding_commit_ids:
+            request.preceding_commit_ids.extend(self.preceding_commit_ids)
+
+    def remove_size_limit(self) -> bool:
+        """Turn a small read into a large one. Return False for any other call."""
+        if self.request is None or not self.request.read.size_limit:
+            return False
+        self.request.read.size_limit, self.stream_class = 0, StreamClass.LARGE_READS
+        return True
 
     def get_retry_delay(self, error: pb.Error) -> float:
         """Back off exponentially, with jitter. The first retry after a leader change has no delay."""
@@ -73,15 +173,15 @@ class Call:
         if error is not None and error.code == pb.ERROR_CODE_BUFFER_FULL:
             return error
         error = partition_error or error
-        if self.attempt is not None:
-            reason = f"no response from {self.attempt.stream.address}"
+        if self.attempt_id:
+            reason = f"no response from {self.stream.address}"
         else:
             reason = error.message if error else "no node responded, or an earlier write to the session is incomplete"
         return create_unavailable_error(f"timeout of {self.timeout:g} s exceeded: {reason}")
 
     def _is_conclusive(self, error: pb.Error) -> bool:
         """Report whether no attempt has taken effect and none still can, however long it is delayed."""
-        if error.code == pb.ERROR_CODE_VERSION_CONFLICT:
+        if error.code == pb.ERROR_CODE_VERSION_CONFLICT and self.request is not None:
             expected_version = max(self.request.commit.expected_version, self.request.delete.expected_version)
             return expected_version > 0 and (error.current_version > expected_version or error.current_version == 0)
         return error.code == pb.ERROR_CODE_COMMIT_ID_REUSED

@@ -1,18 +1,15 @@
 """Sends calls to partition leaders, retries them, and keeps a session's writes in call order."""
 
 import asyncio
-import functools
 import time
 from collections.abc import Sequence
 
-from google.protobuf.message import Message
-
-from ._call import Call
-from ._connector import Connector
-from ._errors import LEADER_ERROR_CODES, UnavailableError, create_exception, create_unavailable_error
+from ._call import Call, StreamClass, generate_commit_ids
+from ._credentials import Credentials
+from ._errors import LEADER_ERROR_CODES, UnavailableError, create_unavailable_error
 from ._queue import CallQueue
 from ._router import Router
-from ._stream import StreamClass, StreamPool
+from ._stream import StreamPool
 from .v1 import sessions_pb2 as pb
 
 _SWEEP_INTERVAL = 0.025
@@ -24,85 +21,93 @@ _MIN_ATTEMPT_DURATION = 0.05
 # A node cannot tell when a caller's commit ID has left the deduplication window, so retries after
 # an unknown outcome end within this many seconds, whatever the timeout.
 _MAX_UNKNOWN_RETRY_DURATION = 30.0
-_UNARY_HEDGE_DELAY = 1.0
-_UNARY_RETRY_DELAY = 0.1
 CLOSED_MESSAGE = "the client is closed"
 
 
 class Dispatcher:
-    """All methods run on one event loop."""
+    """All methods run on `loop`."""
 
-    def __init__(self, endpoints: Sequence[str], connector: Connector) -> None:
-        self._connector = connector
-        self._pool = StreamPool(connector)
-        self._router = Router(endpoints, connector, self._pool, self._resume_queues, self._fail_parked_calls)
-        self._calls: dict[Call, CallQueue] = {}
-        self._write_queues: dict[str, CallQueue] = {}
+    def __init__(self, loop: asyncio.AbstractEventLoop, endpoints: Sequence[str], credentials: Credentials) -> None:
+        self.loop = loop
+        self._pool = StreamPool(loop, credentials)
+        self.router = Router(endpoints, self._pool, self._resume_queues, self._fail_parked_calls)
+        # The incomplete calls by their `queue_key`. A call needs no queue while it is the only one with
+        # its key, and its first attempt is in flight.
+        self._queues: dict[object, Call | CallQueue] = {}
         # The queues that wait for a leader.
         self._parked_queues: dict[CallQueue, None] = {}
-        self._unary_tasks: set[asyncio.Task[bytes | pb.Error]] = set()
-        self._is_sweep_scheduled = False
+        self._commit_ids = generate_commit_ids()
+        # None while there is no call, so that an idle client never wakes up.
+        self._sweep_timer: asyncio.TimerHandle | None = None
         self._is_closed = False
 
     async def execute_call(self, call: Call) -> pb.Response:
-        self._check_usable()
-        loop = asyncio.get_running_loop()
-        call.future = loop.create_future()
-        queue = self._write_queues.get(call.session_id) if call.commit_id else None
-        if queue is None:
-            queue = CallQueue()
-            if call.commit_id:
-                self._write_queues[call.session_id] = queue
-        queue.add_call(call)
-        self._calls[call] = queue
-        if not self._is_sweep_scheduled:
-            self._is_sweep_scheduled = True
-            loop.call_later(_SWEEP_INTERVAL, self._sweep_calls)
-        self._advance_queue(queue)
+        future: asyncio.Future[pb.Response] = self.loop.create_future()
+        call.future = future
+        self.submit_call(call)
         try:
-            return await call.future
+            return await future
         except asyncio.CancelledError:
-            self._fail_call(call, create_unavailable_error("the request was canceled"))
+            self.cancel_call(call)
             raise
 
-    async def execute_unary(self, method: str, request: Message, timeout: float) -> bytes:
-        """Call an idempotent method that any node serves, and return its serialized response."""
-        deadline = time.monotonic() + timeout
-        while True:
-            self._check_usable()
-            task = asyncio.create_task(
-                self._connector.call_any_node(
-                    self._router.choose_addresses(), method, request, _UNARY_HEDGE_DELAY, deadline - time.monotonic()
-                )
-            )
-            self._unary_tasks.add(task)
-            try:
-                result = await task
-            except asyncio.CancelledError:
-                if self._is_closed:
-                    raise UnavailableError(CLOSED_MESSAGE) from None
-                raise
-            finally:
-                self._unary_tasks.discard(task)
-            if isinstance(result, bytes):
-                return result
-            if result.code not in LEADER_ERROR_CODES or deadline - time.monotonic() < 2 * _UNARY_RETRY_DELAY:
-                raise create_exception(result)
-            await asyncio.sleep(_UNARY_RETRY_DELAY)
-
-    async def close(self) -> None:
-        self._is_closed = True
-        for call in list(self._calls):
-            self._fail_call(call, create_unavailable_error(CLOSED_MESSAGE))
-        for task in self._unary_tasks:
-            task.cancel()
-        await asyncio.gather(*self._unary_tasks, return_exceptions=True)
-        await self._router.close()
-        await self._pool.close()
-
-    def _check_usable(self) -> None:
+    def submit_call(self, call: Call) -> None:
+        """Start `call`, whose result goes to `call.future`."""
         if self._is_closed:
-            raise UnavailableError(CLOSED_MESSAGE)
+            call.future.set_exception(UnavailableError(CLOSED_MESSAGE))
+            return
+        call.is_pending = True
+        if self._sweep_timer is None:
+            self._sweep_timer = self.loop.call_later(_SWEEP_INTERVAL, self._sweep_calls)
+            # The machine may have been cloned from a snapshot while the client was idle.
+            self._commit_ids = generate_commit_ids()
+        if call.is_write and not call.commit_id:
+            call.commit_id = next(self._commit_ids)
+        key = call.queue_key
+        if key in self._queues:
+            queue = self._get_queue(key)
+        elif stream := self._pool.get_stream(self.router.find_partition(call.session_hash).leader, call.stream_class):
+            self._queues[key] = call
+            stream.start_attempt(call, self._handle_response)
+            return
+        else:
+            queue = self._queues[key] = CallQueue()
+        queue.add_call(call)
+        self._advance_queue(queue)
+
+    def cancel_call(self, call: Call) -> None:
+        self._fail_call(call, create_unavailable_error("the request was canceled"))
+
+    def close(self) -> None:
+        """Any thread may call this once `loop` is closed."""
+        self._is_closed = True
+        if not self.loop.is_closed():
+            for call in self._list_calls():
+                self._fail_call(call, create_unavailable_error(CLOSED_MESSAGE))
+        self.router.close()
+        self._pool.close()
+
+    def _list_calls(self) -> list[Call]:
+        calls: list[Call] = []
+        for entry in self._queues.values():
+            calls += (entry,) if isinstance(entry, Call) else entry
+        return calls
+
+    def _get_queue(self, key: object) -> CallQueue:
+        """Create the queue if `key` has a call without one."""
+        entry = self._queues[key]
+        if isinstance(entry, CallQueue):
+            return entry
+        queue = self._queues[key] = CallQueue()
+        queue.add_call(entry)
+        queue.record_attempt(entry, entry.stream)
+        return queue
+
+    def _remove_queue(self, key: object) -> None:
+        del self._queues[key]
+        if not self._queues and self._sweep_timer is not None:
+            self._sweep_timer.cancel()
+            self._sweep_timer = None
 
     def _advance_queue(self, queue: CallQueue) -> None:
         """Send whatever the queue's invariants allow, or make it wait for its retry time or a leader."""
@@ -111,7 +116,7 @@ class Dispatcher:
         while call := queue.prepare_next_call():
             if queue.retry_time and (delay := queue.retry_time - time.monotonic()) > 0:
                 queue.is_scheduled = True
-                asyncio.get_running_loop().call_later(delay, self._end_delay, queue)
+                self.loop.call_later(delay, self._end_delay, queue)
                 return
             if not self._send_call(queue, call):
                 return
@@ -121,16 +126,16 @@ class Dispatcher:
         self._advance_queue(queue)
 
     def _send_call(self, queue: CallQueue, call: Call) -> bool:
-        leader = self._router.find_partition(call.session_hash).leader
+        leader = self.router.find_partition(call.session_hash).leader
         stream = self._pool.get_stream(leader, call.stream_class) if leader else None
         if queue.in_flight_count and stream is not queue.stream:
             return False
         if stream is None:
             self._parked_queues[queue] = None
-            self._router.probe_replicas(call.session_hash, call.session_id)
+            self.router.probe_replicas(call)
             return False
-        call.attempt = stream.start_attempt(call.request, call.size, functools.partial(self._handle_response, call))
-        call.attempt_count += 1
+        call.attempt_time = time.monotonic()
+        stream.start_attempt(call, self._handle_response)
         queue.record_attempt(call, stream)
         return True
 
@@ -150,25 +155,30 @@ class Dispatcher:
             self._fail_call(call, error)
 
     def _handle_response(self, call: Call, response: pb.Response) -> None:
-        assert call.attempt is not None
-        queue, address = self._calls[call], call.attempt.stream.address
-        call.attempt = None
+        is_error = response.HasField("error")
+        if not is_error and self._queues[call.queue_key] is call:
+            call.is_pending = False
+            self._remove_queue(call.queue_key)
+            if not call.future.done():
+                call.future.set_result(response)
+            return
+        queue = self._get_queue(call.queue_key)
         queue.in_flight_count -= 1
-        if response.HasField("error"):
-            self._handle_error(call, queue, address, response.error)
+        if is_error:
+            self._handle_error(call, queue, response.error)
         else:
             call.response = response
             queue.record_success()
             self._complete_successes(queue)
             self._advance_queue(queue)
 
-    def _handle_error(self, call: Call, queue: CallQueue, address: str, error: pb.Error) -> None:
-        if error.code == pb.ERROR_CODE_OUT_OF_ORDER:
+    def _handle_error(self, call: Call, queue: CallQueue, error: pb.Error) -> None:
+        if error.code == pb.ERROR_CODE_OUT_OF_ORDER or (error.required_size and call.remove_size_limit()):
             queue.record_refusal()
             self._advance_queue(queue)
             return
         now = time.monotonic()
-        if error.code == pb.ERROR_CODE_OUTCOME_UNKNOWN and call.commit_id:
+        if error.code == pb.ERROR_CODE_OUTCOME_UNKNOWN and call.is_write:
             call.is_outcome_unknown = True
             call.deadline = min(call.deadline, now + _MAX_UNKNOWN_RETRY_DURATION)
         retry_time = max(queue.retry_time, now + call.get_retry_delay(error))
@@ -176,7 +186,7 @@ class Dispatcher:
             queue.last_error = error
             should_retry = call.is_outcome_unknown or call.deadline - retry_time >= _MIN_ATTEMPT_DURATION
         elif should_retry := error.code in LEADER_ERROR_CODES and not error.is_expired:
-            self._router.report_failure(call.session_hash, address, error)
+            self.router.report_failure(call.session_hash, call.stream.address, error)
         if should_retry:
             call.last_error, queue.last_error, queue.retry_time = error, error, retry_time
             queue.record_refusal()
@@ -186,14 +196,12 @@ class Dispatcher:
 
     def _fail_call(self, call: Call, error: pb.Error) -> None:
         """Complete `call` at once unless it has a result. An error does not wait for earlier calls."""
-        queue = self._calls.get(call)
-        if queue is None or call.response is not None:
+        if not call.is_pending or call.response is not None:
             return
-        if call.attempt is not None:
-            call.attempt.abandon()
-            if call.attempt.is_sent and call.commit_id:
-                call.is_outcome_unknown = True
-            call.attempt = None
+        queue = self._get_queue(call.queue_key)
+        if call.attempt_id:
+            is_sent = call.stream.abandon_attempt(call)
+            call.is_outcome_unknown |= is_sent and call.is_write
             queue.in_flight_count -= 1
         self._remove_call(call)
         if not call.future.done():
@@ -202,45 +210,42 @@ class Dispatcher:
         if not queue.is_scheduled:
             # Deferred, so that calls that expire together are not sent in between.
             queue.is_scheduled = True
-            asyncio.get_running_loop().call_soon(self._end_delay, queue)
+            self.loop.call_soon(self._end_delay, queue)
 
     def _remove_call(self, call: Call) -> None:
-        queue = self._calls.pop(call)
+        call.is_pending = False
+        queue = self._get_queue(call.queue_key)
         queue.remove_call(call)
         if queue.get_first_call() is None:
             self._parked_queues.pop(queue, None)
-            if call.commit_id:
-                del self._write_queues[call.session_id]
+            self._remove_queue(call.queue_key)
 
     def _sweep_calls(self) -> None:
         """Enforce deadlines and detect stalls. One periodic sweep replaces a timer per call."""
-        self._is_sweep_scheduled = bool(self._calls)
-        if not self._calls:
-            return
-        asyncio.get_running_loop().call_later(_SWEEP_INTERVAL, self._sweep_calls)
+        self._sweep_timer = self.loop.call_later(_SWEEP_INTERVAL, self._sweep_calls)
         now = time.monotonic()
         self._pool.check_liveness(now)
-        for call, queue in list(self._calls.items()):
-            if now >= call.deadline:
-                call.last_error = queue.last_error or call.last_error
-                partition = self._router.find_partition(call.session_hash)
+        for call in self._list_calls():
+            if now >= call.deadline and call.is_pending:
+                call.last_error = self._get_queue(call.queue_key).last_error or call.last_error
+                partition = self.router.find_partition(call.session_hash)
                 self._fail_call(call, call.create_timeout_error(None if partition.leader else partition.last_error))
-            elif call.attempt is not None and now - call.attempt.start_time > _STALL_TIMEOUT:
+            elif call.attempt_id and now - call.attempt_time > _STALL_TIMEOUT:
                 self._check_stall(call, now)
         self._resume_queues()
 
     def _check_stall(self, call: Call, now: float) -> None:
         """Move `call` only if another node proves to be the leader, because this one may only be slow."""
-        assert call.attempt is not None
-        stream = call.attempt.stream
-        leader = self._router.find_partition(call.session_hash).leader
+        stream = call.stream
         is_silent = stream.is_silent(now, _STALL_TIMEOUT)
-        if not is_silent and call.stream_class is not StreamClass.SMALL_WRITES:
+        is_small = call.stream_class is StreamClass.SMALL
+        if not is_silent and not (is_small and call.is_write):
             return
+        leader = self.router.find_partition(call.session_hash).leader
         error = create_unavailable_error(f"no response from {stream.address}")
         if leader and leader != stream.address:
-            call.attempt.fail(error)
+            stream.fail_attempt(call, error)
             return
-        if is_silent and call.stream_class is StreamClass.SMALL_WRITES:
-            self._router.report_failure(call.session_hash, stream.address, error)
-        self._router.probe_replicas(call.session_hash, call.session_id)
+        if is_silent and is_small:
+            self.router.report_failure(call.session_hash, stream.address, error)
+        self.router.probe_replicas(call)

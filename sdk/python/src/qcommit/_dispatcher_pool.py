@@ -1,64 +1,72 @@
 """Makes one client usable from every event loop, thread and forked process."""
 
 import asyncio
-import os
-from collections.abc import Callable, Coroutine
-from typing import Any, Concatenate, ParamSpec, TypeVar
+import sys
+import weakref
+from collections.abc import Sequence
 
+from ._credentials import Credentials
 from ._dispatcher import CLOSED_MESSAGE, Dispatcher
 from ._errors import UnavailableError
-from ._loop_thread import await_in_background, is_background_loop
+from ._loop_thread import call_unless_closed
+from ._process import Process, get_process
 
-_P = ParamSpec("_P")
-_T = TypeVar("_T")
+_Key = tuple[Process, asyncio.AbstractEventLoop]
 
 
 class DispatcherPool:
     """Has at most two dispatchers in a process, because a connection belongs to one event loop.
 
-    The first of the callers' loops has its own, and needs no thread switch. All other loops share the
+    The first of the callers' loops has its own, and needs no thread switch. All other callers share the
     one on the background loop, so short-lived loops leave no connections behind.
     """
 
-    def __init__(self, create_dispatcher: Callable[[], Dispatcher]) -> None:
-        self._create_dispatcher = create_dispatcher
-        # Keyed by process ID: a forked child must neither use nor close its parent's connections.
-        self._first_loops: dict[int, asyncio.AbstractEventLoop] = {}
-        # Keyed by process ID, and by whether the dispatcher belongs to the first loop.
-        self._dispatchers: dict[tuple[int, bool], Dispatcher] = {}
+    def __init__(self, endpoints: Sequence[str], credentials: Credentials) -> None:
+        self._endpoints = endpoints
+        self._credentials = credentials
+        self._first_loops: dict[Process, asyncio.AbstractEventLoop] = {}
+        self._dispatchers: dict[_Key, Dispatcher] = {}
         self._is_closed = False
+        # Not at exit, because the application's exit handlers may still use the client.
+        weakref.finalize(self, _close_dispatchers, self._dispatchers).atexit = False  # type: ignore[misc]
 
-    def run_method(
-        self,
-        method: Callable[Concatenate[Dispatcher, _P], Coroutine[Any, Any, _T]],
-        *args: _P.args,
-        **kwargs: _P.kwargs,
-    ) -> Coroutine[Any, Any, _T]:
-        """Run `method` on the dispatcher that serves the running loop."""
-        process_id, loop = os.getpid(), asyncio.get_running_loop()
-        is_background = is_background_loop(loop)
-        is_first = not is_background and self._first_loops.setdefault(process_id, loop) is loop
-        key = process_id, is_first
-        dispatcher = self._dispatchers.get(key) or self._dispatchers.setdefault(key, self._create_dispatcher())
+    def get_dispatcher(self, loop: asyncio.AbstractEventLoop) -> Dispatcher:
+        """Return the dispatcher for a caller on `loop`. It runs on that loop or on the background loop."""
+        process = get_process()
+        dispatcher = self._dispatchers.get((process, loop))
+        if dispatcher is None:
+            loop = self._choose_loop(process, loop)
+            dispatcher = self._dispatchers.get((process, loop)) or Dispatcher(loop, self._endpoints, self._credentials)
+            dispatcher = self._dispatchers.setdefault((process, loop), dispatcher)
         # Checked after the insertion, so that a concurrent close cannot miss a dispatcher that is used.
         if self._is_closed:
             raise UnavailableError(CLOSED_MESSAGE)
-        coroutine = method(dispatcher, *args, **kwargs)
-        return coroutine if is_first or is_background else await_in_background(coroutine)
+        return dispatcher
 
-    async def close(self) -> None:
+    def close(self) -> list[asyncio.AbstractEventLoop]:
+        """Return the loops that will close a dispatcher in their next iteration."""
         self._is_closed = True
-        process_id = os.getpid()
-        if dispatcher := self._dispatchers.get((process_id, True)):
-            loop = self._first_loops[process_id]
-            if loop is asyncio.get_running_loop():
-                await dispatcher.close()
-            elif not loop.is_closed():
-                # That loop may never run again, so this does not wait for it.
-                loop.call_soon_threadsafe(_start_close, dispatcher)
-        if dispatcher := self._dispatchers.get((process_id, False)):
-            await await_in_background(dispatcher.close())
+        return _close_dispatchers(self._dispatchers)
+
+    def _choose_loop(self, process: Process, loop: asyncio.AbstractEventLoop) -> asyncio.AbstractEventLoop:
+        # The default loop of Windows cannot watch a socket.
+        can_watch_sockets = sys.platform != "win32" or isinstance(loop, asyncio.SelectorEventLoop)
+        if can_watch_sockets and not process.is_background_loop(loop):
+            first_loop = self._first_loops.setdefault(process, loop)
+            if first_loop is loop:
+                return loop
+            if first_loop.is_closed() and (dispatcher := self._dispatchers.pop((process, first_loop), None)):
+                dispatcher.close()
+        return process.get_loop_thread().loop
 
 
-def _start_close(dispatcher: Dispatcher) -> asyncio.Task[None]:
-    return asyncio.create_task(dispatcher.close())
+def _close_dispatchers(dispatchers: dict[_Key, Dispatcher]) -> list[asyncio.AbstractEventLoop]:
+    loops = []
+    for process, loop in list(dispatchers):
+        if process is get_process() and (dispatcher := dispatchers.pop((process, loop), None)):
+            if loop.is_closed():
+                dispatcher.close()
+            else:
+                call_unless_closed(loop, dispatcher.close)
+                loops.append(loop)
+    return loops

@@ -92,12 +92,13 @@ class CallQueue:
 
     def _set_preceding_commit_ids(self, call: Call) -> bool:
         """Name the writes whose acceptance proves that of all sent calls. Return False if they are too many."""
-        call.request.ClearField("preceding_commit_ids")
-        for count, preceding in enumerate(reversed(self._sent_calls)):
-            if count == _MAX_PRECEDING_COMMIT_ID_COUNT:
+        commit_ids: list[str] = []
+        for preceding in reversed(self._sent_calls):
+            if len(commit_ids) == _MAX_PRECEDING_COMMIT_ID_COUNT:
                 return False
-            call.request.preceding_commit_ids.append(preceding.commit_id)
+            commit_ids.append(preceding.commit_id)
             # A caller's ID may be a replay, which proves nothing about earlier calls.
             if not preceding.has_caller_commit_id:
                 break
+        call.preceding_commit_ids = commit_ids
         return True

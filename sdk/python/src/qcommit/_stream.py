@@ -1,207 +1,184 @@
-"""The batched gRPC Stream to one node, and the pool of such streams."""
+"""The batches and attempts on one connection, and the pool of such streams."""
 
 import asyncio
-import contextlib
-import enum
-import functools
-import itertools
 import time
-from collections import deque
 from collections.abc import Callable
 
-import grpclib.client
-from grpclib.const import Cardinality
-
-from ._connector import SERVICE_PATH, TRANSPORT_EXCEPTIONS, Connector, convert_exception
+from ._call import Call, StreamClass
+from ._connection import Connection
+from ._credentials import Credentials
 from ._errors import create_unavailable_error
+from ._process import get_process
 from .v1 import sessions_pb2 as pb
 
+# A batch of this many requests is sent before the loop iteration ends, so that the node works on it
+# while the callers prepare the next one.
+_EARLY_BATCH_COUNT = 32
 _MAX_BATCH_COUNT = 256
 _MAX_BATCH_SIZE = 256 << 10
 # A stream with attempts in flight is pinged after this many seconds without a response.
 _PING_INTERVAL = 0.15
 _RECONNECT_DELAY = 0.1
 # A connection is replaced after this many seconds of silence. The longer timeout allows 16 MiB at 5 Mbit/s.
-_SMALL_WRITES_CLOSE_TIMEOUT = 3.0
-_BULK_CLOSE_TIMEOUT = 30.0
-
-
-@functools.lru_cache(maxsize=4096)
-def _encode_request_header(size: int) -> bytes:
-    """Return the tag of RequestBatch.requests and `size` as a varint."""
-    header = bytearray(b"\x0a")
-    while size >= 0x80:
-        header.append(size & 0x7F | 0x80)
-        size >>= 7
-    header.append(size)
-    return bytes(header)
-
-
-class StreamClass(enum.IntEnum):
-    """Each class has its own connection, so that large transfers do not delay small commits."""
-
-    SMALL_WRITES = enum.auto()
-    LARGE_WRITES = enum.auto()
-    READS = enum.auto()
-
-
-class Attempt:
-    """One transmission of a request. Its ID is new, so a response to an abandoned attempt matches nothing."""
-
-    __slots__ = ("callback", "id", "is_sent", "request", "size", "start_time", "stream")
-
-    def __init__(
-        self, stream: "Stream", attempt_id: int, request: pb.Request, size: int, callback: Callable[[pb.Response], None]
-    ) -> None:
-        self.stream = stream
-        self.id = attempt_id
-        self.request = request
-        self.size = size
-        self.callback = callback
-        self.is_sent = False
-        self.start_time = time.monotonic()
-
-    def abandon(self) -> None:
-        """End the attempt without calling its callback."""
-        self.stream.attempts.pop(self.id, None)
-
-    def fail(self, error: pb.Error) -> None:
-        """End the attempt with `error`, or with OUTCOME_UNKNOWN if it may have reached the node."""
-        self.abandon()
-        if self.is_sent:
-            error = pb.Error(code=pb.ERROR_CODE_OUTCOME_UNKNOWN, message=error.message)
-        self.callback(pb.Response(error=error))
+_SMALL_CLOSE_TIMEOUT = 3.0
+_LARGE_CLOSE_TIMEOUT = 30.0
 
 
 class Stream:
-    """One connection. A batch is what one event loop iteration submitted; there is no timer."""
+    """A batch is what one event loop iteration submitted; there is no timer.
 
-    def __init__(self, connector: Connector, address: str, stream_class: StreamClass) -> None:
+    With `on_routes`, the handshake requests the partition map, and that function gets the result.
+    """
+
+    def __init__(
+        self,
+        pool: "StreamPool",
+        address: str,
+        stream_class: StreamClass,
+        on_routes: Callable[["Stream", pb.Routes | pb.Error], None] | None = None,
+    ) -> None:
         self.address = address
         self.stream_class = stream_class
-        self.attempts: dict[int, Attempt] = {}
         self.failure_time: float | None = None
-        self._attempt_ids = itertools.count(1)
-        self._unsent_ids: deque[int] = deque()
-        self._has_work = asyncio.Event()
+        self._loop = pool.loop
+        self._on_routes = on_routes
+        # Each attempt has a new ID, so a response to an abandoned one matches nothing. They are sent in that order.
+        self._attempts: dict[int, Call] = {}
+        self._last_id = 0
+        self._last_sent_id = 0
         self._activity_time = time.monotonic()
-        self._is_ping_due = False
-        # The stream starts with a ping.
+        # The handshake counts as the first ping.
         self._ping_time: float | None = self._activity_time
-        self.task = asyncio.create_task(self._run_connection(connector))
+        self._is_ping_due = False
+        self._connection = Connection(
+            pool.loop,
+            pool.process,
+            pool.credentials,
+            address,
+            requests_routes=on_routes is not None,
+            on_batch=self._handle_batch,
+            on_writable=self._send_batches,
+            on_failure=self._handle_failure,
+        )
 
-    def start_attempt(self, request: pb.Request, size: int, callback: Callable[[pb.Response], None]) -> Attempt:
-        attempt = Attempt(self, next(self._attempt_ids), request, size, callback)
-        if not self.attempts:
-            self._activity_time = attempt.start_time
-        self.attempts[attempt.id] = attempt
-        self._unsent_ids.append(attempt.id)
-        self._has_work.set()
-        return attempt
+    def start_attempt(self, call: Call, callback: Callable[[Call, pb.Response], None]) -> None:
+        call.attempt_id = self._last_id = attempt_id = self._last_id + 1
+        call.attempt_count += 1
+        call.stream = self
+        call.callback = callback
+        if not self._attempts:
+            self._activity_time = call.attempt_time
+        self._attempts[attempt_id] = call
+        unsent_count = attempt_id - self._last_sent_id
+        if unsent_count == 1:
+            self._loop.call_soon(self._send_batches)
+        elif unsent_count == _EARLY_BATCH_COUNT:
+            self._send_batches()
+
+    def abandon_attempt(self, call: Call) -> bool:
+        """End the attempt without calling its callback. Return whether it may have reached the node."""
+        attempt_id, call.attempt_id = call.attempt_id, 0
+        del self._attempts[attempt_id]
+        return attempt_id <= self._last_sent_id
+
+    def fail_attempt(self, call: Call, error: pb.Error) -> None:
+        """End the attempt with `error`, or with OUTCOME_UNKNOWN if it may have reached the node."""
+        if self.abandon_attempt(call):
+            error = pb.Error(code=pb.ERROR_CODE_OUTCOME_UNKNOWN, message=error.message)
+        call.callback(call, pb.Response(error=error))
 
     def is_silent(self, now: float, timeout: float) -> bool:
         """Silence requires an unanswered ping, so that a blocked event loop does not count."""
         return self._ping_time is not None and now - self._ping_time + _PING_INTERVAL > timeout
 
     def check_liveness(self, now: float) -> None:
-        is_small = self.stream_class is StreamClass.SMALL_WRITES
-        timeout = _SMALL_WRITES_CLOSE_TIMEOUT if is_small else _BULK_CLOSE_TIMEOUT
+        timeout = _SMALL_CLOSE_TIMEOUT if self.stream_class is StreamClass.SMALL else _LARGE_CLOSE_TIMEOUT
         if self.is_silent(now, timeout):
-            self.task.cancel()
-            self._fail_attempts(create_unavailable_error(f"{self.address}: nothing received for {timeout} s"))
-        elif self.attempts and self._ping_time is None and now - self._activity_time > _PING_INTERVAL:
+            self.close()
+            self._handle_failure(create_unavailable_error(f"{self.address}: nothing received for {timeout} s"))
+        elif self._attempts and self._ping_time is None and now - self._activity_time > _PING_INTERVAL:
             self._ping_time, self._is_ping_due = now, True
-            self._has_work.set()
+            self._send_batches()
 
-    async def _run_connection(self, connector: Connector) -> None:
-        error = create_unavailable_error(f"{self.address}: the stream was closed")
-        channel = connector.open_channel(self.address)
-        try:
-            async with channel.request(
-                SERVICE_PATH + "Stream", Cardinality.STREAM_STREAM, bytes, bytes, metadata=connector.metadata
-            ) as call:
-                await self._exchange_batches(call)
-        except TRANSPORT_EXCEPTIONS as exception:
-            error = convert_exception(self.address, exception)
-        finally:
-            channel.close()
-            self._fail_attempts(error)
+    def close(self) -> None:
+        """Close the connection without ending the attempts."""
+        self._connection.close()
 
-    async def _exchange_batches(self, call: grpclib.client.Stream[bytes, bytes]) -> None:
-        # Requests follow the first ping's response, so those for an unreachable node are never sent.
-        await call.send_message(b"")
-        data = await call.recv_message()
-        writer = asyncio.create_task(self._write_batches(call))
-        try:
-            while data is not None:
-                self._handle_batch(pb.ResponseBatch.FromString(data))
-                data = await call.recv_message()
-        finally:
-            writer.cancel()
-        raise ConnectionError("the node closed the stream")
-
-    async def _write_batches(self, call: grpclib.client.Stream[bytes, bytes]) -> None:
-        # The reader reports why the call has ended.
-        with contextlib.suppress(*TRANSPORT_EXCEPTIONS):
-            while True:
-                if not self._unsent_ids and not self._is_ping_due:
-                    self._has_work.clear()
-                    await self._has_work.wait()
-                is_ping, self._is_ping_due = self._is_ping_due, False
-                await call.send_message(b"" if is_ping else self._encode_batch())
+    def _send_batches(self) -> None:
+        # Requests follow the handshake, so those for an unreachable node are never sent.
+        if self._is_ping_due and self._connection.is_writable():
+            self._is_ping_due = False
+            self._connection.send_frame(b"")
+        while self._last_sent_id < self._last_id and self._connection.is_writable():
+            self._connection.send_frame(self._encode_batch())
 
     def _encode_batch(self) -> bytes:
-        """Frame the RequestBatch directly, because appending to a message would copy each request again."""
-        parts: list[bytes] = []
-        count, size = 0, 0
-        while self._unsent_ids and count < _MAX_BATCH_COUNT and size < _MAX_BATCH_SIZE:
-            if attempt := self.attempts.get(self._unsent_ids.popleft()):
-                attempt.is_sent, attempt.request.id = True, attempt.id
-                data = attempt.request.SerializeToString()
-                parts += _encode_request_header(len(data)), data
-                count, size = count + 1, size + attempt.size
-        return b"".join(parts)
+        batch = pb.RequestBatch()
+        add_request = batch.requests.add
+        attempt_id, size = self._last_sent_id, 0
+        last_id = min(self._last_id, attempt_id + _MAX_BATCH_COUNT)
+        while attempt_id < last_id and size < _MAX_BATCH_SIZE:
+            attempt_id += 1
+            if call := self._attempts.get(attempt_id):
+                call.fill_request(add_request())
+                size += call.size
+        self._last_sent_id = attempt_id
+        return batch.SerializeToString()
 
     def _handle_batch(self, batch: pb.ResponseBatch) -> None:
         self._activity_time, self._ping_time = time.monotonic(), None
         for response in batch.responses:
-            if attempt := self.attempts.pop(response.id, None):
-                attempt.callback(response)
+            if call := self._attempts.pop(response.id, None):
+                call.attempt_id = 0
+                call.callback(call, response)
+        if not self._last_sent_id and not batch.HasField("error"):
+            self._report_routes(batch.routes)
+            self._send_batches()
 
-    def _fail_attempts(self, error: pb.Error) -> None:
+    def _handle_failure(self, error: pb.Error) -> None:
         self.failure_time, self._ping_time = time.monotonic(), None
-        for attempt_id in list(self.attempts):
-            if attempt := self.attempts.get(attempt_id):
-                attempt.fail(error)
+        for attempt_id in list(self._attempts):
+            if call := self._attempts.get(attempt_id):
+                self.fail_attempt(call, error)
+        self._report_routes(error)
+
+    def _report_routes(self, result: pb.Routes | pb.Error) -> None:
+        on_routes, self._on_routes = self._on_routes, None
+        if on_routes is not None:
+            on_routes(self, result)
 
 
 class StreamPool:
     """Opens each stream on first use."""
 
-    def __init__(self, connector: Connector) -> None:
-        self._connector = connector
+    def __init__(self, loop: asyncio.AbstractEventLoop, credentials: Credentials) -> None:
+        self.loop = loop
+        self.process = get_process()
+        self.credentials = credentials
         self._streams: dict[tuple[str, StreamClass], Stream] = {}
-        self._tasks: set[asyncio.Task[None]] = set()
 
     def get_stream(self, address: str, stream_class: StreamClass) -> Stream | None:
-        """Return None for a short time after the previous stream to `address` failed."""
+        """Return None if `address` is empty, and for a short time after the previous stream to it failed."""
         stream = self._streams.get((address, stream_class))
-        if stream is None:
-            stream = self._streams[address, stream_class] = Stream(self._connector, address, stream_class)
-            self._tasks.add(stream.task)
-            stream.task.add_done_callback(self._tasks.discard)
-        elif stream.failure_time is not None:
+        if stream is not None:
+            if stream.failure_time is None:
+                return stream
             if time.monotonic() - stream.failure_time < _RECONNECT_DELAY:
                 return None
-            del self._streams[address, stream_class]
-            return self.get_stream(address, stream_class)
+        if not address:
+            return None
+        stream = self._streams[address, stream_class] = Stream(self, address, stream_class)
         return stream
+
+    def add_stream(self, stream: Stream) -> None:
+        """Close `stream` if the pool already has one like it."""
+        if self._streams.setdefault((stream.address, stream.stream_class), stream) is not stream:
+            stream.close()
 
     def check_liveness(self, now: float) -> None:
         for stream in list(self._streams.values()):
             stream.check_liveness(now)
 
-    async def close(self) -> None:
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+    def close(self) -> None:
+        for stream in self._streams.values():
+            stream.close()

@@ -35,8 +35,16 @@ def check_text(name: str, value: object, max_size: int = _MAX_SESSION_ID_SIZE) -
 
 
 def check_session_id(session_id: object) -> None:
+    if type(session_id) is str and session_id.isascii() and 0 < len(session_id) <= _MAX_SESSION_ID_SIZE:
+        return
     if not check_text("session_id", session_id):
         raise InvalidArgumentError(f"session_id is empty; expected 1 to {_MAX_SESSION_ID_SIZE} bytes")
+
+
+def check_control_characters(name: str, value: str) -> None:
+    """For a parameter that a node receives under another name, or not at all."""
+    if match := re.search(r"[\x00-\x1f\x7f-\x9f]", value):
+        raise InvalidArgumentError(f"{name} has the control character {match[0]!r} at index {match.start()}")
 
 
 def check_commit_id(commit_id: object) -> None:
@@ -76,18 +84,21 @@ def check_timeout(timeout: object, exception_type: type[Exception]) -> float:
     return seconds
 
 
-def check_messages(messages: object) -> tuple[list[bytes], int]:
-    """Return `messages` as a list, and their total size."""
-    if not isinstance(messages, list):
-        if isinstance(messages, (str, bytes, bytearray, Mapping, Set)) or not isinstance(messages, Iterable):
-            raise create_type_error("messages", messages, "a sequence of bytes")
-        messages = list(messages)
+def check_messages(messages: object) -> tuple[tuple[bytes, ...], int]:
+    """Return an immutable copy of `messages`, and their total size."""
+    if not isinstance(messages, list) and (
+        isinstance(messages, (str, bytes, bytearray, Mapping, Set)) or not isinstance(messages, Iterable)
+    ):
+        raise create_type_error("messages", messages, "a sequence of bytes")
+    messages = tuple(messages)
     if len(messages) > _MAX_MESSAGE_COUNT:
         raise TooLargeError(f"messages has {len(messages)} elements; the limit is {_MAX_MESSAGE_COUNT}")
-    for index, message in enumerate(messages):
+    size = 0
+    for message in messages:
         if not isinstance(message, bytes):
+            index = list(map(id, messages)).index(id(message))
             raise create_type_error(f"messages[{index}]", message, "bytes")
-    size = sum(map(len, messages))
+        size += len(message)
     if size > _MAX_COMMIT_SIZE:
         raise TooLargeError(f"messages has {size} bytes; the limit is {_MAX_COMMIT_SIZE}")
     return messages, size
@@ -101,6 +112,11 @@ def parse_endpoints(endpoints: object) -> list[str]:
         if not isinstance(address, str):
             raise create_type_error(f"endpoints[{index}]", address, "str")
         addresses.append(address.strip())
-    if not addresses or not all(re.fullmatch(r"[^/\s]+:\d+", address) for address in addresses):
+    if not addresses or not all(map(_is_address, addresses)):
         raise ValueError(f"endpoints is {endpoints!r}; expected one or more of host:port, without a URL scheme")
     return addresses
+
+
+def _is_address(text: str) -> bool:
+    match = re.fullmatch(r"[^/\s]+:([0-9]{1,5})", text)
+    return match is not None and int(match[1]) < 1 << 16

@@ -10,11 +10,11 @@ from typing import TypeVar
 from agents import TResponseInputItem
 from agents.memory import SessionABC, SessionSettings
 
-from ._agent_items import decode_item, encode_items
+from ._agent_items import decode_items, encode_items
 from ._async_client import AsyncClient
 from ._blocking_client import Client
 from ._errors import HistoryChangedError, NotFoundError, VersionConflictError
-from ._loop_thread import await_in_background
+from ._process import get_process
 from ._results import ReadPage
 from ._validation import check_session_id, check_unsigned, create_type_error
 
@@ -23,16 +23,12 @@ _MAX_ATTEMPT_COUNT = 100
 _MAX_RETRY_DELAY = 0.1
 _T = TypeVar("_T")
 
-# By background loop, which is new after a fork, client and session ID.
+# By event loop, client and session ID.
 _write_locks = weakref.WeakValueDictionary[tuple[asyncio.AbstractEventLoop, AsyncClient, str], asyncio.Lock]()
 
 
 class QCommitSession(SessionABC):
-    """Stores each item as one JSON message. Event loops, threads and processes can share a session.
-
-    Requests run on the SDK's background loop, because `Runner.run_sync` abandons a thread's loop with
-    the connections that it owns.
-    """
+    """Stores each item as one JSON message. Event loops, threads and processes can share a session."""
 
     def __init__(
         self, session_id: str, client: AsyncClient | Client, session_settings: SessionSettings | None = None
@@ -51,12 +47,12 @@ class QCommitSession(SessionABC):
         if limit is None and self.session_settings is not None:
             limit = self.session_settings.limit
         if limit is None:
-            return self._decode_pages(await await_in_background(self._read_pages(None)))
+            return self._decode_pages(await self._read_pages(None))
         last_count = limit = check_unsigned("limit", limit)
         if limit == 0:
             return []
         while True:
-            pages = await await_in_background(self._read_pages(last_count))
+            pages = await self._read_pages(last_count)
             items = self._decode_pages(pages)
             if len(items) >= limit or sum(len(page.messages) for page in pages) < last_count:
                 return items[-limit:]
@@ -64,7 +60,7 @@ class QCommitSession(SessionABC):
 
     async def get_items_with_version(self) -> tuple[list[TResponseInputItem], int]:
         """Return all items, and the version to pass to `replace_items`."""
-        pages = await await_in_background(self._read_pages(None))
+        pages = await self._read_pages(None)
         return self._decode_pages(pages), pages[-1].version if pages else 0
 
     async def add_items(self, items: list[TResponseInputItem]) -> None:
@@ -81,21 +77,19 @@ class QCommitSession(SessionABC):
 
     async def pop_item(self) -> TResponseInputItem | None:
         """Remove the last message atomically, and return its item, or None if it is not a JSON object."""
-        return await self._run_write(self._remove_last_item)
+        # The second lock, on the background loop, keeps the pops of different loops from conflicting.
+        loop_thread = get_process().get_loop_thread()
+        return await self._run_write(lambda: loop_thread.await_coroutine(self._run_write(self._remove_last_item)))
 
     async def clear_session(self) -> None:
         """Delete the session."""
         await self._run_write(lambda: self._client.delete(self.session_id))
 
     async def _run_write(self, write: Callable[[], Awaitable[_T]]) -> _T:
-        """Serialize the client's operations on the session: they keep their order and cannot conflict."""
-
-        async def run_exclusively() -> _T:
-            key = asyncio.get_running_loop(), self._client, self.session_id
-            async with _write_locks.setdefault(key, asyncio.Lock()):
-                return await write()
-
-        return await await_in_background(run_exclusively())
+        """Serialize the running loop's writes to the session, so that none overtakes a pop."""
+        key = asyncio.get_running_loop(), self._client, self.session_id
+        async with _write_locks.setdefault(key, asyncio.Lock()):
+            return await write()
 
     async def _remove_last_item(self) -> TResponseInputItem | None:
         attempt_count = 0
@@ -127,7 +121,7 @@ class QCommitSession(SessionABC):
 
     def _decode_pages(self, pages: list[ReadPage]) -> list[TResponseInputItem]:
         """Skip the messages that are not JSON objects, as the Agents SDK's own stores do."""
-        items = [decode_item(message) for page in pages for message in page.messages]
+        items = [item for page in pages for item in decode_items(page.messages)]
         if None in items:
             _LOGGER.warning(
                 "session %r: skipped %d messages that are not JSON objects, the first at index %d",

@@ -279,12 +279,24 @@ class ReplicaAck(_message.Message):
     def __init__(self, partition: _Optional[int] = ..., term: _Optional[int] = ..., index: _Optional[int] = ..., replica_id: _Optional[int] = ..., responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ...) -> None: ...
 
 class ResponseBatch(_message.Message):
-    __slots__ = ("responses", "replica_acks")
+    __slots__ = ("responses", "replica_acks", "error", "routes")
     RESPONSES_FIELD_NUMBER: _ClassVar[int]
     REPLICA_ACKS_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    ROUTES_FIELD_NUMBER: _ClassVar[int]
     responses: _containers.RepeatedCompositeFieldContainer[Response]
     replica_acks: _containers.RepeatedCompositeFieldContainer[ReplicaAck]
-    def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ..., replica_acks: _Optional[_Iterable[_Union[ReplicaAck, _Mapping]]] = ...) -> None: ...
+    error: Error
+    routes: Routes
+    def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ..., replica_acks: _Optional[_Iterable[_Union[ReplicaAck, _Mapping]]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., routes: _Optional[_Union[Routes, _Mapping]] = ...) -> None: ...
+
+class Hello(_message.Message):
+    __slots__ = ("token", "requests_routes")
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    REQUESTS_ROUTES_FIELD_NUMBER: _ClassVar[int]
+    token: str
+    requests_routes: bool
+    def __init__(self, token: _Optional[str] = ..., requests_routes: _Optional[bool] = ...) -> None: ...
 
 class Error(_message.Message):
     __slots__ = ("code", "message", "retry_after_ms", "current_version", "route", "is_expired", "required_size")

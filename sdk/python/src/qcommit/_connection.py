@@ -1,0 +1,248 @@
+"""One connection of the framed protocol, which docs/framed-protocol.md describes.
+
+It uses a socket instead of an asyncio transport, which a forked child or a closed loop could not release.
+"""
+
+import asyncio
+import contextlib
+import os
+import socket
+import ssl
+import threading
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from google.protobuf.message import DecodeError
+
+from ._credentials import Credentials
+from ._errors import create_unavailable_error
+from ._loop_thread import call_unless_closed
+from ._process import Process
+from .v1 import sessions_pb2 as pb
+
+_MAGIC = b"\xc8QC1"
+_HEADER_SIZE = 4
+# Leaves room for a batch that ends with a page of the largest commit.
+_MAX_RESPONSE_SIZE = 128 << 20
+_RECEIVE_SIZE = 120 << 10
+_TLS_RECORD_SIZE = 16 << 10
+_HANDSHAKE_ADVICE = (
+    "the node may be too old for this SDK (upgrade the nodes first), have another TLS setting, "
+    "or be at its connection limit"
+)
+
+
+class Connection:
+    """The first batch for `on_batch` ends the handshake. The callbacks never run inside a public method."""
+
+    def __init__(
+        self,
+        loop: asyncio.AbstractEventLoop,
+        process: Process,
+        credentials: Credentials,
+        address: str,
+        requests_routes: bool,
+        on_batch: Callable[[pb.ResponseBatch], None],
+        on_writable: Callable[[], None],
+        on_failure: Callable[[pb.Error], None],
+    ) -> None:
+        self._loop = loop
+        self._process = process
+        self._ssl_context = credentials.ssl_context
+        self._address = address
+        self._host = address.rpartition(":")[0].strip("[]")
+        self._hello: pb.Hello | None = pb.Hello(token=credentials.token, requests_routes=requests_routes)
+        self._on_batch = on_batch
+        self._on_writable = on_writable
+        self._on_failure = on_failure
+        self._socket: socket.socket | None = None
+        self._tls: ssl.SSLObject | None = None
+        self._tls_input, self._tls_output = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._input, self._output = bytearray(), bytearray()
+        self._has_magic = False
+        self._is_established = False
+        self._is_closed = False
+        loop.call_soon(self._run_step, self._start_resolution)
+
+    def is_writable(self) -> bool:
+        """After False, `on_batch` or `on_writable` is called when this changes."""
+        return self._is_established and not (self._output or self._is_closed or self._process.is_inherited)
+
+    def send_frame(self, message: bytes) -> None:
+        data = len(message).to_bytes(_HEADER_SIZE, "little") + message
+        if self._tls is not None:
+            self._tls.write(data)
+            data = self._tls_output.read()
+        self._send_data(data)
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._close_socket()
+
+    def _close_socket(self) -> None:
+        if self._socket is not None and not self._process.is_inherited:
+            self._loop.remove_reader(self._socket.fileno())
+            self._loop.remove_writer(self._socket.fileno())
+            self._process.sockets.discard(self._socket)
+            self._socket.close()
+            self._socket = None
+
+    def _run_step(self, step: Callable[..., None], *arguments: object) -> None:
+        """Every callback of the event loop goes through this."""
+        if self._is_closed or self._process.is_inherited:
+            return
+        try:
+            step(*arguments)
+        except (OSError, UnicodeError, DecodeError) as exception:
+            self._report_exception(exception)
+
+    def _report_exception(self, exception: Exception) -> None:
+        message = f"{self._address}: {exception}"
+        is_handshaking = self._socket is not None and not self._has_magic
+        if is_handshaking and not isinstance(exception, ssl.SSLCertVerificationError):
+            message += f"; {_HANDSHAKE_ADVICE}"
+        self._report_error(create_unavailable_error(message))
+
+    def _report_error(self, error: pb.Error) -> None:
+        self.close()
+        self._on_failure(error)
+
+    def _resolve_address(self, host: str | bytes, flags: int) -> Iterator[Any]:
+        return iter(socket.getaddrinfo(host, self._address.rpartition(":")[2], type=socket.SOCK_STREAM, flags=flags))
+
+    def _start_resolution(self) -> None:
+        try:
+            candidates = self._resolve_address(self._host.encode(), socket.AI_NUMERICHOST)
+        except socket.gaierror:
+            # The loop's executor may be busy with the application's work, and ends with the main thread.
+            threading.Thread(target=self._resolve_name, name="qcommit-resolver", daemon=True).start()
+        else:
+            self._connect_socket(candidates, OSError("the host has no address"))
+
+    def _resolve_name(self) -> None:
+        try:
+            candidates, error = self._resolve_address(self._host, 0), OSError("the host has no address")
+        except (OSError, UnicodeError) as exception:
+            candidates, error = iter(()), OSError(str(exception))
+        call_unless_closed(self._loop, self._run_step, self._connect_socket, candidates, error)
+
+    def _connect_socket(self, candidates: Iterator[Any], last_error: OSError) -> None:
+        """Start to connect to the next of the host's addresses."""
+        for family, socket_type, protocol, _, socket_address in candidates:
+            try:
+                self._socket = socket.socket(family, socket_type, protocol)
+                self._process.sockets.add(self._socket)
+                self._socket.setblocking(False)
+                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                with contextlib.suppress(BlockingIOError):
+                    self._socket.connect(socket_address)
+            except OSError as error:
+                last_error = error
+                self._close_socket()
+            else:
+                self._loop.add_writer(self._socket.fileno(), self._run_step, self._finish_connect, candidates)
+                return
+        raise last_error
+
+    def _finish_connect(self, candidates: Iterator[Any]) -> None:
+        assert self._socket is not None
+        if error_number := self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            self._close_socket()
+            self._connect_socket(candidates, OSError(error_number, os.strerror(error_number)))
+            return
+        self._loop.remove_writer(self._socket.fileno())
+        self._loop.add_reader(self._socket.fileno(), self._run_step, self._receive_data)
+        # Buffered, so that it shares a packet with the following bytes.
+        self._output += _MAGIC
+        if self._ssl_context is not None:
+            with self._process.handshake_lock:
+                self._tls = self._ssl_context.wrap_bio(self._tls_input, self._tls_output, server_hostname=self._host)
+        self._continue_handshake()
+        self._send_data(self._take_output())
+
+    def _continue_handshake(self) -> None:
+        assert self._hello is not None
+        if self._tls is not None:
+            try:
+                with self._process.handshake_lock:
+                    self._tls.do_handshake()
+            except ssl.SSLWantReadError:
+                self._send_data(self._tls_output.read())
+                return
+        self.send_frame(self._hello.SerializeToString())
+        self._hello = None
+
+    def _take_output(self) -> bytearray:
+        output, self._output = self._output, bytearray()
+        return output
+
+    def _send_data(self, data: bytes | bytearray) -> None:
+        assert self._socket is not None
+        sent_size = 0
+        if not self._output:
+            try:
+                sent_size = self._socket.send(data)
+            except OSError:
+                # The buffer is full, or the next event of the socket reports why it has failed.
+                sent_size = 0
+            if sent_size == len(data):
+                return
+            self._loop.add_writer(self._socket.fileno(), self._run_step, self._send_output)
+        self._output += memoryview(data)[sent_size:]
+
+    def _send_output(self) -> None:
+        assert self._socket is not None
+        with contextlib.suppress(BlockingIOError):
+            del self._output[: self._socket.send(self._output)]
+        if not self._output:
+            self._loop.remove_writer(self._socket.fileno())
+            self._on_writable()
+
+    def _receive_data(self) -> None:
+        assert self._socket is not None
+        try:
+            data = self._socket.recv(_RECEIVE_SIZE)
+        except BlockingIOError:
+            return
+        if not data:
+            raise ConnectionError("the node closed the connection")
+        if self._tls is None:
+            self._input += data
+        else:
+            self._decrypt_data(self._tls, data)
+        if self._has_magic or self._take_magic():
+            self._deliver_batches()
+
+    def _decrypt_data(self, tls: ssl.SSLObject, data: bytes) -> None:
+        self._tls_input.write(data)
+        if self._hello is not None:
+            self._continue_handshake()
+            return
+        with contextlib.suppress(ssl.SSLWantReadError):
+            while self._tls_input.pending and (record := tls.read(_TLS_RECORD_SIZE)):
+                self._input += record
+
+    def _take_magic(self) -> bool:
+        magic = bytes(self._input[: len(_MAGIC)])
+        if not _MAGIC.startswith(magic):
+            raise ConnectionError(f"the response starts with {magic!r}, expected {_MAGIC!r}")
+        if magic == _MAGIC:
+            self._has_magic = True
+            del self._input[: len(_MAGIC)]
+        return self._has_magic
+
+    def _deliver_batches(self) -> None:
+        while len(self._input) >= _HEADER_SIZE and not self._is_closed:
+            size = int.from_bytes(self._input[:_HEADER_SIZE], "little")
+            if size > _MAX_RESPONSE_SIZE:
+                raise ConnectionError(f"a frame has {size} bytes; the limit is {_MAX_RESPONSE_SIZE}")
+            end = _HEADER_SIZE + size
+            if len(self._input) < end:
+                return
+            with memoryview(self._input)[_HEADER_SIZE:end] as message:
+                batch = pb.ResponseBatch.FromString(message)  # type: ignore[arg-type]
+            del self._input[:end]
+            self._is_established = not batch.HasField("error")
+            self._on_batch(batch)
+            if not self._is_established:
+                self._report_error(batch.error)

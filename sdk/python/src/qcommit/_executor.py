@@ -1,0 +1,115 @@
+"""Passes a caller's requests to a dispatcher, which may run on another thread, and waits for the results."""
+
+import asyncio
+import threading
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, TypeVar, TypeVarTuple
+
+from ._call import Call
+from ._dispatcher import Dispatcher
+from ._dispatcher_pool import DispatcherPool
+from ._loop_thread import call_unless_closed
+from ._process import get_process
+from .v1 import sessions_pb2 as pb
+
+_T = TypeVar("_T")
+_Arguments = TypeVarTuple("_Arguments")
+
+
+class _RemoteFuture:
+    """Receives a result on the background thread, and calls `wake_caller` there."""
+
+    __slots__ = ("_result", "_wake_caller")
+
+    def __init__(self, wake_caller: Callable[[], None]) -> None:
+        self._wake_caller = wake_caller
+
+    def done(self) -> bool:
+        return hasattr(self, "_result")
+
+    def set_result(self, result: pb.Response | BaseException) -> None:
+        self._result = result
+        self._wake_caller()
+
+    set_exception = set_result
+
+    def get_response(self) -> pb.Response:
+        if isinstance(self._result, BaseException):
+            raise self._result
+        return self._result
+
+
+class Executor:
+    """For callers on an event loop."""
+
+    def __init__(self, dispatchers: DispatcherPool) -> None:
+        self.dispatchers = dispatchers
+
+    def execute_call(self, call: Call) -> Awaitable[pb.Response]:
+        loop = asyncio.get_running_loop()
+        dispatcher = self.dispatchers.get_dispatcher(loop)
+        if dispatcher.loop is loop:
+            return dispatcher.execute_call(call)
+        return self._execute_in_background(dispatcher, call)
+
+    async def run_function(
+        self, function: Callable[[Dispatcher, *_Arguments], Coroutine[Any, Any, _T]], *arguments: *_Arguments
+    ) -> _T:
+        """Run `function` on the loop of the caller's dispatcher."""
+        dispatcher = self.dispatchers.get_dispatcher(self._get_caller_loop())
+        return await self._run_coroutine(function(dispatcher, *arguments), dispatcher.loop)
+
+    async def close(self) -> None:
+        for loop in self.dispatchers.close():
+            # Any other loop may never run again.
+            if loop is self._get_caller_loop() or get_process().is_background_loop(loop):
+                await self._run_coroutine(asyncio.sleep(0), loop)
+
+    def _get_caller_loop(self) -> asyncio.AbstractEventLoop:
+        return asyncio.get_running_loop()
+
+    async def _run_coroutine(self, coroutine: Coroutine[Any, Any, _T], loop: asyncio.AbstractEventLoop) -> _T:
+        if loop is asyncio.get_running_loop():
+            return await coroutine
+        return await get_process().get_loop_thread().await_coroutine(coroutine)
+
+    async def _execute_in_background(self, dispatcher: Dispatcher, call: Call) -> pb.Response:
+        loop, loop_thread = asyncio.get_running_loop(), get_process().get_loop_thread()
+        completion = asyncio.Event()
+        future = call.future = _RemoteFuture(lambda: call_unless_closed(loop, completion.set))
+        loop_thread.post_callback(dispatcher.submit_call, call)
+        try:
+            await completion.wait()
+        except asyncio.CancelledError:
+            loop_thread.post_callback(dispatcher.cancel_call, call)
+            raise
+        return future.get_response()
+
+
+class BlockingExecutor(Executor):
+    """Its coroutines block the thread instead of suspending, so they need no event loop."""
+
+    async def execute_call(self, call: Call) -> pb.Response:
+        loop_thread = get_process().get_loop_thread()
+        dispatcher = self.dispatchers.get_dispatcher(loop_thread.loop)
+        completion = threading.Lock()
+        completion.acquire()
+        future = call.future = _RemoteFuture(completion.release)
+        try:
+            loop_thread.post_callback(dispatcher.submit_call, call)
+            completion.acquire()
+        except BaseException:
+            # After KeyboardInterrupt, this stops the retries.
+            loop_thread.post_callback(dispatcher.cancel_call, call)
+            raise
+        return future.get_response()
+
+    def _get_caller_loop(self) -> asyncio.AbstractEventLoop:
+        return get_process().get_loop_thread().loop
+
+    async def _run_coroutine(self, coroutine: Coroutine[Any, Any, _T], loop: asyncio.AbstractEventLoop) -> _T:
+        future = asyncio.run_coroutine_threadsafe(coroutine, loop)
+        try:
+            return future.result()
+        finally:
+            future.cancel()

@@ -1,0 +1,111 @@
+"""The operations that involve every partition. The coroutines run on the dispatcher's loop."""
+
+import asyncio
+import math
+import operator
+import time
+from collections.abc import Callable
+
+from ._call import Call, StreamClass, hash_session_id
+from ._dispatcher import Dispatcher
+from ._results import ListPage, SessionSummary, convert_time
+from ._router import HASH_COUNT
+from .v1 import sessions_pb2 as pb
+
+_MAX_CONCURRENT_CALL_COUNT = 128
+
+
+class _FanOut:
+    """All its calls share one deadline."""
+
+    def __init__(self, dispatcher: Dispatcher, timeout: float) -> None:
+        self._dispatcher = dispatcher
+        self._timeout = timeout
+        self._deadline = time.monotonic() + timeout
+
+    async def visit_partitions(self, create_request: Callable[[range], pb.Request]) -> list[tuple[range, pb.Response]]:
+        """Return responses that together cover every hash, each with the range that its request was for."""
+        results: list[tuple[range, pb.Response]] = []
+        remaining = [range(HASH_COUNT)]
+        router = self._dispatcher.router
+
+        async def run_worker(ranges: list[range]) -> None:
+            while ranges:
+                hashes = ranges.pop()
+                response = await self._execute_request(create_request(hashes), hashes.start)
+                results.append((hashes, response))
+                next_hash = max(response.list_partition.last_hash, response.flush_partition.last_hash) + 1
+                if next_hash < hashes.stop:
+                    # The partition has split. The new map lets a later round visit its parts concurrently.
+                    router.refresh_routes()
+                    remaining.append(range(next_hash, hashes.stop))
+
+        while remaining:
+            ranges = [part for hashes in remaining for part in router.divide_range(hashes)]
+            remaining.clear()
+            workers = [asyncio.create_task(run_worker(ranges)) for _ in ranges[:_MAX_CONCURRENT_CALL_COUNT]]
+            try:
+                await asyncio.gather(*workers)
+            finally:
+                for worker in workers:
+                    worker.cancel()
+        return results
+
+    async def _execute_request(self, request: pb.Request, first_hash: int) -> pb.Response:
+        call = Call(request, "", self._timeout, StreamClass.LARGE_READS)
+        call.session_hash, call.deadline = first_hash, self._deadline
+        return await self._dispatcher.execute_call(call)
+
+
+def create_flush_call(session_id: str, timeout: float) -> Call:
+    return Call(_create_flush_request(hash_session_id(session_id)), session_id, timeout, StreamClass.LARGE_READS)
+
+
+async def flush_partitions(dispatcher: Dispatcher, timeout: float) -> None:
+    await _FanOut(dispatcher, timeout).visit_partitions(lambda hashes: _create_flush_request(hashes.start))
+
+
+async def list_sessions(dispatcher: Dispatcher, prefix: str, cursor: str, limit: int, timeout: float) -> ListPage:
+    fan_out = _FanOut(dispatcher, timeout)
+    sessions: list[SessionSummary] = []
+    while True:
+        found, cursor = await _list_after(fan_out, prefix, cursor, limit - len(sessions))
+        sessions += found
+        if len(sessions) > limit:
+            return ListPage(sessions[:limit], sessions[limit - 1].session_id)
+        if len(sessions) == limit or not cursor:
+            return ListPage(sessions, cursor or None)
+
+
+def _create_flush_request(first_hash: int) -> pb.Request:
+    return pb.Request(flush_partition=pb.FlushPartitionRequest(first_hash=first_hash))
+
+
+async def _list_after(
+    fan_out: _FanOut, prefix: str, after_id: str, expected_count: int
+) -> tuple[list[SessionSummary], str]:
+    """Return about `expected_count` sessions, and the ID up to which they are complete, or "" if there are no more."""
+
+    def create_request(hashes: range) -> pb.Request:
+        # IDs are spread evenly over the hashes, so a partition needs little more than its share.
+        share = expected_count * (hashes.stop - hashes.start) / HASH_COUNT
+        limit = min(int(share + 4 * math.sqrt(share)) + 8, expected_count)
+        request = pb.ListPartitionRequest(
+            first_hash=hashes.start, prefix=prefix, after_session_id=after_id, limit=limit
+        )
+        return pb.Request(list_partition=request)
+
+    pages = [(hashes, response.list_partition) for hashes, response in await fan_out.visit_partitions(create_request)]
+    # The order of code points equals the nodes' order of UTF-8 bytes.
+    last_id = min((page.sessions[-1].session_id for _, page in pages if page.has_more), default="")
+    sessions = []
+    for hashes, page in pages:
+        for session in page.sessions:
+            session_id = session.session_id
+            if last_id and session_id > last_id:
+                break
+            # The partition can be wider than the range.
+            if hashes.start <= hash_session_id(session_id) < hashes.stop:
+                sessions.append(SessionSummary(session_id, session.version, convert_time(session.update_time)))
+    sessions.sort(key=operator.attrgetter("session_id"))
+    return sessions, last_id

@@ -1,0 +1,63 @@
+"""Fetches the partition map, which a node returns in the handshake of a new connection."""
+
+from collections.abc import Callable, Sequence
+
+from ._call import StreamClass
+from ._errors import ACCESS_ERROR_CODES, create_unavailable_error
+from ._stream import Stream, StreamPool
+from .v1 import sessions_pb2 as pb
+
+_HEDGE_DELAY = 0.1
+_TIMEOUT = 3.0
+
+
+class RouteRefresh:
+    """Calls `on_result` once. The next address is tried after a failure, or after a delay without a response."""
+
+    def __init__(
+        self, pool: StreamPool, addresses: Sequence[str], on_result: Callable[[pb.Routes | pb.Error], None]
+    ) -> None:
+        self._pool = pool
+        self._addresses = list(reversed(addresses))
+        self._on_result = on_result
+        self._streams: list[Stream] = []
+        self._messages: list[str] = []
+        self._open_stream()
+
+    def close(self) -> None:
+        self._timer.cancel()
+        for stream in self._streams:
+            stream.close()
+
+    def _open_stream(self) -> None:
+        self._streams.append(Stream(self._pool, self._addresses.pop(), StreamClass.SMALL, self._handle_result))
+        if self._addresses:
+            self._timer = self._pool.loop.call_later(_HEDGE_DELAY, self._open_stream)
+        else:
+            self._timer = self._pool.loop.call_later(_TIMEOUT, self._report_failure)
+
+    def _handle_result(self, stream: Stream, result: pb.Routes | pb.Error) -> None:
+        self._streams.remove(stream)
+        if isinstance(result, pb.Routes) and any(stream.address in route.addresses for route in result.routes):
+            self._pool.add_stream(stream)
+        else:
+            stream.close()
+        if isinstance(result, pb.Routes) and not result.routes:
+            result = create_unavailable_error(
+                f"{stream.address} has no partition map: the node is starting, or `qcommit init` has not run"
+            )
+        if isinstance(result, pb.Routes) or result.code in ACCESS_ERROR_CODES:
+            self.close()
+            self._on_result(result)
+            return
+        self._messages.append(result.message)
+        if self._addresses:
+            self._timer.cancel()
+            self._open_stream()
+        elif not self._streams:
+            self._report_failure()
+
+    def _report_failure(self) -> None:
+        self.close()
+        messages = self._messages + [f"no response from {stream.address}" for stream in self._streams]
+        self._on_result(create_unavailable_error("; ".join(messages)))
