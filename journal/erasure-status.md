@@ -37,3 +37,7 @@ narrows that race, so a status without a pending erasure is confirmed by a probe
 The collector waited 5 s for readers before each delete, and an election restarted that wait. It now skips the wait after
 half of the deadline, and leaderships of 1.5 s suffice for a small partition. One merge of the index must still fit into
 one leadership: a merge that resumes under another leader would need objects that survive the fence.
+
+The check of each removal under load missed a deadline of 10 s in 1 of 40 seeds, without any fault: two splits each
+discarded the delete list just before its collection. The search for orphans now deletes an ancestor's keys as soon as they
+are listed, and 120 of 120 seeds pass.

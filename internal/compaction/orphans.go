@@ -79,7 +79,11 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	}
 	edit := format.NewEdit(manifest)
 	edit.OrphanKeys = keys[:min(len(keys), maxOrphanCount)]
-	return c.partition.CommitEdit(ctx, edit)
+	if err := c.partition.CommitEdit(ctx, edit); err != nil || len(others.keys) == 0 {
+		return err
+	}
+	// A split discards the delete list, so each one could make an ancestor's keys miss another collection.
+	return c.deleteKeys(ctx, edit.OrphanKeys)
 }
 
 // findOwnOrphans commits fence before it trusts the result: an edit of a finished job could still be
