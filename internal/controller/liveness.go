@@ -122,6 +122,9 @@ func (l *leader) registerNode(draft *clustermap.Draft, reported *clustermap.Node
 		node.State = record.State
 	}
 	if isReplacement {
+		if l.observations.reports[node.Id].GetHasSetAsideLog() {
+			node.PendingErasureTime = occupant.PendingErasureTime
+		}
 		draft.ReplaceNode(occupant, node.Id)
 		delete(l.observations.reports, occupant.Id)
 	}

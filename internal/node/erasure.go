@@ -38,8 +38,9 @@ func (n *Node) reportSetAsideLogs() error {
 	return n.waitUntil(func() bool {
 		names, err := n.config.FS.List(".")
 		exists := slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, setAsideLogInfix) })
-		n.agent.SetHasSetAsideLog(exists)
-		return !exists && err == nil
+		mayExist := exists || err != nil
+		n.agent.SetHasSetAsideLog(mayExist)
+		return !mayExist
 	})
 }
 

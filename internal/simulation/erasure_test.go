@@ -151,3 +151,18 @@ func TestDecommissionedNodeErasesItsDisk(t *testing.T) {
 		s.a.checkDiskErasure()
 	})
 }
+
+func TestErasureIsPendingWhileDiskHasFormerLog(t *testing.T) {
+	runScenario(t, useShortErasure, func(s *scenario) {
+		deletion := s.createTransientSession()
+		backup := s.c.disk.Clone()
+		s.requireWrite(deletion)
+		s.waitForErasure()
+		s.c.mayRetire = true
+		s.c.replaceDisk(backup)
+		for s.c.mayRetire || s.c.node == nil || s.c.node.Agent().HasPredecessor() {
+			s.sleep(time.Millisecond)
+		}
+		s.waitForErasure()
+	})
+}

@@ -106,6 +106,9 @@ func buildNodes(input Input) (nodes []*pb.NodeStatus) {
 		node := newNodeStatus(record, report != nil)
 		recordedAgeMs := getAgeMs(record.PendingErasureTime, input.Now)
 		node.OldestPendingErasureAgeMs = max(recordedAgeMs, report.GetPendingErasureAgeMs())
+		if report.GetHasSetAsideLog() { // It can have the bytes of any earlier removal.
+			node.OldestPendingErasureAgeMs = max(1, node.OldestPendingErasureAgeMs)
+		}
 		node.PeerCount = uint32(layout.GetUsage(index).GetPeerCount())
 		node.RelativeLoad, node.BufferFill = layout.GetRelativeLoad(index), report.GetBufferFill()
 		nodes, byID[record.Id] = append(nodes, node), node
