@@ -8,12 +8,15 @@ COPY cmd cmd
 COPY internal internal
 COPY proto proto
 RUN CGO_ENABLED=0 go build -trimpath -o /qcommit ./cmd/qcommit && mkdir /data
+RUN mkdir /root-filesystem && mkdir --mode 1777 /root-filesystem/tmp
 
 FROM scratch
 # The object store's certificate is verified against these authorities.
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /qcommit /qcommit
 COPY --from=build --chown=65532:65532 /data /data
+# export keeps its temporary files in /tmp.
+COPY --from=build /root-filesystem/ /
 USER 65532:65532
 ENV QCOMMIT_DATA_DIR=/data QCOMMIT_LISTEN=:7400 QCOMMIT_HTTP_LISTEN=:7401
 VOLUME /data

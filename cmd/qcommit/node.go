@@ -61,6 +61,7 @@ func newNodeCommand() *cobra.Command {
 		"time for which a stopping node still serves while /readyz fails")
 	flags.DurationVar(&options.DeadNodeTimeout, "dead-node-timeout", options.DeadNodeTimeout, "silence after which a node's replicas are rebuilt elsewhere")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	flags.BoolVar(&options.AllowsTmpfs, "allow-tmpfs", false, "for tests: accept a --data-dir in memory")
 	flags.DurationVar(&options.SyncDelay, "test-sync-delay", 0, "for tests: latency added to each sync")
 	flags.BoolVar(&options.HasTestFaults, "test-faults", false, "for tests: serve POST /debug/faults to administrators")
 	security.register(command)

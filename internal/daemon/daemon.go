@@ -44,6 +44,7 @@ type Options struct {
 	// Security is nil for a node without TLS and tokens.
 	Security      *security.Config
 	HasTestFaults bool
+	AllowsTmpfs   bool
 	Logger        *slog.Logger
 
 	node.Settings
@@ -125,6 +126,10 @@ func runNode(ctx context.Context, options Options, intakeCount int) error {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
 	defer directory.Close()
+	if directory.IsVolatile() && !options.AllowsTmpfs {
+		return fmt.Errorf("--data-dir %q is on tmpfs or ramfs, so a power loss would lose acknowledged commits; "+
+			"use a disk, or --allow-tmpfs for a test", options.DataDirectory)
+	}
 
 	config := node.Config{
 		Runtime: sched.NewSystemRuntime(), FS: directory, Store: store, Network: network, Logger: options.Logger, Registerer: registry,

@@ -71,8 +71,9 @@ type Cluster struct {
 // Start creates the cluster in options.Directory or resumes it, and returns when every node is
 // ready. ctx bounds only the start. After an error no process remains.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
-	// A local cluster has no load balancer that must notice a shutdown.
-	cluster := &Cluster{options: options, environment: append([]string{"QCOMMIT_SHUTDOWN_DELAY=0"}, os.Environ()...)}
+	// A local cluster has no load balancer that must notice a shutdown, and is often in a temporary directory.
+	defaults := []string{"QCOMMIT_SHUTDOWN_DELAY=0", "QCOMMIT_ALLOW_TMPFS=true"}
+	cluster := &Cluster{options: options, environment: append(defaults, os.Environ()...)}
 	if err := cluster.prepareLayout(); err != nil {
 		cluster.ports.releaseAll()
 		return nil, err

@@ -13,3 +13,6 @@ func bypassPageCache(file *os.File) error {
 
 // syncData relies on os.File.Sync, which issues F_FULLFSYNC on darwin.
 func syncData(file *os.File) error { return file.Sync() }
+
+// IsVolatile returns false, because a RAM disk of macOS has an ordinary filesystem.
+func (*Directory) IsVolatile() bool { return false }

@@ -24,3 +24,13 @@ func syncData(file *os.File) error {
 		}
 	}
 }
+
+// IsVolatile reports whether the directory is on a filesystem in memory, where a sync has no effect.
+func (d *Directory) IsVolatile() bool {
+	var status unix.Statfs_t
+	if unix.Statfs(d.path, &status) != nil {
+		return false // GetFreeBytes reports the error.
+	}
+	magic := uint32(status.Type)
+	return magic == unix.TMPFS_MAGIC || magic == unix.RAMFS_MAGIC
+}
