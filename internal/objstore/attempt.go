@@ -25,9 +25,14 @@ const (
 	transferChunkSize = 64 << 10
 	// checksPerTimeout is the number of progress checks in the initial stall timeout.
 	checksPerTimeout = 8
+	// An attempt that is stalled for minHangTime is hung if it predates the end of an outage.
+	minHangTime = 0.5
 )
 
 var errAttemptTimeout = errors.New("timeout")
+
+// errAttemptHung ends an attempt before its timeout, and does not lengthen the next one's.
+var errAttemptHung = errors.New("no response")
 
 // attempt is one request. It is canceled when it stalls, or when its average rate is too low.
 //
@@ -41,6 +46,7 @@ type attempt struct {
 	timeoutCount int
 	uploadSize   int
 	startTime    time.Time
+	wasLinkFast  bool
 
 	// bodyMutex is held while a body is read, which can block. It is taken before mutex.
 	bodyMutex sync.Mutex
@@ -80,9 +86,21 @@ func (a *attempt) checkProgress() {
 	totalLimit := 2*a.stallLimit + float64(a.transferredSize)/bytesPerTimeout
 	if a.stalledTime >= scale*a.stallLimit || a.elapsed >= scale*totalLimit || a.shouldChangeConnectionLocked() {
 		a.cancel(errAttemptTimeout)
+	} else if a.isHungLocked() {
+		a.link.isFast.Store(false)
+		a.cancel(errAttemptHung)
 	} else {
 		a.timer.Reset(a.link.stallTimeout / checksPerTimeout)
 	}
+}
+
+// isHungLocked reports whether congestion does not explain a stall. Each early restart needs new
+// evidence, an ended outage or a fast upload, so restarts cannot take a slow link's bandwidth.
+func (a *attempt) isHungLocked() bool {
+	if a.stalledTime < minHangTime || a.link.getTimeoutScale() >= slowScale {
+		return false
+	}
+	return a.link.outages.hasReturnedSince(a.startTime) || a.wasLinkFast && a.stalledTime >= 1
 }
 
 // shouldChangeConnectionLocked reports whether an upload would end sooner if it started again. That
@@ -123,7 +141,7 @@ func (l *link) runAttempt(ctx context.Context, timeoutCount, uploadSize int, req
 	startTime := time.Now()
 	current := &attempt{
 		cancel: cancel, link: l, timeoutCount: timeoutCount, uploadSize: uploadSize, startTime: startTime,
-		stallLimit: 1 + float64(min(uploadSize, socketBufferSize))/bufferedBytesPerTimeout,
+		stallLimit: 1 + float64(min(uploadSize, socketBufferSize))/bufferedBytesPerTimeout, wasLinkFast: l.isFast.Load(),
 	}
 	current.ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: current.setConnection})
 	current.mutex.Lock()
@@ -140,8 +158,9 @@ func (l *link) runAttempt(ctx context.Context, timeoutCount, uploadSize int, req
 		l.recordProgress(current.bodySize, current.elapsed)
 		l.recordSuccess(current.bodySize, float64(time.Since(startTime))/float64(l.stallTimeout))
 	}
-	if err != nil && errors.Is(context.Cause(ctx), errAttemptTimeout) {
-		return fmt.Errorf("%w after %v: %s", errAttemptTimeout, time.Since(startTime).Round(time.Millisecond), err.Error())
+	cause := context.Cause(ctx)
+	if err != nil && (errors.Is(cause, errAttemptTimeout) || errors.Is(cause, errAttemptHung)) {
+		return fmt.Errorf("%w after %v: %s", cause, time.Since(startTime).Round(time.Millisecond), err.Error())
 	}
 	return err
 }

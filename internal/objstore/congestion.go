@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -23,6 +24,10 @@ const (
 	transferSlotCount      = 1024
 	// An upload that is stragglerFactor times slower than a concurrent one has a bad connection.
 	stragglerFactor = 8
+	// From slowScale on, a stall is no evidence of a hung call.
+	slowScale = 2
+	// At fastRate, the receiver's buffers drain in a quarter of the stall timeout.
+	fastRate = 4 * socketBufferSize
 )
 
 // link is one direction of the path to the store. While it is congested, its timeouts are longer and
@@ -34,6 +39,9 @@ const (
 type link struct {
 	stallTimeout time.Duration
 	slots        *semaphore.Weighted
+	outages      *outageDetector
+	// isFast is true if the last large transfer had fastRate, and no call has hung since.
+	isFast atomic.Bool
 
 	mutex     sync.Mutex // guards the fields below
 	scale     float64
@@ -43,8 +51,8 @@ type link struct {
 	finishTime time.Time
 }
 
-func newLink(stallTimeout time.Duration) *link {
-	return &link{stallTimeout: stallTimeout, slots: semaphore.NewWeighted(transferSlotCount)}
+func newLink(stallTimeout time.Duration, outages *outageDetector) *link {
+	return &link{stallTimeout: stallTimeout, outages: outages, slots: semaphore.NewWeighted(transferSlotCount)}
 }
 
 // getTimeoutScale returns the factor of all timeouts.
@@ -76,6 +84,7 @@ func (l *link) recordSuccess(size int, elapsed float64) {
 	defer l.mutex.Unlock()
 	l.scale = min(l.scale, 2*expectedRate*elapsed/float64(size))
 	l.finishRate, l.finishTime = float64(size)/elapsed, time.Now()
+	l.isFast.Store(l.finishRate >= fastRate)
 }
 
 // isStraggler reports whether a much faster transfer has finished since startTime.

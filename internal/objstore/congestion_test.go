@@ -7,7 +7,7 @@ import (
 )
 
 func TestSlowTransfersLimitUploadsUntilAFastOneSucceeds(t *testing.T) {
-	l := newLink(time.Hour)
+	l := newLink(time.Hour, nil)
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
 	l.recordProgress(0, 5)

@@ -76,8 +76,9 @@ func Open(ctx context.Context, url string, options Options) (Store, error) {
 		clientOptions.UsePathStyle = clientOptions.BaseEndpoint != nil
 	})
 	stallTimeout := cmp.Or(options.StallTimeout, defaultStallTimeout)
-	return &s3Store{
-		location: parsed, client: client, credentials: credentials, metrics: newMetrics(options.Registerer),
-		uploads: newLink(stallTimeout), downloads: newLink(stallTimeout),
-	}, nil
+	store := &s3Store{location: parsed, client: client, credentials: credentials, metrics: newMetrics(options.Registerer)}
+	outages := &outageDetector{stallTimeout: stallTimeout, sendProbe: store.sendProbe}
+	store.uploads = newLink(stallTimeout, outages)
+	store.downloads = newLink(stallTimeout, outages)
+	return store, nil
 }
