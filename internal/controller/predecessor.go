@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/controller/controllerpb"
+	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
 	"github.com/qcommit/qcommit/internal/sched"
 )
 
@@ -14,9 +16,16 @@ const predecessorPollInterval = 2 * time.Second
 // WaitUntilPredecessorIsReplaced returns once no group has a replica of the node that used this data
 // directory before. That node may have had another address, and a damaged log does not tell its ID.
 // Every node with replicas is therefore a candidate until it has answered a probe.
-func (a *Agent) WaitUntilPredecessorIsReplaced(ctx context.Context) error {
+//
+// The replacement may need the space of that node's log. While isDiskFull, it is therefore enough that
+// two other voters of each of its groups hold all that it can have acknowledged.
+func (a *Agent) WaitUntilPredecessorIsReplaced(ctx context.Context, isDiskFull func() bool) error {
+	leaderIndexes := map[uint64]uint64{}
 	hasAnswered := map[uint64]bool{a.nodeID: true}
 	for {
+		if isDiskFull() && a.isPredecessorRedundant(ctx, leaderIndexes) {
+			return nil
+		}
 		if !a.HasPredecessor() {
 			clusterMap := a.getMap()
 			replicaCounts := clusterMap.CountReplicas()
@@ -37,4 +46,48 @@ func (a *Agent) WaitUntilPredecessorIsReplaced(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// isPredecessorRedundant reports whether every group has two voters on other nodes that follow one leader
+// and have reached leaderIndexes. It adds the last index of each group's leader when it first sees one.
+func (a *Agent) isPredecessorRedundant(ctx context.Context, leaderIndexes map[uint64]uint64) bool {
+	clusterMap := a.getMap()
+	replicaCounts := clusterMap.CountReplicas()
+	others := slices.DeleteFunc(slices.Clone(clusterMap.Nodes), func(node *clustermap.Node) bool {
+		return node.Address == a.options.Address || replicaCounts[node.Id] == 0
+	})
+	voters := map[uint64][]*controllerpb.GroupReport{}
+	for index, report := range a.probeNodes(ctx, others, leaderCallTimeout) {
+		isVoter := func(member *rpb.Member) bool { return member.NodeId == others[index].Id && !member.IsLearner }
+		for _, group := range report.GetGroups() {
+			if report.Node.GetId() == others[index].Id && slices.ContainsFunc(group.Membership.GetMembers(), isVoter) {
+				voters[group.FirstHash] = append(voters[group.FirstHash], group)
+			}
+		}
+	}
+	isRedundant := len(clusterMap.Groups) > 0
+	for _, group := range clusterMap.Groups {
+		if countCurrentVoters(voters[group.FirstHash], leaderIndexes) < 2 {
+			isRedundant = false
+		}
+	}
+	return isRedundant
+}
+
+func countCurrentVoters(voters []*controllerpb.GroupReport, leaderIndexes map[uint64]uint64) (count int) {
+	index := slices.IndexFunc(voters, (*controllerpb.GroupReport).GetIsLeading)
+	if index < 0 {
+		return 0
+	}
+	leader := voters[index]
+	if leaderIndexes[leader.FirstHash] == 0 {
+		leaderIndexes[leader.FirstHash] = leader.LastIndex
+	}
+	for _, voter := range voters {
+		isIntact := voter.WaitReason == "" && voter.Divergence == ""
+		if isIntact && voter.Term == leader.Term && voter.LastIndex >= leaderIndexes[leader.FirstHash] {
+			count++
+		}
+	}
+	return count
 }

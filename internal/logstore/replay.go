@@ -23,6 +23,7 @@ func (s *Store) replay(recovery *wal.Recovery) error {
 		if imageIndex < 0 {
 			return fmt.Errorf("%w: no intact store image up to sequence %d", ErrCorrupt, recovery.LastSequence)
 		}
+		s.imageSequence = headers[imageIndex].Sequence
 		if err := s.replayRecords(headers[imageIndex:], recovery.LastSequence); err != nil {
 			return err
 		}
@@ -84,6 +85,9 @@ func (s *Store) replayRecord(record label, data []byte) error {
 		if err := pair.UnmarshalVT(data); err != nil {
 			return err
 		}
+		if string(pair.Key) == bootKey {
+			return s.replayBoot(pair.Value)
+		}
 		s.applyMetadata(pair)
 	case kindCreateGroup:
 		image := &logstorepb.GroupImage{}
@@ -101,6 +105,15 @@ func (s *Store) replayRecord(record label, data []byte) error {
 		}
 		return group.image.applyRecord(record, data)
 	}
+	return nil
+}
+
+func (s *Store) replayBoot(data []byte) error {
+	boot := &logstorepb.StoreBoot{}
+	if err := boot.UnmarshalVT(data); err != nil {
+		return err
+	}
+	s.addBoot(boot)
 	return nil
 }
 

@@ -257,3 +257,23 @@ func TestReleaseWaitsForDurability(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartOnFullDiskNeedsNoSpaceForAnImage(t *testing.T) {
+	runSimulation(t, 1, func(h *harness) {
+		h.openStore()
+		h.store.SetMetadata("large", make([]byte, 20*testSegmentSize))
+		h.runMaintenance(2 * time.Second)
+		h.device.SetCapacity(1)
+		positions := map[uint64]uint64{}
+		for range 8 {
+			positions[h.store.BootID()] = h.store.SyncedSequence()
+			h.device.Crash()
+			h.openStore()
+		}
+		for bootID, sequence := range positions {
+			if !h.store.ContainsPosition(bootID, sequence) || h.store.ContainsPosition(bootID, sequence+1) {
+				t.Fatalf("boot %x does not end at sequence %d", bootID, sequence)
+			}
+		}
+	})
+}

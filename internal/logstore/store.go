@@ -36,6 +36,8 @@ const (
 	defaultCacheSize     = 256 << 20
 	defaultEraseInterval = time.Hour
 	maximumBootCount     = 1024
+	// On a full disk, a boot starts with a metadata record with bootKey instead of an image. It takes one block.
+	bootKey = "boot/1"
 )
 
 // ErrCorrupt is returned by Open when synced records that the state needs are damaged or missing.
@@ -115,11 +117,15 @@ func Open(options Options) (*Store, error) {
 
 func (s *Store) startBoot(lastSequence uint64) error {
 	s.mutex.Lock()
-	if len(s.boots) > 0 {
-		s.boots[len(s.boots)-1].LastSequence = lastSequence
+	boot := &logstorepb.StoreBoot{Id: s.options.Runtime.Uint64() | 1, LastSequence: lastSequence}
+	s.addBoot(boot)
+	if lastSequence == 0 || s.log.CanGrow(int64(s.buildImageLocked().SizeVT())) {
+		s.appendImageLocked()
+	} else {
+		pair := &logstorepb.StoreMetadata{Key: []byte(bootKey), Value: encodeMessage(boot)}
+		s.stageRecordLocked(label{kind: kindStoreMetadata}, encodeMessage(pair))
+		s.appendStagedLocked()
 	}
-	s.boots = append(s.boots[max(0, len(s.boots)-maximumBootCount+1):], &logstorepb.StoreBoot{Id: s.options.Runtime.Uint64() | 1})
-	s.appendImageLocked()
 	s.mutex.Unlock()
 	if err := s.log.WaitUntilSynced(); err != nil {
 		return err
@@ -128,6 +134,14 @@ func (s *Store) startBoot(lastSequence uint64) error {
 	s.isOpen = true
 	s.mutex.Unlock()
 	return s.log.WaitUntilSynced() // returns a failure that reportFailure suppressed
+}
+
+// addBoot starts boot.Id, and ends the previous boot at boot.LastSequence.
+func (s *Store) addBoot(boot *logstorepb.StoreBoot) {
+	if len(s.boots) > 0 {
+		s.boots[len(s.boots)-1].LastSequence = boot.LastSequence
+	}
+	s.boots = append(s.boots[max(0, len(s.boots)-maximumBootCount+1):], &logstorepb.StoreBoot{Id: boot.Id})
 }
 
 func (s *Store) reportFailure(err error) {
@@ -144,6 +158,7 @@ func (s *Store) Close() error {
 	s.mutex.Lock()
 	s.isOpen = false
 	s.mutex.Unlock()
+	s.log.PrepareClose()
 	return errors.Join(s.tasks.Wait(), s.log.Close())
 }
 
@@ -205,6 +220,9 @@ func (s *Store) GetWriteRate() int64 { return s.log.GetWriteRate() }
 // the headroom for other files. At 0 or less, writes continue in those two until both are exhausted.
 func (s *Store) GetWritableBytes() int64 { return s.log.GetWritableBytes() }
 
+// HasSpace reports whether entries of size bytes leave enough of the reserve for the other mutations.
+func (s *Store) HasSpace(size int64) bool { return s.log.HasSpace(size) }
+
 // BootID returns the random, nonzero ID of this boot.
 func (s *Store) BootID() uint64 { return s.boots[len(s.boots)-1].Id }
 
@@ -238,7 +256,7 @@ func (s *Store) appendStagedLocked() {
 	}
 }
 
-func (s *Store) appendImageLocked() {
+func (s *Store) buildImageLocked() *logstorepb.StoreImage {
 	image := &logstorepb.StoreImage{Boots: s.boots}
 	for _, key := range slices.Sorted(maps.Keys(s.metadata)) {
 		image.Metadata = append(image.Metadata, &logstorepb.StoreMetadata{Key: []byte(key), Value: s.metadata[key]})
@@ -246,6 +264,10 @@ func (s *Store) appendImageLocked() {
 	for _, group := range s.listGroupsLocked() {
 		image.Groups = append(image.Groups, group.image.GroupImage)
 	}
-	s.imageSequence = s.stageRecordLocked(label{kind: kindStoreImage}, encodeMessage(image))
+	return image
+}
+
+func (s *Store) appendImageLocked() {
+	s.imageSequence = s.stageRecordLocked(label{kind: kindStoreImage}, encodeMessage(s.buildImageLocked()))
 	s.appendStagedLocked()
 }

@@ -78,7 +78,7 @@ func Start(config Config) (*Node, error) {
 		func() error { return n.host.Run(n.ctx, application{n.partitions, n.agent}) },
 		func() error { return n.agent.Run(n.ctx) },
 		func() error { n.host.RunWitness(n.ctx); return nil },
-		n.removeRetiredLogs,
+		n.maintainDirectory,
 		n.monitorReadiness,
 		n.reportSetAsideLogs,
 		n.eraseDiskWhenLeaving,
@@ -103,7 +103,7 @@ func (n *Node) open() (err error) {
 		FS: c.FS, Runtime: c.Runtime, Logger: c.Logger, Registerer: c.Registerer, SegmentSize: c.SegmentSize, CacheSize: c.MemoryCacheSize / 7 * 3,
 		SyncDelay: c.SyncDelay, EraseInterval: n.getEraseInterval(), OnSynced: signal.Notify, OnFailure: n.fail,
 	}
-	if n.log, err = logstore.Open(logOptions); errors.Is(err, logstore.ErrCorrupt) {
+	if n.log, err = openLog(logOptions); errors.Is(err, logstore.ErrCorrupt) {
 		return n.retire(err)
 	} else if err != nil {
 		return err

@@ -15,6 +15,8 @@ const (
 	maxUnsyncedBytes = 256 << 20
 	// fixedRetryDelay is the retry delay of a refusal that the admission controller did not compute.
 	fixedRetryDelay = time.Second
+	// fullDiskFill is the buffer fill of a node whose log is using its reserve.
+	fullDiskFill = replication.MaxFollowerFill + 1.0/128
 )
 
 // GetBufferFill returns the used fraction of the buffer, whose capacity is also limited by the disk.
@@ -23,7 +25,7 @@ func (m *Manager) GetBufferFill() float64 { return m.bufferFill }
 func (m *Manager) updateAdmission() {
 	if m.writableBytes <= 0 {
 		// The log is using its reserve, which is for flush records and elections.
-		m.bufferFill = replication.MaxFollowerFill + 0.01
+		m.bufferFill = fullDiskFill
 	} else {
 		capacity := min(m.options.BufferLimit, m.bufferedBytes+m.writableBytes)
 		m.bufferFill = float64(m.bufferedBytes) / float64(capacity)
@@ -43,17 +45,27 @@ func (m *Manager) isBufferUnderPressure(group *replication.Group) bool {
 // admit returns buffer_full unless the buffer has room for write.
 func (m *Manager) admit(write *backend.Write, sessionBytes int64, quorumFill float64) *pb.Error {
 	retryAfter, isAdmitted := fixedRetryDelay, false
+	size := int64(len(write.Payload)+len(write.SessionID)) + recordOverhead
 	switch {
 	case m.host.IsStalled() && m.options.Log.GetUnsyncedBytes() > maxUnsyncedBytes:
 	case write.IsDelete:
 		isAdmitted = max(m.bufferFill, quorumFill) < maxDeleteFill
-	default:
-		size := int64(len(write.Payload)+len(write.SessionID)) + recordOverhead
+	case size <= m.writableBytes:
 		retryAfter, isAdmitted = m.admission.Admit(m.host.Now(), size, sessionBytes, write.ClientID, quorumFill)
 	}
 	if isAdmitted {
+		m.writableBytes -= size
 		return nil
 	}
+	return m.newBufferFullError(retryAfter)
+}
+
+// hasSpaceForFragments reports whether the disks of this leader and of its quorum can take more.
+func (p *partition) hasSpaceForFragments() bool {
+	return p.manager.options.Log.HasSpace(0) && p.group.GetQuorumFill() != fullDiskFill
+}
+
+func (m *Manager) newBufferFullError(retryAfter time.Duration) *pb.Error {
 	m.metrics.refusals.Inc()
 	return &pb.Error{
 		Code: pb.ErrorCode_ERROR_CODE_BUFFER_FULL, RetryAfterMs: uint32(max(1, retryAfter.Milliseconds())),

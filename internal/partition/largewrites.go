@@ -87,6 +87,10 @@ func (p *partition) advanceLargeWrites() bool {
 	case w.isBlocked():
 		w.refuseLargeWrites(p.newStalledError())
 		return false
+	case !p.hasSpaceForFragments():
+		// Fragments that cannot commit would block the entries that release space.
+		w.refuseLargeWrites(p.manager.newBufferFullError(fixedRetryDelay))
+		return false
 	case !p.group.CanPropose() || l.current == nil && p.flusher.needsSeal():
 		return false
 	}

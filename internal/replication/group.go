@@ -288,6 +288,9 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 		g.leadership.handleHeartbeatResponse(wire)
 	}
 	g.noteElectionMessage(p, message)
+	if !g.hasSpaceFor(message) {
+		return
+	}
 	_ = g.node.Step(message) // The only error is a response from a replica that has left the group.
 	g.Wake()
 }

@@ -20,8 +20,9 @@ import (
 const (
 	temporarySuffix = ".tmp"
 	// writeChunkSize is synced at once, so that a large file never delays a sync of the WAL for long.
-	writeChunkSize = 256 << 10
-	repairInterval = 250 * time.Millisecond
+	writeChunkSize    = 256 << 10
+	repairInterval    = 250 * time.Millisecond
+	spacePollInterval = 2 * time.Second
 )
 
 func trimTemporarySuffix(name string) string { return strings.TrimSuffix(name, temporarySuffix) }
@@ -46,26 +47,12 @@ type localFile struct {
 	isUnlinked atomic.Bool
 }
 
-// fileContent is on disk up to the first write that failed, and in memory from there on. A node with a
-// full disk must still open new trees, because only that releases its buffer.
+// fileContent is on the disk or, if that has refused it, only in the bucket. A node with a full disk
+// must still open new trees, because only that releases its buffer.
 type fileContent struct {
-	// file is nil if it could not be created.
-	file     disk.File
-	diskSize int64
-	// tail holds the bytes after diskSize, in chunks of writeChunkSize.
-	tail [][]byte
+	// file is nil if the content is only in the bucket.
+	file disk.File
 	size int64
-}
-
-// readAt fills destination, which does not cross a multiple of writeChunkSize.
-func (c *fileContent) readAt(destination []byte, offset int64) error {
-	if offset >= c.diskSize {
-		offset -= c.diskSize
-		copy(destination, c.tail[offset/writeChunkSize][offset%writeChunkSize:])
-	} else if count, err := c.file.ReadAt(destination, offset); count < len(destination) {
-		return cmp.Or(err, io.ErrUnexpectedEOF)
-	}
-	return nil
 }
 
 func (f *localFile) setContent(content *fileContent) {
@@ -91,7 +78,7 @@ func (f *localFile) load(ctx context.Context, description *formatpb.IndexFile) e
 	}
 	if file, err := f.store.options.FS.Open(f.path, 0); err == nil {
 		if size, err := file.GetSize(); err == nil && size == format.GetFileStoredSize(description) {
-			f.setContent(&fileContent{file: file, diskSize: size, size: size})
+			f.setContent(&fileContent{file: file, size: size})
 			return nil
 		}
 		_ = file.Close() // The download replaces it.
@@ -103,13 +90,16 @@ func (f *localFile) download(ctx context.Context, description *formatpb.IndexFil
 	writer := f.newWriter()
 	defer writer.abort()
 	for partIndex := range format.GetPartCount(description) {
+		if writer.err != nil {
+			break
+		}
 		part, err := f.store.fetchPart(ctx, description, partIndex)
 		if err != nil {
 			return err
 		}
 		writer.writePart(part)
 	}
-	writer.finish()
+	writer.finish(description)
 	return nil
 }
 
@@ -119,8 +109,11 @@ func (f *localFile) startRepair(description *formatpb.IndexFile, cause error) {
 	if s.ctx.Err() != nil || f.isRepairing.Swap(true) {
 		return
 	}
-	s.options.Logger.Warn("fetching a damaged index file again", "path", f.path, "cause", cause)
-	s.acquireFile(f.id)
+	if current := s.acquireFile(f.id); current != f {
+		s.releaseFile(current, 0) // RemoveUnused has just dropped f.
+		return
+	}
+	s.options.Logger.Warn("fetching an index file again", "path", f.path, "cause", cause)
 	s.repairs.Go(func() error {
 		if err := f.download(s.ctx, description); err != nil {
 			s.options.Logger.Warn("cannot repair an index file", "path", f.path, "error", err)
@@ -138,62 +131,94 @@ func (f *localFile) readStored(pages []byte, offset int64) error {
 	if content == nil {
 		return fmt.Errorf("%s is closed", f.path)
 	}
-	if err := content.readAt(pages, offset); err != nil {
-		return fmt.Errorf("read %d bytes at offset %d of %s: %w", len(pages), offset, f.path, err)
+	if content.file == nil {
+		return f.readFromBucket(pages, offset)
+	}
+	if count, err := content.file.ReadAt(pages, offset); count < len(pages) {
+		return fmt.Errorf("read %d bytes at offset %d of %s: %w", len(pages), offset, f.path, cmp.Or(err, io.ErrUnexpectedEOF))
 	}
 	return nil
 }
 
+// readFromBucket fills pages, which lie in one part.
+func (f *localFile) readFromBucket(pages []byte, offset int64) error {
+	key := f.id.GetIndexKey(int(offset / format.PartSize))
+	data, err := f.store.options.Store.Get(f.store.ctx, key, offset%format.PartSize, int64(len(pages)))
+	copy(pages, data)
+	return err
+}
+
+// retryOnFreeSpace downloads the file whenever the disk has space, until refused is no longer its content.
+func (f *localFile) retryOnFreeSpace(description *formatpb.IndexFile, refused *fileContent, cause error) {
+	s := f.store
+	for sched.Sleep(s.ctx, s.options.Runtime, spacePollInterval) == nil && f.content.Load() == refused {
+		if freeBytes, err := s.options.FS.GetFreeBytes(); err == nil && freeBytes >= 2*refused.size {
+			f.startRepair(description, cause)
+		}
+	}
+}
+
 // fileWriter produces the content of a localFile.
 type fileWriter struct {
-	target  *localFile
-	content *fileContent // nil after finish
-	err     error
+	target *localFile
+	// file is nil after an error, and after finish.
+	file disk.File
+	size int64
+	err  error
 }
 
 func (f *localFile) newWriter() *fileWriter {
 	file, err := f.store.options.FS.Open(f.path+temporarySuffix, disk.Create)
 	if err != nil {
-		return &fileWriter{target: f, content: &fileContent{}, err: err}
+		return &fileWriter{target: f, err: err}
 	}
-	return &fileWriter{target: f, content: &fileContent{file: file}}
+	return &fileWriter{target: f, file: file}
 }
 
-// writePart may keep part.
 func (w *fileWriter) writePart(part []byte) {
-	c := w.content
 	for chunk := range slices.Chunk(part, writeChunkSize) {
 		if w.err == nil {
-			if _, w.err = c.file.WriteAt(chunk, c.size); w.err == nil {
-				w.err = c.file.Sync()
-			}
+			_, w.err = w.file.WriteAt(chunk, w.size)
 		}
-		if c.size += int64(len(chunk)); w.err == nil {
-			c.diskSize = c.size
-		} else {
-			c.tail = append(c.tail, chunk)
+		if w.err == nil {
+			w.err = w.file.Sync()
 		}
+		w.size += int64(len(chunk))
+	}
+	if w.err != nil {
+		w.abort()
 	}
 }
 
-// finish installs the content. Only a complete file gets the name that the next boot looks for.
-func (w *fileWriter) finish() {
-	options, path := &w.target.store.options, w.target.path
-	if w.err == nil {
-		w.err = errors.Join(options.FS.Rename(path+temporarySuffix, path), options.FS.SyncDirectory(indexDirectory))
-	}
+// finish installs the content, which must be in the bucket. Only a complete file gets the name that the
+// next boot looks for.
+func (w *fileWriter) finish(description *formatpb.IndexFile) {
+	f, options := w.target, &w.target.store.options
+	content := &fileContent{file: w.file, size: format.GetFileStoredSize(description)}
+	w.file = nil
 	if w.err != nil {
-		options.Logger.Warn("keeping a part of an index file in memory", "path", path, "bytes", w.content.size-w.content.diskSize, "error", w.err)
-		_ = options.FS.Remove(path + temporarySuffix) // The handle stays readable. RemoveUnused retries.
+		options.Logger.Warn("cannot store an index file; lookups read it from the bucket", "path", f.path, "error", w.err)
+		f.store.repairs.Go(func() error {
+			f.retryOnFreeSpace(description, content, w.err)
+			return nil
+		})
+	} else if err := f.renameTemporaryFile(); err != nil {
+		options.Logger.Warn("an index file will be fetched again after a restart", "path", f.path, "error", err)
+		_ = options.FS.Remove(f.path + temporarySuffix) // The handle stays readable. RemoveUnused retries.
 	}
-	w.target.setContent(w.content)
-	w.content = nil
+	f.setContent(content)
+}
+
+func (f *localFile) renameTemporaryFile() error {
+	filesystem := f.store.options.FS
+	return errors.Join(filesystem.Rename(f.path+temporarySuffix, f.path), filesystem.SyncDirectory(indexDirectory))
 }
 
 // abort removes the temporary file, unless finish has installed it.
 func (w *fileWriter) abort() {
-	if w.content != nil && w.content.file != nil {
+	if w.file != nil {
 		// RemoveUnused retries a failed removal.
-		_, _ = w.content.file.Close(), w.target.store.options.FS.Remove(w.target.path+temporarySuffix)
+		_, _ = w.file.Close(), w.target.store.options.FS.Remove(w.target.path+temporarySuffix)
+		w.file = nil
 	}
 }

@@ -211,6 +211,6 @@ func (w *runWriter) finishFile() (*formatpb.IndexFile, error) {
 	if err := cmp.Or(w.uploads.Wait(), w.ctx.Err()); err != nil {
 		return nil, err
 	}
-	w.copy.finish()
+	w.copy.finish(description)
 	return description, nil
 }

@@ -37,8 +37,8 @@ type Options struct {
 	// EraseDelay is how long the bytes of a released segment may wait for reuse before they are
 	// overwritten with zeros.
 	EraseDelay time.Duration
-	// OnWritten receives each synced batch in sequence order, before SyncedSequence advances. It must
-	// not block or retain the slice.
+	// OnWritten receives the synced records in sequence order, before SyncedSequence advances. Those of
+	// one call are in one segment. It must not block or retain the slice.
 	OnWritten func(records []Record)
 	// OnSynced runs after SyncedSequence advanced. It must not block.
 	OnSynced func()
@@ -76,6 +76,8 @@ type Log struct {
 	syncLatency       time.Duration // smoothed
 	isPlacing         bool          // one writer is choosing or extending the active segment
 	isReporting       bool          // one writer is running OnWritten
+	bursts            burstMeter
+	isClosing         bool
 	isClosed          bool
 	failure           error
 }
@@ -249,6 +251,7 @@ func notifyAll(signals *[]sched.Signal) {
 
 // Close syncs the queued records and stops the log. It returns the log's failure, if any.
 func (l *Log) Close() error {
+	l.PrepareClose()
 	err := l.WaitUntilSynced()
 	l.mutex.Lock()
 	wasClosed := l.isClosed

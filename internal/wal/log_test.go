@@ -181,7 +181,7 @@ func TestEncodingDoesNotAllocatePerRecord(t *testing.T) {
 	log, buffer := &Log{}, &writeBuffer{}
 	current := &batch{records: slices.Repeat([]Record{newRecord(1, 1550)}, 1000), size: 1000 * (1550 + HeaderSize)}
 	target := &segment{file: discardingFile{}}
-	if count := testing.AllocsPerRun(10, func() { _ = log.writeRecords(current, buffer, target, 0) }); count != 0 {
+	if count := testing.AllocsPerRun(10, func() { _ = log.writeRecords(current, current.records, buffer, target, 0) }); count != 0 {
 		t.Fatalf("%v allocations per batch, expected 0", count)
 	}
 }

@@ -225,16 +225,16 @@ func (m *maintainer) eraseStaleBytes() (erased bool, err error) {
 	return true, err
 }
 
-func (m *maintainer) writeZeros(file disk.File, start, end int64) error {
+func (l *Log) writeZeros(file disk.File, start, end int64) error {
 	for offset := start; offset < end; offset += zeroStepSize {
 		if offset > start {
-			m.waitForZeroStep()
+			l.waitForZeroStep()
 		}
-		if m.isStopped() {
+		if l.isStopped() {
 			return ErrClosed
 		}
 		count, err := file.WriteAt(getZeroBuffer()[:min(zeroStepSize, end-offset)], offset)
-		m.metrics.zeroedBytes.Add(float64(count))
+		l.metrics.zeroedBytes.Add(float64(count))
 		if err != nil {
 			return err
 		}

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"errors"
-	"fmt"
 	"syscall"
 
 	"github.com/qcommit/qcommit/internal/disk"
@@ -67,7 +66,7 @@ func (l *Log) createSegment() (*segment, error) {
 }
 
 // allocateInActiveSegment returns the offset for a batch. If the batch is within the file, the next
-// batch may start; otherwise the caller continues with finishExtension or switchToReserve.
+// batch may start; otherwise the caller continues with finishExtension or writeToFullDisk.
 func (l *Log) allocateInActiveSegment(size int64) (offset int64, isExtending bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -89,53 +88,11 @@ func (l *Log) finishExtension(size int64) {
 func (l *Log) finishPlacementLocked(size int64) {
 	l.pool.active.offset += size
 	l.pool.allocatedBytes += size
+	l.bursts.addBatch(size, l.lastStartTime)
 	l.isPlacing = false
 	if l.hasSubmittedRecordsLocked() {
 		l.wakeWriterLocked(l.options.Runtime.Elapsed())
 	}
-}
-
-// switchToReserve activates any spare with room for size bytes, after extending full failed with cause.
-func (l *Log) switchToReserve(full *segment, size int64, cause error) (*segment, error) {
-	fileSize, err := full.file.GetSize()
-	if err != nil {
-		return nil, err
-	}
-	for {
-		spare, canRetry := l.activateReserve(full, disk.AlignUp(fileSize), size)
-		if spare != nil {
-			l.options.Logger.Warn("the disk is full; the WAL continues in its reserve", "error", cause)
-			return spare, nil
-		}
-		if !canRetry {
-			return nil, fmt.Errorf("no reserved segment has %d bytes: %w", size, cause)
-		}
-		l.waitForZeroStep()
-	}
-}
-
-// activateReserve reports canRetry if it found no spare while one is being erased or is parked.
-func (l *Log) activateReserve(full *segment, fileSize, size int64) (spare *segment, canRetry bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	pool, now := &l.pool, l.options.Runtime.Elapsed()
-	if spare = findSpare(pool.spares, size); spare == nil {
-		for _, candidate := range pool.spares {
-			canRetry = canRetry || candidate.isErasing || candidate.isParked
-		}
-		pool.isUnparkingRequested = true
-		l.maintenanceSignal.Notify()
-		return nil, canRetry && l.getStopErrorLocked() == nil
-	}
-	pool.isUnparkingRequested = false
-	pool.growSegment(full, fileSize)
-	pool.freeDiskBytes = 0
-	full.markStale(full.size, now)
-	pool.activateSegment(spare)
-	if full.offset == 0 {
-		pool.releaseSegment(full, now)
-	}
-	return spare, false
 }
 
 // RequestRoll makes the next batch start a new segment, if there is space for one.
@@ -161,16 +118,6 @@ func (l *Log) ReleaseSegment(number uint64) {
 	if released := l.pool.numbered[number]; released != nil && released != l.pool.active {
 		l.pool.releaseSegment(released, l.options.Runtime.Elapsed())
 	}
-}
-
-// GetWritableBytes returns the space for new records without the reserve and without the headroom
-// that is left to other files. It can be negative.
-func (l *Log) GetWritableBytes() int64 {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	pool := &l.pool
-	missingReserveBytes := max(0, pool.getReserveSize()-sumSizes(pool.spares))
-	return pool.freeDiskBytes + sumSizes(pool.getSurplusSpares()) + pool.getActiveFreeBytes() - missingReserveBytes - l.unsyncedBytes
 }
 
 // GetLargestFreeRange returns the size of the largest batch that needs no new disk space, with the

@@ -33,6 +33,7 @@ type batch struct {
 	startTime      time.Duration
 	syncedSequence uint64 // of the log when the batch started
 	isSynced       bool
+	hasWaited      bool // for space
 }
 
 // runWriter writes one batch at a time, each with everything that is waiting.
@@ -123,9 +124,12 @@ func (l *Log) writeBatch(current *batch, buffer *writeBuffer) (disk.File, error)
 	if err != nil {
 		return nil, err
 	}
-	for {
+	for records := current.records; ; size = getAlignedSize(records) {
+		if err := l.keepSpaceForRestarts(current, target, size); err != nil {
+			return nil, err
+		}
 		offset, isExtending := l.allocateInActiveSegment(size)
-		err := l.writeRecords(current, buffer, target, offset)
+		err := l.writeRecords(current, records, buffer, target, offset)
 		if !isExtending {
 			return target.file, err
 		}
@@ -136,16 +140,16 @@ func (l *Log) writeBatch(current *batch, buffer *writeBuffer) (disk.File, error)
 		if !errors.Is(err, syscall.ENOSPC) {
 			return nil, err
 		}
-		if target, err = l.switchToReserve(target, size, err); err != nil {
+		if records, target, err = l.writeToFullDisk(current, records, buffer, target, err); err != nil {
 			return nil, err
 		}
 	}
 }
 
-func (l *Log) writeRecords(current *batch, buffer *writeBuffer, target *segment, offset int64) error {
+func (l *Log) writeRecords(current *batch, records []Record, buffer *writeBuffer, target *segment, offset int64) error {
 	buffer.reset(target.file, offset, current.size)
-	for index := range current.records {
-		record := &current.records[index]
+	for index := range records {
+		record := &records[index]
 		record.Location.SegmentNumber, record.Location.Offset = target.number, offset
 		offset = record.Location.GetEndOffset()
 		header := Header{
@@ -177,7 +181,7 @@ func (l *Log) finishBatch(current *batch) {
 		oldest := l.inFlight[0]
 		if l.options.OnWritten != nil {
 			l.mutex.Unlock()
-			l.options.OnWritten(oldest.records)
+			l.reportRecords(oldest.records)
 			l.mutex.Lock()
 		}
 		l.syncedSequence.Store(oldest.records[len(oldest.records)-1].Sequence)
@@ -194,6 +198,17 @@ func (l *Log) finishBatch(current *batch) {
 		}
 	}
 	l.isReporting = false
+}
+
+func (l *Log) reportRecords(records []Record) {
+	startIndex := 0
+	for index := range records {
+		if records[index].Location.SegmentNumber != records[startIndex].Location.SegmentNumber {
+			l.options.OnWritten(records[startIndex:index])
+			startIndex = index
+		}
+	}
+	l.options.OnWritten(records[startIndex:])
 }
 
 // writeBuffer turns a stream of bytes into aligned writes. It keeps the first error.

@@ -1,0 +1,13 @@
+package replication
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// hasSpaceFor reports whether the log can take the entries of message. A follower drops any others, and
+// its leader sends them again. The rest of its space is for votes, snapshots, checkpoints and restarts.
+func (g *Group) hasSpaceFor(message *raftpb.Message) bool {
+	var size int64
+	for _, entry := range message.GetEntries() {
+		size += int64(len(entry.GetData()))
+	}
+	return size == 0 || g.host.options.Log.HasSpace(size)
+}
