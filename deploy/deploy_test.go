@@ -44,6 +44,7 @@ func newShell(t *testing.T) *shell {
 		t.Fatalf("build qcommit: %v\n%s", err, output)
 	}
 	environment := append([]string{"PATH=" + binaryDirectory + string(filepath.ListSeparator) + os.Getenv("PATH")}, devcluster.FakeStoreEnvironment...)
+	environment = append(environment, "QCOMMIT_ALLOW_TMPFS=true")
 	return &shell{t: t, directory: t.TempDir(), environment: environment, addresses: map[string]string{}}
 }
 

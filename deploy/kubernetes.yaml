@@ -112,8 +112,10 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /data}
+            - {name: tmp, mountPath: /tmp}
             - {name: credentials, mountPath: /credentials, readOnly: true}
       volumes:
+        - {name: tmp, emptyDir: {}}
         - name: credentials
           secret: {secretName: qcommit-credentials, defaultMode: 0440}
   volumeClaimTemplates:

@@ -37,6 +37,7 @@ def options(tmp_path_factory):
                 f"--data-dir={directory}/node-{index}",
                 f"--listen={address}",
                 "--http-listen=127.0.0.1:0",
+                "--allow-tmpfs",
             ]
             stack.enter_context(run_process(log_path, "node", *flags))
         run_command(

@@ -36,7 +36,7 @@ beforeAll(async () => {
     const address = await findFreeAddress();
     endpoints.push(address);
     startCommand(
-      `node --credentials-dir credentials --data-dir ${name} --listen ${address} --http-listen ${await findFreeAddress()} ` +
+      `node --allow-tmpfs --credentials-dir credentials --data-dir ${name} --listen ${address} --http-listen ${await findFreeAddress()} ` +
         `--store s3://qcommit/secured?endpoint=http://${storeAddress}`,
     );
   }
