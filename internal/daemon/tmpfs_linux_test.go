@@ -30,11 +30,11 @@ func TestDataDirectoryOnTmpfsNeedsPermission(t *testing.T) {
 		DataDirectory: directory, StoreURL: store.URL(), ListenAddress: "127.0.0.1:0", HTTPListenAddress: "127.0.0.1:0",
 		Logger: slog.New(slog.DiscardHandler), Settings: node.GetDefaultSettings(),
 	}
-	if err := runNode(ctx, options); err == nil || !strings.Contains(err.Error(), "--allow-tmpfs") {
+	if err := runNode(ctx, options, 0); err == nil || !strings.Contains(err.Error(), "--allow-tmpfs") {
 		t.Errorf("error is %v, expected a refusal that names --allow-tmpfs", err)
 	}
 	options.AllowsTmpfs = true
-	if err := runNode(ctx, options); err != nil {
+	if err := runNode(ctx, options, 0); err != nil {
 		t.Errorf("error with --allow-tmpfs: %v", err)
 	}
 }
