@@ -25,8 +25,9 @@ whatever they were sent, down to the last block, which the next boot needed.
 | **Divide a batch among spares, and give each kind of writer its own threshold** | docs/wal-format.md has the thresholds. No batch waited in the runs above. |
 
 The wrong guess was that an eighth of the reserve suffices for restarts. With the full-disk fault 15 times as frequent, 10 of
-600 seeds could not restart, mostly because a boot wrote a store image with every manifest. A boot on a full disk now
-writes one block. The first release ignores that record, so a downgrade at that moment retires the node, which is safe.
+600 seeds could not restart. A boot wrote a store image with every manifest, and recycled spares counted as
+segments until after that image. Recovery now releases them first, and a boot on a full disk writes one block.
+The first release ignores that record, so a downgrade at that moment retires the node, which is safe.
 
 A leader with a full disk keeps its leadership and refuses a part of its commits, which is why one full disk costs as much
 as three.

@@ -28,7 +28,23 @@ func (s *Store) replay(recovery *wal.Recovery) error {
 			return err
 		}
 	}
-	return s.locateEntries(recovery)
+	if err := s.locateEntries(recovery); err != nil || imageIndex < 0 {
+		return err
+	}
+	s.releaseFormerSpares(headers[imageIndex].Location.SegmentNumber)
+	return nil
+}
+
+// releaseFormerSpares restores the reserve before the first write: recovery cannot tell a spare with
+// old records from a segment.
+func (s *Store) releaseFormerSpares(imageSegmentNumber uint64) {
+	s.segments = slices.DeleteFunc(s.segments, func(usage *segmentUsage) bool {
+		isUnneeded := usage.number < imageSegmentNumber && usage.liveBytes == 0
+		if isUnneeded {
+			s.log.ReleaseSegment(usage.number)
+		}
+		return isUnneeded
+	})
 }
 
 func (s *Store) replayRecords(headers []wal.Header, lastSequence uint64) error {
