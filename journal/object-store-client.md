@@ -37,6 +37,27 @@ its quota is shared by all calls of a client.
 A 404 is a missing key only with the code `NoSuchKey`. A reader treats a missing key as a collected object,
 so a missing bucket or a proxy's 404 must not look like one.
 
+## Hung calls
+
+A hung upload waited 10 s, and then 20 s, because a slow store looks the same. Shorter timeouts were rejected: they caused the
+collapse in [scale.md](scale.md). A call now ends early only with evidence against congestion: a probe that is answered after
+one that was not, or a fast previous transfer.
+
+| | `73c4f65` | With probes |
+| --- | --- | --- |
+| `qcommit flush` after `hang_rate` 1 for 5, 5 and 12 s; 3 nodes, `append` at 15,000/s, `--flush-interval 2s` | 9.7, 9.5, 12.2 s | 1.2, 1.0, 1.2 s |
+| Uploaded to store 557 MB in the collapse reproduction; one run each, side by side | 598 MB, 54 failed attempts | 613 MB, 80 |
+
+## Proof of a PUT, and portable checksums
+
+A gateway that answered PUTs with a 200 page lost commits. Requiring an ETag is not enough, because a static page has one.
+Requiring the MD5 as the ETag fails with SSE-KMS. `Content-MD5` is the only checksum that every store takes: R2 documents no
+full-object CRC-32C, GCS is reported to refuse `x-amz-checksum-*`, and SeaweedFS 4.18 accepts the header without confirming it.
+A table of endpoints was rejected, because a proxy hides them. So CRC-32C counts where the response repeats it, and MD5 follows otherwise.
+
+`strace` showed no `fsync` of SeaweedFS 4.18's volume files for an S3 PUT: not by default, not with `?fsync=true`, and not with
+`fs.configure -fsync`. The client can do nothing about that.
+
 ## The fake store's disk
 
 Files are written with direct I/O in 256 KiB steps and never synced. The page cache would write them back in
