@@ -17,6 +17,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reports {{ $value }} partitions without a leader."
           action: "Run qcommit status, and restart the stopped replicas."
+      - alert: QcommitBucketMismatch
+        expr: qcommit_bucket_mismatch_partitions > 0 or increase(qcommit_republished_manifests_total[15m]) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The log of {{ $labels.instance }} disagrees with the bucket, or a manifest was deleted."
+          action: "Run qcommit status, and see Old disks and Old bucket in the runbook."
       - alert: QcommitControllerWithoutLeader
         expr: max by (job) (qcommit_controller_is_leader) == 0
         for: 2m

@@ -26,8 +26,8 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Resume partitions that have lost two replicas, or whose disks are older than the bucket",
 		Long: "Declare the disks of the named nodes (addresses or IDs) permanently lost, and resume each group that has no\n" +
 			"quorum without them from its surviving replica. Without --force, only report what would happen.\n\n" +
-			recoverWarning + "\n\nWith --from-bucket: suspend writes, flush, and restart all nodes except the named ones as a new\n" +
-			"cluster with the content of the bucket.\n\n" + fromBucketWarning,
+			recoverWarning + "\n\nWith --from-bucket: suspend writes, flush, and restart all nodes except the\n" +
+			"named ones as a new cluster with the content of the bucket.\n\n" + fromBucketWarning,
 		Example: "  qcommit recover --endpoints 10.0.0.1:7400 10.0.0.2:7400 10.0.0.3:7400 --force",
 		Args: withUsageHint(func(command *cobra.Command, arguments []string) error {
 			if request.FromBucket {

@@ -15,8 +15,8 @@ import (
 // leaveTimeout bounds the restart of the called node.
 const leaveTimeout = time.Minute
 
-const fromBucketWarning = `Commits and deletes that cannot be flushed are not in the new cluster. Each node keeps a log that has
-any as abandoned-wal-*, which qcommit status names and qcommit extract reads.`
+const fromBucketWarning = `Commits and deletes that cannot be flushed are not in the new cluster.
+Each node keeps a log that has any as abandoned-wal-*, which qcommit status names and qcommit extract reads.`
 
 // recoverFromBucket makes the nodes leave their cluster, and restores the bucket on them.
 func recoverFromBucket(command *cobra.Command, flags *clientFlags, request *pb.RecoverRequest) error {
@@ -40,7 +40,9 @@ func recoverFromBucket(command *cobra.Command, flags *clientFlags, request *pb.R
 	if !request.Force {
 		return errRecoveryNotForced
 	}
-	restore := &pb.InitializeRequest{Addresses: response.Addresses, Restore: true, AllowMissingData: request.AllowMissingData}
+	restore := &pb.InitializeRequest{
+		Addresses: response.Addresses, Restore: true, AllowMissingData: request.AllowMissingData,
+	}
 	var restored *pb.InitializeResponse
 	if err = waitUntilNodeHasLeft(ctx, called); err == nil {
 		restored, err = callAdmin(ctx, &called, pb.AdminClient.Initialize, restore)

@@ -43,7 +43,8 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	fence := c.partition.GetKeyAllocator().GetFence()
 	var own []listedObject
 	others := newSupersededRanges(c.options, manifest)
-	err := bucket.ListRangeKeys(ctx, c.options.Store, format.ObjectPrefix, format.GetRange(manifest), func(key string) error {
+	ownRange := format.GetRange(manifest)
+	err := bucket.ListRangeKeys(ctx, c.options.Store, format.ObjectPrefix, ownRange, func(key string) error {
 		id, isData, ok := format.ParseObjectKey(key)
 		switch {
 		case !ok || id.Generation > manifest.Generation:
@@ -55,7 +56,9 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 		return nil
 	})
 	if err == nil {
-		err = bucket.ListRangeKeys(ctx, c.options.Store, format.ManifestPrefix, format.GetRange(manifest), func(key string) error { return others.addManifest(ctx, key) })
+		err = bucket.ListRangeKeys(ctx, c.options.Store, format.ManifestPrefix, ownRange, func(key string) error {
+			return others.addManifest(ctx, key)
+		})
 	}
 	if err != nil {
 		return err

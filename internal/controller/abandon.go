@@ -142,7 +142,8 @@ func (b *abandonment) flushPartitions(ctx context.Context) error {
 		case group == nil:
 			emptyRoundCount++
 		case runtime.Elapsed() > deadline && observed.GetLeaderReport(group) != nil:
-			return fmt.Errorf("partition %016x did not flush within %s, and nothing was changed", group.FirstHash, finalFlushTimeout)
+			return fmt.Errorf("partition %016x did not flush within %s, and nothing was changed",
+				group.FirstHash, finalFlushTimeout)
 		case runtime.Elapsed() > deadline:
 			return nil
 		default:

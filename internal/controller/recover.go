@@ -71,7 +71,8 @@ func (a *Agent) Recover(ctx context.Context, request *pb.RecoverRequest) (*pb.Re
 	}
 	for _, id := range r.loss.NodeIds {
 		if err := replication.RevokeWitness(ctx, a.options.Guard, id); err != nil {
-			return nil, grpcstatus.Errorf(codes.Unavailable, "revoke the disk of node %016x: %v; recover can be repeated", id, err)
+			return nil, grpcstatus.Errorf(codes.Unavailable,
+				"revoke the disk of node %016x: %v; recover can be repeated", id, err)
 		}
 	}
 	for _, node := range r.survivors {
@@ -181,7 +182,8 @@ func (r *recovery) compareWithBucket(
 	case codes.OK:
 		return nil
 	case codes.FailedPrecondition:
-		return newRefusal("partition %016x on node %s: %s; %s", group.FirstHash, node.Address, cause.Message(), fromBucketAdvice)
+		return newRefusal("partition %016x on node %s: %s; %s",
+			group.FirstHash, node.Address, cause.Message(), fromBucketAdvice)
 	default:
 		return grpcstatus.Errorf(codes.Unavailable, "compare partition %016x on node %s with the bucket: %s",
 			group.FirstHash, node.Address, cause.Message())

@@ -74,7 +74,8 @@ func (n *Node) loadOldLogs() (logs []oldLog, err error) {
 		}
 		log := oldLog{name: name, kind: kind}
 		_, _ = fmt.Sscanf(suffix, "%x-%x", new(uint64), &log.clusterID) // Release 73c4f65 omits the cluster.
-		if current := n.host.ClusterID(); kind == retiredLog && current != 0 && log.clusterID != 0 && log.clusterID != current {
+		currentID := n.host.ClusterID()
+		if kind == retiredLog && currentID != 0 && log.clusterID != 0 && log.clusterID != currentID {
 			log.kind = abandonedLog
 		}
 		if log.kind == retiredLog {

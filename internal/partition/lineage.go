@@ -123,7 +123,8 @@ func (p *partition) advanceLineage() {
 		return
 	}
 	p.dropMatchedManifests()
-	isDue := !s.hasAnswer || p.flusher != nil && (s.passedNumber < s.requestedNumber || now-s.lastCheckAt >= checkInterval)
+	isRequested := s.passedNumber < s.requestedNumber
+	isDue := !s.hasAnswer || p.flusher != nil && (isRequested || now-s.lastCheckAt >= checkInterval)
 	if isDue && !s.isChecking && now >= s.retryAt {
 		p.startCheck()
 	}

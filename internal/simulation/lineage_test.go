@@ -200,7 +200,9 @@ func (s *scenario) countAbandonedCopies(value marker) (count int) {
 func TestFailoverDoesNotWaitForStore(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
 		s.commitToAllSessions()
-		s.store.intercept = func(storeCall) storeOutcome { return storeOutcome{responseDelay: 20 * time.Second, isFailure: true} }
+		s.store.intercept = func(storeCall) storeOutcome {
+			return storeOutcome{responseDelay: 20 * time.Second, isFailure: true}
+		}
 		release, start := s.a.holdDown(false), s.scheduler.Elapsed()
 		s.requireWrite(s.newAppend(s.sessions[0].id))
 		if delay := s.scheduler.Elapsed() - start; delay > 2*time.Second {

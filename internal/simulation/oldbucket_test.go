@@ -30,7 +30,9 @@ func TestDeletedManifestIsPublishedAgainBeforeOlderOnesAreCollected(t *testing.T
 		s.requireWrite(s.newAppend(s.sessions[0].id))
 		s.requireFlush()
 		_ = s.store.content.Delete(context.Background(), []string{newestKey})
-		s.store.intercept = func(call storeCall) storeOutcome { return storeOutcome{isFailure: call.isPut(format.ManifestPrefix)} }
+		s.store.intercept = func(call storeCall) storeOutcome {
+			return storeOutcome{isFailure: call.isPut(format.ManifestPrefix)}
+		}
 		s.sleep(2 * time.Minute)
 		s.listKeys(newestKey[:strings.LastIndex(newestKey, "/")]) // It fails if the range has no manifest.
 		s.store.intercept = nil
@@ -50,19 +52,26 @@ func TestIdlePartitionPublishesDeletedManifestAgain(t *testing.T) {
 	})
 }
 
+// startWithOlderBucket returns the objects of the current bucket, and the history's length at the copy.
+func (s *scenario) startWithOlderBucket() (current map[string]string, operationCount int) {
+	s.waitForInitialSplits()
+	s.commitToAllSessions()
+	s.requireFlush()
+	operationCount = len(s.operations)
+	older := s.readObjects("")
+	s.commitToAllSessions()
+	s.requireFlush()
+	s.sleep(20 * time.Second)
+	s.startFromSnapshots(nil, getRestartDelay)
+	current = s.readObjects(format.ObjectPrefix)
+	_ = s.store.content.Delete(context.Background(), s.listKeys(""))
+	s.putObjects(older)
+	return current, operationCount
+}
+
 func TestOlderCopyOfBucketIsReportedAndLeftUnchanged(t *testing.T) {
 	runScenario(t, useShortErasure, func(s *scenario) {
-		s.waitForInitialSplits()
-		s.commitToAllSessions()
-		s.requireFlush()
-		older := s.readObjects("")
-		s.commitToAllSessions()
-		s.requireFlush()
-		s.sleep(20 * time.Second)
-		s.startFromSnapshots(nil, getRestartDelay)
-		current := s.readObjects(format.ObjectPrefix)
-		_ = s.store.content.Delete(context.Background(), s.listKeys(""))
-		s.putObjects(older)
+		current, _ := s.startWithOlderBucket()
 		checkBucket := s.expectUnchangedData()
 		s.waitForProblemCode("bucket_behind_log")
 		s.commitToAllSessions()
@@ -83,7 +92,8 @@ func TestReplacedObjectIsKeptWhileItsReplacementIsMissing(t *testing.T) {
 				s.requireFlush()
 				replacedKey := s.listDataKeys()[0]
 				if !isInherited {
-					s.requireWrite(writeRequest{commit: &pb.CommitRequest{SessionId: s.sessions[0].id, TrimBefore: new(uint64(1))}})
+					trim := &pb.CommitRequest{SessionId: s.sessions[0].id, TrimBefore: new(uint64(1))}
+					s.requireWrite(writeRequest{commit: trim})
 					s.requireFlush()
 				}
 				knownKeys, replacementKey := s.listDataKeys(), ""
@@ -96,7 +106,9 @@ func TestReplacedObjectIsKeptWhileItsReplacementIsMissing(t *testing.T) {
 				}
 				replacement := s.readObjects(replacementKey)
 				// The scrub would store the object again from the leader's cache.
-				s.store.intercept = func(call storeCall) storeOutcome { return storeOutcome{isFailure: call.isPut(replacementKey)} }
+				s.store.intercept = func(call storeCall) storeOutcome {
+					return storeOutcome{isFailure: call.isPut(replacementKey)}
+				}
 				_ = s.store.content.Delete(context.Background(), []string{replacementKey})
 				s.sleep(50 * time.Second)
 				s.listKeys(replacedKey) // It fails if the key is absent.
@@ -108,5 +120,28 @@ func TestReplacedObjectIsKeptWhileItsReplacementIsMissing(t *testing.T) {
 }
 
 func (s *scenario) listDataKeys() []string {
-	return slices.DeleteFunc(s.listKeys(format.ObjectPrefix), func(key string) bool { return !strings.HasSuffix(key, ".data") })
+	return slices.DeleteFunc(s.listKeys(format.ObjectPrefix), func(key string) bool {
+		return !strings.HasSuffix(key, ".data")
+	})
+}
+
+func TestOlderCopyOfBucketYieldsToLogAfterDeletionOfItsManifests(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		current, _ := s.startWithOlderBucket()
+		s.waitForProblemCode("bucket_behind_log")
+		_ = s.store.content.Delete(context.Background(), s.listKeys(format.ManifestPrefix))
+		s.commitToAllSessions()
+		s.waitUntil("a flush", func() error { return s.flushSessions("", 1) })
+		s.putObjects(current)
+	})
+}
+
+func TestRecoverFromOlderCopyOfBucket(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		_, operationCount := s.startWithOlderBucket()
+		s.waitForProblemCode("bucket_behind_log")
+		s.recoverFromBucket()
+		s.removeAbandonedLogs()
+		s.operations = s.operations[:operationCount] // The history continues from the copy.
+	})
 }

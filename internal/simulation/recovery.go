@@ -120,7 +120,8 @@ func (w *world) loseTwoDisks() {
 	w.sleep(w.drawFaultDuration())
 	w.waitUntil("the recovery", func() error {
 		w.interruptSometimes(members[0])
-		_, err := w.callRecover(members[0], &pb.RecoverRequest{LostNodes: listAddresses(members[1:replicaCount]), Force: true})
+		request := &pb.RecoverRequest{LostNodes: listAddresses(members[1:replicaCount]), Force: true}
+		_, err := w.callRecover(members[0], request)
 		if err == nil {
 			w.countEvent("recovery from survivors")
 		} else if strings.Contains(err.Error(), "--from-bucket") {

@@ -23,7 +23,8 @@ func TestRecoverRefusesDeposedLeader(t *testing.T) {
 			s.submitWrites(s.a, time.Duration(index)*time.Millisecond, s.newAppend(s.sessions[0].id))
 		}
 		s.publishChanges()
-		if own, other := s.a.node.Host().GetGroup(0), s.b.node.Host().GetGroup(0); own.GetStatus().LastIndex < other.GetStatus().LastIndex {
+		own, other := s.a.node.Host().GetGroup(0), s.b.node.Host().GetGroup(0)
+		if own.GetStatus().LastIndex < other.GetStatus().LastIndex {
 			s.fail("the deposed leader's log is the shorter one")
 		}
 		s.b.replaceDisk(s.newDisk())

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/qcommit/qcommit/internal/devcluster"
+	"github.com/qcommit/qcommit/internal/fakestore"
 	"github.com/qcommit/qcommit/internal/objstore"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -43,18 +44,29 @@ func (f *fixture) removeOldLogs() {
 	requireNoError(f.t, devcluster.WaitUntilRepaired(f.ctx, f.Nodes))
 }
 
+func (f *fixture) takeSnapshots() {
+	f.KillNodes()
+	for _, node := range f.Nodes {
+		requireNoError(f.t, os.CopyFS(node.DataDirectory+".old", os.DirFS(node.DataDirectory)), node.Start())
+	}
+	requireNoError(f.t, f.WaitUntilReady(f.ctx))
+}
+
+func (f *fixture) startFromSnapshots() {
+	for _, node := range f.Nodes {
+		requireNoError(f.t, node.Wipe(), os.Rename(node.DataDirectory+".old", node.DataDirectory), node.Start())
+	}
+}
+
 func TestRecoverFromBucketAfterStartFromSnapshots(t *testing.T) {
+	t.Parallel()
 	for name, hasWitnesses := range map[string]bool{"witnessed": true, "unwitnessed": false} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
 			f.commitMessages("deleted", "x")
 			f.commitMessages("kept", "a")
 			f.flushAll()
-			f.KillNodes()
-			for _, node := range f.Nodes {
-				requireNoError(t, os.CopyFS(node.DataDirectory+".old", os.DirFS(node.DataDirectory)), node.Start())
-			}
-			requireNoError(t, f.WaitUntilReady(f.ctx))
+			f.takeSnapshots()
 			f.deleteSession("deleted")
 			version := f.commitMessages("kept", "b").Version
 			f.flushAll()
@@ -66,9 +78,7 @@ func TestRecoverFromBucketAfterStartFromSnapshots(t *testing.T) {
 					return store.Delete(f.ctx, []string{object.Key})
 				}))
 			}
-			for _, node := range f.Nodes {
-				requireNoError(t, node.Wipe(), os.Rename(node.DataDirectory+".old", node.DataDirectory), node.Start())
-			}
+			f.startFromSnapshots()
 			f.requireUnavailable("deleted")
 			f.waitForAdvice("qcommit recover")
 			if err := f.runRecover("--from-bucket"); err == nil || !strings.Contains(err.Error(), "add --force") {
@@ -86,6 +96,7 @@ func TestRecoverFromBucketAfterStartFromSnapshots(t *testing.T) {
 }
 
 func TestRecoverAfterLossOfTwoDisks(t *testing.T) {
+	t.Parallel()
 	for name, isSurvivorCurrent := range map[string]bool{"current survivor": true, "old survivor": false} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
@@ -113,5 +124,31 @@ func TestRecoverAfterLossOfTwoDisks(t *testing.T) {
 			f.commitMessages("s", "c")
 			f.requireMessages("s", "a", "b", "c")
 		})
+	}
+}
+
+func TestCommitOnOldDisksCanBeExtracted(t *testing.T) {
+	f := startFixture(t)
+	setStoreDown := func(isDown bool) {
+		requireNoError(t, f.Store.UpdateFaults(f.ctx, func(faults *fakestore.Faults) { faults.Down = isDown }))
+	}
+	f.takeSnapshots()
+	f.commitMessages("s", `"flushed"`)
+	f.flushAll()
+	f.KillNodes()
+	setStoreDown(true)
+	f.startFromSnapshots()
+	f.commitMessages("s", `"during the outage"`)
+	setStoreDown(false)
+	f.waitForAdvice("qcommit recover")
+	// Nodes that are retiring do not answer, and the command can be repeated.
+	waitUntil(f.ctx, t, func() error { return f.runRecover("--from-bucket", "--force") })
+	f.requireMessages("s", `"flushed"`)
+	f.waitForAdvice("qcommit extract")
+	paths, err := filepath.Glob(filepath.Join(filepath.Dir(f.Nodes[0].DataDirectory), "*", "*-wal-*"))
+	requireNoError(t, err)
+	output, err := f.RunCommand(f.ctx, append([]string{"extract"}, paths...)...)
+	if err != nil || !strings.Contains(string(output), "during the outage") {
+		t.Fatalf("extract = %s, %v; expected the commit of the outage", output, err)
 	}
 }
