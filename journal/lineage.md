@@ -64,5 +64,7 @@ removed ones. It is kept for half of the erase deadline and reported, and then e
 - With a read before each witness write, the first rule retired whichever process found a foreign record. That is
   the original, because the copy writes at its start. A copy of a running node has an outdated position of the
   original's boot, and the original knows nothing of the copy's boot, so only the former now retires.
+- `flush` on an idle partition succeeded at once, also while its manifest was missing, and the export after it failed.
+  It now waits for a check, for at most 3 s.
 - Keeping old disks from campaigning, so that an intact third replica would repair them, was not built: the
   controller's group has no manifest to compare with. Their leader retires when the third reports a higher commit index.

@@ -54,6 +54,9 @@ type pendingEdit struct {
 type flushWaiter struct {
 	index  uint64
 	result *sched.Future[struct{}]
+	// checkNumber is 0 if a publication, and therefore a check, follows the request.
+	checkNumber uint64
+	requestedAt time.Duration
 }
 
 // flusher moves a leader's buffer to the bucket, for one term and one range:
@@ -339,7 +342,7 @@ func (f *flusher) startPublication() {
 
 func (f *flusher) releaseWaiters() {
 	p := f.partition
-	for len(f.waiters) > 0 && f.waiters[0].index <= p.published.FlushedIndex {
+	for len(f.waiters) > 0 && f.waiters[0].index <= p.published.FlushedIndex && f.isFlushConfirmed(f.waiters[0]) {
 		f.waiters[0].result.Set(struct{}{}, nil)
 		f.waiters = f.waiters[1:]
 	}
@@ -360,7 +363,12 @@ func (f *flusher) requestFlush() *sched.Future[struct{}] {
 		index = 0
 	}
 	if count := len(f.waiters); count == 0 || f.waiters[count-1].index != index {
-		f.waiters = append(f.waiters, flushWaiter{index, sched.NewFuture[struct{}](p.manager.options.Runtime)})
+		result := sched.NewFuture[struct{}](p.manager.options.Runtime)
+		waiter := flushWaiter{index: index, result: result, requestedAt: p.manager.host.Now()}
+		if index <= p.published.FlushedIndex {
+			waiter.checkNumber = p.lineage.requestCheck()
+		}
+		f.waiters = append(f.waiters, waiter)
 	}
 	p.group.Wake()
 	return f.waiters[len(f.waiters)-1].result

@@ -97,6 +97,13 @@ func (f *flusher) takePublicationCheck() bool {
 	return true
 }
 
+// isFlushConfirmed reports whether the bucket still has what was published, or does not answer.
+func (f *flusher) isFlushConfirmed(waiter flushWaiter) bool {
+	p, l := f.partition, &f.lineage
+	isStoreSilent := l.storeError != "" || p.manager.host.Now()-waiter.requestedAt >= firstCheckTimeout
+	return !l.needsRepublication && l.bucketGap == "" && (p.lineage.passedNumber >= waiter.checkNumber || isStoreSilent)
+}
+
 // ConfirmPublication implements compaction.Partition.
 func (f *flusher) ConfirmPublication(ctx context.Context) error {
 	result := sched.NewFuture[struct{}](f.partition.manager.options.Runtime)
