@@ -38,7 +38,7 @@ export class QcommitClient {
     this.#hashId = hashId;
   }
 
-  /** Returns a client once any endpoint has answered. It keeps the process alive until `close`. */
+  /** Returns a client once any endpoint has answered. It keeps the process alive only during requests. */
   static async connect(options: types.ClientOptions): Promise<QcommitClient> {
     validateOptions(options, clientSchema);
     validateEndpoints("endpoints", options.endpoints);

@@ -1,4 +1,4 @@
-import type { BatchStream, Dialer } from "./dialer.js";
+import type { BatchStream, Dialer, StreamHandler } from "./dialer.js";
 import { encodeBatch } from "./encoding.js";
 import { createFailure, isAccessFailure, type pb } from "./wire.js";
 
@@ -30,10 +30,10 @@ export interface Attempt {
 }
 
 /**
- * One stream to a node. It sends requests only after the node has answered a ping, so that a refused
+ * One stream to a node. It sends requests only after the node has answered the Hello, so that a refused
  * connection or token never causes an unknown outcome.
  */
-export class Connection {
+export class Connection implements StreamHandler {
   /** Set once the connection is unusable. */
   redialTime: number | undefined;
   readonly #stream: BatchStream;
@@ -43,19 +43,17 @@ export class Connection {
   #isReady = false;
   #isWriting = false;
   #activityTime = performance.now();
-  #pingTime: number | undefined;
+  /** The time of the unanswered ping or Hello. */
+  #pingTime: number | undefined = this.#activityTime;
 
+  /** With `onRoutes`, the Hello requests the partition map. */
   constructor(
     dialer: Dialer,
     readonly address: string,
     readonly trafficClass: TrafficClass,
+    private readonly onRoutes?: (answer: pb.Routes | pb.Error) => void,
   ) {
-    this.#stream = dialer.openStream(
-      address,
-      (batch) => this.#handleBatch(batch),
-      (failure) => this.close(failure),
-    );
-    this.#sendPing(this.#activityTime);
+    this.#stream = dialer.openStream(address, onRoutes !== undefined, this);
   }
 
   startAttempt(body: Uint8Array, onResponse: Attempt["onResponse"], onFailure: Attempt["onFailure"]): Attempt {
@@ -91,7 +89,8 @@ export class Connection {
     if (this.isSilent(now, timeoutMs)) {
       this.close(createFailure(`${this.address}: nothing received for ${timeoutMs} ms`));
     } else if (this.#attempts.size > 0 && this.#pingTime === undefined && now - this.#activityTime > pingIntervalMs) {
-      this.#sendPing(now);
+      this.#pingTime = now;
+      this.#stream.write(encodeBatch([]));
     }
   }
 
@@ -101,6 +100,7 @@ export class Connection {
     // Without a delay after a refused token, each request gets that error and not a timeout.
     this.redialTime = performance.now() + (isAccessFailure(failure) ? 0 : redialDelayMs);
     this.#stream.close();
+    if (!this.#isReady) this.onRoutes?.(failure);
     this.#unsent = [];
     for (const attempt of this.#attempts.values()) {
       this.cancelAttempt(attempt);
@@ -108,12 +108,8 @@ export class Connection {
     }
   }
 
-  #sendPing(now: number): void {
-    this.#pingTime = now;
-    this.#stream.write(encodeBatch([]), () => undefined);
-  }
-
-  #handleBatch(batch: pb.ResponseBatch): void {
+  handleBatch(batch: pb.ResponseBatch): void {
+    if (!this.#isReady) this.onRoutes?.(batch.routes ?? { routes: [] });
     this.#isReady = true;
     this.#pingTime = undefined;
     this.#activityTime = performance.now();
@@ -152,35 +148,5 @@ export class Connection {
     };
     if (batch.length > 0) this.#stream.write(encodeBatch(batch), finishWrite);
     else finishWrite();
-  }
-}
-
-/** The connections of a client, each opened on first use. */
-export class ConnectionPool {
-  readonly #connections = new Map<string, Connection>();
-
-  constructor(private readonly dialer: Dialer) {}
-
-  /** Returns undefined if the previous connection has just failed. */
-  getConnection(address: string, trafficClass: TrafficClass): Connection | undefined {
-    const key = `${trafficClass} ${address}`;
-    let connection = this.#connections.get(key);
-    if (connection?.redialTime !== undefined) {
-      if (performance.now() < connection.redialTime) return undefined;
-      connection = undefined;
-    }
-    if (!connection) this.#connections.set(key, (connection = new Connection(this.dialer, address, trafficClass)));
-    return connection;
-  }
-
-  checkLiveness(now: number): void {
-    for (const [key, connection] of this.#connections) {
-      if (connection.redialTime === undefined) connection.checkLiveness(now);
-      else if (now > connection.redialTime) this.#connections.delete(key);
-    }
-  }
-
-  close(failure: pb.Error): void {
-    for (const connection of this.#connections.values()) connection.close(failure);
   }
 }

@@ -1,113 +1,129 @@
-import { isIP } from "node:net";
-import { checkServerIdentity } from "node:tls";
-import * as grpc from "@grpc/grpc-js";
+import type { Socket } from "node:net";
+import type { SecureContext } from "node:tls";
+import { decodeBatch } from "./decoding.js";
+import { encodeHello } from "./encoding.js";
 import { InvalidArgumentError } from "./errors.js";
+import { FrameReader, magic } from "./frames.js";
 import type { ClientOptions } from "./types.js";
-import { createFailure, pb, wrapBytes } from "./wire.js";
+import { createFailure, isAccessFailure, type pb } from "./wire.js";
 
-const channelOptions: grpc.ChannelOptions = {
-  // Each channel has its own TCP connection, and no reconnection backoff from an earlier channel.
-  "grpc.use_local_subchannel_pool": 1,
-  "grpc.enable_retries": 0,
-  "grpc.enable_channelz": 0,
-  "grpc.enable_http_proxy": 0,
-  "grpc.service_config_disable_resolution": 1,
-  "grpc.max_receive_message_length": 64 << 20,
-  "grpc-node.flow_control_window": 16 << 20,
-  "grpc-node.max_session_memory": 128,
-};
+// An import declaration would also load the lazy exports of a built-in module, which takes milliseconds.
+const net = process.getBuiltinModule("node:net");
+const loadTls = () => process.getBuiltinModule("node:tls");
 
-const accessCodes: Partial<Record<grpc.status, pb.ErrorCode>> = {
-  [grpc.status.UNAUTHENTICATED]: pb.ErrorCode.ERROR_CODE_UNAUTHENTICATED,
-  [grpc.status.PERMISSION_DENIED]: pb.ErrorCode.ERROR_CODE_PERMISSION_DENIED,
-};
+const handshakeAdvice =
+  "the node is older than this SDK (upgrade the nodes first), has another TLS setting, or is at its connection limit";
 
-function convertStatus(address: string, status: grpc.StatusObject): pb.Error {
-  return createFailure(`${address}: ${status.details || "the node closed the stream"}`, accessCodes[status.code]);
+export interface StreamHandler {
+  /** The first batch is the answer to the Hello. */
+  handleBatch(batch: pb.ResponseBatch): void;
+  /** Called at most once, and not after `BatchStream.close`. */
+  close(failure: pb.Error): void;
 }
 
-/** One call of Sessions.Stream on its own connection. */
-export interface BatchStream {
-  /** Calls `onWritten` once the connection has accepted the batch. */
-  write(batch: Uint8Array, onWritten: () => void): void;
-  close(): void;
-}
+/** One connection of the framed protocol. It does not keep the process alive. */
+export class BatchStream {
+  #socket = new net.Socket();
+  #state: "connecting" | "handshake" | "open" | "closed" = "connecting";
 
-/** Makes the gRPC calls with the client's credentials. */
-export class Dialer {
-  readonly #tls: ClientOptions["tls"];
-  readonly #metadata = new grpc.Metadata();
-
-  constructor({ tls, token }: ClientOptions) {
-    this.#tls = tls;
-    // The error of grpc-js would contain the token.
-    if (token && !/^[ -~]*$/.test(token.trim())) {
-      throw new InvalidArgumentError("token contains a character other than printable ASCII");
-    }
-    if (token) this.#metadata.set("authorization", `Bearer ${token.trim()}`);
-  }
-
-  openStream(
-    address: string,
-    onBatch: (batch: pb.ResponseBatch) => void,
-    onFailure: (failure: pb.Error) => void,
-  ): BatchStream {
-    const channel = this.#openChannel(address);
-    const decode = (bytes: Buffer) => pb.ResponseBatch.decode(bytes);
-    const stream = channel.makeBidiStreamRequest("/qcommit.v1.Sessions/Stream", wrapBytes, decode, this.#metadata);
-    const handleStatus = (status: grpc.StatusObject) => onFailure(convertStatus(address, status));
-    stream.on("data", onBatch).on("error", handleStatus).on("status", handleStatus);
-    return {
-      write: (batch, onWritten) => stream.write(batch, onWritten),
-      close() {
-        stream.cancel();
-        channel.close();
-      },
+  constructor(
+    private readonly address: string,
+    private readonly handler: StreamHandler,
+    hello: Uint8Array,
+    secureContext: SecureContext | undefined,
+  ) {
+    const separatorIndex = address.lastIndexOf(":");
+    const host = address.slice(0, separatorIndex).replace(/^\[|\]$/g, "");
+    const port = Number(address.slice(separatorIndex + 1));
+    const startHandshake = () => {
+      this.#state = "handshake";
+      if (secureContext) this.#socket.write(magic, () => this.#startTls(host, secureContext, hello));
+      else this.#sendHello(Buffer.concat([magic, hello]));
     };
+    this.#useSocket(this.#socket);
+    try {
+      this.#socket.setNoDelay().connect({ host, port }, startHandshake);
+    } catch (error) {
+      // A port above 65,535 fails synchronously.
+      this.#socket.destroy(error as Error);
+    }
   }
 
-  /** Asks all `addresses`, and returns the first partition map, or else every failure. */
-  async getRoutes(addresses: readonly string[], timeoutMs: number): Promise<pb.Routes | pb.Error[]> {
-    const decode = (bytes: Buffer) => pb.Routes.decode(bytes);
-    const options = { deadline: Date.now() + timeoutMs };
-    const cleanups: (() => void)[] = [];
-    const failures: pb.Error[] = [];
-    const result = await new Promise<pb.Routes | pb.Error[]>((resolve) => {
-      for (const address of addresses) {
-        const channel = this.#openChannel(address);
-        const handleResult = (error: grpc.ServiceError | null, routes?: pb.Routes) => {
-          if (routes) resolve(routes);
-          else if (error && failures.push(convertStatus(address, error)) === addresses.length) resolve(failures);
-        };
-        const method = "/qcommit.v1.Sessions/GetRoutes";
-        const call = channel.makeUnaryRequest(
-          method,
-          wrapBytes,
-          decode,
-          new Uint8Array(),
-          this.#metadata,
-          options,
-          handleResult,
-        );
-        cleanups.push(() => {
-          call.cancel();
-          channel.close();
-        });
+  /** Calls `onWritten` once the memory of `frame` may be reused. */
+  write(frame: Uint8Array, onWritten?: () => void): void {
+    this.#socket.write(frame, onWritten);
+  }
+
+  close(): void {
+    this.#state = "closed";
+    this.#socket.destroy();
+  }
+
+  #useSocket(socket: Socket): void {
+    this.#socket = socket.unref();
+    socket.on("error", (error) => this.#handleError(error));
+    socket.on("end", () => this.#handleError(new Error("the node closed the connection")));
+  }
+
+  #startTls(host: string, secureContext: SecureContext, hello: Uint8Array): void {
+    if (!this.#socket.writable) return;
+    // An IP address is not a valid SNI name. The certificate is still verified against host.
+    const servername = net.isIP(host) ? undefined : host;
+    const options = { socket: this.#socket, host, servername, secureContext, rejectUnauthorized: true };
+    this.#useSocket(loadTls().connect(options, () => this.#sendHello(hello)));
+  }
+
+  #sendHello(hello: Uint8Array): void {
+    const reader = new FrameReader((message) => this.#handleBatch(decodeBatch(message)));
+    this.#socket.write(hello);
+    this.#socket.on("data", (chunk) => {
+      try {
+        reader.addChunk(chunk);
+      } catch (error) {
+        this.#handleError(error as Error);
       }
     });
-    for (const cleanup of cleanups) cleanup();
-    return result;
   }
 
-  #openChannel(address: string): grpc.Client {
-    if (!this.#tls) return new grpc.Client(`dns:${address}`, grpc.credentials.createInsecure(), channelOptions);
-    const host = address.slice(0, address.lastIndexOf(":")).replace(/^\[|\]$/g, "");
-    const ca = this.#tls.ca === undefined ? null : Buffer.from(this.#tls.ca);
-    const credentials = grpc.credentials.createSsl(ca, null, null, {
-      checkServerIdentity: (_, certificate) => checkServerIdentity(host, certificate),
-    });
-    // Node.js deprecates an IP address as the SNI name. The certificate is still verified against host.
-    const override = isIP(host) ? { "grpc.ssl_target_name_override": "node.qcommit.internal" } : {};
-    return new grpc.Client(`dns:${address}`, credentials, { ...channelOptions, ...override });
+  #handleBatch(batch: pb.ResponseBatch): void {
+    if (batch.error) {
+      // Any other code describes the connection, and must not end the retries of its requests.
+      this.#fail(batch.error.message, isAccessFailure(batch.error) ? batch.error.code : undefined);
+    } else if (this.#state !== "closed") {
+      this.#state = "open";
+      this.handler.handleBatch(batch);
+    }
+  }
+
+  #handleError(error: Error): void {
+    // A host name with several addresses fails with an AggregateError that has no message.
+    const reason = error instanceof AggregateError ? error.errors.join(", ") : error.message;
+    const isCertificateRefused = "authorizationError" in this.#socket && Boolean(this.#socket.authorizationError);
+    const hasUnknownCause = this.#state === "handshake" && !isCertificateRefused;
+    this.#fail(hasUnknownCause ? `the handshake failed (${reason.trim()}): ${handshakeAdvice}` : reason);
+  }
+
+  #fail(reason: string, code?: pb.ErrorCode): void {
+    if (this.#state === "closed") return;
+    this.close();
+    this.handler.close(createFailure(`${this.address}: ${reason}`, code));
+  }
+}
+
+/** Opens connections with the client's credentials. */
+export class Dialer {
+  readonly #token: string;
+  readonly #secureContext: SecureContext | undefined;
+
+  constructor({ tls, token = "" }: ClientOptions) {
+    this.#token = token.trim();
+    if (!/^[ -~]*$/.test(this.#token)) {
+      throw new InvalidArgumentError("token contains a character other than printable ASCII");
+    }
+    if (tls) this.#secureContext = loadTls().createSecureContext({ ca: tls.ca && Buffer.from(tls.ca) });
+  }
+
+  openStream(address: string, requestsRoutes: boolean, handler: StreamHandler): BatchStream {
+    return new BatchStream(address, handler, encodeHello(this.#token, requestsRoutes), this.#secureContext);
   }
 }

@@ -2,7 +2,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Call, type Target } from "./call.js";
 import { CallQueue } from "./call-queue.js";
 import { hasCreationTime } from "./commit-id.js";
-import { type Attempt, type Connection, ConnectionPool } from "./connection.js";
+import type { Attempt, Connection } from "./connection.js";
+import { ConnectionPool } from "./connection-pool.js";
 import { Dialer } from "./dialer.js";
 import { addPrecedingCommitIds } from "./encoding.js";
 import { BufferFullError, type QcommitError, UnavailableError } from "./errors.js";
@@ -26,7 +27,6 @@ const closedReason = "the client is closed";
 /** Routes each request to its partition's leader, and retries it until it has a result or a timeout. */
 export class Dispatcher {
   readonly routes: RoutingTable;
-  readonly #dialer: Dialer;
   readonly #pool: ConnectionPool;
   readonly #search: LeaderSearch;
   /** The calls without a result. */
@@ -44,8 +44,7 @@ export class Dispatcher {
     this.#maxInFlightCount = options.maxInFlightCount ?? 65_536;
     this.#maxInFlightBytes = options.maxInFlightBytes ?? 256 << 20;
     this.routes = new RoutingTable(options.endpoints);
-    this.#dialer = new Dialer(options);
-    this.#pool = new ConnectionPool(this.#dialer);
+    this.#pool = new ConnectionPool(new Dialer(options));
     this.#search = new LeaderSearch(this.routes, this.#pool, options.endpoints, (call) => {
       const queue = this.#calls.get(call);
       if (queue) this.#advanceQueue(queue);
@@ -98,7 +97,7 @@ export class Dispatcher {
   }
 
   async #loadRoutes(addresses: readonly string[], timeoutMs: number): Promise<pb.Error[]> {
-    const result = await this.#dialer.getRoutes(addresses, timeoutMs);
+    const result = await this.#pool.loadRoutes(addresses, timeoutMs);
     if (Array.isArray(result)) return result;
     for (const route of result.routes) this.routes.applyRoute(route);
     return [];

@@ -1,6 +1,7 @@
 // The generated encoder copies nested bytes several times, into buffers that it grows by doubling.
 // The two fields that hold a commit's messages are therefore framed here, in buffers of the exact size.
 import { BinaryWriter } from "@bufbuild/protobuf/wire";
+import { frameHeaderSize } from "./frames.js";
 import { type Operation, pb } from "./wire.js";
 
 const batchRequestsTag = 0x0a;
@@ -62,10 +63,21 @@ export function addPrecedingCommitIds(body: Uint8Array, precedingCommitIds: stri
   return Buffer.concat([body, pb.Request.encode({ id: 0n, precedingCommitIds } as pb.Request, sharedWriter).finish()]);
 }
 
-/** Encodes a RequestBatch from results of `encodeOperation`. */
+function createFrameWriter(size: number): FieldWriter {
+  const header = Buffer.allocUnsafe(frameHeaderSize);
+  header.writeUInt32LE(size);
+  return new FieldWriter(frameHeaderSize + size).writeBytes(header);
+}
+
+export function encodeHello(token: string, requestsRoutes: boolean): Uint8Array {
+  const message = pb.Hello.encode({ token, requestsRoutes }).finish();
+  return createFrameWriter(message.length).writeBytes(message).buffer;
+}
+
+/** Encodes a frame with a RequestBatch from results of `encodeOperation`. */
 export function encodeBatch(requests: readonly { id: number; body: Uint8Array }[]): Uint8Array {
   const size = requests.reduce((sum, { id, body }) => sum + getFieldSize(getHeaderSize(id) + body.length), 0);
-  const writer = new FieldWriter(size);
+  const writer = createFrameWriter(size);
   for (const { id, body } of requests) {
     writer
       .writeHeader(batchRequestsTag, getHeaderSize(id) + body.length)

@@ -1,5 +1,6 @@
 import type { Call } from "./call.js";
-import type { Attempt, ConnectionPool } from "./connection.js";
+import type { Attempt } from "./connection.js";
+import type { ConnectionPool } from "./connection-pool.js";
 import type { Partition, RoutingTable } from "./routing.js";
 import { isLeaderFailure, type pb } from "./wire.js";
 

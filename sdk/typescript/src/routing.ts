@@ -19,7 +19,7 @@ export interface Partition extends HashRange {
 export class RoutingTable {
   readonly #partitions: Partition[];
 
-  constructor(endpoints: readonly string[]) {
+  constructor(private readonly endpoints: readonly string[]) {
     this.#partitions = [{ firstHash: 0n, lastHash: maxHash, addresses: endpoints, leader: undefined }];
   }
 
@@ -32,13 +32,16 @@ export class RoutingTable {
     return this.#partitions.slice(this.#findIndex(range.firstHash), this.#findIndex(range.lastHash) + 1);
   }
 
-  /** Records the bounds and replicas of `route`. Its leader may be stale, and replaces none. */
+  /** Records the bounds and replicas of `route`. Its leader may be stale, and counts only in a range's first route. */
   applyRoute(route: pb.Route): void {
     this.#splitAt(route.firstHash);
     if (route.lastHash < maxHash) this.#splitAt(route.lastHash + 1n);
     const addresses = [...new Set([route.leaderAddress, ...route.addresses])].filter((address) => address !== "");
     if (addresses.length === 0) return;
-    for (const partition of this.findPartitions(route)) partition.addresses = addresses;
+    for (const partition of this.findPartitions(route)) {
+      if (partition.addresses === this.endpoints) partition.leader ??= route.leaderAddress || undefined;
+      partition.addresses = addresses;
+    }
   }
 
   #splitAt(hash: bigint): void {

@@ -6,8 +6,10 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { promisify } from "node:util";
 import { afterAll, beforeAll, vi } from "vitest";
+import { ConnectionPool } from "../src/connection-pool.js";
 import { Dialer } from "../src/dialer.js";
 import { type ClientOptions, type Page, QcommitClient } from "../src/index.js";
+import { createFailure } from "../src/wire.js";
 
 export const binaryPath = process.env.QCOMMIT_BINARY ?? join(import.meta.dirname, "../../../bin/qcommit");
 export const runFile = promisify(execFile);
@@ -59,9 +61,10 @@ export class TestCluster {
 
   /** Returns the node that leads the first partition. */
   async findLeader(): Promise<ClusterNode> {
-    const dialer = new Dialer({ endpoints: this.endpoints });
     const getLeader = async () => {
-      const result = await dialer.getRoutes(this.endpoints, 1000);
+      const pool = new ConnectionPool(new Dialer({ endpoints: this.endpoints }));
+      const result = await pool.loadRoutes(this.endpoints, 1000);
+      pool.close(createFailure("the pool is closed"));
       return !Array.isArray(result) && this.nodes.find((node) => node.grpc_address === result.routes[0]?.leaderAddress);
     };
     return vi.waitUntil(getLeader, { timeout: 30_000 });

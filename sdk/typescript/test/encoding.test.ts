@@ -21,6 +21,6 @@ test.each([1, 127, 128, 2 ** 32, Number.MAX_SAFE_INTEGER])(
     );
     const normalizeBatch = (bytes: Uint8Array) =>
       Buffer.from(pb.RequestBatch.encode(pb.RequestBatch.decode(bytes)).finish());
-    expect(normalizeBatch(batch).equals(pb.RequestBatch.encode({ requests, clientId: 0n }).finish())).toBe(true);
+    expect(normalizeBatch(batch.subarray(4)).equals(pb.RequestBatch.encode({ requests, clientId: 0n }).finish())).toBe(true);
   },
 );

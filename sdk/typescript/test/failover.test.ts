@@ -62,7 +62,9 @@ test("applies every commit once and in order through splits", async () => {
 test("distinguishes a commit that was sent from one that was not", async () => {
   await startCluster();
   const { client } = cluster;
-  const unconnectedClient = await cluster.connect();
+  // A client keeps no connection to an endpoint that is not in the partition map.
+  const endpoints = cluster.endpoints.map((address) => address.replace("127.0.0.1", "localhost"));
+  const unconnectedClient = await cluster.connect({ endpoints });
   await client.commit("unknown", ["a"]);
   const [sentError, unsentError] = await cluster.pauseNodes(cluster.nodes, () =>
     Promise.all(

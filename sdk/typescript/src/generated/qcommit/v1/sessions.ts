@@ -227,6 +227,18 @@ export interface ReplicaAck {
 export interface ResponseBatch {
   responses: Response[];
   replicaAcks: ReplicaAck[];
+  /** Only in the framed protocol: why the node refuses or ends the connection. */
+  error:
+    | Error
+    | undefined;
+  /** Only in the framed protocol: the answer to Hello.requests_routes. */
+  routes: Routes | undefined;
+}
+
+/** Hello is a client's first message in the framed protocol, which the node answers with a ResponseBatch. */
+export interface Hello {
+  token: string;
+  requestsRoutes: boolean;
 }
 
 export interface Error {
@@ -1980,7 +1992,7 @@ export const ReplicaAck: MessageFns<ReplicaAck> = {
 };
 
 function createBaseResponseBatch(): ResponseBatch {
-  return { responses: [], replicaAcks: [] };
+  return { responses: [], replicaAcks: [], error: undefined, routes: undefined };
 }
 
 export const ResponseBatch: MessageFns<ResponseBatch> = {
@@ -1990,6 +2002,12 @@ export const ResponseBatch: MessageFns<ResponseBatch> = {
     }
     for (const v of message.replicaAcks) {
       ReplicaAck.encode(v!, writer.uint32(18).fork()).join();
+    }
+    if (message.error !== undefined) {
+      Error.encode(message.error, writer.uint32(26).fork()).join();
+    }
+    if (message.routes !== undefined) {
+      Routes.encode(message.routes, writer.uint32(34).fork()).join();
     }
     return writer;
   },
@@ -2021,6 +2039,79 @@ export const ResponseBatch: MessageFns<ResponseBatch> = {
             }
 
             message.replicaAcks.push(ReplicaAck.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 3: {
+            if (tag !== 26) {
+              break;
+            }
+
+            message.error = Error.decode(reader, reader.uint32());
+            continue;
+          }
+          case 4: {
+            if (tag !== 34) {
+              break;
+            }
+
+            message.routes = Routes.decode(reader, reader.uint32());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseHello(): Hello {
+  return { token: "", requestsRoutes: false };
+}
+
+export const Hello: MessageFns<Hello> = {
+  encode(message: Hello, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.token !== "") {
+      writer.uint32(10).string(message.token);
+    }
+    if (message.requestsRoutes !== false) {
+      writer.uint32(16).bool(message.requestsRoutes);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Hello {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseHello();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.token = reader.string();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.requestsRoutes = reader.bool();
             continue;
           }
         }
