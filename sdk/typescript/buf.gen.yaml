@@ -3,7 +3,7 @@ inputs:
   - proto_file: ../../proto/qcommit/v1/sessions.proto
 plugins:
   - local: node_modules/.bin/protoc-gen-ts_proto
-    out: src/generated
+    out: test/generated
     opt:
       - forceLong=bigint
       - outputJsonMethods=false

@@ -99,13 +99,14 @@ const cases = {
   lone: () => measureOperation(1, commitMessages),
   paced: () => measureOperation(1, commitAfterDelay),
   commits: () => measureOperation(256, commitMessages),
+  many: () => measureOperation(4096, commitMessages),
   hot: () => measureOperation(256, () => commitMessages(0)),
   load: () => measureLoads(1),
   loads: () => measureLoads(16),
   large: measureLargeCommits,
 };
 console.log(JSON.stringify(await cases[caseName]()));
-const { sessions } = await client.list({ prefix });
+const { sessions } = await client.list({ prefix, limit: 10_000 });
 await Promise.all(sessions.map(({ sessionId }) => client.delete(sessionId)));
 await client.flush();
 client.close();

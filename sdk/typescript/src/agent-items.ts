@@ -23,8 +23,10 @@ export function encodeItems(items: readonly object[], name = "items"): string[] 
 /** Returns undefined unless `message` is a JSON object in UTF-8. */
 export function decodeItem(message: Buffer): AgentInputItem | undefined {
   try {
-    const item: unknown = JSON.parse(utf8Decoder.decode(message), message.includes(bytesKey) ? reviveBytes : undefined);
-    return getTypeName(item) === "object" ? (item as AgentInputItem) : undefined;
+    const text = utf8Decoder.decode(message);
+    const item: unknown = text.includes(bytesKey) ? JSON.parse(text, reviveBytes) : JSON.parse(text);
+    const isObject = typeof item === "object" && item !== null && !Array.isArray(item);
+    return isObject ? (item as AgentInputItem) : undefined;
   } catch {
     return undefined;
   }

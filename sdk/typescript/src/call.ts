@@ -1,10 +1,13 @@
 import type { Attempt, TrafficClass } from "./connection.js";
-import { encodeOperation } from "./encoding.js";
+import { estimateSize } from "./encoding.js";
 import { OutcomeUnknownError, type QcommitError, UnavailableError } from "./errors.js";
-import { convertFailure, type Operation, pb } from "./wire.js";
+import { convertFailure, pb } from "./wire.js";
 
 /** The encoded size from which a commit uses the connection for large commits. */
 const largeCommitSize = 64 << 10;
+/** The bounds of a page on the connection for small writes. */
+const maxSharedMessageCount = 32;
+const maxSharedPageSize = 64 << 10;
 const minRetryDelayMs = 2;
 const maxRetryDelayMs = 100;
 const maxBufferFullRetryDelayMs = 1000;
@@ -18,12 +21,12 @@ export interface Target {
 
 /** One request with all its attempts. */
 export class Call {
-  readonly body: Uint8Array;
+  readonly size: number;
   /** Undefined for a read. */
   readonly commitId: string | undefined;
   hasCallerCommitId = false;
-  readonly #expectedVersion: bigint;
-  readonly trafficClass: TrafficClass;
+  readonly #expectedVersion: number;
+  trafficClass: TrafficClass;
   /** The attempt in flight. */
   attempt: Attempt | undefined;
   attemptCount = 0;
@@ -35,7 +38,7 @@ export class Call {
   isFinished = false;
 
   constructor(
-    operation: Operation,
+    readonly operation: pb.Operation,
     readonly target: Target,
     public deadline: number,
     readonly signal: AbortSignal | undefined,
@@ -43,20 +46,34 @@ export class Call {
     readonly reject: (error: QcommitError) => void,
   ) {
     const write = operation.commit ?? operation.delete;
-    this.body = encodeOperation(operation);
+    this.size = estimateSize(operation);
     this.commitId = write?.commitId;
-    this.#expectedVersion = write?.expectedVersion ?? 0n;
-    this.trafficClass = !write ? "reads" : this.body.length < largeCommitSize ? "smallWrites" : "largeWrites";
+    this.#expectedVersion = write?.expectedVersion ?? 0;
+    this.trafficClass = !write ? "reads" : this.size < largeCommitSize ? "smallWrites" : "largeWrites";
+  }
+
+  /** Moves a stat or a read of few messages to the connection for small writes, which saves a connection. */
+  shareConnection(): void {
+    const { read, stat } = this.operation;
+    const isSmallRead = read && !read.waitMs && (read.lastCount ?? (read.limit || Infinity)) <= maxSharedMessageCount;
+    if (isSmallRead) read.sizeLimit = maxSharedPageSize;
+    if (isSmallRead || stat) this.trafficClass = "smallWrites";
+  }
+
+  /** Reverts `shareConnection` for a read, and returns whether the read had a size limit. */
+  removeSizeLimit(): boolean {
+    const { read } = this.operation;
+    if (read?.sizeLimit === undefined) return false;
+    read.sizeLimit = undefined;
+    this.trafficClass = "reads";
+    return true;
   }
 
   /** Returns a read that succeeds only on a confirmed leader, and that a token which permits this call also permits. */
-  encodeProbe(): Uint8Array {
+  createProbe(): pb.Operation {
     const { hash, sessionId, prefix = "" } = this.target;
-    return encodeOperation(
-      sessionId === undefined
-        ? { listPartition: { firstHash: hash, prefix, afterSessionId: "", limit: 1 } }
-        : { stat: { sessionId } },
-    );
+    if (sessionId !== undefined) return { stat: { sessionId } };
+    return { listPartition: { firstHash: hash, prefix, afterSessionId: "", limit: 1 } };
   }
 
   /** Backs off exponentially, with jitter. The first retry after a leader change has no delay. */
@@ -88,7 +105,7 @@ export class Call {
   #isConclusive({ code, currentVersion }: pb.Error): boolean {
     if (code !== pb.ErrorCode.ERROR_CODE_VERSION_CONFLICT) return code === pb.ErrorCode.ERROR_CODE_COMMIT_ID_REUSED;
     // A version is never reused, but "does not exist" can recur.
-    return this.#expectedVersion > 0n && (currentVersion === 0n || currentVersion > this.#expectedVersion);
+    return this.#expectedVersion > 0 && (currentVersion === 0 || currentVersion > this.#expectedVersion);
   }
 
   #createOutcomeUnknownError(reason: string, options?: ErrorOptions): QcommitError {

@@ -19,14 +19,9 @@ import {
 import { iteratePages, watchPages } from "./page-reader.js";
 import type * as types from "./types.js";
 import { convertMessages, validateSessionId } from "./validation.js";
-import { convertInteger, convertTime, getResult, type Operation, type pb, wrapBytes } from "./wire.js";
+import { getResult, type pb } from "./wire.js";
 
 const maxHistoryReadCount = 5;
-const emptyPayload = new Uint8Array();
-
-function convertWriteOptions({ commitId = createCommitId(), expectedVersion }: types.WriteOptions) {
-  return { commitId, expectedVersion: convertInteger(expectedVersion) };
-}
 
 /** A client of a qcommit cluster. Share one in a process: it batches concurrent requests. */
 export class QcommitClient {
@@ -58,52 +53,33 @@ export class QcommitClient {
     options: types.CommitOptions = {},
   ): Promise<types.CommitResult> {
     validateOptions(options, commitSchema);
+    const converted = convertMessages(messages);
     const commit = {
       sessionId,
-      messages: convertMessages(messages),
-      truncateFrom: convertInteger(options.truncateFrom),
-      trimBefore: convertInteger(options.trimBefore),
-      payload: emptyPayload,
-      ...convertWriteOptions(options),
+      messages: converted.messages,
+      messageSizes: converted.messageSizes,
+      commitId: options.commitId ?? createCommitId(),
+      expectedVersion: options.expectedVersion,
+      truncateFrom: options.truncateFrom,
+      trimBefore: options.trimBefore,
     };
-    const result = getResult(await this.#execute(sessionId, { commit }, options), "commit");
-    return {
-      version: Number(result.version),
-      firstIndex: Number(result.firstIndex),
-      nextIndex: Number(result.nextIndex),
-      commitTime: convertTime(result.commitTime),
-    };
+    return getResult(await this.#execute(sessionId, { commit }, options), "commit");
   }
 
   /** Deletes a session, and returns whether it existed. */
   async delete(sessionId: string, options: types.WriteOptions = {}): Promise<boolean> {
     validateOptions(options, writeSchema);
-    const operation = { delete: { sessionId, ...convertWriteOptions(options) } };
+    const { commitId = createCommitId(), expectedVersion } = options;
+    const operation = { delete: { sessionId, commitId, expectedVersion } };
     return getResult(await this.#execute(sessionId, operation, options), "delete").deleted;
   }
 
   /** Returns one page of about 4 MiB. With `afterVersion` and `waitMs`, it is a long poll. */
   async read(sessionId: string, options: types.ReadOptions = {}): Promise<types.Page> {
     validateOptions(options, readSchema);
-    const read = {
-      sessionId,
-      fromIndex: convertInteger(options.fromIndex),
-      lastCount: convertInteger(options.lastCount),
-      limit: convertInteger(options.limit) ?? 0n,
-      afterVersion: convertInteger(options.afterVersion),
-      waitMs: options.waitMs ?? 0,
-      sizeLimit: 0,
-      acceptsPayloads: false,
-    };
-    const page = getResult(await this.#execute(sessionId, { read }, options), "read");
-    return {
-      messages: page.messages.map(wrapBytes),
-      firstIndex: Number(page.firstIndex),
-      nextIndex: Number(page.nextIndex),
-      version: Number(page.version),
-      hasMore: page.hasMore,
-      rewriteVersion: Number(page.rewriteVersion),
-    };
+    const { fromIndex, lastCount, limit, afterVersion, waitMs } = options;
+    const read = { sessionId, fromIndex, lastCount, limit, afterVersion, waitMs };
+    return getResult(await this.#execute(sessionId, { read }, options), "read");
   }
 
   /**
@@ -130,7 +106,9 @@ export class QcommitClient {
         if (!(error instanceof NotFoundError)) throw error;
       }
       const lastPage = pages.at(-1) ?? { nextIndex: 0, version: 0, hasMore: false, rewriteVersion: 0 };
-      return { ...lastPage, firstIndex: pages[0]?.firstIndex ?? 0, messages: pages.flatMap((page) => page.messages) };
+      // concat copies whole arrays, and flatMap one element at a time.
+      const messages = ([] as Buffer[]).concat(...pages.map((page) => page.messages));
+      return { ...lastPage, firstIndex: pages[0]?.firstIndex ?? 0, messages };
     }
   }
 
@@ -146,14 +124,7 @@ export class QcommitClient {
   /** Returns the version and index range of a session. */
   async stat(sessionId: string, options: types.RequestOptions = {}): Promise<types.SessionStatus> {
     validateOptions(options, requestSchema);
-    const status = getResult(await this.#execute(sessionId, { stat: { sessionId } }, options), "stat");
-    return {
-      version: Number(status.version),
-      firstIndex: Number(status.firstIndex),
-      nextIndex: Number(status.nextIndex),
-      updateTime: convertTime(status.updateTime),
-      flushed: status.flushed,
-    };
+    return getResult(await this.#execute(sessionId, { stat: { sessionId } }, options), "stat");
   }
 
   /** Returns one page of sessions, sorted by ID. */
@@ -186,7 +157,7 @@ export class QcommitClient {
     this.#dispatcher.close();
   }
 
-  #execute(sessionId: string, operation: Operation, options: types.RequestOptions): Promise<pb.Response> {
+  #execute(sessionId: string, operation: pb.Operation, options: types.RequestOptions): Promise<pb.Response> {
     validateSessionId(sessionId);
     return this.#dispatcher.execute(operation, { sessionId, hash: this.#hashId(sessionId) }, options);
   }

@@ -19,6 +19,10 @@ export class ConnectionPool {
 
   constructor(private readonly dialer: Dialer) {}
 
+  get hasPendingIo(): boolean {
+    return this.#listConnections().some((connection) => connection.hasPendingIo);
+  }
+
   /** Returns undefined if the previous connection has just failed. */
   getConnection(address: string, trafficClass: TrafficClass): Connection | undefined {
     const previous = this.#connections[trafficClass].get(address);
@@ -78,19 +82,19 @@ export class ConnectionPool {
   }
 
   checkLiveness(now: number): void {
-    for (const connections of Object.values(this.#connections)) {
-      for (const connection of connections.values()) {
-        if (connection.redialTime === undefined) connection.checkLiveness(now);
-        else if (now > connection.redialTime) connections.delete(connection.address);
-      }
+    for (const connection of this.#listConnections()) {
+      if (connection.redialTime === undefined) connection.checkLiveness(now);
+      else if (now > connection.redialTime) this.#connections[connection.trafficClass].delete(connection.address);
     }
   }
 
   close(failure: pb.Error): void {
     this.#isClosed = true;
-    for (const connections of Object.values(this.#connections)) {
-      for (const connection of connections.values()) connection.close(failure);
-    }
+    for (const connection of this.#listConnections()) connection.close(failure);
+  }
+
+  #listConnections(): Connection[] {
+    return Object.values(this.#connections).flatMap((connections) => [...connections.values()]);
   }
 
   /** Requests go only to the addresses of `routes`, which need not include an endpoint such as a load balancer. */

@@ -1,5 +1,6 @@
 import type { BatchStream, Dialer, StreamHandler } from "./dialer.js";
-import { encodeBatch } from "./encoding.js";
+import { estimateSize } from "./encoding.js";
+import { TransientMap } from "./transient-map.js";
 import { createFailure, isAccessFailure, type pb } from "./wire.js";
 
 // A batch ends at maxBatchCount requests, or with the request that reaches maxBatchSize. Small
@@ -7,8 +8,10 @@ import { createFailure, isAccessFailure, type pb } from "./wire.js";
 const maxBatchCount = 256;
 const maxBatchSize = 144 << 10;
 /** How long a connection with attempts in flight receives nothing before it sends a ping. */
-const pingIntervalMs = 150;
+export const pingIntervalMs = 150;
 const redialDelayMs = 50;
+/** The silence after which a handshake or a write is ended if all its attempts have been canceled. */
+const abandonedIoTimeoutMs = 1000;
 
 /** Each class has its own TCP connection to a node, so that no small commit waits behind a large message. */
 export type TrafficClass = "smallWrites" | "largeWrites" | "reads";
@@ -17,9 +20,7 @@ export type TrafficClass = "smallWrites" | "largeWrites" | "reads";
 const closeTimeoutsMs: Record<TrafficClass, number> = { smallWrites: 3000, largeWrites: 30_000, reads: 30_000 };
 
 /** One transmission of a request. Each has a new ID, so a late response to a canceled attempt matches nothing. */
-export interface Attempt {
-  readonly id: number;
-  readonly body: Uint8Array;
+export interface Attempt extends pb.Request {
   readonly connection: Connection;
   readonly startTime: number;
   /** False while the request cannot have reached the node. */
@@ -37,7 +38,7 @@ export class Connection implements StreamHandler {
   /** Set once the connection is unusable. */
   redialTime: number | undefined;
   readonly #stream: BatchStream;
-  readonly #attempts = new Map<number, Attempt>();
+  readonly #attempts = new TransientMap<number, Attempt>();
   #unsent: Attempt[] = [];
   #lastId = 0;
   #isReady = false;
@@ -56,10 +57,21 @@ export class Connection implements StreamHandler {
     this.#stream = dialer.openStream(address, onRoutes !== undefined, this);
   }
 
-  startAttempt(body: Uint8Array, onResponse: Attempt["onResponse"], onFailure: Attempt["onFailure"]): Attempt {
+  /** A pending connect or write keeps the process alive, even on an unreferenced socket. */
+  get hasPendingIo(): boolean {
+    return this.redialTime === undefined && (!this.#isReady || this.#isWriting);
+  }
+
+  startAttempt(
+    operation: pb.Operation,
+    precedingCommitIds: readonly string[],
+    onResponse: Attempt["onResponse"],
+    onFailure: Attempt["onFailure"],
+  ): Attempt {
     const attempt = {
       id: ++this.#lastId,
-      body,
+      operation,
+      precedingCommitIds,
       connection: this,
       startTime: performance.now(),
       isSent: false,
@@ -88,9 +100,11 @@ export class Connection implements StreamHandler {
     const timeoutMs = closeTimeoutsMs[this.trafficClass];
     if (this.isSilent(now, timeoutMs)) {
       this.close(createFailure(`${this.address}: nothing received for ${timeoutMs} ms`));
+    } else if (this.#attempts.size === 0 && this.hasPendingIo && now - this.#activityTime > abandonedIoTimeoutMs) {
+      this.close(createFailure(`${this.address}: the connection has no request`));
     } else if (this.#attempts.size > 0 && this.#pingTime === undefined && now - this.#activityTime > pingIntervalMs) {
       this.#pingTime = now;
-      this.#stream.write(encodeBatch([]));
+      this.#stream.writeBatch([], 0);
     }
   }
 
@@ -102,7 +116,7 @@ export class Connection implements StreamHandler {
     this.#stream.close();
     if (!this.#isReady) this.onRoutes?.(failure);
     this.#unsent = [];
-    for (const attempt of this.#attempts.values()) {
+    for (const [, attempt] of this.#attempts) {
       this.cancelAttempt(attempt);
       attempt.onFailure(failure);
     }
@@ -114,7 +128,7 @@ export class Connection implements StreamHandler {
     this.#pingTime = undefined;
     this.#activityTime = performance.now();
     for (const response of batch.responses) {
-      const attempt = this.#attempts.get(Number(response.id));
+      const attempt = this.#attempts.get(response.id);
       if (!attempt) continue;
       this.cancelAttempt(attempt);
       attempt.onResponse(response);
@@ -136,9 +150,9 @@ export class Connection implements StreamHandler {
     for (const attempt of this.#unsent) {
       if (batch.length === maxBatchCount || size >= maxBatchSize) break;
       takenCount++;
-      if (!this.#attempts.has(attempt.id)) continue;
+      if (!this.#attempts.get(attempt.id)) continue;
       attempt.isSent = true;
-      size += attempt.body.length;
+      size += estimateSize(attempt.operation);
       batch.push(attempt);
     }
     this.#unsent.splice(0, takenCount);
@@ -146,7 +160,7 @@ export class Connection implements StreamHandler {
       this.#isWriting = false;
       this.#scheduleWrite();
     };
-    if (batch.length > 0) this.#stream.write(encodeBatch(batch), finishWrite);
+    if (batch.length > 0) this.#stream.writeBatch(batch, size, finishWrite);
     else finishWrite();
   }
 }

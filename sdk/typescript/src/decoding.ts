@@ -1,5 +1,142 @@
-import { pb } from "./wire.js";
+// The messages from a node. The field numbers are those of sessions.proto, and other fields are skipped.
+import { FieldReader } from "./protobuf.js";
+import * as pb from "./protocol.js";
+import type * as types from "./types.js";
+import { createFailure } from "./wire.js";
 
+/** The messages of a page share the memory of `message`. */
 export function decodeBatch(message: Buffer): pb.ResponseBatch {
-  return pb.ResponseBatch.decode(message);
+  const reader = new FieldReader(message);
+  const batch: pb.ResponseBatch = { responses: [] };
+  while (reader.readField()) {
+    if (reader.fieldNumber === 1) batch.responses.push(decodeResponse(reader.getMessage()));
+    else if (reader.fieldNumber === 3) batch.error = decodeError(reader.getMessage());
+    else if (reader.fieldNumber === 4) batch.routes = decodeRoutes(reader.getMessage());
+  }
+  return batch;
+}
+
+function convertTime(microseconds: number): Date {
+  return new Date(microseconds / 1000);
+}
+
+function decodeResponse(reader: FieldReader): pb.Response {
+  const response: pb.Response = { id: 0 };
+  while (reader.readField()) {
+    if (reader.fieldNumber === 1) response.id = reader.integer;
+    else if (reader.fieldNumber === 2) response.commit = decodeCommit(reader.getMessage());
+    else if (reader.fieldNumber === 3) response.delete = decodeDelete(reader.getMessage());
+    else if (reader.fieldNumber === 4) response.read = decodeRead(reader.getMessage());
+    else if (reader.fieldNumber === 5) response.stat = decodeStat(reader.getMessage());
+    else if (reader.fieldNumber === 6) response.listPartition = decodeListPartition(reader.getMessage());
+    else if (reader.fieldNumber === 7) response.flushPartition = decodeFlushPartition(reader.getMessage());
+    else if (reader.fieldNumber === 8) response.error = decodeError(reader.getMessage());
+  }
+  return response;
+}
+
+function decodeCommit(reader: FieldReader): types.CommitResult {
+  // CommitResponse has the first four fields of StatResponse.
+  const { version, firstIndex, nextIndex, updateTime } = decodeStat(reader);
+  return { version, firstIndex, nextIndex, commitTime: updateTime };
+}
+
+function decodeDelete(reader: FieldReader): { deleted: boolean } {
+  let deleted = false;
+  while (reader.readField()) {
+    if (reader.fieldNumber === 1) deleted = reader.integer !== 0;
+  }
+  return { deleted };
+}
+
+function decodeRead(reader: FieldReader): types.Page {
+  const page: types.Page = { messages: [], firstIndex: 0, nextIndex: 0, version: 0, hasMore: false, rewriteVersion: 0 };
+  while (reader.readField()) {
+    if (reader.fieldNumber === 1) page.messages.push(reader.getBytes());
+    else if (reader.fieldNumber === 2) page.firstIndex = reader.integer;
+    else if (reader.fieldNumber === 3) page.nextIndex = reader.integer;
+    else if (reader.fieldNumber === 4) page.version = reader.integer;
+    else if (reader.fieldNumber === 5) page.hasMore = reader.integer !== 0;
+    else if (reader.fieldNumber === 6) page.rewriteVersion = reader.integer;
+  }
+  return page;
+}
+
+function decodeStat(reader: FieldReader): types.SessionStatus {
+  let version = 0;
+  let firstIndex = 0;
+  let nextIndex = 0;
+  let updateTime = 0;
+  let flushed = false;
+  while (reader.readField()) {
+    if (reader.fieldNumber === 1) version = reader.integer;
+    else if (reader.fieldNumber === 2) firstIndex = reader.integer;
+    else if (reader.fieldNumber === 3) nextIndex = reader.integer;
+    else if (reader.fieldNumber === 4) updateTime = reader.integer;
+    else if (reader.fieldNumber === 5) flushed = reader.integer !== 0;
+  }
+  return { version, firstIndex, nextIndex, updateTime: convertTime(updateTime), flushed };
+}
+
+function decodeListPartition(reader: FieldReader): pb.ListPartitionResponse {
+  const page: pb.ListPartitionResponse = { sessions: [], hasMore: false, lastHash: 0n };
+  while (reader.readField()) {
+    if (reader.fieldNumber === 1) page.sessions.push(decodeSummary(reader.getMessage()));
+    else if (reader.fieldNumber === 2) page.hasMore = reader.integer !== 0;
+    else if (reader.fieldNumber === 3) page.lastHash = reader.getFixed64();
+  }
+  return page;
+}
+
+function decodeSummary(reader: FieldReader): types.SessionSummary {
+  let sessionId = "";
+  let version = 0;
+  let updateTime = 0;
+  while (reader.readField()) {
+    if (reader.fieldNumber === 1) sessionId = reader.getString();
+    else if (reader.fieldNumber === 2) version = reader.integer;
+    else if (reader.fieldNumber === 3) updateTime = reader.integer;
+  }
+  return { sessionId, version, updateTime: convertTime(updateTime) };
+}
+
+function decodeFlushPartition(reader: FieldReader): { lastHash: bigint } {
+  let lastHash = 0n;
+  while (reader.readField()) {
+    if (reader.fieldNumber === 1) lastHash = reader.getFixed64();
+  }
+  return { lastHash };
+}
+
+function decodeError(reader: FieldReader): pb.Error {
+  const error = createFailure("", pb.ErrorCode.ERROR_CODE_UNSPECIFIED);
+  while (reader.readField()) {
+    // eslint-disable-next-line @typescript-eslint/no-unsafe-enum-assignment -- convertFailure handles unknown codes.
+    if (reader.fieldNumber === 1) error.code = reader.integer;
+    else if (reader.fieldNumber === 2) error.message = reader.getString();
+    else if (reader.fieldNumber === 3) error.retryAfterMs = reader.integer;
+    else if (reader.fieldNumber === 4) error.currentVersion = reader.integer;
+    else if (reader.fieldNumber === 5) error.route = decodeRoute(reader.getMessage());
+    else if (reader.fieldNumber === 6) error.isExpired = reader.integer !== 0;
+  }
+  return error;
+}
+
+function decodeRoutes(reader: FieldReader): pb.Routes {
+  const routes: pb.Route[] = [];
+  while (reader.readField()) {
+    if (reader.fieldNumber === 1) routes.push(decodeRoute(reader.getMessage()));
+  }
+  return { routes };
+}
+
+function decodeRoute(reader: FieldReader): pb.Route {
+  const route: pb.Route = { firstHash: 0n, lastHash: 0n, addresses: [], leaderAddress: "" };
+  while (reader.readField()) {
+    if (reader.fieldNumber === 1) route.firstHash = reader.getFixed64();
+    else if (reader.fieldNumber === 2) route.lastHash = reader.getFixed64();
+    else if (reader.fieldNumber === 3) route.addresses.push(reader.getString());
+    else if (reader.fieldNumber === 4) route.leaderAddress = reader.getString();
+  }
+  return route;
 }

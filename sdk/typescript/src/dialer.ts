@@ -1,7 +1,7 @@
 import type { Socket } from "node:net";
 import type { SecureContext } from "node:tls";
 import { decodeBatch } from "./decoding.js";
-import { encodeHello } from "./encoding.js";
+import { encodeBatch, encodeHello } from "./encoding.js";
 import { InvalidArgumentError } from "./errors.js";
 import { FrameReader, magic } from "./frames.js";
 import type { ClientOptions } from "./types.js";
@@ -13,6 +13,11 @@ const loadTls = () => process.getBuiltinModule("node:tls");
 
 const handshakeAdvice =
   "the node is older than this SDK (upgrade the nodes first), has another TLS setting, or is at its connection limit";
+
+/** The buffers that no write uses, shared by the connections of a thread. */
+const writeBuffers: Buffer[] = [];
+const writeBufferSize = 256 << 10;
+const maxWriteBufferCount = 16;
 
 export interface StreamHandler {
   /** The first batch is the answer to the Hello. */
@@ -49,9 +54,14 @@ export class BatchStream {
     }
   }
 
-  /** Calls `onWritten` once the memory of `frame` may be reused. */
-  write(frame: Uint8Array, onWritten?: () => void): void {
-    this.#socket.write(frame, onWritten);
+  /** `size` estimates the encoded size. Calls `onWritten` once the operating system has accepted the batch. */
+  writeBatch(requests: readonly pb.Request[], size: number, onWritten?: () => void): void {
+    const isPooled = size <= writeBufferSize;
+    const buffer = (isPooled ? writeBuffers.pop() : undefined) ?? Buffer.allocUnsafe(Math.max(size, writeBufferSize));
+    this.#socket.write(encodeBatch(requests, buffer), () => {
+      if (isPooled && writeBuffers.length < maxWriteBufferCount) writeBuffers.push(buffer);
+      onWritten?.();
+    });
   }
 
   close(): void {

@@ -2,18 +2,23 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Call, type Target } from "./call.js";
 import { CallQueue } from "./call-queue.js";
 import { hasCreationTime } from "./commit-id.js";
-import type { Attempt, Connection } from "./connection.js";
+import { type Attempt, type Connection, pingIntervalMs } from "./connection.js";
 import { ConnectionPool } from "./connection-pool.js";
 import { Dialer } from "./dialer.js";
-import { addPrecedingCommitIds } from "./encoding.js";
 import { BufferFullError, type QcommitError, UnavailableError } from "./errors.js";
 import { LeaderSearch } from "./leader-search.js";
 import { RoutingTable } from "./routing.js";
+import { SweepTimer } from "./sweep-timer.js";
+import { TransientMap } from "./transient-map.js";
 import type { ClientOptions, WriteOptions } from "./types.js";
-import { convertFailure, createFailure, isAccessFailure, isLeaderFailure, type Operation, pb } from "./wire.js";
+import { convertFailure, createFailure, isAccessFailure, isLeaderFailure, pb } from "./wire.js";
 
 /** One periodic sweep replaces a timer per call, and runs only while there are calls. */
 const sweepIntervalMs = 25;
+/** A call without a signal needs no sweep before its deadline or its connection's first ping. */
+const maxFirstSweepDelayMs = pingIntervalMs;
+/** Below this number of calls, a small read uses the connection for small writes. It bounds their delay. */
+const maxSharedReadCount = 8;
 /** The silence of a connection, or the age of a small write, at which the other replicas are probed. */
 const stallTimeoutMs = 300;
 /** No retry starts this close to the deadline: a timeout in flight would turn buffer_full into outcome_unknown. */
@@ -30,13 +35,13 @@ export class Dispatcher {
   readonly #pool: ConnectionPool;
   readonly #search: LeaderSearch;
   /** The calls without a result. */
-  readonly #calls = new Map<Call, CallQueue>();
-  readonly #writeQueues = new Map<string | undefined, CallQueue>();
+  readonly #calls = new TransientMap<Call, CallQueue>();
+  readonly #writeQueues = new TransientMap<string | undefined, CallQueue>();
   readonly #timeoutMs: number;
   readonly #maxInFlightCount: number;
   readonly #maxInFlightBytes: number;
   #inFlightBytes = 0;
-  #sweepTimer: NodeJS.Timeout | undefined;
+  readonly #sweepTimer = new SweepTimer(() => this.#sweep());
   #isClosed = false;
 
   constructor(private readonly options: ClientOptions) {
@@ -76,22 +81,28 @@ export class Dispatcher {
   }
 
   execute(
-    operation: Operation,
+    operation: pb.Operation,
     target: Target,
     { timeoutMs = this.#timeoutMs, signal, commitId }: WriteOptions,
   ): Promise<pb.Response> {
     return new Promise((resolve, reject) => {
-      const deadline = performance.now() + timeoutMs + (operation.read?.waitMs ?? 0);
+      const now = performance.now();
+      const deadline = now + timeoutMs + (operation.read?.waitMs ?? 0);
       const call = new Call(operation, target, deadline, signal, resolve, reject);
       call.hasCallerCommitId = commitId !== undefined;
-      this.#advanceQueue(this.#admit(call));
+      if (this.#calls.size < maxSharedReadCount) call.shareConnection();
+      const queue = this.#admit(call);
+      this.#sweepTimer.schedule(
+        now + (signal || timeoutMs < maxFirstSweepDelayMs ? sweepIntervalMs : maxFirstSweepDelayMs),
+      );
+      this.#advanceQueue(queue);
     });
   }
 
   close(): void {
     this.#isClosed = true;
     for (const [call, queue] of this.#calls) this.#interrupt(call, queue, closedReason);
-    clearTimeout(this.#sweepTimer);
+    this.#sweepTimer.cancel();
     this.#search.close();
     this.#pool.close(createFailure(closedReason));
   }
@@ -115,8 +126,7 @@ export class Dispatcher {
     if (isWrite) this.#writeQueues.set(call.target.sessionId, queue);
     queue.addCall(call);
     this.#calls.set(call, queue);
-    this.#inFlightBytes += call.body.length;
-    this.#scheduleSweep();
+    this.#inFlightBytes += call.size;
     return queue;
   }
 
@@ -152,7 +162,8 @@ export class Dispatcher {
 
   #startAttempt(call: Call, queue: CallQueue, connection: Connection, precedingCommitIds: string[]): void {
     const attempt: Attempt = connection.startAttempt(
-      addPrecedingCommitIds(call.body, precedingCommitIds),
+      call.operation,
+      precedingCommitIds,
       (response) => {
         call.attempt = undefined;
         queue.inFlightCount--;
@@ -189,7 +200,8 @@ export class Dispatcher {
   }
 
   #handleFailure(call: Call, queue: CallQueue, address: string, failure: pb.Error): void {
-    if (failure.code === pb.ErrorCode.ERROR_CODE_OUT_OF_ORDER) {
+    const isPageTooLarge = failure.code === pb.ErrorCode.ERROR_CODE_TOO_LARGE && call.removeSizeLimit();
+    if (isPageTooLarge || failure.code === pb.ErrorCode.ERROR_CODE_OUT_OF_ORDER) {
       this.#retryQueue(queue);
       return;
     }
@@ -228,7 +240,8 @@ export class Dispatcher {
     call.isFinished = true;
     call.response = response;
     this.#calls.delete(call);
-    this.#inFlightBytes -= call.body.length;
+    if (this.#calls.size === 0) this.#sweepTimer.unref();
+    this.#inFlightBytes -= call.size;
     if (error) call.reject(error);
     queue.finishCall(call);
     if (queue.isEmpty) {
@@ -241,10 +254,6 @@ export class Dispatcher {
     }
   }
 
-  #scheduleSweep(): void {
-    if (this.#calls.size > 0) this.#sweepTimer ??= setTimeout(() => this.#sweep(), sweepIntervalMs);
-  }
-
   /** Enforces deadlines and signals, and detects stalls. */
   #sweep(): void {
     const now = performance.now();
@@ -254,14 +263,14 @@ export class Dispatcher {
       else if (now >= call.deadline) this.#interrupt(call, queue, "the request timed out");
       else if (call.attempt) this.#checkStall(call, queue, call.attempt, now);
     }
-    this.#sweepTimer = undefined;
-    this.#scheduleSweep();
+    if (this.#calls.size > 0 || this.#pool.hasPendingIo) this.#sweepTimer.schedule(performance.now() + sweepIntervalMs);
+    if (this.#calls.size === 0) this.#sweepTimer.unref();
   }
 
   /** Moves a stalled call only if another node has proved to be the leader, and otherwise searches for one. */
   #checkStall(call: Call, queue: CallQueue, attempt: Attempt, now: number): void {
     const { connection } = attempt;
-    const isSmallWrite = call.trafficClass === "smallWrites";
+    const isSmallWrite = call.trafficClass === "smallWrites" && call.commitId !== undefined;
     const isSilent = connection.isSilent(now, stallTimeoutMs);
     if (!isSilent && !(isSmallWrite && now - attempt.startTime > stallTimeoutMs)) return;
     const partition = this.routes.findPartition(call.target.hash);

@@ -1,88 +1,86 @@
-// The generated encoder copies nested bytes several times, into buffers that it grows by doubling.
-// The two fields that hold a commit's messages are therefore framed here, in buffers of the exact size.
-import { BinaryWriter } from "@bufbuild/protobuf/wire";
+// The frames from a client. The field numbers are those of sessions.proto.
 import { frameHeaderSize } from "./frames.js";
-import { type Operation, pb } from "./wire.js";
+import { FieldWriter } from "./protobuf.js";
+import type * as pb from "./protocol.js";
 
-const batchRequestsTag = 0x0a;
-const requestIdTag = 0x08;
-const requestCommitTag = 0x12;
-const commitMessagesTag = 0x12;
+/** Bounds the tag and length of a message. */
+const messageOverhead = 5;
+/** Covers the fields of a typical request other than its messages. */
+const requestOverhead = 256;
 
-/** `finish` copies the output and resets the writer, which keeps its buffer. */
-const sharedWriter = new BinaryWriter();
-
-/** Returns the size of a one-byte tag and a varint. */
-function getHeaderSize(value: number): number {
-  let size = 2;
-  for (; value >= 128; value = Math.floor(value / 128)) size++;
+/** Returns about the size of the encoded request. */
+export function estimateSize({ commit }: pb.Operation): number {
+  let size = requestOverhead;
+  if (commit) for (const messageSize of commit.messageSizes) size += messageOverhead + messageSize;
   return size;
 }
 
-function getFieldSize(contentSize: number): number {
-  return getHeaderSize(contentSize) + contentSize;
+export function encodeHello(token: string, requestsRoutes: boolean): Buffer {
+  const writer = new FieldWriter(Buffer.alloc(frameHeaderSize), frameHeaderSize);
+  writer.writeBytes(1, token);
+  writer.writeInteger(2, Number(requestsRoutes));
+  return finishFrame(writer);
 }
 
-class FieldWriter {
-  readonly buffer: Buffer;
-  #offset = 0;
-
-  constructor(size: number) {
-    this.buffer = Buffer.allocUnsafe(size);
-  }
-
-  /** Writes a tag and a varint, which is the value or the length of the field. */
-  writeHeader(tag: number, value: number): this {
-    this.buffer[this.#offset++] = tag;
-    for (; value >= 128; value = Math.floor(value / 128)) this.buffer[this.#offset++] = (value % 128) + 128;
-    this.buffer[this.#offset++] = value;
-    return this;
-  }
-
-  writeBytes(bytes: Uint8Array): this {
-    this.buffer.set(bytes, this.#offset);
-    this.#offset += bytes.length;
-    return this;
-  }
+/** Encodes a RequestBatch, into `buffer` if it fits. */
+export function encodeBatch(requests: readonly pb.Request[], buffer: Buffer = Buffer.alloc(frameHeaderSize)): Buffer {
+  const writer = new FieldWriter(buffer, frameHeaderSize);
+  for (const request of requests) writer.writeMessage(1, request, writeRequest);
+  return finishFrame(writer);
 }
 
-/** Encodes a Request without its ID, so that all attempts share the bytes. The result aliases no message. */
-export function encodeOperation(operation: Operation): Uint8Array {
-  const { commit } = operation;
-  if (!commit) return pb.Request.encode({ id: 0n, precedingCommitIds: [], ...operation } as pb.Request).finish();
-  const otherFields = pb.CommitRequest.encode({ ...commit, messages: [] }, sharedWriter).finish();
-  const size = commit.messages.reduce((sum, message) => sum + getFieldSize(message.length), otherFields.length);
-  const writer = new FieldWriter(getFieldSize(size)).writeHeader(requestCommitTag, size).writeBytes(otherFields);
-  for (const message of commit.messages) writer.writeHeader(commitMessagesTag, message.length).writeBytes(message);
-  return writer.buffer;
+function finishFrame({ buffer, offset }: FieldWriter): Buffer {
+  buffer.writeUInt32LE(offset - frameHeaderSize);
+  return buffer.subarray(0, offset);
 }
 
-/** Returns a result of `encodeOperation` with the field that differs between attempts. */
-export function addPrecedingCommitIds(body: Uint8Array, precedingCommitIds: string[]): Uint8Array {
-  if (precedingCommitIds.length === 0) return body;
-  return Buffer.concat([body, pb.Request.encode({ id: 0n, precedingCommitIds } as pb.Request, sharedWriter).finish()]);
+function writeRequest(writer: FieldWriter, { id, operation, precedingCommitIds }: pb.Request): void {
+  writer.writeInteger(1, id);
+  writer.writeMessage(2, operation.commit, writeCommit);
+  writer.writeMessage(3, operation.delete, writeDelete);
+  writer.writeMessage(4, operation.read, writeRead);
+  writer.writeMessage(5, operation.stat, writeStat);
+  writer.writeMessage(6, operation.listPartition, writeListPartition);
+  writer.writeMessage(7, operation.flushPartition, writeFlushPartition);
+  for (const commitId of precedingCommitIds) writer.writeBytes(8, commitId);
 }
 
-function createFrameWriter(size: number): FieldWriter {
-  const header = Buffer.allocUnsafe(frameHeaderSize);
-  header.writeUInt32LE(size);
-  return new FieldWriter(frameHeaderSize + size).writeBytes(header);
+function writeCommit(writer: FieldWriter, request: pb.CommitRequest): void {
+  writer.writeBytes(1, request.sessionId);
+  request.messages.forEach((message, index) => writer.writeBytes(2, message, request.messageSizes[index]));
+  writer.writeBytes(3, request.commitId);
+  writer.writeInteger(4, request.expectedVersion);
+  writer.writeInteger(5, request.truncateFrom);
+  writer.writeInteger(6, request.trimBefore);
 }
 
-export function encodeHello(token: string, requestsRoutes: boolean): Uint8Array {
-  const message = pb.Hello.encode({ token, requestsRoutes }).finish();
-  return createFrameWriter(message.length).writeBytes(message).buffer;
+function writeDelete(writer: FieldWriter, request: pb.DeleteRequest): void {
+  writer.writeBytes(1, request.sessionId);
+  writer.writeBytes(2, request.commitId);
+  writer.writeInteger(3, request.expectedVersion);
 }
 
-/** Encodes a frame with a RequestBatch from results of `encodeOperation`. */
-export function encodeBatch(requests: readonly { id: number; body: Uint8Array }[]): Uint8Array {
-  const size = requests.reduce((sum, { id, body }) => sum + getFieldSize(getHeaderSize(id) + body.length), 0);
-  const writer = createFrameWriter(size);
-  for (const { id, body } of requests) {
-    writer
-      .writeHeader(batchRequestsTag, getHeaderSize(id) + body.length)
-      .writeHeader(requestIdTag, id)
-      .writeBytes(body);
-  }
-  return writer.buffer;
+function writeRead(writer: FieldWriter, request: pb.ReadRequest): void {
+  writer.writeBytes(1, request.sessionId);
+  writer.writeInteger(2, request.fromIndex);
+  writer.writeInteger(3, request.lastCount);
+  writer.writeInteger(4, request.limit);
+  writer.writeInteger(5, request.afterVersion);
+  writer.writeInteger(6, request.waitMs);
+  writer.writeInteger(7, request.sizeLimit);
+}
+
+function writeStat(writer: FieldWriter, request: { sessionId: string }): void {
+  writer.writeBytes(1, request.sessionId);
+}
+
+function writeListPartition(writer: FieldWriter, request: pb.ListPartitionRequest): void {
+  writer.writeFixed64(1, request.firstHash);
+  writer.writeBytes(2, request.prefix);
+  writer.writeBytes(3, request.afterSessionId);
+  writer.writeInteger(4, request.limit);
+}
+
+function writeFlushPartition(writer: FieldWriter, request: { firstHash: bigint }): void {
+  writer.writeFixed64(1, request.firstHash);
 }

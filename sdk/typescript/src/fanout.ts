@@ -1,7 +1,7 @@
 import type { Dispatcher } from "./dispatcher.js";
 import { type HashRange, maxHash } from "./routing.js";
 import type { ListOptions, RequestOptions, SessionList, SessionSummary } from "./types.js";
-import { convertTime, getResult, type pb } from "./wire.js";
+import { getResult } from "./wire.js";
 
 /** Computes the XXH64 hash of a session ID. */
 export type HashFunction = (sessionId: string) => bigint;
@@ -85,15 +85,11 @@ async function listAfterCursor(
   const sessions = entries
     .filter(({ key }) => !lastEntry || key <= lastEntry.key)
     .sort((a, b) => (a.key < b.key ? -1 : 1))
-    .map(({ sessionId, version, updateTime }) => ({
-      sessionId,
-      version: Number(version),
-      updateTime: convertTime(updateTime),
-    }));
+    .map(({ sessionId, version, updateTime }) => ({ sessionId, version, updateTime }));
   return { sessions, cursor: lastEntry?.sessionId };
 }
 
-interface Entry extends pb.SessionSummary {
+interface Entry extends SessionSummary {
   key: string;
 }
 

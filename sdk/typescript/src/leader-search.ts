@@ -70,14 +70,15 @@ export class LeaderSearch {
       const handleResult = (failure?: pb.Error) => this.#handleResult(partition, search, call, address, failure);
       const connection = this.pool.getConnection(address, "smallWrites");
       const probe = connection?.startAttempt(
-        call.encodeProbe(),
+        call.createProbe(),
+        [],
         (response) => handleResult(response.error),
         handleResult,
       );
       if (probe) search.probes.set(address, probe);
     }
     const intervalMs = Math.min(Math.max(durationMs / 8, minProbeIntervalMs), maxProbeIntervalMs);
-    search.timer = setTimeout(() => this.#runRound(partition, search), intervalMs);
+    search.timer = setTimeout(() => this.#runRound(partition, search), intervalMs).unref();
   }
 
   /** An access failure proves no leadership, but ends the search so that the calls get their own answers. */

@@ -1,7 +1,8 @@
 // A node validates every request. These checks cover only wrong types, and the values that the wire
-// format would alter, or that would exceed the gRPC message limit and so fail the shared stream.
+// format would alter, or that would exceed the frame limit and so fail the shared stream.
 import { isUint8Array } from "node:util/types";
 import { InvalidArgumentError, TooLargeError } from "./errors.js";
+import type { Message } from "./types.js";
 
 const maxSessionIdSize = 1024;
 const maxCommitIdSize = 128;
@@ -80,22 +81,30 @@ export function validateClient(client: unknown): void {
   if (!isClient) throw createTypeError("client", client, "a QcommitClient");
 }
 
-/** Validates the messages of a commit and converts them to bytes. */
-export function convertMessages(messages: readonly unknown[]): Uint8Array[] {
-  validateArray("messages", messages);
-  validateSize("messages", messages.length, maxMessageCount, "elements");
-  // The spread turns the holes of a sparse array, which map would skip, into undefined.
-  const converted = [...messages].map(convertMessage);
-  const size = converted.reduce((sum, { length }) => sum + length, 0);
-  validateSize("messages", size, maxCommitSize, "bytes");
-  return converted;
+/** Validates the messages of a commit, and copies those that the caller can modify. */
+export function convertMessages(values: readonly unknown[]): { messages: Message[]; messageSizes: number[] } {
+  validateArray("messages", values);
+  validateSize("messages", values.length, maxMessageCount, "elements");
+  const messages: Message[] = [];
+  const messageSizes: number[] = [];
+  let totalSize = 0;
+  for (const value of values) {
+    const message = convertMessage(value, messages.length);
+    const size = Buffer.byteLength(message);
+    messages.push(message);
+    messageSizes.push(size);
+    totalSize += size;
+  }
+  validateSize("messages", totalSize, maxCommitSize, "bytes");
+  return { messages, messageSizes };
 }
 
-function convertMessage(message: unknown, index: number): Uint8Array {
+function convertMessage(message: unknown, index: number): Message {
   if (typeof message === "string") {
-    validateText(`messages[${index}]`, message);
-    return Buffer.from(message);
+    // The condition avoids formatting the name of a valid message.
+    if (!message.isWellFormed()) validateText(`messages[${index}]`, message);
+    return message;
   }
   if (!isUint8Array(message)) throw createTypeError(`messages[${index}]`, message, "a string or a Uint8Array");
-  return message;
+  return Buffer.from(message);
 }

@@ -1,27 +1,15 @@
 import * as errors from "./errors.js";
-import * as pb from "./generated/qcommit/v1/sessions.js";
+import * as pb from "./protocol.js";
 
 export { pb };
-
-/** The operation of a request. */
-export type Operation = Partial<Omit<pb.Request, "id" | "precedingCommitIds">>;
 
 /** Returns a Buffer that shares the memory of `bytes`. */
 export function wrapBytes(bytes: Uint8Array): Buffer {
   return Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length);
 }
 
-/** Converts an optional uint64 field to its wire type. */
-export function convertInteger(value: number | undefined): bigint | undefined {
-  return value === undefined ? undefined : BigInt(value);
-}
-
-export function convertTime(microseconds: bigint): Date {
-  return new Date(Number(microseconds) / 1000);
-}
-
 export function createFailure(message: string, code = pb.ErrorCode.ERROR_CODE_UNAVAILABLE): pb.Error {
-  return { code, message, retryAfterMs: 0, currentVersion: 0n, route: undefined, isExpired: false, requiredSize: 0 };
+  return { code, message, retryAfterMs: 0, currentVersion: 0, route: undefined, isExpired: false };
 }
 
 /** Reports whether another node, or a later attempt, may serve the request. */
@@ -51,13 +39,13 @@ const errorClasses: Partial<Record<pb.ErrorCode, new (message: string) => errors
 /** Converts the failure of a request that had no effect. */
 export function convertFailure({ code, message, currentVersion, retryAfterMs }: pb.Error): errors.QcommitError {
   if (code === pb.ErrorCode.ERROR_CODE_VERSION_CONFLICT)
-    return new errors.VersionConflictError(message, Number(currentVersion));
+    return new errors.VersionConflictError(message, currentVersion);
   if (code === pb.ErrorCode.ERROR_CODE_BUFFER_FULL) return new errors.BufferFullError(message, retryAfterMs);
   return new (errorClasses[code] ?? errors.UnavailableError)(message);
 }
 
 /** Returns the field of a response that belongs to the request's operation. */
-export function getResult<Name extends keyof Operation>(
+export function getResult<Name extends keyof pb.Results>(
   response: pb.Response,
   name: Name,
 ): NonNullable<pb.Response[Name]> {

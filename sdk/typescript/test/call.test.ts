@@ -6,12 +6,12 @@ import { convertFailure, createFailure, pb } from "../src/wire.js";
 const { ERROR_CODE_VERSION_CONFLICT, ERROR_CODE_COMMIT_ID_REUSED, ERROR_CODE_PERMISSION_DENIED } = pb.ErrorCode;
 
 test.each([
-  { code: ERROR_CODE_VERSION_CONFLICT, expectedVersion: 5n, currentVersion: 6n, expected: "version_conflict" },
-  { code: ERROR_CODE_VERSION_CONFLICT, expectedVersion: 5n, currentVersion: 0n, expected: "version_conflict" },
-  { code: ERROR_CODE_VERSION_CONFLICT, expectedVersion: 5n, currentVersion: 4n, expected: "outcome_unknown" },
-  { code: ERROR_CODE_VERSION_CONFLICT, expectedVersion: 0n, currentVersion: 6n, expected: "outcome_unknown" },
-  { code: ERROR_CODE_COMMIT_ID_REUSED, expectedVersion: undefined, currentVersion: 0n, expected: "commit_id_reused" },
-  { code: ERROR_CODE_PERMISSION_DENIED, expectedVersion: undefined, currentVersion: 0n, expected: "outcome_unknown" },
+  { code: ERROR_CODE_VERSION_CONFLICT, expectedVersion: 5, currentVersion: 6, expected: "version_conflict" },
+  { code: ERROR_CODE_VERSION_CONFLICT, expectedVersion: 5, currentVersion: 0, expected: "version_conflict" },
+  { code: ERROR_CODE_VERSION_CONFLICT, expectedVersion: 5, currentVersion: 4, expected: "outcome_unknown" },
+  { code: ERROR_CODE_VERSION_CONFLICT, expectedVersion: 0, currentVersion: 6, expected: "outcome_unknown" },
+  { code: ERROR_CODE_COMMIT_ID_REUSED, expectedVersion: undefined, currentVersion: 0, expected: "commit_id_reused" },
+  { code: ERROR_CODE_PERMISSION_DENIED, expectedVersion: undefined, currentVersion: 0, expected: "outcome_unknown" },
 ])(
   "after an unknown outcome, reports code $code at versions $expectedVersion and $currentVersion as $expected",
   (row) => {

@@ -66,6 +66,12 @@ test("accepts a commit of exactly 16 MiB", async () => {
   expect((await cluster.client.read("largest")).messages[0]?.equals(message)).toBe(true);
 });
 
+test("reads a tail that is too large for the connection of small writes", async () => {
+  const messages = ["a".repeat(100_000), "b"];
+  await cluster.client.commit("tail", messages);
+  expect(decodeMessages(await cluster.client.read("tail", { lastCount: 2 }))).toEqual(messages);
+});
+
 test.each<[string, (client: qcommit.QcommitClient) => Promise<unknown>, qcommit.ErrorCode]>([
   ["sessionId is empty", (client) => client.flush(""), "invalid_argument"],
   ["unpaired surrogate", (client) => client.stat("\ud800"), "invalid_argument"],

@@ -1,26 +1,145 @@
+// Compares the SDK's codec with the one that is generated from sessions.proto.
 import { expect, test } from "vitest";
-import { encodeBatch, encodeOperation } from "../src/encoding.js";
-import { pb } from "../src/wire.js";
+import { decodeBatch } from "../src/decoding.js";
+import { encodeBatch, encodeHello } from "../src/encoding.js";
+import { frameHeaderSize, FrameReader, magic } from "../src/frames.js";
+import * as pb from "../src/protocol.js";
+import { convertMessages } from "../src/validation.js";
+import * as generated from "./generated/qcommit/v1/sessions.js";
 
-test.each([1, 127, 128, 2 ** 32, Number.MAX_SAFE_INTEGER])(
-  "encodes request ID %i and messages around each varint boundary",
-  (id) => {
-    const sizes = [0, 128, 16_384].flatMap((boundary) =>
-      Array.from({ length: 40 }, (_, offset) => Math.abs(boundary + 2 - offset)),
-    );
-    const commits = sizes.map((size) => ({
-      sessionId: "ü",
-      commitId: "a",
-      messages: [Buffer.alloc(size, 7), Buffer.alloc(0)],
-      expectedVersion: 0n,
-      payload: new Uint8Array(),
-    }));
-    const batch = encodeBatch(commits.map((commit) => ({ id, body: encodeOperation({ commit }) })));
-    const requests = commits.map(
-      (commit) => ({ id: BigInt(id), commit, precedingCommitIds: [] }) as unknown as pb.Request,
-    );
-    const normalizeBatch = (bytes: Uint8Array) =>
-      Buffer.from(pb.RequestBatch.encode(pb.RequestBatch.decode(bytes)).finish());
-    expect(normalizeBatch(batch.subarray(4)).equals(pb.RequestBatch.encode({ requests, clientId: 0n }).finish())).toBe(true);
-  },
-);
+const integers = [0, 1, 127, 128, 2 ** 31, 2 ** 32, Number.MAX_SAFE_INTEGER - 4];
+const firstHash = 2n ** 63n + 1n;
+const lastHash = 2n ** 64n - 1n;
+
+function getFrameMessage(frame: Buffer): Buffer {
+  expect(frame.readUInt32LE()).toBe(frame.length - frameHeaderSize);
+  return frame.subarray(frameHeaderSize);
+}
+
+/** Converts a value of the generated codec to the SDK's types. */
+function convertValue(value: unknown, name = ""): unknown {
+  if (name.endsWith("Time")) return new Date(Number(value) / 1000);
+  if (typeof value === "bigint") return name.endsWith("Hash") ? value : Number(value);
+  if (value instanceof Uint8Array) return Buffer.from(value);
+  if (Array.isArray(value)) return value.map((element) => convertValue(element));
+  if (typeof value !== "object" || value === null) return value;
+  const entries = Object.entries(value).filter(([key]) => key !== "payloads" && key !== "requiredSize");
+  return Object.fromEntries(entries.map(([key, property]) => [key, convertValue(property, key)]));
+}
+
+function decodeRequests(frame: Buffer): unknown {
+  return convertValue(generated.RequestBatch.decode(getFrameMessage(frame)).requests);
+}
+
+function createResponseBatch(integer: number): generated.ResponseBatch {
+  const version = BigInt(integer);
+  const indexes = { version, firstIndex: version + 1n, nextIndex: version + 2n };
+  const updateTime = 1_799_000_000_123_456n;
+  const route = { firstHash, lastHash, addresses: ["a:1", "b:2"], leaderAddress: "b:2" };
+  const code = generated.ErrorCode.ERROR_CODE_NOT_LEADER;
+  const error = {
+    code,
+    message: "ü",
+    retryAfterMs: 300,
+    currentVersion: version,
+    route,
+    isExpired: true,
+    requiredSize: 9,
+  };
+  const messages = [Buffer.alloc(200, 255), Buffer.alloc(0)];
+  const results: Partial<generated.Response>[] = [
+    { commit: { ...indexes, commitTime: updateTime } },
+    { delete: { deleted: integer > 0 } },
+    { read: { ...indexes, messages, hasMore: integer > 0, rewriteVersion: version + 3n, payloads: [] } },
+    { stat: { ...indexes, updateTime, flushed: integer > 0 } },
+    { listPartition: { sessions: [{ sessionId: "\ufeff😀", version, updateTime }], hasMore: integer > 0, lastHash } },
+    { flushPartition: { lastHash } },
+    { error },
+  ];
+  const responses = results.map((result) => ({ id: version, ...result }) as generated.Response);
+  return { responses, replicaAcks: [], error, routes: { routes: [route] } };
+}
+
+test("has the error codes of sessions.proto", () => {
+  expect({ ...pb.ErrorCode, UNRECOGNIZED: -1, [-1]: "UNRECOGNIZED" }).toEqual(generated.ErrorCode);
+});
+
+test("encodes a Hello", () => {
+  const hello = { token: "t".repeat(200), requestsRoutes: true };
+  expect(generated.Hello.decode(getFrameMessage(encodeHello(hello.token, true)))).toEqual(hello);
+});
+
+test.each(integers)("encodes every operation with integers from %i", (id) => {
+  const write = { sessionId: "ü😀", commitId: "a", expectedVersion: id };
+  const range = { fromIndex: id, lastCount: id + 1, limit: id + 2, afterVersion: id + 3 };
+  const commit = { ...write, messages: [], truncateFrom: id + 1, trimBefore: id + 2 };
+  const operations: pb.Operation[] = [
+    { commit: { ...commit, messageSizes: [] } },
+    { delete: write },
+    { read: { sessionId: "b", ...range, waitMs: 60_000, sizeLimit: 65_536 } },
+    { stat: { sessionId: "c" } },
+    { listPartition: { firstHash, prefix: "d", afterSessionId: "e", limit: 10_000 } },
+    { flushPartition: { firstHash } },
+  ];
+  const precedingCommitIds = ["f", "é"];
+  expect(
+    decodeRequests(encodeBatch(operations.map((operation) => ({ id, operation, precedingCommitIds })))),
+  ).toMatchObject(
+    operations.map((operation) => ({ id, precedingCommitIds, ...(operation.commit ? { commit } : operation) })),
+  );
+});
+
+test.each([0, 2 ** 7, 2 ** 14, 2 ** 21])("encodes messages of about %i bytes", (boundary) => {
+  for (const size of [Math.max(boundary - 1, 0), boundary, boundary + 1]) {
+    const messages = [Buffer.alloc(size, 255), "", "a".repeat(size), "é".repeat(size / 2), "😀".repeat(size / 4)];
+    const operation = { commit: { sessionId: "a", commitId: "b", ...convertMessages(messages) } };
+    const frame = encodeBatch([{ id: 1, operation, precedingCommitIds: [] }]);
+    const commit = generated.RequestBatch.decode(getFrameMessage(frame)).requests[0]?.commit;
+    const formatMessage = (message: string | Uint8Array) => Buffer.from(message).toString("latin1");
+    expect(commit?.messages.map(formatMessage)).toEqual(messages.map(formatMessage));
+    expect(commit).toMatchObject({ commitId: "b", expectedVersion: undefined, truncateFrom: undefined });
+  }
+});
+
+test.each(integers)("decodes every result with integers from %i, and skips unknown fields", (integer) => {
+  const batch = createResponseBatch(integer);
+  // Field 100 has each wire type.
+  const writer = generated.ResponseBatch.encode(batch).uint32(800).uint64(lastHash).uint32(801).fixed64(1n);
+  const message = writer.uint32(802).string("unknown").uint32(805).fixed32(1).finish();
+  expect(decodeBatch(Buffer.from(message))).toEqual(convertValue({ ...batch, replicaAcks: undefined }));
+});
+
+test("refuses every truncation of a response", () => {
+  for (const response of createResponseBatch(2 ** 32).responses) {
+    const batch = { responses: [response], replicaAcks: [], error: undefined, routes: undefined };
+    const message = Buffer.from(generated.ResponseBatch.encode(batch).finish());
+    for (let size = 1; size < message.length; size++) {
+      expect(() => decodeBatch(message.subarray(0, size))).toThrow(RangeError);
+    }
+  }
+});
+
+test("decodes a batch with any byte altered, or throws a RangeError", () => {
+  const message = generated.ResponseBatch.encode(createResponseBatch(2 ** 32)).finish();
+  for (const index of message.keys()) {
+    for (const byte of [0, 1, 0x0b, 0x12, 0x7f, 0x80, 0xff]) {
+      try {
+        decodeBatch(Buffer.from(message.with(index, byte)));
+      } catch (error) {
+        expect(error).toMatchObject({ name: "RangeError" });
+      }
+    }
+  }
+});
+
+test("divides frames at every chunk size", () => {
+  const frames = [encodeBatch([]), encodeHello("a".repeat(40), true), encodeHello("b", false), encodeBatch([])];
+  const data = Buffer.concat([magic, ...frames]);
+  for (let chunkSize = 1; chunkSize <= data.length; chunkSize++) {
+    const messages: Buffer[] = [];
+    const reader = new FrameReader((message) => messages.push(message));
+    for (let offset = 0; offset < data.length; offset += chunkSize)
+      reader.addChunk(data.subarray(offset, offset + chunkSize));
+    expect(messages).toEqual(frames.map(getFrameMessage));
+  }
+});

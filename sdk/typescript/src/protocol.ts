@@ -1,0 +1,109 @@
+// The parts of sessions.proto that the SDK uses. A hash is a bigint, and every other integer is a number.
+import type * as types from "./types.js";
+
+export enum ErrorCode {
+  ERROR_CODE_UNSPECIFIED = 0,
+  ERROR_CODE_INVALID_ARGUMENT = 1,
+  ERROR_CODE_TOO_LARGE = 2,
+  ERROR_CODE_UNAUTHENTICATED = 3,
+  ERROR_CODE_PERMISSION_DENIED = 4,
+  ERROR_CODE_NOT_FOUND = 5,
+  ERROR_CODE_VERSION_CONFLICT = 6,
+  ERROR_CODE_COMMIT_ID_REUSED = 7,
+  ERROR_CODE_BUFFER_FULL = 8,
+  ERROR_CODE_UNAVAILABLE = 9,
+  ERROR_CODE_STORE_UNAVAILABLE = 10,
+  ERROR_CODE_OUTCOME_UNKNOWN = 11,
+  ERROR_CODE_NOT_LEADER = 12,
+  ERROR_CODE_DATA_LOSS = 13,
+  ERROR_CODE_OUT_OF_ORDER = 14,
+}
+
+export interface DeleteRequest {
+  sessionId: string;
+  commitId: string;
+  expectedVersion?: number;
+}
+
+export interface CommitRequest extends DeleteRequest {
+  messages: readonly types.Message[];
+  /** The size of each message in bytes. */
+  messageSizes: readonly number[];
+  truncateFrom?: number;
+  trimBefore?: number;
+}
+
+export interface ReadRequest extends Omit<types.ReadOptions, keyof types.RequestOptions> {
+  sessionId: string;
+  sizeLimit?: number;
+}
+
+export interface ListPartitionRequest {
+  firstHash: bigint;
+  prefix: string;
+  afterSessionId: string;
+  limit: number;
+}
+
+/** Has exactly one property. */
+export interface Operation {
+  commit?: CommitRequest;
+  delete?: DeleteRequest;
+  read?: ReadRequest;
+  stat?: { sessionId: string };
+  listPartition?: ListPartitionRequest;
+  flushPartition?: { firstHash: bigint };
+}
+
+export interface Request {
+  readonly id: number;
+  readonly operation: Operation;
+  readonly precedingCommitIds: readonly string[];
+}
+
+export interface ListPartitionResponse {
+  sessions: types.SessionSummary[];
+  hasMore: boolean;
+  lastHash: bigint;
+}
+
+/** The result of each operation. */
+export interface Results {
+  commit: types.CommitResult;
+  delete: { deleted: boolean };
+  read: types.Page;
+  stat: types.SessionStatus;
+  listPartition: ListPartitionResponse;
+  flushPartition: { lastHash: bigint };
+}
+
+export interface Response extends Partial<Results> {
+  id: number;
+  error?: Error;
+}
+
+export interface ResponseBatch {
+  responses: Response[];
+  error?: Error;
+  routes?: Routes;
+}
+
+export interface Error {
+  code: ErrorCode;
+  message: string;
+  retryAfterMs: number;
+  currentVersion: number;
+  route?: Route;
+  isExpired: boolean;
+}
+
+export interface Route {
+  firstHash: bigint;
+  lastHash: bigint;
+  addresses: string[];
+  leaderAddress: string;
+}
+
+export interface Routes {
+  routes: Route[];
+}
