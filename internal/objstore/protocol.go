@@ -48,7 +48,8 @@ func addPortableSigning(stack *middleware.Stack) error {
 		request.URL.RawQuery = query.Encode()
 		return next.HandleFinalize(ctx, input)
 	}
-	return stack.Finalize.Insert(middleware.FinalizeMiddlewareFunc("PortableSigning", handle), "Signing", middleware.Before)
+	step := middleware.FinalizeMiddlewareFunc("PortableSigning", handle)
+	return stack.Finalize.Insert(step, "Signing", middleware.Before)
 }
 
 // useContentMD5 replaces the SDK's CRC-32 of a request body, which many stores do not accept.

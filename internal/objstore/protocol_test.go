@@ -46,10 +46,11 @@ func TestGatewayResponseIsNeverAResult(t *testing.T) {
 		"empty with 404":     newHandler(http.StatusNotFound, "", ""),
 		"static HTML file":   newFileHandler("index.html", gatewayPage),
 	} {
-		store, _ := openMockStore(t, objstore.Options{}, func(_ int64, writer http.ResponseWriter, request *http.Request) {
-			clear(writer.Header())
-			handle(writer, request)
-		})
+		store, _ := openMockStore(t, objstore.Options{},
+			func(_ int64, writer http.ResponseWriter, request *http.Request) {
+				clear(writer.Header())
+				handle(writer, request)
+			})
 		get := func(length int64) error {
 			_, err := store.Get(t.Context(), "key", 0, length)
 			return err
@@ -91,17 +92,18 @@ func TestStoreWithoutCRC32CGetsMD5(t *testing.T) {
 	for code, status := range map[string]int{
 		"NotImplemented": 501, "ExcessHeaderValues": 400, "SignatureDoesNotMatch": 403, "ignored header": 200,
 	} {
-		store, requestCount := openMockStore(t, objstore.Options{}, func(_ int64, writer http.ResponseWriter, request *http.Request) {
-			signature := request.Header.Get("Authorization")
-			switch {
-			case strings.Contains(signature, "accept-encoding"):
-				writeStoreError(writer, http.StatusForbidden, "SignatureDoesNotMatch")
-			case strings.Contains(signature, "checksum") && status != http.StatusOK:
-				writeStoreError(writer, status, code)
-			default:
-				serveWithMD5(writer, request)
-			}
-		})
+		store, requestCount := openMockStore(t, objstore.Options{},
+			func(_ int64, writer http.ResponseWriter, request *http.Request) {
+				signature := request.Header.Get("Authorization")
+				switch {
+				case strings.Contains(signature, "accept-encoding"):
+					writeStoreError(writer, http.StatusForbidden, "SignatureDoesNotMatch")
+				case strings.Contains(signature, "checksum") && status != http.StatusOK:
+					writeStoreError(writer, status, code)
+				default:
+					serveWithMD5(writer, request)
+				}
+			})
 		for range 3 {
 			requireSuccess(t, store.Put(t.Context(), "key", []byte("value")))
 		}
@@ -114,13 +116,14 @@ func TestStoreWithoutCRC32CGetsMD5(t *testing.T) {
 
 func TestOpaqueETagCountsOnlyIfTheObjectHasIt(t *testing.T) {
 	heads := []struct{ etag, size string }{{`"older"`, "5"}, {`"mock"`, "4"}, {`"mock"`, "5"}}
-	store, requestCount := openMockStore(t, objstore.Options{}, func(number int64, writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Del(checksumHeader)
-		if request.Method == http.MethodHead {
-			writer.Header().Set("ETag", heads[number/2-1].etag)
-			writer.Header().Set("Content-Length", heads[number/2-1].size)
-		}
-	})
+	store, requestCount := openMockStore(t, objstore.Options{},
+		func(number int64, writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Del(checksumHeader)
+			if request.Method == http.MethodHead {
+				writer.Header().Set("ETag", heads[number/2-1].etag)
+				writer.Header().Set("Content-Length", heads[number/2-1].size)
+			}
+		})
 	requireSuccess(t, store.Put(t.Context(), "key", []byte("value")))
 	if requestCount.Load() != 7 {
 		t.Errorf("got %d requests, expected a PUT with CRC-32C and 3 pairs of PUT and HEAD", requestCount.Load())
@@ -128,11 +131,12 @@ func TestOpaqueETagCountsOnlyIfTheObjectHasIt(t *testing.T) {
 }
 
 func TestUploadWithWrongConfirmedChecksumIsRetried(t *testing.T) {
-	store, requestCount := openMockStore(t, objstore.Options{}, func(number int64, writer http.ResponseWriter, _ *http.Request) {
-		if number == 1 {
-			writer.Header().Set(checksumHeader, "AAAAAA==")
-		}
-	})
+	store, requestCount := openMockStore(t, objstore.Options{},
+		func(number int64, writer http.ResponseWriter, _ *http.Request) {
+			if number == 1 {
+				writer.Header().Set(checksumHeader, "AAAAAA==")
+			}
+		})
 	requireSuccess(t, store.Put(t.Context(), "key", []byte("value")))
 	if requestCount.Load() != 2 {
 		t.Errorf("got %d requests, expected 2", requestCount.Load())

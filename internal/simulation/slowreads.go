@@ -53,7 +53,7 @@ func isOnEventLoop() bool {
 func (w *world) delayDiskReads(target *machine) {
 	targets := drawElement(w.random, []*machine{target}, w.machines)
 	for _, m := range targets {
-		m.readLatency = drawElement(w.random, time.Millisecond, 20*time.Millisecond, 300*time.Millisecond, 2*time.Second)
+		m.readLatency = drawElement[time.Duration](w.random, 1, 20, 300, 2000) * time.Millisecond
 	}
 	w.sleep(2 * w.drawFaultDuration())
 	for _, m := range targets {

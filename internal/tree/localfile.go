@@ -135,7 +135,8 @@ func (f *localFile) readStored(pages []byte, offset int64) error {
 		return f.readFromBucket(pages, offset)
 	}
 	if count, err := content.file.ReadAt(pages, offset); count < len(pages) {
-		return fmt.Errorf("read %d bytes at offset %d of %s: %w", len(pages), offset, f.path, cmp.Or(err, io.ErrUnexpectedEOF))
+		err = cmp.Or(err, io.ErrUnexpectedEOF)
+		return fmt.Errorf("read %d bytes at offset %d of %s: %w", len(pages), offset, f.path, err)
 	}
 	return nil
 }
@@ -197,7 +198,7 @@ func (w *fileWriter) finish(description *formatpb.IndexFile) {
 	content := &fileContent{file: w.file, size: format.GetFileStoredSize(description)}
 	w.file = nil
 	if w.err != nil {
-		options.Logger.Warn("cannot store an index file; lookups read it from the bucket", "path", f.path, "error", w.err)
+		options.Logger.Warn("cannot store an index file; lookups use the bucket", "path", f.path, "error", w.err)
 		f.store.repairs.Go(func() error {
 			f.retryOnFreeSpace(description, content, w.err)
 			return nil

@@ -29,7 +29,8 @@ func TestBatchLargerThanEverySpareIsDividedAmongThem(t *testing.T) {
 		log := openOnFullDisk(t, runtime, device)
 		appendAndSync(t, log, newRecords(25)...)
 		recovery := reopenLog(t, log)
-		if len(recovery.Headers) != 26 || slices.ContainsFunc(recovery.Headers, func(header Header) bool { return header.IsDamaged }) {
+		hasDamage := slices.ContainsFunc(recovery.Headers, func(header Header) bool { return header.IsDamaged })
+		if len(recovery.Headers) != 26 || hasDamage {
 			t.Fatalf("recovered %d records, expected 26 without damage", len(recovery.Headers))
 		}
 	})
