@@ -49,5 +49,6 @@ func (s *Server) putObject(writer http.ResponseWriter, request *http.Request) er
 		return gofakes3.ErrInternal
 	}
 	writer.Header().Set("ETag", gofakes3.FormatETag(staged.Hash))
+	writer.Header().Set(checksumHeader, request.Header.Get(checksumHeader))
 	return s.backend.commitObject(staged, nil)
 }
