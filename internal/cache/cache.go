@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/qcommit/qcommit/internal/disk"
+	"github.com/qcommit/qcommit/internal/mempool"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/sched"
 )
@@ -73,7 +74,8 @@ type Cache struct {
 	maintenanceSignal sched.Signal
 	fetchSemaphore    *sched.Semaphore
 	hedging           *hedgePolicy
-	maxAge            atomic.Int64 // a time.Duration
+	buffers           *mempool.Pool[mempool.Buffer] // zeroed
+	maxAge            atomic.Int64                  // a time.Duration
 
 	mutex          sync.Mutex // guards the fields below, and every object, segment and fetch
 	objects        map[string]*object
@@ -81,7 +83,6 @@ type Cache struct {
 	memorySegments []*segment // sorted by id
 	activeSegment  *segment   // receives appends; may be nil
 	lastSegmentID  uint64
-	freeBuffers    [][]byte // zeroed
 	slots          slotAllocator
 	prefetchBytes  int64
 }
@@ -109,6 +110,7 @@ func New(options Options) (*Cache, error) {
 		fetchSemaphore:    sched.NewSemaphore(options.Runtime, maxFetchBytes),
 		objects:           map[string]*object{},
 		hedging:           newHedgePolicy(),
+		buffers:           mempool.NewBufferPool(int(segmentSize)),
 	}
 	if options.FS != nil {
 		if err := removeDirectory(options.FS); err != nil {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"github.com/qcommit/qcommit/internal/mempool"
 )
 
 // maxExtentsPerSegment bounds the index size per cached byte when ranges are small.
@@ -37,7 +39,7 @@ func (o *object) findExtent(offset int64) int {
 type segment struct {
 	id           uint64
 	creationTime time.Duration
-	buffer       []byte // nil if the segment is only on disk
+	buffer       *mempool.Buffer // nil if the segment is only on disk
 	usedSize     int
 	owners       []*object // one element per extent
 	eraseCount   int       // a change invalidates a disk write that is in progress
@@ -93,7 +95,7 @@ func (c *Cache) appendLocked(target *object, offset int64, data []byte) int {
 		}
 		data = data[:min(next.objectOffset-offset, int64(len(data)))]
 	}
-	size := copy(active.buffer[active.usedSize:], data)
+	size := copy(active.buffer.Data[active.usedSize:], data)
 	added := extent{objectOffset: offset, segmentID: active.id, segmentOffset: int32(active.usedSize), length: int32(size)}
 	active.usedSize += size
 	if index > 0 {
@@ -119,11 +121,7 @@ func (c *Cache) addSegmentLocked() *segment {
 	}
 	c.lastSegmentID++
 	added := &segment{id: c.lastSegmentID, creationTime: c.options.Runtime.Elapsed()}
-	if count := len(c.freeBuffers); count > 0 {
-		added.buffer, c.freeBuffers = c.freeBuffers[count-1], c.freeBuffers[:count-1]
-	} else {
-		added.buffer = make([]byte, c.segmentSize)
-	}
+	added.buffer = c.buffers.Acquire()
 	c.segments = append(c.segments, added)
 	c.memorySegments = append(c.memorySegments, added)
 	c.activeSegment = added
@@ -133,8 +131,8 @@ func (c *Cache) addSegmentLocked() *segment {
 }
 
 func (c *Cache) releaseBufferLocked(target *segment) {
-	clear(target.buffer[:target.usedSize])
-	c.freeBuffers = append(c.freeBuffers, target.buffer)
+	clear(target.buffer.Data[:target.usedSize])
+	c.buffers.Release(target.buffer)
 	target.buffer = nil
 	c.memorySegments = deleteSegment(c.memorySegments, target)
 	c.metrics.memoryBytes.Sub(float64(c.segmentSize))
@@ -189,7 +187,7 @@ func (c *Cache) eraseLastExtentLocked(target *object) {
 		return
 	}
 	if container.buffer != nil {
-		clear(container.buffer[last.segmentOffset:][:last.length])
+		clear(container.buffer.Data[last.segmentOffset:][:last.length])
 	}
 	c.removeDiskCopyLocked(container)
 }
@@ -215,7 +213,7 @@ func (c *Cache) readMemory(requested Range) (data []byte, diskReads []diskRead, 
 		destination := data[start-requested.Offset : end-requested.Offset]
 		segmentOffset := int(source.segmentOffset) + int(start-source.objectOffset)
 		if container := c.getSegmentLocked(source.segmentID); container.buffer != nil {
-			copy(destination, container.buffer[segmentOffset:])
+			copy(destination, container.buffer.Data[segmentOffset:])
 		} else {
 			diskReads = append(diskReads, diskRead{container, container.slot, segmentOffset, destination})
 		}

@@ -173,11 +173,13 @@ func (m *maintainer) writeSegment(source *segment, bytesPerSecond int) error {
 		m.buffer = disk.NewAlignedBuffer(m.segmentSize)
 	}
 	m.mutex.Lock()
-	size, eraseCount := copy(m.buffer, source.buffer), source.eraseCount
-	m.mutex.Unlock()
-	if size == 0 {
+	if source.buffer == nil {
+		m.mutex.Unlock()
 		return nil
 	}
+	copy(m.buffer, source.buffer.Data)
+	eraseCount := source.eraseCount
+	m.mutex.Unlock()
 	destination, err := m.allocateSlot()
 	if err != nil {
 		return err

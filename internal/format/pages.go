@@ -20,8 +20,9 @@ const (
 	// PartSize is the size of each object of an index file, except the last.
 	PartSize = PartPageCount * PageSize
 
-	maxFileSize = 1 << 38
-	indexMagic  = "QCINDEX"
+	smallFileSize = 4 * PageSize
+	maxFileSize   = 1 << 38
+	indexMagic    = "QCINDEX"
 )
 
 // GetFileStoredSize returns the size of file with its page checksums.
@@ -67,15 +68,18 @@ func VerifyPages(id ObjectID, firstPageIndex int64, pages []byte) error {
 
 // FileWriter builds an index file and holds one part of it in memory.
 type FileWriter struct {
-	id        ObjectID
-	storePart func(partIndex int, data []byte)
-	part      []byte
-	size      int64
+	id            ObjectID
+	acquireBuffer func() []byte
+	storePart     func(partIndex int, data []byte)
+	part          []byte
+	size          int64
 }
 
 // NewFileWriter returns a writer that passes each finished part, and its ownership, to storePart.
-func NewFileWriter(id ObjectID, storePart func(partIndex int, data []byte)) *FileWriter {
-	writer := &FileWriter{id: id, storePart: storePart}
+// It calls acquireBuffer, which returns PartSize bytes, once for each part, unless the file is small.
+func NewFileWriter(id ObjectID, acquireBuffer func() []byte, storePart func(partIndex int, data []byte)) *FileWriter {
+	writer := &FileWriter{id: id, acquireBuffer: acquireBuffer, storePart: storePart}
+	writer.part = make([]byte, 0, smallFileSize)
 	writer.write(appendHeader(nil, indexMagic))
 	return writer
 }
@@ -88,8 +92,7 @@ func (w *FileWriter) write(data []byte) (offset int64) {
 	offset = w.size
 	for len(data) > 0 {
 		if w.size%PageContentSize == 0 && len(w.part) == cap(w.part) {
-			capacity := min(PartSize, max(4*PageSize, 4*cap(w.part), 4*int(w.size/PageContentSize)*PageSize))
-			w.part = append(make([]byte, 0, capacity), w.part...)
+			w.part = append(w.acquireBuffer()[:0], w.part...)
 		}
 		length := min(len(data), int(PageContentSize-w.size%PageContentSize))
 		w.part = append(w.part, data[:length]...)

@@ -23,7 +23,8 @@ type testFile struct {
 
 func writeTestFile(write func(*FileWriter)) *testFile {
 	file := &testFile{}
-	writer := NewFileWriter(ObjectID{Sequence: 7}, func(_ int, part []byte) { file.parts = append(file.parts, part) })
+	storePart := func(_ int, part []byte) { file.parts = append(file.parts, part) }
+	writer := NewFileWriter(ObjectID{Sequence: 7}, func() []byte { return make([]byte, PartSize) }, storePart)
 	write(writer)
 	file.description = writer.Finish()
 	return file

@@ -5,11 +5,12 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"sync"
+	"sync/atomic"
 
 	"github.com/qcommit/qcommit/internal/bulk"
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
+	"github.com/qcommit/qcommit/internal/mempool"
 	"github.com/qcommit/qcommit/internal/payload"
 	"github.com/qcommit/qcommit/internal/sched"
 )
@@ -20,7 +21,7 @@ const (
 	// targetExtentSize ends an extent, which is the least that a read fetches and verifies.
 	targetExtentSize = 64 << 10
 	// smallObjectSize is the size up to which an object grows by itself instead of taking a pooled buffer.
-	smallObjectSize = 512 << 10
+	smallObjectSize = 32 << 10
 	// commitOverhead bounds the encoding of a commit without its payload, and an extent's checksum.
 	commitOverhead = 64
 	// yieldSize is the amount of copying after which a writer lets commits use its processor.
@@ -29,7 +30,10 @@ const (
 	entryCost, comparisonCost = 512, 32
 )
 
-var objectBufferPool = sync.Pool{New: func() any { return new([targetObjectSize]byte) }}
+var (
+	objectBuffers = mempool.NewBufferPool(targetObjectSize)
+	partBuffers   = mempool.NewBufferPool(format.PartSize)
+)
 
 // runWriter streams one run: its data objects and its index file are uploaded as they fill.
 type runWriter struct {
@@ -51,6 +55,8 @@ type runWriter struct {
 	// object is the content of objects[objectIndex], or nil.
 	object      []byte
 	objectIndex int64
+	// objectBuffer and partBuffer hold object and the current part of file, unless those are on the heap.
+	objectBuffer, partBuffer *mempool.Buffer
 
 	// The current session. Its last extent is open while isExtentOpen.
 	sessionHash  uint64
@@ -66,30 +72,50 @@ type runWriter struct {
 func (s *Store) newRunWriter(ctx context.Context, job *Job, maxSessionCount int64, maxUploadCount int) *runWriter {
 	w := &runWriter{ctx: ctx, store: s, job: job, uploads: sched.NewGroup(s.options.Runtime, maxUploadCount), local: s.acquireFile(job.allocateID())}
 	w.copy = w.local.newWriter()
-	w.file = format.NewFileWriter(w.local.id, func(partIndex int, part []byte) {
-		w.upload(w.local.id.GetIndexKey(partIndex), part, func(bool) {})
-		w.copy.writePart(part)
-	})
+	w.file = format.NewFileWriter(w.local.id, w.acquirePartBuffer, w.storePart)
 	w.sessions = format.NewTableWriter(w.file, maxSessionCount)
 	w.requests = format.NewTableWriter(w.file, 0)
 	w.removals = format.NewTableWriter(w.file, 0)
 	return w
 }
 
+func (w *runWriter) acquirePartBuffer() []byte {
+	w.partBuffer = partBuffers.Acquire()
+	return w.partBuffer.Data
+}
+
+// storePart uploads a part of the index file while it writes the local copy.
+func (w *runWriter) storePart(partIndex int, part []byte) {
+	buffer := w.partBuffer
+	w.partBuffer = nil
+	var isOtherUserDone atomic.Bool
+	releaseBuffer := func() {
+		if isOtherUserDone.Swap(true) {
+			partBuffers.Release(buffer)
+		}
+	}
+	w.upload(w.local.id.GetIndexKey(partIndex), part, func(bool) { releaseBuffer() })
+	w.copy.writePart(part)
+	releaseBuffer()
+}
+
 // close waits for the uploads and releases the writer's resources.
 func (w *runWriter) close() {
 	_ = w.uploads.Wait() // finishFile has reported it.
+	objectBuffers.Release(w.objectBuffer)
+	partBuffers.Release(w.partBuffer)
 	w.copy.abort()
 	w.store.releaseFile(w.local, w.store.GetUnopenedFileLifetime())
 }
 
 func (w *runWriter) getError() error { return cmp.Or(w.uploads.Err(), w.ctx.Err()) }
 
-// upload blocks while the node's uploads exceed their memory.
+// upload blocks while the node's uploads exceed their memory. It calls onDone after its last use of data.
 func (w *runWriter) upload(key string, data []byte, onDone func(isStored bool)) {
-	size := int64(cap(data))
-	w.uploadedBytes += int64(len(data))
+	size := int64(len(data))
+	w.uploadedBytes += size
 	if w.getError() != nil || w.store.uploadMemory.Acquire(w.ctx, size) != nil {
+		onDone(false)
 		return
 	}
 	w.uploads.Go(func() error {
@@ -124,7 +150,8 @@ func (w *runWriter) addCommit(commit format.Commit) error {
 		w.object = format.AppendDataHeader(nil)
 	}
 	if needed := len(w.object) + size; needed > max(smallObjectSize, cap(w.object)) && needed <= targetObjectSize {
-		w.object = append(objectBufferPool.Get().(*[targetObjectSize]byte)[:0], w.object...)
+		w.objectBuffer = objectBuffers.Acquire()
+		w.object = append(w.objectBuffer.Data[:0], w.object...)
 	} else if needed > targetObjectSize {
 		w.object = bulk.Grow(w.object, size)
 	}
@@ -157,14 +184,13 @@ func (w *runWriter) finishObject() {
 	}
 	data, object := w.object, &w.objects[w.objectIndex]
 	w.object, object.Size = nil, int64(len(data))
-	key := object.ID.GetDataKey()
+	key, buffer := object.ID.GetDataKey(), w.objectBuffer
+	w.objectBuffer = nil
 	w.upload(key, data, func(isStored bool) {
 		if isStored {
 			w.store.options.Cache.Insert(key, data)
 		}
-		if cap(data) == targetObjectSize {
-			objectBufferPool.Put((*[targetObjectSize]byte)(data[:targetObjectSize]))
-		}
+		objectBuffers.Release(buffer)
 	})
 }
 
