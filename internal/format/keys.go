@@ -2,7 +2,10 @@ package format
 
 import (
 	"cmp"
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
+	"strconv"
 
 	"github.com/qcommit/qcommit/internal/format/formatpb"
 )
@@ -69,8 +72,22 @@ func (id ObjectID) GetIndexKey(partIndex int) string {
 	return id.formatKey(fmt.Sprintf(indexSuffixLayout, partIndex))
 }
 
+// formatKey follows objectKeyLayout. It avoids package fmt, because each read of flushed data calls it.
 func (id ObjectID) formatKey(suffix string) string {
-	return fmt.Sprintf(objectKeyLayout, id.Range.First, id.Range.Last, id.Generation, id.Term, id.Sequence, suffix)
+	key := append(make([]byte, 0, 128), ObjectPrefix...)
+	key = append(appendHash(key, id.Range.First), '-')
+	key = append(appendHash(key, id.Range.Last), '/')
+	key = append(strconv.AppendUint(key, id.Generation, 10), '-')
+	key = append(strconv.AppendUint(key, id.Term, 10), '-')
+	key = append(strconv.AppendUint(key, id.Sequence, 10), '.')
+	return string(append(key, suffix...))
+}
+
+// appendHash appends 16 hexadecimal digits.
+func appendHash(destination []byte, hash uint64) []byte {
+	var encoded [8]byte
+	binary.BigEndian.PutUint64(encoded[:], hash)
+	return hex.AppendEncode(destination, encoded[:])
 }
 
 // GetPosition returns the position of id among the objects of its partition and generation.

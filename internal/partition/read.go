@@ -24,8 +24,6 @@ const (
 	pageSize = 4 << 20
 	// messageOverhead counts toward pageSize, so that empty messages fill a page too.
 	messageOverhead = 32
-	// minEncodedPageSize is the decoded size from which a page is left to the client to decompress.
-	minEncodedPageSize = 32 << 10
 	// minEncodedCommitSize is the mean commit size below which payloads cost more than plain messages.
 	minEncodedCommitSize = 128
 	// maxReadAttempts bounds the restarts of a read whose snapshot was released or collected.
@@ -174,7 +172,7 @@ func (v *sessionView) readPage(ctx context.Context, request *pb.ReadRequest) (*p
 		FirstIndex: low, NextIndex: high, HasMore: high < v.head.NextIndex,
 		Version: v.head.Version, RewriteVersion: v.head.RewriteVersion,
 	}
-	if request.AcceptsPayloads && collected.size >= max(minEncodedPageSize, minEncodedCommitSize*len(collected.commits)) {
+	if request.AcceptsPayloads && collected.size >= minEncodedCommitSize*max(1, len(collected.commits)) {
 		response.Payloads, err = collected.getPayloads(low, high)
 		return response, err
 	}
