@@ -22,6 +22,8 @@ const (
 	targetExtentSize = 64 << 10
 	// smallObjectSize is the size up to which an object grows by itself instead of taking a pooled buffer.
 	smallObjectSize = 32 << 10
+	// maxBufferOverhead bounds the upload memory that is charged per byte, so that small flushes run at once.
+	maxBufferOverhead = 32
 	// commitOverhead bounds the encoding of a commit without its payload, and an extent's checksum.
 	commitOverhead = 64
 	// yieldSize is the amount of copying after which a writer lets commits use its processor.
@@ -112,8 +114,8 @@ func (w *runWriter) getError() error { return cmp.Or(w.uploads.Err(), w.ctx.Err(
 
 // upload blocks while the node's uploads exceed their memory. It calls onDone after its last use of data.
 func (w *runWriter) upload(key string, data []byte, onDone func(isStored bool)) {
-	size := int64(len(data))
-	w.uploadedBytes += size
+	size := int64(min(cap(data), maxBufferOverhead*len(data)))
+	w.uploadedBytes += int64(len(data))
 	if w.getError() != nil || w.store.uploadMemory.Acquire(w.ctx, size) != nil {
 		onDone(false)
 		return
