@@ -20,6 +20,7 @@ import (
 	"github.com/qcommit/qcommit/internal/disk"
 	"github.com/qcommit/qcommit/internal/mempool"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/pacing"
 	"github.com/qcommit/qcommit/internal/sched"
 )
 
@@ -29,6 +30,8 @@ const (
 	minSegmentCount   = 16
 	// insertStepSize bounds the bytes that an insertion copies in one critical section.
 	insertStepSize = 64 << 10
+	// insertStepCost is the weight of such a copy in a pacing.Schedule, whose rate is meant for I/O.
+	insertStepCost = insertStepSize / 8
 )
 
 // ErrClosed is returned by Cache.Read after Cache.Close.
@@ -134,12 +137,16 @@ func (c *Cache) Close() {
 	}
 }
 
-// Insert caches a whole object. It copies data and never blocks.
-func (c *Cache) Insert(key string, data []byte) {
+// Insert caches a whole object. It copies data, and blocks only to follow the pacing.Schedule of ctx.
+func (c *Cache) Insert(ctx context.Context, key string, data []byte) {
 	c.mutex.Lock()
 	target := c.acquireObjectLocked(key)
 	c.mutex.Unlock()
-	c.insertRange(target, 0, data)
+	pacer := pacing.NewPacer(ctx)
+	for offset := 0; offset < len(data); offset += insertStepSize {
+		c.insertRange(target, int64(offset), data[offset:min(offset+insertStepSize, len(data))])
+		pacer.CountBytes(insertStepCost)
+	}
 	c.mutex.Lock()
 	c.releaseObjectLocked(target)
 	c.mutex.Unlock()

@@ -12,9 +12,9 @@ import (
 
 const (
 	// The disk is shared with the WAL, so writes are small and paced: see journal/cache.md.
-	diskWriteSize      = 128 << 10
+	diskWriteSize      = 256 << 10
 	diskBytesPerSecond = 25_000_000
-	// backlogBytesPerSecond applies while memory is about to recycle segments that have no disk copy.
+	// The rate rises to backlogBytesPerSecond with the number of segments that wait for a disk copy.
 	// It covers a node's flushes and two compactions, whose output replaces cached objects.
 	backlogBytesPerSecond = 150_000_000
 	// minFreeSegments is the free space, in segments, that the disk tier leaves to other users.
@@ -162,10 +162,8 @@ func (c *Cache) findUnwrittenSegmentLocked() (unwritten *segment, bytesPerSecond
 			}
 		}
 	}
-	if unwrittenCount > max(c.maxMemorySegments/8, 1) {
-		return unwritten, backlogBytesPerSecond
-	}
-	return unwritten, diskBytesPerSecond
+	urgentCount := max(c.maxMemorySegments/8, 1)
+	return unwritten, max(diskBytesPerSecond, backlogBytesPerSecond/urgentCount*min(unwrittenCount-1, urgentCount))
 }
 
 func (m *maintainer) writeSegment(source *segment, bytesPerSecond int) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/pacing"
 	"github.com/qcommit/qcommit/internal/sched"
 	"github.com/qcommit/qcommit/internal/scrub"
 	"github.com/qcommit/qcommit/internal/tree"
@@ -25,6 +26,8 @@ const (
 	// A job processes minPace bytes per second, or paceFactor times its partition's flush rate.
 	minPace    = 24 << 20
 	paceFactor = 4
+	// Its transfers are faster by transferPaceFactor, which hides the latency of the store.
+	transferPaceFactor = 1.5
 	// idleTimeout is the time without a flush after which a partition merges its newest runs.
 	idleTimeout = 25 * time.Second
 	// inheritanceDelay leaves a new half time to move or split again before it rewrites its data.
@@ -191,7 +194,7 @@ func (m *Maintainer) choosePlan(manifest *format.Manifest) (plan, bool) {
 
 func (m *Maintainer) compact(ctx context.Context, current *tree.Tree) error {
 	// A damaged deduplication section must not stop the merges.
-	return errors.Join(m.relocateSections(ctx, current), m.mergeIfDue(ctx, current))
+	return errors.Join(m.relocateSections(m.withRate(ctx, minPace), current), m.mergeIfDue(ctx, current))
 }
 
 func (m *Maintainer) mergeIfDue(ctx context.Context, current *tree.Tree) error {
@@ -252,34 +255,23 @@ func (m *Maintainer) mergeRuns(ctx context.Context, job *tree.Job, current *tree
 		// An erasure may have to rewrite the whole partition in a fraction of the deadline.
 		rate = max(rate, float64(format.GetStoredBytes(input.Manifest))/(m.options.EraseDeadline/8).Seconds())
 	}
-	pace := newPacer(ctx, m.options.Runtime, rate)
+	pacer := pacing.NewPacer(m.withRate(ctx, rate))
 	input.Pace = func(size int64) error {
 		for m.shouldYield(selected) {
 			if err := sched.Sleep(ctx, m.options.Runtime, m.getPollInterval()); err != nil {
 				return err
 			}
 		}
-		return pace(size)
+		pacer.CountBytes(int(size))
+		return ctx.Err()
 	}
-	edit, err := m.options.Trees.MergeRuns(ctx, job, input)
+	edit, err := m.options.Trees.MergeRuns(m.withRate(ctx, transferPaceFactor*rate), job, input)
 	if err == nil || ctx.Err() != nil {
 		m.options.History.recordJob(input.Manifest, len(input.Rewritten), err != nil)
 	}
 	return edit, err
 }
 
-// newPacer returns a function that sleeps in short steps, so that the bytes passed to it average at
-// most rate per second. Time spent elsewhere counts, but is not saved for a later burst.
-func newPacer(ctx context.Context, runtime sched.Runtime, rate float64) func(size int64) error {
-	const stepSize = 256 << 10
-	var pendingSize int64
-	stepStart := runtime.Elapsed()
-	return func(size int64) error {
-		if pendingSize += size; pendingSize < stepSize {
-			return nil
-		}
-		err := sched.Sleep(ctx, runtime, stepStart+time.Duration(float64(pendingSize)/rate*float64(time.Second))-runtime.Elapsed())
-		pendingSize, stepStart = 0, runtime.Elapsed()
-		return err
-	}
+func (m *Maintainer) withRate(ctx context.Context, bytesPerSecond float64) context.Context {
+	return pacing.WithSchedule(ctx, pacing.NewSchedule(m.options.Runtime, bytesPerSecond, pacing.NoDeadline))
 }

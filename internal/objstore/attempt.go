@@ -10,7 +10,10 @@ import (
 	"net"
 	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/qcommit/qcommit/internal/pacing"
 )
 
 const (
@@ -47,6 +50,8 @@ type attempt struct {
 	uploadSize   int
 	startTime    time.Time
 	wasLinkFast  bool
+	// pausedTime is the time.Duration of pacing, which says nothing about the link.
+	pausedTime atomic.Int64
 
 	// bodyMutex is held while a body is read, which can block. It is taken before mutex.
 	bodyMutex sync.Mutex
@@ -115,9 +120,21 @@ func (a *attempt) shouldChangeConnectionLocked() bool {
 type progressReader struct {
 	attempt *attempt
 	source  io.Reader
+	pacer   *pacing.Pacer
+}
+
+// newBodyReader returns a reader of source that follows the pacing.Schedule of the call's context.
+func (a *attempt) newBodyReader(source io.Reader) progressReader {
+	return progressReader{a, source, pacing.NewPacer(a.ctx)}
 }
 
 func (r progressReader) Read(buffer []byte) (int, error) {
+	size, err := r.readChunk(buffer)
+	r.attempt.pausedTime.Add(int64(r.pacer.CountBytes(size)))
+	return size, err
+}
+
+func (r progressReader) readChunk(buffer []byte) (int, error) {
 	r.attempt.bodyMutex.Lock()
 	defer r.attempt.bodyMutex.Unlock()
 	if r.attempt.isEnded {
@@ -156,7 +173,8 @@ func (l *link) runAttempt(ctx context.Context, timeoutCount, uploadSize int, req
 	current.timer.Stop()
 	if err == nil {
 		l.recordProgress(current.bodySize, current.elapsed)
-		l.recordSuccess(current.bodySize, float64(time.Since(startTime))/float64(l.stallTimeout))
+		transferTime := time.Since(startTime) - time.Duration(current.pausedTime.Load())
+		l.recordSuccess(current.bodySize, float64(transferTime)/float64(l.stallTimeout))
 	}
 	cause := context.Cause(ctx)
 	if err != nil && (errors.Is(cause, errAttemptTimeout) || errors.Is(cause, errAttemptHung)) {

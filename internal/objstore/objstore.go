@@ -27,6 +27,7 @@ type ObjectInfo struct {
 // Store is a key prefix in a bucket. Each call returns in bounded time, after a bounded number of
 // retries. A Put or Delete that returned an error may still take effect at any later time. So may
 // a failed attempt of one that succeeded on a retry: an overwritten or deleted object can return.
+// Transfers follow the pacing.Schedule of their context.
 type Store interface {
 	// Put stores data under key. It does not retain data after it returns.
 	Put(ctx context.Context, key string, data []byte) error

@@ -76,7 +76,7 @@ func (u *upload) sendRequest(current *attempt, input *s3.PutObjectInput) (*s3.Pu
 	input.Key = &u.key
 	input.ContentLength = new(int64(len(u.data)))
 	if len(u.data) > 0 {
-		input.Body = progressReader{current, bytes.NewReader(u.data)}
+		input.Body = current.newBodyReader(bytes.NewReader(u.data))
 	}
 	return u.store.client.PutObject(current.ctx, input, useUnsignedPayload)
 }

@@ -56,7 +56,7 @@ func (s *s3Store) Get(ctx context.Context, key string, offset, length int64) ([]
 			return permanentError{err}
 		}
 		data = slices.Grow(data[:0], size)[:size:size]
-		if _, err := io.ReadFull(progressReader{current, output.Body}, data); err != nil {
+		if _, err := io.ReadFull(current.newBodyReader(output.Body), data); err != nil {
 			return fmt.Errorf("read a body of %d bytes: %w", size, err)
 		}
 		return nil

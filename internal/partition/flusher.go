@@ -12,6 +12,7 @@ import (
 	"github.com/qcommit/qcommit/internal/compaction"
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
+	"github.com/qcommit/qcommit/internal/pacing"
 	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
 	"github.com/qcommit/qcommit/internal/sched"
 	"github.com/qcommit/qcommit/internal/tree"
@@ -35,6 +36,7 @@ var errFlusherStopped = errors.New("the partition split or its leader stepped do
 // upload is the flush of one sealed memtable.
 type upload struct {
 	sealIndex uint64
+	schedule  *pacing.Schedule
 	job       *tree.Job
 	// edit is set once the objects are stored, and editIndex once it is proposed.
 	edit      *formatpb.Edit
@@ -153,6 +155,7 @@ func (f *flusher) advance() {
 	if f.mayWriteBucket() {
 		f.startUploads()
 	}
+	f.expediteUrgentUploads()
 	f.startPublication()
 	needsSeal := f.needsSeal()
 	if f.isSplitting || !needsSeal && !f.hasProposal() || !p.group.CanPropose() {
@@ -186,7 +189,7 @@ func (f *flusher) needsSeal() bool {
 	if active.size == 0 || f.sealIndex > p.group.AppliedIndex() || p.writer.largeWrites.current != nil {
 		return false
 	}
-	if active.size >= p.manager.getMemtableSize() {
+	if active.size >= f.getSealSize() {
 		return true
 	}
 	// While uploads are behind, more small memtables would only add store calls.
@@ -206,7 +209,7 @@ func (f *flusher) startUploads() {
 	}
 	for _, table := range p.memtables {
 		if table.sealIndex > startedIndex && len(f.uploads) < maxUploadCount {
-			started := &upload{sealIndex: table.sealIndex}
+			started := &upload{sealIndex: table.sealIndex, schedule: p.manager.newFlushSchedule(table)}
 			f.uploads = append(f.uploads, started)
 			manifest := p.manifest
 			p.manager.startTask(func() { f.runUpload(started, table, manifest) })
@@ -248,7 +251,7 @@ func hasDominantSession(table *memtable) bool {
 func (f *flusher) attemptUpload(target *upload, table *memtable, manifest *formatpb.Manifest) error {
 	p := f.partition
 	job := f.keys.BeginJob()
-	edit, err := p.manager.writeRun(f.ctx, job, p.group.Log(), table, manifest)
+	edit, err := p.manager.writeRun(pacing.WithSchedule(f.ctx, target.schedule), job, p.group.Log(), table, manifest)
 	f.post(func() {
 		p.recordStoreResult("upload", err)
 		if err == nil {

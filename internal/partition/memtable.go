@@ -38,8 +38,8 @@ type memtable struct {
 	// sealIndex is 0 while the memtable is active.
 	sealIndex uint64
 	size      int64
-	// firstWriteAt is the monotonic time at which this replica applied the first record.
-	firstWriteAt time.Duration
+	// firstWriteAt and sealedAt are the monotonic times at which this replica applied the first record and the seal.
+	firstWriteAt, sealedAt time.Duration
 
 	sessions   sessionTable
 	sessionIDs idList

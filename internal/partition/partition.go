@@ -16,6 +16,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
+	"github.com/qcommit/qcommit/internal/pacing"
 	"github.com/qcommit/qcommit/internal/replication"
 	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
 	"github.com/qcommit/qcommit/internal/sched"
@@ -146,6 +147,7 @@ func (p *partition) Apply(index uint64, data []byte) error {
 	case sealEntry:
 		sealed := p.getActiveMemtable()
 		sealed.sealIndex = index
+		sealed.sealedAt = p.manager.host.Now()
 		p.memtables = append(p.memtables, newMemtable(index, sealed))
 	case editEntry:
 		err = p.applyEdit(index, body)
@@ -272,7 +274,7 @@ func (p *partition) openPublishedTree() {
 		return
 	}
 	m, manifest := p.manager, p.published
-	ctx, cancel := context.WithCancel(m.ctx)
+	ctx, cancel := context.WithCancel(pacing.WithSchedule(m.ctx, p.newDownloadSchedule()))
 	p.cancelOpen = cancel
 	m.startTask(func() {
 		opened, err := m.options.Trees.Open(ctx, manifest)

@@ -1,10 +1,7 @@
 package tree
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"slices"
 
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
@@ -35,19 +32,13 @@ func (w *runWriter) writeDedupSection(input *FlushInput) *formatpb.DedupSection 
 }
 
 func (w *runWriter) writeDedupTable(records []format.DedupRecord) *formatpb.IndexTable {
-	slices.SortFunc(records, func(a, b format.DedupRecord) int {
-		w.countWork(comparisonCost)
-		if order := cmp.Compare(format.GetDedupHash(&a.Key), format.GetDedupHash(&b.Key)); order != 0 {
-			return order
-		}
-		return bytes.Compare(a.Key[:], b.Key[:])
-	})
+	sortDedupRecords(records, 0, w.pacer)
 	table := format.NewTableWriter(w.file, int64(len(records)))
 	for index := range records {
 		record := &records[index]
 		w.value = format.AppendDedupValue(w.value[:0], *record)
 		table.AddEntry(record.Key[:], w.value, format.GetDedupHash(&record.Key))
-		w.countWork(entryCost)
+		w.pacer.CountBytes(entryCost)
 	}
 	return table.Finish()
 }

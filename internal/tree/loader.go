@@ -9,6 +9,7 @@ import (
 	"github.com/qcommit/qcommit/internal/cache"
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/pacing"
 	"github.com/qcommit/qcommit/internal/sched"
 )
 
@@ -106,14 +107,23 @@ func (l *Loader) fetchExtents(ctx context.Context, queued []loadStep) error {
 	getRange := func(step *loadStep) cache.Range {
 		return cache.Range{Key: step.key, Offset: step.extent.Offset, Length: step.extent.Length}
 	}
+	pacer := pacing.NewPacer(ctx)
 	fetches := sched.NewGroup(l.runtime, loadCount)
 	for covering, steps := range cache.CoalesceRanges(extentSteps, getRange, maxLoadSize) {
 		if fetches.Err() != nil {
 			break
 		}
 		fetches.Go(func() error { return l.fetchRange(ctx, covering, steps) })
+		pacer.CountBytes(int(getNeededSize(steps)))
 	}
 	return fetches.Wait()
+}
+
+func getNeededSize(steps []*loadStep) (size int64) {
+	for _, step := range steps {
+		size += step.extent.Length
+	}
+	return size
 }
 
 // fetchRange sets the data or the damage of steps, whose extents are in covering.
@@ -129,10 +139,7 @@ func (l *Loader) fetchRange(ctx context.Context, covering cache.Range, steps []*
 	} else if err != nil {
 		return fmt.Errorf("fetch %s: %w", covering.Key, err)
 	}
-	var neededSize int64
-	for _, step := range steps {
-		neededSize += step.extent.Length
-	}
+	neededSize := getNeededSize(steps)
 	for _, step := range steps {
 		start := step.extent.Offset - covering.Offset
 		if start+step.extent.Length > int64(len(data)) {

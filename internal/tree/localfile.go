@@ -14,6 +14,7 @@ import (
 	"github.com/qcommit/qcommit/internal/disk"
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
+	"github.com/qcommit/qcommit/internal/pacing"
 	"github.com/qcommit/qcommit/internal/sched"
 )
 
@@ -87,7 +88,7 @@ func (f *localFile) load(ctx context.Context, description *formatpb.IndexFile) e
 }
 
 func (f *localFile) download(ctx context.Context, description *formatpb.IndexFile) error {
-	writer := f.newWriter()
+	writer := f.newWriter(pacing.NewPacer(ctx))
 	defer writer.abort()
 	for partIndex := range format.GetPartCount(description) {
 		if writer.err != nil {
@@ -162,18 +163,19 @@ func (f *localFile) retryOnFreeSpace(description *formatpb.IndexFile, refused *f
 // fileWriter produces the content of a localFile.
 type fileWriter struct {
 	target *localFile
+	pacer  *pacing.Pacer
 	// file is nil after an error, and after finish.
 	file disk.File
 	size int64
 	err  error
 }
 
-func (f *localFile) newWriter() *fileWriter {
+func (f *localFile) newWriter(pacer *pacing.Pacer) *fileWriter {
 	file, err := f.store.options.FS.Open(f.path+temporarySuffix, disk.Create)
 	if err != nil {
 		return &fileWriter{target: f, err: err}
 	}
-	return &fileWriter{target: f, file: file}
+	return &fileWriter{target: f, file: file, pacer: pacer}
 }
 
 func (w *fileWriter) writePart(part []byte) {
@@ -183,6 +185,7 @@ func (w *fileWriter) writePart(part []byte) {
 		}
 		if w.err == nil {
 			w.err = w.file.Sync()
+			w.pacer.CountBytes(len(chunk))
 		}
 		w.size += int64(len(chunk))
 	}

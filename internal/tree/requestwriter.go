@@ -24,7 +24,7 @@ func (w *runWriter) addRequests(session format.SessionRequests) {
 		w.removals.AddEntry(format.AppendSessionKey(key[:0], hash), w.value, hash)
 	}
 	slices.SortFunc(session.Requests, func(a, b format.Request) int {
-		w.countWork(comparisonCost)
+		w.pacer.CountBytes(comparisonCost)
 		return cmp.Compare(a.Digest, b.Digest)
 	})
 	for requests := range slices.Chunk(session.Requests, requestsPerValue) {
@@ -36,7 +36,7 @@ func (w *runWriter) addRequests(session format.SessionRequests) {
 			w.requests.AddFilterHash(request.Digest)
 		}
 	}
-	w.countWork(entryCost)
+	w.pacer.CountBytes(entryCost)
 }
 
 // finishOptionalTable returns nil for a table without entries.

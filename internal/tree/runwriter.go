@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"runtime"
 	"sync/atomic"
 
 	"github.com/qcommit/qcommit/internal/bulk"
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
 	"github.com/qcommit/qcommit/internal/mempool"
+	"github.com/qcommit/qcommit/internal/pacing"
 	"github.com/qcommit/qcommit/internal/payload"
 	"github.com/qcommit/qcommit/internal/sched"
 )
@@ -26,10 +26,8 @@ const (
 	maxBufferOverhead = 32
 	// commitOverhead bounds the encoding of a commit without its payload, and an extent's checksum.
 	commitOverhead = 64
-	// yieldSize is the amount of copying after which a writer lets commits use its processor.
-	yieldSize = 128 << 10
 	// entryCost and comparisonCost are the time of those steps, as bytes copied.
-	entryCost, comparisonCost = 512, 32
+	entryCost, comparisonCost = 256, 32
 )
 
 var (
@@ -43,6 +41,7 @@ type runWriter struct {
 	store   *Store
 	job     *Job
 	uploads *sched.Group
+	pacer   *pacing.Pacer
 
 	local    *localFile
 	copy     *fileWriter
@@ -66,14 +65,15 @@ type runWriter struct {
 	isExtentOpen bool
 	key, value   []byte
 
-	sessionCount, liveBytes, uploadedBytes, unyieldedBytes int64
+	sessionCount, liveBytes, uploadedBytes int64
 }
 
 // newRunWriter returns a writer with at most maxUploadCount uploads at once. 0 means that only the
 // node's upload memory bounds them, and for maxSessionCount that the bound is unknown.
 func (s *Store) newRunWriter(ctx context.Context, job *Job, maxSessionCount int64, maxUploadCount int) *runWriter {
 	w := &runWriter{ctx: ctx, store: s, job: job, uploads: sched.NewGroup(s.options.Runtime, maxUploadCount), local: s.acquireFile(job.allocateID())}
-	w.copy = w.local.newWriter()
+	w.pacer = pacing.NewPacer(ctx)
+	w.copy = w.local.newWriter(w.pacer)
 	w.file = format.NewFileWriter(w.local.id, w.acquirePartBuffer, w.storePart)
 	w.sessions = format.NewTableWriter(w.file, maxSessionCount)
 	w.requests = format.NewTableWriter(w.file, 0)
@@ -130,13 +130,6 @@ func (w *runWriter) upload(key string, data []byte, onDone func(isStored bool)) 
 	})
 }
 
-func (w *runWriter) countWork(size int) {
-	if w.unyieldedBytes += int64(size); w.unyieldedBytes >= yieldSize {
-		w.unyieldedBytes = 0
-		runtime.Gosched()
-	}
-}
-
 // addCommit appends the next commit of the current session, whose payload has only valid messages.
 func (w *runWriter) addCommit(commit format.Commit) error {
 	decodedSize, err := payload.GetDecodedSize(commit.Payload)
@@ -167,7 +160,7 @@ func (w *runWriter) addCommit(commit format.Commit) error {
 	extent := &w.extents[len(w.extents)-1]
 	extent.NextIndex, extent.DecodedSize = commit.GetNextIndex(), extent.DecodedSize+int64(decodedSize)
 	w.object = format.AppendCommit(w.object, commit)
-	w.countWork(size)
+	w.pacer.CountBytes(size)
 	return nil
 }
 
@@ -190,7 +183,7 @@ func (w *runWriter) finishObject() {
 	w.objectBuffer = nil
 	w.upload(key, data, func(isStored bool) {
 		if isStored {
-			w.store.options.Cache.Insert(key, data)
+			w.store.options.Cache.Insert(w.ctx, key, data)
 		}
 		objectBuffers.Release(buffer)
 	})
@@ -211,7 +204,7 @@ func (w *runWriter) finishSession(sessionID string, head format.Head) {
 	}
 	w.extents = w.extents[:0]
 	w.sessionCount++
-	w.countWork(entryCost)
+	w.pacer.CountBytes(entryCost)
 }
 
 // finishRun returns the run without its File, or nil if all its tables are empty.

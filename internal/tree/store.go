@@ -27,6 +27,8 @@ const (
 	uploadMemorySize = 128 << 20
 	// downloadCount is the number of index files that one Open fetches at once.
 	downloadCount = 4
+	// Removals are spread over this part of a file's lifetime, because discarding blocks delays syncs of the WAL.
+	removalTimeDivisor = 32
 	// maxUnopenedFileLifetime keeps a file that this node wrote until its manifest is published.
 	maxUnopenedFileLifetime = time.Minute
 )
@@ -170,6 +172,7 @@ func (s *Store) RemoveUnused() {
 		// If an Open races with this removal, its handle stays readable and a restart fetches the file again.
 		if !isUsed {
 			_ = s.options.FS.Remove(indexDirectory + "/" + name) // A concurrent call may have removed it.
+			_ = sched.Sleep(s.ctx, s.options.Runtime, s.GetUnopenedFileLifetime()/removalTimeDivisor/time.Duration(len(names)))
 		}
 	}
 }

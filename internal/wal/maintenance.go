@@ -20,6 +20,9 @@ const (
 	// Zeros are written in small steps, so that a batch waits behind at most one.
 	zeroStepSize     = 256 << 10
 	zeroStepInterval = time.Millisecond
+	// While the log has a spare, another is prepared at zeroRateFactor times the write rate.
+	zeroRateFactor          = 2
+	maximumZeroStepInterval = 8 * time.Millisecond
 	// The surplus spares hold one second of writes, up to this many segments of the largest size.
 	// They are replenished when half of that is used, so a load that varies a little creates no file.
 	maximumSpareSegmentCount = 4
@@ -170,7 +173,7 @@ func (m *maintainer) prepareSegment(size int64) error {
 	if err != nil {
 		return err
 	}
-	if err := m.writeZeros(created.file, 0, size); err != nil {
+	if err := m.writePacedZeros(created.file, 0, size, m.getPreparationInterval); err != nil {
 		if errors.Is(err, syscall.ENOSPC) {
 			return errors.Join(err, m.deleteSegment(created))
 		}
@@ -225,10 +228,25 @@ func (m *maintainer) eraseStaleBytes() (erased bool, err error) {
 	return true, err
 }
 
+// getPreparationInterval returns the pause between the steps of a new spare.
+func (m *maintainer) getPreparationInterval() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.pool.getSurplusSpares()) == 0 {
+		return zeroStepInterval
+	}
+	interval := time.Duration(zeroStepSize / (zeroRateFactor * max(m.bytesPerSecond, 1)) * float64(time.Second))
+	return min(max(interval, zeroStepInterval), maximumZeroStepInterval)
+}
+
 func (l *Log) writeZeros(file disk.File, start, end int64) error {
+	return l.writePacedZeros(file, start, end, func() time.Duration { return zeroStepInterval })
+}
+
+func (l *Log) writePacedZeros(file disk.File, start, end int64, getInterval func() time.Duration) error {
 	for offset := start; offset < end; offset += zeroStepSize {
 		if offset > start {
-			l.waitForZeroStep()
+			_ = sched.Sleep(context.Background(), l.options.Runtime, getInterval()) // the context is never canceled
 		}
 		if l.isStopped() {
 			return ErrClosed
@@ -240,8 +258,4 @@ func (l *Log) writeZeros(file disk.File, start, end int64) error {
 		}
 	}
 	return file.Sync()
-}
-
-func (l *Log) waitForZeroStep() {
-	_ = sched.Sleep(context.Background(), l.options.Runtime, zeroStepInterval) // the context is never canceled
 }

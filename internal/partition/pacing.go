@@ -1,0 +1,60 @@
+package partition
+
+import (
+	"math"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/pacing"
+)
+
+const (
+	// A flush is spread over flushDutyCycle of the time in which its memtable filled, up to maxPacedFlushTime.
+	flushDutyCycle    = 0.6
+	maxPacedFlushTime = 4 * time.Second
+	// maxPacedFill is the buffer fill above which the buffer drains at full speed. Throttling starts at 0.5.
+	maxPacedFill = 0.25
+	// A replica that serves downloads index files at downloadRate, for at most maxPacedDownloadTime.
+	downloadRate         = 16 << 20
+	maxPacedDownloadTime = 2 * time.Second
+)
+
+// newFlushSchedule returns the schedule for a sealed memtable. Its deadline counts from the seal, so a flush
+// that waited for others or is retried catches up at full speed.
+func (m *Manager) newFlushSchedule(table *memtable) *pacing.Schedule {
+	period := min(table.sealedAt-table.firstWriteAt, maxPacedFlushTime, m.getFlushInterval()/2)
+	rate := float64(table.size) / (flushDutyCycle * max(period, time.Millisecond).Seconds())
+	return pacing.NewSchedule(m.options.Runtime, rate, table.sealedAt+period)
+}
+
+// expediteUrgentUploads ends the pacing of uploads that someone waits for, or that are behind.
+func (f *flusher) expediteUrgentUploads() {
+	isBehind := len(f.uploads) > 1 || f.partition.manager.bufferFill > maxPacedFill
+	if isBehind || len(f.waiters) > 0 || f.splitRequestedAt != 0 {
+		for _, running := range f.uploads {
+			running.schedule.RemoveLimit()
+		}
+	}
+}
+
+// getSealSize makes the first memtable of a term smaller by the partition's position in the hash space.
+// Partitions with equal loads would otherwise always flush at the same time.
+func (f *flusher) getSealSize() int64 {
+	const maxReduction = 0.9
+	size := f.partition.manager.getMemtableSize()
+	if f.sealIndex != 0 {
+		return size
+	}
+	position := float64(f.partition.group.ID()) / math.MaxUint64
+	return int64(float64(size) * (1 - maxReduction*position))
+}
+
+// newDownloadSchedule paces the download of index files only if the replica is ready and not behind.
+func (p *partition) newDownloadSchedule() *pacing.Schedule {
+	m := p.manager
+	deadline := m.host.Now() + min(maxPacedDownloadTime, m.getFlushInterval()/4)
+	schedule := pacing.NewSchedule(m.options.Runtime, downloadRate, deadline)
+	if p.tree == nil || m.bufferFill > maxPacedFill || len(p.memtables) > maxUploadCount {
+		schedule.RemoveLimit()
+	}
+	return schedule
+}
