@@ -223,7 +223,7 @@ func (f *flusher) startUploads() {
 // memory, and an outage is when the memtables' indexes need that memory.
 func (f *flusher) runUpload(target *upload, table *memtable, manifest *formatpb.Manifest) {
 	m := f.partition.manager
-	isLoadDivisible := !hasDominantSession(table)
+	isLoadDivisible := !hasDominantSession(table, pacing.NewPacer(pacing.WithSchedule(f.ctx, target.schedule)))
 	f.post(func() { f.isLoadDivisible = isLoadDivisible })
 	for err := f.attemptUpload(target, table, manifest); err != nil; {
 		if sched.Sleep(f.ctx, m.options.Runtime, storeRetryDelay) != nil || m.uploadRetries.Acquire(f.ctx, 1) != nil {
@@ -235,13 +235,14 @@ func (f *flusher) runUpload(target *upload, table *memtable, manifest *formatpb.
 }
 
 // hasDominantSession reports whether one session has more than half of the load of a sealed memtable.
-func hasDominantSession(table *memtable) bool {
+func hasDominantSession(table *memtable, pacer *pacing.Pacer) bool {
 	const bytesPerCommit = 2048 // as in the controller's load
 	var totalLoad, highestLoad int64
 	for _, last := range table.lastRecords {
 		var load int64
-		for index := last; index != noRecord; index = table.records[index].previous {
-			load += bytesPerCommit + int64(table.records[index].payloadSize)
+		for index := last; index != noRecord; index = table.records.getElement(index).previous {
+			load += bytesPerCommit + int64(table.records.getElement(index).payloadSize)
+			pacer.CountBytes(recordCost)
 		}
 		totalLoad, highestLoad = totalLoad+load, max(highestLoad, load)
 	}

@@ -22,7 +22,7 @@ func TestDominantSessionCountsCommitsAndBytes(t *testing.T) {
 		for range test.commitCount {
 			addCommit("hot", test.payloadSize)
 		}
-		if actual := hasDominantSession(table); actual != test.expected {
+		if actual := hasDominantSession(table, nil); actual != test.expected {
 			t.Errorf("%+v: hasDominantSession = %v", test, actual)
 		}
 	}

@@ -32,7 +32,7 @@ type indexedRecord struct {
 // memtable indexes the committed writes of the log entries after startIndex, up to the next seal.
 //
 // sessionIDs and records only grow, and their elements never change, so another task may keep
-// reading a copy of those slice headers. In a sealed memtable only dedupIndex changes.
+// reading a copy of those lists. In a sealed memtable only dedupIndex changes.
 type memtable struct {
 	startIndex uint64
 	// sealIndex is 0 while the memtable is active.
@@ -45,7 +45,7 @@ type memtable struct {
 	sessionIDs idList
 	// lastRecords holds each session's newest record, by session index.
 	lastRecords []int32
-	records     []indexedRecord
+	records     chunkedList[indexedRecord]
 	// hasRemoval is true, by session index, if a record deleted the session or removed messages.
 	hasRemoval []bool
 	// unchainedDeletes identifies the sessions of the records that no chain has, as far as a run needs them.
@@ -53,7 +53,7 @@ type memtable struct {
 
 	// dedupIndex covers the first dedupIndexedCount records. It is built only when a lookup needs it.
 	dedupIndex         map[[16]byte]int32
-	dedupIndexedCount  int
+	dedupIndexedCount  int32
 	maxCommitIDTime    int64
 	hasOpaqueCommitIDs bool
 	oldestRemovalTime  int64
@@ -66,15 +66,15 @@ func newMemtable(startIndex uint64, previous *memtable) *memtable {
 	if previous == nil {
 		previous = &memtable{}
 	}
-	sessionCount, recordCount := previous.sessionIDs.getCount(), len(previous.records)
-	return &memtable{
-		startIndex: startIndex, sessions: newSessionTable(sessionCount), dedupIndex: map[[16]byte]int32{},
-		sessionIDs: newIDList(previous.sessionIDs), records: make([]indexedRecord, 0, recordCount+recordCount/16),
-	}
+	sessionCount := previous.sessionIDs.getCount()
+	table := &memtable{startIndex: startIndex, dedupIndex: map[[16]byte]int32{}}
+	table.sessions.initialSlotCount = getInitialSlotCount(sessionCount)
+	table.lastRecords = make([]int32, 0, sessionCount+sessionCount/8)
+	return table
 }
 
 func (m *memtable) addRecord(entryIndex uint64, r *record) {
-	recordIndex := int32(len(m.records))
+	recordIndex := m.records.count
 	indexed := indexedRecord{
 		result: r.result, entryIndex: entryIndex, previous: noRecord, payloadOffset: uint32(r.payloadOffset), payloadSize: uint32(len(r.payload)),
 	}
@@ -117,7 +117,7 @@ func (m *memtable) addRecord(entryIndex uint64, r *record) {
 			m.unchainedDeletes = append(m.unchainedDeletes, unchainedDelete{xxhash.Sum64(r.sessionID), recordIndex})
 		}
 	}
-	m.records = append(m.records, indexed)
+	m.records.addElement(indexed)
 }
 
 // findChain returns the records of a session.
@@ -143,31 +143,31 @@ func (m *memtable) findDedupRecord(key sessionKey, dedupKey [16]byte, commitIDTi
 	if !slot.hasUnchainedRecord() {
 		index := m.lastRecords[slot.sessionIndex]
 		for range maxWalkLength {
-			if index == noRecord || m.records[index].maxCommitIDTime < commitIDTime {
+			if index == noRecord || m.records.getElement(index).maxCommitIDTime < commitIDTime {
 				return format.DedupRecord{}, false
 			}
-			if m.records[index].dedupKey == dedupKey {
-				return m.records[index].getDedupRecord(), true
+			if m.records.getElement(index).dedupKey == dedupKey {
+				return m.records.getElement(index).getDedupRecord(), true
 			}
-			index = m.records[index].previous
+			index = m.records.getElement(index).previous
 		}
 	}
-	for ; m.dedupIndexedCount < len(m.records); m.dedupIndexedCount++ {
-		m.dedupIndex[m.records[m.dedupIndexedCount].dedupKey] = int32(m.dedupIndexedCount)
+	for ; m.dedupIndexedCount < m.records.count; m.dedupIndexedCount++ {
+		m.dedupIndex[m.records.getElement(m.dedupIndexedCount).dedupKey] = m.dedupIndexedCount
 	}
 	if index, ok := m.dedupIndex[dedupKey]; ok {
-		return m.records[index].getDedupRecord(), true
+		return m.records.getElement(index).getDedupRecord(), true
 	}
 	return format.DedupRecord{}, false
 }
 
 // chain is an immutable list of one session's records in one memtable.
 type chain struct {
-	records []indexedRecord
+	records chunkedList[indexedRecord]
 	last    int32
 }
 
-func (c chain) getLast() *indexedRecord { return &c.records[c.last] }
+func (c chain) getLast() *indexedRecord { return c.records.getElement(c.last) }
 
 // liveCommit is a record whose messages [firstIndex, nextIndex) have not been replaced by a later one.
 type liveCommit struct {
@@ -185,8 +185,8 @@ func (c liveCommit) withPayload(payload []byte) format.Commit {
 // The newest write of an index is the valid one. It also returns the bound below which older data
 // must supply the rest.
 func (c chain) appendLiveCommits(commits []liveCommit, low, high uint64) ([]liveCommit, uint64) {
-	for index := c.last; index != noRecord && high > low; index = c.records[index].previous {
-		r := &c.records[index]
+	for index := c.last; index != noRecord && high > low; index = c.records.getElement(index).previous {
+		r := c.records.getElement(index)
 		if firstIndex := r.head.NextIndex - uint64(r.messageCount); firstIndex < high && r.messageCount > 0 {
 			commits = append(commits, liveCommit{r, firstIndex, min(high, r.head.NextIndex)})
 			high = firstIndex

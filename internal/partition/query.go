@@ -195,7 +195,7 @@ func (v *listView) listSessions(request *pb.ListPartitionRequest, limit int) ([]
 			if sessionID <= request.AfterSessionId || !strings.HasPrefix(sessionID, request.Prefix) || buffered[sessionID] != nil {
 				continue
 			}
-			head := &table.records[table.lastRecords[index]].head
+			head := &table.records.getElement(table.lastRecords[index]).head
 			buffered[sessionID] = head
 			if !head.IsDeleted && hashRange.ContainsHash(backend.HashSessionID(sessionID)) {
 				liveIDs = append(liveIDs, sessionID)

@@ -74,8 +74,8 @@ func (r *result) getRequest() format.Request {
 }
 
 func (c chain) collectRequests() (session format.SessionRequests) {
-	for index := c.last; index != noRecord; index = c.records[index].previous {
-		r := &c.records[index]
+	for index := c.last; index != noRecord; index = c.records.getElement(index).previous {
+		r := c.records.getElement(index)
 		if r.hasOpaqueCommitID() {
 			session.AddOlderRequest(r.getRequest())
 		}
@@ -97,7 +97,7 @@ func (m *memtable) collectRequests() (sessions []format.SessionRequests) {
 		}
 	}
 	for _, unchained := range m.unchainedDeletes {
-		requests := []format.Request{m.records[unchained.recordIndex].getRequest()}
+		requests := []format.Request{m.records.getElement(unchained.recordIndex).getRequest()}
 		sessions = append(sessions, format.SessionRequests{SessionHash: unchained.sessionHash, Requests: requests})
 	}
 	return combineEqualHashes(sessions)

@@ -1,7 +1,9 @@
 package partition
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,23 +14,47 @@ import (
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
 	"github.com/qcommit/qcommit/internal/logstore"
+	"github.com/qcommit/qcommit/internal/mempool"
+	"github.com/qcommit/qcommit/internal/pacing"
 	"github.com/qcommit/qcommit/internal/tree"
 )
+
+const (
+	// entryBatchLength bounds the time for which a flush holds the log's mutex, which the event loop needs.
+	entryBatchLength = 256
+	// recordCost is the time to visit or compare a record, as bytes in a pacing.Schedule.
+	recordCost = 16
+)
+
+// flushScratch holds the slices of one flush that grow with its memtable.
+type flushScratch struct {
+	dedupRecords []format.DedupRecord
+	sessions     []sortedSession
+}
+
+// sortedSession has the first bytes in which a memtable's session IDs differ. They decide most comparisons.
+type sortedSession struct {
+	sortKey uint64
+	index   int
+}
+
+var flushScratches = mempool.New(func() *flushScratch { return &flushScratch{} })
 
 // writeRun uploads the live messages of a sealed memtable that are in the range of manifest.
 func (m *Manager) writeRun(ctx context.Context, job *tree.Job, log *logstore.Group, table *memtable, manifest *format.Manifest) (*formatpb.Edit, error) {
 	if err := m.uploadMemory.Acquire(ctx, table.size); err != nil {
 		return nil, err
 	}
-	source := runSource{table: table, hashRange: format.GetRange(manifest)}
+	scratch := flushScratches.Acquire()
+	defer flushScratches.Release(scratch)
+	source := runSource{table: table, hashRange: format.GetRange(manifest), scratch: scratch, pacer: pacing.NewPacer(ctx)}
 	// The entries are released as soon as they are copied into objects, whose memory has its own bound.
 	releaseEntries := sync.OnceFunc(func() {
 		source.entries = nil
 		m.uploadMemory.Release(table.size)
 	})
 	defer releaseEntries()
-	var err error
-	if source.entries, err = log.ReadEntries(table.startIndex+1, table.sealIndex); err != nil {
+	if err := source.readEntries(log); err != nil {
 		return nil, fmt.Errorf("read log entries %d to %d: %w", table.startIndex+1, table.sealIndex, err)
 	}
 	sessions := func(yield func(tree.SessionChange) bool) {
@@ -37,7 +63,7 @@ func (m *Manager) writeRun(ctx context.Context, job *tree.Job, log *logstore.Gro
 	}
 	input := tree.FlushInput{
 		FlushedIndex: table.sealIndex, LastVersion: max(table.lastVersion, manifest.LastVersion), Sessions: sessions,
-		Dedup: make([]format.DedupRecord, 0, len(table.records)), MaxCommitIDTime: table.maxCommitIDTime,
+		Dedup: source.collectDedupRecords(), MaxCommitIDTime: table.maxCommitIDTime,
 		HasOpaqueCommitIDs: table.hasOpaqueCommitIDs, OldestRemovalTime: table.oldestRemovalTime,
 		Requests: table.collectRequests(),
 	}
@@ -45,11 +71,6 @@ func (m *Manager) writeRun(ctx context.Context, job *tree.Job, log *logstore.Gro
 	input.HasOwnDedupFile = compaction.NeedsOwnDedupFile(settings.DedupWindow, settings.EraseDeadline)
 	if !input.HasOwnDedupFile || slices.ContainsFunc(manifest.DedupSections, format.HasSessionIDs) {
 		input.OldestDeleteTime = table.oldestDeleteTime
-	}
-	for index := range table.records {
-		if r := &table.records[index]; r.flags&hasCommitID != 0 {
-			input.Dedup = append(input.Dedup, r.getDedupRecord())
-		}
 	}
 	edit, err := m.options.Trees.WriteRun(ctx, job, input)
 	if source.err != nil {
@@ -63,23 +84,66 @@ type runSource struct {
 	table     *memtable
 	entries   [][]byte
 	hashRange format.HashRange
+	scratch   *flushScratch
+	pacer     *pacing.Pacer
 	err       error
 }
 
-func (s *runSource) yieldChanges(yield func(tree.SessionChange) bool) {
+func (s *runSource) readEntries(log *logstore.Group) error {
+	s.entries = make([][]byte, 0, s.table.sealIndex-s.table.startIndex)
+	for low := s.table.startIndex + 1; low < s.table.sealIndex; low += entryBatchLength {
+		batch, err := log.ReadEntries(low, min(low+entryBatchLength, s.table.sealIndex))
+		if err != nil {
+			return err
+		}
+		s.entries = append(s.entries, batch...)
+		s.pacer.CountBytes(recordCost * len(batch))
+	}
+	return nil
+}
+
+func (s *runSource) collectDedupRecords() []format.DedupRecord {
+	records := slices.Grow(s.scratch.dedupRecords[:0], int(s.table.records.count))
+	for index := range s.table.records.count {
+		if r := s.table.records.getElement(index); r.flags&hasCommitID != 0 {
+			records = append(records, r.getDedupRecord())
+		}
+		s.pacer.CountBytes(recordCost)
+	}
+	s.scratch.dedupRecords = records
+	return records
+}
+
+// sortSessions returns the sessions in the hash range, sorted by ID.
+func (s *runSource) sortSessions() []sortedSession {
 	ids := &s.table.sessionIDs
-	var sessionIndexes []int32
+	prefixLength := ids.getCommonPrefixLength()
+	sessions := slices.Grow(s.scratch.sessions[:0], ids.getCount())
 	for index, sessionID := range ids.iterateIDs() {
 		if s.hashRange.ContainsHash(backend.HashSessionID(sessionID)) {
-			sessionIndexes = append(sessionIndexes, int32(index))
+			var sortKey [8]byte
+			copy(sortKey[:], sessionID[prefixLength:])
+			sessions = append(sessions, sortedSession{binary.BigEndian.Uint64(sortKey[:]), index})
 		}
+		s.pacer.CountBytes(recordCost)
 	}
-	slices.SortFunc(sessionIndexes, func(a, b int32) int { return strings.Compare(ids.getID(int(a)), ids.getID(int(b))) })
+	slices.SortFunc(sessions, func(a, b sortedSession) int {
+		s.pacer.CountBytes(recordCost / 4)
+		if a.sortKey != b.sortKey {
+			return cmp.Compare(a.sortKey, b.sortKey)
+		}
+		return strings.Compare(ids.getID(a.index), ids.getID(b.index))
+	})
+	s.scratch.sessions = sessions
+	return sessions
+}
+
+func (s *runSource) yieldChanges(yield func(tree.SessionChange) bool) {
 	var live []liveCommit
 	var commits []format.Commit
-	for _, sessionIndex := range sessionIndexes {
-		records := chain{s.table.records, s.table.lastRecords[sessionIndex]}
-		change := tree.SessionChange{ID: ids.getID(int(sessionIndex)), Head: records.getLast().head}
+	for _, session := range s.sortSessions() {
+		records := chain{s.table.records, s.table.lastRecords[session.index]}
+		change := tree.SessionChange{ID: s.table.sessionIDs.getID(session.index), Head: records.getLast().head}
 		live, _ = records.appendLiveCommits(live[:0], change.Head.FirstIndex, change.Head.NextIndex)
 		commits = commits[:0]
 		for _, commit := range slices.Backward(live) {

@@ -25,32 +25,64 @@ type sessionSlot struct {
 	sessionIndex    int32
 }
 
-// sessionTable is a hash table with linear probing that is at most half full. It holds no pointer.
+const (
+	// sessionShardCount keeps the shards of a full memtable at about 32 KiB.
+	sessionShardCount = 256
+	minShardSlotCount = 4
+)
+
+// sessionTable is a hash table whose shards are allocated and rehashed one at a time, so that no insertion
+// stalls the event loop.
 type sessionTable struct {
+	shards           [sessionShardCount]sessionShard
+	initialSlotCount int
+}
+
+// sessionShard uses linear probing and is at most half full. Its slots hold no pointer.
+type sessionShard struct {
 	slots     []sessionSlot
 	usedCount int
 }
 
-func newSessionTable(sessionCount int) sessionTable {
-	size := 16
-	for size < 2*sessionCount {
-		size *= 2
+// getInitialSlotCount returns the size of each shard for sessionCount sessions.
+func getInitialSlotCount(sessionCount int) int {
+	slotCount := minShardSlotCount
+	for slotCount*sessionShardCount < 2*sessionCount {
+		slotCount *= 2
 	}
-	return sessionTable{slots: make([]sessionSlot, size)}
+	return slotCount
 }
 
 // probe returns the slot that has key, or the free slot for it.
-func (t *sessionTable) probe(key sessionKey) *sessionSlot {
+func (s *sessionShard) probe(key sessionKey) *sessionSlot {
 	for index := key[0]; ; index++ {
-		if slot := &t.slots[index&uint64(len(t.slots)-1)]; slot.key == key || slot.key == (sessionKey{}) {
+		if slot := &s.slots[index&uint64(len(s.slots)-1)]; slot.key == key || slot.key == (sessionKey{}) {
 			return slot
 		}
 	}
 }
 
+func (s *sessionShard) resizeSlots(slotCount int) {
+	old := s.slots
+	s.slots = make([]sessionSlot, slotCount)
+	for _, slot := range old {
+		if slot.key != (sessionKey{}) {
+			*s.probe(slot.key) = slot
+		}
+	}
+}
+
+func (t *sessionTable) getShard(key sessionKey) *sessionShard {
+	return &t.shards[key[1]%sessionShardCount]
+}
+
 // find returns nil if the table does not have key.
 func (t *sessionTable) find(key sessionKey) *sessionSlot {
-	if slot := t.probe(key); slot.key == key {
+	shard := t.getShard(key)
+	if shard.usedCount == 0 {
+		return nil
+	}
+	if slot := shard.probe(key); slot.key == key {
 		return slot
 	}
 	return nil
@@ -58,16 +90,11 @@ func (t *sessionTable) find(key sessionKey) *sessionSlot {
 
 // insert adds a key that the table does not have.
 func (t *sessionTable) insert(key sessionKey) *sessionSlot {
-	if t.usedCount++; 2*t.usedCount > len(t.slots) {
-		old := t.slots
-		t.slots = make([]sessionSlot, 2*len(old))
-		for _, slot := range old {
-			if slot.key != (sessionKey{}) {
-				*t.probe(slot.key) = slot
-			}
-		}
+	shard := t.getShard(key)
+	if shard.usedCount++; 2*shard.usedCount > len(shard.slots) {
+		shard.resizeSlots(max(t.initialSlotCount, 2*len(shard.slots)))
 	}
-	slot := t.probe(key)
+	slot := shard.probe(key)
 	slot.key = key
 	return slot
 }
