@@ -83,3 +83,9 @@ of the checkpoint, and the leader served the read from its log. It now waits for
 The fuzzing is bounded by inputs and not by time, so that two cores check as much as 32. A run of the end-to-end tests
 beside others failed because the release fixture needs its recorded ports. Any parallel cluster can allocate one of
 them, so that test now runs alone.
+
+The race detector found nothing, also with it in the nodes of the end-to-end tests. Fuzzing found one fault: `wal.Log.Read`
+sized its buffer by the length in a header, up to 4 GiB, and the fuzzer's process hung on two cores. That needs a header with
+a valid checksum, which the older target could not produce. A large read now checks the file size first.
+
+On two cores of a shared machine, at `df7cd6a`: `make test` 386 s, `make race` 692 s, 31 planted bugs 244 s, fuzzing 240 s.

@@ -42,6 +42,15 @@ func countAdjacentLocations(locations []Location) int {
 	return len(locations)
 }
 
+// checkFileEnd keeps a length from a damaged header, up to 4 GiB, from sizing a buffer.
+func checkFileEnd(file disk.File, endOffset int64) error {
+	size, err := file.GetSize()
+	if err == nil && endOffset > size {
+		return fmt.Errorf("%w: the record ends at offset %d, beyond the file size of %d", ErrCorrupt, endOffset, size)
+	}
+	return err
+}
+
 func (l *Log) appendRecordData(results [][]byte, locations []Location) ([][]byte, error) {
 	l.mutex.Lock()
 	source := l.pool.numbered[locations[0].SegmentNumber]
@@ -54,6 +63,11 @@ func (l *Log) appendRecordData(results [][]byte, locations []Location) ([][]byte
 		return nil, errors.New("the segment is released")
 	}
 	start, end := disk.AlignDown(locations[0].Offset), disk.AlignUp(locations[len(locations)-1].GetEndOffset())
+	if end-start > maximumReadSize {
+		if err := checkFileEnd(source.file, locations[len(locations)-1].GetEndOffset()); err != nil {
+			return nil, err
+		}
+	}
 	buffer := disk.NewAlignedBuffer(int(end - start))
 	if _, err := source.file.ReadAt(buffer, start); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err

@@ -2,8 +2,21 @@ package wal
 
 import (
 	"encoding/binary"
+	"errors"
+	"math"
+	"strings"
 	"testing"
 )
+
+func TestReadRefusesLengthBeyondFile(t *testing.T) {
+	image := newLogImage(t)
+	image.recoverContent(t, image.content, 0, func(log *Log, _ *Recovery) {
+		_, err := log.Read([]Location{{SegmentNumber: 1, DataLength: math.MaxUint32}})
+		if !errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "beyond the file size") {
+			t.Fatalf("Read returned the error %v, expected a refusal of the length", err)
+		}
+	})
+}
 
 // FuzzRecovery cannot produce a valid header checksum. This target gives recovery arbitrary header fields.
 func FuzzRecordHeader(f *testing.F) {
