@@ -185,29 +185,49 @@ func (m *Manager) ListPartition(_ context.Context, request *pb.ListPartitionRequ
 	return &pb.ListPartitionResponse{Sessions: sessions[:min(limit, len(sessions))], HasMore: len(sessions) > limit, LastHash: view.lastHash}, nil
 }
 
-// listSessions returns the first limit live sessions that match request, sorted by ID.
-func (v *listView) listSessions(request *pb.ListPartitionRequest, limit int) ([]*pb.SessionSummary, error) {
-	hashRange := format.HashRange{First: request.FirstHash, Last: v.lastHash}
-	buffered := map[string]*format.Head{}
-	var liveIDs []string
+// findBufferedSessions returns the first limit live sessions in the memtables that match request, sorted by
+// ID. heads also has the deleted ones, at least up to the last of those.
+func (v *listView) findBufferedSessions(
+	request *pb.ListPartitionRequest, hashRange format.HashRange, limit int,
+) (liveIDs []string, heads map[string]*format.Head) {
+	heads = map[string]*format.Head{}
+	// maxID is empty until limit live sessions are known.
+	var maxID string
+	keepFirstIDs := func() {
+		slices.Sort(liveIDs)
+		if len(liveIDs) >= limit {
+			liveIDs, maxID = liveIDs[:limit], liveIDs[limit-1]
+		}
+	}
 	for _, table := range slices.Backward(v.memtables) {
 		for index, sessionID := range table.sessionIDs.iterateIDs() {
-			if sessionID <= request.AfterSessionId || !strings.HasPrefix(sessionID, request.Prefix) || buffered[sessionID] != nil {
+			if !strings.HasPrefix(sessionID, request.Prefix) || sessionID <= request.AfterSessionId ||
+				maxID != "" && sessionID > maxID || heads[sessionID] != nil {
 				continue
 			}
 			head := &table.records.getElement(table.lastRecords[index]).head
-			buffered[sessionID] = head
+			heads[sessionID] = head
 			if !head.IsDeleted && hashRange.ContainsHash(backend.HashSessionID(sessionID)) {
 				liveIDs = append(liveIDs, sessionID)
 			}
+			if len(liveIDs) == 2*limit {
+				keepFirstIDs()
+			}
 		}
 	}
-	slices.Sort(liveIDs)
+	keepFirstIDs()
+	return liveIDs, heads
+}
+
+// listSessions returns the first limit live sessions that match request, sorted by ID.
+func (v *listView) listSessions(request *pb.ListPartitionRequest, limit int) ([]*pb.SessionSummary, error) {
+	hashRange := format.HashRange{First: request.FirstHash, Last: v.lastHash}
+	liveIDs, buffered := v.findBufferedSessions(request, hashRange, limit)
 	var sessions []*pb.SessionSummary
 	add := func(sessionID string, head *format.Head) {
 		sessions = append(sessions, &pb.SessionSummary{SessionId: sessionID, Version: head.Version, UpdateTime: head.UpdateTime})
 	}
-	for _, sessionID := range liveIDs[:min(limit, len(liveIDs))] {
+	for _, sessionID := range liveIDs {
 		add(sessionID, buffered[sessionID])
 	}
 	flushedCount := 0

@@ -1,0 +1,87 @@
+package partition
+
+import (
+	"fmt"
+	"maps"
+	"runtime/metrics"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/qcommit/qcommit/internal/format"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+func addTestRecord(table *memtable, sessionID string, head format.Head) {
+	table.addRecord(head.Version, &record{sessionID: []byte(sessionID), result: result{head: head}})
+}
+
+// countLargeAllocations returns the number of allocations above the allocator's size classes.
+func countLargeAllocations() uint64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs-by-size:bytes"}}
+	metrics.Read(samples)
+	counts := samples[0].Value.Float64Histogram().Counts
+	return counts[len(counts)-1]
+}
+
+func TestMemtableGrowsWithoutLargeAllocations(t *testing.T) {
+	const sessionCount = 20_000
+	fillTable := func(table *memtable) *memtable {
+		for version := uint64(1); version <= 2*sessionCount; version++ {
+			addTestRecord(table, fmt.Sprint("session-", version%sessionCount), format.Head{Version: version})
+		}
+		return table
+	}
+	table := newMemtable(0, fillTable(newMemtable(0, nil)))
+	initialCount := countLargeAllocations()
+	fillTable(table)
+	if count := countLargeAllocations() - initialCount; count > 0 {
+		t.Errorf("%d records made %d large allocations, expected 0", 2*sessionCount, count)
+	}
+	for version := uint64(sessionCount + 1); version <= 2*sessionCount; version++ {
+		records, isFound := table.findChain(getSessionKey(fmt.Sprint("session-", version%sessionCount)))
+		if !isFound || records.getLast().head.Version != version {
+			t.Fatalf("version %d is not the head of its session", version)
+		}
+	}
+}
+
+func TestFlushSortsSessionsByID(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		ids := rapid.SliceOfDistinct(rapid.StringMatching(`u(ser/)?(12345678)?[\x00ab]{0,3}`), rapid.ID).Draw(t, "ids")
+		source := runSource{table: newMemtable(0, nil), hashRange: format.AllHashes, scratch: &flushScratch{}}
+		for _, id := range ids {
+			addTestRecord(source.table, id, format.Head{Version: 1})
+		}
+		var actual []string
+		for _, session := range source.sortSessions() {
+			actual = append(actual, source.table.sessionIDs.getID(session.index))
+		}
+		if slices.Sort(ids); !slices.Equal(actual, ids) {
+			t.Fatalf("the order is %q, expected %q", actual, ids)
+		}
+	})
+}
+
+func TestListFindsFirstLiveSessionsOfMemtables(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var view listView
+		isDeleted := map[string]bool{}
+		for range 3 {
+			table := newMemtable(0, nil)
+			for _, id := range rapid.SliceOfN(rapid.StringMatching(`[a-e]{1,2}`), 0, 40).Draw(t, "ids") {
+				isDeleted[id] = rapid.IntRange(0, 3).Draw(t, "operation") == 3
+				addTestRecord(table, id, format.Head{Version: 1, IsDeleted: isDeleted[id]})
+			}
+			view.memtables = append(view.memtables, *table)
+		}
+		request := &pb.ListPartitionRequest{AfterSessionId: "ab"}
+		maps.DeleteFunc(isDeleted, func(id string, _ bool) bool { return isDeleted[id] || id <= request.AfterSessionId })
+		limit := rapid.IntRange(1, 5).Draw(t, "limit")
+		expected := slices.Sorted(maps.Keys(isDeleted))[:min(limit, len(isDeleted))]
+		if actual, _ := view.findBufferedSessions(request, format.AllHashes, limit); !slices.Equal(actual, expected) {
+			t.Fatalf("the first sessions are %q, expected %q", actual, expected)
+		}
+	})
+}
