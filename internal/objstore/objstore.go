@@ -38,3 +38,18 @@ type Store interface {
 	// Delete removes any number of keys. A missing key is not an error.
 	Delete(ctx context.Context, keys []string) error
 }
+
+type bufferKey struct{}
+
+// WithBuffer returns a context in which a Store.Get of exactly len(buffer) bytes may return them in buffer.
+func WithBuffer(ctx context.Context, buffer []byte) context.Context {
+	return context.WithValue(ctx, bufferKey{}, buffer)
+}
+
+// getBuffer returns nil unless ctx has a buffer of length bytes.
+func getBuffer(ctx context.Context, length int64) []byte {
+	if buffer, _ := ctx.Value(bufferKey{}).([]byte); int64(len(buffer)) == length {
+		return buffer
+	}
+	return nil
+}

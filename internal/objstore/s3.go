@@ -41,7 +41,7 @@ func (s *s3Store) Get(ctx context.Context, key string, offset, length int64) ([]
 	case offset > 0:
 		byteRange = new(fmt.Sprintf("bytes=%d-", offset))
 	}
-	var data []byte
+	data := getBuffer(ctx, length)
 	err := s.runWithRetries(ctx, "get", key, 0, func(current *attempt) error {
 		output, err := s.client.GetObject(current.ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: new(s.prefix + key), Range: byteRange})
 		if err != nil {

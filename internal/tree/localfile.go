@@ -14,6 +14,7 @@ import (
 	"github.com/qcommit/qcommit/internal/disk"
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
+	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/pacing"
 	"github.com/qcommit/qcommit/internal/sched"
 )
@@ -90,11 +91,14 @@ func (f *localFile) load(ctx context.Context, description *formatpb.IndexFile) e
 func (f *localFile) download(ctx context.Context, description *formatpb.IndexFile) error {
 	writer := f.newWriter(pacing.NewPacer(ctx))
 	defer writer.abort()
+	buffer := partBuffers.Acquire()
+	defer partBuffers.Release(buffer)
 	for partIndex := range format.GetPartCount(description) {
 		if writer.err != nil {
 			break
 		}
-		part, err := f.store.fetchPart(ctx, description, partIndex)
+		destination := buffer.Data[:format.GetPartSize(description, partIndex)]
+		part, err := f.store.fetchPart(objstore.WithBuffer(ctx, destination), description, partIndex)
 		if err != nil {
 			return err
 		}

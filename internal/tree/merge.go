@@ -36,6 +36,18 @@ type keptObject struct {
 	liveBytes   int64
 }
 
+// queuedExtent and queuedSession are the arguments of the loader's steps.
+type queuedExtent struct {
+	RunExtent
+	sessionHash, trimIndex uint64
+}
+
+type queuedSession struct {
+	id   string
+	hash uint64
+	head format.Head
+}
+
 type merger struct {
 	MergeInput
 	writer *runWriter
@@ -45,12 +57,21 @@ type merger struct {
 	kept    [][]*keptObject
 	commits []format.Commit
 	damaged map[format.ObjectID]*damagedObject
+
+	extents  queue[queuedExtent]
+	sessions queue[queuedSession]
+	// The steps take their arguments from the queues, because a closure for each would be most of the garbage.
+	keepStep, sessionStep func() error
+	copyStep              ExtentFunc
 }
 
 // MergeRuns uploads one run that replaces the input runs, and returns the edit that installs it.
 func (s *Store) MergeRuns(ctx context.Context, job *Job, input MergeInput) (*formatpb.Edit, error) {
 	m := &merger{MergeInput: input, loader: NewLoader(s.options.Runtime, s.options.Store, 1)}
 	m.damaged = map[format.ObjectID]*damagedObject{}
+	m.keepStep, m.sessionStep, m.copyStep = m.keepNextExtent, m.finishNextSession, m.copyNextExtent
+	m.loader.reusesMemory = true
+	defer m.loader.releaseBatches()
 	var maxSessionCount int64
 	for runIndex, reader := range input.Runs {
 		maxSessionCount += reader.Run.Sessions.EntryCount
@@ -98,37 +119,59 @@ func (s *Store) MergeRuns(ctx context.Context, job *Job, input MergeInput) (*for
 }
 
 func (m *merger) queueSession(ctx context.Context, sessions *SessionIterator) error {
-	sessionID, hash, head := sessions.ID, sessions.Hash, sessions.Head
 	for _, extent := range sessions.Extents {
-		object := m.Objects[extent.RunIndex][extent.ObjectIndex]
+		m.extents.pushElement(queuedExtent{extent, sessions.Hash, sessions.Head.FirstIndex})
+		object := m.getObject(extent)
 		if !m.Rewritten[object.ID] {
-			m.loader.AddStep(func() error { m.keepExtent(extent, object); return nil })
+			m.loader.AddStep(m.keepStep)
 			continue
 		}
 		key := &m.keys[extent.RunIndex][extent.ObjectIndex]
 		if *key == "" {
 			*key = object.ID.GetDataKey()
 		}
-		m.loader.AddExtent(*key, extent.Extent, func(data []byte, damage error) error {
-			if damage = m.decodeExtent(*key, data, damage, extent.Extent, hash, head.FirstIndex); damage != nil {
-				return m.keepDamagedExtent(extent, object, damage)
-			}
-			return m.copyCommits(extent.Extent, hash)
-		})
+		m.loader.AddExtent(*key, extent.Extent, m.copyStep)
 		if err := m.loader.RunIfFull(ctx); err != nil {
 			return err
 		}
 	}
-	m.loader.AddStep(func() error {
-		m.writer.finishExtent()
-		m.writer.sessionHash = hash
-		m.writer.finishSession(sessionID, head)
-		if err := m.writer.getError(); err != nil {
-			return err
-		}
-		return m.Pace(entryCost)
-	})
+	m.sessions.pushElement(queuedSession{sessions.ID, sessions.Hash, sessions.Head})
+	m.loader.AddStep(m.sessionStep)
+	if err := m.Pace(entryCost); err != nil {
+		return err
+	}
 	return m.loader.RunIfFull(ctx)
+}
+
+func (m *merger) getObject(extent RunExtent) format.Object {
+	return m.Objects[extent.RunIndex][extent.ObjectIndex]
+}
+
+func (m *merger) keepNextExtent() error {
+	extent := m.extents.popElement().RunExtent
+	m.keepExtent(extent, m.getObject(extent))
+	return nil
+}
+
+func (m *merger) copyNextExtent(data []byte, damage error) error {
+	next := m.extents.popElement()
+	extent, object := next.RunExtent, m.getObject(next.RunExtent)
+	key := m.keys[extent.RunIndex][extent.ObjectIndex]
+	if damage = m.decodeExtent(key, data, damage, extent.Extent, next.sessionHash, next.trimIndex); damage != nil {
+		return m.keepDamagedExtent(extent, object, damage)
+	}
+	return m.copyCommits(extent.Extent, next.sessionHash)
+}
+
+func (m *merger) finishNextSession() error {
+	session := m.sessions.popElement()
+	m.writer.finishExtent()
+	m.writer.sessionHash = session.hash
+	m.writer.finishSession(session.id, session.head)
+	if err := m.writer.getError(); err != nil {
+		return err
+	}
+	return m.Pace(entryCost)
 }
 
 func (m *merger) keepExtent(extent RunExtent, object format.Object) {
