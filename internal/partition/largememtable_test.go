@@ -3,7 +3,7 @@ package partition
 import (
 	"fmt"
 	"maps"
-	"runtime/metrics"
+	runtimemetrics "runtime/metrics"
 	"slices"
 	"testing"
 
@@ -19,8 +19,8 @@ func addTestRecord(table *memtable, sessionID string, head format.Head) {
 
 // countLargeAllocations returns the number of allocations above the allocator's size classes.
 func countLargeAllocations() uint64 {
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs-by-size:bytes"}}
-	metrics.Read(samples)
+	samples := []runtimemetrics.Sample{{Name: "/gc/heap/allocs-by-size:bytes"}}
+	runtimemetrics.Read(samples)
 	counts := samples[0].Value.Float64Histogram().Counts
 	return counts[len(counts)-1]
 }

@@ -126,11 +126,7 @@ func (m *merger) queueSession(ctx context.Context, sessions *SessionIterator) er
 			m.loader.AddStep(m.keepStep)
 			continue
 		}
-		key := &m.keys[extent.RunIndex][extent.ObjectIndex]
-		if *key == "" {
-			*key = object.ID.GetDataKey()
-		}
-		m.loader.AddExtent(*key, extent.Extent, m.copyStep)
+		m.loader.AddExtent(m.getKey(extent, object), extent.Extent, m.copyStep)
 		if err := m.loader.RunIfFull(ctx); err != nil {
 			return err
 		}
@@ -147,6 +143,14 @@ func (m *merger) getObject(extent RunExtent) format.Object {
 	return m.Objects[extent.RunIndex][extent.ObjectIndex]
 }
 
+func (m *merger) getKey(extent RunExtent, object format.Object) string {
+	key := &m.keys[extent.RunIndex][extent.ObjectIndex]
+	if *key == "" {
+		*key = object.ID.GetDataKey()
+	}
+	return *key
+}
+
 func (m *merger) keepNextExtent() error {
 	extent := m.extents.popElement().RunExtent
 	m.keepExtent(extent, m.getObject(extent))
@@ -156,7 +160,7 @@ func (m *merger) keepNextExtent() error {
 func (m *merger) copyNextExtent(data []byte, damage error) error {
 	next := m.extents.popElement()
 	extent, object := next.RunExtent, m.getObject(next.RunExtent)
-	key := m.keys[extent.RunIndex][extent.ObjectIndex]
+	key := m.getKey(extent, object)
 	if damage = m.decodeExtent(key, data, damage, extent.Extent, next.sessionHash, next.trimIndex); damage != nil {
 		return m.keepDamagedExtent(extent, object, damage)
 	}
