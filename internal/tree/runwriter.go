@@ -137,7 +137,8 @@ func (w *runWriter) addCommit(commit format.Commit) error {
 		return err
 	}
 	size := len(commit.Payload) + commitOverhead
-	if len(w.object)+size > targetObjectSize {
+	layout := &w.store.options.Layout
+	if len(w.object)+size > layout.ObjectSize {
 		w.finishObject()
 	}
 	if w.object == nil {
@@ -150,7 +151,7 @@ func (w *runWriter) addCommit(commit format.Commit) error {
 	} else if needed > targetObjectSize {
 		w.object = bulk.Grow(w.object, size)
 	}
-	if w.isExtentOpen && int64(len(w.object)+size)-w.extents[len(w.extents)-1].Offset > targetExtentSize {
+	if w.isExtentOpen && int64(len(w.object)+size)-w.extents[len(w.extents)-1].Offset > layout.ExtentSize {
 		w.finishExtent()
 	}
 	if !w.isExtentOpen {

@@ -45,6 +45,7 @@ type Options struct {
 	Registerer     prometheus.Registerer
 	// ReadFromPeers, unless nil, supplies the index files that are damaged in the bucket.
 	ReadFromPeers PeerReadFunc
+	Layout        Layout
 }
 
 // Store holds the local index files of all partitions on a node. It is safe for concurrent use.
@@ -71,6 +72,7 @@ func NewStore(options Options) (*Store, error) {
 	if err := options.FS.MakeDirectory(indexDirectory); err != nil {
 		return nil, fmt.Errorf("create directory %q: %w", indexDirectory, err)
 	}
+	options.Layout = options.Layout.withDefaults()
 	s := &Store{
 		options: options, repairs: sched.NewGroup(options.Runtime, 0), pages: newPageCache(options.IndexCacheSize),
 		uploadMemory: sched.NewSemaphore(options.Runtime, uploadMemorySize), files: map[string]*localFile{},

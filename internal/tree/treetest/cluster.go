@@ -64,6 +64,8 @@ type Cluster struct {
 	AdjustInput func(*tree.FlushInput)
 	// AdjustRun, if set, can change each flushed run before it is committed.
 	AdjustRun func(*formatpb.Run)
+	// Layout applies from the next Restart on.
+	Layout tree.Layout
 
 	isUnflushed           map[string]bool
 	version, flushedIndex uint64
@@ -105,7 +107,10 @@ func (c *Cluster) start(manifests []*format.Manifest) {
 	var err error
 	c.Cache, err = cache.New(cache.Options{Runtime: c.Runtime, Store: c.Store, MemorySize: 8 << 20, Logger: logger})
 	c.Check(err)
-	c.Trees, err = tree.NewStore(tree.Options{Runtime: c.Runtime, FS: c.Disk, Store: c.Store, Cache: c.Cache, IndexCacheSize: 256 << 10, Logger: logger})
+	c.Trees, err = tree.NewStore(tree.Options{
+		Runtime: c.Runtime, FS: c.Disk, Store: c.Store, Cache: c.Cache, IndexCacheSize: 256 << 10, Logger: logger,
+		Layout: c.Layout,
+	})
 	c.Check(err)
 	c.Partitions = nil
 	for _, manifest := range manifests {

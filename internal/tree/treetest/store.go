@@ -16,6 +16,8 @@ var ErrInjected = errors.New("injected store failure")
 type Store struct {
 	*memstore.Store
 	PutBytes, GetBytes atomic.Int64
+	// ObservePut, unless nil, is called before each PUT that is not delayed.
+	ObservePut func(key string, data []byte)
 	// AlterResponse, unless nil, can change the bytes that a GET returns.
 	AlterResponse func(key string, data []byte)
 
@@ -65,6 +67,9 @@ func (s *Store) Put(ctx context.Context, key string, data []byte) error {
 		return ErrInjected
 	}
 	s.PutBytes.Add(int64(len(data)))
+	if s.ObservePut != nil {
+		s.ObservePut(key, data)
+	}
 	return s.Store.Put(ctx, key, data)
 }
 
