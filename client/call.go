@@ -51,6 +51,8 @@ type call struct {
 	// isOutcomeUnknown is set once an attempt of a write has ended without a definite result.
 	isOutcomeUnknown bool
 	lastError        *Error
+	// needsRetryToken is set from a refusal by backpressure until the retry.
+	needsRetryToken bool
 
 	response *pb.Response
 	err      error

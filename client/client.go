@@ -7,7 +7,7 @@
 // A request passes through these files:
 //
 //	call.go       admits it, enforces its deadline and runs its callback
-//	queue.go      orders it among the writes to its session, and decides on retries
+//	queue.go      orders it among the writes to its session, and decides on retries; budget.go limits them
 //	routing.go    finds its partition; failover.go finds a leader when there is none
 //	stream.go     sends it and receives the response
 package client
@@ -54,6 +54,9 @@ type Options struct {
 	MaxInFlightBytes int64
 	// FailOnBufferFull returns ErrBufferFull at once instead of retrying until the deadline.
 	FailOnBufferFull bool
+	// WaitOnOverload retries until the deadline, instead of returning ErrUnavailable once the client has
+	// sent more than the cluster can take for a second. It suits bulk loads.
+	WaitOnOverload bool
 	// DisableDirectAck completes commits only on the leader's response. That adds one network hop
 	// to each commit, and saves the connections to followers and their packets.
 	DisableDirectAck bool
@@ -87,6 +90,7 @@ type Client struct {
 	writeQueues map[string]*queue
 	// freeQueues avoids allocation, and with it garbage collection work, while the mutex is held.
 	freeQueues []*queue
+	budget     retryBudget
 	// partitions is sorted and covers every hash.
 	partitions []*partition
 	streams    map[streamKey]*stream
@@ -112,6 +116,7 @@ func New(options Options) (*Client, error) {
 		hasCompleted:  make(chan struct{}, 1),
 		writeQueues:   map[string]*queue{},
 		partitions:    []*partition{{lastHash: math.MaxUint64}},
+		budget:        newRetryBudget(),
 		streams:       map[streamKey]*stream{},
 	}
 	if !options.DisableDirectAck {

@@ -86,7 +86,7 @@ func (call *call) newInterruptionError(cause error, lastError *Error) error {
 	details := newUnavailableError("%s", reason)
 	if call.isOutcomeUnknown {
 		details = call.newOutcomeUnknownError(reason)
-	} else if hasCode(lastError, pb.ErrorCode_ERROR_CODE_BUFFER_FULL) {
+	} else if isBackpressure(lastError) {
 		details = lastError
 	}
 	return &requestError{details: details, cause: cause}

@@ -42,9 +42,12 @@ type queue struct {
 	// retryTime is the earliest time of the next send, and lastError the reason.
 	retryTime time.Time
 	lastError *Error
-	// isDelayed is set while a timer will resume the queue, isParked while a partition will.
-	isDelayed, isParked bool
+	// isDelayed is set while a timer will resume the queue, isParked while a partition will, and
+	// isThrottled while the retry budget will.
+	isDelayed, isParked, isThrottled bool
 }
+
+func (q *queue) isSuspended() bool { return q.isDelayed || q.isParked || q.isThrottled }
 
 func (c *Client) enqueueLocked(call *call) {
 	var q *queue
@@ -65,6 +68,8 @@ func (c *Client) enqueueLocked(call *call) {
 	}
 	call.queue, q.calls = q, append(q.calls, call)
 	c.advanceLocked(q)
+	c.budget.addCall()
+	c.resumeThrottledLocked()
 }
 
 // advanceLocked completes and sends whatever the invariants allow.
@@ -78,7 +83,7 @@ func (c *Client) advanceLocked(q *queue) {
 		}
 		q.sendIndex, q.isRecovering = 0, false
 	}
-	if q.sendIndex < len(q.calls) && !q.isDelayed && !q.isParked && !c.isClosed {
+	if q.sendIndex < len(q.calls) && !q.isSuspended() && !c.isClosed {
 		c.sendLocked(q)
 	}
 }
@@ -112,7 +117,7 @@ func (c *Client) dequeueLocked(q *queue, index int) {
 	if len(q.calls) == 0 && call.isWrite() {
 		delete(c.writeQueues, call.sessionID)
 	}
-	if len(q.calls) == 0 && !q.isDelayed && !q.isParked {
+	if len(q.calls) == 0 && !q.isSuspended() {
 		c.freeQueues = append(c.freeQueues, q)
 	}
 	c.completeLocked(call)
@@ -150,6 +155,9 @@ func (c *Client) sendLocked(q *queue) {
 			c.parkLocked(target, q)
 			return
 		}
+		if call.needsRetryToken && !c.mayRetryLocked(q, call, now) {
+			return
+		}
 		q.stream = s
 		q.inFlightCount++
 		c.startAttemptLocked(call, s, now)
@@ -179,11 +187,8 @@ func (c *Client) handleResponseLocked(call *call, response *pb.Response) {
 	if details.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && call.isWrite() {
 		call.markOutcomeUnknown(c.options.Timeout)
 	}
-	if details.Code == pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER && hasCode(call.queue.lastError, pb.ErrorCode_ERROR_CODE_BUFFER_FULL) {
+	if details.Code == pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER && isBackpressure(call.queue.lastError) {
 		details = call.queue.lastError
-	}
-	if details.Code == pb.ErrorCode_ERROR_CODE_BUFFER_FULL {
-		call.queue.lastError = details
 	}
 	switch {
 	case details.IsExpired:
@@ -191,11 +196,11 @@ func (c *Client) handleResponseLocked(call *call, response *pb.Response) {
 	case details.Code == pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER:
 		call.queue.startRecovery()
 		c.advanceLocked(call.queue)
+	case isBackpressure(details):
+		c.handleBackpressureLocked(call, details)
 	case isLeaderError(details):
 		c.applyRouteLocked(details.Route)
 		c.suspectLeaderLocked(c.findPartitionLocked(call.hash), call.attempt.stream.address, details)
-		c.retryLocked(call, details)
-	case details.Code == pb.ErrorCode_ERROR_CODE_BUFFER_FULL && (!c.options.FailOnBufferFull || call.isOutcomeUnknown):
 		c.retryLocked(call, details)
 	case call.isOutcomeUnknown && !call.isConclusive(details):
 		c.failLocked(call, newRequestError(call.newOutcomeUnknownError("a retry failed with "+details.Error())))
@@ -223,7 +228,7 @@ func (c *Client) retryLocked(call *call, reason *Error) {
 	}
 	call.lastError, q.lastError = reason, reason
 	q.startRecovery()
-	if reason.Code == pb.ErrorCode_ERROR_CODE_BUFFER_FULL && !call.isOutcomeUnknown && call.deadline.Sub(q.retryTime) < minAttemptDuration {
+	if isBackpressure(reason) && !call.isOutcomeUnknown && call.deadline.Sub(q.retryTime) < minAttemptDuration {
 		c.failLocked(call, newRequestError(reason))
 		return
 	}

@@ -1,0 +1,168 @@
+package client
+
+import (
+	"time"
+
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+const (
+	// Each new call earns tokensPerCall, up to maxSavedTokens. A retry after backpressure costs 1.
+	tokensPerCall  = 0.1
+	maxSavedTokens = 10
+	// Every budgetInterval the tokens are raised to the grant, which is multiplied by grantFactor after
+	// an interval without a refusal and otherwise divided by it.
+	budgetInterval = 200 * time.Millisecond
+	grantFactor    = 4
+	maxGrant       = 1 << 16
+	// sheddingIntervalCount consecutive intervals in which overload outgrows the retries start shedding.
+	sheddingIntervalCount = 5
+)
+
+// retryBudget limits the retries of calls that a node refused with backpressure. A retry after a leader
+// change is free. journal/overload.md has the reasons.
+type retryBudget struct {
+	tokens, grant float64
+	// waiting holds the queues whose next call needs a token, in arrival order.
+	waiting         []*queue
+	isTickScheduled bool
+	// These count the events of the current interval. refusalCount includes overloadCount.
+	refusalCount, overloadCount, retryCount int
+	// growthIntervalCount is the number of consecutive intervals in which overload outgrew the retries.
+	growthIntervalCount int
+}
+
+func newRetryBudget() retryBudget { return retryBudget{tokens: maxSavedTokens, grant: 1} }
+
+// isOverload reports whether a node refused a request, without effect, because it has too much work.
+func isOverload(details *Error) bool {
+	return hasCode(details, pb.ErrorCode_ERROR_CODE_UNAVAILABLE) && details.RetryAfterMs > 0
+}
+
+func isBackpressure(details *Error) bool {
+	return hasCode(details, pb.ErrorCode_ERROR_CODE_BUFFER_FULL) || isOverload(details)
+}
+
+// isShedding reports whether a call that is refused for overload fails instead of waiting.
+func (b *retryBudget) isShedding() bool { return b.growthIntervalCount >= sheddingIntervalCount }
+
+func (b *retryBudget) addCall() {
+	if b.tokens < maxSavedTokens {
+		b.tokens += tokensPerCall
+	}
+}
+
+func (b *retryBudget) addRefusal(details *Error) {
+	b.refusalCount++
+	b.tokens = min(b.tokens, maxSavedTokens)
+	if isOverload(details) {
+		b.overloadCount++
+	}
+}
+
+// takeToken returns true, or adds q to the waiting queues.
+func (b *retryBudget) takeToken(q *queue) bool {
+	if b.tokens < 1 {
+		q.isThrottled, b.waiting = true, append(b.waiting, q)
+		return false
+	}
+	b.tokens--
+	b.retryCount++
+	return true
+}
+
+func (b *retryBudget) endInterval(mayShed bool) {
+	if b.refusalCount > 0 {
+		b.grant = max(b.grant/grantFactor, 1)
+	} else {
+		b.grant = min(b.grant*grantFactor, maxGrant)
+	}
+	b.tokens = max(b.tokens, b.grant)
+	// A caller with bounded concurrency causes about one refusal per retry, so it never sheds.
+	if mayShed && (b.overloadCount > 2*b.retryCount || b.isShedding() && b.overloadCount > 0) {
+		b.growthIntervalCount++
+	} else {
+		b.growthIntervalCount = 0
+	}
+	b.refusalCount, b.overloadCount, b.retryCount = 0, 0, 0
+}
+
+// mayRetryLocked charges the retry of call, which backpressure refused. After false, q is resumed by the
+// budget or by the call's deadline.
+func (c *Client) mayRetryLocked(q *queue, call *call, now time.Time) bool {
+	if !call.isOutcomeUnknown && call.deadline.Sub(now) < minAttemptDuration {
+		return false
+	}
+	if !c.budget.takeToken(q) {
+		c.scheduleBudgetTickLocked()
+		return false
+	}
+	call.needsRetryToken = false
+	return true
+}
+
+func (c *Client) scheduleBudgetTickLocked() {
+	if !c.budget.isTickScheduled {
+		c.budget.isTickScheduled = true
+		c.runAfter(budgetInterval, c.tickBudgetLocked)
+	}
+}
+
+func (c *Client) tickBudgetLocked() {
+	b := &c.budget
+	b.endInterval(!c.options.WaitOnOverload)
+	if len(b.waiting) == 0 && !b.isShedding() {
+		*b = retryBudget{tokens: min(b.tokens, maxSavedTokens), grant: 1}
+		return
+	}
+	if b.isShedding() {
+		for _, q := range b.waiting {
+			if isOverload(q.lastError) {
+				c.shedLocked(q, q.lastError)
+			}
+		}
+	}
+	c.resumeThrottledLocked()
+	c.runAfter(budgetInterval, c.tickBudgetLocked)
+}
+
+// resumeThrottledLocked spends the tokens on the waiting queues, so that no later retry overtakes them.
+func (c *Client) resumeThrottledLocked() {
+	for b := &c.budget; len(b.waiting) > 0 && b.tokens >= 1; {
+		q := b.waiting[0]
+		b.waiting[0], b.waiting = nil, b.waiting[1:]
+		q.isThrottled = false
+		c.advanceLocked(q)
+	}
+}
+
+// shedLocked fails the calls of q that are not in flight and cannot have taken effect.
+func (c *Client) shedLocked(q *queue, reason *Error) {
+	err := newRequestError(reason)
+	for index := 0; index < len(q.calls); {
+		if call := q.calls[index]; call.state == callWaiting && !call.isOutcomeUnknown {
+			call.err = err
+			c.dequeueLocked(q, index)
+		} else {
+			index++
+		}
+	}
+	c.advanceLocked(q)
+}
+
+// handleBackpressureLocked retries or fails call, which a node has refused with reason.
+func (c *Client) handleBackpressureLocked(call *call, reason *Error) {
+	q := call.queue
+	q.lastError = reason
+	c.budget.addRefusal(reason)
+	switch {
+	case !call.isOutcomeUnknown && !isOverload(reason) && c.options.FailOnBufferFull:
+		c.failLocked(call, newRequestError(reason))
+	case !call.isOutcomeUnknown && isOverload(reason) && c.budget.isShedding():
+		q.startRecovery()
+		c.shedLocked(q, reason)
+	default:
+		call.needsRetryToken = true
+		c.retryLocked(call, reason)
+	}
+}
