@@ -63,6 +63,18 @@ type Latency struct {
 	P99        float64 `json:"p99_ms"`
 	P999       float64 `json:"p999_ms"`
 	Max        float64 `json:"max_ms"`
+	// AcknowledgedP99 leaves out the errors.
+	AcknowledgedP99 float64 `json:"acknowledged_p99_ms"`
+}
+
+// findRank returns the latency that the fastest rank requests do not exceed.
+func (h *Histogram) findRank(rank float64) float64 {
+	for index, remaining := 0, int64(math.Ceil(rank)); remaining > 0; index++ {
+		if remaining -= h.counts[index].Load(); remaining <= 0 || index == failureBucket {
+			return getBucketLimit(index)
+		}
+	}
+	return 0
 }
 
 func (h *Histogram) summarizeLatency() Latency {
@@ -70,15 +82,8 @@ func (h *Histogram) summarizeLatency() Latency {
 	for index := range h.counts {
 		latency.Count += h.counts[index].Load()
 	}
-	findQuantile := func(quantile float64) float64 {
-		remaining := int64(math.Ceil(quantile * float64(latency.Count)))
-		for index := 0; remaining > 0; index++ {
-			if remaining -= h.counts[index].Load(); remaining <= 0 || index == failureBucket {
-				return getBucketLimit(index)
-			}
-		}
-		return 0
-	}
+	findQuantile := func(quantile float64) float64 { return h.findRank(quantile * float64(latency.Count)) }
+	latency.AcknowledgedP99 = h.findRank(0.99 * float64(latency.Count-latency.ErrorCount))
 	latency.P50, latency.P99, latency.P999, latency.Max = findQuantile(0.5), findQuantile(0.99), findQuantile(0.999), findQuantile(1)
 	return latency
 }

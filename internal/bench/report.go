@@ -46,6 +46,8 @@ type CommitFigures struct {
 	P50              float64 `json:"commit_p50_ms"`
 	P99              float64 `json:"commit_p99_ms"`
 	P999             float64 `json:"commit_p999_ms"`
+	// AcknowledgedP99 leaves out the failed commits.
+	AcknowledgedP99 float64 `json:"acknowledged_p99_ms"`
 	// LongestStall is the longest time until a commit succeeded or failed.
 	LongestStall float64 `json:"longest_stall_ms"`
 	ErrorCount   int64   `json:"error_count"`
@@ -125,6 +127,7 @@ func (s SecondMeasurements) computeFigures(duration time.Duration) CommitFigures
 	return CommitFigures{
 		CommitsPerSecond: computeRate(s.AcknowledgedCount, duration), P50: latency.P50, P99: latency.P99, P999: latency.P999,
 		LongestStall: float64(s.LongestWait.Microseconds()) / 1000, ErrorCount: latency.ErrorCount,
+		AcknowledgedP99: latency.AcknowledgedP99,
 	}
 }
 
