@@ -1,0 +1,43 @@
+package partition
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/clustersettings"
+	"github.com/qcommit/qcommit/internal/pacing"
+	"github.com/qcommit/qcommit/internal/sched"
+)
+
+func TestFlushIsPacedUnlessUrgent(t *testing.T) {
+	for name, test := range map[string]struct {
+		fillTime, expected time.Duration
+		prepare            func(*flusher)
+	}{
+		"fast inflow":    {time.Second, 600 * time.Millisecond, func(*flusher) {}},
+		"slow inflow":    {time.Hour, 2400 * time.Millisecond, func(*flusher) {}},
+		"retry":          {time.Second, 0, func(*flusher) { time.Sleep(time.Second) }},
+		"waiter":         {time.Second, 0, func(f *flusher) { f.waiters = []flushWaiter{{}} }},
+		"split":          {time.Second, 0, func(f *flusher) { f.splitRequestedAt = 1 }},
+		"filling buffer": {time.Second, 0, func(f *flusher) { f.partition.manager.bufferFill = 0.3 }},
+		"backlog":        {time.Second, 0, func(f *flusher) { f.uploads = append(f.uploads, f.uploads[0]) }},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			manager := &Manager{options: Options{
+				Runtime: sched.NewSystemRuntime(), FlushInterval: 10 * time.Second,
+				Settings: clustersettings.NewCurrent(clustersettings.GetDefaults()),
+			}}
+			time.Sleep(test.fillTime)
+			table := &memtable{size: 64 << 20, sealedAt: test.fillTime}
+			schedule := manager.newFlushSchedule(table)
+			f := &flusher{partition: &partition{manager: manager}, uploads: []*upload{{schedule: schedule}}}
+			test.prepare(f)
+			f.expediteUrgentUploads()
+			pause := pacing.NewPacer(pacing.WithSchedule(t.Context(), schedule)).CountBytes(int(table.size))
+			if pause.Round(time.Millisecond) != test.expected {
+				t.Errorf("%s: the flush pauses for %v, expected %v", name, pause, test.expected)
+			}
+		})
+	}
+}
