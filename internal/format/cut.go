@@ -11,6 +11,15 @@ func (c Commit) DecodeMessages() ([][]byte, error) {
 	return messages[:c.MessageCount], nil
 }
 
+// SlicePayload returns an uncompressed payload with the messages at the offsets [start, end) of commit.
+func (c Commit) SlicePayload(start, end int) ([]byte, error) {
+	sliced, err := payload.SliceMessages(c.Payload, start, end)
+	if err != nil {
+		return nil, newCorruptionError("version %d: %v", c.Version, err)
+	}
+	return sliced, nil
+}
+
 // CutCommit returns commit with a new payload that holds only its valid messages from trimIndex on.
 func CutCommit(commit Commit, trimIndex uint64) (Commit, error) {
 	messages, err := commit.DecodeMessages()

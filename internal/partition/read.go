@@ -147,11 +147,10 @@ func (p *page) getPayloads(low, high uint64) ([][]byte, error) {
 	for _, commit := range p.commits {
 		encoded, start, end := commit.Payload, low-commit.FirstIndex, min(high, commit.GetNextIndex())-commit.FirstIndex
 		if start > 0 || end != uint64(payload.GetMessageCount(encoded)) {
-			messages, err := commit.DecodeMessages()
-			if err != nil {
+			var err error
+			if encoded, err = commit.SlicePayload(int(start), int(end)); err != nil {
 				return nil, err
 			}
-			encoded = payload.AppendUncompressed(nil, messages[start:end])
 		}
 		payloads, low = append(payloads, encoded), commit.FirstIndex+end
 	}
@@ -191,7 +190,7 @@ func (v *sessionView) readPage(ctx context.Context, request *pb.ReadRequest) (*p
 // collectCommits returns the commits of a prefix of the messages [low, high): first from the tree,
 // then from the log.
 func (v *sessionView) collectCommits(ctx context.Context, sessionID string, low, high uint64) (*page, error) {
-	var buffered []liveCommit
+	buffered := make([]liveCommit, 0, 16)
 	flushedHigh := high
 	for _, records := range v.chains {
 		buffered, flushedHigh = records.appendLiveCommits(buffered, low, flushedHigh)
@@ -213,6 +212,7 @@ func (v *sessionView) collectCommits(ctx context.Context, sessionID string, low,
 			return nil, fmt.Errorf("the index has no commit for message %d", low)
 		}
 	}
+	collected.commits = slices.Grow(collected.commits, len(buffered))
 	for _, commit := range slices.Backward(buffered) {
 		if collected.size >= pageSize || collected.nextIndex < flushedHigh {
 			break
