@@ -84,7 +84,8 @@ type Cache struct {
 	objects        map[string]*object
 	segments       []*segment // in memory or on disk, sorted by id
 	memorySegments []*segment // sorted by id
-	activeSegment  *segment   // receives appends; may be nil
+	// activeSegments receive the appends of each priority, and may be nil.
+	activeSegments [priorityCount]*segment
 	lastSegmentID  uint64
 	slots          slotAllocator
 	prefetchBytes  int64
@@ -137,14 +138,25 @@ func (c *Cache) Close() {
 	}
 }
 
+// Priority tells which tier inserted bytes are meant for.
+type Priority int
+
+const (
+	// HighPriority bytes stay in memory until they are the oldest.
+	HighPriority Priority = iota
+	// LowPriority bytes move to disk first, so that they do not displace the others.
+	LowPriority
+	priorityCount
+)
+
 // Insert caches a whole object. It copies data, and blocks only to follow the pacing.Schedule of ctx.
-func (c *Cache) Insert(ctx context.Context, key string, data []byte) {
+func (c *Cache) Insert(ctx context.Context, key string, data []byte, priority Priority) {
 	c.mutex.Lock()
 	target := c.acquireObjectLocked(key)
 	c.mutex.Unlock()
 	pacer := pacing.NewPacer(ctx)
 	for offset := 0; offset < len(data); offset += insertStepSize {
-		c.insertRange(target, int64(offset), data[offset:min(offset+insertStepSize, len(data))])
+		c.insertRange(target, int64(offset), data[offset:min(offset+insertStepSize, len(data))], priority)
 		pacer.CountBytes(insertStepCost)
 	}
 	c.mutex.Lock()
@@ -153,12 +165,12 @@ func (c *Cache) Insert(ctx context.Context, key string, data []byte) {
 }
 
 // insertRange caches those bytes of data, which starts at offset, that are not yet cached.
-func (c *Cache) insertRange(target *object, offset int64, data []byte) {
+func (c *Cache) insertRange(target *object, offset int64, data []byte, priority Priority) {
 	for len(data) > 0 {
 		c.mutex.Lock()
 		size := len(data)
 		if !target.isEvicted {
-			size = c.appendLocked(target, offset, data[:min(size, insertStepSize)])
+			size = c.appendLocked(target, offset, data[:min(size, insertStepSize)], priority)
 		}
 		c.mutex.Unlock()
 		offset, data = offset+int64(size), data[size:]

@@ -85,7 +85,7 @@ func (f *fixture) insertObjects(prefix string, count int) (keys []string) {
 	for index := range count {
 		key := fmt.Sprint(prefix, index)
 		f.putObject(key, objectSize)
-		f.Insert(context.Background(), key, f.content[key])
+		f.Insert(context.Background(), key, f.content[key], HighPriority)
 		keys = append(keys, key)
 		time.Sleep(10 * time.Millisecond)
 	}
@@ -155,7 +155,7 @@ func TestInsertedObjectsAreServedFromBothTiers(t *testing.T) {
 func TestDiskWritesArePaced(t *testing.T) {
 	runWithCache(t, Options{DiskSize: 1 << 30}, func(f *fixture) {
 		for index := range 1000 { // 200 MB/s for 0.1 s
-			f.Insert(context.Background(), fmt.Sprint(index), make([]byte, 20_000))
+			f.Insert(context.Background(), fmt.Sprint(index), make([]byte, 20_000), HighPriority)
 			time.Sleep(100 * time.Microsecond)
 		}
 		if used := f.disk.GetUsedBytes(); used < 12_000_000 || used > 15_100_000 {
@@ -183,7 +183,7 @@ func TestDiskKeepsEveryObjectAtTheRateOfCompaction(t *testing.T) {
 	runWithCache(t, Options{DiskSize: 1 << 30}, func(f *fixture) {
 		const objectCount, objectSize = 1000, 8000
 		for index := range objectCount { // 80 MB/s for 0.1 s
-			f.Insert(context.Background(), fmt.Sprint(index), make([]byte, objectSize))
+			f.Insert(context.Background(), fmt.Sprint(index), make([]byte, objectSize), HighPriority)
 			time.Sleep(100 * time.Microsecond)
 		}
 		for index := range objectCount {
@@ -403,7 +403,7 @@ func TestConcurrentOperationsReturnTheStoredBytes(t *testing.T) {
 					key, offset := fmt.Sprint(random.IntN(keyCount)), random.Int64N(size)
 					switch random.IntN(10) {
 					case 0:
-						f.Insert(context.Background(), key, f.content[key])
+						f.Insert(context.Background(), key, f.content[key], HighPriority)
 					case 1:
 						f.Evict([]string{key})
 					default:

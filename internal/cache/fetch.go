@@ -85,8 +85,10 @@ func (c *Cache) readCachedRanges(ranges []Range) [][]byte {
 	var readers *sched.Group
 	for index, requested := range ranges {
 		data, diskReads, _ := c.readMemory(requested)
-		if len(diskReads) == 0 {
-			results[index] = data
+		if len(diskReads) == 0 || index == len(ranges)-1 {
+			if c.readDisk(diskReads) {
+				results[index] = data
+			}
 			continue
 		}
 		if readers == nil {
@@ -257,7 +259,7 @@ func (c *Cache) runFetch(ctx context.Context, running *fetch, target *object, pa
 	data, err := c.getHedged(ctx, running.Range)
 	if err == nil {
 		for _, part := range parts {
-			c.insertRange(target, part.Offset, running.getPart(data, part))
+			c.insertRange(target, part.Offset, running.getPart(data, part), HighPriority)
 		}
 	} else if c.ctx.Err() != nil {
 		err = ErrClosed

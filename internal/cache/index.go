@@ -38,6 +38,7 @@ func (o *object) findExtent(offset int64) int {
 
 type segment struct {
 	id           uint64
+	priority     Priority
 	creationTime time.Duration
 	buffer       *mempool.Buffer // nil if the segment is only on disk
 	usedSize     int
@@ -82,10 +83,10 @@ func (c *Cache) getSegmentLocked(id uint64) *segment {
 }
 
 // appendLocked caches a prefix of data, or skips a prefix that is cached, and returns its size.
-func (c *Cache) appendLocked(target *object, offset int64, data []byte) int {
-	active := c.activeSegment
+func (c *Cache) appendLocked(target *object, offset int64, data []byte, priority Priority) int {
+	active := c.activeSegments[priority]
 	if active == nil || active.usedSize == c.segmentSize || len(active.owners) == maxExtentsPerSegment {
-		active = c.addSegmentLocked()
+		active = c.addSegmentLocked(priority)
 	}
 	index := target.findExtent(offset)
 	if index < len(target.extents) {
@@ -110,7 +111,7 @@ func (c *Cache) appendLocked(target *object, offset int64, data []byte) int {
 	return size
 }
 
-func (c *Cache) addSegmentLocked() *segment {
+func (c *Cache) addSegmentLocked(priority Priority) *segment {
 	if len(c.memorySegments) == c.maxMemorySegments {
 		oldest := c.memorySegments[0]
 		if oldest.slot == nil {
@@ -120,11 +121,11 @@ func (c *Cache) addSegmentLocked() *segment {
 		}
 	}
 	c.lastSegmentID++
-	added := &segment{id: c.lastSegmentID, creationTime: c.options.Runtime.Elapsed()}
+	added := &segment{id: c.lastSegmentID, priority: priority, creationTime: c.options.Runtime.Elapsed()}
 	added.buffer = c.buffers.Acquire()
 	c.segments = append(c.segments, added)
 	c.memorySegments = append(c.memorySegments, added)
-	c.activeSegment = added
+	c.activeSegments[priority] = added
 	c.metrics.memoryBytes.Add(float64(c.segmentSize))
 	c.maintenanceSignal.Notify()
 	return added
@@ -136,8 +137,13 @@ func (c *Cache) releaseBufferLocked(target *segment) {
 	target.buffer = nil
 	c.memorySegments = deleteSegment(c.memorySegments, target)
 	c.metrics.memoryBytes.Sub(float64(c.segmentSize))
-	if c.activeSegment == target {
-		c.activeSegment = nil
+	c.deactivateSegmentLocked(target)
+}
+
+// deactivateSegmentLocked ends the appends to target.
+func (c *Cache) deactivateSegmentLocked(target *segment) {
+	if c.activeSegments[target.priority] == target {
+		c.activeSegments[target.priority] = nil
 	}
 }
 

@@ -150,13 +150,15 @@ func (m *maintainer) checkFreeSpace() error {
 // findUnwrittenSegmentLocked returns a segment without a disk copy, or nil, and the rate at which to
 // write it. It ignores the newest half of the memory tier, so that a cache that fits there never writes.
 // Of the rest it takes the oldest, but the oldest eighth of memory comes last: under a high insertion
-// rate those segments are recycled before their write completes.
+// rate those segments are recycled before their write completes. Full segments of
+// LowPriority are candidates in the newest half too, unless the cache fits there.
 func (c *Cache) findUnwrittenSegmentLocked() (unwritten *segment, bytesPerSecond int) {
 	candidateCount := max(len(c.memorySegments)-max(c.maxMemorySegments/2, 1), 0)
 	expiringCount := max(c.maxMemorySegments/8, 1) - (c.maxMemorySegments - len(c.memorySegments))
 	unwrittenCount := 0
-	for index, candidate := range slices.Backward(c.memorySegments[:candidateCount]) {
-		if candidate.slot == nil {
+	for index, candidate := range slices.Backward(c.memorySegments) {
+		isDemoted := candidateCount > 0 && candidate.priority == LowPriority && candidate != c.activeSegments[LowPriority]
+		if candidate.slot == nil && (index < candidateCount || isDemoted) {
 			if unwrittenCount++; unwritten == nil || index >= expiringCount {
 				unwritten = candidate
 			}
@@ -177,6 +179,7 @@ func (m *maintainer) writeSegment(source *segment, bytesPerSecond int) error {
 	}
 	copy(m.buffer, source.buffer.Data)
 	eraseCount := source.eraseCount
+	m.deactivateSegmentLocked(source)
 	m.mutex.Unlock()
 	destination, err := m.allocateSlot()
 	if err != nil {
@@ -194,6 +197,9 @@ func (m *maintainer) writeSegment(source *segment, bytesPerSecond int) error {
 		return nil
 	}
 	source.slot = destination
+	if source.priority == LowPriority {
+		m.releaseBufferLocked(source)
+	}
 	m.metrics.diskBytes.Add(float64(m.segmentSize))
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/pacing"
 	"github.com/qcommit/qcommit/internal/sched"
 )
 
@@ -43,7 +44,8 @@ func (s *pacedStore) Get(ctx context.Context, key string, offset, length int64) 
 	if err := s.waitForBudget(ctx, length); err != nil {
 		return nil, err
 	}
-	data, err := s.Store.Get(ctx, key, offset, length)
+	schedule := pacing.NewSchedule(s.runtime, float64(2*s.rate), pacing.NoDeadline)
+	data, err := s.Store.Get(pacing.WithSchedule(ctx, schedule), key, offset, length)
 	s.readBytes.Add(float64(len(data)))
 	return data, err
 }

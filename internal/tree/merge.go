@@ -80,6 +80,7 @@ func (s *Store) MergeRuns(ctx context.Context, job *Job, input MergeInput) (*for
 	}
 	m.writer = s.newRunWriter(ctx, job, maxSessionCount, mergeUploadCount)
 	defer m.writer.close()
+	m.writer.cachePriority = cache.LowPriority
 	sessions := NewSessionIterator(input.Runs, format.GetRange(input.Manifest), "")
 	for sessions.Next() {
 		if sessions.Head.IsDeleted && input.IncludesOldestRun {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/qcommit/qcommit/internal/bulk"
+	"github.com/qcommit/qcommit/internal/cache"
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
 	"github.com/qcommit/qcommit/internal/mempool"
@@ -52,7 +53,8 @@ type runWriter struct {
 	// omitsDigestFilter is true for a run of more than maxDigestFilterFlushCount flushes.
 	omitsDigestFilter bool
 
-	objects []format.Object
+	cachePriority cache.Priority
+	objects       []format.Object
 	// object is the content of objects[objectIndex], or nil.
 	object      []byte
 	objectIndex int64
@@ -184,7 +186,7 @@ func (w *runWriter) finishObject() {
 	w.objectBuffer = nil
 	w.upload(key, data, func(isStored bool) {
 		if isStored {
-			w.store.options.Cache.Insert(w.ctx, key, data)
+			w.store.options.Cache.Insert(w.ctx, key, data, w.cachePriority)
 		}
 		objectBuffers.Release(buffer)
 	})
