@@ -7,8 +7,10 @@ import { createFailure, isAccessFailure, type pb } from "./wire.js";
 // commits then stay below the 256 KiB from which a node queues a batch with the large ones.
 const maxBatchCount = 256;
 const maxBatchSize = 144 << 10;
+/** This many requests are sent before the end of the tick, so that the node works while the caller continues. */
+const earlyBatchCount = 32;
 /** How long a connection with attempts in flight receives nothing before it sends a ping. */
-export const pingIntervalMs = 150;
+const pingIntervalMs = 60;
 const redialDelayMs = 50;
 /** The silence after which a handshake or a write is ended if all its attempts have been canceled. */
 const abandonedIoTimeoutMs = 1000;
@@ -42,7 +44,7 @@ export class Connection implements StreamHandler {
   #unsent: Attempt[] = [];
   #lastId = 0;
   #isReady = false;
-  #isWriting = false;
+  #isWriteScheduled = false;
   #activityTime = performance.now();
   /** The time of the unanswered ping or Hello. */
   #pingTime: number | undefined = this.#activityTime;
@@ -59,7 +61,11 @@ export class Connection implements StreamHandler {
 
   /** A pending connect or write keeps the process alive, even on an unreferenced socket. */
   get hasPendingIo(): boolean {
-    return this.redialTime === undefined && (!this.#isReady || this.#isWriting);
+    return this.redialTime === undefined && !this.#isWritable;
+  }
+
+  get #isWritable(): boolean {
+    return this.#isReady && !this.#stream.isWriting;
   }
 
   startAttempt(
@@ -81,6 +87,7 @@ export class Connection implements StreamHandler {
     if (this.#attempts.size === 0) this.#activityTime = attempt.startTime;
     this.#attempts.set(attempt.id, attempt);
     this.#unsent.push(attempt);
+    if (this.#unsent.length >= earlyBatchCount) this.#writeBatches();
     this.#scheduleWrite();
     return attempt;
   }
@@ -138,9 +145,16 @@ export class Connection implements StreamHandler {
 
   /** There is no timer: a batch is whatever accumulated during the current tick or the previous write. */
   #scheduleWrite(): void {
-    if (!this.#isReady || this.#isWriting || this.#unsent.length === 0) return;
-    this.#isWriting = true;
-    process.nextTick(() => this.#writeBatch());
+    if (this.#isWriteScheduled || this.#unsent.length === 0) return;
+    this.#isWriteScheduled = true;
+    process.nextTick(() => {
+      this.#isWriteScheduled = false;
+      this.#writeBatches();
+    });
+  }
+
+  #writeBatches(): void {
+    while (this.#unsent.length > 0 && this.#isWritable) this.#writeBatch();
   }
 
   #writeBatch(): void {
@@ -156,11 +170,6 @@ export class Connection implements StreamHandler {
       batch.push(attempt);
     }
     this.#unsent.splice(0, takenCount);
-    const finishWrite = () => {
-      this.#isWriting = false;
-      this.#scheduleWrite();
-    };
-    if (batch.length > 0) this.#stream.writeBatch(batch, size, finishWrite);
-    else finishWrite();
+    if (batch.length > 0) this.#stream.writeBatch(batch, size, () => this.#scheduleWrite());
   }
 }

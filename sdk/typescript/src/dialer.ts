@@ -6,6 +6,7 @@ import { InvalidArgumentError } from "./errors.js";
 import { FrameReader, magic } from "./frames.js";
 import type { ClientOptions } from "./types.js";
 import { createFailure, isAccessFailure, type pb } from "./wire.js";
+import { acquireBuffer, releaseBuffer } from "./write-buffers.js";
 
 // An import declaration would also load the lazy exports of a built-in module, which takes milliseconds.
 const net = process.getBuiltinModule("node:net");
@@ -13,11 +14,6 @@ const loadTls = () => process.getBuiltinModule("node:tls");
 
 const handshakeAdvice =
   "the node is older than this SDK (upgrade the nodes first), has another TLS setting, or is at its connection limit";
-
-/** The buffers that no write uses, shared by the connections of a thread. */
-const writeBuffers: Buffer[] = [];
-const writeBufferSize = 256 << 10;
-const maxWriteBufferCount = 16;
 
 export interface StreamHandler {
   /** The first batch is the answer to the Hello. */
@@ -54,14 +50,20 @@ export class BatchStream {
     }
   }
 
+  /** Whether the operating system has yet to accept an earlier batch. */
+  get isWriting(): boolean {
+    return this.#socket.writableLength > 0;
+  }
+
   /** `size` estimates the encoded size. Calls `onWritten` once the operating system has accepted the batch. */
   writeBatch(requests: readonly pb.Request[], size: number, onWritten?: () => void): void {
-    const isPooled = size <= writeBufferSize;
-    const buffer = (isPooled ? writeBuffers.pop() : undefined) ?? Buffer.allocUnsafe(Math.max(size, writeBufferSize));
+    const buffer = acquireBuffer(size);
     this.#socket.write(encodeBatch(requests, buffer), () => {
-      if (isPooled && writeBuffers.length < maxWriteBufferCount) writeBuffers.push(buffer);
+      if (isDeferred) releaseBuffer(buffer);
       onWritten?.();
     });
+    const isDeferred = this.isWriting;
+    if (!isDeferred) releaseBuffer(buffer);
   }
 
   close(): void {

@@ -2,7 +2,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Call, type Target } from "./call.js";
 import { CallQueue } from "./call-queue.js";
 import { hasCreationTime } from "./commit-id.js";
-import { type Attempt, type Connection, pingIntervalMs } from "./connection.js";
+import type { Attempt, Connection } from "./connection.js";
 import { ConnectionPool } from "./connection-pool.js";
 import { Dialer } from "./dialer.js";
 import { BufferFullError, type QcommitError, UnavailableError } from "./errors.js";
@@ -16,11 +16,15 @@ import { convertFailure, createFailure, isAccessFailure, isLeaderFailure, pb } f
 /** One periodic sweep replaces a timer per call, and runs only while there are calls. */
 const sweepIntervalMs = 25;
 /** A call without a signal needs no sweep before its deadline or its connection's first ping. */
-const maxFirstSweepDelayMs = pingIntervalMs;
+const maxFirstSweepDelayMs = 75;
 /** Below this number of calls, a small read uses the connection for small writes. It bounds their delay. */
 const maxSharedReadCount = 8;
-/** The silence of a connection, or the age of a small write, at which the other replicas are probed. */
-const stallTimeoutMs = 300;
+/** The silence of a connection at which the other replicas are probed. They answer after their election. */
+const silenceTimeoutMs = 120;
+/** The age of a small write with the same effect, for a leader that has lost its followers. */
+const stallTimeoutMs = 200;
+/** How long such writes cause no probes after their leader has answered one, to spare an overloaded cluster. */
+const probeSuppressionMs = 1000;
 /** No retry starts this close to the deadline: a timeout in flight would turn buffer_full into outcome_unknown. */
 const minAttemptDurationMs = 50;
 /** Bounds the retries of an unknown outcome whose commit ID has no creation time. */
@@ -52,7 +56,7 @@ export class Dispatcher {
     this.#pool = new ConnectionPool(new Dialer(options));
     this.#search = new LeaderSearch(this.routes, this.#pool, options.endpoints, (call) => {
       const queue = this.#calls.get(call);
-      if (queue) this.#advanceQueue(queue);
+      if (queue && !this.#moveAttempt(call, queue)) this.#advanceQueue(queue);
     });
   }
 
@@ -270,16 +274,21 @@ export class Dispatcher {
   /** Moves a stalled call only if another node has proved to be the leader, and otherwise searches for one. */
   #checkStall(call: Call, queue: CallQueue, attempt: Attempt, now: number): void {
     const { connection } = attempt;
-    const isSmallWrite = call.trafficClass === "smallWrites" && call.commitId !== undefined;
-    const isSilent = connection.isSilent(now, stallTimeoutMs);
-    if (!isSilent && !(isSmallWrite && now - attempt.startTime > stallTimeoutMs)) return;
+    const isSmall = call.trafficClass === "smallWrites";
+    const isSilent = connection.isSilent(now, silenceTimeoutMs);
+    const isLate = isSmall && call.commitId !== undefined && now - attempt.startTime > stallTimeoutMs;
+    if ((!isSilent && !isLate) || this.#moveAttempt(call, queue)) return;
     const partition = this.routes.findPartition(call.target.hash);
-    if (partition.leader !== undefined && partition.leader !== connection.address) {
-      this.#abandonAttempt(call, queue, attempt);
-      this.#retryQueue(queue);
-      return;
-    }
-    if (isSilent && isSmallWrite) partition.leader = undefined;
-    this.#search.addCall(partition, call);
+    if (isSilent && isSmall) partition.leader = undefined;
+    if (isSilent || now - partition.confirmationTime > probeSuppressionMs) this.#search.addCall(partition, call);
+  }
+
+  /** Resends `call` and returns true if its attempt is in flight to another node than the known leader. */
+  #moveAttempt(call: Call, queue: CallQueue): boolean {
+    const { leader } = this.routes.findPartition(call.target.hash);
+    if (!call.attempt || leader === undefined || leader === call.attempt.connection.address) return false;
+    this.#abandonAttempt(call, queue, call.attempt);
+    this.#retryQueue(queue);
+    return true;
   }
 }

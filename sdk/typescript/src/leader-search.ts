@@ -8,7 +8,7 @@ import { isLeaderFailure, type pb } from "./wire.js";
 const minProbeIntervalMs = 5;
 const maxProbeIntervalMs = 100;
 /** The duration of a search after which the endpoints are also probed, because every replica may have moved. */
-const fallbackDelayMs = 100;
+const fallbackDelayMs = 500;
 const probeTimeoutMs = 5000;
 
 interface Search {
@@ -35,7 +35,7 @@ export class LeaderSearch {
     private readonly resend: (call: Call) => void,
   ) {}
 
-  /** Searches for the leader of `partition`, and then resends `call` unless it has an attempt in flight. */
+  /** Searches for the leader of `partition`, and then passes `call` to `resend`. */
   addCall(partition: Partition, call: Call): void {
     let search = this.#searches.get(partition);
     const isNew = !search;
@@ -89,7 +89,9 @@ export class LeaderSearch {
       for (const parked of search.parked) parked.lastFailure = failure;
       return;
     }
-    this.routes.findPartition(call.target.hash).leader = address;
+    const current = this.routes.findPartition(call.target.hash);
+    if (current.leader === address) current.confirmationTime = performance.now();
+    current.leader = address;
     this.#endSearch(partition, search);
   }
 
@@ -98,6 +100,6 @@ export class LeaderSearch {
     clearTimeout(search.timer);
     // An older probe must not restore a former leader.
     for (const probe of search.probes.values()) probe.connection.cancelAttempt(probe);
-    for (const call of search.parked) this.resend(call);
+    for (const call of [...search.stalled, ...search.parked]) this.resend(call);
   }
 }

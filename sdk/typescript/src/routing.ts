@@ -13,6 +13,8 @@ export interface Partition extends HashRange {
   addresses: readonly string[];
   /** Undefined while the leader is unknown. */
   leader: string | undefined;
+  /** When a probe last confirmed `leader`. */
+  confirmationTime: number;
 }
 
 /** The client's partition map. It covers every hash, and only becomes finer, because partitions never merge. */
@@ -20,7 +22,9 @@ export class RoutingTable {
   readonly #partitions: Partition[];
 
   constructor(private readonly endpoints: readonly string[]) {
-    this.#partitions = [{ firstHash: 0n, lastHash: maxHash, addresses: endpoints, leader: undefined }];
+    this.#partitions = [
+      { firstHash: 0n, lastHash: maxHash, addresses: endpoints, leader: undefined, confirmationTime: -Infinity },
+    ];
   }
 
   findPartition(hash: bigint): Partition {

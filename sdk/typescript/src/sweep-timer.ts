@@ -15,7 +15,8 @@ export class SweepTimer {
     this.#sweepTime = sweepTime;
     const runSweep = () => {
       this.cancel();
-      this.sweep();
+      // After a blocked event loop, responses that have arrived are read before their calls count as late.
+      setImmediate(this.sweep);
     };
     this.#timer = setTimeout(runSweep, Math.ceil(sweepTime - performance.now()));
   }

@@ -85,16 +85,10 @@ export function validateClient(client: unknown): void {
 export function convertMessages(values: readonly unknown[]): { messages: Message[]; messageSizes: number[] } {
   validateArray("messages", values);
   validateSize("messages", values.length, maxMessageCount, "elements");
-  const messages: Message[] = [];
-  const messageSizes: number[] = [];
-  let totalSize = 0;
-  for (const value of values) {
-    const message = convertMessage(value, messages.length);
-    const size = Buffer.byteLength(message);
-    messages.push(message);
-    messageSizes.push(size);
-    totalSize += size;
-  }
+  // The spread turns the holes of a sparse array, which map would skip, into undefined.
+  const messages = [...values].map(convertMessage);
+  const messageSizes = messages.map((message) => Buffer.byteLength(message));
+  const totalSize = messageSizes.reduce((sum, size) => sum + size, 0);
   validateSize("messages", totalSize, maxCommitSize, "bytes");
   return { messages, messageSizes };
 }

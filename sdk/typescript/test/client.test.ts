@@ -1,6 +1,8 @@
+import { execFileSync } from "node:child_process";
+import { setImmediate } from "node:timers/promises";
 import { expect, test } from "vitest";
 import * as qcommit from "../src/index.js";
-import { decodeMessages, useCluster } from "./cluster.js";
+import { binaryPath, decodeMessages, useCluster } from "./cluster.js";
 
 const cluster = useCluster();
 
@@ -64,6 +66,18 @@ test("accepts a commit of exactly 16 MiB", async () => {
   const message = Buffer.alloc(16 << 20, "abc");
   await cluster.client.commit("largest", [message]);
   expect((await cluster.client.read("largest")).messages[0]?.equals(message)).toBe(true);
+});
+
+test("does not time out a commit whose response arrived while the event loop was blocked", async () => {
+  await cluster.client.commit("blocked", ["a"]);
+  const pending = cluster.client.commit("blocked", ["b"], { timeoutMs: 100 });
+  await setImmediate();
+  const endTime = performance.now() + 200;
+  const readSession = () => execFileSync(binaryPath, ["read", "blocked", "--endpoints", cluster.endpoints.join()]);
+  while (!readSession().includes("b") || performance.now() < endTime);
+  // The commit's response precedes that of this later request.
+  readSession();
+  expect((await pending).nextIndex).toBe(2);
 });
 
 test("reads a tail that is too large for the connection of small writes", async () => {
