@@ -4,7 +4,7 @@ import { execFileSync } from "node:child_process";
 import { join, resolve } from "node:path";
 import { parseArgs } from "node:util";
 
-const caseNames = ["start", "lone", "paced", "commits", "many", "hot", "load", "loads", "large"];
+const caseNames = ["start", "lone", "paced", "commits", "many", "hot", "load", "loads", "reloads", "large"];
 const options = {
   endpoints: { type: "string" },
   cases: { type: "string", default: "" },

@@ -69,7 +69,7 @@ async function measureStart() {
   };
 }
 
-async function measureLoads(workerCount) {
+async function measureLoads(workerCount, isSessionReused = false) {
   const { QcommitSession } = await import(`${directory}/openai-agents.js`);
   const createSession = async (_, index) => {
     const session = new QcommitSession(client, prefix + index);
@@ -79,7 +79,8 @@ async function measureLoads(workerCount) {
   };
   const sessions = await Promise.all(Array.from({ length: workerCount }, createSession));
   return measureOperation(workerCount, async (index) => {
-    checkCount((await sessions[index].getItems()).length, historyLength);
+    const session = isSessionReused ? sessions[index] : new QcommitSession(client, prefix + index);
+    checkCount((await session.getItems()).length, historyLength);
   });
 }
 
@@ -103,6 +104,7 @@ const cases = {
   hot: () => measureOperation(256, () => commitMessages(0)),
   load: () => measureLoads(1),
   loads: () => measureLoads(16),
+  reloads: () => measureLoads(16, true),
   large: measureLargeCommits,
 };
 console.log(JSON.stringify(await cases[caseName]()));

@@ -7,6 +7,7 @@ import {
 import { decodeItem, encodeItems } from "./agent-items.js";
 import type { QcommitClient } from "./client.js";
 import { retryOnConflict, runExclusive } from "./concurrency.js";
+import { ItemCache } from "./item-cache.js";
 import { type Schema, validateOptions } from "./options.js";
 import type { Message, WriteOptions } from "./types.js";
 import {
@@ -27,6 +28,7 @@ const replaceSchema: Schema<ReplaceOptions> = { expectedVersion: validateInteger
 export class QcommitSession implements SessionHistoryRewriteAwareSession {
   readonly #client: QcommitClient;
   readonly #sessionId: string;
+  readonly #itemCache = new ItemCache();
 
   constructor(client: QcommitClient, sessionId: string) {
     validateClient(client);
@@ -113,8 +115,9 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession {
 
   async #readItems(lastCount: number | undefined) {
     const readPages = () => this.#client.readAll(this.#sessionId, { lastCount });
-    const { messages, firstIndex, version } = await retryOnConflict(readPages);
-    const decoded = messages.map(decodeItem);
+    const page = await retryOnConflict(readPages);
+    const { messages, firstIndex, version } = page;
+    const decoded = this.#itemCache.decodePage(page);
     const items = decoded.filter((item) => item !== undefined);
     if (items.length < messages.length) {
       process.emitWarning(
