@@ -1,6 +1,7 @@
 """Forks, threads, event loops and short-lived processes, on a plain cluster and on one with TLS and tokens."""
 
 import asyncio
+import ctypes
 import gc
 import itertools
 import multiprocessing
@@ -14,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import uvloop
 from conftest import run_cluster
-from mock_node import MockNode
+from mock_node import MockNode, encode_frame
 
 import qcommit
 from qcommit._process import get_process
@@ -153,6 +154,25 @@ def test_short_lived_loops_on_several_threads(options, session_id, run_coroutine
     assert len(run_coroutine(client.list(session_id)).sessions) == 1
     run_coroutine(client.close())
     assert set(get_process().sockets) <= other_sockets
+
+
+async def test_interrupted_thread_does_not_block_other_threads():
+    def commit_message(session_id):
+        thread_ids[session_id] = threading.get_ident()
+        return client.commit(session_id)
+
+    thread_ids, tasks, requests = {}, [], []
+    async with MockNode() as node:
+        with qcommit.Client(node.address) as client:
+            for session_id in ("interrupted", "other"):
+                tasks.append(asyncio.create_task(asyncio.to_thread(commit_message, session_id)))
+                writer, request = await node.requests.get()
+                requests.append(request)
+            thread_id = ctypes.c_ulong(thread_ids["interrupted"])
+            ctypes.pythonapi.PyThreadState_SetAsyncExc(thread_id, ctypes.py_object(InterruptedError))
+            writer.write(encode_frame(responses=[{"id": request.id, "commit": {}} for request in requests]))
+            results = await asyncio.wait_for(asyncio.gather(*tasks, return_exceptions=True), 30)
+    assert list(map(type, results)) == [InterruptedError, qcommit.CommitResult]
 
 
 async def test_largest_commit(options, session_id):

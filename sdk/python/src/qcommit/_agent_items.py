@@ -12,6 +12,7 @@ from ._validation import create_type_error
 
 # JavaScript rounds a larger integer when it parses JSON.
 _MAX_SAFE_INTEGER = 2**53 - 1
+_ENCODER = json.JSONEncoder(ensure_ascii=False, check_circular=False, separators=(",", ":"))
 
 
 def encode_items(items: object) -> list[bytes]:
@@ -49,7 +50,7 @@ def _encode_item(path: str, item: object) -> bytes:
     except RecursionError:
         raise InvalidArgumentError(f"{path} has a circular reference or exceeds the recursion limit") from None
     # backslashreplace turns a lone surrogate, which UTF-8 cannot encode, into its JSON escape.
-    return json.dumps(item, ensure_ascii=False, separators=(",", ":")).encode(errors="backslashreplace")
+    return _ENCODER.encode(item).encode(errors="backslashreplace")
 
 
 def _check_value(path: str, value: object) -> None:

@@ -13,8 +13,9 @@ from ._stream import StreamPool
 from .v1 import sessions_pb2 as pb
 
 _SWEEP_INTERVAL = 0.025
-# The silence of a stream, or the age of a small write, at which the other replicas are probed.
-_STALL_TIMEOUT = 0.3
+# The age of a small write at which the replicas are probed, unless a probe has recently confirmed the leader.
+_STALL_TIMEOUT = 0.2
+_CONFIRMATION_LIFETIME = 1.0
 # A rejected write is not retried this close to its deadline, because a timeout in flight would turn
 # a definite buffer_full into outcome_unknown.
 _MIN_ATTEMPT_DURATION = 0.05
@@ -30,7 +31,7 @@ class Dispatcher:
     def __init__(self, loop: asyncio.AbstractEventLoop, endpoints: Sequence[str], credentials: Credentials) -> None:
         self.loop = loop
         self._pool = StreamPool(loop, credentials)
-        self.router = Router(endpoints, self._pool, self._resume_queues, self._fail_parked_calls)
+        self.router = Router(endpoints, self._pool, self._handle_route_update, self._fail_parked_calls)
         # The incomplete calls by their `queue_key`. A call needs no queue while it is the only one with
         # its key, and its first attempt is in flight.
         self._queues: dict[object, Call | CallQueue] = {}
@@ -230,22 +231,38 @@ class Dispatcher:
                 call.last_error = self._get_queue(call.queue_key).last_error or call.last_error
                 partition = self.router.find_partition(call.session_hash)
                 self._fail_call(call, call.create_timeout_error(None if partition.leader else partition.last_error))
-            elif call.attempt_id and now - call.attempt_time > _STALL_TIMEOUT:
-                self._check_stall(call, now)
+            elif _is_stalled(call, now) and not self._move_call(call):
+                self._check_leader(call, now)
         self._resume_queues()
 
-    def _check_stall(self, call: Call, now: float) -> None:
-        """Move `call` only if another node proves to be the leader, because this one may only be slow."""
-        stream = call.stream
-        is_silent = stream.is_silent(now, _STALL_TIMEOUT)
-        is_small = call.stream_class is StreamClass.SMALL
-        if not is_silent and not (is_small and call.is_write):
-            return
-        leader = self.router.find_partition(call.session_hash).leader
-        error = create_unavailable_error(f"no response from {stream.address}")
-        if leader and leader != stream.address:
-            stream.fail_attempt(call, error)
-            return
-        if is_silent and is_small:
-            self.router.report_failure(call.session_hash, stream.address, error)
-        self.router.probe_replicas(call)
+    def _handle_route_update(self) -> None:
+        now = time.monotonic()
+        for call in self._list_calls():
+            if _is_stalled(call, now):
+                self._move_call(call)
+        self._resume_queues()
+
+    def _move_call(self, call: Call) -> bool:
+        """End the attempt only if another node has proved to be the leader, because this one may only be slow."""
+        if self.router.find_partition(call.session_hash).leader in ("", call.stream.address):
+            return False
+        call.stream.fail_attempt(call, _create_stall_error(call))
+        return True
+
+    def _check_leader(self, call: Call, now: float) -> None:
+        is_silent = call.stream.is_silent(now)
+        if is_silent and call.stream_class is StreamClass.SMALL:
+            self.router.report_failure(call.session_hash, call.stream.address, _create_stall_error(call))
+        if is_silent or now - self.router.find_partition(call.session_hash).confirmation_time > _CONFIRMATION_LIFETIME:
+            self.router.probe_replicas(call)
+
+
+def _is_stalled(call: Call, now: float) -> bool:
+    if not call.attempt_id:
+        return False
+    is_overdue = now - call.attempt_time > _STALL_TIMEOUT and call.is_write and call.stream_class is StreamClass.SMALL
+    return is_overdue or call.stream.is_silent(now)
+
+
+def _create_stall_error(call: Call) -> pb.Error:
+    return create_unavailable_error(f"no response from {call.stream.address}")

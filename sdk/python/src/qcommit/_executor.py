@@ -1,6 +1,7 @@
 """Passes a caller's requests to a dispatcher, which may run on another thread, and waits for the results."""
 
 import asyncio
+import functools
 import threading
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar, TypeVarTuple
@@ -8,7 +9,7 @@ from typing import Any, TypeVar, TypeVarTuple
 from ._call import Call
 from ._dispatcher import Dispatcher
 from ._dispatcher_pool import DispatcherPool
-from ._loop_thread import call_unless_closed
+from ._loop_thread import WakeupChain, call_unless_closed
 from ._process import get_process
 from .v1 import sessions_pb2 as pb
 
@@ -94,13 +95,19 @@ class BlockingExecutor(Executor):
         dispatcher = self.dispatchers.get_dispatcher(loop_thread.loop)
         completion = threading.Lock()
         completion.acquire()
-        future = call.future = _RemoteFuture(completion.release)
+        chain = loop_thread.wakeup_chain
+        # The main thread would delay the chain while it runs a signal handler.
+        is_main_thread = threading.get_ident() == threading.main_thread().ident
+        wake_caller = completion.release if is_main_thread else functools.partial(chain.add_lock, completion)
+        future = call.future = _RemoteFuture(wake_caller)
         try:
             loop_thread.post_callback(dispatcher.submit_call, call)
             completion.acquire()
+            chain.release_next_lock()
         except BaseException:
             # After KeyboardInterrupt, this stops the retries.
             loop_thread.post_callback(dispatcher.cancel_call, call)
+            loop_thread.post_callback(WakeupChain.release_next_lock, chain)
             raise
         return future.get_response()
 

@@ -11,9 +11,37 @@ _T = TypeVar("_T")
 _Arguments = TypeVarTuple("_Arguments")
 
 
+class WakeupChain:
+    """Wakes blocked threads one after another. Woken together, each would block again on the GIL."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._loop = loop
+        self._locks: deque[threading.Lock] = deque()
+        self._is_start_scheduled = False
+
+    def add_lock(self, lock: threading.Lock) -> None:
+        """Call this on the loop. Afterwards, one call of `release_next_lock` is due for `lock`."""
+        self._locks.append(lock)
+        if not self._is_start_scheduled:
+            self._is_start_scheduled = True
+            self._loop.call_soon(self._start_chain)
+
+    def release_next_lock(self) -> None:
+        try:
+            lock = self._locks.popleft()
+        except IndexError:
+            return
+        lock.release()
+
+    def _start_chain(self) -> None:
+        self._is_start_scheduled = False
+        self.release_next_lock()
+
+
 class LoopThread:
     def __init__(self) -> None:
         self.loop = asyncio.SelectorEventLoop()
+        self.wakeup_chain = WakeupChain(self.loop)
         self._callbacks: deque[tuple[Callable[[Any], None], object]] = deque()
         self._is_wakeup_pending = False
         threading.Thread(target=self.loop.run_forever, name="qcommit", daemon=True).start()

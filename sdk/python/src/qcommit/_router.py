@@ -24,7 +24,7 @@ _MIN_REFRESH_INTERVAL = 0.2
 _MAX_REFRESH_INTERVAL = 1.0
 _PROBE_TIMEOUT = 5.0
 # A refresh needs a new connection, so an ordinary election must not make every client start one.
-_REFRESH_DELAY = 0.3
+_REFRESH_DELAY = 0.5
 _MAX_SAMPLED_ADDRESS_COUNT = 3
 
 
@@ -38,6 +38,7 @@ class Partition:
         # When the search for the leader started, and when its last round did.
         self.search_time: float | None = None
         self.probe_time = float("-inf")
+        self.confirmation_time = float("-inf")
         self.probes: dict[str, Call] = {}
 
 
@@ -126,7 +127,7 @@ class Router:
             partition.last_error = error
             return
         if error.code in (pb.ERROR_CODE_UNSPECIFIED, pb.ERROR_CODE_NOT_FOUND):
-            partition.leader = address
+            partition.leader, partition.confirmation_time = address, time.monotonic()
         elif not partition.leader:
             # An access or validation error proves nothing, but ends the search so that each call gets its own answer.
             partition.leader = (partition.last_error or error).route.leader_address or address

@@ -16,12 +16,13 @@ from .v1 import sessions_pb2 as pb
 _EARLY_BATCH_COUNT = 32
 _MAX_BATCH_COUNT = 256
 _MAX_BATCH_SIZE = 256 << 10
-# A stream with attempts in flight is pinged after this many seconds without a response.
-_PING_INTERVAL = 0.15
 _RECONNECT_DELAY = 0.1
-# A connection is replaced after this many seconds of silence. The longer timeout allows 16 MiB at 5 Mbit/s.
-_SMALL_CLOSE_TIMEOUT = 3.0
-_LARGE_CLOSE_TIMEOUT = 30.0
+# A handshake may take this much longer than a ping.
+_HANDSHAKE_ALLOWANCE = 0.1
+# Seconds without a response until a stream with attempts in flight is pinged, and until it is replaced.
+_SMALL_TIMEOUTS = 0.06, 3.0
+# These allow 16 MiB at 5 Mbit/s, and need fewer pings during a long poll.
+_LARGE_TIMEOUTS = 0.15, 30.0
 
 
 class Stream:
@@ -46,9 +47,11 @@ class Stream:
         self._attempts: dict[int, Call] = {}
         self._last_id = 0
         self._last_sent_id = 0
+        is_small = stream_class is StreamClass.SMALL
+        self._ping_interval, self._close_timeout = _SMALL_TIMEOUTS if is_small else _LARGE_TIMEOUTS
         self._activity_time = time.monotonic()
         # The handshake counts as the first ping.
-        self._ping_time: float | None = self._activity_time
+        self._ping_time: float | None = self._activity_time + _HANDSHAKE_ALLOWANCE
         self._is_ping_due = False
         self._connection = Connection(
             pool.loop,
@@ -87,16 +90,16 @@ class Stream:
             error = pb.Error(code=pb.ERROR_CODE_OUTCOME_UNKNOWN, message=error.message)
         call.callback(call, pb.Response(error=error))
 
-    def is_silent(self, now: float, timeout: float) -> bool:
+    def is_silent(self, now: float) -> bool:
         """Silence requires an unanswered ping, so that a blocked event loop does not count."""
-        return self._ping_time is not None and now - self._ping_time + _PING_INTERVAL > timeout
+        return self._ping_time is not None and now - self._ping_time > self._ping_interval
 
     def check_liveness(self, now: float) -> None:
-        timeout = _SMALL_CLOSE_TIMEOUT if self.stream_class is StreamClass.SMALL else _LARGE_CLOSE_TIMEOUT
-        if self.is_silent(now, timeout):
+        if self._ping_time is not None and now - self._ping_time > self._close_timeout:
             self.close()
-            self._handle_failure(create_unavailable_error(f"{self.address}: nothing received for {timeout} s"))
-        elif self._attempts and self._ping_time is None and now - self._activity_time > _PING_INTERVAL:
+            message = f"{self.address}: nothing received for {self._close_timeout} s"
+            self._handle_failure(create_unavailable_error(message))
+        elif self._attempts and self._ping_time is None and now - self._activity_time > self._ping_interval:
             self._ping_time, self._is_ping_due = now, True
             self._send_batches()
 
