@@ -8,7 +8,7 @@ cd "$(dirname "$0")"
 
 environment=$PWD/.venv
 packages=(
-  python=3.12 grpcio-tools=1.78 protobuf=6.33 python-xxhash=3 openai-agents=0.10 jiter uvloop
+  python=3.12 grpcio-tools=1.78 protobuf=6.33 python-xxhash=3 backports.zstd=1 openai-agents=0.10 jiter uvloop
   anyio=4.15 pytest=9 ruff=0.16 mypy=1.20 types-protobuf hatchling pip
 )
 if [[ $(cat "$environment/packages.txt" 2>/dev/null) != "${packages[*]}" ]]; then

@@ -7,6 +7,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 import qcommit
+from qcommit._payload import compress_messages
 
 
 async def test_commit_read_stat_flush_delete(client, session_id):
@@ -82,6 +83,16 @@ async def test_concurrent_commits_keep_call_order(client, session_id):
 
     await asyncio.gather(*map(commit_message, messages))
     assert completed_indexes == list(range(500))
+    assert (await client.read(session_id)).messages == messages
+
+
+@pytest.mark.parametrize("sizes", [[1 << 16], [0, 127, 128, 1 << 18, 0], [20] * 10_000, [16 << 20]], ids=sum)
+async def test_compressed_commit(client, session_id, sizes):
+    messages = [os.urandom(size).hex().encode()[:size] for size in sizes]
+    assert len(compress_messages(messages)) < sum(sizes)
+    await client.commit(session_id, messages, expected_version=0)
+    with pytest.raises(qcommit.VersionConflictError):
+        await client.commit(session_id, messages, expected_version=0)
     assert (await client.read(session_id)).messages == messages
 
 

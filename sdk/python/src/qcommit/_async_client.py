@@ -10,6 +10,7 @@ from ._dispatcher_pool import DispatcherPool
 from ._errors import HistoryChangedError, InvalidArgumentError, NotFoundError
 from ._executor import Executor
 from ._fanout import create_flush_call, flush_partitions, list_sessions
+from ._payload import compress_messages
 from ._results import CommitResult, ListPage, ReadPage, SessionStat, SessionSummary, convert_time
 from ._validation import (
     check_commit_id,
@@ -85,7 +86,12 @@ class AsyncClient:
         request = None
         if expected_version is not None or truncate_from is not None or trim_before is not None:
             request = _create_commit_options(expected_version, truncate_from, trim_before)
-        stream_class = StreamClass.SMALL if size < MAX_SMALL_SIZE else StreamClass.LARGE_WRITES
+        stream_class = StreamClass.SMALL
+        if size >= MAX_SMALL_SIZE:
+            stream_class = StreamClass.LARGE_WRITES
+            if payload := compress_messages(messages):
+                request = request or pb.Request()
+                request.commit.payload, messages, size = payload, (), len(payload)
         call = Call(request, session_id, self._get_timeout(timeout), stream_class, True, commit_id, messages, size)
         result = (await self._executor.execute_call(call)).commit
         return CommitResult(result.version, result.first_index, result.next_index, convert_time(result.commit_time))
