@@ -58,23 +58,22 @@ class Dispatcher:
             call.future.set_exception(UnavailableError(CLOSED_MESSAGE))
             return
         call.is_pending = True
-        if self._sweep_timer is None:
-            self._sweep_timer = self.loop.call_later(_SWEEP_INTERVAL, self._sweep_calls)
-            # The machine may have been cloned from a snapshot while the client was idle.
+        is_idle = self._sweep_timer is None
+        if is_idle:
+            # The machine may have been cloned from a snapshot in the meantime.
             self._commit_ids = generate_commit_ids()
         if call.is_write and not call.commit_id:
             call.commit_id = next(self._commit_ids)
-        key = call.queue_key
-        if key in self._queues:
-            queue = self._get_queue(key)
-        elif stream := self._pool.get_stream(self.router.find_partition(call.session_hash).leader, call.stream_class):
+        key, leader = call.queue_key, self.router.find_partition(call.session_hash).leader
+        if key not in self._queues and (stream := self._pool.get_stream(leader, call.stream_class)):
             self._queues[key] = call
-            stream.start_attempt(call, self._handle_response)
-            return
+            stream.start_attempt(call, self._handle_response, is_idle)
         else:
-            queue = self._queues[key] = CallQueue()
-        queue.add_call(call)
-        self._advance_queue(queue)
+            queue = self._get_queue(key)
+            queue.add_call(call)
+            self._advance_queue(queue)
+        if is_idle:
+            self._sweep_timer = self.loop.call_later(_SWEEP_INTERVAL, self._sweep_calls)
 
     def cancel_call(self, call: Call) -> None:
         self._fail_call(call, create_unavailable_error("the request was canceled"))
@@ -95,13 +94,14 @@ class Dispatcher:
         return calls
 
     def _get_queue(self, key: object) -> CallQueue:
-        """Create the queue if `key` has a call without one."""
-        entry = self._queues[key]
+        """Create the queue if `key` has none."""
+        entry = self._queues.get(key)
         if isinstance(entry, CallQueue):
             return entry
         queue = self._queues[key] = CallQueue()
-        queue.add_call(entry)
-        queue.record_attempt(entry, entry.stream)
+        if entry is not None:
+            queue.add_call(entry)
+            queue.record_attempt(entry, entry.stream)
         return queue
 
     def _remove_queue(self, key: object) -> None:

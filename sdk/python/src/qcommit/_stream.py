@@ -64,7 +64,8 @@ class Stream:
             on_failure=self._handle_failure,
         )
 
-    def start_attempt(self, call: Call, callback: Callable[[Call, pb.Response], None]) -> None:
+    def start_attempt(self, call: Call, callback: Callable[[Call, pb.Response], None], is_urgent: bool = False) -> None:
+        """With `is_urgent`, do not wait for the other requests of this loop iteration."""
         call.attempt_id = self._last_id = attempt_id = self._last_id + 1
         call.attempt_count += 1
         call.stream = self
@@ -73,10 +74,10 @@ class Stream:
             self._activity_time = call.attempt_time
         self._attempts[attempt_id] = call
         unsent_count = attempt_id - self._last_sent_id
-        if unsent_count == 1:
-            self._loop.call_soon(self._send_batches)
-        elif unsent_count == _EARLY_BATCH_COUNT:
+        if is_urgent or unsent_count == _EARLY_BATCH_COUNT:
             self._send_batches()
+        elif unsent_count == 1:
+            self._loop.call_soon(self._send_batches)
 
     def abandon_attempt(self, call: Call) -> bool:
         """End the attempt without calling its callback. Return whether it may have reached the node."""
