@@ -1,7 +1,6 @@
 """The batches and attempts on one connection, and the pool of such streams."""
 
 import asyncio
-import random
 import time
 from collections.abc import Callable
 
@@ -46,8 +45,8 @@ class Stream:
         self._on_routes = on_routes
         # Each attempt has a new ID, so a response to an abandoned one matches nothing. They are sent in that order.
         self._attempts: dict[int, Call] = {}
-        self._last_id = self._last_sent_id = self._first_id = random.getrandbits(60)
-        self._pool, self._is_subscribed = pool, False
+        self._last_id = 0
+        self._last_sent_id = 0
         is_small = stream_class is StreamClass.SMALL
         self._ping_interval, self._close_timeout = _SMALL_TIMEOUTS if is_small else _LARGE_TIMEOUTS
         self._activity_time = time.monotonic()
@@ -118,7 +117,7 @@ class Stream:
             self._connection.send_frame(self._encode_batch())
 
     def _encode_batch(self) -> bytes:
-        batch = pb.RequestBatch(client_id=self._pool.client_id)
+        batch = pb.RequestBatch()
         add_request = batch.requests.add
         attempt_id, size = self._last_sent_id, 0
         last_id = min(self._last_id, attempt_id + _MAX_BATCH_COUNT)
@@ -136,22 +135,7 @@ class Stream:
             if call := self._attempts.pop(response.id, None):
                 call.attempt_id = 0
                 call.callback(call, response)
-        for ack in batch.replica_acks:
-            if (
-                self._pool.first_replica_ids.setdefault((ack.partition, ack.term, ack.index), ack.replica_id)
-                != ack.replica_id
-            ):
-                for response in ack.responses:
-                    for stream in list(self._pool._streams.values()):
-                        if call := stream._attempts.pop(response.id, None):
-                            call.attempt_id = 0
-                            call.callback(call, response)
-        if not self._is_subscribed:
-            self._is_subscribed = True
-            self._connection.send_frame(pb.RequestBatch(client_id=self._pool.client_id).SerializeToString())
-            for address in {address for route in batch.routes.routes for address in route.addresses} - {self.address}:
-                self._pool.get_stream(address, StreamClass.SMALL)
-        if self._last_sent_id == self._first_id and not batch.HasField("error"):
+        if not self._last_sent_id and not batch.HasField("error"):
             self._report_routes(batch.routes)
             self._send_batches()
 
@@ -175,8 +159,6 @@ class StreamPool:
         self.loop = loop
         self.process = get_process()
         self.credentials = credentials
-        self.client_id = random.getrandbits(63) + 1
-        self.first_replica_ids: dict[tuple[int, int, int], int] = {}
         self._streams: dict[tuple[str, StreamClass], Stream] = {}
 
     def get_stream(self, address: str, stream_class: StreamClass) -> Stream | None:
