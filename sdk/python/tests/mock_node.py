@@ -51,13 +51,16 @@ class MockNode:
                 responses = []
                 for request in pb.RequestBatch.FromString(await read_frame(reader)).requests:
                     if request.HasField("commit"):
-                        self.requests.put_nowait((writer, request))
+                        self.receive_commit(writer, request)
                     else:
                         responses.append(pb.Response(id=request.id, **self.answer_query(request)))
                 await self.send_data(writer, encode_frame(responses=responses))
 
     async def send_data(self, writer, data):
         writer.write(data)
+
+    def receive_commit(self, writer, request):
+        self.requests.put_nowait((writer, request))
 
     def answer_query(self, request):
         if request.HasField("read"):

@@ -1,5 +1,6 @@
 import socket
 import subprocess
+import time
 from contextlib import ExitStack
 
 import pytest
@@ -68,6 +69,26 @@ def test_invalid_token(options, token):
             client.commit("a/1", [b"a"])
         with pytest.raises(qcommit.UnauthenticatedError):
             client.list("a/")
+
+
+def wait_for_error(client, expected_type):
+    deadline = time.monotonic() + 60
+    while True:
+        with pytest.raises((qcommit.NotFoundError, qcommit.UnauthenticatedError)) as error:
+            client.stat("a/absent")
+        if error.type is expected_type:
+            return
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+def test_token_revoked_on_open_connection(options):
+    directory_flag = f"--credentials-dir={options['tls'].ca_file.parent}"
+    token = run_command("credentials", "add-token", "revoked", directory_flag, "--role=read-write")
+    with qcommit.Client(**{**options, "token": token}) as client:
+        wait_for_error(client, qcommit.NotFoundError)
+        run_command("credentials", "revoke-token", "revoked", directory_flag)
+        wait_for_error(client, qcommit.UnauthenticatedError)
 
 
 def test_client_certificate(options):

@@ -6,6 +6,7 @@ from typing import Self
 
 from ._call import MAX_SMALL_SIZE, Call, StreamClass
 from ._credentials import Credentials, TLSConfig
+from ._dispatcher import Dispatcher
 from ._dispatcher_pool import DispatcherPool
 from ._errors import HistoryChangedError, InvalidArgumentError, NotFoundError
 from ._executor import Executor
@@ -22,6 +23,7 @@ from ._validation import (
     check_text,
     check_timeout,
     check_unsigned,
+    create_type_error,
     parse_endpoints,
 )
 from .v1 import sessions_pb2 as pb
@@ -39,6 +41,7 @@ class AsyncClient:
 
     `endpoints` holds the "host:port" of some nodes, as a sequence or separated by commas; the others
     are discovered. `timeout` bounds a request with its retries, in seconds. Connections open on first use.
+    With `wait_on_overload`, a request waits until its timeout even under sustained overload.
     """
 
     def __init__(
@@ -48,8 +51,13 @@ class AsyncClient:
         token: str | None = None,
         tls: TLSConfig | None = None,
         timeout: float = DEFAULT_TIMEOUT,
+        wait_on_overload: bool = False,
     ) -> None:
-        self._executor = Executor(DispatcherPool(parse_endpoints(endpoints), Credentials(token, tls)))
+        if not isinstance(wait_on_overload, bool):
+            raise create_type_error("wait_on_overload", wait_on_overload, "bool")
+        addresses, credentials = parse_endpoints(endpoints), Credentials(token, tls)
+        dispatchers = DispatcherPool(lambda loop: Dispatcher(loop, addresses, credentials, wait_on_overload))
+        self._executor = Executor(dispatchers)
         self._timeout = check_timeout(timeout, ValueError)
 
     async def __aenter__(self) -> Self:

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Protocol
 
 from xxhash import xxh64_intdigest
 
-from ._errors import OutcomeUnknownError, QCommitError, create_exception, create_unavailable_error
+from ._errors import OutcomeUnknownError, QCommitError, create_exception, create_unavailable_error, is_backpressure
 from .v1 import sessions_pb2 as pb
 
 if TYPE_CHECKING:
@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 MAX_SMALL_SIZE = 64 << 10
 _MIN_RETRY_DELAY = 0.002
 _MAX_RETRY_DELAY = 0.1
-_MAX_BUFFER_FULL_RETRY_DELAY = 1.0
+_MAX_BACKPRESSURE_RETRY_DELAY = 1.0
 
 
 def generate_commit_id() -> str:
@@ -73,6 +73,7 @@ class Call:
         "is_write",
         "last_error",
         "messages",
+        "needs_retry_token",
         "preceding_commit_ids",
         "queue_key",
         "request",
@@ -123,6 +124,8 @@ class Call:
         self.last_error: pb.Error | None = None
         # Set once an attempt of a write has ended without a definite result.
         self.is_outcome_unknown = False
+        # True from a refusal by backpressure until the retry.
+        self.needs_retry_token = False
         # True from the submission until the completion.
         self.is_pending = False
 
@@ -150,10 +153,9 @@ class Call:
 
     def get_retry_delay(self, error: pb.Error) -> float:
         """Back off exponentially, with jitter. The first retry after a leader change has no delay."""
-        is_buffer_full = error.code == pb.ERROR_CODE_BUFFER_FULL
-        if self.attempt_count == 1 and not is_buffer_full:
+        if self.attempt_count == 1 and not is_backpressure(error):
             return 0.0
-        limit = _MAX_BUFFER_FULL_RETRY_DELAY if is_buffer_full else _MAX_RETRY_DELAY
+        limit = _MAX_BACKPRESSURE_RETRY_DELAY if is_backpressure(error) else _MAX_RETRY_DELAY
         delay = min(_MIN_RETRY_DELAY * (1 << min(self.attempt_count, 10)), limit)
         return max(delay, error.retry_after_ms / 1000) * random.uniform(1, 1.25)
 
@@ -170,7 +172,7 @@ class Call:
 
     def create_timeout_error(self, partition_error: pb.Error | None) -> pb.Error:
         error = self.last_error
-        if error is not None and error.code == pb.ERROR_CODE_BUFFER_FULL:
+        if error is not None and is_backpressure(error):
             return error
         error = partition_error or error
         if self.attempt_id:

@@ -6,8 +6,9 @@ from collections.abc import Sequence
 
 from ._call import Call, StreamClass, generate_commit_ids
 from ._credentials import Credentials
-from ._errors import LEADER_ERROR_CODES, UnavailableError, create_unavailable_error
+from ._errors import LEADER_ERROR_CODES, UnavailableError, create_unavailable_error, is_backpressure, is_overload
 from ._queue import CallQueue
+from ._retry_budget import RetryBudget
 from ._router import Router
 from ._stream import StreamPool
 from .v1 import sessions_pb2 as pb
@@ -28,10 +29,17 @@ CLOSED_MESSAGE = "the client is closed"
 class Dispatcher:
     """All methods run on `loop`."""
 
-    def __init__(self, loop: asyncio.AbstractEventLoop, endpoints: Sequence[str], credentials: Credentials) -> None:
+    def __init__(
+        self,
+        loop: asyncio.AbstractEventLoop,
+        endpoints: Sequence[str],
+        credentials: Credentials,
+        wait_on_overload: bool,
+    ) -> None:
         self.loop = loop
         self._pool = StreamPool(loop, credentials)
         self.router = Router(endpoints, self._pool, self._handle_route_update, self._fail_parked_calls)
+        self._budget = RetryBudget(loop, self._advance_queue, None if wait_on_overload else self._shed_queue)
         # The incomplete calls by their `queue_key`. A call needs no queue while it is the only one with
         # its key, and its first attempt is in flight.
         self._queues: dict[object, Call | CallQueue] = {}
@@ -74,6 +82,7 @@ class Dispatcher:
             self._advance_queue(queue)
         if is_idle:
             self._sweep_timer = self.loop.call_later(_SWEEP_INTERVAL, self._sweep_calls)
+        self._budget.record_call()
 
     def cancel_call(self, call: Call) -> None:
         self._fail_call(call, create_unavailable_error("the request was canceled"))
@@ -112,7 +121,12 @@ class Dispatcher:
 
     def _advance_queue(self, queue: CallQueue) -> None:
         """Send whatever the queue's invariants allow, or make it wait for its retry time or a leader."""
-        if queue.is_scheduled or queue in self._parked_queues or self._is_closed:
+        if (
+            queue.is_scheduled
+            or queue in self._parked_queues
+            or queue in self._budget.waiting_queues
+            or self._is_closed
+        ):
             return
         while call := queue.prepare_next_call():
             if queue.retry_time and (delay := queue.retry_time - time.monotonic()) > 0:
@@ -135,7 +149,10 @@ class Dispatcher:
             self._parked_queues[queue] = None
             self.router.probe_replicas(call)
             return False
-        call.attempt_time = time.monotonic()
+        now = time.monotonic()
+        if call.needs_retry_token and not (_can_retry_at(call, now) and self._budget.take_token(queue)):
+            return False
+        call.attempt_time, call.needs_retry_token = now, False
         stream.start_attempt(call, self._handle_response)
         queue.record_attempt(call, stream)
         return True
@@ -174,26 +191,41 @@ class Dispatcher:
             self._advance_queue(queue)
 
     def _handle_error(self, call: Call, queue: CallQueue, error: pb.Error) -> None:
+        if error.code == pb.ERROR_CODE_OUT_OF_ORDER and queue.last_error and is_backpressure(queue.last_error):
+            error = queue.last_error
+        if error.code == pb.ERROR_CODE_OUTCOME_UNKNOWN and call.is_write:
+            call.is_outcome_unknown = True
+            call.deadline = min(call.deadline, time.monotonic() + _MAX_UNKNOWN_RETRY_DURATION)
         if error.code == pb.ERROR_CODE_OUT_OF_ORDER or (error.required_size and call.remove_size_limit()):
             queue.record_refusal()
             self._advance_queue(queue)
-            return
-        now = time.monotonic()
-        if error.code == pb.ERROR_CODE_OUTCOME_UNKNOWN and call.is_write:
-            call.is_outcome_unknown = True
-            call.deadline = min(call.deadline, now + _MAX_UNKNOWN_RETRY_DURATION)
-        retry_time = max(queue.retry_time, now + call.get_retry_delay(error))
-        if error.code == pb.ERROR_CODE_BUFFER_FULL:
-            queue.last_error = error
-            should_retry = call.is_outcome_unknown or call.deadline - retry_time >= _MIN_ATTEMPT_DURATION
-        elif should_retry := error.code in LEADER_ERROR_CODES and not error.is_expired:
+        elif is_backpressure(error):
+            call.needs_retry_token = True
+            self._budget.record_refusal(error)
+            self._retry_call(call, queue, error)
+            if is_overload(error) and self._budget.is_shedding():
+                self._shed_queue(queue, error)
+        elif error.code in LEADER_ERROR_CODES and not error.is_expired:
             self.router.report_failure(call.session_hash, call.stream.address, error)
-        if should_retry:
-            call.last_error, queue.last_error, queue.retry_time = error, error, retry_time
-            queue.record_refusal()
-            self._advance_queue(queue)
+            self._retry_call(call, queue, error)
         else:
             self._fail_call(call, error)
+
+    def _retry_call(self, call: Call, queue: CallQueue, error: pb.Error) -> None:
+        retry_time = max(queue.retry_time, time.monotonic() + call.get_retry_delay(error))
+        call.last_error = queue.last_error = error
+        queue.record_refusal()
+        if is_backpressure(error) and not _can_retry_at(call, retry_time):
+            self._fail_call(call, error)
+            return
+        queue.retry_time = retry_time
+        self._advance_queue(queue)
+
+    def _shed_queue(self, queue: CallQueue, error: pb.Error) -> None:
+        """Fail the calls that cannot have taken effect, once the last attempt in flight is refused."""
+        if not queue.in_flight_count:
+            for call in [call for call in queue if not call.is_outcome_unknown]:
+                self._fail_call(call, error)
 
     def _fail_call(self, call: Call, error: pb.Error) -> None:
         """Complete `call` at once unless it has a result. An error does not wait for earlier calls."""
@@ -219,6 +251,7 @@ class Dispatcher:
         queue.remove_call(call)
         if queue.get_first_call() is None:
             self._parked_queues.pop(queue, None)
+            self._budget.waiting_queues.pop(queue, None)
             self._remove_queue(call.queue_key)
 
     def _sweep_calls(self) -> None:
@@ -255,6 +288,10 @@ class Dispatcher:
             self.router.report_failure(call.session_hash, call.stream.address, _create_stall_error(call))
         if is_silent or now - self.router.find_partition(call.session_hash).confirmation_time > _CONFIRMATION_LIFETIME:
             self.router.probe_replicas(call)
+
+
+def _can_retry_at(call: Call, retry_time: float) -> bool:
+    return call.is_outcome_unknown or call.deadline - retry_time >= _MIN_ATTEMPT_DURATION
 
 
 def _is_stalled(call: Call, now: float) -> bool:

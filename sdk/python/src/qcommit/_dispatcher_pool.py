@@ -3,9 +3,8 @@
 import asyncio
 import sys
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable
 
-from ._credentials import Credentials
 from ._dispatcher import CLOSED_MESSAGE, Dispatcher
 from ._errors import UnavailableError
 from ._loop_thread import call_unless_closed
@@ -21,9 +20,8 @@ class DispatcherPool:
     one on the background loop, so short-lived loops leave no connections behind.
     """
 
-    def __init__(self, endpoints: Sequence[str], credentials: Credentials) -> None:
-        self._endpoints = endpoints
-        self._credentials = credentials
+    def __init__(self, create_dispatcher: Callable[[asyncio.AbstractEventLoop], Dispatcher]) -> None:
+        self._create_dispatcher = create_dispatcher
         self._first_loops: dict[Process, asyncio.AbstractEventLoop] = {}
         self._dispatchers: dict[_Key, Dispatcher] = {}
         self._is_closed = False
@@ -36,7 +34,7 @@ class DispatcherPool:
         dispatcher = self._dispatchers.get((process, loop))
         if dispatcher is None:
             loop = self._choose_loop(process, loop)
-            dispatcher = self._dispatchers.get((process, loop)) or Dispatcher(loop, self._endpoints, self._credentials)
+            dispatcher = self._dispatchers.get((process, loop)) or self._create_dispatcher(loop)
             dispatcher = self._dispatchers.setdefault((process, loop), dispatcher)
         # Checked after the insertion, so that a concurrent close cannot miss a dispatcher that is used.
         if self._is_closed:

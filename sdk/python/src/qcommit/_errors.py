@@ -44,7 +44,7 @@ class BufferFullError(QCommitError):
 
 
 class UnavailableError(QCommitError):
-    """No leader answered within the timeout, or the client is closed. The request had no effect."""
+    """No leader answered within the timeout, it is overloaded, or the client is closed. The request had no effect."""
 
 
 class StoreUnavailableError(QCommitError):
@@ -96,6 +96,15 @@ def create_exception(error: pb.Error) -> QCommitError:
     elif isinstance(exception, BufferFullError):
         exception.retry_after = error.retry_after_ms / 1000
     return exception
+
+
+def is_overload(error: pb.Error) -> bool:
+    """Report whether a node has refused a request, without effect, because it has too much work."""
+    return error.code == pb.ERROR_CODE_UNAVAILABLE and error.retry_after_ms > 0
+
+
+def is_backpressure(error: pb.Error) -> bool:
+    return error.code == pb.ERROR_CODE_BUFFER_FULL or is_overload(error)
 
 
 def create_unavailable_error(message: str) -> pb.Error:
