@@ -199,3 +199,18 @@ except KeyboardInterrupt:
 """
     run_script(options, session_id, script)
     assert read_messages(options, session_id) == [b"handler", b"after"]
+
+
+def test_signal_handler_uses_client_at_any_point_of_a_call(options, session_id):
+    script = """
+import random, signal
+client = Client(**options)
+client.commit(session_id)
+results = []
+signal.signal(signal.SIGALRM, lambda *_: results.append(client.stat(session_id)))
+for index in range(500):
+    signal.setitimer(signal.ITIMER_REAL, random.uniform(1e-6, 5e-5))
+    while len(results) <= index:
+        client.stat(session_id)
+"""
+    run_script(options, session_id, script)

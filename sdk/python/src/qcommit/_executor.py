@@ -1,7 +1,6 @@
 """Passes a caller's requests to a dispatcher, which may run on another thread, and waits for the results."""
 
 import asyncio
-import functools
 import threading
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar, TypeVarTuple
@@ -96,18 +95,21 @@ class BlockingExecutor(Executor):
         completion = threading.Lock()
         completion.acquire()
         chain = loop_thread.wakeup_chain
-        # The main thread would delay the chain while it runs a signal handler.
-        is_main_thread = threading.get_ident() == threading.main_thread().ident
-        wake_caller = completion.release if is_main_thread else functools.partial(chain.add_lock, completion)
-        future = call.future = _RemoteFuture(wake_caller)
+        post_callback: Callable[..., object]
+        if threading.get_ident() == threading.main_thread().ident:
+            # A signal handler can suspend this thread at any point, so no other call may depend on it.
+            post_callback, future = loop_thread.loop.call_soon_threadsafe, _RemoteFuture(completion.release)
+        else:
+            post_callback, future = loop_thread.post_callback, _RemoteFuture(lambda: chain.add_lock(completion))
+        call.future = future
         try:
-            loop_thread.post_callback(dispatcher.submit_call, call)
+            post_callback(dispatcher.submit_call, call)
             completion.acquire()
             chain.release_next_lock()
         except BaseException:
             # After KeyboardInterrupt, this stops the retries.
-            loop_thread.post_callback(dispatcher.cancel_call, call)
-            loop_thread.post_callback(WakeupChain.release_next_lock, chain)
+            post_callback(dispatcher.cancel_call, call)
+            post_callback(WakeupChain.release_next_lock, chain)
             raise
         return future.get_response()
 

@@ -55,7 +55,7 @@ class LoopThread:
             self._is_wakeup_pending = True
             self.loop.call_soon_threadsafe(self._run_callbacks)
         except BaseException:
-            # A signal handler has raised an exception, but other threads rely on the wakeup.
+            # Other threads rely on the wakeup, also if this one gets an asynchronous exception.
             self.loop.call_soon_threadsafe(self._run_callbacks)
             raise
 
