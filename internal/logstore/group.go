@@ -98,6 +98,21 @@ func (g *Group) Append(hardState *raftpb.HardState, entries []*raftpb.Entry) {
 	})
 }
 
+// RecordCommitIndex writes a record, so that the commit index becomes durable.
+func (g *Group) RecordCommitIndex() {
+	g.runMutation(func() {
+		g.applyRecordLocked(label{kind: kindHardState, term: g.image.Term, index: g.image.Vote}, nil)
+	})
+}
+
+// GetLastCommitted returns the term and the index of the last committed entry.
+func (g *Group) GetLastCommitted() (term, index uint64) {
+	g.store.mutex.Lock()
+	defer g.store.mutex.Unlock()
+	index = min(g.image.Commit, g.image.LastIndex)
+	return g.image.getTerm(index), index
+}
+
 // Checkpoint stores snapshot and discards the entries up to its index. It ignores a snapshot with a
 // lower index than the current one.
 func (g *Group) Checkpoint(snapshot *raftpb.Snapshot) {

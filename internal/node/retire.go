@@ -27,6 +27,8 @@ const (
 	flushedLog = "flushed"
 	// An abandonedLog may hold the only copy of acknowledged commits. Only an operator removes it.
 	abandonedLog = "abandoned"
+	// A divergedLog is an abandoned log whose node rejoins the same cluster.
+	divergedLog = "diverged"
 )
 
 // oldLog is a directory with the log of an earlier identity of the node.
@@ -44,6 +46,8 @@ func (n *Node) retire(cause error) error {
 		if abandoned.HasUnflushedWrites {
 			kind = abandonedLog
 		}
+	} else if errors.Is(cause, replication.ErrDivergedLog) {
+		kind, message = divergedLog, "the log differs from the cluster's; keeping it and rejoining as a new node"
 	}
 	var clusterID uint64
 	if n.host != nil {
@@ -60,7 +64,8 @@ func (n *Node) retire(cause error) error {
 // needsRetirement reports whether failure ends the node's identity.
 func needsRetirement(failure error) bool {
 	_, isAbandoned := errors.AsType[*controller.AbandonedError](failure)
-	return isAbandoned || errors.Is(failure, replication.ErrOldDisk) || errors.Is(failure, logstore.ErrCorrupt)
+	isUnusable := errors.Is(failure, replication.ErrOldDisk) || errors.Is(failure, logstore.ErrCorrupt)
+	return isAbandoned || isUnusable || errors.Is(failure, replication.ErrDivergedLog)
 }
 
 // loadOldLogs lists the logs that were set aside, and passes them to the agent.
@@ -69,7 +74,7 @@ func (n *Node) loadOldLogs() (logs []oldLog, err error) {
 	var summary controller.OldLogs
 	for _, name := range names {
 		kind, suffix, _ := strings.Cut(name, "-wal-")
-		if suffix == "" || !slices.Contains([]string{retiredLog, flushedLog, abandonedLog}, kind) {
+		if suffix == "" || !slices.Contains([]string{retiredLog, flushedLog, abandonedLog, divergedLog}, kind) {
 			continue
 		}
 		log := oldLog{name: name, kind: kind}
@@ -78,7 +83,7 @@ func (n *Node) loadOldLogs() (logs []oldLog, err error) {
 		if kind == retiredLog && currentID != 0 && log.clusterID != 0 && log.clusterID != currentID {
 			log.kind = abandonedLog
 		}
-		if log.kind == retiredLog {
+		if log.kind == retiredLog || log.kind == divergedLog {
 			summary.HasRetiredLog = true
 		} else {
 			summary.AbandonedClusterIDs = append(summary.AbandonedClusterIDs, log.clusterID)
@@ -92,7 +97,7 @@ func (n *Node) loadOldLogs() (logs []oldLog, err error) {
 	return logs, err
 }
 
-func (l oldLog) isAbandoned() bool { return l.kind == abandonedLog }
+func (l oldLog) isAbandoned() bool { return l.kind == abandonedLog || l.kind == divergedLog }
 
 // removeRetiredLogs waits until no group has a replica of the node that wrote them. It then keeps the
 // status of the abandoned logs current.

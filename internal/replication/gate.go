@@ -24,8 +24,9 @@ func (e logEnd) toRejoinLogEnd() rejoin.LogEnd[uint64] {
 // gate supplies the rejoin check with reports and timeouts.
 type gate struct {
 	rejoin.Gate[uint64]
-	closedAt time.Duration
-	reports  map[uint64]voterReport // by replica ID
+	closedAt  time.Duration
+	startWait startWait
+	reports   map[uint64]voterReport // by replica ID
 	// contact is the last node that sent a Raft message. It knows the membership if this replica does not.
 	contact *peer
 }
@@ -57,7 +58,8 @@ func (g *Group) buildRejoinView() rejoin.View[uint64] {
 			view.IsLearner = member.IsLearner
 		} else if !member.IsLearner {
 			report := g.gate.reports[member.ReplicaId]
-			report.IsSilent = g.host.now-max(g.gate.closedAt, report.receivedAt) >= silenceTimeout
+			isAwaited := !report.HasReported && g.host.now < g.gate.startWait.deadline
+			report.IsSilent = !isAwaited && g.host.now-max(g.gate.closedAt, report.receivedAt) >= silenceTimeout
 			view.OtherVoters = append(view.OtherVoters, report.Voter)
 		}
 	}
@@ -131,6 +133,7 @@ func (h *Host) handleReport(p *peer, report *rpb.ReplicaReport) {
 	if !g.gate.NeedsReports() || report.ReplicaId == 0 {
 		return
 	}
+	g.updateStartWait(report)
 	voter := g.gate.reports[report.ReplicaId].Voter
 	voter.AddReport(rejoin.Report[uint64]{
 		Term:             report.Term,
@@ -146,7 +149,7 @@ func (g *Group) tryOpenGate() {
 		return
 	}
 	g.gate.contact = nil
-	g.check(g.node.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(g.gate.AdoptedTerm())}))
+	g.check(g.node.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(g.chooseStartTerm())}))
 	g.election.campaignCount = 0
 	g.startElectionTimer(0)
 	g.Wake()

@@ -74,6 +74,7 @@ type Group struct {
 
 	election   election
 	gate       gate
+	coldStarts coldStarts
 	barriers   barriers
 	logLoads   logLoads
 	leadership leadership
@@ -152,6 +153,7 @@ func (g *Group) restore(snapshot *raftpb.Snapshot) {
 	g.setMembership(checkpoint.Membership)
 	g.checkpointIndex, g.checkpointState = snapshot.GetMetadata().GetIndex(), checkpoint.State
 	g.appliedIndex = g.checkpointIndex
+	g.coldStarts = coldStarts{firstEntries: checkpoint.ColdStarts, appliedTerm: snapshot.GetMetadata().GetTerm()}
 	g.check(g.machine.Restore(g.checkpointIndex, checkpoint.State))
 }
 
@@ -228,7 +230,7 @@ func (g *Group) Checkpoint(index uint64, state []byte) {
 	term, err := g.log.Term(index)
 	if g.check(err) {
 		g.checkpointIndex, g.checkpointState = index, state
-		g.log.Checkpoint(buildSnapshot(index, term, g.membership, state))
+		g.log.Checkpoint(buildSnapshot(index, term, g.membership, state, g.coldStarts.firstEntries...))
 		g.host.witness.noteCheckpoint()
 	}
 }
@@ -243,6 +245,7 @@ func (g *Group) Wake() {
 
 func (g *Group) tick() {
 	g.tickGate()
+	g.recordCommitIndex()
 	g.barriers.tick(g.host.now)
 	if g.state == raft.StateLeader {
 		g.node.Tick()
@@ -263,6 +266,9 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 	}
 	if !p.isChecked {
 		g.query(p)
+		return
+	}
+	if !g.checkCommittedEntries(message) {
 		return
 	}
 	g.election.contacts.record(wire.From, p)

@@ -101,6 +101,7 @@ type Host struct {
 	isDraining     bool
 	isStalled      bool
 	isDegraded     bool
+	hasColdStart   bool
 	err            error
 }
 
@@ -170,7 +171,7 @@ func (h *Host) Groups() []*Group { return h.sortedGroups }
 // Fail makes Run return err.
 func (h *Host) Fail(err error) {
 	if h.err == nil {
-		h.err = err
+		h.err = h.classifyFailure(err)
 	}
 }
 

@@ -171,6 +171,7 @@ func (g *Group) applyEntries(message *raftpb.Message) bool {
 			continue // An earlier call applied it, or a snapshot has overtaken the message.
 		}
 		g.appliedIndex = entry.GetIndex()
+		g.coldStarts.recordAppliedEntry(entry)
 		if entry.GetType() != raftpb.EntryNormal {
 			g.applyMembership(entry)
 		} else if len(entry.GetData()) > 0 {
@@ -185,6 +186,7 @@ func (g *Group) applyEntries(message *raftpb.Message) bool {
 			return true
 		}
 	}
+	g.coldStarts.commitRecordTime = g.host.now + commitRecordDelay
 	g.log.SetApplied(g.appliedIndex, g.state == raft.StateLeader)
 	for _, response := range message.GetResponses() {
 		g.check(g.node.Step(response))

@@ -61,7 +61,9 @@ func decodeRaftMessage(wire *rpb.RaftMessage) (*raftpb.Message, error) {
 	return message, nil
 }
 
-func buildSnapshot(index, term uint64, membership *rpb.Membership, state []byte) *raftpb.Snapshot {
+func buildSnapshot(
+	index, term uint64, membership *rpb.Membership, state []byte, coldStarts ...*rpb.EntryPosition,
+) *raftpb.Snapshot {
 	configuration := &raftpb.ConfState{}
 	for _, member := range membership.Members {
 		if member.IsLearner {
@@ -71,7 +73,9 @@ func buildSnapshot(index, term uint64, membership *rpb.Membership, state []byte)
 		}
 	}
 	return &raftpb.Snapshot{
-		Data:     encode(&rpb.Checkpoint{FormatVersion: formatVersion, Membership: membership, State: state}),
+		Data: encode(&rpb.Checkpoint{
+			FormatVersion: formatVersion, Membership: membership, State: state, ColdStarts: coldStarts,
+		}),
 		Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term, ConfState: configuration},
 	}
 }

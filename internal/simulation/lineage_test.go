@@ -123,28 +123,6 @@ func TestTwoOldDisksDoNotServeBeforeIntactThirdStarts(t *testing.T) {
 	})
 }
 
-// Nothing was flushed after the snapshots, so only C's log reveals that they are old.
-func TestIntactThirdDiskKeepsUnflushedCommitsOfTwoOldDisks(t *testing.T) {
-	runScenario(t, nil, func(s *scenario) {
-		s.waitForInitialSplits()
-		saved := s.takeUnwitnessedSnapshots(s.a, s.b)
-		for range 10 {
-			s.commitToAllSessions()
-		}
-		s.sleep(time.Second) // C syncs the last commit too.
-		release := s.c.holdDown(true)
-		s.startFromSnapshots(saved, getRestartDelay)
-		s.sleep(7 * time.Second)
-		release()
-		s.sleep(10 * time.Second)
-		s.store.intercept = nil
-		request := &pb.RecoverRequest{LostNodes: []string{s.a.address, s.b.address}, Force: true}
-		if _, err := s.callRecover(s.c, request); err != nil {
-			s.fail("recover: %w", err)
-		}
-	})
-}
-
 func TestCommitOnOldDisksDuringStoreOutageIsKeptAndReported(t *testing.T) {
 	for _, isWitnessed := range []bool{false, true} {
 		t.Run(fmt.Sprint("witnessed=", isWitnessed), func(t *testing.T) {

@@ -52,7 +52,7 @@ var problemKinds = []problemKind{
 	{"disk_erasure_overdue", "Disks may still hold removed messages after the erase deadline",
 		"Start each stopped node, and delete its former WAL directories. " +
 			"If its disk is gone, run qcommit decommission --disk-destroyed."},
-	{"abandoned_log", "Logs of an earlier cluster may hold acknowledged commits that this cluster lacks",
+	{"abandoned_log", "Former logs may hold acknowledged commits that this cluster lacks",
 		"Read them with qcommit extract, commit what is needed again, and delete the directories."},
 	{
 		"flag_ignored", "Nodes have flags that differ from the cluster's settings, and have no effect",

@@ -390,8 +390,10 @@ type Checkpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The newest applied membership, whose index can exceed the snapshot's.
-	Membership    *Membership `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
-	State         []byte      `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	Membership *Membership `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
+	State      []byte      `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// The first committed entry after each recent cold start, in log order.
+	ColdStarts    []*EntryPosition `protobuf:"bytes,4,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +449,65 @@ func (x *Checkpoint) GetState() []byte {
 	return nil
 }
 
+func (x *Checkpoint) GetColdStarts() []*EntryPosition {
+	if x != nil {
+		return x.ColdStarts
+	}
+	return nil
+}
+
+type EntryPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryPosition) Reset() {
+	*x = EntryPosition{}
+	mi := &file_qcommit_internal_replication_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryPosition) ProtoMessage() {}
+
+func (x *EntryPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_replication_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryPosition.ProtoReflect.Descriptor instead.
+func (*EntryPosition) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *EntryPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *EntryPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -458,7 +519,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[7]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +531,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[7]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +544,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{7}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -532,7 +593,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[8]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +605,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[8]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +618,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{8}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaftMessage) GetGroupId() uint64 {
@@ -668,7 +729,7 @@ type ReplicaQuery struct {
 
 func (x *ReplicaQuery) Reset() {
 	*x = ReplicaQuery{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[9]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +741,7 @@ func (x *ReplicaQuery) String() string {
 func (*ReplicaQuery) ProtoMessage() {}
 
 func (x *ReplicaQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[9]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +754,7 @@ func (x *ReplicaQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaQuery.ProtoReflect.Descriptor instead.
 func (*ReplicaQuery) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{9}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaQuery) GetGroupId() uint64 {
@@ -724,7 +785,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[10]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +797,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[10]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +810,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{10}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaReport) GetGroupId() uint64 {
@@ -855,7 +916,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[11]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +928,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[11]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +941,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{11}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Frame) GetProtocolVersion() uint32 {
@@ -1056,14 +1117,19 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\x0ecreation_index\x18\x02 \x01(\x04R\rcreationIndex\x12\x1d\n" +
 	"\n" +
 	"fork_index\x18\x03 \x01(\x04R\tforkIndex\x12\"\n" +
-	"\rlast_child_id\x18\x04 \x01(\x06R\vlastChildId\"\x87\x01\n" +
+	"\rlast_child_id\x18\x04 \x01(\x06R\vlastChildId\"\xc9\x01\n" +
 	"\n" +
 	"Checkpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12<\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x1c.qcommit.internal.MembershipR\n" +
 	"membership\x12\x14\n" +
-	"\x05state\x18\x03 \x01(\fR\x05state\"C\n" +
+	"\x05state\x18\x03 \x01(\fR\x05state\x12@\n" +
+	"\vcold_starts\x18\x04 \x03(\v2\x1f.qcommit.internal.EntryPositionR\n" +
+	"coldStarts\"9\n" +
+	"\rEntryPosition\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"C\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
@@ -1142,7 +1208,7 @@ func file_qcommit_internal_replication_proto_rawDescGZIP() []byte {
 	return file_qcommit_internal_replication_proto_rawDescData
 }
 
-var file_qcommit_internal_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_qcommit_internal_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_qcommit_internal_replication_proto_goTypes = []any{
 	(*Identity)(nil),        // 0: qcommit.internal.Identity
 	(*Position)(nil),        // 1: qcommit.internal.Position
@@ -1151,28 +1217,30 @@ var file_qcommit_internal_replication_proto_goTypes = []any{
 	(*Membership)(nil),      // 4: qcommit.internal.Membership
 	(*ReplicaMetadata)(nil), // 5: qcommit.internal.ReplicaMetadata
 	(*Checkpoint)(nil),      // 6: qcommit.internal.Checkpoint
-	(*Entry)(nil),           // 7: qcommit.internal.Entry
-	(*RaftMessage)(nil),     // 8: qcommit.internal.RaftMessage
-	(*ReplicaQuery)(nil),    // 9: qcommit.internal.ReplicaQuery
-	(*ReplicaReport)(nil),   // 10: qcommit.internal.ReplicaReport
-	(*Frame)(nil),           // 11: qcommit.internal.Frame
+	(*EntryPosition)(nil),   // 7: qcommit.internal.EntryPosition
+	(*Entry)(nil),           // 8: qcommit.internal.Entry
+	(*RaftMessage)(nil),     // 9: qcommit.internal.RaftMessage
+	(*ReplicaQuery)(nil),    // 10: qcommit.internal.ReplicaQuery
+	(*ReplicaReport)(nil),   // 11: qcommit.internal.ReplicaReport
+	(*Frame)(nil),           // 12: qcommit.internal.Frame
 }
 var file_qcommit_internal_replication_proto_depIdxs = []int32{
 	1,  // 0: qcommit.internal.Witness.position:type_name -> qcommit.internal.Position
 	3,  // 1: qcommit.internal.Membership.members:type_name -> qcommit.internal.Member
 	4,  // 2: qcommit.internal.Checkpoint.membership:type_name -> qcommit.internal.Membership
-	7,  // 3: qcommit.internal.RaftMessage.entries:type_name -> qcommit.internal.Entry
-	4,  // 4: qcommit.internal.ReplicaReport.membership:type_name -> qcommit.internal.Membership
-	1,  // 5: qcommit.internal.ReplicaReport.witnessed_positions:type_name -> qcommit.internal.Position
-	1,  // 6: qcommit.internal.Frame.position:type_name -> qcommit.internal.Position
-	8,  // 7: qcommit.internal.Frame.messages:type_name -> qcommit.internal.RaftMessage
-	9,  // 8: qcommit.internal.Frame.queries:type_name -> qcommit.internal.ReplicaQuery
-	10, // 9: qcommit.internal.Frame.reports:type_name -> qcommit.internal.ReplicaReport
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 3: qcommit.internal.Checkpoint.cold_starts:type_name -> qcommit.internal.EntryPosition
+	8,  // 4: qcommit.internal.RaftMessage.entries:type_name -> qcommit.internal.Entry
+	4,  // 5: qcommit.internal.ReplicaReport.membership:type_name -> qcommit.internal.Membership
+	1,  // 6: qcommit.internal.ReplicaReport.witnessed_positions:type_name -> qcommit.internal.Position
+	1,  // 7: qcommit.internal.Frame.position:type_name -> qcommit.internal.Position
+	9,  // 8: qcommit.internal.Frame.messages:type_name -> qcommit.internal.RaftMessage
+	10, // 9: qcommit.internal.Frame.queries:type_name -> qcommit.internal.ReplicaQuery
+	11, // 10: qcommit.internal.Frame.reports:type_name -> qcommit.internal.ReplicaReport
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_replication_proto_init() }
@@ -1186,7 +1254,7 @@ func file_qcommit_internal_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_replication_proto_rawDesc), len(file_qcommit_internal_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

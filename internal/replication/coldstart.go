@@ -1,0 +1,125 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
+)
+
+// In a cold start, a quorum of restarted voters continues without having heard from the last voter. No
+// running process has witnessed their disks, so all of them can be snapshots that are newer than the
+// bucket. The absent voter then has the only copy of acknowledged commits. See journal/cold-starts.md.
+//
+//  1. The quorum waits lateVoterTimeout for that voter, whose log then wins the election.
+//  2. Otherwise it skips termGap terms, so that no entry can be mistaken for one of the lost history.
+//  3. A replica never accepts a log or a snapshot that contradicts its committed entries. Its node
+//     keeps the WAL for an operator, as does a node of the quorum whose disk later proves old.
+const (
+	lateVoterTimeout = 10 * time.Second
+	termGap          = 1000
+	// maxColdStartCount bounds the cold starts that a checkpoint records.
+	maxColdStartCount = 16
+	// commitRecordDelay is the time without a commit after which a replica stores its commit index.
+	commitRecordDelay = time.Second
+)
+
+// ErrDivergedLog is returned by Host.Run when the log may hold the only copy of acknowledged commits.
+var ErrDivergedLog = errors.New("the log may hold acknowledged commits that the cluster lacks")
+
+// coldStarts follows the applied entries of one replica.
+type coldStarts struct {
+	// firstEntries holds the first committed entry after each term gap, in log order.
+	firstEntries []*rpb.EntryPosition
+	appliedTerm  uint64
+	// commitRecordTime is when the commit index is due to be stored, or 0.
+	commitRecordTime time.Duration
+}
+
+func (c *coldStarts) recordAppliedEntry(entry *raftpb.Entry) {
+	term, count := entry.GetTerm(), len(c.firstEntries)
+	if term >= c.appliedTerm+termGap && (count == 0 || term > c.firstEntries[count-1].Term) {
+		c.firstEntries = append(c.firstEntries, &rpb.EntryPosition{Term: term, Index: entry.GetIndex()})
+		c.firstEntries = slices.Delete(c.firstEntries, 0, max(0, count+1-maxColdStartCount))
+	}
+	c.appliedTerm = term
+}
+
+// recordCommitIndex makes the last commits before an idle period count as committed after a crash.
+func (g *Group) recordCommitIndex() {
+	if c := &g.coldStarts; c.commitRecordTime != 0 && g.host.now >= c.commitRecordTime {
+		c.commitRecordTime = 0
+		g.log.RecordCommitIndex()
+	}
+}
+
+// startWait is the state of rule 1 in a closed gate.
+type startWait struct {
+	// isCold is true if the first voter to report was not serving either.
+	isCold   bool
+	deadline time.Duration
+}
+
+func (g *Group) updateStartWait(report *rpb.ReplicaReport) {
+	if report.IsReady {
+		g.gate.startWait.deadline = 0
+	} else if len(g.gate.reports) == 0 {
+		g.gate.startWait = startWait{isCold: true, deadline: g.host.now + lateVoterTimeout}
+	}
+}
+
+// chooseStartTerm returns the term that the replica enters when its gate has opened.
+func (g *Group) chooseStartTerm() uint64 {
+	view := g.buildRejoinView()
+	for _, voter := range view.OtherVoters {
+		if !voter.HasReported && g.gate.startWait.isCold && !view.IsLearner {
+			g.host.hasColdStart = true
+			return g.gate.AdoptedTerm() + termGap
+		}
+	}
+	return g.gate.AdoptedTerm()
+}
+
+// checkCommittedEntries stops the host, and returns false, if a leader's message contradicts them.
+func (g *Group) checkCommittedEntries(message *raftpb.Message) bool {
+	isReplication := message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgSnap
+	term := message.GetTerm()
+	if !isReplication || term <= g.coldStarts.appliedTerm || term < g.node.BasicStatus().GetTerm() {
+		return true
+	}
+	commitTerm, commitIndex := g.log.GetLastCommitted()
+	for _, entry := range listLeaderEntries(message) {
+		if entry.Index <= commitIndex && entry.Term > commitTerm {
+			return g.check(fmt.Errorf("%w: it has committed index %d in term %d, and the leader has index %d in term %d",
+				ErrDivergedLog, commitIndex, commitTerm, entry.Index, entry.Term))
+		}
+	}
+	return true
+}
+
+// listLeaderEntries returns the entries that message proves to be in its sender's log.
+func listLeaderEntries(message *raftpb.Message) []*rpb.EntryPosition {
+	if message.GetType() == raftpb.MsgSnap {
+		checkpoint, _ := decodeCheckpoint(message.GetSnapshot().GetData()) // Group.restore reports the error.
+		return checkpoint.GetColdStarts()
+	}
+	positions := []*rpb.EntryPosition{{Term: message.GetLogTerm(), Index: message.GetIndex()}}
+	for _, entry := range message.GetEntries() {
+		if entry.GetTerm() != positions[len(positions)-1].Term {
+			positions = append(positions, &rpb.EntryPosition{Term: entry.GetTerm(), Index: entry.GetIndex()})
+		}
+	}
+	return positions
+}
+
+// classifyFailure adds ErrDivergedLog if an old disk has served since a cold start.
+func (h *Host) classifyFailure(err error) error {
+	if h.hasColdStart && errors.Is(err, ErrOldDisk) {
+		return fmt.Errorf("%w: %w", ErrDivergedLog, err)
+	}
+	return err
+}
