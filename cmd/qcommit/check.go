@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -39,6 +40,8 @@ func newCheckCommand() *cobra.Command {
 		},
 	}
 	command.Flags().DurationVar(&options.ClockUncertainty, "clock-uncertainty", 0, "bound on the error of any recording machine's clock")
+	command.Flags().DurationVar(&options.DedupWindow, "dedup-window", 5*time.Minute,
+		"deduplication window of the recorded cluster")
 	command.Flags().IntVar(&options.StepLimit, "step-limit", history.DefaultStepLimit, "model steps per search, after which a session counts as undecided")
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	return command

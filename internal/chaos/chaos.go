@@ -33,7 +33,11 @@ const (
 )
 
 // nodeArguments make flushes, compaction, erasure and the expiry of commit IDs frequent.
-var nodeArguments = []string{"--test-faults", "--flush-interval=500ms", "--erase-deadline=20s", "--dedup-window=1m"}
+var nodeArguments = []string{
+	"--test-faults", "--flush-interval=500ms", "--erase-deadline=20s", "--dedup-window=" + dedupWindow.String(),
+}
+
+const dedupWindow = time.Minute
 
 // Options configure Run.
 type Options struct {

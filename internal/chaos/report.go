@@ -42,7 +42,7 @@ func (t *test) buildReport() *Report {
 	report := &Report{
 		Seed: t.options.Seed, Faults: map[string]FaultSummary{}, Load: t.load.GetReport(), ResultCounts: map[string]int{},
 		ExportCount: t.contended.exportCount.Load(), ExportErrorCount: t.contended.exportErrorCount.Load(),
-		Violations: history.Check(t.contended.operations, history.Options{}),
+		Violations: history.Check(t.contended.operations, history.Options{DedupWindow: dedupWindow}),
 	}
 	report.ViolationCount = report.Load.ViolationCount + int64(len(report.Violations))
 	for _, operation := range t.contended.operations {

@@ -53,6 +53,8 @@ type machine struct {
 	retentionFlag time.Duration
 	// exitError is the result of the last node that stopped by itself.
 	exitError error
+	// expectedRefusal, unless nil, is the error with which node.Start may fail.
+	expectedRefusal error
 }
 
 func runCluster(t *testing.T, nodeCount int, test func(c *testCluster)) {
@@ -111,7 +113,7 @@ func (m *machine) start() {
 		Runtime: process, FS: m.disk.Mount(), Store: m.store, Network: m, Logger: logger, Address: m.address, Seeds: m.seeds, Settings: settings,
 		RefusesConnection: func(_ context.Context, address string) bool { return c.findMachine(address).node == nil },
 	})
-	if errors.Is(err, controller.ErrWrongStore) || errors.Is(err, controller.ErrFenced) {
+	if m.expectedRefusal != nil && errors.Is(err, m.expectedRefusal) {
 		m.exitError, m.handlers = err, [transport.ChannelCount]transport.Handler{}
 		return
 	} else if err != nil {

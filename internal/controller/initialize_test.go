@@ -91,6 +91,7 @@ func TestWrongStoreIsRefused(t *testing.T) {
 			c.Fatal(err)
 		}
 		m := c.machines[2]
+		m.expectedRefusal = controller.ErrWrongStore
 		for _, isEmptied := range []bool{false, true} {
 			for _, test := range []struct {
 				store    *memstore.Store
@@ -136,7 +137,7 @@ func TestRestoreYieldsThePublishedState(t *testing.T) {
 		c.commitToSessions()
 		c.checkSessions(2)
 		c.machines[0].kill()
-		c.machines[0].disk = oldDisk
+		c.machines[0].disk, c.machines[0].expectedRefusal = oldDisk, controller.ErrFenced
 		c.machines[0].start()
 		c.sleep(time.Second)
 		c.expectError(c.machines[0].exitError, old.ClusterId)

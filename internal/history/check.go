@@ -35,6 +35,8 @@ type Options struct {
 	ClockUncertainty time.Duration
 	// StepLimit bounds the model steps of one search in one session; 0 is DefaultStepLimit.
 	StepLimit int
+	// DedupWindow is the time within which a retry must get the first result instead of a refusal.
+	DedupWindow time.Duration
 }
 
 // Violation is a contradiction between a history and a Property.
@@ -73,6 +75,7 @@ func Check(operations []Operation, options Options) []Violation {
 		session.mergeRetries()
 		session.indexMessages()
 		session.checkPromises()
+		session.checkReplayRefusals(options.DedupWindow)
 		if len(session.violations) == 0 {
 			session.checkModel(options.StepLimit)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/bucket"
 	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/history"
 	"github.com/qcommit/qcommit/internal/objstore"
 )
 
@@ -106,6 +107,22 @@ func (w *world) checkDamageReport(sessionID string, err error) {
 	w.countEvent("reported damage")
 	if !slices.ContainsFunc(w.damagedKeys, func(key string) bool { return strings.Contains(err.Error(), key) }) {
 		w.fail("session %q is reported as damaged, but its objects are intact: %w", sessionID, err)
+	}
+}
+
+// recordPartialExport adds each session to the history, unless a reported skip explains its absence.
+func (w *world) recordPartialExport(call history.Call, commits []history.ExportedCommit, isSkipped map[string]bool) {
+	commitsBySession := map[string][]history.ExportedCommit{}
+	for _, commit := range commits {
+		commitsBySession[commit.SessionID] = append(commitsBySession[commit.SessionID], commit)
+	}
+	for _, exported := range w.sessions {
+		mayBeAbsent := isSkipped[exported.id] || isSkipped[""]
+		if found := commitsBySession[exported.id]; len(found) > 0 || !mayBeAbsent {
+			operation := history.NewExport(call, "", found)
+			operation.SessionID = exported.id
+			w.operations = append(w.operations, operation)
+		}
 	}
 }
 

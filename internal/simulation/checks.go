@@ -76,7 +76,11 @@ func (w *world) recordExport() map[marker]bool {
 	call := history.Call{CallTime: int64(w.scheduler.Elapsed())}
 	var commits []history.ExportedCommit
 	markers := map[marker]bool{}
-	options := bucket.ExportOptions{OnSkip: w.checkDamageReport}
+	isSkipped := map[string]bool{}
+	options := bucket.ExportOptions{OnSkip: func(sessionID string, damage error) {
+		isSkipped[sessionID] = true
+		w.checkDamageReport(sessionID, damage)
+	}}
 	err := bucket.Export(context.Background(), w.main, w.store.content, options, func(id string, commit format.Commit) error {
 		messages, err := payload.Decode(commit.Payload)
 		messages = messages[:min(len(messages), int(commit.MessageCount))]
@@ -88,14 +92,15 @@ func (w *world) recordExport() map[marker]bool {
 		}
 		return err
 	})
+	call.ReturnTime = int64(w.scheduler.Elapsed())
 	if errors.Is(err, bucket.ErrDamageSkipped) {
+		w.recordPartialExport(call, commits, isSkipped)
 		w.waitForIntactExport()
 		return w.recordExport()
 	} else if err != nil {
 		w.fail("%s: export: %w", history.PropertyBucketContent, err)
 		return nil
 	}
-	call.ReturnTime = int64(w.scheduler.Elapsed())
 	w.operations = append(w.operations, history.NewExport(call, "", commits))
 	return markers
 }

@@ -229,13 +229,16 @@ func (w *world) failDiskOperations(target *machine) {
 }
 
 func (w *world) fillDisk(target *machine) {
-	if target.node == nil && len(target.disk.ListFiles()) == 0 {
-		return // The first start of a node needs free space.
+	limitCapacity := func(device *memdisk.Disk) {
+		device.SetCapacity(1 + device.GetUsedBytes() + drawElement[int64](w.random, 0, 16<<10, 256<<10))
+		w.sleep(2 * w.drawFaultDuration())
+		device.SetCapacity(0)
 	}
-	device := target.disk
-	device.SetCapacity(1 + device.GetUsedBytes() + drawElement[int64](w.random, 0, 16<<10, 256<<10))
-	w.sleep(2 * w.drawFaultDuration())
-	device.SetCapacity(0)
+	if target.node == nil && len(target.disk.ListFiles()) == 0 {
+		target.runDiskFault(limitCapacity) // Only the first start of a node may fail without free space.
+	} else {
+		limitCapacity(target.disk)
+	}
 }
 
 // flipBit damages one random file for which isEligible returns true, and reports whether one exists.

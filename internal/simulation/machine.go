@@ -9,6 +9,7 @@ import (
 	"github.com/qcommit/qcommit/internal/controller"
 	"github.com/qcommit/qcommit/internal/disk/memdisk"
 	"github.com/qcommit/qcommit/internal/node"
+	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/sched/simsched"
 )
 
@@ -45,6 +46,8 @@ type machine struct {
 	// mayBeFenced is true from the start of a restore that replaces the machine's cluster.
 	mayBeFenced     bool
 	fencedExitCount int
+	// expectedRefusal, unless nil, is an error with which the node may exit. exitError is that of its last exit.
+	expectedRefusal, exitError error
 	// hasOldBinary applies to the next process. oldTokens holds the tokens that such processes have issued.
 	hasOldBinary bool
 	oldTokens    map[uint64]bool
@@ -114,10 +117,14 @@ func (m *machine) runNode(config node.Config) error {
 func (m *machine) handleExit(err error) {
 	w := m.world
 	w.logger.Info("process exited", "address", m.address, "error", err)
+	m.exitError = err
+	_, isAbandoned := errors.AsType[*controller.AbandonedError](err)
+	isRecoveryStep := w.isRecovering && (isAbandoned || errors.Is(err, replication.ErrDivergedLog))
 	switch {
+	case m.expectedRefusal != nil && errors.Is(err, m.expectedRefusal):
 	case errors.Is(err, controller.ErrFenced) && m.mayBeFenced:
 		m.fencedExitCount++
-	case errors.Is(err, node.ErrRetired) && (m.mayRetire || w.isRecovering):
+	case errors.Is(err, node.ErrRetired) && (m.mayRetire || isRecoveryStep):
 		w.countEvent("retirement")
 		m.mayRetire = false
 	case errors.Is(err, node.ErrRetired):

@@ -91,6 +91,7 @@ func (w *world) startFromSnapshots(saved snapshots, getDelay func(*machine) time
 	for _, m := range w.getMembers() {
 		w.scheduler.AfterFunc(getDelay(m), m.holdDown(true))
 		if saved[m] != nil {
+			m.mayRetire = true
 			m.replaceDisk(saved[m])
 		}
 	}

@@ -100,7 +100,7 @@ type world struct {
 	isDiskLossActive bool
 	// damagedKeys holds the objects that were ever damaged.
 	damagedKeys []string
-	// isRecovering permits every node to retire during an operator's recovery.
+	// isRecovering permits a node with an intact disk to set its log aside, but not to find it old.
 	isRecovering bool
 	// delayedWriteCount is the number of batches of writes that have yet to reach their node.
 	delayedWriteCount int
@@ -170,7 +170,8 @@ func runScript(seed uint64, logOutput io.Writer, script func(*world)) (Report, e
 }
 
 func (w *world) checkHistory() (violation error) {
-	for _, found := range history.Check(w.operations, history.Options{StepLimit: 60 * history.DefaultStepLimit}) {
+	options := history.Options{StepLimit: 60 * history.DefaultStepLimit, DedupWindow: w.settings.DedupWindow}
+	for _, found := range history.Check(w.operations, options) {
 		violation = errors.Join(violation, errors.New(found.String()))
 	}
 	return violation

@@ -107,8 +107,8 @@ func (f *fixture) requireRetries(content releaseContent, sessions map[string]sto
 	}
 }
 
-// This test is not parallel, because another cluster could allocate one of the ports that a fixture records.
 func TestDataOfReleasesOpens(t *testing.T) {
+	t.Parallel()
 	archivePaths, err := filepath.Glob("testdata/release-*.tar.zst")
 	if err != nil || len(archivePaths) == 0 {
 		t.Fatalf("found no fixture of a release; error: %v", err)
@@ -124,7 +124,7 @@ func TestDataOfReleasesOpens(t *testing.T) {
 		})
 		t.Run(filepath.Base(archivePath)+"/bucket alone", func(t *testing.T) {
 			directory, content := extractRelease(t, archivePath)
-			keepRecordedAddresses(t, directory)
+			clearRecordedPorts(t, directory)
 			for _, name := range []string{"node-0", "node-1", "node-2"} {
 				requireNoError(t, os.RemoveAll(filepath.Join(directory, name)))
 			}

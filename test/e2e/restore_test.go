@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
@@ -13,26 +12,33 @@ import (
 	"testing"
 
 	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/internal/bucket"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/controller/controllerpb"
 	"github.com/qcommit/qcommit/internal/devcluster"
+	"github.com/qcommit/qcommit/internal/fakestore"
 	"github.com/qcommit/qcommit/internal/objstore"
 )
 
-// keepRecordedAddresses gives a new cluster in directory the addresses of the old one, because a
-// restore contacts those.
-func keepRecordedAddresses(t *testing.T, directory string) {
-	paths, err := filepath.Glob(filepath.Join(directory, "node-0", "cluster-map-*"))
+// clearRecordedPorts sets the ports in the bootstrap plan to 0, which refuses every connection. A restore
+// contacts these addresses, and another program can own the recorded ports.
+func clearRecordedPorts(t *testing.T, directory string) {
+	ctx := newTestContext(t)
+	server, err := fakestore.Start(fakestore.Options{Directory: filepath.Join(directory, "store"), Bucket: "qcommit"})
 	requireNoError(t, err)
-	data, err := os.ReadFile(paths[0])
+	defer server.Close()
+	storeURL := "s3://qcommit/dev?endpoint=" + server.Endpoint()
+	store, err := objstore.Open(ctx, storeURL, objstore.Options{Credentials: fakestore.Credentials})
 	requireNoError(t, err)
-	clusterMap, err := (&clustermap.Map{}).ApplyEncodedUpdate(data)
+	marker, err := bucket.ReadClusterMarker(ctx, store)
 	requireNoError(t, err)
-	var nodes []devcluster.NodeAddresses
-	for _, node := range clusterMap.Nodes {
-		nodes = append(nodes, devcluster.NodeAddresses{GRPCAddress: node.Address})
+	key, plan := bucket.GetPlanKey(marker.ClusterID), &controllerpb.BootstrapPlan{}
+	data, err := store.Get(ctx, key, 0, objstore.WholeObject)
+	requireNoError(t, err, clustermap.DecodeRecord(data, plan))
+	for _, node := range plan.Map.Nodes {
+		node.Address = "127.0.0.1:0"
 	}
-	layout, err := json.Marshal(map[string]any{"nodes": nodes})
-	requireNoError(t, err, os.WriteFile(filepath.Join(directory, "layout.json"), layout, 0o600))
+	requireNoError(t, store.Put(ctx, key, clustermap.EncodeRecord(plan)))
 }
 
 func requireErrorText(t *testing.T, err error, text string) {

@@ -61,7 +61,8 @@ async def test_buffer_full_beyond_deadline(client, node):
     assert rejection.value.retry_after == 60
 
 
-async def test_success_waits_for_unknown_outcome(client, node):
+@pytest.mark.parametrize("retry_version", [1, 3])
+async def test_success_waits_for_unknown_outcome(client, node, retry_version):
     versions = []
 
     async def commit_message():
@@ -71,9 +72,9 @@ async def test_success_waits_for_unknown_outcome(client, node):
     await node.answer_commit(version=0)
     await node.answer_commit("OUTCOME_UNKNOWN")
     await node.answer_commit(version=2)
-    await node.answer_commit(version=1)
+    await node.answer_commit(version=retry_version)
     await tasks
-    assert versions == [0, 1, 2]
+    assert versions == [0, retry_version, 2]
 
 
 async def test_cancellation_unblocks_session(client, node):
