@@ -157,7 +157,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	defer cancel()
 	tasks := sched.NewGroup(a.options.Runtime, 0)
 	for _, task := range []func(context.Context) error{
-		a.runMembership, a.runMapWriter, a.runSettingsUploader, a.runStorePoller,
+		a.runMembership, a.runMapWriter, a.runSettingsUploader, a.runStorePoller, a.verifySharedStore,
 	} {
 		tasks.Go(func() error {
 			err := task(ctx)

@@ -111,7 +111,10 @@ func (m *machine) start() {
 	}
 	started, err := node.Start(node.Config{
 		Runtime: process, FS: m.disk.Mount(), Store: m.store, Network: m, Logger: logger, Address: m.address, Seeds: m.seeds, Settings: settings,
-		RefusesConnection: func(_ context.Context, address string) bool { return c.findMachine(address).node == nil },
+		RefusesConnection: func(_ context.Context, address string) bool {
+			target := c.findMachine(address)
+			return target != nil && target.node == nil
+		},
 	})
 	if m.expectedRefusal != nil && errors.Is(err, m.expectedRefusal) {
 		m.exitError, m.handlers = err, [transport.ChannelCount]transport.Handler{}

@@ -59,6 +59,8 @@ type Guard struct {
 	signal  sched.Signal
 	// startResult is set when the node may start, or must not.
 	startResult *sched.Future[struct{}]
+	// sharedStoreResult is set by Agent.verifySharedStore, or when a publication stops waiting for it.
+	sharedStoreResult *sched.Future[struct{}]
 	// notifyPeers is set by the agent.
 	notifyPeers func(*controllerpb.FenceNotice)
 
@@ -79,8 +81,9 @@ type Guard struct {
 func NewGuard(options GuardOptions) (*Guard, error) {
 	g := &Guard{
 		options: options, signal: options.Runtime.NewSignal(), startResult: sched.NewFuture[struct{}](options.Runtime),
-		notifyPeers: func(*controllerpb.FenceNotice) {},
-		state:       &controllerpb.FenceState{FormatVersion: fenceFormatVersion},
+		sharedStoreResult: sched.NewFuture[struct{}](options.Runtime),
+		notifyPeers:       func(*controllerpb.FenceNotice) {},
+		state:             &controllerpb.FenceState{FormatVersion: fenceFormatVersion},
 	}
 	if data := options.Log.GetMetadata(fenceStateKey); data != nil {
 		if err := clustermap.DecodeRecord(data, g.state); err != nil {

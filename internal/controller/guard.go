@@ -148,6 +148,11 @@ func (g *Guard) requireOwnership(ctx context.Context) error {
 // commit that the old cluster has released from its log.
 func (g *Guard) Put(ctx context.Context, key string, data []byte) error {
 	isManifest := strings.HasPrefix(key, format.ManifestPrefix)
+	if isManifest {
+		if err := g.waitForSharedStore(ctx); err != nil {
+			return err
+		}
+	}
 	needsLease := !strings.HasPrefix(key, "witness/") // No other cluster has the key of a witness record.
 	verify := g.requireOwnership
 	if needsLease && g.options.Runtime.Elapsed() >= time.Duration(g.leaseEnd.Load()) {

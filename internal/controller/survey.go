@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/sched"
 )
 
@@ -83,7 +82,7 @@ func (a *Agent) surveyNode(ctx context.Context, address string, clusterID uint64
 		return nodeSilent // It may be joining the cluster.
 	case response.ClusterId != clusterID:
 		return nodeStopped
-	case storeError != nil && strings.HasSuffix(storeError.Error(), objstore.ErrNotFound.Error()):
+	case isProbeKeyMissing(storeError):
 		return nodeOnOtherStore
 	}
 	return nodeRunning

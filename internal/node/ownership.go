@@ -17,6 +17,9 @@ func (n *Node) startGuard() error {
 		return nil
 	})
 	err := n.guard.WaitUntilStartIsAllowed(n.ctx)
+	if err == nil {
+		err = n.agent.CheckPreviousAddress(n.ctx)
+	}
 	if err != nil {
 		n.cancel()
 		_ = n.tasks.Wait() // The guard returns no error.

@@ -32,7 +32,7 @@ type StoredRange struct {
 // FindStoredRanges divides all hashes among the partitions in logs, in order. A range that no log
 // covers has ReplicaCount 0.
 func FindStoredRanges(logs []*logstore.Store) ([]StoredRange, error) {
-	if err := checkSameCluster(logs); err != nil {
+	if err := checkIdentities(logs); err != nil {
 		return nil, err
 	}
 	newest := map[uint64]StoredRange{}
@@ -69,13 +69,20 @@ func FindStoredRanges(logs []*logstore.Store) ([]StoredRange, error) {
 	return ranges, nil
 }
 
-func checkSameCluster(logs []*logstore.Store) error {
+// checkIdentities requires different nodes of one cluster.
+func checkIdentities(logs []*logstore.Store) error {
+	var nodeIDs []uint64
 	var expectedID uint64
 	for index, log := range logs {
-		clusterID, err := replication.ReadClusterID(log)
+		nodeID, clusterID, err := replication.ReadIdentity(log)
 		if err != nil {
 			return err
 		}
+		if earlier := slices.Index(nodeIDs, nodeID); earlier >= 0 {
+			return fmt.Errorf("directories %d and %d are copies of one node's disk; pass only the newer one",
+				earlier+1, index+1)
+		}
+		nodeIDs = append(nodeIDs, nodeID)
 		if expectedID = cmp.Or(expectedID, clusterID); clusterID != expectedID && clusterID != 0 {
 			return fmt.Errorf("directory %d belongs to cluster %016x, and an earlier one to cluster %016x",
 				index+1, clusterID, expectedID)

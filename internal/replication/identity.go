@@ -7,11 +7,11 @@ import (
 	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
 )
 
-// ReadClusterID returns the cluster of the node that wrote log, or 0.
-func ReadClusterID(log *logstore.Store) (uint64, error) {
+// ReadIdentity returns the IDs of the node that wrote log and of its cluster. Either can be 0.
+func ReadIdentity(log *logstore.Store) (nodeID, clusterID uint64, err error) {
 	var identity rpb.Identity
 	if err := identity.UnmarshalVT(log.GetMetadata(identityKey)); err != nil {
-		return 0, fmt.Errorf("decode node identity: %w", err)
+		return 0, 0, fmt.Errorf("decode node identity: %w", err)
 	}
-	return identity.ClusterId, nil
+	return identity.NodeId, identity.ClusterId, nil
 }

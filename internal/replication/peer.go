@@ -215,8 +215,10 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 		return
 	}
 	p := h.getPeer(frame.FromNodeId, frame.FromAddress)
-	p.recordPosition(frame.Position)
 	if p.bootID != frame.Position.BootId {
+		if p.isLive(h.now) {
+			return // The sender is an earlier boot, or runs on a copy of the peer's disk.
+		}
 		p.bootID, p.token, p.isConnected = frame.Position.BootId, h.generateID(), false
 		p.address = string([]byte(frame.FromAddress)) // The copy does not retain the frame's buffer.
 	}
@@ -228,6 +230,7 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 	if frame.EchoedToken != p.token {
 		return
 	}
+	p.recordPosition(frame.Position)
 	if !p.isLive(h.now) {
 		p.contactStart = h.now
 	}

@@ -31,6 +31,8 @@ type witness struct {
 	signal sched.Signal
 	// isVerified is true once the record of earlier boots was read and agrees with the disk.
 	isVerified atomic.Bool
+	// hasForeignRecord is true while the record is that of a copy, which would retire the next boot.
+	hasForeignRecord atomic.Bool
 	// nextRoutineWrite belongs to the event loop.
 	nextRoutineWrite time.Duration
 }
@@ -65,9 +67,11 @@ func (h *Host) RunWitness(ctx context.Context) {
 	for isWriteRequested := true; ctx.Err() == nil; {
 		position := h.getPosition()
 		err := w.verify(ctx)
-		if err == nil && isWriteRequested && (written == nil || position.Sequence != written.Sequence) {
+		isWriteDue := isWriteRequested && (written == nil || position.Sequence != written.Sequence)
+		if err == nil && (isWriteDue || w.hasForeignRecord.Load()) {
 			if err = w.write(ctx); err == nil {
 				written = position
+				w.hasForeignRecord.Store(false)
 			}
 		}
 		if errors.Is(err, ErrOldDisk) {
@@ -116,6 +120,7 @@ func (w *witness) verify(ctx context.Context) error {
 		return fmt.Errorf("object %s: %w", key, err)
 	case w.isVerified.Load() && position.GetBootId() != 0 && !options.Log.ContainsPosition(position.BootId, 0):
 		options.Logger.Error("another process has started with a copy of this data directory; stop it", "key", key)
+		w.hasForeignRecord.Store(true)
 	case !options.Log.ContainsPosition(position.GetBootId(), position.GetSequence()):
 		return fmt.Errorf("%w: the bucket recorded sequence %d of boot %016x",
 			ErrOldDisk, position.GetSequence(), position.GetBootId())

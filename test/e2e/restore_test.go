@@ -114,6 +114,10 @@ func TestRestoreFencesRunningClusterAndExtractSavesItsCommits(t *testing.T) {
 	}
 	_, err = old.RunCommand(old.ctx, "extract", first)
 	requireErrorText(t, err, "1 of 3 replicas")
+	duplicate := t.TempDir()
+	requireNoError(t, os.CopyFS(duplicate, os.DirFS(filepath.Join(first, "wal"))))
+	_, err = old.RunCommand(old.ctx, "extract", first, duplicate)
+	requireErrorText(t, err, "copies of one node's disk")
 	_, err = old.RunCommand(old.ctx, "extract", t.TempDir())
 	requireErrorText(t, err, "expected a data directory")
 	renamed, path := filepath.Join(second, "retired-wal-1"), filepath.Join(t.TempDir(), "unflushed.jsonl")

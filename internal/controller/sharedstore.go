@@ -1,0 +1,110 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/bucket"
+	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/objstore"
+	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
+	"github.com/qcommit/qcommit/internal/sched"
+)
+
+const (
+	sharedStoreInterval = time.Second
+	// sharedStoreTimeout is how long a node's first publication waits for the comparison.
+	sharedStoreTimeout = 3 * time.Second
+)
+
+var errStoreIsCopy = errors.New("--store differs from that of the other nodes")
+
+// verifySharedStore returns an error if the node has started on a copy of its peers' bucket. A copy has
+// the cluster's marker, and the cluster would release every commit that the node flushed to it.
+func (a *Agent) verifySharedStore(ctx context.Context) error {
+	for {
+		isShared, err := a.compareStores(ctx, a.findAnsweringPeers(ctx))
+		if errors.Is(err, errStoreIsCopy) || isShared {
+			a.options.Guard.sharedStoreResult.Set(struct{}{}, err)
+			return err
+		}
+		if sched.Sleep(ctx, a.options.Runtime, sharedStoreInterval) != nil {
+			return nil
+		}
+	}
+}
+
+// waitForSharedStore gives up once, because a peer without access to the store must not stop flushes.
+func (g *Guard) waitForSharedStore(ctx context.Context) error {
+	_, err := g.sharedStoreResult.Wait(ctx, sharedStoreTimeout)
+	if errors.Is(err, sched.ErrTimeout) {
+		g.sharedStoreResult.Set(struct{}{}, nil)
+		return nil
+	}
+	return err
+}
+
+// findAnsweringPeers probes the other members of this node's groups, until one group has an answer.
+func (a *Agent) findAnsweringPeers(ctx context.Context) (answering []*clustermap.Node) {
+	clusterMap, isProbed := a.getMap(), map[uint64]bool{a.nodeID: true}
+	for _, group := range clusterMap.Groups {
+		members := group.Membership.GetMembers()
+		if !slices.ContainsFunc(members, func(member *rpb.Member) bool { return member.NodeId == a.nodeID }) {
+			continue
+		}
+		var peers []*clustermap.Node
+		for _, member := range members {
+			if peer := clusterMap.GetNode(member.NodeId); peer != nil && !isProbed[peer.Id] {
+				peers, isProbed[peer.Id] = append(peers, peer), true
+			}
+		}
+		for index, report := range a.probeNodes(ctx, peers, resendInterval) {
+			if report.GetNode().GetId() == peers[index].Id {
+				answering = append(answering, peers[index])
+			}
+		}
+		if len(answering) > 0 {
+			break
+		}
+	}
+	return answering
+}
+
+// compareStores reports whether one of peers can read a new object.
+func (a *Agent) compareStores(ctx context.Context, peers []*clustermap.Node) (isShared bool, err error) {
+	if len(peers) == 0 {
+		return false, nil
+	}
+	store, key := a.options.Guard, bucket.InitPrefix+"probe-"+clustermap.FormatID(a.options.Runtime.Uint64())
+	if err := store.Put(ctx, key, []byte(a.options.Address)); err != nil {
+		return false, err
+	}
+	defer func() {
+		if err := store.Delete(ctx, []string{key}); err != nil {
+			a.options.Logger.Warn("cannot delete a temporary object", "key", key, "error", err)
+		}
+	}()
+	var differingAddresses []string
+	for _, peer := range peers {
+		_, err := a.endpoint.call(ctx, peer.Address, newProbe(peer.Id, key), surveyTimeout)
+		if err == nil {
+			return true, nil
+		} else if isProbeKeyMissing(err) {
+			differingAddresses = append(differingAddresses, peer.Address)
+		}
+	}
+	if _, err := store.Get(ctx, key, 0, objstore.WholeObject); err != nil || len(differingAddresses) == 0 {
+		return false, err
+	}
+	return false, fmt.Errorf("%w: %s do not find the object %s, so one bucket is a copy of the other",
+		errStoreIsCopy, strings.Join(differingAddresses, ", "), key)
+}
+
+// isProbeKeyMissing takes the error of a probe with a store key.
+func isProbeKeyMissing(err error) bool {
+	return err != nil && strings.HasSuffix(err.Error(), objstore.ErrNotFound.Error())
+}
