@@ -14,7 +14,9 @@ func TestLowPriorityObjectsDoNotDisplaceOthersFromMemory(t *testing.T) {
 			f.putObject(key, objectSize)
 			f.Insert(t.Context(), key, f.content[key], LowPriority)
 			keys = append(keys, key)
-			time.Sleep(10 * time.Millisecond)
+			if index >= 3 { // The first ones fill the memory, so that all older segments are written.
+				time.Sleep(10 * time.Millisecond)
+			}
 		}
 		if _, diskReads, isCached := f.readMemory(Range{keys[0], 0, objectSize}); !isCached || len(diskReads) > 0 {
 			t.Errorf("object %s has left memory", keys[0])
