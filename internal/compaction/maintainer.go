@@ -94,6 +94,7 @@ type Maintainer struct {
 
 	// The fields below belong to the compaction task.
 	flushedIndex uint64
+	flushCount   int64
 	lastFlushAt  time.Duration
 	// flushRate is the smoothed number of bytes flushed per second.
 	flushRate float64
@@ -162,13 +163,20 @@ func (m *Maintainer) repeat(
 	return ctx.Err()
 }
 
+// observeFlushes counts every flush since its last call, which can be a whole merge ago.
 func (m *Maintainer) observeFlushes(manifest *format.Manifest, now time.Duration) {
-	if manifest.FlushedIndex != m.flushedIndex && len(manifest.Runs) > 0 {
-		if newest := manifest.Runs[len(manifest.Runs)-1]; m.flushedIndex != 0 && newest.FlushCount == 1 {
-			m.flushRate += (float64(newest.LiveBytes)/max(1, (now-m.lastFlushAt).Seconds()) - m.flushRate) / 4
-		}
-		m.flushedIndex, m.lastFlushAt = manifest.FlushedIndex, now
+	if manifest.FlushedIndex == m.flushedIndex || len(manifest.Runs) == 0 {
+		return
 	}
+	var flushCount int64
+	for _, run := range manifest.Runs {
+		flushCount += int64(run.FlushCount)
+	}
+	if newest := manifest.Runs[len(manifest.Runs)-1]; m.flushedIndex != 0 && newest.FlushCount == 1 {
+		flushedBytes := newest.LiveBytes * max(1, flushCount-m.flushCount)
+		m.flushRate += (float64(flushedBytes)/max(1, (now-m.lastFlushAt).Seconds()) - m.flushRate) / 4
+	}
+	m.flushedIndex, m.flushCount, m.lastFlushAt = manifest.FlushedIndex, flushCount, now
 }
 
 // choosePlan starts an erasure after a quarter of the deadline. The flush before it and the
