@@ -1,7 +1,7 @@
 import type { Attempt, TrafficClass } from "./connection.js";
 import { estimateSize } from "./encoding.js";
 import { OutcomeUnknownError, type QcommitError, UnavailableError } from "./errors.js";
-import { convertFailure, pb } from "./wire.js";
+import { convertFailure, isBackpressure, pb } from "./wire.js";
 
 /** The encoded size from which a commit uses the connection for large commits. */
 const largeCommitSize = 64 << 10;
@@ -36,6 +36,8 @@ export class Call {
   /** Set once the call has succeeded. */
   response: pb.Response | undefined;
   isFinished = false;
+  /** Set from a refusal by backpressure until the retry. */
+  needsRetryToken = false;
 
   constructor(
     readonly operation: pb.Operation,
@@ -79,7 +81,7 @@ export class Call {
   /** Backs off exponentially, with jitter. The first retry after a leader change has no delay. */
   getRetryDelayMs(failure: pb.Error): number {
     const isBufferFull = failure.code === pb.ErrorCode.ERROR_CODE_BUFFER_FULL;
-    if (!isBufferFull && this.attemptCount <= 1) return 0;
+    if (!isBackpressure(failure) && this.attemptCount <= 1) return 0;
     const limitMs = isBufferFull ? maxBufferFullRetryDelayMs : maxRetryDelayMs;
     const delayMs = Math.max(Math.min(minRetryDelayMs * 2 ** this.attemptCount, limitMs), failure.retryAfterMs);
     return delayMs * (1 + Math.random() / 4);

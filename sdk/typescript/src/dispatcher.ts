@@ -1,17 +1,18 @@
-import { setTimeout as sleep } from "node:timers/promises";
 import { Call, type Target } from "./call.js";
 import { CallQueue } from "./call-queue.js";
 import { hasCreationTime } from "./commit-id.js";
 import type { Attempt, Connection } from "./connection.js";
 import { ConnectionPool } from "./connection-pool.js";
 import { Dialer } from "./dialer.js";
-import { BufferFullError, type QcommitError, UnavailableError } from "./errors.js";
+import { discoverRoutes, updateRoutes } from "./discovery.js";
+import { BufferFullError, type QcommitError } from "./errors.js";
 import { LeaderSearch } from "./leader-search.js";
+import { RetryBudget } from "./retry-budget.js";
 import { RoutingTable } from "./routing.js";
 import { SweepTimer } from "./sweep-timer.js";
 import { TransientMap } from "./transient-map.js";
 import type { ClientOptions, WriteOptions } from "./types.js";
-import { convertFailure, createFailure, isAccessFailure, isLeaderFailure, pb } from "./wire.js";
+import { createFailure, isBackpressure, isLeaderFailure, isOverload, pb } from "./wire.js";
 
 /** One periodic sweep replaces a timer per call, and runs only while there are calls. */
 const sweepIntervalMs = 25;
@@ -29,7 +30,6 @@ const probeSuppressionMs = 1000;
 const minAttemptDurationMs = 50;
 /** Bounds the retries of an unknown outcome whose commit ID has no creation time. */
 const maxUndatedRetryMs = 30_000;
-const connectRetryDelayMs = 100;
 const refreshTimeoutMs = 1000;
 const closedReason = "the client is closed";
 
@@ -38,6 +38,7 @@ export class Dispatcher {
   readonly routes: RoutingTable;
   readonly #pool: ConnectionPool;
   readonly #search: LeaderSearch;
+  readonly #budget: RetryBudget;
   /** The calls without a result. */
   readonly #calls = new TransientMap<Call, CallQueue>();
   readonly #writeQueues = new TransientMap<string | undefined, CallQueue>();
@@ -54,6 +55,8 @@ export class Dispatcher {
     this.#maxInFlightBytes = options.maxInFlightBytes ?? 256 << 20;
     this.routes = new RoutingTable(options.endpoints);
     this.#pool = new ConnectionPool(new Dialer(options));
+    const shedQueue = options.waitOnOverload ? undefined : this.#shedQueue.bind(this);
+    this.#budget = new RetryBudget((queue) => this.#advanceQueue(queue), shedQueue);
     this.#search = new LeaderSearch(this.routes, this.#pool, options.endpoints, (call) => {
       const queue = this.#calls.get(call);
       if (queue && !this.#moveAttempt(call, queue)) this.#advanceQueue(queue);
@@ -62,26 +65,12 @@ export class Dispatcher {
 
   /** Loads the partition map from any endpoint. */
   async connect(): Promise<void> {
-    const timeoutMs = this.options.connectTimeoutMs ?? 5000;
-    const deadline = performance.now() + timeoutMs;
-    for (let reasons = ""; ;) {
-      const failures = await this.#loadRoutes(this.options.endpoints, deadline - performance.now());
-      if (failures.length === 0) return;
-      const refusal = failures.find(isAccessFailure);
-      if (refusal) throw convertFailure(refusal);
-      // The failures of an earlier round name the cause, which a final round that timed out does not.
-      if (reasons === "" || performance.now() < deadline - connectRetryDelayMs)
-        reasons = failures.map(({ message }) => message).join("; ");
-      if (performance.now() + 2 * connectRetryDelayMs > deadline) {
-        throw new UnavailableError(`no endpoint is usable within connectTimeoutMs (${timeoutMs}): ${reasons}`);
-      }
-      await sleep(connectRetryDelayMs);
-    }
+    await discoverRoutes(this.routes, this.#pool, this.options);
   }
 
   /** Reloads the partition map from the replicas of `hash`. A failure only leaves the map stale. */
   async refreshRoutes(hash: bigint): Promise<void> {
-    await this.#loadRoutes(this.routes.findPartition(hash).addresses, refreshTimeoutMs);
+    await updateRoutes(this.routes, this.#pool, this.routes.findPartition(hash).addresses, refreshTimeoutMs);
   }
 
   execute(
@@ -100,6 +89,7 @@ export class Dispatcher {
         now + (signal || timeoutMs < maxFirstSweepDelayMs ? sweepIntervalMs : maxFirstSweepDelayMs),
       );
       this.#advanceQueue(queue);
+      this.#budget.addCall();
     });
   }
 
@@ -108,14 +98,8 @@ export class Dispatcher {
     for (const [call, queue] of this.#calls) this.#interrupt(call, queue, closedReason);
     this.#sweepTimer.cancel();
     this.#search.close();
+    this.#budget.close();
     this.#pool.close(createFailure(closedReason));
-  }
-
-  async #loadRoutes(addresses: readonly string[], timeoutMs: number): Promise<pb.Error[]> {
-    const result = await this.#pool.loadRoutes(addresses, timeoutMs);
-    if (Array.isArray(result)) return result;
-    for (const route of result.routes) this.routes.applyRoute(route);
-    return [];
   }
 
   #admit(call: Call): CallQueue {
@@ -136,7 +120,7 @@ export class Dispatcher {
 
   /** Sends whatever the invariants of `queue` allow, or makes it wait for its retry time or a leader. */
   #advanceQueue(queue: CallQueue): void {
-    if (this.#isClosed || queue.retryTimer) return;
+    if (this.#isClosed || queue.retryTimer || queue.isThrottled) return;
     for (let next = queue.getNextCall(); next; next = queue.getNextCall()) {
       if (queue.retryTime > 0 && queue.retryTime > performance.now()) {
         this.#delayQueue(queue);
@@ -151,6 +135,8 @@ export class Dispatcher {
         this.#search.addCall(partition, call);
         return;
       }
+      if (call.needsRetryToken && !(this.#hasRetryTime(call, performance.now()) && this.#budget.takeToken(queue)))
+        return;
       this.#startAttempt(call, queue, connection, precedingCommitIds);
     }
   }
@@ -181,6 +167,7 @@ export class Dispatcher {
     );
     call.attempt = attempt;
     call.attemptCount++;
+    call.needsRetryToken = false;
     queue.recordAttempt(connection);
   }
 
@@ -204,31 +191,50 @@ export class Dispatcher {
   }
 
   #handleFailure(call: Call, queue: CallQueue, address: string, failure: pb.Error): void {
-    const isPageTooLarge = failure.code === pb.ErrorCode.ERROR_CODE_TOO_LARGE && call.removeSizeLimit();
-    if (isPageTooLarge || failure.code === pb.ErrorCode.ERROR_CODE_OUT_OF_ORDER) {
+    const isOutOfOrder = failure.code === pb.ErrorCode.ERROR_CODE_OUT_OF_ORDER;
+    if (isOutOfOrder && queue.lastFailure && isBackpressure(queue.lastFailure)) {
+      this.#handleBackpressure(call, queue, queue.lastFailure);
+    } else if (isBackpressure(failure)) {
+      this.#handleBackpressure(call, queue, failure);
+    } else if (isOutOfOrder || (failure.code === pb.ErrorCode.ERROR_CODE_TOO_LARGE && call.removeSizeLimit())) {
       this.#retryQueue(queue);
-      return;
+    } else {
+      if (failure.code === pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN) this.#markOutcomeUnknown(call);
+      if (isLeaderFailure(failure) && !failure.isExpired) this.#handleLeaderFailure(call, queue, address, failure);
+      else this.#finish(call, queue, undefined, call.createError(failure));
     }
-    call.lastFailure = failure;
-    if (failure.code === pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN) this.#markOutcomeUnknown(call);
-    const isBufferFull = failure.code === pb.ErrorCode.ERROR_CODE_BUFFER_FULL;
-    if (isBufferFull || isLeaderFailure(failure)) queue.lastFailure = failure;
-    const retryTime = Math.max(queue.retryTime, performance.now() + call.getRetryDelayMs(failure));
-    if (isLeaderFailure(failure) && !failure.isExpired) {
-      if (failure.route) this.routes.applyRoute(failure.route);
-      const partition = this.routes.findPartition(call.target.hash);
-      if (partition.leader === address) partition.leader = undefined;
-    } else if (!isBufferFull || !this.#canRetryBufferFull(call, retryTime)) {
-      this.#finish(call, queue, undefined, call.createError(failure));
-      return;
-    }
-    queue.retryTime = retryTime;
+  }
+
+  #handleLeaderFailure(call: Call, queue: CallQueue, address: string, failure: pb.Error): void {
+    if (failure.route) this.routes.applyRoute(failure.route);
+    const partition = this.routes.findPartition(call.target.hash);
+    if (partition.leader === address) partition.leader = undefined;
+    queue.retryTime = queue.recordFailure(call, failure);
     this.#retryQueue(queue);
   }
 
-  #canRetryBufferFull(call: Call, retryTime: number): boolean {
-    if (call.isOutcomeUnknown) return true;
-    return !this.options.failOnBufferFull && retryTime + minAttemptDurationMs < call.deadline;
+  #handleBackpressure(call: Call, queue: CallQueue, failure: pb.Error): void {
+    this.#budget.addRefusal(failure);
+    const retryTime = queue.recordFailure(call, failure);
+    const failsAtOnce =
+      !call.isOutcomeUnknown && (isOverload(failure) ? this.#budget.isShedding : this.options.failOnBufferFull);
+    if (failsAtOnce && isOverload(failure)) {
+      this.#shedQueue(queue, failure);
+    } else if (failsAtOnce || !this.#hasRetryTime(call, retryTime)) {
+      this.#finish(call, queue, undefined, call.createError(failure));
+    } else {
+      call.needsRetryToken = true;
+      queue.retryTime = retryTime;
+      this.#retryQueue(queue);
+    }
+  }
+
+  #hasRetryTime(call: Call, retryTime: number): boolean {
+    return call.isOutcomeUnknown || retryTime + minAttemptDurationMs < call.deadline;
+  }
+
+  #shedQueue(queue: CallQueue, failure: pb.Error): void {
+    for (const call of queue.getUnsentCalls()) this.#finish(call, queue, undefined, call.createError(failure));
   }
 
   #interrupt(call: Call, queue: CallQueue, reason: string): void {

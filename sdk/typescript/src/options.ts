@@ -34,6 +34,10 @@ export function validateOptions(options: unknown, schema: Record<string, Validat
 
 const validatePositive: Validator = (name, value) => validateInteger(name, value, 1);
 
+function validateBoolean(name: string, value: unknown): void {
+  if (typeof value !== "boolean") throw createTypeError(name, value, "a boolean");
+}
+
 export function validateEndpoints(name: string, value: unknown): void {
   const expected = 'a nonempty array of "host:port"';
   if (!Array.isArray(value)) throw createTypeError(name, value, expected);
@@ -65,9 +69,8 @@ export const clientSchema: Schema<types.ClientOptions> = {
   connectTimeoutMs: validatePositive,
   maxInFlightCount: validatePositive,
   maxInFlightBytes: validatePositive,
-  failOnBufferFull(name, value) {
-    if (typeof value !== "boolean") throw createTypeError(name, value, "a boolean");
-  },
+  failOnBufferFull: validateBoolean,
+  waitOnOverload: validateBoolean,
 };
 
 export const requestSchema: Schema<types.RequestOptions> = {

@@ -21,6 +21,15 @@ export function isLeaderFailure({ code }: pb.Error): boolean {
   );
 }
 
+/** Reports whether a node refused the request, without effect, because it has too much work. */
+export function isOverload({ code, retryAfterMs }: pb.Error): boolean {
+  return code === pb.ErrorCode.ERROR_CODE_UNAVAILABLE && retryAfterMs > 0;
+}
+
+export function isBackpressure(failure: pb.Error): boolean {
+  return failure.code === pb.ErrorCode.ERROR_CODE_BUFFER_FULL || isOverload(failure);
+}
+
 export function isAccessFailure({ code }: pb.Error): boolean {
   return code === pb.ErrorCode.ERROR_CODE_UNAUTHENTICATED || code === pb.ErrorCode.ERROR_CODE_PERMISSION_DENIED;
 }

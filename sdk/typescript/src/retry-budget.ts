@@ -1,0 +1,99 @@
+import type { CallQueue } from "./call-queue.js";
+import { isOverload, type pb } from "./wire.js";
+
+// Each new call earns tokensPerCall, up to maxSavedTokens. A retry costs 1.
+const tokensPerCall = 0.1;
+const maxSavedTokens = 10;
+// After each interval the tokens are raised to the grant, which is multiplied by grantFactor after an
+// interval without a refusal, and otherwise divided by it.
+const intervalMs = 200;
+const grantFactor = 4;
+const maxGrant = 65_536;
+const sheddingIntervalCount = 5;
+
+/** Limits the retries of calls that a node refused with backpressure, by the rules of client/budget.go. */
+export class RetryBudget {
+  #tokens = maxSavedTokens;
+  #grant = 1;
+  /** The queues whose next call needs a token, in arrival order. */
+  readonly #waiting = new Set<CallQueue>();
+  #counts = { refusals: 0, overloads: 0, retries: 0 };
+  /** The number of consecutive intervals in which the overload refusals exceeded twice the retries. */
+  #growthIntervalCount = 0;
+  #timer: NodeJS.Timeout | undefined;
+
+  /** Without `shedQueue`, the client never sheds. */
+  constructor(
+    private readonly resumeQueue: (queue: CallQueue) => void,
+    private readonly shedQueue: ((queue: CallQueue, failure: pb.Error) => void) | undefined,
+  ) {}
+
+  /** Whether a call that is refused for overload fails instead of waiting. */
+  get isShedding(): boolean {
+    return this.#growthIntervalCount >= sheddingIntervalCount;
+  }
+
+  addCall(): void {
+    if (this.#tokens < maxSavedTokens) this.#tokens += tokensPerCall;
+    this.#resumeQueues();
+  }
+
+  addRefusal(failure: pb.Error): void {
+    this.#tokens = Math.min(this.#tokens, maxSavedTokens);
+    this.#counts.refusals++;
+    if (isOverload(failure)) this.#counts.overloads++;
+  }
+
+  /** Returns true, or else calls `resumeQueue` once there is a token. */
+  takeToken(queue: CallQueue): boolean {
+    if (this.#tokens >= 1) {
+      this.#tokens--;
+      this.#counts.retries++;
+      return true;
+    }
+    queue.isThrottled = true;
+    this.#waiting.add(queue);
+    this.#timer ??= setInterval(() => this.#endInterval(), intervalMs).unref();
+    return false;
+  }
+
+  close(): void {
+    this.#waiting.clear();
+    this.#stopTimer();
+  }
+
+  #resumeQueues(): void {
+    if (this.#waiting.size === 0 || this.#tokens < 1) return;
+    for (const queue of this.#waiting) {
+      this.#waiting.delete(queue);
+      queue.isThrottled = false;
+      this.resumeQueue(queue);
+      if (this.#tokens < 1) return;
+    }
+  }
+
+  #endInterval(): void {
+    const { refusals, overloads, retries } = this.#counts;
+    this.#counts = { refusals: 0, overloads: 0, retries: 0 };
+    this.#grant = refusals > 0 ? Math.max(this.#grant / grantFactor, 1) : Math.min(this.#grant * grantFactor, maxGrant);
+    this.#tokens = Math.max(this.#tokens, this.#grant);
+    // A caller with bounded concurrency causes about one refusal per retry, so it never sheds.
+    const isGrowing = overloads > (this.isShedding ? 0 : 2 * retries);
+    this.#growthIntervalCount = this.shedQueue && isGrowing ? this.#growthIntervalCount + 1 : 0;
+    if (this.isShedding) {
+      for (const queue of this.#waiting) {
+        if (queue.lastFailure && isOverload(queue.lastFailure)) this.shedQueue?.(queue, queue.lastFailure);
+      }
+    } else if (this.#waiting.size === 0) {
+      this.#stopTimer();
+    }
+    this.#resumeQueues();
+  }
+
+  #stopTimer(): void {
+    clearInterval(this.#timer);
+    this.#timer = undefined;
+    this.#tokens = Math.min(this.#tokens, maxSavedTokens);
+    this.#grant = 1;
+  }
+}
