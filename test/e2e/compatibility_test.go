@@ -125,7 +125,7 @@ func TestDataOfReleasesOpens(t *testing.T) {
 		t.Run(filepath.Base(archivePath)+"/bucket alone", func(t *testing.T) {
 			directory, content := extractRelease(t, archivePath)
 			clearRecordedPorts(t, directory)
-			for _, name := range []string{"node-0", "node-1", "node-2"} {
+			for _, name := range []string{"node-0", "node-1", "node-2", "layout.json"} {
 				requireNoError(t, os.RemoveAll(filepath.Join(directory, name)))
 			}
 			f := startCluster(t, devcluster.Options{Directory: directory, InitArguments: []string{"--restore"}})
