@@ -206,7 +206,8 @@ func (w *writer) evaluate(write queuedWrite, now int64, quorumFill float64, r *r
 		r.flags |= hasCommitIDTime
 		r.commitIDTime = write.CommitIDTime
 	}
-	if write.ClientID != 0 {
+	// The status reports a pending erasure once the leader has applied the removal, so only its response counts.
+	if write.ClientID != 0 && r.flags&hasRemoval == 0 {
 		r.flags |= hasClient
 		r.clientID, r.requestID = write.ClientID, write.RequestID
 	}
