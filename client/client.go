@@ -95,6 +95,10 @@ type Client struct {
 	partitions []*partition
 	streams    map[streamKey]*stream
 
+	// pingInterval was last extended at slowPingTime.
+	pingInterval time.Duration
+	slowPingTime time.Time
+
 	isSweepScheduled bool
 	isRefreshing     bool
 	refreshTime      time.Time
@@ -118,6 +122,7 @@ func New(options Options) (*Client, error) {
 		partitions:    []*partition{{lastHash: math.MaxUint64}},
 		budget:        newRetryBudget(),
 		streams:       map[streamKey]*stream{},
+		pingInterval:  minPingInterval,
 	}
 	if !options.DisableDirectAck {
 		c.clientID = rand.Uint64() | 1

@@ -11,14 +11,14 @@ import (
 
 // While a partition has no known leader, its requests are parked and each replica has at most one
 // probe in flight. A probe is a linearizable read, so it changes nothing, can go to all replicas at
-// once, and succeeds only on a leader that a quorum confirms.
+// once, and succeeds only on a leader that a quorum confirms. A replica answers it after a running election.
 const (
 	// The time between rounds of probes is an eighth of the search's duration, within these bounds.
 	minProbeInterval = 5 * time.Millisecond
 	maxProbeInterval = 100 * time.Millisecond
 	probeTimeout     = 5 * time.Second
 	// refreshDelay is the duration of a search after which the replica addresses are doubted.
-	refreshDelay = 100 * time.Millisecond
+	refreshDelay = 500 * time.Millisecond
 )
 
 // suspectLeaderLocked records that address failed to serve target.
@@ -125,10 +125,35 @@ func (c *Client) handleProbeResponseLocked(probe *call, details *Error) {
 	if isAccessError(details) {
 		leader = cmp.Or(target.lastError.GetRoute().GetLeaderAddress(), leader)
 	}
+	now, isChanged := time.Now(), target.leader != leader
+	if !isChanged {
+		target.confirmationTime = now
+	}
 	target.leader, target.lastError = leader, nil
 	// An older probe must not restore a former leader.
 	for _, other := range target.probes {
 		c.endProbeLocked(other)
 	}
+	if isChanged {
+		c.moveStalledCallsLocked(target, now)
+	}
 	c.resumeLocked(target)
+}
+
+// moveStalledCallsLocked abandons all attempts at former leaders of target if one of them is stalled. The
+// newer ones would otherwise delay their sessions by another minStallTimeout.
+func (c *Client) moveStalledCallsLocked(target *partition, now time.Time) {
+	isAtFormerLeader := func(call *call) bool {
+		return call.state == callInFlight && call.queue != nil && call.attempt.stream.address != target.leader &&
+			call.hash >= target.firstHash && call.hash <= target.lastHash
+	}
+	calls := c.pending.filter(isAtFormerLeader)
+	if !slices.ContainsFunc(calls, func(call *call) bool { return c.isStalledLocked(call, now) }) {
+		return
+	}
+	for _, call := range calls {
+		if isAtFormerLeader(call) {
+			c.handleStallLocked(call, now)
+		}
+	}
 }

@@ -32,8 +32,10 @@ type partition struct {
 	probes     map[string]*call
 	// probeTime is the time of the last round of probes, and searchTime that of the first.
 	probeTime, searchTime time.Time
-	isSearchScheduled     bool
-	lastError             *Error
+	// confirmationTime is when a probe last found that leader was right.
+	confirmationTime  time.Time
+	isSearchScheduled bool
+	lastError         *Error
 }
 
 func (c *Client) findPartitionIndexLocked(hash uint64) int {

@@ -51,7 +51,7 @@ type stream struct {
 	inFlightCount int
 	// targetCount is the length of unsentIDs that ends the sender's wait for a larger batch.
 	targetCount int
-	// activityTime is when a batch last arrived or the stream began to expect one.
+	// activityTime is when a batch last arrived, the stream began to expect one, or it was pinged.
 	activityTime      time.Time
 	hasReceived       bool
 	isPingDue         bool
@@ -102,6 +102,7 @@ func (c *Client) runStream(ctx context.Context, s *stream) error {
 		}
 		now := time.Now()
 		c.mutex.Lock()
+		c.adaptPingIntervalLocked(s, now)
 		s.activityTime, s.hasReceived, s.isPingOutstanding = now, true, false
 		c.handleBatchLocked(batch)
 		c.mutex.Unlock()

@@ -7,11 +7,16 @@ import (
 
 const (
 	sweepInterval = 25 * time.Millisecond
-	// pingInterval is how long a stream with attempts in flight receives nothing before it is pinged.
-	pingInterval = 150 * time.Millisecond
-	// stallTimeout is the silence of a stream, or the age of a small write, at which the other
-	// replicas are probed. A false alarm costs only the probes, so it does not depend on the size.
-	stallTimeout = 300 * time.Millisecond
+	// A stream with attempts in flight is pinged after one ping interval without input, and is silent after
+	// another. The other replicas are then probed, which is before their election ends.
+	minPingInterval, maxPingInterval = 60 * time.Millisecond, time.Second
+	// slowPingRetention is how long a slow answer to a ping extends the ping interval.
+	slowPingRetention = 5 * time.Second
+	// minStallTimeout is the age of a small write that also causes probes, for a leader that has lost its followers.
+	minStallTimeout = 200 * time.Millisecond
+	// falseAlarmDelay is how long old writes cause no probes after their leader has answered one. It
+	// bounds the load that probes add to an overloaded cluster.
+	falseAlarmDelay = time.Second
 	// After these periods of silence a connection is replaced. The longer one allows a message of
 	// 16 MiB at 5 Mbit/s.
 	smallWritesCloseTimeout = 3 * time.Second
@@ -35,13 +40,17 @@ func (c *Client) scheduleSweepLocked() {
 // sweepLocked enforces deadlines and detects stalls.
 func (c *Client) sweepLocked() {
 	now := time.Now()
+	if now.Sub(c.slowPingTime) > slowPingRetention {
+		c.pingInterval = minPingInterval
+	}
 	for _, s := range c.streams {
 		c.checkSilenceLocked(s, now)
 	}
-	for _, call := range c.pending.filter(func(call *call) bool { return call.getInterruption(now) != nil || call.isStalled(now) }) {
+	isDue := func(call *call) bool { return call.getInterruption(now) != nil || c.isStalledLocked(call, now) }
+	for _, call := range c.pending.filter(isDue) {
 		if cause := call.getInterruption(now); cause != nil {
 			c.abortLocked(call, cause)
-		} else if call.isStalled(now) {
+		} else if c.isStalledLocked(call, now) {
 			c.handleStallLocked(call, now)
 		}
 	}
@@ -56,14 +65,28 @@ func (call *call) getInterruption(now time.Time) error {
 	return call.ctx.Err()
 }
 
-func (call *call) isStalled(now time.Time) bool {
-	return call.state == callInFlight && call.queue != nil &&
-		(call.attempt.stream.isSilent(now, stallTimeout) || call.class == smallWrites && now.Sub(call.attempt.startTime) > stallTimeout)
+func (c *Client) isStalledLocked(call *call, now time.Time) bool {
+	if call.state != callInFlight || call.queue == nil {
+		return false
+	}
+	isLate := now.Sub(call.attempt.startTime) > max(minStallTimeout, 2*c.pingInterval)
+	return call.attempt.stream.isSilent(now, c.pingInterval) || call.class == smallWrites && isLate
 }
 
 // isSilent requires an unanswered ping, so that a pause of this process does not count as silence.
 func (s *stream) isSilent(now time.Time, timeout time.Duration) bool {
 	return s.isPingOutstanding && now.Sub(s.activityTime) > timeout
+}
+
+// adaptPingIntervalLocked runs before the input of s is handled. Without it, an overloaded or distant client
+// would add a ping and three probes to each commit. After a failover, s has no attempt in flight.
+func (c *Client) adaptPingIntervalLocked(s *stream, now time.Time) {
+	if !s.isPingOutstanding || s.class != smallWrites || s.inFlightCount == 0 {
+		return
+	}
+	if interval := min(2*now.Sub(s.activityTime), maxPingInterval); interval >= c.pingInterval {
+		c.pingInterval, c.slowPingTime = interval, now
+	}
 }
 
 func (c *Client) checkSilenceLocked(s *stream, now time.Time) {
@@ -78,8 +101,8 @@ func (c *Client) checkSilenceLocked(s *stream, now time.Time) {
 		}
 	case s.isSilent(now, closeTimeout):
 		c.failStreamLocked(s, newUnavailableError("%s: nothing received for %v", s.address, closeTimeout))
-	case s.inFlightCount > 0 && !s.isPingOutstanding && now.Sub(s.activityTime) > pingInterval:
-		s.isPingDue, s.isPingOutstanding, s.activityTime = true, true, now.Add(-pingInterval)
+	case s.inFlightCount > 0 && !s.isPingOutstanding && now.Sub(s.activityTime) > c.pingInterval:
+		s.isPingDue, s.isPingOutstanding, s.activityTime = true, true, now
 		notify(s.hasWork)
 	}
 }
@@ -92,10 +115,10 @@ func (c *Client) handleStallLocked(call *call, now time.Time) {
 	case target.leader != "" && target.leader != s.address:
 		c.abandonAttemptLocked(call)
 		c.retryLocked(call, newUnavailableError("no response from %s", s.address))
-	case target.leader != "" && s.class == smallWrites && s.isSilent(now, stallTimeout):
+	case target.leader != "" && s.class == smallWrites && s.isSilent(now, c.pingInterval):
 		c.suspectLeaderLocked(target, s.address, newUnavailableError("no response from %s", s.address))
 		fallthrough
-	default:
+	case s.isSilent(now, c.pingInterval) || now.Sub(target.confirmationTime) >= falseAlarmDelay:
 		if now.Sub(target.probeTime) >= maxProbeInterval {
 			c.probeLocked(target, call, now)
 		}
