@@ -40,6 +40,7 @@ func newStatusCommand() *cobra.Command {
 				printSummary(output, cluster)
 				printNodes(output, cluster.Nodes, showsAll)
 				printPartitions(output, cluster.Partitions, showsAll)
+				printSlowNodes(output, cluster.Nodes)
 				printProblems(output, cluster.Problems)
 			})
 		},
@@ -113,6 +114,13 @@ func printTable[Row any](output io.Writer, header string, rows []Row, showsAll b
 	if len(shown) < len(rows) {
 		fmt.Fprintf(output, "... and %d more (--all)\n", len(rows)-len(shown))
 	}
+}
+
+func printSlowNodes(output io.Writer, nodes []*pb.NodeStatus) {
+	slowNodes := slices.DeleteFunc(slices.Clone(nodes), func(node *pb.NodeStatus) bool { return node.SlowReason == "" })
+	printTable(output, "SLOW NODE\tREASON", slowNodes, true, nil, func(node *pb.NodeStatus) string {
+		return node.Address + "\t" + node.SlowReason
+	})
 }
 
 func printProblems(output io.Writer, problems []*pb.Problem) {

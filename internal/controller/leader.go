@@ -6,6 +6,7 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/controllerpb"
 	"github.com/qcommit/qcommit/internal/controller/placement"
+	"github.com/qcommit/qcommit/internal/controller/slownodes"
 )
 
 const (
@@ -31,6 +32,7 @@ type leader struct {
 	observations *observations
 	liveness     liveness
 	erasure      erasureTracker
+	slowNodes    slownodes.Detector
 	requests     []pendingRequest
 	// joinTimes holds, by node ID, when this leader first saw each joining node.
 	joinTimes map[uint64]time.Duration
@@ -39,7 +41,7 @@ type leader struct {
 	hintEpoch, hintVersion uint64
 	hints                  map[uint64]versionedHint
 
-	startTime, lastStep, nextRepair, nextBalancing time.Duration
+	startTime, lastStep, nextRepair, nextBalancing, nextComparison time.Duration
 }
 
 type versionedHint struct{ nodeID, version uint64 }
@@ -68,7 +70,7 @@ func (l *leader) setMap(next *clustermap.Map) {
 	changes := next.GetUpdate(next.Epoch, previous.Version)
 	for _, node := range changes.Nodes {
 		logger.Info("node changed", "node", clustermap.FormatID(node.Id), "address", node.Address,
-			"state", node.State.String(), "is_joining", node.IsJoining)
+			"state", node.State.String(), "is_joining", node.IsJoining, "slow_reason", node.SlowReason)
 	}
 	for _, group := range changes.Groups {
 		old := previous.GetGroup(group.FirstHash)
@@ -124,6 +126,7 @@ func (l *leader) takeStep() {
 	l.updateHints()
 	l.reconcileSettings(draft)
 	l.serveRequests(draft, now)
+	l.updateSlowNodes(draft, now)
 	l.planMoves(draft, now)
 	l.trackErasures(draft, now)
 	l.agent.metrics.setLeader(l)

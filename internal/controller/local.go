@@ -23,6 +23,7 @@ type localState struct {
 	appliedMap *clustermap.Map
 	groups     []*controllerpb.GroupReport
 	bufferFill float64
+	latency    *controllerpb.NodeLatency
 	samples    map[uint64]rateSample
 }
 
@@ -45,6 +46,7 @@ type replicaSnapshot struct {
 func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 	clusterMap, previousMap := a.getMap(), a.local.appliedMap
 	var bufferFill float64
+	var latencies replication.Latencies
 	snapshots, err := runOnLoop(ctx, a, func() []replicaSnapshot {
 		if clusterMap != previousMap {
 			a.applyNodes(clusterMap)
@@ -53,6 +55,7 @@ func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 			a.applyRecord(clusterMap, group)
 		}
 		bufferFill = a.options.Partitions.GetBufferFill()
+		latencies = a.options.Host.GetLatencies()
 		return a.readReplicas()
 	})
 	if err != nil {
@@ -60,6 +63,8 @@ func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 	}
 	a.logOwnState(previousMap, clusterMap)
 	a.local.appliedMap, a.local.bufferFill = clusterMap, bufferFill
+	a.local.latency = encodeLatencies(latencies)
+	a.metrics.setLatencies(latencies, clusterMap.GetNode(a.nodeID))
 	a.local.groups = a.completeReports(snapshots)
 	a.updateErasure(clusterMap, snapshots)
 	if !slices.EqualFunc(a.local.groups, a.view.Load().localGroups, haveEqualRoutes) {

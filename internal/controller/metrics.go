@@ -5,10 +5,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/replication"
 )
 
 type metrics struct {
-	oldestPendingErasure prometheus.Gauge
+	oldestPendingErasure, isSlow prometheus.Gauge
+	latencies                    *prometheus.GaugeVec
 
 	mapVersion                                        prometheus.Gauge
 	isLeader, unreachableNodes, unavailablePartitions prometheus.Gauge
@@ -28,6 +30,13 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "qcommit_oldest_pending_erasure_seconds",
 			Help: "Age of the oldest removal whose bytes may remain. The controller leader includes the silent nodes.",
 		}),
+		isSlow: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "qcommit_node_is_slow", Help: "1 while other replicas lead this node's partitions because it is slow.",
+		}),
+		latencies: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "qcommit_node_latency_seconds",
+			Help: "The latencies of the last 4 s by which nodes are compared. 0 without enough samples.",
+		}, []string{"part", "statistic"}),
 		mapVersion:            newGauge("map_version", "Version of this node's cluster map."),
 		isLeader:              newGauge("is_leader", "1 on the controller leader."),
 		unreachableNodes:      newGauge("unreachable_nodes", "Nodes that do not report. 0 except on the controller leader."),
@@ -35,6 +44,21 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		reports:               newCounter("reports_total", "Node reports received as controller leader."),
 		moves:                 newCounter("moves_total", "Changes of a group's target nodes or leader committed as controller leader."),
 		splits:                newCounter("splits_total", "Splits recorded as controller leader."),
+	}
+}
+
+func (m *metrics) setLatencies(latencies replication.Latencies, record *clustermap.Node) {
+	setSummary := func(part string, summary replication.LatencySummary) {
+		m.latencies.WithLabelValues(part, "median").Set(summary.Median.Seconds())
+		m.latencies.WithLabelValues(part, "p90").Set(summary.P90.Seconds())
+	}
+	setSummary("round_trip", latencies.RoundTrip)
+	setSummary("loop_delay", latencies.LoopDelay)
+	setSummary("sync", latencies.Sync)
+	if record.GetSlowReason() == "" {
+		m.isSlow.Set(0)
+	} else {
+		m.isSlow.Set(1)
 	}
 }
 

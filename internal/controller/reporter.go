@@ -42,7 +42,7 @@ func (a *Agent) describeNode() *clustermap.Node {
 func (a *Agent) newReportMessage() *message {
 	clusterMap := a.getMap()
 	return &message{Content: &controllerpb.ControlMessage_Report{Report: a.describeErasure(&controllerpb.NodeReport{
-		Node: a.describeNode(), Groups: a.local.groups, BufferFill: a.local.bufferFill,
+		Node: a.describeNode(), Groups: a.local.groups, BufferFill: a.local.bufferFill, Latency: a.local.latency,
 		MapEpoch: clusterMap.Epoch, MapVersion: clusterMap.Version, AbandonedLogs: a.oldLogs.Load().AbandonedNames,
 		HintEpoch: a.reporter.hintEpoch, HintVersion: a.reporter.hintVersion, Challenge: a.reporter.challenge,
 		SettingFlags: a.options.SettingFlags, Settings: a.options.Settings.GetRecord(),

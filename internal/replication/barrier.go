@@ -32,8 +32,16 @@ type barriers struct {
 
 // Barrier calls callback with true once this replica has confirmed that it led after this call and
 // has applied everything that it had proposed, or with false if it stops leading first or
-// barrierTimeout expires.
+// barrierTimeout expires. During an election it first waits for the result.
 func (g *Group) Barrier(callback func(isConfirmed bool)) {
+	if !g.isLeading && g.isElectionExpected() {
+		g.holdBarrier(callback)
+	} else {
+		g.startBarrier(callback)
+	}
+}
+
+func (g *Group) startBarrier(callback func(isConfirmed bool)) {
 	if !g.isLeading {
 		callback(false)
 		return

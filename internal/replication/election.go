@@ -11,7 +11,7 @@ import (
 
 const (
 	// leaderTimeout is the silence after which a follower gives up its leader. A closed connection
-	// has the same effect at once.
+	// has the same effect at once, and missing keepalives have it earlier.
 	leaderTimeout = 450 * time.Millisecond
 	// campaignInterval separates the first campaigns of the voters, and is the first retry delay.
 	campaignInterval = 25 * time.Millisecond
@@ -28,6 +28,9 @@ const (
 type election struct {
 	deadline        time.Duration
 	leaderlessSince time.Duration
+	// expectedEnd is maxElectionDuration after this replica last gave up a leader.
+	expectedEnd  time.Duration
+	earlyPreVote earlyPreVote
 	// campaignCount and voteCount count pre-votes and votes since the last contact with a leader.
 	campaignCount, voteCount int
 	contacts                 contacts
@@ -61,14 +64,18 @@ func (c *contacts) record(replicaID uint64, p *peer) {
 }
 
 // startElectionTimer schedules the first campaign by this replica's rank among the voters other
-// than failedLeaderID.
+// than failedLeaderID. They rank by sync latency, or by their order if that is unknown or equal.
 func (g *Group) startElectionTimer(failedLeaderID uint64) {
 	g.election.leaderlessSince, g.election.deadline = g.host.now, g.host.now
+	isEarlierMember := true
 	for _, member := range g.membership.Members {
-		if member.ReplicaId == g.replicaID {
-			break
+		isEarlierMember = isEarlierMember && member.ReplicaId != g.replicaID
+		if member.ReplicaId == g.replicaID || member.ReplicaId == failedLeaderID || member.IsLearner {
+			continue
 		}
-		if member.ReplicaId != failedLeaderID && !member.IsLearner {
+		own, other := g.host.latencies.announcedSyncUs, g.host.getMemberPeer(member).syncLatencyUs
+		isTie := own == 0 || other == 0 || own == other
+		if isTie && isEarlierMember || !isTie && other < own {
 			g.election.deadline += campaignInterval
 		}
 	}
@@ -80,8 +87,7 @@ func (g *Group) extendElectionDeadline(delay time.Duration) {
 
 // getBackoff returns a random delay of one to two times base, doubled attemptCount times.
 func (g *Group) getBackoff(base time.Duration, attemptCount int) time.Duration {
-	base <<= min(attemptCount, maxBackoffShift)
-	return base + time.Duration(g.host.options.Runtime.Uint64()%uint64(base))
+	return g.host.drawDelay(base << min(attemptCount, maxBackoffShift))
 }
 
 func (g *Group) noteElectionMessage(sender *peer, message *raftpb.Message) {
@@ -139,6 +145,8 @@ func (g *Group) handleDisconnect(nodeID uint64) {
 func (g *Group) forgetLeader() {
 	g.check(g.node.ForgetLeader())
 	g.startElectionTimer(g.leaderID)
+	g.election.expectedEnd = g.host.now + maxElectionDuration
+	g.stepEarlyPreVote()
 	g.Wake()
 }
 
@@ -146,6 +154,11 @@ func (g *Group) handleElectionTimeout() {
 	status := g.node.BasicStatus()
 	if status.Lead != raft.None {
 		g.forgetLeader()
+		return
+	}
+	if status.GetCommit() > g.appliedIndex && g.election.leaderlessSince == g.host.now {
+		// This iteration has yet to apply what the leader's last frame has committed.
+		g.election.deadline = g.host.now + time.Millisecond
 		return
 	}
 	if status.GetCommit() > g.appliedIndex {

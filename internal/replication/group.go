@@ -72,13 +72,14 @@ type Group struct {
 	isAwake       bool
 	isClosed      bool
 
-	election   election
-	gate       gate
-	coldStarts coldStarts
-	barriers   barriers
-	logLoads   logLoads
-	leadership leadership
-	target     Target
+	election     election
+	gate         gate
+	coldStarts   coldStarts
+	barriers     barriers
+	heldBarriers heldBarriers
+	logLoads     logLoads
+	leadership   leadership
+	target       Target
 }
 
 // CreateGroup bootstraps a group. Each member's node calls it once, with the same arguments.
@@ -162,6 +163,7 @@ func (g *Group) close() {
 		g.setLeading(false)
 		g.isClosed = true
 		g.election.deadline = math.MaxInt64
+		g.releaseHeldBarriers()
 		g.machine.Close()
 	}
 }
@@ -292,6 +294,10 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 		}
 	case raftpb.MsgHeartbeatResp:
 		g.leadership.handleHeartbeatResponse(wire)
+	}
+	if message.GetType() == raftpb.MsgPreVote {
+		g.stepPreVote(message)
+		return
 	}
 	g.noteElectionMessage(p, message)
 	if !g.hasSpaceFor(message) {

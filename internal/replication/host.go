@@ -85,7 +85,10 @@ type Host struct {
 	spareInbox     []func()
 	now            time.Duration
 	nextTick       time.Duration
+	nextPeerCheck  time.Duration
 	lastActivity   time.Duration
+	loopStall      longestStall
+	latencies      localLatencies
 	utilization    utilization
 	activitySignal sched.Signal
 	groups         map[uint64]*Group
@@ -190,7 +193,7 @@ func (h *Host) refusesLeadership() bool { return h.isDraining || h.isStalled }
 func (h *Host) Run(ctx context.Context, application Application) error {
 	h.application = application
 	h.now = h.options.Runtime.Elapsed()
-	h.nextTick, h.lastActivity = h.now, h.now
+	h.nextTick, h.nextPeerCheck, h.lastActivity = h.now, h.now, h.now
 	h.options.Log.StartReadAhead()
 	for _, log := range h.options.Log.Groups() {
 		h.loadGroup(log).closeGate()
@@ -212,7 +215,7 @@ func (h *Host) Run(ctx context.Context, application Application) error {
 }
 
 func (h *Host) getNextDeadline() time.Duration {
-	deadline := h.nextTick
+	deadline := min(h.nextTick, h.nextPeerCheck)
 	for _, group := range h.sortedGroups {
 		deadline = min(deadline, group.election.deadline)
 	}
@@ -249,6 +252,7 @@ func (h *Host) runIteration() {
 	if h.now >= h.nextTick {
 		h.tick()
 	}
+	h.checkPeersIfDue()
 	for _, group := range h.sortedGroups {
 		if h.now >= group.election.deadline {
 			group.handleElectionTimeout()

@@ -30,6 +30,7 @@ func (h *Host) noteActivity() {
 	}
 	h.isIdle.Store(false)
 	h.nextTick = min(h.nextTick, h.now+TickInterval)
+	h.nextPeerCheck = min(h.nextPeerCheck, h.now+peerCheckInterval)
 	if h.activitySignal != nil {
 		h.activitySignal.Notify()
 	}

@@ -44,7 +44,11 @@ type peer struct {
 	// maxEntryVersion is 0 for a binary that decodes only version 1, and before the first frame.
 	maxEntryVersion uint32
 	// isChecked is true once the positions that the peer witnessed were compared with the local disk.
-	isChecked bool
+	isChecked  bool
+	keepalives keepalives
+	roundTrips roundTrips
+	// syncLatencyUs is 0 if unknown.
+	syncLatencyUs uint32
 
 	frame           *rpb.Frame
 	frameEntryBytes int
@@ -137,6 +141,9 @@ func (h *Host) sendFrame(p *peer) {
 	frame.Token, frame.EchoedToken, frame.MaxEntryVersion = p.token, p.echoedToken, MaxEntryVersion
 	frame.BufferFill = float32(h.application.GetBufferFill())
 	frame.RefusesLeadership, frame.IsDegraded, frame.IsIdle = h.refusesLeadership(), h.isDegraded, h.IsIdle()
+	frame.SyncLatencyUs = h.latencies.announcedSyncUs
+	h.announceKeepalives(p, frame)
+	p.roundTrips.fillFrame(h.now, frame)
 	h.options.Network.Send(transport.Replication, p.address, frame)
 }
 
@@ -146,14 +153,20 @@ func (h *Host) getPosition() *rpb.Position {
 }
 
 func (h *Host) tickPeers() {
+	h.latencies.updateAnnouncement(h.now)
+	for _, p := range h.sortedPeers {
+		p.keepalives.isFollower = false
+	}
 	for _, group := range h.sortedGroups {
 		for _, member := range group.membership.Members {
 			if member.NodeId == h.nodeID {
 				continue
 			}
-			if p := h.getMemberPeer(member); !p.isChecked {
+			p := h.getMemberPeer(member)
+			p.keepalives.isFollower = p.keepalives.isFollower || group.IsElected()
+			if !p.isChecked {
 				group.query(p)
-			} else if h.now-p.lastSend >= peerHeartbeatInterval {
+			} else if h.now-p.lastSend >= h.getHeartbeatInterval(p) {
 				h.getFrame(p, true)
 			}
 		}
@@ -164,6 +177,13 @@ func (h *Host) tickPeers() {
 		}
 	}
 	h.sortedPeers = slices.DeleteFunc(h.sortedPeers, h.removePeerIfExpired)
+}
+
+func (h *Host) getHeartbeatInterval(p *peer) time.Duration {
+	if h.IsIdle() || p.isIdle || !p.isLive(h.now) {
+		return peerHeartbeatInterval
+	}
+	return probeFrameInterval
 }
 
 // removePeerIfExpired leaves the peer as unknown as it is after a restart of this node.
@@ -220,6 +240,7 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 			return // The sender is an earlier boot, or runs on a copy of the peer's disk.
 		}
 		p.bootID, p.token, p.isConnected = frame.Position.BootId, h.generateID(), false
+		p.keepalives.isReceiving, p.roundTrips.isEchoDue = false, false
 		p.address = string([]byte(frame.FromAddress)) // The copy does not retain the frame's buffer.
 	}
 	p.maxEntryVersion = frame.MaxEntryVersion
@@ -237,6 +258,9 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 	// A follower sends only as often as its leader does, so either side being idle extends the timeout.
 	p.isConnected, p.isIdle, p.liveUntil = true, frame.IsIdle, h.now+getSilenceTimeout(frame.IsIdle || h.IsIdle())
 	p.bufferFill, p.refusesLeadership, p.wallTime = float64(frame.BufferFill), frame.RefusesLeadership, frame.WallTime
+	p.syncLatencyUs = frame.SyncLatencyUs
+	p.keepalives.recordFrame(h.now, frame)
+	p.roundTrips.recordFrame(h.now, frame)
 	if frame.IsDegraded {
 		h.witness.signal.Notify()
 	}

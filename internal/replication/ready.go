@@ -13,6 +13,7 @@ const maxReadyRounds = 2
 // process lets the state machine propose, and then carries out raft's output.
 func (g *Group) process() {
 	for round := 0; !g.isClosed && g.host.err == nil; round++ {
+		g.releaseHeldBarriers()
 		g.machine.Process()
 		g.requestReadIndex()
 		if !g.node.HasReady() && !g.logLoads.applies.hasLoadedMessage() {
@@ -132,6 +133,9 @@ func (g *Group) appendToLog(message *raftpb.Message) {
 	}
 	entries := message.GetEntries()
 	g.log.Append(hardState, entries)
+	if len(entries) > 0 {
+		g.host.sampleSyncIfDue()
+	}
 	responses := message.GetResponses()
 	if last := len(responses) - 1; last >= 0 && responses[last].GetType() == raftpb.MsgStorageAppendResp {
 		g.check(g.node.Step(responses[last]))

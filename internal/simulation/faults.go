@@ -32,6 +32,7 @@ var faults = []fault{
 	{"restart with harmful flags", 1, (*world).restartWithHarmfulFlags},
 	{"settings change", 1, (*world).changeRetention},
 	{"pause", 3, (*world).pauseProcess},
+	{"slow node", 2, (*world).slowDownMachine},
 	{"clock jump", 1, (*world).jumpClock},
 	{"partition", 4, (*world).partitionNetwork},
 	{"lossy network", 2, (*world).degradeNetwork},

@@ -30,6 +30,8 @@ type network struct {
 	latency time.Duration
 	// spikeProbability and breakProbability apply to each message.
 	spikeProbability, breakProbability float64
+	// sendDelays is added to the latency of the messages from each address.
+	sendDelays map[string]time.Duration
 	// blockCounts holds the number of partitions that block each link.
 	blockCounts map[link]int
 	// filterFrame, unless nil, may edit each replication frame as it is sent. It returns false to lose the frame.
@@ -117,7 +119,7 @@ func (e *endpoint) Send(channel transport.Channel, address string, message trans
 	case len(outgoing.packets) >= maxQueuedPacketCount || n.random.drawChance(n.breakProbability):
 		outgoing.breakConnection()
 	default:
-		latency := n.drawLatency()
+		latency := n.drawLatency() + n.sendDelays[e.address]
 		outgoing.packets = append(outgoing.packets, packet{data, n.scheduler.Elapsed() + latency})
 		n.scheduler.AfterFunc(latency, outgoing.signal.Notify)
 	}

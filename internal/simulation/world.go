@@ -143,7 +143,7 @@ func runScript(seed uint64, logOutput io.Writer, script func(*world)) (Report, e
 		scheduler: scheduler, random: random, settings: drawSettings(random), logOutput: logOutput, eventCounts: map[string]int{},
 		network: &network{
 			scheduler: scheduler, random: random, endpoints: map[string]*endpoint{}, blockCounts: map[link]int{},
-			latency: random.drawDuration(100*time.Microsecond, 5*time.Millisecond),
+			latency: random.drawDuration(100*time.Microsecond, 5*time.Millisecond), sendDelays: map[string]time.Duration{},
 		},
 		store: &objectStore{
 			scheduler: scheduler, random: random, content: memstore.New(), pendingCounts: map[string]int{}, latePuts: map[string]time.Duration{},

@@ -62,7 +62,11 @@ func IsSplittable(group *Group) bool { return group.LastHash-group.FirstHash >= 
 func (m *Map) GetLayout(observations Observations) *placement.Layout {
 	nodes := make([]placement.Node, len(m.Nodes))
 	for index, node := range m.Nodes {
-		nodes[index] = placement.Node{Zone: node.Zone, State: getPlacementState(node, observations)}
+		latency := observations.GetNodeReport(node.Id).GetLatency()
+		nodes[index] = placement.Node{
+			Zone: node.Zone, State: getPlacementState(node, observations), IsSlow: node.SlowReason != "",
+			Latency: float64(latency.GetRoundTrip().GetP90Us() + latency.GetSync().GetP90Us()),
+		}
 	}
 	weights := append(placement.ComputeWeights(m.GetRanges(observations), m.CountLiveNodes(observations)), 0)
 	partitions := make([]placement.Partition, len(m.Groups))

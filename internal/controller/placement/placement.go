@@ -44,6 +44,10 @@ const (
 type Node struct {
 	Zone  string
 	State NodeState
+	// IsSlow excludes the node from balancing. It leads only partitions that have no other live replica to do so.
+	IsSlow bool
+	// Latency estimates the node's commit latency as a leader, in any unit. It is 0 if unknown.
+	Latency float64
 }
 
 // Assignment names the nodes of a group by their index in the node list.
@@ -89,8 +93,9 @@ type Layout struct {
 	nodes      []Node
 	partitions []Partition
 	usage      []NodeUsage
-	liveNodes  []int
-	// meanLoad and meanLeaderLoad are the shares of one live node.
+	// fastNodes are the live nodes that are not slow.
+	liveNodes, fastNodes []int
+	// meanLoad is the share of one live node, and meanLeaderLoad that of one fast node.
 	meanLoad, meanLeaderLoad float64
 	// copyCount is the number of replicas being copied.
 	copyCount int
@@ -119,10 +124,11 @@ func newEmptyLayout(nodes []Node, partitions []Partition) *Layout {
 			layout.liveNodes = append(layout.liveNodes, index)
 		}
 	}
+	layout.fastNodes = slices.DeleteFunc(slices.Clone(layout.liveNodes), func(node int) bool { return nodes[node].IsSlow })
 	for _, partition := range partitions {
-		layout.meanLeaderLoad += partition.Weight / float64(max(1, len(layout.liveNodes)))
+		layout.meanLoad += (ReplicaCount + 1) * partition.Weight / float64(max(1, len(layout.liveNodes)))
+		layout.meanLeaderLoad += partition.Weight / float64(max(1, len(layout.fastNodes)))
 	}
-	layout.meanLoad = (ReplicaCount + 1) * layout.meanLeaderLoad
 	return layout
 }
 

@@ -139,7 +139,7 @@ func newNodeStatus(record *clustermap.Node, isReachable bool) *pb.NodeStatus {
 	case !clustermap.OccupiesAddress(record):
 		node.State = NodeReplaced
 	case isReachable:
-		node.State = NodeLive
+		node.State, node.SlowReason = NodeLive, record.SlowReason
 	case record.State == controllerpb.NodeState_DEAD:
 		node.State = NodeDead
 	default:

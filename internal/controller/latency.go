@@ -1,0 +1,56 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/controller/controllerpb"
+	"github.com/qcommit/qcommit/internal/controller/slownodes"
+	"github.com/qcommit/qcommit/internal/replication"
+)
+
+// comparisonInterval is the period at which the leader compares the nodes' latencies.
+const comparisonInterval = 2 * pollInterval
+
+func encodeLatencies(latencies replication.Latencies) *controllerpb.NodeLatency {
+	encodeSummary := func(summary replication.LatencySummary) *controllerpb.LatencySummary {
+		if summary.Median == 0 {
+			return nil
+		}
+		return &controllerpb.LatencySummary{MedianUs: summary.Median.Microseconds(), P90Us: summary.P90.Microseconds()}
+	}
+	return &controllerpb.NodeLatency{
+		RoundTrip: encodeSummary(latencies.RoundTrip),
+		LoopDelay: encodeSummary(latencies.LoopDelay),
+		Sync:      encodeSummary(latencies.Sync),
+	}
+}
+
+// updateSlowNodes records which nodes are slow, and moves their leaderships.
+func (l *leader) updateSlowNodes(draft *clustermap.Draft, now time.Duration) {
+	if now < l.nextComparison {
+		return
+	}
+	l.nextComparison = now + comparisonInterval
+	var nodes []slownodes.Node
+	for _, record := range draft.Nodes {
+		if !clustermap.OccupiesAddress(record) {
+			continue
+		}
+		nodes = append(nodes, slownodes.Node{
+			ID: record.Id, Zone: record.Zone, SlowReason: record.SlowReason,
+			Latency: l.observations.reports[record.Id].GetLatency(),
+		})
+	}
+	l.slowNodes.UpdateNodes(nodes, now)
+	hasSlowNode := false
+	for _, node := range nodes {
+		if record := draft.GetNode(node.ID); record.SlowReason != node.SlowReason {
+			draft.EditNode(record).SlowReason = node.SlowReason
+		}
+		hasSlowNode = hasSlowNode || node.SlowReason != ""
+	}
+	if hasSlowNode {
+		draft.ApplyMoves(draft.GetLayout(l.observations).PlanSlowLeaderMoves())
+	}
+}
