@@ -1,5 +1,6 @@
 import { Connection, type TrafficClass } from "./connection.js";
 import type { Dialer } from "./dialer.js";
+import { PingInterval } from "./ping-interval.js";
 import { createFailure, isAccessFailure, type pb } from "./wire.js";
 
 /** How long a node has to return the partition map before the next one is also asked. */
@@ -9,6 +10,7 @@ const maxTimerDelayMs = 2 ** 31 - 1;
 
 /** The connections of a client, each opened on first use. */
 export class ConnectionPool {
+  readonly pingInterval = new PingInterval();
   /** By traffic class and address. */
   readonly #connections: Record<TrafficClass, Map<string, Connection>> = {
     smallWrites: new Map(),
@@ -30,7 +32,7 @@ export class ConnectionPool {
       if (previous.redialTime === undefined) return previous;
       if (performance.now() < previous.redialTime) return undefined;
     }
-    const connection = new Connection(this.dialer, address, trafficClass);
+    const connection = new Connection(this.dialer, this.pingInterval, address, trafficClass);
     this.#connections[trafficClass].set(address, connection);
     return connection;
   }
@@ -59,16 +61,22 @@ export class ConnectionPool {
       const dialNext = () => {
         if (isFinished || connections.length === addresses.length) return;
         const address = addresses[(firstIndex + connections.length) % addresses.length] as string;
-        const connection: Connection = new Connection(this.dialer, address, "smallWrites", (answer) => {
-          if ("routes" in answer) {
-            this.#adoptConnection(connection, answer);
-            finish(answer);
-            return;
-          }
-          failures.push(answer);
-          if (isAccessFailure(answer) || failures.length === addresses.length) finish(failures);
-          dialNext();
-        });
+        const connection: Connection = new Connection(
+          this.dialer,
+          this.pingInterval,
+          address,
+          "smallWrites",
+          (answer) => {
+            if ("routes" in answer) {
+              this.#adoptConnection(connection, answer);
+              finish(answer);
+              return;
+            }
+            failures.push(answer);
+            if (isAccessFailure(answer) || failures.length === addresses.length) finish(failures);
+            dialNext();
+          },
+        );
         connections.push(connection);
       };
       timers.push(setInterval(dialNext, Math.min(hedgeDelayMs, timeoutMs / (2 * addresses.length))));

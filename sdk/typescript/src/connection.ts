@@ -1,5 +1,6 @@
 import type { BatchStream, Dialer, StreamHandler } from "./dialer.js";
 import { estimateSize } from "./encoding.js";
+import type { PingInterval } from "./ping-interval.js";
 import { TransientMap } from "./transient-map.js";
 import { createFailure, isAccessFailure, type pb } from "./wire.js";
 
@@ -9,8 +10,6 @@ const maxBatchCount = 256;
 const maxBatchSize = 144 << 10;
 /** This many requests are sent before the end of the tick, so that the node works while the caller continues. */
 const earlyBatchCount = 32;
-/** How long a connection with attempts in flight receives nothing before it sends a ping. */
-const pingIntervalMs = 60;
 const redialDelayMs = 50;
 /** The silence after which a handshake or a write is ended if all its attempts have been canceled. */
 const abandonedIoTimeoutMs = 1000;
@@ -52,6 +51,7 @@ export class Connection implements StreamHandler {
   /** With `onRoutes`, the Hello requests the partition map. */
   constructor(
     dialer: Dialer,
+    private readonly pingInterval: PingInterval,
     readonly address: string,
     readonly trafficClass: TrafficClass,
     private readonly onRoutes?: (answer: pb.Routes | pb.Error) => void,
@@ -97,9 +97,9 @@ export class Connection implements StreamHandler {
     this.#attempts.delete(attempt.id);
   }
 
-  /** Requires an unanswered ping, so that a long poll does not count as silence. */
+  /** Reports whether a ping is unanswered after `timeoutMs`. A long poll does not count as silence. */
   isSilent(now: number, timeoutMs: number): boolean {
-    return this.#pingTime !== undefined && now - this.#pingTime > timeoutMs - pingIntervalMs;
+    return this.#pingTime !== undefined && now - this.#pingTime > timeoutMs;
   }
 
   /** Sends a ping to a silent node, and closes the connection if the silence continues. */
@@ -109,7 +109,11 @@ export class Connection implements StreamHandler {
       this.close(createFailure(`${this.address}: nothing received for ${timeoutMs} ms`));
     } else if (this.#attempts.size === 0 && this.hasPendingIo && now - this.#activityTime > abandonedIoTimeoutMs) {
       this.close(createFailure(`${this.address}: the connection has no request`));
-    } else if (this.#attempts.size > 0 && this.#pingTime === undefined && now - this.#activityTime > pingIntervalMs) {
+    } else if (
+      this.#attempts.size > 0 &&
+      this.#pingTime === undefined &&
+      now - this.#activityTime > this.pingInterval.getIntervalMs(now)
+    ) {
       this.#pingTime = now;
       this.#stream.writeBatch([], 0);
     }
@@ -131,9 +135,9 @@ export class Connection implements StreamHandler {
 
   handleBatch(batch: pb.ResponseBatch): void {
     if (!this.#isReady) this.onRoutes?.(batch.routes ?? { routes: [] });
-    this.#isReady = true;
-    this.#pingTime = undefined;
     this.#activityTime = performance.now();
+    this.#finishPing();
+    this.#isReady = true;
     for (const response of batch.responses) {
       const attempt = this.#attempts.get(response.id);
       if (!attempt) continue;
@@ -141,6 +145,13 @@ export class Connection implements StreamHandler {
       attempt.onResponse(response);
     }
     this.#scheduleWrite();
+  }
+
+  #finishPing(): void {
+    // A handshake and a large message take longer. After a failover, no attempt is in flight.
+    const isRoundTrip = this.#isReady && this.trafficClass === "smallWrites" && this.#attempts.size > 0;
+    if (isRoundTrip && this.#pingTime !== undefined) this.pingInterval.recordPing(this.#pingTime, this.#activityTime);
+    this.#pingTime = undefined;
   }
 
   /** There is no timer: a batch is whatever accumulated during the current tick or the previous write. */

@@ -20,9 +20,7 @@ const sweepIntervalMs = 25;
 const maxFirstSweepDelayMs = 75;
 /** Below this number of calls, a small read uses the connection for small writes. It bounds their delay. */
 const maxSharedReadCount = 8;
-/** The silence of a connection at which the other replicas are probed. They answer after their election. */
-const silenceTimeoutMs = 120;
-/** The age of a small write with the same effect, for a leader that has lost its followers. */
+/** The minimum age of a small write at which the other replicas are probed, as for an unanswered ping. */
 const stallTimeoutMs = 200;
 /** How long such writes cause no probes after their leader has answered one, to spare an overloaded cluster. */
 const probeSuppressionMs = 1000;
@@ -57,10 +55,7 @@ export class Dispatcher {
     this.#pool = new ConnectionPool(new Dialer(options));
     const shedQueue = options.waitOnOverload ? undefined : this.#shedQueue.bind(this);
     this.#budget = new RetryBudget((queue) => this.#advanceQueue(queue), shedQueue);
-    this.#search = new LeaderSearch(this.routes, this.#pool, options.endpoints, (call) => {
-      const queue = this.#calls.get(call);
-      if (queue && !this.#moveAttempt(call, queue)) this.#advanceQueue(queue);
-    });
+    this.#search = new LeaderSearch(this.routes, this.#pool, options.endpoints, (call) => this.#resendCall(call));
   }
 
   /** Loads the partition map from any endpoint. */
@@ -281,12 +276,28 @@ export class Dispatcher {
   #checkStall(call: Call, queue: CallQueue, attempt: Attempt, now: number): void {
     const { connection } = attempt;
     const isSmall = call.trafficClass === "smallWrites";
-    const isSilent = connection.isSilent(now, silenceTimeoutMs);
-    const isLate = isSmall && call.commitId !== undefined && now - attempt.startTime > stallTimeoutMs;
+    const pingIntervalMs = this.#pool.pingInterval.getIntervalMs(now);
+    const maxAgeMs = Math.max(stallTimeoutMs, 2 * pingIntervalMs);
+    const isSilent = connection.isSilent(now, pingIntervalMs);
+    const isLate = isSmall && call.commitId !== undefined && now - attempt.startTime > maxAgeMs;
     if ((!isSilent && !isLate) || this.#moveAttempt(call, queue)) return;
     const partition = this.routes.findPartition(call.target.hash);
     if (isSilent && isSmall) partition.leader = undefined;
     if (isSilent || now - partition.confirmationTime > probeSuppressionMs) this.#search.addCall(partition, call);
+  }
+
+  /** Continues `call` after a search. If it has stalled at a former leader, all calls of its partition move. */
+  #resendCall(call: Call): void {
+    const queue = this.#calls.get(call);
+    if (!queue) return;
+    if (!this.#moveAttempt(call, queue)) {
+      this.#advanceQueue(queue);
+      return;
+    }
+    const partition = this.routes.findPartition(call.target.hash);
+    for (const [otherCall, otherQueue] of this.#calls) {
+      if (this.routes.findPartition(otherCall.target.hash) === partition) this.#moveAttempt(otherCall, otherQueue);
+    }
   }
 
   /** Resends `call` and returns true if its attempt is in flight to another node than the known leader. */

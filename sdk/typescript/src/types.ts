@@ -1,6 +1,6 @@
 /** The options of `QcommitClient.connect`. */
 export interface ClientOptions {
-  /** `host:port` of some nodes' gRPC addresses. The others are discovered. */
+  /** `host:port` of some nodes. The others are discovered. */
   endpoints: readonly string[];
   /** The bearer token. */
   token?: string;
