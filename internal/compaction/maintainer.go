@@ -131,7 +131,8 @@ func (m *Maintainer) getPollInterval() time.Duration {
 
 // shouldYield reports whether a merge waits one more poll interval for late flushes.
 func (m *Maintainer) shouldYield(selected plan) bool {
-	if selected.isErasure || m.yieldedTime >= min(maxYieldTime, m.options.EraseDeadline/40) || !m.options.IsFlushLate() {
+	isOverdue := m.yieldedTime >= min(maxYieldTime, m.options.EraseDeadline/40)
+	if selected.isErasure || selected.isIndexOnly || isOverdue || !m.options.IsFlushLate() {
 		return false
 	}
 	m.yieldedTime += m.getPollInterval()
@@ -217,6 +218,8 @@ func (m *Maintainer) mergeIfDue(ctx context.Context, current *tree.Tree) error {
 		m.yieldedTime = 0
 		return nil
 	}
+	isFlushing := m.options.Runtime.Elapsed()-m.lastFlushAt < idleTimeout
+	selected.isIndexOnly = isFlushing && !selected.isErasure && m.options.IsFlushLate()
 	if m.shouldYield(selected) {
 		return nil
 	}

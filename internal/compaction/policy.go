@@ -24,8 +24,10 @@ const (
 
 // plan selects the runs [start, end) of a manifest.
 type plan struct {
-	start, end int
-	isErasure  bool
+	// isIndexOnly leaves the store's bandwidth to late flushes. The output keeps the unused credit.
+	isIndexOnly bool
+	start, end  int
+	isErasure   bool
 	// objectLimit bounds the rewritten objects. 0 means no limit.
 	objectLimit int
 	findings    scrub.Findings
@@ -124,7 +126,7 @@ func selectRewrittenObjects(manifest *format.Manifest, selected plan, tables [][
 		if isErased(object) && erasedCount < maxErasedObjectCount {
 			rewritten[object.ID] = true
 			erasedCount++
-		} else if len(tables) > 1 && object.Size <= credit {
+		} else if len(tables) > 1 && !selected.isIndexOnly && object.Size <= credit {
 			rewritten[object.ID] = true
 			credit -= object.Size
 		}
