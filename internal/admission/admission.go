@@ -14,13 +14,15 @@ const (
 	// Throttling starts when the peak fill passes throttleFill and ends when it falls below
 	// unthrottleFill. A commit that finds less than nearlyEmptyFill is never throttled.
 	throttleFill    = 0.5
-	unthrottleFill  = 0.4
+	unthrottleFill  = 0.3
 	nearlyEmptyFill = 0.1
 	// The rate equals the drain rate at a peak of targetFill, and differs by rateSlope per unit of fill.
-	targetFill = 0.78
+	targetFill = 0.6
 	rateSlope  = 0.35
+	// While nothing drains, commits stop at stalledFill. The rest bridges the first releases afterwards.
+	stalledFill = 0.96
 	// After throttling starts, the rate falls from unlimited to that line within transitionTime.
-	transitionTime = 2 * time.Second
+	transitionTime = time.Second
 	// The rate never uses up the free space in less than this many seconds.
 	headroomSeconds = 0.5
 	// A node with almost no drain of its own may still fill the buffer in this many seconds.
@@ -31,10 +33,10 @@ const (
 	maximumRetryDelay = 250 * time.Millisecond
 
 	// A session holds at most sessionShare of the limit. A client that holds heavyClientShare of the
-	// limit is refused from heavyClientFill on.
-	sessionShare     = 0.25
-	heavyClientShare = 0.125
-	heavyClientFill  = 0.95
+	// limit is refused heavyClientMargin before the others.
+	sessionShare      = 0.25
+	heavyClientShare  = 0.125
+	heavyClientMargin = 0.01
 )
 
 // Controller is the admission state of one node. It is not safe for concurrent use.
@@ -44,6 +46,8 @@ type Controller struct {
 	peak    peakTracker
 	drain   drainEstimator
 	clients clientUsage
+	// drainedBytes is the counter of the last Update.
+	drainedBytes int64
 
 	isThrottling bool
 	throttleTime time.Duration // when isThrottling was set
@@ -60,11 +64,36 @@ func NewController(limitBytes int64) *Controller {
 // partitions that this node leads. The owner calls it every 100 ms and after each release.
 func (c *Controller) Update(now time.Duration, fill float64, drainedBytes int64) {
 	c.refillTokens(now)
-	releasedBytes := c.drain.addSample(now, drainedBytes)
+	releasedBytes := max(0, drainedBytes-c.drainedBytes)
+	c.drainedBytes = drainedBytes
 	c.fill = fill
 	c.clients.releaseBytes(float64(releasedBytes), fill*c.limit)
-	c.peak.advanceWindow(now, max(time.Second, c.drain.longestGap*3/2))
+	c.peak.advanceWindow(now, max(time.Second, c.drain.longestDuration*3/2))
 	c.peak.addFill(fill)
+}
+
+// StartUpload reports the start of an attempt to upload a part of the buffer. EndUpload must follow.
+func (c *Controller) StartUpload(now time.Duration) Upload { return c.drain.startUpload(now) }
+
+// EndUpload reports the bytes of the buffer that upload has stored, which are 0 after a failure.
+func (c *Controller) EndUpload(now time.Duration, upload Upload, storedBytes int64) {
+	c.refillTokens(now)
+	c.drain.endUpload(now, upload, storedBytes)
+}
+
+// ChargeOverhead charges the bytes that admitted commits take beyond the size that Admit was given.
+func (c *Controller) ChargeOverhead(size int64) {
+	if c.fill >= nearlyEmptyFill {
+		c.tokens -= float64(size)
+	}
+}
+
+// getMaxFill returns the fill at which nothing is admitted.
+func (c *Controller) getMaxFill(now time.Duration) float64 {
+	if _, isKnown := c.drain.getRate(now); isKnown {
+		return 1
+	}
+	return stalledFill
 }
 
 // Admit charges a commit of size bytes, or returns how long to wait before another attempt.
@@ -77,9 +106,10 @@ func (c *Controller) Admit(now time.Duration, size, sessionBytes int64, clientKe
 	c.peak.addFill(max(c.fill, quorumFill))
 	rate := c.refillTokens(now)
 	fill, clientBytes := max(c.fill, quorumFill), c.clients.getBytes(clientKey)
-	if fill >= 1 ||
+	maxFill := c.getMaxFill(now)
+	if fill >= maxFill ||
 		sessionBytes > 0 && float64(sessionBytes+size) > sessionShare*c.limit ||
-		fill >= heavyClientFill && clientBytes >= heavyClientShare*c.limit {
+		fill >= maxFill-heavyClientMargin && clientBytes >= heavyClientShare*c.limit {
 		return maximumRetryDelay, false
 	}
 	if fill >= nearlyEmptyFill && !math.IsInf(rate, 1) {
@@ -125,7 +155,8 @@ func (c *Controller) updateRate(now time.Duration) float64 {
 		return headroomRate // nothing drains, so refusing early would only shorten the service
 	}
 	drainRate = max(drainRate, c.limit/slowestFillSeconds)
-	factor := 1 + rateSlope*(targetFill-peak) + max(0, transitionTime.Seconds()/(now-c.throttleTime).Seconds()-1)
+	factor := 1 + rateSlope*(targetFill-peak)
+	factor += max(0, transitionTime.Seconds()/(now-c.throttleTime).Seconds()-1)
 	return min(drainRate*factor, headroomRate)
 }
 

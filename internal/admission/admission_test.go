@@ -33,6 +33,7 @@ type simulation struct {
 type simulatedPartition struct {
 	waitingBytes, objectBytes int64
 	uploadedBytes, weight     float64
+	upload                    Upload
 }
 
 func newSimulation(limit int64, partitionCount int, drainRate float64, seed uint64) *simulation {
@@ -67,6 +68,7 @@ func (s *simulation) advanceStep() {
 		if partition.objectBytes == 0 && partition.waitingBytes >= 8*mebibyte {
 			partition.objectBytes, partition.weight = min(partition.waitingBytes, 64*mebibyte), 1+s.random.Float64()/2
 			partition.waitingBytes -= partition.objectBytes
+			partition.upload = s.controller.StartUpload(s.now)
 		}
 		totalWeight += partition.weight
 	}
@@ -80,6 +82,7 @@ func (s *simulation) advanceStep() {
 		if partition.uploadedBytes >= float64(partition.objectBytes) {
 			s.bufferedBytes -= partition.objectBytes
 			s.drainedBytes += partition.objectBytes
+			s.controller.EndUpload(s.now, partition.upload, partition.objectBytes)
 			*partition, needsUpdate = simulatedPartition{waitingBytes: partition.waitingBytes}, true
 		}
 	}
@@ -152,8 +155,8 @@ func TestOutageFillsBufferAndRecovers(t *testing.T) {
 		for s.refusedCount == 0 {
 			s.runSecond(64)
 		}
-		if s.getFill() < 0.99 {
-			t.Fatalf("first refusal at fill %.3f, expected at least 0.99", s.getFill())
+		if s.getFill() < 0.95 {
+			t.Fatalf("first refusal at fill %.3f, expected at least 0.95", s.getFill())
 		}
 		for range 30 {
 			s.runSecond(64)
@@ -225,14 +228,22 @@ func TestSessionAndQuorumLimits(t *testing.T) {
 	}
 }
 
-func TestOutageAfterTheFirstReleaseDoesNotLowerTheEstimate(t *testing.T) {
-	var estimator drainEstimator
-	now, counter := time.Duration(0), int64(0)
-	for _, gapSeconds := range []time.Duration{1, 80, 5, 5, 5} {
-		now, counter = now+gapSeconds*time.Second, counter+50*mebibyte
-		estimator.addSample(now, counter)
+func TestEstimateIgnoresConcurrencyAndHungUpload(t *testing.T) {
+	var e drainEstimator
+	requireRate := func(now time.Duration) {
+		t.Helper()
+		if rate, isKnown := e.getRate(now); !isKnown || rate != 10*mebibyte {
+			t.Fatalf("the rate is %.0f and isKnown is %v, expected 10 MiB/s", rate, isKnown)
+		}
 	}
-	if rate, isKnown := estimator.getRate(now); !isKnown || rate < 9*mebibyte || rate > 11*mebibyte {
-		t.Fatalf("the rate is %.0f and isKnown is %v, expected 10 MiB/s", rate, isKnown)
+	for _, upload := range []Upload{e.startUpload(0), e.startUpload(0), e.startUpload(0)} {
+		e.endUpload(12*time.Second, upload, 40*mebibyte)
+		requireRate(12 * time.Second)
+	}
+	e.endUpload(30*time.Second, e.startUpload(12*time.Second), 40*mebibyte)
+	requireRate(30 * time.Second)
+	e.endUpload(31*time.Second, e.startUpload(30*time.Second), 0)
+	if _, isKnown := e.getRate(31 * time.Second); isKnown {
+		t.Fatal("the rate is known after a failed upload")
 	}
 }

@@ -1,95 +1,101 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
 
 const (
-	// The estimate covers the last drainWindow, and at least minimumWindowSamples releases.
-	drainWindow          = 20 * time.Second
-	minimumWindowSamples = 16
-	// Releases within sampleInterval are one sample, which bounds the number of samples.
-	sampleInterval = 200 * time.Millisecond
-	// The store counts as down after twice the longest recent gap, but not before minimumStallTimeout.
+	// The estimate covers the uploads of the last drainWindow, and at least minimumWindowSamples.
+	drainWindow          = 10 * time.Second
+	minimumWindowSamples = 4
+	// An upload that is slower than the others by outlierFactor has waited for a hung call.
+	outlierFactor = 3
+	// The store counts as down after twice the longest recent upload, but not before minimumStallTimeout.
 	minimumStallTimeout = 15 * time.Second
 )
 
-// drainEstimator fits a line to the cumulative released bytes at the times of the releases. Unlike a
-// moving average, its result does not decay between releases.
+// Upload identifies an upload in progress.
+type Upload struct {
+	startTime, startServiceTime, stallTimeout time.Duration
+}
+
+// drainEstimator divides the uploaded bytes by their service time. Concurrent uploads share the bandwidth,
+// so each is charged an equal part of the elapsed time. The result therefore depends neither on their
+// number nor on whether they end together, and one upload is enough for it.
 type drainEstimator struct {
-	lastCounter int64
-	totalBytes  int64
-	samples     []drainSample
-	rate        float64
-	longestGap  time.Duration // between two samples
+	uploadCount int
+	// serviceTime is what an upload that had always run would have been charged at updateTime.
+	serviceTime, updateTime time.Duration
+	samples                 []drainSample
+	rate                    float64
+	longestDuration         time.Duration
+	// stallTime is the time from which rate is unknown.
+	stallTime time.Duration
 }
 
 type drainSample struct {
-	time       time.Duration
-	totalBytes int64
+	endTime, duration    time.Duration
+	size, serviceSeconds float64
 }
 
-// addSample returns the bytes released since the last call. A counter that decreases releases nothing.
-func (e *drainEstimator) addSample(now time.Duration, counter int64) int64 {
-	releasedBytes := max(0, counter-e.lastCounter)
-	e.lastCounter = counter
-	if releasedBytes == 0 {
-		return 0
-	}
-	e.totalBytes += releasedBytes
-	if len(e.samples) > 1 && e.isStalled(now) {
-		e.samples = e.samples[:0] // an outage says nothing about the rate after it
-	}
-	if last := len(e.samples) - 1; last >= 0 && now-e.samples[last].time < sampleInterval {
-		e.samples[last].totalBytes = e.totalBytes
-	} else {
-		e.samples = append(e.samples, drainSample{time: now, totalBytes: e.totalBytes})
-	}
-	for len(e.samples) > minimumWindowSamples && now-e.samples[0].time > drainWindow {
-		e.samples = slices.Delete(e.samples, 0, 1)
-	}
-	if e.startsWithOutage() {
-		e.samples = slices.Delete(e.samples, 0, 1)
-	}
-	e.fitLine()
-	return releasedBytes
+func (s drainSample) getRate() float64 { return s.size / s.serviceSeconds }
+
+func (e *drainEstimator) changeUploadCount(now time.Duration, change int) {
+	e.serviceTime += (now - e.updateTime) / time.Duration(max(e.uploadCount, 1))
+	e.updateTime = now
+	e.uploadCount += change
 }
 
-// startsWithOutage reports whether the first gap, which could not be compared with an earlier one,
-// would count as an outage after the later ones.
-func (e *drainEstimator) startsWithOutage() bool {
-	last := len(e.samples) - 1
-	if last < 2 || e.samples[last].time-e.samples[1].time < minimumStallTimeout {
-		return false
-	}
-	var longestGap time.Duration
-	for index := 2; index <= last; index++ {
-		longestGap = max(longestGap, e.samples[index].time-e.samples[index-1].time)
-	}
-	return e.samples[1].time-e.samples[0].time > max(minimumStallTimeout, 2*longestGap)
+func (e *drainEstimator) startUpload(now time.Duration) Upload {
+	e.changeUploadCount(now, 1)
+	return Upload{startTime: now, startServiceTime: e.serviceTime, stallTimeout: e.getStallTimeout()}
 }
 
-func (e *drainEstimator) fitLine() {
-	e.rate, e.longestGap = 0, 0
-	if len(e.samples) < 2 {
+func (e *drainEstimator) getStallTimeout() time.Duration {
+	return max(minimumStallTimeout, 2*e.longestDuration)
+}
+
+// endUpload takes a size of 0 for a failure. An outage says nothing about the rate after it.
+func (e *drainEstimator) endUpload(now time.Duration, upload Upload, size int64) {
+	e.changeUploadCount(now, -1)
+	if size == 0 || now >= e.stallTime {
+		e.samples, e.stallTime = e.samples[:0], 0
+	}
+	if size == 0 {
 		return
 	}
-	var sumX, sumY, sumXX, sumXY float64
-	for index, sample := range e.samples[1:] {
-		x, y := (sample.time - e.samples[0].time).Seconds(), float64(sample.totalBytes-e.samples[0].totalBytes)
-		sumX, sumY, sumXX, sumXY = sumX+x, sumY+y, sumXX+x*x, sumXY+x*y
-		e.longestGap = max(e.longestGap, sample.time-e.samples[index].time)
+	duration := now - upload.startTime
+	if len(e.samples) == 0 && duration > upload.stallTimeout {
+		e.longestDuration = duration // It has outlasted an outage, unless the next one is as slow.
+		return
 	}
-	count := float64(len(e.samples))
-	e.rate = (count*sumXY - sumX*sumY) / (count*sumXX - sumX*sumX)
+	serviceTime := max(e.serviceTime-upload.startServiceTime, time.Millisecond)
+	e.samples = append(e.samples, drainSample{now, duration, float64(size), serviceTime.Seconds()})
+	for len(e.samples) > minimumWindowSamples && now-e.samples[0].endTime > drainWindow {
+		e.samples = slices.Delete(e.samples, 0, 1)
+	}
+	e.updateRate(now)
 }
 
-func (e *drainEstimator) isStalled(now time.Duration) bool {
-	return now-e.samples[len(e.samples)-1].time > max(minimumStallTimeout, 2*e.longestGap)
+func (e *drainEstimator) updateRate(now time.Duration) {
+	var total drainSample
+	e.longestDuration = 0
+	for _, sample := range e.samples {
+		total.size += sample.size
+		total.serviceSeconds += sample.serviceSeconds
+		e.longestDuration = max(e.longestDuration, sample.duration)
+	}
+	e.rate, e.stallTime = total.getRate(), now+e.getStallTimeout()
+	slowest := slices.MinFunc(e.samples, func(a, b drainSample) int { return cmp.Compare(a.getRate(), b.getRate()) })
+	others := drainSample{size: total.size - slowest.size, serviceSeconds: total.serviceSeconds - slowest.serviceSeconds}
+	if len(e.samples) > 1 && others.getRate() > outlierFactor*slowest.getRate() {
+		e.rate = others.getRate()
+	}
 }
 
-// getRate returns bytes per second. It is unknown before the second release and during an outage.
+// getRate returns bytes per second. It is unknown before the first upload and during an outage.
 func (e *drainEstimator) getRate(now time.Duration) (rate float64, isKnown bool) {
-	return e.rate, len(e.samples) > 1 && !e.isStalled(now)
+	return e.rate, now < e.stallTime
 }

@@ -13,16 +13,19 @@ const (
 	// applies only during a stall, which is the age of the oldest unsynced record and so includes a
 	// backlog on a slow disk. Before that, the backlog is at most half a second of writes.
 	maxUnsyncedBytes = 256 << 20
+	// From minLateFill on, compactions leave the store's bandwidth to the flushes.
+	minLateFill = 0.3
 	// fixedRetryDelay is the retry delay of a refusal that the admission controller did not compute.
 	fixedRetryDelay = time.Second
-	// fullDiskFill is the buffer fill of a node whose log is using its reserve.
-	fullDiskFill = replication.MaxFollowerFill + 1.0/128
+	// fullDiskFill is the buffer fill of a node whose log is using its reserve. It exceeds the
+	// replication.MaxFollowerFill of every release.
+	fullDiskFill = 1.25 + 1.0/128
 )
 
 // GetBufferFill returns the used fraction of the buffer, whose capacity is also limited by the disk.
 func (m *Manager) GetBufferFill() float64 { return m.bufferFill }
 
-func (m *Manager) updateAdmission() {
+func (m *Manager) updateBufferFill() {
 	if m.writableBytes <= 0 {
 		// The log is using its reserve, which is for flush records and elections.
 		m.bufferFill = fullDiskFill
@@ -30,6 +33,11 @@ func (m *Manager) updateAdmission() {
 		capacity := min(m.options.BufferLimit, m.bufferedBytes+m.writableBytes)
 		m.bufferFill = float64(m.bufferedBytes) / float64(capacity)
 	}
+}
+
+func (m *Manager) updateAdmission() {
+	m.updateBufferFill()
+	m.uploadWeight.Store(getUploadWeight(m.bufferFill))
 	m.admission.Update(m.host.Now(), m.bufferFill, m.drainedBytes)
 }
 
@@ -42,10 +50,14 @@ func (m *Manager) isBufferUnderPressure(group *replication.Group) bool {
 	return m.bufferFill > 1 || group.GetQuorumFill() > 1
 }
 
+func getAdmissionSize(write *backend.Write) int64 {
+	return int64(len(write.Payload)+len(write.SessionID)) + recordOverhead
+}
+
 // admit returns buffer_full unless the buffer has room for write.
 func (m *Manager) admit(write *backend.Write, sessionBytes int64, quorumFill float64) *pb.Error {
 	retryAfter, isAdmitted := fixedRetryDelay, false
-	size := int64(len(write.Payload)+len(write.SessionID)) + recordOverhead
+	size := getAdmissionSize(write)
 	switch {
 	case m.host.IsStalled() && m.options.Log.GetUnsyncedBytes() > maxUnsyncedBytes:
 	case write.IsDelete:

@@ -38,6 +38,8 @@ type upload struct {
 	sealIndex uint64
 	schedule  *pacing.Schedule
 	job       *tree.Job
+	// stored is set when an attempt has succeeded.
+	stored *sched.Future[struct{}]
 	// edit is set once the objects are stored, and editIndex once it is proposed.
 	edit      *formatpb.Edit
 	editIndex uint64
@@ -210,27 +212,39 @@ func (f *flusher) startUploads() {
 	for _, table := range p.memtables {
 		if table.sealIndex > startedIndex && len(f.uploads) < maxUploadCount {
 			started := &upload{sealIndex: table.sealIndex, schedule: p.manager.newFlushSchedule(table)}
+			started.stored = sched.NewFuture[struct{}](p.manager.options.Runtime)
+			var predecessor *sched.Future[struct{}]
+			if len(f.uploads) > 0 {
+				predecessor = f.uploads[len(f.uploads)-1].stored
+			}
 			f.uploads = append(f.uploads, started)
 			manifest := p.manifest
-			p.manager.startTask(func() { f.runUpload(started, table, manifest) })
+			p.manager.startTask(func() { f.runUpload(started, predecessor, table, manifest) })
 		}
 	}
 }
 
 // runUpload retries until it succeeds or the flusher stops. It runs as its own task.
-//
-// A node retries one upload at a time. Each attempt holds a memtable's payloads and its objects in
-// memory, and an outage is when the memtables' indexes need that memory.
-func (f *flusher) runUpload(target *upload, table *memtable, manifest *formatpb.Manifest) {
+func (f *flusher) runUpload(
+	target *upload, predecessor *sched.Future[struct{}], table *memtable, manifest *formatpb.Manifest,
+) {
 	m := f.partition.manager
 	isLoadDivisible := !hasDominantSession(table, pacing.NewPacer(pacing.WithSchedule(f.ctx, target.schedule)))
 	f.post(func() { f.isLoadDivisible = isLoadDivisible })
-	for err := f.attemptUpload(target, table, manifest); err != nil; {
-		if sched.Sleep(f.ctx, m.options.Runtime, storeRetryDelay) != nil || m.uploadRetries.Acquire(f.ctx, 1) != nil {
+	for isRetry := false; ; isRetry = true {
+		weight, err := f.acquireUploadSlot(predecessor, isRetry)
+		if err != nil {
 			return
 		}
-		err = f.attemptUpload(target, table, manifest)
-		m.uploadRetries.Release(1)
+		err = m.measureUpload(table.size, func() error { return f.attemptUpload(target, table, manifest) })
+		m.uploadSlots.Release(weight)
+		if err == nil {
+			target.stored.Set(struct{}{}, nil)
+			return
+		}
+		if sched.Sleep(f.ctx, m.options.Runtime, storeRetryDelay) != nil {
+			return
+		}
 	}
 }
 

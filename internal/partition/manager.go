@@ -62,7 +62,8 @@ type Manager struct {
 	metrics           *metrics
 	maintainerOptions compaction.Options
 	uploadMemory      *sched.Semaphore
-	uploadRetries     *sched.Semaphore
+	uploadSlots       *sched.Semaphore
+	uploadWeight      atomic.Int64
 	pageLoadSlots     *sched.Semaphore
 	isFlushLate       *atomic.Bool
 
@@ -100,7 +101,8 @@ func NewManager(ctx context.Context, options Options) *Manager {
 				Logger: options.Logger, Registerer: options.Registerer,
 			}),
 		},
-		uploadMemory: sched.NewSemaphore(options.Runtime, 2*options.MemtableSize), uploadRetries: sched.NewSemaphore(options.Runtime, 1),
+		uploadMemory:  sched.NewSemaphore(options.Runtime, 2*options.MemtableSize),
+		uploadSlots:   sched.NewSemaphore(options.Runtime, uploadSlotCapacity),
 		pageLoadSlots: sched.NewSemaphore(options.Runtime, maxPageLoadCount),
 		subscribers:   map[uint64]backend.Sink{}, outgoingBatches: map[backend.Sink]*pb.ResponseBatch{},
 		admission: admission.NewController(options.BufferLimit), hasUnusedFiles: true,
@@ -185,7 +187,7 @@ func (m *Manager) StartIteration() {
 	m.writableBytes = m.options.Log.GetWritableBytes()
 	m.updateAdmission()
 	m.metrics.update(m)
-	m.isFlushLate.Store(slices.ContainsFunc(m.partitions, (*partition).isFlushLate))
+	m.isFlushLate.Store(m.bufferFill > minLateFill || slices.ContainsFunc(m.partitions, (*partition).isFlushLate))
 	// A canceled job leaves files that no later change of an idle partition would remove.
 	m.hasUnusedFiles = m.hasUnusedFiles || m.host.Now()-m.lastFileRemoval >= m.options.Trees.GetUnopenedFileLifetime()
 	if m.hasUnusedFiles && !slices.ContainsFunc(m.partitions, func(p *partition) bool { return p.tree == nil }) {

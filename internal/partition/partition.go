@@ -75,6 +75,9 @@ func (p *partition) containsHash(hash uint64) bool {
 func (p *partition) addBufferedBytes(size int64) {
 	p.bufferedBytes += size
 	p.manager.bufferedBytes += size
+	if p.manager.writableBytes > 0 && p.manager.bufferedBytes > p.manager.options.BufferLimit {
+		p.manager.updateBufferFill() // The leaders learn with the next frame that this follower is full.
+	}
 }
 
 // Restore implements replication.StateMachine. The state is an encoded, published manifest.
@@ -185,7 +188,7 @@ func (p *partition) applyWrites(index uint64, data []byte) error {
 	p.writtenBytes += uint64(len(data))
 	p.addBufferedBytes(active.size - previousSize)
 	if p.writer != nil {
-		p.writer.completeProposal(index)
+		p.writer.completeProposal(index, active.size-previousSize)
 	}
 	return reader.err
 }

@@ -24,7 +24,7 @@ const (
 	// proposed are refused. They would otherwise use up the node's limit for all partitions.
 	proposalTimeout = 2 * time.Second
 	// maxDeleteFill leaves deletes a reserve beyond the buffer limit.
-	maxDeleteFill = 1.1
+	maxDeleteFill = 1.02
 )
 
 // queuedWrite is a write that has not been evaluated.
@@ -274,7 +274,8 @@ func (w *writer) respondAfterBarrier(write queuedWrite, response *pb.Response) b
 }
 
 // completeProposal acknowledges the writes of a committed entry, and removes them from the overlay.
-func (w *writer) completeProposal(index uint64) {
+// bufferedSize is what the entry takes in the buffer.
+func (w *writer) completeProposal(index uint64, bufferedSize int64) {
 	m, completed := w.partition.manager, w.proposals[0]
 	if completed.index != index {
 		m.host.Fail(fmt.Errorf("partition %016x applied index %d, expected its proposal %d", w.partition.group.ID(), index, completed.index))
@@ -289,8 +290,10 @@ func (w *writer) completeProposal(index uint64) {
 			delete(w.hasProposedRemoval, write.key)
 		}
 		delete(w.dedupRecords, write.DedupKey)
+		bufferedSize -= getAdmissionSize(write.Write)
 		m.respond(write.sink, responses[offset].fill(write.RequestID, write.IsDelete, write.outcome))
 	}
+	m.admission.ChargeOverhead(bufferedSize)
 	m.metrics.writes.Add(float64(len(completed.writes)))
 	m.metrics.replicationDuration.Observe((m.host.Now() - completed.proposedAt).Seconds())
 }

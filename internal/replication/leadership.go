@@ -21,7 +21,7 @@ const (
 	transferInterval = 2 * time.Second
 	// MaxFollowerFill is the buffer fill above which a follower gets no entries while the quorum does
 	// not need it. A snapshot later empties its buffer.
-	MaxFollowerFill = 1.25
+	MaxFollowerFill = 1.03
 )
 
 // TargetNode is a node that should hold a replica.
@@ -150,6 +150,20 @@ func (g *Group) tickLeadership() {
 	l.tickCount++
 	if l.tickCount > lagTicks && g.CanPropose() && !g.HasPendingMembership() && !g.tryTransferLeadership() {
 		g.reconcileMembership()
+	}
+}
+
+// setPeerFill withholds entries as soon as p is full, instead of at the next tick.
+func (h *Host) setPeerFill(p *peer, fill float64) {
+	hasBecomeFull := p.bufferFill <= MaxFollowerFill && fill > MaxFollowerFill
+	p.bufferFill = fill
+	if !hasBecomeFull {
+		return
+	}
+	for _, group := range h.sortedGroups {
+		if group.state == raft.StateLeader {
+			group.updateWithheldFollowers()
+		}
 	}
 }
 

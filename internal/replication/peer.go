@@ -257,10 +257,11 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 	}
 	// A follower sends only as often as its leader does, so either side being idle extends the timeout.
 	p.isConnected, p.isIdle, p.liveUntil = true, frame.IsIdle, h.now+getSilenceTimeout(frame.IsIdle || h.IsIdle())
-	p.bufferFill, p.refusesLeadership, p.wallTime = float64(frame.BufferFill), frame.RefusesLeadership, frame.WallTime
 	p.syncLatencyUs = frame.SyncLatencyUs
 	p.keepalives.recordFrame(h.now, frame)
 	p.roundTrips.recordFrame(h.now, frame)
+	h.setPeerFill(p, float64(frame.BufferFill))
+	p.refusesLeadership, p.wallTime = frame.RefusesLeadership, frame.WallTime
 	if frame.IsDegraded {
 		h.witness.signal.Notify()
 	}

@@ -33,6 +33,9 @@ type objectStore struct {
 	latency     time.Duration
 	faults      storeFaults
 	outageCount int
+	// uploadBytesPerSecond, unless 0, is shared equally by the uploadCount PUTs in progress.
+	uploadBytesPerSecond float64
+	uploadCount          int
 	// pendingCounts holds, by key, the calls that have yet to take effect.
 	pendingCounts map[string]int
 	// latePuts holds the PUTs that take effect after their failure, and when they do.
@@ -105,9 +108,23 @@ func (s *objectStore) drawOutcome(call storeCall) storeOutcome {
 	return outcome
 }
 
+func (c *storeClient) transferBytes(ctx context.Context, size int) (err error) {
+	const chunkSize = 16 << 10
+	c.uploadCount++
+	defer func() { c.uploadCount-- }()
+	for ; size > 0 && c.uploadBytesPerSecond > 0 && err == nil; size -= chunkSize {
+		seconds := float64(min(size, chunkSize)*c.uploadCount) / c.uploadBytesPerSecond
+		err = sched.Sleep(ctx, c.runtime, time.Duration(seconds*float64(time.Second)))
+	}
+	return err
+}
+
 // Put implements objstore.Store.
 func (c *storeClient) Put(ctx context.Context, key string, data []byte) error {
 	data = slices.Clone(data)
+	if err := c.transferBytes(ctx, len(data)); err != nil {
+		return err
+	}
 	return c.runCall(ctx, "put", key, func(ctx context.Context) error { return c.content.Put(ctx, key, data) })
 }
 

@@ -138,6 +138,10 @@ func RunSeed(seed uint64, logOutput io.Writer) (Report, error) {
 
 // runScript runs script in a new world, and then all final checks.
 func runScript(seed uint64, logOutput io.Writer, script func(*world)) (Report, error) {
+	return runScriptWithin(timeLimit, seed, logOutput, script)
+}
+
+func runScriptWithin(limit time.Duration, seed uint64, logOutput io.Writer, script func(*world)) (Report, error) {
 	scheduler, random := simsched.New(seed), generator{rand.New(rand.NewPCG(seed, 1<<63))}
 	w := &world{
 		scheduler: scheduler, random: random, settings: drawSettings(random), logOutput: logOutput, eventCounts: map[string]int{},
@@ -152,7 +156,7 @@ func runScript(seed uint64, logOutput io.Writer, script func(*world)) (Report, e
 	}
 	w.logger = w.newLogger("simulation")
 	var violation error
-	err := scheduler.Run(timeLimit, func(main *simsched.Process) {
+	err := scheduler.Run(limit, func(main *simsched.Process) {
 		w.main, w.result, w.workload = main, sched.NewFuture[struct{}](main), sched.NewGroup(main, 0)
 		main.Go(func() {
 			script(w)

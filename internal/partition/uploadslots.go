@@ -1,0 +1,59 @@
+package partition
+
+import (
+	"github.com/qcommit/qcommit/internal/admission"
+	"github.com/qcommit/qcommit/internal/sched"
+)
+
+// Parallel uploads share a slow store's bandwidth, so they release nothing for long and then much at once.
+// A buffer with little free space cannot bridge that. Above minLimitedUploadFill, a node therefore runs
+// only one upload per fillPerUpload below singleUploadFill, and at least one.
+const (
+	minLimitedUploadFill = 0.5
+	singleUploadFill     = 0.9
+	fillPerUpload        = 0.08
+	// uploadSlotCapacity is divisible by each upload count.
+	uploadSlotCapacity = 60
+)
+
+// getUploadWeight returns the part of uploadSlotCapacity that an upload takes at fill.
+func getUploadWeight(fill float64) int64 {
+	if fill <= minLimitedUploadFill {
+		return 0
+	}
+	return uploadSlotCapacity / max(1, int64((singleUploadFill-fill)/fillPerUpload))
+}
+
+// acquireUploadSlot returns the weight to release after one attempt. predecessor is nil, or set when the
+// partition's previous memtable is stored. Waiting for it gives the slots to uploads that release space.
+//
+// A node retries one upload at a time. Each attempt holds a memtable's payloads and its objects in
+// memory, and an outage is when the memtables' indexes need that memory.
+func (f *flusher) acquireUploadSlot(predecessor *sched.Future[struct{}], isRetry bool) (int64, error) {
+	m := f.partition.manager
+	if !isRetry && m.uploadWeight.Load() == 0 {
+		return 0, nil
+	}
+	if predecessor != nil {
+		if _, err := predecessor.Wait(f.ctx, sched.NoTimeout); err != nil {
+			return 0, err
+		}
+	}
+	weight := m.uploadWeight.Load()
+	if isRetry {
+		weight = uploadSlotCapacity
+	}
+	return weight, m.uploadSlots.Acquire(f.ctx, weight)
+}
+
+// measureUpload runs attempt, which uploads size bytes of the buffer, and reports it to the admission.
+func (m *Manager) measureUpload(size int64, attempt func() error) error {
+	var measured admission.Upload
+	m.host.Post(func() { measured = m.admission.StartUpload(m.host.Now()) })
+	err := attempt()
+	if err != nil {
+		size = 0
+	}
+	m.host.Post(func() { m.admission.EndUpload(m.host.Now(), measured, size) })
+	return err
+}
