@@ -27,7 +27,11 @@ func (c *Client) startAttemptLocked(call *call, s *stream, now time.Time) {
 	if s.inFlightCount++; s.inFlightCount == 1 && !s.isPingOutstanding {
 		s.activityTime = now
 	}
-	if s.unsentIDs = append(s.unsentIDs, call.attempt.id); len(s.unsentIDs) == 1 || len(s.unsentIDs) == s.targetCount {
+	s.unansweredBytes += call.getSize()
+	s.unsentIDs = append(s.unsentIDs, call.attempt.id)
+	if len(s.unsentIDs) == 1 && c.isPosting && c.postedStream == nil {
+		c.postedStream = s
+	} else if len(s.unsentIDs) == 1 || len(s.unsentIDs) == s.targetCount {
 		notify(s.hasWork)
 	}
 }

@@ -13,6 +13,10 @@ import (
 // maxPooledPayloadSize bounds the payload buffer of a recycled call.
 const maxPooledPayloadSize = 16 << 10
 
+// maxInlineReportCount bounds the results that a receiver reports itself. More get a goroutine, so that
+// it can receive meanwhile.
+const maxInlineReportCount = 8
+
 type callState uint8
 
 const (
@@ -65,6 +69,9 @@ func (call *call) setSession(sessionID string, class streamClass) {
 }
 
 func (call *call) isWrite() bool { return call.request.Commit != nil || call.request.Delete != nil }
+
+// getSize returns about the size of the encoded request.
+func (call *call) getSize() int { return len(call.commit.Payload) + len(call.sessionID) + 64 }
 
 func (call *call) getCommitID() string {
 	return cmp.Or(call.request.Commit.GetCommitId(), call.request.Delete.GetCommitId())
@@ -150,38 +157,63 @@ func (c *Client) abortLocked(call *call, cause error) {
 	c.failLocked(call, call.newInterruptionError(cause, cmp.Or(lastError, call.queue.lastError)))
 }
 
-// completeLocked hands call, which has left its queue, to the callback goroutine.
+// completeLocked has the result of call, which has left its queue, reported.
 func (c *Client) completeLocked(call *call) {
 	call.state = callCompleted
 	c.pending.remove(call)
-	if c.completed = append(c.completed, call); len(c.completed) == 1 {
-		notify(c.hasCompleted)
+	if c.pending.isEmpty() {
+		c.sweepTimer.Stop()
 	}
+	c.completed = append(c.completed, call)
+	c.startReporterLocked()
 }
 
-// runCallbacks reports results in completion order, without the mutex.
-func (c *Client) runCallbacks() {
-	var batch []*call
-	for isClosed := false; !isClosed; {
-		select {
-		case <-c.hasCompleted:
-		case <-c.lifetime.Done():
-			isClosed = true
-		}
-		c.mutex.Lock()
-		batch, c.completed = c.completed, batch[:0]
-		c.mutex.Unlock()
-		// The release comes first so that a callback can start the next commit.
-		var weight int64
-		for _, call := range batch {
-			weight += call.weight
-		}
-		c.capacity.Release(weight)
-		for _, call := range batch {
-			reportResult(call)
-		}
-		clear(batch)
+func (c *Client) startReporterLocked() {
+	if c.isReporting || len(c.completed) == 0 {
+		return
 	}
+	c.isReporting = true
+	c.goroutines.Go(func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		for len(c.completed) > 0 {
+			c.reportCompletedLocked()
+		}
+		c.isReporting = false
+	})
+}
+
+// handleBatchAndUnlock handles a received batch, and reports a few results without another goroutine.
+func (c *Client) handleBatchAndUnlock(batch *pb.ResponseBatch) {
+	defer c.mutex.Unlock()
+	hasOtherReporter := c.isReporting
+	c.isReporting = true
+	c.handleBatchLocked(batch)
+	if hasOtherReporter {
+		return
+	}
+	if len(c.completed) <= maxInlineReportCount {
+		c.reportCompletedLocked()
+	}
+	c.isReporting = false
+	c.startReporterLocked()
+}
+
+// reportCompletedLocked reports results in completion order, and releases the mutex meanwhile.
+func (c *Client) reportCompletedLocked() {
+	c.reported, c.completed = c.completed, c.reported[:0]
+	c.mutex.Unlock()
+	defer c.mutex.Lock()
+	// The release comes first so that a callback can start the next commit.
+	var weight int64
+	for _, call := range c.reported {
+		weight += call.weight
+	}
+	c.capacity.Release(weight)
+	for _, call := range c.reported {
+		reportResult(call)
+	}
+	clear(c.reported)
 }
 
 func reportResult(completed *call) {

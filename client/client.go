@@ -73,20 +73,25 @@ type Client struct {
 	capacity      *semaphore.Weighted
 	minCallWeight int64
 	// lifetime is canceled by Close.
-	lifetime     context.Context
-	endLifetime  context.CancelFunc
-	goroutines   sync.WaitGroup
-	hasCompleted chan struct{}
-	inbox        inbox
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	goroutines  sync.WaitGroup
+	inbox       inbox
 
 	// mutex guards the fields below, and every call, queue, partition and stream that they reference.
 	mutex    sync.Mutex
 	isClosed bool
 	// drained is the spare slice of the inbox.
 	drained []*call
-	pending callTable
+	// While isPosting, the first stream that gets work becomes postedStream, and its sender is not woken.
+	isPosting    bool
+	postedStream *stream
+	pending      callTable
 	// completed holds the calls that await their callback, in completion order.
-	completed   []*call
+	completed []*call
+	// isReporting is set while a goroutine is obliged to report the completed calls. That one owns reported.
+	isReporting bool
+	reported    []*call
 	writeQueues map[string]*queue
 	// freeQueues avoids allocation, and with it garbage collection work, while the mutex is held.
 	freeQueues []*queue
@@ -99,9 +104,10 @@ type Client struct {
 	pingInterval time.Duration
 	slowPingTime time.Time
 
-	isSweepScheduled bool
-	isRefreshing     bool
-	refreshTime      time.Time
+	// sweepTimer runs while there are pending calls.
+	sweepTimer   *time.Timer
+	isRefreshing bool
+	refreshTime  time.Time
 }
 
 // New returns a Client. It connects on first use; Connect checks the endpoints at once.
@@ -117,7 +123,6 @@ func New(options Options) (*Client, error) {
 		options:       options,
 		capacity:      semaphore.NewWeighted(options.MaxInFlightBytes),
 		minCallWeight: max(options.MaxInFlightBytes/int64(options.MaxInFlightCount), 1),
-		hasCompleted:  make(chan struct{}, 1),
 		writeQueues:   map[string]*queue{},
 		partitions:    []*partition{{lastHash: math.MaxUint64}},
 		budget:        newRetryBudget(),
@@ -128,7 +133,8 @@ func New(options Options) (*Client, error) {
 		c.clientID = rand.Uint64() | 1
 	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
-	c.goroutines.Go(c.runCallbacks)
+	c.sweepTimer = c.runAfter(time.Hour, c.sweepLocked)
+	c.sweepTimer.Stop()
 	return c, nil
 }
 
@@ -176,8 +182,8 @@ func notify(channel chan<- struct{}) {
 }
 
 // runAfter calls function with the mutex held after delay, unless the client is closed by then.
-func (c *Client) runAfter(delay time.Duration, function func()) {
-	time.AfterFunc(delay, func() {
+func (c *Client) runAfter(delay time.Duration, function func()) *time.Timer {
+	return time.AfterFunc(delay, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if !c.isClosed {

@@ -16,6 +16,7 @@ type inbox struct {
 // post passes call to its queue, in order, and returns false if the client is closed. On an idle
 // client the calling goroutine does that itself, which adds no latency.
 func (c *Client) post(call *call) bool {
+	isBlocking := call.callback == nil
 	c.inbox.mutex.Lock()
 	if c.inbox.isClosed {
 		c.inbox.mutex.Unlock()
@@ -29,14 +30,29 @@ func (c *Client) post(call *call) bool {
 		return true
 	}
 	if c.mutex.TryLock() {
-		c.drainInboxLocked()
-		c.mutex.Unlock()
+		c.drainAndUnlock(isBlocking)
 		if c.inbox.releaseIfEmpty() {
 			return true
 		}
 	}
 	go c.runDrainer()
 	return true
+}
+
+// drainAndUnlock drains the inbox. A caller that waits anyway also sends, if that cannot block.
+func (c *Client) drainAndUnlock(isBlocking bool) {
+	c.isPosting = isBlocking
+	c.drainInboxLocked()
+	s := c.postedStream
+	c.isPosting, c.postedStream = false, nil
+	if s != nil && s.tryStartInlineSendLocked() {
+		c.sendAndUnlock(s)
+		return
+	}
+	c.mutex.Unlock()
+	if s != nil {
+		notify(s.hasWork)
+	}
 }
 
 func (c *Client) runDrainer() {

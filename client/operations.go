@@ -48,7 +48,7 @@ func (c *Client) Commit(ctx context.Context, request *CommitRequest) (*CommitRes
 // the client is at MaxInFlightCount or MaxInFlightBytes. Writes to one session take effect and
 // succeed in call order.
 //
-// All callbacks run on one goroutine and must not block. Only for a commit that is refused before
+// Callbacks run one at a time and must not block. Only for a commit that is refused before
 // it is queued does callback run before CommitAsync returns. A deadline or cancellation of ctx takes
 // effect within 25 ms.
 func (c *Client) CommitAsync(ctx context.Context, request *CommitRequest, callback func(*CommitResponse, error)) {

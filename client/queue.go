@@ -170,6 +170,7 @@ func (c *Client) sendLocked(q *queue) {
 
 // handleResponseLocked processes the response to the attempt in flight of call.
 func (c *Client) handleResponseLocked(call *call, response *pb.Response) {
+	call.attempt.stream.unansweredBytes -= call.getSize()
 	if call.probedPartition != nil {
 		c.handleProbeResponseLocked(call, response.Error)
 		return

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -21,6 +22,10 @@ const (
 	// quarter of them are unsent. At such rates, system calls cost more latency than the wait.
 	minCoalescingCount = 24
 	coalescingDelay    = 200 * time.Microsecond
+	// The caller writes its request itself while the stream has at most this much in flight, which the
+	// socket's buffer always takes. That costs less than waking the sender.
+	maxInlineCount = 3
+	maxInlineBytes = 12 << 10
 	// redialDelay is the time between the failure of a stream and the next connection attempt.
 	redialDelay = 50 * time.Millisecond
 )
@@ -46,9 +51,17 @@ type stream struct {
 	cancel  context.CancelFunc
 	hasWork chan struct{}
 
+	// sendMutex is acquired before the client's mutex. It guards batch and the sending side of connection.
+	sendMutex sync.Mutex
+	batch     pb.RequestBatch
+	// connection is nil until it is established.
+	connection connection
+
 	// unsentIDs may name attempts that have ended.
 	unsentIDs     []uint64
 	inFlightCount int
+	// unansweredBytes includes abandoned attempts, which may still be in the socket's buffer.
+	unansweredBytes int
 	// targetCount is the length of unsentIDs that ends the sender's wait for a larger batch.
 	targetCount int
 	// activityTime is when a batch last arrived, the stream began to expect one, or it was pinged.
@@ -76,6 +89,7 @@ func (c *Client) getStreamLocked(address string, class streamClass, now time.Tim
 	s = &stream{streamKey: key, cancel: cancel, hasWork: make(chan struct{}, 1)}
 	if class == smallWrites && c.clientID != 0 {
 		// The first batch subscribes to ReplicaAcks.
+		s.batch.ClientId = c.clientID
 		s.isPingDue = true
 		notify(s.hasWork)
 	}
@@ -95,7 +109,10 @@ func (c *Client) runStream(ctx context.Context, s *stream) error {
 	if err != nil {
 		return err
 	}
-	c.goroutines.Go(func() { c.runSender(ctx, s, connection) })
+	c.mutex.Lock()
+	s.connection = connection
+	c.mutex.Unlock()
+	c.goroutines.Go(func() { c.runSender(ctx, s) })
 	for batch := new(pb.ResponseBatch); ; {
 		if err := connection.receiveBatch(batch); err != nil {
 			return err
@@ -104,8 +121,7 @@ func (c *Client) runStream(ctx context.Context, s *stream) error {
 		c.mutex.Lock()
 		c.adaptPingIntervalLocked(s, now)
 		s.activityTime, s.hasReceived, s.isPingOutstanding = now, true, false
-		c.handleBatchLocked(batch)
-		c.mutex.Unlock()
+		c.handleBatchAndUnlock(batch)
 		clear(batch.Responses)
 		clear(batch.ReplicaAcks)
 		*batch = pb.ResponseBatch{Responses: batch.Responses[:0], ReplicaAcks: batch.ReplicaAcks[:0]}
@@ -114,11 +130,7 @@ func (c *Client) runStream(ctx context.Context, s *stream) error {
 
 // runSender sends everything that is waiting. A batch is whatever accumulated during the previous send
 // and, on a busy stream, during coalescingDelay.
-func (c *Client) runSender(ctx context.Context, s *stream, connection connection) {
-	batch := new(pb.RequestBatch)
-	if s.class == smallWrites {
-		batch.ClientId = c.clientID
-	}
+func (c *Client) runSender(ctx context.Context, s *stream) {
 	timer := time.NewTimer(coalescingDelay)
 	for {
 		select {
@@ -134,14 +146,29 @@ func (c *Client) runSender(ctx context.Context, s *stream, connection connection
 			}
 			timer.Stop()
 		}
-		// A failed send also fails the receive, which has the status.
-		if c.fillBatch(s, batch) && connection.sendBatch(batch) != nil {
-			return
-		}
-		for _, request := range batch.Requests {
-			*request = pb.Request{}
-		}
+		s.sendMutex.Lock()
+		c.mutex.Lock()
+		c.sendAndUnlock(s)
 	}
+}
+
+// sendAndUnlock releases the client's mutex, sends one batch, and releases s.sendMutex.
+func (c *Client) sendAndUnlock(s *stream) {
+	defer s.sendMutex.Unlock()
+	isDue := c.fillBatchLocked(s, &s.batch)
+	c.mutex.Unlock()
+	if isDue {
+		_ = s.connection.sendBatch(&s.batch) // A failed send also fails the receive, which has the reason.
+	}
+	for _, request := range s.batch.Requests {
+		*request = pb.Request{}
+	}
+}
+
+// tryStartInlineSendLocked acquires s.sendMutex if a send cannot block.
+func (s *stream) tryStartInlineSendLocked() bool {
+	return s.connection != nil && s.inFlightCount <= maxInlineCount && s.unansweredBytes <= maxInlineBytes &&
+		s.sendMutex.TryLock()
 }
 
 func (c *Client) needsLargerBatch(s *stream) bool {
@@ -151,10 +178,8 @@ func (c *Client) needsLargerBatch(s *stream) bool {
 	return s.inFlightCount >= minCoalescingCount && len(s.unsentIDs) < s.targetCount && !s.isPingDue
 }
 
-// fillBatch moves unsent attempts into batch, whose Requests it reuses, and reports whether to send it.
-func (c *Client) fillBatch(s *stream, batch *pb.RequestBatch) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+// fillBatchLocked moves unsent attempts into batch, whose Requests it reuses, and reports whether to send it.
+func (c *Client) fillBatchLocked(s *stream, batch *pb.RequestBatch) bool {
 	requests := batch.Requests[:0]
 	batch.Requests = requests
 	if s.isPingDue {
@@ -169,7 +194,7 @@ func (c *Client) fillBatch(s *stream, batch *pb.RequestBatch) bool {
 			continue
 		}
 		call.attempt.isSent = true
-		size += len(call.commit.Payload) + len(call.sessionID)
+		size += call.getSize()
 		requests = slices.Grow(requests, 1)[:len(requests)+1]
 		request := &requests[len(requests)-1]
 		if *request == nil {

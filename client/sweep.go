@@ -26,15 +26,10 @@ const (
 // trackLocked adds call to the pending calls. One periodic sweep replaces a timer per call, and
 // runs only while there are any.
 func (c *Client) trackLocked(call *call) {
-	c.pending.add(call)
-	c.scheduleSweepLocked()
-}
-
-func (c *Client) scheduleSweepLocked() {
-	if !c.isSweepScheduled && !c.pending.isEmpty() {
-		c.isSweepScheduled = true
-		c.runAfter(sweepInterval, c.sweepLocked)
+	if c.pending.isEmpty() {
+		c.sweepTimer.Reset(sweepInterval)
 	}
+	c.pending.add(call)
 }
 
 // sweepLocked enforces deadlines and detects stalls.
@@ -54,8 +49,9 @@ func (c *Client) sweepLocked() {
 			c.handleStallLocked(call, now)
 		}
 	}
-	c.isSweepScheduled = false
-	c.scheduleSweepLocked()
+	if !c.pending.isEmpty() {
+		c.sweepTimer.Reset(sweepInterval)
+	}
 }
 
 func (call *call) getInterruption(now time.Time) error {

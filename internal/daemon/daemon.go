@@ -80,16 +80,16 @@ func Run(ctx context.Context, options Options) error {
 	}
 	configureGarbageCollector(options.Settings)
 	bulk.SetParallelism(runtime.GOMAXPROCS(0) / 2)
-	intakeCount := configureProcessors()
+	coreCount := configureProcessors()
 	for {
-		if err := runNode(ctx, options, intakeCount); !errors.Is(err, node.ErrRetired) {
+		if err := runNode(ctx, options, coreCount); !errors.Is(err, node.ErrRetired) {
 			return err
 		}
 	}
 }
 
 // runNode runs one identity of the node.
-func runNode(ctx context.Context, options Options, intakeCount int) error {
+func runNode(ctx context.Context, options Options, coreCount int) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	store, err := objstore.Open(ctx, options.StoreURL, objstore.Options{Registerer: registry})
@@ -137,7 +137,7 @@ func runNode(ctx context.Context, options Options, intakeCount int) error {
 		Zone: options.Zone, Seeds: options.Seeds, Settings: options.Settings, RefusesConnection: refusesConnection,
 		LoopSignal: loopPoller,
 	}
-	serverOptions := server.Options{IntakeCount: intakeCount, Security: options.Security, Registerer: registry, Gatherer: registry, Logger: options.Logger}
+	serverOptions := server.Options{CoreCount: coreCount, Security: options.Security, Registerer: registry, Gatherer: registry, Logger: options.Logger}
 	if options.HasTestFaults {
 		serverOptions.FaultHandler = installFaults(&config, network)
 	}

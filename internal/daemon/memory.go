@@ -7,6 +7,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/heaptuning"
 	"github.com/qcommit/qcommit/internal/node"
 )
 
@@ -26,7 +27,7 @@ const (
 // configureGarbageCollector sets the defaults that GOGC and GOMEMLIMIT override.
 func configureGarbageCollector(settings node.Settings) {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		heaptuning.SpaceCollections(gcPercent)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		extraBufferSize := max(0, settings.BufferLimit-node.GetDefaultSettings().BufferLimit)

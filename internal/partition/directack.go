@@ -12,7 +12,7 @@ const maxDirectAckUtilization = 0.4
 
 // getDirectAckVoters returns the voters that the leader's next entry names.
 func (p *partition) getDirectAckVoters() directack.Voters {
-	if p.manager.host.GetUtilization() > maxDirectAckUtilization {
+	if p.manager.pacer.limitsDirectAck || p.manager.host.GetUtilization() > maxDirectAckUtilization {
 		return directack.Voters{}
 	}
 	return directack.NameVoters(p.group.Membership().Members)

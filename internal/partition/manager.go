@@ -77,6 +77,7 @@ type Manager struct {
 	lastSink    backend.Sink
 	lastBatch   *pb.ResponseBatch
 	entryBuffer []byte
+	pacer       roundPacer
 
 	admission                                  *admission.Controller
 	bufferedBytes, drainedBytes, writableBytes int64

@@ -13,6 +13,7 @@ import (
 func (m *Manager) Submit(submissions ...backend.Submission) {
 	arrivedAt := m.options.Runtime.Elapsed()
 	m.host.Post(func() {
+		m.pacer.addSubmissions(m.host.Now(), submissions)
 		for _, submission := range submissions {
 			if submission.Read != nil {
 				m.startRead(submission.Read, submission.ContinueRead)
@@ -22,11 +23,6 @@ func (m *Manager) Submit(submissions ...backend.Submission) {
 			}
 		}
 	})
-}
-
-// GetRoundInterval implements backend.Backend.
-func (m *Manager) GetRoundInterval() time.Duration {
-	return 200 * time.Microsecond
 }
 
 func (m *Manager) enqueueWrite(write *backend.Write, sink backend.Sink, arrivedAt time.Duration) {

@@ -32,9 +32,10 @@ type Conn struct {
 	socket  *socket
 	poller  *Poller
 	handler Handler
-	// remainder and readError pass from poll to receiveRemainder.
-	remainder []byte
-	readError error
+	// These fields pass from poll to receiveRemainder.
+	needsGoroutine bool
+	remainder      []byte
+	readError      error
 }
 
 // NewConn takes over the socket of source, and closes source also after an error.
@@ -118,15 +119,15 @@ func (c *Conn) readAvailable(buffer []byte, callCount int) (input []byte, err er
 	return buffer[:size], err
 }
 
-// poll handles the available input, and returns false if c needs receiveRemainder.
-func (c *Conn) poll(buffer []byte) bool {
+// poll handles the available input, and sets needsGoroutine.
+func (c *Conn) poll(buffer []byte) {
 	var input []byte
 	input, c.readError = c.readAvailable(buffer, 1)
 	if size := c.handler.HandleInput(input); size < len(input) {
 		c.remainder = bytes.Clone(input[size:])
 	}
 	// After a full buffer, TLS may hold input that the socket no longer signals.
-	return c.remainder == nil && c.readError == nil && len(input) < len(buffer)
+	c.needsGoroutine = c.remainder != nil || c.readError != nil || len(input) == len(buffer)
 }
 
 func (c *Conn) receiveRemainder() {

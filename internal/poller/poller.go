@@ -16,8 +16,14 @@ import (
 	"time"
 )
 
-// readSize bounds what one pass takes from one connection.
-const readSize = 128 << 10
+const (
+	// readSize bounds what one pass takes from one connection.
+	readSize = 128 << 10
+	// connectionsPerGoroutine is the number of ready connections for which a pass uses one more goroutine.
+	connectionsPerGoroutine = 24
+)
+
+var bufferPool = sync.Pool{New: func() any { return new([readSize]byte) }}
 
 // The values of Poller.state.
 const (
@@ -26,8 +32,10 @@ const (
 	stateNotified
 )
 
-// Options configure a Poller. The functions are optional, and run on the polling goroutine.
+// Options configure a Poller. Every field is optional.
 type Options struct {
+	// MaxHelperCount bounds the goroutines that join the polling one for a pass over many connections.
+	MaxHelperCount int
 	// FinishPass runs after each pass over the ready connections, and before a temporary goroutine
 	// receives from any of them. It returns the least time from the start of this pass to the next.
 	FinishPass func() time.Duration
@@ -41,11 +49,13 @@ type Poller struct {
 	state    atomic.Int32
 
 	// The polling goroutine owns these fields.
-	buffer         []byte
 	ready          []*Conn
 	spareTasks     []func()
 	nextPassTime   time.Time
 	watchedContext context.Context
+	// polledCount is the number of elements of ready that the goroutines of a pass have taken.
+	polledCount atomic.Int64
+	helpers     sync.WaitGroup
 
 	mutex       sync.Mutex // guards the fields below; acquired after socket.mutex
 	connections map[int]*Conn
@@ -59,8 +69,7 @@ func New(options Options) (*Poller, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Poller{options: options, selector: selector, buffer: make([]byte, readSize), connections: map[int]*Conn{}}
-	return p, nil
+	return &Poller{options: options, selector: selector, connections: map[int]*Conn{}}, nil
 }
 
 // Add passes the input of c to handler until c is closed. After an error, handler gets no call.
@@ -172,7 +181,13 @@ func (p *Poller) serveConnections(descriptors []int) {
 		}
 	}
 	p.mutex.Unlock()
-	p.ready = slices.DeleteFunc(p.ready, func(c *Conn) bool { return c.poll(p.buffer) || !p.unregister(c) })
+	p.polledCount.Store(0)
+	for range min(len(p.ready)/connectionsPerGoroutine, p.options.MaxHelperCount) {
+		p.helpers.Go(p.pollReadyConnections)
+	}
+	p.pollReadyConnections()
+	p.helpers.Wait()
+	p.ready = slices.DeleteFunc(p.ready, func(c *Conn) bool { return !c.needsGoroutine || !p.unregister(c) })
 	if p.options.FinishPass != nil {
 		p.nextPassTime = startTime.Add(p.options.FinishPass())
 	}
@@ -181,6 +196,14 @@ func (p *Poller) serveConnections(descriptors []int) {
 	}
 	clear(p.ready)
 	p.ready = p.ready[:0]
+}
+
+func (p *Poller) pollReadyConnections() {
+	buffer := bufferPool.Get().(*[readSize]byte)
+	defer bufferPool.Put(buffer)
+	for count := p.polledCount.Add(1); count <= int64(len(p.ready)); count = p.polledCount.Add(1) {
+		p.ready[count-1].poll(buffer[:])
+	}
 }
 
 func (p *Poller) runTasks() {

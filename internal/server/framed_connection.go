@@ -19,7 +19,7 @@ import (
 
 const (
 	// maxInlineWork bounds the estimateWork that one connection takes from one pass of its intake.
-	maxInlineWork = 160 << 10
+	maxInlineWork = 96 << 10
 	// maxInlineResponseSize bounds a batch that is written without a goroutine of its own.
 	maxInlineResponseSize = 64 << 10
 )
@@ -30,11 +30,8 @@ type framedConnection struct {
 	*stream
 	connection *poller.Conn
 	tracked    *trackedConnection
-	intake     *intake
 	// release ends the stream's context and its wait for the shutdown.
 	release func()
-	// sendTask is sendWithoutBlocking, bound once.
-	sendTask func()
 	// wakeCount counts the unhandled changes of the outbox. The call that raises it from 0 starts the sender.
 	wakeCount atomic.Int64
 	// inputError passes from HandleInput to ReceiveMessage.
@@ -43,11 +40,11 @@ type framedConnection struct {
 
 func (c *framedConnection) start(s *Server, credential security.Credential) {
 	ctx, cancel := context.WithCancel(context.Background())
-	c.release, c.sendTask = cancel, c.sendWithoutBlocking
+	c.release = cancel
 	c.stream = s.newStream(ctx, credential, c.wakeSender)
 	stop := c.finishAtShutdown()
 	context.AfterFunc(ctx, func() { stop() })
-	if err := c.intake.poller.Add(c.connection, c); err != nil {
+	if err := c.server.intake.poller.Add(c.connection, c); err != nil {
 		c.HandleClose(err)
 	}
 }
@@ -67,7 +64,7 @@ func (c *framedConnection) HandleInput(input []byte) int {
 		}
 		buffer := newRequestBuffer(requests, len(batch))
 		copy(*buffer.data, batch)
-		if c.inputError = c.processBatch(buffer, c.intake.addSubmission); c.inputError != nil {
+		if c.inputError = c.processBatch(buffer, c.server.intake.addSubmission); c.inputError != nil {
 			break
 		}
 		rest = rest[framing.HeaderSize+len(batch):]
@@ -133,9 +130,14 @@ func (c *framedConnection) close(err error) {
 	c.release()
 }
 
-func (c *framedConnection) wakeSender() {
-	if c.wakeCount.Add(1) == 1 {
-		c.intake.poller.Post(c.sendTask)
+// wakeSender sends on the calling goroutine, except that a busy event loop leaves that to the intake.
+func (c *framedConnection) wakeSender(isOnEventLoop bool) {
+	switch {
+	case c.wakeCount.Add(1) > 1:
+	case isOnEventLoop && c.server.intake.isBusy.Load():
+		c.server.intake.queueSend(c)
+	default:
+		c.sendWithoutBlocking()
 	}
 }
 

@@ -2,58 +2,17 @@ package server
 
 import (
 	"cmp"
-	"context"
 	"crypto/tls"
 	"net"
-	"slices"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/backend"
 	"github.com/qcommit/qcommit/internal/framing"
 	"github.com/qcommit/qcommit/internal/poller"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// intake reads connections of the framed protocol on one goroutine. The requests of one pass over them
-// reach the backend together, and so share one replication round.
-type intake struct {
-	poller  *poller.Poller
-	backend backend.Backend
-	// submissions holds those of the current pass.
-	submissions []backend.Submission
-}
-
-func (s *Server) startIntakes(count int) (err error) {
-	ctx, cancel := context.WithCancel(context.Background())
-	s.stopIntakes = cancel
-	for range count {
-		i := &intake{backend: s.options.Backend}
-		if i.poller, err = poller.New(poller.Options{FinishPass: i.finishPass}); err != nil {
-			cancel()
-			return err
-		}
-		s.intakes = append(s.intakes, i)
-		go i.poller.Run(ctx)
-	}
-	return nil
-}
-
-func (i *intake) addSubmission(submission backend.Submission) {
-	i.submissions = append(i.submissions, submission)
-}
-
-// finishPass leaves later requests in their sockets until the next round, where they wake no thread.
-func (i *intake) finishPass() time.Duration {
-	if len(i.submissions) == 0 {
-		return 0
-	}
-	i.backend.Submit(slices.Clone(i.submissions)...)
-	i.submissions = slices.Delete(i.submissions, 0, len(i.submissions))
-	return i.backend.GetRoundInterval()
-}
-
-// acceptFramedConnection performs the handshake, and passes the connection to an intake.
+// acceptFramedConnection performs the handshake, and passes the connection to the intake.
 func (s *Server) acceptFramedConnection(socket net.Conn) {
 	connection, err := poller.NewConn(socket)
 	if err != nil {
@@ -70,7 +29,6 @@ func (s *Server) acceptFramedConnection(socket net.Conn) {
 		return
 	}
 	c := &framedConnection{connection: connection, tracked: tracked}
-	c.intake = s.intakes[s.acceptedCount.Add(1)%uint64(len(s.intakes))]
 	c.start(s, credential)
 }
 

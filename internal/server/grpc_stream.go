@@ -5,7 +5,7 @@ import "github.com/qcommit/qcommit/internal/security"
 // serveStream serves one call of Sessions.Stream. A new goroutine receives, and the call's handler sends.
 func (s *Server) serveStream(call *grpcCall, _ *security.Principal) error {
 	wakeSender := make(chan struct{}, 1)
-	st := s.newStream(call.Context(), call.credential, func() { signal(wakeSender) })
+	st := s.newStream(call.Context(), call.credential, func(bool) { signal(wakeSender) })
 	defer st.finishAtShutdown()()
 	defer st.outbox.close()
 	go func() { st.endInput(receiveBatches(call, st)) }()

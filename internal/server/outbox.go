@@ -29,7 +29,7 @@ type queryResult struct {
 // everything that is waiting, so batches grow with load and no timer delays a response.
 type outbox struct {
 	// wakeSender does not block, and is called without the mutex.
-	wakeSender func()
+	wakeSender func(isOnEventLoop bool)
 	// wakeReceiver has capacity 1.
 	wakeReceiver chan struct{}
 	// requestCount is the number of admitted requests whose responses are unsent. It increases only
@@ -57,7 +57,7 @@ type outbox struct {
 	isClosed bool
 }
 
-func newOutbox(wakeSender func()) *outbox {
+func newOutbox(wakeSender func(isOnEventLoop bool)) *outbox {
 	o := &outbox{wakeSender: wakeSender, wakeReceiver: make(chan struct{}, 1)}
 	o.heartbeatTimer = time.AfterFunc(time.Hour, func() {
 		if o.isHeartbeating.Load() {
@@ -89,7 +89,7 @@ func (o *outbox) Deliver(batch *pb.ResponseBatch) {
 		}
 	}
 	o.mutex.Unlock()
-	o.wakeSender()
+	o.wakeSender(true)
 }
 
 func (o *outbox) addQueryResult(result queryResult) {
@@ -100,14 +100,14 @@ func (o *outbox) addQueryResult(result queryResult) {
 		o.queryResults = append(o.queryResults, result)
 	}
 	o.mutex.Unlock()
-	o.wakeSender()
+	o.wakeSender(false)
 }
 
 func (o *outbox) addPing() {
 	o.mutex.Lock()
 	o.pingCount = min(o.pingCount+1, maxQueuedPings)
 	o.mutex.Unlock()
-	o.wakeSender()
+	o.wakeSender(false)
 }
 
 // startHeartbeats sends an empty batch every heartbeatInterval until stopHeartbeats.
@@ -165,7 +165,7 @@ func (o *outbox) finish(err error) {
 		o.isFinishing, o.finalError = true, err
 	}
 	o.mutex.Unlock()
-	o.wakeSender()
+	o.wakeSender(false)
 }
 
 // takeBatch moves waiting items into o.batch. It returns false if there is nothing to send.

@@ -15,7 +15,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -68,8 +67,8 @@ type Options struct {
 	FaultHandler http.Handler
 	Logger       *slog.Logger
 
-	// IntakeCount is the number of goroutines that poll the connections of the framed protocol.
-	IntakeCount int
+	// CoreCount bounds the goroutines that read and write small frames at once.
+	CoreCount int
 	// MaxConnections bounds the client connections of each listener.
 	MaxConnections int
 	// StallTimeout is how long a client may pause while it sends a request or receives a response.
@@ -95,10 +94,8 @@ type Server struct {
 
 	grpcConnections, httpConnections, framedConnections *connectionSet
 
-	framedTLS     *tls.Config
-	intakes       []*intake
-	acceptedCount atomic.Uint64
-	stopIntakes   context.CancelFunc
+	framedTLS *tls.Config
+	intake    *intake
 
 	// draining is canceled when Shutdown starts.
 	draining      context.Context
@@ -136,7 +133,7 @@ func New(options Options) (*Server, error) {
 	s.framedConnections = newConnectionSet(options, s.metrics, protocolStream)
 	s.framedConnections.limit *= framedConnectionFactor
 	s.framedTLS = options.Security.NewGRPCServerTLS()
-	if err := s.startIntakes(max(1, options.IntakeCount)); err != nil {
+	if s.intake, err = startIntake(options.Backend, options.CoreCount); err != nil {
 		return nil, errors.Join(err, forwarder.Close())
 	}
 	s.grpc = s.newGRPCServer()
@@ -178,7 +175,7 @@ func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.startDraining()
 	defer s.forwarder.Close()
-	defer s.stopIntakes()
+	defer s.intake.stop()
 	defer context.AfterFunc(ctx, func() {
 		s.grpcConnections.closeAll()
 		s.httpConnections.closeAll()

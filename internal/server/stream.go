@@ -49,7 +49,7 @@ type stream struct {
 }
 
 // newStream returns a stream that calls wakeSender when its outbox has changed. ctx must end after it.
-func (s *Server) newStream(ctx context.Context, credential security.Credential, wakeSender func()) *stream {
+func (s *Server) newStream(ctx context.Context, credential security.Credential, wakeSender func(bool)) *stream {
 	st := &stream{
 		server:          s,
 		credential:      credential,

@@ -53,7 +53,11 @@ func (s *stream) startQuery(
 
 func (q *streamQuery) start(read backend.ReadFunction) {
 	q.read = read
-	go q.run()
+	if q.operation == operationRead {
+		q.stream.server.intake.workers.Go(q.run)
+	} else {
+		go q.run()
+	}
 }
 
 func (q *streamQuery) run() {

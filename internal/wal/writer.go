@@ -22,7 +22,7 @@ const (
 	// minimumOverlapInterval and its share of the sync latency, so slow syncs overlap at even
 	// intervals and fast ones do not overlap at all. See journal/wal.md.
 	maximumInFlightBatches = 4
-	minimumOverlapInterval = 400 * time.Microsecond
+	minimumOverlapInterval = 700 * time.Microsecond
 )
 
 // batch is the records that one sync makes durable. It occupies whole blocks of one segment.

@@ -1,0 +1,63 @@
+package partition
+
+import (
+	"math/bits"
+	"sync/atomic"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/backend"
+)
+
+// journal/data-plane.md has the measurements behind these values.
+const (
+	// Below minPacedRate submissions per second, each can have a replication round of its own.
+	minPacedRate = 2000
+	// roundShare is the interval between rounds as a share of the median replication latency.
+	roundShare       = 0.4
+	maxRoundInterval = 2 * time.Millisecond
+	// Above maxDirectAckRate response packets per second, tripling them costs more than the hop that it saves.
+	maxDirectAckRate = 3000
+	rateWindow       = 50 * time.Millisecond
+)
+
+// roundPacer bounds a node's packets. A round costs the same packets and syncs however many commits it
+// has, so a busy node starts only a few per replication latency.
+type roundPacer struct {
+	// interval is a time.Duration that any task may read.
+	interval        atomic.Int64
+	limitsDirectAck bool
+	medianLatency   time.Duration
+
+	windowStart                    time.Duration
+	submissionCount, responseCount int
+}
+
+// GetRoundInterval implements backend.Backend.
+func (m *Manager) GetRoundInterval() time.Duration { return time.Duration(m.pacer.interval.Load()) }
+
+// addLatency moves the estimate by a fixed ratio, so that a stall hardly affects it.
+func (r *roundPacer) addLatency(latency time.Duration) {
+	step := r.medianLatency/64 + time.Microsecond
+	r.medianLatency += min(max(latency-r.medianLatency, -step), step)
+}
+
+func (r *roundPacer) addSubmissions(now time.Duration, submissions []backend.Submission) {
+	if elapsed := now - r.windowStart; elapsed >= rateWindow {
+		var interval time.Duration
+		if float64(r.submissionCount) > minPacedRate*elapsed.Seconds() {
+			interval = min(time.Duration(roundShare*float64(r.medianLatency)), maxRoundInterval)
+		}
+		r.interval.Store(int64(interval))
+		r.limitsDirectAck = float64(r.responseCount) > maxDirectAckRate*elapsed.Seconds()
+		r.windowStart = now
+		r.submissionCount, r.responseCount = 0, 0
+	}
+	var clientBits uint64
+	for _, submission := range submissions {
+		if len(submission.Writes) > 0 && submission.Writes[0].ClientID != 0 {
+			clientBits |= 1 << (submission.Writes[0].ClientID % 61)
+		}
+	}
+	r.submissionCount += len(submissions)
+	r.responseCount += bits.OnesCount64(clientBits)
+}

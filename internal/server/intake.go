@@ -1,0 +1,99 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/poller"
+)
+
+const (
+	// maxInlineSubmissionCount is the number of responses that cost the event loop as much as handing them over.
+	maxInlineSubmissionCount = 6
+	// connectionsPerSender is the number of waiting connections for which one more goroutine sends.
+	connectionsPerSender = 32
+	workerCount          = 3
+)
+
+// intake polls the connections of the framed protocol. The requests of one pass over them reach the
+// backend together, and so share one replication round.
+type intake struct {
+	poller         *poller.Poller
+	workers        poller.Workers
+	stop           context.CancelFunc
+	backend        backend.Backend
+	maxSenderCount int
+	// isBusy is set if the last pass had more than maxInlineSubmissionCount submissions.
+	isBusy atomic.Bool
+
+	submissionMutex sync.Mutex // guards submissions, which holds those of the current pass
+	submissions     []backend.Submission
+
+	sendMutex   sync.Mutex // guards the fields below
+	sendQueue   []*framedConnection
+	senderCount int
+}
+
+func startIntake(b backend.Backend, coreCount int) (_ *intake, err error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	i := &intake{backend: b, stop: cancel, maxSenderCount: max(1, coreCount/2)}
+	if i.workers, err = poller.StartWorkers(ctx, workerCount); err == nil {
+		i.poller, err = poller.New(poller.Options{MaxHelperCount: i.maxSenderCount - 1, FinishPass: i.finishPass})
+	}
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	go i.poller.Run(ctx)
+	return i, nil
+}
+
+func (i *intake) addSubmission(submission backend.Submission) {
+	i.submissionMutex.Lock()
+	defer i.submissionMutex.Unlock()
+	i.submissions = append(i.submissions, submission)
+}
+
+// finishPass leaves later requests in their sockets until the next round, where they wake no thread.
+func (i *intake) finishPass() time.Duration {
+	i.submissionMutex.Lock()
+	defer i.submissionMutex.Unlock()
+	if len(i.submissions) == 0 {
+		return 0
+	}
+	i.isBusy.Store(len(i.submissions) > maxInlineSubmissionCount)
+	i.backend.Submit(slices.Clone(i.submissions)...)
+	i.submissions = slices.Delete(i.submissions, 0, len(i.submissions))
+	return i.backend.GetRoundInterval()
+}
+
+// queueSend has another goroutine empty the outbox of c.
+func (i *intake) queueSend(c *framedConnection) {
+	i.sendMutex.Lock()
+	i.sendQueue = append(i.sendQueue, c)
+	needsSender := i.senderCount < i.maxSenderCount && len(i.sendQueue) > i.senderCount*connectionsPerSender
+	if needsSender {
+		i.senderCount++
+	}
+	i.sendMutex.Unlock()
+	if needsSender {
+		i.workers.Go(i.runSender)
+	}
+}
+
+func (i *intake) runSender() {
+	i.sendMutex.Lock()
+	defer i.sendMutex.Unlock()
+	for len(i.sendQueue) > 0 {
+		c := i.sendQueue[0]
+		i.sendQueue = i.sendQueue[1:]
+		i.sendMutex.Unlock()
+		c.sendWithoutBlocking()
+		i.sendMutex.Lock()
+	}
+	i.senderCount--
+}
