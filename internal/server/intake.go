@@ -16,14 +16,12 @@ const (
 	maxInlineSubmissionCount = 6
 	// connectionsPerSender is the number of waiting connections for which one more goroutine sends.
 	connectionsPerSender = 32
-	workerCount          = 3
 )
 
 // intake polls the connections of the framed protocol. The requests of one pass over them reach the
 // backend together, and so share one replication round.
 type intake struct {
 	poller         *poller.Poller
-	workers        poller.Workers
 	stop           context.CancelFunc
 	backend        backend.Backend
 	maxSenderCount int
@@ -39,15 +37,13 @@ type intake struct {
 }
 
 func startIntake(b backend.Backend, coreCount int) (_ *intake, err error) {
-	ctx, cancel := context.WithCancel(context.Background())
-	i := &intake{backend: b, stop: cancel, maxSenderCount: max(1, coreCount/2)}
-	if i.workers, err = poller.StartWorkers(ctx, workerCount); err == nil {
-		i.poller, err = poller.New(poller.Options{MaxHelperCount: i.maxSenderCount - 1, FinishPass: i.finishPass})
-	}
+	i := &intake{backend: b, maxSenderCount: max(1, coreCount/2)}
+	i.poller, err = poller.New(poller.Options{MaxHelperCount: i.maxSenderCount - 1, FinishPass: i.finishPass})
 	if err != nil {
-		cancel()
 		return nil, err
 	}
+	ctx, cancel := context.WithCancel(context.Background())
+	i.stop = cancel
 	go i.poller.Run(ctx)
 	return i, nil
 }
@@ -81,7 +77,7 @@ func (i *intake) queueSend(c *framedConnection) {
 	}
 	i.sendMutex.Unlock()
 	if needsSender {
-		i.workers.Go(i.runSender)
+		go i.runSender()
 	}
 }
 

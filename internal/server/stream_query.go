@@ -53,11 +53,7 @@ func (s *stream) startQuery(
 
 func (q *streamQuery) start(read backend.ReadFunction) {
 	q.read = read
-	if q.operation == operationRead {
-		q.stream.server.intake.workers.Go(q.run)
-	} else {
-		go q.run()
-	}
+	go q.run()
 }
 
 func (q *streamQuery) run() {
