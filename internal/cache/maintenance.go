@@ -157,8 +157,8 @@ func (c *Cache) findUnwrittenSegmentLocked() (unwritten *segment, bytesPerSecond
 	expiringCount := max(c.maxMemorySegments/8, 1) - (c.maxMemorySegments - len(c.memorySegments))
 	unwrittenCount := 0
 	for index, candidate := range slices.Backward(c.memorySegments) {
-		isDemoted := candidateCount > 0 && candidate.priority == LowPriority && candidate != c.activeSegments[LowPriority]
-		if candidate.slot == nil && (index < candidateCount || isDemoted) {
+		isDemoted := candidate.priority == LowPriority && candidate != c.activeSegments[LowPriority]
+		if candidate.slot == nil && (index < candidateCount || isDemoted && candidateCount > 0) {
 			if unwrittenCount++; unwritten == nil || index >= expiringCount {
 				unwritten = candidate
 			}

@@ -15,7 +15,8 @@ import (
 )
 
 func TestTransfersFollowScheduleAndUseBufferOfContext(t *testing.T) {
-	store := openStore(t, "s3://qcommit/a?endpoint="+startFakeStore(t, fakestore.Options{}).Endpoint(), objstore.Options{})
+	endpoint := startFakeStore(t, fakestore.Options{}).Endpoint()
+	store := openStore(t, "s3://qcommit/a?endpoint="+endpoint, objstore.Options{})
 	data := generateBytes(pacing.MinRate / 8)
 	buffer := make([]byte, len(data))
 	schedule := pacing.NewSchedule(sched.NewSystemRuntime(), pacing.MinRate, pacing.NoDeadline)

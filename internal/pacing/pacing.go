@@ -69,7 +69,8 @@ func NewPacer(ctx context.Context) *Pacer {
 	if schedule == nil {
 		return nil
 	}
-	return &Pacer{ctx: ctx, schedule: schedule, timer: schedule.runtime.NewSignal(), dueTime: schedule.runtime.Elapsed()}
+	timer := schedule.runtime.NewSignal()
+	return &Pacer{ctx: ctx, schedule: schedule, timer: timer, dueTime: schedule.runtime.Elapsed()}
 }
 
 // CountBytes records size processed bytes. It may block, and returns for how long it meant to.

@@ -26,9 +26,9 @@ func TestPacerFollowsItsSchedule(t *testing.T) {
 		deadline, expected time.Duration
 		prepare            func(*Schedule, context.CancelFunc)
 	}{
-		"rate":                   {NoDeadline, time.Second, func(*Schedule, context.CancelFunc) {}},
-		"deadline":               {quarter, quarter, func(*Schedule, context.CancelFunc) {}},
-		"no burst after a delay": {NoDeadline, time.Second, func(*Schedule, context.CancelFunc) { time.Sleep(time.Hour) }},
+		"rate":          {NoDeadline, time.Second, func(*Schedule, context.CancelFunc) {}},
+		"deadline":      {quarter, quarter, func(*Schedule, context.CancelFunc) {}},
+		"earlier delay": {NoDeadline, time.Second, func(*Schedule, context.CancelFunc) { time.Sleep(time.Hour) }},
 		"removed limit": {NoDeadline, quarter, func(schedule *Schedule, _ context.CancelFunc) {
 			time.AfterFunc(quarter, schedule.RemoveLimit)
 		}},

@@ -77,7 +77,9 @@ func TestListFindsFirstLiveSessionsOfMemtables(t *testing.T) {
 			view.memtables = append(view.memtables, *table)
 		}
 		request := &pb.ListPartitionRequest{AfterSessionId: "ab"}
-		maps.DeleteFunc(isDeleted, func(id string, _ bool) bool { return isDeleted[id] || id <= request.AfterSessionId })
+		maps.DeleteFunc(isDeleted, func(id string, _ bool) bool {
+			return isDeleted[id] || id <= request.AfterSessionId
+		})
 		limit := rapid.IntRange(1, 5).Draw(t, "limit")
 		expected := slices.Sorted(maps.Keys(isDeleted))[:min(limit, len(isDeleted))]
 		if actual, _ := view.findBufferedSessions(request, format.AllHashes, limit); !slices.Equal(actual, expected) {

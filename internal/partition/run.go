@@ -47,7 +47,8 @@ func (m *Manager) writeRun(ctx context.Context, job *tree.Job, log *logstore.Gro
 	}
 	scratch := flushScratches.Acquire()
 	defer flushScratches.Release(scratch)
-	source := runSource{table: table, hashRange: format.GetRange(manifest), scratch: scratch, pacer: pacing.NewPacer(ctx)}
+	source := runSource{table: table, hashRange: format.GetRange(manifest), scratch: scratch}
+	source.pacer = pacing.NewPacer(ctx)
 	// The entries are released as soon as they are copied into objects, whose memory has its own bound.
 	releaseEntries := sync.OnceFunc(func() {
 		source.entries = nil

@@ -28,7 +28,7 @@ func TestRadixSortOrdersRecordsAndLosesNone(t *testing.T) {
 				restored[record.Version] = record
 			}
 			if !isSorted || !slices.Equal(restored, records) {
-				t.Errorf("%d records with a common prefix of %d bytes are unsorted or changed", count, commonPrefixLength)
+				t.Errorf("%d records with %d equal key bytes are unsorted or changed", count, commonPrefixLength)
 			}
 		}
 	}

@@ -174,7 +174,8 @@ func (s *Store) RemoveUnused() {
 		// If an Open races with this removal, its handle stays readable and a restart fetches the file again.
 		if !isUsed {
 			_ = s.options.FS.Remove(indexDirectory + "/" + name) // A concurrent call may have removed it.
-			_ = sched.Sleep(s.ctx, s.options.Runtime, s.GetUnopenedFileLifetime()/removalTimeDivisor/time.Duration(len(names)))
+			pause := s.GetUnopenedFileLifetime() / removalTimeDivisor / time.Duration(len(names))
+			_ = sched.Sleep(s.ctx, s.options.Runtime, pause)
 		}
 	}
 }
