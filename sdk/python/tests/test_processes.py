@@ -95,9 +95,12 @@ client, loop = AsyncClient(**options), asyncio.new_event_loop()
 version = loop.run_until_complete(client.commit(session_id, [b"before"])).version
 poll = loop.create_task(client.read(session_id, from_index=1, after_version=version, wait=60))
 loop.run_until_complete(client.read(session_id))
+blocking_client = Client(**options)
+blocking_client.stat(session_id)
 if {fork_function}() == 0:
     asyncio.run(client.commit(session_id, [b"child"]))
     asyncio.run(client.close())
+    blocking_client.stat(session_id)
     os._exit(0)
 assert os.wait()[1] == 0
 assert loop.run_until_complete(poll).messages == [b"child"]
