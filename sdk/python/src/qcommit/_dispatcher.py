@@ -9,7 +9,7 @@ from ._credentials import Credentials
 from ._errors import LEADER_ERROR_CODES, UnavailableError, create_unavailable_error, is_backpressure, is_overload
 from ._queue import CallQueue
 from ._retry_budget import RetryBudget
-from ._router import Router
+from ._router import Partition, Router
 from ._stream import StreamPool
 from .v1 import sessions_pb2 as pb
 
@@ -264,23 +264,31 @@ class Dispatcher:
                 call.last_error = self._get_queue(call.queue_key).last_error or call.last_error
                 partition = self.router.find_partition(call.session_hash)
                 self._fail_call(call, call.create_timeout_error(None if partition.leader else partition.last_error))
-            elif _is_stalled(call, now) and not self._move_call(call):
-                self._check_leader(call, now)
+        for call in self._move_stalled_calls(now):
+            self._check_leader(call, now)
         self._resume_queues()
 
     def _handle_route_update(self) -> None:
-        now = time.monotonic()
-        for call in self._list_calls():
-            if _is_stalled(call, now):
-                self._move_call(call)
+        self._move_stalled_calls(time.monotonic())
         self._resume_queues()
 
-    def _move_call(self, call: Call) -> bool:
-        """End the attempt only if another node has proved to be the leader, because this one may only be slow."""
-        if self.router.find_partition(call.session_hash).leader in ("", call.stream.address):
-            return False
-        call.stream.fail_attempt(call, _create_stall_error(call))
-        return True
+    def _move_stalled_calls(self, now: float) -> list[Call]:
+        """Return the stalled calls that stay: unless another node proves to be the leader, theirs may only be slow."""
+        calls = self._list_calls()
+        stalled_calls = [call for call in calls if _is_stalled(call, now)]
+        former_leaders = {
+            (partition, address)
+            for partition, address in map(self._get_destination, stalled_calls)
+            if partition.leader not in ("", address)
+        }
+        if former_leaders:
+            for call in calls:
+                if call.attempt_id and self._get_destination(call) in former_leaders:
+                    call.stream.fail_attempt(call, _create_stall_error(call))
+        return [call for call in stalled_calls if _is_stalled(call, now)]
+
+    def _get_destination(self, call: Call) -> tuple[Partition, str]:
+        return self.router.find_partition(call.session_hash), call.stream.address
 
     def _check_leader(self, call: Call, now: float) -> None:
         is_silent = call.stream.is_silent(now)

@@ -19,10 +19,30 @@ _MAX_BATCH_SIZE = 256 << 10
 _RECONNECT_DELAY = 0.1
 # A handshake may take this much longer than a ping.
 _HANDSHAKE_ALLOWANCE = 0.1
-# Seconds without a response until a stream with attempts in flight is pinged, and until it is replaced.
-_SMALL_TIMEOUTS = 0.06, 3.0
-# These allow 16 MiB at 5 Mbit/s, and need fewer pings during a long poll.
-_LARGE_TIMEOUTS = 0.15, 30.0
+# A stream with attempts in flight is pinged after an interval without a response.
+_MIN_PING_INTERVAL = 0.06
+_MAX_PING_INTERVAL = 1.0
+_RAISED_PING_INTERVAL_LIFETIME = 5.0
+# For the streams that are not SMALL, so that a long poll needs fewer pings.
+_MIN_LARGE_PING_INTERVAL = 0.15
+# A connection is replaced after this many seconds of silence. The longer timeout allows 16 MiB at 5 Mbit/s.
+_SMALL_CLOSE_TIMEOUT = 3.0
+_LARGE_CLOSE_TIMEOUT = 30.0
+
+
+class PingInterval:
+    """Follows slow pings, so that an overloaded or distant client does not suspect healthy nodes."""
+
+    _raised_interval = 0.0
+    _expiry_time = float("-inf")
+
+    def get_seconds(self, now: float) -> float:
+        return self._raised_interval if now < self._expiry_time else _MIN_PING_INTERVAL
+
+    def record_round_trip(self, duration: float, now: float) -> None:
+        interval = min(2 * duration, _MAX_PING_INTERVAL)
+        if interval >= self.get_seconds(now):
+            self._raised_interval, self._expiry_time = interval, now + _RAISED_PING_INTERVAL_LIFETIME
 
 
 class Stream:
@@ -47,8 +67,9 @@ class Stream:
         self._attempts: dict[int, Call] = {}
         self._last_id = 0
         self._last_sent_id = 0
-        is_small = stream_class is StreamClass.SMALL
-        self._ping_interval, self._close_timeout = _SMALL_TIMEOUTS if is_small else _LARGE_TIMEOUTS
+        self._is_small = stream_class is StreamClass.SMALL
+        self._ping_interval = pool.ping_interval
+        self._close_timeout = _SMALL_CLOSE_TIMEOUT if self._is_small else _LARGE_CLOSE_TIMEOUT
         self._activity_time = time.monotonic()
         # The handshake counts as the first ping.
         self._ping_time: float | None = self._activity_time + _HANDSHAKE_ALLOWANCE
@@ -93,20 +114,24 @@ class Stream:
 
     def is_silent(self, now: float) -> bool:
         """Silence requires an unanswered ping, so that a blocked event loop does not count."""
-        return self._ping_time is not None and now - self._ping_time > self._ping_interval
+        return self._ping_time is not None and now - self._ping_time > self._get_ping_interval(now)
 
     def check_liveness(self, now: float) -> None:
         if self._ping_time is not None and now - self._ping_time > self._close_timeout:
             self.close()
             message = f"{self.address}: nothing received for {self._close_timeout} s"
             self._handle_failure(create_unavailable_error(message))
-        elif self._attempts and self._ping_time is None and now - self._activity_time > self._ping_interval:
+        elif self._attempts and self._ping_time is None and now - self._activity_time > self._get_ping_interval(now):
             self._ping_time, self._is_ping_due = now, True
             self._send_batches()
 
     def close(self) -> None:
         """Close the connection without ending the attempts."""
         self._connection.close()
+
+    def _get_ping_interval(self, now: float) -> float:
+        interval = self._ping_interval.get_seconds(now)
+        return interval if self._is_small else max(interval, _MIN_LARGE_PING_INTERVAL)
 
     def _send_batches(self) -> None:
         # Requests follow the handshake, so those for an unreachable node are never sent.
@@ -130,7 +155,10 @@ class Stream:
         return batch.SerializeToString()
 
     def _handle_batch(self, batch: pb.ResponseBatch) -> None:
-        self._activity_time, self._ping_time = time.monotonic(), None
+        now = time.monotonic()
+        if self._ping_time is not None and self._is_small and self._last_sent_id and self._attempts:
+            self._ping_interval.record_round_trip(now - self._ping_time, now)
+        self._activity_time, self._ping_time = now, None
         for response in batch.responses:
             if call := self._attempts.pop(response.id, None):
                 call.attempt_id = 0
@@ -159,6 +187,7 @@ class StreamPool:
         self.loop = loop
         self.process = get_process()
         self.credentials = credentials
+        self.ping_interval = PingInterval()
         self._streams: dict[tuple[str, StreamClass], Stream] = {}
 
     def get_stream(self, address: str, stream_class: StreamClass) -> Stream | None:
