@@ -31,7 +31,7 @@ func (m ClusterMarker) computeChecksum() uint64 {
 
 // WriteClusterMarker stores marker.
 func WriteClusterMarker(ctx context.Context, store objstore.Store, marker ClusterMarker) error {
-	data, err := json.Marshal(storedMarker{format.Version, marker, marker.computeChecksum()})
+	data, err := json.Marshal(storedMarker{format.PlainVersion, marker, marker.computeChecksum()})
 	if err != nil {
 		return err
 	}
@@ -45,8 +45,8 @@ func ReadClusterMarker(ctx context.Context, store objstore.Store) (ClusterMarker
 		return ClusterMarker{}, fmt.Errorf("read %s: %w", markerKey, err)
 	}
 	var stored storedMarker
-	if err := json.Unmarshal(data, &stored); err != nil || stored.FormatVersion != format.Version || stored.Checksum != stored.computeChecksum() {
-		return ClusterMarker{}, fmt.Errorf("%w: %s is not a cluster marker of format version %d", format.ErrCorrupt, markerKey, format.Version)
+	if err := json.Unmarshal(data, &stored); err != nil || stored.FormatVersion != format.PlainVersion || stored.Checksum != stored.computeChecksum() {
+		return ClusterMarker{}, fmt.Errorf("%w: %s is not a cluster marker of format version %d", format.ErrCorrupt, markerKey, format.PlainVersion)
 	}
 	return stored.ClusterMarker, nil
 }

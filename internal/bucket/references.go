@@ -2,11 +2,7 @@ package bucket
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"maps"
-	"path"
-	"slices"
 
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/objstore"
@@ -15,7 +11,7 @@ import (
 )
 
 const (
-	// referenceTaskCount is the number of partitions whose keys are in memory at once.
+	// referenceTaskCount is the number of partitions that are checked at once.
 	referenceTaskCount = 16
 	maxExampleCount    = 5
 )
@@ -66,72 +62,37 @@ func checkReferences(
 		}
 		missing.add(found)
 	}
-	sizes, err := readReferencedSizes(ctx, runtime, store, manifest)
-	isTruncated := errors.Is(err, objstore.ErrInvalidRange)
-	if isTruncated || errors.Is(err, objstore.ErrNotFound) || errors.Is(err, format.ErrCorrupt) {
+	check := tree.ListingCheck{Manifest: manifest, BatchSize: tree.DefaultListingBatchSize}
+	check.OpenRun = func(runIndex int) tree.RunReader { return openRemoteRun(ctx, runtime, store, manifest.Runs[runIndex]) }
+	check.OnMismatch = func(found tree.Mismatch) {
+		if !found.IsQuarantined {
+			addProblem(found.IsData, fmt.Sprintf("%s with %d bytes does not exist", found.Key, found.ExpectedSize))
+		}
+	}
+	_, err = check.CompareWithStore(ctx, store)
+	if !tree.IsDamage(err) {
+		return missing, err
+	}
+	if missing.IndexPartCount == 0 {
 		addProblem(false, err.Error())
-		return missing, nil
-	} else if err != nil {
-		return missing, err
-	}
-	if err := removeExistingKeys(ctx, store, sizes); err != nil {
-		return missing, err
-	}
-	for _, key := range slices.Sorted(maps.Keys(sizes)) {
-		_, isData, _ := format.ParseObjectKey(key)
-		addProblem(isData, fmt.Sprintf("%s with %d bytes does not exist", key, sizes[key]))
 	}
 	return missing, nil
 }
 
-// readReferencedSizes returns the size of each index part and data object of manifest, by key.
-func readReferencedSizes(
-	ctx context.Context, runtime sched.Runtime, store objstore.Store, manifest *format.Manifest,
-) (map[string]int64, error) {
-	tables := make([][]format.Object, len(manifest.Runs))
-	tasks := sched.NewGroup(runtime, openRunCount)
-	for index, run := range manifest.Runs {
-		tasks.Go(func() error {
-			reader := tree.RunReader{Run: run, Content: newRemoteReader(ctx, runtime, store, run.File)}
-			table, err := tree.ReadObjectTables([]tree.RunReader{reader})
-			tables[index] = slices.Concat(table...)
-			return err
-		})
-	}
-	if err := tasks.Wait(); err != nil {
-		return nil, err
-	}
-	sizes := map[string]int64{}
-	for index, table := range tables {
-		for _, object := range table {
-			if !format.IsQuarantined(manifest.Runs[index], object.ID) {
-				sizes[object.ID.GetDataKey()] = object.Size
-			}
+// RemoveSharedObjects removes from objects the encrypted ones of writer that manifest needs. It ignores
+// quarantined objects, which the manifest names itself.
+func RemoveSharedObjects(
+	ctx context.Context, runtime sched.Runtime, store objstore.Store,
+	manifest *format.Manifest, writer format.HashRange, objects *tree.ObjectSet,
+) (err error) {
+	for _, run := range manifest.Runs {
+		if err == nil && format.ContainsWriter(run.EncryptedRanges, writer) {
+			err = openRemoteRun(ctx, runtime, store, run).VisitObjects(func(_ int64, object format.Object) {
+				if !format.IsQuarantined(run, object.ID) {
+					objects.RemoveObject(object.ID)
+				}
+			})
 		}
 	}
-	for _, file := range format.GetIndexFiles(manifest) {
-		for partIndex := range format.GetPartCount(file) {
-			sizes[format.GetFileID(file).GetIndexKey(partIndex)] = format.GetPartSize(file, partIndex)
-		}
-	}
-	return sizes, nil
-}
-
-// removeExistingKeys removes the keys that the store has with the expected size.
-func removeExistingKeys(ctx context.Context, store objstore.Store, sizes map[string]int64) error {
-	prefixes := map[string]bool{}
-	for key := range sizes {
-		prefixes[path.Dir(key)] = true
-	}
-	for _, prefix := range slices.Sorted(maps.Keys(prefixes)) {
-		if err := objstore.ListAll(ctx, store, prefix+"/", func(object objstore.ObjectInfo) error {
-			if sizes[object.Key] == object.Size {
-				delete(sizes, object.Key)
-			}
-			return nil
-		}); err != nil {
-			return fmt.Errorf("list %s: %w", prefix, err)
-		}
-	}
-	return nil
+	return err
 }

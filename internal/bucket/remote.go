@@ -87,12 +87,16 @@ func (r *readAheadReader) takePending(chunkIndex int64) (data *sched.Future[[]by
 	return data
 }
 
+func openRemoteRun(ctx context.Context, runtime sched.Runtime, store objstore.Store, run *formatpb.Run) tree.RunReader {
+	return tree.RunReader{Run: run, Content: newRemoteReader(ctx, runtime, store, run.File)}
+}
+
 // openRemoteRuns returns readers of runs, with the first chunk of each loaded, and their object tables.
 func openRemoteRuns(ctx context.Context, runtime sched.Runtime, store objstore.Store, runs []*formatpb.Run) ([]tree.RunReader, [][]format.Object, error) {
 	readers, objects := make([]tree.RunReader, len(runs)), make([][]format.Object, len(runs))
 	group := sched.NewGroup(runtime, openRunCount)
 	for index, run := range runs {
-		readers[index] = tree.RunReader{Run: run, Content: newRemoteReader(ctx, runtime, store, run.File)}
+		readers[index] = openRemoteRun(ctx, runtime, store, run)
 		group.Go(func() error {
 			tables, err := tree.ReadObjectTables(readers[index : index+1])
 			if err != nil {

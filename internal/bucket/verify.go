@@ -259,10 +259,11 @@ func (v *verifier) verifyRun(
 		})
 	}
 	for _, object := range objects[0] {
-		if !format.HasDataOfRange(run, object.ID.Range) && !format.IsQuarantined(run, object.ID) {
+		writers := *format.GetWriterList(run, object)
+		if !format.ContainsWriter(writers, object.ID.Range) && !format.IsQuarantined(run, object.ID) {
 			return fmt.Errorf("%w: the manifest omits the range of %s", format.ErrCorrupt, object.ID.GetDataKey())
 		}
-		queueCheck(object.ID.GetDataKey(), format.Extent{Length: format.HeaderSize}, format.VerifyDataHeader)
+		queueCheck(object.ID.GetDataKey(), format.Extent{Length: format.HeaderSize}, object.VerifyDataHeader)
 	}
 	sessions := tree.NewSessionIterator(readers, hashRange, "")
 	for sessions.Next() {

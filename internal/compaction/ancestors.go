@@ -8,7 +8,11 @@ import (
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/tree"
 )
+
+// maxReloadCount bounds the newer manifests that a search tries after an unreadable index file.
+const maxReloadCount = 2
 
 // supersededRanges collects the keys of partitions that no longer exist: ancestors, and ranges of
 // earlier generations. A key is an orphan once every partition that overlaps its range has published
@@ -22,8 +26,13 @@ type supersededRanges struct {
 	isListed   map[string]bool
 	states     map[format.HashRange]bucket.RangeState
 
+	// batch holds data objects of batchWriter that only the object tables can tell from shared ones.
+	batch          tree.ObjectSet
+	batchWriter    format.HashRange
+	batchManifests []*format.Manifest
+
 	keys []string
-	// hasNeededKeys is true if keys remain that will become orphans.
+	// hasNeededKeys is true if keys remain that will soon become orphans.
 	hasNeededKeys bool
 }
 
@@ -52,16 +61,32 @@ func newSupersededRanges(options Options, own *format.Manifest) *supersededRange
 	}
 }
 
-func (s *supersededRanges) addObject(ctx context.Context, key string, id format.ObjectID, isData bool) error {
-	return s.addKey(ctx, key, id.Range, id.Generation, func(manifest *format.Manifest) bool {
-		if format.IsKeptInQuarantine(manifest, key) {
-			return true
-		}
-		if isData {
-			return slices.ContainsFunc(manifest.Runs, func(run *formatpb.Run) bool { return format.HasDataOfRange(run, id.Range) })
-		}
-		return slices.ContainsFunc(format.GetIndexFiles(manifest), func(file *formatpb.IndexFile) bool { return format.GetFileID(file) == id })
+func hasRun(manifests []*format.Manifest, isSelected func(*formatpb.Run) bool) bool {
+	return slices.ContainsFunc(manifests, func(manifest *format.Manifest) bool {
+		return slices.ContainsFunc(manifest.Runs, isSelected)
 	})
+}
+
+func (s *supersededRanges) addObject(ctx context.Context, key string, id format.ObjectID, isData bool) error {
+	successors, err := s.loadSuccessors(ctx, key, id.Range, id.Generation)
+	hasFile := func(manifest *format.Manifest) bool {
+		isFile := func(file *formatpb.IndexFile) bool { return format.GetFileID(file) == id }
+		return slices.ContainsFunc(format.GetIndexFiles(manifest), isFile)
+	}
+	hasPlainData := func(run *formatpb.Run) bool { return format.ContainsWriter(run.DataRanges, id.Range) }
+	hasSharedData := func(run *formatpb.Run) bool { return format.ContainsWriter(run.EncryptedRanges, id.Range) }
+	switch {
+	case len(successors) == 0:
+		return err
+	case isData && id.Range == s.batchWriter && s.batch.GetAddedCount() > 0:
+		return s.addToBatch(ctx, id, successors)
+	case !isData && slices.ContainsFunc(successors, hasFile), isData && hasRun(successors, hasPlainData):
+		s.hasNeededKeys = true
+		return nil
+	case isData && hasRun(successors, hasSharedData):
+		return s.addToBatch(ctx, id, successors)
+	}
+	return s.addUnreferencedKey(ctx, key, id.Range, successors)
 }
 
 func (s *supersededRanges) addManifest(ctx context.Context, key string) error {
@@ -69,40 +94,125 @@ func (s *supersededRanges) addManifest(ctx context.Context, key string) error {
 	if !ok || id.Range == format.GetRange(s.own) || id.Generation > s.own.Generation {
 		return nil
 	}
-	return s.addKey(ctx, key, id.Range, id.Generation, func(*format.Manifest) bool { return false })
+	successors, err := s.loadSuccessors(ctx, key, id.Range, id.Generation)
+	if len(successors) == 0 {
+		return err
+	}
+	return s.addUnreferencedKey(ctx, key, id.Range, successors)
 }
 
-func (s *supersededRanges) addKey(ctx context.Context, key string, hashRange format.HashRange, generation uint64, hasReference func(*format.Manifest) bool) (err error) {
-	isAncestor := hashRange.ContainsRange(format.GetRange(s.own))
+// loadSuccessors returns the manifests that decide whether key is an orphan, or none if it must stay.
+func (s *supersededRanges) loadSuccessors(
+	ctx context.Context, key string, writer format.HashRange, generation uint64,
+) (_ []*format.Manifest, err error) {
+	isAncestor := writer.ContainsRange(format.GetRange(s.own))
 	// A narrower range of this generation is a descendant, so this maintainer is stale.
 	if s.isListed[key] || len(s.keys) == maxOrphanCount || !isAncestor && generation == s.own.Generation {
-		return nil
+		return nil, nil
 	}
-	loadedRange := hashRange
+	loadedRange := writer
 	if !isAncestor {
 		loadedRange = format.GetRange(s.own)
 	}
 	state, isLoaded := s.states[loadedRange]
 	if !isLoaded {
 		if state, err = bucket.LoadRangeState(ctx, s.store, loadedRange); err != nil {
-			return err
+			return nil, err
 		}
 		s.states[loadedRange] = state
 	}
-	// A half that has not published may have inherited more than its parent has published.
-	if state.HasDerivedManifest || slices.ContainsFunc(state.Manifests, func(manifest *format.Manifest) bool {
-		return manifest.Generation != s.own.Generation || format.GetRange(manifest) == hashRange || hasReference(manifest)
-	}) {
+	if !s.supersedesWriter(state, writer) {
 		s.hasNeededKeys = true
+		return nil, nil
+	}
+	return state.Manifests, nil
+}
+
+// supersedesWriter reports whether state shows every object of writer that is still needed. A half that
+// has not published may have inherited more than its parent has published.
+func (s *supersededRanges) supersedesWriter(state bucket.RangeState, writer format.HashRange) bool {
+	return !state.HasDerivedManifest && !slices.ContainsFunc(state.Manifests, func(manifest *format.Manifest) bool {
+		return manifest.Generation != s.own.Generation || format.GetRange(manifest) == writer
+	})
+}
+
+func (s *supersededRanges) addUnreferencedKey(
+	ctx context.Context, key string, writer format.HashRange, successors []*format.Manifest,
+) (err error) {
+	if len(s.keys) == maxOrphanCount {
 		return nil
 	}
-	isReplaced, err := s.confirmReplacements(ctx, state.Manifests, hashRange)
+	keepsKey := func(manifest *format.Manifest) bool { return format.IsKeptInQuarantine(manifest, key) }
+	isReplaced := false
+	if !slices.ContainsFunc(successors, keepsKey) {
+		isReplaced, err = s.confirmReplacements(ctx, successors, writer)
+	}
 	if isReplaced {
 		s.keys = append(s.keys, key)
 	} else {
 		s.hasNeededKeys = true
 	}
 	return err
+}
+
+func (s *supersededRanges) addToBatch(ctx context.Context, id format.ObjectID, successors []*format.Manifest) error {
+	if id.Range != s.batchWriter || s.batch.GetAddedCount() == s.options.Trees.GetLayout().ListingBatchSize {
+		if err := s.finishBatch(ctx); err != nil {
+			return err
+		}
+	}
+	if id.Range != s.batchWriter {
+		s.batchWriter, s.batchManifests = id.Range, successors
+	}
+	s.batch.AddObject(id, 0)
+	return nil
+}
+
+// finishBatch adds the keys of the batch's objects that no successor lists.
+func (s *supersededRanges) finishBatch(ctx context.Context) error {
+	defer func() { s.batch = tree.ObjectSet{} }()
+	successors, isComplete, err := s.removeSharedObjects(ctx, s.batchManifests, maxReloadCount)
+	if !isComplete {
+		s.hasNeededKeys = true
+		return err
+	}
+	s.batchManifests = successors
+	for _, manifest := range successors {
+		s.hasNeededKeys = s.hasNeededKeys || len(format.ListDamagedSharedObjects(manifest)) > 0
+	}
+	for id := range s.batch.IterateIDs() {
+		if err := s.addUnreferencedKey(ctx, id.GetDataKey(), s.batchWriter, successors); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeSharedObjects removes from the batch what manifests need. It replaces a manifest whose index files
+// were collected meanwhile with newer ones, and returns those that it has read.
+func (s *supersededRanges) removeSharedObjects(
+	ctx context.Context, manifests []*format.Manifest, reloadCount int,
+) (read []*format.Manifest, isComplete bool, err error) {
+	for _, manifest := range manifests {
+		err := bucket.RemoveSharedObjects(ctx, s.options.Runtime, s.options.Store, manifest, s.batchWriter, &s.batch)
+		if err == nil {
+			read = append(read, manifest)
+			continue
+		}
+		if !tree.IsDamage(err) {
+			return nil, false, err
+		}
+		state, err := bucket.LoadRangeState(ctx, s.store, format.GetRange(manifest))
+		if err != nil || reloadCount == 0 || !s.supersedesWriter(state, s.batchWriter) {
+			return nil, false, err
+		}
+		newer, isComplete, err := s.removeSharedObjects(ctx, state.Manifests, reloadCount-1)
+		if !isComplete {
+			return nil, false, err
+		}
+		read = append(read, newer...)
+	}
+	return read, true, nil
 }
 
 // confirmReplacements checks the manifests that have rewritten objects of writer, unless their own

@@ -27,6 +27,8 @@ type testCluster struct {
 	cancel        context.CancelFunc
 	maintainers   *sched.Group
 	isFlushLate   bool
+	// hasOldNodes limits the merges to format version 1.
+	hasOldNodes bool
 }
 
 func runSeededTest(t treetest.T, seed uint64, eraseDeadline time.Duration, test func(*testCluster)) {
@@ -48,7 +50,8 @@ func (c *testCluster) getOptions() Options {
 		Scrub: scrub.NewNode(scrub.Options{
 			Runtime: c.Runtime, Store: c.Store, Trees: c.Trees, Logger: slog.New(slog.DiscardHandler),
 		}),
-		IsFlushLate: func() bool { return c.isFlushLate },
+		IsFlushLate:         func() bool { return c.isFlushLate },
+		IsEncryptionEnabled: func() bool { return !c.hasOldNodes },
 	}
 }
 

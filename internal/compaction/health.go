@@ -22,6 +22,8 @@ type task struct {
 	// isDue, unless nil, spares an idle event loop the requests for a tree.
 	isDue        func() bool
 	failureCount int
+	// skipsPause is set by a step whose successor is due at once.
+	skipsPause bool
 	// lastError is nil unless the step fails repeatedly. Any task may read it.
 	lastError atomic.Pointer[string]
 }
@@ -56,6 +58,6 @@ func (m *Maintainer) GetHealth() Health {
 		Damage:          m.scrubber.GetFindings().Damage,
 		CompactionError: getFirstError(&m.compactionTask),
 		CollectionError: getFirstError(&m.collectionTask),
-		ScrubError:      getFirstError(&m.inspectionTask, &m.scanTask),
+		ScrubError:      getFirstError(&m.inspectionTask, &m.scanTask, &m.sharingTask),
 	}
 }

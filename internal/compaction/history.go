@@ -21,11 +21,19 @@ type History struct {
 	partitions map[uint64]*partitionHistory
 }
 
+type periodicWork int
+
+const (
+	orphanSearch periodicWork = iota
+	sharingCheck
+	periodicWorkCount
+)
+
 type partitionHistory struct {
 	// sectionsSeenAt holds when each deduplication section was first seen.
 	sectionsSeenAt map[format.ObjectID]time.Duration
-	// orphanSearchAt is when the next search for orphans is due, or 0.
-	orphanSearchAt time.Duration
+	// dueTimes holds when each periodicWork is due, or 0.
+	dueTimes [periodicWorkCount]time.Duration
 	// objectLimit bounds the objects that one job rewrites after an interrupted job. 0 means no limit.
 	objectLimit int
 }
@@ -82,21 +90,21 @@ func (h *History) observeDedupSections(manifest *format.Manifest, now time.Durat
 	return sectionsSeenAt
 }
 
-// limitOrphanSearchTime returns when the next search for orphans is due, which is at latest or earlier.
-func (h *History) limitOrphanSearchTime(manifest *format.Manifest, latest time.Duration) time.Duration {
+// limitDueTime returns when work is next due, which is at latest or earlier.
+func (h *History) limitDueTime(manifest *format.Manifest, work periodicWork, latest time.Duration) time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	partition := h.getPartitionLocked(manifest)
-	if partition.orphanSearchAt == 0 || latest < partition.orphanSearchAt {
-		partition.orphanSearchAt = latest
+	dueTime := &h.getPartitionLocked(manifest).dueTimes[work]
+	if *dueTime == 0 || latest < *dueTime {
+		*dueTime = latest
 	}
-	return partition.orphanSearchAt
+	return *dueTime
 }
 
-func (h *History) finishOrphanSearch(manifest *format.Manifest) {
+func (h *History) clearDueTime(manifest *format.Manifest, work periodicWork) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.getPartitionLocked(manifest).orphanSearchAt = 0
+	h.getPartitionLocked(manifest).dueTimes[work] = 0
 }
 
 func (h *History) getObjectLimit(manifest *format.Manifest) int {

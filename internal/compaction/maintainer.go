@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -82,6 +84,8 @@ type Options struct {
 	Metrics                    *Metrics
 	// IsFlushLate reports whether the node's flushes need the store's bandwidth. Any task may call it.
 	IsFlushLate func() bool
+	// IsEncryptionEnabled reports whether every node reads format.EncryptedVersion. Any task may call it.
+	IsEncryptionEnabled func() bool
 }
 
 // Maintainer does the background work of one partition during one leadership.
@@ -90,7 +94,11 @@ type Maintainer struct {
 	partition Partition
 	scrubber  *scrub.Scrubber
 
-	compactionTask, collectionTask, orphanTask, scanTask, inspectionTask task
+	compactionTask, collectionTask, orphanTask, scanTask, inspectionTask, sharingTask task
+
+	// nextSharingCheckAt belongs to sharingTask, which publishes its result in sharedRewrites.
+	nextSharingCheckAt time.Duration
+	sharedRewrites     atomic.Pointer[map[format.ObjectID][]format.ObjectID]
 
 	// The fields below belong to the compaction task.
 	flushedIndex uint64
@@ -102,6 +110,7 @@ type Maintainer struct {
 	removalSeenAt time.Duration
 	// yieldedTime is how long the next or current merge has waited for late flushes.
 	yieldedTime time.Duration
+	purges      purgeProgress
 }
 
 // NewMaintainer returns the maintainer of partition.
@@ -122,6 +131,8 @@ func (m *Maintainer) Run(ctx context.Context) {
 	tasks.Go(func() error { return m.repeat(ctx, "search for orphans", &m.orphanTask, collector.searchOrphans) })
 	tasks.Go(func() error { return m.repeat(ctx, "scrub", &m.scanTask, m.scrubber.Scan) })
 	tasks.Go(func() error { return m.repeat(ctx, "inspection of damage", &m.inspectionTask, m.scrubber.Inspect) })
+	m.sharingTask.isDue = m.isSharingCheckDue
+	tasks.Go(func() error { return m.repeat(ctx, "search for shared damage", &m.sharingTask, m.findSharedDamage) })
 	_ = tasks.Wait() // All end with the error of ctx.
 }
 
@@ -160,6 +171,9 @@ func (m *Maintainer) repeat(
 		if state.failureCount < reportedFailureCount {
 			interval = m.getPollInterval()
 		}
+		if state.skipsPause {
+			state.skipsPause, interval = false, time.Millisecond
+		}
 	}
 	return ctx.Err()
 }
@@ -180,6 +194,10 @@ func (m *Maintainer) observeFlushes(manifest *format.Manifest, now time.Duration
 	m.flushedIndex, m.flushCount, m.lastFlushAt = manifest.FlushedIndex, flushCount, now
 }
 
+func (m *Maintainer) usesEncryption(manifest *format.Manifest) bool {
+	return format.HasSegments(manifest) || m.options.IsEncryptionEnabled()
+}
+
 // choosePlan starts an erasure after a quarter of the deadline. The flush before it and the
 // collection after it may take a quarter each.
 func (m *Maintainer) choosePlan(manifest *format.Manifest) (plan, bool) {
@@ -192,8 +210,14 @@ func (m *Maintainer) choosePlan(manifest *format.Manifest) (plan, bool) {
 	}
 	cutoff := m.options.Runtime.Now().Add(-delay).UnixMicro()
 	isRemovalDue := func(removalTime int64) bool { return removalTime <= cutoff || now-m.removalSeenAt >= delay }
-	merge, hasMerge := planMerge(manifest.Runs, now-m.lastFlushAt >= idleTimeout)
-	erasure, hasErasure := planErasure(manifest, isRemovalDue, m.options.History.observeInheritance(manifest, now) >= min(inheritanceDelay, delay/10))
+	policy := planner{fullRunWeight: m.options.Trees.GetLayout().FullRunWeight, eraseDeadline: m.options.EraseDeadline}
+	policy.isFlushLate = m.options.IsFlushLate()
+	if !m.usesEncryption(manifest) {
+		policy.fullRunWeight = math.MaxInt64 // A node that reads only version 1 would merge partly purged runs.
+	}
+	merge, hasMerge := policy.planCompaction(manifest.Runs, now-m.lastFlushAt >= idleTimeout)
+	isInheritanceDue := m.options.History.observeInheritance(manifest, now) >= min(inheritanceDelay, delay/10)
+	erasure, hasErasure := policy.planErasure(manifest, erasureTriggers{isRemovalDue, isInheritanceDue})
 	// A long erasure yields to a merge of later runs between its jobs.
 	if hasErasure && (!hasMerge || merge.start < erasure.end) {
 		return erasure, true
@@ -208,7 +232,7 @@ func (m *Maintainer) compact(ctx context.Context, current *tree.Tree) error {
 
 func (m *Maintainer) mergeIfDue(ctx context.Context, current *tree.Tree) error {
 	manifest := current.Manifest()
-	findings := m.scrubber.GetFindings()
+	findings := m.getFindings()
 	selected, ok := m.choosePlan(manifest)
 	if !ok {
 		selected, ok = planQuarantine(manifest, findings)
@@ -226,7 +250,7 @@ func (m *Maintainer) mergeIfDue(ctx context.Context, current *tree.Tree) error {
 	defer func() { m.yieldedTime = 0 }()
 	job := m.partition.GetKeyAllocator().BeginJob()
 	defer job.End()
-	edit, err := m.mergeRuns(ctx, job, current, selected)
+	edit, err := m.mergeRuns(ctx, job, current, &selected)
 	if err != nil {
 		return err
 	}
@@ -240,34 +264,58 @@ func (m *Maintainer) mergeIfDue(ctx context.Context, current *tree.Tree) error {
 	if err := m.partition.CommitEdit(ctx, edit); err != nil {
 		return err
 	}
-	if output := edit.Compaction.Output; selected.isErasure && !output.GetIsErasureIncomplete() {
+	completesRemovals := (selected.start == 0 || selected.areOlderRunsPurged) && len(selected.newerRuns) == 0
+	if selected.isErasure && completesRemovals && !edit.Compaction.Output.GetIsErasureIncomplete() {
 		m.removalSeenAt = 0
 	}
+	m.compactionTask.skipsPause = selected.isErasure && !completesRemovals
 	m.options.Metrics.compactions.Inc()
 	return nil
 }
 
-func (m *Maintainer) mergeRuns(ctx context.Context, job *tree.Job, current *tree.Tree, selected plan) (*formatpb.Edit, error) {
+// mergeRuns also updates selected to the job that it has run.
+func (m *Maintainer) mergeRuns(
+	ctx context.Context, job *tree.Job, current *tree.Tree, selected *plan,
+) (_ *formatpb.Edit, err error) {
 	if err := m.options.Limiter.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer m.options.Limiter.Release(1)
-	input := tree.MergeInput{Manifest: current.Manifest(), Runs: current.GetRuns()[selected.start:selected.end], IncludesOldestRun: selected.start == 0}
-	var err error
+	rate := max(minPace, paceFactor*m.flushRate)
+	if selected.isErasure {
+		rate = max(rate, m.getErasureRate(current.Manifest()))
+	}
+	pace := m.newPaceFunc(ctx, *selected, rate)
+	if selected.needsPurges {
+		if *selected, err = m.resolvePurges(current, *selected, pace); err != nil {
+			return nil, err
+		}
+	}
+	selected.objectLimit = m.options.History.getObjectLimit(current.Manifest())
+	// The entries of such a run can still refer to an older one that its purge has emptied.
+	awaitsPurge := len(selected.newerRuns) == 0 && selected.end < findPurgeEnd(current.Manifest().Runs)
+	input := tree.MergeInput{
+		Manifest: current.Manifest(), Runs: current.GetRuns()[selected.start:selected.end], Pace: pace,
+		IncludesOldestRun:  selected.start == 0 && !awaitsPurge,
+		AreOlderRunsPurged: selected.start == 0 || selected.areOlderRunsPurged,
+		NeedsPurges:        selected.needsPurges, NewerRuns: selected.newerRuns,
+		Encrypts: m.usesEncryption(current.Manifest()), SegmentLimit: selected.getSegmentLimit(),
+		Now: m.partition.GetConfirmedTime().UnixMicro(), ConfirmedDamage: selected.findings.IsConfirmed,
+	}
 	if input.Objects, err = tree.ReadObjectTables(input.Runs); err != nil {
 		return nil, err
 	}
-	input.Now = m.partition.GetConfirmedTime().UnixMicro()
-	selected.objectLimit = m.options.History.getObjectLimit(input.Manifest)
-	input.Rewritten = selectRewrittenObjects(input.Manifest, selected, input.Objects)
-	input.ConfirmedDamage = selected.findings.IsConfirmed
-	rate := max(minPace, paceFactor*m.flushRate)
-	if selected.isErasure {
-		// An erasure may have to rewrite the whole partition in a fraction of the deadline.
-		rate = max(rate, float64(format.GetStoredBytes(input.Manifest))/(m.options.EraseDeadline/8).Seconds())
+	input.Rewritten = selectRewrittenObjects(input.Manifest, *selected, input.Objects)
+	edit, err := m.options.Trees.MergeRuns(m.withRate(ctx, transferPaceFactor*rate), job, input)
+	if err == nil || ctx.Err() != nil {
+		m.options.History.recordJob(input.Manifest, len(input.Rewritten), err != nil)
 	}
-	pacer := pacing.NewPacer(m.withRate(ctx, rate))
-	input.Pace = func(size int64) error {
+	return edit, err
+}
+
+func (m *Maintainer) newPaceFunc(ctx context.Context, selected plan, bytesPerSecond float64) tree.PaceFunc {
+	pacer := pacing.NewPacer(m.withRate(ctx, bytesPerSecond))
+	return func(size int64) error {
 		for m.shouldYield(selected) {
 			if err := sched.Sleep(ctx, m.options.Runtime, m.getPollInterval()); err != nil {
 				return err
@@ -276,11 +324,6 @@ func (m *Maintainer) mergeRuns(ctx context.Context, job *tree.Job, current *tree
 		pacer.CountBytes(int(size))
 		return ctx.Err()
 	}
-	edit, err := m.options.Trees.MergeRuns(m.withRate(ctx, transferPaceFactor*rate), job, input)
-	if err == nil || ctx.Err() != nil {
-		m.options.History.recordJob(input.Manifest, len(input.Rewritten), err != nil)
-	}
-	return edit, err
 }
 
 func (m *Maintainer) withRate(ctx context.Context, bytesPerSecond float64) context.Context {

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/qcommit/qcommit/internal/tree"
 	"github.com/qcommit/qcommit/internal/tree/treetest"
 )
 
@@ -60,11 +61,25 @@ func drawAction(t *rapid.T, c *testCluster) {
 	}
 }
 
+// drawLayout includes sizes with which a few flushes give the structure of a large partition.
+func drawLayout(t *rapid.T) tree.Layout {
+	return tree.Layout{
+		ObjectSize:       rapid.SampledFrom([]int{0, 2000}).Draw(t, "object size"),
+		ExtentSize:       rapid.SampledFrom([]int64{0, 100}).Draw(t, "extent size"),
+		SegmentSize:      rapid.SampledFrom([]int64{0, 300}).Draw(t, "segment size"),
+		FullRunWeight:    rapid.SampledFrom([]int64{0, 8 << 10, 16 << 10}).Draw(t, "full run weight"),
+		ListingBatchSize: rapid.SampledFrom([]int{0, 1, 3}).Draw(t, "listing batch size"),
+	}
+}
+
 func TestRandomHistoryMatchesTheModelAndLeavesNoGarbage(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		eraseDeadline := rapid.SampledFrom([]time.Duration{shortEraseDeadline, 4 * time.Minute}).Draw(t, "erase deadline")
 		runSeededTest(t, rapid.Uint64().Draw(t, "seed"), eraseDeadline, func(c *testCluster) {
-			for range rapid.IntRange(5, 25).Draw(t, "action count") {
+			c.setLayout(drawLayout(t))
+			upgradeIndex := rapid.SampledFrom([]int{0, 0, 0, 8, 100}).Draw(t, "actions before the upgrade")
+			for index := range rapid.IntRange(5, 25).Draw(t, "action count") {
+				c.hasOldNodes = index < upgradeIndex
 				drawAction(t, c)
 				c.CheckTrees()
 				c.CheckBucket()

@@ -2,7 +2,6 @@ package compaction
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/bucket"
@@ -18,12 +17,6 @@ const (
 	ancestorInterval = 5 * time.Minute
 )
 
-// listedObject is a data object or a part of an index file.
-type listedObject struct {
-	key string
-	id  format.ObjectID
-}
-
 // searchOrphans puts on the delete list the keys that nothing can reference again. A partition is
 // responsible for every range that starts within its own: its failed or late uploads, the ancestors
 // with the same first hash, and the ranges of earlier generations. The search repeats, because a PUT
@@ -34,14 +27,14 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	// A search that an earlier maintainer scheduled does not replace this one's first search, which
 	// leaves time for the uploads of the previous leader to arrive.
 	isScheduled := now >= c.nextOrphanSearchAt
-	if !isScheduled && (c.isSearchFailing || now < history.limitOrphanSearchTime(manifest, c.nextOrphanSearchAt)) {
+	if !isScheduled && (c.isSearchFailing || now < history.limitDueTime(manifest, orphanSearch, c.nextOrphanSearchAt)) {
 		return nil
 	}
 	if c.isSearchFailing = true; isScheduled {
 		c.nextOrphanSearchAt = now + min(collectionInterval, c.options.EraseDeadline/8) // applies after a failure
 	}
 	fence := c.partition.GetKeyAllocator().GetFence()
-	var own []listedObject
+	own := newReferenceFilter(current, c.options.Trees.GetLayout().ListingBatchSize)
 	others := newSupersededRanges(c.options, manifest)
 	ownRange := format.GetRange(manifest)
 	err := bucket.ListRangeKeys(ctx, c.options.Store, format.ObjectPrefix, ownRange, func(key string) error {
@@ -51,10 +44,13 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 		case id.Range != format.GetRange(manifest):
 			return others.addObject(ctx, key, id, isData)
 		case id.Generation < manifest.Generation || format.ComparePositions(id.GetPosition(), fence) < 0:
-			own = append(own, listedObject{key, id})
+			return own.addObject(key, id, isData)
 		}
 		return nil
 	})
+	if err == nil {
+		err = others.finishBatch(ctx)
+	}
 	if err == nil {
 		err = bucket.ListRangeKeys(ctx, c.options.Store, format.ManifestPrefix, ownRange, func(key string) error {
 			return others.addManifest(ctx, key)
@@ -63,19 +59,19 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	if err != nil {
 		return err
 	}
-	keys, err := c.findOwnOrphans(ctx, current, own, fence)
+	keys, err := c.findOwnOrphans(ctx, own, fence)
 	if err != nil {
 		return err
 	}
 	keys = append(keys, others.keys...)
 	interval := min(orphanInterval, c.options.EraseDeadline/4)
-	if others.hasNeededKeys || len(keys) >= maxOrphanCount {
+	if others.hasNeededKeys || own.isFull() || len(keys) >= maxOrphanCount {
 		interval = min(ancestorInterval, c.options.EraseDeadline/16)
 	}
 	if c.isSearchFailing = false; isScheduled {
 		c.nextOrphanSearchAt = c.options.Runtime.Elapsed() + interval
 	}
-	history.finishOrphanSearch(manifest)
+	history.clearDueTime(manifest, orphanSearch)
 	c.hasSearched.Store(true)
 	if len(keys) == 0 {
 		return nil
@@ -89,14 +85,15 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	return c.deleteKeys(ctx, edit.OrphanKeys)
 }
 
-// findOwnOrphans commits fence before it trusts the result: an edit of a finished job could still be
+// findOwnOrphans commits fence before it trusts candidates: an edit of a finished job could still be
 // in the log, and is either in the tree afterwards or rejected.
-func (c *collector) findOwnOrphans(ctx context.Context, current *tree.Tree, candidates []listedObject, fence *formatpb.KeyPosition) ([]string, error) {
-	candidates, err := removeReferenced(current, candidates)
-	if err != nil || len(candidates) == 0 {
+func (c *collector) findOwnOrphans(
+	ctx context.Context, candidates *referenceFilter, fence *formatpb.KeyPosition,
+) ([]string, error) {
+	if err := candidates.finishBatch(); err != nil || len(candidates.keys) == 0 {
 		return nil, err
 	}
-	edit := format.NewEdit(current.Manifest())
+	edit := format.NewEdit(candidates.current.Manifest())
 	edit.Fence = fence
 	if err := c.partition.CommitEdit(ctx, edit); err != nil {
 		return nil, err
@@ -106,31 +103,72 @@ func (c *collector) findOwnOrphans(ctx context.Context, current *tree.Tree, cand
 		return nil, err
 	}
 	defer fenced.Release()
-	candidates, err = removeReferenced(fenced, candidates)
-	var keys []string
-	for _, object := range candidates {
-		keys = append(keys, object.key)
+	orphans := newReferenceFilter(fenced, candidates.batchSize)
+	for _, key := range candidates.keys {
+		id, isData, _ := format.ParseObjectKey(key)
+		if err := orphans.addObject(key, id, isData); err != nil {
+			return nil, err
+		}
 	}
-	return keys, err
+	err = orphans.finishBatch()
+	return orphans.keys, err
 }
 
-// removeReferenced drops the objects that current uses or already has on its delete list.
-func removeReferenced(current *tree.Tree, objects []listedObject) ([]listedObject, error) {
-	tables, err := tree.ReadObjectTables(current.GetRuns())
-	if err != nil {
-		return nil, err
-	}
-	isReferenced, isListed := map[format.ObjectID]bool{}, collectListedKeys(current.Manifest())
+// referenceFilter collects up to maxOrphanCount keys that a tree neither uses nor has on its delete list.
+type referenceFilter struct {
+	current     *tree.Tree
+	isIndexFile map[format.ObjectID]bool
+	isListed    map[string]bool
+	// batch holds the data objects that await their comparison with the object tables.
+	batch     tree.ObjectSet
+	batchSize int
+	keys      []string
+}
+
+func newReferenceFilter(current *tree.Tree, batchSize int) *referenceFilter {
+	f := &referenceFilter{current: current, batchSize: batchSize, isIndexFile: map[format.ObjectID]bool{}}
+	f.isListed = collectListedKeys(current.Manifest())
 	for _, file := range format.GetIndexFiles(current.Manifest()) {
-		isReferenced[format.GetFileID(file)] = true
+		f.isIndexFile[format.GetFileID(file)] = true
 	}
-	for _, object := range slices.Concat(tables...) {
-		isReferenced[object.ID] = true
+	return f
+}
+
+func (f *referenceFilter) isFull() bool { return len(f.keys) == maxOrphanCount }
+
+func (f *referenceFilter) addObject(key string, id format.ObjectID, isData bool) error {
+	if !isData && !f.isIndexFile[id] {
+		f.addUnreferencedKey(key)
+	} else if isData && !f.isFull() {
+		f.batch.AddObject(id, 0)
 	}
-	return slices.DeleteFunc(objects, func(object listedObject) bool {
-		return isReferenced[object.id] || isListed[object.key] ||
-			format.IsKeptInQuarantine(current.Manifest(), object.key)
-	}), nil
+	if f.batch.GetAddedCount() < f.batchSize {
+		return nil
+	}
+	return f.finishBatch()
+}
+
+func (f *referenceFilter) addUnreferencedKey(key string) {
+	if !f.isFull() && !f.isListed[key] && !format.IsKeptInQuarantine(f.current.Manifest(), key) {
+		f.keys = append(f.keys, key)
+	}
+}
+
+func (f *referenceFilter) finishBatch() error {
+	if f.batch.GetAddedCount() == 0 {
+		return nil
+	}
+	removeObject := func(_ int64, object format.Object) { f.batch.RemoveObject(object.ID) }
+	for index := range f.current.Manifest().Runs {
+		if err := f.current.OpenRun(index).VisitObjects(removeObject); err != nil {
+			return err
+		}
+	}
+	for id := range f.batch.IterateIDs() {
+		f.addUnreferencedKey(id.GetDataKey())
+	}
+	f.batch = tree.ObjectSet{}
+	return nil
 }
 
 func collectListedKeys(manifest *format.Manifest) map[string]bool {

@@ -1,12 +1,13 @@
 package compaction
 
 import (
-	"cmp"
 	"slices"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
 	"github.com/qcommit/qcommit/internal/scrub"
+	"github.com/qcommit/qcommit/internal/tree"
 )
 
 const (
@@ -18,8 +19,8 @@ const (
 	recentRunCount = 3
 	// minIdleRunCount runs of the first two tiers are merged when a partition becomes idle.
 	minIdleRunCount = 3
-	// maxErasedObjectCount bounds the objects that one job of an erasure rewrites.
-	maxErasedObjectCount = 1024
+	// A job of its own must free reclamationFactor times the size of the index that it rewrites.
+	reclamationFactor = 16
 )
 
 // plan selects the runs [start, end) of a manifest.
@@ -31,6 +32,14 @@ type plan struct {
 	// objectLimit bounds the rewritten objects. 0 means no limit.
 	objectLimit int
 	findings    scrub.Findings
+	// These have the meaning of the fields of tree.MergeInput.
+	needsPurges, areOlderRunsPurged bool
+	newerRuns                       []tree.RunReader
+}
+
+func (p plan) withPurgedOlderRuns() plan {
+	p.needsPurges, p.areOlderRunsPurged = false, true
+	return p
 }
 
 func getTier(run *formatpb.Run) int {
@@ -69,21 +78,44 @@ func planMerge(runs []*formatpb.Run, isIdle bool) (plan, bool) {
 	return plan{end: len(runs)}, isIdleMerge
 }
 
-// planErasure merges from the oldest run to the newest one with a removal or inherited data. That
-// finds the objects with garbage. Further jobs on the resulting run rewrite those that are left.
-func planErasure(manifest *format.Manifest, isRemovalDue func(removalTime int64) bool, isInheritanceDue bool) (plan, bool) {
-	end, isDue := 0, false
-	for index, run := range manifest.Runs {
-		hasRemoval, hasInheritance := run.OldestRemovalTime != 0, format.IsInherited(manifest, run)
-		if hasRemoval || hasInheritance {
-			end = index + 1
-			isDue = isDue || hasRemoval && isRemovalDue(run.OldestRemovalTime) || hasInheritance && isInheritanceDue
-		}
-		if index == 0 && isDue && run.IsErasureIncomplete {
-			break
+// planner chooses the jobs of a partition.
+type planner struct {
+	fullRunWeight int64
+	eraseDeadline time.Duration
+	isFlushLate   bool
+}
+
+// isFull reports whether run is so large that no job may merge it with another.
+func (p planner) isFull(run *formatpb.Run) bool { return tree.GetRunWeight(run) >= p.fullRunWeight }
+
+// canMerge reports whether runs together are less than full.
+func (p planner) canMerge(runs []*formatpb.Run) bool {
+	var weight int64
+	for _, run := range runs {
+		weight += tree.GetRunWeight(run)
+	}
+	return weight < p.fullRunWeight
+}
+
+// planCompaction applies the tiers to the runs after the last full one. It also joins older runs that
+// have shrunk, and frees the space of sparse objects.
+func (p planner) planCompaction(runs []*formatpb.Run, isIdle bool) (plan, bool) {
+	purgeEnd, tierStart := findPurgeEnd(runs), len(runs)
+	for tierStart > purgeEnd && !p.isFull(runs[tierStart-1]) {
+		tierStart--
+	}
+	if selected, ok := planMerge(runs[tierStart:], isIdle); ok {
+		return plan{start: tierStart + selected.start, end: tierStart + selected.end}, true
+	}
+	for start := purgeEnd; start+1 < tierStart; start++ {
+		if p.canMerge(runs[start : start+2]) {
+			return plan{start: start, end: start + 2}, true
 		}
 	}
-	return plan{end: end, isErasure: true}, isDue
+	index := slices.IndexFunc(runs, func(run *formatpb.Run) bool {
+		return !p.isFlushLate && run.ReclaimableBytes > reclamationFactor*format.GetRunIndexSize(run)
+	})
+	return plan{start: index, end: index + 1}, index >= 0
 }
 
 // planQuarantine rewrites the oldest run in which the scrub has found a change of a damaged object.
@@ -92,44 +124,4 @@ func planQuarantine(manifest *format.Manifest, findings scrub.Findings) (plan, b
 		return len(findings.Rewrites[format.GetFileID(run.File)]) > 0
 	})
 	return plan{start: index, end: index + 1}, index >= 0
-}
-
-// selectRewrittenObjects spends the runs' credit on their smallest objects, which hold the shortest
-// extents. An erasure also takes the objects that are known to hold garbage. Every merge tries the
-// damaged objects again, outside all limits, so that they never displace others.
-func selectRewrittenObjects(manifest *format.Manifest, selected plan, tables [][]format.Object) map[format.ObjectID]bool {
-	var credit int64
-	rewritten := map[format.ObjectID]bool{}
-	for _, run := range manifest.Runs[selected.start:selected.end] {
-		credit += max(0, run.RewriteCredit) - format.GetRunIndexSize(run)
-		for _, quarantined := range run.QuarantinedObjects {
-			id, _, _ := format.ParseObjectKey(quarantined.Key)
-			rewritten[id] = true
-		}
-		for _, id := range selected.findings.Rewrites[format.GetFileID(run.File)] {
-			rewritten[id] = true
-		}
-	}
-	isDamaged := func(object format.Object) bool { return rewritten[object.ID] }
-	objects := slices.DeleteFunc(slices.Concat(tables...), isDamaged)
-	slices.SortStableFunc(objects, func(a, b format.Object) int { return cmp.Compare(a.Size, b.Size) })
-	isErased := func(object format.Object) bool {
-		return selected.isErasure && (object.HasGarbage || object.ID.Range != format.GetRange(manifest))
-	}
-	if selected.objectLimit > 0 && len(objects) > selected.objectLimit {
-		others := slices.DeleteFunc(slices.Clone(objects), isErased)
-		erased := slices.DeleteFunc(objects, func(object format.Object) bool { return !isErased(object) })
-		objects = slices.Concat(erased, others)[:selected.objectLimit]
-	}
-	erasedCount := 0
-	for _, object := range objects {
-		if isErased(object) && erasedCount < maxErasedObjectCount {
-			rewritten[object.ID] = true
-			erasedCount++
-		} else if len(tables) > 1 && !selected.isIndexOnly && object.Size <= credit {
-			rewritten[object.ID] = true
-			credit -= object.Size
-		}
-	}
-	return rewritten
 }

@@ -85,13 +85,25 @@ func listReplacements(current *tree.Tree, written *formatpb.Replacements) (repla
 			}
 		}
 	}
-	tables, err := tree.ReadObjectTables(current.GetRuns())
-	for _, object := range slices.Concat(tables...) {
-		if isWritten(object.ID) {
-			replacements = append(replacements, replacement{object.ID.GetDataKey(), object.Size})
+	for index, run := range manifest.Runs {
+		if err == nil && !precedesJob(manifest, format.GetFileID(run.File), written) {
+			err = current.OpenRun(index).VisitObjects(func(_ int64, object format.Object) {
+				if isWritten(object.ID) {
+					replacements = append(replacements, replacement{object.ID.GetDataKey(), object.Size})
+				}
+			})
 		}
 	}
 	return replacements, err
+}
+
+// precedesJob reports whether file was started before the job that wrote written, and so lists none of it.
+func precedesJob(manifest *format.Manifest, file format.ObjectID, written *formatpb.Replacements) bool {
+	if len(written.Sequences) == 0 || file.Generation != manifest.Generation || file.Range != format.GetRange(manifest) {
+		return true
+	}
+	start := &formatpb.KeyPosition{Term: written.Term, Sequence: written.Sequences[0]}
+	return format.ComparePositions(file.GetPosition(), start) < 0
 }
 
 // hasUnconfirmedReplacement reports whether manifest has yet to confirm what replaces objects of writer.

@@ -22,6 +22,8 @@ const (
 	// A day, which is also the erase deadline, has dailyFlushCount flushes instead of 8,640.
 	dailyFlushCount = 96
 	dayDuration     = dailyFlushCount * flushInterval
+	// A full run has 4,096 sessions, so that most erasures concern most runs, as in the real cluster.
+	yearFullRunWeight = 1 << 20
 )
 
 const (
@@ -41,6 +43,7 @@ type yearScenario struct {
 	// retentionDays and splitDay are 0 for none.
 	retentionDays, splitDay int
 	objectSize              int
+	isUnencrypted           bool
 }
 
 // growingSession appends commitsPerFlush commits to each flush.
@@ -112,7 +115,11 @@ func (w *yearWorkload) removeMessages() {
 }
 
 func runYear(c *testCluster, scenario yearScenario) (last yearRow) {
-	c.Layout = tree.Layout{ObjectSize: scenario.objectSize / dataScale, ExtentSize: 64 << 10 / dataScale}
+	c.Layout = tree.Layout{
+		ObjectSize: scenario.objectSize / dataScale, ExtentSize: 64 << 10 / dataScale, SegmentSize: 1 << 20 / dataScale,
+		FullRunWeight: yearFullRunWeight,
+	}
+	c.hasOldNodes, c.ForgetsSegments = scenario.isUnencrypted, true
 	c.runWithoutMaintainers(c.Restart)
 	w := &yearWorkload{testCluster: c, yearScenario: scenario, random: rand.New(rand.NewPCG(1, 2))}
 	meter := newYearMeter(w)
@@ -147,7 +154,8 @@ func BenchmarkYear(b *testing.B) {
 		{name: "retention", objectSize: objectSize, retentionDays: 90},
 		{name: "delete=0.1%", objectSize: objectSize, dailyDeleteShare: 0.001},
 		{name: "delete=1%", objectSize: objectSize, dailyDeleteShare: 0.01},
-		{name: "small-objects,delete=1%", objectSize: 1 << 20, dailyDeleteShare: 0.01},
+		{name: "unencrypted,delete=1%", objectSize: objectSize, dailyDeleteShare: 0.01, isUnencrypted: true},
+		{name: "small-objects,delete=1%", objectSize: 1 << 20, dailyDeleteShare: 0.01, isUnencrypted: true},
 	} {
 		b.Run(scenario.name, func(b *testing.B) {
 			runClusterTest(b, dayDuration, func(c *testCluster) {

@@ -36,8 +36,6 @@ const (
 	GroupID = clustermap.ControllerID
 	// DefaultDeadNodeTimeout is the default of AgentOptions.DeadNodeTimeout.
 	DefaultDeadNodeTimeout = time.Minute
-	// DefaultSplitSize is the default of AgentOptions.SplitSize.
-	DefaultSplitSize = 4 << 40
 
 	// pollInterval is the period at which the agent reads the local groups and the leader takes a step.
 	pollInterval = 250 * time.Millisecond
@@ -71,8 +69,6 @@ type AgentOptions struct {
 	Seeds []string
 	// DeadNodeTimeout is the silence after which a node's replicas move.
 	DeadNodeTimeout time.Duration
-	// SplitSize is the number of stored bytes above which a partition splits.
-	SplitSize int64
 	// FlushInterval decides when the status reports a delay as a problem.
 	FlushInterval time.Duration
 
@@ -128,11 +124,10 @@ type Agent struct {
 
 // NewAgent returns an agent that serves the map on disk until Run receives a newer one.
 func NewAgent(options AgentOptions) (*Agent, error) {
-	if options.DeadNodeTimeout < 0 || options.SplitSize < 0 {
-		return nil, fmt.Errorf("dead node timeout %s and split size %d must not be negative", options.DeadNodeTimeout, options.SplitSize)
+	if options.DeadNodeTimeout < 0 {
+		return nil, fmt.Errorf("dead node timeout %s must not be negative", options.DeadNodeTimeout)
 	}
 	options.DeadNodeTimeout = cmp.Or(options.DeadNodeTimeout, DefaultDeadNodeTimeout)
-	options.SplitSize = cmp.Or(options.SplitSize, DefaultSplitSize)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	runtime := options.Runtime
 	a := &Agent{

@@ -33,8 +33,9 @@ const (
 // initialNode is a node that answered init's probe.
 type initialNode struct {
 	*clustermap.Node
-	clusterID  uint64
-	flagValues *pb.ClusterSettings
+	clusterID              uint64
+	flagValues             *pb.ClusterSettings
+	maxBucketFormatVersion uint32
 }
 
 // initialization is one call of Initialize.
@@ -152,6 +153,7 @@ func (i *initialization) probeNodes(ctx context.Context) error {
 		response, err := i.callNode(ctx, addresses[index], newProbe(0, ""))
 		i.nodes[index] = initialNode{Node: response.GetReport().GetNode(), clusterID: response.GetClusterId()}
 		i.nodes[index].flagValues = response.GetReport().GetSettingFlags().GetValues()
+		i.nodes[index].maxBucketFormatVersion = response.GetReport().GetMaxBucketFormatVersion()
 		return err
 	})
 	if err != nil {

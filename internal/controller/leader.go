@@ -125,6 +125,7 @@ func (l *leader) takeStep() {
 	l.completeJoins(draft, now)
 	l.updateHints()
 	l.reconcileSettings(draft)
+	l.raiseBucketFormat(draft)
 	l.serveRequests(draft, now)
 	l.updateSlowNodes(draft, now)
 	l.planMoves(draft, now)
@@ -168,7 +169,7 @@ func (l *leader) planMoves(draft *clustermap.Draft, now time.Duration) {
 		return
 	}
 	l.nextBalancing = now + balancingInterval
-	splits := placement.PlanSplits(draft.GetRanges(l.observations), draft.CountLiveNodes(l.observations), l.agent.options.SplitSize)
+	splits := placement.PlanSplits(draft.GetRanges(l.observations), draft.CountLiveNodes(l.observations))
 	for _, index := range splits {
 		draft.EditGroup(draft.Groups[index]).IsSplitRequested = true
 	}

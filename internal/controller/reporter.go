@@ -10,6 +10,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/controllerpb"
+	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/sched"
 )
@@ -46,6 +47,7 @@ func (a *Agent) newReportMessage() *message {
 		MapEpoch: clusterMap.Epoch, MapVersion: clusterMap.Version, AbandonedLogs: a.oldLogs.Load().AbandonedNames,
 		HintEpoch: a.reporter.hintEpoch, HintVersion: a.reporter.hintVersion, Challenge: a.reporter.challenge,
 		SettingFlags: a.options.SettingFlags, Settings: a.options.Settings.GetRecord(),
+		MaxBucketFormatVersion: format.EncryptedVersion,
 	})}}
 }
 

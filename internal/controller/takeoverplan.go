@@ -87,6 +87,7 @@ func (t *takeover) writePlan(ctx context.Context) (*bootstrapPlan, error) {
 		return nil, err
 	}
 	plan := &bootstrapPlan{clusterMap: clustermap.NewInitialMap(t.listNodes(), manifests)}
+	t.addBucketFormat(plan.clusterMap)
 	if err := t.addSettings(ctx, plan.clusterMap); err != nil {
 		return nil, err
 	}

@@ -18,7 +18,9 @@ const dataMagic = "QCDATA_"
 var ErrCorruptExtent = fmt.Errorf("%w: invalid extent", ErrCorrupt)
 
 // AppendDataHeader starts a data object.
-func AppendDataHeader(destination []byte) []byte { return appendHeader(destination, dataMagic) }
+func AppendDataHeader(destination []byte, version byte) []byte {
+	return appendHeader(destination, dataMagic, version)
+}
 
 // AppendCommit appends one commit of an extent.
 func AppendCommit(destination []byte, commit Commit) []byte {
@@ -33,8 +35,13 @@ func FinishExtent(object []byte, offset int64, sessionHash uint64) []byte {
 
 // DecodeExtent verifies data and appends the commits that hold the messages [low, extent.NextIndex).
 // The first may start before low. The last has a lowered MessageCount if it has replaced messages.
-// Their payloads point into data.
+// Their payloads point into data, unless the extent is encrypted.
 func DecodeExtent(commits []Commit, data []byte, extent Extent, sessionHash, low uint64) ([]Commit, error) {
+	if extent.IsEncrypted() {
+		plaintext := make([]byte, len(data))
+		extent.Key.ApplyKeyStream(plaintext, data, extent.Offset)
+		data = plaintext
+	}
 	size := len(data) - crc32.Size
 	if size < 0 || crc32.Update(uint32(sessionHash), castagnoliTable, data[:size]) != binary.LittleEndian.Uint32(data[size:]) {
 		return nil, fmt.Errorf("%w at offset %d: the checksum differs", ErrCorruptExtent, extent.Offset)

@@ -123,7 +123,7 @@ func markRemovalInDeleteList(manifest *Manifest, removalTime int64) {
 func listInheritedRanges(manifest *Manifest, runs []*formatpb.Run) (ranges []*formatpb.PartitionRange) {
 	isSeen := map[HashRange]bool{GetRange(manifest): true}
 	for _, run := range runs {
-		for _, dataRange := range run.DataRanges {
+		for _, dataRange := range slices.Concat(run.DataRanges, run.EncryptedRanges) {
 			if !isSeen[GetRange(dataRange)] {
 				isSeen[GetRange(dataRange)] = true
 				ranges = append(ranges, dataRange)

@@ -35,6 +35,7 @@ func TestEntriesRoundTrip(t *testing.T) {
 		}
 		object := rapid.Make[Object]().Draw(t, "object record")
 		object.Size &= maxObjectSize - 1
+		object.OwnedSize &= maxObjectSize - 1
 		file := writeTestFile(func(writer *FileWriter) { WriteObjectTable(writer, []Object{{}, object}) })
 		if actual, err := ReadObject(file.newReader(), HeaderSize, 1); err != nil || actual != object {
 			t.Fatalf("decoded %+v, error %v", actual, err)
@@ -96,6 +97,7 @@ func FuzzExtent(f *testing.F) {
 }
 
 func FuzzEntries(f *testing.F) {
+	f.Add(AppendSegmentedEntry(nil, Head{NextIndex: 1}, []Extent{{Length: 10, NextIndex: 1, Key: SegmentKey{1}}}))
 	f.Add(AppendSessionEntry(nil, Head{Version: 2, NextIndex: 1}, []Extent{{Length: 10, NextIndex: 1}}))
 	f.Add(AppendDedupValue(nil, DedupRecord{Version: 2, NextIndex: 1}))
 	f.Fuzz(func(t *testing.T, value []byte) {

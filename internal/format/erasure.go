@@ -7,7 +7,8 @@ import (
 	"github.com/qcommit/qcommit/internal/format/formatpb"
 )
 
-// IsInherited reports whether run needs objects that an ancestor of the partition wrote.
+// IsInherited reports whether run needs an ancestor's index file or unencrypted objects. Those can hold
+// what another descendant has removed, unlike the encrypted objects, which the descendants share.
 func IsInherited(manifest *Manifest, run *formatpb.Run) bool {
 	own := GetRange(manifest)
 	isForeign := func(writer *formatpb.PartitionRange) bool { return GetRange(writer) != own }
@@ -32,5 +33,6 @@ func HasAncestorObjects(manifest *Manifest) bool {
 		return slices.ContainsFunc(batch.Keys, func(key string) bool { return !strings.Contains(key, ownRange) })
 	}
 	return slices.ContainsFunc(manifest.Runs, func(run *formatpb.Run) bool { return IsInherited(manifest, run) }) ||
+		len(ListDamagedSharedObjects(manifest)) > 0 ||
 		HasInheritedSessionIDs(manifest) || slices.ContainsFunc(manifest.DeleteList, hasForeignKey)
 }

@@ -6,7 +6,7 @@
 //  1. The newest run that holds a session has its current head.
 //  2. The extents of an entry are contiguous and cover a suffix of [Head.FirstIndex, Head.NextIndex).
 //     Older runs supply the rest, and the newest write of a message index wins.
-//  3. Each data object is listed by exactly one run.
+//  3. Each data object is listed by exactly one run. Other descendants of its writer can list it too.
 //  4. Runs inherited in a split also hold sessions outside the manifest's range. Readers skip them.
 package format
 
@@ -46,8 +46,19 @@ type DedupRecord struct {
 	CommitTime                                  int64
 }
 
-// Version is the version of all stored formats in this package.
-const Version = 1
+// The versions of the stored formats. Each object has the lowest one that can express its content.
+const (
+	PlainVersion     = 1
+	EncryptedVersion = 2
+)
+
+// SelectVersion returns the version of an object that does or does not depend on encryption.
+func SelectVersion(isEncrypted bool) byte {
+	if isEncrypted {
+		return EncryptedVersion
+	}
+	return PlainVersion
+}
 
 // HeaderSize is the size of the magic string and version at the start of each stored format.
 const HeaderSize = 8
@@ -59,16 +70,16 @@ func newCorruptionError(message string, arguments ...any) error {
 }
 
 // appendHeader appends a magic string of 7 bytes and the version.
-func appendHeader(destination []byte, magic string) []byte {
-	return append(append(destination, magic...), Version)
+func appendHeader(destination []byte, magic string, version byte) []byte {
+	return append(append(destination, magic...), version)
 }
 
 func validateHeader(data []byte, magic string) error {
 	if len(data) < HeaderSize || string(data[:len(magic)]) != magic {
 		return newCorruptionError("expected magic %q", magic)
 	}
-	if version := data[len(magic)]; version != Version {
-		return fmt.Errorf("%s format version %d is not supported, expected %d", magic, version, Version)
+	if version := data[len(magic)]; version != PlainVersion && version != EncryptedVersion {
+		return fmt.Errorf("%s format version %d is not supported, expected at most %d", magic, version, EncryptedVersion)
 	}
 	return nil
 }

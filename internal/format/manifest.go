@@ -21,9 +21,14 @@ func NewManifest(generation, firstHash, lastHash uint64) *Manifest {
 // EncodeManifest returns the header, the protobuf encoding and a CRC-32C of both. It is deterministic.
 func EncodeManifest(manifest *Manifest) []byte {
 	size := HeaderSize + manifest.SizeVT()
-	data := appendHeader(make([]byte, 0, size+crc32.Size), manifestMagic)[:size]
+	data := appendHeader(make([]byte, 0, size+crc32.Size), manifestMagic, SelectVersion(HasSegments(manifest)))[:size]
 	_, _ = manifest.MarshalToSizedBufferVT(data[HeaderSize:]) // It fails only for field types that the schema lacks.
 	return binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoliTable))
+}
+
+// HasSegments reports whether a run of manifest, and therefore manifest, has format version 2.
+func HasSegments(manifest *Manifest) bool {
+	return slices.ContainsFunc(manifest.GetRuns(), (*formatpb.Run).GetHasSegments)
 }
 
 // DecodeManifest verifies and decodes the result of EncodeManifest.
@@ -108,6 +113,7 @@ func SplitManifest(manifest *Manifest, logIndex uint64) (left, right *Manifest) 
 			run = run.CloneVT()
 			run.LiveBytes /= 2
 			run.RewriteCredit /= 2
+			run.ReclaimableBytes /= 2
 			child.Runs[index] = run
 		}
 		return child
@@ -161,7 +167,15 @@ func GetRunIndexSize(run *formatpb.Run) int64 {
 	return run.ObjectTableOffset + run.ObjectCount*objectRecordSize
 }
 
-// HasDataOfRange reports whether run lists a data object that the partition of hashRange wrote.
-func HasDataOfRange(run *formatpb.Run, hashRange HashRange) bool {
-	return slices.ContainsFunc(run.DataRanges, func(other *formatpb.PartitionRange) bool { return GetRange(other) == hashRange })
+// ContainsWriter reports whether writers, the DataRanges or EncryptedRanges of a run, has hashRange.
+func ContainsWriter(writers []*formatpb.PartitionRange, hashRange HashRange) bool {
+	return slices.ContainsFunc(writers, func(other *formatpb.PartitionRange) bool { return GetRange(other) == hashRange })
+}
+
+// GetWriterList returns the field of run that must name the writer of object.
+func GetWriterList(run *formatpb.Run, object Object) *[]*formatpb.PartitionRange {
+	if object.IsEncrypted {
+		return &run.EncryptedRanges
+	}
+	return &run.DataRanges
 }

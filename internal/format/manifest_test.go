@@ -171,7 +171,7 @@ func FuzzManifestAndEdit(f *testing.F) {
 		f.Add(manifestBody, editBody)
 	}
 	f.Fuzz(func(t *testing.T, manifestBody, editBody []byte) {
-		data := append(appendHeader(nil, manifestMagic), manifestBody...)
+		data := append(appendHeader(nil, manifestMagic, PlainVersion), manifestBody...)
 		manifest, err := DecodeManifest(binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoliTable)))
 		edit := &formatpb.Edit{}
 		if err != nil || edit.UnmarshalVT(editBody) != nil {

@@ -77,10 +77,12 @@ type FileWriter struct {
 
 // NewFileWriter returns a writer that passes each finished part, and its ownership, to storePart.
 // It calls acquireBuffer, which returns PartSize bytes, once for each part, unless the file is small.
-func NewFileWriter(id ObjectID, acquireBuffer func() []byte, storePart func(partIndex int, data []byte)) *FileWriter {
+func NewFileWriter(
+	id ObjectID, version byte, acquireBuffer func() []byte, storePart func(partIndex int, data []byte),
+) *FileWriter {
 	writer := &FileWriter{id: id, acquireBuffer: acquireBuffer, storePart: storePart}
 	writer.part = make([]byte, 0, smallFileSize)
-	writer.write(appendHeader(nil, indexMagic))
+	writer.write(appendHeader(nil, indexMagic, version))
 	return writer
 }
 

@@ -62,3 +62,15 @@ func ContainsRuns(newer, older *Manifest) bool {
 	isSameRun := func(first, second *formatpb.Run) bool { return GetFileID(first.File) == GetFileID(second.File) }
 	return slices.EqualFunc(newer.Runs[:min(len(newer.Runs), len(older.Runs))], older.Runs, isSameRun)
 }
+
+// ListDamagedSharedObjects returns the quarantined objects of ancestors that still exist. The keys of
+// their damaged extents cannot be replaced, so only the deletion of such an object erases its messages.
+func ListDamagedSharedObjects(manifest *Manifest) (ids []ObjectID) {
+	for _, object := range GetQuarantinedObjects(manifest.Runs...) {
+		id, _, _ := ParseObjectKey(object.Key)
+		if id.Range != GetRange(manifest) && object.State != formatpb.QuarantinedObject_MISSING {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

@@ -24,7 +24,7 @@ type testFile struct {
 func writeTestFile(write func(*FileWriter)) *testFile {
 	file := &testFile{}
 	storePart := func(_ int, part []byte) { file.parts = append(file.parts, part) }
-	writer := NewFileWriter(ObjectID{Sequence: 7}, func() []byte { return make([]byte, PartSize) }, storePart)
+	writer := NewFileWriter(ObjectID{Sequence: 7}, PlainVersion, func() []byte { return make([]byte, PartSize) }, storePart)
 	write(writer)
 	file.description = writer.Finish()
 	return file

@@ -18,11 +18,17 @@ func VerifyFile(reader ContentReader, file *formatpb.IndexFile) error {
 	return nil
 }
 
+// ReadFilter returns all blocks of the filter of table.
+func ReadFilter(reader ContentReader, table *formatpb.IndexTable) ([]byte, error) {
+	filter := make([]byte, table.FilterBlockCount*filterBlockSize)
+	return filter, reader.ReadContent(filter, table.FilterOffset)
+}
+
 // VerifyTable checks the order and the count of a table's keys, and that its filter has each of them.
 // verifyEntry checks one entry and returns its hash in the filter.
 func VerifyTable(reader ContentReader, file *formatpb.IndexFile, table *formatpb.IndexTable, verifyEntry func(key, value []byte) (uint64, error)) error {
-	filter := make([]byte, table.FilterBlockCount*filterBlockSize)
-	if err := reader.ReadContent(filter, table.FilterOffset); err != nil {
+	filter, err := ReadFilter(reader, table)
+	if err != nil {
 		return err
 	}
 	var cursor Cursor
@@ -70,10 +76,10 @@ func VerifyHashTables(reader ContentReader, run *formatpb.Run) error {
 	return nil
 }
 
-// VerifyDataHeader checks the first HeaderSize bytes of a data object. They have no checksum, and an
-// index of this version references only objects of this version, so any difference is damage.
-func VerifyDataHeader(header []byte) error {
-	if expected := AppendDataHeader(nil); !bytes.Equal(header, expected) {
+// VerifyDataHeader checks the first HeaderSize bytes of a data object. They have no checksum, and the
+// object table determines the version, so any difference is damage.
+func (o Object) VerifyDataHeader(header []byte) error {
+	if expected := AppendDataHeader(nil, o.GetVersion()); !bytes.Equal(header, expected) {
 		return newCorruptionError("the header is %q, expected %q", header, expected)
 	}
 	return nil

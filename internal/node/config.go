@@ -14,6 +14,7 @@ import (
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/sched"
 	"github.com/qcommit/qcommit/internal/transport"
+	"github.com/qcommit/qcommit/internal/tree"
 )
 
 // Config is a node's environment and settings.
@@ -33,6 +34,8 @@ type Config struct {
 	Seeds []string
 	// RefusesConnection reports whether the host of address is up and has no listener on its port.
 	RefusesConnection func(ctx context.Context, address string) bool
+	// GenerateKey is nil, except in the simulation.
+	GenerateKey tree.KeyFunc
 
 	Settings
 }
@@ -60,6 +63,8 @@ type Settings struct {
 	MaxProposalCount int
 	// FragmentSize is the size of the log entries into which a larger commit is divided.
 	FragmentSize int
+	// Layout divides the flushed data.
+	Layout tree.Layout
 	// SyncDelay is added to each sync of the WAL, for tests and benchmarks.
 	SyncDelay time.Duration
 }

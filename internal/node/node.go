@@ -126,6 +126,7 @@ func (n *Node) open() (err error) {
 		ReadFromPeers: func(ctx context.Context, file *formatpb.IndexFile, offset int64) ([]byte, error) {
 			return n.agent.FetchIndexPages(ctx, file, offset)
 		},
+		Layout: c.Layout, GenerateKey: c.GenerateKey,
 		Runtime: c.Runtime, FS: c.FS, Store: store, Cache: n.cache, IndexCacheSize: c.MemoryCacheSize / 7, Logger: c.Logger, Registerer: c.Registerer,
 	}); err != nil {
 		return err
@@ -144,7 +145,8 @@ func (n *Node) open() (err error) {
 			return n.agent.ConfirmSettings(ctx, values)
 		},
 		Settings: n.settings, MaxProposalCount: c.MaxProposalCount,
-		FragmentSize: c.FragmentSize,
+		FragmentSize:        c.FragmentSize,
+		IsEncryptionEnabled: func() bool { return n.agent.IsEncryptionEnabled() },
 	})
 	n.agent, err = controller.NewAgent(controller.AgentOptions{
 		ReadIndexPages: n.trees.ReadIndexPages,

@@ -301,7 +301,8 @@ func (f *flusher) proposeMessage(kind entryKind, message interface{ MarshalVT() 
 		f.partition.manager.host.Fail(err)
 	}
 	data := append(appendEntryHeader(nil, kind), body...)
-	if edit, _ := message.(*formatpb.Edit); len(edit.GetRelocations()) > 0 {
+	edit, _ := message.(*formatpb.Edit)
+	if len(edit.GetRelocations()) > 0 || edit.GetCompaction().GetOutput().GetHasSegments() {
 		data[0] = newestEntryVersion
 	}
 	return f.partition.propose(data)
@@ -332,9 +333,11 @@ func (f *flusher) startPublication() {
 	if f.isPublishing || manifest.LogIndex <= max(p.published.LogIndex, f.storedIndex) && !f.lineage.needsRepublication {
 		return
 	}
-	// A maintainer's edit shares the manifest of the next flush, if that is due soon.
+	// A maintainer's edit shares the manifest of the next flush, if that is due soon. The rewrite of a single
+	// run does not, because an erasure can consist of many in sequence.
 	isFlushDue := p.getActiveMemtable().size > 0 || len(f.uploads) > 0
 	if isFlushDue && manifest.FlushedIndex == p.published.FlushedIndex && len(f.edits) > 0 &&
+		len(f.edits[len(f.edits)-1].edit.GetCompaction().GetInputs()) != 1 &&
 		m.host.Now()-f.edits[0].submittedAt < min(m.options.FlushInterval, m.options.Settings.Get().EraseDeadline/40) {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/qcommit/qcommit/internal/bulk"
+	"github.com/qcommit/qcommit/internal/format"
 )
 
 // A large payload is stored in fragmentEntries, and the record of its commit has a fragment list as
@@ -74,6 +75,14 @@ func (p *partition) applyFragment(index uint64, data []byte) {
 
 // GetEntryVersion implements replication.VersionedStateMachine.
 func (*partition) GetEntryVersion(data []byte) uint32 { return uint32(data[0]) }
+
+// GetCheckpointVersion implements replication.VersionedStateMachine.
+func (p *partition) GetCheckpointVersion() uint32 {
+	if format.HasSegments(p.published) || p.tree != nil && format.HasSegments(p.tree.Manifest()) {
+		return newestEntryVersion
+	}
+	return 1
+}
 
 // readPayload returns the payload of an unflushed commit.
 func (v *sessionView) readPayload(r *indexedRecord) ([]byte, error) {

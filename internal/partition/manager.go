@@ -52,6 +52,8 @@ type Options struct {
 	MaxProposalCount int
 	// FragmentSize is the size of the entries into which a larger payload is divided.
 	FragmentSize int
+	// IsEncryptionEnabled reports whether every node reads format.EncryptedVersion.
+	IsEncryptionEnabled func() bool
 }
 
 // Manager holds a node's partitions and implements backend.Backend.
@@ -95,8 +97,8 @@ func NewManager(ctx context.Context, options Options) *Manager {
 		isFlushLate: isFlushLate, ctx: ctx, options: options, host: options.Host, metrics: newMetrics(options.Registerer),
 		maintainerOptions: compaction.Options{
 			Runtime: options.Runtime, Trees: options.Trees, Store: options.Store, Logger: options.Logger,
-			IsFlushLate: isFlushLate.Load,
-			Limiter:     compaction.NewLimiter(options.Runtime), History: compaction.NewHistory(), Metrics: compaction.NewMetrics(options.Registerer),
+			IsFlushLate: isFlushLate.Load, IsEncryptionEnabled: options.IsEncryptionEnabled,
+			Limiter: compaction.NewLimiter(options.Runtime), History: compaction.NewHistory(), Metrics: compaction.NewMetrics(options.Registerer),
 			Scrub: scrub.NewNode(scrub.Options{
 				Runtime: options.Runtime, Store: options.Store, Trees: options.Trees,
 				Logger: options.Logger, Registerer: options.Registerer,

@@ -15,6 +15,8 @@ const MaxEntryVersion = 3
 type VersionedStateMachine interface {
 	// GetEntryVersion returns the format version of an entry. data is not empty.
 	GetEntryVersion(data []byte) uint32
+	// GetCheckpointVersion returns the entry version that a node must decode to restore the checkpoint.
+	GetCheckpointVersion() uint32
 }
 
 // SupportsEntryVersion reports whether the last frame from each member's node announced version.
@@ -25,12 +27,16 @@ func (g *Group) SupportsEntryVersion(version uint32) bool {
 }
 
 // canDecode reports whether p can decode the entries of message. A node with an older binary that
-// joins the group, or was downgraded, gets no newer entry. It catches up from the next checkpoint.
+// joins the group, or was downgraded, gets no newer entry. It catches up from the next checkpoint, if it
+// can restore that.
 func (g *Group) canDecode(p *peer, message *raftpb.Message) bool {
 	if p.maxEntryVersion >= MaxEntryVersion {
 		return true
 	}
 	machine, isVersioned := g.machine.(VersionedStateMachine)
+	if isVersioned && message.GetType() == raftpb.MsgSnap {
+		return machine.GetCheckpointVersion() <= max(1, p.maxEntryVersion)
+	}
 	return !isVersioned || !slices.ContainsFunc(message.GetEntries(), func(entry *raftpb.Entry) bool {
 		return entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 && machine.GetEntryVersion(entry.GetData()) > max(1, p.maxEntryVersion)
 	})

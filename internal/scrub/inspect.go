@@ -168,22 +168,21 @@ func (i *inspection) probeObjects(ctx context.Context, keys []string) error {
 		id, _, _ := format.ParseObjectKey(quarantined.Key)
 		selected[id] = quarantined
 	}
-	tables, err := tree.ReadObjectTables(i.current.GetRuns())
-	if err != nil {
-		return err
+	if len(selected) == 0 {
+		return nil
 	}
 	probes := sched.NewGroup(i.options.Runtime, probeCount)
-	for runIndex, table := range tables {
-		for objectIndex, row := range table {
+	for runIndex := range manifest.Runs {
+		err := i.current.OpenRun(runIndex).VisitObjects(func(objectIndex int64, row format.Object) {
 			quarantined, isSelected := selected[row.ID]
 			if !isSelected || probes.Err() != nil {
-				continue
+				return
 			}
 			object := &inspectedObject{
 				Object: row, key: row.ID.GetDataKey(), run: manifest.Runs[runIndex], quarantined: quarantined,
 			}
 			i.objects = append(i.objects, object)
-			i.objectsByPosition[objectPosition{runIndex, int64(objectIndex)}] = object
+			i.objectsByPosition[objectPosition{runIndex, objectIndex}] = object
 			probes.Go(func() error {
 				_, err := i.inspectionStore.Get(ctx, object.key, 0, 1)
 				object.exists = !errors.Is(err, objstore.ErrNotFound)
@@ -192,6 +191,9 @@ func (i *inspection) probeObjects(ctx context.Context, keys []string) error {
 				}
 				return err
 			})
+		})
+		if err != nil {
+			return errors.Join(err, probes.Wait())
 		}
 	}
 	return probes.Wait()

@@ -95,34 +95,20 @@ func (s *Scrubber) getListingInterval() time.Duration { return min(listingInterv
 
 // checkListing finds missing and truncated objects with one call for each thousand.
 func (s *Scrubber) checkListing(ctx context.Context, current *tree.Tree, position *scanPosition) error {
-	tables, err := tree.ReadObjectTables(current.GetRuns())
+	manifest := current.Manifest()
+	check := tree.ListingCheck{
+		Manifest: manifest, OpenRun: current.OpenRun, BatchSize: s.options.Trees.GetLayout().ListingBatchSize,
+	}
+	check.OnMismatch = func(found tree.Mismatch) {
+		if found.ListedSize < found.ExpectedSize {
+			s.getState(manifest).addSuspects(found.Key)
+		}
+	}
+	listedCount, err := check.CompareWithStore(ctx, s.scanStore)
 	if err != nil {
 		return err
 	}
-	unlistedSizes, prefixes := map[string]int64{}, map[string]bool{}
-	expectObject := func(id format.ObjectID, key string, size int64) {
-		unlistedSizes[key] = size
-		prefixes[format.ObjectPrefix+id.Range.String()+"/"] = true
-	}
-	for key, part := range getIndexParts(current.Manifest()) {
-		expectObject(format.GetFileID(part.file), key, format.GetPartSize(part.file, part.index))
-	}
-	for _, object := range slices.Concat(tables...) {
-		expectObject(object.ID, object.ID.GetDataKey(), object.Size)
-	}
-	interval := s.getListingInterval() * time.Duration(1+len(unlistedSizes)/listingObjectCount)
-	for _, prefix := range slices.Sorted(maps.Keys(prefixes)) {
-		err := objstore.ListAll(ctx, s.scanStore, prefix, func(object objstore.ObjectInfo) error {
-			if object.Size >= unlistedSizes[object.Key] {
-				delete(unlistedSizes, object.Key)
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	s.getState(current.Manifest()).addSuspects(slices.Sorted(maps.Keys(unlistedSizes))...)
+	interval := s.getListingInterval() * time.Duration(1+listedCount/listingObjectCount)
 	position.nextListingAt = s.options.Runtime.Elapsed() + interval
 	return nil
 }

@@ -21,6 +21,11 @@ const erasureCheckCount = 20
 // can delete it earlier.
 func (w *world) findRemovedBytes(removed removals, cutoff time.Duration) error {
 	ctx := context.Background()
+	var contents []storedContent
+	checkContent := func(location string, data []byte) error {
+		contents = append(contents, storedContent{location, data})
+		return removed.checkContent(location, data, cutoff)
+	}
 	err := objstore.ListAll(ctx, w.store.content, "", func(object objstore.ObjectInfo) error {
 		arrival, isLate := w.store.latePuts[object.Key]
 		if isLate && w.scheduler.Elapsed()-arrival < w.settings.EraseDeadline {
@@ -30,16 +35,17 @@ func (w *world) findRemovedBytes(removed removals, cutoff time.Duration) error {
 		if err != nil {
 			return err
 		}
-		return removed.checkContent("object "+object.Key, data, cutoff)
+		return checkContent("object "+object.Key, data)
 	})
 	for _, m := range w.getMembers() {
 		if err == nil {
-			err = m.visitFiles(func(location string, data []byte) error {
-				return removed.checkContent(location, data, cutoff)
-			})
+			err = m.visitFiles(checkContent)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return w.findDecryptableMessage(contents, removed, cutoff)
 }
 
 func (m *machine) visitFiles(visit func(location string, data []byte) error) error {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/controller/controllerpb"
 	"github.com/qcommit/qcommit/internal/node"
 	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
 	"github.com/qcommit/qcommit/internal/transport"
@@ -46,6 +47,14 @@ type versionedNetwork struct {
 
 // Send implements transport.Network.
 func (n *versionedNetwork) Send(channel transport.Channel, address string, message transport.Message) {
+	if n.isOld && len(n.machine.world.segments) > 0 {
+		// All members were upgraded at some time, after which an older binary cannot serve.
+		n.isOld = false
+		clear(n.machine.oldTokens)
+	}
+	if control, _ := message.(*controllerpb.ControlMessage); n.isOld && control.GetReport() != nil {
+		control.GetReport().MaxBucketFormatVersion = 0
+	}
 	if frame, isFrame := message.(*rpb.Frame); isFrame {
 		if n.isOld {
 			frame.MaxEntryVersion = 0

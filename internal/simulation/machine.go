@@ -86,7 +86,7 @@ func (m *machine) startProcess() {
 		Runtime: m.process, FS: recordingFS{slowReadFS{m.disk.Mount(), m}, m.recorder}, Network: m.endpoint,
 		Store: &storeClient{w.store, m.process, m.address}, Logger: w.newLogger(m.address),
 		Address: m.address, HTTPAddress: m.address + "1", Settings: w.settings.Settings,
-		RefusesConnection: m.isConnectionRefused,
+		RefusesConnection: m.isConnectionRefused, GenerateKey: w.generateKey,
 	}
 	if m.flags != nil {
 		config.Values = *m.flags

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/history"
 	"github.com/qcommit/qcommit/internal/node"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
@@ -100,6 +101,8 @@ type world struct {
 	isDiskLossActive bool
 	// damagedKeys holds the objects that were ever damaged.
 	damagedKeys []string
+	// segments holds the markers that each key has encrypted.
+	segments map[format.SegmentKey][]encryptedMarker
 	// isRecovering permits a node with an intact disk to set its log aside, but not to find it old.
 	isRecovering bool
 	// delayedWriteCount is the number of batches of writes that have yet to reach their node.
@@ -120,6 +123,7 @@ type world struct {
 // cluster broke a promise or did not recover. logOutput, unless nil, receives all logs.
 func RunSeed(seed uint64, logOutput io.Writer) (Report, error) {
 	return runScript(seed, logOutput, func(w *world) {
+		w.settings.Layout = selectLayout(seed)
 		w.startCluster()
 		w.startWorkload()
 		w.startTransientSessions()
@@ -145,6 +149,7 @@ func runScriptWithin(limit time.Duration, seed uint64, logOutput io.Writer, scri
 	scheduler, random := simsched.New(seed), generator{rand.New(rand.NewPCG(seed, 1<<63))}
 	w := &world{
 		scheduler: scheduler, random: random, settings: drawSettings(random), logOutput: logOutput, eventCounts: map[string]int{},
+		segments: map[format.SegmentKey][]encryptedMarker{},
 		network: &network{
 			scheduler: scheduler, random: random, endpoints: map[string]*endpoint{}, blockCounts: map[link]int{},
 			latency: random.drawDuration(100*time.Microsecond, 5*time.Millisecond), sendDelays: map[string]time.Duration{},

@@ -14,7 +14,7 @@ func (input *FlushInput) needsDedupSection() bool {
 
 // writeDedupFile uploads a deduplication section as an index file of its own.
 func (s *Store) writeDedupFile(ctx context.Context, job *Job, input *FlushInput) (*formatpb.DedupSection, error) {
-	w := s.newRunWriter(ctx, job, 0, 0)
+	w := s.newRunWriter(ctx, job, writerOptions{})
 	defer w.close()
 	section := w.writeDedupSection(input)
 	var err error

@@ -45,7 +45,7 @@ type FlushInput struct {
 
 // WriteRun uploads input and returns the edit that adds it to the manifest.
 func (s *Store) WriteRun(ctx context.Context, job *Job, input FlushInput) (*formatpb.Edit, error) {
-	w := s.newRunWriter(ctx, job, 0, 0)
+	w := s.newRunWriter(ctx, job, writerOptions{})
 	defer w.close()
 	for change := range input.Sessions {
 		if err := validateChange(change, w.key); err != nil {

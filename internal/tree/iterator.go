@@ -26,13 +26,11 @@ func (r RunReader) ReadObject(index int64) (format.Object, error) {
 func ReadObjectTables(runs []RunReader) ([][]format.Object, error) {
 	tables := make([][]format.Object, len(runs))
 	for runIndex, reader := range runs {
-		for index := range reader.Run.ObjectCount {
-			object, err := reader.ReadObject(index)
-			if err != nil {
-				return nil, err
-			}
-			tables[runIndex] = append(tables[runIndex], object)
+		table := make([]format.Object, reader.Run.ObjectCount)
+		if err := reader.VisitObjects(func(index int64, object format.Object) { table[index] = object }); err != nil {
+			return nil, err
 		}
+		tables[runIndex] = table
 	}
 	return tables, nil
 }
@@ -84,6 +82,8 @@ type SessionIterator struct {
 	cursors      []*format.Cursor
 	resolver     extentResolver
 	skipsExtents bool
+	// newer is nil, or iterates over the runs whose removals a purge applies.
+	newer *SessionIterator
 
 	// ID, Hash, Head and Extents describe the current session. Extents is valid until the next call
 	// of Next, and covers all live messages if the runs start with the manifest's oldest.
@@ -129,9 +129,9 @@ func (s *SessionIterator) Next() bool {
 		s.ID, s.Hash = string(newest.Key), xxhash.Sum64(newest.Key)
 		s.Head, s.Err = format.DecodeHead(newest.Value)
 		// The inherited entries of the other half's sessions have gaps once a merge has dropped some.
-		isInRange := s.hashRange.ContainsHash(s.Hash)
-		s.consumeEntries(isInRange && !s.skipsExtents)
-		if isInRange {
+		isNeeded := s.hashRange.ContainsHash(s.Hash) && s.applyNewerRuns()
+		s.consumeEntries(isNeeded && !s.skipsExtents)
+		if isNeeded {
 			return s.Err == nil
 		}
 	}
@@ -146,7 +146,9 @@ func (s *SessionIterator) consumeEntries(resolvesExtents bool) {
 			continue
 		}
 		if r.high > r.low && resolvesExtents {
+			high, extentCount := r.high, len(r.extents)
 			s.Err = r.addEntry(index, s.runs[index].Run, cursor.Value)
+			markExposedKeys(r.extents[extentCount:], r.decoded, r.low, high)
 		}
 		s.checkCursor(index, cursor.Next())
 	}

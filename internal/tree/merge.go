@@ -12,28 +12,54 @@ import (
 // mergeUploadCount leaves most of the node's upload memory to flushes, also when the store is slow.
 const mergeUploadCount = 1
 
+// sparsePercent is the live share below which an encrypted object is copied. Each erased byte therefore
+// causes the upload of at most two thirds of a byte.
+const sparsePercent = 40
+
+// PaceFunc is called with the number of bytes processed since its last call. It may block.
+type PaceFunc func(size int64) error
+
 // MergeInput selects consecutive runs of a manifest.
 type MergeInput struct {
 	Manifest *format.Manifest
 	Runs     []RunReader
 	// Objects holds the object table of each run.
 	Objects [][]format.Object
-	// IncludesOldestRun permits dropping tombstones.
-	IncludesOldestRun bool
+	// Either of these permits dropping tombstones. With the first, the runs must hold all messages of their
+	// sessions. The second means that NeedsPurge is false for every older run.
+	IncludesOldestRun, AreOlderRunsPurged bool
+	// NeedsPurges marks the output as a run whose removals are to be purged from older runs.
+	NeedsPurges bool
+	// NewerRuns is empty, or holds the removals of which the only input run is purged.
+	NewerRuns []RunReader
+	// Encrypts selects format.EncryptedVersion, as does an input of that version.
+	Encrypts bool
+	// SegmentLimit bounds the segments that are copied because their key is exposed.
+	SegmentLimit int
 	// Now is a confirmed wall time, at which remembered requests expire.
 	Now int64
 	// Rewritten holds the objects whose live messages are copied. The others stay referenced.
 	Rewritten map[format.ObjectID]bool
 	// ConfirmedDamage holds the corrupt objects that may be deleted if they hold removed bytes.
 	ConfirmedDamage map[format.ObjectID]bool
-	// Pace is called with the number of bytes processed since its last call. It may block.
-	Pace func(size int64) error
+	Pace            PaceFunc
+}
+
+// completesRemovals reports whether the merge sees every remaining byte that its removals made invalid.
+func (i *MergeInput) completesRemovals() bool { return i.IncludesOldestRun || i.AreOlderRunsPurged }
+
+func (i *MergeInput) getOldestRemovalTime() (oldestTime int64) {
+	for _, reader := range slices.Concat(i.Runs, i.NewerRuns) {
+		oldestTime = format.GetOlderTime(oldestTime, reader.Run.OldestRemovalTime)
+	}
+	return oldestTime
 }
 
 // keptObject is an input object that the output references.
 type keptObject struct {
-	outputIndex int64
-	liveBytes   int64
+	outputIndex   int64
+	liveBytes     int64
+	hasExposedKey bool
 }
 
 // queuedExtent and queuedSession are the arguments of the loader's steps.
@@ -57,6 +83,11 @@ type merger struct {
 	kept    [][]*keptObject
 	commits []format.Commit
 	damaged map[format.ObjectID]*damagedObject
+	// copiedKey is that of the last segment that selectExposedSegment has selected.
+	copiedKey format.SegmentKey
+	// describeInputs sets these for the kept objects that are intact.
+	hasExposedKey    bool
+	reclaimableBytes int64
 
 	extents  queue[queuedExtent]
 	sessions queue[queuedSession]
@@ -72,18 +103,20 @@ func (s *Store) MergeRuns(ctx context.Context, job *Job, input MergeInput) (*for
 	m.keepStep, m.sessionStep, m.copyStep = m.keepNextExtent, m.finishNextSession, m.copyNextExtent
 	m.loader.reusesMemory = true
 	defer m.loader.releaseBatches()
-	var maxSessionCount int64
+	options := writerOptions{maxUploadCount: mergeUploadCount, encrypts: input.Encrypts}
 	for runIndex, reader := range input.Runs {
-		maxSessionCount += reader.Run.Sessions.EntryCount
+		options.maxSessionCount += reader.Run.Sessions.EntryCount
+		options.encrypts = options.encrypts || reader.Run.HasSegments
 		m.keys = append(m.keys, make([]string, len(input.Objects[runIndex])))
 		m.kept = append(m.kept, make([]*keptObject, len(input.Objects[runIndex])))
 	}
-	m.writer = s.newRunWriter(ctx, job, maxSessionCount, mergeUploadCount)
+	m.writer = s.newRunWriter(ctx, job, options)
 	defer m.writer.close()
 	m.writer.cachePriority = cache.LowPriority
 	sessions := NewSessionIterator(input.Runs, format.GetRange(input.Manifest), "")
+	sessions.newer = NewSessionIterator(input.NewerRuns, format.GetRange(input.Manifest), "")
 	for sessions.Next() {
-		if sessions.Head.IsDeleted && input.IncludesOldestRun {
+		if sessions.Head.IsDeleted && m.completesRemovals() {
 			continue
 		}
 		// The inputs are deleted afterwards, so a gap must stop the merge.
@@ -123,7 +156,7 @@ func (m *merger) queueSession(ctx context.Context, sessions *SessionIterator) er
 	for _, extent := range sessions.Extents {
 		m.extents.pushElement(queuedExtent{extent, sessions.Hash, sessions.Head.FirstIndex})
 		object := m.getObject(extent)
-		if !m.Rewritten[object.ID] {
+		if !m.Rewritten[object.ID] && !m.selectExposedSegment(&extent.Extent) {
 			m.loader.AddStep(m.keepStep)
 			continue
 		}
@@ -138,6 +171,15 @@ func (m *merger) queueSession(ctx context.Context, sessions *SessionIterator) er
 		return err
 	}
 	return m.loader.RunIfFull(ctx)
+}
+
+// selectExposedSegment reports whether extent gets a new key in this merge.
+func (m *merger) selectExposedSegment(extent *format.Extent) bool {
+	if extent.HasExposedKey && extent.Key != m.copiedKey && m.SegmentLimit > 0 {
+		m.copiedKey = extent.Key
+		m.SegmentLimit--
+	}
+	return extent.HasExposedKey && extent.Key == m.copiedKey
 }
 
 func (m *merger) getObject(extent RunExtent) format.Object {
@@ -186,7 +228,10 @@ func (m *merger) keepExtent(extent RunExtent, object format.Object) {
 	}
 	(*kept).liveBytes += extent.Length
 	extent.ObjectIndex = (*kept).outputIndex
-	w.objects[extent.ObjectIndex].HasGarbage = w.objects[extent.ObjectIndex].HasGarbage || extent.HasRemovedMessages
+	(*kept).hasExposedKey = (*kept).hasExposedKey || extent.HasExposedKey
+	if extent.HasRemovedMessages && !object.IsEncrypted {
+		w.objects[extent.ObjectIndex].HasGarbage = true
+	}
 	w.addExtent(extent.Extent)
 }
 
@@ -229,26 +274,44 @@ func (m *merger) describeInputs() *formatpb.CompactionEdit {
 			kept := m.kept[runIndex][objectIndex]
 			if kept == nil && object.ID.Range == format.GetRange(m.Manifest) {
 				edit.ReplacedKeys = append(edit.ReplacedKeys, object.ID.GetDataKey())
-			} else if kept != nil && (kept.liveBytes < object.Size-format.HeaderSize || object.ID.Range != format.GetRange(m.Manifest)) {
-				m.writer.objects[kept.outputIndex].HasGarbage = true
+			} else if kept != nil {
+				m.markObject(&m.writer.objects[kept.outputIndex], kept.liveBytes, reader.Run)
+				m.hasExposedKey = m.hasExposedKey || kept.hasExposedKey && m.damaged[object.ID] == nil
 			}
 		}
 	}
 	return edit
 }
 
+// markObject sets the flags of an object of the run input, of which the output needs liveBytes.
+func (m *merger) markObject(object *format.Object, liveBytes int64, input *formatpb.Run) {
+	own := format.GetRange(m.Manifest)
+	if !object.IsEncrypted {
+		object.HasGarbage = object.HasGarbage || liveBytes < object.Size-format.HeaderSize || object.ID.Range != own
+		return
+	}
+	if format.GetRange(input.File) != own {
+		object.OwnedSize = liveBytes // The rest may belong to the other half.
+	}
+	object.IsSparse = object.IsSparse || 100*liveBytes < sparsePercent*object.OwnedSize
+	if object.IsSparse && m.damaged[object.ID] == nil {
+		m.reclaimableBytes += object.OwnedSize - liveBytes
+	}
+}
+
 func (m *merger) describeOutput(run *formatpb.Run) {
 	run.RewriteCredit = -m.writer.uploadedBytes
+	run.ReclaimableBytes = m.reclaimableBytes
+	run.OldestRemovalTime = m.getOldestRemovalTime()
+	run.IsErasureIncomplete = m.NeedsPurges
 	for _, reader := range m.Runs {
 		run.FlushCount += reader.Run.FlushCount
 		run.RewriteCredit += max(0, reader.Run.RewriteCredit)
-		run.OldestRemovalTime = format.GetOlderTime(run.OldestRemovalTime, reader.Run.OldestRemovalTime)
+		run.IsErasureIncomplete = run.IsErasureIncomplete || reader.Run.IsErasureIncomplete
 	}
-	// Only a merge with the oldest run has seen every byte that its removals made invalid.
-	if m.IncludesOldestRun {
-		run.IsErasureIncomplete = slices.ContainsFunc(m.writer.objects, func(object format.Object) bool {
-			return object.HasGarbage && m.damaged[object.ID] == nil
-		})
+	if m.completesRemovals() {
+		hasGarbage := func(object format.Object) bool { return object.HasGarbage && m.damaged[object.ID] == nil }
+		run.IsErasureIncomplete = m.hasExposedKey || slices.ContainsFunc(m.writer.objects, hasGarbage)
 		if !run.IsErasureIncomplete {
 			run.OldestRemovalTime = 0
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/format/formatpb"
@@ -27,6 +26,11 @@ type damagedObject struct {
 // keepDamagedExtent leaves extent in its object, so that a restored object makes it readable again.
 func (m *merger) keepDamagedExtent(extent RunExtent, object format.Object, cause error) error {
 	m.keepExtent(extent, object)
+	if !m.Rewritten[object.ID] {
+		// A quarantined object can be deleted, so a later merge must first copy all of its intact extents.
+		m.writer.objects[m.kept[extent.RunIndex][extent.ObjectIndex].outputIndex].HasGarbage = true
+		return nil
+	}
 	damaged := m.damaged[object.ID]
 	if damaged == nil {
 		if len(m.damaged) == maxQuarantinedCount {
@@ -54,11 +58,10 @@ func (m *merger) quarantineObjects(ctx context.Context, edit *formatpb.Compactio
 	for _, input := range inputs {
 		inputsByKey[input.Key] = input
 	}
-	isCopyNeeded, hasIntactObject := map[string]bool{}, map[format.HashRange]bool{}
+	isCopyNeeded := map[string]bool{}
 	for _, object := range m.writer.objects {
 		damaged := m.damaged[object.ID]
 		if damaged == nil {
-			hasIntactObject[object.ID.Range] = true
 			continue
 		}
 		output, err := m.quarantineObject(ctx, damaged, inputsByKey[object.ID.GetDataKey()])
@@ -76,11 +79,9 @@ func (m *merger) quarantineObjects(ctx context.Context, edit *formatpb.Compactio
 			edit.ReplacedKeys = append(edit.ReplacedKeys, input.CopyKey)
 		}
 	}
-	if run := edit.Output; run != nil {
-		// A range keeps all objects of an ancestor in the bucket.
-		run.DataRanges = slices.DeleteFunc(run.DataRanges, func(dataRange *formatpb.PartitionRange) bool {
-			return !hasIntactObject[format.GetRange(dataRange)]
-		})
+	if len(m.damaged) > 0 {
+		// A range can keep all objects of an ancestor in the bucket.
+		m.writer.listWriters(edit.Output, func(id format.ObjectID) bool { return m.damaged[id] == nil })
 	}
 	return nil
 }
@@ -101,10 +102,7 @@ func (m *merger) quarantineObject(
 		// The object has returned with every byte that was removed meanwhile.
 		output.OldestRemovalTime = m.writer.store.options.Runtime.Now().UnixMicro()
 	default:
-		output.OldestRemovalTime = input.GetOldestRemovalTime()
-		for _, reader := range m.Runs {
-			output.OldestRemovalTime = format.GetOlderTime(output.OldestRemovalTime, reader.Run.OldestRemovalTime)
-		}
+		output.OldestRemovalTime = format.GetOlderTime(input.GetOldestRemovalTime(), m.getOldestRemovalTime())
 		if m.ConfirmedDamage[damaged.id] && format.NeedsRelease(m.Manifest, output) {
 			output.State, output.OldestRemovalTime = formatpb.QuarantinedObject_RELEASED, 0
 			return output, m.copyDamagedExtents(ctx, output.Key, damaged, output)

@@ -71,7 +71,12 @@ func (m *merger) mergeRequests() error {
 		flushCount += reader.Run.FlushCount
 	}
 	m.writer.omitsDigestFilter = flushCount > maxDigestFilterFlushCount
+	newerCursors, err := openRemovalCursors(m.NewerRuns, m.Manifest.FirstHash)
+	if err != nil {
+		return err
+	}
 	cursors, err := openHashCursors(m.Runs, m.Manifest.FirstHash)
+	cursors = append(newerCursors, cursors...)
 	isFinished := func(c *hashCursor) bool { return c.isExhausted || c.sessionHash > m.Manifest.LastHash }
 	var session format.SessionRequests
 	for err == nil {
@@ -94,8 +99,8 @@ func (m *merger) mergeSessionRequests(cursors []*hashCursor, session *format.Ses
 		}
 	}
 	session.Requests = slices.DeleteFunc(session.Requests, func(r format.Request) bool { return r.IsExpired(m.Now) })
-	// Only a merge with the oldest run knows that a removal concerns no request.
-	if len(session.Requests) > 0 || !m.IncludesOldestRun {
+	// Any other merge cannot know whether a removal concerns the requests of older runs.
+	if len(session.Requests) > 0 || !m.completesRemovals() {
 		m.writer.addRequests(*session)
 	}
 	if err := m.writer.getError(); err != nil {

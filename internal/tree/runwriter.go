@@ -36,8 +36,18 @@ var (
 	partBuffers   = mempool.NewBufferPool(format.PartSize)
 )
 
+type writerOptions struct {
+	// maxSessionCount is 0 if it is unknown.
+	maxSessionCount int64
+	// maxUploadCount is 0 if only the node's upload memory bounds the concurrent uploads.
+	maxUploadCount int
+	// encrypts selects format.EncryptedVersion.
+	encrypts bool
+}
+
 // runWriter streams one run: its data objects and its index file are uploaded as they fill.
 type runWriter struct {
+	writerOptions
 	ctx     context.Context
 	store   *Store
 	job     *Job
@@ -66,18 +76,19 @@ type runWriter struct {
 	extents      []format.Extent
 	isExtentOpen bool
 	key, value   []byte
+	// segmentExtentCount is the number of the last extents that form the open segment.
+	segmentExtentCount int
 
 	sessionCount, liveBytes, uploadedBytes int64
 }
 
-// newRunWriter returns a writer with at most maxUploadCount uploads at once. 0 means that only the
-// node's upload memory bounds them, and for maxSessionCount that the bound is unknown.
-func (s *Store) newRunWriter(ctx context.Context, job *Job, maxSessionCount int64, maxUploadCount int) *runWriter {
-	w := &runWriter{ctx: ctx, store: s, job: job, uploads: sched.NewGroup(s.options.Runtime, maxUploadCount), local: s.acquireFile(job.allocateID())}
+func (s *Store) newRunWriter(ctx context.Context, job *Job, options writerOptions) *runWriter {
+	w := &runWriter{writerOptions: options, ctx: ctx, store: s, job: job, local: s.acquireFile(job.allocateID())}
+	w.uploads = sched.NewGroup(s.options.Runtime, w.maxUploadCount)
 	w.pacer = pacing.NewPacer(ctx)
 	w.copy = w.local.newWriter(w.pacer)
-	w.file = format.NewFileWriter(w.local.id, w.acquirePartBuffer, w.storePart)
-	w.sessions = format.NewTableWriter(w.file, maxSessionCount)
+	w.file = format.NewFileWriter(w.local.id, format.SelectVersion(w.encrypts), w.acquirePartBuffer, w.storePart)
+	w.sessions = format.NewTableWriter(w.file, w.maxSessionCount)
 	w.requests = format.NewTableWriter(w.file, 0)
 	w.removals = format.NewTableWriter(w.file, 0)
 	return w
@@ -144,8 +155,9 @@ func (w *runWriter) addCommit(commit format.Commit) error {
 		w.finishObject()
 	}
 	if w.object == nil {
-		w.objectIndex, w.objects = int64(len(w.objects)), append(w.objects, format.Object{ID: w.job.allocateID()})
-		w.object = format.AppendDataHeader(nil)
+		w.objectIndex = int64(len(w.objects))
+		w.objects = append(w.objects, format.Object{ID: w.job.allocateID(), IsEncrypted: w.encrypts})
+		w.object = format.AppendDataHeader(nil, format.SelectVersion(w.encrypts))
 	}
 	if needed := len(w.object) + size; needed > max(smallObjectSize, cap(w.object)) && needed <= targetObjectSize {
 		w.objectBuffer = objectBuffers.Acquire()
@@ -157,7 +169,11 @@ func (w *runWriter) addCommit(commit format.Commit) error {
 		w.finishExtent()
 	}
 	if !w.isExtentOpen {
+		if w.getSegmentSize() >= layout.SegmentSize {
+			w.finishSegment()
+		}
 		w.isExtentOpen = true
+		w.segmentExtentCount++
 		w.extents = append(w.extents, format.Extent{ObjectIndex: w.objectIndex, Offset: int64(len(w.object)), FirstIndex: commit.FirstIndex})
 	}
 	extent := &w.extents[len(w.extents)-1]
@@ -176,12 +192,15 @@ func (w *runWriter) finishExtent() {
 }
 
 func (w *runWriter) finishObject() {
-	w.finishExtent()
+	w.finishSegment()
 	if w.object == nil {
 		return
 	}
 	data, object := w.object, &w.objects[w.objectIndex]
 	w.object, object.Size = nil, int64(len(data))
+	if w.encrypts {
+		object.OwnedSize = object.Size - format.HeaderSize
+	}
 	key, buffer := object.ID.GetDataKey(), w.objectBuffer
 	w.objectBuffer = nil
 	w.upload(key, data, func(isStored bool) {
@@ -194,13 +213,18 @@ func (w *runWriter) finishObject() {
 
 // addExtent appends an extent of the current session that stays in an existing object.
 func (w *runWriter) addExtent(extent format.Extent) {
-	w.finishExtent()
+	w.finishSegment()
 	w.extents = append(w.extents, extent)
 }
 
 func (w *runWriter) finishSession(sessionID string, head format.Head) {
-	w.finishExtent()
-	w.key, w.value = append(w.key[:0], sessionID...), format.AppendSessionEntry(w.value[:0], head, w.extents)
+	w.finishSegment()
+	w.key = append(w.key[:0], sessionID...)
+	if w.encrypts {
+		w.value = format.AppendSegmentedEntry(w.value[:0], head, w.extents)
+	} else {
+		w.value = format.AppendSessionEntry(w.value[:0], head, w.extents)
+	}
 	w.sessions.AddEntry(w.key, w.value, w.sessionHash)
 	for _, extent := range w.extents {
 		w.liveBytes += extent.Length
@@ -221,12 +245,20 @@ func (w *runWriter) finishRun() *formatpb.Run {
 	run.HasDigestFilter = run.Requests != nil && !w.omitsDigestFilter
 	run.Removals = finishOptionalTable(w.removals)
 	run.ObjectTableOffset = format.WriteObjectTable(w.file, w.objects)
+	run.HasSegments = w.encrypts
+	w.listWriters(run, func(format.ObjectID) bool { return true })
+	return run
+}
+
+// listWriters sets the ranges of run to the writers of the selected objects.
+func (w *runWriter) listWriters(run *formatpb.Run, isSelected func(format.ObjectID) bool) {
+	run.DataRanges, run.EncryptedRanges = nil, nil
 	for _, object := range w.objects {
-		if !format.HasDataOfRange(run, object.ID.Range) {
-			run.DataRanges = append(run.DataRanges, &formatpb.PartitionRange{FirstHash: object.ID.Range.First, LastHash: object.ID.Range.Last})
+		writer, writers := object.ID.Range, format.GetWriterList(run, object)
+		if !format.ContainsWriter(*writers, writer) && isSelected(object.ID) {
+			*writers = append(*writers, &formatpb.PartitionRange{FirstHash: writer.First, LastHash: writer.Last})
 		}
 	}
-	return run
 }
 
 // finishFile returns when every object of the run is stored.

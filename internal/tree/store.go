@@ -46,6 +46,8 @@ type Options struct {
 	// ReadFromPeers, unless nil, supplies the index files that are damaged in the bucket.
 	ReadFromPeers PeerReadFunc
 	Layout        Layout
+	// GenerateKey is nil, except in tests that must repeat exactly or know what each key decrypts.
+	GenerateKey KeyFunc
 }
 
 // Store holds the local index files of all partitions on a node. It is safe for concurrent use.
@@ -73,6 +75,9 @@ func NewStore(options Options) (*Store, error) {
 		return nil, fmt.Errorf("create directory %q: %w", indexDirectory, err)
 	}
 	options.Layout = options.Layout.withDefaults()
+	if options.GenerateKey == nil {
+		options.GenerateKey = generateRandomKey
+	}
 	s := &Store{
 		options: options, repairs: sched.NewGroup(options.Runtime, 0), pages: newPageCache(options.IndexCacheSize),
 		uploadMemory: sched.NewSemaphore(options.Runtime, uploadMemorySize), files: map[string]*localFile{},

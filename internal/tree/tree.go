@@ -178,11 +178,16 @@ func (t *Tree) ScanHeads(prefix, afterID string, visit func(sessionID string, he
 
 // GetRuns returns readers of the manifest's runs for one sequential scan by one task.
 func (t *Tree) GetRuns() []RunReader {
-	runs := slices.Clone(t.runs)
+	runs := make([]RunReader, len(t.runs))
 	for index := range runs {
-		runs[index].Content = newScanReader(runs[index].Content.(cachedReader))
+		runs[index] = t.OpenRun(index)
 	}
 	return runs
+}
+
+// OpenRun returns one of the readers of GetRuns.
+func (t *Tree) OpenRun(index int) RunReader {
+	return RunReader{t.runs[index].Run, newScanReader(t.runs[index].Content.(cachedReader))}
 }
 
 // EvictObjects removes deleted objects from the node's cache.

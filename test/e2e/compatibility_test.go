@@ -186,9 +186,13 @@ func TestRollingUpgrade(t *testing.T) {
 	load := f.startLoad(bench.Options{})
 	finishLargeCommits := repeatInBackground(t, func(round int) error { return f.exchangeLargeCommit(f.ctx, oldBinary, round) })
 	var oldRunCount atomic.Int64
+	// The old binary cannot read the bucket once every node is upgraded.
+	var oldStoreURL atomic.Pointer[string]
+	oldStoreURL.Store(&f.StoreURL)
 	finishOldClients := repeatInBackground(t, func(round int) error {
 		defer oldRunCount.Add(1)
-		output, err := exec.CommandContext(f.ctx, oldBinary, "bench", "--endpoints", strings.Join(f.GetEndpoints(), ","), "--store", f.StoreURL,
+		output, err := exec.CommandContext(f.ctx, oldBinary, "bench", "--endpoints", strings.Join(f.GetEndpoints(), ","),
+			"--store", *oldStoreURL.Load(),
 			"--workload=agent", "--rate=300", "--sessions=200", "--warmup=0s", "--duration=4s", fmt.Sprint("--seed=", round+1), "--json").Output()
 		var report bench.Report
 		if err = errors.Join(err, json.Unmarshal(output, &report)); err != nil || report.ErrorCount > 0 {
@@ -210,12 +214,17 @@ func TestRollingUpgrade(t *testing.T) {
 		waitForLoad()
 	}
 	for index, node := range f.Nodes {
+		if index == len(f.Nodes)-1 {
+			oldStoreURL.Store(new(""))
+			waitForLoad()
+		}
 		restartNode(node, executable)
 		f.runCommand("split", "--endpoints", node.GRPCAddress, fmt.Sprintf("%x000000000000000", 5*index+1))
 		if last := f.Nodes[len(f.Nodes)-1]; node != last {
 			restartNode(last, oldBinary) // An old node catches up from new leaders.
 		}
 	}
+	f.waitForEncryptedData()
 	waitForLoad()
 	finishOldClients()
 	finishLargeCommits()

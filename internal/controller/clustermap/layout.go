@@ -47,8 +47,8 @@ func (m *Map) GetRanges(observations Observations) []placement.Range {
 		commitRate, byteRate := observations.GetSmoothedRates(group)
 		ranges = append(ranges, placement.Range{
 			Width: GetWidth(group), CommitsPerSecond: commitRate, BytesPerSecond: byteRate,
-			StoredBytes: report.GetUsage().GetStoredBytes(), IsLoadIndivisible: report.GetIsLoadIndivisible(),
-			IsSplitting: group.IsSplitRequested, CanSplit: report != nil && !IsMoving(group) && IsSplittable(group),
+			IsLoadIndivisible: report.GetIsLoadIndivisible(),
+			IsSplitting:       group.IsSplitRequested, CanSplit: report != nil && !IsMoving(group) && IsSplittable(group),
 		})
 	}
 	return ranges

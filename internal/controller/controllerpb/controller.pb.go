@@ -280,9 +280,11 @@ type GroupRecord struct {
 	PendingErasureTime int64 `protobuf:"varint,20,opt,name=pending_erasure_time,json=pendingErasureTime,proto3" json:"pending_erasure_time,omitempty"`
 	// Only in the controller's record. A node that predates a field preserves it in a record, but not
 	// in a MapUpdate.
-	Settings      *qcommitv1.ClusterSettings `protobuf:"bytes,12,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Settings *qcommitv1.ClusterSettings `protobuf:"bytes,12,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Only in the controller's record: the newest format that merges may write. 0 means 1.
+	BucketFormatVersion uint32 `protobuf:"varint,80,opt,name=bucket_format_version,json=bucketFormatVersion,proto3" json:"bucket_format_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -383,6 +385,13 @@ func (x *GroupRecord) GetSettings() *qcommitv1.ClusterSettings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *GroupRecord) GetBucketFormatVersion() uint32 {
+	if x != nil {
+		return x.BucketFormatVersion
+	}
+	return 0
 }
 
 // StoredSettings is the copy of the cluster's settings in the bucket and in each node's log.
@@ -1196,10 +1205,12 @@ type NodeReport struct {
 	WallTime     int64         `protobuf:"varint,24,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	SettingFlags *SettingFlags `protobuf:"bytes,14,opt,name=setting_flags,json=settingFlags,proto3" json:"setting_flags,omitempty"`
 	// The newest settings that the node has received.
-	Settings      *qcommitv1.ClusterSettings `protobuf:"bytes,15,opt,name=settings,proto3" json:"settings,omitempty"`
-	Latency       *NodeLatency               `protobuf:"bytes,16,opt,name=latency,proto3" json:"latency,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Settings *qcommitv1.ClusterSettings `protobuf:"bytes,15,opt,name=settings,proto3" json:"settings,omitempty"`
+	Latency  *NodeLatency               `protobuf:"bytes,16,opt,name=latency,proto3" json:"latency,omitempty"`
+	// The newest format of the bucket that the node reads. 0 means 1.
+	MaxBucketFormatVersion uint32 `protobuf:"varint,80,opt,name=max_bucket_format_version,json=maxBucketFormatVersion,proto3" json:"max_bucket_format_version,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -1349,6 +1360,13 @@ func (x *NodeReport) GetLatency() *NodeLatency {
 		return x.Latency
 	}
 	return nil
+}
+
+func (x *NodeReport) GetMaxBucketFormatVersion() uint32 {
+	if x != nil {
+		return x.MaxBucketFormatVersion
+	}
+	return 0
 }
 
 type LeaderHint struct {
@@ -2237,7 +2255,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"is_joining\x18\n" +
 	" \x01(\bR\tisJoining\x12\x1f\n" +
 	"\vslow_reason\x18\v \x01(\tR\n" +
-	"slowReason\"\xa2\x03\n" +
+	"slowReason\"\xd6\x03\n" +
 	"\vGroupRecord\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x18\n" +
@@ -2251,7 +2269,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"membership\x12,\n" +
 	"\x12is_split_requested\x18\b \x01(\bR\x10isSplitRequested\x120\n" +
 	"\x14pending_erasure_time\x18\x14 \x01(\x03R\x12pendingErasureTime\x127\n" +
-	"\bsettings\x18\f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\"p\n" +
+	"\bsettings\x18\f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\x122\n" +
+	"\x15bucket_format_version\x18P \x01(\rR\x13bucketFormatVersion\"p\n" +
 	"\x0eStoredSettings\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x127\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\"j\n" +
@@ -2330,7 +2349,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"round_trip\x18\x01 \x01(\v2 .qcommit.internal.LatencySummaryR\troundTrip\x12?\n" +
 	"\n" +
 	"loop_delay\x18\x02 \x01(\v2 .qcommit.internal.LatencySummaryR\tloopDelay\x124\n" +
-	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\xdb\x05\n" +
+	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\x96\x06\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.qcommit.internal.NodeRecordR\x04node\x125\n" +
@@ -2352,7 +2371,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\twall_time\x18\x18 \x01(\x03R\bwallTime\x12C\n" +
 	"\rsetting_flags\x18\x0e \x01(\v2\x1e.qcommit.internal.SettingFlagsR\fsettingFlags\x127\n" +
 	"\bsettings\x18\x0f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\x127\n" +
-	"\alatency\x18\x10 \x01(\v2\x1d.qcommit.internal.NodeLatencyR\alatency\"D\n" +
+	"\alatency\x18\x10 \x01(\v2\x1d.qcommit.internal.NodeLatencyR\alatency\x129\n" +
+	"\x19max_bucket_format_version\x18P \x01(\rR\x16maxBucketFormatVersion\"D\n" +
 	"\n" +
 	"LeaderHint\x12\x1d\n" +
 	"\n" +

@@ -64,6 +64,7 @@ func (m *GroupRecord) CloneVT() *GroupRecord {
 	r.Membership = m.Membership.CloneVT()
 	r.IsSplitRequested = m.IsSplitRequested
 	r.PendingErasureTime = m.PendingErasureTime
+	r.BucketFormatVersion = m.BucketFormatVersion
 	if rhs := m.TargetNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -393,6 +394,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.WallTime = m.WallTime
 	r.SettingFlags = m.SettingFlags.CloneVT()
 	r.Latency = m.Latency.CloneVT()
+	r.MaxBucketFormatVersion = m.MaxBucketFormatVersion
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupReport, len(rhs))
 		for k, v := range rhs {
@@ -980,6 +982,13 @@ func (m *GroupRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BucketFormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BucketFormatVersion))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.PendingErasureTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingErasureTime))
@@ -1863,6 +1872,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxBucketFormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBucketFormatVersion))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.AbandonedLogs) > 0 {
 		for iNdEx := len(m.AbandonedLogs) - 1; iNdEx >= 0; iNdEx-- {
@@ -3143,6 +3159,9 @@ func (m *GroupRecord) SizeVT() (n int) {
 	if m.PendingErasureTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingErasureTime))
 	}
+	if m.BucketFormatVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BucketFormatVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3528,6 +3547,9 @@ func (m *NodeReport) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MaxBucketFormatVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxBucketFormatVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4564,6 +4586,25 @@ func (m *GroupRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PendingErasureTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketFormatVersion", wireType)
+			}
+			m.BucketFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BucketFormatVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6835,6 +6876,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AbandonedLogs = append(m.AbandonedLogs, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBucketFormatVersion", wireType)
+			}
+			m.MaxBucketFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBucketFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9287,6 +9347,25 @@ func (m *GroupRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketFormatVersion", wireType)
+			}
+			m.BucketFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BucketFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11597,6 +11676,25 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AbandonedLogs = append(m.AbandonedLogs, stringValue)
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBucketFormatVersion", wireType)
+			}
+			m.MaxBucketFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBucketFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -113,7 +113,7 @@ func TestGrowthSpreadsLoad(t *testing.T) {
 			for _, partition := range m.partitions {
 				ranges = append(ranges, Range{Width: partition.Weight, CanSplit: true})
 			}
-			splits := PlanSplits(ranges, nodeCount, 1)
+			splits := PlanSplits(ranges, nodeCount)
 			for _, index := range splits {
 				m.partitions[index].Weight /= 2
 				m.partitions = append(m.partitions, m.partitions[index])
@@ -214,11 +214,10 @@ func TestPlanSplits(t *testing.T) {
 		"large commits":          {Range{Width: 1.0 / 6, BytesPerSecond: 100 << 20}, []int{0}},
 		"one hot session":        {Range{Width: 1.0 / 12, CommitsPerSecond: 20000}, nil},
 		"dominant session":       {Range{Width: 1.0 / 6, CommitsPerSecond: 20000, IsLoadIndivisible: true}, nil},
-		"stored size":            {Range{Width: 1.0 / 6, StoredBytes: 101}, []int{0}},
 		"most of the hash space": {Range{Width: 0.6}, []int{0}},
 		"already splitting":      {Range{Width: 0.6, IsSplitting: true}, nil},
 	} {
-		if splits := PlanSplits(newRanges(test.first), 3, 100); !slices.Equal(splits, test.expected) {
+		if splits := PlanSplits(newRanges(test.first), 3); !slices.Equal(splits, test.expected) {
 			t.Errorf("%s: got splits %v, expected %v", name, splits, test.expected)
 		}
 	}
@@ -229,7 +228,7 @@ func TestEvenLoadNeverSplits(t *testing.T) {
 	for index := range ranges {
 		ranges[index].Width, ranges[index].CanSplit = 1.0/3, true
 	}
-	if splits := PlanSplits(ranges, 3, 100); len(splits) > 0 {
+	if splits := PlanSplits(ranges, 3); len(splits) > 0 {
 		t.Errorf("got splits %v, which only reduce batching", splits)
 	}
 }

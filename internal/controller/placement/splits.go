@@ -24,7 +24,6 @@ type Range struct {
 	// Width is the fraction of the hash space.
 	Width                            float64
 	CommitsPerSecond, BytesPerSecond float64
-	StoredBytes                      int64
 	// IsLoadIndivisible reports that one session may have most of the load.
 	IsLoadIndivisible bool
 	// IsSplitting reports that a split is requested. CanSplit permits requesting one.
@@ -49,8 +48,9 @@ func ComputeWeights(ranges []Range, nodeCount int) []float64 {
 }
 
 // PlanSplits returns the indexes of the ranges to split: while there are fewer partitions than
-// nodes, and when one holds too much of the hash space or the load, or more than maxStoredBytes.
-func PlanSplits(ranges []Range, nodeCount int, maxStoredBytes int64) []int {
+// nodes, and when one holds too much of the hash space or the load. Stored data causes no split,
+// because it enlarges no job, whereas each partition adds store calls.
+func PlanSplits(ranges []Range, nodeCount int) []int {
 	weights := ComputeWeights(ranges, nodeCount)
 	var candidates, splits []int
 	splittingCount := 0
@@ -74,7 +74,7 @@ func PlanSplits(ranges []Range, nodeCount int, maxStoredBytes int64) []int {
 		// Each active partition costs store calls, which bounds the partitions that load can create.
 		isTooBusy := weights[index]*nodes > maxShare && r.getLoad() > minimumSplitLoad && !r.IsLoadIndivisible &&
 			r.Width*nodes > minimumSplitWidth && partitionCount < nodeCount+nodeCount/4+8
-		if isTooWide || isTooBusy || r.StoredBytes > maxStoredBytes {
+		if isTooWide || isTooBusy {
 			splits = append(splits, index)
 		}
 	}

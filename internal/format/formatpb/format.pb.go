@@ -507,7 +507,7 @@ type Run struct {
 	ObjectCount       int64 `protobuf:"varint,4,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
 	// The total length of the extents. A split halves it.
 	LiveBytes int64 `protobuf:"varint,5,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
-	// The ranges of the partitions that wrote the data objects.
+	// The ranges of the partitions that wrote the unencrypted data objects.
 	DataRanges []*PartitionRange `protobuf:"bytes,6,rep,name=data_ranges,json=dataRanges,proto3" json:"data_ranges,omitempty"`
 	// The number of flushes that were merged into this run. It determines the tier.
 	FlushCount uint32 `protobuf:"varint,7,opt,name=flush_count,json=flushCount,proto3" json:"flush_count,omitempty"`
@@ -515,17 +515,23 @@ type Run struct {
 	RewriteCredit int64 `protobuf:"varint,8,opt,name=rewrite_credit,json=rewriteCredit,proto3" json:"rewrite_credit,omitempty"`
 	// The oldest removal whose bytes may remain in this run or an older one. 0 means none.
 	OldestRemovalTime int64 `protobuf:"varint,9,opt,name=oldest_removal_time,json=oldestRemovalTime,proto3" json:"oldest_removal_time,omitempty"`
-	// This is the oldest run, and some of its objects are marked as holding garbage.
+	// An erasure has yet to replace objects or segments of this run, or to purge older runs of its removals.
 	IsErasureIncomplete bool `protobuf:"varint,10,opt,name=is_erasure_incomplete,json=isErasureIncomplete,proto3" json:"is_erasure_incomplete,omitempty"`
 	// By session hash: digests of the requests with a caller's own commit ID, and removals. Either can be absent.
 	Requests *IndexTable `protobuf:"bytes,20,opt,name=requests,proto3" json:"requests,omitempty"`
 	Removals *IndexTable `protobuf:"bytes,21,opt,name=removals,proto3" json:"removals,omitempty"`
 	// The filter of requests has each digest, besides each session hash.
 	HasDigestFilter bool `protobuf:"varint,22,opt,name=has_digest_filter,json=hasDigestFilter,proto3" json:"has_digest_filter,omitempty"`
-	// The objects of the object table to which only damaged extents refer. data_ranges omits them.
+	// The objects of the object table to which only damaged extents refer. The ranges omit them.
 	QuarantinedObjects []*QuarantinedObject `protobuf:"bytes,11,rep,name=quarantined_objects,json=quarantinedObjects,proto3" json:"quarantined_objects,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The index file has version 2: its entries consist of segments, which can have keys.
+	HasSegments bool `protobuf:"varint,12,opt,name=has_segments,json=hasSegments,proto3" json:"has_segments,omitempty"`
+	// The ranges of the partitions that wrote the encrypted data objects.
+	EncryptedRanges []*PartitionRange `protobuf:"bytes,13,rep,name=encrypted_ranges,json=encryptedRanges,proto3" json:"encrypted_ranges,omitempty"`
+	// The erased bytes in the objects that are marked as sparse.
+	ReclaimableBytes int64 `protobuf:"varint,14,opt,name=reclaimable_bytes,json=reclaimableBytes,proto3" json:"reclaimable_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -654,6 +660,27 @@ func (x *Run) GetQuarantinedObjects() []*QuarantinedObject {
 		return x.QuarantinedObjects
 	}
 	return nil
+}
+
+func (x *Run) GetHasSegments() bool {
+	if x != nil {
+		return x.HasSegments
+	}
+	return false
+}
+
+func (x *Run) GetEncryptedRanges() []*PartitionRange {
+	if x != nil {
+		return x.EncryptedRanges
+	}
+	return nil
+}
+
+func (x *Run) GetReclaimableBytes() int64 {
+	if x != nil {
+		return x.ReclaimableBytes
+	}
+	return 0
 }
 
 // DedupSection holds the deduplication records of one flush.
@@ -1344,7 +1371,7 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\rfilter_offset\x18\x04 \x01(\x03R\ffilterOffset\x12,\n" +
 	"\x12filter_block_count\x18\x05 \x01(\x03R\x10filterBlockCount\x12\x1f\n" +
 	"\ventry_count\x18\x06 \x01(\x03R\n" +
-	"entryCount\"\xc7\x05\n" +
+	"entryCount\"\xe4\x06\n" +
 	"\x03Run\x12/\n" +
 	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x128\n" +
 	"\bsessions\x18\x02 \x01(\v2\x1c.qcommit.internal.IndexTableR\bsessions\x12.\n" +
@@ -1363,7 +1390,10 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\brequests\x18\x14 \x01(\v2\x1c.qcommit.internal.IndexTableR\brequests\x128\n" +
 	"\bremovals\x18\x15 \x01(\v2\x1c.qcommit.internal.IndexTableR\bremovals\x12*\n" +
 	"\x11has_digest_filter\x18\x16 \x01(\bR\x0fhasDigestFilter\x12T\n" +
-	"\x13quarantined_objects\x18\v \x03(\v2#.qcommit.internal.QuarantinedObjectR\x12quarantinedObjects\"\xc3\x02\n" +
+	"\x13quarantined_objects\x18\v \x03(\v2#.qcommit.internal.QuarantinedObjectR\x12quarantinedObjects\x12!\n" +
+	"\fhas_segments\x18\f \x01(\bR\vhasSegments\x12K\n" +
+	"\x10encrypted_ranges\x18\r \x03(\v2 .qcommit.internal.PartitionRangeR\x0fencryptedRanges\x12+\n" +
+	"\x11reclaimable_bytes\x18\x0e \x01(\x03R\x10reclaimableBytes\"\xc3\x02\n" +
 	"\fDedupSection\x12/\n" +
 	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x126\n" +
 	"\arecords\x18\x02 \x01(\v2\x1c.qcommit.internal.IndexTableR\arecords\x12+\n" +
@@ -1468,29 +1498,30 @@ var file_qcommit_internal_format_proto_depIdxs = []int32{
 	5,  // 7: qcommit.internal.Run.requests:type_name -> qcommit.internal.IndexTable
 	5,  // 8: qcommit.internal.Run.removals:type_name -> qcommit.internal.IndexTable
 	8,  // 9: qcommit.internal.Run.quarantined_objects:type_name -> qcommit.internal.QuarantinedObject
-	4,  // 10: qcommit.internal.DedupSection.file:type_name -> qcommit.internal.IndexFile
-	5,  // 11: qcommit.internal.DedupSection.records:type_name -> qcommit.internal.IndexTable
-	0,  // 12: qcommit.internal.QuarantinedObject.state:type_name -> qcommit.internal.QuarantinedObject.State
-	10, // 13: qcommit.internal.DeleteBatch.replacements:type_name -> qcommit.internal.Replacements
-	3,  // 14: qcommit.internal.DeleteBatch.replaced_ranges:type_name -> qcommit.internal.PartitionRange
-	2,  // 15: qcommit.internal.Edit.job:type_name -> qcommit.internal.KeyPosition
-	13, // 16: qcommit.internal.Edit.flush:type_name -> qcommit.internal.FlushEdit
-	14, // 17: qcommit.internal.Edit.compaction:type_name -> qcommit.internal.CompactionEdit
-	4,  // 18: qcommit.internal.Edit.expired_dedup_files:type_name -> qcommit.internal.IndexFile
-	2,  // 19: qcommit.internal.Edit.fence:type_name -> qcommit.internal.KeyPosition
-	12, // 20: qcommit.internal.Edit.relocations:type_name -> qcommit.internal.DedupRelocation
-	10, // 21: qcommit.internal.Edit.replacements:type_name -> qcommit.internal.Replacements
-	4,  // 22: qcommit.internal.DedupRelocation.source:type_name -> qcommit.internal.IndexFile
-	7,  // 23: qcommit.internal.DedupRelocation.section:type_name -> qcommit.internal.DedupSection
-	6,  // 24: qcommit.internal.FlushEdit.run:type_name -> qcommit.internal.Run
-	7,  // 25: qcommit.internal.FlushEdit.dedup_section:type_name -> qcommit.internal.DedupSection
-	4,  // 26: qcommit.internal.CompactionEdit.inputs:type_name -> qcommit.internal.IndexFile
-	6,  // 27: qcommit.internal.CompactionEdit.output:type_name -> qcommit.internal.Run
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	3,  // 10: qcommit.internal.Run.encrypted_ranges:type_name -> qcommit.internal.PartitionRange
+	4,  // 11: qcommit.internal.DedupSection.file:type_name -> qcommit.internal.IndexFile
+	5,  // 12: qcommit.internal.DedupSection.records:type_name -> qcommit.internal.IndexTable
+	0,  // 13: qcommit.internal.QuarantinedObject.state:type_name -> qcommit.internal.QuarantinedObject.State
+	10, // 14: qcommit.internal.DeleteBatch.replacements:type_name -> qcommit.internal.Replacements
+	3,  // 15: qcommit.internal.DeleteBatch.replaced_ranges:type_name -> qcommit.internal.PartitionRange
+	2,  // 16: qcommit.internal.Edit.job:type_name -> qcommit.internal.KeyPosition
+	13, // 17: qcommit.internal.Edit.flush:type_name -> qcommit.internal.FlushEdit
+	14, // 18: qcommit.internal.Edit.compaction:type_name -> qcommit.internal.CompactionEdit
+	4,  // 19: qcommit.internal.Edit.expired_dedup_files:type_name -> qcommit.internal.IndexFile
+	2,  // 20: qcommit.internal.Edit.fence:type_name -> qcommit.internal.KeyPosition
+	12, // 21: qcommit.internal.Edit.relocations:type_name -> qcommit.internal.DedupRelocation
+	10, // 22: qcommit.internal.Edit.replacements:type_name -> qcommit.internal.Replacements
+	4,  // 23: qcommit.internal.DedupRelocation.source:type_name -> qcommit.internal.IndexFile
+	7,  // 24: qcommit.internal.DedupRelocation.section:type_name -> qcommit.internal.DedupSection
+	6,  // 25: qcommit.internal.FlushEdit.run:type_name -> qcommit.internal.Run
+	7,  // 26: qcommit.internal.FlushEdit.dedup_section:type_name -> qcommit.internal.DedupSection
+	4,  // 27: qcommit.internal.CompactionEdit.inputs:type_name -> qcommit.internal.IndexFile
+	6,  // 28: qcommit.internal.CompactionEdit.output:type_name -> qcommit.internal.Run
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_format_proto_init() }

@@ -134,12 +134,22 @@ func (c *Cluster) ListObjects(prefix string) (objects []objstore.ObjectInfo) {
 	return objects
 }
 
-// FindBytes returns the key of an object that contains one of patterns, or "".
+// FindBytes returns the key of an object that contains one of patterns, or "". An encrypted pattern
+// counts if the bucket also holds its key.
 func (c *Cluster) FindBytes(patterns [][]byte) string {
-	for _, object := range c.ListObjects("") {
-		data, _ := c.Store.Store.Get(context.Background(), object.Key, 0, objstore.WholeObject) // It may have been collected.
+	objects := c.ListObjects("")
+	var contents, keyHolders [][]byte
+	for _, object := range objects {
+		data, _ := c.Store.Store.Get(context.Background(), object.Key, 0, objstore.WholeObject) // It may be collected.
+		contents = append(contents, data)
+		if _, isData, _ := format.ParseObjectKey(object.Key); !isData {
+			keyHolders = append(keyHolders, data)
+		}
+	}
+	patterns = slices.Concat(patterns, c.listDecryptableForms(patterns, keyHolders))
+	for index, data := range contents {
 		if slices.ContainsFunc(patterns, func(pattern []byte) bool { return bytes.Contains(data, pattern) }) {
-			return object.Key
+			return objects[index].Key
 		}
 	}
 	return ""

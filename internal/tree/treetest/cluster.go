@@ -66,10 +66,13 @@ type Cluster struct {
 	AdjustRun func(*formatpb.Run)
 	// Layout applies from the next Restart on.
 	Layout tree.Layout
+	// ForgetsSegments saves memory, but hides the encrypted bytes from FindBytes.
+	ForgetsSegments bool
 
 	isUnflushed           map[string]bool
 	version, flushedIndex uint64
 	random                *rand.ChaCha8
+	segments              []segment
 }
 
 // Run calls test with a cluster of one empty, published partition, in a simulation with virtual time.
@@ -109,7 +112,7 @@ func (c *Cluster) start(manifests []*format.Manifest) {
 	c.Check(err)
 	c.Trees, err = tree.NewStore(tree.Options{
 		Runtime: c.Runtime, FS: c.Disk, Store: c.Store, Cache: c.Cache, IndexCacheSize: 256 << 10, Logger: logger,
-		Layout: c.Layout,
+		Layout: c.Layout, GenerateKey: c.generateKey,
 	})
 	c.Check(err)
 	c.Partitions = nil
