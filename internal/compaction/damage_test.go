@@ -186,3 +186,20 @@ func TestLaterErasureCoversTheInputsOfAMissingReplacement(t *testing.T) {
 		c.checkErased()
 	})
 }
+
+func TestQuarantineEndsInTheHalfWithoutDamagedExtents(t *testing.T) {
+	runClusterTest(t, defaultEraseDeadline, func(c *testCluster) {
+		c.appendToSessions(8, 100)
+		c.Flush()
+		c.DamageObject(c.FindObjectOf("session-7"), treetest.FlippedBit)
+		c.AdvanceTime(2 * time.Minute)
+		c.runWithoutMaintainers(func() { c.Split(0) })
+		c.AdvanceTime(time.Minute)
+		for _, partition := range c.Partitions {
+			isQuarantined := len(format.GetQuarantinedObjects(partition.GetManifest().Runs...)) > 0
+			if expected := partition == c.FindPartition("session-7"); isQuarantined != expected {
+				t.Fatalf("isQuarantined is %t, expected %t", isQuarantined, expected)
+			}
+		}
+	})
+}

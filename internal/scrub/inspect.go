@@ -352,6 +352,8 @@ func (o *inspectedObject) needsRewrite(manifest *format.Manifest, isConfirmed bo
 		return o.exists && o.hasDamagedExtent
 	case o.hasIntactExtent:
 		return true
+	case !o.hasDamagedExtent && format.GetRange(o.run.File) != format.GetRange(manifest):
+		return true // The damaged extents belong to the other half of a split.
 	case o.quarantined.State == formatpb.QuarantinedObject_MISSING:
 		return o.exists
 	case o.quarantined.State == formatpb.QuarantinedObject_CORRUPT:
