@@ -63,7 +63,9 @@ func checkReferences(
 		missing.add(found)
 	}
 	check := tree.ListingCheck{Manifest: manifest, BatchSize: tree.DefaultListingBatchSize}
-	check.OpenRun = func(runIndex int) tree.RunReader { return openRemoteRun(ctx, runtime, store, manifest.Runs[runIndex]) }
+	check.OpenRun = func(runIndex int) tree.RunReader {
+		return openRemoteRun(ctx, runtime, store, manifest.Runs[runIndex])
+	}
 	check.OnMismatch = func(found tree.Mismatch) {
 		if !found.IsQuarantined {
 			addProblem(found.IsData, fmt.Sprintf("%s with %d bytes does not exist", found.Key, found.ExpectedSize))

@@ -23,7 +23,7 @@ func TestSegmentedEntryRoundTrip(t *testing.T) {
 			case 1:
 				next.Offset++
 			case 2:
-				next.Key = SegmentKey{0: rapid.Byte().Draw(t, "first key byte"), 15: rapid.Byte().Draw(t, "last key byte")}
+				next.Key = SegmentKey{0: rapid.Byte().Draw(t, "first byte"), 15: rapid.Byte().Draw(t, "last byte")}
 			case 3:
 				next.HasExposedKey = !next.HasExposedKey
 			}

@@ -24,7 +24,8 @@ type testFile struct {
 func writeTestFile(write func(*FileWriter)) *testFile {
 	file := &testFile{}
 	storePart := func(_ int, part []byte) { file.parts = append(file.parts, part) }
-	writer := NewFileWriter(ObjectID{Sequence: 7}, PlainVersion, func() []byte { return make([]byte, PartSize) }, storePart)
+	acquireBuffer := func() []byte { return make([]byte, PartSize) }
+	writer := NewFileWriter(ObjectID{Sequence: 7}, PlainVersion, acquireBuffer, storePart)
 	write(writer)
 	file.description = writer.Finish()
 	return file
