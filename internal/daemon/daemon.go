@@ -28,6 +28,9 @@ import (
 	"github.com/qcommit/qcommit/internal/transport"
 )
 
+// peerBulkSize is the input from which the event loop leaves reading a peer to another goroutine.
+const peerBulkSize = 96 << 10
+
 // shutdownTimeout bounds the wait for requests in flight.
 const shutdownTimeout = 3 * time.Second
 
@@ -96,7 +99,7 @@ func runNode(ctx context.Context, options Options, coreCount int) error {
 	if err != nil {
 		return fmt.Errorf("--store: %w", err)
 	}
-	loopPoller, err := poller.New(poller.Options{})
+	loopPoller, err := poller.New(poller.Options{BulkSize: peerBulkSize})
 	if err != nil {
 		return err
 	}

@@ -7,10 +7,18 @@ import (
 	"io"
 	"net"
 	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-// encryptionSize bounds the TLS records that a blocking write holds in memory.
-const encryptionSize = 256 << 10
+const (
+	// encryptionSize bounds the TLS records that a blocking write holds in memory.
+	encryptionSize = 256 << 10
+	// A connection keeps its goroutine while it receives busyBulkCount times Options.BulkSize in each busyWindow.
+	busyWindow    = 10 * time.Millisecond
+	busyBulkCount = 4
+)
 
 // Handler receives the messages of one connection. No two of its methods run at once.
 type Handler interface {
@@ -126,34 +134,64 @@ func (c *Conn) poll(buffer []byte) {
 	if size := c.handler.HandleInput(input); size < len(input) {
 		c.remainder = bytes.Clone(input[size:])
 	}
-	// After a full buffer, TLS may hold input that the socket no longer signals.
-	c.needsGoroutine = c.remainder != nil || c.readError != nil || len(input) == len(buffer)
+	// This includes a full buffer, after which TLS may hold input that the socket no longer signals.
+	c.needsGoroutine = c.remainder != nil || c.readError != nil || len(input) >= c.poller.options.BulkSize
 }
 
 func (c *Conn) receiveRemainder() {
 	remainder, err := c.remainder, c.readError
 	c.remainder = nil
 	if len(remainder) > 0 || err == nil {
-		err = c.receiveUntilIdle(remainder)
+		err = c.receiveWhileBusy(remainder)
 	}
 	if err != nil {
 		c.handler.HandleClose(err)
 	}
 }
 
-// receiveUntilIdle receives the messages that start in prefix or in the buffers of TLS, and then
-// registers c.
-func (c *Conn) receiveUntilIdle(prefix []byte) (err error) {
+// receiveWhileBusy receives the messages that start in prefix, and further ones while they keep a
+// goroutine busy. It then registers c.
+func (c *Conn) receiveWhileBusy(prefix []byte) (err error) {
+	if c.socket.waitFile, err = c.socket.openWaitFile(); err != nil {
+		return err
+	}
 	source := &prefixedReader{prefix: prefix, rest: c}
+	for isBusy := true; isBusy && err == nil; source.size = 0 {
+		err = c.receiveUntil(source, time.Now().Add(busyWindow))
+		isBusy = source.size >= busyBulkCount*c.poller.options.BulkSize
+	}
+	c.socket.waitFile.Close()
+	c.socket.waitFile = nil
+	if err != nil {
+		return err
+	}
+	return c.poller.register(c)
+}
+
+func (c *Conn) receiveUntil(source *prefixedReader, deadline time.Time) error {
+	for {
+		if err := c.receiveBuffered(source); err != nil {
+			return err
+		}
+		if c.socket.waitUntilReady(unix.POLLIN, deadline) != nil {
+			return nil
+		}
+		if err := c.handler.ReceiveMessage(source); err != nil {
+			return err
+		}
+	}
+}
+
+// receiveBuffered receives the messages that start in the prefix of source or in the buffers of TLS.
+func (c *Conn) receiveBuffered(source *prefixedReader) (err error) {
 	for err == nil {
 		if len(source.prefix) == 0 {
 			source.prefix, err = c.readAvailable(source.firstByte[:], 0)
 		}
-		if len(source.prefix) > 0 {
-			err = c.handler.ReceiveMessage(source)
-		} else if err == nil {
-			return c.poller.register(c)
+		if len(source.prefix) == 0 {
+			break
 		}
+		err = c.handler.ReceiveMessage(source)
 	}
 	return err
 }
@@ -163,13 +201,17 @@ type prefixedReader struct {
 	prefix    []byte
 	firstByte [1]byte
 	rest      io.Reader
+	// size counts the returned bytes.
+	size int
 }
 
-func (r *prefixedReader) Read(buffer []byte) (int, error) {
+func (r *prefixedReader) Read(buffer []byte) (size int, err error) {
 	if len(r.prefix) == 0 {
-		return r.rest.Read(buffer)
+		size, err = r.rest.Read(buffer)
+	} else {
+		size = copy(buffer, r.prefix)
+		r.prefix = r.prefix[size:]
 	}
-	size := copy(buffer, r.prefix)
-	r.prefix = r.prefix[size:]
-	return size, nil
+	r.size += size
+	return size, err
 }

@@ -7,6 +7,7 @@
 package poller
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net"
@@ -34,6 +35,8 @@ const (
 
 // Options configure a Poller. Every field is optional.
 type Options struct {
+	// BulkSize is the input of one pass from which a connection gets a goroutine. It is at most readSize.
+	BulkSize int
 	// MaxHelperCount bounds the goroutines that join the polling one for a pass over many connections.
 	MaxHelperCount int
 	// FinishPass runs after each pass over the ready connections, and before a temporary goroutine
@@ -65,6 +68,7 @@ type Poller struct {
 
 // New returns a Poller without connections.
 func New(options Options) (*Poller, error) {
+	options.BulkSize = min(cmp.Or(options.BulkSize, readSize), readSize)
 	selector, err := newSelector()
 	if err != nil {
 		return nil, err
@@ -77,7 +81,10 @@ func (p *Poller) Add(c *Conn, handler Handler) error {
 	c.socket.mutex.Lock()
 	c.poller, c.handler = p, handler
 	c.socket.mutex.Unlock()
-	return c.receiveUntilIdle(nil)
+	if err := c.receiveBuffered(&prefixedReader{rest: c}); err != nil {
+		return err
+	}
+	return p.register(c)
 }
 
 func (p *Poller) register(c *Conn) error {

@@ -34,6 +34,9 @@ type socket struct {
 	// With isBuffered, Write only appends to output, because crypto/tls cannot resume a write.
 	isBuffered bool
 
+	// waitFile, if set, serves the reader's waits, which otherwise duplicate the descriptor each time.
+	waitFile *os.File
+
 	outputMutex sync.Mutex // guards output, which a TLS read can also append to
 	output      *bytes.Buffer
 
@@ -73,20 +76,35 @@ func (s *socket) transfer(call func(descriptor int, buffer []byte) (int, error),
 	return max(0, result), err
 }
 
-// waitUntilReady lends the runtime a duplicate of the descriptor until event, POLLIN or POLLOUT, occurs.
-func (s *socket) waitUntilReady(event int16, deadline time.Time) error {
+// openWaitFile lends the runtime a duplicate of the descriptor.
+func (s *socket) openWaitFile() (*os.File, error) {
 	duplicate, err := s.transfer(duplicateDescriptor, nil)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(duplicate), "socket"), nil
+}
+
+// waitUntilReady blocks until event, which is POLLIN or POLLOUT.
+func (s *socket) waitUntilReady(event int16, deadline time.Time) error {
+	if event == unix.POLLIN && s.waitFile != nil {
+		return waitForEvent(s.waitFile, event, deadline)
+	}
+	file, err := s.openWaitFile()
 	if err != nil {
 		return err
 	}
-	file := os.NewFile(uintptr(duplicate), "socket")
 	defer file.Close()
+	return waitForEvent(file, event, deadline)
+}
+
+func waitForEvent(file *os.File, event int16, deadline time.Time) error {
 	rawSocket, err := file.SyscallConn()
 	if err = cmp.Or(err, file.SetDeadline(deadline)); err != nil {
 		return err
 	}
-	isReady := func(uintptr) bool {
-		count, _ := unix.Poll([]unix.PollFd{{Fd: int32(duplicate), Events: event}}, 0)
+	isReady := func(descriptor uintptr) bool {
+		count, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: event}}, 0)
 		return count != 0
 	}
 	if event == unix.POLLIN {

@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// bulkSize marks a client that batches by itself. Its requests are validated beside the passes.
+	bulkSize = 32 << 10
 	// maxInlineSubmissionCount is the number of responses that cost the event loop as much as handing them over.
 	maxInlineSubmissionCount = 6
 	// connectionsPerSender is the number of waiting connections for which one more goroutine sends.
@@ -38,7 +40,9 @@ type intake struct {
 
 func startIntake(b backend.Backend, coreCount int) (_ *intake, err error) {
 	i := &intake{backend: b, maxSenderCount: max(1, coreCount/2)}
-	i.poller, err = poller.New(poller.Options{MaxHelperCount: i.maxSenderCount - 1, FinishPass: i.finishPass})
+	i.poller, err = poller.New(poller.Options{
+		BulkSize: bulkSize, MaxHelperCount: i.maxSenderCount - 1, FinishPass: i.finishPass,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,80 @@
+# A data plane for thousands of small clients
+
+## Problem
+
+With 1,000 clients nothing batches, and `73c4f65` spent 264 to 270 us of CPU, 11 system calls and 19 KB of garbage per
+commit of `fleet`. Its p99 was 23, 26 and 51 ms in three runs, beside 1.3 to 1.5 ms for a program that only passes the
+messages and syncs. Each connection had several goroutines, and each commit woke about six of them.
+
+Figures below are p50/p99 in ms and node CPU per commit, for `fleet` at 30,000/s on 3 nodes of 4 cores, without prefaulting.
+They are single runs of 10 to 15 s. Rows of one table come from one sitting; equal configurations differ by 20% in p99.
+
+## What a commit costs on this hardware
+
+A sleep and its wake-up cost about 40 us of CPU and as much latency in these VMs, a loopback send 8 us (20 with a wake-up),
+a receive 4 us, a sync 0.17 ms alone and 0.37 ms while three nodes share the disk. A lone commit on an idle cluster takes
+1.2 ms, nearly all of it in a dozen wake-ups. So the unit to save is the context switch, then the packet, then the byte.
+
+## Who reads the client connections
+
+| Design | p50/p99 | CPU | System calls |
+| --- | --- | --- | --- |
+| Frames, one goroutine per `net.Conn` | 1.8/6.5 | 202 us | 10.1 |
+| Frames, one polling goroutine that reads once per round (kept) | 2.0/6.7 | 173 us | 6.3 |
+| The same, with rounds 400 us apart instead of 200, fewer overlapping syncs, and the workers below | 2.0/5.4 | 146 us | 6.2 |
+| The event loop itself polls the clients, unpaced, with those workers | 2.1/9.7 | 138 us | 5.6 |
+
+Leaving gRPC is most of the gain. One thread for everything is cheapest, but saturates in a burst of 60,000/s. One
+polling goroutine that also sent the responses saturated at 43,000/s per node (20 us per commit). So a pass over many
+connections takes helpers, and a busy event loop hands responses to up to half as many senders as there are cores:
+100,000/s of `append` from 1,000 clients then had 3.2/7.0.
+
+The poller is our own, in about 600 lines, because the event loop must wait on it and because TLS must work on it. Its
+only fast path is a whole, small frame. Everything else moves to a temporary goroutine that runs the same blocking code as
+a gRPC stream, so limits and backpressure are written once.
+
+Peers use the same poller on the event loop's goroutine, and small frames are written by the caller. Two nodes that have
+dialed each other write to one of the two connections, so that TCP acknowledgments share packets with data.
+
+## Rounds
+
+Without a timer, the loop starts a round whenever one commit waits, and rounds eat all spare CPU. Pacing in the partition
+would still wake the reader for each request. Leaving requests in their sockets saves that too, on both sides.
+
+| Interval | p50/p99 | CPU |
+| --- | --- | --- |
+| None | 1.6/6.3 | 179 us |
+| 200 us | 1.9/11.1, 2.0/8.7 | 188, 176 us |
+| 200 us, and the event loop writes responses itself | 1.8/6.0 | 161 us |
+| 400 us, the same | 1.9/6.6 | 152 us |
+
+The interval is a share of the median replication latency, so it also fits slow disks and real networks. It is 0 below
+2,000 submissions/s. The event loop writes responses itself while a round has at most six.
+
+## Garbage collection
+
+With the caches outside the heap, a node still collected every 1.5 s, marked for 10 ms, and stalled its event loop for
+5 to 9 ms each time. etcd raft allocates about 30 objects per entry and replica, so no garbage at all is out of reach. The heap
+now grows for 8 s between collections, within the memory limit. Together with paced background work
+([background-work.md](background-work.md)), that took p99 from 6 to 10 ms down to 3.9 to 5.9. The two were not measured apart.
+
+Wrong guess: that the heap's prefaulting could go. Without it, the event loop had several times as many slow iterations
+while the heap grew.
+
+## The Go SDK
+
+A request no longer passes through a sender, a receiver and a callback goroutine: a blocking call writes its own request,
+the receiver runs a few callbacks itself, and the deadline timer stops when nothing is pending.
+
+Wrong guess: that `CommitAsync` should write its request too. A goroutine that schedules for hundreds of clients then
+spends 20 us more per call, and the load generator's own p99 delay rose from 1 to between 4 and 6 ms.
+
+## No gain
+
+| Attempt | With | Without | Code |
+| --- | --- | --- | --- |
+| Reads and sends on threads that sleep in the kernel, instead of new goroutines | 2.2/4.4, 166 us | 2.0/3.9, 164 us | `bb507fd` |
+| Time slices of 100 us (`sched_setattr`) | 2.2/4.4 | 2.1/4.0 | `bb507fd` |
+| WAL writers that sleep in the kernel | 2.2/8.3, 171 us | 1.9/6.5, 164 us | |
+| Timer slack of 1 us | 1.8/8.4, 170 us | 1.8/7.5 and 1.8/9.9, 164 us | |
+| Reno instead of BBR on loopback | 1.9/8.0, 170 us | the same | |
