@@ -37,7 +37,7 @@ that drops frames of earlier boots is still only abstracted in the model; a scen
 
 The simulated network got a hook that edits or loses single Raft messages of one group. With it, each scenario drives
 real nodes to the loss itself rather than to an assertion about the rule, so it survives a rewrite of the rule's code.
-docs/guarantees.md lists them. Each passes with 300 seeds, and fails at the first seed with its planted bug.
+docs/verification.md lists them. Each passes with 300 seeds, and fails at the first seed with its planted bug.
 
 A statement used to carry the replica's term, and now carries the entry's. They are equal whenever it is sent, so the
 wire is unchanged, but the statement now identifies the entry without relying on the condition.

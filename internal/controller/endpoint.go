@@ -167,6 +167,12 @@ func (e *endpoint) logRefusal(incoming *message, reason string) {
 	}
 }
 
+func (e *endpoint) hasQueuedReport() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.ContainsFunc(e.inbox, func(queued *message) bool { return queued.GetReport() != nil })
+}
+
 func (e *endpoint) takeInbox() (messages []*message, disconnectedAddresses []string) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

@@ -156,7 +156,8 @@ func (p *storePoller) answerTakeoverRequest(ctx context.Context, record *cluster
 	if request == nil || request.ClusterId == record.ClusterId || request.ClusterId == p.answeredRequesterID {
 		return err
 	}
-	p.agent.options.Logger.Warn("qcommit init was started on this cluster's store", "nodes", request.Addresses)
+	p.agent.options.Logger.Warn("qcommit init or a node at a new address asks whether this cluster runs",
+		"nodes", request.Addresses)
 	if err = store.Put(ctx, getAnswerKey(request.ClusterId), clustermap.EncodeRecord(record)); err == nil {
 		p.answeredRequesterID = request.ClusterId
 	}

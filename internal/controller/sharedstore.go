@@ -83,11 +83,7 @@ func (a *Agent) compareStores(ctx context.Context, peers []*clustermap.Node) (is
 	if err := store.Put(ctx, key, []byte(a.options.Address)); err != nil {
 		return false, err
 	}
-	defer func() {
-		if err := store.Delete(ctx, []string{key}); err != nil {
-			a.options.Logger.Warn("cannot delete a temporary object", "key", key, "error", err)
-		}
-	}()
+	defer a.deleteTemporaryObjects(ctx, key)
 	var differingAddresses []string
 	for _, peer := range peers {
 		_, err := a.endpoint.call(ctx, peer.Address, newProbe(peer.Id, key), surveyTimeout)
@@ -102,6 +98,12 @@ func (a *Agent) compareStores(ctx context.Context, peers []*clustermap.Node) (is
 	}
 	return false, fmt.Errorf("%w: %s do not find the object %s, so one bucket is a copy of the other",
 		errStoreIsCopy, strings.Join(differingAddresses, ", "), key)
+}
+
+func (a *Agent) deleteTemporaryObjects(ctx context.Context, keys ...string) {
+	if err := a.options.Guard.Delete(ctx, keys); err != nil {
+		a.options.Logger.Warn("cannot delete temporary objects", "keys", keys, "error", err)
+	}
 }
 
 // isProbeKeyMissing takes the error of a probe with a store key.

@@ -34,6 +34,28 @@ func TestCopiesOfAllDisksAreRefusedBesideRunningCluster(t *testing.T) {
 	})
 }
 
+func TestIsolatedCopiesOfAllDisksDoNotStart(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		s.waitForInitialSplits()
+		var duplicates []*machine
+		for _, original := range []*machine{s.a, s.b, s.c} {
+			duplicate := s.addMachine()
+			s.isolateMachine(duplicate)
+			duplicate.isLeaving = true
+			duplicate.replaceDisk(original.disk.Clone())
+			duplicates = append(duplicates, duplicate)
+		}
+		s.sleep(5 * time.Minute)
+		for _, duplicate := range duplicates {
+			if duplicate.node != nil {
+				s.fail("%s has started although its cluster runs", duplicate.address)
+			}
+			duplicate.removePermanently()
+		}
+		s.loseAllPower()
+	})
+}
+
 // A copy with the original's --advertise can send frames, but the answers reach the original.
 func TestFramesOfCopyWithSameAddressDoNotDisturbOriginal(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
@@ -54,5 +76,23 @@ func TestFramesOfCopyWithSameAddressDoNotDisturbOriginal(t *testing.T) {
 		s.a.holdDown(false)()
 		s.sleep(5 * time.Second)
 		s.network.filterFrame = nil
+	})
+}
+
+func TestIdleOriginalReplacesWitnessRecordOfCopy(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		s.waitForInitialSplits()
+		s.sleep(5 * time.Minute)
+		s.store.intercept = func(call storeCall) storeOutcome {
+			return storeOutcome{isFailure: call.isPut("init/takeover")}
+		}
+		duplicate := s.addMachine()
+		s.isolateMachine(duplicate)
+		duplicate.isLeaving, duplicate.mayRetire = true, true
+		duplicate.replaceDisk(s.b.disk.Clone())
+		s.sleep(10 * time.Second)
+		duplicate.removePermanently()
+		s.sleep(70 * time.Second)
+		s.loseAllPower()
 	})
 }

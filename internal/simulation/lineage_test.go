@@ -198,6 +198,9 @@ func TestCopyOfRunningDataDirectoryRetires(t *testing.T) {
 		nodeID, duplicate := s.b.node.Host().NodeID(), s.addMachine()
 		s.isolateMachine(duplicate)
 		duplicate.isLeaving, duplicate.mayRetire = true, true
+		s.store.intercept = func(call storeCall) storeOutcome {
+			return storeOutcome{isFailure: call.isPut("init/takeover")} // The copy would otherwise not start.
+		}
 		duplicate.replaceDisk(s.b.disk.Clone())
 		for range 2 {
 			s.sleep(time.Minute)

@@ -1,6 +1,6 @@
 // Package simulation runs a whole cluster of real nodes on one thread, with a simulated clock,
 // network, disks and object store. A seed determines the settings, the workload, the faults and the
-// order of all tasks, so a failure replays exactly. docs/guarantees.md describes the checks.
+// order of all tasks, so a failure replays exactly. docs/verification.md describes the checks.
 package simulation
 
 import (
