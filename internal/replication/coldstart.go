@@ -66,7 +66,8 @@ type startWait struct {
 
 func (g *Group) updateStartWait(report *rpb.ReplicaReport) {
 	if report.IsReady {
-		g.gate.startWait.deadline = 0
+		// The last voter may have opened that gate, and then its own report is imminent.
+		g.gate.startWait.deadline = min(g.gate.startWait.deadline, g.host.now+silenceTimeout)
 	} else if len(g.gate.reports) == 0 {
 		g.gate.startWait = startWait{isCold: true, deadline: g.host.now + lateVoterTimeout}
 	}
