@@ -32,7 +32,8 @@ after each such gap. The gap also keeps the new leader from reusing a term of th
 A peer recorded the position in any frame with the right node ID, and reported it to the original, whose disk lacked that
 boot. The existing scenario missed this, because its copy was isolated. A peer now ignores another boot of a live node, and
 records a position only after the token exchange. A node at a new address first looks for itself at the old one. If it
-reaches no running node, it asks through the store, so a move of all nodes takes 4.5 to 7.5 s longer.
+reaches no running node, it asks through the store, which takes at least 4.5 s. After a move of all three nodes they
+were ready in 14 s.
 
 Copies with the same addresses in another network look like a restart of all nodes. Asking through the store at every such
 restart would add 4 s to it, so only the comparison with the manifests stops them.

@@ -92,6 +92,10 @@ func TestLateThirdDiskKeepsAndReportsOverwrittenCommit(t *testing.T) {
 					s.commitToAllSessions()
 				}
 				release()
+				s.sleep(5 * time.Second)
+				if s.countAbandonedCopies(value) == 0 {
+					s.fail("%s has not set its log aside", s.c.address)
+				}
 				s.requireAbandonedCopies(value, 1)
 			})
 		})
