@@ -45,6 +45,8 @@ jobs kept the load average at 20 to 60 on 32 cores, and the same code varied by 
 | --- | --- | --- |
 | Commits/s, 256 tasks | 24,392, 23,033, 26,643 | 49,797, 55,496, 51,949 |
 | Its CPU, µs | 39.9, 43.1, 33.6 | 18.8, 15.9, 17.0 |
+| 256 tasks, a later sitting with the final code | 16,026, 20,688, 33,079 | 48,167, 34,823, 58,534 |
+| Its CPU, µs | 39.5, 47.8, 24.8 | 17.6, 21.9, 13.4 |
 | 64 tasks, limited by latency | 8,596, 13,622, 15,731 | 18,611, 21,087, 24,755 |
 | 256 threads | 11,593, 12,296, 11,980 | 24,749, 25,656, 25,811 |
 | 64 threads | 7,499, 8,249, 10,007 | 13,833, 15,705, 15,044 |

@@ -275,7 +275,8 @@ class Dispatcher:
     def _move_stalled_calls(self, now: float) -> list[Call]:
         """Return the stalled calls that stay: unless another node proves to be the leader, theirs may only be slow."""
         calls = self._list_calls()
-        stalled_calls = [call for call in calls if _is_stalled(call, now)]
+        timeout = max(_STALL_TIMEOUT, 2 * self._pool.ping_interval.get_seconds(now))
+        stalled_calls = [call for call in calls if _is_stalled(call, now, timeout)]
         former_leaders = {
             (partition, address)
             for partition, address in map(self._get_destination, stalled_calls)
@@ -285,7 +286,7 @@ class Dispatcher:
             for call in calls:
                 if call.attempt_id and self._get_destination(call) in former_leaders:
                     call.stream.fail_attempt(call, _create_stall_error(call))
-        return [call for call in stalled_calls if _is_stalled(call, now)]
+        return [call for call in stalled_calls if _is_stalled(call, now, timeout)]
 
     def _get_destination(self, call: Call) -> tuple[Partition, str]:
         return self.router.find_partition(call.session_hash), call.stream.address
@@ -302,10 +303,10 @@ def _can_retry_at(call: Call, retry_time: float) -> bool:
     return call.is_outcome_unknown or call.deadline - retry_time >= _MIN_ATTEMPT_DURATION
 
 
-def _is_stalled(call: Call, now: float) -> bool:
+def _is_stalled(call: Call, now: float, write_timeout: float) -> bool:
     if not call.attempt_id:
         return False
-    is_overdue = now - call.attempt_time > _STALL_TIMEOUT and call.is_write and call.stream_class is StreamClass.SMALL
+    is_overdue = now - call.attempt_time > write_timeout and call.is_write and call.stream_class is StreamClass.SMALL
     return is_overdue or call.stream.is_silent(now)
 
 
