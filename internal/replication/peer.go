@@ -235,6 +235,7 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 		return
 	}
 	p := h.getPeer(frame.FromNodeId, frame.FromAddress)
+	p.recordPosition(frame.Position, frame.EchoedToken == p.token)
 	if p.bootID != frame.Position.BootId {
 		if p.isLive(h.now) {
 			return // The sender is an earlier boot, or runs on a copy of the peer's disk.
@@ -251,7 +252,6 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 	if frame.EchoedToken != p.token {
 		return
 	}
-	p.recordPosition(frame.Position)
 	if !p.isLive(h.now) {
 		p.contactStart = h.now
 	}
@@ -278,7 +278,8 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 	}
 }
 
-func (p *peer) recordPosition(position *rpb.Position) {
+// recordPosition adds a boot only if it hasToken. A copy of the peer's disk never receives the token.
+func (p *peer) recordPosition(position *rpb.Position, hasToken bool) {
 	for index, known := range p.positions {
 		if known.BootId == position.BootId {
 			if position.Sequence > known.Sequence {
@@ -286,6 +287,9 @@ func (p *peer) recordPosition(position *rpb.Position) {
 			}
 			return
 		}
+	}
+	if !hasToken {
+		return
 	}
 	p.positions = append(p.positions, position)
 	p.positions = slices.Delete(p.positions, 0, max(0, len(p.positions)-witnessedBootCount))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/partition"
 	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
+	"github.com/qcommit/qcommit/internal/transport"
 )
 
 // backUpWithoutWitness copies B's disk. Until rollBack restores the copy, neither the bucket nor C
@@ -74,6 +75,11 @@ func TestOldDiskDoesNotVoteTwiceInOneTerm(t *testing.T) {
 
 // B's response to an append arrives after B has lost the entry and has passed the rejoin check.
 func TestResponseFromEarlierBootDoesNotCommit(t *testing.T) {
+	t.Run("new boot in contact", func(t *testing.T) { checkResponseFromEarlierBoot(t, false) })
+	t.Run("new boot silent", func(t *testing.T) { checkResponseFromEarlierBoot(t, true) })
+}
+
+func checkResponseFromEarlierBoot(t *testing.T, isNewBootSilent bool) {
 	runScenario(t, useUnfragmentedCommits, func(s *scenario) {
 		g := s.selectGroup(0)
 		rollBack := g.backUpWithoutWitness()
@@ -89,6 +95,11 @@ func TestResponseFromEarlierBootDoesNotCommit(t *testing.T) {
 		g.waitForState("the response to the append", func() bool { return deliverResponse != nil })
 		rollBack()
 		g.waitForOpenGate(s.b)
+		if isNewBootSilent {
+			g.isLinkDown = func(from, _ *machine) bool { return from == s.b }
+			s.a.endpoint.handlers[transport.Replication].HandleDisconnect(s.b.address)
+			defer func() { g.isLinkDown = nil }()
+		}
 		if proposed.hasLeaderResponse {
 			s.fail("the leader answered before the delayed response arrived")
 		}
