@@ -38,6 +38,6 @@ run. Three alternating runs on the development machine's disk, in milliseconds:
 | 3 caches, each inserting 28 MB/s into growing files | 0.27 to 0.28 | 0.74 to 0.83 | 1.5 to 2.7 |
 | The on-disk fake store, receiving 84 MB/s | 0.25 to 0.34 | 0.92 to 1.14 | 2.6 to 4.8 |
 
-The cache writes 128 KiB at a time, at most 25 MB/s unless it is behind (see storage-targets.md), and after a slow write pauses for as long as it took.
+The cache wrote 128 KiB at a time (now 256, see background-work.md), at most 25 MB/s unless it is behind (see storage-targets.md), and after a slow write pauses for as long as it took.
 Other write sizes and unpaced writes were not measured. For the lowest tail latency on one shared disk, keep
 the fake store in memory or on another device.
