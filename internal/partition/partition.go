@@ -40,7 +40,7 @@ type partition struct {
 	// unpublished holds the manifests after published, oldest first.
 	unpublished []*format.Manifest
 	published   *format.Manifest
-	// tree is nil until the checkpoint's index files are on the local disk.
+	// tree is nil until the checkpoint's small index files are on the local disk.
 	tree       *tree.Tree
 	cachedView tree.CachedView
 	// cancelOpen is not nil while a tree is being opened.
@@ -112,7 +112,10 @@ func (p *partition) Close() {
 }
 
 // IsReady implements replication.StateMachine.
-func (p *partition) IsReady() bool { return p.tree != nil && p.mayServe() }
+func (p *partition) IsReady() bool { return p.tree != nil && !p.tree.IsDownloading() && p.mayServe() }
+
+// IsLoading implements replication.LoadingStateMachine.
+func (p *partition) IsLoading() bool { return p.tree != nil && p.tree.IsDownloading() && p.mayServe() }
 
 // SetLeading implements replication.StateMachine.
 func (p *partition) SetLeading(isLeading bool) {
@@ -279,8 +282,13 @@ func (p *partition) openPublishedTree() {
 	m, manifest := p.manager, p.published
 	ctx, cancel := context.WithCancel(pacing.WithSchedule(m.ctx, p.newDownloadSchedule()))
 	p.cancelOpen = cancel
+	// A replica that could lead keeps its tree until the next one is local.
+	open := m.options.Trees.Open
+	if p.tree == nil || p.tree.IsDownloading() {
+		open = m.options.Trees.OpenInBackground
+	}
 	m.startTask(func() {
-		opened, err := m.options.Trees.Open(ctx, manifest)
+		opened, err := open(ctx, manifest)
 		if err != nil {
 			_ = sched.Sleep(ctx, m.options.Runtime, storeRetryDelay)
 		}

@@ -102,6 +102,7 @@ func (h *Host) sendReport(p *peer, groupID uint64) {
 		report.ReplicaId, report.Term = g.replicaID, g.node.BasicStatus().GetTerm()
 		report.LastTerm, report.LastIndex = end.term, end.index
 		report.Membership, report.IsReady = g.knownMembership, !g.gate.IsClosed() && g.machine.IsReady()
+		report.IsLoading = g.isLoading()
 	}
 	frame := h.getFrame(p, true)
 	frame.Reports = append(frame.Reports, report)

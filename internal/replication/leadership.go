@@ -54,6 +54,7 @@ type follower struct {
 	isCurrent     bool
 	isWithheld    bool
 	isPaced       bool
+	isLoading     bool
 	catchUp       catchUp
 	// needsAppend permits one append without entries.
 	needsAppend bool
@@ -114,6 +115,7 @@ func (g *Group) recordFollowerReport(p *peer, report *rpb.ReplicaReport) {
 	}
 	f := g.leadership.getFollower(member.ReplicaId)
 	f.readyAt = 0
+	f.isLoading = report.IsLoading && report.ReplicaId == member.ReplicaId
 	if report.ReplicaId == member.ReplicaId {
 		f.missingSince = 0
 		if report.IsReady {
@@ -141,6 +143,7 @@ func (g *Group) tickLeadership() {
 		}
 	})
 	g.updateWithheldFollowers()
+	g.queryUnreadyFollowers()
 	for _, replicaID := range snapshotRecipients {
 		// A snapshot is one small message. If it was lost, the next probe leads to another.
 		g.node.ReportSnapshot(replicaID, raft.SnapshotFinish)
@@ -245,7 +248,7 @@ func (g *Group) reconcileMembership() {
 			g.proposeChange(raftpb.ConfChangeAddLearnerNode, &rpb.Member{ReplicaId: g.host.generateID(), NodeId: node.ID, Address: node.Address})
 			return
 		}
-		if member.IsLearner && g.GetVoterCount() <= len(g.target.Nodes) && g.isServiceable(member) {
+		if member.IsLearner && g.GetVoterCount() <= len(g.target.Nodes) && g.isPromotable(member) {
 			g.proposeChange(raftpb.ConfChangeAddNode, member)
 			return
 		}
@@ -308,7 +311,7 @@ type GroupStatus struct {
 	Term, AppliedIndex, LastIndex uint64
 	// WaitReason explains why the replica does not take part in its group. It is empty if it does.
 	WaitReason string
-	// LaggingNodeIDs lists, on the leader, the members that lag or are out of contact.
+	// LaggingNodeIDs lists, on the leader, the members that lag, are loading or are out of contact.
 	LaggingNodeIDs []uint64
 }
 
@@ -316,7 +319,7 @@ type GroupStatus struct {
 func (g *Group) GetStatus() GroupStatus {
 	status := GroupStatus{Term: g.term, AppliedIndex: g.appliedIndex, LastIndex: g.getLogEnd().index, WaitReason: g.describeGate()}
 	for _, member := range g.membership.Members {
-		if f := g.leadership.followers[member.ReplicaId]; f != nil && !f.isCurrent {
+		if f := g.leadership.followers[member.ReplicaId]; f != nil && (!f.isCurrent || f.isLoading) {
 			status.LaggingNodeIDs = append(status.LaggingNodeIDs, member.NodeId)
 		}
 	}

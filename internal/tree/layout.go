@@ -11,6 +11,7 @@ const (
 	// fullRunWeight is that of an index of 1 GiB, of 4 million sessions, or of 4 TiB in full objects.
 	fullRunWeight = 1 << 30
 	objectWeight  = 4096
+	largeFileSize = 32 << 20
 )
 
 // Layout holds the sizes into which flushed data is divided. Each zero means the default. Smaller values
@@ -24,6 +25,8 @@ type Layout struct {
 	FullRunWeight int64
 	// ListingBatchSize is the number of listed objects that a search holds at once.
 	ListingBatchSize int
+	// LargeFileSize is the size above which OpenInBackground does not wait for an index file.
+	LargeFileSize int64
 }
 
 func (l Layout) withDefaults() Layout {
@@ -33,6 +36,7 @@ func (l Layout) withDefaults() Layout {
 		SegmentSize:      cmp.Or(l.SegmentSize, targetSegmentSize),
 		FullRunWeight:    cmp.Or(l.FullRunWeight, fullRunWeight),
 		ListingBatchSize: cmp.Or(l.ListingBatchSize, DefaultListingBatchSize),
+		LargeFileSize:    cmp.Or(l.LargeFileSize, largeFileSize),
 	}
 }
 

@@ -55,6 +55,8 @@ type fileContent struct {
 	// file is nil if the content is only in the bucket.
 	file disk.File
 	size int64
+	// isDownloading means that the disk has not refused the content, but awaits it.
+	isDownloading bool
 }
 
 func (f *localFile) setContent(content *fileContent) {
@@ -70,7 +72,7 @@ func (f *localFile) setContent(content *fileContent) {
 }
 
 // load opens the file from an earlier run, or downloads it.
-func (f *localFile) load(ctx context.Context, description *formatpb.IndexFile) error {
+func (f *localFile) load(ctx context.Context, description *formatpb.IndexFile, isDeferred bool) error {
 	if err := f.loading.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -84,6 +86,10 @@ func (f *localFile) load(ctx context.Context, description *formatpb.IndexFile) e
 			return nil
 		}
 		_ = file.Close() // The download replaces it.
+	}
+	if isDeferred {
+		f.startDownload(description)
+		return nil
 	}
 	return f.download(ctx, description)
 }
@@ -111,7 +117,7 @@ func (f *localFile) download(ctx context.Context, description *formatpb.IndexFil
 // startRepair downloads a damaged file again in the background.
 func (f *localFile) startRepair(description *formatpb.IndexFile, cause error) {
 	s := f.store
-	if s.ctx.Err() != nil || f.isRepairing.Swap(true) {
+	if s.ctx.Err() != nil || f.isDownloading() || f.isRepairing.Swap(true) {
 		return
 	}
 	if current := s.acquireFile(f.id); current != f {

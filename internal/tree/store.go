@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,6 +65,7 @@ type Store struct {
 	pageMisses    prometheus.Counter
 
 	suspectSessions, suspectIndexKeys suspectList
+	backgroundDownloads               *sched.Semaphore
 
 	mutex sync.Mutex // guards files, and each file's references and expiry
 	files map[string]*localFile
@@ -84,6 +86,7 @@ func NewStore(options Options) (*Store, error) {
 		localBytes: promauto.With(options.Registerer).NewGauge(prometheus.GaugeOpts{Name: "qcommit_index_bytes", Help: "Size of the open local index files."}),
 		pageMisses: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{Name: "qcommit_index_page_misses_total", Help: "Index pages that lookups read from disk."}),
 	}
+	s.backgroundDownloads = sched.NewSemaphore(options.Runtime, downloadCount)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s, nil
 }
@@ -127,6 +130,16 @@ func (s *Store) releaseFile(file *localFile, lifetime time.Duration) {
 
 // Open makes the index files of manifest local, and returns a Tree with one reference.
 func (s *Store) Open(ctx context.Context, manifest *format.Manifest) (*Tree, error) {
+	return s.openTree(ctx, manifest, math.MaxInt64)
+}
+
+// OpenInBackground is Open that waits only for the small files, so that its time does not depend on the
+// stored data. See Tree.IsDownloading.
+func (s *Store) OpenInBackground(ctx context.Context, manifest *format.Manifest) (*Tree, error) {
+	return s.openTree(ctx, manifest, s.options.Layout.LargeFileSize)
+}
+
+func (s *Store) openTree(ctx context.Context, manifest *format.Manifest, maxAwaitedSize int64) (*Tree, error) {
 	tree := &Tree{store: s, isRetired: new(bool), manifest: manifest, referenceCount: new(atomic.Int64)}
 	tree.referenceCount.Store(1)
 	files := map[format.ObjectID]*localFile{}
@@ -138,7 +151,7 @@ func (s *Store) Open(ctx context.Context, manifest *format.Manifest) (*Tree, err
 			file.startRepair(description, fs.ErrNotExist)
 		}
 		if file.content.Load() == nil && downloads.Err() == nil {
-			downloads.Go(func() error { return file.load(ctx, description) })
+			downloads.Go(func() error { return file.load(ctx, description, description.Size > maxAwaitedSize) })
 		}
 	}
 	if err := downloads.Wait(); err != nil {
@@ -146,6 +159,11 @@ func (s *Store) Open(ctx context.Context, manifest *format.Manifest) (*Tree, err
 			s.releaseFile(file, s.GetUnopenedFileLifetime())
 		}
 		return nil, err
+	}
+	for _, file := range tree.files {
+		if file.isDownloading() {
+			tree.deferredFiles = append(tree.deferredFiles, file)
+		}
 	}
 	for _, run := range manifest.Runs {
 		tree.runs = append(tree.runs, RunReader{run, cachedReader{files[format.GetFileID(run.File)], run.File, nil}})

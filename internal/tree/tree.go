@@ -22,9 +22,11 @@ const prefetchedPageCount = 8
 
 // Tree is an immutable view of one manifest. It is safe for concurrent use.
 type Tree struct {
-	store           *Store
-	manifest        *format.Manifest
-	files           []*localFile
+	store    *Store
+	manifest *format.Manifest
+	files    []*localFile
+	// deferredFiles holds the files that were downloading when the tree was opened.
+	deferredFiles   []*localFile
 	runs            []RunReader
 	dedupReaders    []format.ContentReader
 	maxCommitIDTime int64

@@ -779,8 +779,10 @@ type ReplicaReport struct {
 	WitnessedPositions []*Position `protobuf:"bytes,8,rep,name=witnessed_positions,json=witnessedPositions,proto3" json:"witnessed_positions,omitempty"`
 	// Whether the reporting node's witness record in the bucket agrees with its disk.
 	HasCheckedBucket bool `protobuf:"varint,9,opt,name=has_checked_bucket,json=hasCheckedBucket,proto3" json:"has_checked_bucket,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Whether the replica follows the log while it fetches what it needs to lead.
+	IsLoading     bool `protobuf:"varint,80,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -872,6 +874,13 @@ func (x *ReplicaReport) GetWitnessedPositions() []*Position {
 func (x *ReplicaReport) GetHasCheckedBucket() bool {
 	if x != nil {
 		return x.HasCheckedBucket
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetIsLoading() bool {
+	if x != nil {
+		return x.IsLoading
 	}
 	return false
 }
@@ -1161,7 +1170,7 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\bsnapshot\x18\r \x01(\fR\bsnapshot\x128\n" +
 	"\x18learner_membership_index\x18\x0e \x01(\x04R\x16learnerMembershipIndex\")\n" +
 	"\fReplicaQuery\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\"\xed\x02\n" +
+	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\"\x8c\x03\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1175,7 +1184,9 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"membership\x12\x19\n" +
 	"\bis_ready\x18\a \x01(\bR\aisReady\x12K\n" +
 	"\x13witnessed_positions\x18\b \x03(\v2\x1a.qcommit.internal.PositionR\x12witnessedPositions\x12,\n" +
-	"\x12has_checked_bucket\x18\t \x01(\bR\x10hasCheckedBucket\"\xc6\x06\n" +
+	"\x12has_checked_bucket\x18\t \x01(\bR\x10hasCheckedBucket\x12\x1d\n" +
+	"\n" +
+	"is_loading\x18P \x01(\bR\tisLoading\"\xc6\x06\n" +
 	"\x05Frame\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
