@@ -15,7 +15,7 @@ const (
 	budgetInterval = 200 * time.Millisecond
 	grantFactor    = 4
 	maxGrant       = 1 << 16
-	// sheddingIntervalCount consecutive intervals in which overload outgrows the retries start shedding.
+	// sheddingIntervalCount intervals in which overload outgrows the retries start shedding.
 	sheddingIntervalCount = 5
 )
 
@@ -28,7 +28,7 @@ type retryBudget struct {
 	isTickScheduled bool
 	// These count the events of the current interval. refusalCount includes overloadCount.
 	refusalCount, overloadCount, retryCount int
-	// growthIntervalCount is the number of consecutive intervals in which overload outgrew the retries.
+	// growthIntervalCount rises with each interval in which overload outgrew the retries, and otherwise falls.
 	growthIntervalCount int
 }
 
@@ -60,10 +60,12 @@ func (b *retryBudget) addRefusal(details *Error) {
 	}
 }
 
+func (b *retryBudget) addWaiter(q *queue) { q.isThrottled, b.waiting = true, append(b.waiting, q) }
+
 // takeToken returns true, or adds q to the waiting queues.
 func (b *retryBudget) takeToken(q *queue) bool {
 	if b.tokens < 1 {
-		q.isThrottled, b.waiting = true, append(b.waiting, q)
+		b.addWaiter(q)
 		return false
 	}
 	b.tokens--
@@ -79,9 +81,12 @@ func (b *retryBudget) endInterval(mayShed bool) {
 	}
 	b.tokens = max(b.tokens, b.grant)
 	// A caller with bounded concurrency causes about one refusal per retry, so it never sheds.
-	if mayShed && (b.overloadCount > 2*b.retryCount || b.isShedding() && b.overloadCount > 0) {
+	switch {
+	case mayShed && b.overloadCount > 2*b.retryCount:
 		b.growthIntervalCount++
-	} else {
+	case !b.isShedding():
+		b.growthIntervalCount = max(b.growthIntervalCount-1, 0)
+	case b.overloadCount == 0:
 		b.growthIntervalCount = 0
 	}
 	b.refusalCount, b.overloadCount, b.retryCount = 0, 0, 0
@@ -97,7 +102,7 @@ func (c *Client) mayRetryLocked(q *queue, call *call, now time.Time) bool {
 		c.scheduleBudgetTickLocked()
 		return false
 	}
-	call.needsRetryToken = false
+	call.needsRetryToken, c.pending.dueTimes[call.slot] = false, time.Time{}
 	return true
 }
 
@@ -110,6 +115,9 @@ func (c *Client) scheduleBudgetTickLocked() {
 
 func (c *Client) tickBudgetLocked() {
 	b := &c.budget
+	if b.isShedding() && c.updateFiltersLocked() {
+		b.overloadCount++
+	}
 	b.endInterval(!c.options.WaitOnOverload)
 	if len(b.waiting) == 0 && !b.isShedding() {
 		*b = retryBudget{tokens: min(b.tokens, maxSavedTokens), grant: 1}
@@ -136,20 +144,6 @@ func (c *Client) resumeThrottledLocked() {
 	}
 }
 
-// shedLocked fails the calls of q that are not in flight and cannot have taken effect.
-func (c *Client) shedLocked(q *queue, reason *Error) {
-	err := newRequestError(reason)
-	for index := 0; index < len(q.calls); {
-		if call := q.calls[index]; call.state == callWaiting && !call.isOutcomeUnknown {
-			call.err = err
-			c.dequeueLocked(q, index)
-		} else {
-			index++
-		}
-	}
-	c.advanceLocked(q)
-}
-
 // handleBackpressureLocked retries or fails call, which a node has refused with reason.
 func (c *Client) handleBackpressureLocked(call *call, reason *Error) {
 	q := call.queue
@@ -159,10 +153,17 @@ func (c *Client) handleBackpressureLocked(call *call, reason *Error) {
 	case !call.isOutcomeUnknown && !isOverload(reason) && c.options.FailOnBufferFull:
 		c.failLocked(call, newRequestError(reason))
 	case !call.isOutcomeUnknown && isOverload(reason) && c.budget.isShedding():
+		call.attempt.stream.filter.addRefusal(reason)
 		q.startRecovery()
 		c.shedLocked(q, reason)
 	default:
 		call.needsRetryToken = true
+		if call.callback == nil || call.ctx.Done() == nil {
+			c.pending.dueTimes[call.slot] = call.deadline // The sweep need not watch its context.
+		}
+		if len(c.budget.waiting) > 0 && !q.isSuspended() {
+			c.budget.addWaiter(q) // This saves a timer, because the wait for a token is usually the longer one.
+		}
 		c.retryLocked(call, reason)
 	}
 }

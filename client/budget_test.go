@@ -141,5 +141,26 @@ func TestSustainedOverloadFailsCallsBeforeTheirDeadline(t *testing.T) {
 		t.Errorf("WaitOnOverload failed %d calls, expected 0", count)
 	}
 	cluster.SetInterceptor(nil)
+	waitUntil(t, "shedding has ended", func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return !c.budget.isShedding()
+	})
 	mustCommit(t, c, newCommit("after"))
+}
+
+func TestSheddingStreamSendsLittleMoreThanItsNodeAccepts(t *testing.T) {
+	const capacity = 1000
+	var filter sendFilter
+	for interval := range 30 {
+		for range 10 * capacity {
+			if filter.shouldSend() && filter.sentCount > capacity {
+				filter.addRefusal(overloadRefusal)
+			}
+		}
+		if interval >= 5 && (filter.sentCount < capacity || filter.sentCount > 1.6*capacity) {
+			t.Fatalf("interval %d sent %d attempts to a node that accepts %d", interval, filter.sentCount, capacity)
+		}
+		filter.endInterval()
+	}
 }

@@ -67,6 +67,12 @@ func (c *Client) enqueueLocked(call *call) {
 		}
 	}
 	call.queue, q.calls = q, append(q.calls, call)
+	if c.options.WaitOnOverload && len(c.budget.waiting) > 0 {
+		// The oldest waiting call gets this attempt, so that new calls cannot delay it beyond its deadline.
+		call.needsRetryToken = true
+		c.budget.tokens++
+		c.resumeThrottledLocked()
+	}
 	c.advanceLocked(q)
 	c.budget.addCall()
 	c.resumeThrottledLocked()
@@ -153,6 +159,10 @@ func (c *Client) sendLocked(q *queue) {
 		}
 		if s == nil {
 			c.parkLocked(target, q)
+			return
+		}
+		if c.budget.isShedding() && !call.isOutcomeUnknown && !s.filter.shouldSend() {
+			c.shedLocked(q, s.filter.lastRefusal)
 			return
 		}
 		if call.needsRetryToken && !c.mayRetryLocked(q, call, now) {

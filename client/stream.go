@@ -69,6 +69,7 @@ type stream struct {
 	hasReceived       bool
 	isPingDue         bool
 	isPingOutstanding bool
+	filter            sendFilter
 	// failure is nil while the stream is usable.
 	failure    *Error
 	redialTime time.Time

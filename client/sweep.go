@@ -42,7 +42,7 @@ func (c *Client) sweepLocked() {
 		c.checkSilenceLocked(s, now)
 	}
 	isDue := func(call *call) bool { return call.getInterruption(now) != nil || c.isStalledLocked(call, now) }
-	for _, call := range c.pending.filter(isDue) {
+	for _, call := range c.pending.filterDue(now, isDue) {
 		if cause := call.getInterruption(now); cause != nil {
 			c.abortLocked(call, cause)
 		} else if c.isStalledLocked(call, now) {

@@ -36,6 +36,14 @@ func newClientPool(options client.Options, count int) (*clientPool, error) {
 	return pool, nil
 }
 
+// newBulkPool returns clients for unpaced work, which waits in overload instead of failing.
+func (p *clientPool) newBulkPool() (*clientPool, error) {
+	const maxCount = 8
+	options := p.options
+	options.WaitOnOverload = true
+	return newClientPool(options, min(len(p.clients), maxCount))
+}
+
 func (p *clientPool) getClient(index int) *client.Client {
 	return p.clients[index%len(p.clients)].Load()
 }

@@ -57,6 +57,11 @@ func (r *Run) Preload(ctx context.Context) error {
 func (r *Run) preloadRange(ctx context.Context, firstIndex, endIndex int) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	clients, err := r.clients.newBulkPool()
+	if err != nil {
+		return err
+	}
+	defer clients.closeClients()
 	workerCount := runtime.GOMAXPROCS(0)
 	for round := 0; round < r.options.StoredCommitCount && ctx.Err() == nil; round++ {
 		var workers sync.WaitGroup
@@ -71,7 +76,7 @@ func (r *Run) preloadRange(ctx context.Context, firstIndex, endIndex int) error 
 				var builder commitBuilder
 				for index := firstIndex + worker; index < endIndex && ctx.Err() == nil; index += workerCount {
 					window <- struct{}{}
-					r.clients.getClient(worker).CommitAsync(ctx, r.buildStoredCommit(&builder, index, round), callback)
+					clients.getClient(worker).CommitAsync(ctx, r.buildStoredCommit(&builder, index, round), callback)
 				}
 				for range cap(window) {
 					window <- struct{}{}

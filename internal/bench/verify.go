@@ -22,6 +22,11 @@ const (
 // acknowledgments. Violations go to the report. An error means that a session could not be read.
 func (r *Run) VerifyReads(ctx context.Context, share float64) error {
 	r.readVerification = Verification{}
+	clients, err := r.clients.newBulkPool()
+	if err != nil {
+		return err
+	}
+	defer clients.closeClients()
 	var countsMutex sync.Mutex
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(verificationConcurrency)
@@ -30,7 +35,7 @@ func (r *Run) VerifyReads(ctx context.Context, share float64) error {
 			continue
 		}
 		group.Go(func() error {
-			checker, err := r.readFinalHistory(groupContext, r.clients.getClient(index), session)
+			checker, err := r.readFinalHistory(groupContext, clients.getClient(index), session)
 			if err != nil {
 				return fmt.Errorf("verify session %q: %w", session.id, err)
 			}
