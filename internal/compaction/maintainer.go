@@ -125,7 +125,8 @@ func NewMaintainer(options Options, partition Partition) *Maintainer {
 func (m *Maintainer) Run(ctx context.Context) {
 	tasks := sched.NewGroup(m.options.Runtime, 0)
 	collector := newCollector(m.options, m.partition)
-	m.scanTask.isDue, m.inspectionTask.isDue = m.scrubber.IsScanDue, m.scrubber.IsInspectionDue
+	m.scanTask.isDue = func() bool { return m.scrubber.IsScanDue() && !m.options.IsFlushLate() }
+	m.inspectionTask.isDue = m.scrubber.IsInspectionDue
 	tasks.Go(func() error { return m.repeat(ctx, "compaction", &m.compactionTask, m.compact) })
 	tasks.Go(func() error { return m.repeat(ctx, "garbage collection", &m.collectionTask, collector.collect) })
 	tasks.Go(func() error { return m.repeat(ctx, "search for orphans", &m.orphanTask, collector.searchOrphans) })
