@@ -27,12 +27,15 @@ type Listener struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	sockets chan net.Conn
+	silent  silentSet
 }
 
 // NewListener returns a Listener that has connections while Run runs.
 func NewListener(source net.Listener) *Listener {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Listener{source: source, ctx: ctx, cancel: cancel, sockets: make(chan net.Conn)}
+	l := &Listener{source: source, ctx: ctx, cancel: cancel, sockets: make(chan net.Conn)}
+	l.silent.limit = min(maxSilentCount, getDescriptorLimit()/16)
+	return l
 }
 
 // Run passes each connection that starts with firstByte to divert, on a goroutine of its own. When ctx
@@ -49,7 +52,8 @@ func (l *Listener) Run(ctx context.Context, firstByte byte, divert func(net.Conn
 		socket, err := l.source.Accept()
 		switch {
 		case err == nil:
-			tasks.Go(func() { l.dispatchConnection(ctx, socket, firstByte, divert) })
+			endSilence := l.silent.add(socket)
+			tasks.Go(func() { l.dispatchConnection(ctx, socket, endSilence, firstByte, divert) })
 		case errors.Is(err, net.ErrClosed):
 			return
 		default:
@@ -59,9 +63,12 @@ func (l *Listener) Run(ctx context.Context, firstByte byte, divert func(net.Conn
 	}
 }
 
-func (l *Listener) dispatchConnection(ctx context.Context, socket net.Conn, divertedByte byte, divert func(net.Conn)) {
+func (l *Listener) dispatchConnection(
+	ctx context.Context, socket net.Conn, endSilence func(), divertedByte byte, divert func(net.Conn),
+) {
 	stopClosing := context.AfterFunc(ctx, func() { socket.Close() })
 	firstByte, err := peekFirstByte(socket)
+	endSilence()
 	if !stopClosing() || err != nil {
 		socket.Close()
 		return
@@ -86,7 +93,7 @@ func peekFirstByte(socket net.Conn) (byte, error) {
 		return 0, fmt.Errorf("connection type %T is not a socket", socket)
 	}
 	rawSocket, err := systemSocket.SyscallConn()
-	if err = cmp.Or(err, socket.SetReadDeadline(time.Now().Add(firstByteTimeout))); err != nil {
+	if err != nil {
 		return 0, err
 	}
 	var buffer [1]byte

@@ -3,9 +3,11 @@ package server
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/qcommit/qcommit/internal/backend"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -29,6 +31,9 @@ type budgetClass struct {
 	capacity    int
 	available   *semaphore.Weighted
 	waiterCount atomic.Int32
+	// transfers has keys of type *transfer.
+	transfers   sync.Map
+	stallChecks rate.Sometimes
 }
 
 // budgets holds the node-wide budgets of one group of protocols.
@@ -44,6 +49,7 @@ func newBudget(smallCapacity, mediumCapacity, largeCapacity int) *budget {
 	b := new(budget)
 	for index, capacity := range []int{smallCapacity, mediumCapacity, largeCapacity} {
 		b[index].capacity, b[index].available = capacity, semaphore.NewWeighted(int64(capacity))
+		b[index].stallChecks.Interval = stallCheckInterval / 2
 	}
 	return b
 }
@@ -71,6 +77,12 @@ func (b *budget) acquire(ctx context.Context, size int) error {
 	if class.waiterCount.Add(1) > maxWaiterCount {
 		return newOverloadError("requests that wait for memory", maxWaiterCount)
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if class.available.TryAcquire(amount) {
+		return nil
+	}
+	go class.closeStalledTransfers(ctx)
 	return class.available.Acquire(ctx, amount)
 }
 

@@ -12,32 +12,52 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// connectionSet bounds and tracks the client connections of one listener.
+const (
+	// At a limit, a new connection replaces the longest idle of evictionSampleSize others, provided that
+	// it has been idle for minIdleTime.
+	evictionSampleSize = 32
+	minIdleTime        = 250 * time.Millisecond
+)
+
+// connectionPool bounds the client connections of all protocols together, so that file descriptors remain
+// for the WAL, the index files, the peers and the store.
+type connectionPool struct {
+	limit int
+	sets  []*connectionSet
+	// mutex guards count and the connections of every set.
+	mutex sync.Mutex
+	count int
+}
+
+// connectionSet bounds and tracks the client connections of one protocol.
 type connectionSet struct {
+	pool         *connectionPool
 	limit        int
 	logger       *slog.Logger
 	logLimiter   rate.Sometimes
 	openCount    prometheus.Gauge
 	refusedCount prometheus.Counter
+	evictedCount prometheus.Counter
 	stalledCount prometheus.Counter
 
-	mutex      sync.Mutex
-	hasRemoved sync.Cond
-	// connections is guarded by mutex.
+	hasRemoved  sync.Cond
 	connections map[*trackedConnection]struct{}
 }
 
-func newConnectionSet(options Options, metrics *metrics, protocol string) *connectionSet {
+func (p *connectionPool) addSet(limit int, logger *slog.Logger, metrics *metrics, protocol string) *connectionSet {
 	s := &connectionSet{
-		limit:        options.MaxConnections,
-		logger:       options.Logger.With("protocol", protocol),
+		pool:         p,
+		limit:        limit,
+		logger:       logger.With("protocol", protocol),
 		logLimiter:   rate.Sometimes{Interval: 10 * time.Second},
 		openCount:    metrics.connections.WithLabelValues(protocol),
 		refusedCount: metrics.droppedConnections.WithLabelValues(protocol, "limit"),
+		evictedCount: metrics.droppedConnections.WithLabelValues(protocol, "idle"),
 		stalledCount: metrics.droppedConnections.WithLabelValues(protocol, "stalled"),
 		connections:  map[*trackedConnection]struct{}{},
 	}
-	s.hasRemoved.L = &s.mutex
+	s.hasRemoved.L = &p.mutex
+	p.sets = append(p.sets, s)
 	return s
 }
 
@@ -45,31 +65,97 @@ func (s *connectionSet) wrapListener(listener net.Listener) net.Listener {
 	return &limitedListener{Listener: listener, set: s}
 }
 
-func (s *connectionSet) add(connection *trackedConnection) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+// add returns nil, or the connection that the caller must close: an idle one, or connection itself.
+func (s *connectionSet) add(connection *trackedConnection) (dropped *trackedConnection) {
+	p := s.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var fullSet *connectionSet
 	if len(s.connections) >= s.limit {
-		return false
+		fullSet = s
+	} else if p.count >= p.limit {
+		fullSet = slices.MaxFunc(p.sets, func(a, b *connectionSet) int { return len(a.connections) - len(b.connections) })
 	}
+	if fullSet != nil {
+		if dropped = fullSet.findIdleLocked(); dropped == nil {
+			return connection
+		}
+		fullSet.removeLocked(dropped)
+	}
+	p.count++
 	s.connections[connection] = struct{}{}
 	s.openCount.Set(float64(len(s.connections)))
-	return true
+	return dropped
+}
+
+// findIdleLocked relies on the random order of a map for its sample.
+func (s *connectionSet) findIdleLocked() (idlest *trackedConnection) {
+	longestIdleTime, sampledCount := minIdleTime, 0
+	for connection := range s.connections {
+		if connection.requestCount.Load() > 0 {
+			continue
+		}
+		if idleTime := connection.getIdleTime(); idleTime >= longestIdleTime {
+			idlest, longestIdleTime = connection, idleTime
+		}
+		if sampledCount++; sampledCount == evictionSampleSize {
+			break
+		}
+	}
+	return idlest
 }
 
 func (s *connectionSet) remove(connection *trackedConnection) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.pool.mutex.Lock()
+	defer s.pool.mutex.Unlock()
+	s.removeLocked(connection)
+}
+
+func (s *connectionSet) removeLocked(connection *trackedConnection) {
+	if _, isMember := s.connections[connection]; !isMember {
+		return
+	}
+	s.pool.count--
 	delete(s.connections, connection)
 	s.hasRemoved.Broadcast()
 	s.openCount.Set(float64(len(s.connections)))
 }
 
 func (s *connectionSet) closeAll() {
-	s.mutex.Lock()
+	s.pool.mutex.Lock()
 	connections := slices.Collect(maps.Keys(s.connections))
-	s.mutex.Unlock()
+	s.pool.mutex.Unlock()
 	for _, connection := range connections {
 		connection.Close()
+	}
+}
+
+// track adds connection to the set. At a limit with no idle connection, it closes connection and returns nil.
+func (s *connectionSet) track(connection net.Conn) *trackedConnection {
+	tracked := &trackedConnection{Conn: connection, set: s}
+	tracked.recordActivity()
+	dropped := s.add(tracked)
+	if dropped == nil {
+		return tracked
+	}
+	dropped.Conn.Close()
+	s.logLimiter.Do(func() {
+		s.logger.Warn("closing client connections at the limit", "connection_limit", min(s.limit, s.pool.limit))
+	})
+	if dropped == tracked {
+		s.refusedCount.Inc()
+		return nil
+	}
+	dropped.set.evictedCount.Inc()
+	return tracked
+}
+
+// waitUntilEmpty returns when every connection is closed.
+func (s *connectionSet) waitUntilEmpty() {
+	s.pool.mutex.Lock()
+	defer s.pool.mutex.Unlock()
+	for len(s.connections) > 0 {
+		s.hasRemoved.Wait()
 	}
 }
 
@@ -91,53 +177,4 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			return tracked, nil
 		}
 	}
-}
-
-// track adds connection to the set. At the limit it closes connection and returns nil.
-func (s *connectionSet) track(connection net.Conn) *trackedConnection {
-	if tracked := (&trackedConnection{Conn: connection, set: s}); s.add(tracked) {
-		return tracked
-	}
-	connection.Close()
-	s.refusedCount.Inc()
-	s.logLimiter.Do(func() { s.logger.Warn("refusing client connections", "connection_limit", s.limit) })
-	return nil
-}
-
-// waitUntilEmpty returns when every connection is closed.
-func (s *connectionSet) waitUntilEmpty() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for len(s.connections) > 0 {
-		s.hasRemoved.Wait()
-	}
-}
-
-type trackedConnection struct {
-	net.Conn
-	set *connectionSet
-}
-
-// connectionAddress carries a connection to a gRPC handler, which gets only its addresses.
-type connectionAddress struct {
-	net.Addr
-	connection *trackedConnection
-}
-
-// RemoteAddr implements net.Conn.
-func (c *trackedConnection) RemoteAddr() net.Addr {
-	return connectionAddress{Addr: c.Conn.RemoteAddr(), connection: c}
-}
-
-// Close implements net.Conn.
-func (c *trackedConnection) Close() error {
-	c.set.remove(c)
-	return c.Conn.Close()
-}
-
-// closeStalled is the only way to free data that gRPC has queued for a client that does not read.
-func (c *trackedConnection) closeStalled() {
-	c.set.stalledCount.Inc()
-	c.set.logLimiter.Do(func() { c.set.logger.Warn("closing a stalled client connection", "address", c.RemoteAddr().String()) })
-	c.Close()
 }

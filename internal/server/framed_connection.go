@@ -29,7 +29,6 @@ const (
 type framedConnection struct {
 	*stream
 	connection *poller.Conn
-	tracked    *trackedConnection
 	// release ends the stream's context and its wait for the shutdown.
 	release func()
 	// wakeCount counts the unhandled changes of the outbox. The call that raises it from 0 starts the sender.
@@ -38,10 +37,10 @@ type framedConnection struct {
 	inputError error
 }
 
-func (c *framedConnection) start(s *Server, credential security.Credential) {
+func (c *framedConnection) start(s *Server, tracked *trackedConnection, credential security.Credential) {
 	ctx, cancel := context.WithCancel(context.Background())
 	c.release = cancel
-	c.stream = s.newStream(ctx, credential, c.wakeSender)
+	c.stream = s.newStream(ctx, tracked, credential, c.wakeSender)
 	stop := c.finishAtShutdown()
 	context.AfterFunc(ctx, func() { stop() })
 	if err := c.server.intake.poller.Add(c.connection, c); err != nil {
@@ -97,7 +96,11 @@ func (c *framedConnection) receiveFrame(source io.Reader) (requestBuffer, error)
 		return requestBuffer{}, err
 	}
 	headSize := copy(*buffer.data, *head)
+	if size > headSize {
+		defer buffer.budget.startTransfer(c.tracked, size)()
+	}
 	for chunk := range slices.Chunk((*buffer.data)[headSize:], transferChunkSize) {
+		c.tracked.recordActivity()
 		c.extendReadDeadline()
 		if _, err := io.ReadFull(source, chunk); err != nil {
 			buffer.release()
@@ -176,10 +179,12 @@ func (c *framedConnection) encodeBatch(size int) *[]byte {
 // finishSending writes the unwritten data of the connection and frame, and then continues as the sender.
 func (c *framedConnection) finishSending(frame *[]byte) {
 	deadline := time.Now().Add(getSendTimeout(c.server.options.StallTimeout, len(*frame)))
+	endTransfers := startTransfers(c.tracked, c.outbox.reservations...)
 	err := cmp.Or(c.connection.SetWriteDeadline(deadline), c.connection.Flush())
 	if err == nil {
-		_, err = c.connection.Write(*frame)
+		_, err = c.tracked.Write(*frame)
 	}
+	endTransfers()
 	grpccodec.BufferPool.Put(frame)
 	c.outbox.releaseBatch()
 	if err != nil {

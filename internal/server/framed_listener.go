@@ -28,8 +28,8 @@ func (s *Server) acceptFramedConnection(socket net.Conn) {
 		tracked.Close()
 		return
 	}
-	c := &framedConnection{connection: connection, tracked: tracked}
-	c.start(s, credential)
+	c := &framedConnection{connection: connection}
+	c.start(s, tracked, credential)
 }
 
 func (s *Server) receiveHello(connection *poller.Conn) (credential security.Credential, err error) {

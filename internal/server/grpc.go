@@ -150,13 +150,15 @@ func newUnaryHandler[T any, P interface {
 	message
 }](s *Server) grpc.StreamHandler {
 	return s.newCallHandler(func(call *grpcCall, principal *security.Principal) error {
+		call.connection.requestCount.Add(1)
+		defer call.connection.requestCount.Add(-1)
 		memory := &reservation{budgets: []*budget{s.unaryBudgets.responses}}
 		defer memory.release()
 		response, err := s.executeUnary(call, principal, P(new(T)), memory)
 		if err != nil {
 			return err
 		}
-		return call.send(response)
+		return call.send(response, memory)
 	})
 }
 
@@ -177,5 +179,5 @@ func (s *Server) executeUnary(call *grpcCall, principal *security.Principal, req
 	if _, isGetRoutes := request.(*pb.GetRoutesRequest); isGetRoutes {
 		return cmp.Or(s.options.GetRoutes(), &pb.Routes{}), nil
 	}
-	return s.execute(call.Context(), protocolGRPC, principal, request, memory)
+	return s.execute(withConnection(call.Context(), call.connection), protocolGRPC, principal, request, memory)
 }

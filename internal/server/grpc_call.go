@@ -88,6 +88,9 @@ func (c *grpcCall) receiveRest(b *budget, size int, head mem.BufferSlice) (reque
 	if err != nil {
 		return requestBuffer{}, err
 	}
+	if size > smallSizeLimit {
+		defer b.startTransfer(c.connection, size)()
+	}
 	for offset := head.CopyTo(*buffer.data); offset < size; {
 		timer := time.AfterFunc(c.stallTimeout, c.connection.closeStalled)
 		chunk, err := c.readBytes(min(size-offset, transferChunkSize))
@@ -122,7 +125,8 @@ func getSendTimeout(stallTimeout time.Duration, size int) time.Duration {
 
 // send returns once gRPC holds at most trackedSendSize bytes of the call's messages, so that the caller
 // can release their reservations. It closes the connection of a client that does not read.
-func (c *grpcCall) send(response message) error {
+func (c *grpcCall) send(response message, reservations ...*reservation) error {
+	defer startTransfers(c.connection, reservations...)()
 	size := response.SizeVT()
 	timeout := getSendTimeout(c.stallTimeout, size)
 	if c.sendTimer == nil {

@@ -5,13 +5,13 @@ import "github.com/qcommit/qcommit/internal/security"
 // serveStream serves one call of Sessions.Stream. A new goroutine receives, and the call's handler sends.
 func (s *Server) serveStream(call *grpcCall, _ *security.Principal) error {
 	wakeSender := make(chan struct{}, 1)
-	st := s.newStream(call.Context(), call.credential, func(bool) { signal(wakeSender) })
+	st := s.newStream(call.Context(), call.connection, call.credential, func(bool) { signal(wakeSender) })
 	defer st.finishAtShutdown()()
 	defer st.outbox.close()
 	go func() { st.endInput(receiveBatches(call, st)) }()
 	for {
 		for st.outbox.takeBatch() {
-			err := call.send(&st.outbox.batch)
+			err := call.send(&st.outbox.batch, st.outbox.reservations...)
 			st.outbox.releaseBatch()
 			if err != nil {
 				return err

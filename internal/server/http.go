@@ -96,8 +96,12 @@ func (s *Server) newHTTPServer() *http.Server {
 	routes := s.newHTTPRoutes()
 	return &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			connection := getConnection(request.Context())
+			connection.requestCount.Add(1)
+			defer connection.requestCount.Add(-1)
 			s.routeRequest(routes, writer, request)
 		}),
+		ConnContext:       withConnection,
 		ReadHeaderTimeout: s.options.StallTimeout / 2,
 		ReadTimeout:       s.options.StallTimeout,
 		WriteTimeout:      s.options.StallTimeout,

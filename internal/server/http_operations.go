@@ -34,6 +34,7 @@ func (s *Server) newOperationHandler(decode requestDecoder) httpHandler {
 		if err != nil {
 			return err
 		}
+		defer startTransfers(getConnection(request.Context()), memory)()
 		s.writeBody(writer, http.StatusOK, jsonContentType, body)
 		return nil
 	}
@@ -78,6 +79,9 @@ func (s *Server) readBody(writer http.ResponseWriter, request *http.Request) ([]
 	buffer, err := acquireRequestBuffer(request.Context(), s.unaryBudgets.requests, capacity)
 	if err != nil {
 		return nil, requestBuffer{}, err
+	}
+	if capacity > len(head) {
+		defer s.unaryBudgets.requests.startTransfer(getConnection(request.Context()), capacity)()
 	}
 	size, err := s.readBodyRest(writer, request.Body, *buffer.data, copy(*buffer.data, head))
 	if err != nil {

@@ -195,7 +195,9 @@ func TestLongPollOutlastsStallTimeout(t *testing.T) {
 
 func TestConnectionLimit(t *testing.T) {
 	f := startFixture(t, Options{MaxConnections: 1})
-	first := dialRaw(t, f.httpURL, "")
+	const body = `{"session_id":"a","after_version":0,"wait_ms":60000}`
+	first := dialRaw(t, f.httpURL, fmt.Sprintf(rawRequestFormat, "read", len(body), body))
+	f.backend.waitUntil(t, "the long poll has started", func() bool { return f.backend.pollCount == 1 })
 	if _, err := dialRaw(t, f.httpURL, "").Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Errorf("the second connection got %v, expected EOF", err)
 	}

@@ -37,6 +37,7 @@ type metrics struct {
 	streamWriteDurations prometheus.Observer
 	errors               map[pb.ErrorCode]prometheus.Counter
 	forwardedRequests    prometheus.Counter
+	overloadRefusals     prometheus.Counter
 	connections          *prometheus.GaugeVec
 	droppedConnections   *prometheus.CounterVec
 }
@@ -50,6 +51,9 @@ func newMetrics(registerer prometheus.Registerer, credentials *security.Config) 
 		errors: map[pb.ErrorCode]prometheus.Counter{},
 		forwardedRequests: factory.NewCounter(prometheus.CounterOpts{
 			Name: "qcommit_forwarded_requests_total", Help: "Unary and HTTP requests sent on to a partition leader.",
+		}),
+		overloadRefusals: factory.NewCounter(prometheus.CounterOpts{
+			Name: "qcommit_overload_refusals_total", Help: "Attempts refused at their token's concurrency limit.",
 		}),
 		connections: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "qcommit_client_connections", Help: "Open client connections.",

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/backend"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -46,7 +47,7 @@ func (s *Server) execute(ctx context.Context, protocol string, principal *securi
 		return nil, err
 	}
 	return loadWithReservation(ctx, request, memory, func(ctx context.Context) (message, error) {
-		return s.executeQuery(ctx, request, memory)
+		return s.executeQuery(ctx, principal, request, memory)
 	})
 }
 
@@ -70,13 +71,20 @@ func (s *Server) newRequestContext(ctx context.Context, request message) (contex
 	}
 }
 
-func (s *Server) executeQuery(ctx context.Context, request message, memory *reservation) (message, error) {
+func (s *Server) executeQuery(
+	ctx context.Context, principal *security.Principal, request message, memory *reservation,
+) (message, error) {
 	switch request := request.(type) {
 	case *pb.ReadRequest:
 		return queryLeader(ctx, s, request, deductWaitTime(s.options.Backend.Read), reserveBeforeTransfer(deductWaitTime(s.forwarder.Read), memory))
 	case *pb.StatRequest:
 		return queryLeader(ctx, s, request, s.options.Backend.Stat, s.forwarder.Stat)
 	case *pb.ListRequest:
+		err := s.clusterLists.enter(ctx, principal.Name, getConnection(ctx), s.options.RequestTimeout/2)
+		if err != nil {
+			return nil, err
+		}
+		defer s.clusterLists.leave()
 		return forward(ctx, s, request, s.forwarder.List)
 	default:
 		return forward(ctx, s, request.(*pb.FlushRequest), s.forwarder.Flush)
@@ -153,7 +161,9 @@ func (s *Server) executeCommit(ctx context.Context, principal *security.Principa
 		return nil, err
 	}
 	request.Messages, request.Payload = nil, write.Payload // The leader need not compress again.
-	return s.executeWrite(write, request.CommitId, func() (message, error) { return forward(ctx, s, request, s.forwarder.Commit) })
+	return s.executeWrite(principal, write, request.CommitId, func() (message, error) {
+		return forward(ctx, s, request, s.forwarder.Commit)
+	})
 }
 
 func (s *Server) executeDelete(ctx context.Context, principal *security.Principal, request *pb.DeleteRequest) (message, error) {
@@ -164,12 +174,16 @@ func (s *Server) executeDelete(ctx context.Context, principal *security.Principa
 	if err != nil {
 		return nil, err
 	}
-	return s.executeWrite(write, request.CommitId, func() (message, error) { return forward(ctx, s, request, s.forwarder.Delete) })
+	return s.executeWrite(principal, write, request.CommitId, func() (message, error) {
+		return forward(ctx, s, request, s.forwarder.Delete)
+	})
 }
 
 // executeWrite submits write locally, and calls forwardWrite if this node cannot complete it.
-func (s *Server) executeWrite(write backend.Write, commitID string, forwardWrite func() (message, error)) (message, error) {
-	response := s.submitWrite(write)
+func (s *Server) executeWrite(
+	principal *security.Principal, write backend.Write, commitID string, forwardWrite func() (message, error),
+) (message, error) {
+	response := s.submitWrite(s.tenants.GetTenant(principal.Name), write)
 	switch {
 	case response.Commit != nil:
 		return response.Commit, nil
@@ -201,7 +215,11 @@ func (s *responseSink) Deliver(batch *pb.ResponseBatch) {
 
 // submitWrite waits for the response even if the client has left, so that the write stays within the
 // bounds on calls and memory while the backend holds it.
-func (s *Server) submitWrite(write backend.Write) *pb.Response {
+func (s *Server) submitWrite(tenant *admission.Tenant, write backend.Write) *pb.Response {
+	if !tenant.TryAcquire(1) {
+		return &pb.Response{Error: errOverloaded} // The forwarder retries it within its budget.
+	}
+	defer completeRequests(tenant, 1, len(write.Payload), time.Now())
 	sink := &responseSink{responses: make(chan *pb.Response, 1)}
 	s.options.Backend.Submit(backend.Submission{Writes: []backend.Write{write}, Sink: sink})
 	select {

@@ -24,6 +24,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/backend"
 	"github.com/qcommit/qcommit/internal/framing"
 	"github.com/qcommit/qcommit/internal/portshare"
@@ -36,6 +37,10 @@ const (
 	DefaultMaxConnections = 8192
 	// framedConnectionFactor multiplies the limit for the framed protocol, whose connections are small.
 	framedConnectionFactor = 8
+	// A node scans for one list at a time on each coresPerList cores.
+	coresPerList = 4
+	// clusterListFactor is the number of unary and HTTP lists that run at once, for each scan that may.
+	clusterListFactor = 8
 
 	defaultStallTimeout   = 20 * time.Second
 	defaultRequestTimeout = 10 * time.Second
@@ -67,7 +72,7 @@ type Options struct {
 	FaultHandler http.Handler
 	Logger       *slog.Logger
 
-	// CoreCount bounds the goroutines that read and write small frames at once.
+	// CoreCount bounds the goroutines that read and write small frames at once, and the concurrent lists.
 	CoreCount int
 	// MaxConnections bounds the client connections of each listener.
 	MaxConnections int
@@ -91,6 +96,9 @@ type Server struct {
 	streamBudgets, unaryBudgets budgets
 	calls, longPolls            *semaphore.Weighted
 	writes                      *semaphore.Weighted
+	tenants                     admission.Tenants
+	// partitionLists admits the scans of this node, and clusterLists the unary and HTTP lists that it merges.
+	partitionLists, clusterLists listGate
 
 	grpcConnections, httpConnections, framedConnections *connectionSet
 
@@ -127,11 +135,14 @@ func New(options Options) (*Server, error) {
 		longPolls:     semaphore.NewWeighted(maxConcurrentCalls),
 		writes:        semaphore.NewWeighted(maxNodeWriteCount),
 	}
-	s.grpcConnections = newConnectionSet(options, s.metrics, protocolGRPC)
-	s.httpConnections = newConnectionSet(options, s.metrics, protocolHTTP)
+	s.partitionLists.freeCount = max(1, options.CoreCount/coresPerList)
+	s.clusterLists.freeCount = clusterListFactor * s.partitionLists.freeCount
+	pool := &connectionPool{limit: portshare.GetClientConnectionLimit()}
+	s.grpcConnections = pool.addSet(options.MaxConnections, options.Logger, s.metrics, protocolGRPC)
+	s.httpConnections = pool.addSet(options.MaxConnections, options.Logger, s.metrics, protocolHTTP)
+	framedLimit := framedConnectionFactor * options.MaxConnections
+	s.framedConnections = pool.addSet(framedLimit, options.Logger, s.metrics, protocolStream)
 	s.draining, s.startDraining = context.WithCancel(context.Background())
-	s.framedConnections = newConnectionSet(options, s.metrics, protocolStream)
-	s.framedConnections.limit *= framedConnectionFactor
 	s.framedTLS = options.Security.NewGRPCServerTLS()
 	if s.intake, err = startIntake(options.Backend, options.CoreCount); err != nil {
 		return nil, errors.Join(err, forwarder.Close())

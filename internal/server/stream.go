@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/backend"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -33,6 +34,7 @@ const (
 // protocol. Its receiver decodes and submits requests, and its sender empties the outbox.
 type stream struct {
 	server     *Server
+	tracked    *trackedConnection
 	credential security.Credential
 	outbox     *outbox
 	// ctx ends with the connection, and queryContext also when the stream fails or the node shuts down.
@@ -41,17 +43,23 @@ type stream struct {
 	longPollCount     atomic.Int32
 	// responseBudgets has the stream's own budget first, so that one client cannot take the node's.
 	responseBudgets []*budget
+	// tenant is constant from the first request on.
+	tenant *admission.Tenant
 
 	// The receiver owns the fields below.
 	subscribedClientID uint64
 	unsubscribe        func()
 	request            pb.Request
+	refusals           []*pb.Response
 }
 
 // newStream returns a stream that calls wakeSender when its outbox has changed. ctx must end after it.
-func (s *Server) newStream(ctx context.Context, credential security.Credential, wakeSender func(bool)) *stream {
+func (s *Server) newStream(
+	ctx context.Context, tracked *trackedConnection, credential security.Credential, wakeSender func(bool),
+) *stream {
 	st := &stream{
 		server:          s,
+		tracked:         tracked,
 		credential:      credential,
 		outbox:          newOutbox(wakeSender),
 		ctx:             ctx,
@@ -101,6 +109,7 @@ func (s *stream) receiveBatch(receive func() (requestBuffer, error)) error {
 func (s *stream) processBatch(buffer requestBuffer, submit func(backend.Submission)) error {
 	sink := newBatchSink(s, buffer)
 	defer sink.release(1)
+	s.tracked.recordActivity()
 	requestCount, clientID, err := inspectBatch(*buffer.data)
 	if err != nil {
 		return err
@@ -117,6 +126,8 @@ func (s *stream) processBatch(buffer requestBuffer, submit func(backend.Submissi
 		s.outbox.addPing()
 		return nil
 	}
+	s.setTenant(principal)
+	sink.meanRequestSize = buffer.size / requestCount
 	var writes []backend.Write
 	admittedCount := 0
 	for field := range iterateFields(*buffer.data) {
@@ -134,7 +145,11 @@ func (s *stream) processBatch(buffer requestBuffer, submit func(backend.Submissi
 			write.RequestID, write.ClientID = s.request.Id, clientID
 			writes = append(slices.Grow(writes, admittedCount), write)
 		}
-		if admittedCount--; admittedCount == 0 && len(writes) > 0 {
+		if admittedCount--; admittedCount > 0 {
+			continue
+		}
+		s.deliverRefusals()
+		if len(writes) > 0 {
 			sink.referenceCount.Add(int64(len(writes)))
 			submit(backend.Submission{Writes: writes, Sink: sink})
 			writes = nil
@@ -154,6 +169,10 @@ func (s *stream) processRequest(
 	switch {
 	case err != nil:
 	case request.Commit != nil || request.Delete != nil:
+		if !s.tryAcquireRequest() {
+			err = errOverloaded
+			break
+		}
 		write, err = prepareWrite(principal, request.Commit, request.Delete, startTime)
 		if err == nil {
 			err = write.SetPredecessors(request.PrecedingCommitIds)
@@ -164,12 +183,12 @@ func (s *stream) processRequest(
 		if err == nil {
 			return write, true
 		}
+		s.tenant.Release(1)
 	default:
 		err = s.startQuery(request.Id, copyQuery(request), principal, startTime, submit)
 	}
 	if err != nil {
-		s.server.metrics.countError(err)
-		s.outbox.Deliver(&pb.ResponseBatch{Responses: []*pb.Response{{Id: request.Id, Error: err}}})
+		s.refusals = append(s.refusals, &pb.Response{Id: request.Id, Error: err})
 	}
 	return backend.Write{}, false
 }
@@ -177,9 +196,10 @@ func (s *stream) processRequest(
 // batchSink receives the responses to the writes of one batch, whose payloads alias its buffer. One
 // sink per batch gives each write its start time and releases memory without a map of request IDs.
 type batchSink struct {
-	stream    *stream
-	buffer    requestBuffer
-	startTime time.Time
+	stream          *stream
+	buffer          requestBuffer
+	startTime       time.Time
+	meanRequestSize int
 	// referenceCount is the number of unanswered writes, plus 1 while the batch is being decoded.
 	referenceCount atomic.Int64
 }
@@ -202,6 +222,7 @@ func (b *batchSink) Deliver(batch *pb.ResponseBatch) {
 	b.stream.outbox.Deliver(batch)
 	if count > 0 {
 		server.writes.Release(int64(count))
+		completeRequests(b.stream.tenant, count, b.meanRequestSize, b.startTime)
 		b.release(count)
 	}
 }

@@ -38,8 +38,14 @@ func (s *stream) startQuery(
 	if err != nil {
 		return err
 	}
+	// A stat may be an SDK's probe for a leader, so it is refused last.
+	if operation == operationRead && !s.tryAcquireRequest() || operation == operationStat && !s.tenant.TryAcquire(0) {
+		calls.Release(1)
+		return errOverloaded
+	}
 	q := &streamQuery{stream: s, id: id, request: request, operation: operation, startTime: startTime, calls: calls}
 	q.memory.budgets = s.responseBudgets
+	s.tracked.requestCount.Add(1)
 	if operation == operationLongPoll {
 		s.longPollCount.Add(1)
 	}
@@ -58,6 +64,10 @@ func (q *streamQuery) start(read backend.ReadFunction) {
 
 func (q *streamQuery) run() {
 	s := q.stream
+	if q.operation == operationRead {
+		// From here on a read may wait for the object store, which is no sign of overload.
+		completeRequests(s.tenant, 1, 0, q.startTime)
+	}
 	response, err := loadWithReservation(s.queryContext, q.request, &q.memory, q.load)
 	if err != nil {
 		response = &pb.Response{Id: q.id, Error: convertError(err)}
@@ -69,7 +79,11 @@ func (q *streamQuery) run() {
 	if q.operation == operationLongPoll {
 		s.longPollCount.Add(-1)
 	}
+	if q.operation == operationStat {
+		completeRequests(s.tenant, 1, 0, q.startTime)
+	}
 	q.calls.Release(1)
+	s.tracked.requestCount.Add(-1)
 	s.outbox.addQueryResult(queryResult{response: response, memory: &q.memory})
 }
 
@@ -82,6 +96,11 @@ func (q *streamQuery) load(ctx context.Context) (_ *pb.Response, err error) {
 	case *pb.StatRequest:
 		response.Stat, err = b.Stat(ctx, request)
 	case *pb.ListPartitionRequest:
+		gate := &q.stream.server.partitionLists
+		if err := gate.enter(ctx, q.stream.tenant, q.stream.tracked, maxListDelay); err != nil {
+			return nil, err
+		}
+		defer gate.leave()
 		response.ListPartition, err = b.ListPartition(ctx, request)
 	case *pb.FlushPartitionRequest:
 		response.FlushPartition, err = b.FlushPartition(ctx, request)

@@ -1,0 +1,45 @@
+package portshare
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+)
+
+func TestSilentConnectionsYieldToNewOnes(t *testing.T) {
+	source, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener := NewListener(source)
+	listener.silent.limit = 4
+	go listener.Run(t.Context(), 'x', func(socket net.Conn) {
+		defer socket.Close()
+		_, _ = io.CopyN(socket, socket, 1)
+	}, slog.New(slog.DiscardHandler))
+	var sockets []net.Conn
+	for range 10 {
+		socket, err := net.Dial("tcp", source.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer socket.Close()
+		_ = socket.SetDeadline(time.Now().Add(firstByteTimeout * 9 / 10))
+		sockets = append(sockets, socket)
+	}
+	buffer := []byte{'x'}
+	for index, socket := range sockets[:6] {
+		if _, err := socket.Read(buffer); !errors.Is(err, io.EOF) {
+			t.Fatalf("connection %d got %v, expected EOF", index, err)
+		}
+	}
+	for _, socket := range sockets[6:] {
+		_, _ = socket.Write(buffer)
+		if _, err := socket.Read(buffer); err != nil {
+			t.Fatalf("one of the newest connections got %v", err)
+		}
+	}
+}

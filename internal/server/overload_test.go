@@ -1,0 +1,45 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+func TestTokenAtItsConcurrencyLimitIsRefusedWithoutEffect(t *testing.T) {
+	const backlog = 1000
+	f := startSecuredFixture(t)
+	tenant := f.server.tenants.GetTenant("writer")
+	for range backlog + 2 {
+		tenant.TryAcquire(backlog)
+	}
+	// These times are in the future, so that the limit stays as it is.
+	tenant.Complete(100*time.Hour, time.Second, 1)
+	tenant.Complete(101*time.Hour, time.Second, 1)
+
+	greedy, other := f.openFramedStream(f.tokens["writer"]), f.openFramedStream(f.tokens["reader"])
+	stat := &pb.Request{Id: 1, Stat: &pb.StatRequest{SessionId: "a"}}
+	requests := []*pb.Request{newCommit(0, "a"), stat, {Id: 2, Read: &pb.ReadRequest{SessionId: "a"}}, newCommit(3, "")}
+	sendRequests(t, greedy, requests...)
+	for id, response := range receiveResponses(t, greedy, len(requests)) {
+		if response.Error.GetCode() != pb.ErrorCode_ERROR_CODE_UNAVAILABLE || response.Error.RetryAfterMs == 0 {
+			t.Errorf("request %d got %v, expected unavailable with a retry hint", id, response)
+		}
+	}
+	sendRequests(t, other, stat)
+	if response := receiveResponses(t, other, 1)[1]; response.Error.GetCode() != pb.ErrorCode_ERROR_CODE_NOT_FOUND {
+		t.Errorf("another token got %v, expected not_found", response)
+	}
+
+	// A request that kept its share of the limit would exhaust it here.
+	tenant.Release(backlog)
+	for range 500 {
+		sendRequests(t, greedy, requests...)
+		for id, response := range receiveResponses(t, greedy, len(requests)) {
+			if response.Error.GetRetryAfterMs() > 0 {
+				t.Fatalf("request %d got %v without a backlog", id, response)
+			}
+		}
+	}
+}

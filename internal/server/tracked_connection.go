@@ -1,0 +1,90 @@
+package server
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// progressChunkSize is the most that a connection writes between two records of its activity.
+const progressChunkSize = 256 << 10
+
+// clockOrigin is the zero of the monotonic times in this package.
+var clockOrigin = time.Now()
+
+// trackedConnection is a member of a connectionSet that records when it last transferred data.
+type trackedConnection struct {
+	net.Conn
+	set          *connectionSet
+	activityTime atomic.Int64
+	// requestCount counts the requests in progress, other than a stream's writes.
+	requestCount atomic.Int32
+}
+
+// connectionKey is the context key of the connection of an HTTP request.
+type connectionKey struct{}
+
+func withConnection(ctx context.Context, connection net.Conn) context.Context {
+	if secured, isTLS := connection.(interface{ NetConn() net.Conn }); isTLS {
+		connection = secured.NetConn()
+	}
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+func getConnection(ctx context.Context) *trackedConnection {
+	return ctx.Value(connectionKey{}).(*trackedConnection)
+}
+
+// connectionAddress carries a connection to a gRPC handler, which gets only its addresses.
+type connectionAddress struct {
+	net.Addr
+	connection *trackedConnection
+}
+
+// RemoteAddr implements net.Conn.
+func (c *trackedConnection) RemoteAddr() net.Addr {
+	return connectionAddress{Addr: c.Conn.RemoteAddr(), connection: c}
+}
+
+func (c *trackedConnection) recordActivity() { c.activityTime.Store(int64(time.Since(clockOrigin))) }
+
+func (c *trackedConnection) getIdleTime() time.Duration {
+	return time.Since(clockOrigin) - time.Duration(c.activityTime.Load())
+}
+
+// Read implements net.Conn.
+func (c *trackedConnection) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	c.recordActivity()
+	return size, err
+}
+
+// Write implements net.Conn.
+func (c *trackedConnection) Write(data []byte) (int, error) {
+	writtenSize := 0
+	for chunk := range slices.Chunk(data, progressChunkSize) {
+		size, err := c.Conn.Write(chunk)
+		if writtenSize += size; err != nil {
+			return writtenSize, err
+		}
+		c.recordActivity()
+	}
+	return writtenSize, nil
+}
+
+// Close implements net.Conn.
+func (c *trackedConnection) Close() error {
+	c.set.remove(c)
+	return c.Conn.Close()
+}
+
+// closeStalled is the only way to free data that gRPC has queued for a client that does not read.
+func (c *trackedConnection) closeStalled() {
+	c.set.stalledCount.Inc()
+	c.set.logLimiter.Do(func() {
+		c.set.logger.Warn("closing a stalled client connection", "address", c.RemoteAddr().String())
+	})
+	c.Close()
+}
