@@ -1,0 +1,53 @@
+"""A temporary cluster of three nodes, and load generators for it. The variables are those of local.sh."""
+
+import contextlib
+import json
+import os
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+QCOMMIT = os.environ.get("QCOMMIT", "bin/qcommit")
+CLIENT_CPUS = os.environ.get("CLIENT_CPUS", "4-9")
+os.environ.update(AWS_ACCESS_KEY_ID="fake", AWS_SECRET_ACCESS_KEY="fake", AWS_EC2_METADATA_DISABLED="true")
+
+Report = dict[str, Any]
+
+
+class Cluster:
+    def __init__(self, directory: Path) -> None:
+        description = json.loads((directory / "cluster.json").read_text())
+        self.directory = directory
+        self.nodes = description["nodes"]
+        self.store_endpoint = description["store"]["endpoint"]
+        self.client_flags = ["--endpoints", ",".join(node["grpc_address"] for node in self.nodes)]
+
+    def start_bench(self, flags: str, cpus: str = CLIENT_CPUS) -> subprocess.Popen[bytes]:
+        command = [QCOMMIT, "bench", "--json", "--verify-share", "0.01", *self.client_flags, *flags.split()]
+        return subprocess.Popen(["taskset", "-c", cpus, *command], stdout=subprocess.PIPE)
+
+
+def wait_for_report(bench: subprocess.Popen[bytes]) -> Report:
+    report: Report = json.loads(bench.communicate()[0])
+    if report["violation_count"]:
+        raise SystemExit(f"violations: {report['violations']}")
+    return report
+
+
+@contextlib.contextmanager
+def start_cluster(*dev_flags: str) -> Iterator[Cluster]:
+    with tempfile.TemporaryDirectory() as directory:
+        command = [QCOMMIT, "dev", "--dir", directory, "--store-in-memory"]
+        command += ["--node-cpus", os.environ.get("NODE_CPUS", "0 1 2")]
+        command += ["--store-cpus", os.environ.get("STORE_CPUS", "3")]
+        with subprocess.Popen([*command, *dev_flags], stdout=subprocess.DEVNULL) as process:
+            try:
+                while process.poll() is None and not Path(directory, "cluster.json").exists():
+                    time.sleep(0.1)
+                time.sleep(2)  # The leaderships spread over the nodes.
+                yield Cluster(Path(directory))
+            finally:
+                process.terminate()
