@@ -1,0 +1,27 @@
+package e2e
+
+import (
+	"fmt"
+	"regexp"
+	"testing"
+
+	"github.com/qcommit/qcommit/internal/bench"
+	"github.com/qcommit/qcommit/internal/devcluster"
+)
+
+func TestStatusNamesSlowNodeThatLeadsNothing(t *testing.T) {
+	f := startFixture(t, "--test-faults")
+	load, slow := f.startLoad(bench.Options{}), f.Nodes[1]
+	requireNoError(t, slow.SetFaults(f.ctx, devcluster.Faults{SyncDelayMilliseconds: 100}))
+	address := regexp.QuoteMeta(slow.GRPCAddress)
+	expected := regexp.MustCompile(address + ` .* live +\d+ +0 (?s:.*)SLOW NODE +REASON\n` + address + ` .* ms, typical`)
+	waitUntil(f.ctx, t, func() error {
+		if output := f.runCommand("status", "--endpoints", f.Nodes[0].GRPCAddress); !expected.Match(output) {
+			return fmt.Errorf("the status is:\n%s", output)
+		}
+		return nil
+	})
+	requireNoError(t, slow.SetFaults(f.ctx, devcluster.Faults{}))
+	load.waitForCommits()
+	load.finishAndVerify()
+}
