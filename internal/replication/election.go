@@ -145,9 +145,23 @@ func (g *Group) handleDisconnect(nodeID uint64) {
 func (g *Group) forgetLeader() {
 	g.check(g.node.ForgetLeader())
 	g.startElectionTimer(g.leaderID)
+	g.spreadFirstCampaigns()
 	g.election.expectedEnd = g.host.now + maxElectionDuration
 	g.stepEarlyPreVote()
 	g.Wake()
+}
+
+// spreadFirstCampaigns lets the next voter go first in every second election in which this node would, so
+// that one node does not take all leaderships of a failed node or zone.
+func (g *Group) spreadFirstCampaigns() {
+	switch h := g.host; {
+	case g.election.deadline > h.now:
+	case h.now < h.firstCampaignExpiry:
+		h.firstCampaignExpiry = 0
+		g.election.deadline += 2 * campaignInterval
+	default:
+		h.firstCampaignExpiry = h.now + leaderTimeout
+	}
 }
 
 func (g *Group) handleElectionTimeout() {

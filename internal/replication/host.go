@@ -99,6 +99,8 @@ type Host struct {
 	urgentPeers    []*peer
 	removedNodeIDs map[uint64]bool
 	syncWaiters    []syncWaiter
+	// firstCampaignExpiry is in the future if this node was the first to campaign in its last election.
+	firstCampaignExpiry time.Duration
 	// submittedCount is the length of the prefix of syncWaiters that has a sequence.
 	submittedCount int
 	isDraining     bool

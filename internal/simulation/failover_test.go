@@ -28,7 +28,7 @@ func (s *scenario) probeFollowersOnce() (leader *machine) {
 			return nil
 		})
 	}
-	probes.Wait()
+	_ = probes.Wait() // the tasks return no errors
 	return leader
 }
 
@@ -100,5 +100,18 @@ func TestRecurringStallsRaiseTheSilenceTimeout(t *testing.T) {
 		if count := s.sumTerms() - before; count != 0 {
 			s.fail("the stalls caused %d elections", count)
 		}
+	})
+}
+
+func TestSurvivorsShareTheLeadershipsOfAFailedNode(t *testing.T) {
+	runScenario(t, func(s *settings) { s.partitionCount = 6 }, func(s *scenario) {
+		s.useEqualMachines()
+		s.sleep(5 * time.Second)
+		release := s.a.holdDown(false)
+		s.sleep(100 * time.Millisecond)
+		if first, second := s.countLedPartitions(s.b), s.countLedPartitions(s.c); first != 3 || second != 3 {
+			s.fail("the survivors lead %d and %d partitions, expected 3 each", first, second)
+		}
+		release()
 	})
 }

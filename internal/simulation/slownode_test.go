@@ -22,7 +22,7 @@ func (s *scenario) startSteadyLoad() {
 		c := s.newClient()
 		s.startWorkloadTask(func() {
 			for ; s.isWorkloadRunning; s.sleep(100 * time.Millisecond) {
-				c.writeSession(c.newAppend(written.id), 5)
+				_, _ = c.writeSession(c.newAppend(written.id), 5) // the history check judges the result
 			}
 		})
 	}

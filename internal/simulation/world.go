@@ -152,7 +152,8 @@ func runScriptWithin(limit time.Duration, seed uint64, logOutput io.Writer, scri
 		segments: map[format.SegmentKey][]encryptedMarker{},
 		network: &network{
 			scheduler: scheduler, random: random, endpoints: map[string]*endpoint{}, blockCounts: map[link]int{},
-			latency: random.drawDuration(100*time.Microsecond, 5*time.Millisecond), sendDelays: map[string]time.Duration{},
+			latency:    random.drawDuration(100*time.Microsecond, 5*time.Millisecond),
+			sendDelays: map[string]time.Duration{},
 		},
 		store: &objectStore{
 			scheduler: scheduler, random: random, content: memstore.New(), pendingCounts: map[string]int{}, latePuts: map[string]time.Duration{},

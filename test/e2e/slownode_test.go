@@ -14,7 +14,8 @@ func TestStatusNamesSlowNodeThatLeadsNothing(t *testing.T) {
 	load, slow := f.startLoad(bench.Options{}), f.Nodes[1]
 	requireNoError(t, slow.SetFaults(f.ctx, devcluster.Faults{SyncDelayMilliseconds: 100}))
 	address := regexp.QuoteMeta(slow.GRPCAddress)
-	expected := regexp.MustCompile(address + ` .* live +\d+ +0 (?s:.*)SLOW NODE +REASON\n` + address + ` .* ms, typical`)
+	expected := regexp.MustCompile(address + ` .* live +\d+ +0 (?s:.*)` +
+		`SLOW NODE +REASON\n` + address + ` .* ms, typical`)
 	waitUntil(f.ctx, t, func() error {
 		if output := f.runCommand("status", "--endpoints", f.Nodes[0].GRPCAddress); !expected.Match(output) {
 			return fmt.Errorf("the status is:\n%s", output)

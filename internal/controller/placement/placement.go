@@ -124,7 +124,8 @@ func newEmptyLayout(nodes []Node, partitions []Partition) *Layout {
 			layout.liveNodes = append(layout.liveNodes, index)
 		}
 	}
-	layout.fastNodes = slices.DeleteFunc(slices.Clone(layout.liveNodes), func(node int) bool { return nodes[node].IsSlow })
+	isSlow := func(node int) bool { return nodes[node].IsSlow }
+	layout.fastNodes = slices.DeleteFunc(slices.Clone(layout.liveNodes), isSlow)
 	for _, partition := range partitions {
 		layout.meanLoad += (ReplicaCount + 1) * partition.Weight / float64(max(1, len(layout.liveNodes)))
 		layout.meanLeaderLoad += partition.Weight / float64(max(1, len(layout.fastNodes)))

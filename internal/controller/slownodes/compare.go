@@ -51,7 +51,8 @@ type comparison struct {
 func (c *comparison) addStatistic(m measure, statistic string, value, typical, limit float64) {
 	c.excess = max(c.excess, (value-typical)/(limit-typical))
 	if value > limit && c.reason == "" {
-		c.reason = fmt.Sprintf("%s: %s %s %.1f ms, typical %.1f ms", m.cause, statistic, m.name, value/1000, typical/1000)
+		c.reason = fmt.Sprintf("%s: %s %s %.1f ms, typical %.1f ms",
+			m.cause, statistic, m.name, value/1000, typical/1000)
 		c.minBackoff = m.minBackoff
 	}
 }
