@@ -104,6 +104,13 @@ groups:
         annotations:
           summary: "Compaction, deletion or the scrub fails in {{ $value }} partitions of {{ $labels.instance }}."
           action: "See Failing background work in the runbook."
+      - alert: QcommitNodeSlow
+        expr: qcommit_node_is_slow > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than the other nodes, which lead its partitions."
+          action: "qcommit status names the reason. Repair or replace the machine."
       - alert: QcommitConnectionLimit
         expr: rate(qcommit_client_connections_dropped_total{reason="limit"}[5m]) > 0
         labels: {severity: warning}

@@ -146,7 +146,7 @@ Of 100 idle nodes on one machine, the two with 43 and 48 MiB had 17 and 22 MiB o
 the others, and were still growing after 2 minutes. A forced collection in idle nodes with a heap under 12 MiB
 gave a median of 32 MiB and a maximum of 38 after one minute. About 25 MiB of that is the executable.
 
-## The loss of a zone (open)
+## The loss of a zone
 
 At 100 nodes and 300,000 commits/s, the current build was worse than the first release on the same VMs. Each row
 is one run on a new cluster.
@@ -167,5 +167,24 @@ probably saturated. The 30-node runs did not reproduce the difference, so they c
 With `heaptuning`, one or two nodes of most new clusters reached 1.2 to 1.6 GB within seconds of the first load, and used a
 whole core. None did in the run without it.
 The cause was that `make` clears the whole advised region if its first page was used before. The region is now allocated without
-clearing (`TestAllocationAfterUsedPagesIsNotMapped`). Nodes with fewer than 4 cores no longer get extra Go processors. Neither
-change was measured again on 100 VMs.
+clearing (`TestAllocationAfterUsedPagesIsNotMapped`). Nodes with fewer than 4 cores no longer get extra Go processors.
+
+A later sitting compared three builds on the same 100 VMs, with 12 load VMs and 3 stores.
+
+| Build | Commits/s | Worst second before | After | Last election | Peak memory: median, highest |
+| --- | --- | --- | --- | --- | --- |
+| `4cae808` | 300,000 | 926 ms | 7.0 s | 5.1 s; three leaders lost their quorum | 595, 1,740 MiB |
+| `73c4f65` | 300,000 | 183 ms | 610 ms | 0.54 s | 579, 881 MiB |
+| `d9fdea6` | 300,000 | 137, 110 ms | 291, 872 ms | 0.21 s in both | 432, 594 and 417, 736 MiB |
+| `d9fdea6` | 200,000 | 122 ms | 152 ms | 0.20 s | 312, 525 MiB |
+
+So the regression is real, and `73c4f65` already lacked it. `4cae808` again had three nodes above 1.6 GB and a bad tail
+*before* the fault. Such a node is hidden as one of three replicas and needed as one of two, which would also explain why 30
+nodes rarely show it. The two changes above were not separated, and the earlier run without `heaptuning` was slow too.
+
+The wrong guess was a storm of split votes: they explain at most the last one to three elections of a run. What remains
+is capacity. In the 872 ms run, two VMs that had won two more leaderships each were saturated until the controller
+marked them as slow, 6.3 s after the fault. The p99 then fell to 297 ms in the next second.
+
+On 30 VMs the worst second was 114 ms against 264 for `73c4f65` at 80,000 commits/s, and 1.1 against 1.4 s at 140,000.
+With the zone paused at 80,000 it was 281 against 942 ms.
