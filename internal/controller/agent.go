@@ -69,6 +69,8 @@ type AgentOptions struct {
 	Seeds []string
 	// DeadNodeTimeout is the silence after which a node's replicas move.
 	DeadNodeTimeout time.Duration
+	// MaxBucketFormatVersion, unless 0, replaces the version that the node reports.
+	MaxBucketFormatVersion uint32
 	// FlushInterval decides when the status reports a delay as a problem.
 	FlushInterval time.Duration
 

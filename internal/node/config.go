@@ -63,6 +63,8 @@ type Settings struct {
 	MaxProposalCount int
 	// FragmentSize is the size of the log entries into which a larger commit is divided.
 	FragmentSize int
+	// MaxBucketFormatVersion, unless 0, is the version of an older binary that the simulation emulates.
+	MaxBucketFormatVersion uint32
 	// Layout divides the flushed data.
 	Layout tree.Layout
 	// SyncDelay is added to each sync of the WAL, for tests and benchmarks.

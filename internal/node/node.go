@@ -154,6 +154,7 @@ func (n *Node) open() (err error) {
 		Address: c.Address, HTTPAddress: c.HTTPAddress, Zone: c.Zone, Seeds: c.Seeds, DeadNodeTimeout: c.DeadNodeTimeout,
 		FlushInterval: c.FlushInterval, Guard: store, RefusesConnection: c.RefusesConnection,
 		Settings: n.settings, SettingFlags: c.describeFlags(), ApplySettings: n.applySettings,
+		MaxBucketFormatVersion: c.MaxBucketFormatVersion,
 	})
 	return err
 }

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/qcommit/qcommit/internal/controller/controllerpb"
 	"github.com/qcommit/qcommit/internal/node"
 	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
 	"github.com/qcommit/qcommit/internal/transport"
@@ -34,7 +33,7 @@ func (m *machine) emulateEntryVersion(config *node.Config) {
 		m.hasOldBinary = false
 	}
 	if m.hasOldBinary {
-		config.FragmentSize = math.MaxInt
+		config.FragmentSize, config.MaxBucketFormatVersion = math.MaxInt, 1
 	}
 	config.Network = &versionedNetwork{config.Network, m, m.hasOldBinary}
 }
@@ -51,9 +50,6 @@ func (n *versionedNetwork) Send(channel transport.Channel, address string, messa
 		// All members were upgraded at some time, after which an older binary cannot serve.
 		n.isOld = false
 		clear(n.machine.oldTokens)
-	}
-	if control, _ := message.(*controllerpb.ControlMessage); n.isOld && control.GetReport() != nil {
-		control.GetReport().MaxBucketFormatVersion = 0
 	}
 	if frame, isFrame := message.(*rpb.Frame); isFrame {
 		if n.isOld {
