@@ -82,10 +82,13 @@ func (t *manifestTask) queueIndexedSessions(ctx context.Context, firstID string)
 		return err
 	}
 	t.readObject = func(extent tree.RunExtent) (format.Object, error) {
-		return objects[extent.RunIndex][extent.ObjectIndex], nil
+		return objects.getObject(extent), nil
 	}
 	sessions := tree.NewSessionIterator(runs, format.GetRange(t.manifest), firstID)
 	for sessions.Next() && strings.HasPrefix(sessions.ID, t.options.Prefix) {
+		if err := objects.loadObjects(ctx, sessions.Extents); err != nil {
+			return err
+		}
 		if err := t.queueSession(ctx, sessions); err != nil {
 			return err
 		}

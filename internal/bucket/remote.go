@@ -40,17 +40,24 @@ type pendingChunk struct {
 	data  *sched.Future[[]byte]
 }
 
+func fetchIndexRange(
+	ctx context.Context, store objstore.Store, file *formatpb.IndexFile, partIndex int, offset, length int64,
+) ([]byte, error) {
+	key := format.GetFileID(file).GetIndexKey(partIndex)
+	data, err := store.Get(ctx, key, offset, length)
+	if err != nil {
+		return nil, fmt.Errorf("fetch %s: %w", key, err)
+	}
+	return data, nil
+}
+
 func newRemoteReader(ctx context.Context, runtime sched.Runtime, store objstore.Store, file *formatpb.IndexFile) format.ContentReader {
 	const chunkSize, partChunkCount = remoteChunkSize, format.PartPageCount / remoteChunkPageCount
 	fileSize := format.GetFileStoredSize(file)
 	reader := &readAheadReader{runtime: runtime, chunkCount: (fileSize + chunkSize - 1) / chunkSize}
 	reader.fetch = func(chunkIndex int64) ([]byte, error) {
-		key := format.GetFileID(file).GetIndexKey(int(chunkIndex / partChunkCount))
-		data, err := store.Get(ctx, key, chunkIndex%partChunkCount*chunkSize, min(chunkSize, fileSize-chunkIndex*chunkSize))
-		if err != nil {
-			return nil, fmt.Errorf("fetch %s: %w", key, err)
-		}
-		return data, nil
+		partIndex, offset := int(chunkIndex/partChunkCount), chunkIndex%partChunkCount*chunkSize
+		return fetchIndexRange(ctx, store, file, partIndex, offset, min(chunkSize, fileSize-chunkIndex*chunkSize))
 	}
 	return format.NewChunkReader(file, remoteChunkPageCount, func(partIndex int, offset, _ int64, _ []byte) ([]byte, error) {
 		return reader.readChunk(ctx, int64(partIndex)*partChunkCount+offset/chunkSize)
@@ -92,19 +99,24 @@ func openRemoteRun(ctx context.Context, runtime sched.Runtime, store objstore.St
 }
 
 // openRemoteRuns returns readers of runs, with the first chunk of each loaded, and their object tables.
-func openRemoteRuns(ctx context.Context, runtime sched.Runtime, store objstore.Store, runs []*formatpb.Run) ([]tree.RunReader, [][]format.Object, error) {
-	readers, objects := make([]tree.RunReader, len(runs)), make([][]format.Object, len(runs))
+func openRemoteRuns(
+	ctx context.Context, runtime sched.Runtime, store objstore.Store, runs []*formatpb.Run,
+) ([]tree.RunReader, *objectTables, error) {
+	readers, firstBlocks := make([]tree.RunReader, len(runs)), make([][]format.Object, len(runs))
 	group := sched.NewGroup(runtime, openRunCount)
 	for index, run := range runs {
 		readers[index] = openRemoteRun(ctx, runtime, store, run)
-		group.Go(func() error {
-			tables, err := tree.ReadObjectTables(readers[index : index+1])
-			if err != nil {
+		group.Go(func() (err error) {
+			if firstBlocks[index], err = readObjectBlock(readers[index], 0); err != nil {
 				return err
 			}
-			objects[index] = tables[0]
 			return readers[index].Content.ReadContent(make([]byte, format.HeaderSize), 0)
 		})
 	}
-	return readers, objects, group.Wait()
+	err := group.Wait()
+	tables := &objectTables{store: store, runs: readers, blocks: map[objectBlockKey][]format.Object{}}
+	for index, block := range firstBlocks {
+		tables.blocks[objectBlockKey{runIndex: index}] = block
+	}
+	return readers, tables, err
 }

@@ -236,7 +236,8 @@ func (v *verifier) verifyRun(
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	readers, objects, err := openRemoteRuns(ctx, v.runtime, v.store, []*formatpb.Run{run})
+	readers := []tree.RunReader{openRemoteRun(ctx, v.runtime, v.store, run)}
+	objects, err := tree.ReadObjectTables(readers)
 	if err == nil {
 		err = v.verifyTable(readers[0].Content, run.File, run.Sessions, func(key, _ []byte) (uint64, error) { return xxhash.Sum64(key), nil })
 	}
