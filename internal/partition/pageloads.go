@@ -52,6 +52,7 @@ func (m *Manager) loadPages(
 		return nil, err
 	}
 	defer m.pageLoadSlots.Release(1)
+	source.PrefetchFilters(miss, backend.HashSessionID(write.SessionID))
 	return source.LoadPages(miss, pages, func(view *tree.Tree) {
 		// The next evaluation repeats the lookups that it needs, and reports their errors.
 		_, _, _ = view.GetHead(write.SessionID)

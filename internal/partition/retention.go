@@ -69,8 +69,8 @@ func (f *flusher) deleteIdleSessions(
 	cutoff := f.GetConfirmedTime().Add(-settings.Retention).UnixMicro()
 	var deletes []backend.Write
 	scannedCount := 0
-	err = flushed.ScanHeads("", afterID, func(sessionID string, head format.Head) bool {
-		if head.UpdateTime < cutoff {
+	err = flushed.ScanIdleSessions(cutoff, afterID, func(sessionID string, head format.Head, isIdle bool) bool {
+		if isIdle {
 			deletes = append(deletes, backend.Write{
 				SessionID: sessionID, SessionHash: backend.HashSessionID(sessionID),
 				IsDelete: true, ExpectedVersion: &head.Version,

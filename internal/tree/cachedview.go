@@ -4,7 +4,11 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/sched"
 )
+
+// filterReadCount bounds the parallel reads of one PrefetchFilters.
+const filterReadCount = 8
 
 // Pages holds the index pages that one request has read from the disk. Unlike those of the page cache,
 // they cannot be evicted before the request is evaluated again. The nil value is empty.
@@ -74,4 +78,25 @@ func (t *Tree) LoadPages(miss *PageMissError, pages Pages, prefetch func(*Tree))
 	}
 	prefetch(t.newView(reader.access))
 	return pages, nil
+}
+
+// PrefetchFilters reads, in parallel, the filter page for sessionHash of each large run, if miss is in
+// such a run. The lookup of a new session needs them all, and they outgrow the page cache.
+func (t *Tree) PrefetchFilters(miss *PageMissError, sessionHash uint64) {
+	largeSize := t.store.options.Layout.LargeFileSize
+	if miss.reader.description.Size <= largeSize {
+		return
+	}
+	reads := sched.NewGroup(t.store.options.Runtime, filterReadCount)
+	for _, reader := range t.runs {
+		if reader.Run.File.Size > largeSize {
+			reads.Go(func() error {
+				var cursor format.Cursor
+				cursor.Reset(reader.Content, reader.Run.File, reader.Run.Sessions)
+				cursor.TestFilter(sessionHash)
+				return cursor.Err
+			})
+		}
+	}
+	_ = reads.Wait() // The lookup repeats the reads that it needs, and reports their errors.
 }

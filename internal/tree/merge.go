@@ -302,6 +302,7 @@ func (m *merger) markObject(object *format.Object, liveBytes int64, input *forma
 func (m *merger) describeOutput(run *formatpb.Run) {
 	run.RewriteCredit = -m.writer.uploadedBytes
 	run.ReclaimableBytes = m.reclaimableBytes
+	run.OldestUpdateTime = m.writer.oldestUpdateTime
 	run.OldestRemovalTime = m.getOldestRemovalTime()
 	run.IsErasureIncomplete = m.NeedsPurges
 	for _, reader := range m.Runs {

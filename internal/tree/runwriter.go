@@ -80,6 +80,7 @@ type runWriter struct {
 	segmentExtentCount int
 
 	sessionCount, liveBytes, uploadedBytes int64
+	oldestUpdateTime                       int64
 }
 
 func (s *Store) newRunWriter(ctx context.Context, job *Job, options writerOptions) *runWriter {
@@ -231,6 +232,7 @@ func (w *runWriter) finishSession(sessionID string, head format.Head) {
 	}
 	w.extents = w.extents[:0]
 	w.sessionCount++
+	w.oldestUpdateTime = format.GetOlderTime(w.oldestUpdateTime, head.UpdateTime)
 	w.pacer.CountBytes(entryCost)
 }
 

@@ -530,6 +530,8 @@ type Run struct {
 	EncryptedRanges []*PartitionRange `protobuf:"bytes,13,rep,name=encrypted_ranges,json=encryptedRanges,proto3" json:"encrypted_ranges,omitempty"`
 	// The erased bytes in the objects that are marked as sparse.
 	ReclaimableBytes int64 `protobuf:"varint,14,opt,name=reclaimable_bytes,json=reclaimableBytes,proto3" json:"reclaimable_bytes,omitempty"`
+	// The lowest update time in the session table. 0 means unknown, as in the run of a flush.
+	OldestUpdateTime int64 `protobuf:"varint,15,opt,name=oldest_update_time,json=oldestUpdateTime,proto3" json:"oldest_update_time,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -679,6 +681,13 @@ func (x *Run) GetEncryptedRanges() []*PartitionRange {
 func (x *Run) GetReclaimableBytes() int64 {
 	if x != nil {
 		return x.ReclaimableBytes
+	}
+	return 0
+}
+
+func (x *Run) GetOldestUpdateTime() int64 {
+	if x != nil {
+		return x.OldestUpdateTime
 	}
 	return 0
 }
@@ -1371,7 +1380,7 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\rfilter_offset\x18\x04 \x01(\x03R\ffilterOffset\x12,\n" +
 	"\x12filter_block_count\x18\x05 \x01(\x03R\x10filterBlockCount\x12\x1f\n" +
 	"\ventry_count\x18\x06 \x01(\x03R\n" +
-	"entryCount\"\xe4\x06\n" +
+	"entryCount\"\x92\a\n" +
 	"\x03Run\x12/\n" +
 	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x128\n" +
 	"\bsessions\x18\x02 \x01(\v2\x1c.qcommit.internal.IndexTableR\bsessions\x12.\n" +
@@ -1393,7 +1402,8 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\x13quarantined_objects\x18\v \x03(\v2#.qcommit.internal.QuarantinedObjectR\x12quarantinedObjects\x12!\n" +
 	"\fhas_segments\x18\f \x01(\bR\vhasSegments\x12K\n" +
 	"\x10encrypted_ranges\x18\r \x03(\v2 .qcommit.internal.PartitionRangeR\x0fencryptedRanges\x12+\n" +
-	"\x11reclaimable_bytes\x18\x0e \x01(\x03R\x10reclaimableBytes\"\xc3\x02\n" +
+	"\x11reclaimable_bytes\x18\x0e \x01(\x03R\x10reclaimableBytes\x12,\n" +
+	"\x12oldest_update_time\x18\x0f \x01(\x03R\x10oldestUpdateTime\"\xc3\x02\n" +
 	"\fDedupSection\x12/\n" +
 	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x126\n" +
 	"\arecords\x18\x02 \x01(\v2\x1c.qcommit.internal.IndexTableR\arecords\x12+\n" +

@@ -166,6 +166,7 @@ func (m *Run) CloneVT() *Run {
 	r.HasDigestFilter = m.HasDigestFilter
 	r.HasSegments = m.HasSegments
 	r.ReclaimableBytes = m.ReclaimableBytes
+	r.OldestUpdateTime = m.OldestUpdateTime
 	if rhs := m.DataRanges; rhs != nil {
 		tmpContainer := make([]*PartitionRange, len(rhs))
 		for k, v := range rhs {
@@ -815,6 +816,11 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.OldestUpdateTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestUpdateTime))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.ReclaimableBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReclaimableBytes))
@@ -1761,6 +1767,9 @@ func (m *Run) SizeVT() (n int) {
 	}
 	if m.ReclaimableBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReclaimableBytes))
+	}
+	if m.OldestUpdateTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestUpdateTime))
 	}
 	if m.Requests != nil {
 		l = m.Requests.SizeVT()
@@ -3188,6 +3197,25 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReclaimableBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestUpdateTime", wireType)
+			}
+			m.OldestUpdateTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestUpdateTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6086,6 +6114,25 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReclaimableBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestUpdateTime", wireType)
+			}
+			m.OldestUpdateTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestUpdateTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
