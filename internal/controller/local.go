@@ -137,6 +137,7 @@ func (a *Agent) readReplicas() (snapshots []replicaSnapshot) {
 			FirstHash: partitionReport.FirstHash, LastHash: partitionReport.LastHash, Depth: partitionReport.Depth,
 			Membership: group.Membership(), Term: status.Term, LeaderNodeId: group.Leader().GetNodeId(),
 			IsLeading: group.IsLeading(), LastIndex: status.LastIndex, WaitReason: status.WaitReason,
+			IsLoading: status.IsLoading,
 		}})
 	}
 	slices.SortStableFunc(snapshots, func(a, b replicaSnapshot) int { return cmp.Compare(a.report.FirstHash, b.report.FirstHash) })

@@ -311,6 +311,8 @@ type GroupStatus struct {
 	Term, AppliedIndex, LastIndex uint64
 	// WaitReason explains why the replica does not take part in its group. It is empty if it does.
 	WaitReason string
+	// IsLoading is the result of LoadingStateMachine.IsLoading.
+	IsLoading bool
 	// LaggingNodeIDs lists, on the leader, the members that lag, are loading or are out of contact.
 	LaggingNodeIDs []uint64
 }
@@ -318,6 +320,7 @@ type GroupStatus struct {
 // GetStatus returns the replica's view of its group.
 func (g *Group) GetStatus() GroupStatus {
 	status := GroupStatus{Term: g.term, AppliedIndex: g.appliedIndex, LastIndex: g.getLogEnd().index, WaitReason: g.describeGate()}
+	status.IsLoading = g.isLoading()
 	for _, member := range g.membership.Members {
 		if f := g.leadership.followers[member.ReplicaId]; f != nil && (!f.isCurrent || f.isLoading) {
 			status.LaggingNodeIDs = append(status.LaggingNodeIDs, member.NodeId)

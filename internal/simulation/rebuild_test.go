@@ -34,6 +34,7 @@ func TestRebuiltReplicaVotesWhileItFetchesItsIndex(t *testing.T) {
 		if s.sleep(time.Second); s.checkReplication() == nil {
 			s.fail("the rebuild counts as complete before the new replica has its index")
 		}
+		s.waitForProblemText("partition_underreplicated", "fetching its index")
 		release := s.b.holdDown(false)
 		for range 10 {
 			s.requireWrite(s.newLargeAppend(s.sessions[0].id))

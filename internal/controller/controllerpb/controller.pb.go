@@ -870,6 +870,8 @@ type GroupReport struct {
 	LastIndex    uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// Why the replica does not take part in its group yet.
 	WaitReason string `protobuf:"bytes,9,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	// The replica fetches its index, and cannot lead yet.
+	IsLoading bool `protobuf:"varint,80,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	// Only a leader reports the fields below. The rates cover sample_seconds, which can be 0.
 	Usage         *qcommitv1.PartitionUsage `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
 	SampleSeconds float64                   `protobuf:"fixed64,11,opt,name=sample_seconds,json=sampleSeconds,proto3" json:"sample_seconds,omitempty"`
@@ -983,6 +985,13 @@ func (x *GroupReport) GetWaitReason() string {
 		return x.WaitReason
 	}
 	return ""
+}
+
+func (x *GroupReport) GetIsLoading() bool {
+	if x != nil {
+		return x.IsLoading
+	}
+	return false
 }
 
 func (x *GroupReport) GetUsage() *qcommitv1.PartitionUsage {
@@ -2307,7 +2316,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\vFenceNotice\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
-	"\fsuccessor_id\x18\x02 \x01(\x06R\vsuccessorId\"\xfa\x05\n" +
+	"\fsuccessor_id\x18\x02 \x01(\x06R\vsuccessorId\"\x99\x06\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
@@ -2323,7 +2332,9 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\b \x01(\x04R\tlastIndex\x12\x1f\n" +
 	"\vwait_reason\x18\t \x01(\tR\n" +
-	"waitReason\x120\n" +
+	"waitReason\x12\x1d\n" +
+	"\n" +
+	"is_loading\x18P \x01(\bR\tisLoading\x120\n" +
 	"\x05usage\x18\n" +
 	" \x01(\v2\x1a.qcommit.v1.PartitionUsageR\x05usage\x12%\n" +
 	"\x0esample_seconds\x18\v \x01(\x01R\rsampleSeconds\x12\x1f\n" +

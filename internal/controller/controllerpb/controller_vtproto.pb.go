@@ -300,6 +300,7 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.IsLeading = m.IsLeading
 	r.LastIndex = m.LastIndex
 	r.WaitReason = m.WaitReason
+	r.IsLoading = m.IsLoading
 	r.SampleSeconds = m.SampleSeconds
 	r.StoreError = m.StoreError
 	r.IsLoadIndivisible = m.IsLoadIndivisible
@@ -1547,6 +1548,18 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLoading {
+		i--
+		if m.IsLoading {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.BucketGap) > 0 {
 		i -= len(m.BucketGap)
@@ -3432,6 +3445,9 @@ func (m *GroupReport) SizeVT() (n int) {
 	l = len(m.BucketGap)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsLoading {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6164,6 +6180,26 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BucketGap = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLoading", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLoading = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10960,6 +10996,26 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.BucketGap = stringValue
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLoading", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLoading = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

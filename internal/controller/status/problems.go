@@ -119,6 +119,10 @@ func (f findings) inspectGroup(input Input, group *clustermap.Group) {
 		if index >= 0 && report.Groups[index].WaitReason != "" {
 			f.addSubject("replica_waiting", "%s on %s (%s)", name, report.Node.GetAddress(), report.Groups[index].WaitReason)
 		}
+		if index >= 0 && report.Groups[index].IsLoading {
+			f.addSubject("partition_underreplicated", "%s (%s votes, but is still fetching its index)",
+				name, report.Node.GetAddress())
+		}
 	}
 	subject := name
 	if len(missingAddresses) > 0 {
