@@ -24,6 +24,9 @@ index within moments.
 | Keep every overwritten entry | Each crash of a leader under load would be reported. |
 | Keep the log if a committed entry is contradicted | Chosen, because that is a proof. It needs the commit index on disk, so a replica stores it after 1 s without a commit. |
 
+With that record, a follower on a full disk stayed behind in 4 of 300 seeds. Omitting it on a full disk changed nothing:
+it had only moved the end of the log to the end of the active segment, which nothing reclaimed. Such a log now rolls.
+
 A snapshot hides where the histories parted. A cold start therefore skips 1,000 terms, and checkpoints list the first entry
 after each such gap. The gap also keeps the new leader from reusing a term of the lost history.
 

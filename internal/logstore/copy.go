@@ -60,6 +60,13 @@ func (s *Store) findCopySourceLocked(now time.Duration) (source *segmentUsage) {
 	return source
 }
 
+// needsRollForSpaceLocked reports whether a full disk has no reclaimable space outside the active segment.
+// Leaders send no entries to such a node, so no append would end that segment.
+func (s *Store) needsRollForSpaceLocked(now time.Duration) bool {
+	isSparse := len(s.segments) == 1 && 8*s.segments[0].liveBytes < s.segments[0].usedBytes
+	return isSparse && now-s.lastRollTime >= sparseSegmentAge && s.log.GetWritableBytes() <= 0
+}
+
 // copySegment appends a copy of each entry in source. It returns false if the store has stopped.
 func (s *Store) copySegment(source *segmentUsage) bool {
 	for _, group := range s.Groups() {

@@ -142,7 +142,8 @@ func (s *Store) Maintain() {
 		s.log.ReleaseSegment(usage.number)
 		return true
 	})
-	if now-s.lastRollTime >= s.getEraseDelay()/4 && (s.isErasureDue(active, now) || s.log.IsRollDue()) {
+	needsErasure := now-s.lastRollTime >= s.getEraseDelay()/4 && (s.isErasureDue(active, now) || s.log.IsRollDue())
+	if needsErasure || s.needsRollForSpaceLocked(now) {
 		s.log.RequestRoll()
 		s.lastRollTime, needsImage = now, true
 	}

@@ -50,8 +50,10 @@ func (c *coldStarts) recordAppliedEntry(entry *raftpb.Entry) {
 }
 
 // recordCommitIndex makes the last commits before an idle period count as committed after a crash.
+// On a full disk, it leaves the reserve to the records that release space.
 func (g *Group) recordCommitIndex() {
-	if c := &g.coldStarts; c.commitRecordTime != 0 && g.host.now >= c.commitRecordTime {
+	c := &g.coldStarts
+	if c.commitRecordTime != 0 && g.host.now >= c.commitRecordTime && g.host.options.Log.GetWritableBytes() > 0 {
 		c.commitRecordTime = 0
 		g.log.RecordCommitIndex()
 	}
