@@ -31,7 +31,10 @@ func TestClientCommands(t *testing.T) {
 		{arguments: "stat b --json", expected: `{"first_index":1,"flushed":false,"next_index":1,"update_time":"` + epoch + `","version":4}` + "\n"},
 		{arguments: "list", expected: "a/1\t1\t" + epoch + "\na/2\t2\t" + epoch + "\n"},
 		{arguments: "list --json --limit 1", expected: `{"sessions":[{"session_id":"a/1","version":1,"update_time":"` + epoch + `"}],"cursor":"a/1"}` + "\n"},
-		{arguments: "import - --session 3", input: "1\n2\n", expected: "1 of 1 files, 0.0 MB read: 2 messages imported, 0 already stored\n"},
+		{
+			arguments: "import - --session 3", input: "1\n2\n",
+			expected: "1 of 1 files, 0.0 MB read: 2 messages imported, 0 already stored, 1 sessions created\n",
+		},
 		{arguments: "import - --session 3", input: "1\n3\n", expectedError: "1 files or sessions are incomplete"},
 		{arguments: "flush", expected: "flushed\n"},
 		{arguments: "delete", expectedError: "nonempty --prefix"},

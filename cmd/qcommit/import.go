@@ -14,23 +14,34 @@ import (
 
 func init() { commandConstructors = append(commandConstructors, newImportCommand) }
 
+// maxNamedSkippedFiles bounds the warning about the files of a directory that are not imported.
+const maxNamedSkippedFiles = 10
+
 type importFlags struct {
 	clientFlags
-	sessionID, prefix, format string
-	parallelism               int
+	sessionID string
+	options   importer.Options
+	progress  importer.Progress
 }
 
 func newImportCommand() *cobra.Command {
 	var flags importFlags
 	command := &cobra.Command{
 		Use:   "import {FILE | DIRECTORY | -}...",
-		Short: "Load JSONL conversation files, or the output of export",
-		Long: `Load JSONL conversation files (one message per line), or the output of "qcommit export".
+		Short: "Load conversations from JSONL or JSON files, or the output of export",
+		Long: `Load JSONL files or JSON arrays, plain or with gzip. Each line or element is, by --format:
 
-A conversation's session ID is its file name, or its path within DIRECTORY, without the extension.
+  messages       one message. The session ID is the file's name or its path within DIRECTORY.
+  conversations  one conversation, as in fine-tuning and ShareGPT files. The session ID is its ID
+                 field, or else the file's name and the record's number.
+  rows           one message of the session that --session-field names.
+  export         one commit from "qcommit export".
+
 Repeating an import resumes it: stored messages are compared with the input, and the rest appended.`,
-		Example: "  qcommit import conversations/ --prefix tenant-7/\n  qcommit export --store s3://old/qcommit | qcommit import -",
-		Args:    withUsageHint(cobra.MinimumNArgs(1)),
+		Example: `  qcommit import conversations/ --prefix tenant-7/
+  qcommit import rows.jsonl.gz --session-field session_id
+  qcommit export --store s3://old/qcommit | qcommit import -`,
+		Args: withUsageHint(cobra.MinimumNArgs(1)),
 		RunE: func(command *cobra.Command, paths []string) error {
 			sources, err := flags.findSources(command, paths)
 			if err != nil {
@@ -40,20 +51,35 @@ Repeating an import resumes it: stored messages are compared with the input, and
 		},
 	}
 	flags.register(command)
-	command.Flags().StringVar(&flags.sessionID, "session", "", "session ID for a single conversation file")
-	command.Flags().StringVar(&flags.prefix, "prefix", "", "prepend this to every session ID")
-	command.Flags().StringVar(&flags.format, "format", string(importer.FormatAuto), "messages, export, or auto to decide by each file's first line")
-	command.Flags().IntVar(&flags.parallelism, "parallelism", 1024, "number of sessions written concurrently")
+	flagSet, options := command.Flags(), &flags.options
+	flagSet.StringVar(&flags.sessionID, "session", "", "session ID for a single file, instead of its name and ID fields")
+	flagSet.StringVar(&options.Prefix, "prefix", "", "prepend this to every session ID")
+	flagSet.StringVar((*string)(&options.Format), "format", string(importer.FormatAuto),
+		"messages, conversations, rows, export, or auto to decide for each file")
+	flagSet.StringVar(&options.SessionField, "session-field", "", "`field` with the session ID of each record")
+	flagSet.StringVar(&options.MessagesField, "messages-field", "", "`field` with the messages of each record")
+	flagSet.BoolVar(&options.KeepsFields, "keep-fields", false,
+		"store a conversation's other fields, such as tools or system, as its first message")
+	flagSet.BoolVar(&options.SkipsDamaged, "skip-damaged", false, "report and skip invalid lines and a truncated end")
+	flagSet.IntVar(&options.Parallelism, "parallelism", 1024, "number of sessions written concurrently")
+	command.MarkFlagsMutuallyExclusive("session", "session-field")
 	return command
 }
 
 func (f *importFlags) findSources(command *cobra.Command, paths []string) ([]importer.Source, error) {
-	sources, err := importer.FindSources(slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return path == "-" }))
+	filePaths := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return path == "-" })
+	sources, skippedPaths, err := importer.FindSources(filePaths)
 	if err != nil {
 		return nil, err
 	}
+	if count := len(skippedPaths); count > 0 {
+		f.progress.SkippedFileCount.Add(int64(count))
+		fmt.Fprintf(command.ErrOrStderr(), "skipped %d files that are not named %s, such as %q\n",
+			count, importer.SourcePatterns, skippedPaths[:min(count, maxNamedSkippedFiles)])
+	}
 	if slices.Contains(paths, "-") {
-		sources = append(sources, importer.Source{Name: "stdin", Open: func() (io.ReadCloser, error) { return io.NopCloser(command.InOrStdin()), nil }})
+		open := func() (io.ReadCloser, error) { return io.NopCloser(command.InOrStdin()), nil }
+		sources = append(sources, importer.Source{Name: "stdin", Open: open})
 	}
 	if f.sessionID != "" {
 		if len(sources) != 1 {
@@ -64,19 +90,27 @@ func (f *importFlags) findSources(command *cobra.Command, paths []string) ([]imp
 	return sources, nil
 }
 
+func describeImport(progress *importer.Progress, sourceCount int) string {
+	text := fmt.Sprintf("%d of %d files, %.1f MB read: %d messages imported, %d already stored, %d sessions created",
+		progress.FileCount.Load(), sourceCount, float64(progress.ReadBytes.Load())/1e6,
+		progress.ImportedMessageCount.Load(), progress.ExistingMessageCount.Load(), progress.CreatedSessionCount.Load())
+	if count := progress.SkippedFileCount.Load(); count > 0 {
+		text += fmt.Sprintf(", %d files skipped", count)
+	}
+	if count := progress.SkippedRecordCount.Load(); count > 0 {
+		text += fmt.Sprintf(", %d damaged records skipped", count)
+	}
+	return text
+}
+
 func (f *importFlags) run(command *cobra.Command, cluster *client.Client, sources []importer.Source) error {
 	reduceGarbageCollection()
-	var progress importer.Progress
-	describe := func() string {
-		return fmt.Sprintf("%d of %d files, %.1f MB read: %d messages imported, %d already stored", progress.FileCount.Load(), len(sources),
-			float64(progress.ReadBytes.Load())/1e6, progress.ImportedMessageCount.Load(), progress.ExistingMessageCount.Load())
-	}
-	errorOutput := command.ErrOrStderr()
-	stopProgress := startProgress(errorOutput, describe)
-	err := importer.Import(command.Context(), cluster, sources, importer.Options{
-		Format: importer.Format(f.format), Prefix: f.prefix, Parallelism: f.parallelism, Progress: &progress,
-		ReportError: func(err error) { fmt.Fprintln(errorOutput, err) },
-	})
+	progress, errorOutput := &f.progress, command.ErrOrStderr()
+	f.options.Progress = progress
+	f.options.ReportError = func(err error) { fmt.Fprintln(errorOutput, err) }
+	f.options.ReportWarning = func(warning string) { fmt.Fprintln(errorOutput, warning) }
+	stopProgress := startProgress(errorOutput, func() string { return describeImport(progress, len(sources)) })
+	err := importer.Import(command.Context(), cluster, sources, f.options)
 	stopProgress()
 	if err != nil && progress.ReadBytes.Load() > 0 {
 		return fmt.Errorf("%w; repeat the command to resume", err)
@@ -84,11 +118,22 @@ func (f *importFlags) run(command *cobra.Command, cluster *client.Client, source
 		return err
 	}
 	err = f.printResult(command, map[string]any{
-		"file_count": progress.FileCount.Load(), "read_bytes": progress.ReadBytes.Load(), "error_count": progress.ErrorCount.Load(),
-		"imported_message_count": progress.ImportedMessageCount.Load(), "existing_message_count": progress.ExistingMessageCount.Load(),
-	}, "%s", describe())
+		"file_count":             progress.FileCount.Load(),
+		"read_bytes":             progress.ReadBytes.Load(),
+		"error_count":            progress.ErrorCount.Load(),
+		"imported_message_count": progress.ImportedMessageCount.Load(),
+		"existing_message_count": progress.ExistingMessageCount.Load(),
+		"created_session_count":  progress.CreatedSessionCount.Load(),
+		"skipped_file_count":     progress.SkippedFileCount.Load(),
+		"skipped_record_count":   progress.SkippedRecordCount.Load(),
+	}, "%s", describeImport(progress, len(sources)))
 	if errorCount := progress.ErrorCount.Load(); errorCount > 0 {
-		return errors.Join(err, fmt.Errorf("%d files or sessions are incomplete; correct the errors above and repeat the command", errorCount))
+		return errors.Join(err, fmt.Errorf("%d files or sessions are incomplete; "+
+			"correct the errors above and repeat the command", errorCount))
+	}
+	storedCount := progress.ImportedMessageCount.Load() + progress.ExistingMessageCount.Load()
+	if storedCount == 0 && progress.SkippedRecordCount.Load()+progress.SkippedFileCount.Load() > 0 {
+		return errors.Join(err, errors.New("the input has no message apart from what was skipped"))
 	}
 	return err
 }

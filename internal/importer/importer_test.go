@@ -126,9 +126,9 @@ func TestBadInput(t *testing.T) {
 		{newSource("s", "1\n\n{\"a\":\n"), "s.jsonl:3: invalid JSON"},
 		{newSource("s", "\"\xe9\"\n"), "s.jsonl:1: invalid UTF-8"},
 		{newSource("s", `"`+strings.Repeat("x", 16<<20)+`"`), "s.jsonl:1: too_large"},
-		{newSource("s", "[{},{}]"), "s.jsonl:1: the file starts with a JSON array"},
+		{newSource("s", "[1]\n[2]"), "s.jsonl:1: the file is ambiguous"},
 		{newSource("", "1"), "--session"},
-		{newSource("good", "1"), "also the name of good.jsonl"},
+		{newSource("good", "1"), "also in good.jsonl"},
 		{newSource("taken", "1\n3\n4\n"), "another message at index 1"},
 		{newSource("s", first+"{}\n"), "s.jsonl:2: invalid export line"},
 		{newSource("s", first+formatExportLine("e", 5, "json", "[1]")), "s.jsonl:2: first_index"},
@@ -154,7 +154,7 @@ func TestFindSources(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	sources, err := FindSources([]string{directory, filepath.Join(directory, "notes.txt")})
+	sources, _, err := FindSources([]string{directory, filepath.Join(directory, "notes.txt")})
 	var sessionIDs []string
 	for _, source := range sources {
 		sessionIDs = append(sessionIDs, source.SessionID)
@@ -165,14 +165,14 @@ func TestFindSources(t *testing.T) {
 }
 
 func parseContent(content string) (messages []string, err error) {
-	p := parser{source: newSource("s", ""), format: FormatAuto, claimSession: func(string, string) error { return nil }}
+	p := newImporter(nil, Options{Format: FormatAuto, ReportWarning: func(string) {}}).newParser(newSource("s", ""), nil)
 	p.emit = func(c *chunk) error {
 		for _, message := range c.messages {
 			messages = append(messages, string(message))
 		}
 		return nil
 	}
-	err = p.parse(strings.NewReader(content))
+	err = p.parseSource(strings.NewReader(content))
 	return messages, err
 }
 
@@ -193,6 +193,7 @@ func TestParsePreservesMessages(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add("{\"a\":1}\r\n2")
 	f.Add(formatExportLine("a", 0, "base64", `["/w=="]`))
+	f.Add(`[{"id":1,"messages":[{"role":"user"}],"tools":[]},[{}]]`)
 	f.Fuzz(func(t *testing.T, content string) {
 		if _, err := parseContent(content); err != nil && !strings.HasPrefix(err.Error(), "s.jsonl:") {
 			t.Fatalf("error %q does not name the file", err)

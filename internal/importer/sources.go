@@ -7,56 +7,93 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 )
 
-// Source is one JSONL input.
+// Source is one file or stream.
 type Source struct {
 	// Name appears in errors.
 	Name string
-	// SessionID receives the lines of a conversation file. An export names its sessions itself.
+	// SessionID names the session of a conversation file, and prefixes the numbers of conversations without an ID.
 	SessionID string
 	// IsSessionExplicit is set if the user chose SessionID, which an export would ignore.
 	IsSessionExplicit bool
 	Open              func() (io.ReadCloser, error)
+	isInDirectory     bool
 }
 
-// FindSources returns the files among paths and the *.jsonl and *.ndjson files below the directories
-// among them. A session ID is the file's name, or its path within the directory, without the extension.
-func FindSources(paths []string) ([]Source, error) {
-	var sources []Source
-	add := func(path, name string) {
-		sources = append(sources, Source{
-			Name:      path,
-			SessionID: filepath.ToSlash(strings.TrimSuffix(name, filepath.Ext(name))),
-			Open:      func() (io.ReadCloser, error) { return os.Open(path) },
-		})
+func (s *Source) hasJSONExtension() bool {
+	_, extension := splitExtension(s.Name)
+	return extension == ".json"
+}
+
+// splitExtension ignores a final ".gz", and returns the extension in lowercase.
+func splitExtension(path string) (stem, extension string) {
+	if strings.EqualFold(filepath.Ext(path), ".gz") {
+		path = path[:len(path)-len(".gz")]
 	}
+	extension = filepath.Ext(path)
+	return strings.TrimSuffix(path, extension), strings.ToLower(extension)
+}
+
+func newFileSource(path, name string) Source {
+	stem, _ := splitExtension(name)
+	open := func() (io.ReadCloser, error) { return os.Open(path) }
+	return Source{Name: path, SessionID: filepath.ToSlash(stem), Open: open}
+}
+
+// SourcePatterns describes the files that are imported from a directory.
+const SourcePatterns = "*.jsonl, *.ndjson or *.json, each also with .gz"
+
+// FindSources returns the files among paths, and the files below the directories among them that match
+// SourcePatterns. A session ID is the file's name, or its path within the directory, without the extension.
+func FindSources(paths []string) (sources []Source, skippedPaths []string, _ error) {
 	for _, root := range paths {
 		info, err := os.Stat(root)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if !info.IsDir() {
-			add(root, filepath.Base(root))
+			sources = append(sources, newFileSource(root, filepath.Base(root)))
 			continue
 		}
 		previousCount := len(sources)
 		// The trailing separator makes WalkDir follow a root that is a symbolic link.
 		err = filepath.WalkDir(root+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
-			if extension := strings.ToLower(filepath.Ext(path)); err != nil || entry.IsDir() || extension != ".jsonl" && extension != ".ndjson" {
+			if err != nil || entry.IsDir() {
 				return err
 			}
+			_, extension := splitExtension(path)
+			if extension != ".jsonl" && extension != ".ndjson" && extension != ".json" {
+				skippedPaths = append(skippedPaths, path)
+				return nil
+			}
 			name, err := filepath.Rel(root, path)
-			add(path, name)
+			source := newFileSource(path, name)
+			source.isInDirectory = true
+			sources = append(sources, source)
 			return err
 		})
 		if err == nil && len(sources) == previousCount {
-			err = errors.New("no *.jsonl or *.ndjson file")
+			err = errors.New("no file is named " + SourcePatterns)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("directory %s: %w", root, err)
+			return nil, nil, fmt.Errorf("directory %s: %w", root, err)
 		}
+		sortNumerically(sources[previousCount:])
 	}
-	return sources, nil
+	return sources, skippedPaths, nil
+}
+
+// sortNumerically puts part-2 before part-10, because the order of files is the order of their rows.
+func sortNumerically(sources []Source) {
+	digits := regexp.MustCompile(`\d+`)
+	padNumber := func(number string) string { return fmt.Sprintf("%020s", number) }
+	keys := make(map[string]string, len(sources))
+	for _, source := range sources {
+		keys[source.Name] = digits.ReplaceAllStringFunc(source.SessionID, padNumber)
+	}
+	slices.SortStableFunc(sources, func(a, b Source) int { return strings.Compare(keys[a.Name], keys[b.Name]) })
 }

@@ -124,8 +124,12 @@ func (w *writer) compareExisting(ctx context.Context, c *chunk, endIndex uint64)
 func (w *writer) commit(ctx context.Context, request *client.CommitRequest) error {
 	request.SessionId, request.ExpectedVersion = w.sessionID, new(w.version)
 	response, err := w.cluster.Commit(ctx, request)
-	if err == nil {
-		w.version, w.nextIndex = response.Version, response.NextIndex
+	if err != nil {
+		return err
 	}
-	return err
+	if w.version == 0 {
+		w.progress.CreatedSessionCount.Add(1)
+	}
+	w.version, w.nextIndex = response.Version, response.NextIndex
+	return nil
 }

@@ -21,7 +21,7 @@ const (
 // byte order mark (also of UTF-16) and a missing final newline. line is valid only during the call.
 // An error starts with name and the line number, which counts from 1.
 func ReadLines(name string, input io.Reader, visit func(lineNumber int, line []byte) error) error {
-	scanner := bufio.NewScanner(decodeByteOrderMark(input))
+	scanner := bufio.NewScanner(DecodeByteOrderMark(input))
 	scanner.Buffer(make([]byte, readSize), maxLineSize)
 	scanner.Split(newLineSplitter())
 	lineNumber := 1
@@ -41,8 +41,9 @@ func ReadLines(name string, input io.Reader, visit func(lineNumber int, line []b
 	return nil
 }
 
-// decodeByteOrderMark bypasses the decoder, which reads only 4 KiB at a time, if input has no mark.
-func decodeByteOrderMark(input io.Reader) io.Reader {
+// DecodeByteOrderMark returns input as UTF-8 without a byte order mark. It bypasses the decoder, which
+// reads only 4 KiB at a time, if input has no mark.
+func DecodeByteOrderMark(input io.Reader) io.Reader {
 	reader := bufio.NewReaderSize(input, 16) // Larger reads skip its buffer.
 	first, err := reader.Peek(1)
 	switch {
