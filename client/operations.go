@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -33,6 +35,10 @@ type (
 
 // largeCommitSize is the payload size from which a commit uses the connection for large commits.
 const largeCommitSize = 64 << 10
+
+// A read of at most maxSmallReadCount messages shares the connection of small writes, unless its page
+// exceeds largeCommitSize. That halves the connections of a typical client.
+const maxSmallReadCount = 32
 
 // Commit changes a session atomically, and returns once two replicas have synced the change.
 func (c *Client) Commit(ctx context.Context, request *CommitRequest) (*CommitResponse, error) {
@@ -161,9 +167,23 @@ func (c *Client) readEncodedPage(ctx context.Context, request *ReadRequest) (*Re
 	if err := backend.ValidateRead(request); err != nil {
 		return nil, newRequestError(err)
 	}
+	count := cmp.Or(request.GetLastCount(), request.Limit)
+	if count > 0 && count <= maxSmallReadCount && request.SizeLimit == 0 && request.WaitMs == 0 {
+		page, err := c.executeRead(ctx, request, smallWrites, largeCommitSize)
+		if details, _ := errors.AsType[*Error](err); details.GetRequiredSize() == 0 {
+			return page, err
+		}
+	}
+	return c.executeRead(ctx, request, reads, request.SizeLimit)
+}
+
+func (c *Client) executeRead(
+	ctx context.Context, request *ReadRequest, class streamClass, sizeLimit uint32,
+) (*ReadResponse, error) {
 	call := &call{request: pb.Request{Read: request.CloneVT()}}
 	call.request.Read.AcceptsPayloads = true
-	call.setSession(request.SessionId, reads)
+	call.request.Read.SizeLimit = sizeLimit
+	call.setSession(request.SessionId, class)
 	response, err := c.execute(ctx, call)
 	return response.GetRead(), err
 }
