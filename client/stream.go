@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/qcommit/qcommit/internal/median"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -18,10 +19,6 @@ const (
 	// Small commits then stay below the 256 KiB from which a node queues a batch with the large ones.
 	maxBatchCount = 256
 	maxBatchSize  = 144 << 10
-	// A stream with at least minCoalescingCount small writes in flight waits up to coalescingDelay until a
-	// quarter of them are unsent. At such rates, system calls cost more latency than the wait.
-	minCoalescingCount = 24
-	coalescingDelay    = 200 * time.Microsecond
 	// The caller writes its request itself while the stream has at most this much in flight, which the
 	// socket's buffer always takes. That costs less than waking the sender.
 	maxInlineCount = 3
@@ -64,6 +61,7 @@ type stream struct {
 	unansweredBytes int
 	// targetCount is the length of unsentIDs that ends the sender's wait for a larger batch.
 	targetCount int
+	latency     median.Estimator
 	// activityTime is when a batch last arrived, the stream began to expect one, or it was pinged.
 	activityTime      time.Time
 	hasReceived       bool
@@ -130,17 +128,17 @@ func (c *Client) runStream(ctx context.Context, s *stream) error {
 }
 
 // runSender sends everything that is waiting. A batch is whatever accumulated during the previous send
-// and, on a busy stream, during coalescingDelay.
+// and, on a busy stream, during getCoalescingDelay.
 func (c *Client) runSender(ctx context.Context, s *stream) {
 	timer := time.NewTimer(coalescingDelay)
-	for {
+	for lastSendTime := time.Now(); ; lastSendTime = time.Now() {
 		select {
 		case <-s.hasWork:
 		case <-ctx.Done():
 			return
 		}
-		if s.class == smallWrites && c.needsLargerBatch(s) {
-			timer.Reset(coalescingDelay)
+		if delay := c.getCoalescingDelay(s, lastSendTime); delay > 0 {
+			timer.Reset(delay)
 			select {
 			case <-s.hasWork:
 			case <-timer.C:
@@ -170,13 +168,6 @@ func (c *Client) sendAndUnlock(s *stream) {
 func (s *stream) tryStartInlineSendLocked() bool {
 	return s.connection != nil && s.inFlightCount <= maxInlineCount && s.unansweredBytes <= maxInlineBytes &&
 		s.sendMutex.TryLock()
-}
-
-func (c *Client) needsLargerBatch(s *stream) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	s.targetCount = min(s.inFlightCount, maxBatchCount) / 4
-	return s.inFlightCount >= minCoalescingCount && len(s.unsentIDs) < s.targetCount && !s.isPingDue
 }
 
 // fillBatchLocked moves unsent attempts into batch, whose Requests it reuses, and reports whether to send it.

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// workingMemory is the allowance for memtables, uploads, requests and garbage beyond the caches.
-	workingMemory = 900 << 20
+	// workingMemory is the allowance for memtables, requests and garbage. The buffers of uploads, about
+	// 150 MiB, are outside the heap.
+	workingMemory = 750 << 20
 	// bufferBytesPerIndexByte gives the memtables of a buffer beyond the default size.
 	bufferBytesPerIndexByte = 8
 	// gcPercent makes collections rare while the heap is far below the memory limit.
@@ -31,7 +32,8 @@ func configureGarbageCollector(settings node.Settings) {
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		extraBufferSize := max(0, settings.BufferLimit-node.GetDefaultSettings().BufferLimit)
-		debug.SetMemoryLimit(settings.MemoryCacheSize + workingMemory + extraBufferSize/bufferBytesPerIndexByte)
+		heapCacheSize := settings.MemoryCacheSize - settings.GetObjectCacheSize()
+		debug.SetMemoryLimit(heapCacheSize + workingMemory + extraBufferSize/bufferBytesPerIndexByte)
 	}
 }
 

@@ -80,6 +80,9 @@ func GetDefaultSettings() Settings {
 	}
 }
 
+// GetObjectCacheSize returns the part of MemoryCacheSize for flushed commits, which is outside the Go heap.
+func (s Settings) GetObjectCacheSize() int64 { return s.MemoryCacheSize / 7 * 3 }
+
 // Validate checks the settings that the command line exposes, and names their flags.
 func (s Settings) Validate() error {
 	return cmp.Or(

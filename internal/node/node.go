@@ -117,7 +117,7 @@ func (n *Node) open() (err error) {
 	}
 	if n.cache, err = cache.New(cache.Options{
 		Runtime: c.Runtime, FS: c.FS, Store: store, Logger: c.Logger, Registerer: c.Registerer,
-		MemorySize: c.MemoryCacheSize / 7 * 3, DiskSize: c.DiskCacheSize, MaxAge: n.getEraseInterval(),
+		MemorySize: c.GetObjectCacheSize(), DiskSize: c.DiskCacheSize, MaxAge: n.getEraseInterval(),
 		IsDiskBusy: func() bool { return n.log.GetWriteRate() > busyWriteRate },
 	}); err != nil {
 		return err

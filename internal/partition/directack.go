@@ -6,13 +6,9 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// Above maxDirectAckUtilization of the event loop, acknowledging each write four times costs more
-// than the hop that it saves.
-const maxDirectAckUtilization = 0.4
-
 // getDirectAckVoters returns the voters that the leader's next entry names.
 func (p *partition) getDirectAckVoters() directack.Voters {
-	if p.manager.pacer.limitsDirectAck || p.manager.host.GetUtilization() > maxDirectAckUtilization {
+	if p.manager.pacer.limitsDirectAck {
 		return directack.Voters{}
 	}
 	return directack.NameVoters(p.group.Membership().Members)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/median"
 )
 
 // journal/data-plane.md has the measurements behind these values.
@@ -14,7 +15,7 @@ const (
 	minPacedRate = 2000
 	// roundShare is the interval between rounds as a share of the median replication latency.
 	roundShare       = 0.4
-	maxRoundInterval = 2 * time.Millisecond
+	maxRoundInterval = 1500 * time.Microsecond
 	// Above maxDirectAckRate response packets per second, tripling them costs more than the hop that it saves.
 	maxDirectAckRate = 3000
 	rateWindow       = 50 * time.Millisecond
@@ -26,7 +27,7 @@ type roundPacer struct {
 	// interval is a time.Duration that any task may read.
 	interval        atomic.Int64
 	limitsDirectAck bool
-	medianLatency   time.Duration
+	latency         median.Estimator
 
 	windowStart                    time.Duration
 	submissionCount, responseCount int
@@ -35,17 +36,11 @@ type roundPacer struct {
 // GetRoundInterval implements backend.Backend.
 func (m *Manager) GetRoundInterval() time.Duration { return time.Duration(m.pacer.interval.Load()) }
 
-// addLatency moves the estimate by a fixed ratio, so that a stall hardly affects it.
-func (r *roundPacer) addLatency(latency time.Duration) {
-	step := r.medianLatency/64 + time.Microsecond
-	r.medianLatency += min(max(latency-r.medianLatency, -step), step)
-}
-
 func (r *roundPacer) addSubmissions(now time.Duration, submissions []backend.Submission) {
 	if elapsed := now - r.windowStart; elapsed >= rateWindow {
 		var interval time.Duration
 		if float64(r.submissionCount) > minPacedRate*elapsed.Seconds() {
-			interval = min(time.Duration(roundShare*float64(r.medianLatency)), maxRoundInterval)
+			interval = min(time.Duration(roundShare*float64(r.latency.Get())), maxRoundInterval)
 		}
 		r.interval.Store(int64(interval))
 		r.limitsDirectAck = float64(r.responseCount) > maxDirectAckRate*elapsed.Seconds()

@@ -295,7 +295,7 @@ func (w *writer) completeProposal(index uint64, bufferedSize int64) {
 	}
 	m.admission.ChargeOverhead(bufferedSize)
 	m.metrics.writes.Add(float64(len(completed.writes)))
-	m.pacer.addLatency(m.host.Now() - completed.proposedAt)
+	m.pacer.latency.Add(m.host.Now() - completed.proposedAt)
 	m.metrics.replicationDuration.Observe((m.host.Now() - completed.proposedAt).Seconds())
 }
 

@@ -89,7 +89,6 @@ type Host struct {
 	lastActivity   time.Duration
 	loopStall      longestStall
 	latencies      localLatencies
-	utilization    utilization
 	activitySignal sched.Signal
 	groups         map[uint64]*Group
 	sortedGroups   []*Group
@@ -203,7 +202,6 @@ func (h *Host) Run(ctx context.Context, application Application) error {
 	h.options.Network.SetHandler(transport.Replication, frameHandler{h})
 	for h.err == nil && ctx.Err() == nil {
 		h.runIteration()
-		h.utilization.addInterval(h.now, h.options.Runtime.Elapsed())
 		if len(h.awakeGroups) > 0 {
 			h.options.Signal.Notify()
 		}

@@ -155,3 +155,10 @@ func TestEveryNodeServesHTTPAndExportMatches(t *testing.T) {
 		}
 	}
 }
+
+func TestShortReadOfLargeMessage(t *testing.T) {
+	f := startFixture(t)
+	large := strings.Repeat("x", 1<<20)
+	f.commitMessages("s", "a", large)
+	f.requireRead(&client.ReadRequest{SessionId: "s", LastCount: new(uint64(1))}, large)
+}
