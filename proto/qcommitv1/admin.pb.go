@@ -239,8 +239,10 @@ type ClusterStatus struct {
 	Nodes []*NodeStatus `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Sorted by first_hash.
 	Partitions []*PartitionStatus `protobuf:"bytes,6,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	// The sums and maxima over all partitions.
+	// The sums and maxima over the partitions. They are lower bounds unless unknown_partition_count is 0.
 	Total *PartitionUsage `protobuf:"bytes,7,opt,name=total,proto3" json:"total,omitempty"`
+	// The number of partitions without a leader, whose usage is unknown.
+	UnknownPartitionCount uint32 `protobuf:"varint,8,opt,name=unknown_partition_count,json=unknownPartitionCount,proto3" json:"unknown_partition_count,omitempty"`
 	// Absent until a new or upgraded cluster has adopted its first settings.
 	Settings      *ClusterSettings `protobuf:"bytes,12,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -324,6 +326,13 @@ func (x *ClusterStatus) GetTotal() *PartitionUsage {
 		return x.Total
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetUnknownPartitionCount() uint32 {
+	if x != nil {
+		return x.UnknownPartitionCount
+	}
+	return 0
 }
 
 func (x *ClusterStatus) GetSettings() *ClusterSettings {
@@ -478,6 +487,12 @@ type NodeStatus struct {
 	BufferFill float64 `protobuf:"fixed64,11,opt,name=buffer_fill,json=bufferFill,proto3" json:"buffer_fill,omitempty"`
 	// Unless empty, the node is slower than the others in this way, and other replicas lead its partitions.
 	SlowReason string `protobuf:"bytes,12,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
+	// The version of the node's binary. Empty if it is unknown.
+	Version string `protobuf:"bytes,13,opt,name=version,proto3" json:"version,omitempty"`
+	// The node does not report, so its rates and buffer_fill are unknown.
+	IsSilent bool `protobuf:"varint,14,opt,name=is_silent,json=isSilent,proto3" json:"is_silent,omitempty"`
+	// The codes of the problems that concern this node.
+	ProblemCodes []string `protobuf:"bytes,15,rep,name=problem_codes,json=problemCodes,proto3" json:"problem_codes,omitempty"`
 	// The age of the oldest removal whose bytes may be on the node's disk, or 0.
 	OldestPendingErasureAgeMs int64 `protobuf:"varint,20,opt,name=oldest_pending_erasure_age_ms,json=oldestPendingErasureAgeMs,proto3" json:"oldest_pending_erasure_age_ms,omitempty"`
 	unknownFields             protoimpl.UnknownFields
@@ -598,6 +613,27 @@ func (x *NodeStatus) GetSlowReason() string {
 	return ""
 }
 
+func (x *NodeStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetIsSilent() bool {
+	if x != nil {
+		return x.IsSilent
+	}
+	return false
+}
+
+func (x *NodeStatus) GetProblemCodes() []string {
+	if x != nil {
+		return x.ProblemCodes
+	}
+	return nil
+}
+
 func (x *NodeStatus) GetOldestPendingErasureAgeMs() int64 {
 	if x != nil {
 		return x.OldestPendingErasureAgeMs
@@ -616,8 +652,11 @@ type PartitionStatus struct {
 	Addresses        []string `protobuf:"bytes,5,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	LearnerAddresses []string `protobuf:"bytes,6,rep,name=learner_addresses,json=learnerAddresses,proto3" json:"learner_addresses,omitempty"`
 	// Whether the members differ from the controller's target.
-	IsMoving bool            `protobuf:"varint,7,opt,name=is_moving,json=isMoving,proto3" json:"is_moving,omitempty"`
-	Usage    *PartitionUsage `protobuf:"bytes,8,opt,name=usage,proto3" json:"usage,omitempty"`
+	IsMoving bool `protobuf:"varint,7,opt,name=is_moving,json=isMoving,proto3" json:"is_moving,omitempty"`
+	// Unknown while the partition has no leader.
+	Usage *PartitionUsage `protobuf:"bytes,8,opt,name=usage,proto3" json:"usage,omitempty"`
+	// The codes of the problems that concern this partition.
+	ProblemCodes []string `protobuf:"bytes,9,rep,name=problem_codes,json=problemCodes,proto3" json:"problem_codes,omitempty"`
 	// Absent unless the partition has damaged objects.
 	Damage        *BucketDamage `protobuf:"bytes,30,opt,name=damage,proto3" json:"damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -706,6 +745,13 @@ func (x *PartitionStatus) GetIsMoving() bool {
 func (x *PartitionStatus) GetUsage() *PartitionUsage {
 	if x != nil {
 		return x.Usage
+	}
+	return nil
+}
+
+func (x *PartitionStatus) GetProblemCodes() []string {
+	if x != nil {
+		return x.ProblemCodes
 	}
 	return nil
 }
@@ -1463,7 +1509,7 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"node_count\x18\x03 \x01(\rR\tnodeCount\x12'\n" +
 	"\x0fpartition_count\x18\x04 \x01(\rR\x0epartitionCount\"\x12\n" +
-	"\x10GetStatusRequest\"\x92\x03\n" +
+	"\x10GetStatusRequest\"\xca\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1d\n" +
@@ -1477,7 +1523,8 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x06 \x03(\v2\x1b.qcommit.v1.PartitionStatusR\n" +
 	"partitions\x120\n" +
-	"\x05total\x18\a \x01(\v2\x1a.qcommit.v1.PartitionUsageR\x05total\x127\n" +
+	"\x05total\x18\a \x01(\v2\x1a.qcommit.v1.PartitionUsageR\x05total\x126\n" +
+	"\x17unknown_partition_count\x18\b \x01(\rR\x15unknownPartitionCount\x127\n" +
 	"\bsettings\x18\f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\"O\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
@@ -1487,7 +1534,7 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
-	"mapVersion\"\xc0\x03\n" +
+	"mapVersion\"\x9c\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
@@ -1505,8 +1552,11 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\vbuffer_fill\x18\v \x01(\x01R\n" +
 	"bufferFill\x12\x1f\n" +
 	"\vslow_reason\x18\f \x01(\tR\n" +
-	"slowReason\x12@\n" +
-	"\x1doldest_pending_erasure_age_ms\x18\x14 \x01(\x03R\x19oldestPendingErasureAgeMs\"\xd6\x02\n" +
+	"slowReason\x12\x18\n" +
+	"\aversion\x18\r \x01(\tR\aversion\x12\x1b\n" +
+	"\tis_silent\x18\x0e \x01(\bR\bisSilent\x12#\n" +
+	"\rproblem_codes\x18\x0f \x03(\tR\fproblemCodes\x12@\n" +
+	"\x1doldest_pending_erasure_age_ms\x18\x14 \x01(\x03R\x19oldestPendingErasureAgeMs\"\xfb\x02\n" +
 	"\x0fPartitionStatus\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\tR\tfirstHash\x12\x1b\n" +
@@ -1516,7 +1566,8 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\taddresses\x18\x05 \x03(\tR\taddresses\x12+\n" +
 	"\x11learner_addresses\x18\x06 \x03(\tR\x10learnerAddresses\x12\x1b\n" +
 	"\tis_moving\x18\a \x01(\bR\bisMoving\x120\n" +
-	"\x05usage\x18\b \x01(\v2\x1a.qcommit.v1.PartitionUsageR\x05usage\x120\n" +
+	"\x05usage\x18\b \x01(\v2\x1a.qcommit.v1.PartitionUsageR\x05usage\x12#\n" +
+	"\rproblem_codes\x18\t \x03(\tR\fproblemCodes\x120\n" +
 	"\x06damage\x18\x1e \x01(\v2\x18.qcommit.v1.BucketDamageR\x06damage\"\x98\x01\n" +
 	"\fBucketDamage\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\rR\vobjectCount\x12#\n" +

@@ -1218,8 +1218,12 @@ type NodeReport struct {
 	Latency  *NodeLatency               `protobuf:"bytes,16,opt,name=latency,proto3" json:"latency,omitempty"`
 	// The newest format of the bucket that the node reads. 0 means 1.
 	MaxBucketFormatVersion uint32 `protobuf:"varint,80,opt,name=max_bucket_format_version,json=maxBucketFormatVersion,proto3" json:"max_bucket_format_version,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The version of the binary.
+	Version string `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
+	// Empty unless most of the node's recent reads from the object store have failed.
+	StoreReadError string `protobuf:"bytes,91,opt,name=store_read_error,json=storeReadError,proto3" json:"store_read_error,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -1376,6 +1380,20 @@ func (x *NodeReport) GetMaxBucketFormatVersion() uint32 {
 		return x.MaxBucketFormatVersion
 	}
 	return 0
+}
+
+func (x *NodeReport) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *NodeReport) GetStoreReadError() string {
+	if x != nil {
+		return x.StoreReadError
+	}
+	return ""
 }
 
 type LeaderHint struct {
@@ -2360,7 +2378,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"round_trip\x18\x01 \x01(\v2 .qcommit.internal.LatencySummaryR\troundTrip\x12?\n" +
 	"\n" +
 	"loop_delay\x18\x02 \x01(\v2 .qcommit.internal.LatencySummaryR\tloopDelay\x124\n" +
-	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\x96\x06\n" +
+	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\xda\x06\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.qcommit.internal.NodeRecordR\x04node\x125\n" +
@@ -2383,7 +2401,9 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\rsetting_flags\x18\x0e \x01(\v2\x1e.qcommit.internal.SettingFlagsR\fsettingFlags\x127\n" +
 	"\bsettings\x18\x0f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\x127\n" +
 	"\alatency\x18\x10 \x01(\v2\x1d.qcommit.internal.NodeLatencyR\alatency\x129\n" +
-	"\x19max_bucket_format_version\x18P \x01(\rR\x16maxBucketFormatVersion\"D\n" +
+	"\x19max_bucket_format_version\x18P \x01(\rR\x16maxBucketFormatVersion\x12\x18\n" +
+	"\aversion\x18Z \x01(\tR\aversion\x12(\n" +
+	"\x10store_read_error\x18[ \x01(\tR\x0estoreReadError\"D\n" +
 	"\n" +
 	"LeaderHint\x12\x1d\n" +
 	"\n" +
