@@ -78,3 +78,29 @@ spends 20 us more per call, and the load generator's own p99 delay rose from 1 t
 | WAL writers that sleep in the kernel | 2.2/8.3, 171 us | 1.9/6.5, 164 us | |
 | Timer slack of 1 us | 1.8/8.4, 170 us | 1.8/7.5 and 1.8/9.9, 164 us | |
 | Reno instead of BBR on loopback | 1.9/8.0, 170 us | the same | |
+
+## Idle nodes
+
+Sleeping in `epoll_wait` doubled an idle node's CPU time, from 0.7 to 1.0% of a core to 1.5 to 2.6% on a busy host: Go's
+monitor thread wakes about 50 times after each blocking call. A poller with fewer than 160 waits per second now sleeps in
+the runtime's poller, which gave 0.8 to 1.4%.
+
+## Between VMs
+
+5 servers of 4 cores and 3 clients, `remnant`, 8 s runs, the middle client. Two servers lost 0.4 to 1.2 cores to other
+tenants. The message-passing lower bound had 4.3/11.8 before and 4.5/15.8 after these runs, and `73c4f65` 10.0/301.
+
+| Direct acknowledgment | Other change | p50/p99 |
+| --- | --- | --- |
+| Off above 40% utilization of the event loop, as in `73c4f65` | | 10.4/39.9 |
+| Off | | 10.6/23.6 |
+| On | | 8.5/24.8 |
+| On (kept) | Clients send once per millisecond | 7.7/21.0 |
+| On | That, and unpaced rounds | 8.0/23.2 |
+| On | That, and one extra Go processor instead of four | 10.3/27.0 |
+
+Utilization counts wall time, which includes steal and the loop's own sends, so that rule probably switched the shortcut
+off just where it helps. The leader now counts response packets instead.
+
+Tail reads on the connection of small writes gave 15.3/41.7 on `fleet`, against 11.5/58.4 on their own; steal differed
+more than that between the two runs. They share it because that halves the connections.

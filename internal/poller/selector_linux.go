@@ -3,6 +3,8 @@
 package poller
 
 import (
+	"cmp"
+	"errors"
 	"os"
 	"runtime"
 	"time"
@@ -11,11 +13,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// A selector is busy if its last windowWaitCount waits took at most maxBusyWindow.
+const windowWaitCount, maxBusyWindow = 32, 200 * time.Millisecond
+
 // selector waits for input with level-triggered epoll.
 type selector struct {
 	epollDescriptor, wakeDescriptor int
 	events                          [1024]unix.EpollEvent
 	descriptors                     []int
+	// waitCount counts the waits since windowStart.
+	waitCount   int
+	windowStart time.Time
+	isBusy      bool
 }
 
 func newSelector() (*selector, error) {
@@ -31,7 +40,7 @@ func newSelector() (*selector, error) {
 		return nil, os.NewSyscallError("eventfd", err)
 	}
 	runtime.AddCleanup(s, closeDescriptor, s.wakeDescriptor)
-	return s, s.add(&socket{descriptor: s.wakeDescriptor})
+	return s, cmp.Or(unix.SetNonblock(s.epollDescriptor, true), s.add(&socket{descriptor: s.wakeDescriptor}))
 }
 
 func (s *selector) add(added *socket) error {
@@ -53,6 +62,15 @@ func (s *selector) consumeWake() { _, _ = readDescriptor(s.wakeDescriptor, make(
 
 // waitForInput returns the descriptors that have input. It returns early after wake or a signal.
 func (s *selector) waitForInput(timeout time.Duration) []int {
+	s.countWait()
+	// After a blocking system call the runtime's monitor thread wakes about 50 times, which would double the
+	// CPU time of an idle node. So only a busy selector sleeps in the kernel instead of in the runtime.
+	if !s.isBusy && timeout > 0 {
+		err := (&socket{descriptor: s.epollDescriptor}).waitUntilReady(unix.POLLIN, time.Now().Add(timeout))
+		if err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+			timeout = 0
+		}
+	}
 	count, _ := unix.EpollWait(s.epollDescriptor, s.events[:], int((timeout+time.Millisecond-1)/time.Millisecond))
 	s.descriptors = s.descriptors[:0]
 	for _, event := range s.events[:max(0, count)] {
@@ -63,6 +81,14 @@ func (s *selector) waitForInput(timeout time.Duration) []int {
 		}
 	}
 	return s.descriptors
+}
+
+func (s *selector) countWait() {
+	s.waitCount++
+	if s.waitCount == windowWaitCount {
+		s.isBusy = time.Since(s.windowStart) <= maxBusyWindow
+		s.waitCount, s.windowStart = 0, time.Now()
+	}
 }
 
 // waitForWake returns after timeout, wake or a signal.
