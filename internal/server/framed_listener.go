@@ -14,12 +14,6 @@ import (
 
 // acceptFramedConnection performs the handshake, and passes the connection to the intake.
 func (s *Server) acceptFramedConnection(socket net.Conn) {
-	file, err := socket.(*net.TCPConn).File()
-	if err != nil {
-		socket.Close()
-		return
-	}
-	defer file.Close()
 	connection, err := poller.NewConn(socket)
 	if err != nil {
 		s.options.Logger.Warn("cannot accept a client connection", "error", err)
