@@ -100,7 +100,7 @@ func (c *Client) submit(ctx context.Context, call *call) error {
 	call.ctx = ctx
 	deadline, hasDeadline := ctx.Deadline()
 	if !hasDeadline {
-		deadline = time.Now().Add(c.options.Timeout + time.Duration(call.request.Read.GetWaitMs())*time.Millisecond)
+		deadline = time.Now().Add(c.getTimeout(call))
 	}
 	call.deadline = deadline
 	if err := c.acquireCapacity(ctx, call); err != nil {

@@ -60,6 +60,9 @@ type Options struct {
 	// DisableDirectAck completes commits only on the leader's response. That adds one network hop
 	// to each commit, and saves the connections to followers and their packets.
 	DisableDirectAck bool
+	// DisableGateways connects to every leader also in a large cluster. That saves a network hop, and
+	// suits a few processes with high rates.
+	DisableGateways bool
 	// GetRoutes, if set, supplies the partition map instead of Endpoints. It may return nil.
 	GetRoutes func() *pb.Routes
 }
@@ -69,6 +72,9 @@ type Client struct {
 	options Options
 	// clientID subscribes to ReplicaAcks. It is 0 with DisableDirectAck.
 	clientID uint64
+	// hello starts each connection of the framed protocol.
+	hello       *pb.Hello
+	isForwarder bool
 	// capacity holds MaxInFlightBytes. A call takes at least minCallWeight, which bounds the count.
 	capacity      *semaphore.Weighted
 	minCallWeight int64
@@ -98,7 +104,9 @@ type Client struct {
 	budget     retryBudget
 	// partitions is sorted and covers every hash.
 	partitions []*partition
-	streams    map[streamKey]*stream
+	// hasGateways is set if the last partition map named gateways.
+	hasGateways bool
+	streams     map[streamKey]*stream
 
 	// pingInterval was last extended at slowPingTime.
 	pingInterval time.Duration
@@ -115,12 +123,17 @@ func New(options Options) (*Client, error) {
 	if err := validateOptions(options); err != nil {
 		return nil, err
 	}
+	return buildClient(options), nil
+}
+
+func buildClient(options Options) *Client {
 	options.Endpoints = slices.Clone(options.Endpoints)
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	options.MaxInFlightCount = cmp.Or(options.MaxInFlightCount, DefaultMaxInFlightCount)
 	options.MaxInFlightBytes = cmp.Or(options.MaxInFlightBytes, DefaultMaxInFlightBytes)
 	c := &Client{
 		options:       options,
+		hello:         &pb.Hello{Token: options.Token},
 		capacity:      semaphore.NewWeighted(options.MaxInFlightBytes),
 		minCallWeight: max(options.MaxInFlightBytes/int64(options.MaxInFlightCount), 1),
 		writeQueues:   map[string]*queue{},
@@ -132,10 +145,13 @@ func New(options Options) (*Client, error) {
 	if !options.DisableDirectAck {
 		c.clientID = rand.Uint64() | 1
 	}
+	if !options.DisableGateways {
+		c.hello.GatewaySeed = rand.Uint32() | 1
+	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.sweepTimer = c.runAfter(time.Hour, c.sweepLocked)
 	c.sweepTimer.Stop()
-	return c, nil
+	return c
 }
 
 func validateOptions(options Options) error {

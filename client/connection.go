@@ -32,7 +32,7 @@ type connection interface {
 // connect returns a connection that closes when ctx ends. It uses gRPC if the address does not serve the
 // framed protocol, such as a proxy or a node that is not upgraded yet.
 func (c *Client) connect(ctx context.Context, key streamKey) (connection, error) {
-	socket, _, err := framing.Dial(ctx, key.address, c.options.TLS, &pb.Hello{Token: c.options.Token})
+	socket, _, err := framing.Dial(ctx, key.address, c.options.TLS, c.hello)
 	if err == nil {
 		context.AfterFunc(ctx, func() { socket.Close() })
 		return &framedConnection{socket, bufio.NewReaderSize(socket, readBufferSizes[key.class])}, nil
@@ -47,7 +47,8 @@ func (c *Client) connect(ctx context.Context, key streamKey) (connection, error)
 
 // loadRoutes returns the partition map of the node at address. ctx must end after the call.
 func (c *Client) loadRoutes(ctx context.Context, address string) (*pb.Routes, error) {
-	hello := &pb.Hello{Token: c.options.Token, RequestsRoutes: true}
+	hello := c.hello.CloneVT()
+	hello.RequestsRoutes = true
 	socket, welcome, err := framing.Dial(ctx, address, c.options.TLS, hello)
 	if err == nil {
 		socket.Close()

@@ -142,14 +142,22 @@ func NewCommitID() string {
 
 // Delete removes a session. Deleting a missing session is not an error.
 func (c *Client) Delete(ctx context.Context, request *DeleteRequest) (*DeleteResponse, error) {
+	call, err := newDeleteCall(request)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.execute(ctx, call)
+	return response.GetDelete(), err
+}
+
+func newDeleteCall(request *DeleteRequest) (*call, error) {
 	if err := validateWrite(request.SessionId, request.CommitId); err != nil {
 		return nil, newRequestError(err)
 	}
 	call := &call{request: pb.Request{Delete: request.CloneVT()}}
 	call.request.Delete.CommitId = call.selectCommitID(request.CommitId)
 	call.setSession(request.SessionId, smallWrites)
-	response, err := c.execute(ctx, call)
-	return response.GetDelete(), err
+	return call, nil
 }
 
 // Read returns one page of a session, and is a long poll with AfterVersion and WaitMs. ReadPages

@@ -51,7 +51,7 @@ func (q *queue) isSuspended() bool { return q.isDelayed || q.isParked || q.isThr
 
 func (c *Client) enqueueLocked(call *call) {
 	var q *queue
-	if call.isWrite() {
+	if c.isQueuedBySession(call) {
 		q = c.writeQueues[call.sessionID]
 	}
 	if q == nil {
@@ -62,7 +62,7 @@ func (c *Client) enqueueLocked(call *call) {
 			q = new(queue)
 		}
 		q.calls = q.initialCalls[:0]
-		if call.isWrite() {
+		if c.isQueuedBySession(call) {
 			c.writeQueues[call.sessionID] = q
 		}
 	}
@@ -97,6 +97,7 @@ func (c *Client) advanceLocked(q *queue) {
 // getPrecedingCommitIDs returns the commit IDs whose acceptance proves that of q.calls[:index], or false
 // if they exceed the limit. A caller's ID may be a replay, which proves nothing about earlier calls.
 func (q *queue) getPrecedingCommitIDs(index int) (commitIDs []string, ok bool) {
+	commitIDs = q.calls[index].request.PrecedingCommitIds // Only a forwarded call has any.
 	for _, call := range slices.Backward(q.calls[:index]) {
 		if len(commitIDs) == backend.MaxPrecedingCommitIDCount {
 			return nil, false
@@ -120,7 +121,7 @@ func (c *Client) dequeueLocked(q *queue, index int) {
 	if index < q.sendIndex {
 		q.sendIndex--
 	}
-	if len(q.calls) == 0 && call.isWrite() {
+	if len(q.calls) == 0 && c.isQueuedBySession(call) {
 		delete(c.writeQueues, call.sessionID)
 	}
 	if len(q.calls) == 0 && !q.isSuspended() {
@@ -203,6 +204,8 @@ func (c *Client) handleResponseLocked(call *call, response *pb.Response) {
 		details = call.queue.lastError
 	}
 	switch {
+	case c.isForwarder && details.Code != pb.ErrorCode_ERROR_CODE_NOT_LEADER:
+		c.failForwardedCallLocked(call, details)
 	case details.IsExpired:
 		c.failLocked(call, newRequestError(details))
 	case details.Code == pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER:
@@ -234,6 +237,10 @@ func (q *queue) startRecovery() { q.isRecovering, q.window = true, 1 }
 
 // retryLocked schedules another attempt of call, whose last attempt has ended with reason.
 func (c *Client) retryLocked(call *call, reason *Error) {
+	if c.isForwarder && call.isOutcomeUnknown {
+		c.failLocked(call, newRequestError(call.newOutcomeUnknownError(reason.Message)))
+		return
+	}
 	q := call.queue
 	if retryTime := time.Now().Add(getRetryDelay(reason, call.attemptCount)); retryTime.After(q.retryTime) {
 		q.retryTime = retryTime

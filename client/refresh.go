@@ -59,6 +59,7 @@ func (c *Client) refreshRoutesLocked(now time.Time, minInterval time.Duration) {
 
 func (c *Client) applyRoutesLocked(routes *pb.Routes) {
 	c.refreshTime = time.Now()
+	c.hasGateways = routes.HasGateways
 	for _, route := range routes.Routes {
 		c.applyRouteLocked(route)
 	}

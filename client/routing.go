@@ -97,7 +97,7 @@ func (c *Client) splitLocked(hash uint64) {
 
 // subscribeLocked keeps streams open to the replicas of target, on which their ReplicaAcks arrive.
 func (c *Client) subscribeLocked(target *partition, now time.Time) {
-	if c.clientID == 0 || now.Sub(target.subscribeTime) < subscribeInterval {
+	if c.clientID == 0 || c.hasGateways || now.Sub(target.subscribeTime) < subscribeInterval {
 		return
 	}
 	target.subscribeTime = now

@@ -41,9 +41,9 @@ func (c *Client) sweepLocked() {
 	for _, s := range c.streams {
 		c.checkSilenceLocked(s, now)
 	}
-	isDue := func(call *call) bool { return call.getInterruption(now) != nil || c.isStalledLocked(call, now) }
+	isDue := func(call *call) bool { return c.getInterruption(call, now) != nil || c.isStalledLocked(call, now) }
 	for _, call := range c.pending.filterDue(now, isDue) {
-		if cause := call.getInterruption(now); cause != nil {
+		if cause := c.getInterruption(call, now); cause != nil {
 			c.abortLocked(call, cause)
 		} else if c.isStalledLocked(call, now) {
 			c.handleStallLocked(call, now)
@@ -54,8 +54,8 @@ func (c *Client) sweepLocked() {
 	}
 }
 
-func (call *call) getInterruption(now time.Time) error {
-	if !now.Before(call.deadline) {
+func (c *Client) getInterruption(call *call, now time.Time) error {
+	if !now.Before(call.deadline) && !c.isDeadlineSuspended(call) {
 		return context.DeadlineExceeded
 	}
 	return call.ctx.Err()
@@ -87,7 +87,7 @@ func (c *Client) adaptPingIntervalLocked(s *stream, now time.Time) {
 
 func (c *Client) checkSilenceLocked(s *stream, now time.Time) {
 	closeTimeout := bulkCloseTimeout
-	if s.class == smallWrites {
+	if s.class == smallWrites || c.isForwarder {
 		closeTimeout = smallWritesCloseTimeout
 	}
 	switch {

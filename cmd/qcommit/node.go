@@ -60,6 +60,8 @@ func newNodeCommand() *cobra.Command {
 	flags.DurationVar(&options.ShutdownDelay, "shutdown-delay", 2*time.Second,
 		"time for which a stopping node still serves while /readyz fails")
 	flags.DurationVar(&options.DeadNodeTimeout, "dead-node-timeout", options.DeadNodeTimeout, "silence after which a node's replicas are rebuilt elsewhere")
+	flags.Var(&options.ClientRouting, "client-routing",
+		"how the SDKs reach leaders: direct, gateway, or auto for gateways above 128 nodes")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.BoolVar(&options.AllowsTmpfs, "allow-tmpfs", false, "for tests: accept a --data-dir in memory")
 	flags.DurationVar(&options.SyncDelay, "test-sync-delay", 0, "for tests: latency added to each sync")

@@ -44,6 +44,7 @@ type Options struct {
 	Seeds            []string
 	// ShutdownDelay is the minimum time for which the node serves as unready before its listeners close.
 	ShutdownDelay time.Duration
+	ClientRouting server.Routing
 	// Security is nil for a node without TLS and tokens.
 	Security      *security.Config
 	HasTestFaults bool
@@ -141,6 +142,7 @@ func runNode(ctx context.Context, options Options, coreCount int) error {
 		LoopSignal: loopPoller,
 	}
 	serverOptions := server.Options{CoreCount: coreCount, Security: options.Security, Registerer: registry, Gatherer: registry, Logger: options.Logger}
+	serverOptions.ClientRouting = options.ClientRouting
 	if options.HasTestFaults {
 		serverOptions.FaultHandler = installFaults(&config, network)
 	}

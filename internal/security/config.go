@@ -189,6 +189,9 @@ type Credential struct {
 	tokenDigest string
 }
 
+// IsNode reports whether the caller presented a node's certificate and no token.
+func (c Credential) IsNode() bool { return c.isNode }
+
 // ParseCredential takes the value of the Authorization header and the TLS state; either may be empty.
 // A token takes precedence over a certificate.
 func ParseCredential(authorization string, state *tls.ConnectionState) Credential {

@@ -13,14 +13,18 @@ import (
 // the expiry of deduplication records.
 const maxClockSkew = 10 * time.Minute
 
-// prepareWrite authorizes and validates commit or, if that is nil, deletion.
-func prepareWrite(principal *security.Principal, commit *pb.CommitRequest, deletion *pb.DeleteRequest, now time.Time) (backend.Write, *pb.Error) {
+func authorizeWrite(principal *security.Principal, commit *pb.CommitRequest, deletion *pb.DeleteRequest) *pb.Error {
 	sessionID := commit.GetSessionId()
 	if commit == nil {
 		sessionID = deletion.SessionId
 	}
+	return principal.AuthorizeSessions(security.RoleReadWrite, "session_id", sessionID)
+}
+
+// prepareWrite authorizes and validates commit or, if that is nil, deletion.
+func prepareWrite(principal *security.Principal, commit *pb.CommitRequest, deletion *pb.DeleteRequest, now time.Time) (backend.Write, *pb.Error) {
 	var write backend.Write
-	err := principal.AuthorizeSessions(security.RoleReadWrite, "session_id", sessionID)
+	err := authorizeWrite(principal, commit, deletion)
 	switch {
 	case err != nil:
 	case commit != nil:

@@ -316,7 +316,10 @@ func (f *fixture) waitUntilReleased(t *testing.T) {
 	t.Helper()
 	s := f.server
 	waitUntil(t, "all memory is released", func() bool {
-		for _, b := range []*budget{s.streamBudgets.requests, s.streamBudgets.responses, s.unaryBudgets.requests, s.unaryBudgets.responses} {
+		for _, b := range []*budget{
+			s.streamBudgets.requests, s.streamBudgets.responses, s.unaryBudgets.requests, s.unaryBudgets.responses,
+			s.gateway.budgets.requests, s.gateway.budgets.responses,
+		} {
 			for index := range b {
 				if !b[index].available.TryAcquire(int64(b[index].capacity)) {
 					return false

@@ -37,15 +37,12 @@ type framedConnection struct {
 	inputError error
 }
 
-func (c *framedConnection) start(s *Server, tracked *trackedConnection, credential security.Credential) {
+func (c *framedConnection) openStream(s *Server, tracked *trackedConnection, credential security.Credential) {
 	ctx, cancel := context.WithCancel(context.Background())
 	c.release = cancel
 	c.stream = s.newStream(ctx, tracked, credential, c.wakeSender)
 	stop := c.finishAtShutdown()
 	context.AfterFunc(ctx, func() { stop() })
-	if err := c.server.intake.poller.Add(c.connection, c); err != nil {
-		c.HandleClose(err)
-	}
 }
 
 // HandleInput implements poller.Handler.

@@ -23,27 +23,33 @@ func (s *Server) acceptFramedConnection(socket net.Conn) {
 	if tracked == nil {
 		return
 	}
-	credential, err := s.receiveHello(connection)
+	var hello pb.Hello
+	credential, principal, err := s.receiveHello(connection, &hello)
 	if err != nil {
 		tracked.Close()
 		return
 	}
 	c := &framedConnection{connection: connection}
-	c.start(s, tracked, credential)
+	c.openStream(s, tracked, credential)
+	c.applyHello(&hello, principal)
+	if err := s.intake.poller.Add(connection, c); err != nil {
+		c.HandleClose(err)
+	}
 }
 
-func (s *Server) receiveHello(connection *poller.Conn) (credential security.Credential, err error) {
+func (s *Server) receiveHello(
+	connection *poller.Conn, hello *pb.Hello,
+) (credential security.Credential, principal *security.Principal, err error) {
 	err = cmp.Or(connection.SetDeadline(time.Now().Add(s.options.StallTimeout/2)), framing.ReadMagic(connection))
 	var state *tls.ConnectionState
 	if err == nil && s.framedTLS != nil {
 		state, err = connection.StartTLS(tls.Server, s.framedTLS)
 	}
-	var hello pb.Hello
 	if err == nil {
-		err = framing.ReadMessage(connection, framing.MaxHelloSize, &hello)
+		err = framing.ReadMessage(connection, framing.MaxHelloSize, hello)
 	}
 	if err != nil {
-		return credential, err
+		return credential, nil, err
 	}
 	var authorization string
 	if hello.Token != "" {
@@ -51,14 +57,14 @@ func (s *Server) receiveHello(connection *poller.Conn) (credential security.Cred
 	}
 	credential = security.ParseCredential(authorization, state)
 	var welcome pb.ResponseBatch
-	_, welcome.Error = s.options.Security.Authenticate(credential)
+	principal, welcome.Error = s.options.Security.Authenticate(credential)
 	if welcome.Error == nil && hello.RequestsRoutes {
-		welcome.Routes = s.options.GetRoutes()
+		welcome.Routes = s.gateway.selectRoutes(hello.GatewaySeed)
 	}
 	_, err = connection.Write(framing.AppendFrame([]byte(framing.Magic), &welcome))
 	if welcome.Error != nil {
 		s.metrics.countError(welcome.Error)
-		return credential, welcome.Error
+		return credential, nil, welcome.Error
 	}
-	return credential, err
+	return credential, principal, err
 }

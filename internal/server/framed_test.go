@@ -23,7 +23,7 @@ type framedStream struct {
 }
 
 func (f *fixture) openFramedStream(token string) framedStream {
-	socket, _, err := framing.Dial(f.t.Context(), f.grpcAddress, f.tls, &pb.Hello{Token: token})
+	socket, _, err := framing.Dial(f.t.Context(), f.grpcAddress, f.tls, &pb.Hello{Token: token, GatewaySeed: 1})
 	requireNoError(f.t, err)
 	stream := framedStream{socket: socket, frames: make(chan []byte, 10_000)}
 	f.t.Cleanup(func() {

@@ -25,6 +25,8 @@ const (
 	operationStat     = "stat"
 	operationList     = "list"
 	operationFlush    = "flush"
+	// operationForward is a query, other than a long poll, that a gateway forwards.
+	operationForward = "forward"
 )
 
 const requestDurationMetric = "qcommit_request_duration_seconds"
@@ -50,7 +52,7 @@ func newMetrics(registerer prometheus.Registerer, credentials *security.Config) 
 		}, []string{"protocol", "operation"}),
 		errors: map[pb.ErrorCode]prometheus.Counter{},
 		forwardedRequests: factory.NewCounter(prometheus.CounterOpts{
-			Name: "qcommit_forwarded_requests_total", Help: "Unary and HTTP requests sent on to a partition leader.",
+			Name: "qcommit_forwarded_requests_total", Help: "Requests sent on to a partition leader.",
 		}),
 		overloadRefusals: factory.NewCounter(prometheus.CounterOpts{
 			Name: "qcommit_overload_refusals_total", Help: "Attempts refused at their token's concurrency limit.",

@@ -1,6 +1,6 @@
 // Package server serves a node's gRPC and HTTP APIs on top of a backend.Backend.
 //
-// The gRPC Stream method passes requests to the backend and never forwards. The unary gRPC methods
+// A stream passes requests to the backend, unless the node is its gateway (gateway.go). The unary gRPC methods
 // and the HTTP API share the functions in operations.go, which try the backend and then forward
 // through the Go SDK. Memory for requests and for read responses is reserved from the budgets in
 // budget.go, and a client that holds a reservation without making progress is disconnected.
@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"time"
@@ -72,6 +73,7 @@ type Options struct {
 	FaultHandler http.Handler
 	Logger       *slog.Logger
 
+	ClientRouting Routing
 	// CoreCount bounds the goroutines that read and write small frames at once, and the concurrent lists.
 	CoreCount int
 	// MaxConnections bounds the client connections of each listener.
@@ -88,6 +90,7 @@ type Server struct {
 	metrics   *metrics
 	activity  *activityMeter
 	forwarder *client.Client
+	gateway   *gateway
 	grpc      *grpc.Server
 	http      *http.Server
 
@@ -116,8 +119,10 @@ func New(options Options) (*Server, error) {
 	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
 	options.StallTimeout = cmp.Or(options.StallTimeout, defaultStallTimeout)
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, defaultRequestTimeout)
+	gateway := newGateway(options)
+	gatewaySeed := rand.Uint32() | 1
 	forwarder, err := client.New(client.Options{
-		GetRoutes:        options.GetRoutes,
+		GetRoutes:        func() *pb.Routes { return gateway.selectRoutes(gatewaySeed) },
 		TLS:              options.Security.NewPeerClientTLS(),
 		FailOnBufferFull: true,
 	})
@@ -129,6 +134,7 @@ func New(options Options) (*Server, error) {
 		metrics:       newMetrics(options.Registerer, options.Security),
 		activity:      newActivityMeter(time.Now()),
 		forwarder:     forwarder,
+		gateway:       gateway,
 		streamBudgets: newNodeBudgets(),
 		unaryBudgets:  newNodeBudgets(),
 		calls:         semaphore.NewWeighted(maxConcurrentCalls),
@@ -186,6 +192,7 @@ func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.startDraining()
 	defer s.forwarder.Close()
+	defer s.gateway.close()
 	defer s.intake.stop()
 	defer context.AfterFunc(ctx, func() {
 		s.grpcConnections.closeAll()

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/backend"
 	"github.com/qcommit/qcommit/internal/security"
@@ -45,6 +46,8 @@ type stream struct {
 	responseBudgets []*budget
 	// tenant is constant from the first request on.
 	tenant *admission.Tenant
+	// forwarder is nil unless this node is the client's gateway.
+	forwarder *client.Forwarder
 
 	// The receiver owns the fields below.
 	subscribedClientID uint64
@@ -168,6 +171,8 @@ func (s *stream) processRequest(
 	err := decodeRequest(data, request)
 	switch {
 	case err != nil:
+	case s.forwarder != nil && (request.Commit != nil || request.Delete != nil):
+		err = s.forwardWrite(request, len(data), principal)
 	case request.Commit != nil || request.Delete != nil:
 		if !s.tryAcquireRequest() {
 			err = errOverloaded

@@ -31,6 +31,9 @@ func (s *stream) startQuery(
 		return err
 	}
 	operation := getOperationLabel(request)
+	if s.forwarder != nil && operation != operationLongPoll {
+		operation = operationForward
+	}
 	if operation == operationLongPoll && s.longPollCount.Load() >= maxStreamLongPollCount {
 		return newOverloadError("long polls on one stream", maxStreamLongPollCount)
 	}
@@ -88,6 +91,9 @@ func (q *streamQuery) run() {
 }
 
 func (q *streamQuery) load(ctx context.Context) (_ *pb.Response, err error) {
+	if q.stream.forwarder != nil {
+		return q.forward(ctx)
+	}
 	b, response := q.stream.server.options.Backend, &pb.Response{Id: q.id}
 	switch request := q.request.(type) {
 	case *pb.ReadRequest:

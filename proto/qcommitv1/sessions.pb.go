@@ -1590,8 +1590,12 @@ type Hello struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Token          string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	RequestsRoutes bool                   `protobuf:"varint,2,opt,name=requests_routes,json=requestsRoutes,proto3" json:"requests_routes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A random nonzero value, the same on all connections of a client, lets nodes act as its gateways and selects them.
+	GatewaySeed uint32 `protobuf:"varint,3,opt,name=gateway_seed,json=gatewaySeed,proto3" json:"gateway_seed,omitempty"`
+	// Only from a gateway: the name of the token whose requests it forwards on this connection.
+	TokenName     string `protobuf:"bytes,4,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -1636,6 +1640,20 @@ func (x *Hello) GetRequestsRoutes() bool {
 		return x.RequestsRoutes
 	}
 	return false
+}
+
+func (x *Hello) GetGatewaySeed() uint32 {
+	if x != nil {
+		return x.GatewaySeed
+	}
+	return 0
+}
+
+func (x *Hello) GetTokenName() string {
+	if x != nil {
+		return x.TokenName
+	}
+	return ""
 }
 
 type Error struct {
@@ -1844,7 +1862,9 @@ func (x *Route) GetLeaderAddress() string {
 type Routes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted by first_hash.
-	Routes        []*Route `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
+	Routes []*Route `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
+	// The routes name gateways, which forward requests to the leaders, instead of replicas.
+	HasGateways   bool `protobuf:"varint,2,opt,name=has_gateways,json=hasGateways,proto3" json:"has_gateways,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1884,6 +1904,13 @@ func (x *Routes) GetRoutes() []*Route {
 		return x.Routes
 	}
 	return nil
+}
+
+func (x *Routes) GetHasGateways() bool {
+	if x != nil {
+		return x.HasGateways
+	}
+	return false
 }
 
 var File_qcommit_v1_sessions_proto protoreflect.FileDescriptor
@@ -2024,10 +2051,13 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\tresponses\x18\x01 \x03(\v2\x14.qcommit.v1.ResponseR\tresponses\x129\n" +
 	"\freplica_acks\x18\x02 \x03(\v2\x16.qcommit.v1.ReplicaAckR\vreplicaAcks\x12'\n" +
 	"\x05error\x18\x03 \x01(\v2\x11.qcommit.v1.ErrorR\x05error\x12*\n" +
-	"\x06routes\x18\x04 \x01(\v2\x12.qcommit.v1.RoutesR\x06routes\"F\n" +
+	"\x06routes\x18\x04 \x01(\v2\x12.qcommit.v1.RoutesR\x06routes\"\x88\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12'\n" +
-	"\x0frequests_routes\x18\x02 \x01(\bR\x0erequestsRoutes\"\x88\x02\n" +
+	"\x0frequests_routes\x18\x02 \x01(\bR\x0erequestsRoutes\x12!\n" +
+	"\fgateway_seed\x18\x03 \x01(\rR\vgatewaySeed\x12\x1d\n" +
+	"\n" +
+	"token_name\x18\x04 \x01(\tR\ttokenName\"\x88\x02\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.qcommit.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2043,9 +2073,10 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\x06R\blastHash\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12%\n" +
-	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress\"3\n" +
+	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress\"V\n" +
 	"\x06Routes\x12)\n" +
-	"\x06routes\x18\x01 \x03(\v2\x11.qcommit.v1.RouteR\x06routes*\xcc\x03\n" +
+	"\x06routes\x18\x01 \x03(\v2\x11.qcommit.v1.RouteR\x06routes\x12!\n" +
+	"\fhas_gateways\x18\x02 \x01(\bR\vhasGateways*\xcc\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x18\n" +

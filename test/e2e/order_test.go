@@ -11,8 +11,14 @@ import (
 
 // The commits exceed the buffer several times, and a small one fits where a larger one was refused.
 func TestWritesKeepCallOrderThroughBackpressure(t *testing.T) {
+	for _, routing := range []string{"direct", "gateway"} {
+		t.Run(routing, func(t *testing.T) { checkCallOrder(t, routing) })
+	}
+}
+
+func checkCallOrder(t *testing.T, routing string) {
 	const sessionCount, commitCount = 8, 60
-	f := startFixture(t, "--buffer-limit", "2MiB")
+	f := startFixture(t, "--buffer-limit", "2MiB", "--client-routing", routing)
 	var callbacks sync.WaitGroup
 	for index := range sessionCount * commitCount {
 		message := make([]byte, 1+index*7919%30_000)

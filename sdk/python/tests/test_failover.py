@@ -1,7 +1,9 @@
 import asyncio
 import itertools
 import os
+import re
 import signal
+import urllib.request
 from contextlib import ExitStack, contextmanager
 
 import pytest
@@ -12,8 +14,8 @@ import qcommit
 
 
 @pytest.fixture
-def nodes(tmp_path):
-    with run_cluster(tmp_path) as nodes:
+def nodes(tmp_path, request):
+    with run_cluster(tmp_path, "--client-routing", getattr(request, "param", "auto")) as nodes:
         yield nodes
 
 
@@ -35,6 +37,22 @@ def pause_nodes(*nodes):
             os.kill(node["pid"], signal.SIGCONT)
 
 
+@pytest.mark.parametrize("nodes", ["gateway"], indirect=True)
+async def test_requests_pass_through_gateways(nodes):
+    async with qcommit.AsyncClient([nodes[0]["grpc_address"]]) as client:
+        session_ids = [f"session/{index:02}" for index in range(40)]
+        for session_id in session_ids:
+            await client.commit(session_id, [b"a"])
+        assert [session.session_id for session in (await client.list()).sessions] == session_ids
+    assert sum(map(get_forwarded_count, nodes)) >= len(session_ids)
+
+
+def get_forwarded_count(node):
+    with urllib.request.urlopen(f"http://{node['http_address']}/metrics") as response:
+        return int(re.search(rb"\nqcommit_forwarded_requests_total (\d+)", response.read())[1])
+
+
+@pytest.mark.parametrize("nodes", ["direct", "gateway"], indirect=True)
 @pytest.mark.parametrize("fault", ["kill", "terminate", "pause"])
 async def test_commits_apply_once_in_call_order(nodes, fault):
     completions = {f"session/{index}": [] for index in range(16)}

@@ -124,6 +124,7 @@ export class BatchStream {
 
 /** Opens connections with the client's credentials. */
 export class Dialer {
+  readonly #gatewaySeed = 1 + Math.floor(Math.random() * (2 ** 32 - 1));
   readonly #token: string;
   readonly #secureContext: SecureContext | undefined;
 
@@ -136,6 +137,7 @@ export class Dialer {
   }
 
   openStream(address: string, requestsRoutes: boolean, handler: StreamHandler): BatchStream {
-    return new BatchStream(address, handler, encodeHello(this.#token, requestsRoutes), this.#secureContext);
+    const hello = encodeHello(this.#token, requestsRoutes, this.#gatewaySeed);
+    return new BatchStream(address, handler, hello, this.#secureContext);
   }
 }

@@ -15,10 +15,11 @@ export function estimateSize({ commit }: pb.Operation): number {
   return size;
 }
 
-export function encodeHello(token: string, requestsRoutes: boolean): Buffer {
+export function encodeHello(token: string, requestsRoutes: boolean, gatewaySeed = 0): Buffer {
   const writer = new FieldWriter(Buffer.alloc(frameHeaderSize), frameHeaderSize);
   writer.writeBytes(1, token);
   writer.writeInteger(2, Number(requestsRoutes));
+  writer.writeInteger(3, gatewaySeed);
   return finishFrame(writer);
 }
 

@@ -18,6 +18,7 @@ export const decodeMessages = ({ messages }: Page) => messages.map(String);
 
 interface ClusterNode {
   grpc_address: string;
+  http_address: string;
   pid: number;
 }
 

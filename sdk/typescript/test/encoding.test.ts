@@ -57,7 +57,7 @@ function createResponseBatch(integer: number): generated.ResponseBatch {
     { error },
   ];
   const responses = results.map((result) => ({ id: version, ...result }) as generated.Response);
-  return { responses, replicaAcks: [], error, routes: { routes: [route] } };
+  return { responses, replicaAcks: [], error, routes: { routes: [route], hasGateways: false } };
 }
 
 test("has the error codes of sessions.proto", () => {
@@ -65,8 +65,8 @@ test("has the error codes of sessions.proto", () => {
 });
 
 test("encodes a Hello", () => {
-  const hello = { token: "t".repeat(200), requestsRoutes: true };
-  expect(generated.Hello.decode(getFrameMessage(encodeHello(hello.token, true)))).toEqual(hello);
+  const hello = { token: "t".repeat(200), requestsRoutes: true, gatewaySeed: 2 ** 32 - 1, tokenName: "" };
+  expect(generated.Hello.decode(getFrameMessage(encodeHello(hello.token, true, hello.gatewaySeed)))).toEqual(hello);
 });
 
 test.each(integers)("encodes every operation with integers from %i", (id) => {
@@ -106,7 +106,8 @@ test.each(integers)("decodes every result with integers from %i, and skips unkno
   // Field 100 has each wire type.
   const writer = generated.ResponseBatch.encode(batch).uint32(800).uint64(lastHash).uint32(801).fixed64(1n);
   const message = writer.uint32(802).string("unknown").uint32(805).fixed32(1).finish();
-  expect(decodeBatch(Buffer.from(message))).toEqual(convertValue({ ...batch, replicaAcks: undefined }));
+  const routes = { routes: batch.routes?.routes };
+  expect(decodeBatch(Buffer.from(message))).toEqual(convertValue({ ...batch, routes, replicaAcks: undefined }));
 });
 
 test("refuses every truncation of a response", () => {

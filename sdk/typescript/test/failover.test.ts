@@ -52,6 +52,20 @@ test("moves away from a silent leader", async () => {
   await cluster.pauseNodes([await cluster.findLeader()], finishLoad);
 });
 
+test("applies every commit once and in order when each gateway is silent in turn", async () => {
+  await startCluster(["--client-routing=gateway"]);
+  for (const node of cluster.nodes) {
+    await cluster.pauseNodes([node], await startLoad());
+    for (const { sessionId } of (await cluster.client.list()).sessions) await cluster.client.delete(sessionId);
+  }
+  let forwardedCount = 0;
+  for (const node of cluster.nodes) {
+    const metrics = await (await fetch(`http://${node.http_address}/metrics`)).text();
+    forwardedCount += Number(/^qcommit_forwarded_requests_total (.+)$/m.exec(metrics)?.[1]);
+  }
+  expect(forwardedCount).toBeGreaterThan(9000);
+});
+
 test("applies every commit once and in order through splits", async () => {
   await startCluster();
   const finishLoad = await startLoad();

@@ -37,7 +37,7 @@ class MockNode {
         responses,
         replicaAcks: [],
         error: undefined,
-        routes: { routes: [route] },
+        routes: { routes: [route], hasGateways: false },
       }).finish();
       const frame = Buffer.concat([Buffer.alloc(frameHeaderSize), batch]);
       frame.writeUInt32LE(batch.length);

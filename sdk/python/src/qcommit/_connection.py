@@ -41,7 +41,7 @@ class Connection:
         process: Process,
         credentials: Credentials,
         address: str,
-        requests_routes: bool,
+        hello: pb.Hello,
         on_batch: Callable[[pb.ResponseBatch], None],
         on_writable: Callable[[], None],
         on_failure: Callable[[pb.Error], None],
@@ -51,7 +51,7 @@ class Connection:
         self._ssl_context = credentials.ssl_context
         self._address = address
         self._host = address.rpartition(":")[0].strip("[]")
-        self._hello: pb.Hello | None = pb.Hello(token=credentials.token, requests_routes=requests_routes)
+        self._hello: pb.Hello | None = hello
         self._on_batch = on_batch
         self._on_writable = on_writable
         self._on_failure = on_failure

@@ -1,6 +1,7 @@
 """The batches and attempts on one connection, and the pool of such streams."""
 
 import asyncio
+import os
 import time
 from collections.abc import Callable
 
@@ -79,7 +80,7 @@ class Stream:
             pool.process,
             pool.credentials,
             address,
-            requests_routes=on_routes is not None,
+            hello=pool.create_hello(requests_routes=on_routes is not None),
             on_batch=self._handle_batch,
             on_writable=self._send_batches,
             on_failure=self._handle_failure,
@@ -189,6 +190,11 @@ class StreamPool:
         self.credentials = credentials
         self.ping_interval = PingInterval()
         self._streams: dict[tuple[str, StreamClass], Stream] = {}
+        # The `random` module would give the same gateways to all processes of a program that seeds it.
+        self._gateway_seed = int.from_bytes(os.urandom(4), "little") | 1
+
+    def create_hello(self, requests_routes: bool) -> pb.Hello:
+        return pb.Hello(token=self.credentials.token, requests_routes=requests_routes, gateway_seed=self._gateway_seed)
 
     def get_stream(self, address: str, stream_class: StreamClass) -> Stream | None:
         """Return None if `address` is empty, and for a short time after the previous stream to it failed."""

@@ -291,12 +291,16 @@ class ResponseBatch(_message.Message):
     def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ..., replica_acks: _Optional[_Iterable[_Union[ReplicaAck, _Mapping]]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., routes: _Optional[_Union[Routes, _Mapping]] = ...) -> None: ...
 
 class Hello(_message.Message):
-    __slots__ = ("token", "requests_routes")
+    __slots__ = ("token", "requests_routes", "gateway_seed", "token_name")
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     REQUESTS_ROUTES_FIELD_NUMBER: _ClassVar[int]
+    GATEWAY_SEED_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_NAME_FIELD_NUMBER: _ClassVar[int]
     token: str
     requests_routes: bool
-    def __init__(self, token: _Optional[str] = ..., requests_routes: _Optional[bool] = ...) -> None: ...
+    gateway_seed: int
+    token_name: str
+    def __init__(self, token: _Optional[str] = ..., requests_routes: _Optional[bool] = ..., gateway_seed: _Optional[int] = ..., token_name: _Optional[str] = ...) -> None: ...
 
 class Error(_message.Message):
     __slots__ = ("code", "message", "retry_after_ms", "current_version", "route", "is_expired", "required_size")
@@ -333,7 +337,9 @@ class Route(_message.Message):
     def __init__(self, first_hash: _Optional[int] = ..., last_hash: _Optional[int] = ..., addresses: _Optional[_Iterable[str]] = ..., leader_address: _Optional[str] = ...) -> None: ...
 
 class Routes(_message.Message):
-    __slots__ = ("routes",)
+    __slots__ = ("routes", "has_gateways")
     ROUTES_FIELD_NUMBER: _ClassVar[int]
+    HAS_GATEWAYS_FIELD_NUMBER: _ClassVar[int]
     routes: _containers.RepeatedCompositeFieldContainer[Route]
-    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ...) -> None: ...
+    has_gateways: bool
+    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., has_gateways: _Optional[bool] = ...) -> None: ...

@@ -239,6 +239,10 @@ export interface ResponseBatch {
 export interface Hello {
   token: string;
   requestsRoutes: boolean;
+  /** A random nonzero value, the same on all connections of a client, lets nodes act as its gateways and selects them. */
+  gatewaySeed: number;
+  /** Only from a gateway: the name of the token whose requests it forwards on this connection. */
+  tokenName: string;
 }
 
 export interface Error {
@@ -273,6 +277,8 @@ export interface Route {
 export interface Routes {
   /** Sorted by first_hash. */
   routes: Route[];
+  /** The routes name gateways, which forward requests to the leaders, instead of replicas. */
+  hasGateways: boolean;
 }
 
 function createBaseCommitRequest(): CommitRequest {
@@ -2071,7 +2077,7 @@ export const ResponseBatch: MessageFns<ResponseBatch> = {
 };
 
 function createBaseHello(): Hello {
-  return { token: "", requestsRoutes: false };
+  return { token: "", requestsRoutes: false, gatewaySeed: 0, tokenName: "" };
 }
 
 export const Hello: MessageFns<Hello> = {
@@ -2081,6 +2087,12 @@ export const Hello: MessageFns<Hello> = {
     }
     if (message.requestsRoutes !== false) {
       writer.uint32(16).bool(message.requestsRoutes);
+    }
+    if (message.gatewaySeed !== 0) {
+      writer.uint32(24).uint32(message.gatewaySeed);
+    }
+    if (message.tokenName !== "") {
+      writer.uint32(34).string(message.tokenName);
     }
     return writer;
   },
@@ -2112,6 +2124,22 @@ export const Hello: MessageFns<Hello> = {
             }
 
             message.requestsRoutes = reader.bool();
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.gatewaySeed = reader.uint32();
+            continue;
+          }
+          case 4: {
+            if (tag !== 34) {
+              break;
+            }
+
+            message.tokenName = reader.string();
             continue;
           }
         }
@@ -2371,13 +2399,16 @@ export const Route: MessageFns<Route> = {
 };
 
 function createBaseRoutes(): Routes {
-  return { routes: [] };
+  return { routes: [], hasGateways: false };
 }
 
 export const Routes: MessageFns<Routes> = {
   encode(message: Routes, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
     for (const v of message.routes) {
       Route.encode(v!, writer.uint32(10).fork()).join();
+    }
+    if (message.hasGateways !== false) {
+      writer.uint32(16).bool(message.hasGateways);
     }
     return writer;
   },
@@ -2401,6 +2432,14 @@ export const Routes: MessageFns<Routes> = {
             }
 
             message.routes.push(Route.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.hasGateways = reader.bool();
             continue;
           }
         }

@@ -1,0 +1,112 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"strings"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/backend"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// leaderSearchTimeout bounds a forwarded request's wait for a leader. The original client then tries other gateways.
+const leaderSearchTimeout = time.Second
+
+// Forwarder is the part of a gateway node that sends other clients' requests to the leaders. Applications use Client.
+//
+// It finds leaders as a Client does, but leaves call order, backpressure and unknown outcomes to the
+// original client: it repeats a write only if that was not sent, or was refused with NOT_LEADER.
+type Forwarder struct{ client *Client }
+
+// NewForwarder returns a Forwarder whose requests count toward the concurrency limit of tokenName.
+// The caller bounds the requests in flight.
+func NewForwarder(getRoutes func() *pb.Routes, tlsConfig *tls.Config, tokenName string) *Forwarder {
+	c := buildClient(Options{
+		GetRoutes: getRoutes, TLS: tlsConfig, DisableDirectAck: true, DisableGateways: true,
+		MaxInFlightCount: 1 << 18, MaxInFlightBytes: 1 << 44,
+	})
+	c.isForwarder = true
+	c.hello.TokenName = tokenName
+	return &Forwarder{c}
+}
+
+// ForwardWrite copies request, a commit or a delete, and does not block. Unless it returns an error, it calls
+// callback once.
+func (f *Forwarder) ForwardWrite(ctx context.Context, request *pb.Request, callback func(*pb.Response, error)) error {
+	call, err := newForwardedWrite(request)
+	if err != nil {
+		return err
+	}
+	if err := backend.ValidatePredecessorCount(len(request.PrecedingCommitIds)); err != nil {
+		return err
+	}
+	for _, commitID := range request.PrecedingCommitIds {
+		if err := validateWrite(call.sessionID, commitID); err != nil {
+			return err
+		}
+		call.request.PrecedingCommitIds = append(call.request.PrecedingCommitIds, strings.Clone(commitID))
+	}
+	call.callback = func(_ *CommitResponse, err error) { callback(call.response, err) }
+	return f.client.submit(ctx, call)
+}
+
+func newForwardedWrite(request *pb.Request) (*call, error) {
+	if deletion := request.Delete; deletion != nil {
+		return newDeleteCall(&DeleteRequest{
+			SessionId: strings.Clone(deletion.SessionId), CommitId: strings.Clone(deletion.CommitId),
+			ExpectedVersion: deletion.ExpectedVersion,
+		})
+	}
+	commit := request.Commit
+	commit.SessionId = strings.Clone(commit.SessionId)
+	commit.CommitId = strings.Clone(commit.CommitId)
+	return newCommitCall(commit)
+}
+
+// ForwardQuery waits for the response to query, which is a validated operation of a Request other than a write.
+func (f *Forwarder) ForwardQuery(ctx context.Context, query any) (*pb.Response, error) {
+	call := &call{class: reads}
+	switch query := query.(type) {
+	case *pb.ReadRequest:
+		call.request.Read = query
+		call.setSession(query.SessionId, reads)
+	case *pb.StatRequest:
+		call.request.Stat = query
+		call.setSession(query.SessionId, smallWrites) // It may be a probe, which must not wait behind a page.
+	case *pb.ListPartitionRequest:
+		call.request.ListPartition, call.hash = query, query.FirstHash
+	case *pb.FlushPartitionRequest:
+		call.request.FlushPartition, call.hash = query, query.FirstHash
+	}
+	return f.client.execute(ctx, call)
+}
+
+// Close fails the incomplete requests and closes all connections.
+func (f *Forwarder) Close() { f.client.Close() }
+
+// isQueuedBySession is false for a forwarded write, whose order only its preceding commit IDs determine.
+func (c *Client) isQueuedBySession(call *call) bool { return call.isWrite() && !c.isForwarder }
+
+// getTimeout applies to a call whose context has no deadline.
+func (c *Client) getTimeout(call *call) time.Duration {
+	if c.isForwarder {
+		return leaderSearchTimeout
+	}
+	return c.options.Timeout + time.Duration(call.request.Read.GetWaitMs())*time.Millisecond
+}
+
+// isDeadlineSuspended is true for a forwarded call in flight, which the original client's deadline bounds.
+func (c *Client) isDeadlineSuspended(call *call) bool {
+	return c.isForwarder && call.state == callInFlight && call.queue != nil
+}
+
+// failForwardedCallLocked passes on a leader's error without its route, so that the client keeps its gateways.
+func (c *Client) failForwardedCallLocked(call *call, details *Error) {
+	if isLeaderError(details) && !isBackpressure(details) && !details.IsExpired {
+		c.suspectLeaderLocked(c.findPartitionLocked(call.hash), call.attempt.stream.address, details)
+	}
+	details = details.CloneVT()
+	details.Route = nil
+	c.failLocked(call, newRequestError(details))
+}

@@ -1,0 +1,174 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/qcommit/qcommit/internal/security"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+func newTestRoutes(nodeCount int) *pb.Routes {
+	routes := new(pb.Routes)
+	width := math.MaxUint64 / uint64(nodeCount)
+	for index := range nodeCount {
+		route := &pb.Route{FirstHash: uint64(index) * width, LastHash: uint64(index+1)*width - 1}
+		for offset := range 3 {
+			route.Addresses = append(route.Addresses, fmt.Sprint((index+offset)%nodeCount))
+		}
+		route.LeaderAddress = route.Addresses[0]
+		routes.Routes = append(routes.Routes, route)
+	}
+	return routes
+}
+
+func TestRoutingFollowsClusterSize(t *testing.T) {
+	for _, test := range []struct {
+		routing   Routing
+		nodeCount int
+		seed      uint32
+		expected  bool
+	}{
+		{RoutingAuto, 128, 1, false}, {RoutingAuto, 129, 1, true}, {RoutingAuto, 1000, 0, false},
+		{RoutingDirect, 1000, 1, false}, {RoutingGateway, 3, 1, true},
+	} {
+		routes := newTestRoutes(test.nodeCount)
+		g := newGateway(Options{ClientRouting: test.routing, GetRoutes: func() *pb.Routes { return routes }})
+		if actual := g.selectRoutes(test.seed).HasGateways; actual != test.expected {
+			t.Errorf("%+v: HasGateways = %v", test, actual)
+		}
+	}
+}
+
+func TestGatewayRoutesBoundConnectionsAndSpreadClients(t *testing.T) {
+	routes := newTestRoutes(1000)
+	sectorCount := getSectorCount(RoutingAuto, routes)
+	clientCounts := map[string]int{}
+	for seed := range uint32(2000) {
+		partitionCounts := map[string]int{}
+		for index, route := range newGatewayRoutes(routes, sectorCount, seed).Routes {
+			if original := routes.Routes[index]; route.FirstHash != original.FirstHash || route.LastHash != original.LastHash {
+				t.Fatalf("route = %v; expected the bounds of %v", route, original)
+			}
+			partitionCounts[route.LeaderAddress]++
+		}
+		if len(partitionCounts) != 16 || slices.Max(slices.Collect(maps.Values(partitionCounts))) > 64 {
+			t.Fatalf("partitions by gateway = %v; expected 16 gateways with at most 64", partitionCounts)
+		}
+		for address := range partitionCounts {
+			clientCounts[address]++
+		}
+	}
+	if highest := slices.Max(slices.Collect(maps.Values(clientCounts))); len(clientCounts) != 1000 || highest > 64 {
+		t.Errorf("%d gateways have up to %d clients; expected 1000 with about 32", len(clientCounts), highest)
+	}
+}
+
+// startGateway returns a node whose own backend refuses everything.
+func startGateway(t *testing.T, leader *fixture) *fixture {
+	f := startFixture(t, Options{
+		ClientRouting: RoutingGateway, GetRoutes: leader.getRoutes, Security: leader.server.options.Security,
+	})
+	f.backend.update(func() { f.backend.refusal = pb.NewError(pb.ErrorCode_ERROR_CODE_DATA_LOSS, "not forwarded") })
+	return f
+}
+
+func executeRequest(t *testing.T, stream framedStream, request *pb.Request) *pb.Response {
+	t.Helper()
+	request.Id = 77
+	requireNoError(t, stream.Send(&pb.RequestBatch{Requests: []*pb.Request{request}}))
+	return receiveResponses(t, stream, 1)[request.Id]
+}
+
+func requireResponseCode(t *testing.T, response *pb.Response, expected pb.ErrorCode) {
+	t.Helper()
+	if response == nil || response.Error.GetCode() != expected || response.Error.GetRoute() != nil {
+		t.Fatalf("response = %v; expected %s without a route", response, expected)
+	}
+}
+
+func newGatewayCommit(sessionID string, size int) *pb.Request {
+	return &pb.Request{Commit: &pb.CommitRequest{SessionId: sessionID, Messages: [][]byte{bytes.Repeat([]byte("m"), size)}}}
+}
+
+func TestGatewayChecksTokens(t *testing.T) {
+	leader := startSecuredFixture(t)
+	gateway := startGateway(t, leader.fixture)
+	tenant := gateway.openFramedStream(leader.tokens["tenant"])
+	requireResponseCode(t, executeRequest(t, tenant, newGatewayCommit("t/a", 1<<20)), 0)
+	page := executeRequest(t, tenant, &pb.Request{Read: &pb.ReadRequest{SessionId: "t/a"}}).GetRead()
+	if len(page.GetMessages()) != 1 || len(page.Messages[0]) != 1<<20 {
+		t.Errorf("the page has %d messages; expected one of 1 MiB", len(page.GetMessages()))
+	}
+	for _, request := range []*pb.Request{
+		newGatewayCommit("u", 1), {Delete: &pb.DeleteRequest{SessionId: "u"}}, {Read: &pb.ReadRequest{SessionId: "u"}},
+		{Stat: &pb.StatRequest{SessionId: "u"}}, {ListPartition: &pb.ListPartitionRequest{}},
+	} {
+		requireResponseCode(t, executeRequest(t, tenant, request), pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
+	}
+	reader := gateway.openFramedStream(leader.tokens["reader"])
+	requireResponseCode(t, executeRequest(t, reader, newGatewayCommit("t/a", 1)), pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
+
+	direct := leader.server.newStream(t.Context(), nil, security.ParseCredential("Bearer "+leader.tokens["reader"], nil), nil)
+	if direct.applyHello(&pb.Hello{TokenName: "tenant"}, nil); direct.tenant != nil {
+		t.Error("a token selected the concurrency limit of another")
+	}
+}
+
+func TestGatewayPassesOnRefusalsWithoutRoutes(t *testing.T) {
+	leader := startFixture(t, Options{})
+	stream := startGateway(t, leader).openFramedStream("")
+	requireResponseCode(t, executeRequest(t, stream, newGatewayCommit("s", 1)), 0)
+	for _, refusal := range []*pb.Error{
+		errOverloaded, {Code: pb.ErrorCode_ERROR_CODE_BUFFER_FULL, RetryAfterMs: 40},
+		{Code: pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER}, {Code: pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT, CurrentVersion: 3},
+		{Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, IsExpired: true}, {Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN},
+	} {
+		leader.backend.update(func() { leader.backend.refusal = refusal })
+		if actual := executeRequest(t, stream, newGatewayCommit("s", 1)).Error; actual.String() != refusal.String() {
+			t.Errorf("error = %v; expected %v", actual, refusal)
+		}
+	}
+	notLeader := &pb.Error{Code: pb.ErrorCode_ERROR_CODE_NOT_LEADER, Route: leader.getRoutes().Routes[0]}
+	leader.backend.update(func() { leader.backend.refusal = notLeader })
+	requireResponseCode(t, executeRequest(t, stream, newGatewayCommit("s", 1)), pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
+}
+
+func TestGatewayReportsUnknownOutcomeOnlyForSentWrite(t *testing.T) {
+	leader := startFixture(t, Options{})
+	gateway := startGateway(t, leader)
+	stream := gateway.openFramedStream("")
+	leader.backend.update(func() { leader.backend.isPaused = true })
+	requireNoError(t, stream.Send(&pb.RequestBatch{Requests: []*pb.Request{newGatewayCommit("s", 1)}}))
+	leader.backend.waitUntil(t, "the leader has the write", func() bool { return leader.backend.queuedCount == 1 })
+	leader.server.framedConnections.closeAll()
+	requireResponseCode(t, receiveResponses(t, stream, 1)[0], pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
+
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	_ = leader.server.Shutdown(ended)
+	requireResponseCode(t, executeRequest(t, stream, newGatewayCommit("s", 1)), pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
+	gateway.waitUntilReleased(t)
+}
+
+func TestGatewayRefusesWritesBeyondItsMemoryOrLimits(t *testing.T) {
+	gateway := startGateway(t, startFixture(t, Options{}))
+	stream := gateway.openFramedStream("")
+	requireResponseCode(t, executeRequest(t, stream, newGatewayCommit("s", 20<<20)), pb.ErrorCode_ERROR_CODE_TOO_LARGE)
+	request := newGatewayCommit("s", 1)
+	request.PrecedingCommitIds = []string{string(make([]byte, 1000))}
+	requireResponseCode(t, executeRequest(t, stream, request), pb.ErrorCode_ERROR_CODE_TOO_LARGE)
+
+	class := &gateway.server.gateway.budgets.requests[0]
+	requireNoError(t, class.available.Acquire(t.Context(), int64(class.capacity)))
+	if actual := executeRequest(t, stream, newGatewayCommit("s", 1)).Error; actual.String() != errOverloaded.String() {
+		t.Errorf("error = %v; expected %v", actual, errOverloaded)
+	}
+	class.available.Release(int64(class.capacity))
+	requireResponseCode(t, executeRequest(t, stream, newGatewayCommit("s", 1)), 0)
+}
