@@ -1,0 +1,81 @@
+# Years of data
+
+## Problem
+
+A 30-minute run keeps up, but four costs grew with the stored history: erasure rewrote 16 MiB per deleted session, a split
+rewrote its partition, searches held every key, and a rebuild waited for the whole index. `BenchmarkYear` was written
+first (docs/storage-performance.md has its scaling). The baseline is commit `9ab2f33`.
+
+Scaling only the number of sessions does not work: a day then fills less than one object, and an erasure looks cheap. So
+the bytes of a session, an extent and an object shrink together, which preserves 20 sessions per object.
+
+## Erasure
+
+Days 331 to 360, with 1% of the sessions deleted per day (2.9 million removals). Without removals, the flushes and merges
+upload 6.4 TB a day. All three designs are still scenarios of the benchmark.
+
+| Design | Uploads (TB/day) | Extra per removal | PUTs of full objects/s | Cold GETs | Bucket, for 205 TB live |
+| --- | --- | --- | --- | --- | --- |
+| Rewrite objects of 16 MiB | 54.2 | 16 MB | 38 | 1.7 | 205 TB |
+| Rewrite objects of 1 MiB | 8.9 | 0.84 MB | 93 | 2.8 | 206 TB |
+| **Destroy keys; copy an object below 40% live** | 7.7 | 0.42 MB | 5.4 | 1.1 | 295 TB |
+
+Small objects did better than expected on bytes, partly because frequent merges with the oldest run replace the second
+tier's rewrite. They miss the store's call budget at any age. Keys cost space instead: 58 USD a day here, against 38 USD of
+PUTs for small objects. With a threshold of 50%, the copies could equal the flushes; it was not measured.
+
+| Decision | Alternative | Reason |
+| --- | --- | --- |
+| Only merges encrypt | Encrypt at the commit or the flush | A flushed object lives 3 minutes, and has one small extent per session. The commit path, the WAL and flush edits stay as they were. |
+| Random keys in the session entry | A key store, or derived keys | The index is already erased, replicated, scrubbed and restored. A derived key cannot be destroyed. |
+| A key per MiB | Per extent, or per session | 16 bytes per extent would double the index. With one key per session, a trim copies the whole session. |
+| Counter mode around the existing checksum | GCM | Lengths and offsets stay, and a read still fetches single extents. The key is beside the data, so a tag proves nothing more. 6.2 GB/s per core (`BenchmarkKeyStream`). |
+
+Storing adjacent extents as differences more than paid for the keys: 155 bytes per session instead of 205.
+
+The searches for removed messages would have passed on any ciphertext. They now know what each key decrypts, and fail if a
+key and its ciphertext both exist anywhere.
+
+Damage needed two rules. A job that copies one segment and finds it damaged must not quarantine the object, whose other
+extents it has not copied. And a damaged extent keeps its key, so a shared object must be deleted after all, which needs
+the other descendants to copy their parts.
+
+## Bounded jobs
+
+With keys, a split only rewrites the index: 0.2 TB instead of 750 for the benchmark's split on day 340. Splitting by size
+would still multiply the flushes, so it was removed, and runs stop growing instead.
+
+| Division of old data | Result |
+| --- | --- |
+| By hash or ID | One filter per lookup, but every object is listed by many runs, and retention touches all of them. Not built. |
+| **By age** | An object has one run, and an erasure rewrites only the runs that it concerns. A new session reads about 25 filters after a year, now in parallel. |
+
+What failed:
+
+- Purging all older runs for one run with removals at a time is quadratic after a backlog. The model test missed its
+  deadline. An erasure now marks its newest run, and purges each older one once.
+- A purge can empty the oldest run. A split then rewrote the next one, whose entries still referred to it, and the coverage
+  check stopped compaction for good (1 of 60 seeds).
+- Each job waited for the next flush's manifest, and 30 tiny runs do not fit into a deadline of 10 s even without that wait
+  (5 of 150 seeds). With too little time per run, an erasure now merges everything, as before.
+- A listing batch of 8 keys made one search take 9 s in the simulation, longer than the status allows after a split
+  (1 of 300 seeds). The simulation now uses 64; production uses a million.
+
+## Rebuilds
+
+A learner was promoted only with its whole index. By the code, at 26 GB per partition its buffer fills first, and each
+snapshot restarts the partial downloads. Reading a file from the bucket already existed for full disks, so a new replica
+starts that way.
+
+## Not built: 32 bytes of local disk per session
+
+A commit needs a session's head. A local table of heads under a 96-bit hash would take about 26 bytes with its filter, and
+the object table 3. It can be a further optional section of a full run, so version 2 does not prevent it. Its costs:
+
+- The replicas would no longer have copies of the session table, which now holds the keys. It needs a second copy in the
+  bucket, and the index is what an erasure uploads: about 1.3 MB per removal at 0.1% a day (computed).
+- A cold read gains up to three sequential GETs, unless the interior blocks become a local section.
+- `list`, `stat`, retention and the scrub would depend on the store.
+
+The index rewrite is also the remaining cost that follows the history. Index files whose parts can be replaced singly
+would reduce it only below about one removal per part and round.
