@@ -8,6 +8,7 @@ package scale
 import (
 	"cmp"
 	"encoding/json"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,6 +21,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/bench"
 	"github.com/qcommit/qcommit/internal/devcluster"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -51,6 +53,8 @@ func TestLargeClusterSurvivesFaults(t *testing.T) {
 	time.Sleep(7 * time.Second) // A node becomes idle after 5 seconds.
 	s.logResourceUsage("idle", status.Controller.LeaderAddress)
 
+	s.checkClientConnections()
+
 	s.runUnderLoad("steady", 15*time.Second, func() {
 		time.Sleep(4 * time.Second)
 		s.logResourceUsage("under load", status.Controller.LeaderAddress)
@@ -74,7 +78,8 @@ func startCluster(t *testing.T, nodeCount int) *scaleTest {
 	start := time.Now()
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
 		Executable: executable, Directory: cmp.Or(os.Getenv("QCOMMIT_SCALE_DIRECTORY"), filepath.Join(directory, "cluster")),
-		NodeCount: nodeCount, ZoneCount: 3, IsStoreInMemory: true, NodeArguments: []string{"--dead-node-timeout", "10s"},
+		NodeCount: nodeCount, ZoneCount: 3, IsStoreInMemory: true,
+		NodeArguments: []string{"--dead-node-timeout", "10s", "--client-routing", "gateway"},
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -128,6 +133,31 @@ func (s *scaleTest) checkBalance(status *pb.ClusterStatus) {
 	}
 	peerCount := slices.MaxFunc(status.Nodes, func(a, b *pb.NodeStatus) int { return cmp.Compare(a.PeerCount, b.PeerCount) }).PeerCount
 	s.Logf("%d partitions, highest load %.2f of the mean, at most %d peers", len(status.Partitions), getHighestLoad(status), peerCount)
+}
+
+// checkClientConnections uses every partition from one client.
+func (s *scaleTest) checkClientConnections() {
+	initialCount := readProcessUsage(os.Getpid()).socketCount
+	c, err := client.New(client.Options{Endpoints: []string{s.endpoint}})
+	if err != nil {
+		s.Fatal(err)
+	}
+	defer c.Close()
+	nodeCount := len(s.cluster.Nodes)
+	for index := range 5 * nodeCount {
+		if _, err := c.Commit(s.Context(), &client.CommitRequest{SessionId: "sockets/" + strconv.Itoa(index)}); err != nil {
+			s.Fatal(err)
+		}
+	}
+	if _, err := c.List(s.Context(), &client.ListRequest{}); err != nil {
+		s.Fatal(err)
+	}
+	socketCount := readProcessUsage(os.Getpid()).socketCount - initialCount
+	// A sector has 3 gateways, each with a connection for small commits and one for reads.
+	if limit := 6 * math.Ceil(math.Sqrt(float64(nodeCount))/2); socketCount > limit {
+		s.Errorf("the client has %.0f connections; expected at most %.0f", socketCount, limit)
+	}
+	s.Logf("a client has %.0f connections", socketCount)
 }
 
 // runUnderLoad runs action during a benchmark, which then verifies every acknowledged commit.
