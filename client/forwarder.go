@@ -71,6 +71,9 @@ func (f *Forwarder) ForwardQuery(ctx context.Context, query any) (*pb.Response, 
 	case *pb.ReadRequest:
 		call.request.Read = query
 		call.setSession(query.SessionId, reads)
+		if query.SizeLimit > 0 && query.SizeLimit <= largeCommitSize && query.WaitMs == 0 {
+			call.class = smallWrites
+		}
 	case *pb.StatRequest:
 		call.request.Stat = query
 		call.setSession(query.SessionId, smallWrites) // It may be a probe, which must not wait behind a page.
