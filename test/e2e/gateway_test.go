@@ -8,6 +8,8 @@ import (
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/bench"
 	"github.com/qcommit/qcommit/internal/devcluster"
+	"github.com/qcommit/qcommit/internal/framing"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // Each node is both a gateway and a leader when its fault occurs.
@@ -52,4 +54,28 @@ func TestGatewaysKeepCallOrderThroughFaults(t *testing.T) {
 		t.Errorf("list = %v, %v; expected %d sessions", page, err, sessionCount)
 	}
 	load.finishAndVerify()
+}
+
+func TestGatewayForwardsPrecedingCommitIDs(t *testing.T) {
+	f := startFixture(t, "--client-routing=gateway")
+	acceptedID := client.NewCommitID()
+	f.commitRequest(&client.CommitRequest{SessionId: "s", CommitId: acceptedID})
+	for _, node := range f.Nodes {
+		socket, _, err := framing.Dial(f.ctx, node.GRPCAddress, nil, &pb.Hello{GatewaySeed: 1})
+		requireNoError(t, err)
+		t.Cleanup(func() { socket.Close() })
+		expectedCodes := map[string]pb.ErrorCode{acceptedID: 0, client.NewCommitID(): pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER}
+		for commitID, expected := range expectedCodes {
+			request := &pb.Request{Commit: &pb.CommitRequest{SessionId: "s"}, PrecedingCommitIds: []string{commitID}}
+			_, err := socket.Write(framing.AppendFrame(nil, &pb.RequestBatch{Requests: []*pb.Request{request}}))
+			requireNoError(t, err)
+			var batch pb.ResponseBatch
+			for len(batch.Responses) == 0 {
+				requireNoError(t, framing.ReadMessage(socket, 1<<20, &batch))
+			}
+			if actual := batch.Responses[0].Error; actual.GetCode() != expected {
+				t.Errorf("error from %s = %v; expected %v", node.GRPCAddress, actual, expected)
+			}
+		}
+	}
 }
