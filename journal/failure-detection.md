@@ -17,6 +17,24 @@ The parts were not measured separately on VMs.
 | The follower with faster syncs goes first, but only in every second election | After the loss of a zone, the nodes that won two elections saturated. |
 | A read waits for a running election | One probe per replica replaces polling every 5 ms by every client, also for released SDKs. |
 
+## Result
+
+Longest commit in ms under `remnant` at 30,000 commits/s. The last column is from other VMs.
+
+| Fault | One machine: `73c4f65` | `da46061` | 5 VMs: `73c4f65` | Before the concurrency limit | `da46061` |
+| --- | --- | --- | --- | --- | --- |
+| SIGKILL | 83 | 168, 239 | At most 159 | 121 | 204 |
+| Pause | 620, 600 | 241, 247, 731 | 652 | 232 | 329 |
+| Partition | | | 600 | 236 | 476 |
+| Partition from the peers only | | | 950 | | 317 |
+| Power loss | | | 619 | 483 | 384 |
+
+- In the logs that were read, every election after a silence ended within 230 ms. The run with 731 ms had 1,099 overload
+  refusals, so the concurrency limit probably takes the resent commits for overload.
+- After a SIGKILL the election took 3 to 43 ms. In the run with 239 ms, the sockets of the killed process closed only after 154 ms.
+- Two clusters, one of each build, shared two busy cores with their load generators at idle priority for 18 minutes. Commits
+  took up to 787 ms, and neither had an election. On VMs there was one without a fault, after a node was silent for 360 ms.
+
 ## Wrong guesses
 
 - The first SDK version moved only calls older than 200 ms. A leader that had lost its followers, but not its clients, stalled

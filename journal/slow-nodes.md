@@ -27,3 +27,30 @@ p90 of the timer delay was 0.4 to 2.2 ms, and 4 to 7 ms beside four busy loops.
 
 A slow node is not a problem in `status`. The cluster has already compensated, and scripts that wait for a healthy cluster
 must not hang on unequal machines.
+
+## Result
+
+p99 in ms of 10-second windows, one run each on the same VMs. The floor's p99 was 25 ms before these runs and 92 between them.
+
+| | Healthy | 5 ms of delay: first 10 s; later | Four busy loops: first 10 s; later |
+| --- | --- | --- | --- |
+| `73c4f65` | 19, 19 | 23; 24 | 28; 37 |
+| `da46061` | 17, 25, 26; 36 at the start | 32; 23, 20 | 41; 20, 17 |
+| `da46061`, busy loops on another node | 16, 15 | | 31; 23, 24 |
+
+Each node was marked after 6 to 8 s. In the last row, four seconds with 22 to 40 ms set the figures, and the others had
+13 to 20. One VM was near the limits without any fault. It was marked twice in 2 minutes, for 15 and 60 s.
+
+## Fewer leaders
+
+A temporary build marked the slowest VMs by hand, for 12 s at a time. Median of the seconds' p99 in ms:
+
+| Leading nodes | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- |
+| 5 | 16 | 22 | 15 |
+| 4 | 18 | 25 | 16 |
+| 3 | 16 | 24 | 29 |
+| 2 | 18 | 21 | About 600, with refused commits |
+
+Fewer leaders did not win, and two had no reserve. So all nodes lead unless they are slow. In an earlier attempt, a VM that
+had been fast degraded just before it got two leaderships, and commits timed out: a fixed choice of leaders is unsafe.
