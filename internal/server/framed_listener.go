@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bufio"
 	"cmp"
 	"crypto/tls"
 	"net"
@@ -15,12 +14,6 @@ import (
 
 // acceptFramedConnection performs the handshake, and passes the connection to the intake.
 func (s *Server) acceptFramedConnection(socket net.Conn) {
-	file, err := socket.(*net.TCPConn).File()
-	if err != nil {
-		socket.Close()
-		return
-	}
-	defer file.Close()
 	connection, err := poller.NewConn(socket)
 	if err != nil {
 		s.options.Logger.Warn("cannot accept a client connection", "error", err)
@@ -39,17 +32,9 @@ func (s *Server) acceptFramedConnection(socket net.Conn) {
 	c := &framedConnection{connection: connection}
 	c.openStream(s, tracked, credential)
 	c.applyHello(&hello, principal)
-	if s.framedTLS != nil {
-		if err = s.intake.poller.Add(connection, c); err == nil {
-			return
-		}
+	if err := s.intake.poller.Add(connection, c); err != nil {
+		c.HandleClose(err)
 	}
-	for reader := bufio.NewReader(file); err == nil; {
-		if _, err = reader.Peek(1); err == nil {
-			err = c.ReceiveMessage(reader)
-		}
-	}
-	c.HandleClose(err)
 }
 
 func (s *Server) receiveHello(
