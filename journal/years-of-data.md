@@ -61,6 +61,13 @@ What failed:
 - A listing batch of 8 keys made one search take 9 s in the simulation, longer than the status allows after a split
   (1 of 300 seeds). The simulation now uses 64; production uses a million.
 
+## Splits during an erasure
+
+Before this work, 1 of 600 seeds missed a deadline of 10 s across two splits. The leftmost half needs about ten sequential
+store calls to delete its parent, and its own split cancels them. A scenario that keeps splitting that half failed 2 of 40
+seeds. Deleting without the edit would be faster, but the edit's publication is what proves that no restore has replaced
+the cluster. So the split waits instead.
+
 ## Rebuilds
 
 A learner was promoted only with its whole index. By the code, at 26 GB per partition its buffer fills first, and each

@@ -30,9 +30,9 @@ type collector struct {
 	partition Partition
 
 	// The first two fields belong to the task of searchOrphans, and those after hasSearched to that of collect.
-	nextOrphanSearchAt time.Duration
-	isSearchFailing    bool
-	hasSearched        atomic.Bool
+	nextOrphanSearchAt                 time.Duration
+	isSearchFailing                    bool
+	hasCollectedAncestors, hasSearched atomic.Bool
 
 	lastCollectionAt time.Duration
 	// logIndex is that of the newest manifest seen, which was first seen at changedAt.

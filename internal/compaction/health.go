@@ -61,3 +61,9 @@ func (m *Maintainer) GetHealth() Health {
 		ScrubError:      getFirstError(&m.inspectionTask, &m.scanTask, &m.sharingTask),
 	}
 }
+
+// HasCollectedAncestors reports whether the last search has left no key of an ancestor that is to be
+// deleted. Any task may call it. A nil Maintainer has not searched yet.
+func (m *Maintainer) HasCollectedAncestors() bool {
+	return m != nil && m.collector.hasCollectedAncestors.Load()
+}

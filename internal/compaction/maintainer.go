@@ -93,6 +93,7 @@ type Maintainer struct {
 	options   Options
 	partition Partition
 	scrubber  *scrub.Scrubber
+	collector *collector
 
 	compactionTask, collectionTask, orphanTask, scanTask, inspectionTask, sharingTask task
 
@@ -117,19 +118,19 @@ type Maintainer struct {
 func NewMaintainer(options Options, partition Partition) *Maintainer {
 	return &Maintainer{
 		options: options, partition: partition, lastFlushAt: options.Runtime.Elapsed(),
-		scrubber: options.Scrub.NewScrubber(partition, options.EraseDeadline),
+		scrubber:  options.Scrub.NewScrubber(partition, options.EraseDeadline),
+		collector: newCollector(options, partition),
 	}
 }
 
 // Run works until ctx is canceled.
 func (m *Maintainer) Run(ctx context.Context) {
 	tasks := sched.NewGroup(m.options.Runtime, 0)
-	collector := newCollector(m.options, m.partition)
 	m.scanTask.isDue = func() bool { return m.scrubber.IsScanDue() && !m.options.IsFlushLate() }
 	m.inspectionTask.isDue = m.scrubber.IsInspectionDue
 	tasks.Go(func() error { return m.repeat(ctx, "compaction", &m.compactionTask, m.compact) })
-	tasks.Go(func() error { return m.repeat(ctx, "garbage collection", &m.collectionTask, collector.collect) })
-	tasks.Go(func() error { return m.repeat(ctx, "search for orphans", &m.orphanTask, collector.searchOrphans) })
+	tasks.Go(func() error { return m.repeat(ctx, "garbage collection", &m.collectionTask, m.collector.collect) })
+	tasks.Go(func() error { return m.repeat(ctx, "search for orphans", &m.orphanTask, m.collector.searchOrphans) })
 	tasks.Go(func() error { return m.repeat(ctx, "scrub", &m.scanTask, m.scrubber.Scan) })
 	tasks.Go(func() error { return m.repeat(ctx, "inspection of damage", &m.inspectionTask, m.scrubber.Inspect) })
 	m.sharingTask.isDue = m.isSharingCheckDue

@@ -73,6 +73,7 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	}
 	history.clearDueTime(manifest, orphanSearch)
 	c.hasSearched.Store(true)
+	c.hasCollectedAncestors.Store(!others.hasNeededKeys && len(others.keys) == 0)
 	if len(keys) == 0 {
 		return nil
 	}
@@ -82,7 +83,9 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 		return err
 	}
 	// A split discards the delete list, so each one could make an ancestor's keys miss another collection.
-	return c.deleteKeys(ctx, edit.OrphanKeys)
+	err = c.deleteKeys(ctx, edit.OrphanKeys)
+	c.hasCollectedAncestors.Store(!others.hasNeededKeys && err == nil)
+	return err
 }
 
 // findOwnOrphans commits fence before it trusts candidates: an edit of a finished job could still be

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -76,6 +77,7 @@ type flusher struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	keys      *tree.KeyAllocator
+	startedAt time.Duration
 	// confirmedTime passes Group.GetConfirmedTime, in microseconds, to the maintenance tasks.
 	confirmedTime atomic.Int64
 	// supportsRelocations tells those tasks whether all members decode newestEntryVersion.
@@ -102,7 +104,9 @@ type flusher struct {
 	// splitRequestedAt is 0 unless a split is requested.
 	splitRequestedAt time.Duration
 	splitRetryCount  int
-	isSplitting      bool
+	// firstSplitRequestAt is splitRequestedAt before any retry.
+	firstSplitRequestAt time.Duration
+	isSplitting         bool
 }
 
 func newFlusher(p *partition) *flusher {
@@ -110,7 +114,7 @@ func newFlusher(p *partition) *flusher {
 	keys := tree.NewKeyAllocator(p.manifest, p.group.Term())
 	keys.StartAt(p.manager.options.Runtime.Now())
 	return &flusher{
-		partition: p, ctx: ctx, cancel: cancel, keys: keys,
+		partition: p, ctx: ctx, cancel: cancel, keys: keys, startedAt: p.manager.host.Now(),
 		lineage: leaderLineage{firstNumber: p.lineage.requestCheck()},
 	}
 }
@@ -405,6 +409,10 @@ func (f *flusher) proposeSplit() {
 	}
 	membership := p.group.Membership()
 	if len(membership.Members) != p.group.GetVoterCount() || p.group.HasPendingMembership() || len(p.group.GetStatus().LaggingNodeIDs) > 0 {
+		return
+	}
+	f.firstSplitRequestAt = cmp.Or(f.firstSplitRequestAt, f.splitRequestedAt)
+	if f.shouldDelaySplit() {
 		return
 	}
 	if active.size > maxSplitCopySize && f.splitRetryCount < maxSplitRetryCount {
