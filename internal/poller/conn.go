@@ -152,15 +152,13 @@ func (c *Conn) receiveRemainder() {
 // receiveWhileBusy receives the messages that start in prefix, and further ones while they keep a
 // goroutine busy. It then registers c.
 func (c *Conn) receiveWhileBusy(prefix []byte) (err error) {
-	if c.socket.waitFile, err = c.socket.openWaitFile(); err != nil {
-		return err
-	}
+	c.socket.waitFile = c.socket.acquireWaitFile()
 	source := &prefixedReader{prefix: prefix, rest: c}
 	for isBusy := true; isBusy && err == nil; source.size = 0 {
 		err = c.receiveUntil(source, time.Now().Add(busyWindow))
 		isBusy = source.size >= busyBulkCount*c.poller.options.BulkSize
 	}
-	c.socket.waitFile.Close()
+	releaseWaitFile(c.socket.waitFile)
 	c.socket.waitFile = nil
 	if err != nil {
 		return err

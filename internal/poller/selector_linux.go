@@ -66,7 +66,7 @@ func (s *selector) waitForInput(timeout time.Duration) []int {
 	// After a blocking system call the runtime's monitor thread wakes about 50 times, which would double the
 	// CPU time of an idle node. So only a busy selector sleeps in the kernel instead of in the runtime.
 	if !s.isBusy && timeout > 0 {
-		err := (&socket{descriptor: s.epollDescriptor}).waitUntilReady(unix.POLLIN, time.Now().Add(timeout))
+		err := (&socket{descriptor: s.epollDescriptor}).waitAsSelector(time.Now().Add(timeout))
 		if err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 			timeout = 0
 		}

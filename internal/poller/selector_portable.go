@@ -37,7 +37,7 @@ func (s *selector) add(added *socket) error {
 func (s *selector) watchLocked(watched *socket) {
 	s.isWatched[watched] = true
 	go func() {
-		_ = watched.waitUntilReady(unix.POLLIN, time.Time{}) // The read reports the error.
+		_ = watched.waitAsSelector(time.Time{}) // The read reports the error.
 		s.mutex.Lock()
 		s.ready = append(s.ready, watched)
 		s.mutex.Unlock()

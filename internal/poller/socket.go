@@ -76,43 +76,6 @@ func (s *socket) transfer(call func(descriptor int, buffer []byte) (int, error),
 	return max(0, result), err
 }
 
-// openWaitFile lends the runtime a duplicate of the descriptor.
-func (s *socket) openWaitFile() (*os.File, error) {
-	duplicate, err := s.transfer(duplicateDescriptor, nil)
-	if err != nil {
-		return nil, err
-	}
-	return os.NewFile(uintptr(duplicate), "socket"), nil
-}
-
-// waitUntilReady blocks until event, which is POLLIN or POLLOUT.
-func (s *socket) waitUntilReady(event int16, deadline time.Time) error {
-	if event == unix.POLLIN && s.waitFile != nil {
-		return waitForEvent(s.waitFile, event, deadline)
-	}
-	file, err := s.openWaitFile()
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return waitForEvent(file, event, deadline)
-}
-
-func waitForEvent(file *os.File, event int16, deadline time.Time) error {
-	rawSocket, err := file.SyscallConn()
-	if err = cmp.Or(err, file.SetDeadline(deadline)); err != nil {
-		return err
-	}
-	isReady := func(descriptor uintptr) bool {
-		count, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: event}}, 0)
-		return count != 0
-	}
-	if event == unix.POLLIN {
-		return rawSocket.Read(isReady)
-	}
-	return rawSocket.Write(isReady)
-}
-
 func (s *socket) Read(buffer []byte) (int, error) {
 	if s.isPolling && s.remainingCallCount == 0 {
 		return 0, errWouldBlock

@@ -16,11 +16,15 @@ const (
 )
 
 // GetClientConnectionLimit returns the share of the process's file descriptors for client connections.
-// Silent connections take up to a sixteenth more, and the rest is for files, peers and the object store.
+// Silent connections take up to a sixteenth more, and duplicates GetDuplicateLimit. The rest is for files, peers
+// and the object store.
 func GetClientConnectionLimit() int {
 	limit := getDescriptorLimit()
 	return max(limit/2, limit*7/8-2048)
 }
+
+// GetDuplicateLimit returns the share for second descriptors of connections that wait for a transfer.
+func GetDuplicateLimit() int { return getDescriptorLimit() / 32 }
 
 func getDescriptorLimit() int {
 	var limit unix.Rlimit
