@@ -25,7 +25,7 @@ const (
 	operationStat     = "stat"
 	operationList     = "list"
 	operationFlush    = "flush"
-	// operationForward is a query, other than a long poll, that a gateway forwards.
+	// operationForward is a query, other than a long poll or a flush, that a gateway forwards.
 	operationForward = "forward"
 )
 

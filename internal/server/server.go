@@ -53,6 +53,9 @@ const (
 	// maxConcurrentCalls bounds the reads and unary calls of one node, and separately its long polls.
 	// Each takes a goroutine.
 	maxConcurrentCalls = 32768
+	// maxConcurrentFlushes is a separate bound, because flushes accumulate during a store outage. With a
+	// stream's long polls, they stay below maxStreamRequestCount.
+	maxConcurrentFlushes = 8192
 )
 
 // Options configures a Server. Only Backend and GetRoutes are required.
@@ -97,7 +100,7 @@ type Server struct {
 	// A forwarded request holds memory of unaryBudgets here while it waits for streamBudgets on the
 	// leader. With one shared budget, two nodes that forward to each other could deadlock.
 	streamBudgets, unaryBudgets budgets
-	calls, longPolls            *semaphore.Weighted
+	calls, longPolls, flushes   *semaphore.Weighted
 	writes                      *semaphore.Weighted
 	tenants                     admission.Tenants
 	// partitionLists admits the scans of this node, and clusterLists the unary and HTTP lists that it merges.
@@ -139,6 +142,7 @@ func New(options Options) (*Server, error) {
 		unaryBudgets:  newNodeBudgets(),
 		calls:         semaphore.NewWeighted(maxConcurrentCalls),
 		longPolls:     semaphore.NewWeighted(maxConcurrentCalls),
+		flushes:       semaphore.NewWeighted(maxConcurrentFlushes),
 		writes:        semaphore.NewWeighted(maxNodeWriteCount),
 	}
 	s.partitionLists.freeCount = max(1, options.CoreCount/coresPerList)
@@ -211,12 +215,15 @@ func (s *Server) Shutdown(ctx context.Context) error {
 
 // acquireCall takes one unit of the returned semaphore, which the caller releases.
 func (s *Server) acquireCall(operation string) (*semaphore.Weighted, *pb.Error) {
-	calls, subject := s.calls, "concurrent calls"
-	if operation == operationLongPoll {
+	calls, subject, limit := s.calls, "concurrent calls", maxConcurrentCalls
+	switch operation {
+	case operationLongPoll:
 		calls, subject = s.longPolls, "concurrent long polls"
+	case operationFlush:
+		calls, subject, limit = s.flushes, "waiting flushes", maxConcurrentFlushes
 	}
 	if !calls.TryAcquire(1) {
-		return nil, newOverloadError(subject, maxConcurrentCalls)
+		return nil, newOverloadError(subject, limit)
 	}
 	return calls, nil
 }

@@ -31,7 +31,7 @@ func (s *stream) startQuery(
 		return err
 	}
 	operation := getOperationLabel(request)
-	if s.forwarder != nil && operation != operationLongPoll {
+	if s.forwarder != nil && operation != operationLongPoll && operation != operationFlush {
 		operation = operationForward
 	}
 	if operation == operationLongPoll && s.longPollCount.Load() >= maxStreamLongPollCount {
