@@ -2,6 +2,7 @@
 export AWS_EC2_METADATA_DISABLED := true
 
 TOOLS := $(CURDIR)/.tools
+LINKER_FLAGS = -X github.com/qcommit/qcommit/internal/buildinfo.linkedRevision=$(shell git rev-parse HEAD 2>/dev/null)
 
 # The packages under test/ start clusters of processes. They run one at a time, after all others.
 UNIT_PACKAGES = $(shell go list -e ./... | sed 's|^github.com/qcommit/qcommit|.|' | grep -v '^./test/')
@@ -9,7 +10,7 @@ UNIT_PACKAGES = $(shell go list -e ./... | sed 's|^github.com/qcommit/qcommit|.|
 .PHONY: build demo test race lint generate
 
 build:
-	CGO_ENABLED=0 go build -trimpath -o bin/qcommit ./cmd/qcommit
+	CGO_ENABLED=0 go build -trimpath -ldflags "$(LINKER_FLAGS)" -o bin/qcommit ./cmd/qcommit
 
 demo: build
 	bin/qcommit demo

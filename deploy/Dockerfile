@@ -1,4 +1,4 @@
-# From the repository root: docker build -f deploy/Dockerfile -t qcommit .
+# From the repository root: docker build -f deploy/Dockerfile --build-arg REVISION=$(git rev-parse HEAD) -t qcommit .
 FROM golang:1.26 AS build
 WORKDIR /source
 COPY go.mod go.sum ./
@@ -7,7 +7,9 @@ COPY client client
 COPY cmd cmd
 COPY internal internal
 COPY proto proto
-RUN CGO_ENABLED=0 go build -trimpath -o /qcommit ./cmd/qcommit && mkdir /data
+ARG REVISION
+RUN CGO_ENABLED=0 go build -trimpath -o /qcommit \
+    -ldflags "-X github.com/qcommit/qcommit/internal/buildinfo.linkedRevision=$REVISION" ./cmd/qcommit && mkdir /data
 RUN mkdir /root-filesystem && mkdir --mode 1777 /root-filesystem/tmp
 
 FROM scratch

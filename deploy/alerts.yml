@@ -1,8 +1,17 @@
 # Prometheus alert rules for nodes scraped as job "qcommit". docs/runbook.md has the procedures.
-# The thresholds assume the default --flush-interval and erase deadline.
+# The thresholds assume the default --flush-interval, --buffer-limit and erase deadline.
 groups:
   - name: qcommit
+    # A store outage can fill the buffers within a minute, which is the default interval.
+    interval: 5s
     rules:
+      - alert: QcommitNotScraped
+        expr: absent(up{job="qcommit"} == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node is scraped, so the cluster's state is unknown."
+          action: "Run qcommit status, and check the targets and the token of the scrape job."
       - alert: QcommitNodeDown
         expr: up{job="qcommit"} == 0
         for: 1m
@@ -17,6 +26,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reports {{ $value }} partitions without a leader."
           action: "Run qcommit status, and restart the stopped replicas."
+      - alert: QcommitReplicasMissing
+        expr: max by (job) (qcommit_controller_underreplicated_groups) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups have fewer than 3 live replicas, and stop at the next failure."
+          action: "See Node loss in the runbook."
       - alert: QcommitBucketMismatch
         expr: qcommit_bucket_mismatch_partitions > 0 or increase(qcommit_republished_manifests_total[15m]) > 0
         for: 30s
@@ -50,26 +66,37 @@ groups:
           summary: "{{ $value | humanize }} requests per second fail with {{ $labels.code }}."
           action: "Run qcommit status."
       - alert: QcommitFlushBacklog
-        expr: qcommit_oldest_unflushed_seconds > 120
-        for: 2m
+        expr: qcommit_oldest_unflushed_seconds > 40
+        for: 15s
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has a commit unflushed for {{ $value | humanizeDuration }}."
           action: "See Store outage in the runbook."
       - alert: QcommitBufferFilling
-        expr: qcommit_buffer_fill_ratio > 0.5
-        for: 1m
+        # Commits are throttled from 0.5. The age excludes the normal growth between two flushes.
+        expr: >
+          qcommit_buffer_fill_ratio > 0.4 or (qcommit_buffer_fill_ratio
+            and predict_linear(qcommit_buffer_fill_ratio[45s], 300) > 0.5
+            and qcommit_oldest_unflushed_seconds > 20)
+        for: 5s
         labels: {severity: warning}
         annotations:
           summary: "The buffer of {{ $labels.instance }} is {{ $value | humanizePercentage }} full."
           action: "See Full buffer in the runbook."
       - alert: QcommitCommitsRefused
         expr: rate(qcommit_buffer_full_total[1m]) > 0
-        for: 2m
+        for: 15s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses commits with buffer_full."
           action: "See Full buffer in the runbook."
+      - alert: QcommitStoreDown
+        expr: count by (job) (max by (job, instance) (qcommit_store_is_failing) == 1)
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "Most store calls of {{ $value }} nodes fail. Commits continue until the buffers are full."
+          action: "See Store outage in the runbook."
       - alert: QcommitStoreFailing
         expr: >
           sum by (job, instance) (rate(qcommit_store_errors_total[5m]))
@@ -79,6 +106,13 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the store calls of {{ $labels.instance }} fail."
           action: "See Store outage in the runbook."
+      - alert: QcommitOverloaded
+        expr: sum by (job) (rate(qcommit_overload_refusals_total[1m])) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Overloaded nodes refuse {{ $value | humanize }} attempts per second."
+          action: "Lower the load, or add nodes."
       - alert: QcommitErasureOverdue
         expr: qcommit_oldest_pending_erasure_seconds > 86400
         labels: {severity: warning}
@@ -123,3 +157,25 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
           action: "Run qcommit credentials renew, and copy node.crt to every node."
+      - alert: QcommitTokenExpiring
+        expr: min by (job) (qcommit_token_expiry_timestamp_seconds) - time() < 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A token expires in {{ $value | humanizeDuration }}."
+          action: "Run qcommit credentials list-tokens, and replace the token if it is still needed."
+  - name: qcommit-capacity
+    rules:
+      - alert: QcommitIndexGrowth
+        expr: deriv(qcommit_index_bytes[1d]) * 14 * 86400 > qcommit_disk_available_bytes
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The session index of {{ $labels.instance }} will fill its disk within 14 days."
+          action: "Enlarge the disks, add nodes, or set a retention."
+      - alert: QcommitDiskLow
+        expr: qcommit_disk_available_bytes + qcommit_buffered_bytes < 4 * 2^30 + qcommit_index_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has no room for a full buffer and a merge of its index."
+          action: "See Full buffer in the runbook."

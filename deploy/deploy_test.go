@@ -131,7 +131,7 @@ func TestSecuredClusterFromDocumentation(t *testing.T) {
 	s.expectFailure(nodeCommand+" --data-dir open --listen 0.0.0.0:0", "--insecure")
 
 	checkForeignNodesAreRefused(t, s)
-	checkAlertMetricsExist(t, s.expectSuccess(curl+`-H "Authorization: Bearer $(cat credentials/admin.token)" https://127.0.0.1:7401/metrics`, ""))
+	checkMonitoring(t, s)
 	s.expectSuccess(`! grep -e hello -e qct_ node-*.log`, "")
 }
 
@@ -172,22 +172,5 @@ until qcommit status`+adminFlags+` | grep 127.0.0.1:7450; do sleep 0.1; done`, "
 		if strings.Contains(status, s.addresses[address]) {
 			t.Errorf("the foreign node %s is in the status %s", s.addresses[address], status)
 		}
-	}
-}
-
-func checkAlertMetricsExist(t *testing.T, metrics string) {
-	for _, name := range regexp.MustCompile(`qcommit_\w+`).FindAllString(readFile(t, "alerts.yml"), -1) {
-		if !strings.Contains(metrics, "# TYPE "+strings.TrimSuffix(name, "_bucket")+" ") {
-			t.Errorf("alerts.yml uses %s, which the node does not export", name)
-		}
-	}
-}
-
-func TestAlertRulesAreValid(t *testing.T) {
-	if _, err := exec.LookPath("promtool"); err != nil {
-		t.Skip("promtool is not installed")
-	}
-	if output, err := exec.Command("promtool", "check", "rules", "alerts.yml").CombinedOutput(); err != nil {
-		t.Errorf("promtool: %v\n%s", err, output)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -48,12 +49,18 @@ func registerCertificateFlags(command *cobra.Command, options *security.NodeCert
 
 func newAddTokenCommand(directory *string) *cobra.Command {
 	var principal security.Principal
+	var lifetime time.Duration
 	command := &cobra.Command{
 		Use:   "add-token NAME",
 		Short: "Add a token to tokens.json and print it",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			principal.Name = arguments[0]
+			if lifetime > 0 {
+				principal.ExpiryTime = time.Now().Add(lifetime).UTC().Round(time.Second)
+			} else if command.Flags().Changed("expires-in") {
+				return fmt.Errorf("--expires-in is %s; expected a positive duration", lifetime)
+			}
 			token, err := security.AddToken(*directory, principal)
 			if err != nil {
 				return err
@@ -62,7 +69,9 @@ func newAddTokenCommand(directory *string) *cobra.Command {
 			return err
 		},
 	}
-	command.Flags().TextVar(&principal.Role, "role", security.RoleReadOnly, "`role`: read-only, read-write or admin")
+	command.Flags().TextVar(&principal.Role, "role", security.RoleReadOnly,
+		"`role`: metrics, read-only, read-write or admin")
+	command.Flags().DurationVar(&lifetime, "expires-in", 0, "lifetime of the token, such as 90d; unlimited if omitted")
 	command.Flags().StringVar(&principal.Prefix, "prefix", "", "limit the token to the session IDs that start with this")
 	return command
 }
@@ -82,7 +91,7 @@ func newListTokensCommand(directory *string) *cobra.Command {
 	var isJSON bool
 	command := &cobra.Command{
 		Use:   "list-tokens",
-		Short: "List the name, role and prefix of each token",
+		Short: "List the name, role, prefix and expiry of each token",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			principals, err := security.ListTokens(*directory)
@@ -93,15 +102,27 @@ func newListTokensCommand(directory *string) *cobra.Command {
 				return printJSON(command.OutOrStdout(), principals)
 			}
 			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "NAME\tROLE\tPREFIX")
+			fmt.Fprintln(table, "NAME\tROLE\tPREFIX\tEXPIRY")
 			for _, principal := range principals {
-				fmt.Fprintf(table, "%s\t%s\t%s\n", principal.Name, principal.Role, principal.Prefix)
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\n",
+					principal.Name, principal.Role, principal.Prefix, formatExpiry(principal.ExpiryTime))
 			}
 			return table.Flush()
 		},
 	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	return command
+}
+
+func formatExpiry(expiryTime time.Time) string {
+	switch {
+	case expiryTime.IsZero():
+		return "never"
+	case time.Now().After(expiryTime):
+		return expiryTime.Format(time.RFC3339) + " (expired)"
+	default:
+		return expiryTime.Format(time.RFC3339)
+	}
 }
 
 func newRenewCommand(directory *string) *cobra.Command {

@@ -10,6 +10,7 @@ import (
 	"github.com/qcommit/qcommit/internal/bucket"
 	"github.com/qcommit/qcommit/internal/exporter"
 	"github.com/qcommit/qcommit/internal/messagetext"
+	"github.com/qcommit/qcommit/internal/statusview"
 )
 
 func init() { commandConstructors = append(commandConstructors, newExportCommand) }
@@ -70,7 +71,8 @@ func (f *exportFlags) run(command *cobra.Command) error {
 	}
 	var progress exporter.Progress
 	describeProgress := func() string {
-		return fmt.Sprintf("%d sessions, %d commits, %s", progress.SessionCount.Load(), progress.CommitCount.Load(), formatBytes(float64(progress.WrittenBytes.Load())))
+		return fmt.Sprintf("%d sessions, %d commits, %s", progress.SessionCount.Load(), progress.CommitCount.Load(),
+			statusview.FormatBytes(float64(progress.WrittenBytes.Load())))
 	}
 	stopProgress := startProgress(command.ErrOrStderr(), func() string {
 		if f.prefix != "" {

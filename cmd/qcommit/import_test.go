@@ -125,6 +125,7 @@ func TestImportSeparatesConversations(t *testing.T) {
 			files: textByName{"a.jsonl": "[1]\n{\"messages\":[]}"}, flags: "--format messages",
 			expectedSessions: textByName{"a": `[1] {"messages":[]}`},
 		},
+		"empty file": {files: textByName{"a.json": "[]"}, expectedOutput: "a.json: the file has no records"},
 		"mixed directory": {
 			files: textByName{
 				"a.jsonl.gz": compressWithGzip(question + "\n" + answer), "b.json": exchangeList,
@@ -139,8 +140,8 @@ func TestImportSeparatesConversations(t *testing.T) {
 func TestImportGroupsRows(t *testing.T) {
 	runImportTests(t, false, map[string]importTest{
 		"whole rows": {
-			files: textByName{"a.json": `[{"s":1,"n":1},{"s":"x"},{"s":1,"n":2}]`}, flags: "--session-field s",
-			expectedSessions: textByName{"1": `{"s":1,"n":1} {"s":1,"n":2}`, "x": `{"s":"x"}`},
+			files: textByName{"a.json": `[{"s":1,"n":1},{"s":"x"},{"s":1.0,"n":2}]`}, flags: "--session-field s",
+			expectedSessions: textByName{"1": `{"s":1,"n":1} {"s":1.0,"n":2}`, "x": `{"s":"x"}`},
 		},
 		"session in several files": {
 			files:            textByName{"part-2.jsonl": `{"s":"x","m":1}`, "part-10.jsonl": `{"s":"x","m":[2,3]}`},

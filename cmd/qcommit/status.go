@@ -5,14 +5,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/qcommit/qcommit/internal/controller/status"
+	"github.com/qcommit/qcommit/internal/statusview"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -35,14 +35,11 @@ func newStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			output := command.OutOrStdout()
-			return flags.printMessage(output, cluster, func() {
-				printSummary(output, cluster)
-				printNodes(output, cluster.Nodes, showsAll)
-				printPartitions(output, cluster.Partitions, showsAll)
-				printSlowNodes(output, cluster.Nodes)
-				printProblems(output, cluster.Problems)
-			})
+			output, rowLimit := command.OutOrStdout(), statusRowLimit
+			if showsAll {
+				rowLimit = math.MaxInt
+			}
+			return flags.printMessage(output, cluster, func() { printStatus(output, cluster, rowLimit) })
 		},
 	}
 	flags.register(command)
@@ -50,77 +47,70 @@ func newStatusCommand() *cobra.Command {
 	return command
 }
 
-func printSummary(output io.Writer, cluster *pb.ClusterStatus) {
-	total := cluster.GetTotal()
-	fmt.Fprintf(output, "Cluster     %s, %d nodes, %d partitions\n", cmp.Or(cluster.ClusterId, "not initialized"), len(cluster.Nodes), len(cluster.Partitions))
-	fmt.Fprintf(output, "Controller  %s, map version %d\n", cmp.Or(cluster.Controller.GetLeaderAddress(), "no leader"), cluster.Controller.GetMapVersion())
+func printStatus(output io.Writer, cluster *pb.ClusterStatus, rowLimit int) {
+	view := statusview.New(cluster)
+	printSummary(output, cluster, view)
+	printTable(output, "NODE\tID\tZONE\tSTATE\tREPLICAS\tLEADERS\tCOMMITS/S\tLOAD/MEAN\tBUFFER\tERASURE\tVERSION",
+		view.SelectNodes(rowLimit), len(view.Nodes), formatNodeRow)
+	printTable(output, "PARTITION\tLEADER\tCOMMITS/S\tBACKLOG\tOLDEST\tSTORED\tREPLICAS\tHEALTH",
+		view.SelectPartitions(rowLimit), len(view.Partitions), formatPartitionRow)
+	slowNodes := slices.DeleteFunc(view.Nodes, func(node statusview.Node) bool { return node.SlowReason == "" })
+	printTable(output, "SLOW NODE\tREASON", slowNodes, len(slowNodes), func(node statusview.Node) []string {
+		return []string{node.Address, node.SlowReason}
+	})
+	printProblems(output, cluster.Problems)
+}
+
+func printSummary(output io.Writer, cluster *pb.ClusterStatus, view statusview.View) {
+	total := view.Total
+	fmt.Fprintf(output, "Cluster     %s, %d of %d nodes live, %d of %d partitions with a leader\n",
+		cmp.Or(cluster.ClusterId, "not initialized"),
+		view.LiveNodeCount, len(view.Nodes), view.LedPartitionCount, len(view.Partitions))
+	fmt.Fprintf(output, "Version     %s\n", view.Versions)
+	fmt.Fprintf(output, "Controller  %s, map version %d\n",
+		cmp.Or(cluster.Controller.GetLeaderAddress(), "no leader"), cluster.Controller.GetMapVersion())
 	fmt.Fprintf(output, "Settings    %s\n", formatSettings(cluster.Settings))
-	fmt.Fprintf(output, "Load        %.0f commits/s, %s/s\n", total.GetCommitsPerS(), formatBytes(total.GetWrittenBytesPerS()))
-	fmt.Fprintf(output, "Backlog     %s, oldest unflushed commit: %s\n", formatBytes(float64(total.GetBufferedBytes())), formatAge(total.GetOldestUnflushedAgeMs()))
-	fmt.Fprintf(output, "Stored      %s, oldest pending erasure: %s\n", formatBytes(float64(total.GetStoredBytes())), formatAge(total.GetOldestPendingErasureAgeMs()))
+	fmt.Fprintf(output, "Commits/s   %s, written: %s\n", total.CommitRate, total.WriteRate)
+	fmt.Fprintf(output, "Backlog     %s, oldest unflushed commit: %s\n", total.Backlog, total.OldestUnflushed)
+	fmt.Fprintf(output, "Stored      %s, oldest pending erasure: %s\n", total.Stored, total.OldestErasure)
 }
 
-func printNodes(output io.Writer, nodes []*pb.NodeStatus, showsAll bool) {
-	getPriority := func(node *pb.NodeStatus) float64 {
-		if node.State != status.NodeLive {
-			return 1e18
-		}
-		return node.RelativeLoad
+func formatNodeRow(node statusview.Node) []string {
+	return []string{
+		node.Address, node.NodeId, cmp.Or(node.Zone, "-"), node.Health,
+		fmt.Sprint(node.ReplicaCount), fmt.Sprint(node.LeaderCount),
+		node.CommitRate, node.RelativeLoad, node.BufferFill, node.OldestErasure, node.Version,
 	}
-	const header = "NODE\tID\tZONE\tSTATE\tREPLICAS\tLEADERS\tCOMMITS/S\tLOAD/MEAN\tBUFFER\tERASURE"
-	printTable(output, header, nodes, showsAll, getPriority, func(node *pb.NodeStatus) string {
-		return fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%d\t%.0f\t%.2f\t%.0f%%\t%s",
-			node.Address, node.NodeId, cmp.Or(node.Zone, "-"), node.State,
-			node.ReplicaCount, node.LeaderCount, node.CommitsPerS, node.RelativeLoad, 100*node.BufferFill,
-			formatAge(node.OldestPendingErasureAgeMs))
-	})
 }
 
-func printPartitions(output io.Writer, partitions []*pb.PartitionStatus, showsAll bool) {
-	getPriority := func(partition *pb.PartitionStatus) float64 {
-		if partition.LeaderAddress == "" || partition.IsMoving {
-			return 1e18
-		}
-		return float64(partition.Usage.GetBufferedBytes())
+func formatPartitionRow(partition statusview.Partition) []string {
+	usage, replicas := partition.Usage, strings.Join(partition.Addresses, " ")
+	for _, address := range partition.LearnerAddresses {
+		replicas += " +" + address
 	}
-	printTable(output, "PARTITION\tLEADER\tCOMMITS/S\tBACKLOG\tOLDEST\tSTORED\tREPLICAS", partitions, showsAll, getPriority, func(partition *pb.PartitionStatus) string {
-		usage, replicas := partition.Usage, strings.Join(partition.Addresses, " ")
-		for _, address := range partition.LearnerAddresses {
-			replicas += " +" + address
-		}
-		if partition.IsMoving {
-			replicas += " (moving)"
-		}
-		return fmt.Sprintf("%s\t%s\t%.0f\t%s\t%s\t%s\t%s", partition.FirstHash, cmp.Or(partition.LeaderAddress, "none"), usage.GetCommitsPerS(),
-			formatBytes(float64(usage.GetBufferedBytes())), formatAge(usage.GetOldestUnflushedAgeMs()), formatBytes(float64(usage.GetStoredBytes())), replicas)
-	})
+	if partition.IsMoving {
+		replicas += " (moving)"
+	}
+	return []string{
+		partition.FirstHash, cmp.Or(partition.LeaderAddress, "none"),
+		usage.CommitRate, usage.Backlog, usage.OldestUnflushed, usage.Stored, replicas, partition.Health,
+	}
 }
 
-// printTable prints all rows in order, or only those with the highest priority if there are many.
-func printTable[Row any](output io.Writer, header string, rows []Row, showsAll bool, getPriority func(Row) float64, formatRow func(Row) string) {
+// printTable prints rows, which are a selection from totalCount.
+func printTable[Row any](output io.Writer, header string, rows []Row, totalCount int, formatRow func(Row) []string) {
 	if len(rows) == 0 {
 		return
 	}
-	shown := rows
-	if !showsAll && len(rows) > statusRowLimit {
-		shown = slices.SortedStableFunc(slices.Values(rows), func(a, b Row) int { return cmp.Compare(getPriority(b), getPriority(a)) })[:statusRowLimit]
-	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\n"+header)
-	for _, row := range shown {
-		fmt.Fprintln(table, formatRow(row))
+	for _, row := range rows {
+		fmt.Fprintln(table, strings.Join(formatRow(row), "\t"))
 	}
 	table.Flush()
-	if len(shown) < len(rows) {
-		fmt.Fprintf(output, "... and %d more (--all)\n", len(rows)-len(shown))
+	if len(rows) < totalCount {
+		fmt.Fprintf(output, "... and %d more (--all)\n", totalCount-len(rows))
 	}
-}
-
-func printSlowNodes(output io.Writer, nodes []*pb.NodeStatus) {
-	slowNodes := slices.DeleteFunc(slices.Clone(nodes), func(node *pb.NodeStatus) bool { return node.SlowReason == "" })
-	printTable(output, "SLOW NODE\tREASON", slowNodes, true, nil, func(node *pb.NodeStatus) string {
-		return node.Address + "\t" + node.SlowReason
-	})
 }
 
 func printProblems(output io.Writer, problems []*pb.Problem) {
@@ -130,19 +120,4 @@ func printProblems(output io.Writer, problems []*pb.Problem) {
 	for _, problem := range problems {
 		fmt.Fprintf(output, "\nPROBLEM %s\n  %s\n  Action: %s\n", problem.Code, problem.Message, problem.Action)
 	}
-}
-
-func formatBytes(size float64) string {
-	units := []string{"B", "KiB", "MiB", "GiB", "TiB", "PiB"}
-	for ; size >= 1024 && len(units) > 1; units = units[1:] {
-		size /= 1024
-	}
-	return fmt.Sprintf("%.4g %s", size, units[0])
-}
-
-func formatAge(milliseconds int64) string {
-	if milliseconds == 0 {
-		return "none"
-	}
-	return (time.Duration(milliseconds) * time.Millisecond).Round(100 * time.Millisecond).String()
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/bucket"
 	"github.com/qcommit/qcommit/internal/sched"
+	"github.com/qcommit/qcommit/internal/statusview"
 )
 
 func init() { commandConstructors = append(commandConstructors, newVerifyCommand) }
@@ -38,7 +39,9 @@ func (f *verifyFlags) run(command *cobra.Command) error {
 		return err
 	}
 	var verifiedBytes atomic.Int64
-	stopProgress := startProgress(command.ErrOrStderr(), func() string { return formatBytes(float64(verifiedBytes.Load())) + " verified" })
+	stopProgress := startProgress(command.ErrOrStderr(), func() string {
+		return statusview.FormatBytes(float64(verifiedBytes.Load())) + " verified"
+	})
 	report, err := bucket.Verify(command.Context(), sched.NewSystemRuntime(), store, func(partial bucket.VerifyReport) { verifiedBytes.Store(partial.VerifiedBytes) })
 	stopProgress()
 	if err != nil {
@@ -55,7 +58,8 @@ func (f *verifyFlags) run(command *cobra.Command) error {
 			fmt.Fprintf(output, "damaged session %q: %s\n", session.SessionID, session.Problem)
 		}
 		_, err = fmt.Fprintf(output, "%d partitions, %d sessions, %d messages, %s verified, %d problems\n",
-			report.PartitionCount, report.SessionCount, report.MessageCount, formatBytes(float64(report.VerifiedBytes)), len(report.Problems))
+			report.PartitionCount, report.SessionCount, report.MessageCount,
+			statusview.FormatBytes(float64(report.VerifiedBytes)), len(report.Problems))
 	}
 	if len(report.Problems) > 0 {
 		return fmt.Errorf("the bucket has %d problems", len(report.Problems))

@@ -3,9 +3,10 @@ package main
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/qcommit/qcommit/internal/buildinfo"
 )
 
 func init() { commandConstructors = append(commandConstructors, newVersionCommand) }
@@ -19,16 +20,10 @@ type buildVersion struct {
 }
 
 func getBuildVersion() buildVersion {
-	version := buildVersion{Version: "(devel)", GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		version.Version = info.Main.Version
-		for _, setting := range info.Settings {
-			if setting.Key == "vcs.revision" {
-				version.Revision = setting.Value
-			}
-		}
+	return buildVersion{
+		Version: buildinfo.GetVersion(), Revision: buildinfo.GetRevision(),
+		GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH,
 	}
-	return version
 }
 
 func newVersionCommand() *cobra.Command {

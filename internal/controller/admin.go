@@ -91,7 +91,7 @@ func (a *Agent) callLeader(ctx context.Context, request *message, timeout time.D
 // GetStatus asks the controller leader. Without an answer it asks every node in its own map.
 func (a *Agent) GetStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 	if a.clusterID.Load() == 0 {
-		return status.BuildNodeStatus(a.describeNode(), &pb.Problem{
+		return status.BuildNodeStatus(a.describeNode(), a.options.Version, &pb.Problem{
 			Code: "not_initialized", Message: "Node " + a.options.Address + " does not belong to a cluster.",
 			Action: a.getInitializationAction(),
 		}), nil
@@ -103,7 +103,7 @@ func (a *Agent) GetStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 		}
 	}
 	if !a.HasMap() {
-		return status.BuildNodeStatus(a.describeNode(), &pb.Problem{
+		return status.BuildNodeStatus(a.describeNode(), a.options.Version, &pb.Problem{
 			Code: "no_cluster_map", Message: "Node " + a.options.Address + " has not received the cluster map.",
 			Action: "Ask another node, and check that this one reaches its --join seeds.",
 		}), nil

@@ -67,6 +67,9 @@ type AgentOptions struct {
 	Address, HTTPAddress, Zone string
 	// Seeds are addresses of nodes through which this one joins. They may include Address.
 	Seeds []string
+	// Version and StoreHealth are reported in the status. Both are optional.
+	Version     string
+	StoreHealth *objstore.Health
 	// DeadNodeTimeout is the silence after which a node's replicas move.
 	DeadNodeTimeout time.Duration
 	// MaxBucketFormatVersion, unless 0, replaces the version that the node reports.

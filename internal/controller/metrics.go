@@ -5,11 +5,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/controller/status"
 	"github.com/qcommit/qcommit/internal/replication"
 )
 
 type metrics struct {
 	oldestPendingErasure, isSlow prometheus.Gauge
+	underreplicatedGroups        prometheus.Gauge
 	latencies                    *prometheus.GaugeVec
 
 	mapVersion                                        prometheus.Gauge
@@ -37,6 +39,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "qcommit_node_latency_seconds",
 			Help: "The latencies of the last 4 s by which nodes are compared. 0 without enough samples.",
 		}, []string{"part", "statistic"}),
+		underreplicatedGroups: newGauge("underreplicated_groups",
+			"Raft groups with fewer than 3 voters on live nodes. 0 except on the controller leader."),
 		mapVersion:            newGauge("map_version", "Version of this node's cluster map."),
 		isLeader:              newGauge("is_leader", "1 on the controller leader."),
 		unreachableNodes:      newGauge("unreachable_nodes", "Nodes that do not report. 0 except on the controller leader."),
@@ -64,12 +68,17 @@ func (m *metrics) setLatencies(latencies replication.Latencies, record *clusterm
 
 // setLeader updates the leader's gauges. l is nil on any other node.
 func (m *metrics) setLeader(l *leader) {
-	var isLeader, unreachableCount, unavailableCount float64
+	var isLeader, unreachableCount, unavailableCount, underreplicatedCount float64
 	if l != nil {
 		isLeader = 1
 		for _, node := range l.clusterMap.Nodes {
 			if clustermap.OccupiesAddress(node) && l.observations.reports[node.Id] == nil {
 				unreachableCount++
+			}
+		}
+		for _, group := range l.clusterMap.Groups {
+			if status.IsUnderreplicated(group, l.observations) {
+				underreplicatedCount++
 			}
 		}
 		for _, group := range l.clusterMap.GetPartitions() {
@@ -79,6 +88,7 @@ func (m *metrics) setLeader(l *leader) {
 		}
 	}
 	m.isLeader.Set(isLeader)
+	m.underreplicatedGroups.Set(underreplicatedCount)
 	m.unreachableNodes.Set(unreachableCount)
 	m.unavailablePartitions.Set(unavailableCount)
 }

@@ -47,6 +47,7 @@ func (a *Agent) newReportMessage() *message {
 		Node: a.describeNode(), Groups: a.local.groups, BufferFill: a.local.bufferFill, Latency: a.local.latency,
 		MapEpoch: clusterMap.Epoch, MapVersion: clusterMap.Version, AbandonedLogs: a.oldLogs.Load().AbandonedNames,
 		HintEpoch: a.reporter.hintEpoch, HintVersion: a.reporter.hintVersion, Challenge: a.reporter.challenge,
+		Version: a.options.Version, StoreReadError: a.options.StoreHealth.GetReadError(),
 		SettingFlags: a.options.SettingFlags, Settings: a.options.Settings.GetRecord(),
 		MaxBucketFormatVersion: cmp.Or(a.options.MaxBucketFormatVersion, format.EncryptedVersion),
 	})}}

@@ -14,8 +14,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/qcommit/qcommit/internal/buildinfo"
 	"github.com/qcommit/qcommit/internal/bulk"
 	"github.com/qcommit/qcommit/internal/controller"
 	"github.com/qcommit/qcommit/internal/disk"
@@ -96,7 +98,12 @@ func Run(ctx context.Context, options Options) error {
 func runNode(ctx context.Context, options Options, coreCount int) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	store, err := objstore.Open(ctx, options.StoreURL, objstore.Options{Registerer: registry})
+	promauto.With(registry).NewGauge(prometheus.GaugeOpts{
+		Name: "qcommit_build_info", Help: "1, with the version of the binary.",
+		ConstLabels: prometheus.Labels{"version": buildinfo.GetVersion()},
+	}).Set(1)
+	storeHealth := new(objstore.Health)
+	store, err := objstore.Open(ctx, options.StoreURL, objstore.Options{Registerer: registry, Health: storeHealth})
 	if err != nil {
 		return fmt.Errorf("--store: %w", err)
 	}
@@ -136,6 +143,7 @@ func runNode(ctx context.Context, options Options, coreCount int) error {
 	}
 
 	config := node.Config{
+		Version: buildinfo.GetVersion(), StoreHealth: storeHealth,
 		Runtime: sched.NewSystemRuntime(), FS: directory, Store: store, Network: network, Logger: options.Logger, Registerer: registry,
 		Address: cmp.Or(options.AdvertiseAddress, listener.Addr().String()), HTTPAddress: httpListener.Addr().String(),
 		Zone: options.Zone, Seeds: options.Seeds, Settings: options.Settings, RefusesConnection: refusesConnection,

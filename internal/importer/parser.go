@@ -149,6 +149,9 @@ func (p *parser) dispatchRecord(text []byte) error {
 }
 
 func (p *parser) finishSource() error {
+	if p.recordCount == 0 {
+		p.reportWarning("%s: the file has no records", p.source.Name)
+	}
 	if p.isUnrelatedDocument() {
 		return fmt.Errorf("%s: %w (--format messages stores it as one message)", p.source.Name, errNoConversation)
 	}

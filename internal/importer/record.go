@@ -147,7 +147,8 @@ func decodeID(field string, value []byte) (string, error) {
 	case !isID(value):
 		return "", newDamageError("field %q is %.40s; expected a nonempty string or a number", field, value)
 	case value[0] != '"':
-		return string(value), nil
+		// pandas writes an integer column with a missing value as floats.
+		return string(bytes.TrimSuffix(value, []byte(".0"))), nil
 	}
 	id, err := jsontext.AppendUnquote(nil, value)
 	if err != nil {

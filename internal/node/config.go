@@ -34,6 +34,9 @@ type Config struct {
 	Seeds []string
 	// RefusesConnection reports whether the host of address is up and has no listener on its port.
 	RefusesConnection func(ctx context.Context, address string) bool
+	// Version and StoreHealth are reported in the status. Both are optional.
+	Version     string
+	StoreHealth *objstore.Health
 	// GenerateKey is nil, except in the simulation.
 	GenerateKey tree.KeyFunc
 

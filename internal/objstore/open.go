@@ -29,6 +29,8 @@ type Options struct {
 	// StallTimeout cancels a first attempt that makes no progress. 0 selects 2 seconds.
 	StallTimeout time.Duration
 	Registerer   prometheus.Registerer
+	// Health, if set, receives the result of each request.
+	Health *Health
 }
 
 // Open returns the Store at s3://bucket/prefix?endpoint=...&region=... It sends no request, so it
@@ -77,6 +79,8 @@ func Open(ctx context.Context, url string, options Options) (Store, error) {
 	})
 	stallTimeout := cmp.Or(options.StallTimeout, defaultStallTimeout)
 	store := &s3Store{location: parsed, client: client, credentials: credentials, metrics: newMetrics(options.Registerer)}
+	store.health = cmp.Or(options.Health, new(Health))
+	store.health.registerMetrics(options.Registerer)
 	outages := &outageDetector{stallTimeout: stallTimeout, sendProbe: store.sendProbe}
 	store.uploads = newLink(stallTimeout, outages)
 	store.downloads = newLink(stallTimeout, outages)

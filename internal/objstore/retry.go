@@ -39,13 +39,16 @@ func (s *s3Store) runWithRetries(ctx context.Context, operation, key string, upl
 		s.metrics.calls.WithLabelValues(operation).Inc()
 		err := direction.runAttempt(ctx, timeoutCount, uploadSize, request)
 		if err == nil {
+			s.health.recordResult(operation, nil, time.Now())
 			s.metrics.latency.WithLabelValues(operation).Observe(time.Since(startTime).Seconds())
 			return nil
 		}
 		subject := fmt.Sprintf("%s s3://%s/%s%s", operation, s.bucket, s.prefix, key)
 		if err = translateError(err); ctx.Err() != nil {
 			return fmt.Errorf("%s: %w", subject, ctx.Err())
-		} else if errors.Is(err, ErrNotFound) {
+		}
+		s.health.recordResult(operation, err, time.Now())
+		if errors.Is(err, ErrNotFound) {
 			return fmt.Errorf("%s: %w", subject, err)
 		}
 		s.metrics.errors.WithLabelValues(operation).Inc()

@@ -25,6 +25,7 @@ type s3Store struct {
 	client             *s3.Client
 	credentials        *credentialsCache
 	metrics            *metrics
+	health             *Health
 	uploads, downloads *link
 	needsMD5           atomic.Bool
 }

@@ -68,6 +68,9 @@ type Manager struct {
 	uploadWeight      atomic.Int64
 	pageLoadSlots     *sched.Semaphore
 	isFlushLate       *atomic.Bool
+	// startTime and startedAt are the wall time and the monotonic time of NewManager.
+	startTime time.Time
+	startedAt time.Duration
 
 	// partitions is sorted by first hash.
 	partitions  []*partition
@@ -94,6 +97,7 @@ type Manager struct {
 func NewManager(ctx context.Context, options Options) *Manager {
 	isFlushLate := new(atomic.Bool)
 	return &Manager{
+		startTime: options.Runtime.Now(), startedAt: options.Runtime.Elapsed(),
 		isFlushLate: isFlushLate, ctx: ctx, options: options, host: options.Host, metrics: newMetrics(options.Registerer),
 		maintainerOptions: compaction.Options{
 			Runtime: options.Runtime, Trees: options.Trees, Store: options.Store, Logger: options.Logger,
@@ -248,7 +252,8 @@ func (m *Manager) GetReports() []Report {
 		report := Report{
 			FirstHash: p.group.ID(), LastHash: p.manifest.LastHash, Depth: p.manifest.Depth, IsLeading: p.writer != nil,
 			CommitCount: p.commitCount, WrittenBytes: p.writtenBytes, BufferedBytes: p.bufferedBytes, StoredBytes: format.GetStoredBytes(p.manifest),
-			OldestUnflushedAge: p.getOldestUnflushedAge(), OldestPendingErasure: format.GetOldestPendingErasure(p.published), LastStoreError: p.lastStoreError,
+			OldestUnflushedAge:   p.getReportedUnflushedAge(),
+			OldestPendingErasure: format.GetOldestPendingErasure(p.published), LastStoreError: p.lastStoreError,
 			IsLoadIndivisible: p.flusher == nil || !p.flusher.isLoadDivisible,
 			Maintenance:       p.getMaintenanceHealth(),
 		}

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -40,6 +41,8 @@ type memtable struct {
 	size      int64
 	// firstWriteAt and sealedAt are the monotonic times at which this replica applied the first record and the seal.
 	firstWriteAt, sealedAt time.Duration
+	// firstCommitTime is the commit time of the first record, in Unix microseconds.
+	firstCommitTime int64
 
 	sessions   sessionTable
 	sessionIDs idList
@@ -100,6 +103,7 @@ func (m *memtable) addRecord(entryIndex uint64, r *record) {
 	indexed.maxCommitIDTime = slot.maxCommitIDTime
 	if r.head.Version != 0 {
 		if slot.sessionIndex == noSession {
+			m.firstCommitTime = cmp.Or(m.firstCommitTime, r.head.UpdateTime)
 			slot.sessionIndex = int32(m.sessionIDs.getCount())
 			m.sessionIDs.addID(r.sessionID)
 			m.lastRecords = append(m.lastRecords, noRecord)

@@ -11,7 +11,7 @@ type metrics struct {
 	writes, refusals, flushes, fragments, expirations  prometheus.Counter
 	bufferedBytes, bufferFill, oldestUnflushed         prometheus.Gauge
 	republications                                     prometheus.Counter
-	mismatches                                         prometheus.Gauge
+	mismatches, writableBytes                          prometheus.Gauge
 	queueDuration, replicationDuration                 prometheus.Observer
 	damagedObjects, damagedSessions, failingPartitions prometheus.Gauge
 }
@@ -33,6 +33,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			"Published manifests that this node found missing or corrupt in the bucket."),
 		mismatches: newGauge("qcommit_bucket_mismatch_partitions",
 			"Partitions led by this node whose log is older than the bucket, or newer than its objects."),
+		writableBytes: newGauge("qcommit_disk_available_bytes",
+			"Disk space that the log can still use, without its reserve."),
 		writes:          newCounter("qcommit_writes_total", "Commits and deletes that this node committed as leader."),
 		refusals:        newCounter("qcommit_buffer_full_total", "Writes refused with buffer_full."),
 		flushes:         newCounter("qcommit_flushes_total", "Memtables that this node flushed as leader."),
@@ -57,10 +59,11 @@ func (s *metrics) update(m *Manager) {
 		if f := p.flusher; f != nil && (f.lineage.divergence != "" || f.lineage.bucketGap != "") {
 			mismatchCount++
 		}
-		oldestAge = max(oldestAge, p.getOldestUnflushedAge())
+		oldestAge = max(oldestAge, p.getReportedUnflushedAge())
 	}
 	s.updateMaintenance(m)
 	s.bufferedBytes.Set(float64(m.bufferedBytes))
+	s.writableBytes.Set(float64(max(0, m.writableBytes)))
 	s.mismatches.Set(float64(mismatchCount))
 	s.bufferFill.Set(m.bufferFill)
 	s.oldestUnflushed.Set(oldestAge.Seconds())

@@ -386,16 +386,6 @@ func getLiveVersion(head format.Head) uint64 {
 	return head.Version
 }
 
-// getOldestUnflushedAge returns 0 if every write is published.
-func (p *partition) getOldestUnflushedAge() time.Duration {
-	for _, table := range p.memtables {
-		if table.size > 0 && !p.isPublished(table) {
-			return p.manager.host.Now() - table.firstWriteAt
-		}
-	}
-	return 0
-}
-
 func (p *partition) isPublished(table *memtable) bool {
 	return table.sealIndex != 0 && table.sealIndex <= p.published.FlushedIndex
 }

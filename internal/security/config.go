@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -61,6 +62,7 @@ func (c *Config) reloadTokens() error {
 	}
 	principals := make(map[string]*Principal, len(file.Tokens))
 	for _, record := range file.Tokens {
+		record.tokenDigest = record.Digest
 		principals[record.Digest] = &record.Principal
 	}
 	c.principals.Store(&principals)
@@ -202,7 +204,7 @@ func ParseCredential(authorization string, state *tls.ConnectionState) Credentia
 }
 
 // Authenticate returns the current principal of credential. It costs one map lookup, so a stream
-// repeats it for each batch and notices a revocation.
+// repeats it for each batch and notices a revocation or an expiry.
 func (c *Config) Authenticate(credential Credential) (*Principal, *pb.Error) {
 	if c == nil || credential.isNode {
 		return unrestrictedPrincipal, nil
@@ -210,10 +212,32 @@ func (c *Config) Authenticate(credential Credential) (*Principal, *pb.Error) {
 	if credential.tokenDigest == "" {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, `the request has no token; expected the header "Authorization: Bearer <token>"`)
 	}
-	if principal := (*c.principals.Load())[credential.tokenDigest]; principal != nil {
-		return principal, nil
+	principal := (*c.principals.Load())[credential.tokenDigest]
+	if principal == nil {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "the token is unknown or revoked")
 	}
-	return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "the token is unknown or revoked")
+	if !principal.ExpiryTime.IsZero() && time.Now().After(principal.ExpiryTime) {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
+			"token %q expired at %s", principal.Name, principal.ExpiryTime.Format(time.RFC3339))
+	}
+	return principal, nil
+}
+
+// Reauthenticate checks that the token of a principal from Authenticate is still valid.
+func (c *Config) Reauthenticate(principal *Principal) *pb.Error {
+	_, err := c.Authenticate(Credential{isNode: principal == unrestrictedPrincipal, tokenDigest: principal.tokenDigest})
+	return err
+}
+
+// GetNextTokenExpirySeconds returns the earliest future expiry as a Unix time, or +Inf. c must not be nil.
+func (c *Config) GetNextTokenExpirySeconds() float64 {
+	nextExpiry, now := math.Inf(1), time.Now()
+	for _, principal := range *c.principals.Load() {
+		if principal.ExpiryTime.After(now) {
+			nextExpiry = min(nextExpiry, float64(principal.ExpiryTime.Unix()))
+		}
+	}
+	return nextExpiry
 }
 
 // IsLoopback reports whether address, with or without a port, is "localhost" or a loopback IP address.

@@ -83,7 +83,7 @@ func Generate(directory string, options NodeCertificateOptions) error {
 	if err := issueNodeCertificate(directory, nodeTemplate, nodeKey.Public()); err != nil {
 		return err
 	}
-	if err := writeTokenFile(directory, &tokenFile{Version: tokenFileVersion}); err != nil {
+	if err := writeTokenFile(directory, &tokenFile{}); err != nil {
 		return err
 	}
 	token, err := AddToken(directory, Principal{Name: "admin", Role: RoleAdmin})

@@ -5,6 +5,7 @@ package security
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -14,12 +15,15 @@ type Role int
 
 // The roles, in ascending order.
 const (
-	RoleReadOnly Role = iota + 1
+	RoleMetrics Role = iota + 1
+	RoleReadOnly
 	RoleReadWrite
 	RoleAdmin
 )
 
-var roleNames = map[Role]string{RoleReadOnly: "read-only", RoleReadWrite: "read-write", RoleAdmin: "admin"}
+var roleNames = map[Role]string{
+	RoleMetrics: "metrics", RoleReadOnly: "read-only", RoleReadWrite: "read-write", RoleAdmin: "admin",
+}
 
 // String returns the name of the role in flags and in the token file.
 func (r Role) String() string { return roleNames[r] }
@@ -35,7 +39,7 @@ func (r *Role) UnmarshalText(text []byte) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("role %q is unknown; expected read-only, read-write or admin", text)
+	return fmt.Errorf("role %q is unknown; expected metrics, read-only, read-write or admin", text)
 }
 
 // Principal is an authenticated caller.
@@ -44,6 +48,10 @@ type Principal struct {
 	Role Role   `json:"role"`
 	// Prefix, if not empty, limits the caller to the session IDs that start with it.
 	Prefix string `json:"prefix,omitempty"`
+	// ExpiryTime is zero for a token that does not expire.
+	ExpiryTime time.Time `json:"expiry_time,omitzero"`
+	// tokenDigest is set by a Config, except for a node.
+	tokenDigest string
 }
 
 // unrestrictedPrincipal is a node, or any caller of a node without security.

@@ -18,6 +18,8 @@ import (
 
 const (
 	tokenFileVersion = 1
+	// extendedTokenFileVersion is written only while a token has an expiry or RoleMetrics.
+	extendedTokenFileVersion = 2
 	// tokenPrefix lets secret scanners recognize a token.
 	tokenPrefix = "qct_"
 )
@@ -55,8 +57,8 @@ func parseTokenFile(data []byte) (*tokenFile, error) {
 }
 
 func (f *tokenFile) validate() error {
-	if f.Version != tokenFileVersion {
-		return fmt.Errorf("version is %d; expected %d", f.Version, tokenFileVersion)
+	if f.Version != tokenFileVersion && f.Version != extendedTokenFileVersion {
+		return fmt.Errorf("version is %d; expected %d or %d", f.Version, tokenFileVersion, extendedTokenFileVersion)
 	}
 	names, digests := map[string]bool{}, map[string]bool{}
 	for _, record := range f.Tokens {
@@ -78,8 +80,8 @@ func (r *tokenRecord) validate() error {
 		return errors.New("name is empty")
 	case r.Role.String() == "":
 		return errors.New("role is missing")
-	case r.Role == RoleAdmin && r.Prefix != "":
-		return fmt.Errorf("prefix is %q, but role admin cannot be limited to a prefix", r.Prefix)
+	case (r.Role == RoleAdmin || r.Role == RoleMetrics) && r.Prefix != "":
+		return fmt.Errorf("prefix is %q, but role %s cannot be limited to a prefix", r.Prefix, r.Role)
 	case err != nil || len(digest) != sha256.Size || hex.EncodeToString(digest) != r.Digest:
 		return errors.New("sha256 is not 64 lowercase hexadecimal digits")
 	}
@@ -103,6 +105,12 @@ func readTokenFile(directory string) (*tokenFile, error) {
 }
 
 func writeTokenFile(directory string, file *tokenFile) error {
+	file.Version = tokenFileVersion
+	for _, record := range file.Tokens {
+		if record.Role == RoleMetrics || !record.ExpiryTime.IsZero() {
+			file.Version = extendedTokenFileVersion
+		}
+	}
 	if err := file.validate(); err != nil {
 		return err
 	}

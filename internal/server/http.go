@@ -37,6 +37,7 @@ const (
 	accessPublic httpAccess = iota
 	// accessSessions requires a token, which the operation then authorizes.
 	accessSessions
+	accessMetrics
 	accessStatus
 	accessDebug
 )
@@ -84,7 +85,8 @@ func (s *Server) newHTTPRoutes() map[string]httpRoute {
 		routes["/v1/status"] = httpRoute{http.MethodGet, accessStatus, s.serveStatus}
 	}
 	if s.options.Gatherer != nil {
-		routes["/metrics"] = httpRoute{http.MethodGet, accessStatus, adaptHandler(promhttp.HandlerFor(s.options.Gatherer, promhttp.HandlerOpts{}))}
+		handler := promhttp.HandlerFor(s.options.Gatherer, promhttp.HandlerOpts{})
+		routes["/metrics"] = httpRoute{http.MethodGet, accessMetrics, adaptHandler(handler)}
 	}
 	if s.options.GetStatus != nil && s.options.Gatherer != nil {
 		routes[statusPagePath] = httpRoute{http.MethodGet, accessStatus, s.serveStatusPage}

@@ -8,8 +8,15 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// statusPagePath is the only path that accepts Basic authentication and a link from another site.
+// statusPagePath is the only path that accepts a link from another site.
 const statusPagePath = "/"
+
+// acceptsBasicAuthentication is true for the status page and its links. A browser attaches such
+// credentials by itself, so they must give access to no session.
+func acceptsBasicAuthentication(request *http.Request) bool {
+	path := request.URL.Path
+	return path == statusPagePath || path == "/v1/status" || path == "/metrics"
+}
 
 // loopbackListenerKey is the context key of whether the HTTP listener is bound to a loopback address.
 type loopbackListenerKey struct{}
@@ -24,12 +31,14 @@ func (s *Server) authorizeHTTP(request *http.Request, access httpAccess) (*secur
 		return nil, err
 	}
 	authorization := request.Header.Get("Authorization")
-	if _, token, isBasic := request.BasicAuth(); isBasic && request.URL.Path == statusPagePath {
+	if _, token, isBasic := request.BasicAuth(); isBasic && acceptsBasicAuthentication(request) {
 		authorization = "Bearer " + token
 	}
 	principal, err := s.options.Security.Authenticate(security.ParseCredential(authorization, nil))
 	switch {
 	case err != nil:
+	case access == accessMetrics:
+		err = principal.AuthorizeCluster(security.RoleMetrics)
 	case access == accessStatus:
 		err = principal.AuthorizeCluster(security.RoleReadOnly)
 	case access == accessDebug && s.options.Security == nil && request.Context().Value(loopbackListenerKey{}) != true:
@@ -60,7 +69,8 @@ func (s *Server) refuseWebPages(request *http.Request) *pb.Error {
 
 // getChallenge returns the WWW-Authenticate value. Basic makes a browser prompt for the token.
 func getChallenge(request *http.Request) string {
-	if request.URL.Path == statusPagePath {
+	isNavigation := request.Header.Get("Sec-Fetch-Mode") == "navigate"
+	if request.URL.Path == statusPagePath || isNavigation && acceptsBasicAuthentication(request) {
 		return `Basic realm="qcommit: any user name, and a token as the password"`
 	}
 	return "Bearer"

@@ -48,7 +48,8 @@ func newMetrics(registerer prometheus.Registerer, credentials *security.Config) 
 	factory := promauto.With(registerer)
 	m := &metrics{
 		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
-			Name: requestDurationMetric, Help: "Time from the receipt of a request to its result.", Buckets: durationBuckets,
+			Name: requestDurationMetric, Buckets: durationBuckets,
+			Help: "Time from the receipt of a request to its result. Refused and failed requests are excluded.",
 		}, []string{"protocol", "operation"}),
 		errors: map[pb.ErrorCode]prometheus.Counter{},
 		forwardedRequests: factory.NewCounter(prometheus.CounterOpts{
@@ -75,12 +76,23 @@ func newMetrics(registerer prometheus.Registerer, credentials *security.Config) 
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "qcommit_certificate_expiry_timestamp_seconds", Help: "End of the node certificate's validity.",
 		}, func() float64 { return float64(credentials.GetCertificateExpiry().Unix()) })
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "qcommit_token_expiry_timestamp_seconds", Help: "The next expiry of a token, or +Inf.",
+		}, credentials.GetNextTokenExpirySeconds)
 	}
 	return m
 }
 
-func (m *metrics) observeDuration(protocol, operation string, startTime time.Time) {
-	m.durations.WithLabelValues(protocol, operation).Observe(time.Since(startTime).Seconds())
+func (m *metrics) observeDuration(protocol, operation string, startTime time.Time, err *pb.Error) {
+	if isCompleted(err) {
+		m.durations.WithLabelValues(protocol, operation).Observe(time.Since(startTime).Seconds())
+	}
+}
+
+// isCompleted reports whether a request with the result err was evaluated against its session.
+func isCompleted(err *pb.Error) bool {
+	return err == nil ||
+		err.Code == pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT || err.Code == pb.ErrorCode_ERROR_CODE_NOT_FOUND
 }
 
 // countError ignores nil, and the refusal with which a leader announces the size of a page.

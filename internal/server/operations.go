@@ -27,9 +27,23 @@ type message interface {
 }
 
 // execute runs one unary gRPC or HTTP request. The caller releases memory after it has sent the result.
-func (s *Server) execute(ctx context.Context, protocol string, principal *security.Principal, request message, memory *reservation) (message, error) {
-	operation := getOperationLabel(request)
-	defer s.metrics.observeDuration(protocol, operation, time.Now())
+func (s *Server) execute(
+	ctx context.Context, protocol string, principal *security.Principal, request message, memory *reservation,
+) (message, error) {
+	operation, startTime := getOperationLabel(request), time.Now()
+	response, err := s.executeOperation(ctx, operation, principal, request, memory)
+	s.metrics.observeDuration(protocol, operation, startTime, convertError(err))
+	if operation == operationLongPoll {
+		if refusal := s.options.Security.Reauthenticate(principal); refusal != nil {
+			return nil, refusal
+		}
+	}
+	return response, err
+}
+
+func (s *Server) executeOperation(
+	ctx context.Context, operation string, principal *security.Principal, request message, memory *reservation,
+) (message, error) {
 	calls, err := s.acquireCall(operation)
 	if err != nil {
 		return nil, err

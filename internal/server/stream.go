@@ -221,7 +221,9 @@ func (b *batchSink) Deliver(batch *pb.ResponseBatch) {
 	server, count := b.stream.server, len(batch.Responses)
 	duration := time.Since(b.startTime).Seconds()
 	for _, response := range batch.Responses {
-		server.metrics.streamWriteDurations.Observe(duration)
+		if isCompleted(response.Error) {
+			server.metrics.streamWriteDurations.Observe(duration)
+		}
 		server.metrics.countError(response.Error)
 	}
 	b.stream.outbox.Deliver(batch)

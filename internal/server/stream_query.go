@@ -72,13 +72,19 @@ func (q *streamQuery) run() {
 		completeRequests(s.tenant, 1, 0, q.startTime)
 	}
 	response, err := loadWithReservation(s.queryContext, q.request, &q.memory, q.load)
+	if err == nil && q.operation == operationLongPoll {
+		// The token may have expired or been revoked before these messages were committed.
+		if _, refusal := s.server.options.Security.Authenticate(s.credential); refusal != nil {
+			err = refusal
+		}
+	}
 	if err != nil {
 		response = &pb.Response{Id: q.id, Error: convertError(err)}
 		if s.queryContext.Err() == nil {
 			s.server.metrics.countError(response.Error)
 		}
 	}
-	s.server.metrics.observeDuration(protocolStream, q.operation, q.startTime)
+	s.server.metrics.observeDuration(protocolStream, q.operation, q.startTime, response.Error)
 	if q.operation == operationLongPoll {
 		s.longPollCount.Add(-1)
 	}

@@ -14,7 +14,7 @@ const damageAction = "Copy each object back from a backup or an earlier version,
 // inspectMaintenance adds the findings of a partition's background work. leader can be nil.
 func (f findings) inspectMaintenance(name string, leader *controllerpb.GroupReport) {
 	if damage := leader.GetDamage(); damage != nil {
-		f.addSubject("data_damaged", "sessions %s in objects %s",
+		f.addSubject("data_damaged", name, "sessions %s in objects %s",
 			formatNames(damage.SessionIds, damage.SessionCount), formatNames(damage.ObjectKeys, damage.ObjectCount))
 	}
 	for code, message := range map[string]string{
@@ -23,7 +23,7 @@ func (f findings) inspectMaintenance(name string, leader *controllerpb.GroupRepo
 		"scrub_failing":      leader.GetScrubError(),
 	} {
 		if message != "" {
-			f.addSubject(code, "%s (%s)", name, message)
+			f.addGroup(code, name, message)
 		}
 	}
 }

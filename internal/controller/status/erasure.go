@@ -29,18 +29,16 @@ func GetRecordedErasureAge(clusterMap *clustermap.Map, now time.Time) time.Durat
 // inspectErasures finds the overdue erasures. It omits the map record of a holder that has returned or
 // is clean, which ends without any action.
 func (f findings) inspectErasures(input Input) {
-	addIfOverdue := func(code, name string, ageMs int64) {
-		if age := toDuration(ageMs); input.EraseDeadline > 0 && age > input.EraseDeadline {
-			f.addSubject(code, "%s (%s)", name, age)
-		}
-	}
+	isOverdue := func(ageMs int64) bool { return input.EraseDeadline > 0 && toDuration(ageMs) > input.EraseDeadline }
 	for _, group := range input.Map.GetPartitions() {
 		leader := input.Observations.GetLeaderReport(group)
 		ageMs := leader.GetUsage().GetOldestPendingErasureAgeMs()
 		if leader.GetHasAncestorObjects() {
 			ageMs = max(ageMs, getAgeMs(group.PendingErasureTime, input.Now))
 		}
-		addIfOverdue("erasure_overdue", clustermap.FormatGroupID(group.FirstHash), ageMs)
+		if isOverdue(ageMs) {
+			f.addGroup("erasure_overdue", clustermap.FormatGroupID(group.FirstHash), toDuration(ageMs).String())
+		}
 	}
 	for _, node := range input.Map.Nodes {
 		report := input.Observations.GetNodeReport(node.Id)
@@ -48,6 +46,8 @@ func (f findings) inspectErasures(input Input) {
 		if report == nil || report.HasSetAsideLog {
 			ageMs = max(ageMs, getAgeMs(node.PendingErasureTime, input.Now))
 		}
-		addIfOverdue("disk_erasure_overdue", node.Address, ageMs)
+		if isOverdue(ageMs) {
+			f.addNode("disk_erasure_overdue", node, toDuration(ageMs).String())
+		}
 	}
 }

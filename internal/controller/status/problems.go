@@ -1,7 +1,6 @@
 package status
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -9,12 +8,11 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/controllerpb"
 	"github.com/qcommit/qcommit/internal/controller/placement"
+	"github.com/qcommit/qcommit/internal/objstore"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 const (
-	// maxNamedSubjects bounds the length of a problem's message.
-	maxNamedSubjects = 5
 	// highBufferFill is the buffer fill from which commits are about to be limited.
 	highBufferFill = 0.7
 	// flushAllowance is how long an upload may take before the backlog is a problem.
@@ -37,6 +35,8 @@ var problemKinds = []problemKind{
 	{"controller_unavailable", "The controller has no leader, so repair, balancing and joining are suspended; commits and reads continue", recoverAction},
 	{"replica_waiting", "Replicas wait before they rejoin their groups", "Restart the other replicas' nodes, or restore access to the object store."},
 	{"buffer_full", "Commits are limited or refused on nodes whose buffer is filling", "Restore the object store's throughput, lower the load, add nodes or raise --buffer-limit."},
+	{"store_unreadable", "Nodes cannot read the object store, so reads of uncached messages fail",
+		"Check the store's availability, the credentials and the bucket policy."},
 	{"store_failing", "Uploads to the object store fail", "Check the store's availability, the credentials and the bucket policy. Commits continue until the buffer is full."},
 	{"flush_delayed", "Acknowledged commits are late in reaching the bucket", "Check the object store's latency and throttling, and the leaders' logs."},
 	{"node_dead", "Nodes are dead", "Restart each node, start an empty one at its address, or remove it with qcommit decommission."},
@@ -60,51 +60,51 @@ var problemKinds = []problemKind{
 	},
 }
 
-// findings holds the subjects of each problem code.
-type findings map[string][]string
-
-func (f findings) addSubject(code, format string, arguments ...any) {
-	f[code] = append(f[code], fmt.Sprintf(format, arguments...))
-}
-
-func findProblems(input Input, status *pb.ClusterStatus) (problems []*pb.Problem) {
+func findProblems(input Input, status *pb.ClusterStatus) findings {
 	found := findings{}
 	for _, node := range status.Nodes {
 		switch {
 		case node.State == NodeDead:
-			found.addSubject("node_dead", "%s", node.Address)
+			found.addSubject("node_dead", node.NodeId, "%s", node.Address)
 		case node.State == NodeUnreachable:
-			found.addSubject("node_unreachable", "%s", node.Address)
+			found.addSubject("node_unreachable", node.NodeId, "%s", node.Address)
 		case node.BufferFill >= highBufferFill:
-			found.addSubject("buffer_full", "%s (%.0f%%)", node.Address, 100*node.BufferFill)
+			found.addSubject("buffer_full", node.NodeId, "%s (%.0f%%)", node.Address, 100*node.BufferFill)
 		}
 	}
 	for _, node := range input.Map.Nodes {
-		if names := input.Observations.GetNodeReport(node.Id).GetAbandonedLogs(); len(names) > 0 {
-			found.addSubject("abandoned_log", "%s (%s)", node.Address, strings.Join(names, ", "))
+		report := input.Observations.GetNodeReport(node.Id)
+		if names := report.GetAbandonedLogs(); len(names) > 0 {
+			found.addNode("abandoned_log", node, strings.Join(names, ", "))
+		}
+		if report.GetStoreReadError() != "" {
+			found.addNode("store_unreadable", node, report.StoreReadError)
 		}
 	}
 	for _, group := range input.Map.Groups {
-		found.inspectGroup(input, group)
+		found.inspectReplicas(input, group)
+		found.inspectLeader(input, group)
 	}
 	found.inspectSettingFlags(input)
 	found.inspectErasures(input)
-	for _, kind := range problemKinds {
-		if subjects := found[kind.code]; len(subjects) > 0 {
-			message := kind.summary + ": " + strings.Join(subjects[:min(len(subjects), maxNamedSubjects)], "; ")
-			if len(subjects) > maxNamedSubjects {
-				message += fmt.Sprintf("; and %d more", len(subjects)-maxNamedSubjects)
-			}
-			problems = append(problems, &pb.Problem{Code: kind.code, Message: message + ".", Action: kind.action})
-		}
-	}
-	return problems
+	return found
 }
 
-func (f findings) inspectGroup(input Input, group *clustermap.Group) {
-	name := clustermap.FormatGroupID(group.FirstHash)
-	var missingAddresses []string
+// IsUnderreplicated reports whether too few of the group's voters are on nodes that report.
+func IsUnderreplicated(group *clustermap.Group, observations clustermap.Observations) bool {
 	liveCount := 0
+	for _, member := range group.Membership.GetMembers() {
+		if !member.IsLearner && observations.GetNodeReport(member.NodeId) != nil {
+			liveCount++
+		}
+	}
+	return liveCount < placement.ReplicaCount
+}
+
+func (f findings) inspectReplicas(input Input, group *clustermap.Group) {
+	name := clustermap.FormatGroupID(group.FirstHash)
+	isReplica := func(replica *controllerpb.GroupReport) bool { return replica.FirstHash == group.FirstHash }
+	var missingAddresses []string
 	for _, member := range group.Membership.GetMembers() {
 		if member.IsLearner {
 			continue
@@ -114,42 +114,41 @@ func (f findings) inspectGroup(input Input, group *clustermap.Group) {
 			missingAddresses = append(missingAddresses, input.Map.GetMemberAddress(member))
 			continue
 		}
-		liveCount++
-		index := slices.IndexFunc(report.Groups, func(replica *controllerpb.GroupReport) bool { return replica.FirstHash == group.FirstHash })
-		if index >= 0 && report.Groups[index].WaitReason != "" {
-			f.addSubject("replica_waiting", "%s on %s (%s)", name, report.Node.GetAddress(), report.Groups[index].WaitReason)
-		}
-		if index >= 0 && report.Groups[index].IsLoading {
-			f.addSubject("partition_underreplicated", "%s (%s votes, but is still fetching its index)",
-				name, report.Node.GetAddress())
+		if index := slices.IndexFunc(report.Groups, isReplica); index >= 0 && report.Groups[index].WaitReason != "" {
+			f.addSubject("replica_waiting", name, "%s on %s (%s)",
+				name, report.Node.GetAddress(), objstore.SummarizeError(report.Groups[index].WaitReason))
 		}
 	}
-	subject := name
+	var detail string
 	if len(missingAddresses) > 0 {
-		subject += " (no report from " + strings.Join(missingAddresses, ", ") + ")"
+		slices.Sort(missingAddresses)
+		detail = "no report from " + strings.Join(missingAddresses, ", ")
 	}
-	leader := input.Observations.GetLeaderReport(group)
-	switch {
+	switch leader := input.Observations.GetLeaderReport(group); {
 	case leader == nil && group.FirstHash == clustermap.ControllerID:
-		f.addSubject("controller_unavailable", "%s", subject)
+		f.addGroup("controller_unavailable", name, detail)
 	case leader == nil:
-		f.addSubject("partition_unavailable", "%s", subject)
-	case liveCount < placement.ReplicaCount:
-		f.addSubject("partition_underreplicated", "%s", subject)
+		f.addGroup("partition_unavailable", name, detail)
+	case IsUnderreplicated(group, input.Observations):
+		f.addGroup("partition_underreplicated", name, detail)
 	}
+}
+
+func (f findings) inspectLeader(input Input, group *clustermap.Group) {
+	name, leader := clustermap.FormatGroupID(group.FirstHash), input.Observations.GetLeaderReport(group)
 	f.inspectMaintenance(name, leader)
 	if leader.GetDivergence() != "" {
-		f.addSubject("log_behind_bucket", "%s (%s; %d unflushed bytes)",
+		f.addSubject("log_behind_bucket", name, "%s (%s; %d unflushed bytes)",
 			name, leader.Divergence, leader.GetUsage().GetBufferedBytes())
 	}
 	if leader.GetBucketGap() != "" {
-		f.addSubject("bucket_behind_log", "%s (%s)", name, leader.BucketGap)
+		f.addSubject("bucket_behind_log", name, "%s (%s)", name, leader.BucketGap)
 	}
 	if leader.GetStoreError() != "" {
-		f.addSubject("store_failing", "%s (%s)", name, leader.StoreError)
+		f.addGroup("store_failing", name, leader.StoreError)
 	}
 	if age := toDuration(leader.GetUsage().GetOldestUnflushedAgeMs()); age > input.FlushInterval+flushAllowance {
-		f.addSubject("flush_delayed", "%s (%s)", name, age)
+		f.addGroup("flush_delayed", name, age.String())
 	}
 }
 

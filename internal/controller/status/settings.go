@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/clustersettings"
+	"github.com/qcommit/qcommit/internal/controller/clustermap"
 )
 
 // inspectSettingFlags finds the flags that were given to a node and differ from the cluster's settings.
@@ -18,7 +19,8 @@ func (f findings) inspectSettingFlags(input Input) {
 		for _, definition := range clustersettings.Definitions {
 			flagValue, clusterValue := *definition.GetField(&flagValues), *definition.GetField(&clusterValues)
 			if flagValue != clusterValue && slices.Contains(flags.GetExplicitNames(), definition.Name) {
-				f.addSubject("flag_ignored", "%s has --%s %s, the cluster has %s", node.Address, definition.Name,
+				f.addSubject("flag_ignored", clustermap.FormatID(node.Id),
+					"%s has --%s %s, the cluster has %s", node.Address, definition.Name,
 					clustersettings.FormatDuration(flagValue), clustersettings.FormatDuration(clusterValue))
 			}
 		}

@@ -46,22 +46,26 @@ func BuildStatus(input Input) *pb.ClusterStatus {
 		}
 		status.Partitions = append(status.Partitions, partition)
 		addUsage(status.Total, partition.Usage)
+		if input.Observations.GetLeaderReport(group) == nil {
+			status.UnknownPartitionCount++
+		}
 	}
 	status.Settings = input.Settings
 	status.Nodes = buildNodes(input)
 	for _, node := range status.Nodes {
 		addUsage(status.Total, &pb.PartitionUsage{OldestPendingErasureAgeMs: node.OldestPendingErasureAgeMs})
 	}
-	status.Problems = findProblems(input, status)
-	status.IsHealthy = len(status.Problems) == 0
+	findProblems(input, status).applyToStatus(status)
 	return status
 }
 
 // BuildNodeStatus returns the status of a node that knows no cluster map, because of problem.
-func BuildNodeStatus(node *clustermap.Node, problem *pb.Problem) *pb.ClusterStatus {
+func BuildNodeStatus(record *clustermap.Node, version string, problem *pb.Problem) *pb.ClusterStatus {
+	node := newNodeStatus(record, true)
+	node.Version, node.ProblemCodes = version, []string{problem.Code}
 	return &pb.ClusterStatus{
 		Problems: []*pb.Problem{problem}, Controller: &pb.ControllerStatus{}, Total: &pb.PartitionUsage{},
-		Nodes: []*pb.NodeStatus{newNodeStatus(node, true)},
+		Nodes: []*pb.NodeStatus{node},
 	}
 }
 
@@ -104,6 +108,7 @@ func buildNodes(input Input) (nodes []*pb.NodeStatus) {
 		}
 		report := input.Observations.GetNodeReport(record.Id)
 		node := newNodeStatus(record, report != nil)
+		node.Version, node.IsSilent = report.GetVersion(), report == nil
 		recordedAgeMs := getAgeMs(record.PendingErasureTime, input.Now)
 		node.OldestPendingErasureAgeMs = max(recordedAgeMs, report.GetPendingErasureAgeMs())
 		if report.GetHasSetAsideLog() { // It can have the bytes of any earlier removal.

@@ -78,3 +78,21 @@ func TestOutageOfLargeClusterGivesShortProblems(t *testing.T) {
 		t.Errorf("got problems %v", status.Problems)
 	}
 }
+
+func TestEqualStoreErrorsAreSummarizedOnce(t *testing.T) {
+	for cause, expected := range map[string]string{
+		"403, RequestID: %d, HostID: x, api error AccessDenied: Access Denied":       "(PUT: 403 AccessDenied).",
+		"0, request send failed, dial tcp 127.0.0.1:%d: connect: connection refused": "(PUT: connection refused).",
+	} {
+		status := buildTestStatus(3, func(o *fakeObservations) {
+			for id, report := range o.leaders {
+				report.StoreError = fmt.Sprintf("upload: put s3://b/data/%x: attempt 8: operation error S3: PutObject, "+
+					"https response error StatusCode: "+cause, id, id)
+			}
+		})
+		message := status.Problems[0].Message
+		if strings.Count(message, "(") != 1 || !strings.HasSuffix(message, expected) {
+			t.Errorf("message = %q; expected one %s", message, expected)
+		}
+	}
+}

@@ -1,0 +1,201 @@
+// Package statusview formats a cluster status for the command line and the status page.
+package statusview
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// Unknown replaces a value that no node has reported.
+const Unknown = "unknown"
+
+// View holds the formatted values of a status.
+type View struct {
+	Total      Usage
+	Nodes      []Node
+	Partitions []Partition
+	// LiveNodeCount counts the nodes that report, and LedPartitionCount the partitions with a leader.
+	LiveNodeCount, LedPartitionCount int
+	// Versions lists the versions of the live nodes.
+	Versions string
+}
+
+// Usage is a formatted pb.PartitionUsage.
+type Usage struct {
+	CommitRate, WriteRate, Backlog, OldestUnflushed, Stored, OldestErasure string
+}
+
+// Node is one row of the node table.
+type Node struct {
+	*pb.NodeStatus
+	Health, Version, CommitRate, RelativeLoad, BufferFill, OldestErasure string
+	IsHealthy                                                            bool
+}
+
+// Partition is one row of the partition table.
+type Partition struct {
+	*pb.PartitionStatus
+	Usage     Usage
+	Health    string
+	IsHealthy bool
+}
+
+// New accepts a nil status.
+func New(status *pb.ClusterStatus) View {
+	var view View
+	versionCounts, isLive := map[string]int{}, map[string]bool{}
+	for _, node := range status.GetNodes() {
+		row := newNode(node)
+		view.Nodes = append(view.Nodes, row)
+		if isReporting(node) {
+			view.LiveNodeCount++
+			isLive[node.Address] = true
+			versionCounts[row.Version]++
+		}
+	}
+	for _, partition := range status.GetPartitions() {
+		view.Partitions = append(view.Partitions, newPartition(partition, isLive))
+		if partition.LeaderAddress != "" {
+			view.LedPartitionCount++
+		}
+	}
+	view.Versions = formatVersions(versionCounts)
+	view.Total = formatUsage(status.GetTotal(), view.LedPartitionCount, len(view.Partitions))
+	return view
+}
+
+func isReporting(node *pb.NodeStatus) bool {
+	return !node.IsSilent && (node.State == "live" || node.State == "decommissioning")
+}
+
+func newNode(node *pb.NodeStatus) Node {
+	row := Node{
+		NodeStatus: node, Health: node.State, Version: cmp.Or(node.Version, Unknown),
+		CommitRate: Unknown, RelativeLoad: Unknown, BufferFill: Unknown,
+		OldestErasure: formatAge(node.OldestPendingErasureAgeMs),
+		IsHealthy:     node.State == "live" && len(node.ProblemCodes) == 0 && node.SlowReason == "",
+	}
+	for _, code := range node.ProblemCodes {
+		if code != "node_"+node.State {
+			row.Health += ", " + code
+		}
+	}
+	if isReporting(node) {
+		row.CommitRate = fmt.Sprintf("%.0f", node.CommitsPerS)
+		row.RelativeLoad = fmt.Sprintf("%.2f", node.RelativeLoad)
+		row.BufferFill = fmt.Sprintf("%.0f%%", 100*node.BufferFill)
+	} else if node.OldestPendingErasureAgeMs == 0 {
+		row.OldestErasure = Unknown
+	}
+	return row
+}
+
+func newPartition(partition *pb.PartitionStatus, isLive map[string]bool) Partition {
+	row := Partition{PartitionStatus: partition, Usage: formatUsage(partition.Usage, 1, 1)}
+	switch {
+	case partition.LeaderAddress == "":
+		row.Health, row.Usage = "no leader", formatUsage(partition.Usage, 0, 1)
+	case len(partition.ProblemCodes) > 0:
+		row.Health = strings.ReplaceAll(strings.Join(partition.ProblemCodes, ", "), "partition_", "")
+	case slices.ContainsFunc(partition.Addresses, func(address string) bool { return !isLive[address] }):
+		row.Health = "replica down"
+	case partition.IsMoving:
+		row.Health, row.IsHealthy = "moving", true
+	default:
+		row.Health, row.IsHealthy = "ok", true
+	}
+	return row
+}
+
+// formatUsage marks the values as lower bounds unless all partitions have contributed to usage.
+func formatUsage(usage *pb.PartitionUsage, knownCount, partitionCount int) Usage {
+	qualifyValue := func(text string, isZero bool) string {
+		switch {
+		case knownCount == partitionCount && partitionCount > 0:
+			return text
+		case isZero:
+			return Unknown
+		default:
+			return "at least " + text
+		}
+	}
+	formatSize := func(size int64) string { return qualifyValue(FormatBytes(float64(size)), size == 0) }
+	formatOldest := func(ageMs int64) string { return qualifyValue(formatAge(ageMs), ageMs == 0) }
+	return Usage{
+		CommitRate:      qualifyValue(fmt.Sprintf("%.0f", usage.GetCommitsPerS()), usage.GetCommitsPerS() < 1),
+		WriteRate:       qualifyValue(FormatBytes(usage.GetWrittenBytesPerS())+"/s", usage.GetWrittenBytesPerS() == 0),
+		Backlog:         formatSize(usage.GetBufferedBytes()),
+		Stored:          formatSize(usage.GetStoredBytes()),
+		OldestUnflushed: formatOldest(usage.GetOldestUnflushedAgeMs()),
+		OldestErasure:   formatOldest(usage.GetOldestPendingErasureAgeMs()),
+	}
+}
+
+func formatVersions(nodeCounts map[string]int) string {
+	versions := slices.Sorted(maps.Keys(nodeCounts))
+	if len(versions) > 1 {
+		for index, version := range versions {
+			versions[index] = fmt.Sprintf("%s (%d)", version, nodeCounts[version])
+		}
+	}
+	return cmp.Or(strings.Join(versions, ", "), Unknown)
+}
+
+// SelectNodes returns at most limit rows. If it omits any, it prefers unhealthy and then busy nodes.
+func (v View) SelectNodes(limit int) []Node {
+	return selectRows(v.Nodes, limit, func(node Node) (bool, float64) {
+		return !node.IsHealthy, node.GetRelativeLoad()
+	})
+}
+
+// SelectPartitions is like SelectNodes, by health, movement and backlog.
+func (v View) SelectPartitions(limit int) []Partition {
+	return selectRows(v.Partitions, limit, func(partition Partition) (bool, float64) {
+		if partition.IsMoving || partition.LeaderAddress == "" {
+			return !partition.IsHealthy, math.Inf(1)
+		}
+		return !partition.IsHealthy, float64(partition.GetUsage().GetBufferedBytes())
+	})
+}
+
+func selectRows[Row any](rows []Row, limit int, getPriority func(Row) (hasProblem bool, load float64)) []Row {
+	if len(rows) <= limit {
+		return rows
+	}
+	return slices.SortedStableFunc(slices.Values(rows), func(a, b Row) int {
+		aHasProblem, aLoad := getPriority(a)
+		bHasProblem, bLoad := getPriority(b)
+		switch {
+		case aHasProblem == bHasProblem:
+			return cmp.Compare(bLoad, aLoad)
+		case aHasProblem:
+			return -1
+		default:
+			return 1
+		}
+	})[:limit]
+}
+
+// FormatBytes uses binary units.
+func FormatBytes(size float64) string {
+	units := []string{"B", "KiB", "MiB", "GiB", "TiB", "PiB"}
+	for ; size >= 1024 && len(units) > 1; units = units[1:] {
+		size /= 1024
+	}
+	return fmt.Sprintf("%.4g %s", size, units[0])
+}
+
+func formatAge(milliseconds int64) string {
+	const precision = 100 * time.Millisecond
+	if milliseconds == 0 {
+		return "none"
+	}
+	return max(precision, (time.Duration(milliseconds) * time.Millisecond).Round(precision)).String()
+}
