@@ -34,6 +34,7 @@ func TestSearchFindsEncryptedMessageUntilItsKeyIsErased(t *testing.T) {
 		useShortErasure(s)
 		s.oldBinaryProbability = 0
 	}, func(s *scenario) {
+		s.commitMarker() // Compression can hide the markers of any other commit.
 		s.requireWrite(s.createTransientSession())
 		s.waitForErasure()
 		s.sleep(s.settings.EraseDeadline)
