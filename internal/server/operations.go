@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/backend"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -51,6 +50,14 @@ func (s *Server) executeOperation(
 	defer calls.Release(1)
 	ctx, cancel := s.newRequestContext(ctx, request)
 	defer cancel()
+	if operation == operationWrite {
+		tenant := s.tenants.GetTenant(principal.Name)
+		if !s.waitForConcurrency(ctx, tenant) {
+			s.metrics.overloadRefusals.Inc()
+			return nil, errOverloaded
+		}
+		defer completeRequests(tenant, 1, request.SizeVT(), time.Now())
+	}
 	switch request := request.(type) {
 	case *pb.CommitRequest:
 		return s.executeCommit(ctx, principal, request)
@@ -175,7 +182,7 @@ func (s *Server) executeCommit(ctx context.Context, principal *security.Principa
 		return nil, err
 	}
 	request.Messages, request.Payload = nil, write.Payload // The leader need not compress again.
-	return s.executeWrite(principal, write, request.CommitId, func() (message, error) {
+	return s.executeWrite(write, request.CommitId, func() (message, error) {
 		return forward(ctx, s, request, s.forwarder.Commit)
 	})
 }
@@ -188,16 +195,16 @@ func (s *Server) executeDelete(ctx context.Context, principal *security.Principa
 	if err != nil {
 		return nil, err
 	}
-	return s.executeWrite(principal, write, request.CommitId, func() (message, error) {
+	return s.executeWrite(write, request.CommitId, func() (message, error) {
 		return forward(ctx, s, request, s.forwarder.Delete)
 	})
 }
 
 // executeWrite submits write locally, and calls forwardWrite if this node cannot complete it.
 func (s *Server) executeWrite(
-	principal *security.Principal, write backend.Write, commitID string, forwardWrite func() (message, error),
+	write backend.Write, commitID string, forwardWrite func() (message, error),
 ) (message, error) {
-	response := s.submitWrite(s.tenants.GetTenant(principal.Name), write)
+	response := s.submitWrite(write)
 	switch {
 	case response.Commit != nil:
 		return response.Commit, nil
@@ -229,11 +236,7 @@ func (s *responseSink) Deliver(batch *pb.ResponseBatch) {
 
 // submitWrite waits for the response even if the client has left, so that the write stays within the
 // bounds on calls and memory while the backend holds it.
-func (s *Server) submitWrite(tenant *admission.Tenant, write backend.Write) *pb.Response {
-	if !tenant.TryAcquire(1) {
-		return &pb.Response{Error: errOverloaded} // The forwarder retries it within its budget.
-	}
-	defer completeRequests(tenant, 1, len(write.Payload), time.Now())
+func (s *Server) submitWrite(write backend.Write) *pb.Response {
 	sink := &responseSink{responses: make(chan *pb.Response, 1)}
 	s.options.Backend.Submit(backend.Submission{Writes: []backend.Write{write}, Sink: sink})
 	select {

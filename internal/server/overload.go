@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/admission"
@@ -10,6 +11,9 @@ import (
 
 // The latency of a request above maxSampledSize depends on its size more than on the load.
 const maxSampledSize = 64 << 10
+
+// concurrencyPollInterval is how often the first waiting unary request of a token checks its limit.
+const concurrencyPollInterval = 500 * time.Microsecond
 
 // errOverloaded is short, because an overloaded node sends it more often than any other response.
 var errOverloaded = &pb.Error{
@@ -24,6 +28,32 @@ func completeRequests(tenant *admission.Tenant, count, size int, startTime time.
 	}
 	latency := time.Since(startTime)
 	tenant.Complete(startTime.Sub(clockOrigin)+latency, latency, count)
+}
+
+// waitForConcurrency admits a unary or HTTP request. Its caller has no SDK that absorbs a brief overload,
+// so it waits in arrival order, for up to half of the request timeout.
+func (s *Server) waitForConcurrency(ctx context.Context, tenant *admission.Tenant) bool {
+	value, hasQueue := s.unaryQueues.Load(tenant)
+	if !hasQueue {
+		value, _ = s.unaryQueues.LoadOrStore(tenant, make(chan struct{}, 1))
+	}
+	queue := value.(chan struct{})
+	if len(queue) == 0 && tenant.TryAcquire(1) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.options.RequestTimeout/2)
+	defer cancel()
+	select {
+	case queue <- struct{}{}:
+		defer func() { <-queue }()
+	case <-ctx.Done():
+	}
+	for ; ctx.Err() == nil; time.Sleep(concurrencyPollInterval) {
+		if tenant.TryAcquire(1) {
+			return true
+		}
+	}
+	return false
 }
 
 // setTenant binds the stream to the token of its first batch.

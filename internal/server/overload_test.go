@@ -1,6 +1,8 @@
 package server
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,8 +34,22 @@ func TestTokenAtItsConcurrencyLimitIsRefusedWithoutEffect(t *testing.T) {
 		t.Errorf("another token got %v, expected not_found", response)
 	}
 
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	if f.server.waitForConcurrency(ctx, tenant) {
+		t.Error("a unary request was admitted beyond the limit")
+	}
+	var isReleased atomic.Bool
+	time.AfterFunc(100*time.Millisecond, func() {
+		isReleased.Store(true)
+		tenant.Release(backlog)
+	})
+	f.post("commit", `{"session_id":"a"}`, "Authorization", "Bearer "+f.tokens["writer"]).expect(t, 200, "")
+	if !isReleased.Load() {
+		t.Fatal("an HTTP commit did not wait for the limit")
+	}
+
 	// A request that kept its share of the limit would exhaust it here.
-	tenant.Release(backlog)
 	for range 500 {
 		sendRequests(t, greedy, requests...)
 		for id, response := range receiveResponses(t, greedy, len(requests)) {

@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -103,6 +104,8 @@ type Server struct {
 	calls, longPolls, flushes   *semaphore.Weighted
 	writes                      *semaphore.Weighted
 	tenants                     admission.Tenants
+	// unaryQueues maps a *admission.Tenant to a channel of capacity 1, which its first waiting request fills.
+	unaryQueues sync.Map
 	// partitionLists admits the scans of this node, and clusterLists the unary and HTTP lists that it merges.
 	partitionLists, clusterLists listGate
 
