@@ -21,12 +21,16 @@ const (
 	rateSlope  = 0.35
 	// While nothing drains, commits stop at stalledFill. The rest bridges the first releases afterwards.
 	stalledFill = 0.96
-	// After throttling starts, the rate falls from unlimited to that line within transitionTime.
-	transitionTime = time.Second
+	// Below targetFill the rate applies only after startDelay. Meanwhile the other nodes pass throttleFill
+	// too, which they might not once the fill has stopped rising.
+	startDelay = 3 * time.Second
 	// The rate never uses up the free space in less than this many seconds.
 	headroomSeconds = 0.5
 	// A node with almost no drain of its own may still fill the buffer in this many seconds.
 	slowestFillSeconds = 2000
+
+	// A smaller fall of the fill may come from a change of the free disk space.
+	minReleaseFill = 0.001
 
 	burstSeconds      = 0.1
 	minimumRetryDelay = 5 * time.Millisecond
@@ -46,7 +50,8 @@ type Controller struct {
 	peak    peakTracker
 	drain   drainEstimator
 	clients clientUsage
-	// drainedBytes is the counter of the last Update.
+	// These are the arguments of the last Update.
+	reportedFill float64
 	drainedBytes int64
 
 	isThrottling bool
@@ -66,19 +71,24 @@ func (c *Controller) Update(now time.Duration, fill float64, drainedBytes int64)
 	c.refillTokens(now)
 	releasedBytes := max(0, drainedBytes-c.drainedBytes)
 	c.drainedBytes = drainedBytes
-	c.fill = fill
+	if fill < c.reportedFill-minReleaseFill {
+		c.drain.addRelease(now)
+	}
+	c.fill, c.reportedFill = fill, fill
 	c.clients.releaseBytes(float64(releasedBytes), fill*c.limit)
 	c.peak.advanceWindow(now, max(time.Second, c.drain.longestDuration*3/2))
 	c.peak.addFill(fill)
 }
 
-// StartUpload reports the start of an attempt to upload a part of the buffer. EndUpload must follow.
-func (c *Controller) StartUpload(now time.Duration) Upload { return c.drain.startUpload(now) }
+// StartUpload reports the start of an attempt to upload size bytes of the buffer. EndUpload must follow.
+func (c *Controller) StartUpload(now time.Duration, size int64) Upload {
+	return c.drain.startUpload(now, size)
+}
 
-// EndUpload reports the bytes of the buffer that upload has stored, which are 0 after a failure.
-func (c *Controller) EndUpload(now time.Duration, upload Upload, storedBytes int64) {
+// EndUpload reports the result of upload.
+func (c *Controller) EndUpload(now time.Duration, upload Upload, isStored bool) {
 	c.refillTokens(now)
-	c.drain.endUpload(now, upload, storedBytes)
+	c.drain.endUpload(now, upload, isStored)
 }
 
 // ChargeOverhead charges the bytes that admitted commits take beyond the size that Admit was given.
@@ -154,9 +164,11 @@ func (c *Controller) updateRate(now time.Duration) float64 {
 	if !isKnown {
 		return headroomRate // nothing drains, so refusing early would only shorten the service
 	}
+	if now-c.throttleTime < startDelay && peak < targetFill {
+		return headroomRate
+	}
 	drainRate = max(drainRate, c.limit/slowestFillSeconds)
 	factor := 1 + rateSlope*(targetFill-peak)
-	factor += max(0, transitionTime.Seconds()/(now-c.throttleTime).Seconds()-1)
 	return min(drainRate*factor, headroomRate)
 }
 

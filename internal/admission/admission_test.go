@@ -68,7 +68,7 @@ func (s *simulation) advanceStep() {
 		if partition.objectBytes == 0 && partition.waitingBytes >= 8*mebibyte {
 			partition.objectBytes, partition.weight = min(partition.waitingBytes, 64*mebibyte), 1+s.random.Float64()/2
 			partition.waitingBytes -= partition.objectBytes
-			partition.upload = s.controller.StartUpload(s.now)
+			partition.upload = s.controller.StartUpload(s.now, partition.objectBytes)
 		}
 		totalWeight += partition.weight
 	}
@@ -82,7 +82,7 @@ func (s *simulation) advanceStep() {
 		if partition.uploadedBytes >= float64(partition.objectBytes) {
 			s.bufferedBytes -= partition.objectBytes
 			s.drainedBytes += partition.objectBytes
-			s.controller.EndUpload(s.now, partition.upload, partition.objectBytes)
+			s.controller.EndUpload(s.now, partition.upload, true)
 			*partition, needsUpdate = simulatedPartition{waitingBytes: partition.waitingBytes}, true
 		}
 	}
@@ -229,6 +229,7 @@ func TestSessionAndQuorumLimits(t *testing.T) {
 }
 
 func TestEstimateIgnoresConcurrencyAndHungUpload(t *testing.T) {
+	const size = 40 * mebibyte
 	var e drainEstimator
 	requireRate := func(now time.Duration) {
 		t.Helper()
@@ -236,14 +237,24 @@ func TestEstimateIgnoresConcurrencyAndHungUpload(t *testing.T) {
 			t.Fatalf("the rate is %.0f and isKnown is %v, expected 10 MiB/s", rate, isKnown)
 		}
 	}
-	for _, upload := range []Upload{e.startUpload(0), e.startUpload(0), e.startUpload(0)} {
-		e.endUpload(12*time.Second, upload, 40*mebibyte)
+	for _, upload := range []Upload{e.startUpload(0, size), e.startUpload(0, size), e.startUpload(0, size)} {
+		e.endUpload(12*time.Second, upload, true)
 		requireRate(12 * time.Second)
 	}
-	e.endUpload(30*time.Second, e.startUpload(12*time.Second), 40*mebibyte)
+	e.endUpload(30*time.Second, e.startUpload(12*time.Second, size), true)
 	requireRate(30 * time.Second)
-	e.endUpload(31*time.Second, e.startUpload(30*time.Second), 0)
+	e.endUpload(31*time.Second, e.startUpload(30*time.Second, size), false)
 	if _, isKnown := e.getRate(31 * time.Second); isKnown {
 		t.Fatal("the rate is known after a failed upload")
+	}
+}
+
+func TestLateUploadLowersTheRateWhileOtherPartitionsDrain(t *testing.T) {
+	var e drainEstimator
+	e.endUpload(time.Second, e.startUpload(0, 10*mebibyte), true)
+	e.startUpload(time.Second, 10*mebibyte)
+	e.addRelease(10 * time.Second)
+	if rate, isKnown := e.getRate(20 * time.Second); !isKnown || rate != mebibyte {
+		t.Fatalf("the rate is %.0f and isKnown is %v, expected 1 MiB/s", rate, isKnown)
 	}
 }

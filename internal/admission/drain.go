@@ -19,6 +19,7 @@ const (
 // Upload identifies an upload in progress.
 type Upload struct {
 	startTime, startServiceTime, stallTimeout time.Duration
+	size                                      int64
 }
 
 // drainEstimator divides the uploaded bytes by their service time. Concurrent uploads share the bandwidth,
@@ -26,10 +27,14 @@ type Upload struct {
 // number nor on whether they end together, and one upload is enough for it.
 type drainEstimator struct {
 	uploadCount int
+	// pendingSize and pendingServiceTime are the sums over the uploads in progress.
+	pendingSize        int64
+	pendingServiceTime time.Duration
+	releaseTime        time.Duration
 	// serviceTime is what an upload that had always run would have been charged at updateTime.
 	serviceTime, updateTime time.Duration
 	samples                 []drainSample
-	rate                    float64
+	total                   drainSample
 	longestDuration         time.Duration
 	// stallTime is the time from which rate is unknown.
 	stallTime time.Duration
@@ -38,32 +43,47 @@ type drainEstimator struct {
 type drainSample struct {
 	endTime, duration    time.Duration
 	size, serviceSeconds float64
+	// isStoreActive is set if the buffer had a release in the second half of the upload.
+	isStoreActive bool
 }
 
 func (s drainSample) getRate() float64 { return s.size / s.serviceSeconds }
 
 func (e *drainEstimator) changeUploadCount(now time.Duration, change int) {
-	e.serviceTime += (now - e.updateTime) / time.Duration(max(e.uploadCount, 1))
+	share := (now - e.updateTime) / time.Duration(max(e.uploadCount, 1))
+	e.serviceTime += share
+	e.pendingServiceTime += share * time.Duration(e.uploadCount)
 	e.updateTime = now
 	e.uploadCount += change
 }
 
-func (e *drainEstimator) startUpload(now time.Duration) Upload {
+func (e *drainEstimator) startUpload(now time.Duration, size int64) Upload {
+	e.pendingSize += size
 	e.changeUploadCount(now, 1)
-	return Upload{startTime: now, startServiceTime: e.serviceTime, stallTimeout: e.getStallTimeout()}
+	return Upload{startTime: now, startServiceTime: e.serviceTime, stallTimeout: e.getStallTimeout(), size: size}
 }
 
 func (e *drainEstimator) getStallTimeout() time.Duration {
 	return max(minimumStallTimeout, 2*e.longestDuration)
 }
 
-// endUpload takes a size of 0 for a failure. An outage says nothing about the rate after it.
-func (e *drainEstimator) endUpload(now time.Duration, upload Upload, size int64) {
+// addRelease records that some partition has drained, so a late upload of this node is not an outage.
+func (e *drainEstimator) addRelease(now time.Duration) {
+	e.releaseTime = now
+	if now < e.stallTime {
+		e.stallTime = max(e.stallTime, now+minimumStallTimeout)
+	}
+}
+
+// endUpload restarts the estimate after a failure, because an outage says nothing about the rate after it.
+func (e *drainEstimator) endUpload(now time.Duration, upload Upload, isStored bool) {
 	e.changeUploadCount(now, -1)
-	if size == 0 || now >= e.stallTime {
+	e.pendingSize -= upload.size
+	e.pendingServiceTime -= e.serviceTime - upload.startServiceTime
+	if !isStored || now >= e.stallTime {
 		e.samples, e.stallTime = e.samples[:0], 0
 	}
-	if size == 0 {
+	if !isStored {
 		return
 	}
 	duration := now - upload.startTime
@@ -72,7 +92,8 @@ func (e *drainEstimator) endUpload(now time.Duration, upload Upload, size int64)
 		return
 	}
 	serviceTime := max(e.serviceTime-upload.startServiceTime, time.Millisecond)
-	e.samples = append(e.samples, drainSample{now, duration, float64(size), serviceTime.Seconds()})
+	isStoreActive := now-e.releaseTime < duration/2
+	e.samples = append(e.samples, drainSample{now, duration, float64(upload.size), serviceTime.Seconds(), isStoreActive})
 	for len(e.samples) > minimumWindowSamples && now-e.samples[0].endTime > drainWindow {
 		e.samples = slices.Delete(e.samples, 0, 1)
 	}
@@ -87,15 +108,24 @@ func (e *drainEstimator) updateRate(now time.Duration) {
 		total.serviceSeconds += sample.serviceSeconds
 		e.longestDuration = max(e.longestDuration, sample.duration)
 	}
-	e.rate, e.stallTime = total.getRate(), now+e.getStallTimeout()
+	e.total, e.stallTime = total, now+e.getStallTimeout()
 	slowest := slices.MinFunc(e.samples, func(a, b drainSample) int { return cmp.Compare(a.getRate(), b.getRate()) })
 	others := drainSample{size: total.size - slowest.size, serviceSeconds: total.serviceSeconds - slowest.serviceSeconds}
-	if len(e.samples) > 1 && others.getRate() > outlierFactor*slowest.getRate() {
-		e.rate = others.getRate()
+	if len(e.samples) > 1 && !slowest.isStoreActive && others.getRate() > outlierFactor*slowest.getRate() {
+		e.total = others
 	}
 }
 
 // getRate returns bytes per second. It is unknown before the first upload and during an outage.
 func (e *drainEstimator) getRate(now time.Duration) (rate float64, isKnown bool) {
-	return e.rate, now < e.stallTime
+	if now >= e.stallTime {
+		return 0, false
+	}
+	// Late uploads lower the rate to what it would be if they all ended now.
+	pendingSeconds := e.pendingServiceTime.Seconds()
+	if e.uploadCount > 0 {
+		pendingSeconds += (now - e.updateTime).Seconds()
+	}
+	bound := (e.total.size + float64(e.pendingSize)) / (e.total.serviceSeconds + pendingSeconds)
+	return min(e.total.getRate(), bound), true
 }

@@ -49,11 +49,8 @@ func (f *flusher) acquireUploadSlot(predecessor *sched.Future[struct{}], isRetry
 // measureUpload runs attempt, which uploads size bytes of the buffer, and reports it to the admission.
 func (m *Manager) measureUpload(size int64, attempt func() error) error {
 	var measured admission.Upload
-	m.host.Post(func() { measured = m.admission.StartUpload(m.host.Now()) })
+	m.host.Post(func() { measured = m.admission.StartUpload(m.host.Now(), size) })
 	err := attempt()
-	if err != nil {
-		size = 0
-	}
-	m.host.Post(func() { m.admission.EndUpload(m.host.Now(), measured, size) })
+	m.host.Post(func() { m.admission.EndUpload(m.host.Now(), measured, err == nil) })
 	return err
 }
