@@ -40,6 +40,11 @@ type Tenants struct {
 // bursts and stalls pass. The limit then follows the concurrency at which latency meets its target, which
 // bounds all queues between admission and response together.
 type Tenant struct {
+	// Unary is the tenant for the same token's requests that the node may forward. With one limit for both,
+	// they could exclude the requests that other nodes forward in turn.
+	Unary *Tenant
+
+	name          string
 	node          *Tenants
 	inFlightCount atomic.Int64
 	// limit is 0 while there is none.
@@ -65,7 +70,7 @@ func (n *Tenants) GetTenant(name string) *Tenant {
 		n.tenants = map[string]*Tenant{}
 	}
 	if n.tenants[name] == nil {
-		n.tenants[name] = &Tenant{node: n}
+		n.tenants[name] = &Tenant{name: name, node: n, Unary: &Tenant{name: name, node: n}}
 	}
 	return n.tenants[name]
 }
@@ -94,7 +99,7 @@ func (t *Tenant) Complete(now, latency time.Duration, count int) {
 	n := t.node
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.lastActive != t && n.lastActive != nil {
+	if n.lastActive != nil && n.lastActive.name != t.name {
 		n.sharedUntil = now + sharingWindow
 	}
 	n.lastActive = t

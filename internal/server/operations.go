@@ -51,7 +51,7 @@ func (s *Server) executeOperation(
 	ctx, cancel := s.newRequestContext(ctx, request)
 	defer cancel()
 	if operation == operationWrite {
-		tenant := s.tenants.GetTenant(principal.Name)
+		tenant := s.tenants.GetTenant(principal.Name).Unary
 		if !s.waitForConcurrency(ctx, tenant) {
 			s.metrics.overloadRefusals.Inc()
 			return nil, errOverloaded

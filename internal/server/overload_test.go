@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/admission"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -13,12 +14,14 @@ func TestTokenAtItsConcurrencyLimitIsRefusedWithoutEffect(t *testing.T) {
 	const backlog = 1000
 	f := startSecuredFixture(t)
 	tenant := f.server.tenants.GetTenant("writer")
-	for range backlog + 2 {
-		tenant.TryAcquire(backlog)
+	for _, limited := range []*admission.Tenant{tenant, tenant.Unary} {
+		for range backlog + 2 {
+			limited.TryAcquire(backlog)
+		}
+		// These times are in the future, so that the limit stays as it is.
+		limited.Complete(100*time.Hour, time.Second, 1)
+		limited.Complete(101*time.Hour, time.Second, 1)
 	}
-	// These times are in the future, so that the limit stays as it is.
-	tenant.Complete(100*time.Hour, time.Second, 1)
-	tenant.Complete(101*time.Hour, time.Second, 1)
 
 	greedy, other := f.openFramedStream(f.tokens["writer"]), f.openFramedStream(f.tokens["reader"])
 	stat := &pb.Request{Id: 1, Stat: &pb.StatRequest{SessionId: "a"}}
@@ -36,13 +39,14 @@ func TestTokenAtItsConcurrencyLimitIsRefusedWithoutEffect(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 	defer cancel()
-	if f.server.waitForConcurrency(ctx, tenant) {
+	if f.server.waitForConcurrency(ctx, tenant.Unary) {
 		t.Error("a unary request was admitted beyond the limit")
 	}
 	var isReleased atomic.Bool
 	time.AfterFunc(100*time.Millisecond, func() {
 		isReleased.Store(true)
 		tenant.Release(backlog)
+		tenant.Unary.Release(backlog)
 	})
 	f.post("commit", `{"session_id":"a"}`, "Authorization", "Bearer "+f.tokens["writer"]).expect(t, 200, "")
 	if !isReleased.Load() {

@@ -131,6 +131,7 @@ func New(options Options) (*Server, error) {
 		GetRoutes:        func() *pb.Routes { return gateway.selectRoutes(gatewaySeed) },
 		TLS:              options.Security.NewPeerClientTLS(),
 		FailOnBufferFull: true,
+		WaitOnOverload:   true,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("create the forwarding client: %w", err)
