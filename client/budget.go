@@ -15,7 +15,7 @@ const (
 	budgetInterval = 200 * time.Millisecond
 	grantFactor    = 4
 	maxGrant       = 1 << 16
-	// sheddingIntervalCount intervals in which overload outgrows the retries start shedding.
+	// sheddingIntervalCount intervals of overload with a growing backlog start shedding.
 	sheddingIntervalCount = 5
 )
 
@@ -27,8 +27,9 @@ type retryBudget struct {
 	waiting         []*queue
 	isTickScheduled bool
 	// These count the events of the current interval. refusalCount includes overloadCount.
-	refusalCount, overloadCount, retryCount int
-	// growthIntervalCount rises with each interval in which overload outgrew the retries, and otherwise falls.
+	refusalCount, overloadCount int
+	// growthIntervalCount rises with each interval of overload that raises highestCallCount, and otherwise falls.
+	highestCallCount    int
 	growthIntervalCount int
 }
 
@@ -69,27 +70,35 @@ func (b *retryBudget) takeToken(q *queue) bool {
 		return false
 	}
 	b.tokens--
-	b.retryCount++
 	return true
 }
 
-func (b *retryBudget) endInterval(mayShed bool) {
+// addSuccess refunds a retry after overload, so that the backlog of a burst or a failover drains at full speed.
+func (b *retryBudget) addSuccess(call *call) {
+	if call.lastError != nil && isOverload(call.lastError) {
+		b.tokens++
+	}
+}
+
+// endInterval takes the number of incomplete calls.
+func (b *retryBudget) endInterval(callCount int, mayShed bool) {
 	if b.refusalCount > 0 {
 		b.grant = max(b.grant/grantFactor, 1)
 	} else {
 		b.grant = min(b.grant*grantFactor, maxGrant)
 	}
 	b.tokens = max(b.tokens, b.grant)
-	// A caller with bounded concurrency causes about one refusal per retry, so it never sheds.
+	// A caller with bounded concurrency never sheds.
 	switch {
-	case mayShed && b.overloadCount > 2*b.retryCount:
+	case mayShed && b.overloadCount > 0 && callCount > b.highestCallCount:
 		b.growthIntervalCount++
 	case !b.isShedding():
 		b.growthIntervalCount = max(b.growthIntervalCount-1, 0)
 	case b.overloadCount == 0:
 		b.growthIntervalCount = 0
 	}
-	b.refusalCount, b.overloadCount, b.retryCount = 0, 0, 0
+	b.highestCallCount = max(b.highestCallCount, callCount)
+	b.refusalCount, b.overloadCount = 0, 0
 }
 
 // mayRetryLocked charges the retry of call, which backpressure refused. After false, q is resumed by the
@@ -118,7 +127,7 @@ func (c *Client) tickBudgetLocked() {
 	if b.isShedding() && c.updateFiltersLocked() {
 		b.overloadCount++
 	}
-	b.endInterval(!c.options.WaitOnOverload)
+	b.endInterval(c.pending.getCount(), !c.options.WaitOnOverload)
 	if len(b.waiting) == 0 && !b.isShedding() {
 		*b = retryBudget{tokens: min(b.tokens, maxSavedTokens), grant: 1}
 		return

@@ -36,7 +36,7 @@ func runBudgetInterval(b *retryBudget, callCount int, getRefusal func() *Error) 
 			sendAttempt()
 		}
 	}
-	b.endInterval(true)
+	b.endInterval(len(b.waiting), true)
 	return retryCount
 }
 

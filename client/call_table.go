@@ -20,7 +20,9 @@ type callTable struct {
 	lastAttemptID uint64
 }
 
-func (t *callTable) isEmpty() bool { return len(t.freeSlots) == len(t.slots) }
+func (t *callTable) getCount() int { return len(t.slots) - len(t.freeSlots) }
+
+func (t *callTable) isEmpty() bool { return t.getCount() == 0 }
 
 func (t *callTable) add(call *call) {
 	t.lastSequence++

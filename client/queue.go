@@ -194,7 +194,9 @@ func (c *Client) handleResponseLocked(call *call, response *pb.Response) {
 		if call.queue.window > 0 {
 			call.queue.window++
 		}
+		c.budget.addSuccess(call)
 		c.advanceLocked(call.queue)
+		c.resumeThrottledLocked()
 		return
 	}
 	if details.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && call.isWrite() {

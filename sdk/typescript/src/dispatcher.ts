@@ -54,7 +54,7 @@ export class Dispatcher {
     this.routes = new RoutingTable(options.endpoints);
     this.#pool = new ConnectionPool(new Dialer(options));
     const shedQueue = options.waitOnOverload ? undefined : this.#shedQueue.bind(this);
-    this.#budget = new RetryBudget((queue) => this.#advanceQueue(queue), shedQueue);
+    this.#budget = new RetryBudget(() => this.#calls.size, this.#advanceQueue.bind(this), shedQueue);
     this.#search = new LeaderSearch(this.routes, this.#pool, options.endpoints, (call) => this.#resendCall(call));
   }
 
@@ -152,8 +152,12 @@ export class Dispatcher {
       (response) => {
         call.attempt = undefined;
         queue.inFlightCount--;
-        if (response.error) this.#handleFailure(call, queue, connection.address, response.error);
-        else this.#finish(call, queue, response);
+        if (response.error) {
+          this.#handleFailure(call, queue, connection.address, response.error);
+        } else {
+          this.#finish(call, queue, response);
+          this.#budget.addSuccess(call.lastFailure);
+        }
       },
       (failure) => {
         this.#abandonAttempt(call, queue, attempt);

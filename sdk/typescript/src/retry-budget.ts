@@ -17,13 +17,15 @@ export class RetryBudget {
   #grant = 1;
   /** The queues whose next call needs a token, in arrival order. */
   readonly #waiting = new Set<CallQueue>();
-  #counts = { refusals: 0, overloads: 0, retries: 0 };
-  /** The number of consecutive intervals in which the overload refusals exceeded twice the retries. */
+  #counts = { refusals: 0, overloads: 0 };
+  /** Rises with each interval of overload that raises #highestCallCount, and otherwise falls. */
   #growthIntervalCount = 0;
+  #highestCallCount = 0;
   #timer: NodeJS.Timeout | undefined;
 
   /** Without `shedQueue`, the client never sheds. */
   constructor(
+    private readonly countCalls: () => number,
     private readonly resumeQueue: (queue: CallQueue) => void,
     private readonly shedQueue: ((queue: CallQueue, failure: pb.Error) => void) | undefined,
   ) {}
@@ -44,11 +46,17 @@ export class RetryBudget {
     if (isOverload(failure)) this.#counts.overloads++;
   }
 
+  /** Refunds a retry after overload, so that the backlog of a burst or a failover drains at full speed. */
+  addSuccess(lastFailure: pb.Error | undefined): void {
+    if (!lastFailure || !isOverload(lastFailure)) return;
+    this.#tokens++;
+    this.#resumeQueues();
+  }
+
   /** Returns true, or else calls `resumeQueue` once there is a token. */
   takeToken(queue: CallQueue): boolean {
     if (this.#tokens >= 1) {
       this.#tokens--;
-      this.#counts.retries++;
       return true;
     }
     queue.isThrottled = true;
@@ -73,13 +81,16 @@ export class RetryBudget {
   }
 
   #endInterval(): void {
-    const { refusals, overloads, retries } = this.#counts;
-    this.#counts = { refusals: 0, overloads: 0, retries: 0 };
+    const { refusals, overloads } = this.#counts;
+    this.#counts = { refusals: 0, overloads: 0 };
     this.#grant = refusals > 0 ? Math.max(this.#grant / grantFactor, 1) : Math.min(this.#grant * grantFactor, maxGrant);
     this.#tokens = Math.max(this.#tokens, this.#grant);
-    // A caller with bounded concurrency causes about one refusal per retry, so it never sheds.
-    const isGrowing = overloads > (this.isShedding ? 0 : 2 * retries);
-    this.#growthIntervalCount = this.shedQueue && isGrowing ? this.#growthIntervalCount + 1 : 0;
+    // A caller with bounded concurrency never sheds.
+    const callCount = this.countCalls();
+    const isGrowing = overloads > 0 && (this.isShedding || callCount > this.#highestCallCount);
+    this.#highestCallCount = Math.max(this.#highestCallCount, callCount);
+    if (this.shedQueue && isGrowing) this.#growthIntervalCount++;
+    else this.#growthIntervalCount = this.isShedding ? 0 : Math.max(this.#growthIntervalCount - 1, 0);
     if (this.isShedding) {
       for (const queue of this.#waiting) {
         if (queue.lastFailure && isOverload(queue.lastFailure)) this.shedQueue?.(queue, queue.lastFailure);
@@ -95,5 +106,7 @@ export class RetryBudget {
     this.#timer = undefined;
     this.#tokens = Math.min(this.#tokens, maxSavedTokens);
     this.#grant = 1;
+    this.#growthIntervalCount = 0;
+    this.#highestCallCount = 0;
   }
 }

@@ -39,7 +39,8 @@ class Dispatcher:
         self.loop = loop
         self._pool = StreamPool(loop, credentials)
         self.router = Router(endpoints, self._pool, self._handle_route_update, self._fail_parked_calls)
-        self._budget = RetryBudget(loop, self._advance_queue, None if wait_on_overload else self._shed_queue)
+        shed_queue = None if wait_on_overload else self._shed_queue
+        self._budget = RetryBudget(loop, self._count_calls, self._advance_queue, shed_queue)
         # The incomplete calls by their `queue_key`. A call needs no queue while it is the only one with
         # its key, and its first attempt is in flight.
         self._queues: dict[object, Call | CallQueue] = {}
@@ -163,6 +164,9 @@ class Dispatcher:
             if not call.future.done():
                 call.future.set_result(call.response)
 
+    def _count_calls(self) -> int:
+        return sum(1 if isinstance(entry, Call) else len(list(entry)) for entry in self._queues.values())
+
     def _resume_queues(self) -> None:
         queues, self._parked_queues = self._parked_queues, {}
         for queue in queues:
@@ -189,6 +193,7 @@ class Dispatcher:
             queue.record_success()
             self._complete_successes(queue)
             self._advance_queue(queue)
+            self._budget.record_success(call.last_error)
 
     def _handle_error(self, call: Call, queue: CallQueue, error: pb.Error) -> None:
         if error.code == pb.ERROR_CODE_OUT_OF_ORDER and queue.last_error and is_backpressure(queue.last_error):

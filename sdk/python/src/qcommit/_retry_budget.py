@@ -16,7 +16,7 @@ _MAX_SAVED_TOKENS = 10.0
 _INTERVAL = 0.2
 _GRANT_FACTOR = 4
 _MAX_GRANT = 1 << 16
-# Shedding starts after this many consecutive intervals in which overload outgrows the retries.
+# Shedding starts after this many intervals of overload with a growing backlog.
 _SHEDDING_INTERVAL_COUNT = 5
 
 
@@ -26,10 +26,12 @@ class RetryBudget:
     def __init__(
         self,
         loop: asyncio.AbstractEventLoop,
+        count_calls: Callable[[], int],
         resume_queue: Callable[[CallQueue], None],
         shed_queue: Callable[[CallQueue, pb.Error], None] | None,
     ) -> None:
         self._loop = loop
+        self._count_calls = count_calls
         self._resume_queue = resume_queue
         self._shed_queue = shed_queue
         self.waiting_queues: OrderedDict[CallQueue, None] = OrderedDict()
@@ -37,8 +39,9 @@ class RetryBudget:
         self._is_tick_scheduled = False
         self._grant = 1
         self._growth_interval_count = 0
+        self._highest_call_count = 0
         # The events of the current interval. Each overload also counts as a refusal.
-        self._refusal_count = self._overload_count = self._retry_count = 0
+        self._refusal_count = self._overload_count = 0
 
     def is_shedding(self) -> bool:
         """Report whether a call that is refused for overload fails instead of waiting."""
@@ -54,11 +57,16 @@ class RetryBudget:
         self._overload_count += is_overload(error)
         self._tokens = min(self._tokens, _MAX_SAVED_TOKENS)
 
+    def record_success(self, last_error: pb.Error | None) -> None:
+        """Refund a retry after overload, so that the backlog of a burst or a failover drains at full speed."""
+        if last_error is not None and is_overload(last_error):
+            self._tokens += 1
+            self._resume_queues()
+
     def take_token(self, queue: CallQueue) -> bool:
         """Return True, or add `queue` to the waiting queues."""
         if self._tokens >= 1:
             self._tokens -= 1
-            self._retry_count += 1
             return True
         self.waiting_queues[queue] = None
         if not self._is_tick_scheduled:
@@ -75,6 +83,7 @@ class RetryBudget:
         self._end_interval()
         if not self.waiting_queues and not self.is_shedding():
             self._is_tick_scheduled, self._grant, self._growth_interval_count = False, 1, 0
+            self._highest_call_count = 0
             self._tokens = min(self._tokens, _MAX_SAVED_TOKENS)
             return
         self._loop.call_later(_INTERVAL, self._handle_tick)
@@ -90,10 +99,14 @@ class RetryBudget:
         else:
             self._grant = min(self._grant * _GRANT_FACTOR, _MAX_GRANT)
         self._tokens = max(self._tokens, self._grant)
-        # A caller with bounded concurrency causes about one refusal per retry, so it never sheds.
-        is_growing = self._overload_count > (0 if self.is_shedding() else 2 * self._retry_count)
+        # A caller with bounded concurrency never sheds.
+        call_count = self._count_calls()
+        is_growing = self._overload_count > 0 and (self.is_shedding() or call_count > self._highest_call_count)
+        self._highest_call_count = max(self._highest_call_count, call_count)
         if is_growing and self._shed_queue is not None:
             self._growth_interval_count += 1
-        else:
+        elif self.is_shedding():
             self._growth_interval_count = 0
-        self._refusal_count = self._overload_count = self._retry_count = 0
+        else:
+            self._growth_interval_count = max(self._growth_interval_count - 1, 0)
+        self._refusal_count = self._overload_count = 0
