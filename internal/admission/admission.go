@@ -32,7 +32,8 @@ const (
 	// A smaller fall of the fill may come from a change of the free disk space.
 	minReleaseFill = 0.001
 
-	burstSeconds      = 0.1
+	// burstSeconds covers the pause of an SDK whose retry budget is used up.
+	burstSeconds      = 0.2
 	minimumRetryDelay = 5 * time.Millisecond
 	maximumRetryDelay = 250 * time.Millisecond
 

@@ -22,6 +22,8 @@ const (
 	queueDelay       = 15 * time.Millisecond
 	sharedQueueDelay = time.Millisecond
 	sharingWindow    = 2 * time.Second
+	// A growing queue below minTriggerLatency may be the requests that clients resend after a failover.
+	minTriggerLatency = 60 * time.Millisecond
 	// maxStandingLatency bounds a queue that neither grows nor delays another tenant.
 	maxStandingLatency = 500 * time.Millisecond
 )
@@ -132,7 +134,7 @@ func (t *Tenant) endInterval(now, elapsed time.Duration) {
 	} else {
 		t.overloadIntervalCount = 0
 	}
-	if t.overloadIntervalCount == triggerIntervalCount {
+	if t.overloadIntervalCount >= triggerIntervalCount && (isShared || latency > minTriggerLatency) {
 		t.overloadIntervalCount, t.lastRefusalTime = 0, now
 		t.limit.Store(max(t.interval.completedCount*int64(target)/int64(elapsed), minOverloadCount))
 	}

@@ -28,7 +28,7 @@ type steadyLoad struct {
 	*world
 	payloads          *rand.ChaCha8
 	acknowledgedCount int
-	highestFill       float64
+	highestFills      [replicaCount]float64
 }
 
 // Deliver implements backend.Sink.
@@ -65,8 +65,8 @@ func (l *steadyLoad) runSecond() int {
 			l.submitCommit(groups)
 		}
 		l.sleep(time.Second * loadCommitsPerStep / loadCommitRate)
-		for _, m := range l.machines {
-			l.highestFill = max(l.highestFill, m.node.Backend().(*partition.Manager).GetBufferFill())
+		for index, m := range l.machines {
+			l.highestFills[index] = max(l.highestFills[index], m.node.Backend().(*partition.Manager).GetBufferFill())
 		}
 	}
 	return l.acknowledgedCount
@@ -87,8 +87,9 @@ func runSteadyLoad(t *testing.T, bufferLimit int64, script func(*steadyLoad)) {
 				load.runSecond()
 			}
 			script(load)
-			if t.Logf("highest fill %.3f", load.highestFill); load.highestFill > 1.05 {
-				w.fail("a buffer reached %.3f of its limit, expected at most 1.05", load.highestFill)
+			highestFill := slices.Max(load.highestFills[:])
+			if t.Logf("highest fill %.3f", highestFill); highestFill > 1.05 {
+				w.fail("a buffer reached %.3f of its limit, expected at most 1.05", highestFill)
 			}
 			w.result.Set(struct{}{}, nil)
 		})
@@ -98,11 +99,14 @@ func runSteadyLoad(t *testing.T, bufferLimit int64, script func(*steadyLoad)) {
 	}
 }
 
-// requireEvenRate limits the store to 60% of the load. The nodes start to throttle within 3 s of each
-// other. Every later second must be within 20% of the mean, which must be near what the store can take.
+// requireEvenRate limits the store to 60% of the load. From 3 s after all nodes have started to
+// throttle, every second must be within 20% of the mean, which must be near what the store can take.
 func (l *steadyLoad) requireEvenRate(t *testing.T) {
 	const drainRate = 0.6 * loadCommitRate
 	l.store.uploadBytesPerSecond = drainRate * loadMessageSize
+	for slices.Min(l.highestFills[:]) <= 0.5 {
+		l.runSecond()
+	}
 	for count := 0; count < 0.1*loadCommitRate || count > 0.9*loadCommitRate; {
 		count = l.runSecond()
 	}
@@ -146,8 +150,8 @@ func TestNodeWithoutStoreStaysNearItsBufferLimit(t *testing.T) {
 		for range 60 {
 			l.runSecond()
 		}
-		if l.highestFill < 1 {
-			l.fail("the highest fill is %.2f, expected a full buffer", l.highestFill)
+		if highestFill := slices.Max(l.highestFills[:]); highestFill < 1 {
+			l.fail("the highest fill is %.2f, expected a full buffer", highestFill)
 		}
 	})
 }
