@@ -17,7 +17,7 @@ const (
 	releaseDelay         = 500 * time.Millisecond
 	// At minConcurrencyLimit or below, latency is attributed to the disks and the network instead of the load.
 	minConcurrencyLimit = 64
-	// The target latency is 1.5 times that base latency plus queueDelay, or plus sharedQueueDelay if
+	// The target latency is 1.25 times that base latency plus queueDelay, or plus sharedQueueDelay if
 	// another tenant was active within sharingWindow.
 	queueDelay       = 15 * time.Millisecond
 	sharedQueueDelay = time.Millisecond
@@ -108,7 +108,8 @@ func (t *Tenant) Complete(now, latency time.Duration, count int) {
 	t.interval.completedCount += int64(count)
 	t.interval.latencySum += time.Duration(count) * latency
 	elapsed := now - t.interval.startTime
-	if elapsed >= observationInterval || elapsed >= controlInterval && t.limit.Load() > 0 {
+	// A limit that changes much faster than requests complete would oscillate.
+	if elapsed >= observationInterval || elapsed >= max(controlInterval, t.baseLatency) && t.limit.Load() > 0 {
 		t.endInterval(now, elapsed)
 		t.interval = interval{startTime: now, startInFlightCount: t.inFlightCount.Load()}
 	}
@@ -119,28 +120,31 @@ func (t *Tenant) endInterval(now, elapsed time.Duration) {
 	limit, inFlightCount := t.limit.Load(), t.inFlightCount.Load()
 	t.updateBaseLatency(latency, elapsed)
 	isShared := now < t.node.sharedUntil
-	target := t.baseLatency*3/2 + queueDelay
+	target := t.baseLatency*5/4 + queueDelay
 	if isShared {
-		target = t.baseLatency*3/2 + sharedQueueDelay
+		target = t.baseLatency*5/4 + sharedQueueDelay
 	}
 	if limit > 0 {
 		t.limit.Store(t.adjustLimit(now, limit, float64(target)/float64(max(latency, 1))))
 		return
 	}
 	isGrowing := inFlightCount-t.interval.startInFlightCount > t.interval.completedCount/4
-	hasQueue := latency > target && inFlightCount >= minOverloadCount
-	if hasQueue && (isGrowing || isShared || latency > maxStandingLatency) {
+	isStanding := latency > target && (isShared || latency > maxStandingLatency)
+	if inFlightCount >= minOverloadCount && (isGrowing || isStanding) {
 		t.overloadIntervalCount++
 	} else {
 		t.overloadIntervalCount = 0
 	}
-	if t.overloadIntervalCount >= triggerIntervalCount && (isShared || latency > minTriggerLatency) {
+	if t.overloadIntervalCount >= triggerIntervalCount && (isStanding || latency > max(target, minTriggerLatency)) {
 		t.overloadIntervalCount, t.lastRefusalTime = 0, now
 		t.limit.Store(max(t.interval.completedCount*int64(target)/int64(elapsed), minOverloadCount))
 	}
 }
 
 func (t *Tenant) updateBaseLatency(latency, elapsed time.Duration) {
+	if t.baseLatency == 0 {
+		t.baseLatency = min(latency, minTriggerLatency) // The first requests find no queue of their tenant.
+	}
 	limit := t.limit.Load()
 	// By Little's law, the mean concurrency is the sum of the latencies divided by the elapsed time.
 	isUnloaded := limit == 0 && t.interval.latencySum <= minConcurrencyLimit*elapsed
