@@ -7,7 +7,7 @@ every second. The drain is not a rate, though. It is a release of up to 64 MiB e
 is a quarter of a 256 MiB buffer. When the store is down, the opposite is needed: no throttling until
 the buffer is full, because the buffer exists to outlast an outage.
 
-## Design
+## First design
 
 The curves of Linux and OpenZFS are functions of the current fill. We did not build one, because the
 arithmetic excludes it: Linux's falls from 2 to 0 over the upper half of the buffer, which two releases
@@ -86,3 +86,19 @@ for 185 s. It then fell to 17,000/s in 100 s, probably as merges ended their wai
 seconds were more than 40% below that. With 1 GiB it was 21,000/s with a dip about every 12 s. A likely
 cause of the dips is that a commit is charged without its share of the per-session and per-entry overhead, while
 releases include it, so the fill rises to the limit. That was not tested.
+
+## Measuring uploads instead of releases
+
+`TestAdmittedRateIsEvenWithSlowStore` runs three real nodes in virtual time, which the model of one node had hidden: 18 uploads
+share the store, and a node releases nothing for 27 s and then six memtables. The line fit took that for an outage, and then
+estimated 13 to 40 times the true rate. Cells are the lowest and highest second, relative to the mean.
+
+| Change | Result |
+| --- | --- |
+| Fewer parallel uploads as the buffer fills, retries in log order, the whole overhead charged, 4% of the buffer kept for the end of an outage, and merges of indexes only; not measured separately | After an outage 0.96 to 1.08, but without one 0.74 to 1.31 |
+| The rate is bytes per service time, of which concurrent uploads get equal parts | 0.89 to 1.22 in 24 runs |
+| The scrub pauses. On real processes its downloads, which start after 60 s, delayed each publication by 7 s. | The seconds without admission from then on disappeared |
+| A late upload lowers the rate. Single uploads took 16 and 26 s instead of 4, and the other nodes measured the free bandwidth as theirs. | Real processes: 16, 24 and 15 of 260 seconds were off by over 20%, instead of 64, 51 and 22 |
+
+Wrong guess: that merges caused the dips on real processes. None had started. Why single uploads are late was not found.
+A start delay of 3 s was meant to make all nodes throttle together, but one can still pass half of its buffer 5 s before the others.
