@@ -2,6 +2,7 @@ package replication
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
@@ -24,23 +25,35 @@ const (
 )
 
 // longestStall is the longest recent interval in which a running node made no progress.
-type longestStall struct{ duration, expiry time.Duration }
-
-func (s *longestStall) getDuration(now time.Duration) time.Duration {
-	if now >= s.expiry {
-		return 0
-	}
-	return s.duration
+type longestStall struct {
+	// candidates holds the stalls that are the longest now, or will be when longer ones expire.
+	candidates []recordedStall
 }
 
-func (s *longestStall) recordStall(now, duration time.Duration) {
-	switch {
-	case duration > maxStallDuration || duration < s.getDuration(now):
-	case duration > minSilenceTimeout:
-		*s = longestStall{duration, now + falseAlarmRetention}
-	default:
-		*s = longestStall{duration, now + stallRetention}
+type recordedStall struct{ duration, expiry time.Duration }
+
+func (s *longestStall) getDuration(now time.Duration) (longest time.Duration) {
+	for _, candidate := range s.candidates {
+		if now < candidate.expiry {
+			longest = max(longest, candidate.duration)
+		}
 	}
+	return longest
+}
+
+// recordStall ignores a duration that is too short to raise the timeout.
+func (s *longestStall) recordStall(now, duration time.Duration) {
+	if 2*duration <= minSilenceTimeout || duration > maxStallDuration {
+		return
+	}
+	retention := stallRetention
+	if duration > minSilenceTimeout {
+		retention = falseAlarmRetention
+	}
+	s.candidates = slices.DeleteFunc(s.candidates, func(candidate recordedStall) bool {
+		return candidate.duration <= duration || candidate.expiry <= now
+	})
+	s.candidates = append(s.candidates, recordedStall{duration, now + retention})
 }
 
 // keepalives is the state of failure detection for one peer.
