@@ -35,3 +35,10 @@ func (s *Store) hasGarbage(cutoff time.Duration) bool {
 		return usage.hasGarbage && usage.garbageTime <= cutoff
 	})
 }
+
+// GetCreatedGroupCount returns the number of groups that were recovered or created, including deleted ones.
+func (s *Store) GetCreatedGroupCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.createdGroupCount
+}

@@ -66,6 +66,7 @@ func (s *Store) CreateGroup(id uint64, state GroupState) *Group {
 }
 
 func (s *Store) addGroup(image *logstorepb.GroupImage) *Group {
+	s.createdGroupCount++
 	s.groups[image.Id] = &Group{store: s, image: groupImage{image}}
 	return s.groups[image.Id]
 }

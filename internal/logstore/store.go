@@ -82,6 +82,8 @@ type Store struct {
 	lastRollTime  time.Duration
 	isCopying     bool
 	isOpen        bool
+
+	createdGroupCount int
 }
 
 // Open replays the directory "wal" and durably starts a new boot.

@@ -3,6 +3,8 @@ package node
 import (
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/sched"
@@ -16,8 +18,20 @@ const (
 	setAsideLogInfix = "-" + logDirectory + "-"
 )
 
-// setEraseInterval bounds the time for which the disk keeps bytes that the node no longer uses.
-func (n *Node) setEraseInterval(interval time.Duration) {
+// diskErasure selects the erase interval.
+type diskErasure struct {
+	mutex     sync.Mutex // orders the calls of updateEraseInterval
+	isLeaving atomic.Bool
+}
+
+// updateEraseInterval bounds the time for which the disk keeps bytes that the node no longer uses.
+func (n *Node) updateEraseInterval() {
+	n.erasure.mutex.Lock()
+	defer n.erasure.mutex.Unlock()
+	interval := n.getEraseInterval()
+	if n.erasure.isLeaving.Load() {
+		interval = leavingEraseInterval
+	}
 	n.log.SetEraseInterval(interval)
 	n.cache.SetMaxAge(interval)
 	n.trees.SetEraseInterval(interval)
@@ -50,18 +64,35 @@ func (n *Node) eraseDiskWhenLeaving() error {
 		if err := n.waitUntil(n.agent.NeedsDiskErasure); err != nil {
 			return err
 		}
-		n.setEraseInterval(leavingEraseInterval)
-		if err := n.log.WaitUntilErased(n.ctx); err != nil {
+		// A move that started before the decommissioning can still create a replica.
+		createdGroupCount := n.log.GetCreatedGroupCount()
+		if err := n.eraseDisk(); err != nil {
 			return err
 		}
-		if err := n.waitUntil(func() bool {
-			n.trees.RemoveUnused()
-			return n.trees.IsEmpty() && n.cache.IsEmpty()
-		}); err != nil {
-			return err
+		if n.log.GetCreatedGroupCount() == createdGroupCount {
+			n.agent.RecordDiskErasure()
+			n.config.Logger.Info("erased all sessions from the disk")
 		}
-		n.setEraseInterval(n.getEraseInterval())
-		n.agent.RecordDiskErasure()
-		n.config.Logger.Info("erased all sessions from the disk")
 	}
+}
+
+// eraseDisk waits until the log has no group, and erases what the earlier groups have stored.
+func (n *Node) eraseDisk() error {
+	if err := n.waitUntil(func() bool { return len(n.log.Groups()) == 0 }); err != nil {
+		return err
+	}
+	n.setLeaving(true)
+	defer n.setLeaving(false)
+	if err := n.log.WaitUntilErased(n.ctx); err != nil {
+		return err
+	}
+	return n.waitUntil(func() bool {
+		n.trees.RemoveUnused()
+		return n.trees.IsEmpty() && n.cache.IsEmpty()
+	})
+}
+
+func (n *Node) setLeaving(isLeaving bool) {
+	n.erasure.isLeaving.Store(isLeaving)
+	n.updateEraseInterval()
 }

@@ -52,6 +52,7 @@ type Node struct {
 	partitions *partition.Manager
 	agent      *controller.Agent
 	readiness  readiness
+	erasure    diskErasure
 	// failure is the first fatal error, and result is the return value of Wait.
 	failure, result *sched.Future[struct{}]
 }

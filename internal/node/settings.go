@@ -30,6 +30,7 @@ func (n *Node) loadSettings() error {
 		return err
 	}
 	n.activateSettings(settings)
+	n.log.SetEraseInterval(n.getEraseInterval())
 	return nil
 }
 
@@ -37,12 +38,11 @@ func (n *Node) loadSettings() error {
 func (n *Node) applySettings(settings *pb.ClusterSettings) {
 	n.log.SetMetadata(settingsKey, clustermap.EncodeSettings(settings))
 	n.activateSettings(settings)
-	n.setEraseInterval(n.getEraseInterval())
+	n.updateEraseInterval()
 }
 
 func (n *Node) activateSettings(settings *pb.ClusterSettings) {
 	n.settings.Set(settings)
-	n.log.SetEraseInterval(n.getEraseInterval())
 	values := n.settings.Get()
 	n.config.Logger.Info("applied the cluster settings", "revision", settings.Revision,
 		"retention", clustersettings.FormatDuration(values.Retention),

@@ -43,3 +43,19 @@ func TestShorterEraseDeadlineAppliesToEarlierDeletesWithoutRestart(t *testing.T)
 		}
 	})
 }
+
+func TestSettingsChangeDoesNotDelayDecommissioning(t *testing.T) {
+	runScenario(t, useDiskCache, func(s *scenario) {
+		s.createTransientSession()
+		s.addMachine()
+		s.waitUntil("the join", s.checkReplication)
+		s.a.delaySyncs(300 * time.Millisecond) // The erasure of the disk overlaps several changes.
+		s.main.Go(func() {
+			for ; !s.a.isRemoved; s.sleep(pollInterval) {
+				s.changeRetention(s.b)
+			}
+		})
+		s.decommissionMachine(s.a)
+		s.a.checkDiskErasure()
+	})
+}
