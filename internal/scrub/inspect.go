@@ -204,16 +204,40 @@ func (i *inspection) checkExtents(ctx context.Context) error {
 	if len(i.objects) == 0 {
 		return nil
 	}
+	if err := i.checkRuns(ctx, 0, len(i.current.GetRuns()), i.recordExtent); err != nil {
+		return err
+	}
+	// A run keeps the extents that newer runs have removed, and their quarantine, until the next erasure.
+	recordRemovedExtent := func(_ string, object *inspectedObject, isIntact bool) {
+		object.hasIntactExtent = object.hasIntactExtent || isIntact
+	}
+	for runIndex, run := range i.current.Manifest().Runs {
+		isUnchecked := func(o *inspectedObject) bool {
+			return o.run == run && o.quarantined != nil && o.exists && !o.hasIntactExtent && !o.hasDamagedExtent
+		}
+		if slices.ContainsFunc(i.objects, isUnchecked) {
+			if err := i.checkRuns(ctx, runIndex, runIndex+1, recordRemovedExtent); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkRuns calls record for each extent in a selected object that is live in the runs from start to end.
+func (i *inspection) checkRuns(
+	ctx context.Context, start, end int, record func(sessionID string, object *inspectedObject, isIntact bool),
+) error {
 	loader := tree.NewLoader(i.options.Runtime, i.inspectionStore, 0)
-	sessions := tree.NewSessionIterator(i.current.GetRuns(), format.GetRange(i.current.Manifest()), "")
+	sessions := tree.NewSessionIterator(i.current.GetRuns()[start:end], format.GetRange(i.current.Manifest()), "")
 	for ctx.Err() == nil && sessions.Next() {
 		sessionID := sessions.ID
 		for _, extent := range sessions.Extents {
-			object := i.objectsByPosition[objectPosition{extent.RunIndex, extent.ObjectIndex}]
+			object := i.objectsByPosition[objectPosition{start + extent.RunIndex, extent.ObjectIndex}]
 			if object == nil {
 				continue
 			}
-			recordResult := func(isIntact bool) { i.recordExtent(sessionID, object, isIntact) }
+			recordResult := func(isIntact bool) { record(sessionID, object, isIntact) }
 			if object.exists {
 				queueCheck(loader, object.key, sessions, extent.Extent, recordResult)
 			} else {
