@@ -114,9 +114,14 @@ func (f findings) inspectReplicas(input Input, group *clustermap.Group) {
 			missingAddresses = append(missingAddresses, input.Map.GetMemberAddress(member))
 			continue
 		}
-		if index := slices.IndexFunc(report.Groups, isReplica); index >= 0 && report.Groups[index].WaitReason != "" {
+		index := slices.IndexFunc(report.Groups, isReplica)
+		if index >= 0 && report.Groups[index].WaitReason != "" {
 			f.addSubject("replica_waiting", name, "%s on %s (%s)",
 				name, report.Node.GetAddress(), objstore.SummarizeError(report.Groups[index].WaitReason))
+		}
+		if index >= 0 && report.Groups[index].IsLoading {
+			f.addGroup("partition_underreplicated", name,
+				report.Node.GetAddress()+" votes, but is still fetching its index")
 		}
 	}
 	var detail string
