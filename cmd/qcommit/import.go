@@ -52,7 +52,8 @@ Repeating an import resumes it: stored messages are compared with the input, and
 	}
 	flags.register(command)
 	flagSet, options := command.Flags(), &flags.options
-	flagSet.StringVar(&flags.sessionID, "session", "", "session ID for a single file, instead of its name and ID fields")
+	flagSet.StringVar(&flags.sessionID, "session", "",
+		"session ID for a single file, instead of its name and ID fields")
 	flagSet.StringVar(&options.Prefix, "prefix", "", "prepend this to every session ID")
 	flagSet.StringVar((*string)(&options.Format), "format", string(importer.FormatAuto),
 		"messages, conversations, rows, export, or auto to decide for each file")

@@ -49,7 +49,9 @@ type exportLine struct {
 }
 
 // exportLayout holds the text around the values of a line as export writes it, without messages.
-var exportLayout = [...]string{`{"session_id":"`, `","version":`, `,"first_index":`, `,"commit_time":"`, `","encoding":"`, `","messages":[]}`}
+var exportLayout = [...]string{
+	`{"session_id":"`, `","version":`, `,"first_index":`, `,"commit_time":"`, `","encoding":"`, `","messages":[]}`,
+}
 
 // matchExportLayout avoids the reflection of encoding/json. It returns the zero value for any other layout.
 func matchExportLayout(line []byte) exportLine {
@@ -57,7 +59,8 @@ func matchExportLayout(line []byte) exportLine {
 	remainder := string(line)
 	for index, separator := range exportLayout {
 		var isFound bool
-		if values[index], remainder, isFound = strings.Cut(remainder, separator); !isFound || strings.ContainsAny(values[index], `"\`) {
+		values[index], remainder, isFound = strings.Cut(remainder, separator)
+		if !isFound || strings.ContainsAny(values[index], `"\`) {
 			return exportLine{}
 		}
 	}
@@ -65,7 +68,9 @@ func matchExportLayout(line []byte) exportLine {
 	if err != nil || values[0] != "" || remainder != "" || !jsonscan.IsValid(line) {
 		return exportLine{}
 	}
-	return exportLine{SessionID: new(values[1]), FirstIndex: &firstIndex, Encoding: values[5], Messages: []json.RawMessage{}}
+	return exportLine{
+		SessionID: new(values[1]), FirstIndex: &firstIndex, Encoding: values[5], Messages: []json.RawMessage{},
+	}
 }
 
 // decodeExportLine returns messages that do not alias line.

@@ -165,7 +165,8 @@ func TestFindSources(t *testing.T) {
 }
 
 func parseContent(content string) (messages []string, err error) {
-	p := newImporter(nil, Options{Format: FormatAuto, ReportWarning: func(string) {}}).newParser(newSource("s", ""), nil)
+	options := Options{Format: FormatAuto, ReportWarning: func(string) {}}
+	p := newImporter(nil, options).newParser(newSource("s", ""), nil)
 	p.emit = func(c *chunk) error {
 		for _, message := range c.messages {
 			messages = append(messages, string(message))

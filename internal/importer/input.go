@@ -16,6 +16,7 @@ import (
 const (
 	// maxRecordSize equals the limit of a line.
 	maxRecordSize  = 32 << 20
+	readSize       = 64 << 10
 	jsonWhitespace = " \t\r\n"
 	gzipSignature  = "\x1f\x8b"
 )
@@ -54,7 +55,7 @@ func decompressInput(input io.Reader) (io.Reader, error) {
 	if !bytes.HasPrefix(signature, []byte(gzipSignature)) {
 		return reader, nil
 	}
-	decompressor, err := gzip.NewReader(reader)
+	decompressor, err := gzip.NewReader(bufio.NewReaderSize(reader, readSize))
 	if err != nil {
 		return nil, fmt.Errorf("read the gzip header: %w", err)
 	}
@@ -138,7 +139,7 @@ func newDecoder(input io.Reader) *jsontext.Decoder {
 
 // readDocument parses the records of layoutArray or layoutValues, without their indentation.
 func (p *parser) readDocument(input io.Reader) error {
-	limiter := &recordLimiter{input: bufio.NewReaderSize(input, 64<<10), endOffset: maxRecordSize}
+	limiter := &recordLimiter{input: bufio.NewReaderSize(input, readSize), endOffset: maxRecordSize}
 	decoder := newDecoder(limiter)
 	if p.location.layout == layoutArray {
 		if _, err := decoder.ReadToken(); err != nil {

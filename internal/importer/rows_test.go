@@ -14,7 +14,8 @@ func TestLargeArrayOfRowsIsStreamedInOrder(t *testing.T) {
 	defer reader.Close()
 	go func() {
 		for index, separator := 0, "["; index < rowCount; index, separator = index+1, "," {
-			fmt.Fprintf(writer, `%s{"s":%d,"n":%d,"text":"%s"}`, separator, index%sessionCount, index/sessionCount, padding)
+			fmt.Fprintf(writer, `%s{"s":%d,"n":%d,"text":"%s"}`,
+				separator, index%sessionCount, index/sessionCount, padding)
 		}
 		fmt.Fprint(writer, "]")
 		writer.Close()
