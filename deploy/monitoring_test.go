@@ -13,8 +13,8 @@ import (
 // checkMonitoring scrapes the documented cluster with a metrics token.
 func checkMonitoring(t *testing.T, s *shell) {
 	const metricsCurl = curl + `-H "Authorization: Bearer $(cat prometheus.token)" https://127.0.0.1:7401`
-	metrics := s.expectSuccess(`qcommit credentials add-token prometheus --role metrics --expires-in 90d > prometheus.token
-until `+metricsCurl+`/metrics; do sleep 0.1; done`, "")
+	s.expectSuccess("qcommit credentials add-token prometheus --role metrics --expires-in 90d > prometheus.token", "")
+	metrics := s.expectSuccess("until "+metricsCurl+"/metrics; do sleep 0.1; done", "")
 	s.expectFailure(metricsCurl+`/v1/read -d '{"session_id":"tenant-a/chat-1"}'`, "permission_denied")
 	s.expectFailure(metricsCurl+"/v1/status", "permission_denied")
 	for _, command := range []string{"read tenant-a/chat-1", "stat a", "list", "commit a b", "flush", "status"} {

@@ -116,8 +116,12 @@ func SummarizeError(message string) string {
 }
 
 func summarizeCause(message string) string {
-	if !strings.Contains(message, "operation error ") { // Only the errors of the AWS SDK are verbose.
-		return message
+	if _, lastError, wasRetried := strings.Cut(message, "; last error: "); wasRetried {
+		message = lastError
+	}
+	// A cause from this package, such as a timeout, precedes the verbose error of the AWS SDK.
+	if ownCause, _, isFromSDK := strings.Cut(message, "operation error "); ownCause != "" || !isFromSDK {
+		return strings.TrimRight(ownCause, ": (")
 	}
 	cause := message[strings.LastIndex(message, ": ")+len(": "):]
 	if match := apiErrorPattern.FindStringSubmatch(message); match != nil {

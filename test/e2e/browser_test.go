@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -69,7 +70,7 @@ func (b browser) waitForCondition(expression string) {
 	b.t.Helper()
 	waitUntil(b.ctx, b.t, func() error {
 		if isTrue, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool](expression)); !isTrue {
-			return fmt.Errorf("%s is false; error %w", expression, err)
+			return errors.Join(fmt.Errorf("%s is false", expression), err)
 		}
 		return nil
 	})
@@ -104,10 +105,10 @@ func (b browser) checkPhoneLayout() {
 	if names := b.evaluateScript(clippedElements); names != "" {
 		b.t.Errorf("these elements exceed a width of 360 pixels: %.100s", names)
 	}
-	b.evaluateScript(`(scrollTo(0, 250), document.querySelector("h1").dataset.isOld = true)`)
+	b.evaluateScript(`(scrollTo(0, 250), window.isSamePage = true, document.querySelector("h1").dataset.isOld = true)`)
 	b.waitForCondition(`!document.querySelector("h1").dataset.isOld`)
-	if offset := b.evaluateScript("scrollY"); offset == "0" {
-		b.t.Error("the refresh has reset the scroll position")
+	if b.evaluateScript("window.isSamePage && scrollY > 0") != "true" {
+		b.t.Error("the refresh has reloaded the page or reset the scroll position")
 	}
 }
 

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -54,7 +55,8 @@ func TestStatusShowsUnknownInsteadOfZero(t *testing.T) {
 	f.commitMessages("chat", "unflushed")
 	f.Nodes[2].Kill()
 	output := f.waitForStatusPattern(`stop at the next failure: (\w{16}[^\n]*){3}`)
-	requireNoError(t, matchPattern(output, "2 of 3 nodes live"), matchPattern(output, `(\n\w{16} .* underreplicated){3}`))
+	requireNoError(t, matchPattern(output, "2 of 3 nodes live"))
+	requireNoError(t, matchPattern(output, `(\n\w{16} .* underreplicated){3}`))
 	f.waitForMetric(2, "qcommit_controller_underreplicated_groups 4")
 
 	f.Nodes[1].Kill()
@@ -96,7 +98,7 @@ func TestOldestUnflushedAgeSurvivesRestart(t *testing.T) {
 		status, err := f.Nodes[0].GetStatus(f.ctx)
 		ageMs := status.GetTotal().GetOldestUnflushedAgeMs()
 		if ageMs == 0 {
-			return fmt.Errorf("the status has no unflushed commit; error %w", err)
+			return errors.Join(errors.New("the status has no unflushed commit"), err)
 		}
 		if ageMs < minimumAge.Milliseconds() {
 			t.Errorf("oldest_unflushed_age_ms = %d; expected at least %s", ageMs, minimumAge)

@@ -86,8 +86,8 @@ func TestEqualStoreErrorsAreSummarizedOnce(t *testing.T) {
 	} {
 		status := buildTestStatus(3, func(o *fakeObservations) {
 			for id, report := range o.leaders {
-				report.StoreError = fmt.Sprintf("upload: put s3://b/data/%x: attempt 8: operation error S3: PutObject, "+
-					"https response error StatusCode: "+cause, id, id)
+				report.StoreError = fmt.Sprintf("upload: put s3://b/data/%x: attempt 8: "+
+					"operation error S3: PutObject, https response error StatusCode: "+cause, id, id)
 			}
 		})
 		message := status.Problems[0].Message
