@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -27,6 +28,7 @@ var (
 	largeWriterCount = flag.Int("large-writers", 1, "concurrent writers of commits from 100 KiB to 16 MiB")
 	backgroundRate   = flag.Int("background-rate", 0, "commits per second that \"qcommit bench\" adds during the local faults")
 	runsSlow         = flag.Bool("slow", false, "also wait for the server's timeouts, and enforce the exact erase deadline")
+	clientRouting    = flag.String("client-routing", "auto", "the nodes' --client-routing")
 	binaryPath       = os.Getenv("QCOMMIT_TEST_BINARY")
 )
 
@@ -116,6 +118,7 @@ func startCluster(t *testing.T, nodeCount int, nodeFlags ...string) *cluster {
 	})
 	c := &cluster{t: t, directory: directory}
 	arguments := []string{binaryPath, "dev", "--nodes", strconv.Itoa(nodeCount), "--dir", directory, "--", "--test-faults"}
+	arguments = append(arguments, "--client-routing", *clientRouting)
 	startProcess(t, filepath.Join(directory, "dev.log"), syscall.SIGTERM, append(arguments, nodeFlags...)...)
 	waitUntil(t, time.Minute, func() error {
 		content, err := os.ReadFile(filepath.Join(directory, "cluster.json"))
@@ -232,6 +235,25 @@ func encodeJSON(value any) string {
 		panic(err)
 	}
 	return string(content)
+}
+
+// requireFramedConnections detects that the SDK has fallen back to gRPC, which it does silently.
+func (c *cluster) requireFramedConnections() {
+	pattern := regexp.MustCompile(`(?m)^qcommit_(client_connections\{\S+|forwarded_requests_total) (\S+)$`)
+	sums := map[string]float64{}
+	for _, n := range c.Nodes {
+		_, metrics, err := sendHTTP(context.Background(), http.MethodGet, "http://"+n.HTTPAddress+"/metrics", "")
+		requireNoError(c.t, err)
+		for _, match := range pattern.FindAllStringSubmatch(string(metrics), -1) {
+			value, err := strconv.ParseFloat(match[2], 64)
+			requireNoError(c.t, err)
+			sums[match[1]] += value
+		}
+	}
+	c.t.Logf("metrics of all nodes: %v", sums)
+	if sums[`client_connections{protocol="stream"}`] <= sums[`client_connections{protocol="grpc"}`] {
+		c.t.Error("most connections do not use the framed protocol")
+	}
 }
 
 // waitUntilHealthy returns once every node is ready and reports neither a problem nor a move.

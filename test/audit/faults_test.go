@@ -132,20 +132,24 @@ func TestFaultsWithFrequentFlushAndErasure(t *testing.T) {
 	var markers [][]byte
 	injectFaults(c, 1, func() { markers = append(markers, commitAndRemoveMarker(c, sdk, len(markers))) })
 	// Erasure waits while the store or a node is down, so the deadline counts from the end of the faults.
-	erasureTimeout := time.Minute
-	if *runsSlow {
-		erasureTimeout = eraseDeadline
-	}
-	waitUntil(t, erasureTimeout, func() error {
-		if paths := findFiles(c, markers); len(paths) > 0 {
-			return fmt.Errorf("S12: removed messages remain in %v", paths)
-		}
-		return nil
-	})
+	waitUntilErased(c, markers)
 	finishAndCheck(r)
 	if paths := findFiles(c, markers); len(paths) > 0 {
 		t.Errorf("S12: removed messages are in %v after the nodes have stopped", paths)
 	}
+}
+
+func waitUntilErased(c *cluster, markers [][]byte) {
+	erasureTimeout := time.Minute
+	if *runsSlow {
+		erasureTimeout = eraseDeadline
+	}
+	waitUntil(c.t, erasureTimeout, func() error {
+		if paths := findFiles(c, markers); len(paths) > 0 {
+			return fmt.Errorf("S12: removed messages or their keys remain in %v", paths)
+		}
+		return nil
+	})
 }
 
 // injectFaults runs -rounds rounds of all faults, or by default those whose index has the given parity.
@@ -170,9 +174,16 @@ func injectFaults(c *cluster, parity int, beforeFault func()) {
 	}
 }
 
-// commitAndRemoveMarker publishes an incompressible message, removes it, and returns a part of it.
 func commitAndRemoveMarker(c *cluster, sdk *client.Client, sequence int) []byte {
-	ctx, sessionID, message := context.Background(), fmt.Sprint("erasure/", sequence), make([]byte, []int{4 << 10, 1 << 20}[sequence%2])
+	sessionID := fmt.Sprint("erasure/", sequence)
+	marker := commitMarker(c, sdk, sessionID, []int{4 << 10, 1 << 20}[sequence%2])
+	removeMessage(c, sdk, sessionID, sequence)
+	return marker
+}
+
+// commitMarker publishes an incompressible message of size bytes, and returns a part of it.
+func commitMarker(c *cluster, sdk *client.Client, sessionID string, size int) []byte {
+	ctx, message := context.Background(), make([]byte, size)
 	_, _ = cryptorand.Read(message)
 	marker := message[2000:2032]
 	_, err := sdk.Commit(ctx, &client.CommitRequest{SessionId: sessionID, Messages: [][]byte{message}})
@@ -185,7 +196,16 @@ func commitAndRemoveMarker(c *cluster, sdk *client.Client, sequence int) []byte 
 		}
 		return nil
 	})
-	switch sequence % 3 {
+	return marker
+}
+
+const removalKindCount = 3
+
+// removeMessage removes the only message of a session by a delete, a truncation or a trim.
+func removeMessage(c *cluster, sdk *client.Client, sessionID string, sequence int) {
+	ctx := context.Background()
+	var err error
+	switch sequence % removalKindCount {
 	case 0:
 		_, err = sdk.Delete(ctx, &client.DeleteRequest{SessionId: sessionID})
 	case 1:
@@ -194,7 +214,6 @@ func commitAndRemoveMarker(c *cluster, sdk *client.Client, sequence int) []byte 
 		_, err = sdk.Commit(ctx, &client.CommitRequest{SessionId: sessionID, TrimBefore: new(uint64(1))})
 	}
 	requireNoError(c.t, err)
-	return marker
 }
 
 // findFiles searches the data directories, the logs and the bucket. It opens all files before it
@@ -221,9 +240,14 @@ func findFiles(c *cluster, markers [][]byte) (paths []string) {
 
 func finishAndCheck(r *recorder) {
 	r.recordFinalState()
+	r.cluster.requireFramedConnections()
 	r.cluster.stopNodes(syscall.SIGKILL, r.cluster.Nodes...)
 	requireNoError(r.cluster.t, r.recordExport(sessionPrefix))
 	r.requireValidRecord(loadOperationKinds...)
+	r.cluster.t.Logf("%d sequences of %d pipelined commits", r.sequenceCount.Load(), sequenceLength)
+	if r.sequenceCount.Load() == 0 {
+		r.cluster.t.Error("no sequence was checked")
+	}
 }
 
 var loadOperationKinds = []string{"commit", "delete", "read", "read_pages", "stat", "list", "replay", "export"}

@@ -41,6 +41,8 @@ type recorder struct {
 	startTime  time.Time
 	isStopped  atomic.Bool
 	workers    sync.WaitGroup
+	// sequenceCount counts the checked calls of writeSequence, which are not in the record.
+	sequenceCount atomic.Int64
 
 	mutex                                       sync.Mutex
 	operations                                  []operation
@@ -68,6 +70,9 @@ func startRecorder(c *cluster) *recorder {
 	for index := range *largeWriterCount {
 		r.startWorker(time.Second, (&burstWriter{recorder: r, index: index}).writeBurst)
 		r.startWorker(time.Second, r.readLargeSession)
+	}
+	for range 3 {
+		r.startWorker(requestInterval, r.writeSequence)
 	}
 	r.startWorker(4*requestInterval, (&coldWriter{recorder: r}).writeOnce)
 	r.startWorker(time.Second, func() { _ = r.recordExport(r.choosePrefix()) })
