@@ -39,8 +39,13 @@ func writeOverlay(planted bug, overlayPath string) error {
 	}
 	replacements := map[string]string{}
 	for file, content := range contents {
-		replacements[file] = filepath.Join(filepath.Dir(overlayPath), strings.ReplaceAll(file, "/", "-"))
-		if err := os.WriteFile(replacements[file], []byte(content), 0o600); err != nil {
+		// A test that builds a binary has another working directory.
+		path, err := filepath.Abs(file)
+		if err != nil {
+			return err
+		}
+		replacements[path] = filepath.Join(filepath.Dir(overlayPath), strings.ReplaceAll(file, "/", "-"))
+		if err := os.WriteFile(replacements[path], []byte(content), 0o600); err != nil {
 			return err
 		}
 	}
