@@ -70,7 +70,7 @@ type Options struct {
 // Client is a connection to a cluster.
 type Client struct {
 	options Options
-	// clientID subscribes to ReplicaAcks. It is 0 with DisableDirectAck.
+	// clientID subscribes to ReplicaAcks. It is 0 with DisableDirectAck, and in a large cluster. mutex guards it.
 	clientID uint64
 	// hello starts each connection of the framed protocol.
 	hello       *pb.Hello
@@ -104,9 +104,7 @@ type Client struct {
 	budget     retryBudget
 	// partitions is sorted and covers every hash.
 	partitions []*partition
-	// hasGateways is set if the last partition map named gateways.
-	hasGateways bool
-	streams     map[streamKey]*stream
+	streams    map[streamKey]*stream
 
 	// pingInterval was last extended at slowPingTime.
 	pingInterval time.Duration

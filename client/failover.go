@@ -13,12 +13,14 @@ import (
 // probe in flight. A probe is a linearizable read, so it changes nothing, can go to all replicas at
 // once, and succeeds only on a leader that a quorum confirms. A replica answers it after a running election.
 const (
-	// The time between rounds of probes is an eighth of the search's duration, within these bounds.
+	// The time between rounds of probes is the search's duration, within these bounds. Every client of a slow
+	// partition searches, and more frequent probes would keep its replicas saturated.
 	minProbeInterval = 5 * time.Millisecond
-	maxProbeInterval = 100 * time.Millisecond
+	maxProbeInterval = 500 * time.Millisecond
 	probeTimeout     = 5 * time.Second
 	// refreshDelay is the duration of a search after which the replica addresses are doubted.
-	refreshDelay = 500 * time.Millisecond
+	refreshDelay       = 500 * time.Millisecond
+	maxRefreshInterval = 5 * time.Second
 )
 
 // suspectLeaderLocked records that address failed to serve target.
@@ -45,7 +47,7 @@ func (c *Client) scheduleSearchLocked(target *partition) {
 		target.searchTime = now
 	}
 	target.isSearchScheduled = true
-	interval := min(max(now.Sub(target.searchTime)/8, minProbeInterval), maxProbeInterval)
+	interval := getProbeInterval(target.probeTime.Sub(target.searchTime))
 	c.runAfter(target.probeTime.Add(interval).Sub(now), func() {
 		target.isSearchScheduled = false
 		c.searchLocked(target)
@@ -62,9 +64,15 @@ func (c *Client) searchLocked(target *partition) {
 	}
 	now := time.Now()
 	c.probeLocked(target, target.parked[0].calls[0], now)
-	if len(target.addresses) == 0 || now.Sub(target.searchTime) > refreshDelay {
+	if len(target.addresses) == 0 {
 		c.refreshRoutesLocked(now, minRefreshInterval)
+	} else if duration := now.Sub(target.searchTime); duration > refreshDelay {
+		c.refreshRoutesLocked(now, min(duration/2, maxRefreshInterval))
 	}
+}
+
+func getProbeInterval(searchDuration time.Duration) time.Duration {
+	return min(max(searchDuration, minProbeInterval), maxProbeInterval)
 }
 
 // resumeLocked ends the search and resends the parked queues in their order.

@@ -59,7 +59,9 @@ func (c *Client) refreshRoutesLocked(now time.Time, minInterval time.Duration) {
 
 func (c *Client) applyRoutesLocked(routes *pb.Routes) {
 	c.refreshTime = time.Now()
-	c.hasGateways = routes.HasGateways
+	if !suitsDirectAck(routes) {
+		c.clientID = 0
+	}
 	for _, route := range routes.Routes {
 		c.applyRouteLocked(route)
 	}

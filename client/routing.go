@@ -13,6 +13,9 @@ const (
 	subscribeInterval = time.Second
 	// maxRouteAge is the age at which the routes are refreshed to learn of moved followers.
 	maxRouteAge = time.Minute
+	// Above maxDirectAckNodeCount nodes, a client's commits to one node rarely share a packet, so ReplicaAcks
+	// cost more latency than they save (journal/gateways.md).
+	maxDirectAckNodeCount = 16
 )
 
 // partition is what the client knows about a hash range. Ranges are only ever split: one that is
@@ -95,9 +98,13 @@ func (c *Client) splitLocked(hash uint64) {
 	c.scheduleSearchLocked(right)
 }
 
+func suitsDirectAck(routes *pb.Routes) bool {
+	return !routes.HasGateways && routes.CountNodes() <= maxDirectAckNodeCount
+}
+
 // subscribeLocked keeps streams open to the replicas of target, on which their ReplicaAcks arrive.
 func (c *Client) subscribeLocked(target *partition, now time.Time) {
-	if c.clientID == 0 || c.hasGateways || now.Sub(target.subscribeTime) < subscribeInterval {
+	if c.clientID == 0 || now.Sub(target.subscribeTime) < subscribeInterval {
 		return
 	}
 	target.subscribeTime = now

@@ -115,7 +115,7 @@ func (c *Client) handleStallLocked(call *call, now time.Time) {
 		c.suspectLeaderLocked(target, s.address, newUnavailableError("no response from %s", s.address))
 		fallthrough
 	case s.isSilent(now, c.pingInterval) || now.Sub(target.confirmationTime) >= falseAlarmDelay:
-		if now.Sub(target.probeTime) >= maxProbeInterval {
+		if now.Sub(target.probeTime) >= getProbeInterval(max(now.Sub(call.attempt.startTime), minStallTimeout)/2) {
 			c.probeLocked(target, call, now)
 		}
 	}

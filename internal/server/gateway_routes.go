@@ -47,16 +47,11 @@ func (r *Routing) Set(name string) error {
 // getSectorCount returns the number of equal hash ranges for each of which a client has one gateway, or 0
 // for direct routing. The connections of a client and of a gateway both grow with the root of the node count.
 func getSectorCount(routing Routing, routes *pb.Routes) int {
-	addresses := map[string]struct{}{}
-	for _, route := range routes.GetRoutes() {
-		for _, address := range route.Addresses {
-			addresses[address] = struct{}{}
-		}
-	}
-	if routing == RoutingDirect || routing == RoutingAuto && len(addresses) <= maxDirectNodeCount {
+	nodeCount := routes.CountNodes()
+	if routing == RoutingDirect || routing == RoutingAuto && nodeCount <= maxDirectNodeCount {
 		return 0
 	}
-	return int(math.Ceil(math.Sqrt(float64(len(addresses))) / 2))
+	return int(math.Ceil(math.Sqrt(float64(nodeCount)) / 2))
 }
 
 // newGatewayRoutes gives all partitions of a sector the addresses of one of them, whose replicas are in

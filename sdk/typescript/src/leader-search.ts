@@ -4,9 +4,9 @@ import type { ConnectionPool } from "./connection-pool.js";
 import type { Partition, RoutingTable } from "./routing.js";
 import { isLeaderFailure, type pb } from "./wire.js";
 
-// The time between rounds of probes is an eighth of the search's duration, within these bounds.
+// The time between rounds of probes is the search's duration, within these bounds.
 const minProbeIntervalMs = 5;
-const maxProbeIntervalMs = 100;
+const maxProbeIntervalMs = 500;
 /** The duration of a search after which the endpoints are also probed, because every replica may have moved. */
 const fallbackDelayMs = 500;
 const probeTimeoutMs = 5000;
@@ -77,7 +77,7 @@ export class LeaderSearch {
       );
       if (probe) search.probes.set(address, probe);
     }
-    const intervalMs = Math.min(Math.max(durationMs / 8, minProbeIntervalMs), maxProbeIntervalMs);
+    const intervalMs = Math.min(Math.max(durationMs, minProbeIntervalMs), maxProbeIntervalMs);
     search.timer = setTimeout(() => this.#runRound(partition, search), intervalMs).unref();
   }
 

@@ -17,9 +17,9 @@ from ._stream import StreamPool
 from .v1 import sessions_pb2 as pb
 
 HASH_COUNT = 1 << 64
-# The intervals of probes and of refreshes are an eighth of the search's duration, within these bounds.
+# The intervals of probes and of refreshes are half of the search's duration, within these bounds.
 _MIN_PROBE_INTERVAL = 0.01
-_MAX_PROBE_INTERVAL = 0.1
+_MAX_PROBE_INTERVAL = 0.5
 _MIN_REFRESH_INTERVAL = 0.2
 _MAX_REFRESH_INTERVAL = 1.0
 _PROBE_TIMEOUT = 5.0
@@ -83,11 +83,11 @@ class Router:
         """Run one round of the search for the leader that `call` needs."""
         partition, now = self.find_partition(call.session_hash), time.monotonic()
         duration = 0.0 if partition.search_time is None else now - partition.search_time
-        if now - partition.probe_time < min(max(duration / 8, _MIN_PROBE_INTERVAL), _MAX_PROBE_INTERVAL):
+        if now - partition.probe_time < min(max(duration / 2, _MIN_PROBE_INTERVAL), _MAX_PROBE_INTERVAL):
             return
         partition.search_time, partition.probe_time = now - duration, now
         if not partition.addresses or duration > _REFRESH_DELAY:
-            self.refresh_routes(min(max(duration / 8, _MIN_REFRESH_INTERVAL), _MAX_REFRESH_INTERVAL))
+            self.refresh_routes(min(max(duration / 2, _MIN_REFRESH_INTERVAL), _MAX_REFRESH_INTERVAL))
         for address in partition.addresses:
             if previous := partition.probes.get(address):
                 if now < previous.deadline:
