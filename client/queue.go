@@ -261,7 +261,7 @@ func getRetryDelay(reason *Error, attemptCount int) time.Duration {
 	limit := maxRetryDelay
 	if reason.Code == pb.ErrorCode_ERROR_CODE_BUFFER_FULL {
 		limit = maxBufferFullRetryDelay
-	} else if attemptCount == 1 {
+	} else if attemptCount == 1 && reason.RetryAfterMs == 0 {
 		return 0
 	}
 	delay := max(min(minRetryDelay<<min(attemptCount, 10), limit), time.Duration(reason.RetryAfterMs)*time.Millisecond)

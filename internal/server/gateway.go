@@ -30,24 +30,26 @@ type gateway struct {
 	forwarders map[string]*client.Forwarder
 }
 
-// gatewayLayout caches the result of getSectorCount.
+// gatewayLayout caches what follows from the node count of routes.
 type gatewayLayout struct {
-	routes      *pb.Routes
-	sectorCount int
+	routes        *pb.Routes
+	sectorCount   int
+	overloadError *pb.Error
 }
 
 func newGateway(options Options) *gateway {
 	g := &gateway{options: options, budgets: newNodeBudgets(), forwarders: map[string]*client.Forwarder{}}
 	// Each class exceeds maxStreamRequestBytes, so that a single client is delayed and not refused.
 	g.budgets.requests = newBudget(64<<20, 64<<20, 128<<20)
-	g.layout.Store(&gatewayLayout{})
+	g.layout.Store(&gatewayLayout{overloadError: errOverloaded})
 	return g
 }
 
 func (g *gateway) getLayout() *gatewayLayout {
 	layout := g.layout.Load()
 	if routes := g.options.GetRoutes(); routes != layout.routes {
-		layout = &gatewayLayout{routes, getSectorCount(g.options.ClientRouting, routes)}
+		nodeCount := routes.CountNodes()
+		layout = &gatewayLayout{routes, getSectorCount(g.options.ClientRouting, nodeCount), scaleRetryHint(nodeCount)}
 		g.layout.Store(layout)
 	}
 	return layout

@@ -46,8 +46,7 @@ func (r *Routing) Set(name string) error {
 
 // getSectorCount returns the number of equal hash ranges for each of which a client has one gateway, or 0
 // for direct routing. The connections of a client and of a gateway both grow with the root of the node count.
-func getSectorCount(routing Routing, routes *pb.Routes) int {
-	nodeCount := routes.CountNodes()
+func getSectorCount(routing Routing, nodeCount int) int {
 	if routing == RoutingDirect || routing == RoutingAuto && nodeCount <= maxDirectNodeCount {
 		return 0
 	}

@@ -47,7 +47,7 @@ func TestRoutingFollowsClusterSize(t *testing.T) {
 
 func TestGatewayRoutesBoundConnectionsAndSpreadClients(t *testing.T) {
 	routes := newTestRoutes(1000)
-	sectorCount := getSectorCount(RoutingAuto, routes)
+	sectorCount := getSectorCount(RoutingAuto, routes.CountNodes())
 	clientCounts := map[string]int{}
 	for seed := range uint32(2000) {
 		partitionCounts := map[string]int{}
@@ -171,4 +171,16 @@ func TestGatewayRefusesWritesBeyondItsMemoryOrLimits(t *testing.T) {
 	}
 	class.available.Release(int64(class.capacity))
 	requireResponseCode(t, executeRequest(t, stream, newGatewayCommit("s", 1)), 0)
+}
+
+func TestRetryHintGrowsWithClusterSize(t *testing.T) {
+	for nodeCount, expected := range map[int]uint32{5: 10, 100: 485, 1000: 1000} {
+		routes := newTestRoutes(nodeCount)
+		f := startFixture(t, Options{ClientRouting: RoutingGateway, GetRoutes: func() *pb.Routes { return routes }})
+		class := &f.server.gateway.budgets.requests[0]
+		requireNoError(t, class.available.Acquire(t.Context(), int64(class.capacity)))
+		if actual := executeRequest(t, f.openFramedStream(""), newGatewayCommit("s", 1)).Error; actual.GetRetryAfterMs() != expected {
+			t.Errorf("%d nodes: retry_after_ms = %d; expected %d", nodeCount, actual.GetRetryAfterMs(), expected)
+		}
+	}
 }

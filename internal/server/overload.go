@@ -77,6 +77,7 @@ func (s *stream) deliverRefusals() {
 		s.server.metrics.countError(response.Error)
 		if response.Error == errOverloaded { //nolint:errorlint // It is never wrapped.
 			overloadCount++
+			response.Error = s.server.gateway.getLayout().overloadError
 		}
 	}
 	s.server.metrics.overloadRefusals.Add(float64(overloadCount))
