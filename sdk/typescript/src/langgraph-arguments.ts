@@ -2,11 +2,10 @@
 import type { RunnableConfig } from "@langchain/core/runnables";
 import { type CheckpointListOptions, getCheckpointId } from "@langchain/langgraph-checkpoint";
 import { InvalidArgumentError } from "./errors.js";
-import type { Schema } from "./options.js";
+import { adapterSchema, type Schema } from "./options.js";
 import {
   createTypeError,
   validateArray,
-  validateKey,
   validateLimit,
   validateObject,
   validateString,
@@ -20,7 +19,7 @@ interface ConfigFields {
 }
 
 export const saverSchema = {
-  prefix: validateKey,
+  ...adapterSchema,
   serde(name: string, value: unknown): void {
     validateObject(name, value);
     for (const method of ["dumpsTyped", "loadsTyped"]) {
@@ -33,6 +32,14 @@ export const listSchema: Schema<CheckpointListOptions> = {
   limit: validateLimit,
   before: (name, value) => parseConfig(value as RunnableConfig, name),
   filter: validateObject,
+};
+
+export const pruneSchema = {
+  strategy(name: string, value: unknown): void {
+    validateString(name, value);
+    if (value === "keep_latest" || value === "delete") return;
+    throw new InvalidArgumentError(`${name} is ${JSON.stringify(value)}; expected "keep_latest" or "delete"`);
+  },
 };
 
 export function validateThreadId(name: string, value: unknown): asserts value is string {

@@ -1,129 +1,161 @@
-// The records of a LangGraph thread. Each is one JSON message.
+// The records of a LangGraph thread, and their index. Each record is one JSON message.
 import { type ChannelVersions, compareWritesSortKeys, writesSortKey } from "@langchain/langgraph-checkpoint";
-import type { Page } from "./types.js";
+import type { SessionState } from "./cached-session.js";
+import { ChunkIndex, type ChunksRecord, formatVersion, type StoredValue } from "./langgraph-chunks.js";
+import type { Version1Record } from "./langgraph-version1.js";
 
-export const formatVersion = 1;
-
-/** The output of a serializer. JSON is embedded, so that an export is readable. */
-export type SerializedValue = { type: string; json: unknown } | { type: string; base64: string };
-
-/** One version of a channel, in the thread's session of values. */
-export interface ValueRecord {
-  namespace: string;
+/** One version of a channel. */
+export interface ChannelValue {
   channel: string;
   version: ChannelVersions[string];
-  value: SerializedValue;
+  /** Absent if the session of values of a format 1 thread had been deleted. */
+  value?: StoredValue;
 }
 
-/** A checkpoint without its channel values. */
 export interface CheckpointRecord {
-  formatVersion: number;
+  formatVersion: 2;
   kind: "checkpoint";
   namespace: string;
   checkpointId: string;
   parentId?: string;
-  checkpoint: SerializedValue;
-  metadata: SerializedValue;
-  /** The values that this checkpoint added, with their message indexes in the session of values. */
-  values: (Omit<ValueRecord, "value"> & { index: number })[];
+  /** The checkpoint without its channel values. */
+  checkpoint: StoredValue;
+  metadata: StoredValue;
+  /** The channel versions that this checkpoint added. */
+  values: ChannelValue[];
 }
 
-/** One pending write of a task. */
-export interface WriteRecord {
-  formatVersion: number;
-  kind: "write";
+export interface Write {
+  /** Negative for LangGraph's special channels, such as errors and interrupts. */
+  writeIndex: number;
+  channel: string;
+  value: StoredValue;
+}
+
+/** Pending writes of one task. */
+export interface WritesRecord {
+  formatVersion: 2;
+  kind: "writes";
   namespace: string;
   checkpointId: string;
   taskId: string;
   taskPath: string;
-  /** Negative for LangGraph's special channels, such as errors and interrupts. */
-  writeIndex: number;
-  channel: string;
-  value: SerializedValue;
+  writes: Write[];
 }
 
-/** The first record of a log while the values of a deleted thread may still exist. */
-export const tombstone = { formatVersion, kind: "tombstone" } as const;
-
-export type LogRecord = CheckpointRecord | WriteRecord | typeof tombstone;
-
-export function decodeRecords(sessionId: string, { messages, firstIndex }: Page): LogRecord[] {
-  return messages.map((message, offset) => {
-    const record = parseJson(message) as LogRecord | null | undefined;
-    if (record?.formatVersion !== formatVersion) {
-      throw new Error(
-        `message ${firstIndex + offset} of session ${JSON.stringify(sessionId)} has formatVersion ` +
-          `${record?.formatVersion}; expected a LangGraph record with formatVersion ${formatVersion}`,
-      );
-    }
-    return record;
-  });
-}
-
-/** Returns undefined for invalid JSON. */
-function parseJson(bytes: Buffer): unknown {
-  try {
-    return JSON.parse(bytes.toString());
-  } catch {
-    return undefined;
-  }
-}
-
-/** Embeds JSON only if `decodeValue` restores its exact bytes, which it would not for a 64-bit integer. */
-export function encodeValue(type: string, bytes: Buffer): SerializedValue {
-  const json = type === "json" ? parseJson(bytes) : undefined;
-  if (json !== undefined && decodeValue({ type, json }).equals(bytes)) return { type, json };
-  return { type, base64: bytes.toString("base64") };
-}
-
-export function decodeValue(value: SerializedValue): Buffer {
-  return "json" in value ? Buffer.from(JSON.stringify(value.json)) : Buffer.from(value.base64, "base64");
-}
+export type ThreadRecord = CheckpointRecord | WritesRecord;
+export type TaskWrite = Write & Pick<WritesRecord, "taskId" | "taskPath">;
 
 const createKey = (...parts: (string | number)[]) => JSON.stringify(parts);
 
-/** An index of the checkpoints and writes of one thread. */
-export class ThreadLog {
-  /** Sorted by descending ID, which is newest first. */
-  readonly checkpoints: CheckpointRecord[];
-  readonly #writes = new Map<string, Map<string, WriteRecord>>();
-  readonly #valueIndexes = new Map<string, number>();
+function getStoredValues(record: ThreadRecord): StoredValue[] {
+  if (record.kind === "writes") return record.writes.map(({ value }) => value);
+  return [record.checkpoint, record.metadata, ...record.values.flatMap(({ value }) => value ?? [])];
+}
 
-  constructor(
-    readonly threadId: string,
-    records: LogRecord[],
-  ) {
-    const checkpoints = new Map<string, CheckpointRecord>();
-    for (const record of records) {
-      if (record.kind === "write") this.#addWrite(record);
-      if (record.kind !== "checkpoint") continue;
-      checkpoints.set(createKey(record.namespace, record.checkpointId), record);
-      for (const { namespace, channel, version, index } of record.values) {
-        this.#valueIndexes.set(createKey(namespace, channel, version), index);
-      }
-    }
-    this.checkpoints = [...checkpoints.values()].sort((a, b) => (a.checkpointId < b.checkpointId ? 1 : -1));
+/** An index of the records of one thread. */
+export class ThreadLog implements SessionState {
+  readonly chunks = new ChunkIndex();
+  /** The format 1 records that have not been converted. */
+  readonly version1Records: Version1Record[] = [];
+  hasVersion1Records = false;
+  /** The checkpoint with the greatest ID, by namespace. */
+  readonly latestCheckpoints = new Map<string, CheckpointRecord>();
+  readonly #checkpoints = new Map<string, CheckpointRecord>();
+  readonly #writes = new Map<string, WritesRecord[]>();
+  readonly #values = new Map<string, ChannelValue>();
+
+  applyRecord(record: ThreadRecord | ChunksRecord | Version1Record): boolean {
+    if (record.formatVersion === 1 && ["checkpoint", "write"].includes(record.kind)) {
+      this.version1Records.push(record);
+      this.hasVersion1Records = true;
+    } else if (record.formatVersion !== formatVersion) return false;
+    else if (!["chunks", "writes", "checkpoint"].includes(record.kind)) return false;
+    else if (record.kind === "chunks") this.chunks.addRecord(record);
+    else if (record.kind === "writes") this.#addWrites(record);
+    else this.#addCheckpoint(record);
+    return true;
   }
 
-  /** Prefers the value that `record` added, because a caller's versions need not differ between forks. */
-  getValueIndex(record: CheckpointRecord, channel: string, version: string | number): number | undefined {
-    const ownValue = record.values.find((value) => value.channel === channel && value.version === version);
-    return ownValue?.index ?? this.#valueIndexes.get(createKey(record.namespace, channel, version));
+  getRecords(): ThreadRecord[] {
+    return [...this.#checkpoints.values(), ...this.#writes.values()].flat();
+  }
+
+  /** Returns a self-contained log: `records`, after the chunks that they use. */
+  exportRecords(records = this.getRecords()): object[] {
+    return [...this.chunks.exportChunks(records.flatMap(getStoredValues)), ...records];
+  }
+
+  /** An undefined `checkpointId` selects the latest checkpoint. */
+  getCheckpoint(namespace: string, checkpointId: string | undefined): CheckpointRecord | undefined {
+    if (checkpointId === undefined) return this.latestCheckpoints.get(namespace);
+    return this.#checkpoints.get(createKey(namespace, checkpointId));
+  }
+
+  /** Reports whether a checkpoint is missing although a later one exists. */
+  isPruned(namespace: string, checkpointId: string): boolean {
+    const latestId = this.latestCheckpoints.get(namespace)?.checkpointId ?? "";
+    return checkpointId < latestId && !this.getCheckpoint(namespace, checkpointId);
+  }
+
+  /** Returns the newest checkpoint first. An undefined `namespace` or `checkpointId` matches every checkpoint. */
+  findCheckpoints(namespace: string | undefined, checkpointId: string | undefined): CheckpointRecord[] {
+    return [...this.#checkpoints.values()]
+      .filter((record) => record.namespace === (namespace ?? record.namespace))
+      .filter((record) => record.checkpointId === (checkpointId ?? record.checkpointId))
+      .sort((a, b) => (a.checkpointId < b.checkpointId ? 1 : -1));
+  }
+
+  /** Returns the parent first. */
+  getAncestors(record: CheckpointRecord): CheckpointRecord[] {
+    // The iteration visits the added elements, and ends at a cycle.
+    const chain = new Set([record]);
+    for (const { namespace, parentId } of chain) {
+      const parent = parentId && this.getCheckpoint(namespace, parentId);
+      if (parent) chain.add(parent);
+    }
+    return [...chain].slice(1);
+  }
+
+  /** Prefers the values that `record` added, because a caller's versions need not differ between forks. */
+  getValues(record: CheckpointRecord, versions: ChannelVersions): ChannelValue[] {
+    const ownValues = new Map(record.values.map((value) => [value.channel, value]));
+    return Object.entries(versions).flatMap(([channel, version]) => {
+      const ownValue = ownValues.get(channel);
+      return ownValue?.version === version ? ownValue : (this.getValue(record.namespace, channel, version) ?? []);
+    });
+  }
+
+  getValue(namespace: string, channel: string, version: ChannelValue["version"]): ChannelValue | undefined {
+    return this.#values.get(createKey(namespace, channel, version));
   }
 
   /** Returns the pending writes of a checkpoint in the order in which LangGraph applies them. */
-  getWrites(namespace: string, checkpointId: string): WriteRecord[] {
-    const getSortKey = (write: WriteRecord) => writesSortKey(write.taskPath, write.taskId, write.writeIndex);
-    const writes = this.#writes.get(createKey(namespace, checkpointId))?.values() ?? [];
-    return [...writes].sort((a, b) => compareWritesSortKeys(getSortKey(a), getSortKey(b)));
+  getWrites(namespace: string, checkpointId: string): TaskWrite[] {
+    const taskWrites = new Map<string, TaskWrite>();
+    for (const { taskId, taskPath, writes } of this.#writes.get(createKey(namespace, checkpointId)) ?? []) {
+      for (const write of writes) {
+        // A repeated write replaces the first only on a special channel.
+        const key = createKey(taskId, write.writeIndex);
+        if (write.writeIndex < 0 || !taskWrites.has(key)) taskWrites.set(key, { ...write, taskId, taskPath });
+      }
+    }
+    const getSortKey = (write: TaskWrite) => writesSortKey(write.taskPath, write.taskId, write.writeIndex);
+    return [...taskWrites.values()].sort((a, b) => compareWritesSortKeys(getSortKey(a), getSortKey(b)));
   }
 
-  /** A repeated write replaces the first only on a special channel. */
-  #addWrite(write: WriteRecord): void {
-    const checkpointKey = createKey(write.namespace, write.checkpointId);
-    const writes = this.#writes.get(checkpointKey) ?? new Map<string, WriteRecord>();
-    const writeKey = createKey(write.taskId, write.writeIndex);
-    if (write.writeIndex < 0 || !writes.has(writeKey)) writes.set(writeKey, write);
-    this.#writes.set(checkpointKey, writes);
+  #addCheckpoint(record: CheckpointRecord): void {
+    const { namespace, checkpointId } = record;
+    this.#checkpoints.set(createKey(namespace, checkpointId), record);
+    const latestId = this.latestCheckpoints.get(namespace)?.checkpointId ?? "";
+    if (checkpointId >= latestId) this.latestCheckpoints.set(namespace, record);
+    for (const value of record.values) this.#values.set(createKey(namespace, value.channel, value.version), value);
+  }
+
+  #addWrites(record: WritesRecord): void {
+    const key = createKey(record.namespace, record.checkpointId);
+    const records = this.#writes.get(key) ?? [];
+    records.push(record);
+    this.#writes.set(key, records);
   }
 }

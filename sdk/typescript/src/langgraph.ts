@@ -8,62 +8,53 @@ import {
   type CheckpointListOptions,
   type CheckpointMetadata,
   type CheckpointTuple,
-  maxChannelVersion,
   type PendingWrite,
   type SerializerProtocol,
-  TASKS,
   WRITES_IDX_MAP,
 } from "@langchain/langgraph-checkpoint";
+import { SessionCache } from "./cached-session.js";
 import type { QcommitClient } from "./client.js";
-import { retryOnConflict, runExclusive } from "./concurrency.js";
-import { HistoryChangedError, PermissionDeniedError, TooLargeError } from "./errors.js";
+import { HistoryChangedError } from "./errors.js";
 import {
   createConfig,
   listSchema,
   parseConfig,
+  pruneSchema,
   requireField,
   saverSchema,
   validateCheckpoint,
   validateThreadId,
   validateWrites,
 } from "./langgraph-arguments.js";
-import {
-  type CheckpointRecord,
-  decodeValue,
-  encodeValue,
-  formatVersion,
-  type SerializedValue,
-  ThreadLog,
-  type ValueRecord,
-  type WriteRecord,
-} from "./langgraph-log.js";
-import { type LogPage, logSuffix, ThreadSessions } from "./langgraph-thread.js";
+import { formatVersion, type SerializedValue } from "./langgraph-chunks.js";
+import { type DeltaHistories, getDeltaChannels, ThreadReader } from "./langgraph-reader.js";
+import { logSuffix, type ThreadChange, ThreadSession } from "./langgraph-thread.js";
 import { validateOptions } from "./options.js";
-import { validateClient, validateObject, validateString } from "./validation.js";
-import { wrapBytes } from "./wire.js";
+import { validateArray, validateClient, validateObject, validateString } from "./validation.js";
 
 /** The options of {@link QcommitSaver}. */
 export interface QcommitSaverOptions {
   /** The prefix of the session IDs. Default "langgraph/". */
   prefix?: string;
   serde?: SerializerProtocol;
+  /** The stored bytes of the recently used threads that stay in memory. Default 64 MiB. */
+  cacheSize?: number;
 }
 
-/** A thread's log at one instant, and the sessions that it was read from. */
-interface Snapshot {
-  sessions: ThreadSessions;
-  page: LogPage;
-  log: ThreadLog;
+/** The options of {@link QcommitSaver.prune}. */
+export interface PruneOptions {
+  /** Default "keep_latest". */
+  strategy?: "keep_latest" | "delete";
 }
 
 /**
- * A LangGraph checkpointer. A thread has two sessions: a log of checkpoints and pending writes, and the
- * channel values. Loading a checkpoint reads the log, but only that checkpoint's values. Each operation
- * is atomic against other workers and crashes.
+ * A LangGraph checkpointer. A thread is one session, which stores the bytes that its values share only once.
+ * Each operation is atomic against other workers and crashes.
  */
 export class QcommitSaver extends BaseCheckpointSaver {
   readonly #client: QcommitClient;
   readonly #prefix: string;
+  readonly #threads: SessionCache<ThreadSession>;
 
   constructor(client: QcommitClient, options: QcommitSaverOptions = {}) {
     validateClient(client);
@@ -71,6 +62,7 @@ export class QcommitSaver extends BaseCheckpointSaver {
     super(options.serde);
     this.#client = client;
     this.#prefix = options.prefix ?? "langgraph/";
+    this.#threads = new SessionCache((threadId) => this.#createSession(threadId), options.cacheSize);
   }
 
   /** The random fraction keeps the values of two forks of a thread distinct. */
@@ -79,22 +71,23 @@ export class QcommitSaver extends BaseCheckpointSaver {
   }
 
   async getTuple(config: RunnableConfig): Promise<CheckpointTuple | undefined> {
-    const { threadId } = parseConfig(config);
+    const { threadId, namespace = "", checkpointId } = parseConfig(config);
     if (threadId === undefined) return undefined;
-    return this.#readAtomically(threadId, (snapshot) => this.#findTuple(snapshot, config));
+    const reader = await this.#readThread(threadId);
+    const record = reader.log.getCheckpoint(namespace, checkpointId);
+    return record && reader.loadTuple(threadId, record);
   }
 
-  /** Runs the inherited traversal of the ancestors on one snapshot, so that a deletion cannot shorten it. */
   override async getDeltaChannelHistory(
     options: Parameters<BaseCheckpointSaver["getDeltaChannelHistory"]>[0],
-  ): ReturnType<BaseCheckpointSaver["getDeltaChannelHistory"]> {
+  ): Promise<DeltaHistories> {
     validateObject("options", options);
-    const { threadId } = parseConfig(options.config);
+    validateArray("channels", options.channels);
+    for (const [index, channel] of options.channels.entries()) validateString(`channels[${index}]`, channel);
+    const { threadId, namespace = "", checkpointId } = parseConfig(options.config);
     if (threadId === undefined) return super.getDeltaChannelHistory(options);
-    return this.#readAtomically(threadId, (snapshot) => {
-      const getTuple = (config: RunnableConfig) => this.#findTuple(snapshot, config);
-      return super.getDeltaChannelHistory.call(Object.create(this, { getTuple: { value: getTuple } }), options);
-    });
+    const reader = await this.#readThread(threadId);
+    return reader.loadDeltaHistories(reader.log.getCheckpoint(namespace, checkpointId), options.channels);
   }
 
   async *list(config: RunnableConfig, options: CheckpointListOptions = {}): AsyncGenerator<CheckpointTuple> {
@@ -105,16 +98,12 @@ export class QcommitSaver extends BaseCheckpointSaver {
     let remainingCount = options.limit ?? Infinity;
     if (remainingCount <= 0) return;
     for await (const listedId of threadId === undefined ? this.#listThreads() : [threadId]) {
-      const snapshot = await retryOnConflict(() => this.#readSnapshot(listedId));
-      for (const record of findCheckpoints(snapshot.log, namespace, checkpointId)) {
+      const reader = await this.#readThread(listedId);
+      for (const record of reader.log.findCheckpoints(namespace, checkpointId)) {
         if (beforeId !== undefined && record.checkpointId >= beforeId) continue;
-        const metadata = await this.#deserialize<Record<string, unknown>>(record.metadata);
+        const metadata = await reader.loadValue<Record<string, unknown>>(record.metadata);
         if (!filter.every(([key, value]) => isDeepStrictEqual(metadata[key], value))) continue;
-        let tuple = await this.#loadTuple(snapshot, record);
-        // The thread may have been deleted or moved since the snapshot.
-        if (!(await snapshot.sessions.isCurrent(snapshot.page))) {
-          tuple = await this.getTuple(createConfig(listedId, record.namespace, record.checkpointId));
-        }
+        const tuple = await reader.loadTuple(listedId, record);
         if (!tuple) continue;
         yield tuple;
         if (--remainingCount <= 0) return;
@@ -131,29 +120,42 @@ export class QcommitSaver extends BaseCheckpointSaver {
     const { threadId: configuredId, namespace = "", checkpointId: parentId } = parseConfig(config);
     const threadId = requireField("thread_id", configuredId);
     validateCheckpoint(checkpoint, metadata, newVersions);
-    const [serializedCheckpoint, serializedMetadata, changedValues] = await Promise.all([
+    const { id: checkpointId, channel_values: channelValues } = checkpoint;
+    const inheritsValues = parentId !== undefined || metadata.source === "fork";
+    const allVersions = { ...(inheritsValues && checkpoint.channel_versions), ...newVersions };
+    const versions = Object.entries(allVersions).filter(([channel]) => Object.hasOwn(channelValues, channel));
+    const inheritedVersions = versions.filter(([channel]) => !Object.hasOwn(newVersions, channel));
+    const pendingValues = versions
+      .filter(([channel]) => Object.hasOwn(newVersions, channel))
+      .map(async ([channel, version]) => ({ channel, version, value: await this.#serialize(channelValues[channel]) }));
+    const [serializedCheckpoint, serializedMetadata, values] = await Promise.all([
       this.#serialize({ ...checkpoint, channel_values: {} }),
       this.#serialize(metadata),
-      this.#serializeValues(namespace, checkpoint, newVersions),
+      Promise.all(pendingValues),
     ]);
-    const record: Omit<CheckpointRecord, "values"> = {
-      formatVersion,
-      kind: "checkpoint",
-      namespace,
-      checkpointId: checkpoint.id,
-      parentId,
-      checkpoint: serializedCheckpoint,
-      metadata: serializedMetadata,
-    };
-    // If the thread was deleted during a run, the unchanged values must be stored again.
-    const inheritsValues = parentId !== undefined || metadata.source === "fork";
-    const getValues = async (hasParent: boolean) =>
-      hasParent || !inheritsValues
-        ? changedValues
-        : this.#serializeValues(namespace, checkpoint, { ...checkpoint.channel_versions, ...newVersions });
-    await this.#moveEncodedSessions(threadId);
-    await this.#getSessions(threadId).appendCheckpoint(record, getValues);
-    return createConfig(threadId, namespace, checkpoint.id);
+    const hasDeltas = getDeltaChannels(metadata).length > 0;
+    const attempt = { hasInheritedValues: false, isHistoryPruned: false };
+    await this.#appendChange(threadId, (encoder, log) => {
+      attempt.hasInheritedValues = inheritedVersions.every((entry) => log.getValue(namespace, ...entry)?.value);
+      attempt.isHistoryPruned = hasDeltas && parentId !== undefined && log.isPruned(namespace, parentId);
+      if (!attempt.hasInheritedValues || attempt.isHistoryPruned) return undefined;
+      return {
+        formatVersion,
+        kind: "checkpoint",
+        namespace,
+        checkpointId,
+        parentId,
+        checkpoint: encoder.encodeValue(serializedCheckpoint),
+        metadata: encoder.encodeValue(serializedMetadata),
+        values: values.map((entry) => ({ ...entry, value: encoder.encodeValue(entry.value) })),
+      };
+    });
+    if (attempt.isHistoryPruned) {
+      throw new HistoryChangedError(`checkpoint ${parentId} was pruned, and the delta channels of its child need it`);
+    }
+    // If the thread was deleted or pruned during a run, the unchanged values must be stored again.
+    if (!attempt.hasInheritedValues) return this.put(config, checkpoint, metadata, allVersions);
+    return createConfig(threadId, namespace, checkpointId);
   }
 
   async putWrites(config: RunnableConfig, writes: PendingWrite[], taskId: string, taskPath = ""): Promise<void> {
@@ -164,62 +166,61 @@ export class QcommitSaver extends BaseCheckpointSaver {
     validateString("taskId", taskId);
     validateString("taskPath", taskPath);
     if (writes.length === 0) return;
-    const pendingRecords = writes.map(async ([channel, value], index): Promise<WriteRecord> => ({
-      formatVersion,
-      kind: "write",
-      namespace: fields.namespace ?? "",
-      checkpointId,
-      taskId,
-      taskPath,
+    const pendingWrites = writes.map(async ([channel, value], index) => ({
       writeIndex: (Object.hasOwn(WRITES_IDX_MAP, channel) ? WRITES_IDX_MAP[channel] : undefined) ?? index,
       channel,
       value: await this.#serialize(value),
     }));
-    const records = await Promise.all(pendingRecords);
-    await this.#moveEncodedSessions(threadId);
-    await this.#getSessions(threadId).appendWrites(records);
+    const serializedWrites = await Promise.all(pendingWrites);
+    await this.#appendChange(threadId, (encoder) => ({
+      formatVersion,
+      kind: "writes",
+      namespace: fields.namespace ?? "",
+      checkpointId,
+      taskId,
+      taskPath,
+      writes: serializedWrites.map((write) => ({ ...write, value: encoder.encodeValue(write.value) })),
+    }));
   }
 
   async deleteThread(threadId: string): Promise<void> {
     validateThreadId("threadId", threadId);
-    const sessions = this.#getSessions(threadId);
-    await runExclusive(this.#client, sessions.logId, async () => {
-      const encodedSessions = await this.#findEncodedSessions(threadId);
-      await encodedSessions?.deleteSessions();
-      await sessions.deleteSessions();
-    });
+    await this.#threads.useSession(threadId, (session) => session.deleteSession());
   }
 
   /**
-   * Moves every thread that is stored under a fully percent-encoded ID, so that a prefix of its thread ID
-   * selects its sessions. Returns their count. A write to such a thread also moves it.
+   * Removes all checkpoints of each thread but the latest of each namespace, and the ancestors from which its
+   * delta channels are rebuilt. The strategy "delete" deletes the threads. Each thread changes atomically.
+   */
+  async prune(threadIds: readonly string[], options: PruneOptions = {}): Promise<void> {
+    validateArray("threadIds", threadIds);
+    for (const [index, threadId] of threadIds.entries()) validateThreadId(`threadIds[${index}]`, threadId);
+    validateOptions(options, pruneSchema);
+    for (const threadId of threadIds) {
+      await this.#threads.useSession(threadId, (session) =>
+        options.strategy === "delete"
+          ? session.deleteSession()
+          : session.retainRecords((log) => new ThreadReader(log, this.serde).selectLatestRecords()),
+      );
+    }
+  }
+
+  /**
+   * Converts every thread of format 1, so that it shrinks and a prefix of its thread ID selects its session.
+   * Returns their count. A write to such a thread also converts it.
    */
   async migrateThreads(): Promise<number> {
     let threadCount = 0;
     for await (const threadId of this.#listThreads()) {
-      if (await this.#moveEncodedSessions(threadId)) threadCount++;
+      if (await this.#threads.useSession(threadId, (session) => session.migrateThread())) threadCount++;
     }
     return threadCount;
   }
 
   /** Escapes only the control characters, which a session ID cannot contain, and the escape character. */
-  #getSessions(threadId: string): ThreadSessions {
-    return new ThreadSessions(this.#client, this.#prefix + threadId.replace(/[%\p{Cc}]/gu, encodeURIComponent));
-  }
-
-  /** Returns the sessions under the fully percent-encoded ID, which hold the thread for as long as they exist. */
-  async #findEncodedSessions(threadId: string): Promise<ThreadSessions | undefined> {
-    const sessions = new ThreadSessions(this.#client, this.#prefix + encodeURIComponent(threadId));
-    if (sessions.logId === this.#getSessions(threadId).logId) return undefined;
-    return (await sessions.hasLog().catch(ignoreInaccessibleId)) ? sessions : undefined;
-  }
-
-  async #moveEncodedSessions(threadId: string): Promise<boolean> {
-    const source = await this.#findEncodedSessions(threadId);
-    if (!source) return false;
-    const sessions = this.#getSessions(threadId);
-    await runExclusive(this.#client, sessions.logId, () => sessions.moveFrom(source));
-    return true;
+  #createSession(threadId: string): ThreadSession {
+    const baseId = this.#prefix + threadId.replace(/[%\p{Cc}]/gu, encodeURIComponent);
+    return new ThreadSession(this.#client, baseId, this.#prefix + encodeURIComponent(threadId));
   }
 
   async *#listThreads(): AsyncGenerator<string> {
@@ -233,119 +234,17 @@ export class QcommitSaver extends BaseCheckpointSaver {
     }
   }
 
-  async #readSnapshot(threadId: string): Promise<Snapshot> {
-    const encodedSessions = await this.#findEncodedSessions(threadId);
-    let sessions = encodedSessions ?? this.#getSessions(threadId);
-    let page = await sessions.readLog();
-    if (encodedSessions && page.records.every(({ kind }) => kind === "tombstone")) {
-      sessions = this.#getSessions(threadId);
-      page = await sessions.readLog();
-    }
-    return { sessions, page, log: new ThreadLog(threadId, page.records) };
+  async #readThread(threadId: string): Promise<ThreadReader> {
+    return new ThreadReader(await this.#threads.useSession(threadId, (session) => session.readState()), this.serde);
   }
 
-  /** Repeats `read` if the thread is deleted or moved before it has loaded its values. */
-  #readAtomically<Result>(threadId: string, read: (snapshot: Snapshot) => Promise<Result>): Promise<Result> {
-    return retryOnConflict(async () => {
-      const snapshot = await this.#readSnapshot(threadId);
-      const result = await read(snapshot);
-      if (snapshot.log.checkpoints.length === 0 || (await snapshot.sessions.isCurrent(snapshot.page))) return result;
-      throw new HistoryChangedError(`thread ${JSON.stringify(threadId)} was deleted during the read`);
-    });
+  #appendChange(threadId: string, change: ThreadChange): Promise<void> {
+    return this.#threads.useSession(threadId, (session) => session.appendChange(change));
   }
 
-  async #findTuple(snapshot: Snapshot, config: RunnableConfig): Promise<CheckpointTuple | undefined> {
-    const { namespace = "", checkpointId } = parseConfig(config);
-    const record = findCheckpoints(snapshot.log, namespace, checkpointId)[0];
-    return record && this.#loadTuple(snapshot, record);
-  }
-
-  /** Returns undefined if the values were deleted: retention and a deletion by prefix can reach them before the log. */
-  async #loadTuple(snapshot: Snapshot, record: CheckpointRecord): Promise<CheckpointTuple | undefined> {
-    const { log } = snapshot;
-    const { namespace, checkpointId, parentId } = record;
-    const checkpoint = await this.#deserialize<Checkpoint>(record.checkpoint);
-    const values = await Promise.all(
-      Object.entries(checkpoint.channel_versions).map(([channel, version]) =>
-        this.#loadValue(snapshot, record, { namespace, channel, version }),
-      ),
-    );
-    if (!values.every((entries) => entries !== undefined)) return undefined;
-    checkpoint.channel_values = Object.fromEntries(values.flat());
-    if (checkpoint.v < 4 && parentId !== undefined)
-      await this.#migratePendingSends(checkpoint, log.getWrites(namespace, parentId));
-    const pendingWrites = log
-      .getWrites(namespace, checkpointId)
-      .map(async ({ taskId, channel, value }): Promise<[string, string, unknown]> => [
-        taskId,
-        channel,
-        await this.#deserialize(value),
-      ]);
-    return {
-      config: createConfig(log.threadId, namespace, checkpointId),
-      checkpoint,
-      pendingWrites: await Promise.all(pendingWrites),
-      metadata: await this.#deserialize<CheckpointMetadata>(record.metadata),
-      ...(parentId !== undefined && { parentConfig: createConfig(log.threadId, namespace, parentId) }),
-    };
-  }
-
-  /** Returns the channel with its value, no entry if it is empty at that version, or undefined if it was deleted. */
-  async #loadValue(
-    { log, sessions }: Snapshot,
-    record: CheckpointRecord,
-    key: Omit<ValueRecord, "value">,
-  ): Promise<[string, unknown][] | undefined> {
-    const index = log.getValueIndex(record, key.channel, key.version);
-    if (index === undefined) return [];
-    const stored = await sessions.readValue(index);
-    if (!stored) return undefined;
-    const { value, ...storedKey } = stored;
-    return isDeepStrictEqual(storedKey, key) ? [[key.channel, await this.#deserialize(value)]] : undefined;
-  }
-
-  /** Before checkpoint format 4, pending sends were writes of the parent checkpoint. */
-  async #migratePendingSends(checkpoint: Checkpoint, parentWrites: WriteRecord[]): Promise<void> {
-    const sends = parentWrites.filter(({ channel }) => channel === TASKS).map(({ value }) => this.#deserialize(value));
-    const versions = Object.values(checkpoint.channel_versions);
-    checkpoint.channel_values[TASKS] = await Promise.all(sends);
-    checkpoint.channel_versions[TASKS] = versions.length > 0 ? maxChannelVersion(...versions) : 1;
-  }
-
-  #serializeValues(namespace: string, checkpoint: Checkpoint, versions: ChannelVersions): Promise<ValueRecord[]> {
-    const records = Object.entries(versions)
-      .filter(([channel]) => Object.hasOwn(checkpoint.channel_values, channel))
-      .map(async ([channel, version]) => {
-        return { namespace, channel, version, value: await this.#serialize(checkpoint.channel_values[channel]) };
-      });
-    return Promise.all(records);
-  }
-
+  /** Copies the bytes, because the serializer returns a caller's Uint8Array itself. */
   async #serialize(value: unknown): Promise<SerializedValue> {
-    const [type, data] = await this.serde.dumpsTyped(value);
-    return encodeValue(type, wrapBytes(data));
+    const [type, bytes] = await this.serde.dumpsTyped(value);
+    return [type, Buffer.from(bytes)];
   }
-
-  async #deserialize<Value>(serialized: SerializedValue): Promise<Value> {
-    return (await this.serde.loadsTyped(serialized.type, new Uint8Array(decodeValue(serialized)))) as Value;
-  }
-}
-
-/** A percent-encoded ID can exceed the size limit or the token's prefix. This client then cannot have written it. */
-function ignoreInaccessibleId(error: unknown): false {
-  if (error instanceof TooLargeError || error instanceof PermissionDeniedError) return false;
-  throw error;
-}
-
-/** An undefined `namespace` or `checkpointId` matches every checkpoint. */
-function findCheckpoints(
-  log: ThreadLog,
-  namespace: string | undefined,
-  checkpointId: string | undefined,
-): CheckpointRecord[] {
-  return log.checkpoints.filter(
-    (record) =>
-      record.namespace === (namespace ?? record.namespace) &&
-      record.checkpointId === (checkpointId ?? record.checkpointId),
-  );
 }

@@ -34,6 +34,9 @@ export function validateOptions(options: unknown, schema: Record<string, Validat
 
 const validatePositive: Validator = (name, value) => validateInteger(name, value, 1);
 
+/** The options that the adapters with a cache share. */
+export const adapterSchema = { prefix: validateKey, cacheSize: validatePositive };
+
 function validateBoolean(name: string, value: unknown): void {
   if (typeof value !== "boolean") throw createTypeError(name, value, "a boolean");
 }

@@ -28,7 +28,7 @@ function putCheckpoint(saver: QcommitSaver, step: number, id = threadId) {
 }
 
 /** Stores the first checkpoint as version 0.1.0 of the SDK did. */
-async function putEncodedThread(prefix: string): Promise<void> {
+async function putVersion1Thread(prefix: string, baseId = prefix + encodeURIComponent(threadId)): Promise<void> {
   const checkpoint = createCheckpoint(1);
   const values = Object.entries(checkpoint.channel_values).map(([channel, json]) => {
     return { namespace: "", channel, version: 1, value: { type: "json", json } };
@@ -42,7 +42,6 @@ async function putEncodedThread(prefix: string): Promise<void> {
     metadata: { type: "json", json: metadata },
     values: values.map((value, index) => ({ ...value, value: undefined, index })),
   };
-  const baseId = prefix + encodeURIComponent(threadId);
   await cluster.client.commit(
     `${baseId}/values`,
     values.map((value) => JSON.stringify(value)),
@@ -83,13 +82,15 @@ const operations = {
     saver.putWrites({ configurable: { thread_id: threadId, checkpoint_id: "1" } }, [["step", 2]], "task"),
   delete: (saver: QcommitSaver) => saver.deleteThread(threadId),
   recreate: (saver: QcommitSaver) => saver.deleteThread(threadId).then(() => putCheckpoint(saver, 3)),
+  prune: (saver: QcommitSaver) => putCheckpoint(saver, 2).then(() => saver.prune([threadId])),
   read: readStep,
   readExisting: async (saver: QcommitSaver) => expect(await readStep(saver)).toBeGreaterThan(0),
 };
 const initializers = {
   "a missing thread": () => Promise.resolve(),
   "a thread": (prefix: string) => putCheckpoint(new QcommitSaver(cluster.client, { prefix }), 1),
-  "a percent-encoded thread": putEncodedThread,
+  "a format 1 thread": (prefix: string) => putVersion1Thread(prefix, prefix + threadId),
+  "a percent-encoded thread": putVersion1Thread,
 };
 
 for (const [state, initialize] of Object.entries(initializers)) {
@@ -99,6 +100,9 @@ for (const [state, initialize] of Object.entries(initializers)) {
     ["put3", "put2", [3]],
     ["put2", "put3", [3]],
     ["put2", "read", [2]],
+    ["prune", "put3", [3]],
+    ["prune", "delete", [0, 2]],
+    ["put3", "prune", [3]],
     ["write", "delete", [0]],
     ["delete", "put2", [0, 2]],
     ["delete", "recreate", [0, 3]],
@@ -142,7 +146,7 @@ test("deletes the threads of one user by prefix", async () => {
   const saver = new QcommitSaver(cluster.client);
   const otherIds = ["user-70/a", encodeURIComponent(threadId), "a\nb/log"];
   for (const id of ["user-7/b", ...otherIds]) await putCheckpoint(saver, 1, id);
-  await putEncodedThread("langgraph/");
+  await putVersion1Thread("langgraph/");
   const storedTuple = await saver.getTuple(config);
   expect(await readStep(saver)).toBe(1);
   expect(await saver.migrateThreads()).toBe(1);
@@ -151,22 +155,23 @@ test("deletes the threads of one user by prefix", async () => {
   const listedIds: unknown[] = [];
   for await (const tuple of saver.list({})) listedIds.push(tuple.config.configurable?.thread_id);
   expect(listedIds.sort()).toEqual(otherIds.sort());
-  expect(await listSessionIds("langgraph/")).toHaveLength(2 * otherIds.length);
+  expect(await listSessionIds("langgraph/")).toHaveLength(otherIds.length);
 });
 
 test("stores a whole checkpoint after another worker has deleted its parent", async () => {
   const saver = new QcommitSaver(cluster.client, { prefix: "parent/" });
   await putCheckpoint(saver, 1);
   await putCheckpoint(saver, 2);
-  expect((await cluster.client.stat(`parent/${threadId}/values`)).nextIndex).toBe(3);
+  const { messages } = await cluster.client.read(`parent/${threadId}/log`);
+  expect(messages.map((message) => message.includes('"channel":"constant"'))).toEqual([true, false]);
   await new QcommitSaver(await cluster.connect(), { prefix: "parent/" }).deleteThread(threadId);
   await putCheckpoint(saver, 3);
   expect(await readStep(saver)).toBe(3);
 });
 
-test("reports a thread as missing once its values have expired", async () => {
+test("reports a format 1 thread as missing once its values have expired", async () => {
   const saver = new QcommitSaver(cluster.client, { prefix: "expired/" });
-  await putCheckpoint(saver, 1, "a");
+  await putVersion1Thread("expired/", "expired/a");
   await cluster.client.delete("expired/a/values");
   expect(await saver.getTuple({ configurable: { thread_id: "a" } })).toBeUndefined();
 });
