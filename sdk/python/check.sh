@@ -11,10 +11,21 @@ packages=(
   python=3.12 grpcio-tools=1.78 protobuf=6.33 python-xxhash=3 backports.zstd=1 openai-agents=0.10 jiter uvloop
   anyio=4.15 pytest=9 ruff=0.16 mypy=1.20 types-protobuf hatchling pip
 )
-if [[ $(cat "$environment/packages.txt" 2>/dev/null) != "${packages[*]}" ]]; then
+langgraph_packages=(python=3.12 langgraph=1.1 cachetools types-cachetools pycryptodome)
+all_packages="${packages[*]} ${langgraph_packages[*]}"
+
+create_environment() {
+  micromamba create --yes --quiet --override-channels --channel conda-forge --prefix "$@"
+}
+
+if [[ $(cat "$environment/packages.txt" 2>/dev/null) != "$all_packages" ]]; then
   rm -rf "$environment"
-  micromamba create --yes --quiet --prefix "$environment" --override-channels --channel conda-forge "${packages[@]}"
-  echo "${packages[*]}" >"$environment/packages.txt"
+  create_environment "$environment" "${packages[@]}"
+  # conda-forge's langsmith requires an old openai-agents, so LangGraph is solved separately and imported as a fallback.
+  create_environment "$environment/langgraph" "${langgraph_packages[@]}"
+  site_packages=lib/python3.12/site-packages
+  echo "$environment/langgraph/$site_packages" >"$environment/$site_packages/langgraph.pth"
+  echo "$all_packages" >"$environment/packages.txt"
 fi
 export PATH=$environment/bin:$PATH
 

@@ -13,7 +13,7 @@ _P = ParamSpec("_P")
 _T = TypeVar("_T")
 
 
-def _get_result(awaitable: Awaitable[_T]) -> _T:
+def get_result(awaitable: Awaitable[_T]) -> _T:
     try:
         next(awaitable.__await__())
     except StopIteration as stop:
@@ -22,12 +22,21 @@ def _get_result(awaitable: Awaitable[_T]) -> _T:
     raise AssertionError(f"{awaitable} was suspended; expected it to await only a BlockingExecutor")
 
 
+def iterate_results(iterator: AsyncIterator[_T]) -> Iterator[_T]:
+    while True:
+        try:
+            result = get_result(anext(iterator))
+        except StopAsyncIteration:
+            return
+        yield result
+
+
 def _wrap_method(
     method: Callable[Concatenate[AsyncClient, _P], Coroutine[Any, Any, _T]],
 ) -> Callable[Concatenate["Client", _P], _T]:
     @functools.wraps(method)
     def call_method(self: "Client", /, *args: _P.args, **kwargs: _P.kwargs) -> _T:
-        return _get_result(method(self._inline_client, *args, **kwargs))
+        return get_result(method(self._inline_client, *args, **kwargs))
 
     return call_method
 
@@ -36,16 +45,10 @@ def _wrap_iterator(
     method: Callable[Concatenate[AsyncClient, _P], AsyncIterator[_T]],
 ) -> Callable[Concatenate["Client", _P], Iterator[_T]]:
     @functools.wraps(method)
-    def iterate_results(self: "Client", /, *args: _P.args, **kwargs: _P.kwargs) -> Iterator[_T]:
-        iterator = method(self._inline_client, *args, **kwargs)
-        while True:
-            try:
-                result = _get_result(anext(iterator))
-            except StopAsyncIteration:
-                return
-            yield result
+    def call_method(self: "Client", /, *args: _P.args, **kwargs: _P.kwargs) -> Iterator[_T]:
+        return iterate_results(method(self._inline_client, *args, **kwargs))
 
-    return iterate_results
+    return call_method
 
 
 class Client:

@@ -57,18 +57,18 @@ class Executor:
     ) -> _T:
         """Run `function` on the loop of the caller's dispatcher."""
         dispatcher = self.dispatchers.get_dispatcher(self._get_caller_loop())
-        return await self._run_coroutine(function(dispatcher, *arguments), dispatcher.loop)
+        return await self.run_coroutine(function(dispatcher, *arguments), dispatcher.loop)
 
     async def close(self) -> None:
         for loop in self.dispatchers.close():
             # Any other loop may never run again.
             if loop is self._get_caller_loop() or get_process().is_background_loop(loop):
-                await self._run_coroutine(asyncio.sleep(0), loop)
+                await self.run_coroutine(asyncio.sleep(0), loop)
 
     def _get_caller_loop(self) -> asyncio.AbstractEventLoop:
         return asyncio.get_running_loop()
 
-    async def _run_coroutine(self, coroutine: Coroutine[Any, Any, _T], loop: asyncio.AbstractEventLoop) -> _T:
+    async def run_coroutine(self, coroutine: Coroutine[Any, Any, _T], loop: asyncio.AbstractEventLoop) -> _T:
         if loop is asyncio.get_running_loop():
             return await coroutine
         return await get_process().get_loop_thread().await_coroutine(coroutine)
@@ -116,7 +116,7 @@ class BlockingExecutor(Executor):
     def _get_caller_loop(self) -> asyncio.AbstractEventLoop:
         return get_process().get_loop_thread().loop
 
-    async def _run_coroutine(self, coroutine: Coroutine[Any, Any, _T], loop: asyncio.AbstractEventLoop) -> _T:
+    async def run_coroutine(self, coroutine: Coroutine[Any, Any, _T], loop: asyncio.AbstractEventLoop) -> _T:
         future = asyncio.run_coroutine_threadsafe(coroutine, loop)
         try:
             return future.result()

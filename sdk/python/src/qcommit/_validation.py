@@ -14,8 +14,8 @@ from ._errors import InvalidArgumentError, TooLargeError
 
 _MAX_SESSION_ID_SIZE = 1024
 _MAX_COMMIT_ID_SIZE = 128
-_MAX_MESSAGE_COUNT = 10_000
-_MAX_COMMIT_SIZE = 16 << 20
+MAX_MESSAGE_COUNT = 10_000
+MAX_COMMIT_SIZE = 16 << 20
 
 
 def create_type_error(name: str, value: object, expected: str) -> TypeError:
@@ -91,16 +91,16 @@ def check_messages(messages: object) -> tuple[tuple[bytes, ...], int]:
     ):
         raise create_type_error("messages", messages, "a sequence of bytes")
     messages = tuple(messages)
-    if len(messages) > _MAX_MESSAGE_COUNT:
-        raise TooLargeError(f"messages has {len(messages)} elements; the limit is {_MAX_MESSAGE_COUNT}")
+    if len(messages) > MAX_MESSAGE_COUNT:
+        raise TooLargeError(f"messages has {len(messages)} elements; the limit is {MAX_MESSAGE_COUNT}")
     size = 0
     for message in messages:
         if not isinstance(message, bytes):
             index = list(map(id, messages)).index(id(message))
             raise create_type_error(f"messages[{index}]", message, "bytes")
         size += len(message)
-    if size > _MAX_COMMIT_SIZE:
-        raise TooLargeError(f"messages has {size} bytes; the limit is {_MAX_COMMIT_SIZE}")
+    if size > MAX_COMMIT_SIZE:
+        raise TooLargeError(f"messages has {size} bytes; the limit is {MAX_COMMIT_SIZE}")
     return messages, size
 
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import random
 import weakref
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
@@ -13,14 +12,13 @@ from agents.memory import SessionABC, SessionSettings
 from ._agent_items import decode_items, encode_items
 from ._async_client import AsyncClient
 from ._blocking_client import Client
+from ._conflicts import wait_before_retry
 from ._errors import HistoryChangedError, NotFoundError, VersionConflictError
 from ._process import get_process
 from ._results import ReadPage
 from ._validation import check_session_id, check_unsigned, create_type_error
 
 _LOGGER = logging.getLogger("qcommit")
-_MAX_ATTEMPT_COUNT = 100
-_MAX_RETRY_DELAY = 0.1
 _T = TypeVar("_T")
 
 # By event loop, client and session ID.
@@ -106,7 +104,7 @@ class QCommitSession(SessionABC):
                 return None
             except VersionConflictError as error:
                 attempt_count += 1
-                await _wait_before_retry(attempt_count, error)
+                await wait_before_retry(attempt_count, error)
 
     async def _read_pages(self, last_count: int | None) -> list[ReadPage]:
         attempt_count = 0
@@ -117,7 +115,7 @@ class QCommitSession(SessionABC):
                 return []
             except HistoryChangedError as error:
                 attempt_count += 1
-                await _wait_before_retry(attempt_count, error)
+                await wait_before_retry(attempt_count, error)
 
     def _decode_pages(self, pages: list[ReadPage]) -> list[TResponseInputItem]:
         """Skip the messages that are not JSON objects, as the Agents SDK's own stores do."""
@@ -130,9 +128,3 @@ class QCommitSession(SessionABC):
                 pages[0].first_index + items.index(None),
             )
         return [item for item in items if item is not None]
-
-
-async def _wait_before_retry(attempt_count: int, error: Exception) -> None:
-    if attempt_count == _MAX_ATTEMPT_COUNT:
-        raise error
-    await asyncio.sleep(random.uniform(0, min(0.001 * 2**attempt_count, _MAX_RETRY_DELAY)))

@@ -1,0 +1,235 @@
+"""The session of a thread, whose records stay in memory. All of this runs on the background loop.
+
+A read fetches only the new messages, and every write is a compare-and-swap on the cached version, so a stale cache
+costs a retry and never a wrong result. A write that exceeds one commit is enclosed in a begin and an end marker.
+Readers ignore the messages after an unmatched begin marker, and the next writer truncates them.
+"""
+
+import asyncio
+import itertools
+import json
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from cachetools import LRUCache
+from langgraph.checkpoint.serde.base import CipherProtocol
+
+from .._async_client import AsyncClient
+from .._conflicts import wait_before_retry
+from .._errors import HistoryChangedError, NotFoundError, VersionConflictError
+from .._results import ReadPage
+from .._validation import MAX_COMMIT_SIZE, MAX_MESSAGE_COUNT
+from ._chunks import ChunkEncoder, Record
+from ._log import ThreadLog
+
+_BEGIN_MARKER = b'{"formatVersion":2,"kind":"begin"}'
+_END_MARKER = b'{"formatVersion":2,"kind":"end"}'
+_EMPTY_SESSION_SIZE = 2048
+_ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
+_T = TypeVar("_T")
+
+# Returns the record to append to the log, if any. It is called again after a conflict.
+Change = Callable[[ChunkEncoder, ThreadLog], Record | None]
+
+
+class ThreadSession:
+    def __init__(self, client: AsyncClient, session_id: str, cipher: CipherProtocol | None) -> None:
+        self._client = client
+        self._session_id = session_id
+        self._cipher = cipher
+        self._lock = asyncio.Lock()
+        self._queued_batch: tuple[list[Change], asyncio.Task[None]] | None = None
+        self._version = 0
+        self._has_incomplete_write = False
+        self._reset_log()
+
+    async def read_log(self) -> ThreadLog:
+        """Return a log with every write that was acknowledged before the call. Later appends modify it."""
+        async with self._lock:
+            await self._refresh_log()
+            return self._log
+
+    async def append_change(self, change: Change) -> None:
+        """Concurrent calls share one compare-and-swap, which the cancellation of a caller does not end."""
+        if self._queued_batch is None:
+            changes: list[Change] = []
+            self._queued_batch = changes, asyncio.create_task(self._append_batch(changes))
+        changes, task = self._queued_batch
+        changes.append(change)
+        await asyncio.shield(task)
+
+    async def retain_records(self, select: Callable[[ThreadLog], list[Record]]) -> None:
+        """Replace the records atomically with those that `select` returns."""
+
+        async def replace_records() -> None:
+            records = select(self._log)
+            if len(records) < len(self._log.get_records()):
+                await self._replace_messages(_encode_records(self._log.export_records(records)))
+
+        async with self._lock:
+            await self._refresh_log()
+            await self._retry_write(replace_records)
+
+    async def delete_session(self) -> None:
+        async with self._lock:
+            self._reset_log()
+            await self._client.delete(self._session_id)
+
+    def _reset_log(self) -> None:
+        self._log = ThreadLog(self._cipher)
+        self.size = 0
+        # The index after the last complete write.
+        self._next_index = 0
+        # None before the first read.
+        self._rewrite_version: int | None = None
+
+    async def _refresh_log(self) -> None:
+        pages = await self._read_new_pages()
+        if self._next_index > 0 and pages[-1].rewrite_version != self._rewrite_version:
+            self._reset_log()
+            pages = await self._read_new_pages()
+        messages = [message for page in pages for message in page.messages]
+        marker_offsets = [offset for offset, message in enumerate(messages) if message in (_BEGIN_MARKER, _END_MARKER)]
+        self._has_incomplete_write = bool(marker_offsets) and messages[marker_offsets[-1]] == _BEGIN_MARKER
+        if self._has_incomplete_write:
+            del messages[marker_offsets[-1] :]
+        self._apply_messages(messages, pages[0].first_index)
+        self._version = pages[-1].version
+        self._rewrite_version = pages[-1].rewrite_version
+
+    async def _read_new_pages(self) -> list[ReadPage]:
+        attempt_count = 0
+        while True:
+            try:
+                return [page async for page in self._client.read_pages(self._session_id, from_index=self._next_index)]
+            except NotFoundError:
+                return [ReadPage([], first_index=0, next_index=0, version=0, has_more=False, rewrite_version=0)]
+            except HistoryChangedError as error:
+                attempt_count += 1
+                await wait_before_retry(attempt_count, error)
+
+    async def _retry_write(self, write: Callable[[], Awaitable[None]]) -> None:
+        for attempt_count in itertools.count(1):
+            try:
+                return await write()
+            except VersionConflictError as error:
+                await wait_before_retry(attempt_count, error)
+            await self._refresh_log()
+
+    async def _append_batch(self, changes: list[Change]) -> None:
+        async with self._lock:
+            self._queued_batch = None
+            if self._rewrite_version is None:
+                await self._refresh_log()
+            await self._retry_write(lambda: self._append_changes(changes))
+
+    async def _append_changes(self, changes: list[Change]) -> None:
+        encoder = ChunkEncoder(self._log.chunks)
+        records = [record for change in changes if (record := change(encoder, self._log))]
+        if not records:
+            return
+        messages = _encode_records(encoder.get_records() + records)
+        if len(_split_commits(messages)) > 1:
+            messages = [_BEGIN_MARKER, *messages, _END_MARKER]
+        await self._commit_in_parts(messages)
+        self._apply_messages(messages, self._next_index)
+
+    async def _replace_messages(self, messages: list[bytes]) -> None:
+        if len(_split_commits(messages)) == 1:
+            await self._commit_messages(messages, truncate_from=0)
+            self._reset_log()
+            return
+        # The truncation of the padding message changes rewrite_version, which a trim alone would not.
+        await self._commit_in_parts([_BEGIN_MARKER, *messages, b"{}"])
+        first_index = self._next_index + 1
+        self._reset_log()
+        await self._commit_messages([], truncate_from=first_index + len(messages), trim_before=first_index)
+
+    async def _commit_in_parts(self, messages: list[bytes]) -> None:
+        for index, commit in enumerate(_split_commits(messages)):
+            try:
+                await self._commit_messages(commit, self._next_index if self._has_incomplete_write else None)
+            except BaseException:
+                self._has_incomplete_write |= index > 0
+                raise
+
+    async def _commit_messages(
+        self, messages: list[bytes], truncate_from: int | None, trim_before: int | None = None
+    ) -> None:
+        result = await self._client.commit(
+            self._session_id,
+            messages,
+            expected_version=self._version,
+            truncate_from=truncate_from,
+            trim_before=trim_before,
+        )
+        if self._version == 0:
+            self._rewrite_version = result.version
+        self._version = result.version
+        self._has_incomplete_write = False
+
+    def _apply_messages(self, messages: list[bytes], first_index: int) -> None:
+        try:
+            for index, message in enumerate(messages, first_index):
+                if message not in (_BEGIN_MARKER, _END_MARKER):
+                    self._apply_message(message, index)
+        except BaseException:
+            self._reset_log()
+            raise
+        self.size += sum(map(len, messages))
+        self._next_index = first_index + len(messages)
+
+    def _apply_message(self, message: bytes, index: int) -> None:
+        record = _decode_record(message)
+        if not self._log.apply_record(record):
+            raise ValueError(
+                f"message {index} of session {self._session_id!r} has formatVersion {record.get('formatVersion')} "
+                f"and kind {record.get('kind')}; another SDK version or application wrote it"
+            )
+
+
+class SessionCache:
+    """Keeps the recently used sessions, up to a total `size` of `max_size`."""
+
+    def __init__(self, create_session: Callable[[str], ThreadSession], max_size: int) -> None:
+        self._create_session = create_session
+        # An oversized session stays cached, because each of its writes would otherwise read it whole.
+        self._sessions = LRUCache[str, ThreadSession](
+            max_size, lambda session: min(_EMPTY_SESSION_SIZE + session.size, (max_size + 1) // 2)
+        )
+
+    async def use_session(self, session_id: str, operation: Callable[[ThreadSession], Awaitable[_T]]) -> _T:
+        session = self._sessions.get(session_id) or self._create_session(session_id)
+        self._sessions[session_id] = session
+        try:
+            return await operation(session)
+        finally:
+            # The assignment updates the size.
+            self._sessions[session_id] = session
+
+
+def _encode_records(records: list[Record]) -> list[bytes]:
+    # backslashreplace turns a lone surrogate, which UTF-8 cannot encode, into its JSON escape.
+    return [_ENCODER.encode(record).encode(errors="backslashreplace") for record in records]
+
+
+def _decode_record(message: bytes) -> Record:
+    """Return an empty record unless `message` is a JSON object."""
+    try:
+        record = json.loads(message)
+    except ValueError:
+        return {}
+    return record if isinstance(record, dict) else {}
+
+
+def _split_commits(messages: list[bytes]) -> list[list[bytes]]:
+    """Divide `messages` into the fewest commits, and at least one."""
+    commits: list[list[bytes]] = [[]]
+    commit_size = 0
+    for message in messages:
+        if len(commits[-1]) == MAX_MESSAGE_COUNT or (commits[-1] and commit_size + len(message) > MAX_COMMIT_SIZE):
+            commits.append([])
+            commit_size = 0
+        commits[-1].append(message)
+        commit_size += len(message)
+    return commits
