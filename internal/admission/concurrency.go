@@ -92,6 +92,9 @@ func (t *Tenant) TryAcquire(senderCount int64) bool {
 	return true
 }
 
+// AcquireBeyondLimit admits one request of a connection that is delayed instead of refused.
+func (t *Tenant) AcquireBeyondLimit() { t.inFlightCount.Add(1) }
+
 // Release ends count requests whose latency says nothing about the load.
 func (t *Tenant) Release(count int) { t.inFlightCount.Add(-int64(count)) }
 

@@ -15,6 +15,8 @@ const maxSampledSize = 64 << 10
 // concurrencyPollInterval is how often the first waiting unary request of a token checks its limit.
 const concurrencyPollInterval = 500 * time.Microsecond
 
+const limitCheckInterval = 2 * time.Millisecond
+
 // errOverloaded is short, because an overloaded node sends it more often than any other response.
 var errOverloaded = &pb.Error{
 	Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE, Message: "the node is overloaded", RetryAfterMs: 10,
@@ -65,6 +67,25 @@ func (s *stream) setTenant(principal *security.Principal) {
 
 func (s *stream) tryAcquireRequest() bool {
 	return s.tenant.TryAcquire(s.outbox.requestCount.Load())
+}
+
+func (s *stream) tryAcquireWrite() bool {
+	if s.delaysWrites {
+		s.tenant.AcquireBeyondLimit()
+		return true
+	}
+	return s.tryAcquireRequest()
+}
+
+// waitForConcurrencyLimit blocks the receiver of a stream with delaysWrites while its token is at the limit.
+func (s *stream) waitForConcurrencyLimit() {
+	for s.ctx.Err() == nil {
+		if s.tryAcquireRequest() {
+			s.tenant.Release(1)
+			return
+		}
+		time.Sleep(limitCheckInterval)
+	}
 }
 
 // deliverRefusals answers the refused requests of a batch together.

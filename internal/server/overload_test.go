@@ -10,18 +10,21 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
+func exceedConcurrencyLimit(tenant *admission.Tenant, backlog int64) {
+	for range backlog + 2 {
+		tenant.TryAcquire(backlog)
+	}
+	// These times are in the future, so that the limit stays as it is.
+	tenant.Complete(100*time.Hour, time.Second, 1)
+	tenant.Complete(101*time.Hour, time.Second, 1)
+}
+
 func TestTokenAtItsConcurrencyLimitIsRefusedWithoutEffect(t *testing.T) {
 	const backlog = 1000
 	f := startSecuredFixture(t)
 	tenant := f.server.tenants.GetTenant("writer")
-	for _, limited := range []*admission.Tenant{tenant, tenant.Unary} {
-		for range backlog + 2 {
-			limited.TryAcquire(backlog)
-		}
-		// These times are in the future, so that the limit stays as it is.
-		limited.Complete(100*time.Hour, time.Second, 1)
-		limited.Complete(101*time.Hour, time.Second, 1)
-	}
+	exceedConcurrencyLimit(tenant, backlog)
+	exceedConcurrencyLimit(tenant.Unary, backlog)
 
 	greedy, other := f.openFramedStream(f.tokens["writer"]), f.openFramedStream(f.tokens["reader"])
 	stat := &pb.Request{Id: 1, Stat: &pb.StatRequest{SessionId: "a"}}

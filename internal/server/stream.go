@@ -48,6 +48,9 @@ type stream struct {
 	tenant *admission.Tenant
 	// forwarder is nil unless this node is the client's gateway.
 	forwarder *client.Forwarder
+	// delaysWrites makes a batch wait for the concurrency limit. It is set for gRPC, whose clients rely on the
+	// order of the stream: without preceding_commit_ids, later writes would overtake a refused one.
+	delaysWrites bool
 
 	// The receiver owns the fields below.
 	subscribedClientID uint64
@@ -107,8 +110,8 @@ func (s *stream) receiveBatch(receive func() (requestBuffer, error)) error {
 	return s.outbox.waitUntil(s.ctx, s.outbox.hasCapacity)
 }
 
-// processBatch takes ownership of buffer. It does not block if the outbox has capacity and the batch has
-// at most maxSubmissionCount requests.
+// processBatch takes ownership of buffer. Without delaysWrites, it does not block if the outbox has
+// capacity and the batch has at most maxSubmissionCount requests.
 func (s *stream) processBatch(buffer requestBuffer, submit func(backend.Submission)) error {
 	sink := newBatchSink(s, buffer)
 	defer sink.release(1)
@@ -130,6 +133,9 @@ func (s *stream) processBatch(buffer requestBuffer, submit func(backend.Submissi
 		return nil
 	}
 	s.setTenant(principal)
+	if s.delaysWrites {
+		s.waitForConcurrencyLimit()
+	}
 	sink.meanRequestSize = buffer.size / requestCount
 	var writes []backend.Write
 	admittedCount := 0
@@ -174,7 +180,7 @@ func (s *stream) processRequest(
 	case s.forwarder != nil && (request.Commit != nil || request.Delete != nil):
 		err = s.forwardWrite(request, len(data), principal)
 	case request.Commit != nil || request.Delete != nil:
-		if !s.tryAcquireRequest() {
+		if !s.tryAcquireWrite() {
 			err = errOverloaded
 			break
 		}
