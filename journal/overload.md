@@ -55,3 +55,11 @@ A `CommitAsync` loop that is slower than `MaxInFlightCount` per second above the
 - A limit on the rate of new gRPC connections was rejected, because a new client would wait behind the flood. The commit p99
   of 800 ms while 10,000 connected came from first accesses to memory in the hypervisor; prefaulted, it was 31 ms.
 - With a limit of 1,024 open files and 4,500 idle connections of five kinds, a node used 757, stayed ready and flushed.
+
+## The release, in the same sitting
+
+One run each, with the commands of docs/overload.md. In overload it acknowledged 107,000 to 128,000/s for 5 s, in large batches
+with a p99 above 500 ms, and then collapsed to almost nothing; 5 s afterwards another client's p99 was still 4 s. So the latency
+target costs about half of that brief peak. The commit p99 was 51 ms beside a greedy token (17 to 32 in later seconds) and 778 ms
+beside lists. Unread downloads delayed a read by 19 s, and idle connections locked out gRPC clients. With the slow store, 156,
+196 and 169 of 260 seconds were uneven in three runs, and buffers reached 107 to 113%.
