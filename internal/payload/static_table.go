@@ -31,6 +31,8 @@ func (s *scratch) compressWithStaticTable(content []byte) []byte {
 	return compressed
 }
 
+// decompressWithStaticTable decodes exactly cap(buffer) bytes.
 func decompressWithStaticTable(buffer, body []byte) ([]byte, error) {
-	return getStaticTable().Decoder().Decompress4X(buffer, body)
+	content := buffer[:cap(buffer)]
+	return content, getStaticDecoder().decode(content, body)
 }
