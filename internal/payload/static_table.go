@@ -31,8 +31,6 @@ func (s *scratch) compressWithStaticTable(content []byte) []byte {
 	return compressed
 }
 
-// decompressWithStaticTable decodes exactly cap(buffer) bytes.
 func decompressWithStaticTable(buffer, body []byte) ([]byte, error) {
-	content := buffer[:cap(buffer)]
-	return content, getStaticDecoder().decode(content, body)
+	return getStaticTable().Decoder().Decompress4X(buffer, body)
 }
