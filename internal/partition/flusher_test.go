@@ -14,7 +14,7 @@ func TestDominantSessionCountsCommitsAndBytes(t *testing.T) {
 		addCommit := func(sessionID string, payloadSize int) {
 			r := record{sessionID: []byte(sessionID), payload: make([]byte, payloadSize)}
 			r.head.Version = table.lastVersion + 1
-			table.addRecord(1, &r)
+			table.size += table.addRecord(1, &r, getSessionKeyOfBytes(r.sessionID))
 		}
 		for index := range 10 {
 			addCommit(fmt.Sprint("cold-", index), 0)

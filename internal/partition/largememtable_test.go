@@ -14,7 +14,7 @@ import (
 )
 
 func addTestRecord(table *memtable, sessionID string, head format.Head) {
-	table.addRecord(head.Version, &record{sessionID: []byte(sessionID), result: result{head: head}})
+	table.addRecord(head.Version, &record{sessionID: []byte(sessionID), result: result{head: head}}, getSessionKey(sessionID))
 }
 
 // countLargeAllocations returns the number of allocations above the allocator's size classes.

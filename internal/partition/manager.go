@@ -79,10 +79,11 @@ type Manager struct {
 	outgoingBatches map[backend.Sink]*pb.ResponseBatch
 	outgoingSinks   []backend.Sink
 	// lastSink and lastBatch spare consecutive responses to one sink the map lookup.
-	lastSink    backend.Sink
-	lastBatch   *pb.ResponseBatch
-	entryBuffer []byte
-	pacer       roundPacer
+	lastSink       backend.Sink
+	lastBatch      *pb.ResponseBatch
+	entryBuffer    []byte
+	pacer          roundPacer
+	appliedRecords recordBatch
 
 	admission                                  *admission.Controller
 	bufferedBytes, drainedBytes, writableBytes int64

@@ -76,12 +76,23 @@ func newMemtable(startIndex uint64, previous *memtable) *memtable {
 	return table
 }
 
-func (m *memtable) addRecord(entryIndex uint64, r *record) {
+// addRecords returns the size that the buffer charges for the index of batch.
+func (m *memtable) addRecords(entryIndex uint64, batch *recordBatch) (size int64) {
+	if batch.count > 1 {
+		m.prefetchSessions(batch.keys[:batch.count], false)
+	}
+	for index := range batch.count {
+		size += m.addRecord(entryIndex, &batch.records[index], batch.keys[index])
+	}
+	return size
+}
+
+func (m *memtable) addRecord(entryIndex uint64, r *record, key sessionKey) (size int64) {
 	recordIndex := m.records.count
 	indexed := indexedRecord{
 		result: r.result, entryIndex: entryIndex, previous: noRecord, payloadOffset: uint32(r.payloadOffset), payloadSize: uint32(len(r.payload)),
 	}
-	m.size += recordOverhead
+	size = recordOverhead
 	if r.flags&hasCommitID != 0 {
 		m.maxCommitIDTime = max(m.maxCommitIDTime, r.commitIDTime)
 		m.hasOpaqueCommitIDs = m.hasOpaqueCommitIDs || r.commitIDTime == 0
@@ -93,7 +104,6 @@ func (m *memtable) addRecord(entryIndex uint64, r *record) {
 		m.oldestDeleteTime = format.GetOlderTime(m.oldestDeleteTime, r.head.UpdateTime)
 	}
 	// Every record has a slot, also one that changed nothing, so that the slot bounds its commit ID time.
-	key := getSessionKeyOfBytes(r.sessionID)
 	slot := m.sessions.find(key)
 	if slot == nil {
 		slot = m.sessions.insert(key)
@@ -108,7 +118,7 @@ func (m *memtable) addRecord(entryIndex uint64, r *record) {
 			m.sessionIDs.addID(r.sessionID)
 			m.lastRecords = append(m.lastRecords, noRecord)
 			m.hasRemoval = append(m.hasRemoval, false)
-			m.size += sessionOverhead + int64(2*len(r.sessionID))
+			size += sessionOverhead + int64(2*len(r.sessionID))
 		}
 		m.lastVersion = r.head.Version
 		indexed.previous, m.lastRecords[slot.sessionIndex] = m.lastRecords[slot.sessionIndex], recordIndex
@@ -122,6 +132,7 @@ func (m *memtable) addRecord(entryIndex uint64, r *record) {
 		}
 	}
 	m.records.addElement(indexed)
+	return size
 }
 
 // findChain returns the records of a session.

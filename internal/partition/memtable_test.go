@@ -42,7 +42,7 @@ func TestMemtablesResolveEachIndexToItsNewestWrite(t *testing.T) {
 				t.Fatal(err)
 			}
 			head = r.head
-			tables[len(tables)-1].addRecord(version, &r)
+			tables[len(tables)-1].addRecord(version, &r, getSessionKeyOfBytes(r.sessionID))
 			if rapid.IntRange(0, 5).Draw(t, "seal") == 0 {
 				tables = append(tables, newMemtable(version, nil))
 			}
@@ -97,7 +97,7 @@ func TestFindDedupRecordFindsExactlyTheAddedIDs(t *testing.T) {
 			if _, isFound := table.findDedupRecord(getSessionKeyOfBytes(r.sessionID), r.dedupKey, r.commitIDTime); isFound {
 				t.Fatalf("found record %d before it was added", index)
 			}
-			table.addRecord(1, &r)
+			table.size += table.addRecord(1, &r, getSessionKeyOfBytes(r.sessionID))
 			added = append(added, r)
 		}
 		for _, r := range added {

@@ -179,12 +179,11 @@ func (p *partition) applyWrites(index uint64, data []byte) error {
 	}
 	active.size += entryOverhead + int64(len(data))
 	reader := newRecordReader(data)
-	var r record
-	for reader.readRecord(&r) {
-		active.addRecord(index, &r)
-		p.commitCount++
-		if len(p.watches) > 0 {
-			p.wakeWatches(string(r.sessionID))
+	for batch := &p.manager.appliedRecords; batch.readRecords(&reader); {
+		active.size += active.addRecords(index, batch)
+		p.commitCount += uint64(batch.count)
+		for offset := 0; offset < batch.count && len(p.watches) > 0; offset++ {
+			p.wakeWatches(string(batch.records[offset].sessionID))
 		}
 	}
 	p.lastVersion = max(p.lastVersion, active.lastVersion)

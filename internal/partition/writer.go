@@ -124,7 +124,10 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 	buffer := appendWritesHeader(m.entryBuffer[:0], header)
 	accepted := make([]acceptedWrite, 0, min(len(queue), 256))
 	quorumFill := p.group.GetQuorumFill()
-	for _, write := range queue {
+	for offset, write := range queue {
+		if offset%prefetchCount == 0 {
+			p.prefetchWrites(queue[offset:])
+		}
 		if w.deferWrite(write) {
 			consumedCount++
 			continue
