@@ -34,7 +34,7 @@ type Submission struct {
 	// Read is not a long poll. It shares the replication round of the writes in the same call of Submit.
 	Read *pb.ReadRequest
 	// ContinueRead runs once on the event loop, and must not block. Another task then calls finish once
-	// with Read, in place of Backend.Read.
+	// with Read, in place of Backend.Read. See also WithMemoryOnly.
 	ContinueRead func(finish ReadFunction)
 }
 

@@ -204,3 +204,21 @@ func (c *Cache) ReadCached(requested Range) ([]byte, bool) {
 	}
 	return data, true
 }
+
+// ReadFromMemory returns copies of the ranges if all are in memory and the cache is not in use. It does no I/O.
+func (c *Cache) ReadFromMemory(ranges []Range) (contents [][]byte, isInMemory bool) {
+	// An insertion can hold the mutex during page faults.
+	if !c.mutex.TryLock() {
+		return nil, false
+	}
+	c.mutex.Unlock()
+	contents = make([][]byte, len(ranges))
+	for index, requested := range ranges {
+		data, diskReads, isCached := c.readMemory(requested)
+		if !isCached || len(diskReads) > 0 {
+			return nil, false
+		}
+		contents[index] = data
+	}
+	return contents, true
+}

@@ -107,18 +107,21 @@ func (g *Group) ReadEntries(low, high uint64) ([][]byte, error) {
 	return g.readData(low, high, math.MaxUint64, func(int) {})
 }
 
+// GetDataInMemory returns nil for an entry that is empty, missing or only on the disk.
+func (g *Group) GetDataInMemory(index uint64) []byte {
+	g.store.mutex.Lock()
+	defer g.store.mutex.Unlock()
+	if entry := g.findEntryLocked(index); entry != nil && entry.isInMemory() {
+		return entry.data
+	}
+	return nil
+}
+
 // ReadEntryData returns length bytes at offset in the data of an entry. An entry that has left
 // memory is read and verified as a whole, and then cached.
 func (g *Group) ReadEntryData(index uint64, offset, length int) ([]byte, error) {
-	g.store.mutex.Lock()
-	var data []byte
-	entry := g.findEntryLocked(index)
-	isInMemory := entry != nil && entry.isInMemory()
-	if isInMemory {
-		data = entry.data
-	}
-	g.store.mutex.Unlock()
-	if !isInMemory {
+	data := g.GetDataInMemory(index)
+	if data == nil {
 		var err error
 		if data, err = g.readAndCacheEntry(index); err != nil {
 			return nil, err

@@ -86,6 +86,9 @@ func (p *partition) GetCheckpointVersion() uint32 {
 
 // readPayload returns the payload of an unflushed commit.
 func (v *sessionView) readPayload(r *indexedRecord) ([]byte, error) {
+	if v.isMemoryOnly {
+		return v.readPayloadFromMemory(r)
+	}
 	data, err := v.log.ReadEntryData(r.entryIndex, int(r.payloadOffset), int(r.payloadSize))
 	if err != nil || r.flags&isFragmented == 0 {
 		return data, err

@@ -10,7 +10,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/qcommit/qcommit/internal/backend"
 	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/logstore"
 	"github.com/qcommit/qcommit/internal/payload"
@@ -40,6 +39,8 @@ type sessionView struct {
 	// manifest has every committed edit, and can be newer than tree.
 	manifest *format.Manifest
 	watch    *watch
+	// isMemoryOnly is set during readFromMemory.
+	isMemoryOnly bool
 }
 
 // Read implements backend.Backend.
@@ -163,7 +164,7 @@ func (v *sessionView) readPage(ctx context.Context, request *pb.ReadRequest) (*p
 	if err != nil {
 		return nil, err
 	}
-	if err := backend.ReserveReadMemory(ctx, collected.size); err != nil {
+	if err := v.reserveMemory(ctx, collected.size); err != nil {
 		return nil, err
 	}
 	high = min(high, collected.nextIndex)

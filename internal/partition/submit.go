@@ -41,14 +41,17 @@ func (m *Manager) startRead(request *pb.ReadRequest, continueRead func(backend.R
 		var view sessionView
 		if err == nil {
 			head, indexError := p.getHead(request.SessionId, getSessionKey(request.SessionId), nil)
-			if indexError != nil {
-				continueRead(m.Read)
-				return
+			if indexError == nil {
+				view, err = p.getSessionView(request, head, false)
 			}
-			view, err = p.getSessionView(request, head, false)
 		}
 		continueRead(func(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
-			if err != nil {
+			switch isMemoryOnly := backend.IsMemoryOnly(ctx); {
+			case isMemoryOnly && view.tree == nil:
+				return nil, backend.ErrWouldBlock
+			case isMemoryOnly:
+				return view.readFromMemory(ctx, request)
+			case err != nil:
 				return nil, err
 			}
 			return m.readFromView(ctx, request, view)

@@ -127,8 +127,8 @@ func (c *Conn) readAvailable(buffer []byte, callCount int) (input []byte, err er
 	return buffer[:size], err
 }
 
-// poll handles the available input, and sets needsGoroutine.
-func (c *Conn) poll(buffer []byte) {
+// poll handles the available input, sets needsGoroutine, and returns the size of the input.
+func (c *Conn) poll(buffer []byte) int {
 	var input []byte
 	input, c.readError = c.readAvailable(buffer, 1)
 	if size := c.handler.HandleInput(input); size < len(input) {
@@ -136,6 +136,7 @@ func (c *Conn) poll(buffer []byte) {
 	}
 	// This includes a full buffer, after which TLS may hold input that the socket no longer signals.
 	c.needsGoroutine = c.remainder != nil || c.readError != nil || len(input) >= c.poller.options.BulkSize
+	return len(input)
 }
 
 func (c *Conn) receiveRemainder() {

@@ -22,6 +22,8 @@ const (
 	readSize = 128 << 10
 	// connectionsPerGoroutine is the number of ready connections for which a pass uses one more goroutine.
 	connectionsPerGoroutine = 24
+	// bytesPerGoroutine is the input for which a pass uses one more goroutine.
+	bytesPerGoroutine = 48 << 10
 )
 
 var bufferPool = sync.Pool{New: func() any { return new([readSize]byte) }}
@@ -41,6 +43,7 @@ type Options struct {
 	MaxHelperCount int
 	// FinishPass runs after each pass over the ready connections, and before a temporary goroutine
 	// receives from any of them. It returns the least time from the start of this pass to the next.
+	// After a positive time, that pass takes place even without input.
 	FinishPass func() time.Duration
 }
 
@@ -54,11 +57,14 @@ type Poller struct {
 	// The polling goroutine owns these fields.
 	ready          []*Conn
 	spareTasks     []func()
+	isPassDue      bool
 	nextPassTime   time.Time
 	watchedContext context.Context
 	// polledCount is the number of elements of ready that the goroutines of a pass have taken.
 	polledCount atomic.Int64
-	helpers     sync.WaitGroup
+	// polledSize is the input of the last pass, which predicts that of the next.
+	polledSize atomic.Int64
+	helpers    sync.WaitGroup
 
 	mutex       sync.Mutex // guards the fields below; acquired after socket.mutex
 	connections map[int]*Conn
@@ -149,7 +155,14 @@ func (p *Poller) Wait(ctx context.Context, timeout time.Duration) bool {
 		if timeout >= 0 {
 			sleepTime = deadline.Sub(now)
 		}
-		p.serveConnections(p.sleep(sleepTime, p.nextPassTime.Sub(now)))
+		passDelay := p.nextPassTime.Sub(now)
+		needsPass := p.isPassDue && passDelay <= 0
+		if needsPass {
+			sleepTime = 0
+		}
+		if descriptors := p.sleep(sleepTime, passDelay); needsPass || len(descriptors) > 0 {
+			p.serveConnections(descriptors)
+		}
 		if p.state.Swap(stateRunning) == stateNotified {
 			p.runTasks()
 			return true
@@ -177,9 +190,6 @@ func (p *Poller) sleep(timeout, passDelay time.Duration) []int {
 }
 
 func (p *Poller) serveConnections(descriptors []int) {
-	if len(descriptors) == 0 {
-		return
-	}
 	startTime := time.Now()
 	p.mutex.Lock()
 	for _, descriptor := range descriptors {
@@ -189,7 +199,8 @@ func (p *Poller) serveConnections(descriptors []int) {
 	}
 	p.mutex.Unlock()
 	p.polledCount.Store(0)
-	for range min(len(p.ready)/connectionsPerGoroutine, p.options.MaxHelperCount) {
+	helperCount := max(len(p.ready)/connectionsPerGoroutine, int(p.polledSize.Swap(0))/bytesPerGoroutine)
+	for range min(helperCount, len(p.ready)-1, p.options.MaxHelperCount) {
 		p.helpers.Go(p.pollReadyConnections)
 	}
 	p.pollReadyConnections()
@@ -197,6 +208,7 @@ func (p *Poller) serveConnections(descriptors []int) {
 	p.ready = slices.DeleteFunc(p.ready, func(c *Conn) bool { return !c.needsGoroutine || !p.unregister(c) })
 	if p.options.FinishPass != nil {
 		p.nextPassTime = startTime.Add(p.options.FinishPass())
+		p.isPassDue = p.nextPassTime.After(startTime)
 	}
 	for _, c := range p.ready {
 		go c.receiveRemainder()
@@ -209,7 +221,7 @@ func (p *Poller) pollReadyConnections() {
 	buffer := bufferPool.Get().(*[readSize]byte)
 	defer bufferPool.Put(buffer)
 	for count := p.polledCount.Add(1); count <= int64(len(p.ready)); count = p.polledCount.Add(1) {
-		p.ready[count-1].poll(buffer[:])
+		p.polledSize.Add(int64(p.ready[count-1].poll(buffer[:])))
 	}
 }
 

@@ -54,11 +54,13 @@ func (s *selector) remove(removed *socket) {
 }
 
 func (s *selector) wake() {
-	_, _ = writeDescriptor(s.wakeDescriptor, []byte{1, 0, 0, 0, 0, 0, 0, 0}) // A full counter wakes too.
+	_, _ = callNonblocking(unix.SYS_WRITE, s.wakeDescriptor, []byte{1, 0, 0, 0, 0, 0, 0, 0}) // A full counter wakes too.
 	runtime.KeepAlive(s)
 }
 
-func (s *selector) consumeWake() { _, _ = readDescriptor(s.wakeDescriptor, make([]byte, 8)) }
+func (s *selector) consumeWake() {
+	_, _ = callNonblocking(unix.SYS_READ, s.wakeDescriptor, make([]byte, 8))
+}
 
 // waitForInput returns the descriptors that have input. It returns early after wake or a signal.
 func (s *selector) waitForInput(timeout time.Duration) []int {
@@ -99,18 +101,19 @@ func (s *selector) waitForWake(timeout time.Duration) {
 	}
 }
 
+// readDescriptor and writeDescriptor use the socket calls, which bypass the kernel's file layer.
 func readDescriptor(descriptor int, buffer []byte) (int, error) {
-	return callNonblocking(unix.SYS_READ, descriptor, buffer)
+	return callNonblocking(unix.SYS_RECVFROM, descriptor, buffer)
 }
 
 func writeDescriptor(descriptor int, data []byte) (int, error) {
-	return callNonblocking(unix.SYS_WRITE, descriptor, data)
+	return callNonblocking(unix.SYS_SENDTO, descriptor, data)
 }
 
 // callNonblocking keeps the goroutine's processor, which the runtime would hand over after 20 us.
 func callNonblocking(number uintptr, descriptor int, buffer []byte) (int, error) {
-	size, _, errno := unix.RawSyscall(
-		number, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+	size, _, errno := unix.RawSyscall6(
+		number, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), 0, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}

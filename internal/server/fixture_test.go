@@ -340,7 +340,12 @@ func (*memoryBackend) GetRoundInterval() time.Duration { return 100 * time.Micro
 func runSubmissions(submissions []backend.Submission, write func([]backend.Write, backend.Sink), read backend.ReadFunction) {
 	for _, submission := range submissions {
 		if submission.Read != nil {
-			submission.ContinueRead(read)
+			submission.ContinueRead(func(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
+				if backend.IsMemoryOnly(ctx) {
+					return nil, backend.ErrWouldBlock
+				}
+				return read(ctx, request)
+			})
 		} else {
 			write(submission.Writes, submission.Sink)
 		}

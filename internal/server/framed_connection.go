@@ -19,7 +19,10 @@ import (
 
 const (
 	// maxInlineWork bounds the estimateWork that one connection takes from one pass of its intake.
-	maxInlineWork = 96 << 10
+	maxInlineWork = 256 << 10
+	// A frame with more bytes or more estimateWork is worth a goroutine, which validates it beside the passes.
+	maxInlineFrameSize = 32 << 10
+	maxInlineFrameWork = 96 << 10
 	// maxInlineResponseSize bounds a batch that is written without a goroutine of its own.
 	maxInlineResponseSize = 64 << 10
 )
@@ -50,10 +53,14 @@ func (c *framedConnection) HandleInput(input []byte) int {
 	rest := input
 	for work := 0; ; {
 		batch, isComplete := framing.CutFrame(rest)
-		if !isComplete {
+		if !isComplete || len(batch) > maxInlineFrameSize {
 			break
 		}
-		work += estimateWork(batch)
+		frameWork := estimateWork(batch)
+		if frameWork > maxInlineFrameWork {
+			break
+		}
+		work += frameWork
 		requests := c.server.streamBudgets.requests
 		if work > maxInlineWork || !c.outbox.hasCapacity() || !requests.tryAcquire(len(batch)) {
 			break

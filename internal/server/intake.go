@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// bulkSize marks a client that batches by itself. Its requests are validated beside the passes.
-	bulkSize = 32 << 10
 	// maxInlineSubmissionCount is the number of responses that cost the event loop as much as handing them over.
 	maxInlineSubmissionCount = 6
 	// connectionsPerSender is the number of waiting connections for which one more goroutine sends.
@@ -29,6 +27,7 @@ type intake struct {
 	maxSenderCount int
 	// isBusy is set if the last pass had more than maxInlineSubmissionCount submissions.
 	isBusy atomic.Bool
+	reads  deferredReads
 
 	submissionMutex sync.Mutex // guards submissions, which holds those of the current pass
 	submissions     []backend.Submission
@@ -40,15 +39,16 @@ type intake struct {
 
 func startIntake(b backend.Backend, coreCount int) (_ *intake, err error) {
 	i := &intake{backend: b, maxSenderCount: max(1, coreCount/2)}
-	i.poller, err = poller.New(poller.Options{
-		BulkSize: bulkSize, MaxHelperCount: i.maxSenderCount - 1, FinishPass: i.finishPass,
-	})
+	i.poller, err = poller.New(poller.Options{MaxHelperCount: i.maxSenderCount - 1, FinishPass: i.finishPass})
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	i.stop = cancel
-	go i.poller.Run(ctx)
+	go func() {
+		i.poller.Run(ctx)
+		i.reads.finishPass(false)
+	}()
 	return i, nil
 }
 
@@ -59,16 +59,17 @@ func (i *intake) addSubmission(submission backend.Submission) {
 }
 
 // finishPass leaves later requests in their sockets until the next round, where they wake no thread.
-func (i *intake) finishPass() time.Duration {
+func (i *intake) finishPass() (interval time.Duration) {
 	i.submissionMutex.Lock()
 	defer i.submissionMutex.Unlock()
-	if len(i.submissions) == 0 {
-		return 0
+	if len(i.submissions) > 0 {
+		i.isBusy.Store(len(i.submissions) > maxInlineSubmissionCount)
+		i.backend.Submit(slices.Clone(i.submissions)...)
+		interval = i.backend.GetRoundInterval()
 	}
-	i.isBusy.Store(len(i.submissions) > maxInlineSubmissionCount)
-	i.backend.Submit(slices.Clone(i.submissions)...)
+	i.reads.finishPass(shouldDeferReads(i.submissions, interval))
 	i.submissions = slices.Delete(i.submissions, 0, len(i.submissions))
-	return i.backend.GetRoundInterval()
+	return interval
 }
 
 // queueSend has another goroutine empty the outbox of c.

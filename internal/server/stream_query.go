@@ -11,7 +11,8 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// streamQuery is a request of a stream that is not a write. It has a goroutine while it runs.
+// streamQuery is a request of a stream that is not a write. It has a goroutine while it runs, unless
+// deferredReads answers it.
 type streamQuery struct {
 	stream    *stream
 	request   message
@@ -62,15 +63,18 @@ func (s *stream) startQuery(
 
 func (q *streamQuery) start(read backend.ReadFunction) {
 	q.read = read
+	if q.operation == operationRead {
+		// From here on a read may wait for the object store, which is no sign of overload.
+		completeRequests(q.stream.tenant, 1, 0, q.startTime)
+		if q.stream.server.intake.reads.tryAdd(q) {
+			return
+		}
+	}
 	go q.run()
 }
 
 func (q *streamQuery) run() {
 	s := q.stream
-	if q.operation == operationRead {
-		// From here on a read may wait for the object store, which is no sign of overload.
-		completeRequests(s.tenant, 1, 0, q.startTime)
-	}
 	response, err := loadWithReservation(s.queryContext, q.request, &q.memory, q.load)
 	if err == nil && q.operation == operationLongPoll {
 		// The token may have expired or been revoked before these messages were committed.
@@ -84,6 +88,11 @@ func (q *streamQuery) run() {
 			s.server.metrics.countError(response.Error)
 		}
 	}
+	q.finish(response)
+}
+
+func (q *streamQuery) finish(response *pb.Response) {
+	s := q.stream
 	s.server.metrics.observeDuration(protocolStream, q.operation, q.startTime, response.Error)
 	if q.operation == operationLongPoll {
 		s.longPollCount.Add(-1)

@@ -129,7 +129,7 @@ func callMachine[T any](w *world, m *machine, timeout time.Duration, method func
 func (c *client) readSession(request *pb.ReadRequest, attemptLimit int) (*pb.ReadResponse, error) {
 	return callBackend(c, backend.HashSessionID(request.SessionId), attemptLimit, c.timeout+time.Duration(request.WaitMs)*time.Millisecond,
 		func(ctx context.Context, b backend.Backend) (*pb.ReadResponse, error) {
-			response, err := b.Read(ctx, request)
+			response, err := c.readFromBackend(ctx, b, request)
 			if isErrorCode(err, pb.ErrorCode_ERROR_CODE_DATA_LOSS) {
 				c.checkDamageReport(request.SessionId, err)
 			}

@@ -32,7 +32,9 @@ type Tree struct {
 	maxCommitIDTime int64
 	referenceCount  *atomic.Int64
 	// isRetired is set before the last Release.
-	isRetired *bool
+	isRetired    *bool
+	memoryView   *atomic.Pointer[Tree]
+	isMemoryView bool
 }
 
 // lookup holds the buffers of one point lookup.
@@ -133,10 +135,7 @@ func (t *Tree) ReadCommits(ctx context.Context, sessionID string, low, high uint
 	if err != nil {
 		return nil, err
 	}
-	if following, err := t.getRanges(extents[len(ranges):], prefetchedPageCount*sizeLimit); err == nil && len(following) > 0 {
-		t.store.options.Cache.Prefetch(following)
-	}
-	contents, err := t.store.options.Cache.Read(ctx, ranges)
+	contents, err := t.readRanges(ctx, ranges, extents, sizeLimit)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,62 @@
+package partition
+
+import (
+	"context"
+
+	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/tree"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// maxMemoryReadCount bounds the messages and the records that a memory-only read visits.
+const maxMemoryReadCount = 256
+
+// readFromMemory implements backend.WithMemoryOnly. It releases the view unless it returns an error.
+func (v sessionView) readFromMemory(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
+	if low, _ := getRequestedRange(request, v.head); !v.isNearEnd(low) {
+		return nil, backend.ErrWouldBlock
+	}
+	v.tree = v.tree.GetMemoryView()
+	v.isMemoryOnly = true
+	response, err := v.readPage(ctx, request)
+	if err != nil {
+		return nil, backend.ErrWouldBlock
+	}
+	v.tree.Release()
+	return response, nil
+}
+
+// isNearEnd reports whether few messages and few records follow messageIndex.
+func (v *sessionView) isNearEnd(messageIndex uint64) bool {
+	if v.head.NextIndex-messageIndex > maxMemoryReadCount {
+		return false
+	}
+	recordCount := 0
+	for _, c := range v.chains {
+		for index := c.last; index != noRecord; index = c.records.getElement(index).previous {
+			r := c.records.getElement(index)
+			if r.messageCount > 0 && r.head.NextIndex-uint64(r.messageCount) <= messageIndex {
+				return true
+			}
+			if recordCount++; recordCount > maxMemoryReadCount {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (v *sessionView) readPayloadFromMemory(r *indexedRecord) ([]byte, error) {
+	data := v.log.GetDataInMemory(r.entryIndex)
+	if data == nil || r.flags&isFragmented != 0 {
+		return nil, backend.ErrWouldBlock
+	}
+	return data[r.payloadOffset:][:r.payloadSize:r.payloadSize], nil
+}
+
+func (v *sessionView) reserveMemory(ctx context.Context, size int) error {
+	if v.isMemoryOnly && size > tree.MaxMemoryReadSize {
+		return backend.ErrWouldBlock
+	}
+	return backend.ReserveReadMemory(ctx, size)
+}
