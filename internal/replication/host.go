@@ -107,6 +107,9 @@ type Host struct {
 	isDegraded     bool
 	hasColdStart   bool
 	err            error
+
+	expectsLargeProposals bool
+	applyingFollowers     []*Group
 }
 
 // NewHost loads the node's identity from the log, or creates one.
@@ -259,13 +262,7 @@ func (h *Host) runIteration() {
 		}
 	}
 	h.application.StartIteration()
-	h.processAwakeGroups()
-	if h.err != nil {
-		return
-	}
-	h.submitLog()
-	h.sendFrames()
-	h.application.FinishIteration()
+	h.runPhases()
 }
 
 func (h *Host) processAwakeGroups() {
