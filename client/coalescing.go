@@ -1,8 +1,6 @@
 package client
 
-import (
-	"time"
-)
+import "time"
 
 const (
 	// A stream with at least minCoalescingCount small writes in flight waits up to coalescingDelay until a

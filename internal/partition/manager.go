@@ -84,8 +84,6 @@ type Manager struct {
 	entryBuffer    []byte
 	pacer          roundPacer
 	appliedRecords recordBatch
-	// newWriteCount is the number of writes that were submitted in this iteration.
-	newWriteCount int
 
 	admission                                  *admission.Controller
 	bufferedBytes, drainedBytes, writableBytes int64
@@ -190,7 +188,6 @@ func (m *Manager) respond(sink backend.Sink, response *pb.Response) {
 
 // StartIteration is called by the event loop before it processes the groups.
 func (m *Manager) StartIteration() {
-	m.newWriteCount = 0
 	if m.host.Now() < m.nextUpdate {
 		return
 	}
@@ -253,7 +250,6 @@ func (m *Manager) GetReports() []Report {
 		if p.manifest == nil {
 			continue
 		}
-		p.finishIndexing()
 		report := Report{
 			FirstHash: p.group.ID(), LastHash: p.manifest.LastHash, Depth: p.manifest.Depth, IsLeading: p.writer != nil,
 			CommitCount: p.commitCount, WrittenBytes: p.writtenBytes, BufferedBytes: p.bufferedBytes, StoredBytes: format.GetStoredBytes(p.manifest),

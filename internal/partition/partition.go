@@ -53,7 +53,6 @@ type partition struct {
 	lastVersion   uint64
 
 	lineage lineageState
-	indexer indexer
 
 	queue []queuedWrite
 	// writer and flusher are nil unless the replica is leading.
@@ -96,7 +95,6 @@ func (p *partition) Restore(index uint64, state []byte) error {
 }
 
 func (p *partition) releaseState() {
-	p.finishIndexing()
 	if p.cancelOpen != nil {
 		p.cancelOpen()
 		p.cancelOpen = nil
@@ -121,7 +119,6 @@ func (p *partition) IsLoading() bool { return p.tree != nil && p.tree.IsDownload
 
 // SetLeading implements replication.StateMachine.
 func (p *partition) SetLeading(isLeading bool) {
-	p.finishIndexing()
 	if isLeading {
 		p.writer, p.flusher = newWriter(p), newFlusher(p)
 		return
@@ -147,10 +144,6 @@ func (p *partition) Apply(index uint64, data []byte) error {
 	if err != nil {
 		return fmt.Errorf("apply index %d: %w", index, err)
 	}
-	if kind == writesEntry && p.deferWrites(index, data) {
-		return nil
-	}
-	p.finishIndexing()
 	body := data[entryHeaderSize:]
 	switch kind {
 	case writesEntry:

@@ -9,26 +9,18 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// Evaluating minLargeProposalCount writes takes about 0.1 ms.
-const minLargeProposalCount = 32
-
 // Submit implements backend.Backend.
 func (m *Manager) Submit(submissions ...backend.Submission) {
 	arrivedAt := m.options.Runtime.Elapsed()
 	m.host.Post(func() {
 		m.pacer.addSubmissions(m.host.Now(), submissions)
-		writeCount := 0
 		for _, submission := range submissions {
-			writeCount += len(submission.Writes)
 			if submission.Read != nil {
 				m.startRead(submission.Read, submission.ContinueRead)
 			}
 			for index := range submission.Writes {
 				m.enqueueWrite(&submission.Writes[index], submission.Sink, arrivedAt)
 			}
-		}
-		if m.newWriteCount += writeCount; m.newWriteCount >= minLargeProposalCount {
-			m.host.ExpectLargeProposals()
 		}
 	})
 }

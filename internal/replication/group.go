@@ -72,15 +72,14 @@ type Group struct {
 	isAwake       bool
 	isClosed      bool
 
-	election         election
-	gate             gate
-	coldStarts       coldStarts
-	barriers         barriers
-	heldBarriers     heldBarriers
-	logLoads         logLoads
-	isApplyPostponed bool
-	leadership       leadership
-	target           Target
+	election     election
+	gate         gate
+	coldStarts   coldStarts
+	barriers     barriers
+	heldBarriers heldBarriers
+	logLoads     logLoads
+	leadership   leadership
+	target       Target
 }
 
 // CreateGroup bootstraps a group. Each member's node calls it once, with the same arguments.

@@ -107,9 +107,6 @@ type Host struct {
 	isDegraded     bool
 	hasColdStart   bool
 	err            error
-
-	expectsLargeProposals bool
-	applyingFollowers     []*Group
 }
 
 // NewHost loads the node's identity from the log, or creates one.
@@ -262,7 +259,13 @@ func (h *Host) runIteration() {
 		}
 	}
 	h.application.StartIteration()
-	h.runPhases()
+	h.processAwakeGroups()
+	if h.err != nil {
+		return
+	}
+	h.submitLog()
+	h.sendFrames()
+	h.application.FinishIteration()
 }
 
 func (h *Host) processAwakeGroups() {

@@ -16,7 +16,7 @@ func (g *Group) process() {
 		g.releaseHeldBarriers()
 		g.machine.Process()
 		g.requestReadIndex()
-		if !g.node.HasReady() && (g.postponeApply() || !g.logLoads.applies.hasLoadedMessage()) {
+		if !g.node.HasReady() && !g.logLoads.applies.hasLoadedMessage() {
 			break
 		}
 		if round == maxReadyRounds {
@@ -44,10 +44,7 @@ func (g *Group) handleReady(ready raft.Ready) {
 			g.send(message)
 		}
 	}
-	if !g.postponeApply() {
-		g.applyLoadedEntries()
-	}
-	if g.isClosed || g.host.err != nil {
+	if g.applyLoadedEntries(); g.isClosed || g.host.err != nil {
 		return
 	}
 	g.sendDelayedAppends()
