@@ -1,0 +1,54 @@
+package server
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/backend"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// pacedBackend confirms reads on another goroutine, and has every second memory-only read in memory.
+type pacedBackend struct {
+	*memoryBackend
+	memoryOnlyCount atomic.Int64
+}
+
+func (*pacedBackend) GetRoundInterval() time.Duration { return maxReadDeferral }
+
+func (b *pacedBackend) Submit(submissions ...backend.Submission) {
+	for _, submission := range submissions {
+		if submission.Read != nil {
+			go submission.ContinueRead(b.finishRead)
+		} else {
+			b.SubmitWrites(submission.Writes, submission.Sink)
+		}
+	}
+}
+
+func (b *pacedBackend) finishRead(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
+	if backend.IsMemoryOnly(ctx) && b.memoryOnlyCount.Add(1)%2 == 0 {
+		return nil, backend.ErrWouldBlock
+	}
+	return &pb.ReadResponse{Version: request.Limit}, nil
+}
+
+func TestDeferredReadIsAnsweredWithoutFurtherInput(t *testing.T) {
+	paced := &pacedBackend{memoryBackend: newMemoryBackend()}
+	f := startFixture(t, Options{Backend: paced})
+	stream := f.openFramedStream("")
+	for limit := uint64(1); paced.memoryOnlyCount.Load() < 4; limit++ {
+		if limit == 20_000 {
+			t.Fatalf("only %d of %d reads were deferred", paced.memoryOnlyCount.Load(), limit)
+		}
+		read := &pb.Request{Id: 2, Read: &pb.ReadRequest{SessionId: "session", Limit: limit}}
+		commit := newCommit(1, "session", []byte("message"))
+		requireNoError(t, stream.Send(&pb.RequestBatch{Requests: []*pb.Request{commit, read}}))
+		if response := receiveResponses(t, stream, 2)[read.Id]; response.GetRead().GetVersion() != limit {
+			t.Fatalf("the response is %v, expected version %d", response, limit)
+		}
+	}
+	f.waitUntilReleased(t)
+}
