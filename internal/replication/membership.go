@@ -111,14 +111,17 @@ type ForcedGroup struct {
 }
 
 // ForceMembership makes this node the only voter of each group that has lost its quorum with
-// lostNodeIDs. Among several surviving voters, the first one in the membership does so.
+// lostNodeIDs. Among several surviving voters, the first one does so. The newest known membership
+// decides, because the survivor's log can lack it.
 func (h *Host) ForceMembership(lostNodeIDs []uint64) []ForcedGroup {
 	var forced []ForcedGroup
 	for _, g := range h.sortedGroups {
-		survivors := slices.DeleteFunc(slices.Clone(g.membership.Members), func(member *rpb.Member) bool {
-			return member.IsLearner || slices.Contains(lostNodeIDs, member.NodeId)
+		voters := slices.DeleteFunc(slices.Clone(g.knownMembership.Members), (*rpb.Member).GetIsLearner)
+		survivors := slices.DeleteFunc(slices.Clone(voters), func(member *rpb.Member) bool {
+			return slices.Contains(lostNodeIDs, member.NodeId)
 		})
-		if len(survivors) == 0 || len(survivors) > g.GetVoterCount()/2 || survivors[0].ReplicaId != g.replicaID {
+		isEmpty := len(g.membership.Members) == 0
+		if isEmpty || len(survivors) == 0 || len(survivors) > len(voters)/2 || survivors[0].ReplicaId != g.replicaID {
 			continue
 		}
 		g.process()

@@ -1,11 +1,15 @@
 package simulation
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/qcommit/qcommit/internal/disk/memdisk"
+	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -123,5 +127,36 @@ func TestInterruptedRecoverFromBucketLeavesOldCluster(t *testing.T) {
 			s.fail("recover succeeded although a partition did not flush")
 		}
 		s.store.intercept = nil
+	})
+}
+
+// C misses the replacement of B, so its own membership seems to keep a quorum without the lost nodes.
+func TestRecoverForcesSurvivorThatMissedMembershipChange(t *testing.T) {
+	runScenario(t, func(s *settings) {
+		useThreePartitions(s)
+		s.DeadNodeTimeout = 15 * time.Second // C's controller has missed the decommissioning too.
+	}, func(s *scenario) {
+		s.commitToAllSessions()
+		s.requireFlush()
+		s.sleep(2 * time.Minute) // The maintenance publishes its last manifest.
+		s.network.filterFrame = func(route link, frame *rpb.Frame) bool {
+			frame.Messages = slices.DeleteFunc(frame.Messages, func(message *rpb.RaftMessage) bool {
+				return route.to == s.c.address && (hasType(message, raftpb.MsgApp) || hasType(message, raftpb.MsgSnap))
+			})
+			return true
+		}
+		added := s.addMachine()
+		s.b.isLeaving = true
+		s.waitForDecommission(s.b)
+		s.b.removePermanently()
+		s.a.replaceDisk(s.newDisk())
+		added.replaceDisk(s.newDisk())
+		s.network.filterFrame = nil
+		s.sleep(2 * time.Second)
+		request := &pb.RecoverRequest{LostNodes: []string{s.a.address, added.address}, Force: true}
+		if _, err := s.callRecover(s.c, request); err != nil {
+			s.fail("recover: %w", err)
+		}
+		s.waitForDecommission(s.b)
 	})
 }
