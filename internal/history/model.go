@@ -156,6 +156,9 @@ func (s *sessionState) applyCommit(commit *event) bool {
 		s.lastMessage = s.findMessageBefore(*request.TruncateFrom)
 		s.firstIndex, s.nextIndex = min(s.firstIndex, *request.TruncateFrom), *request.TruncateFrom
 	}
+	if commit.isObserved && commit.observedFirstIndex != s.nextIndex {
+		return false
+	}
 	s.exists, s.version = true, versionBound{s.version.value + 1, false}
 	if commit.Error == "" && (commit.Result.FirstIndex != s.nextIndex || !s.observeVersion(commit.Result.Version)) {
 		return false

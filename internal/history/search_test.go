@@ -116,3 +116,17 @@ func TestReadWithoutItsFirstMessageFails(t *testing.T) {
 		}
 	})
 }
+
+func TestObservedCommitsNeedNoSearchOfTheirOrders(t *testing.T) {
+	var b builder
+	var messages []uint64
+	for digest := range uint64(20) {
+		b.addFailedCommit(errorUnknown, digest)
+		messages = append(messages, digest)
+	}
+	slices.Reverse(messages)
+	b.addRead(20, 0, messages...)
+	if violations := Check(b.operations, Options{StepLimit: 1000}); len(violations) > 0 {
+		t.Fatal(violations[0])
+	}
+}

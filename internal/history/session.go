@@ -17,6 +17,8 @@ type event struct {
 	// isObserved marks a write with an unknown outcome whose messages somebody saw. ReturnTime is
 	// then the end of the first such observation.
 	isObserved bool
+	// observedFirstIndex is where that observation shows the commit. It spares the search every other order.
+	observedFirstIndex uint64
 	// isCommitIDShared marks a write whose commit ID another event also has.
 	isCommitIDShared bool
 	// earlierExportCount is the number of exports that returned before this export began.
@@ -199,6 +201,7 @@ func (s *sessionHistory) indexMessages() {
 			commit := s.sources[message.digest].commit
 			if commit != nil && commit.Error == errorUnknown && (!commit.isObserved || observer.ReturnTime < commit.ReturnTime) {
 				commit.isObserved, commit.ReturnTime = true, max(commit.CallTime, observer.ReturnTime)
+				commit.observedFirstIndex = message.index - uint64(s.sources[message.digest].offset)
 			}
 		}
 	}
