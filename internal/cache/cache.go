@@ -79,6 +79,7 @@ type Cache struct {
 	hedging           *hedgePolicy
 	buffers           *mempool.Pool[mempool.Buffer] // zeroed
 	maxAge            atomic.Int64                  // a time.Duration
+	erasedUntil       atomic.Int64                  // see GetErasedUntil
 
 	mutex          sync.Mutex // guards the fields below, and every object, segment and fetch
 	objects        map[string]*object

@@ -58,7 +58,8 @@ type fixture struct {
 
 func runWithCache(t *testing.T, options Options, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{t: t, disk: memdisk.New(memdisk.Options{}), store: &slowStore{Store: memstore.New()}, content: map[string][]byte{}}
+		device := memdisk.New(memdisk.Options{Runtime: sched.NewSystemRuntime()})
+		f := &fixture{t: t, disk: device, store: &slowStore{Store: memstore.New()}, content: map[string][]byte{}}
 		options.Runtime, options.FS, options.Store = sched.NewSystemRuntime(), f.disk, f.store
 		options.MemorySize = cmp.Or(options.MemorySize, testMemorySize)
 		var err error

@@ -3,6 +3,7 @@ package cache
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -41,6 +42,7 @@ func (c *Cache) runMaintenance() error {
 	m := &maintainer{Cache: c}
 	for c.ctx.Err() == nil {
 		m.expireSegments()
+		m.publishErasedUntil(c.options.Runtime.Elapsed())
 		hasProgress, err := m.runDiskStep()
 		if err != nil && c.ctx.Err() == nil {
 			c.options.Logger.Warn("suspended the disk cache", "duration", diskSuspension, "error", err)
@@ -49,6 +51,7 @@ func (c *Cache) runMaintenance() error {
 			m.mustRemoveFiles = m.removeFiles() != nil
 		}
 		if !hasProgress {
+			m.publishErasedUntil(math.MaxInt64)
 			c.maintenanceSignal.Wait(c.ctx, m.getIdleTimeout())
 		}
 	}

@@ -96,11 +96,9 @@ func (a *Agent) GetStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 			Action: a.getInitializationAction(),
 		}), nil
 	}
-	if address := a.view.Load().controllerAddress; address != "" {
-		request := &message{Content: &controllerpb.ControlMessage_GetStatus{GetStatus: &pb.GetStatusRequest{}}}
-		if response, _ := a.endpoint.call(ctx, address, request, leaderCallTimeout); response.GetClusterStatus() != nil {
-			return response.GetClusterStatus(), nil
-		}
+	knownAddress := a.view.Load().controllerAddress
+	if result := a.requestStatus(ctx, knownAddress); result != nil {
+		return result, nil
 	}
 	if !a.HasMap() {
 		return status.BuildNodeStatus(a.describeNode(), a.options.Version, &pb.Problem{
@@ -109,7 +107,27 @@ func (a *Agent) GetStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 		}), nil
 	}
 	clusterMap, observed := a.queryAllNodes(ctx, leaderCallTimeout)
-	return a.buildStatus(clusterMap, observed), ctx.Err()
+	leaderID := observed.GetLeaderReport(clusterMap.GetGroup(GroupID)).GetLeaderNodeId()
+	if address := clusterMap.GetNode(leaderID).GetAddress(); address != knownAddress {
+		if result := a.requestStatus(ctx, address); result != nil {
+			return result, nil
+		}
+	}
+	result := a.buildStatus(clusterMap, observed)
+	if result.Total.OldestPendingErasureAgeMs == 0 && observed.hasNewerMap(clusterMap) {
+		result.Total.OldestPendingErasureAgeMs = 1 // Only that map may record an erasure that waits for this node.
+	}
+	return result, ctx.Err()
+}
+
+// requestStatus returns nil unless the controller's leader is at address and answers.
+func (a *Agent) requestStatus(ctx context.Context, address string) *pb.ClusterStatus {
+	if address == "" {
+		return nil
+	}
+	request := &message{Content: &controllerpb.ControlMessage_GetStatus{GetStatus: &pb.GetStatusRequest{}}}
+	response, _ := a.endpoint.call(ctx, address, request, leaderCallTimeout) // Silence is a result.
+	return response.GetClusterStatus()
 }
 
 func (a *Agent) buildStatus(clusterMap *clustermap.Map, observed *observations) *pb.ClusterStatus {

@@ -62,6 +62,8 @@ type AgentOptions struct {
 	Partitions Partitions
 	// ReadIndexPages reads a local index file for another replica.
 	ReadIndexPages func(file *formatpb.IndexFile, offset int64) ([]byte, error)
+	// GetCacheErasedUntil is cache.Cache.GetErasedUntil.
+	GetCacheErasedUntil func() time.Duration
 
 	// Address is where other nodes and clients reach this node.
 	Address, HTTPAddress, Zone string

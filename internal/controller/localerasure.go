@@ -28,6 +28,8 @@ type observedRemoval struct {
 	removedAt time.Duration
 	// resolvedDuration is the running time since a replica last reported it.
 	resolvedDuration time.Duration
+	// expiredAt advances until resolvedDuration exceeds one erase interval.
+	expiredAt time.Duration
 }
 
 // getEraseInterval returns the running time in which a node's log, cache and index directory drop unused bytes.
@@ -47,7 +49,8 @@ func (a *Agent) updateErasure(clusterMap *clustermap.Map, snapshots []replicaSna
 	a.metrics.oldestPendingErasure.Set(age.Seconds())
 }
 
-// observeRemovals keeps each removal pending for one erase interval after the replicas have dropped it.
+// observeRemovals keeps each removal pending for one erase interval after the replicas have dropped it,
+// and then until the cache, whose writes are paced, has erased what has expired.
 func (a *Agent) observeRemovals(snapshots []replicaSnapshot) {
 	e, now := &a.erasure, a.options.Runtime.Elapsed()
 	runningTime := min(now-e.lastObservation, a.getUnreachableTimeout()) // A suspended process erases nothing.
@@ -66,8 +69,14 @@ func (a *Agent) observeRemovals(snapshots []replicaSnapshot) {
 		age := min(a.options.Runtime.Now().Sub(time.UnixMicro(oldestTime)), e.getPendingAge(now)+runningTime)
 		e.removals = append(e.removals, observedRemoval{removalTime: oldestTime, removedAt: now - max(0, age)})
 	}
+	interval, erasedUntil := a.getEraseInterval()+a.getReportInterval(), a.options.GetCacheErasedUntil()
+	for index, known := range e.removals {
+		if known.resolvedDuration-runningTime <= interval {
+			e.removals[index].expiredAt = now
+		}
+	}
 	e.removals = slices.DeleteFunc(e.removals, func(known observedRemoval) bool {
-		return known.resolvedDuration > a.getEraseInterval()+a.getReportInterval()
+		return known.resolvedDuration > interval && erasedUntil > known.expiredAt
 	})
 	e.lastObservation = now
 }

@@ -95,3 +95,14 @@ func (o *observations) correctMap(clusterMap *clustermap.Map) *clustermap.Map {
 	draft.Version = clusterMap.Version
 	return &draft.Map
 }
+
+// hasNewerMap reports whether a node has received a later version than that of clusterMap.
+func (o *observations) hasNewerMap(clusterMap *clustermap.Map) bool {
+	for _, report := range o.reports {
+		isSameEpoch := report.MapEpoch == clusterMap.Epoch
+		if report.MapEpoch > clusterMap.Epoch || isSameEpoch && report.MapVersion > clusterMap.Version {
+			return true
+		}
+	}
+	return false
+}

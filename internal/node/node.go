@@ -156,7 +156,7 @@ func (n *Node) open() (err error) {
 		Version: c.Version, StoreHealth: c.StoreHealth,
 		FlushInterval: c.FlushInterval, Guard: store, RefusesConnection: c.RefusesConnection,
 		Settings: n.settings, SettingFlags: c.describeFlags(), ApplySettings: n.applySettings,
-		MaxBucketFormatVersion: c.MaxBucketFormatVersion,
+		MaxBucketFormatVersion: c.MaxBucketFormatVersion, GetCacheErasedUntil: n.cache.GetErasedUntil,
 	})
 	return err
 }

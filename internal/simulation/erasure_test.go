@@ -166,3 +166,18 @@ func TestErasureIsPendingWhileDiskHasFormerLog(t *testing.T) {
 		s.waitForErasure()
 	})
 }
+
+func TestRestartedNodeReportsErasureThatItMissed(t *testing.T) {
+	runScenario(t, useShortErasure, func(s *scenario) {
+		deletion := s.createTransientSession()
+		release := s.c.holdDown(false)
+		s.requireWrite(deletion)
+		s.requireOverdueErasure("disk_erasure_overdue")
+		for release(); s.c.node == nil; {
+			s.sleep(10 * time.Microsecond)
+		}
+		if status, err := s.getStatus(s.c); err != nil || status.Total.OldestPendingErasureAgeMs == 0 {
+			s.fail("expected a pending erasure in the status %v: %w", status, err)
+		}
+	})
+}
