@@ -52,12 +52,21 @@ func (c *collector) findExpiredSections(manifest *format.Manifest, now time.Dura
 	return files
 }
 
+// isExpiryTooLate reports whether the settings, or the age of a delete, leave no time for the expiry of sections.
+func (m *Maintainer) isExpiryTooLate(manifest *format.Manifest) bool {
+	cutoff := m.options.Runtime.Now().Add(-m.options.EraseDeadline / 2).UnixMicro()
+	hasLateDelete := func(section *formatpb.DedupSection) bool {
+		return section.GetOldestDeleteTime() != 0 && section.GetOldestDeleteTime() < cutoff
+	}
+	return NeedsOwnDedupFile(m.options.DedupWindow, m.options.EraseDeadline) ||
+		slices.ContainsFunc(manifest.DedupSections, hasLateDelete)
+}
+
 // relocateSections copies sections out of the files that an erasure waits for, if they expire too late.
-// Such sections were flushed with other settings, or by an older binary.
+// Such sections were flushed with other settings or by an older binary, or restarts have reset their age.
 func (m *Maintainer) relocateSections(ctx context.Context, current *tree.Tree) error {
 	manifest := current.Manifest()
-	if !NeedsOwnDedupFile(m.options.DedupWindow, m.options.EraseDeadline) || !hasDeletedSessionIDs(manifest) ||
-		!m.partition.SupportsRelocations() {
+	if !m.isExpiryTooLate(manifest) || !hasDeletedSessionIDs(manifest) || !m.partition.SupportsRelocations() {
 		return nil
 	}
 	var indexes []int

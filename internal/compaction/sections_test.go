@@ -70,3 +70,20 @@ func TestLeadershipsShorterThanGracePeriodDoNotPostponeErasure(t *testing.T) {
 		c.checkErased()
 	})
 }
+
+// A leader with a slow clock has dated the delete.
+func TestSectionOfOldDeleteIsRelocatedBeforeItExpires(t *testing.T) {
+	runClusterTest(t, defaultEraseDeadline, func(c *testCluster) {
+		c.deleteAfterSharedFlush(func() {
+			c.AdjustInput = func(input *tree.FlushInput) {
+				input.OldestRemovalTime -= defaultEraseDeadline.Microseconds()
+				input.OldestDeleteTime = input.OldestRemovalTime
+			}
+		})
+		c.AdvanceTime(3 * time.Minute)
+		c.checkErased()
+		if key := c.FindBytes([][]byte{[]byte(deletedID)}); key != "" {
+			t.Fatalf("%s holds the deleted session's ID", key)
+		}
+	})
+}

@@ -106,7 +106,9 @@ type flusher struct {
 	splitRetryCount  int
 	// firstSplitRequestAt is splitRequestedAt before any retry.
 	firstSplitRequestAt time.Duration
-	isSplitting         bool
+	// awaitedRemovalTime belongs to awaitsErasureMerge.
+	awaitedRemovalTime int64
+	isSplitting        bool
 }
 
 func newFlusher(p *partition) *flusher {

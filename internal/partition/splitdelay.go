@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/format"
@@ -14,8 +15,8 @@ const maxSplitDelay = time.Minute
 func (f *flusher) shouldDelaySplit() bool {
 	p, m := f.partition, f.partition.manager
 	deadline, now := m.options.Settings.Get().EraseDeadline, m.host.Now()
-	if now-f.firstSplitRequestAt >= min(maxSplitDelay, deadline/2) {
-		return false
+	if delay := now - f.firstSplitRequestAt; delay >= min(maxSplitDelay, deadline/2) {
+		return delay < min(maxSplitDelay, deadline) && f.awaitsErasureMerge(deadline)
 	}
 	removalTime := format.GetOldestPendingErasure(p.manifest)
 	if removalTime != 0 && m.options.Runtime.Now().Sub(time.UnixMicro(removalTime)) > deadline/4 {
@@ -23,4 +24,16 @@ func (f *flusher) shouldDelaySplit() bool {
 	}
 	hasAncestorKeys := format.HasAncestorObjects(p.manifest) || !f.maintainer.Load().HasCollectedAncestors()
 	return hasAncestorKeys && now-f.startedAt > deadline/16
+}
+
+// awaitsErasureMerge reports whether the merge that was due at its first call is unfinished. Continuous
+// removals keep an erasure due, and a split discards the least work just after a merge.
+func (f *flusher) awaitsErasureMerge(deadline time.Duration) bool {
+	var removalTime int64
+	for _, run := range f.partition.manifest.Runs {
+		removalTime = format.GetOlderTime(removalTime, run.OldestRemovalTime)
+	}
+	f.awaitedRemovalTime = cmp.Or(f.awaitedRemovalTime, removalTime)
+	age := f.partition.manager.options.Runtime.Now().Sub(time.UnixMicro(removalTime))
+	return removalTime != 0 && removalTime == f.awaitedRemovalTime && age > deadline/4
 }
