@@ -12,6 +12,7 @@ import (
 func (s *scenario) restartFollowerWithLag() {
 	release := s.c.holdDown(false)
 	s.commitMebibytes(24)
+	s.sleep(time.Second) // The leader counts a follower as lagging only after several ticks.
 	release()
 	s.sleep(time.Second)
 }
@@ -35,6 +36,11 @@ func TestLaggingFollowerIsPacedUntilTheQuorumNeedsIt(t *testing.T) {
 	for _, isNeeded := range []bool{false, true} {
 		t.Run(fmt.Sprint("needed=", isNeeded), func(t *testing.T) {
 			runScenario(t, keepLogUnflushed, func(s *scenario) {
+				// An automatic split would flush the log, and the follower would get a snapshot.
+				s.store.intercept = func(call storeCall) storeOutcome {
+					return storeOutcome{isFailure: call.isPut("objects/")}
+				}
+				defer func() { s.store.intercept = nil }()
 				s.restartFollowerWithLag()
 				s.sleep(time.Second)
 				if s.checkReplication() == nil {
