@@ -15,8 +15,6 @@ const maxSampledSize = 64 << 10
 // concurrencyPollInterval is how often the first waiting unary request of a token checks its limit.
 const concurrencyPollInterval = 500 * time.Microsecond
 
-const limitCheckInterval = 2 * time.Millisecond
-
 // errOverloaded is short, because an overloaded node sends it more often than any other response.
 var errOverloaded = &pb.Error{
 	Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE, Message: "the node is overloaded", RetryAfterMs: 10,
@@ -84,7 +82,7 @@ func (s *stream) waitForConcurrencyLimit() {
 			s.tenant.Release(1)
 			return
 		}
-		time.Sleep(limitCheckInterval)
+		time.Sleep(concurrencyPollInterval)
 	}
 }
 

@@ -1,23 +1,15 @@
 package audit
 
 import (
-	"bytes"
-	"crypto/aes"
-	"crypto/cipher"
 	cryptorand "crypto/rand"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/test/keysearch"
 )
-
-// maxKeyDistance bounds the bytes from a session's ID to the key of its first segment (docs/bucket-format.md).
-const maxKeyDistance = 48
 
 // A search for a message cannot find it in a merged object, so this test searches for the key that decrypts it.
 func TestKeysOfRemovedMessagesAreErased(t *testing.T) {
@@ -39,7 +31,7 @@ func TestKeysOfRemovedMessagesAreErased(t *testing.T) {
 	}
 	for index, sessionID := range sessionIDs {
 		waitUntil(t, time.Minute, func() error {
-			if key := findKey(c, sessionID, markers[index]); key != nil {
+			if key := keysearch.FindKey(c.directory, sessionID, markers[index]); key != nil {
 				keys = append(keys, key)
 				return nil
 			}
@@ -56,35 +48,4 @@ func TestKeysOfRemovedMessagesAreErased(t *testing.T) {
 	c.startNode(c.Nodes[0])
 	c.waitUntilHealthy()
 	waitUntilErased(c, append(keys, markers...))
-}
-
-// findKey returns nil, or a key from an index file with which a data object contains marker.
-func findKey(c *cluster, sessionID string, marker []byte) []byte {
-	objects := readObjects(c, "QCDATA_\x02")
-	for _, index := range readObjects(c, "QCINDEX\x02") {
-		_, entry, _ := bytes.Cut(index, []byte(sessionID))
-		for offset := range min(maxKeyDistance, len(entry)-aes.BlockSize) {
-			key := entry[offset:][:aes.BlockSize]
-			block, err := aes.NewCipher(key)
-			requireNoError(c.t, err)
-			for _, object := range objects {
-				plaintext := make([]byte, len(object))
-				cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(plaintext, object)
-				if bytes.Contains(plaintext, marker) {
-					return key
-				}
-			}
-		}
-	}
-	return nil
-}
-
-func readObjects(c *cluster, header string) (objects [][]byte) {
-	_ = filepath.WalkDir(filepath.Join(c.directory, "store"), func(path string, _ fs.DirEntry, _ error) error {
-		if content, _ := os.ReadFile(path); bytes.HasPrefix(content, []byte(header)) {
-			objects = append(objects, content)
-		}
-		return nil
-	})
-	return objects
 }

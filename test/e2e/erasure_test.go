@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/test/keysearch"
 )
 
 // findFiles returns the files of the nodes and the store that contain one of markers.
@@ -23,7 +24,8 @@ func (f *fixture) findFiles(markers ...string) (paths []string) {
 		}
 		for _, marker := range markers {
 			// A part of the marker, because a record may be split at a block boundary.
-			if bytes.Contains(content, []byte(marker[:32])) || bytes.Contains(content, []byte(marker[len(marker)-32:])) {
+			size := min(32, len(marker))
+			if bytes.Contains(content, []byte(marker[:size])) || bytes.Contains(content, []byte(marker[len(marker)-size:])) {
 				paths = append(paths, path)
 			}
 		}
@@ -35,10 +37,33 @@ func (f *fixture) findFiles(markers ...string) (paths []string) {
 	return paths
 }
 
+func (f *fixture) findKey(sessionID, message string) string {
+	return string(keysearch.FindKey(filepath.Dir(f.Store.Directory), sessionID, []byte(message)))
+}
+
+// commitAndMerge returns the key of the first of messages, once that is in an encrypted object.
+func (f *fixture) commitAndMerge(sessionID string, messages ...string) (key string) {
+	f.commitMessages(sessionID, messages...)
+	waitUntil(f.ctx, f.t, func() error {
+		if key = f.findKey(sessionID, messages[0]); key != "" {
+			return nil
+		}
+		for index := range 20 {
+			f.commitMessages(fmt.Sprint("merged", index), newRandomText(500))
+		}
+		f.flushAll()
+		return fmt.Errorf("no key decrypts the live message of %s", sessionID)
+	})
+	return key
+}
+
 func TestRemovedBytesAreErasedWithinDeadline(t *testing.T) {
 	const deadline = 20 * time.Second
 	f := startFixture(t, "--erase-deadline="+deadline.String(), "--flush-interval=1s")
 	deleted, trimmed, truncated, unflushed, kept := newRandomText(500), newRandomText(500), newRandomText(500), newRandomText(500), newRandomText(500)
+	encrypted := newRandomText(500)
+	deletedKey := f.commitAndMerge("encrypted/whole", encrypted)
+	trimmedKey := f.commitAndMerge("encrypted/part", encrypted, kept)
 	f.commitMessages("deleted", deleted)
 	f.commitMessages("edited", trimmed, kept, truncated)
 	for index := range 20 {
@@ -54,11 +79,19 @@ func TestRemovedBytesAreErasedWithinDeadline(t *testing.T) {
 	f.commitMessages("deleted", unflushed)
 	f.deleteSession("deleted")
 	f.commitRequest(&client.CommitRequest{SessionId: "edited", TrimBefore: new(uint64(1)), TruncateFrom: new(uint64(2))})
+	f.deleteSession("encrypted/whole")
+	f.commitRequest(&client.CommitRequest{SessionId: "encrypted/part", TrimBefore: new(uint64(1))})
 	time.Sleep(deadline)
-	if paths := f.findFiles(deleted, trimmed, truncated, unflushed); len(paths) > 0 {
-		t.Fatalf("removed messages remain after %v in %v", deadline, paths)
+	if paths := f.findFiles(deleted, trimmed, truncated, unflushed, encrypted, deletedKey, trimmedKey); len(paths) > 0 {
+		t.Fatalf("removed messages or their keys remain after %v in %v", deadline, paths)
+	}
+	for _, sessionID := range []string{"encrypted/whole", "encrypted/part"} {
+		if f.findKey(sessionID, encrypted) != "" {
+			t.Fatalf("a key decrypts the removed message of %s after %v", sessionID, deadline)
+		}
 	}
 	f.restartAllNodes()
+	f.requireMessages("encrypted/part", kept)
 	f.requireMissing("deleted")
 	f.requireMessages("edited", kept)
 	f.requireMessages("neighbor0", kept)
