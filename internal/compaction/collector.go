@@ -29,10 +29,12 @@ type collector struct {
 	options   Options
 	partition Partition
 
-	// The first two fields belong to the task of searchOrphans, and those after hasSearched to that of collect.
+	// The first two fields belong to the task of searchOrphans, and those after searchedAt to that of collect.
 	nextOrphanSearchAt                 time.Duration
 	isSearchFailing                    bool
 	hasCollectedAncestors, hasSearched atomic.Bool
+	// searchedAt is the time.Duration at which the last search succeeded, or the collector started.
+	searchedAt atomic.Int64
 
 	lastCollectionAt time.Duration
 	// logIndex is that of the newest manifest seen, which was first seen at changedAt.
@@ -48,11 +50,13 @@ type collector struct {
 
 func newCollector(options Options, partition Partition) *collector {
 	now := options.Runtime.Elapsed()
-	return &collector{
+	c := &collector{
 		options: options, partition: partition, lastCollectionAt: now - collectionInterval, changedAt: now,
 		// Each split or change of leader starts a new collector, so both of its tasks start early.
 		nextOrphanSearchAt: now + min(collectionInterval, options.EraseDeadline/40),
 	}
+	c.searchedAt.Store(int64(now))
+	return c
 }
 
 func (c *collector) collect(ctx context.Context, current *tree.Tree) error {

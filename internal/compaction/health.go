@@ -67,3 +67,12 @@ func (m *Maintainer) GetHealth() Health {
 func (m *Maintainer) HasCollectedAncestors() bool {
 	return m != nil && m.collector.hasCollectedAncestors.Load()
 }
+
+// IsAncestorCollectionLate reports whether a failing or slow search may have left keys of an ancestor. Any
+// task may call it, also on a nil Maintainer.
+func (m *Maintainer) IsAncestorCollectionLate() bool {
+	if m == nil || m.HasCollectedAncestors() {
+		return false
+	}
+	return int64(m.options.Runtime.Elapsed()-m.options.EraseDeadline/8) > m.collector.searchedAt.Load()
+}

@@ -75,6 +75,7 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	c.hasSearched.Store(true)
 	c.hasCollectedAncestors.Store(!others.hasNeededKeys && len(others.keys) == 0)
 	if len(keys) == 0 {
+		c.searchedAt.Store(int64(c.options.Runtime.Elapsed()))
 		return nil
 	}
 	edit := format.NewEdit(manifest)
@@ -85,6 +86,9 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	// A split discards the delete list, so each one could make an ancestor's keys miss another collection.
 	err = c.deleteKeys(ctx, edit.OrphanKeys)
 	c.hasCollectedAncestors.Store(!others.hasNeededKeys && err == nil)
+	if err == nil {
+		c.searchedAt.Store(int64(c.options.Runtime.Elapsed()))
+	}
 	return err
 }
 

@@ -259,6 +259,9 @@ func (m *Manager) GetReports() []Report {
 			Maintenance:       p.getMaintenanceHealth(),
 		}
 		report.HasAncestorObjects = format.HasAncestorObjects(p.manifest) || format.HasAncestorObjects(p.published)
+		if p.flusher != nil && p.manifest.Depth > 0 && p.flusher.maintainer.Load().IsAncestorCollectionLate() {
+			report.HasAncestorObjects = true
+		}
 		if p.tree != nil {
 			localTime := format.GetOldestPendingErasure(p.tree.Manifest())
 			report.OldestPendingErasure = format.GetOlderTime(report.OldestPendingErasure, localTime)

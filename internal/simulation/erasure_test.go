@@ -181,3 +181,18 @@ func TestRestartedNodeReportsErasureThatItMissed(t *testing.T) {
 		}
 	})
 }
+
+func TestErasureIsPendingWhileParentObjectsCannotBeListed(t *testing.T) {
+	runScenario(t, useShortErasure, func(s *scenario) {
+		deletion := s.createTransientSession()
+		s.store.intercept = func(call storeCall) storeOutcome {
+			return storeOutcome{isFailure: call.method == "list" && strings.HasPrefix(call.key, "objects/")}
+		}
+		s.splitPartition(s.a)
+		s.requireWrite(deletion)
+		s.sleep(3 * s.settings.EraseDeadline)
+		s.requireOverdueErasure("erasure_overdue")
+		s.store.intercept = nil
+		s.waitForErasure()
+	})
+}
