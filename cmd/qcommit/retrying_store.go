@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/qcommit/qcommit/internal/backup"
 	"github.com/qcommit/qcommit/internal/bucket"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/sched"
@@ -14,20 +15,38 @@ import (
 // retryingStoreFlags selects the bucket of a command that reads for a long time.
 type retryingStoreFlags struct {
 	storeFlags
-	outageTimeout time.Duration
+	outageFlags
+	backupID string
 }
 
 func (f *retryingStoreFlags) register(command *cobra.Command) {
 	f.storeFlags.register(command)
+	f.outageFlags.register(command)
+	command.Flags().StringVar(&f.backupID, "backup", "", "read the backup with this `ID`, or latest, from --store")
+}
+
+func (f *retryingStoreFlags) openStore(command *cobra.Command) (objstore.Store, error) {
+	store, err := f.openRetryingStore(command, "store", f.storeURL)
+	if err != nil || f.backupID == "" {
+		return store, err
+	}
+	view, _, err := backup.OpenBackup(command.Context(), store, f.backupID)
+	return view, err
+}
+
+// outageFlags opens stores whose failed calls are repeated.
+type outageFlags struct{ outageTimeout time.Duration }
+
+func (f *outageFlags) register(command *cobra.Command) {
 	command.Flags().DurationVar(&f.outageTimeout, "outage-timeout", 30*time.Minute,
 		"how long to retry once the store has answered and then fails")
 }
 
-func (f *retryingStoreFlags) openStore(command *cobra.Command) (objstore.Store, error) {
+func (f *outageFlags) openRetryingStore(command *cobra.Command, flagName, url string) (objstore.Store, error) {
 	if f.outageTimeout < 0 {
 		return nil, fmt.Errorf("--outage-timeout is %v; expected 0 or more", f.outageTimeout)
 	}
-	store, err := f.storeFlags.openStore(command)
+	store, err := openStoreURL(command, flagName, url)
 	if err != nil {
 		return nil, err
 	}

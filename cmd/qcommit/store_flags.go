@@ -16,8 +16,13 @@ func (f *storeFlags) register(command *cobra.Command) {
 }
 
 func (f *storeFlags) openStore(command *cobra.Command) (objstore.Store, error) {
-	if f.storeURL == "" {
-		return nil, fmt.Errorf("--store is required, for example: %s --store s3://bucket/prefix", command.CommandPath())
+	return openStoreURL(command, "store", f.storeURL)
+}
+
+func openStoreURL(command *cobra.Command, flagName, url string) (objstore.Store, error) {
+	if url == "" {
+		return nil, fmt.Errorf("--%s is required, for example: %s --%[1]s s3://bucket/prefix",
+			flagName, command.CommandPath())
 	}
-	return objstore.Open(command.Context(), f.storeURL, objstore.Options{})
+	return objstore.Open(command.Context(), url, objstore.Options{})
 }

@@ -16,7 +16,7 @@ const (
 	maxRetryDelay = 5 * time.Second
 )
 
-// RetryingStore repeats failed GETs and LISTs, so that a long export or verification survives an
+// RetryingStore repeats failed GETs, LISTs and PUTs, so that a long export, verification or backup survives an
 // outage. Until one call has succeeded it repeats none, because the URL or the credentials may be wrong.
 type RetryingStore struct {
 	objstore.Store
@@ -47,6 +47,11 @@ func (s *RetryingStore) List(
 		return err
 	})
 	return objects, hasMore, err
+}
+
+// Put implements objstore.Store.
+func (s *RetryingStore) Put(ctx context.Context, key string, data []byte) error {
+	return s.retryCall(ctx, func() error { return s.Store.Put(ctx, key, data) })
 }
 
 func (s *RetryingStore) retryCall(ctx context.Context, call func() error) error {

@@ -55,6 +55,8 @@ type verifier struct {
 	isVerified map[verifiedFile]bool
 	// damagedKeys holds the damaged data objects of each run. isVerified covers only its index.
 	damagedKeys map[verifiedFile]map[string]error
+	// isTrusted, if set, selects data objects that are not read.
+	isTrusted func(format.ObjectID) bool
 	// progressMutex guards report.VerifiedBytes and serializes onProgress.
 	progressMutex sync.Mutex
 }
@@ -248,7 +250,11 @@ func (v *verifier) verifyRun(
 		return err
 	}
 	loader := tree.NewLoader(v.runtime, v.store, prefetchBatchCount)
-	queueCheck := func(key string, extent format.Extent, check func(data []byte) error) {
+	queueCheck := func(id format.ObjectID, extent format.Extent, check func(data []byte) error) {
+		if v.isTrusted != nil && v.isTrusted(id) {
+			return
+		}
+		key := id.GetDataKey()
 		loader.AddExtent(key, extent, func(data []byte, damage error) error {
 			if damage == nil {
 				damage = check(data)
@@ -264,14 +270,14 @@ func (v *verifier) verifyRun(
 		if !format.ContainsWriter(writers, object.ID.Range) && !format.IsQuarantined(run, object.ID) {
 			return fmt.Errorf("%w: the manifest omits the range of %s", format.ErrCorrupt, object.ID.GetDataKey())
 		}
-		queueCheck(object.ID.GetDataKey(), format.Extent{Length: format.HeaderSize}, object.VerifyDataHeader)
+		queueCheck(object.ID, format.Extent{Length: format.HeaderSize}, object.VerifyDataHeader)
 	}
 	sessions := tree.NewSessionIterator(readers, hashRange, "")
 	for sessions.Next() {
 		hash := sessions.Hash
 		for _, extent := range sessions.Extents {
-			key := objects[0][extent.ObjectIndex].ID.GetDataKey()
-			queueCheck(key, extent.Extent, func(data []byte) error { return v.verifyExtent(data, extent.Extent, hash) })
+			id := objects[0][extent.ObjectIndex].ID
+			queueCheck(id, extent.Extent, func(data []byte) error { return v.verifyExtent(data, extent.Extent, hash) })
 			if err := loader.RunIfFull(ctx); err != nil {
 				return err
 			}

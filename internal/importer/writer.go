@@ -113,7 +113,7 @@ func (w *writer) compareExisting(ctx context.Context, c *chunk, endIndex uint64)
 		}
 		for _, message := range page.Messages {
 			if !bytes.Equal(message, c.messages[index-c.firstIndex]) {
-				return fmt.Errorf("%w: it has another message at index %d; delete the session or pass another --prefix", errMismatch, index)
+				return fmt.Errorf("%w: it has another message at index %d; delete the session or use another prefix", errMismatch, index)
 			}
 			index++
 		}

@@ -1,0 +1,161 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/internal/backup"
+	"github.com/qcommit/qcommit/internal/exporter"
+	"github.com/qcommit/qcommit/internal/importer"
+	"github.com/qcommit/qcommit/internal/objstore"
+)
+
+func registerBackupID(command *cobra.Command, backupID *string) {
+	command.Flags().StringVar(backupID, "backup", "", "`ID` from qcommit backup list, or latest")
+	_ = command.MarkFlagRequired("backup") // The flag exists.
+}
+
+func newBackupRestoreCommand() *cobra.Command {
+	var flags backupFlags
+	var backupID string
+	var allowsDamage bool
+	command := &cobra.Command{
+		Use:     "restore --from URL --backup ID --to URL",
+		Short:   "Copy a backup to an empty prefix, on which qcommit init --restore starts a cluster",
+		Example: "  qcommit backup restore --from s3://backups/qcommit --backup latest --to s3://bucket/restored",
+		RunE: func(command *cobra.Command, _ []string) error {
+			restoreCluster := func(source, target objstore.Store, progress *backup.Progress) (backup.Summary, error) {
+				return backup.RestoreCluster(command.Context(), source, target, backupID, allowsDamage, progress)
+			}
+			_, err := flags.runCopy(command, restoreCluster)
+			if err == nil {
+				fmt.Fprintln(command.ErrOrStderr(),
+					"next, start empty nodes with the --to URL as their --store, and run qcommit init --restore")
+			}
+			return err
+		},
+	}
+	flags.register(command, "from", repositoryUsage)
+	registerBackupID(command, &backupID)
+	command.Flags().StringVar(&flags.targetURL, "to", "", "`URL` of an empty prefix, the store of the new cluster")
+	command.Flags().BoolVar(&allowsDamage, "allow-missing-data", false, "finish even if data objects are damaged")
+	return command
+}
+
+// restoreParallelism is the number of sessions that are written concurrently.
+const restoreParallelism = 256
+
+type restoreSessionsFlags struct {
+	clientFlags
+	outageFlags
+	repositoryURL, backupID, sessionID, prefix, addedPrefix string
+}
+
+func newBackupRestoreSessionsCommand() *cobra.Command {
+	var flags restoreSessionsFlags
+	command := &cobra.Command{
+		Use:   "restore-sessions --from URL --backup ID {--session ID | --prefix PREFIX}",
+		Short: "Write sessions of a backup to a running cluster",
+		Long: `Write sessions of a backup to a running cluster. Messages and their indexes are kept, but versions and
+commit times are new. Repeating the command resumes it.
+
+No stored message is removed or replaced. A session whose messages differ from the backup is reported:
+delete it first, or restore it under another ID with --add-prefix. The same two ways undo a trim.`,
+		Example: "  qcommit backup restore-sessions --from s3://backups/qcommit --backup latest --prefix tenant-7/",
+		Args:    withUsageHint(cobra.NoArgs),
+		RunE:    func(command *cobra.Command, _ []string) error { return flags.run(command) },
+	}
+	flags.clientFlags.register(command)
+	flags.outageFlags.register(command)
+	registerBackupID(command, &flags.backupID)
+	command.Flags().StringVar(&flags.repositoryURL, "from", "", repositoryUsage)
+	command.Flags().StringVar(&flags.sessionID, "session", "", "restore the session with this `ID`")
+	command.Flags().StringVar(&flags.prefix, "prefix", "", "restore the sessions whose ID starts with this")
+	command.Flags().StringVar(&flags.addedPrefix, "add-prefix", "", "prepend this to every restored session ID")
+	return command
+}
+
+// sessionFilter passes on the lines of sessionID, or all lines if that is empty.
+type sessionFilter struct {
+	exporter.Output
+	sessionID string
+}
+
+// WriteLines implements exporter.Output.
+func (f sessionFilter) WriteLines(sessionID string, lines []byte) error {
+	if f.sessionID != "" && sessionID != f.sessionID {
+		return nil
+	}
+	return f.Output.WriteLines(sessionID, lines)
+}
+
+func (f *restoreSessionsFlags) run(command *cobra.Command) error {
+	if (f.sessionID == "") == (f.prefix == "") {
+		return errors.New("expected either --session or --prefix; usage: " + command.UseLine())
+	}
+	repository, err := f.openRetryingStore(command, "from", f.repositoryURL)
+	if err != nil {
+		return err
+	}
+	view, summary, err := backup.OpenBackup(command.Context(), repository, f.backupID)
+	if err != nil {
+		return err
+	}
+	reduceGarbageCollection()
+	var progress importer.Progress
+	describeProgress := func() string {
+		return fmt.Sprintf("%d sessions created, %d messages restored, %d already stored or since trimmed",
+			progress.CreatedSessionCount.Load(), progress.ImportedMessageCount.Load(),
+			progress.ExistingMessageCount.Load())
+	}
+	stopProgress := startProgress(command.ErrOrStderr(), describeProgress)
+	err = f.withClient(func(cluster *client.Client) error { return f.copySessions(command, view, cluster, &progress) })
+	stopProgress()
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w; %s", err, describeProgress())
+	case progress.ReadBytes.Load() == 0:
+		return fmt.Errorf("backup %s has no session that matches %q", summary.ID, cmp.Or(f.sessionID, f.prefix))
+	case progress.ErrorCount.Load() > 0:
+		return fmt.Errorf("%d sessions were not restored; delete them first or pass --add-prefix; %s",
+			progress.ErrorCount.Load(), describeProgress())
+	}
+	return f.printResult(command, map[string]any{
+		"created_session_count":  progress.CreatedSessionCount.Load(),
+		"restored_message_count": progress.ImportedMessageCount.Load(),
+		"existing_message_count": progress.ExistingMessageCount.Load(),
+	}, "%s", describeProgress())
+}
+
+// copySessions pipes an export of view into an import.
+func (f *restoreSessionsFlags) copySessions(
+	command *cobra.Command, view objstore.Store, cluster *client.Client, progress *importer.Progress,
+) error {
+	ctx, cancel := context.WithCancel(command.Context())
+	errorOutput := command.ErrOrStderr()
+	reader, writer := io.Pipe()
+	exportResult := make(chan error, 1)
+	go func() {
+		output := exporter.NewStreamOutput(writer)
+		err := exporter.Export(ctx, view, sessionFilter{output, f.sessionID}, exporter.Options{
+			Prefix: cmp.Or(f.sessionID, f.prefix), Progress: &exporter.Progress{},
+			OnSkip: func(sessionID string, damage error) { printSkippedSession(errorOutput, sessionID, damage) },
+		})
+		exportResult <- errors.Join(err, output.Close(), writer.Close())
+	}()
+	source := importer.Source{Name: "backup", Open: func() (io.ReadCloser, error) { return reader, nil }}
+	err := importer.Import(ctx, cluster, []importer.Source{source}, importer.Options{
+		Format: importer.FormatExport, Prefix: f.addedPrefix, Parallelism: restoreParallelism, Progress: progress,
+		ReportError:   func(err error) { fmt.Fprintln(errorOutput, err) },
+		ReportWarning: func(warning string) { fmt.Fprintln(errorOutput, warning) },
+	})
+	cancel()
+	reader.Close()
+	return cmp.Or(err, <-exportResult)
+}
