@@ -92,7 +92,7 @@ interrupted backup. Run "qcommit flush" first to include the newest commits.`,
 			}
 			summary, err := flags.runCopy(command, createBackup)
 			if err == nil && len(summary.Problems) > 0 {
-				return fmt.Errorf("the backup is stored, but has %d damaged objects; qcommit verify names their sessions",
+				return fmt.Errorf("the backup is stored with %d damaged objects; qcommit verify names the sessions",
 					len(summary.Problems))
 			}
 			return err
@@ -170,7 +170,8 @@ The newest backup, and the newest one without problems, always stay.`,
 func (f *pruneFlags) run(command *cobra.Command) error {
 	count, duration := f.options.KeepCount, f.options.KeepDuration
 	if count < 0 || duration < 0 || count == 0 && duration == 0 {
-		return fmt.Errorf("--keep-last is %d and --keep-within is %v; expected one above 0 and none below", count, duration)
+		return fmt.Errorf("--keep-last is %d and --keep-within is %v; expected one above 0 and none below",
+			count, duration)
 	}
 	repository, err := f.openSource(command)
 	if err != nil {

@@ -15,10 +15,6 @@ func (f *storeFlags) register(command *cobra.Command) {
 	command.Flags().StringVar(&f.storeURL, "store", "", "store URL: s3://bucket/prefix?endpoint=...")
 }
 
-func (f *storeFlags) openStore(command *cobra.Command) (objstore.Store, error) {
-	return openStoreURL(command, "store", f.storeURL)
-}
-
 func openStoreURL(command *cobra.Command, flagName, url string) (objstore.Store, error) {
 	if url == "" {
 		return nil, fmt.Errorf("--%s is required, for example: %s --%[1]s s3://bucket/prefix",

@@ -175,16 +175,28 @@ func runMaintenance(c *treetest.Cluster) {
 	c.Check(maintainers.Wait())
 }
 
-func TestSplitErasureAndCollectionAtEverySourceCall(t *testing.T) {
-	f := newFixture(t)
-	var earlier, later objstore.Store
-	treetest.Run(t, 1, func(c *treetest.Cluster) {
-		flushSessions(c)
-		flushSessions(c)
-		earlier = f.cloneStore(c.Store.Store)
+func TestSplitAndErasureAtEverySourceCall(t *testing.T) {
+	checkChangeAtEverySourceCall(t, func(c *treetest.Cluster) {
 		c.Split(0)
 		c.Delete("session/1")
 		c.Flush()
+	})
+}
+
+// The index files of the merged runs remain for their deduplication sections.
+func TestMergeAtEverySourceCall(t *testing.T) {
+	checkChangeAtEverySourceCall(t, func(*treetest.Cluster) {})
+}
+
+func checkChangeAtEverySourceCall(t *testing.T, changeCluster func(*treetest.Cluster)) {
+	f := newFixture(t)
+	var earlier, later objstore.Store
+	treetest.Run(t, 1, func(c *treetest.Cluster) {
+		for range 4 {
+			flushSessions(c)
+		}
+		earlier = f.cloneStore(c.Store.Store)
+		changeCluster(c)
 		runMaintenance(c)
 		later = f.cloneStore(c.Store.Store)
 	})
@@ -206,7 +218,7 @@ func TestSplitErasureAndCollectionAtEverySourceCall(t *testing.T) {
 		}
 		for key, data := range f.readObjects(f.repository) {
 			if strings.HasPrefix(key, format.ObjectPrefix) && laterObjects[key] != data {
-				t.Fatalf("switch after %d calls: the erased object %s outlives the prune", callCount, key)
+				t.Fatalf("switch after %d calls: the collected object %s outlives the prune", callCount, key)
 			}
 		}
 		f.requireRestore(LatestID, f.exportSessions(later))

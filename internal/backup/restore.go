@@ -54,7 +54,8 @@ func claimRestoreTarget(ctx context.Context, target objstore.Store, id string) e
 	case err == nil && unfinishedID == id:
 		return requireNoKeys(ctx, target, bucket.InitPrefix+"claim-", advice)
 	case err == nil:
-		return fmt.Errorf("the target has an unfinished restore of backup %s; pass that ID or another --to", unfinishedID)
+		return fmt.Errorf("the target has an unfinished restore of backup %s; pass that ID or another --to",
+			unfinishedID)
 	case !errors.Is(err, objstore.ErrNotFound):
 		return fmt.Errorf("target: %w", err)
 	}

@@ -79,7 +79,8 @@ func TestBackupUnderLoadRestoresSessionsAndCluster(t *testing.T) {
 	actual := slices.Sorted(strings.Lines(runCommand("export", "--store", restoredURL)))
 	original := runCommand("export", "--store", f.StoreURL, "--prefix=later")
 	if !slices.Equal(actual, expected) || !slices.Contains(actual, original) {
-		t.Fatalf("the %d restored commits differ from the %d of the backup, or lack %s", len(actual), len(expected), original)
+		t.Fatalf("the %d restored commits differ from the %d of the backup, or lack %s",
+			len(actual), len(expected), original)
 	}
 	settings := runCommand("settings", "--endpoints="+strings.Join(restored.GetEndpoints(), ","))
 	if !strings.Contains(settings, "10s") {
