@@ -38,6 +38,9 @@ Only the last was built, so the costs of the others are reasoned, not measured.
 Of five planted bugs, one survived at first: treating a run as current while its file remains for a deduplication section. Its
 collected objects then count as lost. The test at every source call now has a merge without an erasure.
 
+That test's larger input found a real bug: the prune looked up sizes in an `ObjectSet` while iterating it, which sorted it and
+skipped objects that should have been erased. Repeated runs found that both halves of a split copied their shared objects.
+
 ## Not built
 
 - Original times in `restore-sessions`. The commit request would need a time, and retention a rule for it.

@@ -60,7 +60,9 @@ func copyCluster(
 		return nil, err
 	}
 	progress.PartitionCount.Store(int64(len(manifests)))
-	shared := &transfer{source, countingStore{target, progress}, semaphore.NewWeighted(transferMemorySize)}
+	shared := &transfer{
+		source: source, target: countingStore{target, progress}, memory: semaphore.NewWeighted(transferMemorySize),
+	}
 	results := make([][]copiedPartition, len(manifests))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(partitionTaskCount)

@@ -177,7 +177,8 @@ func (p *pruner) deleteCandidates(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("read the object table of a kept backup: %w", err)
 	}
-	for id := range p.candidates.IterateIDs() {
+	// RemoveObject can reorder the set, so it must not run during the iteration.
+	for _, id := range slices.Collect(p.candidates.IterateIDs()) {
 		size, _ := p.candidates.RemoveObject(id)
 		p.addUnneededObject(id.GetDataKey(), size)
 	}

@@ -3,8 +3,10 @@ package backup
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -57,6 +59,14 @@ func (s countingStore) Put(ctx context.Context, key string, data []byte) error {
 type transfer struct {
 	source, target objstore.Store
 	memory         *semaphore.Weighted
+	// keyLocks keeps the halves of a split from both copying a shared object. A lock is acquired before memory.
+	keyLocks [4096]sync.Mutex
+}
+
+func (t *transfer) lockKey(key string) (unlock func()) {
+	lock := &t.keyLocks[xxhash.Sum64String(key)%uint64(len(t.keyLocks))]
+	lock.Lock()
+	return lock.Unlock
 }
 
 func (t *transfer) runWithMemory(ctx context.Context, size int64, run func() error) error {
@@ -74,7 +84,10 @@ func (t *transfer) copyIndexFile(ctx context.Context, file *formatpb.IndexFile) 
 	group.SetLimit(fileTransferCount)
 	for partIndex := range format.GetPartCount(file) {
 		copyPart := func() error { return t.copyIndexPart(ctx, file, partIndex) }
-		group.Go(func() error { return t.runWithMemory(ctx, 2*format.GetPartSize(file, partIndex), copyPart) })
+		group.Go(func() error {
+			defer t.lockKey(format.GetFileID(file).GetIndexKey(partIndex))()
+			return t.runWithMemory(ctx, 2*format.GetPartSize(file, partIndex), copyPart)
+		})
 	}
 	return group.Wait()
 }
@@ -98,6 +111,7 @@ func (t *transfer) copyIndexPart(ctx context.Context, file *formatpb.IndexFile, 
 
 // copyMissingObject copies key unless the target has at least size bytes of it.
 func (t *transfer) copyMissingObject(ctx context.Context, key string, size int64) error {
+	defer t.lockKey(key)()
 	if _, err := t.target.Get(ctx, key, size-1, 1); !tree.IsObjectDamage(err) {
 		return err
 	}
