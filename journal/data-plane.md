@@ -19,7 +19,7 @@ a receive 4 us, a sync 0.17 ms alone and 0.37 ms while three nodes share the dis
 
 | Design | p50/p99 | CPU | System calls |
 | --- | --- | --- | --- |
-| Frames, one goroutine per `net.Conn` | 1.8/6.5 | 202 us | 10.1 |
+| Frames, one goroutine per `net.Conn` (as in `71691c9`) | 1.8/6.5 | 202 us | 10.1 |
 | Frames, one polling goroutine that reads once per round (kept) | 2.0/6.7 | 173 us | 6.3 |
 | The same, with rounds 400 us apart instead of 200, fewer overlapping syncs, and the workers below | 2.0/5.4 | 146 us | 6.2 |
 | The event loop itself polls the clients, unpaced, with those workers | 2.1/9.7 | 138 us | 5.6 |
