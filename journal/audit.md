@@ -1,7 +1,7 @@
 # Independent audit
 
 `test/audit` was written from the design's promises, the interface and `docs/`, and shares no code with
-`internal/history`, `qcommit bench` or `qcommit check`. There were two audits, each by a model that had not written
+`internal/history`, `qcommit bench` or `qcommit check`. There were several audits, each by a model that had not written
 the product. The second did not read the implementation. [testing.md](../docs/testing.md#audit) has the commands.
 
 ## Statements
@@ -159,3 +159,53 @@ By hand: 80 concurrent commits of 15 MiB raised a node's peak memory to 234 MiB.
 | `qcommit node --help` showed an experiment's flag, `--tmp-proposals` | Removed by its owner |
 | A commit ID outlives a short window: with 1 s, a retry after 4 s still returned the first result | Safe; unchanged |
 | `qcommit flush ''` flushes all sessions, while HTTP refuses the empty ID | Harmless; unchanged |
+
+## Audit of the data plane
+
+The simulation runs neither the poller, the framed protocol, the gateways, the overload limits nor the SDKs. A model that had
+not written them read that code and the off-heap buffers, and then checked real processes. It added these statements:
+
+| ID | Statement | Check |
+| --- | --- | --- |
+| S21 | One client's pipelined commits are stored in call order. Failed ones are absent, and only those with an unknown outcome are unordered. | `writeSequence`, during all faults; the same check in Python and TypeScript scripts, not kept |
+| S22 | The key of a removed message in a merged object leaves the bucket and all disks | `TestKeysOfRemovedMessagesAreErased`, and `TestRemovedBytesAreErasedWithinDeadline` in `test/e2e`. Both must first decrypt the live message. |
+| S23 | The recorded SDK clients use the framed protocol, not the silent fallback to gRPC | The nodes' connection counts |
+
+S21 had 5 violations in 227 sequences when the leader ignored `preceding_commit_ids`. Both tests of S22 catch the planted bug
+`keep-keys-in-local-index-files`. They were not shown to catch `keep-exposed-key`, which a test in `compaction` does.
+
+### Findings
+
+| Finding | Resolution |
+| --- | --- |
+| Overload refusals reordered the writes of clients without `preceding_commit_ids`. The Go SDK of `73c4f65` stored 64,940 of 1,000,000 pipelined commits at another index than their call order, in the one of two runs that had refusals, and none on its own nodes. | 79bed90 delays a gRPC stream instead |
+| Abandoned flushes accumulated during a store outage. At 32,768, a node refused every read, leader probe and HTTP request. | e64c448 gives them their own limit |
+| Each connection with an incomplete frame held a second descriptor that no limit counted, so clients could take those of the WAL | ab1dc99 |
+| An interrupted `poll` counted as input, after which an idle connection would be closed as stalled. Found by reading, and not reproduced. | ab1dc99 |
+| The searches for erased bytes on real processes could not find them in merged objects | S22. `qcommit chaos` has no such search. |
+| A planted bug did not reach the binary that the audit builds, because the overlay had relative paths | 35fecad |
+| The Go SDK never subtracts an abandoned attempt from a connection's unanswered bytes. After 12 KiB of them, blocking calls no longer write their own requests, which costs a wake-up. | Unchanged |
+| A token with a prefix can flush all partitions through an SDK | Unchanged. `73c4f65` documents that too. |
+
+Go bulk writers without `WaitOnOverload` had no error in five runs on nodes of one core: unpaced `CommitAsync`, and 20,000
+and 60,000 goroutines. Only one of those runs caused refusals (170,712). The changelog has the upgrade step.
+
+### Runs
+
+All shared 8 cores at idle priority and had their data on a tmpfs, so they say nothing on speed or power loss. None had a
+violation, and the `-race` binaries reported no race. Gateways were selected with `--client-routing gateway`.
+
+| Revision | Run | Faults | Checked |
+| --- | --- | --- | --- |
+| c0411a7 | Audit, 2 rounds | 52 | 408,408 operations |
+| e64c448 | Audit, 2 rounds, gateways | 52 | 348,254 operations, 1,156 sequences of 100 commits |
+| fa93999 | Audit, 3 rounds | 78 | 803,385 operations, 2,117 sequences |
+| c0411a7 | Chaos, `-race`, 5 nodes, gateways; 95 of the last 100 data objects were encrypted | 34 | 49,168 commits, 27,657 recorded operations |
+| 79bed90 | Chaos, 9 nodes, gateways | 53 | 241,420 commits, 85,420 recorded operations |
+| fa93999 | Chaos, `-race`, 4 nodes | 35 | 58,972 commits, 28,754 recorded operations |
+| e64c448 | `fleet --store`; the same with TLS, a token and gateways | 5 each | 238,791; 142,990 commits |
+| 79bed90 | `fleet --store` with TLS and a token, with and without gateways, beside S21 in Python and TypeScript | 5 each | 190,763 commits; 88,400 Python and 98,300 TypeScript calls |
+| fa93999 | `fleet --store` above capacity, with 272 overload errors | 5 | 572,929 commits |
+| e64c448, fa93999 | `scripts/rolling-upgrade 73c4f65` | | Passed |
+
+The faults of `fleet` were three kills of one node, a pause, and a kill of all four.
