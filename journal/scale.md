@@ -188,3 +188,50 @@ marked them as slow, 6.3 s after the fault. The p99 then fell to 297 ms in the n
 
 On 30 VMs the worst second was 114 ms against 264 for `73c4f65` at 80,000 commits/s, and 1.1 against 1.4 s at 140,000.
 With the zone paused at 80,000 it was 281 against 942 ms.
+
+## Results of `4cae808` that were not repeated
+
+On VMs of 2 cores, with 2 to 15 batching clients. The highest rates were 44,000, 141,000, 355,000 and 571,000 commits/s on 3, 10,
+30 and 100 nodes. After all 100 nodes were killed and restarted, they served again in 0.5 s.
+
+### Growth from 3 to 12 nodes
+
+Nine nodes join with `--join` under 20,000 commits/s. After 40 s there are 12 partitions, and the highest
+load has fallen from 4.0 to 1.06 times the mean. No commit fails. The worst second has a p99 of 367 ms,
+against 76 to 196 ms before and about 40 ms afterwards. The highest rate rises from 44,000 (the 3-node run above) to
+139,000 commits/s.
+
+### 1,000 nodes
+
+Each of the 100 VMs runs 10 processes, so a node has a fifth of a core.
+
+| Measure | Idle, 20 s after `init` | 30,000 commits/s |
+| --- | --- | --- |
+| CPU per node, median and highest | 0.6%, 14% | 8.7%, 19% |
+| Resident memory: median, 99th percentile, highest | 33, 36, 174 MiB | 39, 45, 184 MiB (3 s into the load) |
+| Sockets per node, median and highest | 23, 2,012 | 48, 2,040 |
+| Store calls per second | | 322 PUT, 34 DELETE, 237 GET |
+| Load / mean | | 0.74 to 1.35 |
+| Commit p50, p99 | | 23, 119 ms (VMs 95% busy) |
+
+The controller leader has two sockets for each node. `init` takes 5.4 s. After all 1,000 processes are killed and
+restarted under 10,000 commits/s, the last is ready after 3.9 s, the longest commit takes 3.5 s, and every session
+verifies.
+
+A used cluster flushes, merges its newest runs and deletes the replaced objects. 24 nodes on one machine made their
+last store call 75 s after the last commit, and none in the next 150 s. At 1,000 nodes the end was not awaited.
+
+### A store with too little bandwidth
+
+Nodes [adapt their timeouts and uploads](../docs/object-store.md#timeouts-and-retries) to a congested link, and merges wait
+for late flushes. Goodput is the share of the uploaded bytes that became objects.
+
+| Cluster | Link | Backlog after the load | Goodput | Drain |
+| --- | --- | --- | --- | --- |
+| 1,000 nodes, 300,000 commits/s for 33 s | One store VM | 12.0 GB | 84% | 98% in 40 s, all in 60 s |
+| 48 nodes on 12 VMs, 14,000 commits/s for 30 s | Capped at 48 Mbit/s | 615 MB | 92% | 74% in 63 s, when the run ended |
+| 30 nodes on one machine, 9,000 commits/s for 53 s | `total_bytes_per_s` of 3 MB/s | 800 MB | 89% | All in 160 s |
+
+The last two rows predate the restart of slow uploads.
+The first row also saturates the node VMs. They acknowledged 249,000 commits/s with a p99 of 19 s, 26,637 requests
+timed out, and `status` did not answer within 4 s until the load ended.
