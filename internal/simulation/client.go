@@ -23,6 +23,8 @@ var errUnreachable = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "connectio
 // client calls backends as a server would for an SDK, and records every call. Clients reach all
 // nodes during a partition, and their routes go stale, so that deposed leaders receive requests.
 type client struct {
+	// swapsReadPath makes readFromBackend take the path of the other half of the clients.
+	swapsReadPath bool
 	*world
 	id      int
 	timeout time.Duration

@@ -203,7 +203,8 @@ func TestCrashAtEveryDiskOperation(t *testing.T) {
 
 func TestPausedLeaderServesNoStaleRead(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
-		for range 3 {
+		for round := range 6 {
+			s.swapsReadPath = round >= 3
 			s.commitToAllSessions()
 			unblock := s.isolateMachine(s.a)
 			s.a.process.Pause()

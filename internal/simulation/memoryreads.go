@@ -13,7 +13,7 @@ import (
 func (c *client) readFromBackend(
 	ctx context.Context, b backend.Backend, request *pb.ReadRequest,
 ) (*pb.ReadResponse, error) {
-	if request.WaitMs != 0 || c.id%2 == 0 {
+	if request.WaitMs != 0 || (c.id%2 == 0) != c.swapsReadPath {
 		return b.Read(ctx, request)
 	}
 	confirmation := sched.NewFuture[backend.ReadFunction](c.main)
