@@ -25,6 +25,9 @@ const (
 // GetBufferFill returns the used fraction of the buffer, whose capacity is also limited by the disk.
 func (m *Manager) GetBufferFill() float64 { return m.bufferFill }
 
+// IsDrained implements replication.BufferingStateMachine.
+func (p *partition) IsDrained() bool { return p.bufferedBytes == 0 }
+
 func (m *Manager) updateBufferFill() {
 	if m.writableBytes <= 0 {
 		// The log is using its reserve, which is for flush records and elections.

@@ -187,7 +187,7 @@ func (g *Group) updateWithheldFollowers() {
 	}
 	hasQuorum := availableCount > g.GetVoterCount()/2
 	for _, f := range fullFollowers {
-		f.isWithheld = hasQuorum
+		f.isWithheld = hasQuorum && !g.isDrained()
 	}
 	g.updatePacedFollowers(hasQuorum)
 }
