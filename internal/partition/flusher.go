@@ -106,7 +106,7 @@ type flusher struct {
 	splitRetryCount  int
 	// firstSplitRequestAt is splitRequestedAt before any retry.
 	firstSplitRequestAt time.Duration
-	// awaitedRemovalTime belongs to awaitsErasureMerge.
+	// awaitedRemovalTime belongs to awaitsErasureRound.
 	awaitedRemovalTime int64
 	isSplitting        bool
 }

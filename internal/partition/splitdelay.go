@@ -16,7 +16,7 @@ func (f *flusher) shouldDelaySplit() bool {
 	p, m := f.partition, f.partition.manager
 	deadline, now := m.options.Settings.Get().EraseDeadline, m.host.Now()
 	if delay := now - f.firstSplitRequestAt; delay >= min(maxSplitDelay, deadline/2) {
-		return delay < min(maxSplitDelay, deadline) && f.awaitsErasureMerge(deadline)
+		return delay < min(maxSplitDelay, deadline) && f.awaitsErasureRound(deadline)
 	}
 	removalTime := format.GetOldestPendingErasure(p.manifest)
 	if removalTime != 0 && m.options.Runtime.Now().Sub(time.UnixMicro(removalTime)) > deadline/4 {
@@ -26,13 +26,10 @@ func (f *flusher) shouldDelaySplit() bool {
 	return hasAncestorKeys && now-f.startedAt > deadline/16
 }
 
-// awaitsErasureMerge reports whether the merge that was due at its first call is unfinished. Continuous
-// removals keep an erasure due, and a split discards the least work just after a merge.
-func (f *flusher) awaitsErasureMerge(deadline time.Duration) bool {
-	var removalTime int64
-	for _, run := range f.partition.manifest.Runs {
-		removalTime = format.GetOlderTime(removalTime, run.OldestRemovalTime)
-	}
+// awaitsErasureRound reports whether the erasure that was due at its first call is unfinished. Continuous
+// removals keep an erasure due, and the remaining ones are youngest just after a round.
+func (f *flusher) awaitsErasureRound(deadline time.Duration) bool {
+	removalTime := format.GetOldestPendingErasure(f.partition.manifest)
 	f.awaitedRemovalTime = cmp.Or(f.awaitedRemovalTime, removalTime)
 	age := f.partition.manager.options.Runtime.Now().Sub(time.UnixMicro(removalTime))
 	return removalTime != 0 && removalTime == f.awaitedRemovalTime && age > deadline/4
