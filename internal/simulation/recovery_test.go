@@ -133,7 +133,7 @@ func TestInterruptedRecoverFromBucketLeavesOldCluster(t *testing.T) {
 // C misses the replacement of B, so its own membership seems to keep a quorum without the lost nodes.
 func TestRecoverForcesSurvivorThatMissedMembershipChange(t *testing.T) {
 	runScenario(t, func(s *settings) {
-		useThreePartitions(s)
+		s.partitionCount = 8                 // The added node causes no split.
 		s.DeadNodeTimeout = 15 * time.Second // C's controller has missed the decommissioning too.
 	}, func(s *scenario) {
 		s.commitToAllSessions()

@@ -29,9 +29,6 @@ type steadyLoad struct {
 	payloads          *rand.ChaCha8
 	acknowledgedCount int
 	highestFills      [replicaCount]float64
-	lastFills         [replicaCount]float64
-	// hasReleased is set whenever a fill falls.
-	hasReleased bool
 }
 
 // Deliver implements backend.Sink.
@@ -69,10 +66,7 @@ func (l *steadyLoad) runSecond() int {
 		}
 		l.sleep(time.Second * loadCommitsPerStep / loadCommitRate)
 		for index, m := range l.machines {
-			fill := m.node.Backend().(*partition.Manager).GetBufferFill()
-			l.highestFills[index] = max(l.highestFills[index], fill)
-			l.hasReleased = l.hasReleased || fill < l.lastFills[index]
-			l.lastFills[index] = fill
+			l.highestFills[index] = max(l.highestFills[index], m.node.Backend().(*partition.Manager).GetBufferFill())
 		}
 	}
 	return l.acknowledgedCount
@@ -110,12 +104,10 @@ func runSteadyLoad(t *testing.T, bufferLimit int64, script func(*steadyLoad)) {
 func (l *steadyLoad) requireEvenRate(t *testing.T) {
 	const drainRate = 0.6 * loadCommitRate
 	l.store.uploadBytesPerSecond = drainRate * loadMessageSize
-	l.hasReleased = false
 	for slices.Min(l.highestFills[:]) <= 0.5 {
 		l.runSecond()
 	}
-	// Before the first release, a partial second is the one in which the outage has filled the buffer.
-	for count := 0; !l.hasReleased || count < 0.1*loadCommitRate || count > 0.9*loadCommitRate; {
+	for count := 0; count < 0.1*loadCommitRate || count > 0.9*loadCommitRate; {
 		count = l.runSecond()
 	}
 	l.runSecond()
