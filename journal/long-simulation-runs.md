@@ -1,15 +1,16 @@
 # Long simulation runs
 
 Failure detection, erasure by keys, the erasure status and the new admission had each passed a few hundred seeds. A run of
-20,000 random seeds at commit `35fecad` failed 6, and about 250 seeds of each scenario failed 41 times. Four more causes came
-from the first 1,000 seeds of `c0411a7`.
+20,000 random seeds at commit `35fecad` failed 6, and about 250 seeds of each scenario failed about 40 times. After
+the fixes, 20,000 seeds of `8691257` failed 6 in other ways. Three more causes came from short runs of `c0411a7`.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | A restarted node's status had no pending erasure | It knew no controller leader yet, and used its old map | It asks the leader that its probes find. Without one, a peer's newer map keeps the erasure pending. |
 | The status had none while a cache file held the message | The cache's paced writes outlasted the timer | The cache reports how far it has erased |
 | The status had none while a split's parent existed | A timer again, which a slow or failing listing outlasts. A larger listing batch in the simulation had only hidden it. | A late search counts as a holder |
-| A deadline of 10 s was missed after a split | The split's delay ended 2.2 s into a merge of about 2.5 s | It also waits for that merge |
+| A deadline of 10 s was missed after a split | The split's delay ended 2.2 s into a merge of about 2.5 s | It also waits for that round. Waiting only for the merge failed 2 of 20,000 seeds, because a split discards the delete list. |
+| A follower lagged for as long as its partition was idle | It was too full to be sent the entry that releases its buffer, and too current for a snapshot | A drained leader withholds nothing |
 | An erasure stayed overdue for an hour | A slow clock had dated the delete, and its section had to expire | Sections are relocated after half of the deadline |
 | `recover` left a partition without a leader | The survivor judged the quorum by its own, older membership | The newest known one decides |
 | A decommissioning took hours | A settings change restored the normal erase interval | One function selects the interval |
@@ -20,11 +21,13 @@ from the first 1,000 seeds of `c0411a7`.
 Three of these are one mistake: a status that infers from elapsed time what a component could have reported. The WAL's
 part of the erasure status is still such a timer.
 
-## Scenarios that still fail on some seeds
+## Tests that still fail on some seeds
 
 | Scenario | Seeds | Cause |
 | --- | --- | --- |
 | `TestNodeWithoutStoreStaysNearItsBufferLimit` | 4% | The fill reaches 1.05 to 1.07 when a snapshot lets the appends resume. One append is up to 1.6% of the scaled buffer. Resetting the pacing of a full follower did not help: 10 of 200 seeds still failed. |
-| `TestAdmittedRateIsEvenWithSlowStore` | 3% | In the seed examined, a slow node lost its leaderships. The others' drain estimates need 10 s to take up its share of the store. |
+| `TestAdmittedRateIsEvenWithSlowStore` | 7% | Mostly, nothing is admitted for the 2 s before the first uploads after the outage end. Starting the check after the first release changed nothing. In another seed a slow node lost its leaderships, and the others' drain estimates needed 10 s to take up its share. |
+| `TestErasureMeetsDeadlineDuringShortLeaderships` | 1 of 128 | Two splits between leaderships of 1 to 3 s |
+| `TestRandomFaults` | 1 of 20,000 | A node that has retired on a full disk returns an error from its clean shutdown |
 | `TestFlushSurvivesLostPutResponses` | 0.4% | 40% of all calls fail, without the S3 client's retries, and a publication needs several in a row |
 | `TestDistantFollowersElectWithoutASplitVote` | 0.4% | The vote is not split, but the leader's first commit comes after the bound |
