@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/backend"
@@ -185,6 +186,10 @@ func (n *Node) supervise() {
 	switch {
 	case needsRetirement(err):
 		err = n.retire(err)
+	case err == nil && errors.Is(closeError, syscall.ENOSPC):
+		// As after a crash, the unwritten records were never reported as synced.
+		n.config.Logger.Warn("the disk has no space for the last WAL records at shutdown", "error", closeError)
+		n.writeFinalWitness()
 	case err == nil:
 		err = closeError
 		n.writeFinalWitness()
