@@ -190,7 +190,9 @@ func (c *Client) handleResponseLocked(call *call, response *pb.Response) {
 	details := response.Error
 	if details == nil {
 		call.state, call.response, call.queue.lastError = callSucceeded, response, nil
-		call.attempt.stream.latency.Add(time.Since(call.attempt.startTime))
+		if call.isWrite() {
+			call.attempt.stream.latency.Add(time.Since(call.attempt.startTime))
+		}
 		if call.queue.window > 0 {
 			call.queue.window++
 		}

@@ -66,7 +66,7 @@ func (c *Client) isStalledLocked(call *call, now time.Time) bool {
 		return false
 	}
 	isLate := now.Sub(call.attempt.startTime) > max(minStallTimeout, 2*c.pingInterval)
-	return call.attempt.stream.isSilent(now, c.pingInterval) || call.class == smallWrites && isLate
+	return call.attempt.stream.isSilent(now, c.pingInterval) || call.class == smallWrites && call.isWrite() && isLate
 }
 
 // isSilent requires an unanswered ping, so that a pause of this process does not count as silence.
