@@ -104,3 +104,21 @@ off just where it helps. The leader now counts response packets instead.
 
 Tail reads on the connection of small writes gave 15.3/41.7 on `fleet`, against 11.5/58.4 on their own; steal differed
 more than that between the two runs. They share it because that halves the connections.
+
+## Result
+
+`8691257` against the release and the baseline, alternately in one sitting: `fleet` for 25 s, without prefaulting. Each build has
+its own SDK and the same load generator. Steal was at most 0.05 cores, except for 0.35 in the first run of `73c4f65`.
+
+| Build | p50/p99 | CPU | System calls | Generator's p99 delay |
+| --- | --- | --- | --- | --- |
+| `8691257` | 1.9/5.7, 1.8/3.3, 1.8/3.5 | 162, 146, 147 us | 6.4 to 6.6 | 0.7, 0.5, 0.5 |
+| `73c4f65` | 1.9/28.7, 1.7/17.4, 1.7/23.6 | 272, 270, 268 us | 11.1 to 12.0 | 1.1, 0.8, 0.7 |
+| `24f8488` | 2.4/38.1, 2.3/35.1, 2.4/36.6 | 285, 284, 289 us | 10.2 to 10.3 | 1.8, 1.5, 1.5 |
+| Only passing messages and syncing, for 8 s | 0.7/1.3, 0.7/1.3, 0.8/1.4 | | | |
+
+By medians, p99 is 0.15 of the release's and 2.7 times the lower bound, and CPU is 0.54 of the release's. The targets of 3 ms,
+2.5 times and 0.5 are all narrowly missed. Runs with a generator delay above 1 ms, so all of the baseline's, are only upper bounds.
+
+Two figures are worse than the release's documented ones, in single runs whose cause is not known. The slowest of ten bursts of
+5,000 commits took 53 ms, against 33 with prefaulted memory. A commit followed by a flush took 176 to 183 ms, against 73 to 82.
