@@ -147,6 +147,8 @@ func TestCommitOnOldDisksCanBeExtracted(t *testing.T) {
 	f.waitForAdvice("qcommit extract")
 	paths, err := filepath.Glob(filepath.Join(filepath.Dir(f.Nodes[0].DataDirectory), "*", "*-wal-*"))
 	requireNoError(t, err)
+	// A node is deleting its flushed-wal-* in the background, and the runbook names only the other kinds.
+	paths = slices.DeleteFunc(paths, func(path string) bool { return strings.HasPrefix(filepath.Base(path), "flushed-") })
 	output, err := f.RunCommand(f.ctx, append([]string{"extract"}, paths...)...)
 	if err != nil || !strings.Contains(string(output), "during the outage") {
 		t.Fatalf("extract = %s, %v; expected the commit of the outage", output, err)
