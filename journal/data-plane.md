@@ -122,3 +122,18 @@ By medians, p99 is 0.15 of the release's and 2.7 times the lower bound, and CPU 
 
 Two figures are worse than the release's documented ones, in single runs whose cause is not known. The slowest of ten bursts of
 5,000 commits took 53 ms, against 33 with prefaulted memory. A commit followed by a flush took 176 to 183 ms, against 73 to 82.
+
+Alternating runs on another set of VMs, as p50/p99 of the middle client:
+
+| | `62717e4` | `73c4f65` | Lower bound |
+| --- | --- | --- | --- |
+| `remnant` | 9.7/22.7, 5.2/12.4 | 8.2/22.3, 8.3/23.7, 5.6/18.2 | 5.6/15.8, 5.5/191, 4.7/165 |
+| `fleet` | 7.7/25.6, 9.0/30.2 | 13.1/138, 14.4/134 | 5.4/75, 5.9/111 |
+
+All but the first run of the lower bound followed the deletion of another system's data, which probably stalled its disks.
+
+## Open: a new leader's cold cache
+
+On one busy machine, a leader change 20 to 30 s into `fleet` gave a worst second with a p99 of 1,100 ms, in `73c4f65` too.
+Without reads it was 190 to 230 ms. A node that had just become leader made 1,400 GETs/s and refused 9,000 requests as
+overload. Not tried yet: a bound on the CPU of reads from the store, whole-object fetches of the newest runs, and caching them on followers.
