@@ -303,6 +303,7 @@ func (m *Maintainer) mergeRuns(
 		NeedsPurges:        selected.needsPurges, NewerRuns: selected.newerRuns,
 		Encrypts: m.usesEncryption(current.Manifest()), SegmentLimit: selected.getSegmentLimit(),
 		Now: m.partition.GetConfirmedTime().UnixMicro(), ConfirmedDamage: selected.findings.IsConfirmed,
+		IsUrgent: selected.isErasure && !m.options.IsFlushLate(),
 	}
 	if input.Objects, err = tree.ReadObjectTables(input.Runs); err != nil {
 		return nil, err

@@ -26,11 +26,11 @@ func (f *flusher) shouldDelaySplit() bool {
 	return hasAncestorKeys && now-f.startedAt > deadline/16
 }
 
-// awaitsErasureRound reports whether the erasure that was due at its first call is unfinished. Continuous
-// removals keep an erasure due, and the remaining ones are youngest just after a round.
+// awaitsErasureRound reports whether any removal that was due at its first call is pending. Continuous
+// removals keep an erasure due, so later ones do not count.
 func (f *flusher) awaitsErasureRound(deadline time.Duration) bool {
+	cutoff := f.partition.manager.options.Runtime.Now().Add(-deadline / 4).UnixMicro()
+	f.awaitedRemovalTime = cmp.Or(f.awaitedRemovalTime, cutoff)
 	removalTime := format.GetOldestPendingErasure(f.partition.manifest)
-	f.awaitedRemovalTime = cmp.Or(f.awaitedRemovalTime, removalTime)
-	age := f.partition.manager.options.Runtime.Now().Sub(time.UnixMicro(removalTime))
-	return removalTime != 0 && removalTime == f.awaitedRemovalTime && age > deadline/4
+	return removalTime != 0 && removalTime < f.awaitedRemovalTime
 }

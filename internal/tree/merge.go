@@ -12,6 +12,12 @@ import (
 // mergeUploadCount leaves most of the node's upload memory to flushes, also when the store is slow.
 const mergeUploadCount = 1
 
+// An urgent merge overlaps its uploads within both bounds, so that the latencies of its PUTs do not add up.
+const (
+	urgentUploadCount      = 8
+	urgentUploadMemorySize = 2 * targetObjectSize
+)
+
 // sparsePercent is the live share below which an encrypted object is copied. Each erased byte therefore
 // causes the upload of at most two thirds of a byte.
 const sparsePercent = 40
@@ -34,6 +40,8 @@ type MergeInput struct {
 	NewerRuns []RunReader
 	// Encrypts selects format.EncryptedVersion, as does an input of that version.
 	Encrypts bool
+	// IsUrgent permits concurrent uploads.
+	IsUrgent bool
 	// SegmentLimit bounds the segments that are copied because their key is exposed.
 	SegmentLimit int
 	// Now is a confirmed wall time, at which remembered requests expire.
@@ -104,6 +112,9 @@ func (s *Store) MergeRuns(ctx context.Context, job *Job, input MergeInput) (*for
 	m.loader.reusesMemory = true
 	defer m.loader.releaseBatches()
 	options := writerOptions{maxUploadCount: mergeUploadCount, encrypts: input.Encrypts}
+	if input.IsUrgent {
+		options.maxUploadCount, options.maxUploadMemorySize = urgentUploadCount, urgentUploadMemorySize
+	}
 	for runIndex, reader := range input.Runs {
 		options.maxSessionCount += reader.Run.Sessions.EntryCount
 		options.encrypts = options.encrypts || reader.Run.HasSegments

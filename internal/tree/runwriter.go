@@ -39,8 +39,9 @@ var (
 type writerOptions struct {
 	// maxSessionCount is 0 if it is unknown.
 	maxSessionCount int64
-	// maxUploadCount is 0 if only the node's upload memory bounds the concurrent uploads.
-	maxUploadCount int
+	// These are 0 if only the node's upload memory bounds the concurrent uploads.
+	maxUploadCount      int
+	maxUploadMemorySize int64
 	// encrypts selects format.EncryptedVersion.
 	encrypts bool
 }
@@ -53,6 +54,8 @@ type runWriter struct {
 	job     *Job
 	uploads *sched.Group
 	pacer   *pacing.Pacer
+	// uploadMemory is this writer's share of the node's.
+	uploadMemory *sched.Semaphore
 
 	local    *localFile
 	copy     *fileWriter
@@ -86,6 +89,7 @@ type runWriter struct {
 func (s *Store) newRunWriter(ctx context.Context, job *Job, options writerOptions) *runWriter {
 	w := &runWriter{writerOptions: options, ctx: ctx, store: s, job: job, local: s.acquireFile(job.allocateID())}
 	w.uploads = sched.NewGroup(s.options.Runtime, w.maxUploadCount)
+	w.uploadMemory = sched.NewSemaphore(s.options.Runtime, cmp.Or(w.maxUploadMemorySize, uploadMemorySize))
 	w.pacer = pacing.NewPacer(ctx)
 	w.copy = w.local.newWriter(w.pacer)
 	w.file = format.NewFileWriter(w.local.id, format.SelectVersion(w.encrypts), w.acquirePartBuffer, w.storePart)
@@ -126,15 +130,17 @@ func (w *runWriter) close() {
 
 func (w *runWriter) getError() error { return cmp.Or(w.uploads.Err(), w.ctx.Err()) }
 
-// upload blocks while the node's uploads exceed their memory. It calls onDone after its last use of data.
+// upload blocks while the writer's or the node's uploads exceed their memory. It calls onDone after its
+// last use of data.
 func (w *runWriter) upload(key string, data []byte, onDone func(isStored bool)) {
 	size := int64(min(cap(data), maxBufferOverhead*len(data)))
 	w.uploadedBytes += int64(len(data))
-	if w.getError() != nil || w.store.uploadMemory.Acquire(w.ctx, size) != nil {
+	if w.getError() != nil || w.acquireUploadMemory(size) != nil {
 		onDone(false)
 		return
 	}
 	w.uploads.Go(func() error {
+		defer w.uploadMemory.Release(size)
 		defer w.store.uploadMemory.Release(size)
 		err := w.store.options.Store.Put(w.ctx, key, data)
 		if onDone(err == nil); err != nil {
@@ -142,6 +148,17 @@ func (w *runWriter) upload(key string, data []byte, onDone func(isStored bool)) 
 		}
 		return nil
 	})
+}
+
+func (w *runWriter) acquireUploadMemory(size int64) error {
+	if err := w.uploadMemory.Acquire(w.ctx, size); err != nil {
+		return err
+	}
+	err := w.store.uploadMemory.Acquire(w.ctx, size)
+	if err != nil {
+		w.uploadMemory.Release(size)
+	}
+	return err
 }
 
 // addCommit appends the next commit of the current session, whose payload has only valid messages.
