@@ -10,6 +10,7 @@ the fixes, 20,000 seeds of `8691257` failed 6 in other ways. Three more causes c
 | The status had none while a cache file held the message | The cache's paced writes outlasted the timer | The cache reports how far it has erased |
 | The status had none while a split's parent existed | A timer again, which a slow or failing listing outlasts. A larger listing batch in the simulation had only hidden it. | A late search counts as a holder |
 | A deadline of 10 s was missed after a split | The split's delay ended 2.2 s into a merge of about 2.5 s | It also waits for that round. Waiting only for the merge failed 2 of 20,000 seeds, because a split discards the delete list. |
+| 2 of 10,000 seeds of `f5f33b5` missed it again | A merge made about 75 PUTs in sequence, for 3.4 s. The split also proceeded when the oldest removal changed, although the next was 8 s old. | An erasure overlaps 8 uploads, and the split waits for every due removal. A scenario with many objects failed 24 of 128 seeds before, and none after. |
 | A follower lagged for as long as its partition was idle | It was too full to be sent the entry that releases its buffer, and too current for a snapshot | A drained leader withholds nothing |
 | An erasure stayed overdue for an hour | A slow clock had dated the delete, and its section had to expire | Sections are relocated after half of the deadline |
 | `recover` left a partition without a leader | The survivor judged the quorum by its own, older membership | The newest known one decides |

@@ -30,3 +30,18 @@ func TestErasureMeetsDeadlineDuringRepeatedSplits(t *testing.T) {
 		}
 	})
 }
+
+// Each erasure job writes dozens of objects, and the controller's split cancels one job.
+func TestErasureOfManyObjectsMeetsDeadlineDuringSplit(t *testing.T) {
+	runScenario(t, func(s *settings) {
+		useShortErasure(s)
+		s.DedupWindow, s.sessionCount, s.clientCount = 3*time.Second, 12, 4
+		s.Layout.ObjectSize, s.largeMessageProbability, s.thinkTime = 16<<10, 0.1, 120*time.Millisecond
+	}, func(s *scenario) {
+		s.store.latency = 60 * time.Millisecond
+		s.checkErasureUnderLoad(3 * s.settings.EraseDeadline)
+		if count := len(s.inspectGroups()) - 1; count < 2 {
+			s.fail("the cluster has %d partitions, expected at least 2", count)
+		}
+	})
+}
