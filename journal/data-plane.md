@@ -120,8 +120,8 @@ its own SDK and the same load generator. Steal was at most 0.05 cores, except fo
 By medians, p99 is 0.15 of the release's and 2.7 times the lower bound, and CPU is 0.54 of the release's. The targets of 3 ms,
 2.5 times and 0.5 are all narrowly missed. Runs with a generator delay above 1 ms, so all of the baseline's, are only upper bounds.
 
-Two figures are worse than the release's documented ones, in single runs whose cause is not known. The slowest of ten bursts of
-5,000 commits took 53 ms, against 33 with prefaulted memory. A commit followed by a flush took 176 to 183 ms, against 73 to 82.
+Two figures are worse than the release's documented ones, for causes that are not known. The slowest of ten bursts of
+5,000 commits took 53 and 51 ms, against 33 with prefaulted memory. A commit followed by a flush took 176 to 183 ms, against 73 to 82.
 
 Alternating runs on another set of VMs, as p50/p99 of the middle client:
 
