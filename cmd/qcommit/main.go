@@ -30,6 +30,7 @@ func newRootCommand() *cobra.Command {
 			if _, isClientCommand := command.Annotations[clientCommandAnnotation]; !isClientCommand {
 				gcdelay.Cancel()
 			}
+			command.SetErr(&serialWriter{output: command.ErrOrStderr()})
 			return applyEnvironment(command.Flags())
 		},
 	}

@@ -28,3 +28,15 @@ func startProgress(output io.Writer, describeProgress func() string) (stopProgre
 		reporter.Wait()
 	}
 }
+
+// serialWriter lets progress lines and the messages of other goroutines share any writer.
+type serialWriter struct {
+	mutex  sync.Mutex
+	output io.Writer
+}
+
+func (w *serialWriter) Write(data []byte) (int, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.output.Write(data)
+}
