@@ -186,7 +186,7 @@ func (n *Node) supervise() {
 	switch {
 	case needsRetirement(err):
 		err = n.retire(err)
-	case err == nil && errors.Is(closeError, syscall.ENOSPC):
+	case err == nil && errors.Is(closeError, syscall.ENOSPC) && !errors.Is(closeError, syscall.EIO):
 		// As after a crash, the unwritten records were never reported as synced.
 		n.config.Logger.Warn("the disk has no space for the last WAL records at shutdown", "error", closeError)
 		n.writeFinalWitness()
