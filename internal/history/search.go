@@ -12,6 +12,12 @@ import (
 // An unrestricted search tries every permutation of them, whereas real histories need few.
 var uncertainRunLimits = []int{0, 1, 2, 4, math.MaxInt}
 
+// shortSearchDivisor converts the step limit to that of the first searches.
+const shortSearchDivisor = 36
+
+// maxRefusalOverlap is the number of concurrent refusals whose subsets a search can afford.
+const maxRefusalOverlap = 12
+
 // evidenceCount is the number of events that a failed search reports on each side of its end.
 const evidenceCount = 8
 
@@ -49,8 +55,41 @@ func (e *event) constrainsState() bool {
 	return e.Error == errorInvalid && (e.Request.TruncateFrom != nil || e.Request.TrimBefore != nil)
 }
 
+// findOrder starts with short searches, because exhausting a restricted search can cost far more than
+// finding an order in the next. Each order that they find is valid for the unmodified operations.
 func findOrder(events []*event, stepLimit int) (isValid, isDecided bool) {
 	operations := buildOperations(events)
+	if isValid, isDecided = searchOperations(events, operations, stepLimit/shortSearchDivisor); isDecided {
+		return isValid, true
+	}
+	if isValid, _ = searchOperations(events, delayRefusals(events, operations), stepLimit/shortSearchDivisor); isValid {
+		return true, true
+	}
+	return searchOperations(events, operations, stepLimit)
+}
+
+// delayRefusals moves the call of highly concurrent invalid writes to their return. A search that
+// backtracks across them otherwise tries every subset of them.
+func delayRefusals(events []*event, operations []porcupine.Operation) []porcupine.Operation {
+	delayed := slices.Clone(operations)
+	for index, e := range events {
+		if e.Error == errorInvalid && countOverlappingRefusals(events, e) > maxRefusalOverlap {
+			delayed[index].Call = e.ReturnTime
+		}
+	}
+	return delayed
+}
+
+func countOverlappingRefusals(events []*event, e *event) (count int) {
+	for _, other := range events {
+		if other.Error == errorInvalid && other.CallTime <= e.ReturnTime && e.CallTime <= other.ReturnTime {
+			count++
+		}
+	}
+	return count
+}
+
+func searchOperations(events []*event, operations []porcupine.Operation, stepLimit int) (isValid, isDecided bool) {
 	for _, limit := range uncertainRunLimits {
 		search := &search{uncertainRunLimit: limit, remainingSteps: stepLimit}
 		if porcupine.CheckOperations(search.newModel(), operations) {
