@@ -28,7 +28,11 @@ part of the erasure status is still such a timer.
 | --- | --- | --- |
 | `TestNodeWithoutStoreStaysNearItsBufferLimit` | 4% | The fill reaches 1.05 to 1.07 when a snapshot lets the appends resume. One append is up to 1.6% of the scaled buffer. Resetting the pacing of a full follower did not help: 10 of 200 seeds still failed. |
 | `TestAdmittedRateIsEvenWithSlowStore` | 7% | Mostly, nothing is admitted for the 2 s before the first uploads after the outage end. Starting the check after the first release changed nothing. In another seed a slow node lost its leaderships, and the others' drain estimates needed 10 s to take up its share. |
-| `TestErasureMeetsDeadlineDuringShortLeaderships` | 1 of 128 | Two splits between leaderships of 1 to 3 s |
-| `TestRandomFaults` | 1 of 20,000 | A node that has retired on a full disk returns an error from its clean shutdown |
 | `TestFlushSurvivesLostPutResponses` | 0.4% | 40% of all calls fail, without the S3 client's retries, and a publication needs several in a row |
 | `TestDistantFollowersElectWithoutASplitVote` | 0.4% | The vote is not split, but the leader's first commit comes after the bound |
+
+## Histories that the checker could not decide
+
+After the erasure fixes, seeds 2457 and 6890 of 10,000 exhausted the history search, which tried every subset of many
+concurrent refusals. A short search with those refusals pinned to their return now comes first. It only narrows intervals, so an
+order that it finds is valid. Seeds 1 to 10,000 then passed; the slowest, 6365, takes 70 s of CPU.
