@@ -2,10 +2,11 @@
 export AWS_EC2_METADATA_DISABLED := true
 
 TOOLS := $(CURDIR)/.tools
-LINKER_FLAGS = -X github.com/qcommit/qcommit/internal/buildinfo.linkedRevision=$(shell git rev-parse HEAD 2>/dev/null)
+LINKER_FLAGS = -X github.com/qcommit/qcommit/internal/platform/buildinfo.linkedRevision=$(shell git rev-parse HEAD 2>/dev/null)
 
-# The packages under test/ start clusters of processes. They run one at a time, after all others.
-UNIT_PACKAGES = $(shell go list -e ./... | sed 's|^github.com/qcommit/qcommit|.|' | grep -v '^./test/')
+# These packages start clusters of processes. They run one at a time, after all others.
+PROCESS_PACKAGES = ./test/audit ./test/e2e ./test/scale
+UNIT_PACKAGES = $(filter-out $(PROCESS_PACKAGES),$(shell go list -e ./... | sed 's|^github.com/qcommit/qcommit|.|'))
 
 .PHONY: build demo test race lint generate
 
@@ -17,12 +18,12 @@ demo: build
 
 test:
 	go test -timeout 40m $(UNIT_PACKAGES)
-	go test -timeout 40m -p 1 ./test/...
+	go test -timeout 40m -p 1 $(PROCESS_PACKAGES)
 
 # The end-to-end tests run nodes that have the detector too, and search their logs for its reports.
-# The model shares no state between goroutines.
+# The model shares no state between goroutines, and the simulation runs on one thread.
 race:
-	go test -race -timeout 40m $(filter-out %/rejoinmodel,$(UNIT_PACKAGES))
+	go test -race -timeout 40m $(filter-out %/rejoinmodel %/simulation,$(UNIT_PACKAGES))
 	go build -race -o bin/qcommit-race ./cmd/qcommit
 	QCOMMIT_TEST_BINARY=$(CURDIR)/bin/qcommit-race go test -race -timeout 40m -count 1 ./test/e2e
 

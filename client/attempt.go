@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"github.com/qcommit/qcommit/internal/directack"
+	"github.com/qcommit/qcommit/internal/api/directack"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

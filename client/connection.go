@@ -8,9 +8,9 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/qcommit/qcommit/internal/framing"
-	"github.com/qcommit/qcommit/internal/grpccodec"
-	"github.com/qcommit/qcommit/internal/grpcdial"
+	"github.com/qcommit/qcommit/internal/api/framing"
+	"github.com/qcommit/qcommit/internal/api/grpccodec"
+	"github.com/qcommit/qcommit/internal/api/grpcdial"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

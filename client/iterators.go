@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/api/backend"
 )
 
 // watchWaitMilliseconds is the duration of each long poll of Watch.

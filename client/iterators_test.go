@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/qcommit/qcommit/internal/backend"
-	"github.com/qcommit/qcommit/internal/payload"
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/payload"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

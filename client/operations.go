@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/backend"
-	"github.com/qcommit/qcommit/internal/payload"
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/payload"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/fakecluster"
+	"github.com/qcommit/qcommit/internal/devtools/fakecluster"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/qcommit/qcommit/internal/median"
+	"github.com/qcommit/qcommit/internal/platform/median"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

@@ -9,7 +9,7 @@ COPY internal internal
 COPY proto proto
 ARG REVISION
 RUN CGO_ENABLED=0 go build -trimpath -o /qcommit \
-    -ldflags "-X github.com/qcommit/qcommit/internal/buildinfo.linkedRevision=$REVISION" ./cmd/qcommit && mkdir /data
+    -ldflags "-X github.com/qcommit/qcommit/internal/platform/buildinfo.linkedRevision=$REVISION" ./cmd/qcommit && mkdir /data
 RUN mkdir /root-filesystem && mkdir --mode 1777 /root-filesystem/tmp
 
 FROM scratch

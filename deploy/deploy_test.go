@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/devcluster"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 )
 
 // shell runs scripts in one directory, with qcommit on the PATH and free ports instead of the documented ones.

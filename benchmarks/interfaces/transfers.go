@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/devcluster"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 )
 
 // transferCase is a set of sessions that is exported, imported, imported again and deleted.

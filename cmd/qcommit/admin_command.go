@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/qcommit/qcommit/internal/messagejson"
+	"github.com/qcommit/qcommit/internal/api/messagejson"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

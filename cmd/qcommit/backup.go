@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/qcommit/qcommit/internal/backup"
+	"github.com/qcommit/qcommit/internal/api/statusview"
 	"github.com/qcommit/qcommit/internal/objstore"
-	"github.com/qcommit/qcommit/internal/statusview"
+	"github.com/qcommit/qcommit/internal/transfer/backup"
 )
 
 func init() { commandConstructors = append(commandConstructors, newBackupCommand) }

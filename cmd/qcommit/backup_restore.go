@@ -10,10 +10,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/backup"
-	"github.com/qcommit/qcommit/internal/exporter"
-	"github.com/qcommit/qcommit/internal/importer"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/transfer/backup"
+	"github.com/qcommit/qcommit/internal/transfer/exporter"
+	"github.com/qcommit/qcommit/internal/transfer/importer"
 )
 
 func registerBackupID(command *cobra.Command, backupID *string) {

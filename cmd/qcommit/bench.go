@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/qcommit/qcommit/internal/bench"
+	"github.com/qcommit/qcommit/internal/devtools/bench"
 	"github.com/qcommit/qcommit/internal/objstore"
 )
 

@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/bench"
+	"github.com/qcommit/qcommit/internal/devtools/bench"
 )
 
 // processStartDelay lets the child processes connect their clients before the load starts.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/qcommit/qcommit/internal/chaos"
+	"github.com/qcommit/qcommit/internal/devtools/chaos"
 )
 
 func init() { commandConstructors = append(commandConstructors, newChaosCommand) }

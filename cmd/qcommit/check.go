@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/qcommit/qcommit/internal/history"
+	"github.com/qcommit/qcommit/internal/devtools/history"
 )
 
 func init() { commandConstructors = append(commandConstructors, newCheckCommand) }

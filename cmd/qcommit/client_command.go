@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/qcommit/qcommit/internal/messagetext"
+	"github.com/qcommit/qcommit/internal/api/messagetext"
 )
 
 // clientCommandAnnotation marks the commands that usually send one request and exit.

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/qcommit/qcommit/internal/fakecluster"
+	"github.com/qcommit/qcommit/internal/devtools/fakecluster"
 )
 
 // TestClientCommands runs one scenario, in which each step sees the changes of the earlier ones.

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/grpcdial"
+	"github.com/qcommit/qcommit/internal/api/grpcdial"
 )
 
 // connectionFlags holds the flags of every command that calls a cluster.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/qcommit/qcommit/internal/demo"
+	"github.com/qcommit/qcommit/internal/devtools/demo"
 )
 
 func init() { commandConstructors = append(commandConstructors, newDemoCommand) }

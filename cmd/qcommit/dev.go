@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/qcommit/qcommit/internal/devcluster"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 )
 
 func init() { commandConstructors = append(commandConstructors, newDevCommand) }

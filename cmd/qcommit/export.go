@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/qcommit/qcommit/internal/bucket"
-	"github.com/qcommit/qcommit/internal/exporter"
-	"github.com/qcommit/qcommit/internal/messagetext"
-	"github.com/qcommit/qcommit/internal/statusview"
+	"github.com/qcommit/qcommit/internal/api/messagetext"
+	"github.com/qcommit/qcommit/internal/api/statusview"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/transfer/exporter"
 )
 
 func init() { commandConstructors = append(commandConstructors, newExportCommand) }

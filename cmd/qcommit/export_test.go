@@ -5,12 +5,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/qcommit/qcommit/internal/fakestore"
-	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/devtools/fakestore"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/s3test"
-	"github.com/qcommit/qcommit/internal/sched"
-	"github.com/qcommit/qcommit/internal/tree/treetest"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/treetest"
 )
 
 func TestExportAndVerifyCommands(t *testing.T) {

@@ -12,12 +12,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/qcommit/qcommit/internal/disk"
-	"github.com/qcommit/qcommit/internal/exporter"
-	"github.com/qcommit/qcommit/internal/format"
-	"github.com/qcommit/qcommit/internal/logstore"
 	"github.com/qcommit/qcommit/internal/partition"
-	"github.com/qcommit/qcommit/internal/sched"
+	"github.com/qcommit/qcommit/internal/platform/disk"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/transfer/exporter"
 )
 
 func init() { commandConstructors = append(commandConstructors, newExtractCommand) }

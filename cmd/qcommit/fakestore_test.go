@@ -6,7 +6,7 @@ import (
 	"io"
 	"testing"
 
-	"github.com/qcommit/qcommit/internal/fakestore"
+	"github.com/qcommit/qcommit/internal/devtools/fakestore"
 )
 
 func TestFakeStorePrintsItsEndpointAndAppliesFlags(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/importer"
+	"github.com/qcommit/qcommit/internal/transfer/importer"
 )
 
 func init() { commandConstructors = append(commandConstructors, newImportCommand) }

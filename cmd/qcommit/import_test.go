@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/qcommit/qcommit/internal/fakecluster"
+	"github.com/qcommit/qcommit/internal/devtools/fakecluster"
 )
 
 type textByName = map[string]string

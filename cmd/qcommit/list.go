@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/api/backend"
 )
 
 func init() { commandConstructors = append(commandConstructors, newListCommand) }

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/qcommit/qcommit/internal/gcdelay"
-	"github.com/qcommit/qcommit/internal/heaptuning"
+	"github.com/qcommit/qcommit/internal/platform/gcdelay"
+	"github.com/qcommit/qcommit/internal/platform/heaptuning"
 )
 
 // commandConstructors holds one entry per subcommand, added by that subcommand's file.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/qcommit/qcommit/internal/daemon"
 	"github.com/qcommit/qcommit/internal/node"
+	"github.com/qcommit/qcommit/internal/node/daemon"
 )
 
 func init() { commandConstructors = append(commandConstructors, newNodeCommand) }

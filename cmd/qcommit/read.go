@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/messagetext"
+	"github.com/qcommit/qcommit/internal/api/messagetext"
 )
 
 func init() { commandConstructors = append(commandConstructors, newReadCommand) }

@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/qcommit/qcommit/internal/backup"
-	"github.com/qcommit/qcommit/internal/bucket"
 	"github.com/qcommit/qcommit/internal/objstore"
-	"github.com/qcommit/qcommit/internal/sched"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/transfer/backup"
 )
 
 // retryingStoreFlags selects the bucket of a command that reads for a long time.

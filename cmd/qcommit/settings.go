@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/qcommit/qcommit/internal/clustersettings"
+	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

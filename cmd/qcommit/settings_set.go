@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/clustersettings"
-	"github.com/qcommit/qcommit/internal/messagejson"
+	"github.com/qcommit/qcommit/internal/api/clustersettings"
+	"github.com/qcommit/qcommit/internal/api/messagejson"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/qcommit/qcommit/internal/statusview"
+	"github.com/qcommit/qcommit/internal/api/statusview"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/qcommit/qcommit/internal/buildinfo"
+	"github.com/qcommit/qcommit/internal/platform/buildinfo"
 )
 
 func init() { commandConstructors = append(commandConstructors, newVersionCommand) }

@@ -11,15 +11,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/controller"
-	"github.com/qcommit/qcommit/internal/disk/memdisk"
+	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/node"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
-	"github.com/qcommit/qcommit/internal/sched"
-	"github.com/qcommit/qcommit/internal/sched/simsched"
-	"github.com/qcommit/qcommit/internal/transport"
+	"github.com/qcommit/qcommit/internal/platform/memdisk"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/simsched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
-	"github.com/qcommit/qcommit/internal/controller/controllerpb"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 )
 
 const (

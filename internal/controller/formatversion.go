@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
-	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 func isEncryptionEnabled(clusterMap *clustermap.Map) bool {

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/bucket"
-	"github.com/qcommit/qcommit/internal/format"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // ownershipLease is how long after a read of the marker a node starts PUTs. It is shorter than

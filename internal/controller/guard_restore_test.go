@@ -4,13 +4,13 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/qcommit/qcommit/internal/bucket"
 	"github.com/qcommit/qcommit/internal/controller"
-	"github.com/qcommit/qcommit/internal/disk/memdisk"
-	"github.com/qcommit/qcommit/internal/logstore"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
-	"github.com/qcommit/qcommit/internal/sched"
+	"github.com/qcommit/qcommit/internal/platform/memdisk"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
 )
 
 func TestReplacedClusterCannotDeleteObjects(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/bucket"
 	"github.com/qcommit/qcommit/internal/controller"
+	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
-	"github.com/qcommit/qcommit/internal/transport"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/placement"
-	"github.com/qcommit/qcommit/internal/replication/replicationpb"
+	"github.com/qcommit/qcommit/internal/gen/replicationpb"
 )
 
 // completeJoins ends the joining state, in which a node is not ready. An empty node cannot know whose

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
-	"github.com/qcommit/qcommit/internal/controller/controllerpb"
 	"github.com/qcommit/qcommit/internal/controller/slownodes"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/replication"
 )
 

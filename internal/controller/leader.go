@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
-	"github.com/qcommit/qcommit/internal/controller/controllerpb"
 	"github.com/qcommit/qcommit/internal/controller/placement"
 	"github.com/qcommit/qcommit/internal/controller/slownodes"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
-	"github.com/qcommit/qcommit/internal/controller/controllerpb"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 )
 
 // rateTimeConstant is the time constant of the smoothed rates. It spans several load bursts.

@@ -10,10 +10,10 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
-	"github.com/qcommit/qcommit/internal/controller/controllerpb"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/partition"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
-	"github.com/qcommit/qcommit/internal/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/status"
-	"github.com/qcommit/qcommit/internal/transport"
+	"github.com/qcommit/qcommit/internal/network/transport"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

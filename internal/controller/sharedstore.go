@@ -8,11 +8,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/bucket"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/objstore"
-	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
-	"github.com/qcommit/qcommit/internal/sched"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
 )
 
 const (

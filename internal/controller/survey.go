@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/sched"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/sched"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
 const (

@@ -11,16 +11,16 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/backend"
-	"github.com/qcommit/qcommit/internal/cache"
-	"github.com/qcommit/qcommit/internal/clustersettings"
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/controller"
-	"github.com/qcommit/qcommit/internal/format/formatpb"
-	"github.com/qcommit/qcommit/internal/logstore"
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/partition"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
-	"github.com/qcommit/qcommit/internal/sched"
-	"github.com/qcommit/qcommit/internal/tree"
+	"github.com/qcommit/qcommit/internal/storage/cache"
+	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
-	"github.com/qcommit/qcommit/internal/sched"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
 // A node is ready if it is a current voter of every group that depends on it, and can commit in each.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/qcommit/qcommit/internal/disk"
-	"github.com/qcommit/qcommit/internal/logstore"
+	"github.com/qcommit/qcommit/internal/platform/disk"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 )
 
 // The reserve file holds the space in which a log starts on a full disk, such as the one after a retirement.

@@ -5,9 +5,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/qcommit/qcommit/internal/disk/memdisk"
-	"github.com/qcommit/qcommit/internal/logstore"
-	"github.com/qcommit/qcommit/internal/sched"
+	"github.com/qcommit/qcommit/internal/platform/memdisk"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 )
 
 func TestNewLogStartsInTheSpaceOfTheReserveFile(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller"
-	"github.com/qcommit/qcommit/internal/logstore"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
-	"github.com/qcommit/qcommit/internal/sched"
 )
 
 const (

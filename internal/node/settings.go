@@ -3,9 +3,9 @@ package node
 import (
 	"time"
 
-	"github.com/qcommit/qcommit/internal/clustersettings"
+	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
-	"github.com/qcommit/qcommit/internal/controller/controllerpb"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/pacing"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
 )
 
 const (

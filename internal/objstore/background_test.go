@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/fakestore"
+	"github.com/qcommit/qcommit/internal/devtools/fakestore"
 	"github.com/qcommit/qcommit/internal/objstore"
-	"github.com/qcommit/qcommit/internal/pacing"
-	"github.com/qcommit/qcommit/internal/sched"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
 func TestTransfersFollowScheduleAndUseBufferOfContext(t *testing.T) {

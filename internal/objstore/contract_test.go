@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/qcommit/qcommit/internal/fakestore"
+	"github.com/qcommit/qcommit/internal/devtools/fakestore"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/objstore/s3test"

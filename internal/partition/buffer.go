@@ -3,7 +3,7 @@ package partition
 import (
 	"time"
 
-	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/replication"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )

@@ -1,8 +1,8 @@
 package partition
 
 import (
-	"github.com/qcommit/qcommit/internal/backend"
-	"github.com/qcommit/qcommit/internal/directack"
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/directack"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

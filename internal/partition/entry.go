@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/qcommit/qcommit/internal/directack"
-	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/api/directack"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // A log entry is a format version byte, a kind byte and a body.

@@ -7,7 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 func drawRecord(t *rapid.T, baseTime int64) record {

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/qcommit/qcommit/internal/bulk"
-	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/platform/bulk"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // A large payload is stored in fragmentEntries, and the record of its commit has a fragment list as

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/compaction"
-	"github.com/qcommit/qcommit/internal/format/formatpb"
-	"github.com/qcommit/qcommit/internal/sched"
-	"github.com/qcommit/qcommit/internal/tree"
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/compaction"
+	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
 // startMaintenance starts the background tasks that end with the flusher. A change of the cluster's

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // The buffer charges these sizes for index memory, in addition to the bytes in the log. The index

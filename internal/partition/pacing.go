@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/pacing"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
 )
 
 const (

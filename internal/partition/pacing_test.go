@@ -5,9 +5,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/clustersettings"
-	"github.com/qcommit/qcommit/internal/pacing"
-	"github.com/qcommit/qcommit/internal/sched"
+	"github.com/qcommit/qcommit/internal/api/clustersettings"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
 func TestFlushIsPacedUnlessUrgent(t *testing.T) {

@@ -14,13 +14,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/format"
-	"github.com/qcommit/qcommit/internal/format/formatpb"
-	"github.com/qcommit/qcommit/internal/pacing"
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
-	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
-	"github.com/qcommit/qcommit/internal/sched"
-	"github.com/qcommit/qcommit/internal/tree"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
 // storeRetryDelay follows a failed upload, publication or download.

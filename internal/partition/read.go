@@ -10,11 +10,11 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/qcommit/qcommit/internal/format"
-	"github.com/qcommit/qcommit/internal/logstore"
-	"github.com/qcommit/qcommit/internal/payload"
-	"github.com/qcommit/qcommit/internal/sched"
-	"github.com/qcommit/qcommit/internal/tree"
+	"github.com/qcommit/qcommit/internal/api/payload"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/qcommit/qcommit/internal/format"
-	"github.com/qcommit/qcommit/internal/payload"
+	"github.com/qcommit/qcommit/internal/api/payload"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 func TestPagePayloadsOmitRemovedAndUnrequestedMessages(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/backend"
-	"github.com/qcommit/qcommit/internal/clustersettings"
-	"github.com/qcommit/qcommit/internal/format"
-	"github.com/qcommit/qcommit/internal/sched"
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/clustersettings"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/api/backend"
 )
 
 func TestRoundsArePacedOnlyUnderLoad(t *testing.T) {

@@ -9,14 +9,14 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/qcommit/qcommit/internal/backend"
-	"github.com/qcommit/qcommit/internal/compaction"
-	"github.com/qcommit/qcommit/internal/format"
-	"github.com/qcommit/qcommit/internal/format/formatpb"
-	"github.com/qcommit/qcommit/internal/logstore"
-	"github.com/qcommit/qcommit/internal/mempool"
-	"github.com/qcommit/qcommit/internal/pacing"
-	"github.com/qcommit/qcommit/internal/tree"
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/platform/mempool"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/storage/compaction"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // maxSplitDelay bounds the wait of a requested split for an erasure.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/replication"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )

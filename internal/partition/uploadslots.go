@@ -2,7 +2,7 @@ package partition
 
 import (
 	"github.com/qcommit/qcommit/internal/admission"
-	"github.com/qcommit/qcommit/internal/sched"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
 // Parallel uploads share a slow store's bandwidth, so they release nothing for long and then much at once.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/sched"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
 // watch is a long poll that waits for the next change of one session.

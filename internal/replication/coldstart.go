@@ -8,7 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 )
 
 // In a cold start, a quorum of restarted voters continues without having heard from the last voter. No

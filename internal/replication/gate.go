@@ -7,8 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/qcommit/qcommit/internal/rejoin"
-	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/replication/rejoin"
 )
 
 // silenceTimeout is how long a restarted replica waits for a voter before it relies on the bucket.

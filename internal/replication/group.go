@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/qcommit/qcommit/internal/logstore"
-	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 )
 
 const (

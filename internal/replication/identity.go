@@ -3,8 +3,8 @@ package replication
 import (
 	"fmt"
 
-	"github.com/qcommit/qcommit/internal/logstore"
-	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 )
 
 // ReadIdentity returns the IDs of the node that wrote log and of its cluster. Either can be 0.

@@ -3,7 +3,7 @@ package replication
 import (
 	"time"
 
-	"github.com/qcommit/qcommit/internal/sched"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
 // A host that has sent nothing but periodic heartbeats for idleDelay is idle, and ticks at

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/qcommit/qcommit/internal/logstore"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 )
 
 // ErrForkPending is returned by Group.PrepareFork. StateMachine.Apply returns it before it changes any

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
-	"github.com/qcommit/qcommit/internal/transport"
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/network/transport"
 )
 
 const (

@@ -3,7 +3,7 @@ package replication
 import (
 	"testing"
 
-	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 )
 
 func TestOnlyPeersWithoutTrafficOrCommonGroupExpire(t *testing.T) {

@@ -1,6 +1,6 @@
 package replication
 
-import rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
+import rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 
 // LoadingStateMachine is implemented by a StateMachine that can follow the log before it is ready.
 type LoadingStateMachine interface {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 )
 
 // A node that is not idle sends its followers a frame at least every keepaliveInterval, which costs

@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	rpb "github.com/qcommit/qcommit/internal/replication/replicationpb"
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 )
 
 // encode marshals a message that this process built, which cannot fail.

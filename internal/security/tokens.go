@@ -13,7 +13,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/api/backend"
 )
 
 const (

@@ -21,9 +21,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/qcommit/qcommit/internal/backend"
-	"github.com/qcommit/qcommit/internal/grpcdial"
-	"github.com/qcommit/qcommit/internal/payload"
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/grpcdial"
+	"github.com/qcommit/qcommit/internal/api/payload"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/framing"
-	"github.com/qcommit/qcommit/internal/grpccodec"
-	"github.com/qcommit/qcommit/internal/poller"
+	"github.com/qcommit/qcommit/internal/api/framing"
+	"github.com/qcommit/qcommit/internal/api/grpccodec"
+	"github.com/qcommit/qcommit/internal/network/poller"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )

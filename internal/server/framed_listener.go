@@ -6,8 +6,8 @@ import (
 	"net"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/framing"
-	"github.com/qcommit/qcommit/internal/poller"
+	"github.com/qcommit/qcommit/internal/api/framing"
+	"github.com/qcommit/qcommit/internal/network/poller"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )

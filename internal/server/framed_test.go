@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/framing"
+	"github.com/qcommit/qcommit/internal/api/framing"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

@@ -7,9 +7,9 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/backend"
-	"github.com/qcommit/qcommit/internal/bulk"
-	"github.com/qcommit/qcommit/internal/grpccodec"
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/grpccodec"
+	"github.com/qcommit/qcommit/internal/platform/bulk"
 	"github.com/qcommit/qcommit/internal/security"
 )
 

@@ -7,9 +7,9 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/qcommit/qcommit/internal/backend"
-	"github.com/qcommit/qcommit/internal/jsonscan"
-	"github.com/qcommit/qcommit/internal/messagetext"
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/jsonscan"
+	"github.com/qcommit/qcommit/internal/api/messagetext"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

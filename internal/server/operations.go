@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )

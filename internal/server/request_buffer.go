@@ -3,7 +3,7 @@ package server
 import (
 	"context"
 
-	"github.com/qcommit/qcommit/internal/grpccodec"
+	"github.com/qcommit/qcommit/internal/api/grpccodec"
 )
 
 // requestBuffer is a pooled buffer whose size is reserved in a budget.

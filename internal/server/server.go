@@ -27,9 +27,9 @@ import (
 
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/admission"
-	"github.com/qcommit/qcommit/internal/backend"
-	"github.com/qcommit/qcommit/internal/framing"
-	"github.com/qcommit/qcommit/internal/portshare"
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/framing"
+	"github.com/qcommit/qcommit/internal/network/portshare"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )

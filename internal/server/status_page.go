@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/statusview"
 	"github.com/qcommit/qcommit/internal/security"
-	"github.com/qcommit/qcommit/internal/statusview"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

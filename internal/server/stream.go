@@ -10,7 +10,7 @@ import (
 
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/admission"
-	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )

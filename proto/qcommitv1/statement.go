@@ -1,6 +1,6 @@
 package qcommitv1
 
-import "github.com/qcommit/qcommit/internal/directack"
+import "github.com/qcommit/qcommit/internal/api/directack"
 
 // GetStatement returns what the replica states about the entry that holds the responses.
 func (a *ReplicaAck) GetStatement() directack.Statement {

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/backup"
-	"github.com/qcommit/qcommit/internal/bench"
-	"github.com/qcommit/qcommit/internal/devcluster"
+	"github.com/qcommit/qcommit/internal/devtools/bench"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
+	"github.com/qcommit/qcommit/internal/transfer/backup"
 )
 
 func TestBackupUnderLoadRestoresSessionsAndCluster(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"github.com/chromedp/cdproto/fetch"
 	"github.com/chromedp/chromedp"
 
-	"github.com/qcommit/qcommit/internal/devcluster"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 	"github.com/qcommit/qcommit/internal/security"
 )
 

@@ -9,10 +9,10 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/qcommit/qcommit/internal/bench"
-	"github.com/qcommit/qcommit/internal/chaos"
-	"github.com/qcommit/qcommit/internal/demo"
-	"github.com/qcommit/qcommit/internal/devcluster"
+	"github.com/qcommit/qcommit/internal/devtools/bench"
+	"github.com/qcommit/qcommit/internal/devtools/chaos"
+	"github.com/qcommit/qcommit/internal/devtools/demo"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 )
 
 // runJSONCommand runs a subcommand with --json, requires success and decodes its output.

@@ -20,8 +20,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/bench"
-	"github.com/qcommit/qcommit/internal/devcluster"
+	"github.com/qcommit/qcommit/internal/devtools/bench"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 )
 
 // extractRelease returns a cluster directory without addresses, so that the cluster gets free ports.

@@ -20,11 +20,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/devcluster"
-	"github.com/qcommit/qcommit/internal/fakestore"
-	"github.com/qcommit/qcommit/internal/format"
-	"github.com/qcommit/qcommit/internal/grpcdial"
+	"github.com/qcommit/qcommit/internal/api/grpcdial"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
+	"github.com/qcommit/qcommit/internal/devtools/fakestore"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

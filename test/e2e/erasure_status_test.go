@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/qcommit/qcommit/internal/devcluster"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

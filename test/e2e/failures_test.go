@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/bench"
-	"github.com/qcommit/qcommit/internal/devcluster"
-	"github.com/qcommit/qcommit/internal/fakestore"
+	"github.com/qcommit/qcommit/internal/devtools/bench"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
+	"github.com/qcommit/qcommit/internal/devtools/fakestore"
 )
 
 func TestKillOneThenAllNodesLosesNothing(t *testing.T) {

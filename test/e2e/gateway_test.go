@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/bench"
-	"github.com/qcommit/qcommit/internal/devcluster"
-	"github.com/qcommit/qcommit/internal/framing"
+	"github.com/qcommit/qcommit/internal/api/framing"
+	"github.com/qcommit/qcommit/internal/devtools/bench"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/qcommit/qcommit/internal/bench"
-	"github.com/qcommit/qcommit/internal/devcluster"
+	"github.com/qcommit/qcommit/internal/devtools/bench"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 )
 
 // fetchPage returns the status code and the body of a GET request to node.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/qcommit/qcommit/internal/devcluster"
-	"github.com/qcommit/qcommit/internal/fakestore"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
+	"github.com/qcommit/qcommit/internal/devtools/fakestore"
 	"github.com/qcommit/qcommit/internal/objstore"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )

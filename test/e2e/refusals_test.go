@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/devcluster"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 )
 
 // requireRefusal runs node 0's command with more arguments, and requires an exit that names the cause.

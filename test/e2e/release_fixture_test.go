@@ -17,11 +17,11 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/bucket"
-	"github.com/qcommit/qcommit/internal/devcluster"
-	"github.com/qcommit/qcommit/internal/format"
-	"github.com/qcommit/qcommit/internal/format/formatpb"
-	"github.com/qcommit/qcommit/internal/payload"
+	"github.com/qcommit/qcommit/internal/api/payload"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // scripts/write-release-fixture runs this file in the source tree of a release, so it may use only

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/backend"
+	"github.com/qcommit/qcommit/internal/api/backend"
 )
 
 // waitForDedupExpiry returns once the partition of sessionID has dropped its earlier deduplication records.

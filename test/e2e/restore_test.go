@@ -12,12 +12,12 @@ import (
 	"testing"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/bucket"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
-	"github.com/qcommit/qcommit/internal/controller/controllerpb"
-	"github.com/qcommit/qcommit/internal/devcluster"
-	"github.com/qcommit/qcommit/internal/fakestore"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
+	"github.com/qcommit/qcommit/internal/devtools/fakestore"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
 )
 
 // clearRecordedPorts sets the ports in the bootstrap plan to 0, which refuses every connection. A restore

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/devcluster"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 )
 
 const idleSessionCount = 30

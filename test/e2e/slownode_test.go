@@ -5,8 +5,8 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/qcommit/qcommit/internal/bench"
-	"github.com/qcommit/qcommit/internal/devcluster"
+	"github.com/qcommit/qcommit/internal/devtools/bench"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 )
 
 func TestStatusNamesSlowNodeThatLeadsNothing(t *testing.T) {

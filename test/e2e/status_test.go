@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/fakestore"
+	"github.com/qcommit/qcommit/internal/devtools/fakestore"
 )
 
 func matchPattern(text, pattern string) error {

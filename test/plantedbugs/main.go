@@ -5,7 +5,7 @@
 // A bug is a file bugs/NAME.bug:
 //
 //	# A retry is evaluated as a new commit.
-//	test internal/simulation TestRandomFaults -seeds 20
+//	test test/simulation TestRandomFaults -seeds 20
 //	file internal/partition/writer.go
 //	- write.HasCommitID && !w.checkCommitID(write)
 //	+ false

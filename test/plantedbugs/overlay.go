@@ -12,7 +12,7 @@ import (
 
 // defaultFlags applies, by directory, to a test without flags. A scenario gets 10 seeds instead of 3: some
 // catch their bug in only a part of the seeds, and every source change gives each seed another schedule.
-var defaultFlags = map[string]string{"internal/simulation": "-seeds 200"}
+var defaultFlags = map[string]string{"test/simulation": "-seeds 200"}
 
 // runWithOverlay calls run with the path of a temporary file for the go command's -overlay flag.
 func runWithOverlay(planted bug, run func(overlayPath string) error) error {

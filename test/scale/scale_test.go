@@ -22,8 +22,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/bench"
-	"github.com/qcommit/qcommit/internal/devcluster"
+	"github.com/qcommit/qcommit/internal/devtools/bench"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

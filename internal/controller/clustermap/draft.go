@@ -3,8 +3,8 @@ package clustermap
 import (
 	"slices"
 
-	"github.com/qcommit/qcommit/internal/controller/controllerpb"
-	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // Draft is the next version of a Map, under construction.

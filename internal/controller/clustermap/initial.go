@@ -4,8 +4,8 @@ import (
 	"math"
 
 	"github.com/qcommit/qcommit/internal/controller/placement"
-	"github.com/qcommit/qcommit/internal/format"
-	"github.com/qcommit/qcommit/internal/replication/replicationpb"
+	"github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // NewEmptyManifests divides the hash space into count equal ranges.

@@ -3,9 +3,9 @@ package clustermap
 import (
 	"slices"
 
-	"github.com/qcommit/qcommit/internal/controller/controllerpb"
 	"github.com/qcommit/qcommit/internal/controller/placement"
-	"github.com/qcommit/qcommit/internal/replication/replicationpb"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/gen/replicationpb"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

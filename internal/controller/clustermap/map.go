@@ -10,8 +10,8 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/qcommit/qcommit/internal/controller/controllerpb"
 	"github.com/qcommit/qcommit/internal/controller/placement"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 )
 
 // ControllerID is the group ID, and the first hash, of the controller's record.

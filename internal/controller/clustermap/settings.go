@@ -3,9 +3,9 @@ package clustermap
 import (
 	"fmt"
 
-	"github.com/qcommit/qcommit/internal/clustersettings"
-	"github.com/qcommit/qcommit/internal/controller/controllerpb"
-	"github.com/qcommit/qcommit/internal/format"
+	"github.com/qcommit/qcommit/internal/api/clustersettings"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

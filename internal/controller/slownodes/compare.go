@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/controller/controllerpb"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 )
 
 // measure is a latency that nodes report.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/controller/controllerpb"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/controller/controllerpb"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 )
 
 type cluster struct {

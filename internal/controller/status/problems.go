@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
-	"github.com/qcommit/qcommit/internal/controller/controllerpb"
 	"github.com/qcommit/qcommit/internal/controller/placement"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )

@@ -3,7 +3,7 @@ package status
 import (
 	"slices"
 
-	"github.com/qcommit/qcommit/internal/clustersettings"
+	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 )
 

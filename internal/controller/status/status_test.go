@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
-	"github.com/qcommit/qcommit/internal/controller/controllerpb"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 

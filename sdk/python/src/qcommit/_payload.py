@@ -1,4 +1,4 @@
-"""Compresses a large commit into the payload that the nodes store; see internal/payload."""
+"""Compresses a large commit into the payload that the nodes store; see internal/api/payload."""
 
 import sys
 from collections.abc import Sequence

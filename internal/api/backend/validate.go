@@ -1,0 +1,120 @@
+package backend
+
+import (
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/qcommit/qcommit/internal/api/payload"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// The limits of the public API. Each is inclusive.
+const (
+	MaxSessionIDSize = 1024
+	MaxCommitIDSize  = 128
+	MaxMessageCount  = payload.MaxMessageCount
+	// MaxCommitSize bounds the sum of the uncompressed message sizes of one commit.
+	MaxCommitSize       = payload.MaxSize
+	MaxWaitMilliseconds = 60_000
+	MaxListLimit        = 10_000
+	// MaxPrecedingCommitIDCount bounds Request.preceding_commit_ids.
+	MaxPrecedingCommitIDCount = 16
+)
+
+const (
+	// DefaultListLimit applies to a list request whose limit is 0.
+	DefaultListLimit = 1000
+	// ReadPageSize is the size at which a read response ends, at the next commit boundary.
+	ReadPageSize = 4 << 20
+)
+
+// HashSessionID returns the hash that selects the session's partition.
+func HashSessionID(id string) uint64 {
+	return xxhash.Sum64String(id)
+}
+
+// NewInvalidArgumentError returns an INVALID_ARGUMENT error with a formatted message.
+func NewInvalidArgumentError(format string, arguments ...any) *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, format, arguments...)
+}
+
+// NewTooLargeError returns a TOO_LARGE error for a field that has count units, more than limit.
+func NewTooLargeError(field string, count, limit int, unit string) *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_TOO_LARGE, "%s has %d %s; the limit is %d", field, count, unit, limit)
+}
+
+// ValidateSessionID checks that id is 1 to MaxSessionIDSize bytes of UTF-8 without control characters.
+func ValidateSessionID(id string) *pb.Error {
+	if id == "" {
+		return NewInvalidArgumentError("session_id is missing or empty; expected 1 to %d bytes", MaxSessionIDSize)
+	}
+	return validateIdentifier("session_id", id, MaxSessionIDSize)
+}
+
+// validateIdentifier checks that value is at most sizeLimit bytes of UTF-8 without control characters.
+func validateIdentifier(field, value string, sizeLimit int) *pb.Error {
+	if len(value) > sizeLimit {
+		return NewTooLargeError(field, len(value), sizeLimit, "bytes")
+	}
+	for offset, character := range value {
+		if character >= ' ' && character <= '~' {
+			continue
+		}
+		if _, size := utf8.DecodeRuneInString(value[offset:]); character == utf8.RuneError && size == 1 {
+			return NewInvalidArgumentError("%s %q has invalid UTF-8 at byte %d", field, value, offset)
+		}
+		if unicode.IsControl(character) {
+			return NewInvalidArgumentError("%s %q has the control character %U at byte %d", field, value, character, offset)
+		}
+	}
+	return nil
+}
+
+// ValidateRead checks the session ID and the combination of options.
+func ValidateRead(request *pb.ReadRequest) *pb.Error {
+	if err := ValidateSessionID(request.SessionId); err != nil {
+		return err
+	}
+	switch {
+	case request.FromIndex != nil && request.LastCount != nil:
+		return NewInvalidArgumentError("from_index (%d) and last_count (%d) are mutually exclusive", *request.FromIndex, *request.LastCount)
+	case request.WaitMs > MaxWaitMilliseconds:
+		return NewInvalidArgumentError("wait_ms is %d; the limit is %d", request.WaitMs, MaxWaitMilliseconds)
+	case request.WaitMs > 0 && request.AfterVersion == nil:
+		return NewInvalidArgumentError("wait_ms is %d but after_version is missing; a long poll requires both", request.WaitMs)
+	}
+	return nil
+}
+
+// ValidateList checks the prefix and the limit of a list request.
+func ValidateList(prefix string, limit uint32) *pb.Error {
+	if limit > MaxListLimit {
+		return NewInvalidArgumentError("limit is %d; the limit is %d", limit, MaxListLimit)
+	}
+	return validateIdentifier("prefix", prefix, MaxSessionIDSize)
+}
+
+// ValidateListPartition checks the prefix, the lower bound and the limit.
+func ValidateListPartition(request *pb.ListPartitionRequest) *pb.Error {
+	if err := ValidateList(request.Prefix, request.Limit); err != nil {
+		return err
+	}
+	return validateIdentifier("after_session_id", request.AfterSessionId, MaxSessionIDSize)
+}
+
+// ValidateMessages checks the count and the total size of a commit's messages.
+func ValidateMessages(messages [][]byte) *pb.Error {
+	if len(messages) > MaxMessageCount {
+		return NewTooLargeError("messages", len(messages), MaxMessageCount, "elements")
+	}
+	size := 0
+	for _, message := range messages {
+		size += len(message)
+	}
+	if size > MaxCommitSize {
+		return NewTooLargeError("messages", size, MaxCommitSize, "bytes")
+	}
+	return nil
+}

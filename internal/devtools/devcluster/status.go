@@ -1,0 +1,66 @@
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/api/grpcdial"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+const statusPollInterval = 200 * time.Millisecond
+
+// GetStatus returns the cluster's status as the node reports it.
+func (n *Node) GetStatus(ctx context.Context) (*pb.ClusterStatus, error) {
+	connection, err := grpcdial.Dial(n.GRPCAddress, n.access.tls, n.access.adminToken)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return pb.NewAdminClient(connection).GetStatus(ctx, &pb.GetStatusRequest{})
+}
+
+// WaitUntilRepaired waits until nodes are ready and are the only members of the cluster, every
+// partition has a leader and three voters, no replica is moving, and the status has no problem.
+func WaitUntilRepaired(ctx context.Context, nodes []*Node) error {
+	for {
+		for _, node := range nodes {
+			if err := node.WaitUntilReady(ctx); err != nil {
+				return err
+			}
+		}
+		status, err := nodes[0].GetStatus(ctx)
+		if err == nil {
+			err = checkRepaired(status, len(nodes))
+		}
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("wait for repair: %w; last status: %w", context.Cause(ctx), err)
+		case <-time.After(statusPollInterval):
+		}
+	}
+}
+
+func checkRepaired(status *pb.ClusterStatus, nodeCount int) error {
+	var problems []error
+	for _, problem := range status.Problems {
+		problems = append(problems, errors.New(problem.Message))
+	}
+	if len(status.Nodes) != nodeCount {
+		problems = append(problems, fmt.Errorf("the cluster has %d nodes; expected %d", len(status.Nodes), nodeCount))
+	}
+	for _, partition := range status.Partitions {
+		if partition.IsMoving || partition.LeaderAddress == "" || len(partition.Addresses) != MinNodeCount {
+			problems = append(problems, fmt.Errorf("partition %s has leader %q and voters %v; moving: %t",
+				partition.FirstHash, partition.LeaderAddress, partition.Addresses, partition.IsMoving))
+		}
+	}
+	return errors.Join(problems...)
+}

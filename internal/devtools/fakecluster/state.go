@@ -1,0 +1,136 @@
+package fakecluster
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/payload"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// PageMessageCount is the most messages in a read response. A long poll returns at once.
+const PageMessageCount = 100
+
+type state struct {
+	lastVersion uint64
+	sessions    map[string]*session
+	results     map[[16]byte]result
+}
+
+type session struct {
+	version, rewriteVersion, firstIndex uint64
+	// messages includes the trimmed ones.
+	messages [][]byte
+}
+
+type result struct {
+	fingerprint uint64
+	response    *pb.Response
+}
+
+func (s *state) execute(request *pb.Request, sessionID string, route *pb.Route) *pb.Response {
+	current := s.sessions[sessionID]
+	switch {
+	case !s.hasAcceptedPredecessors(sessionID, request.PrecedingCommitIds):
+		return &pb.Response{Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER}}
+	case request.Commit != nil:
+		return s.executeWrite(backend.PrepareCommit(request.Commit))
+	case request.Delete != nil:
+		return s.executeWrite(backend.PrepareDelete(request.Delete))
+	case request.ListPartition != nil:
+		return &pb.Response{ListPartition: s.listSessions(request.ListPartition, route)}
+	case request.FlushPartition != nil:
+		return &pb.Response{FlushPartition: &pb.FlushPartitionResponse{LastHash: route.LastHash}}
+	case current == nil:
+		return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "session %q does not exist", sessionID)}
+	case request.Read != nil:
+		return &pb.Response{Read: current.readPage(request.Read)}
+	default:
+		return &pb.Response{Stat: &pb.StatResponse{Version: current.version, FirstIndex: current.firstIndex, NextIndex: uint64(len(current.messages))}}
+	}
+}
+
+func (s *state) hasAcceptedPredecessors(sessionID string, commitIDs []string) bool {
+	write := backend.Write{SessionID: sessionID}
+	return write.SetPredecessors(commitIDs) == nil && !slices.ContainsFunc(write.Predecessors,
+		func(predecessor backend.Predecessor) bool { return s.results[predecessor.DedupKey].response == nil })
+}
+
+func (s *state) executeWrite(write backend.Write, err *pb.Error) *pb.Response {
+	if err != nil {
+		return &pb.Response{Error: err}
+	}
+	if first, isDuplicate := s.results[write.DedupKey]; isDuplicate && first.fingerprint == write.Fingerprint {
+		return first.response.CloneVT()
+	} else if isDuplicate {
+		return &pb.Response{Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED}}
+	}
+	current, exists := s.sessions[write.SessionID]
+	if !exists {
+		current = &session{}
+	}
+	if write.ExpectedVersion != nil && *write.ExpectedVersion != current.version {
+		return &pb.Response{Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT, CurrentVersion: current.version}}
+	}
+	response := &pb.Response{}
+	if write.IsDelete {
+		delete(s.sessions, write.SessionID)
+		response.Delete = &pb.DeleteResponse{Deleted: exists}
+	} else {
+		s.lastVersion++
+		s.sessions[write.SessionID] = current
+		response.Commit = current.applyCommit(write, s.lastVersion)
+	}
+	s.results[write.DedupKey] = result{write.Fingerprint, response.CloneVT()}
+	return response
+}
+
+func (s *session) applyCommit(write backend.Write, version uint64) *pb.CommitResponse {
+	if s.version == 0 || write.TruncateFrom != nil {
+		s.rewriteVersion = version
+	}
+	if write.TruncateFrom != nil {
+		s.messages, s.firstIndex = slices.Clone(s.messages[:*write.TruncateFrom]), min(s.firstIndex, *write.TruncateFrom)
+	}
+	if write.TrimBefore != nil {
+		s.firstIndex = max(s.firstIndex, *write.TrimBefore)
+	}
+	messages, _ := payload.Decode(write.Payload) // PrepareCommit has validated it.
+	firstIndex := uint64(len(s.messages))
+	s.version, s.messages = version, append(s.messages, messages...)
+	return &pb.CommitResponse{Version: version, FirstIndex: firstIndex, NextIndex: uint64(len(s.messages))}
+}
+
+func (s *session) readPage(request *pb.ReadRequest) *pb.ReadResponse {
+	end := uint64(len(s.messages))
+	first := min(request.GetFromIndex(), end)
+	if request.LastCount != nil {
+		first = end - min(*request.LastCount, end)
+	}
+	first = max(first, s.firstIndex)
+	next := min(end, first+PageMessageCount)
+	if request.Limit > 0 {
+		next = min(next, first+request.Limit)
+	}
+	return &pb.ReadResponse{Messages: s.messages[first:next], FirstIndex: first, NextIndex: next, Version: s.version, RewriteVersion: s.rewriteVersion, HasMore: next < end}
+}
+
+func (s *state) listSessions(request *pb.ListPartitionRequest, route *pb.Route) *pb.ListPartitionResponse {
+	response := &pb.ListPartitionResponse{LastHash: route.LastHash}
+	var ids []string
+	for id := range s.sessions {
+		if id <= request.AfterSessionId || !strings.HasPrefix(id, request.Prefix) {
+			continue
+		}
+		if hash := backend.HashSessionID(id); hash >= route.FirstHash && hash <= route.LastHash {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	response.HasMore = len(ids) > int(request.Limit)
+	for _, id := range ids[:min(len(ids), int(request.Limit))] {
+		response.Sessions = append(response.Sessions, &pb.SessionSummary{SessionId: id, Version: s.sessions[id].version})
+	}
+	return response
+}

@@ -1,0 +1,146 @@
+package transport
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/network/poller"
+)
+
+// link is one established connection. It implements poller.Handler.
+type link struct {
+	network    *TCP
+	connection *poller.Conn
+	key        linkKey
+	reader     frameReader
+	// ctx ends with the connection, and has the reason as its cause.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// writer is the only sender that may write to an incoming link.
+	writer atomic.Pointer[sender]
+}
+
+// linkKey has the peer's TCP.instanceID, or 0 if the peer does not read its outgoing connections.
+type linkKey struct {
+	instanceID uint64
+	channel    Channel
+}
+
+func (t *TCP) newLink(socket net.Conn) (*link, error) {
+	if err := configureSocket(socket); err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	connection, err := poller.NewConn(socket)
+	if err != nil {
+		return nil, err
+	}
+	l := &link{network: t, connection: connection}
+	l.ctx, l.cancel = context.WithCancelCause(t.ctx)
+	context.AfterFunc(l.ctx, func() { connection.Close() })
+	return l, nil
+}
+
+func (t *TCP) acceptLink(socket net.Conn) {
+	l, err := t.newLink(socket)
+	if err != nil {
+		t.logIncomingFailure(socket, err)
+		return
+	}
+	if err = l.receiveHandshake(); err == nil {
+		t.incomingLinks.Store(l.key, l)
+		err = t.pollers[l.key.channel].Add(l.connection, l)
+	}
+	if err != nil {
+		l.cancel(err)
+	}
+	context.AfterFunc(l.ctx, func() {
+		t.incomingLinks.CompareAndDelete(l.key, l)
+		t.logIncomingFailure(socket, context.Cause(l.ctx))
+	})
+}
+
+func (t *TCP) logIncomingFailure(socket net.Conn, err error) {
+	if !errors.Is(err, io.EOF) && t.ctx.Err() == nil {
+		t.options.Logger.Info("incoming peer connection failed", "remote_address", socket.RemoteAddr().String(), "error", err)
+	}
+}
+
+// dialLink falls back to the previous protocol version, whose nodes close the connection at a newer one.
+func (t *TCP) dialLink(address string, channel Channel, version byte) (*link, error) {
+	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(t.ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	l, err := t.newLink(socket)
+	if err != nil {
+		return nil, err
+	}
+	l.key.channel = channel
+	if err = l.sendHandshake(address, version); err == nil {
+		err = t.pollers[channel].Add(l.connection, l)
+	}
+	if err == nil {
+		return l, nil
+	}
+	l.cancel(err)
+	if version > oneWayProtocolVersion && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)) {
+		return t.dialLink(address, channel, version-1)
+	}
+	return nil, fmt.Errorf("handshake: %w", err)
+}
+
+// HandleInput implements poller.Handler.
+func (l *link) HandleInput(input []byte) int {
+	rest := input
+	for {
+		message, isValid := cutFrame(rest)
+		if !isValid {
+			return len(input) - len(rest)
+		}
+		l.deliverMessage(bytes.Clone(message))
+		rest = rest[frameHeaderSize+len(message):]
+	}
+}
+
+// ReceiveMessage implements poller.Handler.
+func (l *link) ReceiveMessage(source io.Reader) error {
+	l.reader.source = source
+	message, err := l.reader.readMessage()
+	if err == nil {
+		l.deliverMessage(message)
+	}
+	return err
+}
+
+// HandleClose implements poller.Handler.
+func (l *link) HandleClose(err error) { l.cancel(err) }
+
+func (l *link) deliverMessage(message []byte) {
+	l.network.metrics.receivedBytes.Add(float64(frameHeaderSize + len(message)))
+	if handler := l.network.getHandler(l.key.channel); handler != nil {
+		handler.HandleMessage(message)
+	}
+}
+
+// write sends what an earlier TryWrite has left, and then data.
+func (l *link) write(data []byte) error {
+	err := cmp.Or(l.connection.SetWriteDeadline(time.Now().Add(progressTimeout)), l.connection.Flush())
+	for chunk := range slices.Chunk(data, maxRetainedBufferSize) {
+		if err = cmp.Or(err, l.connection.SetWriteDeadline(time.Now().Add(progressTimeout))); err == nil {
+			_, err = l.connection.Write(chunk)
+		}
+	}
+	if err != nil {
+		l.cancel(err)
+	}
+	return err
+}

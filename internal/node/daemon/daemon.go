@@ -1,0 +1,200 @@
+// Package daemon runs a node as a process: it connects the node to the operating system, the object
+// store and the network servers.
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/qcommit/qcommit/internal/controller"
+	"github.com/qcommit/qcommit/internal/network/poller"
+	"github.com/qcommit/qcommit/internal/network/transport"
+	"github.com/qcommit/qcommit/internal/node"
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/buildinfo"
+	"github.com/qcommit/qcommit/internal/platform/bulk"
+	"github.com/qcommit/qcommit/internal/platform/disk"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/security"
+	"github.com/qcommit/qcommit/internal/server"
+)
+
+// peerBulkSize is the input from which the event loop leaves reading a peer to another goroutine.
+const peerBulkSize = 96 << 10
+
+// shutdownTimeout bounds the wait for requests in flight.
+const shutdownTimeout = 3 * time.Second
+
+// Options configure a node process.
+type Options struct {
+	DataDirectory, StoreURL          string
+	ListenAddress, HTTPListenAddress string
+	// AdvertiseAddress defaults to the bound ListenAddress.
+	AdvertiseAddress string
+	Zone             string
+	Seeds            []string
+	// ShutdownDelay is the minimum time for which the node serves as unready before its listeners close.
+	ShutdownDelay time.Duration
+	ClientRouting server.Routing
+	// Security is nil for a node without TLS and tokens.
+	Security      *security.Config
+	HasTestFaults bool
+	AllowsTmpfs   bool
+	Logger        *slog.Logger
+
+	node.Settings
+}
+
+func (o Options) validate() error {
+	for _, seed := range o.Seeds {
+		if _, _, err := net.SplitHostPort(seed); err != nil {
+			return fmt.Errorf("--join: %w", err)
+		}
+	}
+	flag, address := "--advertise", o.AdvertiseAddress
+	if address == "" {
+		flag, address = "--listen", o.ListenAddress
+	}
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return fmt.Errorf("%s: %w", flag, err)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("%s is %q, at which others cannot reach this node; set --advertise to its host name and port", flag, address)
+	}
+	if o.ShutdownDelay < 0 {
+		return fmt.Errorf("--shutdown-delay is %v, but the minimum is 0", o.ShutdownDelay)
+	}
+	return o.Validate()
+}
+
+// Run serves until ctx is canceled or the node fails.
+func Run(ctx context.Context, options Options) error {
+	if err := options.validate(); err != nil {
+		return err
+	}
+	configureGarbageCollector(options.Settings)
+	bulk.SetParallelism(runtime.GOMAXPROCS(0) / 2)
+	coreCount := configureProcessors()
+	for {
+		if err := runNode(ctx, options, coreCount); !errors.Is(err, node.ErrRetired) {
+			return err
+		}
+	}
+}
+
+// runNode runs one identity of the node.
+func runNode(ctx context.Context, options Options, coreCount int) error {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	promauto.With(registry).NewGauge(prometheus.GaugeOpts{
+		Name: "qcommit_build_info", Help: "1, with the version of the binary.",
+		ConstLabels: prometheus.Labels{"version": buildinfo.GetVersion()},
+	}).Set(1)
+	storeHealth := new(objstore.Health)
+	store, err := objstore.Open(ctx, options.StoreURL, objstore.Options{Registerer: registry, Health: storeHealth})
+	if err != nil {
+		return fmt.Errorf("--store: %w", err)
+	}
+	loopPoller, err := poller.New(poller.Options{BulkSize: peerBulkSize})
+	if err != nil {
+		return err
+	}
+	defer loopPoller.Close()
+	listener, err := net.Listen("tcp", options.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	network, err := transport.NewTCP(transport.TCPOptions{
+		Listener: listener, ServerTLS: options.Security.NewPeerServerTLS(), ClientTLS: options.Security.NewPeerClientTLS(),
+		Logger: options.Logger, Registerer: registry, ReplicationPoller: loopPoller,
+	})
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	defer network.Close()
+	httpListener, err := net.Listen("tcp", options.HTTPListenAddress)
+	if err != nil {
+		return fmt.Errorf("--http-listen: %w", err)
+	}
+	defer httpListener.Close()
+	if err := checkDataDirectory(options.DataDirectory); err != nil {
+		return fmt.Errorf("--data-dir: %w", err)
+	}
+	directory, err := disk.OpenDirectory(options.DataDirectory)
+	if err != nil {
+		return fmt.Errorf("--data-dir: %w", err)
+	}
+	defer directory.Close()
+	if directory.IsVolatile() && !options.AllowsTmpfs {
+		return fmt.Errorf("--data-dir %q is on tmpfs or ramfs, so a power loss would lose acknowledged commits; "+
+			"use a disk, or --allow-tmpfs for a test", options.DataDirectory)
+	}
+
+	config := node.Config{
+		Version: buildinfo.GetVersion(), StoreHealth: storeHealth,
+		Runtime: sched.NewSystemRuntime(), FS: directory, Store: store, Network: network, Logger: options.Logger, Registerer: registry,
+		Address: cmp.Or(options.AdvertiseAddress, listener.Addr().String()), HTTPAddress: httpListener.Addr().String(),
+		Zone: options.Zone, Seeds: options.Seeds, Settings: options.Settings, RefusesConnection: refusesConnection,
+		LoopSignal: loopPoller,
+	}
+	serverOptions := server.Options{CoreCount: coreCount, Security: options.Security, Registerer: registry, Gatherer: registry, Logger: options.Logger}
+	serverOptions.ClientRouting = options.ClientRouting
+	if options.HasTestFaults {
+		serverOptions.FaultHandler = installFaults(&config, network)
+	}
+	running, err := node.Start(config)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go releaseIdleMemory(ctx, releaseInterval, running.Host().IsIdle)
+	return serve(ctx, running, serverOptions, options.ShutdownDelay, network.ClientListener(), httpListener)
+}
+
+// serve hands over the node's leaderships before it stops the servers, so that clients see no error.
+func serve(
+	ctx context.Context, running *node.Node, options server.Options, shutdownDelay time.Duration,
+	grpcListener, httpListener net.Listener,
+) error {
+	agent := running.Agent()
+	options.Backend, options.GetRoutes, options.GetReadiness = running.Backend(), agent.GetRoutes, running.GetReadiness
+	options.Admin = controller.NewAdminServer(agent)
+	options.GetStatus = func(ctx context.Context) (proto.Message, error) { return agent.GetStatus(ctx) }
+	servers, err := server.New(options)
+	if err != nil {
+		return errors.Join(err, running.Stop())
+	}
+	failures := make(chan error, 2)
+	go func() { failures <- servers.Serve(grpcListener, httpListener) }()
+	go func() { failures <- running.Wait() }()
+	timeout := time.Duration(0)
+	select {
+	case err = <-failures:
+	case <-ctx.Done():
+		options.Logger.Info("shutting down")
+		delayExpired := time.After(shutdownDelay)
+		running.Drain()
+		select {
+		case err = <-failures:
+		case <-delayExpired:
+		}
+		timeout = shutdownTimeout
+	}
+	shutdownContext, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	_ = servers.Shutdown(shutdownContext) // Requests that outlast the timeout are retried by their clients.
+	return cmp.Or(running.Stop(), err)
+}

@@ -1,0 +1,181 @@
+package wal
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"github.com/qcommit/qcommit/internal/platform/disk"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+)
+
+const scanTaskCount = 4
+
+// Recovery is what Open found, without the torn tail.
+type Recovery struct {
+	// Headers has ascending sequences. A missing sequence or damaged data means that a synced record
+	// was released or lost; the caller decides whether it was needed.
+	Headers []Header
+	// LastSequence is the sequence of the last durable record, even if that is missing from Headers.
+	LastSequence uint64
+	// Segments is in ascending order. New records continue in the last one.
+	Segments []SegmentInfo
+}
+
+// SegmentInfo describes a segment that holds records.
+type SegmentInfo struct {
+	Number    uint64
+	UsedBytes int64
+}
+
+func (l *Log) recoverState() (*Recovery, error) {
+	if err := l.openFiles(); err != nil {
+		return nil, err
+	}
+	headersByFile, err := l.scanSegments()
+	if err != nil {
+		return nil, err
+	}
+	recovery, pool, now := &Recovery{}, &l.pool, l.options.Runtime.Elapsed()
+	slices.SortStableFunc(pool.segments, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
+	syncedSequence := l.control.state.syncedSequence
+	for _, scanned := range pool.segments {
+		scanned.staleTime = now
+		if scanned.number == 0 {
+			pool.spares = append(pool.spares, scanned)
+			continue
+		}
+		if scanned.number == pool.lastNumber {
+			return nil, fmt.Errorf("%w: %s and %s both hold segment %d", ErrCorrupt, pool.active.path, scanned.path, scanned.number)
+		}
+		pool.numbered[scanned.number], pool.active, pool.lastNumber = scanned, scanned, scanned.number
+		recovery.Segments = append(recovery.Segments, SegmentInfo{Number: scanned.number, UsedBytes: scanned.offset})
+		for _, header := range headersByFile[scanned] {
+			syncedSequence, l.epoch = max(syncedSequence, header.syncedSequence), max(l.epoch, header.epoch)
+			recovery.addHeader(header)
+		}
+		delete(headersByFile, scanned)
+	}
+	l.epoch++
+	if discardedCount := recovery.discardTornTail(syncedSequence); discardedCount > 0 {
+		l.options.Logger.Info("discarded the unsynced tail of the WAL", "record_count", discardedCount, "last_sequence", recovery.LastSequence)
+	}
+	return recovery, l.measureFreeDiskBytes()
+}
+
+func (l *Log) openFiles() error {
+	filesystem := l.options.FS
+	if err := filesystem.MakeDirectory(directoryName); err != nil {
+		return err
+	}
+	// The previous process may have stopped with unsynced directory updates.
+	if err := filesystem.SyncDirectory(directoryName); err != nil {
+		return err
+	}
+	names, err := filesystem.List(directoryName)
+	if err != nil {
+		return err
+	}
+	hasControlFile := false
+	for _, name := range names {
+		path := directoryName + "/" + name
+		hasControlFile = hasControlFile || path == controlPath
+		prefix, isSegment := strings.CutSuffix(name, segmentSuffix)
+		prefix, isParked := strings.CutSuffix(prefix, parkedSuffix)
+		fileID, err := strconv.ParseUint(prefix, 10, 64)
+		if isSegment == isParked || err != nil {
+			continue
+		}
+		file, err := filesystem.Open(path, disk.Direct)
+		if err != nil {
+			return err
+		}
+		l.pool.segments = append(l.pool.segments, &segment{path: path, file: file, isParked: isParked})
+		l.pool.lastFileID = max(l.pool.lastFileID, fileID)
+	}
+	if !hasControlFile && len(l.pool.segments) == 0 {
+		if err := createControlFile(filesystem, l.options.Runtime.Uint64()); err != nil {
+			return err
+		}
+	}
+	if l.control, err = openControlFile(filesystem); err != nil {
+		return err
+	}
+	l.salt = l.control.state.salt
+	return nil
+}
+
+// scanSegments syncs and scans the files in parallel. Without the sync, a record that only survived
+// in a volatile cache could be acknowledged and then lost.
+func (l *Log) scanSegments() (map[*segment][]Header, error) {
+	segments := l.pool.segments
+	results := make([][]Header, len(segments))
+	var startedCount atomic.Int64
+	tasks := sched.NewGroup(l.options.Runtime, 0)
+	for range min(scanTaskCount, len(segments)) {
+		tasks.Go(func() (err error) {
+			reader := scanner{salt: l.salt}
+			for index := startedCount.Add(1) - 1; index < int64(len(segments)); index = startedCount.Add(1) - 1 {
+				scanned := segments[index]
+				if err = scanned.file.Sync(); err != nil {
+					return err
+				}
+				if scanned.size, err = scanned.file.GetSize(); err != nil {
+					return err
+				}
+				if scanned.size = disk.AlignUp(scanned.size); scanned.isParked {
+					scanned.staleEnd = scanned.size
+					continue
+				}
+				if results[index], err = reader.scanSegment(scanned); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	if err := tasks.Wait(); err != nil {
+		return nil, err
+	}
+	headersByFile := make(map[*segment][]Header, len(segments))
+	for index, scanned := range segments {
+		headersByFile[scanned] = results[index]
+	}
+	return headersByFile, nil
+}
+
+// addHeader appends header after dropping what it supersedes: the torn tail of an earlier epoch, or
+// the first attempt of a batch that was repeated after ENOSPC.
+func (r *Recovery) addHeader(header Header) {
+	for len(r.Headers) > 0 {
+		last := &r.Headers[len(r.Headers)-1]
+		if last.Sequence < header.Sequence && (last.epoch == header.epoch || last.Sequence <= header.syncedSequence) {
+			break
+		}
+		r.Headers = r.Headers[:len(r.Headers)-1]
+	}
+	r.Headers = append(r.Headers, header)
+}
+
+// discardTornTail keeps the records up to syncedSequence and the complete, intact appends that
+// directly follow them.
+func (r *Recovery) discardTornTail(syncedSequence uint64) (discardedCount int) {
+	keptCount, _ := slices.BinarySearchFunc(r.Headers, syncedSequence+1, func(header Header, sequence uint64) int {
+		return cmp.Compare(header.Sequence, sequence)
+	})
+	r.LastSequence = syncedSequence
+	for index, expected := keptCount, syncedSequence+1; index < len(r.Headers); index, expected = index+1, expected+1 {
+		header := &r.Headers[index]
+		if header.Sequence != expected || header.IsDamaged {
+			break
+		}
+		if header.endsAppend {
+			keptCount, r.LastSequence = index+1, expected
+		}
+	}
+	discardedCount, r.Headers = len(r.Headers)-keptCount, r.Headers[:keptCount]
+	return discardedCount
+}

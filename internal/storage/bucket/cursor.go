@@ -1,0 +1,54 @@
+package bucket
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"github.com/qcommit/qcommit/internal/storage/format"
+)
+
+// ExportCursor describes the sessions that an interrupted export has not reached. It names hash ranges
+// instead of partitions, so it stays valid after splits.
+type ExportCursor struct {
+	Prefix string           `json:"prefix,omitempty"`
+	Ranges []remainingRange `json:"ranges"`
+	// HasSkipped is true if the export has skipped damaged sessions so far.
+	HasSkipped bool `json:"has_skipped,omitempty"`
+}
+
+type remainingRange struct {
+	format.HashRange
+	AfterID string `json:"after_id,omitempty"`
+}
+
+// InterruptedError is the error of an export that has stopped between two sessions.
+type InterruptedError struct {
+	Cause  error
+	Cursor *ExportCursor
+}
+
+func (e *InterruptedError) Error() string { return e.Cause.Error() }
+
+func (e *InterruptedError) Unwrap() error { return e.Cause }
+
+// String returns a token that needs no quoting in a shell.
+func (c *ExportCursor) String() string {
+	data, _ := json.Marshal(c) // Every field can be encoded.
+	return base64.RawURLEncoding.EncodeToString(data)
+}
+
+// ParseExportCursor is the inverse of ExportCursor.String.
+func ParseExportCursor(token string) (*ExportCursor, error) {
+	cursor := &ExportCursor{}
+	data, err := base64.RawURLEncoding.DecodeString(token)
+	if err == nil {
+		err = json.Unmarshal(data, cursor)
+	}
+	isEmpty := func(remaining remainingRange) bool { return remaining.First > remaining.Last }
+	if err != nil || len(cursor.Ranges) == 0 || slices.ContainsFunc(cursor.Ranges, isEmpty) {
+		return nil, errors.New("expected the complete token that an interrupted export has printed")
+	}
+	return cursor, nil
+}

@@ -1,0 +1,100 @@
+package bucket
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
+)
+
+const (
+	// referenceTaskCount is the number of partitions that are checked at once.
+	referenceTaskCount = 16
+	maxExampleCount    = 5
+)
+
+// MissingObjects counts the referenced objects that are absent or have the wrong size.
+type MissingObjects struct {
+	IndexPartCount, DataObjectCount int
+	// Examples describes the first few.
+	Examples []string
+}
+
+func (m *MissingObjects) add(other MissingObjects) {
+	m.IndexPartCount += other.IndexPartCount
+	m.DataObjectCount += other.DataObjectCount
+	m.Examples = append(m.Examples, other.Examples...)
+	m.Examples = m.Examples[:min(len(m.Examples), maxExampleCount)]
+}
+
+// FindMissingObjects checks every object that manifests reference. It reads the object tables and
+// lists the store, which takes one call per 1,000 objects.
+func FindMissingObjects(
+	ctx context.Context, runtime sched.Runtime, store objstore.Store, manifests []*format.Manifest,
+) (total MissingObjects, err error) {
+	results := make([]MissingObjects, len(manifests))
+	tasks := sched.NewGroup(runtime, referenceTaskCount)
+	for index := 0; index < len(manifests) && tasks.Err() == nil; index++ {
+		tasks.Go(func() (err error) {
+			results[index], err = checkReferences(ctx, runtime, store, manifests[index])
+			return err
+		})
+	}
+	err = tasks.Wait()
+	for _, result := range results {
+		total.add(result)
+	}
+	return total, err
+}
+
+func checkReferences(
+	ctx context.Context, runtime sched.Runtime, store objstore.Store, manifest *format.Manifest,
+) (missing MissingObjects, err error) {
+	addProblem := func(isData bool, problem string) {
+		found := MissingObjects{Examples: []string{format.GetManifestID(manifest).GetKey() + ": " + problem}}
+		if isData {
+			found.DataObjectCount = 1
+		} else {
+			found.IndexPartCount = 1
+		}
+		missing.add(found)
+	}
+	check := tree.ListingCheck{Manifest: manifest, BatchSize: tree.DefaultListingBatchSize}
+	check.OpenRun = func(runIndex int) tree.RunReader {
+		return openRemoteRun(ctx, runtime, store, manifest.Runs[runIndex])
+	}
+	check.OnMismatch = func(found tree.Mismatch) {
+		if !found.IsQuarantined {
+			addProblem(found.IsData, fmt.Sprintf("%s with %d bytes does not exist", found.Key, found.ExpectedSize))
+		}
+	}
+	_, err = check.CompareWithStore(ctx, store)
+	if !tree.IsDamage(err) {
+		return missing, err
+	}
+	if missing.IndexPartCount == 0 {
+		addProblem(false, err.Error())
+	}
+	return missing, nil
+}
+
+// RemoveSharedObjects removes from objects the encrypted ones of writer that manifest needs. It ignores
+// quarantined objects, which the manifest names itself.
+func RemoveSharedObjects(
+	ctx context.Context, runtime sched.Runtime, store objstore.Store,
+	manifest *format.Manifest, writer format.HashRange, objects *tree.ObjectSet,
+) (err error) {
+	for _, run := range manifest.Runs {
+		if err == nil && format.ContainsWriter(run.EncryptedRanges, writer) {
+			err = openRemoteRun(ctx, runtime, store, run).VisitObjects(func(_ int64, object format.Object) {
+				if !format.IsQuarantined(run, object.ID) {
+					objects.RemoveObject(object.ID)
+				}
+			})
+		}
+	}
+	return err
+}

@@ -1,0 +1,75 @@
+package bucket
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/storage/format"
+)
+
+const (
+	// restoreVersionOffset exceeds the versions that a partition can issue without publishing them.
+	restoreVersionOffset = 1 << 40
+	versionLimit         = 1 << 53
+)
+
+// BuildRestoredManifests returns copies of published that are the first manifests of generation.
+func BuildRestoredManifests(published []*format.Manifest, generation uint64) (manifests []*format.Manifest, err error) {
+	for _, manifest := range published {
+		switch hashRange := format.GetRange(manifest); {
+		case manifest.Generation >= generation:
+			return nil, fmt.Errorf("cannot restore as generation %d: range %v already has generation %d",
+				generation, hashRange, manifest.Generation)
+		case manifest.LastVersion >= versionLimit-2*restoreVersionOffset:
+			return nil, fmt.Errorf("cannot restore range %v: version %d is too near the limit 2^53",
+				hashRange, manifest.LastVersion)
+		}
+		manifest = manifest.CloneVT()
+		manifests = append(manifests, manifest)
+		// The search for orphans finds the keys of the old delete list again.
+		manifest.Generation, manifest.LastVersion = generation, manifest.LastVersion+restoreVersionOffset
+		manifest.LogIndex, manifest.FlushedIndex, manifest.Fence, manifest.DeleteList = 0, 0, nil, nil
+	}
+	return manifests, nil
+}
+
+// FindCurrentGeneration returns the highest generation whose manifests count. ids lists all manifests.
+// Those of a higher generation are abandoned: release 73c4f65 published the first manifests of a
+// restore before its marker, and left them behind after an interruption.
+func FindCurrentGeneration(ctx context.Context, store objstore.Store, ids []format.ManifestID) (uint64, error) {
+	if len(ids) == 0 {
+		return 0, nil
+	}
+	var generations []uint64
+	var current uint64
+	for _, id := range ids {
+		generations = append(generations, id.Generation)
+		if id.LogIndex > 0 { // Only a running cluster publishes these.
+			current = max(current, id.Generation)
+		}
+	}
+	current = max(current, slices.Min(generations))
+	if current == slices.Max(generations) {
+		return current, nil
+	}
+	ownership, err := ReadOwnership(ctx, store)
+	return max(current, ownership.GetOwner().Generation), err
+}
+
+// DeleteAbandonedManifests must precede a marker of a higher generation, which would make them count.
+// ids lists all manifests.
+func DeleteAbandonedManifests(ctx context.Context, store objstore.Store, ids []format.ManifestID) error {
+	generation, err := FindCurrentGeneration(ctx, store, ids)
+	var keys []string
+	for _, id := range ids {
+		if id.Generation > generation {
+			keys = append(keys, id.GetKey())
+		}
+	}
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	return store.Delete(ctx, keys)
+}

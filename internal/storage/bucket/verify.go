@@ -1,0 +1,326 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/qcommit/qcommit/internal/api/payload"
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
+)
+
+// sectionCheckCount deduplication sections are checked at once, because they are many and small.
+const sectionCheckCount = 16
+
+// VerifyReport is the result of Verify.
+type VerifyReport struct {
+	PartitionCount int   `json:"partition_count"`
+	SessionCount   int64 `json:"session_count"`
+	MessageCount   int64 `json:"message_count"`
+	// VerifiedBytes is the size of the index files and extents that were read.
+	VerifiedBytes int64 `json:"verified_bytes"`
+	// Problems holds the first defect of each damaged data object, index file or manifest.
+	Problems []string `json:"problems"`
+	// DamagedSessions holds the sessions that cannot be read completely from the bucket.
+	DamagedSessions []DamagedSession `json:"damaged_sessions"`
+}
+
+// DamagedSession is a session and its first defect.
+type DamagedSession struct {
+	SessionID string `json:"session_id"`
+	Problem   string `json:"problem"`
+}
+
+// verifiedFile is a run or deduplication section, as one partition sees it.
+type verifiedFile struct {
+	id        format.ObjectID
+	hashRange format.HashRange
+	isRun     bool
+}
+
+type verifier struct {
+	runtime    sched.Runtime
+	store      objstore.Store
+	report     VerifyReport
+	onProgress func(VerifyReport)
+	isVerified map[verifiedFile]bool
+	// damagedKeys holds the damaged data objects of each run. isVerified covers only its index.
+	damagedKeys map[verifiedFile]map[string]error
+	// isTrusted, if set, selects data objects that are not read.
+	isTrusted func(format.ObjectID) bool
+	// progressMutex guards report.VerifiedBytes and serializes onProgress.
+	progressMutex sync.Mutex
+}
+
+// Verify checks every checksum and reference of the newest manifests. It can run beside a cluster.
+// Damage is in the report; an error means that the check is incomplete. onProgress can be nil.
+func Verify(ctx context.Context, runtime sched.Runtime, store objstore.Store, onProgress func(VerifyReport)) (VerifyReport, error) {
+	v := &verifier{runtime: runtime, store: store, onProgress: onProgress, report: VerifyReport{Problems: []string{}}, isVerified: map[verifiedFile]bool{}}
+	v.report.DamagedSessions = []DamagedSession{}
+	v.damagedKeys = map[verifiedFile]map[string]error{}
+	if err := v.verifyRange(ctx, format.AllHashes); err != nil {
+		return v.report, err
+	}
+	_, err := ReadClusterMarker(ctx, store)
+	err = v.recordDamage(err)
+	return v.report, err
+}
+
+// verifyRange continues beside a corrupt manifest.
+func (v *verifier) verifyRange(ctx context.Context, hashRange format.HashRange) error {
+	manifests, damage := LoadManifests(ctx, v.store, hashRange)
+	if damage == nil {
+		return v.verifyManifests(ctx, manifests, 0)
+	}
+	if !tree.IsDamage(damage) {
+		return damage
+	}
+	parts, err := divideRange(ctx, v.store, hashRange)
+	if err != nil {
+		return err
+	}
+	if len(parts) == 1 {
+		return v.recordDamage(damage)
+	}
+	for _, part := range parts {
+		if err := v.verifyRange(ctx, part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recordDamage returns the errors that say nothing about the bucket's content.
+func (v *verifier) recordDamage(err error) error {
+	if !tree.IsDamage(err) {
+		return err
+	}
+	v.report.Problems = append(v.report.Problems, err.Error())
+	return nil
+}
+
+// verifyManifests continues with the newer manifests of a range whose objects are missing, because
+// they may have been collected. It reports them only if the newest manifest still needs them.
+func (v *verifier) verifyManifests(ctx context.Context, manifests []*format.Manifest, attemptCount int) error {
+	for _, manifest := range manifests {
+		sessionCount, messageCount := v.report.SessionCount, v.report.MessageCount
+		damage, err := v.verifyManifest(ctx, manifest)
+		if err != nil {
+			return err
+		}
+		if errors.Is(errors.Join(damage...), objstore.ErrNotFound) {
+			newest, err := LoadManifests(ctx, v.store, format.GetRange(manifest))
+			if err != nil {
+				return err
+			}
+			if format.GetManifestID(newest[0]) != format.GetManifestID(manifest) && attemptCount < maxLoadAttempts {
+				v.report.SessionCount, v.report.MessageCount = sessionCount, messageCount
+				if err := v.verifyManifests(ctx, newest, attemptCount+1); err != nil {
+					return err
+				}
+				continue
+			}
+		}
+		v.report.PartitionCount++
+		for _, cause := range damage {
+			v.report.Problems = append(v.report.Problems, fmt.Sprintf("partition %v: %v", format.GetRange(manifest), cause))
+		}
+		if len(damage) > 0 {
+			if err := v.findDamagedSessions(ctx, format.GetRange(manifest)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// findDamagedSessions reports what an export would skip. It reads no object again that is known to be intact.
+func (v *verifier) findDamagedSessions(ctx context.Context, hashRange format.HashRange) error {
+	search := &exporter{runtime: v.runtime, store: v.store}
+	search.isVerified = func(run *formatpb.Run, key string) bool {
+		file := verifiedFile{format.GetFileID(run.File), hashRange, true}
+		return v.isVerified[file] && v.damagedKeys[file][key] == nil
+	}
+	search.options.OnSkip = func(sessionID string, damage error) {
+		if sessionID != "" {
+			v.report.DamagedSessions = append(v.report.DamagedSessions, DamagedSession{sessionID, damage.Error()})
+		}
+	}
+	return search.exportRange(ctx, hashRange, "", 0)
+}
+
+func (v *verifier) verifyManifest(ctx context.Context, manifest *format.Manifest) (damage []error, err error) {
+	hashRange := format.GetRange(manifest)
+	runCheck := func(check func() error) (isValid bool) {
+		if err != nil {
+			return false
+		}
+		cause := check()
+		if tree.IsDamage(cause) {
+			damage = append(damage, cause)
+		} else {
+			err = cause
+		}
+		return cause == nil
+	}
+	var dataDamage []error
+	for _, run := range manifest.Runs {
+		file := verifiedFile{format.GetFileID(run.File), hashRange, true}
+		if !v.isVerified[file] {
+			v.damagedKeys[file] = map[string]error{}
+			v.isVerified[file] = runCheck(func() error { return v.verifyRun(ctx, hashRange, run, v.damagedKeys[file]) })
+		}
+		damagedKeys := v.damagedKeys[file]
+		for _, key := range slices.Sorted(maps.Keys(damagedKeys)) {
+			dataDamage = append(dataDamage, fmt.Errorf("object %s: %w", key, damagedKeys[key]))
+		}
+	}
+	sectionErrors, checks := make([]error, len(manifest.DedupSections)), sched.NewGroup(v.runtime, sectionCheckCount)
+	for index, section := range manifest.DedupSections {
+		if err == nil && !v.isVerified[verifiedFile{format.GetFileID(section.File), hashRange, false}] {
+			checks.Go(func() error { sectionErrors[index] = v.verifyDedupSection(ctx, section); return nil })
+		}
+	}
+	_ = checks.Wait() // The errors are in sectionErrors.
+	for index, section := range manifest.DedupSections {
+		v.isVerified[verifiedFile{format.GetFileID(section.File), hashRange, false}] = runCheck(func() error { return sectionErrors[index] })
+	}
+	if len(damage) == 0 {
+		runCheck(func() error { return v.verifyCoverage(ctx, manifest) })
+	}
+	return append(damage, dataDamage...), err
+}
+
+func (v *verifier) verifyTable(content format.ContentReader, file *formatpb.IndexFile, table *formatpb.IndexTable, verifyEntry func(key, value []byte) (uint64, error)) error {
+	err := format.VerifyFile(content, file)
+	if err == nil {
+		err = format.VerifyTable(content, file, table, verifyEntry)
+	}
+	if err != nil {
+		return fmt.Errorf("index file %s: %w", format.GetFileID(file).GetIndexKey(0), err)
+	}
+	v.addVerifiedBytes(file.Size)
+	return nil
+}
+
+func (v *verifier) addVerifiedBytes(size int64) {
+	v.progressMutex.Lock()
+	defer v.progressMutex.Unlock()
+	if v.report.VerifiedBytes += size; v.onProgress != nil {
+		v.onProgress(v.report)
+	}
+}
+
+func (v *verifier) verifyDedupSection(ctx context.Context, section *formatpb.DedupSection) error {
+	return v.verifyTable(newRemoteReader(ctx, v.runtime, v.store, section.File), section.File, section.Records, func(key, value []byte) (uint64, error) {
+		var record format.DedupRecord
+		if len(key) != len(record.Key) {
+			return 0, fmt.Errorf("%w: deduplication key has %d bytes, expected %d", format.ErrCorrupt, len(key), len(record.Key))
+		}
+		record, err := format.DecodeDedupValue([16]byte(key), value)
+		return format.GetDedupHash(&record.Key), err
+	})
+}
+
+// verifyRun also reads the extents that newer runs have replaced, because a compaction may copy them.
+// It returns the damage of the index, and adds the first defect of each data object to damagedKeys.
+func (v *verifier) verifyRun(
+	ctx context.Context, hashRange format.HashRange, run *formatpb.Run, damagedKeys map[string]error,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	readers := []tree.RunReader{openRemoteRun(ctx, v.runtime, v.store, run)}
+	objects, err := tree.ReadObjectTables(readers)
+	if err == nil {
+		err = v.verifyTable(readers[0].Content, run.File, run.Sessions, func(key, _ []byte) (uint64, error) { return xxhash.Sum64(key), nil })
+	}
+	if err == nil {
+		err = format.VerifyHashTables(readers[0].Content, run)
+	}
+	if err != nil {
+		return err
+	}
+	loader := tree.NewLoader(v.runtime, v.store, prefetchBatchCount)
+	queueCheck := func(id format.ObjectID, extent format.Extent, check func(data []byte) error) {
+		if v.isTrusted != nil && v.isTrusted(id) {
+			return
+		}
+		key := id.GetDataKey()
+		loader.AddExtent(key, extent, func(data []byte, damage error) error {
+			if damage == nil {
+				damage = check(data)
+			}
+			if damage != nil && damagedKeys[key] == nil {
+				damagedKeys[key] = damage
+			}
+			return nil
+		})
+	}
+	for _, object := range objects[0] {
+		writers := *format.GetWriterList(run, object)
+		if !format.ContainsWriter(writers, object.ID.Range) && !format.IsQuarantined(run, object.ID) {
+			return fmt.Errorf("%w: the manifest omits the range of %s", format.ErrCorrupt, object.ID.GetDataKey())
+		}
+		queueCheck(object.ID, format.Extent{Length: format.HeaderSize}, object.VerifyDataHeader)
+	}
+	sessions := tree.NewSessionIterator(readers, hashRange, "")
+	for sessions.Next() {
+		hash := sessions.Hash
+		for _, extent := range sessions.Extents {
+			id := objects[0][extent.ObjectIndex].ID
+			queueCheck(id, extent.Extent, func(data []byte) error { return v.verifyExtent(data, extent.Extent, hash) })
+			if err := loader.RunIfFull(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	if sessions.Err != nil {
+		return sessions.Err
+	}
+	return loader.Run(ctx)
+}
+
+func (v *verifier) verifyExtent(data []byte, extent format.Extent, hash uint64) error {
+	commits, err := format.DecodeExtent(nil, data, extent, hash, extent.FirstIndex)
+	for _, commit := range commits {
+		if summary, err := payload.Inspect(commit.Payload); err != nil || summary.MessageCount < int(commit.MessageCount) {
+			return errors.Join(fmt.Errorf("%w: version %d lacks its %d messages", format.ErrCorrupt, commit.Version, commit.MessageCount), err)
+		}
+	}
+	v.addVerifiedBytes(extent.Length)
+	return err
+}
+
+// verifyCoverage checks that the runs together hold every live message.
+func (v *verifier) verifyCoverage(ctx context.Context, manifest *format.Manifest) error {
+	readers, _, err := openRemoteRuns(ctx, v.runtime, v.store, manifest.Runs)
+	if err != nil {
+		return err
+	}
+	var sessionCount, messageCount int64
+	sessions := tree.NewSessionIterator(readers, format.GetRange(manifest), "")
+	for sessions.Next() {
+		switch head := sessions.Head; {
+		case head.Version > manifest.LastVersion:
+			return fmt.Errorf("%w: session %q has version %d, above the partition's last version %d", format.ErrCorrupt, sessions.ID, head.Version, manifest.LastVersion)
+		case head.IsDeleted:
+		case !sessions.IsCovered():
+			return sessions.NewCoverageError()
+		default:
+			sessionCount, messageCount = sessionCount+1, messageCount+int64(head.NextIndex-head.FirstIndex)
+		}
+	}
+	if sessions.Err == nil {
+		v.report.SessionCount, v.report.MessageCount = v.report.SessionCount+sessionCount, v.report.MessageCount+messageCount
+	}
+	return sessions.Err
+}

@@ -1,0 +1,240 @@
+package compaction
+
+import (
+	"context"
+	"slices"
+
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
+)
+
+// maxReloadCount bounds the newer manifests that a search tries after an unreadable index file.
+const maxReloadCount = 2
+
+// supersededRanges collects the keys of partitions that no longer exist: ancestors, and ranges of
+// earlier generations. A key is an orphan once every partition that overlaps its range has published
+// a manifest without it. No later manifest has it either, because a partition adds only its own objects.
+type supersededRanges struct {
+	store   objstore.Store
+	options Options
+	own     *format.Manifest
+	// isComplete holds whether every object of a manifest exists.
+	isComplete map[format.ManifestID]bool
+	isListed   map[string]bool
+	states     map[format.HashRange]bucket.RangeState
+
+	// batch holds data objects of batchWriter that only the object tables can tell from shared ones.
+	batch          tree.ObjectSet
+	batchWriter    format.HashRange
+	batchManifests []*format.Manifest
+
+	keys []string
+	// hasNeededKeys is true if keys remain that will soon become orphans.
+	hasNeededKeys bool
+}
+
+// manifestCache fetches each manifest, which is immutable, once per search. Nested ancestors share
+// their descendants, so the GETs would otherwise grow with the square of the depth.
+type manifestCache struct {
+	objstore.Store
+	contents map[string][]byte
+}
+
+// Get is called only for whole manifests.
+func (c *manifestCache) Get(ctx context.Context, key string, offset, length int64) (content []byte, err error) {
+	if content = c.contents[key]; content == nil {
+		if content, err = c.Store.Get(ctx, key, offset, length); err == nil {
+			c.contents[key] = content
+		}
+	}
+	return content, err
+}
+
+func newSupersededRanges(options Options, own *format.Manifest) *supersededRanges {
+	store := &manifestCache{Store: options.Store, contents: map[string][]byte{}}
+	return &supersededRanges{
+		store: store, options: options, own: own, isListed: collectListedKeys(own),
+		states: map[format.HashRange]bucket.RangeState{}, isComplete: map[format.ManifestID]bool{},
+	}
+}
+
+func hasRun(manifests []*format.Manifest, isSelected func(*formatpb.Run) bool) bool {
+	return slices.ContainsFunc(manifests, func(manifest *format.Manifest) bool {
+		return slices.ContainsFunc(manifest.Runs, isSelected)
+	})
+}
+
+func (s *supersededRanges) addObject(ctx context.Context, key string, id format.ObjectID, isData bool) error {
+	successors, err := s.loadSuccessors(ctx, key, id.Range, id.Generation)
+	hasFile := func(manifest *format.Manifest) bool {
+		isFile := func(file *formatpb.IndexFile) bool { return format.GetFileID(file) == id }
+		return slices.ContainsFunc(format.GetIndexFiles(manifest), isFile)
+	}
+	hasPlainData := func(run *formatpb.Run) bool { return format.ContainsWriter(run.DataRanges, id.Range) }
+	hasSharedData := func(run *formatpb.Run) bool { return format.ContainsWriter(run.EncryptedRanges, id.Range) }
+	switch {
+	case len(successors) == 0:
+		return err
+	case isData && id.Range == s.batchWriter && s.batch.GetAddedCount() > 0:
+		return s.addToBatch(ctx, id, successors)
+	case !isData && slices.ContainsFunc(successors, hasFile), isData && hasRun(successors, hasPlainData):
+		s.hasNeededKeys = true
+		return nil
+	case isData && hasRun(successors, hasSharedData):
+		return s.addToBatch(ctx, id, successors)
+	}
+	return s.addUnreferencedKey(ctx, key, id.Range, successors)
+}
+
+func (s *supersededRanges) addManifest(ctx context.Context, key string) error {
+	id, ok := format.ParseManifestKey(key)
+	if !ok || id.Range == format.GetRange(s.own) || id.Generation > s.own.Generation {
+		return nil
+	}
+	successors, err := s.loadSuccessors(ctx, key, id.Range, id.Generation)
+	if len(successors) == 0 {
+		return err
+	}
+	return s.addUnreferencedKey(ctx, key, id.Range, successors)
+}
+
+// loadSuccessors returns the manifests that decide whether key is an orphan, or none if it must stay.
+func (s *supersededRanges) loadSuccessors(
+	ctx context.Context, key string, writer format.HashRange, generation uint64,
+) (_ []*format.Manifest, err error) {
+	isAncestor := writer.ContainsRange(format.GetRange(s.own))
+	// A narrower range of this generation is a descendant, so this maintainer is stale.
+	if s.isListed[key] || len(s.keys) == maxOrphanCount || !isAncestor && generation == s.own.Generation {
+		return nil, nil
+	}
+	loadedRange := writer
+	if !isAncestor {
+		loadedRange = format.GetRange(s.own)
+	}
+	state, isLoaded := s.states[loadedRange]
+	if !isLoaded {
+		if state, err = bucket.LoadRangeState(ctx, s.store, loadedRange); err != nil {
+			return nil, err
+		}
+		s.states[loadedRange] = state
+	}
+	if !s.supersedesWriter(state, writer) {
+		s.hasNeededKeys = true
+		return nil, nil
+	}
+	return state.Manifests, nil
+}
+
+// supersedesWriter reports whether state shows every object of writer that is still needed. A half that
+// has not published may have inherited more than its parent has published.
+func (s *supersededRanges) supersedesWriter(state bucket.RangeState, writer format.HashRange) bool {
+	return !state.HasDerivedManifest && !slices.ContainsFunc(state.Manifests, func(manifest *format.Manifest) bool {
+		return manifest.Generation != s.own.Generation || format.GetRange(manifest) == writer
+	})
+}
+
+func (s *supersededRanges) addUnreferencedKey(
+	ctx context.Context, key string, writer format.HashRange, successors []*format.Manifest,
+) (err error) {
+	if len(s.keys) == maxOrphanCount {
+		return nil
+	}
+	keepsKey := func(manifest *format.Manifest) bool { return format.IsKeptInQuarantine(manifest, key) }
+	isReplaced := false
+	if !slices.ContainsFunc(successors, keepsKey) {
+		isReplaced, err = s.confirmReplacements(ctx, successors, writer)
+	}
+	if isReplaced {
+		s.keys = append(s.keys, key)
+	} else {
+		s.hasNeededKeys = true
+	}
+	return err
+}
+
+func (s *supersededRanges) addToBatch(ctx context.Context, id format.ObjectID, successors []*format.Manifest) error {
+	if id.Range != s.batchWriter || s.batch.GetAddedCount() == s.options.Trees.GetLayout().ListingBatchSize {
+		if err := s.finishBatch(ctx); err != nil {
+			return err
+		}
+	}
+	if id.Range != s.batchWriter {
+		s.batchWriter, s.batchManifests = id.Range, successors
+	}
+	s.batch.AddObject(id, 0)
+	return nil
+}
+
+// finishBatch adds the keys of the batch's objects that no successor lists.
+func (s *supersededRanges) finishBatch(ctx context.Context) error {
+	defer func() { s.batch = tree.ObjectSet{} }()
+	successors, isComplete, err := s.removeSharedObjects(ctx, s.batchManifests, maxReloadCount)
+	if !isComplete {
+		s.hasNeededKeys = true
+		return err
+	}
+	s.batchManifests = successors
+	for _, manifest := range successors {
+		s.hasNeededKeys = s.hasNeededKeys || len(format.ListDamagedSharedObjects(manifest)) > 0
+	}
+	for id := range s.batch.IterateIDs() {
+		if err := s.addUnreferencedKey(ctx, id.GetDataKey(), s.batchWriter, successors); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeSharedObjects removes from the batch what manifests need. It replaces a manifest whose index files
+// were collected meanwhile with newer ones, and returns those that it has read.
+func (s *supersededRanges) removeSharedObjects(
+	ctx context.Context, manifests []*format.Manifest, reloadCount int,
+) (read []*format.Manifest, isComplete bool, err error) {
+	for _, manifest := range manifests {
+		err := bucket.RemoveSharedObjects(ctx, s.options.Runtime, s.options.Store, manifest, s.batchWriter, &s.batch)
+		if err == nil {
+			read = append(read, manifest)
+			continue
+		}
+		if !tree.IsDamage(err) {
+			return nil, false, err
+		}
+		state, err := bucket.LoadRangeState(ctx, s.store, format.GetRange(manifest))
+		if err != nil || reloadCount == 0 || !s.supersedesWriter(state, s.batchWriter) {
+			return nil, false, err
+		}
+		newer, isComplete, err := s.removeSharedObjects(ctx, state.Manifests, reloadCount-1)
+		if !isComplete {
+			return nil, false, err
+		}
+		read = append(read, newer...)
+	}
+	return read, true, nil
+}
+
+// confirmReplacements checks the manifests that have rewritten objects of writer, unless their own
+// collectors have confirmed the results.
+func (s *supersededRanges) confirmReplacements(
+	ctx context.Context, manifests []*format.Manifest, writer format.HashRange,
+) (bool, error) {
+	for _, manifest := range manifests {
+		if !hasUnconfirmedReplacement(manifest, writer) {
+			continue
+		}
+		id := format.GetManifestID(manifest)
+		if _, isChecked := s.isComplete[id]; !isChecked {
+			missing, err := bucket.FindMissingObjects(ctx, s.options.Runtime, s.options.Store, []*format.Manifest{manifest})
+			if err != nil {
+				return false, err
+			}
+			s.isComplete[id] = len(missing.Examples) == 0
+		}
+		if !s.isComplete[id] {
+			return false, nil
+		}
+	}
+	return true, nil
+}

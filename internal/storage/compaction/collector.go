@@ -1,0 +1,136 @@
+package compaction
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
+)
+
+const (
+	// collectionInterval batches the deletes and the edits of a busy partition.
+	collectionInterval = time.Minute
+	// readerGracePeriod lets reads of a replaced object finish without starting again.
+	readerGracePeriod = 5 * time.Second
+	// orphanInterval is the period of the search for orphans, which lists all objects of the partition.
+	orphanInterval = 6 * time.Hour
+)
+
+// collector deletes the keys on the published delete list and old manifests, and expires
+// deduplication sections. It writes nothing once an idle partition is clean.
+//
+// It deletes a key only after it has read, in the bucket, the manifest and the objects that replace it.
+type collector struct {
+	options   Options
+	partition Partition
+
+	// The first two fields belong to the task of searchOrphans, and those after searchedAt to that of collect.
+	nextOrphanSearchAt                 time.Duration
+	isSearchFailing                    bool
+	hasCollectedAncestors, hasSearched atomic.Bool
+	// searchedAt is the time.Duration at which the last search succeeded, or the collector started.
+	searchedAt atomic.Int64
+
+	lastCollectionAt time.Duration
+	// logIndex is that of the newest manifest seen, which was first seen at changedAt.
+	logIndex  uint64
+	changedAt time.Duration
+	// isCollected is true if a collection has run since the last new manifest and search for orphans.
+	isCollected bool
+	// collectedFlushedIndex is that of the manifest of the last collection.
+	collectedFlushedIndex uint64
+	// firstSeenAt holds when each deduplication section was first seen.
+	firstSeenAt map[format.ObjectID]time.Duration
+}
+
+func newCollector(options Options, partition Partition) *collector {
+	now := options.Runtime.Elapsed()
+	c := &collector{
+		options: options, partition: partition, lastCollectionAt: now - collectionInterval, changedAt: now,
+		// Each split or change of leader starts a new collector, so both of its tasks start early.
+		nextOrphanSearchAt: now + min(collectionInterval, options.EraseDeadline/40),
+	}
+	c.searchedAt.Store(int64(now))
+	return c
+}
+
+func (c *collector) collect(ctx context.Context, current *tree.Tree) error {
+	manifest, now := current.Manifest(), c.options.Runtime.Elapsed()
+	if manifest.LogIndex != c.logIndex || c.firstSeenAt == nil {
+		c.logIndex, c.changedAt, c.isCollected = manifest.LogIndex, now, false
+		c.firstSeenAt = c.options.History.observeDedupSections(manifest, now)
+	}
+	if c.hasSearched.Swap(false) {
+		c.isCollected = false // Each search is followed by a check for late manifests.
+	}
+	isDue := now-c.lastCollectionAt >= min(collectionInterval, c.options.EraseDeadline/16, c.options.DedupWindow) || now-c.changedAt >= idleTimeout/2
+	expiredFiles := c.findExpiredSections(manifest, now)
+	if !isDue || c.isCollected && len(manifest.DeleteList) == 0 && len(expiredFiles) == 0 {
+		return nil
+	}
+	edit := format.NewEdit(manifest)
+	edit.ExpiredDedupFiles = expiredFiles
+	keys, err := c.listOldManifests(ctx, manifest)
+	if err != nil {
+		return err
+	}
+	if len(keys) > 0 || len(manifest.DeleteList) > 0 {
+		if err := sched.Sleep(ctx, c.options.Runtime, c.getGracePeriod(manifest)); err != nil {
+			return err
+		}
+	}
+	replacedKeys, retentionCause := c.selectBatches(ctx, current, edit)
+	keys = append(keys, replacedKeys...)
+	if err := c.deleteKeys(ctx, keys); err != nil {
+		return err
+	}
+	c.isCollected, c.collectedFlushedIndex = true, manifest.FlushedIndex
+	if len(keys) > 0 {
+		c.lastCollectionAt = now
+	}
+	if edit.DeletedLogIndex == 0 && len(edit.ExpiredDedupFiles) == 0 {
+		return c.delayRetry(ctx, retentionCause)
+	}
+	return errors.Join(retentionCause, c.partition.CommitEdit(ctx, edit))
+}
+
+// listOldManifests returns the keys of the manifests that the published one supersedes.
+func (c *collector) listOldManifests(ctx context.Context, published *format.Manifest) (keys []string, err error) {
+	ids, err := bucket.ListManifests(ctx, c.options.Store, format.GetRange(published).String()+"/")
+	for _, id := range ids {
+		if id.Compare(format.GetManifestID(published)) < 0 {
+			keys = append(keys, id.GetKey())
+		}
+	}
+	return keys, err
+}
+
+// getGracePeriod returns 0 once an erasure has used half of its deadline, because leaderships that are
+// shorter than the period would postpone it forever. Readers then start again.
+func (c *collector) getGracePeriod(manifest *format.Manifest) time.Duration {
+	cutoff := c.options.Runtime.Now().Add(-c.options.EraseDeadline / 2).UnixMicro()
+	if removalTime := format.GetOldestPendingErasure(manifest); removalTime != 0 && removalTime < cutoff {
+		return 0
+	}
+	return min(readerGracePeriod, c.options.EraseDeadline/40)
+}
+
+func (c *collector) deleteKeys(ctx context.Context, keys []string) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	if err := c.partition.ConfirmPublication(ctx); err != nil {
+		return err
+	}
+	if err := c.options.Store.Delete(ctx, keys); err != nil {
+		return err
+	}
+	c.options.Trees.EvictObjects(keys)
+	c.options.Metrics.deletedObjects.Add(float64(len(keys)))
+	return nil
+}

@@ -1,0 +1,334 @@
+// Package compaction keeps a partition's flushed data fast to read and free of removed messages: it
+// merges runs, erases, expires deduplication records and collects garbage.
+package compaction
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/scrub"
+	"github.com/qcommit/qcommit/internal/storage/tree"
+)
+
+const (
+	// jobCount is the number of compactions that run on a node at once.
+	jobCount = 2
+	// A job processes minPace bytes per second, or paceFactor times its partition's flush rate.
+	minPace    = 24 << 20
+	paceFactor = 4
+	// Its transfers are faster by transferPaceFactor, which hides the latency of the store.
+	transferPaceFactor = 1.5
+	// idleTimeout is the time without a flush after which a partition merges its newest runs.
+	idleTimeout = 25 * time.Second
+	// inheritanceDelay leaves a new half time to move or split again before it rewrites its data.
+	inheritanceDelay = 10 * time.Minute
+	// maxYieldTime bounds one merge's wait for late flushes, and so the runs that accumulate meanwhile.
+	maxYieldTime = 2 * time.Minute
+	// maxRetryDelay bounds the delay after a failed step, which doubles with each failure.
+	maxRetryDelay = 8 * time.Second
+)
+
+// Partition is the leader of a partition. Its methods fail when the leadership or the range ends.
+type Partition interface {
+	// AcquireTree returns the newest published tree. The caller releases it.
+	AcquireTree(ctx context.Context) (*tree.Tree, error)
+	GetKeyAllocator() *tree.KeyAllocator
+	// GetConfirmedTime returns a wall time that two replicas had reached at the last AcquireTree.
+	GetConfirmedTime() time.Time
+	// SupportsRelocations reports whether every replica could apply Edit.Relocations at the last AcquireTree.
+	SupportsRelocations() bool
+	// CommitEdit returns when AcquireTree reflects edit. After an error, edit may still be applied.
+	CommitEdit(ctx context.Context, edit *formatpb.Edit) error
+	// ConfirmPublication reads the bucket. It returns nil if the newest manifest there is the partition's
+	// own, and no older than that of any earlier AcquireTree.
+	ConfirmPublication(ctx context.Context) error
+}
+
+// NewLimiter returns the bound on one node's concurrent compactions.
+func NewLimiter(runtime sched.Runtime) *sched.Semaphore { return sched.NewSemaphore(runtime, jobCount) }
+
+// Metrics are shared by a node's maintainers.
+type Metrics struct{ compactions, deletedObjects prometheus.Counter }
+
+// NewMetrics registers the metrics.
+func NewMetrics(registerer prometheus.Registerer) *Metrics {
+	factory := promauto.With(registerer)
+	return &Metrics{
+		compactions:    factory.NewCounter(prometheus.CounterOpts{Name: "qcommit_compactions_total", Help: "Finished compactions and erasure jobs."}),
+		deletedObjects: factory.NewCounter(prometheus.CounterOpts{Name: "qcommit_collected_objects_total", Help: "Objects deleted from the bucket."}),
+	}
+}
+
+// Options configure a Maintainer.
+type Options struct {
+	Runtime                    sched.Runtime
+	Trees                      *tree.Store
+	Store                      objstore.Store
+	EraseDeadline, DedupWindow time.Duration
+	Limiter                    *sched.Semaphore
+	History                    *History
+	Scrub                      *scrub.Node
+	Logger                     *slog.Logger
+	Metrics                    *Metrics
+	// IsFlushLate reports whether the node's flushes need the store's bandwidth. Any task may call it.
+	IsFlushLate func() bool
+	// IsEncryptionEnabled reports whether every node reads format.EncryptedVersion. Any task may call it.
+	IsEncryptionEnabled func() bool
+}
+
+// Maintainer does the background work of one partition during one leadership.
+type Maintainer struct {
+	options   Options
+	partition Partition
+	scrubber  *scrub.Scrubber
+	collector *collector
+
+	compactionTask, collectionTask, orphanTask, scanTask, inspectionTask, sharingTask task
+
+	// nextSharingCheckAt belongs to sharingTask, which publishes its result in sharedRewrites.
+	nextSharingCheckAt time.Duration
+	sharedRewrites     atomic.Pointer[map[format.ObjectID][]format.ObjectID]
+
+	// The fields below belong to the compaction task.
+	flushedIndex uint64
+	flushCount   int64
+	lastFlushAt  time.Duration
+	// flushRate is the smoothed number of bytes flushed per second.
+	flushRate float64
+	// removalSeenAt is when a pending removal was first seen, or 0. It bounds the wait if the clock goes back.
+	removalSeenAt time.Duration
+	// yieldedTime is how long the next or current merge has waited for late flushes.
+	yieldedTime time.Duration
+	purges      purgeProgress
+}
+
+// NewMaintainer returns the maintainer of partition.
+func NewMaintainer(options Options, partition Partition) *Maintainer {
+	return &Maintainer{
+		options: options, partition: partition, lastFlushAt: options.Runtime.Elapsed(),
+		scrubber:  options.Scrub.NewScrubber(partition, options.EraseDeadline),
+		collector: newCollector(options, partition),
+	}
+}
+
+// Run works until ctx is canceled.
+func (m *Maintainer) Run(ctx context.Context) {
+	tasks := sched.NewGroup(m.options.Runtime, 0)
+	m.scanTask.isDue = func() bool { return m.scrubber.IsScanDue() && !m.options.IsFlushLate() }
+	m.inspectionTask.isDue = m.scrubber.IsInspectionDue
+	tasks.Go(func() error { return m.repeat(ctx, "compaction", &m.compactionTask, m.compact) })
+	tasks.Go(func() error { return m.repeat(ctx, "garbage collection", &m.collectionTask, m.collector.collect) })
+	tasks.Go(func() error { return m.repeat(ctx, "search for orphans", &m.orphanTask, m.collector.searchOrphans) })
+	tasks.Go(func() error { return m.repeat(ctx, "scrub", &m.scanTask, m.scrubber.Scan) })
+	tasks.Go(func() error { return m.repeat(ctx, "inspection of damage", &m.inspectionTask, m.scrubber.Inspect) })
+	m.sharingTask.isDue = m.isSharingCheckDue
+	tasks.Go(func() error { return m.repeat(ctx, "search for shared damage", &m.sharingTask, m.findSharedDamage) })
+	_ = tasks.Wait() // All end with the error of ctx.
+}
+
+func (m *Maintainer) getPollInterval() time.Duration {
+	return min(time.Second, m.options.EraseDeadline/40)
+}
+
+// shouldYield reports whether a merge waits one more poll interval for late flushes.
+func (m *Maintainer) shouldYield(selected plan) bool {
+	isOverdue := m.yieldedTime >= min(maxYieldTime, m.options.EraseDeadline/40)
+	if selected.isErasure || selected.isIndexOnly || isOverdue || !m.options.IsFlushLate() {
+		return false
+	}
+	m.yieldedTime += m.getPollInterval()
+	return true
+}
+
+func (m *Maintainer) repeat(
+	ctx context.Context, name string, state *task, step func(context.Context, *tree.Tree) error,
+) error {
+	interval := m.getPollInterval()
+	for sched.Sleep(ctx, m.options.Runtime, interval) == nil {
+		if state.isDue != nil && state.failureCount == 0 && !state.isDue() {
+			continue
+		}
+		current, err := m.partition.AcquireTree(ctx)
+		if err == nil {
+			err = step(ctx, current)
+			current.Release()
+		}
+		if err != nil && state.failureCount == 0 && ctx.Err() == nil {
+			m.options.Logger.Warn("background work failed and will be retried", "work", name, "error", err)
+		}
+		state.recordResult(err)
+		interval = min(2*interval, maxRetryDelay, m.options.EraseDeadline/40)
+		if state.failureCount < reportedFailureCount {
+			interval = m.getPollInterval()
+		}
+		if state.skipsPause {
+			state.skipsPause, interval = false, time.Millisecond
+		}
+	}
+	return ctx.Err()
+}
+
+// observeFlushes counts every flush since its last call, which can be a whole merge ago.
+func (m *Maintainer) observeFlushes(manifest *format.Manifest, now time.Duration) {
+	if manifest.FlushedIndex == m.flushedIndex || len(manifest.Runs) == 0 {
+		return
+	}
+	var flushCount int64
+	for _, run := range manifest.Runs {
+		flushCount += int64(run.FlushCount)
+	}
+	if newest := manifest.Runs[len(manifest.Runs)-1]; m.flushedIndex != 0 && newest.FlushCount == 1 {
+		flushedBytes := newest.LiveBytes * max(1, flushCount-m.flushCount)
+		m.flushRate += (float64(flushedBytes)/max(1, (now-m.lastFlushAt).Seconds()) - m.flushRate) / 4
+	}
+	m.flushedIndex, m.flushCount, m.lastFlushAt = manifest.FlushedIndex, flushCount, now
+}
+
+func (m *Maintainer) usesEncryption(manifest *format.Manifest) bool {
+	return format.HasSegments(manifest) || m.options.IsEncryptionEnabled()
+}
+
+// choosePlan starts an erasure after a quarter of the deadline. The flush before it and the
+// collection after it may take a quarter each.
+func (m *Maintainer) choosePlan(manifest *format.Manifest) (plan, bool) {
+	now, delay := m.options.Runtime.Elapsed(), m.options.EraseDeadline/4
+	m.observeFlushes(manifest, now)
+	if format.GetOldestPendingErasure(manifest) == 0 {
+		m.removalSeenAt = 0
+	} else if m.removalSeenAt == 0 {
+		m.removalSeenAt = now
+	}
+	cutoff := m.options.Runtime.Now().Add(-delay).UnixMicro()
+	isRemovalDue := func(removalTime int64) bool { return removalTime <= cutoff || now-m.removalSeenAt >= delay }
+	policy := planner{fullRunWeight: m.options.Trees.GetLayout().FullRunWeight, eraseDeadline: m.options.EraseDeadline}
+	policy.isFlushLate = m.options.IsFlushLate()
+	if !m.usesEncryption(manifest) {
+		policy.fullRunWeight = math.MaxInt64 // A node that reads only version 1 would merge partly purged runs.
+	}
+	merge, hasMerge := policy.planCompaction(manifest.Runs, now-m.lastFlushAt >= idleTimeout)
+	isInheritanceDue := m.options.History.observeInheritance(manifest, now) >= min(inheritanceDelay, delay/10)
+	erasure, hasErasure := policy.planErasure(manifest, erasureTriggers{isRemovalDue, isInheritanceDue})
+	// A long erasure yields to a merge of later runs between its jobs.
+	if hasErasure && (!hasMerge || merge.start < erasure.end) {
+		return erasure, true
+	}
+	return merge, hasMerge
+}
+
+func (m *Maintainer) compact(ctx context.Context, current *tree.Tree) error {
+	// A damaged deduplication section must not stop the merges.
+	return errors.Join(m.relocateSections(m.withRate(ctx, minPace), current), m.mergeIfDue(ctx, current))
+}
+
+func (m *Maintainer) mergeIfDue(ctx context.Context, current *tree.Tree) error {
+	manifest := current.Manifest()
+	findings := m.getFindings()
+	selected, ok := m.choosePlan(manifest)
+	if !ok {
+		selected, ok = planQuarantine(manifest, findings)
+	}
+	selected.findings = findings
+	if !ok {
+		m.yieldedTime = 0
+		return nil
+	}
+	isFlushing := m.options.Runtime.Elapsed()-m.lastFlushAt < idleTimeout
+	selected.isIndexOnly = isFlushing && !selected.isErasure && m.options.IsFlushLate()
+	if m.shouldYield(selected) {
+		return nil
+	}
+	defer func() { m.yieldedTime = 0 }()
+	job := m.partition.GetKeyAllocator().BeginJob()
+	defer job.End()
+	edit, err := m.mergeRuns(ctx, job, current, &selected)
+	if err != nil {
+		return err
+	}
+	edit.Replacements = job.GetReplacements()
+	// Objects that are missing from an older copy of the bucket are not damage.
+	if len(edit.Compaction.Output.GetQuarantinedObjects()) > 0 {
+		if err := m.partition.ConfirmPublication(ctx); err != nil {
+			return err
+		}
+	}
+	if err := m.partition.CommitEdit(ctx, edit); err != nil {
+		return err
+	}
+	completesRemovals := (selected.start == 0 || selected.areOlderRunsPurged) && len(selected.newerRuns) == 0
+	if selected.isErasure && completesRemovals && !edit.Compaction.Output.GetIsErasureIncomplete() {
+		m.removalSeenAt = 0
+	}
+	m.compactionTask.skipsPause = selected.isErasure && !completesRemovals
+	m.options.Metrics.compactions.Inc()
+	return nil
+}
+
+// mergeRuns also updates selected to the job that it has run.
+func (m *Maintainer) mergeRuns(
+	ctx context.Context, job *tree.Job, current *tree.Tree, selected *plan,
+) (_ *formatpb.Edit, err error) {
+	if err := m.options.Limiter.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer m.options.Limiter.Release(1)
+	rate := max(minPace, paceFactor*m.flushRate)
+	if selected.isErasure {
+		rate = max(rate, m.getErasureRate(current.Manifest()))
+	}
+	pace := m.newPaceFunc(ctx, *selected, rate)
+	if selected.needsPurges {
+		if *selected, err = m.resolvePurges(current, *selected, pace); err != nil {
+			return nil, err
+		}
+	}
+	selected.objectLimit = m.options.History.getObjectLimit(current.Manifest())
+	// The entries of such a run can still refer to an older one that its purge has emptied.
+	awaitsPurge := len(selected.newerRuns) == 0 && selected.end < findPurgeEnd(current.Manifest().Runs)
+	input := tree.MergeInput{
+		Manifest: current.Manifest(), Runs: current.GetRuns()[selected.start:selected.end], Pace: pace,
+		IncludesOldestRun:  selected.start == 0 && !awaitsPurge,
+		AreOlderRunsPurged: selected.start == 0 || selected.areOlderRunsPurged,
+		NeedsPurges:        selected.needsPurges, NewerRuns: selected.newerRuns,
+		Encrypts: m.usesEncryption(current.Manifest()), SegmentLimit: selected.getSegmentLimit(),
+		Now: m.partition.GetConfirmedTime().UnixMicro(), ConfirmedDamage: selected.findings.IsConfirmed,
+		IsUrgent: selected.isErasure && !m.options.IsFlushLate(),
+	}
+	if input.Objects, err = tree.ReadObjectTables(input.Runs); err != nil {
+		return nil, err
+	}
+	input.Rewritten = selectRewrittenObjects(input.Manifest, *selected, input.Objects)
+	edit, err := m.options.Trees.MergeRuns(m.withRate(ctx, transferPaceFactor*rate), job, input)
+	if err == nil || ctx.Err() != nil {
+		m.options.History.recordJob(input.Manifest, len(input.Rewritten), err != nil)
+	}
+	return edit, err
+}
+
+func (m *Maintainer) newPaceFunc(ctx context.Context, selected plan, bytesPerSecond float64) tree.PaceFunc {
+	pacer := pacing.NewPacer(m.withRate(ctx, bytesPerSecond))
+	return func(size int64) error {
+		for m.shouldYield(selected) {
+			if err := sched.Sleep(ctx, m.options.Runtime, m.getPollInterval()); err != nil {
+				return err
+			}
+		}
+		pacer.CountBytes(int(size))
+		return ctx.Err()
+	}
+}
+
+func (m *Maintainer) withRate(ctx context.Context, bytesPerSecond float64) context.Context {
+	return pacing.WithSchedule(ctx, pacing.NewSchedule(m.options.Runtime, bytesPerSecond, pacing.NoDeadline))
+}

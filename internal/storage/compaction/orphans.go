@@ -1,0 +1,189 @@
+package compaction
+
+import (
+	"context"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
+)
+
+const (
+	// maxOrphanCount bounds the keys that one edit adds to the delete list.
+	maxOrphanCount = 4096
+	// ancestorInterval is the period of the search while an ancestor's objects remain.
+	ancestorInterval = 5 * time.Minute
+)
+
+// searchOrphans puts on the delete list the keys that nothing can reference again. A partition is
+// responsible for every range that starts within its own: its failed or late uploads, the ancestors
+// with the same first hash, and the ranges of earlier generations. The search repeats, because a PUT
+// can arrive long after it timed out.
+func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error {
+	now := c.options.Runtime.Elapsed()
+	manifest, history := current.Manifest(), c.options.History
+	// A search that an earlier maintainer scheduled does not replace this one's first search, which
+	// leaves time for the uploads of the previous leader to arrive.
+	isScheduled := now >= c.nextOrphanSearchAt
+	if !isScheduled && (c.isSearchFailing || now < history.limitDueTime(manifest, orphanSearch, c.nextOrphanSearchAt)) {
+		return nil
+	}
+	if c.isSearchFailing = true; isScheduled {
+		c.nextOrphanSearchAt = now + min(collectionInterval, c.options.EraseDeadline/8) // applies after a failure
+	}
+	fence := c.partition.GetKeyAllocator().GetFence()
+	own := newReferenceFilter(current, c.options.Trees.GetLayout().ListingBatchSize)
+	others := newSupersededRanges(c.options, manifest)
+	ownRange := format.GetRange(manifest)
+	err := bucket.ListRangeKeys(ctx, c.options.Store, format.ObjectPrefix, ownRange, func(key string) error {
+		id, isData, ok := format.ParseObjectKey(key)
+		switch {
+		case !ok || id.Generation > manifest.Generation:
+		case id.Range != format.GetRange(manifest):
+			return others.addObject(ctx, key, id, isData)
+		case id.Generation < manifest.Generation || format.ComparePositions(id.GetPosition(), fence) < 0:
+			return own.addObject(key, id, isData)
+		}
+		return nil
+	})
+	if err == nil {
+		err = others.finishBatch(ctx)
+	}
+	if err == nil {
+		err = bucket.ListRangeKeys(ctx, c.options.Store, format.ManifestPrefix, ownRange, func(key string) error {
+			return others.addManifest(ctx, key)
+		})
+	}
+	if err != nil {
+		return err
+	}
+	keys, err := c.findOwnOrphans(ctx, own, fence)
+	if err != nil {
+		return err
+	}
+	keys = append(keys, others.keys...)
+	interval := min(orphanInterval, c.options.EraseDeadline/4)
+	if others.hasNeededKeys || own.isFull() || len(keys) >= maxOrphanCount {
+		interval = min(ancestorInterval, c.options.EraseDeadline/16)
+	}
+	if c.isSearchFailing = false; isScheduled {
+		c.nextOrphanSearchAt = c.options.Runtime.Elapsed() + interval
+	}
+	history.clearDueTime(manifest, orphanSearch)
+	c.hasSearched.Store(true)
+	c.hasCollectedAncestors.Store(!others.hasNeededKeys && len(others.keys) == 0)
+	if len(keys) == 0 {
+		c.searchedAt.Store(int64(c.options.Runtime.Elapsed()))
+		return nil
+	}
+	edit := format.NewEdit(manifest)
+	edit.OrphanKeys = keys[:min(len(keys), maxOrphanCount)]
+	if err := c.partition.CommitEdit(ctx, edit); err != nil || len(others.keys) == 0 {
+		return err
+	}
+	// A split discards the delete list, so each one could make an ancestor's keys miss another collection.
+	err = c.deleteKeys(ctx, edit.OrphanKeys)
+	c.hasCollectedAncestors.Store(!others.hasNeededKeys && err == nil)
+	if err == nil {
+		c.searchedAt.Store(int64(c.options.Runtime.Elapsed()))
+	}
+	return err
+}
+
+// findOwnOrphans commits fence before it trusts candidates: an edit of a finished job could still be
+// in the log, and is either in the tree afterwards or rejected.
+func (c *collector) findOwnOrphans(
+	ctx context.Context, candidates *referenceFilter, fence *formatpb.KeyPosition,
+) ([]string, error) {
+	if err := candidates.finishBatch(); err != nil || len(candidates.keys) == 0 {
+		return nil, err
+	}
+	edit := format.NewEdit(candidates.current.Manifest())
+	edit.Fence = fence
+	if err := c.partition.CommitEdit(ctx, edit); err != nil {
+		return nil, err
+	}
+	fenced, err := c.partition.AcquireTree(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer fenced.Release()
+	orphans := newReferenceFilter(fenced, candidates.batchSize)
+	for _, key := range candidates.keys {
+		id, isData, _ := format.ParseObjectKey(key)
+		if err := orphans.addObject(key, id, isData); err != nil {
+			return nil, err
+		}
+	}
+	err = orphans.finishBatch()
+	return orphans.keys, err
+}
+
+// referenceFilter collects up to maxOrphanCount keys that a tree neither uses nor has on its delete list.
+type referenceFilter struct {
+	current     *tree.Tree
+	isIndexFile map[format.ObjectID]bool
+	isListed    map[string]bool
+	// batch holds the data objects that await their comparison with the object tables.
+	batch     tree.ObjectSet
+	batchSize int
+	keys      []string
+}
+
+func newReferenceFilter(current *tree.Tree, batchSize int) *referenceFilter {
+	f := &referenceFilter{current: current, batchSize: batchSize, isIndexFile: map[format.ObjectID]bool{}}
+	f.isListed = collectListedKeys(current.Manifest())
+	for _, file := range format.GetIndexFiles(current.Manifest()) {
+		f.isIndexFile[format.GetFileID(file)] = true
+	}
+	return f
+}
+
+func (f *referenceFilter) isFull() bool { return len(f.keys) == maxOrphanCount }
+
+func (f *referenceFilter) addObject(key string, id format.ObjectID, isData bool) error {
+	if !isData && !f.isIndexFile[id] {
+		f.addUnreferencedKey(key)
+	} else if isData && !f.isFull() {
+		f.batch.AddObject(id, 0)
+	}
+	if f.batch.GetAddedCount() < f.batchSize {
+		return nil
+	}
+	return f.finishBatch()
+}
+
+func (f *referenceFilter) addUnreferencedKey(key string) {
+	if !f.isFull() && !f.isListed[key] && !format.IsKeptInQuarantine(f.current.Manifest(), key) {
+		f.keys = append(f.keys, key)
+	}
+}
+
+func (f *referenceFilter) finishBatch() error {
+	if f.batch.GetAddedCount() == 0 {
+		return nil
+	}
+	removeObject := func(_ int64, object format.Object) { f.batch.RemoveObject(object.ID) }
+	for index := range f.current.Manifest().Runs {
+		if err := f.current.OpenRun(index).VisitObjects(removeObject); err != nil {
+			return err
+		}
+	}
+	for id := range f.batch.IterateIDs() {
+		f.addUnreferencedKey(id.GetDataKey())
+	}
+	f.batch = tree.ObjectSet{}
+	return nil
+}
+
+func collectListedKeys(manifest *format.Manifest) map[string]bool {
+	isListed := map[string]bool{}
+	for _, batch := range manifest.DeleteList {
+		for _, key := range batch.Keys {
+			isListed[key] = true
+		}
+	}
+	return isListed
+}

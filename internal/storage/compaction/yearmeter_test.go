@@ -1,0 +1,122 @@
+package compaction
+
+import (
+	"flag"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/platform/disk"
+	"github.com/qcommit/qcommit/internal/storage/format"
+)
+
+var (
+	yearDayCount       = flag.Int("days", 360, "days that BenchmarkYear simulates")
+	yearReportInterval = flag.Int("report-days", reportIntervalDays, "days per row of BenchmarkYear")
+)
+
+const (
+	// The list prices of S3 Standard in us-east-1, above 500 TB.
+	dollarsPerPut         = 0.005 / 1000
+	dollarsPerTerabyteDay = 0.021 * 1e12 / (1 << 30) / 30
+
+	coldReadCount = 200
+)
+
+// yearRow holds the daily means of one report interval, or the state at its end, without the scaling.
+type yearRow struct {
+	dataTerabytes, indexTerabytes, localBytesPerSession float64
+}
+
+// yearMeter counts the work of one report interval.
+type yearMeter struct {
+	*yearWorkload
+	dataBytes, indexBytes int64
+	maxErasureLag         time.Duration
+}
+
+func newYearMeter(workload *yearWorkload) *yearMeter {
+	m := &yearMeter{yearWorkload: workload}
+	m.Store.ObservePut = func(key string, data []byte) {
+		if isDataKey(key) {
+			m.dataBytes += int64(len(data)) * dataScale
+		} else if strings.HasPrefix(key, format.ObjectPrefix) {
+			m.indexBytes += int64(len(data))
+		}
+	}
+	fmt.Printf("\n%s\n", m.name)
+	fmt.Println("     Sessions Removals Data up Index up  PUTs  Live Bucket Local      Cold Erasure Storage  PUTs")
+	fmt.Println(" Day (million)  (M/day) (TB/day)(TB/day)  (/s)  (TB)   (TB) (B/session) GETs lag (h) (USD/day)  Runs")
+	return m
+}
+
+func isDataKey(key string) bool { return strings.HasSuffix(key, ".data") }
+
+func toTerabytes(size int64) float64 { return float64(size) * sessionScale / 1e12 }
+
+func (m *yearMeter) observeErasureLag() {
+	for _, partition := range m.Partitions {
+		if removalTime := format.GetOldestPendingErasure(partition.GetManifest()); removalTime != 0 {
+			m.maxErasureLag = max(m.maxErasureLag, m.Runtime.Now().Sub(time.UnixMicro(removalTime)))
+		}
+	}
+}
+
+func (m *yearMeter) measureBucketBytes() (size int64) {
+	for _, object := range m.ListObjects(format.ObjectPrefix) {
+		if isDataKey(object.Key) {
+			object.Size *= dataScale
+		}
+		size += object.Size
+	}
+	return size
+}
+
+// measureLocalBytes omits the files that await their removal.
+func (m *yearMeter) measureLocalBytes() (size int) {
+	m.AdvanceTime(m.Trees.GetUnopenedFileLifetime())
+	m.Trees.RemoveUnused()
+	for _, name := range m.Disk.ListFiles() {
+		data, err := disk.ReadFile(m.Disk, name)
+		m.Check(err)
+		size += len(data)
+	}
+	return size
+}
+
+func (m *yearMeter) measureColdGets() float64 {
+	getCount := 0
+	for index := range coldReadCount {
+		getCount += m.countColdGets(m.finishedIDs[index*len(m.finishedIDs)/coldReadCount])
+	}
+	return float64(getCount) / coldReadCount
+}
+
+// printRow ends a report interval. Its PUTs are those of full objects and index parts. The three per
+// flush depend on the number of partitions, which the scaling does not preserve.
+func (m *yearMeter) printRow(day int) yearRow {
+	days := float64(*yearReportInterval)
+	row := yearRow{dataTerabytes: toTerabytes(m.dataBytes) / days, indexTerabytes: toTerabytes(m.indexBytes) / days}
+	sessionCount := float64(len(m.finishedIDs) + len(m.growing))
+	var coldGetCount float64
+	m.runWithoutMaintainers(func() {
+		coldGetCount = m.measureColdGets()
+		row.localBytesPerSession = float64(m.measureLocalBytes()) / sessionCount
+	})
+	var liveBytes int64
+	runCount := 0
+	for _, partition := range m.Partitions {
+		liveBytes += format.GetStoredBytes(partition.GetManifest()) * dataScale
+		runCount = max(runCount, len(partition.GetManifest().Runs))
+	}
+	putCount := row.dataTerabytes*1e12/float64(m.objectSize) + row.indexTerabytes*1e12/format.PartSize
+	bucketTerabytes := toTerabytes(m.measureBucketBytes())
+	fmt.Printf("%4d %8.0f %8.2f %7.2f %8.3f %5.1f %5.0f %6.0f %5.0f %9.1f %7.1f %7.0f %5.1f %4d\n",
+		day, sessionCount*sessionScale/1e6, float64(m.removalCount)*sessionScale/1e6/days,
+		row.dataTerabytes, row.indexTerabytes, putCount/(24*time.Hour).Seconds(),
+		toTerabytes(liveBytes), bucketTerabytes, row.localBytesPerSession, coldGetCount,
+		24*m.maxErasureLag.Seconds()/dayDuration.Seconds(),
+		bucketTerabytes*dollarsPerTerabyteDay, putCount*dollarsPerPut, runCount)
+	m.dataBytes, m.indexBytes, m.removalCount, m.maxErasureLag = 0, 0, 0, 0
+	return row
+}

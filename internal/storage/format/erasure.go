@@ -1,0 +1,38 @@
+package format
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+)
+
+// IsInherited reports whether run needs an ancestor's index file or unencrypted objects. Those can hold
+// what another descendant has removed, unlike the encrypted objects, which the descendants share.
+func IsInherited(manifest *Manifest, run *formatpb.Run) bool {
+	own := GetRange(manifest)
+	isForeign := func(writer *formatpb.PartitionRange) bool { return GetRange(writer) != own }
+	return GetRange(run.File) != own || slices.ContainsFunc(run.DataRanges, isForeign)
+}
+
+// HasSessionIDs reports whether section keeps the session table of its flush in the bucket.
+func HasSessionIDs(section *formatpb.DedupSection) bool { return !section.HasOwnFile }
+
+// HasInheritedSessionIDs reports whether a section of manifest keeps a session table of an ancestor.
+func HasInheritedSessionIDs(manifest *Manifest) bool {
+	return slices.ContainsFunc(manifest.DedupSections, func(section *formatpb.DedupSection) bool {
+		return HasSessionIDs(section) && GetRange(section.File) != GetRange(manifest)
+	})
+}
+
+// HasAncestorObjects reports whether manifest needs, or has yet to delete, objects of an ancestor. They
+// can hold messages and session IDs that another descendant has removed.
+func HasAncestorObjects(manifest *Manifest) bool {
+	hasForeignKey := func(batch *formatpb.DeleteBatch) bool {
+		ownRange := GetRange(manifest).String()
+		return slices.ContainsFunc(batch.Keys, func(key string) bool { return !strings.Contains(key, ownRange) })
+	}
+	return slices.ContainsFunc(manifest.Runs, func(run *formatpb.Run) bool { return IsInherited(manifest, run) }) ||
+		len(ListDamagedSharedObjects(manifest)) > 0 ||
+		HasInheritedSessionIDs(manifest) || slices.ContainsFunc(manifest.DeleteList, hasForeignKey)
+}

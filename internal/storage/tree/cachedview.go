@@ -1,0 +1,102 @@
+package tree
+
+import (
+	"slices"
+
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/format"
+)
+
+// filterReadCount bounds the parallel reads of one PrefetchFilters.
+const filterReadCount = 8
+
+// Pages holds the index pages that one request has read from the disk. Unlike those of the page cache,
+// they cannot be evicted before the request is evaluated again. The nil value is empty.
+type Pages map[pageKey][]byte
+
+// PageMissError is returned by a lookup in a CachedView that needs a page from the disk.
+type PageMissError struct {
+	reader    cachedReader
+	pageIndex int64
+}
+
+func (*PageMissError) Error() string { return "an index page is not in memory" }
+
+// pageAccess changes how the readers of a view treat a page that is not in the page cache.
+type pageAccess struct {
+	pages Pages
+	// Unless isMemoryOnly, the readers read the page and add it to pages.
+	isMemoryOnly bool
+}
+
+// newView returns a copy of t for lookups, which shares its references.
+func (t *Tree) newView(access *pageAccess) *Tree {
+	bindReader := func(reader format.ContentReader) format.ContentReader {
+		bound := reader.(cachedReader)
+		bound.access = access
+		return bound
+	}
+	view := *t
+	view.runs = slices.Clone(t.runs)
+	for index, run := range t.runs {
+		view.runs[index].Content = bindReader(run.Content)
+	}
+	view.dedupReaders = slices.Clone(t.dedupReaders)
+	for index, reader := range t.dedupReaders {
+		view.dedupReaders[index] = bindReader(reader)
+	}
+	return &view
+}
+
+// CachedView gives one task lookups that never read the disk. Its zero value is ready for use.
+type CachedView struct {
+	access       pageAccess
+	source, view *Tree
+}
+
+// GetTree returns a view of source whose lookups read only the page cache and pages, and otherwise
+// return a *PageMissError. The view is valid until the next call.
+func (v *CachedView) GetTree(source *Tree, pages Pages) *Tree {
+	if v.source != source {
+		v.source = source
+		v.view = source.newView(&v.access)
+	}
+	v.access = pageAccess{pages: pages, isMemoryOnly: true}
+	return v.view
+}
+
+// LoadPages adds the page of miss, which a view of t returned, to pages. It also adds the pages of the
+// lookups that prefetch makes, which spares the request further misses.
+func (t *Tree) LoadPages(miss *PageMissError, pages Pages, prefetch func(*Tree)) (Pages, error) {
+	if pages == nil {
+		pages = Pages{}
+	}
+	reader := miss.reader
+	reader.access = &pageAccess{pages: pages}
+	if _, err := reader.getUncachedPage(miss.pageIndex, nil); err != nil {
+		return nil, err
+	}
+	prefetch(t.newView(reader.access))
+	return pages, nil
+}
+
+// PrefetchFilters reads, in parallel, the filter page for sessionHash of each large run, if miss is in
+// such a run. The lookup of a new session needs them all, and they outgrow the page cache.
+func (t *Tree) PrefetchFilters(miss *PageMissError, sessionHash uint64) {
+	largeSize := t.store.options.Layout.LargeFileSize
+	if miss.reader.description.Size <= largeSize {
+		return
+	}
+	reads := sched.NewGroup(t.store.options.Runtime, filterReadCount)
+	for _, reader := range t.runs {
+		if reader.Run.File.Size > largeSize {
+			reads.Go(func() error {
+				var cursor format.Cursor
+				cursor.Reset(reader.Content, reader.Run.File, reader.Run.Sessions)
+				cursor.TestFilter(sessionHash)
+				return cursor.Err
+			})
+		}
+	}
+	_ = reads.Wait() // The lookup repeats the reads that it needs, and reports their errors.
+}

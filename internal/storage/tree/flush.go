@@ -1,0 +1,111 @@
+package tree
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/storage/format"
+)
+
+// uploadBudgetPercent is the number of bytes, per hundred flushed, that the flush and all later
+// compactions may upload together. The rest of 300 is for index merges without credit.
+const uploadBudgetPercent = 290
+
+// SessionChange is a session's new head and the commits that it gained since the previous run.
+type SessionChange struct {
+	ID   string
+	Head format.Head
+	// Commits is ascending and contiguous, and holds only live messages.
+	Commits []format.Commit
+}
+
+// FlushInput is the content of one run.
+type FlushInput struct {
+	FlushedIndex, LastVersion uint64
+	// Sessions is sorted by ID. A change is valid only while it is yielded.
+	Sessions iter.Seq[SessionChange]
+	// Requests is sorted by session hash.
+	Requests []format.SessionRequests
+	// Dedup is sorted in place.
+	Dedup              []format.DedupRecord
+	MaxCommitIDTime    int64
+	HasOpaqueCommitIDs bool
+	// OldestRemovalTime is 0 if no write removed messages.
+	OldestRemovalTime int64
+	// HasOwnDedupFile keeps the deduplication section out of the file that has the session IDs.
+	HasOwnDedupFile bool
+	// OldestDeleteTime is 0 unless the file of this or an older section can have a deleted session's ID.
+	OldestDeleteTime int64
+}
+
+// WriteRun uploads input and returns the edit that adds it to the manifest.
+func (s *Store) WriteRun(ctx context.Context, job *Job, input FlushInput) (*formatpb.Edit, error) {
+	w := s.newRunWriter(ctx, job, writerOptions{})
+	defer w.close()
+	for change := range input.Sessions {
+		if err := validateChange(change, w.key); err != nil {
+			return nil, err
+		}
+		w.sessionHash = xxhash.Sum64String(change.ID)
+		for _, commit := range change.Commits {
+			if err := w.addCommit(commit); err != nil {
+				return nil, err
+			}
+		}
+		w.finishSession(change.ID, change.Head)
+		if w.sessionCount%64 == 0 && w.getError() != nil {
+			return nil, w.getError()
+		}
+	}
+	for _, session := range input.Requests {
+		w.addRequests(session)
+	}
+	edit := job.newEdit()
+	flush := &formatpb.FlushEdit{FlushedIndex: input.FlushedIndex, LastVersion: input.LastVersion, Run: w.finishRun()}
+	edit.Flush = flush
+	sharesFile := input.needsDedupSection() && !input.HasOwnDedupFile
+	if sharesFile {
+		flush.DedupSection = w.writeDedupSection(&input)
+	} else if input.needsDedupSection() {
+		var err error
+		if flush.DedupSection, err = s.writeDedupFile(ctx, job, &input); err != nil {
+			return nil, err
+		}
+	}
+	if flush.Run == nil && !sharesFile {
+		return edit, nil
+	}
+	file, err := w.finishFile()
+	if err != nil {
+		return nil, err
+	}
+	if sharesFile {
+		flush.DedupSection.File = file
+	}
+	if run := flush.Run; run != nil {
+		run.File, run.FlushCount, run.OldestRemovalTime = file, 1, input.OldestRemovalTime
+		run.RewriteCredit = (run.LiveBytes+format.GetRunIndexSize(run))*uploadBudgetPercent/100 - w.uploadedBytes
+	}
+	return edit, nil
+}
+
+// validateChange refuses input that would give a run with valid checksums and wrong content.
+func validateChange(change SessionChange, previousID []byte) error {
+	if change.ID <= string(previousID) {
+		return fmt.Errorf("session %q does not sort after %q", change.ID, previousID)
+	}
+	nextIndex := change.Head.NextIndex
+	for _, commit := range slices.Backward(change.Commits) {
+		if commit.GetNextIndex() != nextIndex || commit.FirstIndex < change.Head.FirstIndex || commit.MessageCount == 0 {
+			return fmt.Errorf("session %q: version %d has the messages [%d, %d), expected a suffix of [%d, %d)",
+				change.ID, commit.Version, commit.FirstIndex, commit.GetNextIndex(), change.Head.FirstIndex, nextIndex)
+		}
+		nextIndex = commit.FirstIndex
+	}
+	return nil
+}

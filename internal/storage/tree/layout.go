@@ -1,0 +1,49 @@
+package tree
+
+import (
+	"cmp"
+
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/storage/format"
+)
+
+const (
+	// fullRunWeight is that of an index of 1 GiB, of 4 million sessions, or of 4 TiB in full objects.
+	fullRunWeight = 1 << 30
+	objectWeight  = 4096
+	largeFileSize = 32 << 20
+)
+
+// Layout holds the sizes into which flushed data is divided. Each zero means the default. Smaller values
+// let a test or a benchmark reach the structure of a large partition with little data.
+type Layout struct {
+	// ObjectSize ends a data object, and is at most targetObjectSize.
+	ObjectSize int
+	// ExtentSize ends an extent, and SegmentSize the extents that share a key.
+	ExtentSize, SegmentSize int64
+	// FullRunWeight is the result of GetRunWeight from which a run is no longer merged with others.
+	FullRunWeight int64
+	// ListingBatchSize is the number of listed objects that a search holds at once.
+	ListingBatchSize int
+	// LargeFileSize is the size above which OpenInBackground does not wait for an index file.
+	LargeFileSize int64
+}
+
+func (l Layout) withDefaults() Layout {
+	return Layout{
+		ObjectSize:       cmp.Or(l.ObjectSize, targetObjectSize),
+		ExtentSize:       cmp.Or(l.ExtentSize, targetExtentSize),
+		SegmentSize:      cmp.Or(l.SegmentSize, targetSegmentSize),
+		FullRunWeight:    cmp.Or(l.FullRunWeight, fullRunWeight),
+		ListingBatchSize: cmp.Or(l.ListingBatchSize, DefaultListingBatchSize),
+		LargeFileSize:    cmp.Or(l.LargeFileSize, largeFileSize),
+	}
+}
+
+// GetLayout returns the layout with its defaults.
+func (s *Store) GetLayout() Layout { return s.options.Layout }
+
+// GetRunWeight measures the time and the memory that a merge needs for the index of run, as bytes copied.
+func GetRunWeight(run *formatpb.Run) int64 {
+	return max(format.GetRunIndexSize(run), entryCost*run.Sessions.GetEntryCount(), objectWeight*run.ObjectCount)
+}

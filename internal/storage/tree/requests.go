@@ -1,0 +1,50 @@
+package tree
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/qcommit/qcommit/internal/storage/format"
+)
+
+// HasRemoval reports whether a flushed delete, trim or truncation may have removed the messages of a
+// remembered request of a session. It reads only local files, and for most sessions only filters.
+func (t *Tree) HasRemoval(sessionHash uint64) (bool, error) {
+	l := lookupPool.Get().(*lookup)
+	defer lookupPool.Put(l)
+	l.key = format.AppendSessionKey(l.key[:0], sessionHash)
+	for _, reader := range slices.Backward(t.runs) {
+		if reader.Run.Removals == nil {
+			continue
+		}
+		l.cursor.Reset(reader.Content, reader.Run.File, reader.Run.Removals)
+		if l.cursor.Find(l.key, sessionHash) || l.cursor.Err != nil {
+			return l.cursor.Err == nil, l.cursor.Err
+		}
+	}
+	return false, nil
+}
+
+// HasRequest reports whether a run remembers the request with digest. It reads only local files.
+func (t *Tree) HasRequest(sessionHash, digest uint64) (isFound bool, err error) {
+	l := lookupPool.Get().(*lookup)
+	defer lookupPool.Put(l)
+	l.key = format.AppendRequestKey(l.key[:0], sessionHash, digest)
+	cursor, sessionKey := &l.cursor, l.key[:format.SessionKeySize]
+	for _, reader := range slices.Backward(t.runs) {
+		if reader.Run.Requests == nil {
+			continue
+		}
+		cursor.Reset(reader.Content, reader.Run.File, reader.Run.Requests)
+		passesFilter := cursor.TestFilter(sessionHash) && (!reader.Run.HasDigestFilter || cursor.TestFilter(digest))
+		if passesFilter && cursor.Seek(l.key) && bytes.HasPrefix(cursor.Key, sessionKey) {
+			cursor.Err = format.DecodeRequests(cursor.Value, func(request format.Request) {
+				isFound = isFound || request.Digest == digest
+			})
+		}
+		if isFound || cursor.Err != nil {
+			return isFound, cursor.Err
+		}
+	}
+	return false, nil
+}

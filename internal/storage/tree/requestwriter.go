@@ -1,0 +1,48 @@
+package tree
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/storage/format"
+)
+
+// requestsPerValue bounds the requests that one lookup decodes in each run.
+const requestsPerValue = 32
+
+// maxDigestFilterFlushCount limits the digests in filters to the recent runs, most of which have each
+// active session. A larger filter would miss the page cache at each lookup, unlike one session's values.
+const maxDigestFilterFlushCount = 64
+
+// addRequests appends a session, whose hash exceeds all earlier ones, to the request and removal tables.
+func (w *runWriter) addRequests(session format.SessionRequests) {
+	var key [format.RequestKeySize]byte
+	hash := session.SessionHash
+	if session.Removal.Time != 0 {
+		w.value = format.AppendRemoval(w.value[:0], session.Removal)
+		w.removals.AddEntry(format.AppendSessionKey(key[:0], hash), w.value, hash)
+	}
+	slices.SortFunc(session.Requests, func(a, b format.Request) int {
+		w.pacer.CountBytes(comparisonCost)
+		return cmp.Compare(a.Digest, b.Digest)
+	})
+	for requests := range slices.Chunk(session.Requests, requestsPerValue) {
+		w.value = format.AppendRequests(w.value[:0], requests)
+		w.requests.AddEntry(format.AppendRequestKey(key[:0], hash, requests[len(requests)-1].Digest), w.value, hash)
+	}
+	if !w.omitsDigestFilter {
+		for _, request := range session.Requests {
+			w.requests.AddFilterHash(request.Digest)
+		}
+	}
+	w.pacer.CountBytes(entryCost)
+}
+
+// finishOptionalTable returns nil for a table without entries.
+func finishOptionalTable(table *format.TableWriter) *formatpb.IndexTable {
+	if table.IsEmpty() {
+		return nil
+	}
+	return table.Finish()
+}

@@ -1,0 +1,205 @@
+// Package tree writes and reads a partition's flushed data: a log-structured merge tree of runs in
+// the bucket, whose index files each replica also keeps on its local disk.
+package tree
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/disk"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/cache"
+	"github.com/qcommit/qcommit/internal/storage/format"
+)
+
+const (
+	indexDirectory = "index"
+	// uploadMemorySize bounds the data objects of a node that are being uploaded.
+	uploadMemorySize = 128 << 20
+	// downloadCount is the number of index files that one Open fetches at once.
+	downloadCount = 4
+	// Removals are spread over this part of a file's lifetime, because discarding blocks delays syncs of the WAL.
+	removalTimeDivisor = 32
+	// maxUnopenedFileLifetime keeps a file that this node wrote until its manifest is published.
+	maxUnopenedFileLifetime = time.Minute
+)
+
+// Options configure a Store.
+type Options struct {
+	Runtime sched.Runtime
+	FS      disk.FS
+	Store   objstore.Store
+	Cache   *cache.Cache
+	// IndexCacheSize bounds the index pages in memory.
+	IndexCacheSize int64
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
+	// ReadFromPeers, unless nil, supplies the index files that are damaged in the bucket.
+	ReadFromPeers PeerReadFunc
+	Layout        Layout
+	// GenerateKey is nil, except in tests that must repeat exactly or know what each key decrypts.
+	GenerateKey KeyFunc
+}
+
+// Store holds the local index files of all partitions on a node. It is safe for concurrent use.
+type Store struct {
+	options       Options
+	ctx           context.Context
+	cancel        context.CancelFunc
+	repairs       *sched.Group
+	pages         *pageCache
+	uploadMemory  *sched.Semaphore
+	eraseInterval atomic.Int64
+	fileCount     atomic.Uint64
+	localBytes    prometheus.Gauge
+	pageMisses    prometheus.Counter
+
+	suspectSessions, suspectIndexKeys suspectList
+	backgroundDownloads               *sched.Semaphore
+
+	mutex sync.Mutex // guards files, and each file's references and expiry
+	files map[string]*localFile
+}
+
+// NewStore opens the directory "index".
+func NewStore(options Options) (*Store, error) {
+	if err := options.FS.MakeDirectory(indexDirectory); err != nil {
+		return nil, fmt.Errorf("create directory %q: %w", indexDirectory, err)
+	}
+	options.Layout = options.Layout.withDefaults()
+	if options.GenerateKey == nil {
+		options.GenerateKey = generateRandomKey
+	}
+	s := &Store{
+		options: options, repairs: sched.NewGroup(options.Runtime, 0), pages: newPageCache(options.IndexCacheSize),
+		uploadMemory: sched.NewSemaphore(options.Runtime, uploadMemorySize), files: map[string]*localFile{},
+		localBytes: promauto.With(options.Registerer).NewGauge(prometheus.GaugeOpts{Name: "qcommit_index_bytes", Help: "Size of the open local index files."}),
+		pageMisses: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{Name: "qcommit_index_page_misses_total", Help: "Index pages that lookups read from disk."}),
+	}
+	s.backgroundDownloads = sched.NewSemaphore(options.Runtime, downloadCount)
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s, nil
+}
+
+// Close closes the files. No Tree may be used afterwards.
+func (s *Store) Close() {
+	s.cancel()
+	_ = s.repairs.Wait() // A repair logs its own error.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, file := range s.files {
+		file.setContent(nil)
+	}
+}
+
+func getFileName(id format.ObjectID) string {
+	return fmt.Sprintf("%v-%d-%d-%d", id.Range, id.Generation, id.Term, id.Sequence)
+}
+
+// acquireFile returns the file with id, which may have no content yet. The caller releases it.
+func (s *Store) acquireFile(id format.ObjectID) *localFile {
+	name := getFileName(id)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	file := s.files[name]
+	if file == nil {
+		file = &localFile{store: s, id: id, path: indexDirectory + "/" + name, serial: s.fileCount.Add(1), loading: sched.NewSemaphore(s.options.Runtime, 1)}
+		s.files[name] = file
+	}
+	file.referenceCount++
+	return file
+}
+
+// releaseFile lets RemoveUnused delete file after lifetime.
+func (s *Store) releaseFile(file *localFile, lifetime time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	file.referenceCount--
+	file.expiresAt = s.options.Runtime.Elapsed() + lifetime
+}
+
+// Open makes the index files of manifest local, and returns a Tree with one reference.
+func (s *Store) Open(ctx context.Context, manifest *format.Manifest) (*Tree, error) {
+	return s.openTree(ctx, manifest, math.MaxInt64)
+}
+
+// OpenInBackground is Open that waits only for the small files, so that its time does not depend on the
+// stored data. See Tree.IsDownloading.
+func (s *Store) OpenInBackground(ctx context.Context, manifest *format.Manifest) (*Tree, error) {
+	return s.openTree(ctx, manifest, s.options.Layout.LargeFileSize)
+}
+
+func (s *Store) openTree(ctx context.Context, manifest *format.Manifest, maxAwaitedSize int64) (*Tree, error) {
+	tree := &Tree{store: s, isRetired: new(bool), manifest: manifest, referenceCount: new(atomic.Int64)}
+	tree.memoryView = new(atomic.Pointer[Tree])
+	tree.referenceCount.Store(1)
+	files := map[format.ObjectID]*localFile{}
+	downloads := sched.NewGroup(s.options.Runtime, downloadCount)
+	for _, description := range format.GetIndexFiles(manifest) {
+		file := s.acquireFile(format.GetFileID(description))
+		files[file.id], tree.files = file, append(tree.files, file)
+		if file.isUnlinked.Swap(false) && file.content.Load() != nil {
+			file.startRepair(description, fs.ErrNotExist)
+		}
+		if file.content.Load() == nil && downloads.Err() == nil {
+			downloads.Go(func() error { return file.load(ctx, description, description.Size > maxAwaitedSize) })
+		}
+	}
+	if err := downloads.Wait(); err != nil {
+		for _, file := range tree.files {
+			s.releaseFile(file, s.GetUnopenedFileLifetime())
+		}
+		return nil, err
+	}
+	for _, file := range tree.files {
+		if file.isDownloading() {
+			tree.deferredFiles = append(tree.deferredFiles, file)
+		}
+	}
+	for _, run := range manifest.Runs {
+		tree.runs = append(tree.runs, RunReader{run, cachedReader{files[format.GetFileID(run.File)], run.File, nil}})
+	}
+	for _, section := range manifest.DedupSections {
+		tree.dedupReaders = append(tree.dedupReaders, cachedReader{files[format.GetFileID(section.File)], section.File, nil})
+		tree.maxCommitIDTime = max(tree.maxCommitIDTime, section.MaxCommitIdTime)
+	}
+	return tree, nil
+}
+
+// RemoveUnused deletes the local files that no Tree uses.
+func (s *Store) RemoveUnused() {
+	names, err := s.options.FS.List(indexDirectory)
+	if err != nil {
+		s.options.Logger.Warn("cannot list the index files", "error", err)
+	}
+	s.mutex.Lock()
+	for name, file := range s.files {
+		file.expiresAt = min(file.expiresAt, s.options.Runtime.Elapsed()+s.GetUnopenedFileLifetime())
+		if file.referenceCount == 0 && file.expiresAt <= s.options.Runtime.Elapsed() {
+			file.setContent(nil)
+			delete(s.files, name)
+		}
+	}
+	s.mutex.Unlock()
+	for _, name := range names {
+		s.mutex.Lock()
+		isUsed := !s.expireFileLocked(s.files[trimTemporarySuffix(name)])
+		s.mutex.Unlock()
+		// If an Open races with this removal, its handle stays readable and a restart fetches the file again.
+		if !isUsed {
+			_ = s.options.FS.Remove(indexDirectory + "/" + name) // A concurrent call may have removed it.
+			pause := s.GetUnopenedFileLifetime() / removalTimeDivisor / time.Duration(len(names))
+			_ = sched.Sleep(s.ctx, s.options.Runtime, pause)
+		}
+	}
+}

@@ -1,0 +1,195 @@
+package tree
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/qcommit/qcommit/internal/storage/cache"
+	"github.com/qcommit/qcommit/internal/storage/format"
+)
+
+// maxPageExtentCount bounds the ranges that one ReadCommits fetches.
+const maxPageExtentCount = 4096
+
+// prefetchedPageCount is the number of following pages that a read of a longer range starts to fetch.
+const prefetchedPageCount = 8
+
+// Tree is an immutable view of one manifest. It is safe for concurrent use.
+type Tree struct {
+	store    *Store
+	manifest *format.Manifest
+	files    []*localFile
+	// deferredFiles holds the files that were downloading when the tree was opened.
+	deferredFiles   []*localFile
+	runs            []RunReader
+	dedupReaders    []format.ContentReader
+	maxCommitIDTime int64
+	referenceCount  *atomic.Int64
+	// isRetired is set before the last Release.
+	isRetired    *bool
+	memoryView   *atomic.Pointer[Tree]
+	isMemoryView bool
+}
+
+// lookup holds the buffers of one point lookup.
+type lookup struct {
+	cursor format.Cursor
+	key    []byte
+}
+
+var lookupPool = sync.Pool{New: func() any { return &lookup{} }}
+
+// Manifest returns the tree's manifest.
+func (t *Tree) Manifest() *format.Manifest { return t.manifest }
+
+// Retain adds a reference.
+func (t *Tree) Retain() { t.referenceCount.Add(1) }
+
+// Release drops a reference. The tree must not be used after the last one.
+func (t *Tree) Release() {
+	if t.referenceCount.Add(-1) == 0 {
+		if *t.isRetired {
+			t.store.countRetiredReferences(t.files, -1)
+		}
+		for _, file := range t.files {
+			t.store.releaseFile(file, 0)
+		}
+	}
+}
+
+// visitEntries passes the session's entry in each run to visit, newest first, until it returns false.
+func (t *Tree) visitEntries(sessionID string, visit func(runIndex int, value []byte) (bool, error)) error {
+	l := lookupPool.Get().(*lookup)
+	defer lookupPool.Put(l)
+	l.key = append(l.key[:0], sessionID...)
+	hash := xxhash.Sum64(l.key)
+	for runIndex, reader := range slices.Backward(t.runs) {
+		l.cursor.Reset(reader.Content, reader.Run.File, reader.Run.Sessions)
+		if l.cursor.Find(l.key, hash) {
+			if needsMore, err := visit(runIndex, l.cursor.Value); !needsMore || err != nil {
+				return err
+			}
+		} else if l.cursor.Err != nil {
+			return l.cursor.Err
+		}
+	}
+	return nil
+}
+
+// GetHead returns the session's head, which may be a tombstone. It reads only local files.
+func (t *Tree) GetHead(sessionID string) (head format.Head, isFound bool, err error) {
+	err = t.visitEntries(sessionID, func(_ int, value []byte) (needsMore bool, err error) {
+		head, err = format.DecodeHead(value)
+		isFound = true
+		return false, err
+	})
+	return head, isFound, err
+}
+
+// FindDedup returns the result of an earlier write with key. commitIDTime is 0 for an ID without a
+// creation time. An ID that is newer than every flushed one costs no lookup. It reads only local files.
+func (t *Tree) FindDedup(key [16]byte, commitIDTime int64) (format.DedupRecord, bool, error) {
+	if commitIDTime > t.maxCommitIDTime {
+		return format.DedupRecord{}, false, nil
+	}
+	l := lookupPool.Get().(*lookup)
+	defer lookupPool.Put(l)
+	l.key = append(l.key[:0], key[:]...)
+	for index, section := range slices.Backward(t.manifest.DedupSections) {
+		if commitIDTime > section.MaxCommitIdTime || commitIDTime == 0 && !section.HasOpaqueCommitIds {
+			continue
+		}
+		l.cursor.Reset(t.dedupReaders[index], section.File, section.Records)
+		if l.cursor.Find(l.key, format.GetDedupHash(&key)) {
+			record, err := format.DecodeDedupValue(key, l.cursor.Value)
+			return record, err == nil, err
+		} else if l.cursor.Err != nil {
+			return format.DedupRecord{}, false, l.cursor.Err
+		}
+	}
+	return format.DedupRecord{}, false, nil
+}
+
+// ReadCommits returns the commits that hold the messages [low, high), or a prefix of them with about
+// sizeLimit decoded bytes. The first and the last commit may reach beyond that range.
+func (t *Tree) ReadCommits(ctx context.Context, sessionID string, low, high uint64, sizeLimit int) ([]format.Commit, error) {
+	resolver := extentResolver{low: low, high: high}
+	err := t.visitEntries(sessionID, func(runIndex int, value []byte) (bool, error) {
+		err := resolver.addEntry(runIndex, t.runs[runIndex].Run, value)
+		return resolver.high > low, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if resolver.high > low {
+		return nil, fmt.Errorf("%w: the index has no extent for messages %d to %d", format.ErrCorrupt, low, resolver.high)
+	}
+	extents := resolver.finish()
+	ranges, err := t.getRanges(extents, sizeLimit)
+	if err != nil {
+		return nil, err
+	}
+	contents, err := t.readRanges(ctx, ranges, extents, sizeLimit)
+	if err != nil {
+		return nil, err
+	}
+	var commits []format.Commit
+	for index, content := range contents {
+		if commits, err = format.DecodeExtent(commits, content, extents[index].Extent, xxhash.Sum64String(sessionID), low); err != nil {
+			t.store.options.Cache.Evict([]string{ranges[index].Key})
+			return nil, fmt.Errorf("object %s: %w", ranges[index].Key, err)
+		}
+	}
+	return commits, nil
+}
+
+// getRanges locates the first extents, up to the one that reaches a decoded size of sizeLimit.
+func (t *Tree) getRanges(extents []RunExtent, sizeLimit int) (ranges []cache.Range, err error) {
+	var decodedSize int64
+	for _, extent := range extents {
+		object, err := t.runs[extent.RunIndex].ReadObject(extent.ObjectIndex)
+		if err != nil {
+			return nil, err
+		}
+		ranges = append(ranges, cache.Range{Key: object.ID.GetDataKey(), Offset: extent.Offset, Length: extent.Length})
+		if decodedSize += extent.DecodedSize; decodedSize >= int64(sizeLimit) || len(ranges) == maxPageExtentCount {
+			break
+		}
+	}
+	return ranges, nil
+}
+
+// ScanHeads visits the partition's live sessions with prefix after afterID, in order, until visit returns false.
+func (t *Tree) ScanHeads(prefix, afterID string, visit func(sessionID string, head format.Head) bool) error {
+	sessions := NewSessionIterator(t.runs, format.GetRange(t.manifest), max(prefix, afterID+"\x00"))
+	sessions.skipsExtents = true
+	for sessions.Next() && strings.HasPrefix(sessions.ID, prefix) {
+		if !sessions.Head.IsDeleted && !visit(sessions.ID, sessions.Head) {
+			break
+		}
+	}
+	return sessions.Err
+}
+
+// GetRuns returns readers of the manifest's runs for one sequential scan by one task.
+func (t *Tree) GetRuns() []RunReader {
+	runs := make([]RunReader, len(t.runs))
+	for index := range runs {
+		runs[index] = t.OpenRun(index)
+	}
+	return runs
+}
+
+// OpenRun returns one of the readers of GetRuns.
+func (t *Tree) OpenRun(index int) RunReader {
+	return RunReader{t.runs[index].Run, newScanReader(t.runs[index].Content.(cachedReader))}
+}
+
+// EvictObjects removes deleted objects from the node's cache.
+func (s *Store) EvictObjects(keys []string) { s.options.Cache.Evict(keys) }

@@ -1,0 +1,129 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
+)
+
+const (
+	// transferMemorySize bounds the objects in transfer. Each counts as minTransferSize or more.
+	transferMemorySize = 256 << 20
+	minTransferSize    = 2 << 20
+	// fileTransferCount bounds the transfers for one index file or run.
+	fileTransferCount = 32
+)
+
+// Progress can be read while a backup or restore runs.
+type Progress struct {
+	PartitionCount, FinishedPartitionCount atomic.Int64
+	CopiedObjectCount, CopiedBytes         atomic.Int64
+	// VerifiedBytes counts what was read from the target.
+	VerifiedBytes atomic.Int64
+}
+
+// countingStore adds the transfers of a target to progress.
+type countingStore struct {
+	objstore.Store
+	progress *Progress
+}
+
+// Get implements objstore.Store.
+func (s countingStore) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	data, err := s.Store.Get(ctx, key, offset, length)
+	s.progress.VerifiedBytes.Add(int64(len(data)))
+	return data, err
+}
+
+// Put implements objstore.Store.
+func (s countingStore) Put(ctx context.Context, key string, data []byte) error {
+	if err := s.Store.Put(ctx, key, data); err != nil {
+		return fmt.Errorf("write %s to the target: %w", key, err)
+	}
+	s.progress.CopiedObjectCount.Add(1)
+	s.progress.CopiedBytes.Add(int64(len(data)))
+	return nil
+}
+
+// transfer copies single objects between two stores. It is safe for concurrent use.
+type transfer struct {
+	source, target objstore.Store
+	memory         *semaphore.Weighted
+	// keyLocks keeps the halves of a split from both copying a shared object. A lock is acquired before memory.
+	keyLocks [4096]sync.Mutex
+}
+
+func (t *transfer) lockKey(key string) (unlock func()) {
+	lock := &t.keyLocks[xxhash.Sum64String(key)%uint64(len(t.keyLocks))]
+	lock.Lock()
+	return lock.Unlock
+}
+
+func (t *transfer) runWithMemory(ctx context.Context, size int64, run func() error) error {
+	size = min(max(size, minTransferSize), transferMemorySize)
+	if err := t.memory.Acquire(ctx, size); err != nil {
+		return err
+	}
+	defer t.memory.Release(size)
+	return run()
+}
+
+// copyIndexFile copies the parts that are not intact in the target, and reads them back.
+func (t *transfer) copyIndexFile(ctx context.Context, file *formatpb.IndexFile) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(fileTransferCount)
+	for partIndex := range format.GetPartCount(file) {
+		copyPart := func() error { return t.copyIndexPart(ctx, file, partIndex) }
+		group.Go(func() error {
+			defer t.lockKey(format.GetFileID(file).GetIndexKey(partIndex))()
+			return t.runWithMemory(ctx, 2*format.GetPartSize(file, partIndex), copyPart)
+		})
+	}
+	return group.Wait()
+}
+
+func (t *transfer) copyIndexPart(ctx context.Context, file *formatpb.IndexFile, partIndex int) error {
+	if _, err := tree.FetchBucketPart(ctx, t.target, file, partIndex); !tree.IsDamage(err) {
+		return err
+	}
+	part, err := tree.FetchBucketPart(ctx, t.source, file, partIndex)
+	if err != nil {
+		return fmt.Errorf("source: %w", err)
+	}
+	if err := t.target.Put(ctx, format.GetFileID(file).GetIndexKey(partIndex), part); err != nil {
+		return err
+	}
+	if _, err = tree.FetchBucketPart(ctx, t.target, file, partIndex); err != nil {
+		return fmt.Errorf("target: %w", err)
+	}
+	return nil
+}
+
+// copyMissingObject copies key unless the target has at least size bytes of it.
+func (t *transfer) copyMissingObject(ctx context.Context, key string, size int64) error {
+	defer t.lockKey(key)()
+	if _, err := t.target.Get(ctx, key, size-1, 1); !tree.IsObjectDamage(err) {
+		return err
+	}
+	return t.copyObject(ctx, key, size)
+}
+
+func (t *transfer) copyObject(ctx context.Context, key string, estimatedSize int64) error {
+	return t.runWithMemory(ctx, estimatedSize, func() error {
+		data, err := t.source.Get(ctx, key, 0, objstore.WholeObject)
+		if err != nil {
+			return fmt.Errorf("read %s from the source: %w", key, err)
+		}
+		return t.target.Put(ctx, key, data)
+	})
+}

@@ -1,0 +1,72 @@
+package importer
+
+import (
+	"fmt"
+
+	"github.com/qcommit/qcommit/internal/api/backend"
+)
+
+// targetChunkSize is the size up to which consecutive messages are merged into one commit.
+const targetChunkSize = 512 << 10
+
+// messageOverhead estimates the memory of a message besides its bytes. It can keep its whole line alive.
+const messageOverhead = 200
+
+// location identifies a record. number counts lines with layoutLines, and otherwise records.
+type location struct {
+	sourceName string
+	layout     layout
+	number     int
+}
+
+func (l location) String() string {
+	if l.layout == layoutLines {
+		return fmt.Sprintf("%s:%d", l.sourceName, l.number)
+	}
+	return fmt.Sprintf("%s: record %d", l.sourceName, l.number)
+}
+
+// chunk holds consecutive messages of one session.
+type chunk struct {
+	sessionID  string
+	firstIndex uint64
+	messages   [][]byte
+	size       int
+	// isContinuation is set if the input has earlier messages of the session.
+	isContinuation bool
+	// location is that of the first record.
+	location location
+}
+
+func (c *chunk) getNextIndex() uint64 { return c.firstIndex + uint64(len(c.messages)) }
+
+func (c *chunk) getMemorySize() int64 { return int64(c.size + messageOverhead*len(c.messages)) }
+
+func (c *chunk) hasCapacity(messageCount, size int) bool {
+	return len(c.messages) == 0 ||
+		c.size+size <= targetChunkSize && len(c.messages)+messageCount <= backend.MaxMessageCount
+}
+
+// appendMessage returns c or, after it has emitted a full c, its successor.
+func (p *parser) appendMessage(c *chunk, message []byte) (*chunk, error) {
+	if !c.hasCapacity(1, len(message)) {
+		full := c
+		c = &chunk{sessionID: c.sessionID, firstIndex: c.getNextIndex(), isContinuation: true, location: p.location}
+		if err := p.emit(full); err != nil {
+			return c, err
+		}
+	}
+	c.messages = append(c.messages, message)
+	c.size += len(message)
+	return c, nil
+}
+
+// validateMessages checks that each message fits into a commit.
+func validateMessages(messages ...[]byte) error {
+	for index := range messages {
+		if err := backend.ValidateMessages(messages[index : index+1]); err != nil {
+			return damageError{err}
+		}
+	}
+	return nil
+}

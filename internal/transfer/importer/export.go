@@ -1,0 +1,134 @@
+package importer
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/jsonscan"
+	"github.com/qcommit/qcommit/internal/api/messagetext"
+)
+
+// parseExport merges the commit into the current chunk, or starts another.
+func (p *parser) parseExport(line []byte) error {
+	next, err := p.decodeCommit(line)
+	if err != nil {
+		return damageError{err}
+	}
+	current := p.current
+	next.isContinuation = current != nil && current.sessionID == next.sessionID
+	switch {
+	case !next.isContinuation:
+		if err := backend.ValidateSessionID(next.sessionID); err != nil {
+			return damageError{err}
+		}
+	case next.firstIndex > current.getNextIndex() && p.options.SkipsDamaged:
+		// The writer reports the gap, and continues with the other sessions.
+	case next.firstIndex != current.getNextIndex():
+		return fmt.Errorf("first_index of session %q is %d; expected %d",
+			next.sessionID, next.firstIndex, current.getNextIndex())
+	case current.hasCapacity(len(next.messages), next.size):
+		current.messages = append(current.messages, next.messages...)
+		current.size += next.size
+		return nil
+	}
+	return p.replaceCurrent(next)
+}
+
+type exportLine struct {
+	SessionID  *string           `json:"session_id"`
+	FirstIndex *uint64           `json:"first_index"`
+	Encoding   string            `json:"encoding"`
+	Messages   []json.RawMessage `json:"messages"`
+}
+
+// exportLayout holds the text around the values of a line as export writes it, without messages.
+var exportLayout = [...]string{
+	`{"session_id":"`, `","version":`, `,"first_index":`, `,"commit_time":"`, `","encoding":"`, `","messages":[]}`,
+}
+
+// matchExportLayout avoids the reflection of encoding/json. It returns the zero value for any other layout.
+func matchExportLayout(line []byte) exportLine {
+	var values [len(exportLayout)]string
+	remainder := string(line)
+	for index, separator := range exportLayout {
+		var isFound bool
+		values[index], remainder, isFound = strings.Cut(remainder, separator)
+		if !isFound || strings.ContainsAny(values[index], `"\`) {
+			return exportLine{}
+		}
+	}
+	firstIndex, err := strconv.ParseUint(values[3], 10, 64)
+	if err != nil || values[0] != "" || remainder != "" || !jsonscan.IsValid(line) {
+		return exportLine{}
+	}
+	return exportLine{
+		SessionID: new(values[1]), FirstIndex: &firstIndex, Encoding: values[5], Messages: []json.RawMessage{},
+	}
+}
+
+// decodeExportLine returns messages that do not alias line.
+func decodeExportLine(line []byte) (decoded exportLine, err error) {
+	messages, remainder, isCut := jsonscan.CutArray(bytes.Clone(line), "messages", backend.MaxMessageCount)
+	if isCut {
+		line = remainder
+	}
+	if decoded = matchExportLayout(line); decoded.SessionID == nil {
+		if err := json.Unmarshal(line, &decoded); err != nil {
+			return decoded, fmt.Errorf("invalid export line: %w", err)
+		}
+	}
+	if decoded.SessionID == nil || decoded.FirstIndex == nil || decoded.Encoding == "" || decoded.Messages == nil {
+		return decoded, errors.New("invalid export line: expected session_id, first_index, encoding and messages")
+	}
+	decoded.Messages = slices.Grow(decoded.Messages, len(messages))
+	for _, message := range messages {
+		decoded.Messages = append(decoded.Messages, message)
+	}
+	return decoded, nil
+}
+
+func (p *parser) decodeCommit(line []byte) (*chunk, error) {
+	decoded, err := decodeExportLine(line)
+	if err != nil {
+		return nil, err
+	}
+	encoding := messagetext.Encoding(decoded.Encoding)
+	if encoding != messagetext.JSON && encoding != messagetext.Base64 {
+		return nil, fmt.Errorf("encoding is %q; expected json or base64", encoding)
+	}
+	next := &chunk{
+		sessionID: p.options.Prefix + *decoded.SessionID, firstIndex: *decoded.FirstIndex,
+		messages: make([][]byte, len(decoded.Messages)), location: p.location,
+	}
+	for index, value := range decoded.Messages {
+		if encoding == messagetext.JSON {
+			next.messages[index] = value
+		} else if next.messages[index], err = decodeBase64String(value); err != nil {
+			return nil, fmt.Errorf("messages[%d] is %.40s; expected a base64 string", index, value)
+		}
+		next.size += len(next.messages[index])
+	}
+	if err := backend.ValidateMessages(next.messages); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+func decodeBase64String(value []byte) (message []byte, err error) {
+	switch {
+	case value[0] != '"':
+		return nil, errors.New("the value is not a string")
+	case bytes.IndexByte(value, '\\') >= 0:
+		err = json.Unmarshal(value, &message)
+		return message, err
+	default:
+		return base64.StdEncoding.AppendDecode(nil, value[1:len(value)-1])
+	}
+}

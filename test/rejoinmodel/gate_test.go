@@ -1,0 +1,124 @@
+package rejoinmodel
+
+import "github.com/qcommit/qcommit/internal/replication/rejoin"
+
+// This file drives package rejoin as replication/gate.go does.
+
+// voterSet has one bit for each element of node.otherVoters.
+type voterSet uint8
+
+const bothVoters voterSet = 0b11
+
+// buildView returns a view that points into n, which must be a copy if silentVoters is not empty.
+func (m *model) buildView(n *node, silentVoters voterSet) rejoin.View[uint8] {
+	for index := range n.otherVoters {
+		n.otherVoters[index].IsSilent = silentVoters&(1<<index) != 0
+	}
+	own := rejoin.Report[uint8]{Term: n.term, LogEnd: n.log.getEnd()}
+	own.HasCheckedBucket = n.hasCheckedBucket || !m.has(ruleBucketWitness)
+	return rejoin.View[uint8]{Own: own, OtherVoters: n.otherVoters[:]}
+}
+
+// mayVote reports whether any set of silent voters permits the vote. A refusal equals a lost request.
+func (m *model) mayVote(voter node, term uint8, candidate raftLog) bool {
+	if !m.has(ruleAbstain) {
+		term++
+	}
+	for silentVoters := range bothVoters + 1 {
+		if voter.gate.MayVote(m.buildView(&voter, silentVoters), term, candidate.getEnd()) {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *model) mayCampaign(n *node) bool {
+	if !m.has(ruleFloorForSelf) {
+		return n.isActive()
+	}
+	return m.mayVote(*n, n.term+1, n.log)
+}
+
+func (m *model) needsReport(n *node, peer nodeID) bool {
+	return !n.hasReport[peer] || n.gate.NeedsReports() && m.has(ruleRefreshFloor)
+}
+
+func (m *model) receiveReport(s *state, response message) {
+	if response.to == nodeB && response.isNewerThanBackup && s.phase == afterDiskFault && m.has(rulePeerWitness) {
+		s.retireB()
+	} else {
+		m.addReport(&s.nodes[response.to], response)
+	}
+}
+
+func (m *model) addReport(recipient *node, response message) {
+	if !m.needsReport(recipient, response.from) {
+		return
+	}
+	recipient.hasReport[response.from] = true
+	if !recipient.gate.NeedsReports() {
+		return
+	}
+	received := rejoin.Report[uint8]{HasCheckedBucket: response.hasCheckedBucket}
+	if m.has(ruleAdoptTerm) {
+		received.Term = response.term
+	}
+	if m.has(ruleFloor) {
+		received.LogEnd = response.log.getEnd()
+	}
+	recipient.otherVoters[getVoterIndex(response.to, response.from)].AddReport(received)
+	m.tryOpenGate(recipient, 0)
+}
+
+func (m *model) tryOpenGate(n *node, silentVoters voterSet) {
+	input := *n
+	if !m.has(ruleAllReports) {
+		input.otherVoters[0].HasReported, input.otherVoters[1].HasReported = true, true
+	}
+	if n.gate.TryOpen(m.buildView(&input, silentVoters)) && n.gate.AdoptedTerm() > n.term {
+		n.term, n.vote = n.gate.AdoptedTerm(), noVote
+	}
+	if !n.gate.IsClosed() {
+		n.otherVoters[0].Term, n.otherVoters[1].Term = 0, 0 // merges equivalent states
+	}
+	m.releaseFloor(n)
+}
+
+func (m *model) releaseFloor(n *node) {
+	if n.gate.TryReleaseFloor(m.buildView(n, 0)) {
+		clear(n.otherVoters[:])
+	}
+}
+
+// hasElectableNode reports whether two nodes would vote for the newest log if the bucket and every
+// node answered. A retired B is silent.
+func (m *model) hasElectableNode(s *state) bool {
+	var newestLog raftLog
+	for _, current := range s.nodes {
+		if newestLog.getEnd().IsOlderThan(current.log.getEnd()) {
+			newestLog = current.log
+		}
+	}
+	willingCount := 0
+	for id := range nodeCount {
+		if s.nodes[id].role != retired && m.mayVote(m.completeCheck(s, id), maxTerm+1, newestLog) {
+			willingCount++
+		}
+	}
+	return willingCount >= 2
+}
+
+// completeCheck returns the node as it is after answers from the bucket and from every node that is not retired.
+func (m *model) completeCheck(s *state, id nodeID) node {
+	checked, silentVoters := s.nodes[id], voterSet(0)
+	checked.hasCheckedBucket = true
+	for peer := range nodeCount {
+		if reporter := &s.nodes[peer]; reporter.role == retired {
+			silentVoters |= 1 << getVoterIndex(id, peer)
+		} else if peer != id {
+			m.addReport(&checked, message{from: peer, to: id, log: reporter.log, hasCheckedBucket: true})
+		}
+	}
+	m.tryOpenGate(&checked, silentVoters)
+	return checked
+}

@@ -1,0 +1,203 @@
+package simulation
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/api/payload"
+	"github.com/qcommit/qcommit/internal/devtools/history"
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+const replicaCount = 3
+
+// checkRecovery stops the workload, and requires that the cluster repairs itself, serves every
+// session, drains its buffers and erases removed messages.
+func (w *world) checkRecovery() {
+	w.isWorkloadRunning = false
+	w.logger.Info("checking the recovery")
+	c := w.newClient()
+	c.timeout = 3 * time.Second
+	c.readAllSessions()
+	_ = w.workload.Wait() // the tasks return no errors
+	w.waitUntil("a flush", func() error { return c.flushSessions("", 1) })
+	w.recordExport()
+	for _, checked := range w.sessions {
+		w.waitUntil("a commit to "+checked.id, func() error {
+			_, err := c.writeSession(c.newAppend(checked.id), 1)
+			return err
+		})
+	}
+	w.waitUntil("the repair of all groups", w.checkReplication)
+	w.waitUntil("a healthy status without a backlog", w.checkStatus)
+	w.waitUntil("the readiness of all nodes", w.checkReadiness)
+	w.waitUntil("a list", func() error { return c.listSessions("", "", len(w.sessions)+1, 1) })
+	w.waitUntil("a flush", func() error { return c.flushSessions("", 1) })
+	liveMarkers := w.recordExport()
+	if w.settings.EraseDeadline < timeLimit {
+		w.checkFinalErasure(liveMarkers)
+		w.recordExport()
+	}
+}
+
+func (c *client) readAllSessions() {
+	for _, checked := range c.sessions {
+		c.waitUntil("a read of "+checked.id, func() error {
+			_, err := c.readSession(&pb.ReadRequest{SessionId: checked.id}, 1)
+			if isErrorCode(err, pb.ErrorCode_ERROR_CODE_NOT_FOUND) {
+				return nil
+			}
+			return err
+		})
+	}
+}
+
+func isErrorCode(err error, code pb.ErrorCode) bool {
+	protocolError, _ := errors.AsType[*pb.Error](err)
+	return protocolError.GetCode() == code
+}
+
+func (w *world) newAppend(sessionID string) writeRequest {
+	return writeRequest{commit: &pb.CommitRequest{SessionId: sessionID, CommitId: w.generateCommitID(), Messages: w.drawMessages(2)}}
+}
+
+// recordExport adds the bucket's content at this instant to the history, and returns its markers.
+func (w *world) recordExport() map[marker]bool {
+	call := history.Call{CallTime: int64(w.scheduler.Elapsed())}
+	var commits []history.ExportedCommit
+	markers := map[marker]bool{}
+	isSkipped := map[string]bool{}
+	options := bucket.ExportOptions{OnSkip: func(sessionID string, damage error) {
+		isSkipped[sessionID] = true
+		w.checkDamageReport(sessionID, damage)
+	}}
+	err := bucket.Export(context.Background(), w.main, w.store.content, options, func(id string, commit format.Commit) error {
+		messages, err := payload.Decode(commit.Payload)
+		messages = messages[:min(len(messages), int(commit.MessageCount))]
+		commits = append(commits, history.ExportedCommit{
+			SessionID: id, Version: commit.Version, FirstIndex: commit.FirstIndex, Messages: history.DigestMessages(messages),
+		})
+		for value := range findMarkers(slices.Concat(messages...)) {
+			markers[value] = true
+		}
+		return err
+	})
+	call.ReturnTime = int64(w.scheduler.Elapsed())
+	if errors.Is(err, bucket.ErrDamageSkipped) {
+		w.recordPartialExport(call, commits, isSkipped)
+		w.waitForIntactExport()
+		return w.recordExport()
+	} else if err != nil {
+		w.fail("%s: export: %w", history.PropertyBucketContent, err)
+		return nil
+	}
+	w.operations = append(w.operations, history.NewExport(call, "", commits))
+	return markers
+}
+
+func (w *world) checkStatus() error {
+	m := drawElement(w.random, w.getMembers()...)
+	status, err := w.getStatus(m)
+	if err == nil && (!status.IsHealthy || status.Total.GetBufferedBytes() > 0) {
+		return fmt.Errorf("problems %v, %d buffered bytes", status.Problems, status.Total.GetBufferedBytes())
+	}
+	return err
+}
+
+// groupView is what all running nodes together know about one group.
+type groupView struct {
+	id uint64
+	// membership is the newest applied one.
+	membership *rpb.Membership
+	replicas   map[uint64]replicaView // by replica ID
+}
+
+type replicaView struct {
+	*replication.Group
+	machine *machine
+}
+
+// inspectGroups reads the nodes' state directly, which is safe while their event loops are blocked.
+func (w *world) inspectGroups() []*groupView {
+	views := map[uint64]*groupView{}
+	for _, m := range w.machines {
+		if m.node == nil {
+			continue
+		}
+		for _, group := range m.node.Host().Groups() {
+			if views[group.ID()] == nil {
+				views[group.ID()] = &groupView{id: group.ID(), membership: group.Membership(), replicas: map[uint64]replicaView{}}
+			}
+			view := views[group.ID()]
+			view.replicas[group.ReplicaID()] = replicaView{group, m}
+			if group.Membership().Index > view.membership.Index {
+				view.membership = group.Membership()
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(views), func(a, b *groupView) int { return cmp.Compare(a.id, b.id) })
+}
+
+// findLeader returns the zero value if no replica leads.
+func (v *groupView) findLeader() (leader replicaView) {
+	for _, member := range v.membership.Members {
+		if replica, exists := v.replicas[member.ReplicaId]; exists && replica.IsLeading() && (leader.Group == nil || replica.Term() > leader.Term()) {
+			leader = replica
+		}
+	}
+	return leader
+}
+
+// checkMachines returns an error unless every machine that is not removed runs a node of the cluster.
+func (w *world) checkMachines() error {
+	for _, m := range w.machines {
+		if !m.isRemoved && (m.node == nil || m.node.Agent().HasPredecessor()) {
+			return fmt.Errorf("%s is down, has not joined or has not replaced its predecessor", m.address)
+		}
+	}
+	return nil
+}
+
+// checkReplication returns an error unless every group has a leader and three current voters.
+func (w *world) checkReplication() error {
+	for _, view := range w.inspectGroups() {
+		leader := view.findLeader()
+		switch {
+		case leader.Group == nil:
+			return fmt.Errorf("group %016x has no leader", view.id)
+		case len(view.membership.Members) != replicaCount || leader.GetVoterCount() != replicaCount:
+			return fmt.Errorf("group %016x has the members %v", view.id, view.membership.Members)
+		case len(leader.GetStatus().LaggingNodeIDs) > 0:
+			return fmt.Errorf("group %016x has a lagging replica", view.id)
+		}
+		for _, member := range view.membership.Members {
+			if replica, exists := view.replicas[member.ReplicaId]; !exists || replica.Leader() == nil {
+				return fmt.Errorf("the replica of group %016x on %s does not exist or knows no leader", view.id, member.Address)
+			}
+		}
+	}
+	return w.checkMachines()
+}
+
+func (w *world) describeReplicas() string {
+	var description strings.Builder
+	for _, view := range w.inspectGroups() {
+		fmt.Fprintf(&description, "group %016x: %v\n", view.id, view.membership)
+		for _, replicaID := range slices.Sorted(maps.Keys(view.replicas)) {
+			replica := view.replicas[replicaID]
+			fmt.Fprintf(&description, "  %s: replica %d, membership index %d, leading %t, %+v\n",
+				replica.machine.address, replicaID, replica.Membership().Index, replica.IsLeading(), replica.GetStatus())
+		}
+	}
+	return description.String()
+}

@@ -1,0 +1,139 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// Nothing is flushed after the snapshots in this file, so only C reveals that they are old.
+
+// commitMarker returns a message of an acknowledged commit.
+func (s *scenario) commitMarker() marker {
+	for {
+		s.requireWrite(s.newAppend(s.sessions[0].id))
+		if markers := s.attempts[len(s.attempts)-1].markers; len(markers) > 0 {
+			return markers[0]
+		}
+	}
+}
+
+// commitUnrecordedMarker omits the commit from the history, because only an abandoned log will have it.
+func (s *scenario) commitUnrecordedMarker() marker {
+	operationCount := len(s.operations)
+	value := s.commitMarker()
+	s.sleep(3 * time.Second)
+	s.operations = s.operations[:operationCount]
+	return value
+}
+
+func (s *scenario) requireAbandonedCopies(value marker, expectedCount int) {
+	s.sleep(30 * time.Second) // A retired log would be removed meanwhile.
+	s.waitForProblemCode("abandoned_log")
+	if count := s.countAbandonedCopies(value); count != expectedCount {
+		s.fail("%d abandoned logs hold the acknowledged commit, expected %d", count, expectedCount)
+	}
+	s.removeAbandonedLogs()
+}
+
+// rollBackTwoDisks returns the function that starts C.
+func (s *scenario) rollBackTwoDisks() (release func()) {
+	s.waitForInitialSplits()
+	saved := s.takeUnwitnessedSnapshots(s.a, s.b)
+	for range 10 {
+		s.commitToAllSessions()
+	}
+	s.sleep(time.Second) // C syncs the last commit too.
+	release = s.c.holdDown(true)
+	s.startFromSnapshots(saved, getRestartDelay)
+	return release
+}
+
+func (s *scenario) recoverFromThirdDisk() {
+	s.sleep(10 * time.Second)
+	s.store.intercept, s.network.filterFrame = nil, nil
+	request := &pb.RecoverRequest{LostNodes: []string{s.a.address, s.b.address}, Force: true}
+	if _, err := s.callRecover(s.c, request); err != nil {
+		s.fail("recover: %w", err)
+	}
+}
+
+func TestIntactThirdDiskKeepsUnflushedCommitsOfTwoOldDisks(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		release := s.rollBackTwoDisks()
+		s.scheduler.AfterFunc(7*time.Second, release)
+		s.commitToAllSessions()
+		s.store.intercept, s.isRecovering = nil, false
+	})
+}
+
+func TestLateThirdDiskKeepsAndReportsOverwrittenCommit(t *testing.T) {
+	for _, needsSnapshot := range []bool{false, true} {
+		t.Run(fmt.Sprint("snapshot=", needsSnapshot), func(t *testing.T) {
+			runScenario(t, useUnfragmentedCommits, func(s *scenario) {
+				s.waitForInitialSplits()
+				saved := s.takeUnwitnessedSnapshots(s.a, s.b)
+				value := s.commitUnrecordedMarker()
+				release := s.c.holdDown(true)
+				s.startFromSnapshots(saved, getRestartDelay)
+				s.store.intercept = nil
+				for range 10 {
+					s.commitToAllSessions()
+				}
+				if needsSnapshot {
+					s.requireFlush()
+					s.sleep(30 * time.Second)
+					s.loseAllPower()
+					s.commitToAllSessions()
+				}
+				release()
+				s.sleep(5 * time.Second)
+				if s.countAbandonedCopies(value) == 0 {
+					s.fail("%s has not set its log aside", s.c.address)
+				}
+				s.requireAbandonedCopies(value, 1)
+			})
+		})
+	}
+}
+
+func TestOldDisksKeepTheirCommitsWhenIsolatedThirdNodeReturns(t *testing.T) {
+	runScenario(t, useUnfragmentedCommits, func(s *scenario) {
+		s.waitForInitialSplits()
+		saved := s.takeUnwitnessedSnapshots(s.a, s.b)
+		s.commitToAllSessions()
+		s.sleep(3 * time.Second) // C witnesses the positions of A and B.
+		unblock := s.isolateMachine(s.c)
+		s.isRecovering = true
+		s.a.replaceDisk(saved[s.a])
+		s.b.replaceDisk(saved[s.b])
+		value := s.commitUnrecordedMarker()
+		unblock()
+		s.recoverFromThirdDisk()
+		s.requireAbandonedCopies(value, 2)
+	})
+}
+
+// An empty append after the first index shows C no conflict, and C answers it with its commit index.
+func TestLeaderBelowCommitIndexOfFollowerRetires(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		release := s.rollBackTwoDisks()
+		s.sleep(20 * time.Second)
+		s.network.filterFrame = func(route link, frame *rpb.Frame) bool {
+			for _, message := range frame.Messages {
+				if route.to == s.c.address && raftpb.MessageType(message.Type) == raftpb.MsgApp {
+					message.LogTerm, message.Index, message.Entries = 1, 1, nil
+				}
+			}
+			return true
+		}
+		release()
+		s.recoverFromThirdDisk()
+		s.removeAbandonedLogs()
+	})
+}

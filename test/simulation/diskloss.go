@@ -1,0 +1,146 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/memdisk"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+)
+
+// The faults in this file destroy synced data. They stay within the documented fault model: one disk
+// at a time, and a rollback either is older than the bucket's witness record or meets no silent voter.
+
+// canLoseDisk reports whether every group keeps a majority of existing voters without target.
+func (w *world) canLoseDisk(target *machine) bool {
+	hasSuspectDisk := slices.ContainsFunc(w.machines, func(m *machine) bool { return m.mayRetire })
+	if w.isDiskLossActive || hasSuspectDisk || target.isLeaving || w.checkMachines() != nil {
+		return false
+	}
+	for _, view := range w.inspectGroups() {
+		voterCount, survivorCount := 0, 0
+		for _, member := range view.membership.Members {
+			if member.IsLearner {
+				continue
+			}
+			voterCount++
+			if replica, exists := view.replicas[member.ReplicaId]; exists && replica.machine != target {
+				survivorCount++
+			}
+		}
+		if survivorCount <= voterCount/2 {
+			return false
+		}
+	}
+	return true
+}
+
+// loseDisk runs destroy if the fault model allows it. It sometimes crashes other machines at the
+// same instant, which erases what they have witnessed, and then waits for the repair.
+func (w *world) loseDisk(target *machine, eventName string, destroy func()) {
+	if !w.canLoseDisk(target) {
+		return
+	}
+	w.isDiskLossActive = true
+	w.countEvent(eventName)
+	w.logger.Info(eventName, "address", target.address)
+	for _, other := range w.machines {
+		if other != target && w.random.drawChance(0.4) {
+			w.scheduler.AfterFunc(w.drawFaultDuration(), other.holdDown(w.random.drawChance(0.5)))
+		}
+	}
+	destroy()
+	w.waitUntil("the repair after the fault on "+target.address, w.checkReplication)
+	w.store.intercept, w.isDiskLossActive = nil, false
+}
+
+func (w *world) emptyDisk(target *machine) {
+	w.loseDisk(target, "disk emptied", func() { w.replaceDiskUntilReady(target) })
+}
+
+func (w *world) destroyMachine(target *machine) {
+	if len(w.getMembers()) > replicaCount {
+		w.loseDisk(target, "machine destroyed", func() {
+			target.removePermanently()
+			w.waitUntil("the replacement of "+target.address, w.checkReplication)
+			w.waitForDecommission(target)
+		})
+	}
+}
+
+func (m *machine) getWitnessKey() string { return fmt.Sprintf("witness/%016x", m.node.Host().NodeID()) }
+
+// requireAllVoters hides the witness record of target, so that it cannot proceed with a majority.
+func (w *world) requireAllVoters(target *machine) {
+	hiddenKey := target.getWitnessKey()
+	w.store.intercept = func(call storeCall) storeOutcome {
+		return storeOutcome{isFailure: call.key == hiddenKey && call.method == "get"}
+	}
+}
+
+// flipLogBit requires all voters, because damage to the last batch is a rollback of that batch.
+func (w *world) flipLogBit(target *machine) {
+	w.loseDisk(target, "WAL damaged", func() {
+		w.requireAllVoters(target)
+		target.mayRetire = true
+		target.flipBit(isLogFile)
+		w.sleep(w.random.drawDuration(time.Millisecond, 2*time.Second))
+		target.holdDown(w.random.drawChance(0.5))()
+	})
+}
+
+func (w *world) rollBackDisk(target *machine) {
+	backup, unsyncedMarkers := target.disk.Clone(), target.recorder.copyUnsynced()
+	if target.firstBackup != nil && w.random.drawChance(0.1) {
+		backup, unsyncedMarkers = target.firstBackup.Clone(), nil
+	}
+	backup.SetCapacity(0) // A clone has the capacity of a temporarily full disk.
+	w.sleep(w.drawFaultDuration())
+	process := w.scheduler.NewProcess("backup reader")
+	defer process.Kill()
+	backupLog, err := logstore.Open(logstore.Options{FS: cloneWithoutLatency(backup), Runtime: process, SegmentSize: w.settings.SegmentSize, EraseInterval: time.Hour})
+	if err != nil {
+		return // The backup has an injected bit flip.
+	}
+	var identity rpb.Identity
+	if identity.UnmarshalVT(backupLog.GetMetadata("identity")) != nil || target.node == nil || identity.NodeId != target.node.Host().NodeID() {
+		return // The backup belongs to an earlier node at this address.
+	}
+	position, eventName := w.readWitness(target), "unwitnessed rollback"
+	isWitnessed := position != nil && !backupLog.ContainsPosition(position.BootId, position.Sequence)
+	if isWitnessed {
+		eventName = "witnessed rollback"
+	}
+	w.loseDisk(target, eventName, func() {
+		if !isWitnessed {
+			w.requireAllVoters(target)
+		}
+		target.mayRetire = true
+		target.replaceDisk(backup)
+		// The backup holds these writes, so the sync of its recovery covers them.
+		maps.Copy(target.recorder.unsynced, unsyncedMarkers)
+	})
+}
+
+func cloneWithoutLatency(original *memdisk.Disk) *memdisk.Disk {
+	clone := original.Clone()
+	clone.SetLatency(0, 0)
+	return clone
+}
+
+// readWitness returns nil if the bucket has no record of target, or if a late PUT may still replace it.
+func (w *world) readWitness(target *machine) *rpb.Position {
+	const checksumSize = 8
+	var record rpb.Witness
+	key := target.getWitnessKey()
+	data, err := w.store.content.Get(context.Background(), key, 0, objstore.WholeObject)
+	if err != nil || w.store.pendingCounts[key] > 0 || record.UnmarshalVT(data[:len(data)-checksumSize]) != nil {
+		return nil
+	}
+	return record.Position
+}

@@ -1,0 +1,98 @@
+package simulation
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/controller"
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/network/transport"
+)
+
+// The simulation fails if an original node retires.
+
+func TestCopiesOfAllDisksAreRefusedBesideRunningCluster(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		s.commitToAllSessions()
+		var duplicates []*machine
+		for _, original := range []*machine{s.a, s.b, s.c} {
+			duplicate := s.newMachine("copy-" + original.address)
+			duplicate.disk, duplicate.expectedRefusal = original.disk.Clone(), controller.ErrDuplicateNode
+			duplicate.startProcess()
+			duplicates = append(duplicates, duplicate)
+		}
+		s.sleep(10 * time.Second)
+		s.commitToAllSessions()
+		for _, duplicate := range duplicates {
+			if !errors.Is(duplicate.exitError, controller.ErrDuplicateNode) {
+				s.fail("%s has the exit error %v, expected a refusal", duplicate.address, duplicate.exitError)
+			}
+			duplicate.removePermanently()
+		}
+		s.loseAllPower()
+	})
+}
+
+func TestIsolatedCopiesOfAllDisksDoNotStart(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		s.waitForInitialSplits()
+		var duplicates []*machine
+		for _, original := range []*machine{s.a, s.b, s.c} {
+			duplicate := s.addMachine()
+			s.isolateMachine(duplicate)
+			duplicate.isLeaving = true
+			duplicate.replaceDisk(original.disk.Clone())
+			duplicates = append(duplicates, duplicate)
+		}
+		s.sleep(5 * time.Minute)
+		for _, duplicate := range duplicates {
+			if duplicate.node != nil {
+				s.fail("%s has started although its cluster runs", duplicate.address)
+			}
+			duplicate.removePermanently()
+		}
+		s.loseAllPower()
+	})
+}
+
+// A copy with the original's --advertise can send frames, but the answers reach the original.
+func TestFramesOfCopyWithSameAddressDoNotDisturbOriginal(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		const copyBootID = 1
+		s.network.filterFrame = func(route link, frame *rpb.Frame) bool {
+			if route.from == s.a.address && frame.Position.BootId != copyBootID {
+				duplicate := frame.CloneVT()
+				duplicate.Position.BootId, duplicate.Token, duplicate.EchoedToken = copyBootID, 1, 0
+				s.a.endpoint.Send(transport.Replication, route.to, duplicate)
+			}
+			return true
+		}
+		term := s.a.getReplica(0).Term()
+		s.commitToAllSessions()
+		if actual := s.b.getReplica(0).Term(); actual != term {
+			s.fail("the term is %d, expected %d", actual, term)
+		}
+		s.a.holdDown(false)()
+		s.sleep(5 * time.Second)
+		s.network.filterFrame = nil
+	})
+}
+
+func TestIdleOriginalReplacesWitnessRecordOfCopy(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		s.waitForInitialSplits()
+		s.sleep(5 * time.Minute)
+		s.store.intercept = func(call storeCall) storeOutcome {
+			return storeOutcome{isFailure: call.isPut("init/takeover")}
+		}
+		duplicate := s.addMachine()
+		s.isolateMachine(duplicate)
+		duplicate.isLeaving, duplicate.mayRetire = true, true
+		duplicate.replaceDisk(s.b.disk.Clone())
+		s.sleep(10 * time.Second)
+		duplicate.removePermanently()
+		s.sleep(70 * time.Second)
+		s.loseAllPower()
+	})
+}

@@ -1,0 +1,198 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/api/backend"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// createTransientSession returns the delete of a new session that is in the bucket.
+func (s *scenario) createTransientSession() writeRequest {
+	sessionID := s.generateTransientID()
+	s.requireWrite(s.newAppend(sessionID))
+	s.commitToAllSessions()
+	s.requireFlush()
+	return writeRequest{delete: &pb.DeleteRequest{SessionId: sessionID, CommitId: s.generateCommitID()}}
+}
+
+func (s *scenario) waitForErasure() {
+	removed := s.collectRemovals()
+	s.waitUntil("a status without a pending erasure", func() error { return s.checkErasureStatus(removed) })
+}
+
+// requireOverdueErasure requires a pending erasure for two deadlines, and then the problem with code.
+func (s *scenario) requireOverdueErasure(code string) {
+	var status *pb.ClusterStatus
+	for end := s.scheduler.Elapsed() + 2*s.settings.EraseDeadline; s.scheduler.Elapsed() < end; s.sleep(time.Second) {
+		var err error
+		if status, err = s.getStatus(s.a); err != nil || status.Total.OldestPendingErasureAgeMs == 0 {
+			s.fail("expected a pending erasure in the status %v: %w", status, err)
+		}
+	}
+	if !slices.ContainsFunc(status.GetProblems(), func(problem *pb.Problem) bool { return problem.Code == code }) {
+		s.fail("the problems are %v, expected %s", status.GetProblems(), code)
+	}
+}
+
+func TestErasureMeetsDeadlineUnderLoad(t *testing.T) {
+	runScenario(t, useShortErasure, func(s *scenario) { s.checkErasureUnderLoad(4 * s.settings.EraseDeadline) })
+}
+
+func TestErasureMeetsDeadlineDuringShortLeaderships(t *testing.T) {
+	runScenario(t, func(s *settings) { s.EraseDeadline = 20 * time.Second }, func(s *scenario) {
+		s.main.Go(func() {
+			for s.sleep(time.Second); s.isWorkloadRunning; s.sleep(2 * time.Second) {
+				if leader := s.inspectGroups()[0].findLeader().machine; leader != nil {
+					s.scheduler.AfterFunc(time.Second, s.isolateMachine(leader))
+				}
+			}
+		})
+		s.checkErasureUnderLoad(2 * s.settings.EraseDeadline)
+	})
+}
+
+func TestIdlePartitionErasesSessionIDAndReportsItAtOnce(t *testing.T) {
+	runScenario(t, useShortErasure, func(s *scenario) {
+		s.requireWrite(s.createTransientSession())
+		removed, deadline := s.collectRemovals(), s.scheduler.Elapsed()+s.settings.EraseDeadline
+		if clear(removed.messages); s.findRemovedBytes(removed, deadline) == nil {
+			s.fail("the search does not find the session ID before its erasure")
+		}
+		s.main.Go(s.waitForErasure)
+		s.sleep(deadline - s.scheduler.Elapsed())
+		s.checkEraseDeadline(removed)
+	})
+}
+
+func TestErasureIsPendingWhileNodeIsStopped(t *testing.T) {
+	runScenario(t, useShortErasure, func(s *scenario) {
+		deletion := s.createTransientSession()
+		release := s.c.holdDown(false)
+		s.requireWrite(deletion)
+		s.requireOverdueErasure("disk_erasure_overdue")
+		s.loseAllPower()
+		s.readAllSessions()
+		s.requireOverdueErasure("disk_erasure_overdue")
+		release()
+		s.waitForErasure()
+	})
+}
+
+func TestErasureIsPendingWhileDecommissionedDiskIsUnerased(t *testing.T) {
+	for name, resolve := range map[string]func(s *scenario, restart func()){
+		"restart":     func(_ *scenario, restart func()) { restart() },
+		"destruction": func(s *scenario, _ func()) { s.waitForDecommission(s.c) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, useShortErasure, func(s *scenario) {
+				deletion := s.createTransientSession()
+				release := s.c.holdDown(false)
+				s.addMachine()
+				s.c.isLeaving = true
+				s.waitUntil("the decommissioning", func() error {
+					response, err := callMachine(s.world, s.a, time.Second,
+						func(ctx context.Context) (*pb.DecommissionResponse, error) {
+							return s.a.node.Agent().Decommission(ctx, &pb.DecommissionRequest{Node: s.c.address})
+						})
+					if !response.GetIsComplete() || !response.HasUnerasedDisk {
+						return fmt.Errorf("the progress is %v: %w", response, err)
+					}
+					return nil
+				})
+				s.requireWrite(deletion)
+				s.requireOverdueErasure("disk_erasure_overdue")
+				resolve(s, release)
+				if s.waitForErasure(); s.c.node != nil {
+					s.c.checkDiskErasure()
+				}
+				s.c.removePermanently()
+			})
+		})
+	}
+}
+
+func TestErasureIsPendingWhileOtherHalfNeedsParentObjects(t *testing.T) {
+	runScenario(t, useShortErasure, func(s *scenario) {
+		for range 16 {
+			s.requireWrite(s.newAppend(s.generateTransientID()))
+		}
+		deletion := s.createTransientSession()
+		hash := backend.HashSessionID(deletion.getSessionID())
+		// The partitions without the session cannot upload their copy of the parent's data.
+		s.store.intercept = func(call storeCall) storeOutcome {
+			var first, last uint64
+			_, err := fmt.Sscanf(strings.TrimPrefix(call.key, "objects/"), "%016x-%016x", &first, &last)
+			return storeOutcome{isFailure: call.method == "put" && err == nil && (hash < first || hash > last)}
+		}
+		s.splitPartition(s.a)
+		s.requireWrite(deletion)
+		s.requireOverdueErasure("erasure_overdue")
+		if s.findRemovedBytes(s.collectRemovals(), s.scheduler.Elapsed()) == nil {
+			s.fail("the parent's objects do not hold the deleted session")
+		}
+		s.store.intercept = nil
+		s.waitForErasure()
+	})
+}
+
+func TestDecommissionedNodeErasesItsDisk(t *testing.T) {
+	runScenario(t, useDiskCache, func(s *scenario) {
+		s.createTransientSession()
+		s.commitToAllSessions()
+		s.addMachine()
+		s.waitUntil("the join", s.checkReplication)
+		s.decommissionMachine(s.a)
+		s.a.checkDiskErasure()
+	})
+}
+
+func TestErasureIsPendingWhileDiskHasFormerLog(t *testing.T) {
+	runScenario(t, useShortErasure, func(s *scenario) {
+		deletion := s.createTransientSession()
+		backup := s.c.disk.Clone()
+		s.requireWrite(deletion)
+		s.waitForErasure()
+		s.c.mayRetire = true
+		s.c.replaceDisk(backup)
+		for s.c.mayRetire || s.c.node == nil || s.c.node.Agent().HasPredecessor() {
+			s.sleep(time.Millisecond)
+		}
+		s.waitForErasure()
+	})
+}
+
+func TestRestartedNodeReportsErasureThatItMissed(t *testing.T) {
+	runScenario(t, useShortErasure, func(s *scenario) {
+		deletion := s.createTransientSession()
+		release := s.c.holdDown(false)
+		s.requireWrite(deletion)
+		s.requireOverdueErasure("disk_erasure_overdue")
+		for release(); s.c.node == nil; {
+			s.sleep(10 * time.Microsecond)
+		}
+		if status, err := s.getStatus(s.c); err != nil || status.Total.OldestPendingErasureAgeMs == 0 {
+			s.fail("expected a pending erasure in the status %v: %w", status, err)
+		}
+	})
+}
+
+func TestErasureIsPendingWhileParentObjectsCannotBeListed(t *testing.T) {
+	runScenario(t, useShortErasure, func(s *scenario) {
+		deletion := s.createTransientSession()
+		s.store.intercept = func(call storeCall) storeOutcome {
+			return storeOutcome{isFailure: call.method == "list" && strings.HasPrefix(call.key, "objects/")}
+		}
+		s.splitPartition(s.a)
+		s.requireWrite(deletion)
+		s.sleep(3 * s.settings.EraseDeadline)
+		s.requireOverdueErasure("erasure_overdue")
+		s.store.intercept = nil
+		s.waitForErasure()
+	})
+}

@@ -1,0 +1,117 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/platform/sched"
+)
+
+// warmUp returns once the nodes have observed each other for long enough to use their shortest timeouts.
+func (s *scenario) warmUp() {
+	s.useEqualMachines()
+	s.startSteadyLoad()
+	s.sleep(11 * time.Second)
+	s.assignRoles()
+}
+
+// probeFollowersOnce sends one read to each of B and C, and returns the one that answered as the leader, or nil.
+func (s *scenario) probeFollowersOnce() (leader *machine) {
+	probes := sched.NewGroup(s.main, 0)
+	for _, m := range []*machine{s.b, s.c} {
+		c := s.newClient()
+		c.pinnedMachine, c.timeout = m, time.Second
+		probes.Go(func() error {
+			if _, err := c.statSession(s.sessions[0].id, 1); err == nil {
+				leader = m
+			}
+			return nil
+		})
+	}
+	_ = probes.Wait() // the tasks return no errors
+	return leader
+}
+
+func TestOneProbeFindsTheSuccessorOfASilentLeader(t *testing.T) {
+	for name, inject := range map[string]func(*scenario) func(){
+		"pause":      func(s *scenario) func() { s.a.process.Pause(); return s.a.process.Resume },
+		"partition":  func(s *scenario) func() { return s.isolateMachine(s.a) },
+		"power loss": func(s *scenario) func() { return s.a.holdDown(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, useThreePartitions, func(s *scenario) {
+				s.warmUp()
+				start, restore := s.scheduler.Elapsed(), inject(s)
+				s.sleep(120 * time.Millisecond) // The SDKs probe after this silence.
+				leader := s.probeFollowersOnce()
+				if elapsed := s.scheduler.Elapsed() - start; leader == nil || elapsed > 250*time.Millisecond {
+					s.fail("found a leader: %t, after %v; expected one within 250 ms", leader != nil, elapsed)
+				}
+				restore()
+			})
+		})
+	}
+}
+
+func TestDistantFollowersElectWithoutASplitVote(t *testing.T) {
+	runScenario(t, useThreePartitions, func(s *scenario) {
+		s.useEqualMachines()
+		for _, m := range s.machines {
+			m.delayNetwork(40 * time.Millisecond)
+		}
+		s.sleep(5 * time.Second)
+		leader := s.inspectGroups()[0].findLeader()
+		term := leader.Term()
+		release := leader.machine.holdDown(false)
+		s.sleep(320 * time.Millisecond) // An election takes three round trips.
+		if next := s.inspectGroups()[0].findLeader(); next.Group == nil || next.Term() != term+1 {
+			s.fail("expected a leader in term %d:\n%s", term+1, s.describeReplicas())
+		}
+		release()
+	})
+}
+
+func TestFasterFollowerSucceedsTheLeader(t *testing.T) {
+	runScenario(t, useThreePartitions, func(s *scenario) {
+		s.warmUp()
+		s.b.delaySyncs(time.Millisecond)
+		s.sleep(4 * time.Second)
+		s.isWorkloadRunning = false
+		s.sleep(300 * time.Millisecond) // A longer log would take precedence.
+		release := s.a.holdDown(false)
+		s.sleep(100 * time.Millisecond)
+		if s.probeFollowersOnce() != s.c {
+			s.fail("expected %s to lead:\n%s", s.c.address, s.describeReplicas())
+		}
+		release()
+	})
+}
+
+func TestRecurringStallsRaiseTheSilenceTimeout(t *testing.T) {
+	runScenario(t, useThreePartitions, func(s *scenario) {
+		s.warmUp()
+		before := s.sumTerms()
+		for _, milliseconds := range []time.Duration{110, 150, 230, 300, 300} {
+			s.a.process.Pause()
+			s.sleep(milliseconds * time.Millisecond)
+			s.a.process.Resume()
+			s.sleep(5 * time.Second)
+		}
+		if count := s.sumTerms() - before; count != 0 {
+			s.fail("the stalls caused %d elections", count)
+		}
+	})
+}
+
+func TestSurvivorsShareTheLeadershipsOfAFailedNode(t *testing.T) {
+	runScenario(t, func(s *settings) { s.partitionCount = 6 }, func(s *scenario) {
+		s.useEqualMachines()
+		s.sleep(5 * time.Second)
+		release := s.a.holdDown(false)
+		s.sleep(100 * time.Millisecond)
+		if first, second := s.countLedPartitions(s.b), s.countLedPartitions(s.c); first != 3 || second != 3 {
+			s.fail("the survivors lead %d and %d partitions, expected 3 each", first, second)
+		}
+		release()
+	})
+}

@@ -1,0 +1,81 @@
+package simulation
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/network/transport"
+	"github.com/qcommit/qcommit/internal/node"
+)
+
+// fragmentHeader starts a log entry that holds a fragment, and fragmentedWritesHeader one that refers to fragments.
+var fragmentHeader, fragmentedWritesHeader = []byte{2, 6}, []byte{2, 1}
+
+// findUncutMarkers returns the markers that stay contiguous in the WAL if payload is stored in fragments.
+func findUncutMarkers(markers []marker, payload []byte, fragmentSize int) (uncut []marker) {
+	for fragment := range slices.Chunk(payload, fragmentSize) {
+		for value := range findMarkers(fragment) {
+			if slices.Contains(markers, value) {
+				uncut = append(uncut, value)
+			}
+		}
+	}
+	return uncut
+}
+
+// emulateEntryVersion makes the starting process behave like a binary that has only version 1 of the
+// log entries, if the machine is not upgraded. It also checks and counts the entries that it sends.
+func (m *machine) emulateEntryVersion(config *node.Config) {
+	w := m.world
+	if m.hasOldBinary && w.random.drawChance(w.settings.upgradeProbability) {
+		m.hasOldBinary = false
+	}
+	if m.hasOldBinary {
+		config.FragmentSize, config.MaxBucketFormatVersion = math.MaxInt, 1
+	}
+	config.Network = &versionedNetwork{config.Network, m, m.hasOldBinary}
+}
+
+type versionedNetwork struct {
+	transport.Network
+	machine *machine
+	isOld   bool
+}
+
+// Send implements transport.Network.
+func (n *versionedNetwork) Send(channel transport.Channel, address string, message transport.Message) {
+	if n.isOld && len(n.machine.world.segments) > 0 {
+		// All members were upgraded at some time, after which an older binary cannot serve.
+		n.isOld = false
+		clear(n.machine.oldTokens)
+	}
+	if frame, isFrame := message.(*rpb.Frame); isFrame {
+		if n.isOld {
+			frame.MaxEntryVersion = 0
+		}
+		n.inspectEntries(address, frame)
+	}
+	n.Network.Send(channel, address, message)
+}
+
+func (n *versionedNetwork) inspectEntries(address string, frame *rpb.Frame) {
+	w := n.machine.world
+	for _, message := range frame.Messages {
+		for _, entry := range message.Entries {
+			if bytes.HasPrefix(entry.Data, fragmentedWritesHeader) {
+				w.countEvent("replication of a fragmented commit")
+			} else if !bytes.HasPrefix(entry.Data, fragmentHeader) {
+				continue
+			}
+			// A process discards the content of a frame without one of its own tokens.
+			if recipient := w.findMachine(address); recipient != nil && recipient.oldTokens[frame.EchoedToken] {
+				w.fail("%s sent an entry of version 2 to %s, which cannot decode it", n.machine.address, address)
+			}
+		}
+	}
+	if n.isOld {
+		n.machine.oldTokens[frame.Token] = true
+	}
+}

@@ -1,0 +1,75 @@
+package simulation
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
+)
+
+// Every segment key starts with keyPrefix, so that the checks can find it without knowing a format.
+var keyPrefix = []byte{0x5d, 0xe1, 0x8a, 0x36, 0xc4, 0x9f, 0x72, 0x0b}
+
+// encryptedMarker is a marker and its bytes in one segment.
+type encryptedMarker struct {
+	value      marker
+	ciphertext []byte
+}
+
+// storedContent is an object or a file.
+type storedContent struct {
+	location string
+	data     []byte
+}
+
+// selectLayout gives two of three seeds the structure of a large partition. It draws no random number.
+func selectLayout(seed uint64) tree.Layout {
+	small := tree.Layout{
+		ObjectSize: 16 << 10, ExtentSize: 256, SegmentSize: 1 << 10, ListingBatchSize: 64, LargeFileSize: 1 << 10,
+	}
+	withFullRuns := small
+	withFullRuns.FullRunWeight = 8 << 10
+	return []tree.Layout{{}, small, withFullRuns}[seed%3]
+}
+
+// generateKey implements tree.KeyFunc.
+func (w *world) generateKey(plaintext []byte, offset int64) (key format.SegmentKey) {
+	copy(key[:], keyPrefix)
+	binary.BigEndian.PutUint64(key[len(keyPrefix):], marker(len(w.segments)+1).encode())
+	ciphertext := make([]byte, len(plaintext))
+	key.ApplyKeyStream(ciphertext, plaintext, offset)
+	var markers []encryptedMarker
+	for value := range findMarkers(plaintext) {
+		encoded := appendMarker(nil, value)
+		markers = append(markers, encryptedMarker{value, ciphertext[bytes.Index(plaintext, encoded):][:len(encoded)]})
+	}
+	w.segments[key] = markers
+	w.countEvent("encrypted segment")
+	return key
+}
+
+// findDecryptableMessage returns an error if contents hold both the ciphertext and the key of a message
+// that was removed by cutoff.
+func (w *world) findDecryptableMessage(contents []storedContent, removed removals, cutoff time.Duration) error {
+	for _, keyHolder := range contents {
+		for _, suffix := range bytes.Split(keyHolder.data, keyPrefix)[1:] {
+			var key format.SegmentKey
+			copy(key[copy(key[:], keyPrefix):], suffix)
+			for _, encrypted := range w.segments[key] {
+				if removedAt, ok := removed.messages[encrypted.value]; !ok || removedAt > cutoff {
+					continue
+				}
+				for _, holder := range contents {
+					if bytes.Contains(holder.data, encrypted.ciphertext) {
+						return fmt.Errorf("%s holds the key of the removed message %d in %s",
+							keyHolder.location, encrypted.value, holder.location)
+					}
+				}
+			}
+		}
+	}
+	return nil
+}

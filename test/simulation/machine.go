@@ -1,0 +1,174 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/api/clustersettings"
+	"github.com/qcommit/qcommit/internal/controller"
+	"github.com/qcommit/qcommit/internal/node"
+	"github.com/qcommit/qcommit/internal/platform/memdisk"
+	"github.com/qcommit/qcommit/internal/platform/simsched"
+	"github.com/qcommit/qcommit/internal/replication"
+)
+
+// machine is an address with a disk, and a supervisor that restarts its process.
+type machine struct {
+	world    *world
+	address  string
+	disk     *memdisk.Disk
+	recorder *syncRecorder
+	// firstBackup is the disk before the cluster was initialized, or nil.
+	firstBackup *memdisk.Disk
+	clockOffset time.Duration
+	// readLatency is the mean duration of a disk read.
+	readLatency time.Duration
+	// flags, unless nil, replaces the values with which the cluster was initialized.
+	flags *clustersettings.Values
+
+	// process is nil while the machine is down, and node also while it is starting.
+	process  *simsched.Process
+	endpoint *endpoint
+	node     *node.Node
+
+	// holdCount is the number of faults that keep the machine down.
+	holdCount int
+	// isLeaving is true from the start of a permanent removal, and isRemoved from its last process on.
+	isLeaving, isRemoved bool
+	// hasDiskFault is true while a fault is installed on the disk. hasSeenDiskFault stays true for
+	// the life of the process, and permits it to stop.
+	hasDiskFault, hasSeenDiskFault bool
+	// mayRetire is true from a rollback or a bit flip in the WAL until the node retires.
+	mayRetire bool
+	// isSpare is true while the machine awaits a restore, and must not join the world's cluster.
+	isSpare bool
+	// mayBeFenced is true from the start of a restore that replaces the machine's cluster.
+	mayBeFenced     bool
+	fencedExitCount int
+	// expectedRefusal, unless nil, is an error with which the node may exit. exitError is that of its last exit.
+	expectedRefusal, exitError error
+	// hasOldBinary applies to the next process. oldTokens holds the tokens that such processes have issued.
+	hasOldBinary bool
+	oldTokens    map[uint64]bool
+}
+
+func (w *world) newMachine(address string) *machine {
+	return &machine{
+		world: w, address: address, disk: w.newDisk(),
+		recorder:     &syncRecorder{unsynced: map[string][]marker{}, synced: map[marker]bool{}},
+		hasOldBinary: w.random.drawChance(w.settings.oldBinaryProbability), oldTokens: map[uint64]bool{},
+	}
+}
+
+func (w *world) addMachine() *machine {
+	m := w.newMachine(fmt.Sprintf("node%d:7400", len(w.machines)))
+	w.machines = append(w.machines, m)
+	m.startProcess()
+	return m
+}
+
+func (w *world) newDisk() *memdisk.Disk {
+	latency := w.random.drawDuration(w.settings.syncLatency/3, w.settings.syncLatency*2)
+	return memdisk.New(memdisk.Options{Seed: w.random.Uint64(), Runtime: w.main, WriteLatency: latency / 8, SyncLatency: latency})
+}
+
+// startProcess does nothing if the machine is running, held down or removed.
+func (m *machine) startProcess() {
+	if m.process != nil || m.holdCount > 0 || m.isRemoved {
+		return
+	}
+	w := m.world
+	m.process, m.hasSeenDiskFault = w.scheduler.NewProcess(m.address), m.hasDiskFault
+	m.process.JumpClock(m.clockOffset)
+	m.endpoint = w.network.openEndpoint(m.process, m.address)
+	config := node.Config{
+		Runtime: m.process, FS: recordingFS{slowReadFS{m.disk.Mount(), m}, m.recorder}, Network: m.endpoint,
+		Store: &storeClient{w.store, m.process, m.address}, Logger: w.newLogger(m.address),
+		Address: m.address, HTTPAddress: m.address + "1", Settings: w.settings.Settings,
+		RefusesConnection: m.isConnectionRefused, GenerateKey: w.generateKey,
+	}
+	if m.flags != nil {
+		config.Values = *m.flags
+	}
+	m.emulateEntryVersion(&config)
+	for _, seed := range w.getMembers() {
+		config.Seeds = append(config.Seeds, seed.address)
+	}
+	if m.isSpare {
+		config.Seeds = nil
+	}
+	m.process.Go(func() { m.handleExit(m.runNode(config)) })
+}
+
+func (m *machine) runNode(config node.Config) error {
+	started, err := node.Start(config)
+	if err != nil {
+		return err
+	}
+	m.node = started
+	for _, c := range m.world.clients {
+		c.subscribe(m)
+	}
+	return started.Wait()
+}
+
+// handleExit runs in the exiting process and does not return.
+func (m *machine) handleExit(err error) {
+	w := m.world
+	w.logger.Info("process exited", "address", m.address, "error", err)
+	m.exitError = err
+	_, isAbandoned := errors.AsType[*controller.AbandonedError](err)
+	isRecoveryStep := w.isRecovering && (isAbandoned || errors.Is(err, replication.ErrDivergedLog))
+	switch {
+	case m.expectedRefusal != nil && errors.Is(err, m.expectedRefusal):
+	case errors.Is(err, controller.ErrFenced) && m.mayBeFenced:
+		m.fencedExitCount++
+	case errors.Is(err, node.ErrRetired) && (m.mayRetire || isRecoveryStep):
+		w.countEvent("retirement")
+		m.mayRetire = false
+	case errors.Is(err, node.ErrRetired):
+		w.fail("%s retired although its disk is neither old nor damaged: %w", m.address, err)
+	case err != nil && !m.hasSeenDiskFault:
+		w.fail("%s stopped without a disk fault: %w", m.address, err)
+	}
+	w.scheduler.AfterFunc(w.random.drawDuration(20*time.Millisecond, time.Second), m.startProcess)
+	m.stopProcess(false)
+}
+
+// stopProcess is SIGKILL, or a power loss, which also drops unsynced writes and resets no connection.
+func (m *machine) stopProcess(isPowerLoss bool) {
+	if isPowerLoss {
+		m.disk.Crash()
+	} else {
+		m.disk.KillProcess()
+	}
+	if process := m.process; process != nil {
+		m.process, m.node = nil, nil
+		m.endpoint.close(isPowerLoss)
+		process.Kill()
+	}
+}
+
+// holdDown stops the machine until release is called.
+func (m *machine) holdDown(isPowerLoss bool) (release func()) {
+	m.holdCount++
+	m.stopProcess(isPowerLoss)
+	return func() {
+		m.holdCount--
+		m.startProcess()
+	}
+}
+
+// replaceDisk restarts the machine with another disk.
+func (m *machine) replaceDisk(replacement *memdisk.Disk) {
+	m.stopProcess(m.world.random.drawChance(0.5))
+	m.disk = replacement
+	clear(m.recorder.unsynced)
+	m.startProcess()
+}
+
+func (m *machine) removePermanently() {
+	m.isLeaving, m.isRemoved = true, true
+	m.stopProcess(true)
+}

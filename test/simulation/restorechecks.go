@@ -1,0 +1,194 @@
+package simulation
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/devtools/history"
+	"github.com/qcommit/qcommit/internal/partition"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// storedCommit is the live part of a commit in the bucket or in an extraction.
+type storedCommit struct {
+	version, firstIndex uint64
+	messages            [][]byte
+}
+
+// storedSessions holds the commits by session ID.
+type storedSessions map[string][]storedCommit
+
+func (s storedSessions) addCommit(sessionID string, commit format.Commit) error {
+	messages, err := commit.DecodeMessages()
+	s[sessionID] = append(s[sessionID], storedCommit{commit.Version, commit.FirstIndex, messages})
+	return err
+}
+
+// applyExtraction does what an operator does with the output of qcommit extract.
+func (s storedSessions) applyExtraction(session *partition.ExtractedSession) error {
+	var kept []storedCommit
+	for _, commit := range s[session.ID] {
+		firstIndex := max(commit.firstIndex, session.Head.FirstIndex)
+		endIndex := min(commit.firstIndex+uint64(len(commit.messages)), session.KeptEndIndex)
+		if firstIndex < endIndex {
+			messages := commit.messages[firstIndex-commit.firstIndex : endIndex-commit.firstIndex]
+			kept = append(kept, storedCommit{commit.version, firstIndex, messages})
+		}
+	}
+	s[session.ID] = kept
+	return session.ReadCommits(func(commit format.Commit) error { return s.addCommit(session.ID, commit) })
+}
+
+func (w *world) readBucket() storedSessions {
+	sessions := storedSessions{}
+	err := bucket.Export(context.Background(), w.main, w.store.content, bucket.ExportOptions{}, sessions.addCommit)
+	if err != nil {
+		w.fail("%s: export: %w", history.PropertyBucketContent, err)
+	}
+	return sessions
+}
+
+func (r *restoration) checkSingleSpareCluster() {
+	var firstID uint64
+	for _, m := range r.spares {
+		if m.node == nil || m.node.Host().ClusterID() == 0 {
+			continue
+		}
+		if firstID = cmp.Or(firstID, m.node.Host().ClusterID()); firstID != m.node.Host().ClusterID() {
+			r.fail("fencing: the restored clusters %016x and %016x both run", firstID, m.node.Host().ClusterID())
+		}
+	}
+}
+
+// finishRestore checks the old cluster, and makes the candidates the world's cluster. It requires that:
+//
+//  1. Every old node is fenced, and has served no request that began after a new node had joined.
+//  2. The bucket and the extraction from the old disks together hold every acknowledged write.
+//  3. The new cluster has exactly the bucket's content.
+//
+// The new cluster lacks the unflushed writes, so its sessions are deleted and the history starts anew.
+func (r *restoration) finishRestore() {
+	r.waitUntilOldClusterIsFenced()
+	r.isWorkloadRunning = false
+	_ = r.workload.Wait() // the tasks return no errors
+	r.checkNoServiceAfterJoin()
+	r.checkExtraction()
+	r.switchCluster()
+}
+
+func (r *restoration) checkNoServiceAfterJoin() {
+	for r.joinTime == 0 {
+		r.sleep(pollInterval)
+	}
+	for _, operation := range r.operations {
+		if operation.Kind != history.KindExport && operation.Error == "" && operation.CallTime > int64(r.joinTime) {
+			r.fail("fencing: the old cluster served a %s at %v, and its successor started at %v",
+				operation.Kind, time.Duration(operation.CallTime), r.joinTime)
+		}
+	}
+}
+
+// checkExtraction omits one disk.
+func (r *restoration) checkExtraction() {
+	sessions, members := r.readBucket(), r.getMembers()
+	for _, m := range members {
+		m.removePermanently()
+	}
+	omitted := cmp.Or(r.omittedMachine, drawElement(r.random, members...))
+	members = slices.DeleteFunc(members, func(m *machine) bool { return m == omitted })
+	if err := r.extractSessions(members, sessions); err != nil {
+		r.fail("extraction: %w", err)
+	}
+	var commits []history.ExportedCommit
+	for _, id := range slices.Sorted(maps.Keys(sessions)) {
+		for _, commit := range sessions[id] {
+			commits = append(commits, history.ExportedCommit{
+				SessionID: id, Version: commit.version, FirstIndex: commit.firstIndex,
+				Messages: history.DigestMessages(commit.messages),
+			})
+		}
+	}
+	// The result must be what an export after a flush would have been.
+	newCall := func() history.Call {
+		r.sleep(time.Second)
+		return history.Call{CallTime: int64(r.scheduler.Elapsed()), ReturnTime: int64(r.scheduler.Elapsed())}
+	}
+	r.operations = append(r.operations, history.NewFlush(newCall(), "", nil), history.NewExport(newCall(), "", commits))
+	if err := r.checkHistory(); err != nil {
+		r.fail("the old cluster's history, with its extraction: %w", err)
+	}
+}
+
+func (w *world) extractSessions(machines []*machine, sessions storedSessions) error {
+	process := w.scheduler.NewProcess("extraction")
+	defer process.Kill()
+	var logs []*logstore.Store
+	for _, m := range machines {
+		log, err := logstore.Open(logstore.Options{
+			FS: cloneWithoutLatency(m.disk), Runtime: process, SegmentSize: w.settings.SegmentSize,
+		})
+		if err != nil {
+			return err
+		}
+		logs = append(logs, log)
+	}
+	ranges, err := partition.FindStoredRanges(logs)
+	for _, stored := range ranges {
+		extracted, extractionError := stored.ExtractSessions()
+		err = errors.Join(err, extractionError)
+		for _, session := range extracted {
+			w.countEvent("extracted session")
+			err = errors.Join(err, sessions.applyExtraction(session))
+		}
+	}
+	return err
+}
+
+func (r *restoration) switchCluster() {
+	for _, m := range slices.Concat(r.machines, r.spares) {
+		if !slices.Contains(r.candidates, m) {
+			m.removePermanently()
+		}
+		m.isSpare, m.mayBeFenced = false, false
+	}
+	r.machines, r.spares, r.clients, r.store.intercept = r.candidates, nil, nil, nil
+	expected, c := r.readBucket(), r.newClient()
+	c.timeout = 3 * time.Second
+	for _, restored := range r.sessions {
+		var messages [][]byte
+		for _, commit := range expected[restored.id] {
+			messages = append(messages, commit.messages...)
+		}
+		c.requireMessages(restored.id, messages)
+		deletion := writeRequest{delete: &pb.DeleteRequest{SessionId: restored.id}}
+		r.waitUntil("a delete of "+restored.id, func() error {
+			_, err := c.writeSession(deletion, 1)
+			return err
+		})
+		*restored = session{id: restored.id}
+	}
+	r.waitUntil("a flush", func() error { return c.flushSessions("", 1) })
+	r.operations = nil
+}
+
+func (c *client) requireMessages(sessionID string, expected [][]byte) {
+	c.waitUntil("a read of "+sessionID, func() error {
+		response, err := c.readSession(&pb.ReadRequest{SessionId: sessionID}, 1)
+		if err != nil && !isErrorCode(err, pb.ErrorCode_ERROR_CODE_NOT_FOUND) {
+			return err
+		}
+		if !slices.EqualFunc(response.GetMessages(), expected, bytes.Equal) {
+			c.fail("restore: session %q has %d messages that differ from the %d in the bucket",
+				sessionID, len(response.GetMessages()), len(expected))
+		}
+		return nil
+	})
+}

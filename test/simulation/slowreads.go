@@ -1,0 +1,62 @@
+package simulation
+
+import (
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/platform/disk"
+)
+
+const eventLoopFunction = "/replication.(*Host).Run"
+
+// slowReadFS gives reads the latency of their machine, and fails the simulation if its event loop reads.
+type slowReadFS struct {
+	disk.FS
+	machine *machine
+}
+
+type slowReadFile struct {
+	disk.File
+	name    string
+	machine *machine
+}
+
+func (f slowReadFS) Open(name string, flags disk.OpenFlags) (disk.File, error) {
+	file, err := f.FS.Open(name, flags)
+	if err != nil {
+		return nil, err
+	}
+	return slowReadFile{file, name, f.machine}, nil
+}
+
+func (f slowReadFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	m, w := f.machine, f.machine.world
+	if isOnEventLoop() {
+		w.fail("the event loop of %s read %s:\n%s", m.address, f.name, debug.Stack())
+	}
+	if m.readLatency > 0 {
+		w.sleep(w.random.drawDuration(m.readLatency/2, m.readLatency*3/2))
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+func isOnEventLoop() bool {
+	var callers [64]uintptr
+	return slices.ContainsFunc(callers[:runtime.Callers(2, callers[:])], func(caller uintptr) bool {
+		return strings.HasSuffix(runtime.FuncForPC(caller-1).Name(), eventLoopFunction)
+	})
+}
+
+func (w *world) delayDiskReads(target *machine) {
+	targets := drawElement(w.random, []*machine{target}, w.machines)
+	for _, m := range targets {
+		m.readLatency = drawElement[time.Duration](w.random, 1, 20, 300, 2000) * time.Millisecond
+	}
+	w.sleep(2 * w.drawFaultDuration())
+	for _, m := range targets {
+		m.readLatency = 0
+	}
+}

@@ -1,0 +1,157 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/partition"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+var slowStoreDuration = flag.Duration("slow-store-duration", 2*time.Minute, "the virtual time with a slow store")
+
+// The load is 1/64 of 30,000 typical commits per second, and so are the sizes of buffers and memtables.
+const (
+	loadScale          = 64
+	loadCommitRate     = 200
+	loadCommitsPerStep = 4
+	loadMessageSize    = 4000
+)
+
+// steadyLoad commits at a constant rate, outside the history and without retries.
+type steadyLoad struct {
+	*world
+	payloads          *rand.ChaCha8
+	acknowledgedCount int
+	highestFills      [replicaCount]float64
+}
+
+// Deliver implements backend.Sink.
+func (l *steadyLoad) Deliver(batch *pb.ResponseBatch) {
+	for _, response := range batch.Responses {
+		if response.Error == nil {
+			l.acknowledgedCount++
+		}
+	}
+}
+
+func (l *steadyLoad) submitCommit(groups []*groupView) {
+	message := make([]byte, loadMessageSize)
+	_, _ = l.payloads.Read(message)
+	sessionID := fmt.Sprint("load/", l.random.IntN(1000))
+	write, _ := backend.PrepareCommit(&pb.CommitRequest{SessionId: sessionID, Messages: [][]byte{message}})
+	var leader *machine
+	for _, view := range groups {
+		if view.id <= write.SessionHash {
+			leader = view.findLeader().machine
+		}
+	}
+	if leader != nil {
+		leader.node.Backend().Submit(backend.Submission{Writes: []backend.Write{write}, Sink: l})
+	}
+}
+
+// runSecond returns the number of acknowledged commits.
+func (l *steadyLoad) runSecond() int {
+	l.acknowledgedCount = 0
+	groups := l.inspectGroups()
+	for range loadCommitRate / loadCommitsPerStep {
+		for range loadCommitsPerStep {
+			l.submitCommit(groups)
+		}
+		l.sleep(time.Second * loadCommitsPerStep / loadCommitRate)
+		for index, m := range l.machines {
+			l.highestFills[index] = max(l.highestFills[index], m.node.Backend().(*partition.Manager).GetBufferFill())
+		}
+	}
+	return l.acknowledgedCount
+}
+
+func runSteadyLoad(t *testing.T, bufferLimit int64, script func(*steadyLoad)) {
+	t.Parallel()
+	for offset := range max(1, *seedCount/60) {
+		_, err := runScriptWithin(timeLimit+*slowStoreDuration, *firstSeed+offset, getLogOutput(), func(w *world) {
+			s := &w.settings
+			s.nodeCount, s.partitionCount, s.oldBinaryProbability = replicaCount, 6, 0
+			s.BufferLimit, s.MemtableSize, s.SegmentSize = bufferLimit/loadScale, 64<<20/loadScale, 1<<20
+			s.FlushInterval, s.EraseDeadline, s.DeadNodeTimeout = 10*time.Second, 24*time.Hour, 24*time.Hour
+			s.MaxProposalCount, s.FragmentSize, s.DiskCacheSize = 16, 128<<10, 0
+			w.startCluster()
+			load := &steadyLoad{world: w, payloads: rand.NewChaCha8([32]byte{})}
+			for range 20 {
+				load.runSecond()
+			}
+			script(load)
+			highestFill := slices.Max(load.highestFills[:])
+			if t.Logf("highest fill %.3f", highestFill); highestFill > 1.05 {
+				w.fail("a buffer reached %.3f of its limit, expected at most 1.05", highestFill)
+			}
+			w.result.Set(struct{}{}, nil)
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// requireEvenRate limits the store to 60% of the load. From 3 s after all nodes have started to
+// throttle, every second must be within 20% of the mean, which must be near what the store can take.
+func (l *steadyLoad) requireEvenRate(t *testing.T) {
+	const drainRate = 0.6 * loadCommitRate
+	l.store.uploadBytesPerSecond = drainRate * loadMessageSize
+	for slices.Min(l.highestFills[:]) <= 0.5 {
+		l.runSecond()
+	}
+	for count := 0; count < 0.1*loadCommitRate || count > 0.9*loadCommitRate; {
+		count = l.runSecond()
+	}
+	l.runSecond()
+	l.runSecond()
+	counts, sum := make([]int, *slowStoreDuration/time.Second), 0
+	for index := range counts {
+		counts[index] = l.runSecond()
+		sum += counts[index]
+	}
+	mean := float64(sum) / float64(len(counts))
+	lowest, highest := float64(slices.Min(counts))/mean, float64(slices.Max(counts))/mean
+	t.Logf("the mean is %.2f of the store's bandwidth, and seconds are %.2f to %.2f of it", mean/drainRate, lowest, highest)
+	if lowest < 0.8 || highest > 1.2 || mean < 0.8*drainRate {
+		l.fail("the rate is uneven or low: %v", counts)
+	}
+}
+
+func TestAdmittedRateIsEvenWithSlowStore(t *testing.T) {
+	for _, bufferLimit := range []int64{1 << 30, 4 << 30} {
+		for _, outageSeconds := range []int{0, 100} {
+			t.Run(fmt.Sprintf("%dGiB/outage_%ds", bufferLimit>>30, outageSeconds), func(t *testing.T) {
+				runSteadyLoad(t, bufferLimit, func(l *steadyLoad) {
+					l.store.outageCount++
+					for range outageSeconds {
+						l.runSecond()
+					}
+					l.store.outageCount--
+					l.requireEvenRate(t)
+				})
+			})
+		}
+	}
+}
+
+func TestNodeWithoutStoreStaysNearItsBufferLimit(t *testing.T) {
+	runSteadyLoad(t, 1<<30, func(l *steadyLoad) {
+		l.store.intercept = func(call storeCall) storeOutcome {
+			return storeOutcome{isFailure: call.address == l.machines[2].address}
+		}
+		for range 60 {
+			l.runSecond()
+		}
+		if highestFill := slices.Max(l.highestFills[:]); highestFill < 1 {
+			l.fail("the highest fill is %.2f, expected a full buffer", highestFill)
+		}
+	})
+}

@@ -1,0 +1,178 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/api/backend"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+const (
+	workloadAttemptLimit = 12
+	maxDuplicateDelay    = 10 * time.Second
+)
+
+// session holds the last head that any client saw, from which clients derive conditions.
+type session struct {
+	id                             string
+	version, firstIndex, nextIndex uint64
+}
+
+// chooseSession favors the first sessions, so that the last ones stay idle across flushes.
+func (w *world) chooseSession() *session {
+	fraction := w.random.Float64()
+	return w.sessions[int(fraction*fraction*fraction*float64(len(w.sessions)))]
+}
+
+// runWorkload issues random operations until the workload is stopped.
+func (c *client) runWorkload() {
+	for c.isWorkloadRunning {
+		c.runRandomOperation()
+		c.sleep(c.random.drawDuration(c.settings.thinkTime/30, c.settings.thinkTime))
+	}
+}
+
+// runRandomOperation ignores errors: the history holds them.
+func (c *client) runRandomOperation() {
+	chosen := c.chooseSession()
+	switch percentile := c.random.IntN(100); {
+	case percentile < 50:
+		c.runWrite(chosen)
+	case percentile < 55:
+		c.runPipelinedWrites(chosen)
+	case percentile < 83:
+		_, _ = c.readSession(c.drawReadRequest(chosen), workloadAttemptLimit)
+	case percentile < 94:
+		if response, err := c.statSession(chosen.id, workloadAttemptLimit); err == nil {
+			chosen.version, chosen.firstIndex, chosen.nextIndex = response.Version, response.FirstIndex, response.NextIndex
+		}
+	case percentile < 98:
+		_ = c.listSessions(drawElement(c.random, "", "", chosen.id[:2]), drawElement(c.random, "", "", chosen.id), 1+c.random.IntN(40), workloadAttemptLimit)
+	case c.settings.clientsFlush:
+		c.startWorkloadTask(func() {
+			if c.flushSessions(drawElement(c.random, "", chosen.id), 3) == nil {
+				c.recordExport()
+			}
+		})
+	}
+}
+
+func (c *client) runWrite(chosen *session) {
+	request := c.drawWriteRequest(chosen)
+	if request.hasCommitID() && c.random.drawChance(0.1) {
+		c.startWorkloadTask(func() {
+			c.sleep(c.random.drawDuration(10*time.Microsecond, maxDuplicateDelay))
+			if c.isWorkloadRunning {
+				_, _ = c.writeSession(request, 3)
+			}
+		})
+	}
+	response, err := c.writeSession(request, workloadAttemptLimit)
+	switch {
+	case err != nil:
+	case response.Delete != nil:
+		*chosen = session{id: chosen.id}
+	default:
+		chosen.version, chosen.nextIndex = response.Commit.Version, response.Commit.NextIndex
+		if request.hasCommitID() && c.random.drawChance(0.02) {
+			_, _ = c.writeSession(writeRequest{commit: &pb.CommitRequest{
+				SessionId: chosen.id, CommitId: request.commit.CommitId, Messages: c.drawMessages(1),
+			}}, 1)
+		}
+	}
+}
+
+// runPipelinedWrites submits writes that the leader evaluates against uncommitted state.
+func (c *client) runPipelinedWrites(chosen *session) {
+	var requests []writeRequest
+	for range 2 + c.random.IntN(3) {
+		requests = append(requests, c.drawWriteRequest(drawElement(c.random, chosen, c.chooseSession())))
+	}
+	attempts := c.submitWrites(c.chooseMachine(backend.HashSessionID(chosen.id)), c.network.drawLatency(), requests...)
+	for _, submitted := range attempts {
+		if _, err := submitted.result.Wait(context.Background(), c.timeout/4); err != nil && submitted.request.hasCommitID() {
+			_, _ = c.writeSession(submitted.request, workloadAttemptLimit)
+		}
+	}
+}
+
+func (w *world) generateCommitID() string {
+	w.lastCommitNumber++
+	return fmt.Sprintf("qc1-%014x-%d", w.main.Now().UnixMicro(), w.lastCommitNumber)
+}
+
+func (w *world) drawCommitID() string {
+	switch percentile := w.random.IntN(100); {
+	case percentile < 5:
+		return ""
+	case percentile < 30 && w.settings.DedupWindow > timeLimit:
+		return "opaque-" + w.generateCommitID()
+	}
+	return w.generateCommitID()
+}
+
+func (w *world) drawWriteRequest(chosen *session) writeRequest {
+	var expectedVersion *uint64
+	if w.random.drawChance(0.2) {
+		expectedVersion = new(chosen.version)
+	}
+	if w.random.drawChance(w.settings.removalProbability) {
+		return writeRequest{delete: &pb.DeleteRequest{SessionId: chosen.id, CommitId: w.drawCommitID(), ExpectedVersion: expectedVersion}}
+	}
+	request := &pb.CommitRequest{
+		SessionId: chosen.id, CommitId: w.drawCommitID(), ExpectedVersion: expectedVersion,
+		Messages: w.drawMessages(drawElement(w.random, 0, 1, 1, 1, 1, 2, 2, 2, 3, 3, 4, 7)),
+	}
+	if w.random.drawChance(w.settings.removalProbability) {
+		request.TruncateFrom = new(w.drawIndex(chosen))
+	}
+	if w.random.drawChance(w.settings.removalProbability) {
+		request.TrimBefore = new(w.drawIndex(chosen))
+	}
+	return writeRequest{commit: request}
+}
+
+func (w *world) drawIndex(chosen *session) uint64 {
+	nearEnd := chosen.nextIndex - min(chosen.nextIndex, w.random.Uint64N(4))
+	return drawElement(w.random, nearEnd, chosen.firstIndex+w.random.Uint64N(3), w.random.Uint64N(chosen.nextIndex+2))
+}
+
+func (w *world) drawMessages(count int) (messages [][]byte) {
+	for range count {
+		w.lastMarker++
+		message := appendMarker(nil, w.lastMarker)
+		wordCount := w.random.IntN(16)
+		if w.random.drawChance(w.settings.largeMessageProbability) {
+			wordCount = w.random.IntN(2500)
+		}
+		for range wordCount {
+			message = binary.LittleEndian.AppendUint64(message, w.random.Uint64())
+		}
+		if w.random.drawChance(0.03) {
+			message = append(message, bytes.Repeat([]byte("compressible "), 100)...)
+		}
+		messages = append(messages, message)
+	}
+	return messages
+}
+
+func (w *world) drawReadRequest(chosen *session) *pb.ReadRequest {
+	request := &pb.ReadRequest{SessionId: chosen.id, AcceptsPayloads: w.random.drawChance(0.5)}
+	switch w.random.IntN(4) {
+	case 0:
+		request.FromIndex = new(w.drawIndex(chosen))
+	case 1:
+		request.LastCount = new(1 + w.random.Uint64N(10))
+	}
+	if w.random.drawChance(0.3) {
+		request.Limit = 1 + w.random.Uint64N(10)
+	}
+	if w.random.drawChance(0.1) {
+		request.AfterVersion, request.WaitMs = new(chosen.version), 1+w.random.Uint32N(1000)
+	}
+	return request
+}
