@@ -110,6 +110,51 @@ loop.run_until_complete(client.commit(session_id, [b"after"]))
     assert read_messages(options, session_id) == [b"before", b"child", b"after"]
 
 
+def test_first_calls_import_no_module(options, session_id):
+    """A child that is forked during an import deadlocks on the lock of that module."""
+    script = """
+import asyncio, sys
+options["endpoints"] = [address.replace("127.0.0.1", "localhost") for address in options["endpoints"]]
+loop = asyncio.new_event_loop()
+initial_modules = set(sys.modules)
+with Client(**options) as client:
+    client.commit(session_id, [bytes(1 << 20)])
+    client.read(session_id), client.stat(session_id), client.list(session_id), client.delete(session_id)
+async_client = AsyncClient(**options)
+loop.run_until_complete(async_client.commit(session_id))
+loop.run_until_complete(async_client.close())
+assert set(sys.modules) == initial_modules, set(sys.modules) - initial_modules
+"""
+    run_script(options, session_id, script)
+
+
+@pytest.mark.parametrize("function", ["socket.getaddrinfo", "ssl.create_default_context"])
+def test_fork_waits_for_a_library_call_that_holds_a_global_lock(options, session_id, function):
+    script = f"""
+import os, socket, ssl, threading, time
+options["endpoints"] = [address.replace("127.0.0.1", "localhost") for address in options["endpoints"]]
+library_lock, is_locked, original_function = threading.Lock(), threading.Event(), {function}
+def call_with_lock(*args, **kwargs):
+    if kwargs.get("flags") != socket.AI_NUMERICHOST:
+        with library_lock:
+            is_locked.set()
+            time.sleep(0.1)
+    return original_function(*args, **kwargs)
+{function} = call_with_lock
+def use_clients():
+    Client(options["endpoints"], tls=TLSConfig())
+    Client(**options).commit(session_id)
+thread = threading.Thread(target=use_clients)
+thread.start()
+is_locked.wait()
+if os.fork() == 0:
+    os._exit(library_lock.locked())
+assert os.wait()[1] == 0
+thread.join()
+"""
+    run_script(options, session_id, script)
+
+
 def test_exit_handlers_of_child_and_parent_commit(options, session_id):
     script = """
 import atexit, os, sys

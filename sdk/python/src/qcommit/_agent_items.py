@@ -1,5 +1,6 @@
 """The JSON encoding of the items of the OpenAI Agents SDK."""
 
+import codecs
 import json
 import math
 from collections.abc import Sequence
@@ -37,7 +38,7 @@ def decode_items(messages: Sequence[bytes]) -> list[Any]:
 def _decode_leniently(message: bytes) -> Any:
     """Accept what jiter refuses: a byte order mark, an escaped lone surrogate, or deep nesting."""
     try:
-        return json.loads(message.decode("utf-8-sig"))
+        return json.loads(message.removeprefix(codecs.BOM_UTF8).decode())
     except (ValueError, RecursionError):
         return None
 

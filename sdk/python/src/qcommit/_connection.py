@@ -121,7 +121,8 @@ class Connection:
 
     def _resolve_name(self) -> None:
         try:
-            candidates, error = self._resolve_address(self._host, 0), OSError("the host has no address")
+            with self._process.resolver_lock.acquire_shared():
+                candidates, error = self._resolve_address(self._host, 0), OSError("the host has no address")
         except (OSError, UnicodeError) as exception:
             candidates, error = iter(()), OSError(str(exception))
         call_unless_closed(self._loop, self._run_step, self._connect_socket, candidates, error)
@@ -155,7 +156,7 @@ class Connection:
         # Buffered, so that it shares a packet with the following bytes.
         self._output += _MAGIC
         if self._ssl_context is not None:
-            with self._process.handshake_lock:
+            with self._process.openssl_lock:
                 self._tls = self._ssl_context.wrap_bio(self._tls_input, self._tls_output, server_hostname=self._host)
         self._continue_handshake()
         self._send_data(self._take_output())
@@ -164,7 +165,7 @@ class Connection:
         assert self._hello is not None
         if self._tls is not None:
             try:
-                with self._process.handshake_lock:
+                with self._process.openssl_lock:
                     self._tls.do_handshake()
             except ssl.SSLWantReadError:
                 self._send_data(self._tls_output.read())
@@ -208,8 +209,11 @@ class Connection:
             raise ConnectionError("the node closed the connection")
         if self._tls is None:
             self._input += data
-        else:
+        elif self._is_established:
             self._decrypt_data(self._tls, data)
+        else:
+            with self._process.openssl_lock:
+                self._decrypt_data(self._tls, data)
         if self._has_magic or self._take_magic():
             self._deliver_batches()
 

@@ -5,6 +5,7 @@ import re
 import ssl
 from dataclasses import dataclass
 
+from ._process import get_process
 from ._validation import create_type_error
 
 # Leaves room for the other fields in a Hello of 16 KiB.
@@ -44,6 +45,7 @@ class Credentials:
             raise ValueError(f"token has {len(self.token)} bytes; the limit is {_MAX_TOKEN_SIZE}")
         self.ssl_context = None
         if tls is not None:
-            self.ssl_context = ssl.create_default_context(cafile=tls.ca_file)
-            if tls.certificate_file is not None:
-                self.ssl_context.load_cert_chain(tls.certificate_file, tls.key_file)
+            with get_process().openssl_lock:
+                self.ssl_context = ssl.create_default_context(cafile=tls.ca_file)
+                if tls.certificate_file is not None:
+                    self.ssl_context.load_cert_chain(tls.certificate_file, tls.key_file)

@@ -3,6 +3,11 @@
 import sys
 from collections.abc import Sequence
 
+if sys.version_info >= (3, 14):
+    from compression import zstd
+else:
+    from backports import zstd
+
 _ZSTANDARD_CODEC = b"\x03"
 # A node validates frames of this size in parallel.
 _FRAME_SIZE = 256 << 10
@@ -12,12 +17,6 @@ _MAX_SIZE_RATIO = 0.8
 
 def compress_messages(messages: Sequence[bytes]) -> bytes | None:
     """Return None as soon as a prefix of the content proves to be incompressible."""
-    # Most processes never need this import.
-    if sys.version_info >= (3, 14):
-        from compression import zstd
-    else:
-        from backports import zstd
-
     content, compressor = memoryview(b"".join(messages)), zstd.ZstdCompressor(level=1)
     frames, compressed_size = [], 0
     for start in range(0, len(content), _FRAME_SIZE):
