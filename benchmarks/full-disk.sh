@@ -38,8 +38,8 @@ for index in 0 1 2; do
 done
 sleep 1
 "$qcommit" init --endpoints "$endpoints" >/dev/null
-"$qcommit" bench --endpoints "$endpoints" --workload agent --duration 40s --warmup 1s --fail-on-buffer-full \
-  --json "$@" >"$directory/report.json" &
+QCOMMIT_WORKLOAD=agent QCOMMIT_DURATION=40s QCOMMIT_WARMUP=1s "$qcommit" bench --endpoints "$endpoints" \
+  --fail-on-buffer-full --json "$@" >"$directory/report.json" &
 bench_id=$!
 sleep 6
 for ((index = 0; index < full_count; index++)); do

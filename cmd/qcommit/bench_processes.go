@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/devtools/bench"
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 )
 
 // processStartDelay lets the child processes connect their clients before the load starts.
@@ -31,14 +32,15 @@ func (b *benchFlags) runProcesses(ctx context.Context, output io.Writer) error {
 	reports, failures := make([]*bench.Report, b.childCount), make([]error, b.childCount)
 	var children sync.WaitGroup
 	for index := range reports {
-		child := exec.CommandContext(ctx, executable, slices.Concat(os.Args[1:], []string{
+		arguments := devcluster.OverrideFlags(os.Args[1:],
 			"--processes=1", "--json", "--start-time", startTime,
-			"--client-count", strconv.Itoa(b.options.ProcessCount * b.childCount),
-			"--client-index", strconv.Itoa(b.options.ProcessIndex*b.childCount + index),
-		})...)
-		if index > 0 {
-			child.Args = append(child.Args, "--cpu-profile=")
+			"--client-count", strconv.Itoa(b.options.ProcessCount*b.childCount),
+			"--client-index", strconv.Itoa(b.options.ProcessIndex*b.childCount+index),
+		)
+		if index > 0 && b.cpuProfilePath != "" {
+			arguments = devcluster.OverrideFlags(arguments, "--cpu-profile", os.DevNull)
 		}
+		child := exec.CommandContext(ctx, executable, arguments...)
 		child.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", max(1, runtime.GOMAXPROCS(0)/b.childCount)))
 		child.Stderr = os.Stderr
 		child.Cancel = func() error { return child.Process.Signal(os.Interrupt) }

@@ -57,6 +57,9 @@ func (f *connectionFlags) loadOptions() (client.Options, error) {
 			return options, fmt.Errorf("--token-file: %w", err)
 		}
 		options.Token = strings.TrimSpace(string(content))
+		if options.Token == "" {
+			return options, fmt.Errorf("--token-file: %s is empty", f.tokenFile)
+		}
 	}
 	var err error
 	options.TLS, err = f.loadTLS()

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"github.com/xhit/go-str2duration/v2"
 
@@ -28,17 +27,4 @@ func (d durationWithDays) Set(text string) error {
 func (d durationWithDays) String() string {
 	duration, _ := time.ParseDuration(d.Value.String()) // The text is the result of time.Duration.String.
 	return clustersettings.FormatDuration(duration)
-}
-
-// addDayUnits makes every duration flag of command and its subcommands accept days.
-func addDayUnits(command *cobra.Command) {
-	command.Flags().VisitAll(func(flag *pflag.Flag) {
-		if flag.Value.Type() == "duration" {
-			flag.Value = durationWithDays{flag.Value}
-			flag.DefValue = flag.Value.String()
-		}
-	})
-	for _, subcommand := range command.Commands() {
-		addDayUnits(subcommand)
-	}
 }

@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/qcommit/qcommit/internal/platform/gcdelay"
 	"github.com/qcommit/qcommit/internal/platform/heaptuning"
@@ -26,32 +24,22 @@ func newRootCommand() *cobra.Command {
 		Long:          "Durable millisecond commits in front of an object store.\n\nEvery flag can also be set by a variable: --data-dir by QCOMMIT_DATA_DIR.",
 		SilenceUsage:  true,
 		SilenceErrors: true,
-		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+		PersistentPreRunE: func(command *cobra.Command, arguments []string) error {
 			if _, isClientCommand := command.Annotations[clientCommandAnnotation]; !isClientCommand {
 				gcdelay.Cancel()
 			}
 			command.SetErr(&serialWriter{output: command.ErrOrStderr()})
+			if err := checkEmptyArguments(command, arguments); err != nil {
+				return err
+			}
 			return applyEnvironment(command.Flags())
 		},
 	}
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())
 	}
-	addDayUnits(root)
+	wrapFlagValues(root)
 	return root
-}
-
-// applyEnvironment sets each flag that is absent from the command line from its QCOMMIT_ variable.
-func applyEnvironment(flags *pflag.FlagSet) (err error) {
-	flags.VisitAll(func(flag *pflag.Flag) {
-		name := "QCOMMIT_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if value := os.Getenv(name); value != "" && !flag.Changed && err == nil {
-			if setError := flags.Set(flag.Name, value); setError != nil {
-				err = fmt.Errorf("environment variable %s: %w", name, setError)
-			}
-		}
-	})
-	return err
 }
 
 func main() {

@@ -164,6 +164,20 @@ func FuzzTokenFile(f *testing.F) {
 	})
 }
 
+func TestEmptyOrRepeatedFieldNeverWidensAToken(t *testing.T) {
+	for _, fields := range []string{
+		`"prefix":""`, `"prefix":null`, `"prefix":"p/","prefix":"p"`, `"prefix":"p/","PREFIX":"p"`,
+		`"expiry_time":null`, `"expiry_time":""`,
+	} {
+		if _, err := parseTokenFile([]byte(strings.Replace(exampleTokenFile, `"prefix":"p/"`, fields, 1))); err == nil {
+			t.Errorf("a token with %s is accepted", fields)
+		}
+	}
+	if _, err := parseTokenFile([]byte("\ufeff" + exampleTokenFile + "\r\n")); err != nil {
+		t.Errorf("a file with a byte order mark is refused: %v", err)
+	}
+}
+
 func TestMisspelledFieldNeverWidensAToken(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		name := rapid.StringMatching(`[a-z_]{1,8}`).Draw(t, "name")

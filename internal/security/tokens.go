@@ -13,6 +13,8 @@ import (
 	"slices"
 	"syscall"
 
+	jsonv2 "github.com/go-json-experiment/json"
+
 	"github.com/qcommit/qcommit/internal/api/backend"
 )
 
@@ -42,16 +44,27 @@ func hashToken(token string) string {
 	return hex.EncodeToString(digest[:])
 }
 
-// parseTokenFile rejects unknown fields, because a misspelled "prefix" would grant every session.
+// parseTokenFile rejects unknown, repeated and empty fields. Each of these mistakes in "prefix" would grant every
+// session, and in "expiry_time" an unlimited lifetime.
 func parseTokenFile(data []byte) (*tokenFile, error) {
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
 	var file tokenFile
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&file); err != nil {
+	if err := jsonv2.Unmarshal(data, &file, jsonv2.RejectUnknownMembers(true)); err != nil {
 		return nil, err
 	}
-	if len(bytes.TrimSpace(data[decoder.InputOffset():])) > 0 {
-		return nil, fmt.Errorf("unexpected data after byte %d", decoder.InputOffset())
+	var untyped struct {
+		Tokens []map[string]any `json:"tokens"`
+	}
+	if err := jsonv2.Unmarshal(data, &untyped); err != nil {
+		return nil, err
+	}
+	for index, fields := range untyped.Tokens {
+		for name, value := range fields {
+			if value == nil || value == "" {
+				return nil, fmt.Errorf("token %q: field %q is empty; set a value or omit the field",
+					file.Tokens[index].Name, name)
+			}
+		}
 	}
 	return &file, file.validate()
 }

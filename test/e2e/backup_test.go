@@ -56,7 +56,7 @@ func TestBackupUnderLoadRestoresSessionsAndCluster(t *testing.T) {
 		return err
 	}
 	requireErrorText(t, restoreSessions("--session=tenant/"), "has no session")
-	requireErrorText(t, restoreSessions("--prefix="), "expected either")
+	requireErrorText(t, restoreSessions("--prefix="), "the value is empty")
 	requireNoError(t, restoreSessions("--session=tenant/1"))
 	f.requireMessages("tenant/1", "a", "\xff")
 	f.requireMissing("tenant/10")

@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,7 +15,7 @@ func (f *fixture) requireRefusal(expectedText string, arguments ...string) {
 	f.t.Helper()
 	ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
 	defer cancel()
-	_, err := f.RunCommand(ctx, slices.Concat(f.Describe().Nodes[0].Command[1:], arguments)...)
+	_, err := f.RunCommand(ctx, devcluster.OverrideFlags(f.Describe().Nodes[0].Command[1:], arguments...)...)
 	if err == nil || ctx.Err() != nil || !strings.Contains(err.Error(), expectedText) {
 		f.t.Fatalf("node with %v: error = %v, timeout = %v; expected an exit that mentions %q", arguments, err, ctx.Err(), expectedText)
 	}

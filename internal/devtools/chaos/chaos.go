@@ -89,7 +89,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	defer cancel()
 	cluster, err := devcluster.Start(startContext, devcluster.Options{
 		Executable: options.Executable, Directory: options.Directory, NodeCount: options.NodeCount,
-		NodeArguments: slices.Concat(nodeArguments, options.NodeArguments),
+		NodeArguments: devcluster.OverrideFlags(nodeArguments, options.NodeArguments...),
 	})
 	if err != nil {
 		return nil, err

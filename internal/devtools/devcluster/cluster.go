@@ -229,7 +229,7 @@ func (c *Cluster) newNode(index int) *Node {
 		access:      c.access,
 		name:        name,
 		logPath:     node.DataDirectory + ".log",
-		command:     append(command, c.options.NodeArguments...),
+		command:     OverrideFlags(command, c.options.NodeArguments...),
 		environment: c.environment,
 	}
 	if len(c.options.NodeCPUs) > 0 {

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -60,7 +59,7 @@ func (p *Process) Start(extraArguments ...string) error {
 	if err != nil {
 		return err
 	}
-	command := exec.Command(p.command[0], slices.Concat(p.command[1:], extraArguments)...)
+	command := exec.Command(p.command[0], OverrideFlags(p.command[1:], extraArguments...)...)
 	command.Env, command.Stdout, command.Stderr = p.environment, logFile, logFile
 	command.SysProcAttr = newProcessAttributes()
 	next := &execution{logOffset: logOffset, exited: make(chan struct{})}

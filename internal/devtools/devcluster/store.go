@@ -37,7 +37,7 @@ func newFakeStore(options Options, address string) *FakeStore {
 	store.Process = Process{
 		name:        "the fake store",
 		logPath:     filepath.Join(options.Directory, "store.log"),
-		command:     append(command, options.StoreArguments...),
+		command:     OverrideFlags(command, options.StoreArguments...),
 		environment: os.Environ(),
 		cpus:        options.StoreCPUs,
 	}
