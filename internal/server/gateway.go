@@ -87,7 +87,7 @@ func (g *gateway) close() {
 // applyHello makes s either end of a forwarded request's path, if hello asks for that.
 func (s *stream) applyHello(hello *pb.Hello, principal *security.Principal) {
 	if hello.TokenName != "" && s.credential.IsNode() {
-		s.tenant = s.server.tenants.GetTenant(hello.TokenName)
+		s.tenant = hello.TokenName
 	}
 	if g := s.server.gateway; hello.GatewaySeed != 0 && g.getLayout().sectorCount > 0 {
 		s.forwarder = g.getForwarder(principal.Name)

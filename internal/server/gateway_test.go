@@ -115,7 +115,7 @@ func TestGatewayChecksTokens(t *testing.T) {
 	requireResponseCode(t, executeRequest(t, reader, newGatewayCommit("t/a", 1)), pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
 
 	direct := leader.server.newStream(t.Context(), nil, security.ParseCredential("Bearer "+leader.tokens["reader"], nil), nil)
-	if direct.applyHello(&pb.Hello{TokenName: "tenant"}, nil); direct.tenant != nil {
+	if direct.applyHello(&pb.Hello{TokenName: "tenant"}, nil); direct.tenant != "" {
 		t.Error("a token selected the concurrency limit of another")
 	}
 }

@@ -6,7 +6,6 @@ import "github.com/qcommit/qcommit/internal/security"
 func (s *Server) serveStream(call *grpcCall, _ *security.Principal) error {
 	wakeSender := make(chan struct{}, 1)
 	st := s.newStream(call.Context(), call.connection, call.credential, func(bool) { signal(wakeSender) })
-	st.delaysWrites = true
 	defer st.finishAtShutdown()()
 	defer st.outbox.close()
 	go func() { st.endInput(receiveBatches(call, st)) }()

@@ -50,14 +50,6 @@ func (s *Server) executeOperation(
 	defer calls.Release(1)
 	ctx, cancel := s.newRequestContext(ctx, request)
 	defer cancel()
-	if operation == operationWrite {
-		tenant := s.tenants.GetTenant(principal.Name).Unary
-		if !s.waitForConcurrency(ctx, tenant) {
-			s.metrics.overloadRefusals.Inc()
-			return nil, errOverloaded
-		}
-		defer completeRequests(tenant, 1, request.SizeVT(), time.Now())
-	}
 	switch request := request.(type) {
 	case *pb.CommitRequest:
 		return s.executeCommit(ctx, principal, request)

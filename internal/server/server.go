@@ -16,7 +16,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,7 +25,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/framing"
 	"github.com/qcommit/qcommit/internal/network/portshare"
@@ -103,9 +101,6 @@ type Server struct {
 	streamBudgets, unaryBudgets budgets
 	calls, longPolls, flushes   *semaphore.Weighted
 	writes                      *semaphore.Weighted
-	tenants                     admission.Tenants
-	// unaryQueues maps a *admission.Tenant to a channel of capacity 1, which its first waiting request fills.
-	unaryQueues sync.Map
 	// partitionLists admits the scans of this node, and clusterLists the unary and HTTP lists that it merges.
 	partitionLists, clusterLists listGate
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -45,12 +44,9 @@ type stream struct {
 	// responseBudgets has the stream's own budget first, so that one client cannot take the node's.
 	responseBudgets []*budget
 	// tenant is constant from the first request on.
-	tenant *admission.Tenant
+	tenant string
 	// forwarder is nil unless this node is the client's gateway.
 	forwarder *client.Forwarder
-	// delaysWrites makes a batch wait for the concurrency limit. It is set for gRPC, whose clients rely on the
-	// order of the stream: without preceding_commit_ids, later writes would overtake a refused one.
-	delaysWrites bool
 
 	// The receiver owns the fields below.
 	subscribedClientID uint64
@@ -110,7 +106,7 @@ func (s *stream) receiveBatch(receive func() (requestBuffer, error)) error {
 	return s.outbox.waitUntil(s.ctx, s.outbox.hasCapacity)
 }
 
-// processBatch takes ownership of buffer. Without delaysWrites, it does not block if the outbox has
+// processBatch takes ownership of buffer. It does not block if the outbox has
 // capacity and the batch has at most maxSubmissionCount requests.
 func (s *stream) processBatch(buffer requestBuffer, submit func(backend.Submission)) error {
 	sink := newBatchSink(s, buffer)
@@ -133,10 +129,6 @@ func (s *stream) processBatch(buffer requestBuffer, submit func(backend.Submissi
 		return nil
 	}
 	s.setTenant(principal)
-	if s.delaysWrites {
-		s.waitForConcurrencyLimit()
-	}
-	sink.meanRequestSize = buffer.size / requestCount
 	var writes []backend.Write
 	admittedCount := 0
 	for field := range iterateFields(*buffer.data) {
@@ -180,10 +172,6 @@ func (s *stream) processRequest(
 	case s.forwarder != nil && (request.Commit != nil || request.Delete != nil):
 		err = s.forwardWrite(request, len(data), principal)
 	case request.Commit != nil || request.Delete != nil:
-		if !s.tryAcquireWrite() {
-			err = errOverloaded
-			break
-		}
 		write, err = prepareWrite(principal, request.Commit, request.Delete, startTime)
 		if err == nil {
 			err = write.SetPredecessors(request.PrecedingCommitIds)
@@ -194,7 +182,6 @@ func (s *stream) processRequest(
 		if err == nil {
 			return write, true
 		}
-		s.tenant.Release(1)
 	default:
 		err = s.startQuery(request.Id, copyQuery(request), principal, startTime, submit)
 	}
@@ -207,10 +194,9 @@ func (s *stream) processRequest(
 // batchSink receives the responses to the writes of one batch, whose payloads alias its buffer. One
 // sink per batch gives each write its start time and releases memory without a map of request IDs.
 type batchSink struct {
-	stream          *stream
-	buffer          requestBuffer
-	startTime       time.Time
-	meanRequestSize int
+	stream    *stream
+	buffer    requestBuffer
+	startTime time.Time
 	// referenceCount is the number of unanswered writes, plus 1 while the batch is being decoded.
 	referenceCount atomic.Int64
 }
@@ -235,7 +221,6 @@ func (b *batchSink) Deliver(batch *pb.ResponseBatch) {
 	b.stream.outbox.Deliver(batch)
 	if count > 0 {
 		server.writes.Release(int64(count))
-		completeRequests(b.stream.tenant, count, b.meanRequestSize, b.startTime)
 		b.release(count)
 	}
 }

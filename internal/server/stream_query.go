@@ -42,11 +42,6 @@ func (s *stream) startQuery(
 	if err != nil {
 		return err
 	}
-	// A stat may be an SDK's probe for a leader, so it is refused last.
-	if operation == operationRead && !s.tryAcquireRequest() || operation == operationStat && !s.tenant.TryAcquire(0) {
-		calls.Release(1)
-		return errOverloaded
-	}
 	q := &streamQuery{stream: s, id: id, request: request, operation: operation, startTime: startTime, calls: calls}
 	q.memory.budgets = s.responseBudgets
 	s.tracked.requestCount.Add(1)
@@ -64,8 +59,6 @@ func (s *stream) startQuery(
 func (q *streamQuery) start(read backend.ReadFunction) {
 	q.read = read
 	if q.operation == operationRead {
-		// From here on a read may wait for the object store, which is no sign of overload.
-		completeRequests(q.stream.tenant, 1, 0, q.startTime)
 		if q.stream.server.intake.reads.tryAdd(q) {
 			return
 		}
@@ -96,9 +89,6 @@ func (q *streamQuery) finish(response *pb.Response) {
 	s.server.metrics.observeDuration(protocolStream, q.operation, q.startTime, response.Error)
 	if q.operation == operationLongPoll {
 		s.longPollCount.Add(-1)
-	}
-	if q.operation == operationStat {
-		completeRequests(s.tenant, 1, 0, q.startTime)
 	}
 	q.calls.Release(1)
 	s.tracked.requestCount.Add(-1)
