@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -75,6 +76,11 @@ func (call *call) getSize() int { return len(call.commit.Payload) + len(call.ses
 
 func (call *call) getCommitID() string {
 	return cmp.Or(call.request.Commit.GetCommitId(), call.request.Delete.GetCommitId())
+}
+
+// getRemainingMilliseconds returns the timeout_ms of an attempt that is sent at now. It is never 0, which means unknown.
+func (call *call) getRemainingMilliseconds(now time.Time) uint32 {
+	return uint32(min(max(call.deadline.Sub(now).Milliseconds()+1, 1), math.MaxUint32))
 }
 
 // execute submits call and waits for its result.

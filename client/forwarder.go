@@ -47,6 +47,7 @@ func (f *Forwarder) ForwardWrite(ctx context.Context, request *pb.Request, callb
 		}
 		call.request.PrecedingCommitIds = append(call.request.PrecedingCommitIds, strings.Clone(commitID))
 	}
+	call.request.TimeoutMs = request.TimeoutMs
 	call.callback = func(_ *CommitResponse, err error) { callback(call.response, err) }
 	return f.client.submit(ctx, call)
 }

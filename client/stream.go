@@ -179,7 +179,7 @@ func (c *Client) fillBatchLocked(s *stream, batch *pb.RequestBatch) bool {
 		notify(s.hasWork)
 		return true
 	}
-	takenCount, size := 0, 0
+	takenCount, size, now := 0, 0, time.Now()
 	for ; takenCount < len(s.unsentIDs) && len(requests) < maxBatchCount && size < maxBatchSize; takenCount++ {
 		call := c.pending.findAttempt(s.unsentIDs[takenCount])
 		if call == nil {
@@ -195,7 +195,10 @@ func (c *Client) fillBatchLocked(s *stream, batch *pb.RequestBatch) bool {
 		**request = pb.Request{
 			Id: call.attempt.id, Commit: call.request.Commit, Delete: call.request.Delete, Read: call.request.Read,
 			Stat: call.request.Stat, ListPartition: call.request.ListPartition, FlushPartition: call.request.FlushPartition,
-			PrecedingCommitIds: call.attempt.precedingCommitIDs,
+			PrecedingCommitIds: call.attempt.precedingCommitIDs, TimeoutMs: call.request.TimeoutMs,
+		}
+		if !c.isForwarder {
+			(*request).TimeoutMs = call.getRemainingMilliseconds(now)
 		}
 	}
 	if s.unsentIDs = slices.Delete(s.unsentIDs, 0, takenCount); len(s.unsentIDs) > 0 {

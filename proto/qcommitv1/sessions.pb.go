@@ -1191,8 +1191,10 @@ type Request struct {
 	// For a commit or delete: at most 16 commit IDs of earlier writes to the same session that are still
 	// in flight. Unless the leader has recently accepted them all, it answers OUT_OF_ORDER.
 	PrecedingCommitIds []string `protobuf:"bytes,8,rep,name=preceding_commit_ids,json=precedingCommitIds,proto3" json:"preceding_commit_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// How long the caller still waits for the response when it sends this request, rounded up. 0 means unknown.
+	TimeoutMs     uint32 `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -1279,6 +1281,13 @@ func (x *Request) GetPrecedingCommitIds() []string {
 		return x.PrecedingCommitIds
 	}
 	return nil
+}
+
+func (x *Request) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
 }
 
 // RequestBatch without requests is a ping, which the node answers with an empty ResponseBatch.
@@ -2017,7 +2026,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\"5\n" +
 	"\x16FlushPartitionResponse\x12\x1b\n" +
-	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\xa0\x03\n" +
+	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\xbf\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06commit\x18\x02 \x01(\v2\x19.qcommit.v1.CommitRequestR\x06commit\x121\n" +
@@ -2026,7 +2035,9 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x04stat\x18\x05 \x01(\v2\x17.qcommit.v1.StatRequestR\x04stat\x12G\n" +
 	"\x0elist_partition\x18\x06 \x01(\v2 .qcommit.v1.ListPartitionRequestR\rlistPartition\x12J\n" +
 	"\x0fflush_partition\x18\a \x01(\v2!.qcommit.v1.FlushPartitionRequestR\x0eflushPartition\x120\n" +
-	"\x14preceding_commit_ids\x18\b \x03(\tR\x12precedingCommitIds\"\\\n" +
+	"\x14preceding_commit_ids\x18\b \x03(\tR\x12precedingCommitIds\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\"\\\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.qcommit.v1.RequestR\brequests\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\x06R\bclientId\"\x9e\x03\n" +

@@ -188,6 +188,8 @@ export interface Request {
    * in flight. Unless the leader has recently accepted them all, it answers OUT_OF_ORDER.
    */
   precedingCommitIds: string[];
+  /** How long the caller still waits for the response when it sends this request, rounded up. 0 means unknown. */
+  timeoutMs: number;
 }
 
 /** RequestBatch without requests is a ping, which the node answers with an empty ResponseBatch. */
@@ -1575,6 +1577,7 @@ function createBaseRequest(): Request {
     listPartition: undefined,
     flushPartition: undefined,
     precedingCommitIds: [],
+    timeoutMs: 0,
   };
 }
 
@@ -1606,6 +1609,9 @@ export const Request: MessageFns<Request> = {
     }
     for (const v of message.precedingCommitIds) {
       writer.uint32(66).string(v!);
+    }
+    if (message.timeoutMs !== 0) {
+      writer.uint32(72).uint32(message.timeoutMs);
     }
     return writer;
   },
@@ -1685,6 +1691,14 @@ export const Request: MessageFns<Request> = {
             }
 
             message.precedingCommitIds.push(reader.string());
+            continue;
+          }
+          case 9: {
+            if (tag !== 72) {
+              break;
+            }
+
+            message.timeoutMs = reader.uint32();
             continue;
           }
         }
