@@ -68,7 +68,8 @@ func (c *collector) collect(ctx context.Context, current *tree.Tree) error {
 	if c.hasSearched.Swap(false) {
 		c.isCollected = false // Each search is followed by a check for late manifests.
 	}
-	isDue := now-c.lastCollectionAt >= min(collectionInterval, c.options.EraseDeadline/16, c.options.DedupWindow) || now-c.changedAt >= idleTimeout/2
+	isDue := now-c.lastCollectionAt >= min(collectionInterval, c.options.EraseDeadline/16, c.options.DedupWindow) ||
+		now-c.changedAt >= idleTimeout/2 || isDeleteListFull(manifest, c.options.Trees.GetLayout())
 	expiredFiles := c.findExpiredSections(manifest, now)
 	if !isDue || c.isCollected && len(manifest.DeleteList) == 0 && len(expiredFiles) == 0 {
 		return nil

@@ -28,11 +28,12 @@ func (t erasureTriggers) hasDueRemoval(run *formatpb.Run) bool {
 	return hasRemoval(run) && t.isRemovalDue(run.OldestRemovalTime)
 }
 
-// planErasure returns the next job of an erasure. If the deadline is too short to give each run a job of
-// its own, it takes precedence over the bound on a job's size.
+// planErasure returns the next job of an erasure. If the deadline is too short for the store calls of one job
+// per run, it merges the runs, provided that they fit into one job of the default layout.
 func (p planner) planErasure(manifest *format.Manifest, triggers erasureTriggers) (plan, bool) {
-	if !slices.ContainsFunc(manifest.Runs, p.isFull) {
-		return planWholeErasure(manifest, triggers)
+	whole, isDue := planWholeErasure(manifest, triggers)
+	if !slices.ContainsFunc(manifest.Runs, p.isFull) && sumWeights(manifest.Runs)/maxJobRunCount < p.fullRunWeight {
+		return whole, isDue
 	}
 	selected, ok := p.planInheritance(manifest)
 	runCount := len(manifest.Runs) - (selected.end - selected.start)
@@ -40,8 +41,9 @@ func (p planner) planErasure(manifest *format.Manifest, triggers erasureTriggers
 		selected, ok = p.planRemovals(manifest.Runs, triggers)
 		runCount = max(selected.start, findPurgeEnd(manifest.Runs)-1)
 	}
-	if ok && time.Duration(runCount)*deadlinePerRun > p.eraseDeadline {
-		return planWholeErasure(manifest, triggers)
+	fitsOneJob := sumWeights(manifest.Runs[:whole.end]) < maxJobRunCount*tree.DefaultFullRunWeight
+	if ok && fitsOneJob && time.Duration(runCount)*deadlinePerRun > p.eraseDeadline {
+		return whole, isDue
 	}
 	return selected, ok
 }

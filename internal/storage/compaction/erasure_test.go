@@ -175,3 +175,39 @@ func TestSplitAfterAPurgeHasEmptiedTheOldestRun(t *testing.T) {
 		c.CheckBucket()
 	})
 }
+
+// A purge has clipped the entries of the older run, but not yet those of the newer one.
+func TestInheritedRunsAreNotJoinedDuringAPurge(t *testing.T) {
+	manifest, parentFile := format.NewManifest(1, 0, 1), &formatpb.IndexFile{LastHash: 3}
+	marked := &formatpb.Run{File: parentFile, OldestRemovalTime: 1}
+	manifest.Runs = []*formatpb.Run{{File: parentFile}, {File: parentFile}, {File: parentFile, ObjectCount: 100}, marked}
+	policy := planner{fullRunWeight: testFullRunWeight, eraseDeadline: defaultEraseDeadline}
+	for isPurging, expectedEnd := range map[bool]int{false: 2, true: 1} {
+		marked.IsErasureIncomplete = isPurging
+		selected, _ := policy.planErasure(manifest, erasureTriggers{func(int64) bool { return true }, true})
+		if selected.start != 0 || selected.end != expectedEnd {
+			t.Errorf("with isPurging %t the plan is %+v, expected the first %d runs", isPurging, selected, expectedEnd)
+		}
+	}
+}
+
+// A node that reads only version 1 can become the leader after any job, and would merge partly purged runs.
+func TestNoPurgeStartsWhileAnOldNodeExists(t *testing.T) {
+	runClusterTest(t, shortEraseDeadline, func(c *testCluster) {
+		c.hasOldNodes = true
+		c.setLayout(tree.Layout{FullRunWeight: testFullRunWeight})
+		for range fullRunCount {
+			c.appendToSessions(fullRunSessionCount+2, 40)
+			c.Flush()
+		}
+		c.observeManifests(func(manifest *format.Manifest) {
+			if findPurgeEnd(manifest.Runs) != 0 {
+				t.Errorf("the manifest at log index %d has an unfinished purge", manifest.LogIndex)
+			}
+		})
+		c.Delete("session-0")
+		c.Flush()
+		c.AdvanceTime(shortEraseDeadline)
+		c.checkErased()
+	})
+}

@@ -202,7 +202,7 @@ func (m *Maintainer) usesEncryption(manifest *format.Manifest) bool {
 
 // choosePlan starts an erasure after a quarter of the deadline. The flush before it and the
 // collection after it may take a quarter each.
-func (m *Maintainer) choosePlan(manifest *format.Manifest) (plan, bool) {
+func (m *Maintainer) choosePlan(manifest *format.Manifest, findings scrub.Findings) (plan, bool) {
 	now, delay := m.options.Runtime.Elapsed(), m.options.EraseDeadline/4
 	m.observeFlushes(manifest, now)
 	if format.GetOldestPendingErasure(manifest) == 0 {
@@ -217,13 +217,25 @@ func (m *Maintainer) choosePlan(manifest *format.Manifest) (plan, bool) {
 	if !m.usesEncryption(manifest) {
 		policy.fullRunWeight = math.MaxInt64 // A node that reads only version 1 would merge partly purged runs.
 	}
-	merge, hasMerge := policy.planCompaction(manifest.Runs, now-m.lastFlushAt >= idleTimeout)
+	isIdle := now-m.lastFlushAt >= idleTimeout
+	merge, hasMerge := policy.planCompaction(manifest.Runs, isIdle)
+	if isDeleteListFull(manifest, m.options.Trees.GetLayout()) {
+		merge.isIndexOnly, merge.keepsUnusedObjects = true, true
+		return merge, hasMerge && merge.end-merge.start > 1
+	}
 	isInheritanceDue := m.options.History.observeInheritance(manifest, now) >= min(inheritanceDelay, delay/10)
 	erasure, hasErasure := policy.planErasure(manifest, erasureTriggers{isRemovalDue, isInheritanceDue})
 	// A long erasure yields to a merge of later runs between its jobs.
 	if hasErasure && (!hasMerge || merge.start < erasure.end) {
 		return erasure, true
 	}
+	if !hasMerge {
+		merge, hasMerge = planQuarantine(manifest, findings)
+	}
+	if !hasMerge && isIdle && m.usesEncryption(manifest) {
+		merge, hasMerge = policy.planEncryption(manifest.Runs)
+	}
+	merge.isIndexOnly = !isIdle && policy.isFlushLate
 	return merge, hasMerge
 }
 
@@ -235,17 +247,12 @@ func (m *Maintainer) compact(ctx context.Context, current *tree.Tree) error {
 func (m *Maintainer) mergeIfDue(ctx context.Context, current *tree.Tree) error {
 	manifest := current.Manifest()
 	findings := m.getFindings()
-	selected, ok := m.choosePlan(manifest)
-	if !ok {
-		selected, ok = planQuarantine(manifest, findings)
-	}
+	selected, ok := m.choosePlan(manifest, findings)
 	selected.findings = findings
 	if !ok {
 		m.yieldedTime = 0
 		return nil
 	}
-	isFlushing := m.options.Runtime.Elapsed()-m.lastFlushAt < idleTimeout
-	selected.isIndexOnly = isFlushing && !selected.isErasure && m.options.IsFlushLate()
 	if m.shouldYield(selected) {
 		return nil
 	}
@@ -303,7 +310,7 @@ func (m *Maintainer) mergeRuns(
 		NeedsPurges:        selected.needsPurges, NewerRuns: selected.newerRuns,
 		Encrypts: m.usesEncryption(current.Manifest()), SegmentLimit: selected.getSegmentLimit(),
 		Now: m.partition.GetConfirmedTime().UnixMicro(), ConfirmedDamage: selected.findings.IsConfirmed,
-		IsUrgent: selected.isErasure && !m.options.IsFlushLate(),
+		IsUrgent: selected.isErasure && !m.options.IsFlushLate(), KeepsUnusedObjects: selected.keepsUnusedObjects,
 	}
 	if input.Objects, err = tree.ReadObjectTables(input.Runs); err != nil {
 		return nil, err

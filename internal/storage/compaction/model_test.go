@@ -69,6 +69,7 @@ func drawLayout(t *rapid.T) tree.Layout {
 		SegmentSize:      rapid.SampledFrom([]int64{0, 300}).Draw(t, "segment size"),
 		FullRunWeight:    rapid.SampledFrom([]int64{0, 8 << 10, 16 << 10}).Draw(t, "full run weight"),
 		ListingBatchSize: rapid.SampledFrom([]int{0, 1, 3}).Draw(t, "listing batch size"),
+		FreedObjectLimit: rapid.SampledFrom([]int{0, 8}).Draw(t, "freed object limit"),
 	}
 }
 

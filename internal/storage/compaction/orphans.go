@@ -10,12 +10,8 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
-const (
-	// maxOrphanCount bounds the keys that one edit adds to the delete list.
-	maxOrphanCount = 4096
-	// ancestorInterval is the period of the search while an ancestor's objects remain.
-	ancestorInterval = 5 * time.Minute
-)
+// ancestorInterval is the period of the search while an ancestor's objects remain.
+const ancestorInterval = 5 * time.Minute
 
 // searchOrphans puts on the delete list the keys that nothing can reference again. A partition is
 // responsible for every range that starts within its own: its failed or late uploads, the ancestors
@@ -24,6 +20,9 @@ const (
 func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error {
 	now := c.options.Runtime.Elapsed()
 	manifest, history := current.Manifest(), c.options.History
+	if isDeleteListFull(manifest, c.options.Trees.GetLayout()) {
+		return nil
+	}
 	// A search that an earlier maintainer scheduled does not replace this one's first search, which
 	// leaves time for the uploads of the previous leader to arrive.
 	isScheduled := now >= c.nextOrphanSearchAt

@@ -21,6 +21,10 @@ const (
 	minIdleRunCount = 3
 	// A job of its own must free reclamationFactor times the size of the index that it rewrites.
 	reclamationFactor = 16
+	// An idle partition encrypts flushes above maxUnencryptedSize, which the erasure of one session would copy.
+	maxUnencryptedSize = 1 << 20
+	// The inputs of a merge weigh less than maxJobRunCount full runs.
+	maxJobRunCount = 2
 )
 
 // plan selects the runs [start, end) of a manifest.
@@ -33,8 +37,8 @@ type plan struct {
 	objectLimit int
 	findings    scrub.Findings
 	// These have the meaning of the fields of tree.MergeInput.
-	needsPurges, areOlderRunsPurged bool
-	newerRuns                       []tree.RunReader
+	needsPurges, areOlderRunsPurged, keepsUnusedObjects bool
+	newerRuns                                           []tree.RunReader
 }
 
 func (p plan) withPurgedOlderRuns() plan {
@@ -88,13 +92,24 @@ type planner struct {
 // isFull reports whether run is so large that no job may merge it with another.
 func (p planner) isFull(run *formatpb.Run) bool { return tree.GetRunWeight(run) >= p.fullRunWeight }
 
-// canMerge reports whether runs together are less than full.
-func (p planner) canMerge(runs []*formatpb.Run) bool {
-	var weight int64
+func sumWeights(runs []*formatpb.Run) (weight int64) {
 	for _, run := range runs {
 		weight += tree.GetRunWeight(run)
 	}
-	return weight < p.fullRunWeight
+	return weight
+}
+
+// canMerge reports whether runs together are less than full.
+func (p planner) canMerge(runs []*formatpb.Run) bool { return sumWeights(runs) < p.fullRunWeight }
+
+// limitMerge ends a merge of runs[start:end] with the run that makes its output full. None of them is full,
+// so the merge weighs less than maxJobRunCount full runs, however many a split or an erasure has shrunk.
+func (p planner) limitMerge(runs []*formatpb.Run, start, end int) plan {
+	selected := plan{start: start, end: start}
+	for weight := int64(0); selected.end < end && weight < p.fullRunWeight; selected.end++ {
+		weight += tree.GetRunWeight(runs[selected.end])
+	}
+	return selected
 }
 
 // planCompaction applies the tiers to the runs after the last full one. It also joins older runs that
@@ -105,7 +120,7 @@ func (p planner) planCompaction(runs []*formatpb.Run, isIdle bool) (plan, bool) 
 		tierStart--
 	}
 	if selected, ok := planMerge(runs[tierStart:], isIdle); ok {
-		return plan{start: tierStart + selected.start, end: tierStart + selected.end}, true
+		return p.limitMerge(runs, tierStart+selected.start, tierStart+selected.end), true
 	}
 	for start := purgeEnd; start+1 < tierStart; start++ {
 		if p.canMerge(runs[start : start+2]) {
@@ -116,6 +131,16 @@ func (p planner) planCompaction(runs []*formatpb.Run, isIdle bool) (plan, bool) 
 		return !p.isFlushLate && run.ReclaimableBytes > reclamationFactor*format.GetRunIndexSize(run)
 	})
 	return plan{start: index, end: index + 1}, index >= 0
+}
+
+// planEncryption merges the last flushes of an idle partition, which are too few for planMerge, if they are large.
+func (p planner) planEncryption(runs []*formatpb.Run) (plan, bool) {
+	isFlush := func(run *formatpb.Run) bool { return run.FlushCount == 1 && !run.HasSegments && !p.isFull(run) }
+	purgeEnd, start, size := findPurgeEnd(runs), len(runs), int64(0)
+	for ; start > purgeEnd && isFlush(runs[start-1]); start-- {
+		size += runs[start-1].LiveBytes
+	}
+	return p.limitMerge(runs, start, len(runs)), size > maxUnencryptedSize
 }
 
 // planQuarantine rewrites the oldest run in which the scrub has found a change of a damaged object.

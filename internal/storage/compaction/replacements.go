@@ -30,9 +30,15 @@ func (c *collector) selectBatches(
 	ctx context.Context, current *tree.Tree, edit *formatpb.Edit,
 ) (keys []string, cause error) {
 	erasureCutoff := c.options.Runtime.Now().Add(-c.options.EraseDeadline / 2).UnixMicro()
+	// A full list stops the erasure job that would record its removal time in the batches.
+	var waitingRemovalTime int64
+	if isDeleteListFull(current.Manifest(), c.options.Trees.GetLayout()) {
+		waitingRemovalTime = format.GetOldestPendingErasure(current.Manifest())
+	}
 	for _, batch := range current.Manifest().DeleteList {
 		var err error
-		if batch.Replacements != nil && (batch.OldestRemovalTime == 0 || batch.OldestRemovalTime > erasureCutoff) {
+		removalTime := format.GetOlderTime(batch.OldestRemovalTime, waitingRemovalTime)
+		if batch.Replacements != nil && (removalTime == 0 || removalTime > erasureCutoff) {
 			err = c.confirmReplacements(ctx, current, batch.Replacements)
 		}
 		if err == nil {

@@ -13,9 +13,6 @@ import (
 // maxSectionDelay is how long a commit ID that is dated in the future can keep its section beyond the window.
 const maxSectionDelay = 10 * time.Minute
 
-// maxRelocationCount bounds the sections that one job copies.
-const maxRelocationCount = 32
-
 // NeedsOwnDedupFile reports whether a deduplication section can live too long to share the index file
 // of its run, which has session IDs. An own file costs one more PUT per flush.
 func NeedsOwnDedupFile(dedupWindow, eraseDeadline time.Duration) bool {
@@ -49,7 +46,7 @@ func (c *collector) findExpiredSections(manifest *format.Manifest, now time.Dura
 			keepsSessionIDs = true
 		}
 	}
-	return files
+	return files[:min(len(files), maxExpiredSectionCount)]
 }
 
 // isExpiryTooLate reports whether the settings, or the age of a delete, leave no time for the expiry of sections.

@@ -8,10 +8,12 @@ import (
 )
 
 const (
-	// fullRunWeight is that of an index of 1 GiB, of 4 million sessions, or of 4 TiB in full objects.
-	fullRunWeight = 1 << 30
-	objectWeight  = 4096
-	largeFileSize = 32 << 20
+	// DefaultFullRunWeight is that of an index of 1 GiB, of 4 million sessions, or of 4 TiB in full objects.
+	DefaultFullRunWeight = 1 << 30
+	objectWeight         = 4096
+	largeFileSize        = 32 << 20
+	// freedObjectLimit keys take 1.2 MB of a log entry and of a manifest.
+	freedObjectLimit = 16 << 10
 )
 
 // Layout holds the sizes into which flushed data is divided. Each zero means the default. Smaller values
@@ -27,6 +29,8 @@ type Layout struct {
 	ListingBatchSize int
 	// LargeFileSize is the size above which OpenInBackground does not wait for an index file.
 	LargeFileSize int64
+	// FreedObjectLimit is the number of objects without live bytes that one merge puts on the delete list.
+	FreedObjectLimit int
 }
 
 func (l Layout) withDefaults() Layout {
@@ -34,9 +38,10 @@ func (l Layout) withDefaults() Layout {
 		ObjectSize:       cmp.Or(l.ObjectSize, targetObjectSize),
 		ExtentSize:       cmp.Or(l.ExtentSize, targetExtentSize),
 		SegmentSize:      cmp.Or(l.SegmentSize, targetSegmentSize),
-		FullRunWeight:    cmp.Or(l.FullRunWeight, fullRunWeight),
+		FullRunWeight:    cmp.Or(l.FullRunWeight, DefaultFullRunWeight),
 		ListingBatchSize: cmp.Or(l.ListingBatchSize, DefaultListingBatchSize),
 		LargeFileSize:    cmp.Or(l.LargeFileSize, largeFileSize),
+		FreedObjectLimit: cmp.Or(l.FreedObjectLimit, freedObjectLimit),
 	}
 }
 

@@ -44,6 +44,9 @@ type MergeInput struct {
 	IsUrgent bool
 	// SegmentLimit bounds the segments that are copied because their key is exposed.
 	SegmentLimit int
+	// KeepsUnusedObjects leaves all objects without live bytes in the output, unless they are in Rewritten.
+	// Otherwise that applies to those beyond Layout.FreedObjectLimit. A later merge frees them.
+	KeepsUnusedObjects bool
 	// Now is a confirmed wall time, at which remembered requests expire.
 	Now int64
 	// Rewritten holds the objects whose live messages are copied. The others stay referenced.
@@ -91,6 +94,8 @@ type merger struct {
 	kept    [][]*keptObject
 	commits []format.Commit
 	damaged map[format.ObjectID]*damagedObject
+	// damageLimit bounds the length of damaged.
+	damageLimit int
 	// copiedKey is that of the last segment that selectExposedSegment has selected.
 	copiedKey format.SegmentKey
 	// describeInputs sets these for the kept objects that are intact.
@@ -108,6 +113,7 @@ type merger struct {
 func (s *Store) MergeRuns(ctx context.Context, job *Job, input MergeInput) (*formatpb.Edit, error) {
 	m := &merger{MergeInput: input, loader: NewLoader(s.options.Runtime, s.options.Store, 1)}
 	m.damaged = map[format.ObjectID]*damagedObject{}
+	m.damageLimit = input.getDamageLimit()
 	m.keepStep, m.sessionStep, m.copyStep = m.keepNextExtent, m.finishNextSession, m.copyNextExtent
 	m.loader.reusesMemory = true
 	defer m.loader.releaseBatches()
@@ -147,6 +153,7 @@ func (s *Store) MergeRuns(ctx context.Context, job *Job, input MergeInput) (*for
 	if err := m.mergeRequests(); err != nil {
 		return nil, err
 	}
+	m.keepExcessObjects()
 	edit := job.newEdit()
 	edit.Compaction = m.describeInputs()
 	if run := m.writer.finishRun(); run != nil {
@@ -232,14 +239,41 @@ func (m *merger) finishNextSession() error {
 	return m.Pace(entryCost)
 }
 
-func (m *merger) keepExtent(extent RunExtent, object format.Object) {
-	w, kept := m.writer, &m.kept[extent.RunIndex][extent.ObjectIndex]
-	if *kept == nil {
-		*kept, w.objects = &keptObject{outputIndex: int64(len(w.objects))}, append(w.objects, object)
+// keepObject adds an input object to the output's object table, unless that has it already.
+func (m *merger) keepObject(runIndex int, objectIndex int64) *keptObject {
+	if m.kept[runIndex][objectIndex] == nil {
+		m.kept[runIndex][objectIndex] = &keptObject{outputIndex: int64(len(m.writer.objects))}
+		m.writer.objects = append(m.writer.objects, m.Objects[runIndex][objectIndex])
 	}
-	(*kept).liveBytes += extent.Length
-	extent.ObjectIndex = (*kept).outputIndex
-	(*kept).hasExposedKey = (*kept).hasExposedKey || extent.HasExposedKey
+	return m.kept[runIndex][objectIndex]
+}
+
+// keepExcessObjects bounds the replaced keys of the edit. The other unused objects stay in the object
+// table, where markObject marks them as garbage or as sparse, so that further jobs follow.
+func (m *merger) keepExcessObjects() {
+	remainingCount := m.writer.store.options.Layout.FreedObjectLimit
+	if m.KeepsUnusedObjects {
+		remainingCount = 0
+	}
+	own := format.GetRange(m.Manifest)
+	for runIndex, table := range m.Objects {
+		for objectIndex, object := range table {
+			switch {
+			case m.kept[runIndex][objectIndex] != nil || object.ID.Range != own || m.Rewritten[object.ID]:
+			case remainingCount > 0:
+				remainingCount--
+			default:
+				m.keepObject(runIndex, int64(objectIndex))
+			}
+		}
+	}
+}
+
+func (m *merger) keepExtent(extent RunExtent, object format.Object) {
+	w, kept := m.writer, m.keepObject(extent.RunIndex, extent.ObjectIndex)
+	kept.liveBytes += extent.Length
+	extent.ObjectIndex = kept.outputIndex
+	kept.hasExposedKey = kept.hasExposedKey || extent.HasExposedKey
 	if extent.HasRemovedMessages && !object.IsEncrypted {
 		w.objects[extent.ObjectIndex].HasGarbage = true
 	}

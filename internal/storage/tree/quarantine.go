@@ -11,8 +11,18 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
-// maxQuarantinedCount bounds the quarantined objects of a run, because its manifest lists them.
-const maxQuarantinedCount = 4096
+// maxQuarantinedCount bounds the quarantined objects of a partition, because its manifest lists them.
+const maxQuarantinedCount = 16 << 10
+
+// getDamageLimit returns how many objects the output may quarantine: those of the input runs, and as many
+// more as the manifest has room for.
+func (i *MergeInput) getDamageLimit() int {
+	limit := max(0, maxQuarantinedCount-len(format.GetQuarantinedObjects(i.Manifest.Runs...)))
+	for _, reader := range i.Runs {
+		limit += len(reader.Run.QuarantinedObjects)
+	}
+	return limit
+}
 
 // damagedObject is an input object of which a merge could not read some extents.
 type damagedObject struct {
@@ -33,8 +43,8 @@ func (m *merger) keepDamagedExtent(extent RunExtent, object format.Object, cause
 	}
 	damaged := m.damaged[object.ID]
 	if damaged == nil {
-		if len(m.damaged) == maxQuarantinedCount {
-			return fmt.Errorf("more than %d objects are damaged: %w", maxQuarantinedCount, cause)
+		if len(m.damaged) == m.damageLimit {
+			return fmt.Errorf("more than %d objects of the partition are damaged: %w", maxQuarantinedCount, cause)
 		}
 		damaged = &damagedObject{id: object.ID}
 		m.damaged[object.ID] = damaged

@@ -256,7 +256,7 @@ func (w *runWriter) finishSession(sessionID string, head format.Head) {
 // finishRun returns the run without its File, or nil if all its tables are empty.
 func (w *runWriter) finishRun() *formatpb.Run {
 	w.finishObject()
-	if w.sessions.IsEmpty() && w.requests.IsEmpty() && w.removals.IsEmpty() {
+	if w.sessions.IsEmpty() && w.requests.IsEmpty() && w.removals.IsEmpty() && len(w.objects) == 0 {
 		return nil
 	}
 	run := &formatpb.Run{Sessions: w.sessions.Finish(), ObjectCount: int64(len(w.objects)), LiveBytes: w.liveBytes}

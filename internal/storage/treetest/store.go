@@ -9,7 +9,7 @@ import (
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 )
 
-// ErrInjected is the error of a PUT that a Store has delayed.
+// ErrInjected is the error of a PUT that a Store has delayed, and of a Delete that it has refused.
 var ErrInjected = errors.New("injected store failure")
 
 // Store is an in-memory bucket that counts bytes and injects faults.
@@ -20,6 +20,8 @@ type Store struct {
 	ObservePut func(key string, data []byte)
 	// AlterResponse, unless nil, can change the bytes that a GET returns.
 	AlterResponse func(key string, data []byte)
+	// RefusesDeletes makes each Delete fail.
+	RefusesDeletes bool
 
 	mutex       sync.Mutex // guards the fields below
 	isDelayed   func(key string) bool
@@ -71,6 +73,14 @@ func (s *Store) Put(ctx context.Context, key string, data []byte) error {
 		s.ObservePut(key, data)
 	}
 	return s.Store.Put(ctx, key, data)
+}
+
+// Delete implements objstore.Store.
+func (s *Store) Delete(ctx context.Context, keys []string) error {
+	if s.RefusesDeletes {
+		return ErrInjected
+	}
+	return s.Store.Delete(ctx, keys)
 }
 
 // Get implements objstore.Store.
