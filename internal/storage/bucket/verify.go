@@ -55,8 +55,10 @@ type verifier struct {
 	isVerified map[verifiedFile]bool
 	// damagedKeys holds the damaged data objects of each run. isVerified covers only its index.
 	damagedKeys map[verifiedFile]map[string]error
-	// isTrusted, if set, selects data objects that are not read.
+	// isTrusted selects the data objects that are not read.
 	isTrusted func(format.ObjectID) bool
+	// onObjectVerified, if set, receives each intact data object that was read.
+	onObjectVerified func(id format.ObjectID, size int64)
 	// progressMutex guards report.VerifiedBytes and serializes onProgress.
 	progressMutex sync.Mutex
 }
@@ -79,7 +81,7 @@ func Verify(ctx context.Context, runtime sched.Runtime, store objstore.Store, on
 func (v *verifier) verifyRange(ctx context.Context, hashRange format.HashRange) error {
 	manifests, damage := LoadManifests(ctx, v.store, hashRange)
 	if damage == nil {
-		return v.verifyManifests(ctx, manifests, 0)
+		return v.verifyPartitions(ctx, manifests)
 	}
 	if !tree.IsDamage(damage) {
 		return damage
@@ -108,39 +110,57 @@ func (v *verifier) recordDamage(err error) error {
 	return nil
 }
 
-// verifyManifests continues with the newer manifests of a range whose objects are missing, because
-// they may have been collected. It reports them only if the newest manifest still needs them.
-func (v *verifier) verifyManifests(ctx context.Context, manifests []*format.Manifest, attemptCount int) error {
+func (v *verifier) verifyPartitions(ctx context.Context, manifests []*format.Manifest) error {
 	for _, manifest := range manifests {
-		sessionCount, messageCount := v.report.SessionCount, v.report.MessageCount
+		if err := v.verifyPartition(ctx, manifest); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// verifyPartition reports a missing object only if the newest manifest still needs it, and otherwise continues with
+// that manifest. An erasure replaces index files but keeps most data objects. No attempt reads those again, so the
+// attempts become short enough to end between two erasures.
+func (v *verifier) verifyPartition(ctx context.Context, manifest *format.Manifest) error {
+	hashRange := format.GetRange(manifest)
+	sessionCount, messageCount := v.report.SessionCount, v.report.MessageCount
+	var verifiedObjects tree.ObjectSet
+	v.onObjectVerified = verifiedObjects.AddObject
+	v.isTrusted = func(id format.ObjectID) bool {
+		_, wasAdded := verifiedObjects.RemoveObject(id)
+		return wasAdded
+	}
+	for range MaxManifestAttemptCount {
 		damage, err := v.verifyManifest(ctx, manifest)
 		if err != nil {
 			return err
 		}
-		if errors.Is(errors.Join(damage...), objstore.ErrNotFound) {
-			newest, err := LoadManifests(ctx, v.store, format.GetRange(manifest))
-			if err != nil {
-				return err
-			}
-			if format.GetManifestID(newest[0]) != format.GetManifestID(manifest) && attemptCount < maxLoadAttempts {
-				v.report.SessionCount, v.report.MessageCount = sessionCount, messageCount
-				if err := v.verifyManifests(ctx, newest, attemptCount+1); err != nil {
-					return err
-				}
-				continue
-			}
+		successors, err := FindReplacingManifests(ctx, v.store, manifest, damage.incompleteFiles...)
+		if err != nil {
+			return err
 		}
-		v.report.PartitionCount++
-		for _, cause := range damage {
-			v.report.Problems = append(v.report.Problems, fmt.Sprintf("partition %v: %v", format.GetRange(manifest), cause))
+		if len(successors) == 0 {
+			return v.reportPartition(ctx, hashRange, damage.causes)
 		}
-		if len(damage) > 0 {
-			if err := v.findDamagedSessions(ctx, format.GetRange(manifest)); err != nil {
-				return err
-			}
+		v.report.SessionCount, v.report.MessageCount = sessionCount, messageCount
+		if len(successors) > 1 {
+			return v.verifyPartitions(ctx, successors)
 		}
+		manifest = successors[0]
 	}
-	return nil
+	return fmt.Errorf("partition %v, in each of %d attempts: %w", hashRange, MaxManifestAttemptCount, errCollected)
+}
+
+func (v *verifier) reportPartition(ctx context.Context, hashRange format.HashRange, damage []error) error {
+	v.report.PartitionCount++
+	if len(damage) == 0 {
+		return nil
+	}
+	for _, cause := range damage {
+		v.report.Problems = append(v.report.Problems, fmt.Sprintf("partition %v: %v", hashRange, cause))
+	}
+	return v.findDamagedSessions(ctx, hashRange)
 }
 
 // findDamagedSessions reports what an export would skip. It reads no object again that is known to be intact.
@@ -158,46 +178,75 @@ func (v *verifier) findDamagedSessions(ctx context.Context, hashRange format.Has
 	return search.exportRange(ctx, hashRange, "", 0)
 }
 
-func (v *verifier) verifyManifest(ctx context.Context, manifest *format.Manifest) (damage []error, err error) {
-	hashRange := format.GetRange(manifest)
-	runCheck := func(check func() error) (isValid bool) {
-		if err != nil {
-			return false
-		}
-		cause := check()
-		if tree.IsDamage(cause) {
-			damage = append(damage, cause)
-		} else {
-			err = cause
-		}
-		return cause == nil
+// manifestDamage is the result of the check of one manifest.
+type manifestDamage struct {
+	causes []error
+	// incompleteFiles holds the index files of which a part or a data object was not found.
+	incompleteFiles []*formatpb.IndexFile
+}
+
+// addResult records the result of a check of files. It returns the errors that are no damage.
+func (d *manifestDamage) addResult(cause error, files ...*formatpb.IndexFile) error {
+	if !tree.IsDamage(cause) {
+		return cause
 	}
-	var dataDamage []error
+	d.causes = append(d.causes, cause)
+	if errors.Is(cause, objstore.ErrNotFound) {
+		d.incompleteFiles = append(d.incompleteFiles, files...)
+	}
+	return nil
+}
+
+func (v *verifier) verifyManifest(ctx context.Context, manifest *format.Manifest) (*manifestDamage, error) {
+	hashRange, damage := format.GetRange(manifest), &manifestDamage{}
+	var runFiles []*formatpb.IndexFile
 	for _, run := range manifest.Runs {
+		runFiles = append(runFiles, run.File)
 		file := verifiedFile{format.GetFileID(run.File), hashRange, true}
-		if !v.isVerified[file] {
-			v.damagedKeys[file] = map[string]error{}
-			v.isVerified[file] = runCheck(func() error { return v.verifyRun(ctx, hashRange, run, v.damagedKeys[file]) })
+		if v.isVerified[file] {
+			continue
 		}
-		damagedKeys := v.damagedKeys[file]
+		v.damagedKeys[file] = map[string]error{}
+		cause := v.verifyRun(ctx, hashRange, run, v.damagedKeys[file])
+		v.isVerified[file] = cause == nil
+		if err := damage.addResult(cause, run.File); err != nil {
+			return nil, err
+		}
+	}
+	err := v.verifyDedupSections(ctx, manifest, damage)
+	if err == nil && len(damage.causes) == 0 {
+		err = damage.addResult(v.verifyCoverage(ctx, manifest), runFiles...)
+	}
+	for _, file := range runFiles {
+		damagedKeys := v.damagedKeys[verifiedFile{format.GetFileID(file), hashRange, true}]
 		for _, key := range slices.Sorted(maps.Keys(damagedKeys)) {
-			dataDamage = append(dataDamage, fmt.Errorf("object %s: %w", key, damagedKeys[key]))
+			err = errors.Join(err, damage.addResult(fmt.Errorf("object %s: %w", key, damagedKeys[key]), file))
 		}
 	}
-	sectionErrors, checks := make([]error, len(manifest.DedupSections)), sched.NewGroup(v.runtime, sectionCheckCount)
+	return damage, err
+}
+
+func (v *verifier) verifyDedupSections(ctx context.Context, manifest *format.Manifest, damage *manifestDamage) error {
+	getFile := func(section *formatpb.DedupSection) verifiedFile {
+		return verifiedFile{format.GetFileID(section.File), format.GetRange(manifest), false}
+	}
+	causes, checks := make([]error, len(manifest.DedupSections)), sched.NewGroup(v.runtime, sectionCheckCount)
 	for index, section := range manifest.DedupSections {
-		if err == nil && !v.isVerified[verifiedFile{format.GetFileID(section.File), hashRange, false}] {
-			checks.Go(func() error { sectionErrors[index] = v.verifyDedupSection(ctx, section); return nil })
+		if !v.isVerified[getFile(section)] {
+			checks.Go(func() error {
+				causes[index] = v.verifyDedupSection(ctx, section)
+				return nil
+			})
 		}
 	}
-	_ = checks.Wait() // The errors are in sectionErrors.
+	_ = checks.Wait() // The errors are in causes.
 	for index, section := range manifest.DedupSections {
-		v.isVerified[verifiedFile{format.GetFileID(section.File), hashRange, false}] = runCheck(func() error { return sectionErrors[index] })
+		v.isVerified[getFile(section)] = causes[index] == nil
+		if err := damage.addResult(causes[index], section.File); err != nil {
+			return err
+		}
 	}
-	if len(damage) == 0 {
-		runCheck(func() error { return v.verifyCoverage(ctx, manifest) })
-	}
-	return append(damage, dataDamage...), err
+	return nil
 }
 
 func (v *verifier) verifyTable(content format.ContentReader, file *formatpb.IndexFile, table *formatpb.IndexTable, verifyEntry func(key, value []byte) (uint64, error)) error {
@@ -251,7 +300,7 @@ func (v *verifier) verifyRun(
 	}
 	loader := tree.NewLoader(v.runtime, v.store, prefetchBatchCount)
 	queueCheck := func(id format.ObjectID, extent format.Extent, check func(data []byte) error) {
-		if v.isTrusted != nil && v.isTrusted(id) {
+		if v.isTrusted(id) {
 			return
 		}
 		key := id.GetDataKey()
@@ -286,7 +335,16 @@ func (v *verifier) verifyRun(
 	if sessions.Err != nil {
 		return sessions.Err
 	}
-	return loader.Run(ctx)
+	if err := loader.Run(ctx); err != nil || v.onObjectVerified == nil {
+		return err
+	}
+	readObjects := slices.DeleteFunc(objects[0], func(object format.Object) bool {
+		return v.isTrusted(object.ID) || damagedKeys[object.ID.GetDataKey()] != nil
+	})
+	for _, object := range readObjects {
+		v.onObjectVerified(object.ID, object.Size)
+	}
+	return nil
 }
 
 func (v *verifier) verifyExtent(data []byte, extent format.Extent, hash uint64) error {
