@@ -27,11 +27,35 @@ Only the last was built, so the costs of the others are reasoned, not measured.
 - **Trust objects, not only runs.** An erasure rewrites the index of old runs daily and keeps their objects. With trust by
   run alone, each backup would read all history.
 - **Damage does not stop backups.** One lost object would otherwise leave all later data without a copy. The backup is marked,
-  and a prune keeps the last intact one.
+  and a prune keeps an older one that may have the lost messages.
 - **A restore writes no cluster marker.** With one, `init --restore` would ask for `--force`, or search for the original nodes.
   Without it, manifests of two generations would be misread, so a backup refuses a source in the middle of a restore.
 - **Leases by write, then list**, as for `init`, because the store need not have conditional PUTs. Backups share the lease, so a
   killed one resumes at once.
+
+## Deletion without trust in a clock or an absence
+
+A backup whose clock was a year ahead counted as the newest, so `--keep-last 1` deleted the real ones. After the records were lost,
+a prune deleted every object. Only the chosen options were built; the others are reasoned.
+
+| Question | Option | Result |
+| --- | --- | --- |
+| Order | An ID of at least the previous ID plus 1 µs | Does not repair existing backups, and the IDs are wrong for a year |
+| | A sequence number in the record | A corrupt record has no order, and a lost one leaves no trace |
+| | **The manifests' log indexes, then a sequence number, in a second key** | Existing records have the indexes too |
+| Age | Relative to the newest backup | The same machine usually makes the backup and the prune, so this is one clock |
+| | Commit times of the cluster | They stop in an idle cluster, whose deleted data would then stay |
+| | **The smaller of the local age and the store's** | Needs `LastModified` of the listing. Leases use only the store's age. |
+| Late lease PUT | A short lease, and a wait | A store outage of a minute would end a long backup |
+| | A marker of the release | Its PUT fails in the same outage |
+| | A marker of the acquisition | Both PUTs can be repeated late |
+| | **Both markers** | Two more PUTs per command |
+| Plaintext in a quarantined object | Delete the backup's copy | It can be the only intact one |
+| | **Zeros outside the needed extents** | The one case in which a key gets new content |
+| Last intact backup | Keep it always | Kept deleted data forever after one lost flush |
+| | **Keep it if it has an index of a lost extent** | That is the case after the loss of a merge's output |
+| Abandoned source | Contact the nodes | A backup needs no node, and may not reach one |
+| | **A note of the restore, and a source that no longer changes** | An idle cluster needs one confirmation after an unmarked drill |
 
 ## What the tests missed
 

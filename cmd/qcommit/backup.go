@@ -3,7 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -61,8 +61,11 @@ func (f *backupFlags) runCopy(command *cobra.Command, copyStore copyFunc) (backu
 	if err != nil {
 		return summary, err
 	}
-	for _, problem := range summary.Problems {
+	for _, problem := range slices.Concat(summary.Problems, summary.OtherProblems) {
 		fmt.Fprintln(command.ErrOrStderr(), problem)
+	}
+	for _, key := range summary.RepairedKeys {
+		fmt.Fprintf(command.ErrOrStderr(), "repaired %s, which was missing or corrupt in the target\n", key)
 	}
 	if f.isJSON {
 		return summary, printJSON(command.OutOrStdout(), struct {
@@ -77,7 +80,7 @@ func (f *backupFlags) runCopy(command *cobra.Command, copyStore copyFunc) (backu
 
 func newBackupCommand() *cobra.Command {
 	var flags backupFlags
-	var verifiesAll bool
+	var options backup.CreateOptions
 	command := &cobra.Command{
 		Use:   "backup --store URL --to URL",
 		Short: "Make, list, prune and restore incremental backups of the bucket",
@@ -88,21 +91,29 @@ interrupted backup. Run "qcommit flush" first to include the newest commits.`,
 		Example: "  qcommit backup --store s3://bucket/qcommit --to s3://backups/qcommit",
 		RunE: func(command *cobra.Command, _ []string) error {
 			createBackup := func(source, target objstore.Store, progress *backup.Progress) (backup.Summary, error) {
-				return backup.CreateBackup(command.Context(), source, target, verifiesAll, progress)
+				return backup.CreateBackup(command.Context(), source, target, options, progress)
 			}
 			summary, err := flags.runCopy(command, createBackup)
-			if err == nil && len(summary.Problems) > 0 {
+			switch {
+			case err != nil:
+				return err
+			case len(summary.Problems) > 0:
 				return fmt.Errorf("the backup is stored with %d damaged objects; qcommit verify names the sessions",
 					len(summary.Problems))
+			case len(summary.OtherProblems) > 0:
+				return fmt.Errorf("the backup is complete, but %d objects of the source or an earlier backup are damaged",
+					len(summary.OtherProblems))
 			}
-			return err
+			return nil
 		},
 	}
 	flags.register(command, "store", "the cluster's store `URL`: s3://bucket/prefix?endpoint=...")
 	command.Flags().StringVar(&flags.targetURL, "to", "", "`URL` of an empty prefix, or of this cluster's backups")
-	command.Flags().BoolVar(&verifiesAll, "verify-all", false,
-		"also read the objects that earlier backups have copied, and replace damaged ones")
-	command.AddCommand(newBackupListCommand(), newBackupPruneCommand())
+	command.Flags().BoolVar(&options.VerifiesAll, "verify-all", false,
+		"also read the data objects that earlier backups have copied, and replace damaged ones")
+	command.Flags().BoolVar(&options.IsSourceConfirmed, "confirm-source", false,
+		"state that --store is still in use, although a cluster was restored from these backups")
+	command.AddCommand(newBackupListCommand(), newBackupPruneCommand(), newBackupDeleteCommand())
 	command.AddCommand(newBackupRestoreCommand(), newBackupRestoreSessionsCommand())
 	return command
 }
@@ -138,65 +149,9 @@ func newBackupListCommand() *cobra.Command {
 
 func formatBackupRow(summary backup.Summary) string {
 	if summary.PartitionCount == 0 {
-		return summary.ID + "\tunknown\tunknown\tunknown\tcorrupt record"
+		return summary.ID + "\tunknown\tunknown\tunknown\tmissing or corrupt record"
 	}
 	duration := summary.EndTime.Sub(summary.StartTime).Round(100 * time.Millisecond)
 	return fmt.Sprintf("%s\t%v\t%d\t%s\t%d", summary.ID, duration, summary.PartitionCount,
 		statusview.FormatBytes(float64(summary.StoredBytes)), len(summary.Problems))
-}
-
-type pruneFlags struct {
-	backupFlags
-	options backup.PruneOptions
-}
-
-func newBackupPruneCommand() *cobra.Command {
-	var flags pruneFlags
-	command := &cobra.Command{
-		Use:   "prune --from URL {--keep-last COUNT | --keep-within DURATION}",
-		Short: "Delete old backups, and the objects that no other backup needs",
-		Long: `Delete the backups that no --keep flag selects, and the objects that no other backup needs.
-The newest backup, and the newest one without problems, always stay.`,
-		Example: "  qcommit backup prune --from s3://backups/qcommit --keep-within 14d",
-		RunE:    func(command *cobra.Command, _ []string) error { return flags.run(command) },
-	}
-	flags.register(command, "from", repositoryUsage)
-	command.Flags().IntVar(&flags.options.KeepCount, "keep-last", 0, "keep this many of the newest backups")
-	command.Flags().DurationVar(&flags.options.KeepDuration, "keep-within", 0, "keep the backups younger than this")
-	command.Flags().BoolVar(&flags.options.IsDryRun, "dry-run", false, "only report what would be deleted")
-	return command
-}
-
-func (f *pruneFlags) run(command *cobra.Command) error {
-	count, duration := f.options.KeepCount, f.options.KeepDuration
-	if count < 0 || duration < 0 || count == 0 && duration == 0 {
-		return fmt.Errorf("--keep-last is %d and --keep-within is %v; expected one above 0 and none below",
-			count, duration)
-	}
-	repository, err := f.openSource(command)
-	if err != nil {
-		return err
-	}
-	var listedCount atomic.Int64
-	f.options.OnProgress = listedCount.Store
-	describeProgress := func() string { return fmt.Sprintf("%d objects listed", listedCount.Load()) }
-	stopProgress := startProgress(command.ErrOrStderr(), describeProgress)
-	result, err := backup.PruneBackups(command.Context(), repository, f.options)
-	stopProgress()
-	if err != nil {
-		return err
-	}
-	if f.isJSON {
-		return printJSON(command.OutOrStdout(), result)
-	}
-	verb := "deleted"
-	if f.options.IsDryRun {
-		verb = "would delete"
-	}
-	for _, id := range result.DeletedIDs {
-		fmt.Fprintln(command.OutOrStdout(), verb, "backup", id)
-	}
-	_, err = fmt.Fprintf(command.OutOrStdout(), "%s %d objects with %s; %d backups stay\n",
-		verb, result.DeletedObjectCount, statusview.FormatBytes(float64(result.DeletedBytes)), len(result.KeptIDs))
-	return err
 }

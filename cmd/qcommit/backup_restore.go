@@ -24,14 +24,18 @@ func registerBackupID(command *cobra.Command, backupID *string) {
 func newBackupRestoreCommand() *cobra.Command {
 	var flags backupFlags
 	var backupID string
-	var allowsDamage bool
+	var allowsDamage, isDrill bool
 	command := &cobra.Command{
 		Use:     "restore --from URL --backup ID --to URL",
 		Short:   "Copy a backup to an empty prefix, on which qcommit init --restore starts a cluster",
 		Example: "  qcommit backup restore --from s3://backups/qcommit --backup latest --to s3://bucket/restored",
 		RunE: func(command *cobra.Command, _ []string) error {
 			restoreCluster := func(source, target objstore.Store, progress *backup.Progress) (backup.Summary, error) {
-				return backup.RestoreCluster(command.Context(), source, target, backupID, allowsDamage, progress)
+				summary, err := backup.RestoreCluster(command.Context(), source, target, backupID, allowsDamage, progress)
+				if err == nil && !isDrill {
+					recordRestore(command, source, summary.ID)
+				}
+				return summary, err
 			}
 			_, err := flags.runCopy(command, restoreCluster)
 			if err == nil {
@@ -44,8 +48,17 @@ func newBackupRestoreCommand() *cobra.Command {
 	flags.register(command, "from", repositoryUsage)
 	registerBackupID(command, &backupID)
 	command.Flags().StringVar(&flags.targetURL, "to", "", "`URL` of an empty prefix, the store of the new cluster")
-	command.Flags().BoolVar(&allowsDamage, "allow-missing-data", false, "finish even if data objects are damaged")
+	command.Flags().BoolVar(&allowsDamage, "allow-missing-data", false, "finish even if objects are damaged")
+	command.Flags().BoolVar(&isDrill, "drill", false, "the original cluster stays in use; write nothing to --from")
 	return command
+}
+
+// recordRestore only reports a failure, because the restore is complete and --from may be read-only.
+func recordRestore(command *cobra.Command, repository objstore.Store, backupID string) {
+	if err := backup.RecordRestore(command.Context(), repository, backupID); err != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "backups of the old store will not notice this restore: %v\n", err)
+	}
+	fmt.Fprintln(command.ErrOrStderr(), "the restored cluster needs its own backup command, with a new --to")
 }
 
 // restoreParallelism is the number of sessions that are written concurrently.

@@ -102,7 +102,7 @@ func checkPutAndGet(t *testing.T, store objstore.Store) {
 			}
 		}
 		objects, hasMore, err := store.List(t.Context(), "data/", "")
-		if err != nil || hasMore || !slices.Equal(objects, []objstore.ObjectInfo{{Key: key, Size: size}}) {
+		if err != nil || hasMore || len(objects) != 1 || objects[0].Key != key || objects[0].Size != size {
 			t.Fatalf("size %d: List = %v, %v, %v", size, objects, hasMore, err)
 		}
 	}

@@ -4,6 +4,7 @@ package objstore
 import (
 	"context"
 	"errors"
+	"time"
 )
 
 // ErrNotFound is returned by Store.Get for a key that does not exist.
@@ -22,6 +23,8 @@ const WholeObject = -1
 type ObjectInfo struct {
 	Key  string
 	Size int64
+	// ModifiedTime is the time of the PUT by the store's own clock, or zero if the store has none.
+	ModifiedTime time.Time
 }
 
 // Store is a key prefix in a bucket. Each call returns in bounded time, after a bounded number of

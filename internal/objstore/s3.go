@@ -125,7 +125,9 @@ func (s *s3Store) convertListing(contents []types.Object, prefix, previousKey st
 		if !hasPrefix || !strings.HasPrefix(key, prefix) || key <= previousKey {
 			return nil, fmt.Errorf("list %q: key %q follows %q, expected keys with the prefix in ascending order", prefix, key, previousKey)
 		}
-		objects = append(objects, ObjectInfo{Key: key, Size: aws.ToInt64(content.Size)})
+		objects = append(objects, ObjectInfo{
+			Key: key, Size: aws.ToInt64(content.Size), ModifiedTime: aws.ToTime(content.LastModified),
+		})
 		previousKey = key
 	}
 	return objects, nil

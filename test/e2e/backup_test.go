@@ -90,4 +90,14 @@ func TestBackupUnderLoadRestoresSessionsAndCluster(t *testing.T) {
 	f.commitMessages("later", "original")
 	f.flushAll()
 	f.requireMessages("later", "b", "original")
+
+	createBackup()
+	output := runCommand("backup", "prune", "--from", repositoryURL, "--keep-within=1ms")
+	if !strings.Contains(output, "1 backups stay") {
+		t.Fatalf("prune = %q; expected the store's clock to confirm the age of the older backup", output)
+	}
+	_, err := f.RunCommand(f.ctx, "backup", "delete", "--from", repositoryURL, "--all")
+	requireErrorText(t, err, "confirm with --yes")
+	runCommand("backup", "delete", "--from", repositoryURL, "--all", "--yes")
+	runCommand("backup", "--store", restoredURL, "--to", repositoryURL)
 }

@@ -26,11 +26,38 @@ import (
 type fixture struct {
 	*treetest.Cluster
 	ctx        context.Context
-	repository *memstore.Store
+	repository *timedStore
+}
+
+// timedStore is a store with its own clock, which advances by a millisecond with each PUT.
+type timedStore struct {
+	objstore.Store
+	elapsedTime atomic.Int64
+	putTimes    sync.Map
+}
+
+func newTimedStore() *timedStore { return &timedStore{Store: memstore.New()} }
+
+func (s *timedStore) advanceClock(duration time.Duration) time.Time {
+	return time.Unix(0, s.elapsedTime.Add(int64(duration)))
+}
+
+func (s *timedStore) Put(ctx context.Context, key string, data []byte) error {
+	s.putTimes.Store(key, s.advanceClock(time.Millisecond))
+	return s.Store.Put(ctx, key, data)
+}
+
+func (s *timedStore) List(ctx context.Context, prefix, startAfter string) ([]objstore.ObjectInfo, bool, error) {
+	objects, hasMore, err := s.Store.List(ctx, prefix, startAfter)
+	for index, object := range objects {
+		putTime, _ := s.putTimes.Load(object.Key)
+		objects[index].ModifiedTime = putTime.(time.Time)
+	}
+	return objects, hasMore, err
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{treetest.NewCluster(t, sched.NewSystemRuntime()), t.Context(), memstore.New()}
+	f := &fixture{treetest.NewCluster(t, sched.NewSystemRuntime()), t.Context(), newTimedStore()}
 	t.Cleanup(f.Close)
 	flushSessions(f.Cluster)
 	return f
@@ -46,7 +73,7 @@ func flushSessions(c *treetest.Cluster) {
 
 func (f *fixture) createBackup() Summary {
 	f.Helper()
-	summary, err := CreateBackup(f.ctx, f.Store, f.repository, false, &Progress{})
+	summary, err := CreateBackup(f.ctx, f.Store, f.repository, CreateOptions{}, &Progress{})
 	f.Check(err)
 	return summary
 }
@@ -55,7 +82,9 @@ func (f *fixture) readObjects(store objstore.Store) map[string]string {
 	objects := map[string]string{}
 	f.Check(objstore.ListAll(f.ctx, store, "", func(object objstore.ObjectInfo) error {
 		data, err := store.Get(f.ctx, object.Key, 0, objstore.WholeObject)
-		objects[object.Key] = string(data)
+		if !strings.HasPrefix(object.Key, releasedPrefix) {
+			objects[object.Key] = string(data)
+		}
 		return err
 	}))
 	return objects
@@ -96,14 +125,14 @@ func TestBackupsAreIncrementalAndPruneKeepsOnlyWhatIsNeeded(t *testing.T) {
 	f := newFixture(t)
 	first, firstSessions := f.createBackup(), f.exportSessions(f.Store)
 	var progress Progress
-	_, err := CreateBackup(f.ctx, f.Store, f.repository, false, &progress)
+	_, err := CreateBackup(f.ctx, f.Store, f.repository, CreateOptions{}, &progress)
 	if err != nil || progress.CopiedObjectCount.Load() != 0 {
 		t.Fatalf("an unchanged cluster caused %d copies, error %v", progress.CopiedObjectCount.Load(), err)
 	}
 	f.Split(0)
 	f.Append("session/0", f.NewMessages(1, 10)...)
 	f.Flush()
-	_, err = CreateBackup(f.ctx, f.Store, f.repository, false, &progress)
+	_, err = CreateBackup(f.ctx, f.Store, f.repository, CreateOptions{}, &progress)
 	if err != nil || progress.CopiedObjectCount.Load() != 2 {
 		t.Fatalf("one flush caused %d copies, error %v", progress.CopiedObjectCount.Load(), err)
 	}
@@ -205,12 +234,12 @@ func checkChangeAtEverySourceCall(t *testing.T, changeCluster func(*treetest.Clu
 	for callCount, hasSwitched := int64(0), true; hasSwitched; callCount++ {
 		source := &switchingStore{Store: earlier, later: later}
 		source.remainingCount.Store(callCount)
-		f.repository = memstore.New()
-		summary, err := CreateBackup(f.ctx, source, f.repository, false, &Progress{})
+		f.repository = newTimedStore()
+		summary, err := CreateBackup(f.ctx, source, f.repository, CreateOptions{}, &Progress{})
 		f.Check(err)
 		hasSwitched = source.remainingCount.Load() < 0
 		f.requireRestore(summary.ID, f.exportSessions(statesByPartitionCount[summary.PartitionCount]))
-		_, err = CreateBackup(f.ctx, later, f.repository, false, &Progress{})
+		_, err = CreateBackup(f.ctx, later, f.repository, CreateOptions{}, &Progress{})
 		f.Check(err)
 		result, err := PruneBackups(f.ctx, f.repository, PruneOptions{KeepCount: 1})
 		if err != nil || !hasSwitched && result.DeletedObjectCount == 0 {
@@ -264,7 +293,7 @@ func TestInterruptedBackupAndRestoreResume(t *testing.T) {
 		flushSessions(f.Cluster)
 	}
 	f.repeatUntilSuccess(f.repository, func(repository objstore.Store) error {
-		_, err := CreateBackup(f.ctx, f.Store, repository, false, &Progress{})
+		_, err := CreateBackup(f.ctx, f.Store, repository, CreateOptions{}, &Progress{})
 		return err
 	}, func() { f.requireRestore(LatestID, firstSessions) })
 	target := memstore.New()
@@ -285,9 +314,10 @@ func TestDamagedSourceObjectIsReportedAndCopiedAfterItsRepair(t *testing.T) {
 	for _, damage := range treetest.Damages {
 		f := newFixture(t)
 		intact := f.createBackup()
-		f.Append("new", f.NewMessages(1, 100)...)
+		f.Truncate("session/0", 0)
+		f.Append("session/0", f.NewMessages(1, 100)...)
 		f.Flush()
-		key := f.FindObjectOf("new")
+		key := f.FindObjectOf("session/0")
 		original := f.DamageObject(key, damage)
 		if problems := f.createBackup().Problems; len(problems) != 1 || !strings.Contains(problems[0], key) {
 			t.Fatalf("%s of %s: the problems are %q", damage, key, problems)
@@ -315,8 +345,11 @@ func TestBackupRepairsEveryDamagedObjectOfTheRepository(t *testing.T) {
 		for _, damage := range treetest.Damages {
 			_, err := treetest.ApplyDamage(f.ctx, f.repository, object.Key, damage)
 			f.Check(err)
-			_, err = CreateBackup(f.ctx, f.Store, f.repository, damage == treetest.FlippedBit, &Progress{})
-			f.Check(err)
+			options := CreateOptions{VerifiesAll: damage == treetest.FlippedBit && strings.HasSuffix(object.Key, ".data")}
+			summary, err := CreateBackup(f.ctx, f.Store, f.repository, options, &Progress{})
+			if err != nil || !slices.Equal(summary.RepairedKeys, []string{object.Key}) || len(summary.OtherProblems) > 0 {
+				t.Fatalf("%s of %s: backup = %+v, %v; expected a report of the repair", damage, object.Key, summary, err)
+			}
 			f.requireRestore(first.ID, f.exportSessions(f.Store))
 		}
 	}
@@ -338,7 +371,7 @@ func TestMistakesAreRefusedWithoutAChange(t *testing.T) {
 		{f.repository, f.Store, "holds no qcommit cluster"}, {memstore.New(), f.Store, "holds no qcommit cluster"},
 		{f.Store, f.Store, "not empty"}, {f.Store, other, "not empty"}, {other, f.repository, "another cluster"},
 	} {
-		_, err := CreateBackup(f.ctx, mistake.source, mistake.target, false, &Progress{})
+		_, err := CreateBackup(f.ctx, mistake.source, mistake.target, CreateOptions{}, &Progress{})
 		f.requireError(err, mistake.text)
 	}
 	for _, target := range []objstore.Store{f.Store, f.repository} {
@@ -352,8 +385,44 @@ func TestMistakesAreRefusedWithoutAChange(t *testing.T) {
 	}
 	// A cluster that has replaced the first one in its store continues the backups.
 	f.Check(other.Put(f.ctx, bucket.GetClaimKey(summary.Cluster), nil))
-	_, err = CreateBackup(f.ctx, other, f.repository, false, &Progress{})
+	_, err = CreateBackup(f.ctx, other, f.repository, CreateOptions{}, &Progress{})
 	f.Check(err)
+}
+
+func TestResumedRestoreRefusesAClaimedTarget(t *testing.T) {
+	f := newFixture(t)
+	summary, target := f.createBackup(), memstore.New()
+	f.Check(writeJSON(f.ctx, target, restoreKey, summary.ID))
+	f.Check(target.Put(f.ctx, bucket.GetClaimKey(bucket.ClusterMarker{ClusterID: 77, Generation: 9}), nil))
+	_, err := RestoreCluster(f.ctx, f.repository, target, summary.ID, false, &Progress{})
+	f.requireError(err, "not empty")
+}
+
+func TestBackupOfAnAbandonedSourceFails(t *testing.T) {
+	f := newFixture(t)
+	source := newTimedStore()
+	publishChange := func() {
+		flushSessions(f.Cluster)
+		for key, data := range f.readObjects(f.Store) {
+			f.Check(source.Put(f.ctx, key, []byte(data)))
+		}
+	}
+	createBackup := func(options CreateOptions) error {
+		_, err := CreateBackup(f.ctx, source, f.repository, options, &Progress{})
+		return err
+	}
+	first := f.createBackup()
+	publishChange()
+	f.repository.advanceClock(time.Hour)
+	f.Check(RecordRestore(f.ctx, f.repository, first.ID))
+	f.requireError(createBackup(CreateOptions{}), "is stored, but --store seems abandoned")
+	f.requireError(createBackup(CreateOptions{}), "no backup was added")
+	source.advanceClock(2 * time.Hour)
+	publishChange()
+	f.Check(createBackup(CreateOptions{}))
+	f.requireError(createBackup(CreateOptions{}), "no backup was added")
+	f.Check(createBackup(CreateOptions{IsSourceConfirmed: true}))
+	f.Check(createBackup(CreateOptions{}))
 }
 
 func TestHalfRestoredSourceIsRefused(t *testing.T) {
@@ -364,7 +433,7 @@ func TestHalfRestoredSourceIsRefused(t *testing.T) {
 	f.Check(err)
 	f.Check(bucket.WriteClusterMarker(f.ctx, f.Store, bucket.ClusterMarker{ClusterID: 77, Generation: 9}))
 	f.Check(bucket.PublishManifest(f.ctx, f.Store, manifests[0]))
-	_, err = CreateBackup(f.ctx, f.Store, f.repository, false, &Progress{})
+	_, err = CreateBackup(f.ctx, f.Store, f.repository, CreateOptions{}, &Progress{})
 	f.requireError(err, "being restored")
 }
 
@@ -395,12 +464,12 @@ func TestPruneAndBackupExcludeEachOther(t *testing.T) {
 	held, err := acquireLease(f.ctx, f.repository, pruneOperation)
 	f.Check(err)
 	defer held.release()
-	_, err = CreateBackup(f.ctx, f.Store, f.repository, false, &Progress{})
+	_, err = CreateBackup(f.ctx, f.Store, f.repository, CreateOptions{}, &Progress{})
 	f.requireError(err, "a prune is running")
 
 	expiredTime := time.Now().Add(-leaseDuration)
 	held.renewalTime.Store(expiredTime.UnixNano())
-	f.Check(writeJSON(f.ctx, f.repository, held.key, leaseRecord{pruneOperation, expiredTime}))
+	f.repository.advanceClock(leaseDuration)
 	f.createBackup()
 	f.requireError(held.renew(f.ctx), "could not renew")
 	f.requireError(held.runWhileValid(f.ctx, func(context.Context) error { return nil }), "could not renew")

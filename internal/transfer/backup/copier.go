@@ -23,8 +23,6 @@ const (
 	// partitionTaskCount partitions are copied at once, each with fileTaskCount index files or runs.
 	partitionTaskCount = 4
 	fileTaskCount      = 16
-	// maxAttemptCount bounds how often the copy of a partition continues with a newer manifest.
-	maxAttemptCount = 100
 	// typicalObjectSize stands for an unknown size, and maxVerificationSize is what the check of a run prefetches.
 	typicalObjectSize   = 16 << 20
 	maxVerificationSize = 80 << 20
@@ -38,11 +36,18 @@ type copiedPartition struct {
 	problems []string
 }
 
+// copyResult describes a finished copy of a cluster.
+type copyResult struct {
+	partitions []copiedPartition
+	// These are the fields of Summary with the same names.
+	problems, otherProblems, repairedKeys []string
+}
+
 // partitionCopier copies one partition, or its descendants if it splits meanwhile.
 type partitionCopier struct {
 	*transfer
 	runtime sched.Runtime
-	// These hold the IDs of the complete index files, and of the runs whose objects are copied or verified.
+	// These hold the IDs of the intact index files, and of the runs whose objects are copied or verified.
 	copiedFiles, copiedRuns, trustedRuns sync.Map
 
 	mutex sync.Mutex // guards trustedObjects
@@ -50,14 +55,14 @@ type partitionCopier struct {
 	trustedObjects tree.ObjectSet
 }
 
-// copyCluster copies the objects of a published manifest of each partition. It neither copies nor verifies what
-// the manifests in verified reference, if the target still lists that.
+// copyCluster copies the objects of a published manifest of each partition. It neither copies nor verifies the intact
+// data objects of previous, if the target still lists them. previous can be empty.
 func copyCluster(
-	ctx context.Context, source, target objstore.Store, verified []*format.Manifest, progress *Progress,
-) ([]copiedPartition, error) {
+	ctx context.Context, source, target objstore.Store, previous *record, progress *Progress,
+) (copyResult, error) {
 	manifests, err := bucket.LoadManifests(ctx, source, format.AllHashes)
 	if err != nil {
-		return nil, err
+		return copyResult{}, err
 	}
 	progress.PartitionCount.Store(int64(len(manifests)))
 	shared := &transfer{
@@ -69,7 +74,7 @@ func copyCluster(
 	for index, manifest := range manifests {
 		group.Go(func() (err error) {
 			copier := &partitionCopier{transfer: shared, runtime: sched.NewSystemRuntime()}
-			if err = copier.trustAncestor(ctx, manifest, verified); err == nil {
+			if err = copier.trustAncestor(ctx, manifest, previous); err == nil {
 				results[index], err = copier.copyPartition(ctx, manifest, 1)
 			}
 			if err != nil {
@@ -79,43 +84,33 @@ func copyCluster(
 			return nil
 		})
 	}
-	err = group.Wait()
-	return slices.Concat(results...), err
+	if err := group.Wait(); err != nil {
+		return copyResult{}, err
+	}
+	return shared.summarizeCopy(slices.Concat(results...)), nil
 }
 
-// trustAncestor marks the content of the verified manifest whose range contains that of manifest as finished.
-func (c *partitionCopier) trustAncestor(
-	ctx context.Context, manifest *format.Manifest, verified []*format.Manifest,
-) error {
-	index := slices.IndexFunc(verified, func(candidate *format.Manifest) bool {
-		return candidate.FirstHash <= manifest.FirstHash && manifest.LastHash <= candidate.LastHash
-	})
-	if index < 0 {
-		return nil
+func (t *transfer) summarizeCopy(partitions []copiedPartition) copyResult {
+	result := copyResult{partitions: partitions}
+	for _, partition := range partitions {
+		result.problems = append(result.problems, partition.problems...)
 	}
-	missing, err := bucket.FindMissingObjects(ctx, c.runtime, c.target, verified[index:index+1])
-	if err != nil || missing.IndexPartCount+missing.DataObjectCount > 0 {
-		return err
+	isDamaged := getDamagedKeys(result.problems)
+	for key, cause := range t.targetDamage.iterateCauses {
+		switch {
+		case isDamaged[key]:
+		case t.replaced.getCause(key) != nil:
+			result.repairedKeys = append(result.repairedKeys, key)
+		default:
+			result.otherProblems = append(result.otherProblems, "earlier backup: "+formatProblem(key, cause))
+		}
 	}
-	for _, file := range format.GetIndexFiles(verified[index]) {
-		c.copiedFiles.Store(format.GetFileID(file), true)
+	for key, cause := range t.sourceDamage.iterateCauses {
+		if !isDamaged[key] {
+			result.otherProblems = append(result.otherProblems, "source: "+formatProblem(key, cause))
+		}
 	}
-	return runForEach(verified[index].Runs, func(run *formatpb.Run) error {
-		c.copiedRuns.Store(format.GetFileID(run.File), true)
-		c.trustedRuns.Store(format.GetFileID(run.File), true)
-		return bucket.VisitRunObjects(ctx, c.runtime, c.target, run, func(object format.Object) {
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			c.trustedObjects.AddObject(object.ID, object.Size)
-		})
-	})
-}
-
-func (c *partitionCopier) isTrusted(id format.ObjectID) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	_, wasAdded := c.trustedObjects.RemoveObject(id)
-	return wasAdded
+	return result
 }
 
 // runForEach continues after errCollected, because a newer manifest still needs most of the other elements.
@@ -133,12 +128,16 @@ func runForEach[Element any](elements []Element, run func(Element) error) error 
 func (c *partitionCopier) copyPartition(
 	ctx context.Context, manifest *format.Manifest, attemptCount int,
 ) (partitions []copiedPartition, err error) {
-	var problems []string
-	if err = c.copyManifest(ctx, manifest); err == nil {
-		problems, err = c.verifyManifest(ctx, manifest)
+	var damage damageSet
+	if err = c.copyManifest(ctx, manifest, &damage); err == nil {
+		err = c.verifyManifest(ctx, manifest, &damage)
 	}
-	if !errors.Is(err, errCollected) || attemptCount == maxAttemptCount {
-		return []copiedPartition{{manifest, problems}}, err
+	if !errors.Is(err, errCollected) || attemptCount == bucket.MaxManifestAttemptCount {
+		copied := copiedPartition{manifest: manifest}
+		for key, cause := range damage.iterateCauses {
+			copied.problems = append(copied.problems, formatProblem(key, cause))
+		}
+		return []copiedPartition{copied}, err
 	}
 	successors, err := bucket.LoadManifests(ctx, c.source, format.GetRange(manifest))
 	if err != nil {
@@ -156,47 +155,38 @@ func (c *partitionCopier) copyPartition(
 
 // copyManifest copies each run's index just before its objects, so that the old, stable runs make progress even
 // if the recent ones are gone already.
-func (c *partitionCopier) copyManifest(ctx context.Context, manifest *format.Manifest) error {
+func (c *partitionCopier) copyManifest(ctx context.Context, manifest *format.Manifest, damage *damageSet) error {
 	runs := map[format.ObjectID]*formatpb.Run{}
 	for _, run := range manifest.Runs {
 		runs[format.GetFileID(run.File)] = run
 	}
 	return runForEach(format.GetIndexFiles(manifest), func(file *formatpb.IndexFile) error {
 		id := format.GetFileID(file)
-		err := runUnlessFinished(&c.copiedFiles, id, func() error { return c.copyIndexFile(ctx, file) })
-		if errors.Is(err, objstore.ErrNotFound) {
-			return errors.Join(err, c.confirmLoss(ctx, manifest, file))
+		runUnlessFinished := func(finishedIDs *sync.Map, run func() error) error {
+			if _, isFinished := finishedIDs.Load(id); isFinished {
+				return nil
+			}
+			err := run()
+			if err == nil && !hasDamagedPart(file, damage.containsKey) {
+				finishedIDs.Store(id, true)
+			}
+			return err
 		}
+		confirmLoss := func() error { return c.confirmLoss(ctx, manifest, file) }
+		err := runUnlessFinished(&c.copiedFiles, func() error { return c.copyIndexFile(ctx, file, confirmLoss, damage) })
 		if err != nil || runs[id] == nil {
 			return err
 		}
-		return runUnlessFinished(&c.copiedRuns, id, func() error { return c.copyRunObjects(ctx, manifest, runs[id]) })
+		return runUnlessFinished(&c.copiedRuns, func() error { return c.copyRunObjects(ctx, manifest, runs[id]) })
 	})
-}
-
-func runUnlessFinished(finishedIDs *sync.Map, id format.ObjectID, run func() error) error {
-	if _, isFinished := finishedIDs.Load(id); isFinished {
-		return nil
-	}
-	err := run()
-	if err == nil {
-		finishedIDs.Store(id, true)
-	}
-	return err
 }
 
 // confirmLoss follows a GET of file, or of an object of its run, that found nothing. It returns errCollected unless
 // the newest manifests still use file as manifest does.
 func (c *partitionCopier) confirmLoss(ctx context.Context, manifest *format.Manifest, file *formatpb.IndexFile) error {
-	isFile := func(other *formatpb.IndexFile) bool { return format.GetFileID(other) == format.GetFileID(file) }
-	isRun := func(run *formatpb.Run) bool { return isFile(run.File) }
-	successors, err := bucket.LoadManifests(ctx, c.source, format.GetRange(manifest))
-	for _, successor := range successors {
-		// The file of a merged run can remain for its deduplication section.
-		isMerged := slices.ContainsFunc(manifest.Runs, isRun) && !slices.ContainsFunc(successor.Runs, isRun)
-		if isMerged || !slices.ContainsFunc(format.GetIndexFiles(successor), isFile) {
-			return errCollected
-		}
+	successors, err := bucket.FindReplacingManifests(ctx, c.source, manifest, file)
+	if len(successors) > 0 {
+		return errCollected
 	}
 	return err
 }
@@ -232,26 +222,22 @@ func (c *partitionCopier) copyRunObjects(ctx context.Context, manifest *format.M
 			startCopy(object.ID.GetDataKey(), object.Size)
 		}
 	})
-	return errors.Join(err, group.Wait())
+	// copyIndexFile or verifyManifest reports damage of the object table.
+	return errors.Join(ignoreDamage(err), group.Wait())
 }
 
-func (c *partitionCopier) verifyManifest(ctx context.Context, manifest *format.Manifest) ([]string, error) {
-	var mutex sync.Mutex // guards problems
-	var problems []string
-	err := runForEach(manifest.Runs, func(run *formatpb.Run) error {
-		if _, isTrusted := c.trustedRuns.Load(format.GetFileID(run.File)); isTrusted {
+func (c *partitionCopier) verifyManifest(ctx context.Context, manifest *format.Manifest, damage *damageSet) error {
+	return runForEach(manifest.Runs, func(run *formatpb.Run) error {
+		_, isTrusted := c.trustedRuns.Load(format.GetFileID(run.File))
+		if isTrusted || hasDamagedPart(run.File, damage.containsKey) {
 			return nil
 		}
 		damagedKeys, err := c.verifyAndRepairRun(ctx, manifest, run)
-		mutex.Lock()
-		defer mutex.Unlock()
-		for key, damage := range damagedKeys {
-			problems = append(problems, fmt.Sprintf("object %s: %v", key, damage))
+		for key, cause := range damagedKeys {
+			damage.addCause(key, cause)
 		}
 		return err
 	})
-	slices.Sort(problems)
-	return problems, err
 }
 
 // verifyAndRepairRun copies each damaged object again, and returns the damage that remains.
@@ -266,11 +252,18 @@ func (c *partitionCopier) verifyAndRepairRun(
 	if err := c.runWithMemory(ctx, memorySize, verifyRun); err != nil || len(damagedKeys) == 0 {
 		return nil, err
 	}
+	initialDamage := damagedKeys
 	err = runForEach(slices.Collect(maps.Keys(damagedKeys)), func(key string) error {
 		return c.ignoreLoss(ctx, manifest, run, c.copyObject(ctx, key, typicalObjectSize))
 	})
 	if err == nil {
 		err = c.runWithMemory(ctx, memorySize, verifyRun)
+	}
+	for key, cause := range initialDamage {
+		if err == nil && damagedKeys[key] == nil {
+			c.targetDamage.addCause(key, cause)
+			c.replaced.addCause(key, cause)
+		}
 	}
 	return damagedKeys, err
 }

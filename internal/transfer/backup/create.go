@@ -12,13 +12,19 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
-// CreateBackup adds a backup of the cluster in source to repository. It only reads source. With verifiesAll it also
-// reads and repairs the objects that it shares with the previous backup. Damaged data objects are no error, but are
-// named in the result.
+// CreateOptions configure CreateBackup.
+type CreateOptions struct {
+	// VerifiesAll also reads and repairs the data objects that the backup shares with the previous one.
+	VerifiesAll bool
+	// IsSourceConfirmed states that the source is still in use after a restore from the repository.
+	IsSourceConfirmed bool
+}
+
+// CreateBackup adds a backup of the cluster in source to repository. It only reads source. Damaged objects are no
+// error, but are named in the result.
 func CreateBackup(
-	ctx context.Context, source, repository objstore.Store, verifiesAll bool, progress *Progress,
+	ctx context.Context, source, repository objstore.Store, options CreateOptions, progress *Progress,
 ) (Summary, error) {
-	startTime := time.Now().UTC()
 	ownership, err := bucket.ReadOwnership(ctx, source)
 	if err != nil {
 		return Summary{}, fmt.Errorf("source: %w", err)
@@ -35,29 +41,56 @@ func CreateBackup(
 		return Summary{}, err
 	}
 	defer lease.release()
-	verified, err := loadVerifiedManifests(ctx, repository, ownership)
+	entries, err := loadCatalog(ctx, repository)
 	if err != nil {
 		return Summary{}, err
 	}
-	if verifiesAll {
-		verified = nil
-	}
-	partitions, err := copyCluster(ctx, source, repository, verified, progress)
+	previous, err := loadPreviousRecord(ctx, repository, entries, ownership)
 	if err != nil {
-		return Summary{}, fmt.Errorf("%w; the backup is incomplete, and repeating the command resumes it", err)
+		return Summary{}, err
 	}
-	// Without a cluster marker, a reader would ignore the first manifests of the newer generation.
-	generation := partitions[0].manifest.Generation
-	if slices.ContainsFunc(partitions, func(p copiedPartition) bool { return p.manifest.Generation != generation }) {
-		return Summary{}, errors.New("the source is being restored; repeat the backup when qcommit init has finished")
+	if options.VerifiesAll {
+		previous = &record{}
 	}
-	created := newRecord(ownership.GetOwner(), startTime, partitions)
-	if created.Settings, err = readSettings(ctx, source); err != nil {
-		return Summary{}, fmt.Errorf("read the cluster settings: %w", err)
+	created, err := copyState(ctx, source, repository, previous, progress)
+	if err != nil {
+		return Summary{}, err
 	}
-	return created.Summary, lease.runWhileValid(ctx, func(ctx context.Context) error {
-		return writeJSON(ctx, repository, recordPrefix+created.ID, created)
+	created.Cluster = ownership.GetOwner()
+	isUnchanged := len(entries) > 0 && entries[len(entries)-1].position == getPosition(created.manifests)
+	usageError := checkSourceIsInUse(ctx, source, repository, isUnchanged, options.IsSourceConfirmed)
+	if usageError != nil && isUnchanged {
+		// Copies of an abandoned state would displace the earlier backups from --keep-last.
+		return Summary{}, fmt.Errorf("no backup was added: %w", usageError)
+	}
+	err = lease.runWhileValid(ctx, func(ctx context.Context) error {
+		return addBackup(ctx, repository, entries, created)
 	})
+	if err == nil && usageError != nil {
+		err = fmt.Errorf("backup %s is stored, but %w", created.ID, usageError)
+	}
+	return created.Summary, err
+}
+
+// copyState copies the objects of source, and returns the record that references them.
+func copyState(
+	ctx context.Context, source, repository objstore.Store, previous *record, progress *Progress,
+) (*record, error) {
+	startTime := time.Now().UTC()
+	copied, err := copyCluster(ctx, source, repository, previous, progress)
+	if err != nil {
+		return nil, fmt.Errorf("%w; the backup is incomplete, and repeating the command resumes it", err)
+	}
+	created := newRecord(startTime, copied)
+	// Without a cluster marker, a reader would ignore the first manifests of the newer generation.
+	hasOtherGeneration := func(m *format.Manifest) bool { return m.Generation != created.manifests[0].Generation }
+	if slices.ContainsFunc(created.manifests, hasOtherGeneration) {
+		return nil, errors.New("the source is being restored; repeat the backup when qcommit init has finished")
+	}
+	if created.Settings, err = readSettings(ctx, source); err != nil {
+		return nil, fmt.Errorf("read the cluster settings: %w", err)
+	}
+	return created, nil
 }
 
 // claimRepository accepts an empty prefix, or the repository of the source's cluster.
@@ -83,38 +116,31 @@ func requireSameLineage(cluster bucket.ClusterMarker, source bucket.Ownership) e
 		cluster.ClusterID, source.GetOwner().ClusterID)
 }
 
-// loadVerifiedManifests returns the undamaged partitions of the newest backup, if there is a readable one.
-func loadVerifiedManifests(
-	ctx context.Context, repository objstore.Store, source bucket.Ownership,
-) (manifests []*format.Manifest, err error) {
-	previous, err := readRecord(ctx, repository, LatestID)
-	if errors.Is(err, objstore.ErrNotFound) || errors.Is(err, format.ErrCorrupt) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+// loadPreviousRecord returns an empty record unless that of the newest backup is readable.
+func loadPreviousRecord(
+	ctx context.Context, repository objstore.Store, entries []*catalogEntry, source bucket.Ownership,
+) (*record, error) {
+	if len(entries) == 0 {
+		return &record{}, nil
 	}
-	for _, partition := range previous.Partitions {
-		manifest, err := format.DecodeManifest(partition.Manifest)
-		if err != nil {
-			return nil, err
-		}
-		if !partition.IsDamaged {
-			manifests = append(manifests, manifest)
-		}
+	previous, err := readRecord(ctx, repository, entries[len(entries)-1].id)
+	if err != nil {
+		return &record{}, ignoreDamage(err)
 	}
-	return manifests, requireSameLineage(previous.Cluster, source)
+	return previous, requireSameLineage(previous.Cluster, source)
 }
 
-func newRecord(cluster bucket.ClusterMarker, startTime time.Time, partitions []copiedPartition) *record {
+func newRecord(startTime time.Time, copied copyResult) *record {
 	created := &record{Summary: Summary{
-		ID: startTime.Format(idLayout), Cluster: cluster, PartitionCount: len(partitions),
+		ID: startTime.Format(idLayout), PartitionCount: len(copied.partitions),
 		StartTime: startTime, EndTime: time.Now().UTC(),
+		Problems: copied.problems, OtherProblems: copied.otherProblems, RepairedKeys: copied.repairedKeys,
 	}}
-	for _, partition := range partitions {
+	for _, partition := range copied.partitions {
 		partition.manifest.DeleteList = nil
 		encoded := format.EncodeManifest(partition.manifest)
 		created.Partitions = append(created.Partitions, partitionRecord{encoded, len(partition.problems) > 0})
-		created.Problems = append(created.Problems, partition.problems...)
+		created.manifests = append(created.manifests, partition.manifest)
 		created.StoredBytes += format.GetStoredBytes(partition.manifest)
 	}
 	return created

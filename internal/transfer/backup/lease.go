@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,11 +15,17 @@ import (
 )
 
 const (
-	leasePrefix = "leases/"
+	// The keys of a lease are its name after each of these three prefixes, which share commonLeasePrefix.
+	commonLeasePrefix = "lease"
+	leasePrefix       = commonLeasePrefix + "s/"
+	acquiredPrefix    = commonLeasePrefix + "-acquired/"
+	releasedPrefix    = commonLeasePrefix + "-released/"
+
 	// Others respect a lease for leaseDuration after its renewal, and its holder relies on it for half of that.
-	leaseDuration   = 20 * time.Minute
-	renewalInterval = time.Minute
-	releaseTimeout  = 10 * time.Second
+	leaseDuration        = 20 * time.Minute
+	renewalInterval      = time.Minute
+	optionalWriteTimeout = 10 * time.Second
+	deleteBatchSize      = 1000
 
 	backupOperation = "backup"
 	pruneOperation  = "prune"
@@ -26,13 +34,20 @@ const (
 type leaseRecord struct {
 	Operation   string    `json:"operation"`
 	RenewalTime time.Time `json:"renewal_time"`
+	// HasMarkers is false in the leases of release 51fb73e, which count without an acquired marker.
+	HasMarkers bool `json:"has_markers"`
 }
 
 // lease excludes a prune from every other operation. Each writes its lease and then lists the others, so of two
 // operations at least one sees the other.
+//
+// A failed PUT can take effect at any later time, so the existence of one object proves no running operation. A lease
+// counts only between two markers: one that follows its first successful PUT, and one that precedes its deletion.
 type lease struct {
-	repository     objstore.Store
-	key, operation string
+	repository      objstore.Store
+	name, operation string
+	// acquisitionTime is by the clock of the repository's store.
+	acquisitionTime time.Time
 	// renewalTime is in Unix nanoseconds, because the monotonic clock stops while a machine is suspended.
 	renewalTime  atomic.Int64
 	stopRenewals context.CancelFunc
@@ -40,14 +55,15 @@ type lease struct {
 }
 
 func acquireLease(ctx context.Context, repository objstore.Store, operation string) (*lease, error) {
-	l := &lease{repository: repository, key: leasePrefix + rand.Text(), operation: operation}
+	l := &lease{repository: repository, name: rand.Text(), operation: operation}
 	ctx, l.stopRenewals = context.WithCancel(ctx)
 	l.renewalTime.Store(time.Now().UnixNano())
 	err := l.renew(ctx)
 	if err == nil {
-		err = objstore.ListAll(ctx, repository, leasePrefix, func(object objstore.ObjectInfo) error {
-			return l.checkConflict(ctx, object.Key)
-		})
+		err = writeJSON(ctx, repository, acquiredPrefix+l.name, operation)
+	}
+	if err == nil {
+		err = l.checkOtherLeases(ctx)
 	}
 	if err != nil {
 		l.release()
@@ -66,20 +82,46 @@ func acquireLease(ctx context.Context, repository objstore.Store, operation stri
 	return l, nil
 }
 
-func (l *lease) checkConflict(ctx context.Context, key string) error {
-	if key == l.key {
+// checkOtherLeases measures ages by the store's times of the PUTs, so the clocks of the machines do not matter.
+func (l *lease) checkOtherLeases(ctx context.Context) error {
+	putTimes, renewalTimes := map[string]time.Time{}, map[string]time.Time{}
+	err := objstore.ListAll(ctx, l.repository, commonLeasePrefix, func(object objstore.ObjectInfo) error {
+		putTimes[object.Key] = object.ModifiedTime
+		if name := path.Base(object.Key); !object.ModifiedTime.Before(renewalTimes[name]) {
+			renewalTimes[name] = object.ModifiedTime
+		}
 		return nil
+	})
+	if err != nil {
+		return err
 	}
+	l.acquisitionTime = renewalTimes[l.name]
+	var expiredKeys []string
+	for name, renewalTime := range renewalTimes {
+		_, isAcquired := putTimes[acquiredPrefix+name]
+		_, isReleased := putTimes[releasedPrefix+name]
+		remainingTime := renewalTime.Add(leaseDuration).Sub(l.acquisitionTime)
+		if remainingTime <= 0 {
+			expiredKeys = append(expiredKeys, leasePrefix+name, acquiredPrefix+name, releasedPrefix+name)
+		} else if name != l.name && !isReleased {
+			if err := l.checkConflict(ctx, leasePrefix+name, isAcquired, remainingTime); err != nil {
+				return err
+			}
+		}
+	}
+	return l.repository.Delete(ctx, expiredKeys)
+}
+
+func (l *lease) checkConflict(ctx context.Context, key string, isAcquired bool, remainingTime time.Duration) error {
 	var other leaseRecord
 	err := readJSON(ctx, l.repository, key, &other)
-	remainingTime := leaseDuration - time.Since(other.RenewalTime)
 	switch {
 	case errors.Is(err, objstore.ErrNotFound):
 		return nil
 	case err != nil:
 		return err
-	case remainingTime <= 0:
-		return l.repository.Delete(ctx, []string{key})
+	case other.HasMarkers && !isAcquired:
+		return nil
 	case l.operation == backupOperation && other.Operation == backupOperation:
 		return nil
 	}
@@ -90,7 +132,7 @@ func (l *lease) checkConflict(ctx context.Context, key string) error {
 // renew never extends a lease that may have expired.
 func (l *lease) renew(ctx context.Context) error {
 	now := time.Now()
-	if err := writeJSON(ctx, l.repository, l.key, leaseRecord{l.operation, now}); err != nil {
+	if err := writeJSON(ctx, l.repository, leasePrefix+l.name, leaseRecord{l.operation, now, true}); err != nil {
 		return err
 	}
 	if err := l.checkValidity(); err != nil {
@@ -124,7 +166,22 @@ func (l *lease) runWhileValid(ctx context.Context, call func(context.Context) er
 func (l *lease) release() {
 	l.stopRenewals()
 	l.renewals.Wait()
-	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), optionalWriteTimeout)
 	defer cancel()
-	_ = l.repository.Delete(ctx, []string{l.key}) // After a failure the lease expires.
+	// Either call ends the lease. If both fail, it expires.
+	var calls sync.WaitGroup
+	calls.Go(func() { _ = writeJSON(ctx, l.repository, releasedPrefix+l.name, l.operation) })
+	calls.Go(func() { _ = l.repository.Delete(ctx, []string{leasePrefix + l.name, acquiredPrefix + l.name}) })
+	calls.Wait()
+}
+
+// deleteKeys deletes keys in batches, as long as the lease is valid.
+func (l *lease) deleteKeys(ctx context.Context, keys []string) error {
+	for batch := range slices.Chunk(keys, deleteBatchSize) {
+		deleteBatch := func(ctx context.Context) error { return l.repository.Delete(ctx, batch) }
+		if err := l.runWhileValid(ctx, deleteBatch); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -2,25 +2,18 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"maps"
-	"slices"
-	"sync"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/objstore"
-	"github.com/qcommit/qcommit/internal/platform/sched"
-	"github.com/qcommit/qcommit/internal/storage/bucket"
-	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
-const deleteBatchSize = 1000
-
-// PruneOptions select the backups to keep. The newest one, and the newest without problems, are always kept.
+// PruneOptions select the backups to keep. The newest one is always kept, and so is one that has messages which the
+// newest has lost.
 type PruneOptions struct {
-	// A backup stays if it is one of the newest KeepCount, or has started within KeepDuration.
+	// A backup stays if it is one of the newest KeepCount, or is younger than KeepDuration by any clock.
 	KeepCount    int
 	KeepDuration time.Duration
 	IsDryRun     bool
@@ -34,169 +27,91 @@ type PruneResult struct {
 	KeptIDs            []string `json:"kept_ids"`
 	DeletedObjectCount int64    `json:"deleted_object_count"`
 	DeletedBytes       int64    `json:"deleted_bytes"`
+	// Problems names what stays only because of damage.
+	Problems []string `json:"problems,omitempty"`
 }
 
 type pruner struct {
 	PruneOptions
 	repository objstore.Store
-	lease      *lease
-	result     PruneResult
-	// The kept backups need neededRuns, and the index files and quarantine copies in isNeeded.
-	neededRuns map[format.ObjectID]*formatpb.Run
-	isNeeded   map[format.ObjectID]bool
-	// candidates holds listed data objects, and unneededKeys what awaits its deletion.
-	candidates   tree.ObjectSet
-	unneededKeys []string
+	// lease is nil in a dry run.
+	lease  *lease
+	result PruneResult
 }
 
 // PruneBackups deletes backups, and then every object that no remaining backup references.
-func PruneBackups(ctx context.Context, repository objstore.Store, options PruneOptions) (PruneResult, error) {
-	// This keeps a lease out of a store that is no repository.
-	_, err := listIDs(ctx, repository)
-	if err != nil {
-		return PruneResult{}, err
-	}
-	p := &pruner{
-		PruneOptions: options, repository: repository,
-		neededRuns: map[format.ObjectID]*formatpb.Run{}, isNeeded: map[format.ObjectID]bool{},
-	}
+func PruneBackups(ctx context.Context, repository objstore.Store, options PruneOptions) (_ PruneResult, err error) {
+	p := &pruner{PruneOptions: options, repository: repository}
+	p.result = PruneResult{DeletedIDs: []string{}, KeptIDs: []string{}}
 	if !options.IsDryRun {
-		if p.lease, err = acquireLease(ctx, repository, pruneOperation); err != nil {
+		if p.lease, err = acquireExclusiveLease(ctx, repository); err != nil {
 			return PruneResult{}, err
 		}
 		defer p.lease.release()
 	}
-	steps := []func(context.Context) error{p.selectBackups, p.loadReferences, p.deleteRecords, p.deleteObjects}
-	for _, step := range steps {
-		if err := step(ctx); err != nil {
+	objects := newCollector(p)
+	deleted, err := p.selectBackups(ctx, objects)
+	if err != nil {
+		return PruneResult{}, fmt.Errorf("nothing was deleted: %w", err)
+	}
+	if !options.IsDryRun {
+		if err := deleteBackups(ctx, p.lease, deleted); err != nil {
 			return p.result, err
 		}
 	}
-	return p.result, nil
+	err = objects.collectObjects(ctx)
+	return p.result, err
 }
 
-func (p *pruner) selectBackups(ctx context.Context) error {
-	summaries, err := ListBackups(ctx, p.repository)
-	newestIntactIndex := -1
-	for index, summary := range summaries {
-		if len(summary.Problems) == 0 {
-			newestIntactIndex = index
-		}
+// selectBackups returns the backups to delete, and adds the references of the others to objects.
+func (p *pruner) selectBackups(ctx context.Context, objects *collector) (deleted []*catalogEntry, err error) {
+	entries, err := loadCatalog(ctx, p.repository)
+	if err != nil {
+		return nil, err
 	}
-	p.result = PruneResult{DeletedIDs: []string{}, KeptIDs: []string{}}
-	for index, summary := range summaries {
-		isRecent := len(summaries)-index <= max(1, p.KeepCount) || time.Since(summary.StartTime) < p.KeepDuration
-		if isRecent || index == newestIntactIndex {
-			p.result.KeptIDs = append(p.result.KeptIDs, summary.ID)
-		} else {
-			p.result.DeletedIDs = append(p.result.DeletedIDs, summary.ID)
-		}
+	if len(entries) == 0 {
+		return nil, errors.New("no backup record exists, so the needed objects are unknown; " +
+			"restore the records, make a backup, or run qcommit backup delete --all")
 	}
-	return err
-}
-
-func (p *pruner) loadReferences(ctx context.Context) error {
-	for _, id := range p.result.KeptIDs {
-		kept, err := readRecord(ctx, p.repository, id)
+	isKept := map[string]bool{}
+	for index, entry := range entries {
+		isNewest := len(entries)-index <= max(1, p.KeepCount)
+		isKept[entry.id] = isNewest || p.isWithinKeepDuration(entry) || entry.positionError != nil
+	}
+	if err := p.keepLastIntactCopies(ctx, entries, isKept); err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if !isKept[entry.id] {
+			deleted = append(deleted, entry)
+			p.result.DeletedIDs = append(p.result.DeletedIDs, entry.id)
+			continue
+		}
+		kept, err := p.readKeptRecord(ctx, entry.id)
 		if err != nil {
-			return fmt.Errorf("nothing was deleted, because the objects of a kept backup are unknown: %w", err)
+			return nil, err
 		}
-		for _, partition := range kept.Partitions {
-			manifest, err := format.DecodeManifest(partition.Manifest)
-			if err != nil {
-				return err
-			}
-			p.addReferences(manifest)
-		}
+		objects.addReferences(kept.manifests)
+		p.result.KeptIDs = append(p.result.KeptIDs, entry.id)
 	}
-	return nil
+	return deleted, nil
 }
 
-func (p *pruner) addReferences(manifest *format.Manifest) {
-	for _, file := range format.GetIndexFiles(manifest) {
-		p.isNeeded[format.GetFileID(file)] = true
+// isWithinKeepDuration lets a backup expire only if the clocks of the machines and of the store agree.
+func (p *pruner) isWithinKeepDuration(entry *catalogEntry) bool {
+	storeTime := time.Now() // A dry run makes no PUT that would reveal the store's time.
+	if p.lease != nil {
+		storeTime = p.lease.acquisitionTime
 	}
-	for _, run := range manifest.Runs {
-		p.neededRuns[format.GetFileID(run.File)] = run
-		for _, object := range run.QuarantinedObjects {
-			if id, _, ok := format.ParseObjectKey(object.CopyKey); ok {
-				p.isNeeded[id] = true
-			}
-		}
-	}
+	age := min(time.Since(entry.startTime), storeTime.Sub(entry.storedTime))
+	return max(0, age) < p.KeepDuration
 }
 
-func (p *pruner) deleteRecords(ctx context.Context) error {
-	for _, id := range p.result.DeletedIDs {
-		p.unneededKeys = append(p.unneededKeys, recordPrefix+id)
+func (p *pruner) readKeptRecord(ctx context.Context, id string) (*record, error) {
+	kept, err := readRecord(ctx, p.repository, id)
+	if tree.IsDamage(err) {
+		err = fmt.Errorf("the objects of a kept backup are unknown: %w; restore the record, or run "+
+			"qcommit backup delete --backup %s", err, id)
 	}
-	return p.deleteUnneededKeys(ctx)
-}
-
-func (p *pruner) deleteObjects(ctx context.Context) error {
-	var listedCount int64
-	err := objstore.ListAll(ctx, p.repository, format.ObjectPrefix, func(object objstore.ObjectInfo) error {
-		switch id, isData, ok := format.ParseObjectKey(object.Key); {
-		case !ok || p.isNeeded[id]:
-		case isData:
-			p.candidates.AddObject(id, object.Size)
-		default:
-			p.addUnneededObject(object.Key, object.Size)
-		}
-		listedCount++
-		if p.OnProgress != nil {
-			p.OnProgress(listedCount)
-		}
-		if listedCount%tree.DefaultListingBatchSize == 0 {
-			return p.deleteCandidates(ctx)
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return p.deleteCandidates(ctx)
-}
-
-func (p *pruner) addUnneededObject(key string, size int64) {
-	p.unneededKeys = append(p.unneededKeys, key)
-	p.result.DeletedObjectCount++
-	p.result.DeletedBytes += size
-}
-
-// deleteCandidates deletes the candidates that no needed run lists.
-func (p *pruner) deleteCandidates(ctx context.Context) error {
-	var mutex sync.Mutex // guards p.candidates
-	err := runForEach(slices.Collect(maps.Values(p.neededRuns)), func(run *formatpb.Run) error {
-		return bucket.VisitRunObjects(ctx, sched.NewSystemRuntime(), p.repository, run, func(object format.Object) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			p.candidates.RemoveObject(object.ID)
-		})
-	})
-	if err != nil {
-		return fmt.Errorf("read the object table of a kept backup: %w", err)
-	}
-	// RemoveObject can reorder the set, so it must not run during the iteration.
-	for _, id := range slices.Collect(p.candidates.IterateIDs()) {
-		size, _ := p.candidates.RemoveObject(id)
-		p.addUnneededObject(id.GetDataKey(), size)
-	}
-	p.candidates = tree.ObjectSet{}
-	return p.deleteUnneededKeys(ctx)
-}
-
-func (p *pruner) deleteUnneededKeys(ctx context.Context) error {
-	keys := p.unneededKeys
-	p.unneededKeys = nil
-	if p.IsDryRun {
-		return nil
-	}
-	for batch := range slices.Chunk(keys, deleteBatchSize) {
-		deleteBatch := func(ctx context.Context) error { return p.repository.Delete(ctx, batch) }
-		if err := p.lease.runWhileValid(ctx, deleteBatch); err != nil {
-			return err
-		}
-	}
-	return nil
+	return kept, err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
 const (
@@ -35,8 +36,12 @@ type Summary struct {
 	EndTime        time.Time            `json:"end_time"`
 	PartitionCount int                  `json:"partition_count"`
 	StoredBytes    int64                `json:"stored_bytes"`
-	// Problems names the data objects of which no intact copy was found.
+	// Problems names the objects of which no intact copy was found, each as "object KEY: cause".
 	Problems []string `json:"problems,omitempty"`
+	// OtherProblems names damage in the source or the previous backup that does not affect this backup.
+	OtherProblems []string `json:"other_problems,omitempty"`
+	// RepairedKeys names the damaged objects of the repository that this backup has replaced.
+	RepairedKeys []string `json:"repaired_keys,omitempty"`
 }
 
 // record is the object whose PUT completes a backup.
@@ -45,6 +50,8 @@ type record struct {
 	Partitions []partitionRecord `json:"partitions"`
 	// Settings holds the newest revision of the cluster settings by its key.
 	Settings map[string][]byte `json:"settings"`
+	// manifests holds the decoded manifests of Partitions.
+	manifests []*format.Manifest
 }
 
 type partitionRecord struct {
@@ -88,54 +95,51 @@ func readJSON(ctx context.Context, store objstore.Store, key string, value any) 
 	return json.Unmarshal(stored.Content, value)
 }
 
-// listIDs returns the IDs of the completed backups, oldest first.
-func listIDs(ctx context.Context, repository objstore.Store) (ids []string, err error) {
-	err = readJSON(ctx, repository, repositoryKey, &bucket.ClusterMarker{})
-	if errors.Is(err, objstore.ErrNotFound) {
-		return nil, fmt.Errorf("the prefix has no %s; expected the --to URL of qcommit backup", repositoryKey)
-	} else if err != nil && !errors.Is(err, format.ErrCorrupt) {
-		return nil, err
+func formatProblem(key string, cause error) string { return fmt.Sprintf("object %s: %v", key, cause) }
+
+func getDamagedKeys(problems []string) map[string]bool {
+	keys := map[string]bool{}
+	for _, problem := range problems {
+		key, _, _ := strings.Cut(strings.TrimPrefix(problem, "object "), ": ")
+		keys[key] = true
 	}
-	err = objstore.ListAll(ctx, repository, recordPrefix, func(object objstore.ObjectInfo) error {
-		id := strings.TrimPrefix(object.Key, recordPrefix)
-		if _, err := time.Parse(idLayout, id); err == nil {
-			ids = append(ids, id)
-		}
-		return nil
-	})
-	return ids, err
+	return keys
 }
 
-func readRecord(ctx context.Context, repository objstore.Store, id string) (*record, error) {
+func readRecord(ctx context.Context, repository objstore.Store, id string) (stored *record, err error) {
 	if id == LatestID {
-		ids, err := listIDs(ctx, repository)
+		if id, err = findLatestID(ctx, repository); err != nil {
+			return nil, err
+		}
+	}
+	stored = &record{}
+	err = readJSON(ctx, repository, recordPrefix+id, stored)
+	if errors.Is(err, objstore.ErrNotFound) {
+		return nil, fmt.Errorf("backup %q has no record; see qcommit backup list: %w", id, objstore.ErrNotFound)
+	} else if err != nil {
+		return nil, err
+	}
+	for _, partition := range stored.Partitions {
+		manifest, err := format.DecodeManifest(partition.Manifest)
 		if err != nil {
 			return nil, err
 		}
-		if len(ids) > 0 {
-			id = ids[len(ids)-1]
-		}
+		stored.manifests = append(stored.manifests, manifest)
 	}
-	stored := &record{}
-	err := readJSON(ctx, repository, recordPrefix+id, stored)
-	if errors.Is(err, objstore.ErrNotFound) {
-		err = fmt.Errorf("there is no completed backup %q; see qcommit backup list: %w", id, objstore.ErrNotFound)
-	}
-	return stored, err
+	return stored, nil
 }
 
-// ListBackups returns the completed backups, oldest first. One with a corrupt record has no partitions.
+// ListBackups returns the completed backups, oldest first. One whose record is missing or corrupt has no partitions.
 func ListBackups(ctx context.Context, repository objstore.Store) ([]Summary, error) {
-	ids, err := listIDs(ctx, repository)
+	entries, err := loadCatalog(ctx, repository)
 	if err != nil {
 		return nil, err
 	}
 	summaries := []Summary{}
-	for _, id := range ids {
-		stored, err := readRecord(ctx, repository, id)
-		if errors.Is(err, format.ErrCorrupt) {
-			startTime, _ := time.Parse(idLayout, id) // listIDs has parsed it.
-			stored.Summary = Summary{ID: id, StartTime: startTime, Problems: []string{err.Error()}}
+	for _, entry := range entries {
+		stored, err := readRecord(ctx, repository, entry.id)
+		if tree.IsDamage(err) {
+			stored = &record{Summary: Summary{ID: entry.id, StartTime: entry.startTime, Problems: []string{err.Error()}}}
 		} else if err != nil {
 			return nil, err
 		}
@@ -151,12 +155,8 @@ func (r *record) publishState(ctx context.Context, store objstore.Store) error {
 			return err
 		}
 	}
-	for _, partition := range r.Partitions {
-		manifest, err := format.DecodeManifest(partition.Manifest)
-		if err == nil {
-			err = bucket.PublishManifest(ctx, store, manifest)
-		}
-		if err != nil {
+	for _, manifest := range r.manifests {
+		if err := bucket.PublishManifest(ctx, store, manifest); err != nil {
 			return err
 		}
 	}

@@ -28,14 +28,11 @@ func RestoreCluster(
 	if err := claimRestoreTarget(ctx, target, stored.ID); err != nil {
 		return Summary{}, err
 	}
-	partitions, err := copyCluster(ctx, source, target, nil, progress)
+	copied, err := copyCluster(ctx, source, target, &record{}, progress)
 	if err != nil {
 		return Summary{}, fmt.Errorf("%w; the restore is incomplete, and --backup %s resumes it", err, stored.ID)
 	}
-	stored.Problems = nil
-	for _, partition := range partitions {
-		stored.Problems = append(stored.Problems, partition.problems...)
-	}
+	stored.Problems, stored.OtherProblems, stored.RepairedKeys = copied.problems, nil, nil
 	if len(stored.Problems) > 0 && !allowsDamage {
 		return Summary{}, fmt.Errorf("backup %s has %d damaged objects, such as %s; pass --allow-missing-data "+
 			"to restore the other sessions", stored.ID, len(stored.Problems), stored.Problems[0])

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -61,6 +62,9 @@ type transfer struct {
 	memory         *semaphore.Weighted
 	// keyLocks keeps the halves of a split from both copying a shared object. A lock is acquired before memory.
 	keyLocks [4096]sync.Mutex
+	// targetDamage holds the damaged objects that were found in the target, and replaced those that were copied again.
+	// sourceDamage holds the damaged index parts of the source.
+	targetDamage, replaced, sourceDamage damageSet
 }
 
 func (t *transfer) lockKey(key string) (unlock func()) {
@@ -78,12 +82,15 @@ func (t *transfer) runWithMemory(ctx context.Context, size int64, run func() err
 	return run()
 }
 
-// copyIndexFile copies the parts that are not intact in the target, and reads them back.
-func (t *transfer) copyIndexFile(ctx context.Context, file *formatpb.IndexFile) error {
+// copyIndexFile copies the parts that are not intact in the target, and adds to damage those that remain so. It calls
+// confirmLoss if the source lacks a part.
+func (t *transfer) copyIndexFile(
+	ctx context.Context, file *formatpb.IndexFile, confirmLoss func() error, damage *damageSet,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(fileTransferCount)
 	for partIndex := range format.GetPartCount(file) {
-		copyPart := func() error { return t.copyIndexPart(ctx, file, partIndex) }
+		copyPart := func() error { return t.copyIndexPart(ctx, file, partIndex, confirmLoss, damage) }
 		group.Go(func() error {
 			defer t.lockKey(format.GetFileID(file).GetIndexKey(partIndex))()
 			return t.runWithMemory(ctx, 2*format.GetPartSize(file, partIndex), copyPart)
@@ -92,21 +99,63 @@ func (t *transfer) copyIndexFile(ctx context.Context, file *formatpb.IndexFile) 
 	return group.Wait()
 }
 
-func (t *transfer) copyIndexPart(ctx context.Context, file *formatpb.IndexFile, partIndex int) error {
-	if _, err := tree.FetchBucketPart(ctx, t.target, file, partIndex); !tree.IsDamage(err) {
-		return err
+// copyIndexPart checks the part in both stores, because it is small and thousands of sessions depend on it.
+func (t *transfer) copyIndexPart(
+	ctx context.Context, file *formatpb.IndexFile, partIndex int, confirmLoss func() error, damage *damageSet,
+) error {
+	key := format.GetFileID(file).GetIndexKey(partIndex)
+	_, targetError := tree.FetchBucketPart(ctx, t.target, file, partIndex)
+	if ignoreDamage(targetError) != nil {
+		return fmt.Errorf("target: %w", targetError)
 	}
-	part, err := tree.FetchBucketPart(ctx, t.source, file, partIndex)
+	isAbsent := errors.Is(targetError, objstore.ErrNotFound)
+	if !isAbsent {
+		t.targetDamage.addCause(key, targetError)
+	}
+	part, sourceError := tree.FetchBucketPart(ctx, t.source, file, partIndex)
+	if ignoreDamage(sourceError) != nil {
+		return fmt.Errorf("source: %w", sourceError)
+	}
+	if errors.Is(sourceError, objstore.ErrNotFound) {
+		err := confirmLoss()
+		if errors.Is(err, errCollected) && targetError == nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	t.sourceDamage.addCause(key, sourceError)
+	switch {
+	case targetError == nil:
+		return nil
+	case sourceError == nil:
+		return t.storeIndexPart(ctx, file, partIndex, part)
+	}
+	damage.addCause(key, sourceError)
+	if !isAbsent {
+		return nil
+	}
+	// The intact pages of a corrupt part still serve their sessions.
+	part, err := t.source.Get(ctx, key, 0, objstore.WholeObject)
 	if err != nil {
-		return fmt.Errorf("source: %w", err)
+		return ignoreDamage(err)
 	}
-	if err := t.target.Put(ctx, format.GetFileID(file).GetIndexKey(partIndex), part); err != nil {
+	return t.storeObject(ctx, key, part)
+}
+
+func (t *transfer) storeIndexPart(ctx context.Context, file *formatpb.IndexFile, partIndex int, part []byte) error {
+	if err := t.storeObject(ctx, format.GetFileID(file).GetIndexKey(partIndex), part); err != nil {
 		return err
 	}
-	if _, err = tree.FetchBucketPart(ctx, t.target, file, partIndex); err != nil {
+	if _, err := tree.FetchBucketPart(ctx, t.target, file, partIndex); err != nil {
 		return fmt.Errorf("target: %w", err)
 	}
 	return nil
+}
+
+func (t *transfer) storeObject(ctx context.Context, key string, data []byte) error {
+	t.replaced.addCause(key, t.targetDamage.getCause(key))
+	return t.target.Put(ctx, key, data)
 }
 
 // copyMissingObject copies key unless the target has at least size bytes of it.
@@ -124,6 +173,6 @@ func (t *transfer) copyObject(ctx context.Context, key string, estimatedSize int
 		if err != nil {
 			return fmt.Errorf("read %s from the source: %w", key, err)
 		}
-		return t.target.Put(ctx, key, data)
+		return t.storeObject(ctx, key, data)
 	})
 }

@@ -1,0 +1,176 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
+)
+
+// The catalog has one key per backup, with its position, its sequence number and its ID. It orders the backups without
+// a clock, and shows that a backup existed if its record is lost.
+const (
+	catalogPrefix    = "catalog/"
+	catalogKeyLayout = catalogPrefix + "%020d-%020d-%020d-%s"
+)
+
+// statePosition orders the states of a cluster. Each publication increases the sum of the partitions' log indexes,
+// both halves of a split inherit theirs, and a restore increases the generation.
+type statePosition struct{ generation, logIndexSum uint64 }
+
+func getPosition(manifests []*format.Manifest) (position statePosition) {
+	for _, manifest := range manifests {
+		position.generation = manifest.Generation
+		position.logIndexSum += manifest.LogIndex
+	}
+	return position
+}
+
+// catalogEntry is a backup that has a catalog key, a record or both.
+type catalogEntry struct {
+	id       string
+	position statePosition
+	// sequence orders the backups of one state. It is 0 if it is unknown.
+	sequence uint64
+	// startTime is by the clock of the machine that made the backup, and storedTime by the clock of the store.
+	startTime, storedTime time.Time
+	// catalogKeys is empty after an interruption, and for a backup of release 51fb73e. A late PUT can add a second key.
+	catalogKeys []string
+	// positionError is set if the backup has neither a catalog key nor a readable record.
+	positionError error
+}
+
+func compareEntries(a, b *catalogEntry) int {
+	return cmp.Or(
+		cmp.Compare(a.position.generation, b.position.generation),
+		cmp.Compare(a.position.logIndexSum, b.position.logIndexSum),
+		cmp.Compare(a.sequence, b.sequence),
+		a.storedTime.Compare(b.storedTime),
+		cmp.Compare(a.id, b.id),
+	)
+}
+
+func requireRepository(ctx context.Context, repository objstore.Store) error {
+	err := readJSON(ctx, repository, repositoryKey, &bucket.ClusterMarker{})
+	if errors.Is(err, objstore.ErrNotFound) {
+		return fmt.Errorf("the prefix has no %s; expected the --to URL of qcommit backup", repositoryKey)
+	}
+	return ignoreDamage(err)
+}
+
+// loadCatalog returns the completed backups, oldest first. Those with a positionError precede all others.
+func loadCatalog(ctx context.Context, repository objstore.Store) ([]*catalogEntry, error) {
+	if err := requireRepository(ctx, repository); err != nil {
+		return nil, err
+	}
+	entries, err := listEntries(ctx, repository)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if len(entry.catalogKeys) > 0 {
+			continue
+		}
+		stored, err := readRecord(ctx, repository, entry.id)
+		switch {
+		case err == nil:
+			entry.position = getPosition(stored.manifests)
+		case tree.IsDamage(err):
+			entry.positionError = err
+		default:
+			return nil, err
+		}
+	}
+	return slices.SortedFunc(maps.Values(entries), compareEntries), nil
+}
+
+func listEntries(ctx context.Context, repository objstore.Store) (map[string]*catalogEntry, error) {
+	entries := map[string]*catalogEntry{}
+	addObject := func(object objstore.ObjectInfo) error {
+		var position statePosition
+		var sequence uint64
+		id, isRecord := strings.CutPrefix(object.Key, recordPrefix)
+		if !isRecord {
+			// Any other key leaves an invalid ID.
+			_, _ = fmt.Sscanf(object.Key, catalogKeyLayout, &position.generation, &position.logIndexSum, &sequence, &id)
+		}
+		startTime, _ := time.Parse(idLayout, id)
+		if startTime.IsZero() {
+			return nil
+		}
+		if entries[id] == nil {
+			entries[id] = &catalogEntry{id: id, startTime: startTime, storedTime: object.ModifiedTime}
+		}
+		if entry := entries[id]; !isRecord {
+			entry.position, entry.sequence = position, sequence
+			entry.catalogKeys = append(entry.catalogKeys, object.Key)
+		}
+		return nil
+	}
+	// The records come first, because a catalog key can be much younger than its backup.
+	if err := objstore.ListAll(ctx, repository, recordPrefix, addObject); err != nil {
+		return nil, err
+	}
+	return entries, objstore.ListAll(ctx, repository, catalogPrefix, addObject)
+}
+
+func findLatestID(ctx context.Context, repository objstore.Store) (string, error) {
+	entries, err := loadCatalog(ctx, repository)
+	if err != nil {
+		return "", err
+	}
+	if len(entries) == 0 {
+		return "", errors.New("there is no completed backup")
+	}
+	latest := entries[len(entries)-1]
+	for _, entry := range entries {
+		if entry.positionError != nil && !entry.storedTime.Before(latest.storedTime) {
+			return "", fmt.Errorf("backup %s may be the latest; pass the ID of another: %w", entry.id, entry.positionError)
+		}
+	}
+	return latest.id, nil
+}
+
+// addBackup stores created after entries, and the catalog keys that any of them lacks.
+func addBackup(ctx context.Context, repository objstore.Store, entries []*catalogEntry, created *record) error {
+	if err := writeJSON(ctx, repository, recordPrefix+created.ID, created); err != nil {
+		return err
+	}
+	added := &catalogEntry{id: created.ID, position: getPosition(created.manifests), sequence: 1}
+	for _, entry := range entries {
+		added.sequence = max(added.sequence, entry.sequence+1)
+	}
+	for _, entry := range slices.Concat([]*catalogEntry{added}, entries) {
+		if len(entry.catalogKeys) > 0 || entry.positionError != nil {
+			continue
+		}
+		position := entry.position
+		key := fmt.Sprintf(catalogKeyLayout, position.generation, position.logIndexSum, entry.sequence, entry.id)
+		if err := writeJSON(ctx, repository, key, entry.id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deleteBackups deletes the catalog keys first, so that an interruption does not look like a loss of records.
+func deleteBackups(ctx context.Context, held *lease, entries []*catalogEntry) error {
+	var catalogKeys, recordKeys []string
+	for _, entry := range entries {
+		catalogKeys = append(catalogKeys, entry.catalogKeys...)
+		recordKeys = append(recordKeys, recordPrefix+entry.id)
+	}
+	if err := held.deleteKeys(ctx, catalogKeys); err != nil {
+		return err
+	}
+	return held.deleteKeys(ctx, recordKeys)
+}

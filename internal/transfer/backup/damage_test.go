@@ -1,0 +1,150 @@
+package backup
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/objstore/memstore"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/treetest"
+)
+
+func (f *fixture) createBackupOf(source objstore.Store) Summary {
+	f.Helper()
+	summary, err := CreateBackup(f.ctx, source, f.repository, CreateOptions{}, &Progress{})
+	f.Check(err)
+	return summary
+}
+
+func (f *fixture) listReadableSessions(store objstore.Store) (ids []string) {
+	_ = bucket.Export(f.ctx, f.Runtime, store, bucket.ExportOptions{}, func(id string, _ format.Commit) error {
+		ids = append(ids, id)
+		return nil
+	})
+	return ids
+}
+
+func TestDamagedIndexFileOfTheSourceCostsOnlyItsSessions(t *testing.T) {
+	for _, damage := range treetest.Damages {
+		f := newFixture(t)
+		f.Split(0)
+		for index := range 2000 {
+			f.Append(fmt.Sprint("other/", index), f.NewMessages(1, 8)...)
+		}
+		flushSessions(f.Cluster)
+		for _, file := range format.GetIndexFiles(f.Partitions[0].GetManifest())[1:] {
+			f.repository = newTimedStore()
+			key := format.GetFileID(file).GetIndexKey(0)
+			original := f.DamageObject(key, damage)
+			summary := f.createBackup()
+			if len(summary.Problems) != 1 || !strings.Contains(summary.Problems[0], key) {
+				t.Fatalf("%s of %s: the problems are %q", damage, key, summary.Problems)
+			}
+			f.pruneBackups(PruneOptions{KeepCount: 1}, summary.ID)
+			target := memstore.New()
+			_, err := RestoreCluster(f.ctx, f.repository, target, LatestID, false, &Progress{})
+			f.requireError(err, "--allow-missing-data")
+			_, err = RestoreCluster(f.ctx, f.repository, target, LatestID, true, &Progress{})
+			f.Check(err)
+			actual, expected := f.listReadableSessions(target), f.listReadableSessions(f.Store)
+			if len(expected) < 900 || !slices.Equal(actual, expected) {
+				t.Fatalf("%s of %s: %d commits are restored; expected %d", damage, key, len(actual), len(expected))
+			}
+			f.Check(f.Store.Put(f.ctx, key, original))
+			f.requireRestore(f.createBackup().ID, f.exportSessions(f.Store))
+			f.DamageObject(key, damage)
+			if summary := f.createBackup(); len(summary.Problems) != 0 || len(summary.OtherProblems) != 1 {
+				t.Fatalf("%s of %s after its copy: the backup is %+v", damage, key, summary)
+			}
+			f.Check(f.Store.Put(f.ctx, key, original))
+		}
+	}
+}
+
+func TestPruneKeepsTheObjectsOfAMissingIndexFile(t *testing.T) {
+	f := newFixture(t)
+	summary := f.createBackup()
+	key := format.GetFileID(f.Partitions[0].GetManifest().Runs[0].File).GetIndexKey(0)
+	original, err := treetest.ApplyDamage(f.ctx, f.repository, key, treetest.Deletion)
+	f.Check(err)
+	if result := f.pruneBackups(PruneOptions{KeepCount: 1}, summary.ID); len(result.Problems) != 1 {
+		t.Fatalf("the problems are %q; expected one", result.Problems)
+	}
+	f.Check(f.repository.Put(f.ctx, key, original))
+	f.requireRestore(summary.ID, f.exportSessions(f.Store))
+}
+
+func TestLostSourceObjectCausesNoRereadAndKeepsNoUnrelatedBackup(t *testing.T) {
+	const largeSize = 1 << 20
+	f := newFixture(t)
+	f.Append("large", f.NewMessages(1, largeSize)...)
+	f.Flush()
+	f.createBackup()
+	f.Append("new", f.NewMessages(1, 100)...)
+	f.Append("large", f.NewMessages(1, 100)...)
+	f.Flush()
+	f.DamageObject(f.FindObjectOf("new"), treetest.Deletion)
+	f.createBackup()
+	var progress Progress
+	summary, err := CreateBackup(f.ctx, f.Store, f.repository, CreateOptions{}, &progress)
+	if err != nil || len(summary.Problems) != 1 || progress.VerifiedBytes.Load() > largeSize/2 {
+		t.Errorf("backup = %+v, %v, after reading %d bytes", summary, err, progress.VerifiedBytes.Load())
+	}
+	f.pruneBackups(PruneOptions{KeepCount: 1}, summary.ID)
+}
+
+// quarantineHistory holds the states of a bucket before the damage of an object, and after an erasure that concerns it.
+type quarantineHistory struct {
+	intact, erased objstore.Store
+	erasedMessage  []byte
+	copyKey        string
+}
+
+func (f *fixture) createQuarantineHistory(t *testing.T, damage treetest.Damage) (history quarantineHistory) {
+	treetest.Run(t, 1, func(c *treetest.Cluster) {
+		history.erasedMessage = c.NewMessages(1, 100)[0]
+		c.Append("erased", history.erasedMessage)
+		flushSessions(c)
+		history.intact = f.cloneStore(c.Store.Store)
+		c.DamageObject(c.FindObjectOf("erased"), damage)
+		c.Delete("erased")
+		c.Flush()
+		runMaintenance(c)
+		history.erased = f.cloneStore(c.Store.Store)
+		history.copyKey = format.GetQuarantinedObjects(c.Partitions[0].GetManifest().Runs...)[0].CopyKey
+	})
+	return history
+}
+
+func TestPruneErasesRemovedMessagesOfAQuarantinedObject(t *testing.T) {
+	for _, damage := range treetest.Damages {
+		f := newFixture(t)
+		history := f.createQuarantineHistory(t, damage)
+		earlier, later := f.createBackupOf(history.intact), f.createBackupOf(history.erased)
+		f.pruneBackups(PruneOptions{KeepCount: 2}, earlier.ID, later.ID)
+		f.requireRestore(earlier.ID, f.exportSessions(history.intact))
+		f.pruneBackups(PruneOptions{KeepCount: 1}, later.ID)
+		for key, data := range f.readObjects(f.repository) {
+			if strings.Contains(data, string(history.erasedMessage)) {
+				t.Errorf("%s: %s has the erased message", damage, key)
+			}
+		}
+		// The repository still has the messages that the cluster has lost.
+		expected := f.exportSessions(history.intact)
+		delete(expected, "erased")
+		f.requireRestore(f.createBackupOf(history.erased).ID, expected)
+	}
+}
+
+func TestPruneKeepsTheCopyOfAQuarantinedObject(t *testing.T) {
+	f := newFixture(t)
+	history := f.createQuarantineHistory(t, treetest.FlippedBit)
+	f.pruneBackups(PruneOptions{KeepCount: 1}, f.createBackupOf(history.erased).ID)
+	if f.readObjects(f.repository)[history.copyKey] == "" {
+		t.Fatalf("the repository lacks the copy %q", history.copyKey)
+	}
+}
