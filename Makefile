@@ -8,7 +8,7 @@ LINKER_FLAGS = -X github.com/qcommit/qcommit/internal/platform/buildinfo.linkedR
 PROCESS_PACKAGES = ./test/audit ./test/e2e ./test/scale
 UNIT_PACKAGES = $(filter-out $(PROCESS_PACKAGES),$(shell go list -e ./... | sed 's|^github.com/qcommit/qcommit|.|'))
 
-.PHONY: build demo test race lint generate
+.PHONY: build demo test test-portable race lint generate
 
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags "$(LINKER_FLAGS)" -o bin/qcommit ./cmd/qcommit
@@ -19,6 +19,12 @@ demo: build
 test:
 	go test -timeout 40m $(UNIT_PACKAGES)
 	go test -timeout 40m -p 1 $(PROCESS_PACKAGES)
+
+# Systems other than Linux use another poller, which this build tag selects on Linux too.
+test-portable:
+	GOOS=darwin go vet ./cmd/... ./client/...
+	go test -tags portablepoller ./internal/network/... ./internal/server/...
+	GOFLAGS="$$GOFLAGS -tags=portablepoller" go test -count 1 -run '^TestDemo' ./test/e2e
 
 # The end-to-end tests run nodes that have the detector too, and search their logs for its reports.
 # The model shares no state between goroutines, and the simulation runs on one thread.

@@ -22,6 +22,8 @@ import (
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/devtools/bench"
 	"github.com/qcommit/qcommit/internal/devtools/devcluster"
+	"github.com/qcommit/qcommit/internal/devtools/fakestore"
+	"github.com/qcommit/qcommit/internal/security"
 )
 
 // extractRelease returns a cluster directory without addresses, so that the cluster gets free ports.
@@ -107,14 +109,19 @@ func (f *fixture) requireRetries(content releaseContent, sessions map[string]sto
 	}
 }
 
-func TestDataOfReleasesOpens(t *testing.T) {
-	t.Parallel()
+func listReleaseArchives(t *testing.T) []string {
 	archivePaths, err := filepath.Glob("testdata/release-*.tar.zst")
 	if err != nil || len(archivePaths) == 0 {
 		t.Fatalf("found no fixture of a release; error: %v", err)
 	}
-	for _, archivePath := range archivePaths {
+	return archivePaths
+}
+
+func TestDataOfReleasesOpens(t *testing.T) {
+	t.Parallel()
+	for _, archivePath := range listReleaseArchives(t) {
 		t.Run(filepath.Base(archivePath)+"/data directories", func(t *testing.T) {
+			t.Parallel()
 			directory, content := extractRelease(t, archivePath)
 			f := startCluster(t, devcluster.Options{Directory: directory})
 			f.requireRetries(content, content.Final)
@@ -123,6 +130,7 @@ func TestDataOfReleasesOpens(t *testing.T) {
 			f.requireSessions(content.Final)
 		})
 		t.Run(filepath.Base(archivePath)+"/bucket alone", func(t *testing.T) {
+			t.Parallel()
 			directory, content := extractRelease(t, archivePath)
 			clearRecordedPorts(t, directory)
 			for _, name := range []string{"node-0", "node-1", "node-2", "layout.json"} {
@@ -134,6 +142,74 @@ func TestDataOfReleasesOpens(t *testing.T) {
 			}
 			f.requireRetries(content, content.Flushed)
 			f.requireSessions(content.Flushed)
+		})
+	}
+}
+
+func TestBackupsOfReleasesRestore(t *testing.T) {
+	t.Parallel()
+	backupCount := 0
+	for _, archivePath := range listReleaseArchives(t) {
+		_, content := extractRelease(t, archivePath)
+		for id, sessions := range content.Backups {
+			backupCount++
+			t.Run(filepath.Base(archivePath)+"/"+id, func(t *testing.T) {
+				t.Parallel()
+				directory, _ := extractRelease(t, archivePath)
+				server, err := fakestore.Start(fakestore.Options{Directory: filepath.Join(directory, "store"), Bucket: "qcommit"})
+				requireNoError(t, err)
+				t.Cleanup(func() { server.Close() })
+				storeURL := "s3://qcommit/dev?endpoint=" + server.Endpoint()
+				repositoryURL, restoredURL := getSiblingStoreURL(storeURL, "backups"), getSiblingStoreURL(storeURL, "restored")
+				runBinary(t, "verify", "--store", repositoryURL, "--backup", id)
+				runBinary(t, "backup", "restore", "--from", repositoryURL, "--backup", id, "--to", restoredURL)
+				f := startCluster(t, devcluster.Options{StoreURL: restoredURL, InitArguments: []string{"--restore"}})
+				f.requireSessions(sessions)
+				f.runCommand("backup", "prune", "--from", repositoryURL, "--keep-last=1")
+				export := f.runCommand("export", "--store", repositoryURL, "--backup=latest")
+				if !slices.Equal(sortLines(export), sortLines(content.Export)) {
+					t.Fatalf("the backup that prune has kept exports %d bytes; expected %d", len(export), len(content.Export))
+				}
+			})
+		}
+	}
+	if backupCount == 0 {
+		t.Fatal("no fixture has a backup")
+	}
+}
+
+func runBinary(t *testing.T, arguments ...string) {
+	t.Helper()
+	if output, err := exec.CommandContext(newTestContext(t), executable, arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("qcommit %q: %v: %s", arguments, err, output)
+	}
+}
+
+func TestTokensOfReleasesKeepTheirRights(t *testing.T) {
+	t.Parallel()
+	for _, commit := range []string{"73c4f65", "51fb73e"} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			releaseDirectory, content := extractRelease(t, "testdata/release-"+commit+".tar.zst")
+			directory := t.TempDir()
+			getPath := func(name string) string { return filepath.Join(directory, "credentials", name) }
+			runBinary(t, "credentials", "--credentials-dir", getPath(""))
+			requireNoError(t, os.Rename(filepath.Join(releaseDirectory, tokensFileName), getPath(tokensFileName)))
+			for name, token := range content.Tokens {
+				requireNoError(t, os.WriteFile(getPath(name), []byte(token), 0o600))
+			}
+			requireNoError(t, os.Rename(getPath("operator"), getPath(security.AdminTokenFileName)))
+			f := startCluster(t, devcluster.Options{Directory: directory, IsSecure: true})
+			runWithToken := func(name string, arguments ...string) error {
+				flags := []string{"--endpoints", f.Nodes[0].GRPCAddress, "--token-file", getPath(name)}
+				_, err := f.RunCommand(f.ctx, append(arguments, flags...)...)
+				return err
+			}
+			requireNoError(t, runWithToken("tenant", "commit", "tenant-0/a", "text"))
+			requireNoError(t, runWithToken("reader", "read", "tenant-0/a"))
+			requireErrorText(t, runWithToken("tenant", "commit", "tenant-1/a", "text"), "permission_denied")
+			requireErrorText(t, runWithToken("reader", "commit", "tenant-0/a", "text"), "permission_denied")
+			requireErrorText(t, runWithToken("revoked", "read", "tenant-0/a"), "unauthenticated")
 		})
 	}
 }

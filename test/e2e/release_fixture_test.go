@@ -27,7 +27,10 @@ import (
 // scripts/write-release-fixture runs this file in the source tree of a release, so it may use only
 // what that release has.
 
-const expectedFileName = "expected.json"
+const (
+	expectedFileName = "expected.json"
+	tokensFileName   = "tokens.json"
+)
 
 // releaseContent is what a release stored.
 type releaseContent struct {
@@ -37,6 +40,10 @@ type releaseContent struct {
 	Export []byte
 	// Retries are commits whose IDs must still be recognized.
 	Retries []storedCommit
+	// Backups holds the content of each backup by its ID. It is empty for a release without backups.
+	Backups map[string]map[string]storedSession
+	// Tokens holds the secrets by name. Only the test's own cluster on loopback ever accepts them.
+	Tokens map[string]string
 }
 
 type storedSession struct {
@@ -150,6 +157,43 @@ func (f *fixture) runCommand(arguments ...string) []byte {
 	return output
 }
 
+// getSiblingStoreURL returns the URL of another prefix in the cluster's bucket.
+func getSiblingStoreURL(storeURL, prefix string) string {
+	return strings.Replace(storeURL, "/dev?", "/"+prefix+"?", 1)
+}
+
+// writeBackup adds a backup of the flushed sessions to backups, if the release has that command.
+func (w *releaseWriter) writeBackup(backups map[string]map[string]storedSession) {
+	if !bytes.Contains(w.runCommand("--help"), []byte("\n  backup ")) {
+		return
+	}
+	output := w.runCommand("backup", "--store", w.StoreURL, "--to", getSiblingStoreURL(w.StoreURL, "backups"), "--json")
+	var summary struct{ ID string }
+	requireNoError(w.t, json.Unmarshal(output, &summary))
+	backups[summary.ID] = maps.Clone(w.sessions)
+}
+
+// writeTokens stores a token file in directory. The certificates are omitted, because they would expire.
+func (w *releaseWriter) writeTokens(directory string) map[string]string {
+	credentialsDirectory := w.t.TempDir()
+	directoryFlag := "--credentials-dir=" + credentialsDirectory
+	w.runCommand("credentials", directoryFlag)
+	tokens := map[string]string{}
+	for name, flags := range map[string][]string{
+		"operator": {"--role=admin"},
+		"reader":   {"--role=read-only"},
+		"tenant":   {"--role=read-write", "--prefix=tenant-0/"},
+		"revoked":  {"--role=read-write"},
+	} {
+		output := w.runCommand(append([]string{"credentials", "add-token", name, directoryFlag}, flags...)...)
+		tokens[name] = strings.TrimSpace(string(output))
+	}
+	w.runCommand("credentials", "revoke-token", "revoked", directoryFlag)
+	sourcePath := filepath.Join(credentialsDirectory, tokensFileName)
+	requireNoError(w.t, os.Rename(sourcePath, filepath.Join(directory, tokensFileName)))
+	return tokens
+}
+
 func TestWriteReleaseFixture(t *testing.T) {
 	outputPath := os.Getenv("QCOMMIT_FIXTURE_OUTPUT")
 	if outputPath == "" {
@@ -163,13 +207,16 @@ func TestWriteReleaseFixture(t *testing.T) {
 	}
 	w.waitForRun("a compacted run", func(_ *format.Manifest, run *formatpb.Run) bool { return run.FlushCount > 1 })
 	time.Sleep(20 * time.Second) // The replaced objects are collected.
+	content := releaseContent{Backups: map[string]map[string]storedSession{}}
+	w.writeBackup(content.Backups)
 	w.runCommand("split", "--endpoints", w.GetEndpoints()[0], "0")
 	w.writeRound(4)
 	w.flushAll()
 	w.waitForRun("an inherited run", func(manifest *format.Manifest, run *formatpb.Run) bool {
 		return format.GetRange(run.File) != format.GetRange(manifest)
 	})
-	content := releaseContent{Flushed: maps.Clone(w.sessions)}
+	content.Flushed = maps.Clone(w.sessions)
+	w.writeBackup(content.Backups)
 	w.writeRound(5)
 	w.writeRound(6)
 	w.KillNodes()
@@ -177,6 +224,7 @@ func TestWriteReleaseFixture(t *testing.T) {
 	w.Kill()
 
 	directory := filepath.Dir(w.Nodes[0].DataDirectory)
+	content.Tokens = w.writeTokens(directory)
 	logPaths, err := filepath.Glob(filepath.Join(directory, "*.log"))
 	for _, path := range logPaths {
 		requireNoError(t, os.Remove(path))
