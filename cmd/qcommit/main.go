@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -48,6 +49,9 @@ func main() {
 	context.AfterFunc(ctx, stop) // A second signal terminates the process.
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "qcommit:", err)
+		if errors.Is(err, errClusterHasProblems) {
+			os.Exit(2)
+		}
 		os.Exit(1)
 	}
 }

@@ -63,6 +63,8 @@ func newNodeCommand() *cobra.Command {
 	flags.Var(&options.ClientRouting, "client-routing",
 		"how the SDKs reach leaders: direct, gateway, or auto for gateways above 128 nodes")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	flags.BoolVar(&options.AllowsVersionedBucket, "allow-versioned-bucket", false,
+		"confirm that a lifecycle rule expires the bucket's noncurrent versions, so that status reports no problem")
 	flags.BoolVar(&options.AllowsTmpfs, "allow-tmpfs", false, "for tests: accept a --data-dir in memory")
 	flags.DurationVar(&options.SyncDelay, "test-sync-delay", 0, "for tests: latency added to each sync")
 	flags.BoolVar(&options.HasTestFaults, "test-faults", false, "for tests: serve POST /debug/faults to administrators")

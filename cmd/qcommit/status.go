@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -21,17 +22,22 @@ func init() { commandConstructors = append(commandConstructors, newStatusCommand
 // statusRowLimit is the number of nodes, and of partitions, that status prints without --all.
 const statusRowLimit = 20
 
+// errClusterHasProblems has its own exit status, so that a script can tell it from a failed call.
+var errClusterHasProblems = errors.New("the cluster has problems")
+
 func newStatusCommand() *cobra.Command {
 	var flags clientFlags
 	var showsAll bool
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the nodes, the partitions, the backlog, and what is wrong",
-		Args:  withUsageHint(cobra.NoArgs),
+		Long: "Show the nodes, the partitions, the backlog, and what is wrong.\n" +
+			"The exit status is 0 without problems, 2 with problems, and 1 if no status was received.",
+		Args: withUsageHint(cobra.NoArgs),
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx, cancel := context.WithTimeout(command.Context(), flags.requestTimeout)
 			defer cancel()
-			cluster, err := callAdmin(ctx, &flags.connectionFlags, pb.AdminClient.GetStatus, &pb.GetStatusRequest{})
+			cluster, err := fetchStatus(ctx, flags.connectionFlags)
 			if err != nil {
 				return err
 			}
@@ -39,7 +45,11 @@ func newStatusCommand() *cobra.Command {
 			if showsAll {
 				rowLimit = math.MaxInt
 			}
-			return flags.printMessage(output, cluster, func() { printStatus(output, cluster, rowLimit) })
+			err = flags.printMessage(output, cluster, func() { printStatus(output, cluster, rowLimit) })
+			if err == nil && !cluster.IsHealthy {
+				return errClusterHasProblems
+			}
+			return err
 		},
 	}
 	flags.register(command)
@@ -47,10 +57,22 @@ func newStatusCommand() *cobra.Command {
 	return command
 }
 
+// fetchStatus prefers the status of a node that is not isolated, and asks one more endpoint for it.
+func fetchStatus(ctx context.Context, flags connectionFlags) (*pb.ClusterStatus, error) {
+	first, err := callAdmin(ctx, &flags, pb.AdminClient.GetStatus, &pb.GetStatusRequest{})
+	if err != nil || !first.IsNodeIsolated || len(flags.endpoints) == 1 {
+		return first, err
+	}
+	flags.endpoints = slices.Clone(flags.endpoints)
+	slices.Reverse(flags.endpoints)
+	second, _ := callAdmin(ctx, &flags, pb.AdminClient.GetStatus, &pb.GetStatusRequest{}) // The first one stands.
+	return cmp.Or(second, first), nil
+}
+
 func printStatus(output io.Writer, cluster *pb.ClusterStatus, rowLimit int) {
 	view := statusview.New(cluster)
 	printSummary(output, cluster, view)
-	printTable(output, "NODE\tID\tZONE\tSTATE\tREPLICAS\tLEADERS\tCOMMITS/S\tLOAD/MEAN\tBUFFER\tERASURE\tVERSION",
+	printTable(output, "NODE\tID\tZONE\tSTATE\tREPLICAS\tLEADERS\tCOMMITS/S\tP99\tLOAD/MEAN\tBUFFER\tERASURE\tVERSION",
 		view.SelectNodes(rowLimit), len(view.Nodes), formatNodeRow)
 	printTable(output, "PARTITION\tLEADER\tCOMMITS/S\tBACKLOG\tOLDEST\tSTORED\tREPLICAS\tHEALTH",
 		view.SelectPartitions(rowLimit), len(view.Partitions), formatPartitionRow)
@@ -62,15 +84,19 @@ func printStatus(output io.Writer, cluster *pb.ClusterStatus, rowLimit int) {
 }
 
 func printSummary(output io.Writer, cluster *pb.ClusterStatus, view statusview.View) {
-	total := view.Total
-	fmt.Fprintf(output, "Cluster     %s, %d of %d nodes live, %d of %d partitions with a leader\n",
+	total, leaderTerm := view.Total, "leader"
+	if cluster.IsNodeIsolated {
+		leaderTerm = "known leader"
+	}
+	fmt.Fprintf(output, "Cluster     %s, %d of %d nodes live, %d of %d partitions with a %s\n",
 		cmp.Or(cluster.ClusterId, "not initialized"),
-		view.LiveNodeCount, len(view.Nodes), view.LedPartitionCount, len(view.Partitions))
+		view.LiveNodeCount, len(view.Nodes), view.LedPartitionCount, len(view.Partitions), leaderTerm)
 	fmt.Fprintf(output, "Version     %s\n", view.Versions)
 	fmt.Fprintf(output, "Controller  %s, map version %d\n",
-		cmp.Or(cluster.Controller.GetLeaderAddress(), "no leader"), cluster.Controller.GetMapVersion())
+		cmp.Or(cluster.Controller.GetLeaderAddress(), "no "+leaderTerm), cluster.Controller.GetMapVersion())
 	fmt.Fprintf(output, "Settings    %s\n", formatSettings(cluster.Settings))
 	fmt.Fprintf(output, "Commits/s   %s, written: %s\n", total.CommitRate, total.WriteRate)
+	fmt.Fprintf(output, "Latency     of commits on the slowest node, p50: %s, p99: %s\n", view.CommitP50, view.CommitP99)
 	fmt.Fprintf(output, "Backlog     %s, oldest unflushed commit: %s\n", total.Backlog, total.OldestUnflushed)
 	fmt.Fprintf(output, "Stored      %s, oldest pending erasure: %s\n", total.Stored, total.OldestErasure)
 }
@@ -79,7 +105,7 @@ func formatNodeRow(node statusview.Node) []string {
 	return []string{
 		node.Address, node.NodeId, cmp.Or(node.Zone, "-"), node.Health,
 		fmt.Sprint(node.ReplicaCount), fmt.Sprint(node.LeaderCount),
-		node.CommitRate, node.RelativeLoad, node.BufferFill, node.OldestErasure, node.Version,
+		node.CommitRate, node.CommitP99, node.RelativeLoad, node.BufferFill, node.OldestErasure, node.Version,
 	}
 }
 
@@ -92,7 +118,7 @@ func formatPartitionRow(partition statusview.Partition) []string {
 		replicas += " (moving)"
 	}
 	return []string{
-		partition.FirstHash, cmp.Or(partition.LeaderAddress, "none"),
+		partition.FirstHash, partition.Leader,
 		usage.CommitRate, usage.Backlog, usage.OldestUnflushed, usage.Stored, replicas, partition.Health,
 	}
 }

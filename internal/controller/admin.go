@@ -11,7 +11,6 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
-	"github.com/qcommit/qcommit/internal/controller/status"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -39,7 +38,7 @@ func (s *adminServer) Initialize(ctx context.Context, request *pb.InitializeRequ
 }
 
 func (s *adminServer) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.ClusterStatus, error) {
-	return s.agent.GetStatus(ctx)
+	return s.agent.GetSettledStatus(ctx)
 }
 
 func (s *adminServer) Decommission(ctx context.Context, request *pb.DecommissionRequest) (*pb.DecommissionResponse, error) {
@@ -86,56 +85,6 @@ func (a *Agent) callLeader(ctx context.Context, request *message, timeout time.D
 		}
 	}
 	return nil, grpcstatus.Errorf(codes.Unavailable, "the controller did not complete the request within %s; qcommit status names the cause, and the request can be repeated", timeout)
-}
-
-// GetStatus asks the controller leader. Without an answer it asks every node in its own map.
-func (a *Agent) GetStatus(ctx context.Context) (*pb.ClusterStatus, error) {
-	if a.clusterID.Load() == 0 {
-		return status.BuildNodeStatus(a.describeNode(), a.options.Version, &pb.Problem{
-			Code: "not_initialized", Message: "Node " + a.options.Address + " does not belong to a cluster.",
-			Action: a.getInitializationAction(),
-		}), nil
-	}
-	knownAddress := a.view.Load().controllerAddress
-	if result := a.requestStatus(ctx, knownAddress); result != nil {
-		return result, nil
-	}
-	if !a.HasMap() {
-		return status.BuildNodeStatus(a.describeNode(), a.options.Version, &pb.Problem{
-			Code: "no_cluster_map", Message: "Node " + a.options.Address + " has not received the cluster map.",
-			Action: "Ask another node, and check that this one reaches its --join seeds.",
-		}), nil
-	}
-	clusterMap, observed := a.queryAllNodes(ctx, leaderCallTimeout)
-	leaderID := observed.GetLeaderReport(clusterMap.GetGroup(GroupID)).GetLeaderNodeId()
-	if address := clusterMap.GetNode(leaderID).GetAddress(); address != knownAddress {
-		if result := a.requestStatus(ctx, address); result != nil {
-			return result, nil
-		}
-	}
-	result := a.buildStatus(clusterMap, observed)
-	if result.Total.OldestPendingErasureAgeMs == 0 && observed.hasNewerMap(clusterMap) {
-		result.Total.OldestPendingErasureAgeMs = 1 // Only that map may record an erasure that waits for this node.
-	}
-	return result, ctx.Err()
-}
-
-// requestStatus returns nil unless the controller's leader is at address and answers.
-func (a *Agent) requestStatus(ctx context.Context, address string) *pb.ClusterStatus {
-	if address == "" {
-		return nil
-	}
-	request := &message{Content: &controllerpb.ControlMessage_GetStatus{GetStatus: &pb.GetStatusRequest{}}}
-	response, _ := a.endpoint.call(ctx, address, request, leaderCallTimeout) // Silence is a result.
-	return response.GetClusterStatus()
-}
-
-func (a *Agent) buildStatus(clusterMap *clustermap.Map, observed *observations) *pb.ClusterStatus {
-	return a.addOwnershipProblem(status.BuildStatus(status.Input{
-		ClusterID: a.clusterID.Load(), Map: clusterMap, Observations: observed, Now: a.options.Runtime.Now(),
-		FlushInterval: a.options.FlushInterval, EraseDeadline: a.options.Settings.Get().EraseDeadline,
-		Settings: a.options.Settings.GetRecord(),
-	}))
 }
 
 // queryAllNodes probes every node of the local map, and returns that map corrected by their reports.

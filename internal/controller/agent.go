@@ -72,6 +72,8 @@ type AgentOptions struct {
 	// Version and StoreHealth are reported in the status. Both are optional.
 	Version     string
 	StoreHealth *objstore.Health
+	// DescribeProcess is optional, and returns a part of each report.
+	DescribeProcess func() *controllerpb.ProcessReport
 	// DeadNodeTimeout is the silence after which a node's replicas move.
 	DeadNodeTimeout time.Duration
 	// MaxBucketFormatVersion, unless 0, replaces the version that the node reports.

@@ -244,8 +244,8 @@ func TestRecoverFromOneSurvivorWithoutController(t *testing.T) {
 			c.Fatalf("got %v and error %v, expected 6 partitions and the controller", response, err)
 		}
 		c.sleep(2 * deadNodeTimeout)
-		if codes := getProblemCodes(c.getStatus()); !slices.Contains(codes, "partition_unavailable") {
-			c.Fatalf("got problems %v without force, expected unavailable partitions", codes)
+		if cluster := c.getStatus(); cluster.IsHealthy || cluster.UnknownPartitionCount == 0 {
+			c.Fatalf("got problems %v without force, expected partitions without a leader", getProblemCodes(cluster))
 		}
 		request.Force = true
 		if _, err := c.getAgent().Recover(c.ctx, request); err != nil {

@@ -48,7 +48,7 @@ func (a *Agent) newReportMessage() *message {
 		MapEpoch: clusterMap.Epoch, MapVersion: clusterMap.Version, AbandonedLogs: a.oldLogs.Load().AbandonedNames,
 		HintEpoch: a.reporter.hintEpoch, HintVersion: a.reporter.hintVersion, Challenge: a.reporter.challenge,
 		Version: a.options.Version, StoreReadError: a.options.StoreHealth.GetReadError(),
-		SettingFlags: a.options.SettingFlags, Settings: a.options.Settings.GetRecord(),
+		SettingFlags: a.options.SettingFlags, Settings: a.options.Settings.GetRecord(), Process: a.describeProcess(),
 		MaxBucketFormatVersion: cmp.Or(a.options.MaxBucketFormatVersion, format.EncryptedVersion),
 	})}}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/disk"
@@ -37,6 +38,8 @@ type Config struct {
 	// Version and StoreHealth are reported in the status. Both are optional.
 	Version     string
 	StoreHealth *objstore.Health
+	// DescribeProcess is optional, and returns a part of each report to the controller.
+	DescribeProcess func() *controllerpb.ProcessReport
 	// GenerateKey is nil, except in the simulation.
 	GenerateKey tree.KeyFunc
 

@@ -154,7 +154,7 @@ func (n *Node) open() (err error) {
 		ReadIndexPages: n.trees.ReadIndexPages,
 		Runtime:        c.Runtime, FS: c.FS, Store: c.Store, Network: c.Network, Host: n.host, Partitions: n.partitions, Logger: c.Logger, Registerer: c.Registerer,
 		Address: c.Address, HTTPAddress: c.HTTPAddress, Zone: c.Zone, Seeds: c.Seeds, DeadNodeTimeout: c.DeadNodeTimeout,
-		Version: c.Version, StoreHealth: c.StoreHealth,
+		Version: c.Version, StoreHealth: c.StoreHealth, DescribeProcess: c.DescribeProcess,
 		FlushInterval: c.FlushInterval, Guard: store, RefusesConnection: c.RefusesConnection,
 		Settings: n.settings, SettingFlags: c.describeFlags(), ApplySettings: n.applySettings,
 		MaxBucketFormatVersion: c.MaxBucketFormatVersion, GetCacheErasedUntil: n.cache.GetErasedUntil,

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,8 +25,12 @@ const (
 	failureLifetime = 15 * time.Second
 )
 
-// Health tracks whether a Store's GET and PUT requests fail. The zero value is ready for concurrent use.
-type Health struct{ gets, puts operationHealth }
+// Health tracks what the responses to a Store's GET and PUT requests reveal. The zero value is ready for
+// concurrent use.
+type Health struct {
+	gets, puts    operationHealth
+	hasVersioning atomic.Bool
+}
 
 type operationHealth struct {
 	mutex sync.Mutex // guards the fields below
@@ -44,6 +49,17 @@ func (h *Health) GetReadError() string {
 		return "GET: " + summarizeCause(err.Error())
 	}
 	return ""
+}
+
+// HasVersioning reports whether a response has named the version of an object. A delete of its key leaves
+// such an object in the bucket, also after versioning was suspended.
+func (h *Health) HasVersioning() bool { return h.hasVersioning.Load() }
+
+// recordVersionID takes the x-amz-version-id header, which needs no permission to read the bucket's settings.
+func (h *Health) recordVersionID(versionID string) {
+	if versionID != "" && versionID != "null" {
+		h.hasVersioning.Store(true)
+	}
 }
 
 func (h *Health) recordResult(operation string, err error, now time.Time) {

@@ -52,6 +52,7 @@ func (s *s3Store) Get(ctx context.Context, key string, offset, length int64) ([]
 		if output.ETag == nil {
 			return errMissingETag
 		}
+		s.health.recordVersionID(aws.ToString(output.VersionId))
 		size, err := getResponseSize(output, offset, length)
 		if err != nil {
 			return permanentError{err}

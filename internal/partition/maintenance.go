@@ -33,7 +33,7 @@ func (p *partition) getMaintenanceHealth() compaction.Health {
 	if p.flusher == nil {
 		return compaction.Health{}
 	}
-	return p.flusher.maintainer.Load().GetHealth()
+	return p.flusher.maintainer.Load().GetHealth(p.manifest)
 }
 
 // getFlushInterval limits the wait for a flush to a quarter of the erase deadline.

@@ -28,6 +28,9 @@ type Config struct {
 	certificate atomic.Pointer[tls.Certificate]
 	// principals is keyed by token digest.
 	principals atomic.Pointer[map[string]*Principal]
+	// tokenSetDigest identifies principals, and reloadError holds the result of the last Reload.
+	tokenSetDigest atomic.Uint64
+	reloadError    atomic.Pointer[error]
 	// fileVersion identifies the files at the last reload. Only Load and Watch use it.
 	fileVersion string
 }
@@ -52,7 +55,31 @@ func Load(directory string) (*Config, error) {
 
 // Reload reads the tokens and the node certificate again. Whichever is invalid keeps its previous value.
 func (c *Config) Reload() error {
-	return errors.Join(c.reloadTokens(), c.reloadCertificate())
+	err := errors.Join(c.reloadTokens(), c.reloadCertificate())
+	c.reloadError.Store(&err)
+	return err
+}
+
+// State describes the credentials that are in effect. It holds no secret.
+type State struct {
+	// TokenSetDigest depends on the tokens and their rights, but not on their order or the file's layout.
+	TokenSetDigest uint64
+	TokenCount     int
+	// ReloadError is empty unless the node keeps previous values because a file is invalid.
+	ReloadError string
+}
+
+// GetState returns the zero State for a nil Config.
+func (c *Config) GetState() State {
+	if c == nil {
+		return State{}
+	}
+	state := State{TokenSetDigest: c.tokenSetDigest.Load(), TokenCount: len(*c.principals.Load())}
+	if err := *c.reloadError.Load(); err != nil {
+		// The error can quote a value of any length from the file.
+		state.ReloadError = strings.ToValidUTF8(fmt.Sprintf("%.300s", err), "?")
+	}
+	return state
 }
 
 func (c *Config) reloadTokens() error {
@@ -61,11 +88,14 @@ func (c *Config) reloadTokens() error {
 		return err
 	}
 	principals := make(map[string]*Principal, len(file.Tokens))
+	var setDigest uint64
 	for _, record := range file.Tokens {
+		setDigest += record.hashRights()
 		record.tokenDigest = record.Digest
 		principals[record.Digest] = &record.Principal
 	}
 	c.principals.Store(&principals)
+	c.tokenSetDigest.Store(setDigest)
 	return nil
 }
 

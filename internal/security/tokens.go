@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -37,6 +38,12 @@ type tokenRecord struct {
 	// Digest is the hexadecimal SHA-256 of the token. A token has 130 random bits, so it needs
 	// neither a salt nor a slow hash.
 	Digest string `json:"sha256"`
+}
+
+// hashRights covers everything that decides which requests the token may make.
+func (r *tokenRecord) hashRights() uint64 {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %s %q %d", r.Digest, r.Role, r.Prefix, r.ExpiryTime.Unix()))
+	return binary.LittleEndian.Uint64(digest[:])
 }
 
 func hashToken(token string) string {

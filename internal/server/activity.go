@@ -102,19 +102,27 @@ func getRowName(title string, metric *dto.Metric) string {
 	return strings.TrimSuffix(title+": "+strings.Join(values, ", "), ": ")
 }
 
-// formatQuantile returns the bound of the bucket that holds a quantile of the observations since
-// previous, which may be nil. There must be at least one.
 func formatQuantile(current, previous *dto.Histogram, quantile float64) string {
+	boundMs, isWithinBound := findQuantileBound(current, previous, quantile)
+	if isWithinBound {
+		return fmt.Sprintf("≤ %.5g ms", boundMs)
+	}
+	return fmt.Sprintf("> %.5g ms", boundMs)
+}
+
+// findQuantileBound returns the bound of the bucket that holds a quantile of the observations since
+// previous, or else the last bound. previous may be nil. There must be at least one observation.
+func findQuantileBound(current, previous *dto.Histogram, quantile float64) (boundMs float64, isWithinBound bool) {
 	count := current.GetSampleCount() - previous.GetSampleCount()
-	var bound float64
 	for index, bucket := range current.Bucket {
 		bucketCount := bucket.GetCumulativeCount()
 		if previous != nil {
 			bucketCount -= previous.Bucket[index].GetCumulativeCount()
 		}
-		if bound = 1000 * bucket.GetUpperBound(); float64(bucketCount) >= quantile*float64(count) {
-			return fmt.Sprintf("≤ %.5g ms", bound)
+		boundMs = 1000 * bucket.GetUpperBound()
+		if float64(bucketCount) >= quantile*float64(count) {
+			return boundMs, true
 		}
 	}
-	return fmt.Sprintf("> %.5g ms", bound)
+	return boundMs, false
 }

@@ -244,9 +244,12 @@ type ClusterStatus struct {
 	// The number of partitions without a leader, whose usage is unknown.
 	UnknownPartitionCount uint32 `protobuf:"varint,8,opt,name=unknown_partition_count,json=unknownPartitionCount,proto3" json:"unknown_partition_count,omitempty"`
 	// Absent until a new or upgraded cluster has adopted its first settings.
-	Settings      *ClusterSettings `protobuf:"bytes,12,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Settings *ClusterSettings `protobuf:"bytes,12,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The called node reaches neither the controller nor most nodes. A partition without a leader_address
+	// may then have a leader, and an unreachable node may be healthy.
+	IsNodeIsolated bool `protobuf:"varint,13,opt,name=is_node_isolated,json=isNodeIsolated,proto3" json:"is_node_isolated,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -340,6 +343,13 @@ func (x *ClusterStatus) GetSettings() *ClusterSettings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetIsNodeIsolated() bool {
+	if x != nil {
+		return x.IsNodeIsolated
+	}
+	return false
 }
 
 type Problem struct {
@@ -495,8 +505,10 @@ type NodeStatus struct {
 	ProblemCodes []string `protobuf:"bytes,15,rep,name=problem_codes,json=problemCodes,proto3" json:"problem_codes,omitempty"`
 	// The age of the oldest removal whose bytes may be on the node's disk, or 0.
 	OldestPendingErasureAgeMs int64 `protobuf:"varint,20,opt,name=oldest_pending_erasure_age_ms,json=oldestPendingErasureAgeMs,proto3" json:"oldest_pending_erasure_age_ms,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// From the receipt of a commit or delete to its result. Absent unless the node has answered any in the last seconds.
+	CommitLatency *LatencyQuantiles `protobuf:"bytes,21,opt,name=commit_latency,json=commitLatency,proto3" json:"commit_latency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -641,6 +653,66 @@ func (x *NodeStatus) GetOldestPendingErasureAgeMs() int64 {
 	return 0
 }
 
+func (x *NodeStatus) GetCommitLatency() *LatencyQuantiles {
+	if x != nil {
+		return x.CommitLatency
+	}
+	return nil
+}
+
+// LatencyQuantiles holds the upper bounds of histogram buckets, the last of which is 10 s.
+type LatencyQuantiles struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	P50Ms         float64                `protobuf:"fixed64,1,opt,name=p50_ms,json=p50Ms,proto3" json:"p50_ms,omitempty"`
+	P99Ms         float64                `protobuf:"fixed64,2,opt,name=p99_ms,json=p99Ms,proto3" json:"p99_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LatencyQuantiles) Reset() {
+	*x = LatencyQuantiles{}
+	mi := &file_qcommit_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LatencyQuantiles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LatencyQuantiles) ProtoMessage() {}
+
+func (x *LatencyQuantiles) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LatencyQuantiles.ProtoReflect.Descriptor instead.
+func (*LatencyQuantiles) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LatencyQuantiles) GetP50Ms() float64 {
+	if x != nil {
+		return x.P50Ms
+	}
+	return 0
+}
+
+func (x *LatencyQuantiles) GetP99Ms() float64 {
+	if x != nil {
+		return x.P99Ms
+	}
+	return 0
+}
+
 type PartitionStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	FirstHash string                 `protobuf:"bytes,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
@@ -665,7 +737,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[7]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +749,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[7]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +762,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PartitionStatus) GetFirstHash() string {
@@ -767,7 +839,7 @@ func (x *PartitionStatus) GetDamage() *BucketDamage {
 type BucketDamage struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	ObjectCount uint32                 `protobuf:"varint,1,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
-	// The number of sessions with messages that cannot be read.
+	// The number of sessions with messages that cannot be read. It is 0 until a new leader has determined them.
 	SessionCount uint32 `protobuf:"varint,2,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
 	// At most 20 of each. qcommit verify lists all.
 	ObjectKeys    []string `protobuf:"bytes,3,rep,name=object_keys,json=objectKeys,proto3" json:"object_keys,omitempty"`
@@ -778,7 +850,7 @@ type BucketDamage struct {
 
 func (x *BucketDamage) Reset() {
 	*x = BucketDamage{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +862,7 @@ func (x *BucketDamage) String() string {
 func (*BucketDamage) ProtoMessage() {}
 
 func (x *BucketDamage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +875,7 @@ func (x *BucketDamage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketDamage.ProtoReflect.Descriptor instead.
 func (*BucketDamage) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BucketDamage) GetObjectCount() uint32 {
@@ -850,7 +922,7 @@ type PartitionUsage struct {
 
 func (x *PartitionUsage) Reset() {
 	*x = PartitionUsage{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +934,7 @@ func (x *PartitionUsage) String() string {
 func (*PartitionUsage) ProtoMessage() {}
 
 func (x *PartitionUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +947,7 @@ func (x *PartitionUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionUsage.ProtoReflect.Descriptor instead.
 func (*PartitionUsage) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PartitionUsage) GetCommitsPerS() float64 {
@@ -932,7 +1004,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1016,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1029,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DecommissionRequest) GetNode() string {
@@ -989,7 +1061,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1073,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1086,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DecommissionResponse) GetNodeId() string {
@@ -1069,7 +1141,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1153,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1166,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClusterSettings) GetRevision() uint64 {
@@ -1137,7 +1209,7 @@ type ChangeSettingsRequest struct {
 
 func (x *ChangeSettingsRequest) Reset() {
 	*x = ChangeSettingsRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1221,7 @@ func (x *ChangeSettingsRequest) String() string {
 func (*ChangeSettingsRequest) ProtoMessage() {}
 
 func (x *ChangeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1234,7 @@ func (x *ChangeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChangeSettingsRequest) GetSettings() *ClusterSettings {
@@ -1189,7 +1261,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1273,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1286,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SplitRequest) GetHash() string {
@@ -1235,7 +1307,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1319,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1332,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SplitResponse) GetLeftFirstHash() string {
@@ -1294,7 +1366,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1378,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1391,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecoverRequest) GetLostNodes() []string {
@@ -1362,7 +1434,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1446,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1459,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecoverResponse) GetLostNodeIds() []string {
@@ -1428,7 +1500,7 @@ type RecoveredGroup struct {
 
 func (x *RecoveredGroup) Reset() {
 	*x = RecoveredGroup{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1512,7 @@ func (x *RecoveredGroup) String() string {
 func (*RecoveredGroup) ProtoMessage() {}
 
 func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1525,7 @@ func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredGroup.ProtoReflect.Descriptor instead.
 func (*RecoveredGroup) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecoveredGroup) GetName() string {
@@ -1509,7 +1581,7 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"node_count\x18\x03 \x01(\rR\tnodeCount\x12'\n" +
 	"\x0fpartition_count\x18\x04 \x01(\rR\x0epartitionCount\"\x12\n" +
-	"\x10GetStatusRequest\"\xca\x03\n" +
+	"\x10GetStatusRequest\"\xf4\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1d\n" +
@@ -1525,7 +1597,8 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"partitions\x120\n" +
 	"\x05total\x18\a \x01(\v2\x1a.qcommit.v1.PartitionUsageR\x05total\x126\n" +
 	"\x17unknown_partition_count\x18\b \x01(\rR\x15unknownPartitionCount\x127\n" +
-	"\bsettings\x18\f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\"O\n" +
+	"\bsettings\x18\f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\x12(\n" +
+	"\x10is_node_isolated\x18\r \x01(\bR\x0eisNodeIsolated\"O\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
@@ -1534,7 +1607,7 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
-	"mapVersion\"\x9c\x04\n" +
+	"mapVersion\"\xe1\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
@@ -1556,7 +1629,11 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\aversion\x18\r \x01(\tR\aversion\x12\x1b\n" +
 	"\tis_silent\x18\x0e \x01(\bR\bisSilent\x12#\n" +
 	"\rproblem_codes\x18\x0f \x03(\tR\fproblemCodes\x12@\n" +
-	"\x1doldest_pending_erasure_age_ms\x18\x14 \x01(\x03R\x19oldestPendingErasureAgeMs\"\xfb\x02\n" +
+	"\x1doldest_pending_erasure_age_ms\x18\x14 \x01(\x03R\x19oldestPendingErasureAgeMs\x12C\n" +
+	"\x0ecommit_latency\x18\x15 \x01(\v2\x1c.qcommit.v1.LatencyQuantilesR\rcommitLatency\"@\n" +
+	"\x10LatencyQuantiles\x12\x15\n" +
+	"\x06p50_ms\x18\x01 \x01(\x01R\x05p50Ms\x12\x15\n" +
+	"\x06p99_ms\x18\x02 \x01(\x01R\x05p99Ms\"\xfb\x02\n" +
 	"\x0fPartitionStatus\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\tR\tfirstHash\x12\x1b\n" +
@@ -1644,7 +1721,7 @@ func file_qcommit_v1_admin_proto_rawDescGZIP() []byte {
 	return file_qcommit_v1_admin_proto_rawDescData
 }
 
-var file_qcommit_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_qcommit_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_qcommit_v1_admin_proto_goTypes = []any{
 	(*InitializeRequest)(nil),     // 0: qcommit.v1.InitializeRequest
 	(*InitializeResponse)(nil),    // 1: qcommit.v1.InitializeResponse
@@ -1653,47 +1730,49 @@ var file_qcommit_v1_admin_proto_goTypes = []any{
 	(*Problem)(nil),               // 4: qcommit.v1.Problem
 	(*ControllerStatus)(nil),      // 5: qcommit.v1.ControllerStatus
 	(*NodeStatus)(nil),            // 6: qcommit.v1.NodeStatus
-	(*PartitionStatus)(nil),       // 7: qcommit.v1.PartitionStatus
-	(*BucketDamage)(nil),          // 8: qcommit.v1.BucketDamage
-	(*PartitionUsage)(nil),        // 9: qcommit.v1.PartitionUsage
-	(*DecommissionRequest)(nil),   // 10: qcommit.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),  // 11: qcommit.v1.DecommissionResponse
-	(*ClusterSettings)(nil),       // 12: qcommit.v1.ClusterSettings
-	(*ChangeSettingsRequest)(nil), // 13: qcommit.v1.ChangeSettingsRequest
-	(*SplitRequest)(nil),          // 14: qcommit.v1.SplitRequest
-	(*SplitResponse)(nil),         // 15: qcommit.v1.SplitResponse
-	(*RecoverRequest)(nil),        // 16: qcommit.v1.RecoverRequest
-	(*RecoverResponse)(nil),       // 17: qcommit.v1.RecoverResponse
-	(*RecoveredGroup)(nil),        // 18: qcommit.v1.RecoveredGroup
+	(*LatencyQuantiles)(nil),      // 7: qcommit.v1.LatencyQuantiles
+	(*PartitionStatus)(nil),       // 8: qcommit.v1.PartitionStatus
+	(*BucketDamage)(nil),          // 9: qcommit.v1.BucketDamage
+	(*PartitionUsage)(nil),        // 10: qcommit.v1.PartitionUsage
+	(*DecommissionRequest)(nil),   // 11: qcommit.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),  // 12: qcommit.v1.DecommissionResponse
+	(*ClusterSettings)(nil),       // 13: qcommit.v1.ClusterSettings
+	(*ChangeSettingsRequest)(nil), // 14: qcommit.v1.ChangeSettingsRequest
+	(*SplitRequest)(nil),          // 15: qcommit.v1.SplitRequest
+	(*SplitResponse)(nil),         // 16: qcommit.v1.SplitResponse
+	(*RecoverRequest)(nil),        // 17: qcommit.v1.RecoverRequest
+	(*RecoverResponse)(nil),       // 18: qcommit.v1.RecoverResponse
+	(*RecoveredGroup)(nil),        // 19: qcommit.v1.RecoveredGroup
 }
 var file_qcommit_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: qcommit.v1.ClusterStatus.problems:type_name -> qcommit.v1.Problem
 	5,  // 1: qcommit.v1.ClusterStatus.controller:type_name -> qcommit.v1.ControllerStatus
 	6,  // 2: qcommit.v1.ClusterStatus.nodes:type_name -> qcommit.v1.NodeStatus
-	7,  // 3: qcommit.v1.ClusterStatus.partitions:type_name -> qcommit.v1.PartitionStatus
-	9,  // 4: qcommit.v1.ClusterStatus.total:type_name -> qcommit.v1.PartitionUsage
-	12, // 5: qcommit.v1.ClusterStatus.settings:type_name -> qcommit.v1.ClusterSettings
-	9,  // 6: qcommit.v1.PartitionStatus.usage:type_name -> qcommit.v1.PartitionUsage
-	8,  // 7: qcommit.v1.PartitionStatus.damage:type_name -> qcommit.v1.BucketDamage
-	12, // 8: qcommit.v1.ChangeSettingsRequest.settings:type_name -> qcommit.v1.ClusterSettings
-	18, // 9: qcommit.v1.RecoverResponse.groups:type_name -> qcommit.v1.RecoveredGroup
-	0,  // 10: qcommit.v1.Admin.Initialize:input_type -> qcommit.v1.InitializeRequest
-	2,  // 11: qcommit.v1.Admin.GetStatus:input_type -> qcommit.v1.GetStatusRequest
-	10, // 12: qcommit.v1.Admin.Decommission:input_type -> qcommit.v1.DecommissionRequest
-	13, // 13: qcommit.v1.Admin.ChangeSettings:input_type -> qcommit.v1.ChangeSettingsRequest
-	14, // 14: qcommit.v1.Admin.Split:input_type -> qcommit.v1.SplitRequest
-	16, // 15: qcommit.v1.Admin.Recover:input_type -> qcommit.v1.RecoverRequest
-	1,  // 16: qcommit.v1.Admin.Initialize:output_type -> qcommit.v1.InitializeResponse
-	3,  // 17: qcommit.v1.Admin.GetStatus:output_type -> qcommit.v1.ClusterStatus
-	11, // 18: qcommit.v1.Admin.Decommission:output_type -> qcommit.v1.DecommissionResponse
-	12, // 19: qcommit.v1.Admin.ChangeSettings:output_type -> qcommit.v1.ClusterSettings
-	15, // 20: qcommit.v1.Admin.Split:output_type -> qcommit.v1.SplitResponse
-	17, // 21: qcommit.v1.Admin.Recover:output_type -> qcommit.v1.RecoverResponse
-	16, // [16:22] is the sub-list for method output_type
-	10, // [10:16] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 3: qcommit.v1.ClusterStatus.partitions:type_name -> qcommit.v1.PartitionStatus
+	10, // 4: qcommit.v1.ClusterStatus.total:type_name -> qcommit.v1.PartitionUsage
+	13, // 5: qcommit.v1.ClusterStatus.settings:type_name -> qcommit.v1.ClusterSettings
+	7,  // 6: qcommit.v1.NodeStatus.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
+	10, // 7: qcommit.v1.PartitionStatus.usage:type_name -> qcommit.v1.PartitionUsage
+	9,  // 8: qcommit.v1.PartitionStatus.damage:type_name -> qcommit.v1.BucketDamage
+	13, // 9: qcommit.v1.ChangeSettingsRequest.settings:type_name -> qcommit.v1.ClusterSettings
+	19, // 10: qcommit.v1.RecoverResponse.groups:type_name -> qcommit.v1.RecoveredGroup
+	0,  // 11: qcommit.v1.Admin.Initialize:input_type -> qcommit.v1.InitializeRequest
+	2,  // 12: qcommit.v1.Admin.GetStatus:input_type -> qcommit.v1.GetStatusRequest
+	11, // 13: qcommit.v1.Admin.Decommission:input_type -> qcommit.v1.DecommissionRequest
+	14, // 14: qcommit.v1.Admin.ChangeSettings:input_type -> qcommit.v1.ChangeSettingsRequest
+	15, // 15: qcommit.v1.Admin.Split:input_type -> qcommit.v1.SplitRequest
+	17, // 16: qcommit.v1.Admin.Recover:input_type -> qcommit.v1.RecoverRequest
+	1,  // 17: qcommit.v1.Admin.Initialize:output_type -> qcommit.v1.InitializeResponse
+	3,  // 18: qcommit.v1.Admin.GetStatus:output_type -> qcommit.v1.ClusterStatus
+	12, // 19: qcommit.v1.Admin.Decommission:output_type -> qcommit.v1.DecommissionResponse
+	13, // 20: qcommit.v1.Admin.ChangeSettings:output_type -> qcommit.v1.ClusterSettings
+	16, // 21: qcommit.v1.Admin.Split:output_type -> qcommit.v1.SplitResponse
+	18, // 22: qcommit.v1.Admin.Recover:output_type -> qcommit.v1.RecoverResponse
+	17, // [17:23] is the sub-list for method output_type
+	11, // [11:17] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_v1_admin_proto_init() }
@@ -1707,7 +1786,7 @@ func file_qcommit_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_v1_admin_proto_rawDesc), len(file_qcommit_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -97,6 +97,20 @@ func (b browser) checkLink(path, expectedText string) {
 	b.waitForText("Flush backlog")
 }
 
+func (b browser) waitForRefresh() {
+	const shownTime = `document.querySelector("time").textContent`
+	b.waitForCondition(fmt.Sprintf("%s !== %q", shownTime, b.evaluateScript(shownTime)))
+}
+
+func (b browser) checkRefreshKeepsSelection(selector string) {
+	expected := b.evaluateScript(
+		fmt.Sprintf("(getSelection().selectAllChildren(document.querySelector(%q)), getSelection())", selector))
+	b.waitForRefresh()
+	if actual := b.evaluateScript("getSelection()"); actual == "" || actual != expected {
+		b.t.Errorf("the selection is %q after a refresh; expected %q", actual, expected)
+	}
+}
+
 func (b browser) checkPhoneLayout() {
 	requireNoError(b.t, chromedp.Do(b.ctx, chromedp.EmulateViewport(360, 640, chromedp.EmulateMobile)))
 	b.saveScreenshot("phone")
@@ -105,8 +119,8 @@ func (b browser) checkPhoneLayout() {
 	if names := b.evaluateScript(clippedElements); names != "" {
 		b.t.Errorf("these elements exceed a width of 360 pixels: %.100s", names)
 	}
-	b.evaluateScript(`(scrollTo(0, 250), window.isSamePage = true, document.querySelector("h1").dataset.isOld = true)`)
-	b.waitForCondition(`!document.querySelector("h1").dataset.isOld`)
+	b.evaluateScript(`(scrollTo(0, 250), window.isSamePage = true)`)
+	b.waitForRefresh()
 	if b.evaluateScript("window.isSamePage && scrollY > 0") != "true" {
 		b.t.Error("the refresh has reloaded the page or reset the scroll position")
 	}
@@ -129,6 +143,9 @@ func TestStatusPageInBrowser(t *testing.T) {
 
 	f.Nodes[2].Kill()
 	b.waitForText("node_unreachable")
+	b.checkRefreshKeepsSelection("#node_unreachable")
+	b.checkRefreshKeepsSelection("td code")
+	b.saveScreenshot("problems")
 	b.checkPhoneLayout()
 	b.checkLink("/v1/status", "cluster_id")
 	b.checkLink("/metrics", "qcommit_writes_total")

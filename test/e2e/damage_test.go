@@ -47,7 +47,7 @@ func (f *fixture) findObject(store objstore.Store, suffix, text string) (key str
 func (f *fixture) waitForStatusText(text string) {
 	f.t.Helper()
 	waitUntil(f.ctx, f.t, func() error {
-		output, err := f.RunCommand(f.ctx, "status", "--endpoints", f.Nodes[0].GRPCAddress)
+		output, err := f.RunStatusCommand(f.ctx, "--endpoints", f.Nodes[0].GRPCAddress)
 		if err == nil && !strings.Contains(string(output), text) {
 			return fmt.Errorf("the status lacks %q:\n%s", text, output)
 		}
@@ -132,7 +132,7 @@ func TestFlippedBitAffectsOneSessionUntilItsObjectIsRestored(t *testing.T) {
 
 	f.requireDataLossInEveryInterface("damaged")
 	f.requireRead(&client.ReadRequest{SessionId: "damaged", FromIndex: new(uint64(1))}, "later")
-	f.waitForStatusText(fmt.Sprintf(`sessions "damaged" in objects %q`, key))
+	f.waitForStatusText(fmt.Sprintf(`1 session ("damaged"), 1 object (%q)`, key))
 	waitUntil(f.ctx, t, func() error {
 		for _, node := range f.Nodes {
 			if strings.Contains(f.fetchHTTPText(node, http.MethodGet, "/metrics", ""), "qcommit_damaged_sessions 1\n") {

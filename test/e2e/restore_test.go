@@ -195,7 +195,7 @@ func TestInitOnEmptiedBucketIsRefused(t *testing.T) {
 	f.commitMessages("session", "a")
 	f.flushAll()
 	waitUntil(f.ctx, t, func() error {
-		status := string(f.runCommand("status", "--json", "--endpoints", f.GetEndpoints()[0]))
+		status := f.getStatusText("--json")
 		store, keys := f.listStoreKeys()
 		if len(keys) == 0 && strings.Contains(status, "wrong_store") {
 			return nil

@@ -17,7 +17,7 @@ func TestStatusNamesSlowNodeThatLeadsNothing(t *testing.T) {
 	expected := regexp.MustCompile(address + ` .* live +\d+ +0 (?s:.*)` +
 		`SLOW NODE +REASON\n` + address + ` .* ms, typical`)
 	waitUntil(f.ctx, t, func() error {
-		if output := f.runCommand("status", "--endpoints", f.Nodes[0].GRPCAddress); !expected.Match(output) {
+		if output := f.getStatusText(); !expected.MatchString(output) {
 			return fmt.Errorf("the status is:\n%s", output)
 		}
 		return nil

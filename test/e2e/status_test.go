@@ -3,12 +3,20 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 	"github.com/qcommit/qcommit/internal/devtools/fakestore"
+	"github.com/qcommit/qcommit/internal/security"
 )
 
 func matchPattern(text, pattern string) error {
@@ -18,11 +26,19 @@ func matchPattern(text, pattern string) error {
 	return nil
 }
 
+// getStatusText returns the output of qcommit status for the first node, with or without problems.
+func (f *fixture) getStatusText(arguments ...string) string {
+	f.t.Helper()
+	output, err := f.RunStatusCommand(f.ctx, append(arguments, "--endpoints", f.Nodes[0].GRPCAddress)...)
+	requireNoError(f.t, err)
+	return string(output)
+}
+
 // waitForStatusPattern returns the first output of qcommit status that matches.
 func (f *fixture) waitForStatusPattern(pattern string) (output string) {
 	f.t.Helper()
 	waitUntil(f.ctx, f.t, func() error {
-		output = string(f.runCommand("status", "--endpoints", f.Nodes[0].GRPCAddress))
+		output = f.getStatusText()
 		return matchPattern(output, pattern)
 	})
 	return output
@@ -56,6 +72,12 @@ func TestStatusShowsUnknownInsteadOfZero(t *testing.T) {
 	f.Nodes[2].Kill()
 	output := f.waitForStatusPattern(`stop at the next failure: (\w{16}[^\n]*){3}`)
 	requireNoError(t, matchPattern(output, "2 of 3 nodes live"))
+	for _, format := range []string{"--json=false", "--json=true"} {
+		_, err := f.RunCommand(f.ctx, "status", format, "--endpoints", f.Nodes[0].GRPCAddress)
+		requireErrorText(t, err, "exit status 2")
+	}
+	_, err := f.RunCommand(f.ctx, "status", "--endpoints", f.Nodes[2].GRPCAddress)
+	requireErrorText(t, err, "exit status 1")
 	requireNoError(t, matchPattern(output, `(\n\w{16} .* underreplicated){3}`))
 	f.waitForMetric(2, "qcommit_controller_underreplicated_groups 4")
 
@@ -105,4 +127,91 @@ func TestOldestUnflushedAgeSurvivesRestart(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestStatusIsHealthyRightAfterInit(t *testing.T) {
+	f := startFixture(t)
+	for round := range 3 {
+		f.KillNodes()
+		for _, node := range f.Nodes {
+			requireNoError(t, node.Wipe(), node.Start("--store", f.formatStoreURL(fmt.Sprint("qcommit/round-", round))))
+		}
+		f.runCommand("init", "--endpoints", strings.Join(f.GetEndpoints(), ","))
+		f.runCommand("status", "--endpoints", f.Nodes[round].GRPCAddress)
+	}
+}
+
+func TestStatusReportsNodeThatAcceptsRevokedToken(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, devcluster.Options{IsSecure: true})
+	f.runCommand("credentials", "add-token", "leaked", "--role=read-only", "--credentials-dir", f.CredentialsDirectory)
+	separateDirectory := filepath.Join(t.TempDir(), "credentials")
+	requireNoError(t, os.CopyFS(separateDirectory, os.DirFS(f.CredentialsDirectory)))
+	node := f.Nodes[2]
+	requireNoError(t, node.Stop(), node.Start("--credentials-dir", separateDirectory), node.WaitUntilReady(f.ctx))
+	f.waitForStatusPattern("No problems")
+
+	f.runCommand("credentials", "revoke-token", "leaked", "--credentials-dir", f.CredentialsDirectory)
+	f.waitForStatusPattern(`PROBLEM tokens_differ\n.*: ` + node.GRPCAddress + ` \(2 tokens`)
+	tokens, err := os.ReadFile(filepath.Join(f.CredentialsDirectory, security.TokensFileName))
+	path := filepath.Join(separateDirectory, security.TokensFileName)
+	requireNoError(t, err, os.WriteFile(path, tokens[:len(tokens)/2], 0o600))
+	f.waitForStatusPattern(`PROBLEM credentials_invalid\n.*: ` + node.GRPCAddress + ` \(.*tokens.json`)
+	requireNoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(string(tokens), "\n", "\r\n")), 0o600))
+	f.waitForStatusPattern("No problems")
+}
+
+func TestStatusReportsVersionedBucket(t *testing.T) {
+	t.Parallel()
+	store, err := fakestore.Start(fakestore.Options{Bucket: "qcommit"})
+	requireNoError(t, err)
+	t.Cleanup(func() { store.Close() })
+	storeURL, err := url.Parse(store.Endpoint())
+	requireNoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(storeURL)
+	versionedStore := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("X-Amz-Version-Id", "version-1")
+		proxy.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(versionedStore.Close)
+	f := startCluster(t, devcluster.Options{StoreURL: "s3://qcommit/dev?endpoint=" + versionedStore.URL})
+	f.waitForStatusPattern("PROBLEM bucket_versioned")
+	f.restartAllNodes()
+	requireNoError(t, matchPattern(f.getStatusText(), "PROBLEM bucket_versioned"))
+	for _, node := range f.Nodes {
+		requireNoError(t, node.Stop(), node.Start("--allow-versioned-bucket"), node.WaitUntilReady(f.ctx))
+	}
+	f.waitForStatusPattern("No problems")
+}
+
+func TestIsolatedNodeReportsOnlyWhatItKnows(t *testing.T) {
+	f := startFixture(t, "--test-faults")
+	addresses := f.GetEndpoints()
+	requireNoError(t, f.Nodes[0].SetFaults(f.ctx, devcluster.Faults{BlockedAddresses: addresses[1:]}))
+	for _, node := range f.Nodes[1:] {
+		requireNoError(t, node.SetFaults(f.ctx, devcluster.Faults{BlockedAddresses: addresses[:1]}))
+	}
+	output := f.waitForStatusPattern(`0 of \d+ partitions with a`)
+	_, page := f.fetchPage(f.Nodes[0], "/")
+	falseClaims := regexp.MustCompile(`refuse commits|Restart (each|the)|No problems|is healthy|> *no leader`)
+	if claim := falseClaims.FindString(output + page); claim != "" {
+		t.Fatalf("the isolated node says %q:\n%s", claim, output)
+	}
+	requireNoError(t, matchPattern(output, "PROBLEM node_isolated"), matchPattern(page, ">status is unknown<"))
+	waitUntil(f.ctx, t, func() error {
+		output, err := f.RunStatusCommand(f.ctx, "--endpoints", strings.Join(addresses, ","))
+		return errors.Join(err, matchPattern(string(output), `Nodes do not report: `+addresses[0]+`\.`))
+	})
+}
+
+func TestEveryNodeShowsCommitLatency(t *testing.T) {
+	f := startFixture(t)
+	for _, node := range f.Nodes { // At most one of them leads the session.
+		waitUntil(f.ctx, t, func() error {
+			f.commitMessages("chat", "text")
+			_, page := f.fetchPage(node, "/")
+			return matchPattern(page, `Commit p99, slowest node</dt><dd>[0-9.]+ ms`)
+		})
+	}
+	f.waitForStatusPattern("p99: none")
 }

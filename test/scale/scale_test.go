@@ -103,7 +103,11 @@ func (s *scaleTest) waitForStatus(description string, isExpected func(*pb.Cluste
 	s.Helper()
 	for start := time.Now(); ; time.Sleep(250 * time.Millisecond) {
 		status := &pb.ClusterStatus{}
-		if err := protojson.Unmarshal(s.runCommand("status"), status); err != nil {
+		output, err := s.cluster.RunStatusCommand(s.Context(), "--json", "--endpoints", s.endpoint)
+		if err == nil {
+			err = protojson.Unmarshal(output, status)
+		}
+		if err != nil {
 			s.Fatal(err)
 		}
 		if isExpected(status) {

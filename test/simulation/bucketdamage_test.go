@@ -100,6 +100,26 @@ func TestScrubFindsDamageWithDefaultSettings(t *testing.T) {
 	})
 }
 
+func TestKnownDamageStaysInStatusThroughRestarts(t *testing.T) {
+	runDamageScenarios(t, nil, func(s *scenario, damage objectDamage) {
+		key, original := s.damageLastSession(damage)
+		s.waitForProblemText("data_damaged", `"c/2"`)
+		s.sleep(5 * time.Second) // A merge records the object in the manifest.
+		s.loseAllPower()
+		for end := s.scheduler.Elapsed() + 20*time.Second; s.scheduler.Elapsed() < end; s.sleep(pollInterval) {
+			m := drawElement(s.random, s.machines...)
+			status, _ := callMachine(s.world, m, time.Second, func(ctx context.Context) (*pb.ClusterStatus, error) {
+				return m.node.Agent().GetStatus(ctx)
+			})
+			if status.GetIsHealthy() {
+				s.fail("%s reports no problem, although %s is still damaged", m.address, key)
+			}
+		}
+		s.waitForProblemText("data_damaged", `"c/2"`)
+		s.restoreObject(key, original)
+	})
+}
+
 func TestRebuildTakesDamagedIndexFileFromOtherReplicas(t *testing.T) {
 	runDamageScenarios(t, nil, func(s *scenario, damage objectDamage) {
 		s.commitToAllSessions()

@@ -25,6 +25,8 @@ type View struct {
 	LiveNodeCount, LedPartitionCount int
 	// Versions lists the versions of the live nodes.
 	Versions string
+	// CommitP50 and CommitP99 are the highest values of any node.
+	CommitP50, CommitP99 string
 }
 
 // Usage is a formatted pb.PartitionUsage.
@@ -36,22 +38,26 @@ type Usage struct {
 type Node struct {
 	*pb.NodeStatus
 	Health, Version, CommitRate, RelativeLoad, BufferFill, OldestErasure string
+	CommitP99                                                            string
 	IsHealthy                                                            bool
 }
 
 // Partition is one row of the partition table.
 type Partition struct {
 	*pb.PartitionStatus
-	Usage     Usage
-	Health    string
-	IsHealthy bool
+	Usage          Usage
+	Leader, Health string
+	IsHealthy      bool
 }
 
 // New accepts a nil status.
 func New(status *pb.ClusterStatus) View {
 	var view View
 	versionCounts, isLive := map[string]int{}, map[string]bool{}
+	var p50Ms, p99Ms float64
 	for _, node := range status.GetNodes() {
+		p50Ms = max(p50Ms, node.CommitLatency.GetP50Ms())
+		p99Ms = max(p99Ms, node.CommitLatency.GetP99Ms())
 		row := newNode(node)
 		view.Nodes = append(view.Nodes, row)
 		if isReporting(node) {
@@ -61,14 +67,25 @@ func New(status *pb.ClusterStatus) View {
 		}
 	}
 	for _, partition := range status.GetPartitions() {
-		view.Partitions = append(view.Partitions, newPartition(partition, isLive))
+		view.Partitions = append(view.Partitions, newPartition(partition, isLive, status.IsNodeIsolated))
 		if partition.LeaderAddress != "" {
 			view.LedPartitionCount++
 		}
 	}
 	view.Versions = formatVersions(versionCounts)
 	view.Total = formatUsage(status.GetTotal(), view.LedPartitionCount, len(view.Partitions))
+	view.CommitP50, view.CommitP99 = formatLatency(p50Ms), formatLatency(p99Ms)
+	if view.LedPartitionCount == 0 || status.GetIsNodeIsolated() {
+		view.CommitP50, view.CommitP99 = Unknown, Unknown
+	}
 	return view
+}
+
+func formatLatency(boundMs float64) string {
+	if boundMs == 0 {
+		return "none"
+	}
+	return fmt.Sprintf("%.5g ms", boundMs)
 }
 
 func isReporting(node *pb.NodeStatus) bool {
@@ -78,7 +95,7 @@ func isReporting(node *pb.NodeStatus) bool {
 func newNode(node *pb.NodeStatus) Node {
 	row := Node{
 		NodeStatus: node, Health: node.State, Version: cmp.Or(node.Version, Unknown),
-		CommitRate: Unknown, RelativeLoad: Unknown, BufferFill: Unknown,
+		CommitRate: Unknown, RelativeLoad: Unknown, BufferFill: Unknown, CommitP99: Unknown,
 		OldestErasure: formatAge(node.OldestPendingErasureAgeMs),
 		IsHealthy:     node.State == "live" && len(node.ProblemCodes) == 0 && node.SlowReason == "",
 	}
@@ -89,6 +106,7 @@ func newNode(node *pb.NodeStatus) Node {
 	}
 	if isReporting(node) {
 		row.CommitRate = fmt.Sprintf("%.0f", node.CommitsPerS)
+		row.CommitP99 = formatLatency(node.CommitLatency.GetP99Ms())
 		row.RelativeLoad = fmt.Sprintf("%.2f", node.RelativeLoad)
 		row.BufferFill = fmt.Sprintf("%.0f%%", 100*node.BufferFill)
 	} else if node.OldestPendingErasureAgeMs == 0 {
@@ -97,11 +115,14 @@ func newNode(node *pb.NodeStatus) Node {
 	return row
 }
 
-func newPartition(partition *pb.PartitionStatus, isLive map[string]bool) Partition {
-	row := Partition{PartitionStatus: partition, Usage: formatUsage(partition.Usage, 1, 1)}
+func newPartition(partition *pb.PartitionStatus, isLive map[string]bool, isNodeIsolated bool) Partition {
+	row := Partition{PartitionStatus: partition, Leader: partition.LeaderAddress}
+	row.Usage = formatUsage(partition.Usage, 1, 1)
 	switch {
+	case partition.LeaderAddress == "" && isNodeIsolated:
+		row.Leader, row.Health, row.Usage = Unknown, Unknown, formatUsage(partition.Usage, 0, 1)
 	case partition.LeaderAddress == "":
-		row.Health, row.Usage = "no leader", formatUsage(partition.Usage, 0, 1)
+		row.Leader, row.Health, row.Usage = "none", "no leader", formatUsage(partition.Usage, 0, 1)
 	case len(partition.ProblemCodes) > 0:
 		row.Health = strings.ReplaceAll(strings.Join(partition.ProblemCodes, ", "), "partition_", "")
 	case slices.ContainsFunc(partition.Addresses, func(address string) bool { return !isLive[address] }):

@@ -17,6 +17,7 @@ const maxNamedSubjects = 5
 type finding struct {
 	// ownerID is the formatted ID of the node or the group.
 	ownerID string
+	// subject is empty if the finding only marks its owner, because another one describes them all.
 	subject string
 	// detail is optional. Subjects with equal details share it in the message.
 	detail string
@@ -67,6 +68,7 @@ func (f findings) applyToStatus(status *pb.ClusterStatus) {
 }
 
 func formatFindings(all []finding) string {
+	all = slices.DeleteFunc(slices.Clone(all), func(found finding) bool { return found.subject == "" })
 	var details, parts []string
 	subjectsByDetail := map[string][]string{}
 	for _, found := range all[:min(len(all), maxNamedSubjects)] {

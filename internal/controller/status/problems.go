@@ -1,6 +1,7 @@
 package status
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -26,6 +27,9 @@ type problemKind struct{ code, summary, action string }
 
 // problemKinds is ordered by severity.
 var problemKinds = []problemKind{
+	{"node_isolated", "The called node reaches too few nodes to know the cluster's state",
+		"Ask another node for the status. If it answers, repair the called node's network. If the other " +
+			"machines are down, start them with their disks; if those are permanently lost, run qcommit recover."},
 	{"log_behind_bucket", "Partitions whose disks are older than the bucket refuse commits and reads",
 		"Start the nodes with their current disks. If those are lost, run qcommit recover --from-bucket."},
 	{"bucket_behind_log", "The bucket is an older copy, so partitions neither flush nor delete",
@@ -42,6 +46,10 @@ var problemKinds = []problemKind{
 	{"node_dead", "Nodes are dead", "Restart each node, start an empty one at its address, or remove it with qcommit decommission."},
 	{"node_unreachable", "Nodes do not report", "Restart each node or repair its network. Its replicas move after --dead-node-timeout."},
 	{"partition_underreplicated", "Groups with fewer than 3 live voters stop at the next failure", "Restart the missing nodes or wait for the repair. Add a node if fewer than 3 are live."},
+	{"tokens_differ", "The nodes accept different tokens, so a revoked token may still work, or a new one fail",
+		"Copy the current tokens.json to every node. qcommit credentials list-tokens shows what a node's file has."},
+	{"credentials_invalid", "Nodes cannot load their changed credentials, and keep the previous tokens or certificate",
+		"Correct the file. Until then a revocation has no effect, and the node cannot restart."},
 	{"compaction_failing", "Compaction fails, so reads get slower and removed messages are not erased",
 		"Check that the object store accepts GET and PUT, and the leaders' logs."},
 	{"collection_failing", "Replaced objects cannot be deleted, so the bucket grows and keeps removed messages",
@@ -49,6 +57,8 @@ var problemKinds = []problemKind{
 	{"scrub_failing", "The bucket cannot be checked or repaired",
 		"Check that the object store accepts LIST, GET and PUT, and run qcommit verify."},
 	{"erasure_overdue", "Removed messages are still in the bucket after the erase deadline", "Check that the object store accepts PUT and DELETE, and the leaders' logs."},
+	{"bucket_versioned", "The bucket has versioning, so erased messages remain in noncurrent versions. Reported by",
+		"Add a lifecycle rule that expires noncurrent versions, and start the nodes with --allow-versioned-bucket."},
 	{"disk_erasure_overdue", "Disks may still hold removed messages after the erase deadline",
 		"Start each stopped node, and delete its former WAL directories. " +
 			"If its disk is gone, run qcommit decommission --disk-destroyed."},
@@ -87,7 +97,25 @@ func findProblems(input Input, status *pb.ClusterStatus) findings {
 	}
 	found.inspectSettingFlags(input)
 	found.inspectErasures(input)
+	found.inspectDamage(status.Partitions)
+	found.inspectProcesses(input)
+	if input.IsolatedNode != nil {
+		found.reportIsolation(input.IsolatedNode, status)
+	}
 	return found
+}
+
+// reportIsolation replaces the findings that follow from silence, because the cause may be the network of
+// observer alone.
+func (f findings) reportIsolation(observer *clustermap.Node, status *pb.ClusterStatus) {
+	f.addNode("node_isolated", observer, fmt.Sprintf("%d of %d partitions are unknown; no answer from %s",
+		status.UnknownPartitionCount, len(status.Partitions), formatFindings(f["node_unreachable"])))
+	for _, code := range []string{
+		"partition_unavailable", "controller_unavailable", "partition_underreplicated", "node_unreachable",
+		"replica_waiting",
+	} {
+		delete(f, code)
+	}
 }
 
 // IsUnderreplicated reports whether too few of the group's voters are on nodes that report.

@@ -33,6 +33,8 @@ type Input struct {
 	Settings *pb.ClusterSettings
 	// The settings that decide when a delay is a problem.
 	FlushInterval, EraseDeadline time.Duration
+	// IsolatedNode is the observing node if the state of most nodes is unknown to it, and otherwise nil.
+	IsolatedNode *clustermap.Node
 }
 
 // BuildStatus returns the status of an initialized cluster.
@@ -51,6 +53,7 @@ func BuildStatus(input Input) *pb.ClusterStatus {
 		}
 	}
 	status.Settings = input.Settings
+	status.IsNodeIsolated = input.IsolatedNode != nil
 	status.Nodes = buildNodes(input)
 	for _, node := range status.Nodes {
 		addUsage(status.Total, &pb.PartitionUsage{OldestPendingErasureAgeMs: node.OldestPendingErasureAgeMs})
@@ -67,6 +70,26 @@ func BuildNodeStatus(record *clustermap.Node, version string, problem *pb.Proble
 		Problems: []*pb.Problem{problem}, Controller: &pb.ControllerStatus{}, Total: &pb.PartitionUsage{},
 		Nodes: []*pb.NodeStatus{node},
 	}
+}
+
+// IsSettling reports whether status has a problem that normally ends by itself within a second: the node
+// waits for its first map, or a group has no leader although all of its voters report.
+func IsSettling(status *pb.ClusterStatus) bool {
+	isReporting := map[string]bool{}
+	for _, node := range status.Nodes {
+		if slices.Contains(node.ProblemCodes, "no_cluster_map") {
+			return true
+		}
+		isReporting[node.Address] = isReporting[node.Address] || !node.IsSilent
+	}
+	isElecting := func(leaderAddress string, voterAddresses []string) bool {
+		isSilent := func(address string) bool { return !isReporting[address] }
+		return leaderAddress == "" && len(voterAddresses) > 0 && !slices.ContainsFunc(voterAddresses, isSilent)
+	}
+	return isElecting(status.Controller.GetLeaderAddress(), status.Controller.GetAddresses()) ||
+		slices.ContainsFunc(status.Partitions, func(partition *pb.PartitionStatus) bool {
+			return isElecting(partition.LeaderAddress, partition.Addresses)
+		})
 }
 
 func buildPartition(input Input, group *clustermap.Group) *pb.PartitionStatus {
@@ -109,6 +132,7 @@ func buildNodes(input Input) (nodes []*pb.NodeStatus) {
 		report := input.Observations.GetNodeReport(record.Id)
 		node := newNodeStatus(record, report != nil)
 		node.Version, node.IsSilent = report.GetVersion(), report == nil
+		node.CommitLatency = report.GetProcess().GetCommitLatency()
 		recordedAgeMs := getAgeMs(record.PendingErasureTime, input.Now)
 		node.OldestPendingErasureAgeMs = max(recordedAgeMs, report.GetPendingErasureAgeMs())
 		if report.GetHasSetAsideLog() { // It can have the bytes of any earlier removal.

@@ -96,3 +96,38 @@ func TestEqualStoreErrorsAreSummarizedOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestDamageMessageCountsSessionsOfAllPartitions(t *testing.T) {
+	status := buildTestStatus(12, func(o *fakeObservations) {
+		for id, report := range o.leaders {
+			if id != clustermap.ControllerID {
+				report.Damage = &pb.BucketDamage{
+					SessionCount: 100, SessionIds: slices.Repeat([]string{"chat"}, 20),
+					ObjectCount: 1, ObjectKeys: []string{"key"},
+				}
+			}
+		}
+	})
+	message := status.Problems[0].Message
+	for _, expected := range []string{"1200 sessions (", `"chat" and 1180 more)`, "12 objects (", `"key" and 7 more)`} {
+		if !strings.Contains(message, expected) {
+			t.Errorf("message = %q; expected %q in it", message, expected)
+		}
+	}
+	if codes := status.Partitions[11].ProblemCodes; !slices.Equal(codes, []string{"data_damaged"}) {
+		t.Errorf("the last partition has the problems %q; expected data_damaged", codes)
+	}
+}
+
+func TestNodeWithOtherTokensIsNamedInLargeCluster(t *testing.T) {
+	status := buildTestStatus(100, func(o *fakeObservations) {
+		for _, report := range o.nodes {
+			report.Process = &controllerpb.ProcessReport{TokenSetDigest: 1}
+		}
+		o.nodes[1].Process = nil // It runs an earlier release.
+		o.nodes[77].Process.TokenSetDigest = 2
+	})
+	if len(status.Problems) != 1 || !strings.Contains(status.Problems[0].Message, ": node77:1 (") {
+		t.Errorf("got problems %v, expected tokens_differ with node77:1 first", status.Problems)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/grpcdial"
@@ -22,6 +23,15 @@ func (n *Node) GetStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return pb.NewAdminClient(connection).GetStatus(ctx, &pb.GetStatusRequest{})
+}
+
+// RunStatusCommand runs qcommit status. A status with problems is no error.
+func (c *Cluster) RunStatusCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+	output, err := c.RunCommand(ctx, append([]string{"status"}, arguments...)...)
+	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit && exit.ExitCode() == 2 && len(output) > 0 {
+		return output, nil
+	}
+	return output, err
 }
 
 // WaitUntilRepaired waits until nodes are ready and are the only members of the cluster, every

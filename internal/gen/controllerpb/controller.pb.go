@@ -1222,8 +1222,10 @@ type NodeReport struct {
 	Version string `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	// Empty unless most of the node's recent reads from the object store have failed.
 	StoreReadError string `protobuf:"bytes,91,opt,name=store_read_error,json=storeReadError,proto3" json:"store_read_error,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent from a node of a release without this field.
+	Process       *ProcessReport `protobuf:"bytes,92,opt,name=process,proto3" json:"process,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -1396,6 +1398,94 @@ func (x *NodeReport) GetStoreReadError() string {
 	return ""
 }
 
+func (x *NodeReport) GetProcess() *ProcessReport {
+	if x != nil {
+		return x.Process
+	}
+	return nil
+}
+
+// ProcessReport describes the parts of a node's process that serve clients and call the object store.
+type ProcessReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Equal on nodes that accept the same tokens with the same rights. 0 without credentials.
+	TokenSetDigest uint64 `protobuf:"fixed64,1,opt,name=token_set_digest,json=tokenSetDigest,proto3" json:"token_set_digest,omitempty"`
+	TokenCount     uint32 `protobuf:"varint,2,opt,name=token_count,json=tokenCount,proto3" json:"token_count,omitempty"`
+	// Why the node keeps its previous tokens or certificate although the files have changed.
+	CredentialsError string `protobuf:"bytes,3,opt,name=credentials_error,json=credentialsError,proto3" json:"credentials_error,omitempty"`
+	// The bucket has versioning, and the node was not started with --allow-versioned-bucket.
+	HasUnexpectedVersioning bool `protobuf:"varint,4,opt,name=has_unexpected_versioning,json=hasUnexpectedVersioning,proto3" json:"has_unexpected_versioning,omitempty"`
+	// Absent unless the node has answered commits in the last seconds.
+	CommitLatency *qcommitv1.LatencyQuantiles `protobuf:"bytes,5,opt,name=commit_latency,json=commitLatency,proto3" json:"commit_latency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProcessReport) Reset() {
+	*x = ProcessReport{}
+	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProcessReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProcessReport) ProtoMessage() {}
+
+func (x *ProcessReport) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProcessReport.ProtoReflect.Descriptor instead.
+func (*ProcessReport) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ProcessReport) GetTokenSetDigest() uint64 {
+	if x != nil {
+		return x.TokenSetDigest
+	}
+	return 0
+}
+
+func (x *ProcessReport) GetTokenCount() uint32 {
+	if x != nil {
+		return x.TokenCount
+	}
+	return 0
+}
+
+func (x *ProcessReport) GetCredentialsError() string {
+	if x != nil {
+		return x.CredentialsError
+	}
+	return ""
+}
+
+func (x *ProcessReport) GetHasUnexpectedVersioning() bool {
+	if x != nil {
+		return x.HasUnexpectedVersioning
+	}
+	return false
+}
+
+func (x *ProcessReport) GetCommitLatency() *qcommitv1.LatencyQuantiles {
+	if x != nil {
+		return x.CommitLatency
+	}
+	return nil
+}
+
 type LeaderHint struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	FirstHash uint64                 `protobuf:"fixed64,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
@@ -1407,7 +1497,7 @@ type LeaderHint struct {
 
 func (x *LeaderHint) Reset() {
 	*x = LeaderHint{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1509,7 @@ func (x *LeaderHint) String() string {
 func (*LeaderHint) ProtoMessage() {}
 
 func (x *LeaderHint) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1522,7 @@ func (x *LeaderHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHint.ProtoReflect.Descriptor instead.
 func (*LeaderHint) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{13}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LeaderHint) GetFirstHash() uint64 {
@@ -1468,7 +1558,7 @@ type ReportReply struct {
 
 func (x *ReportReply) Reset() {
 	*x = ReportReply{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1570,7 @@ func (x *ReportReply) String() string {
 func (*ReportReply) ProtoMessage() {}
 
 func (x *ReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1583,7 @@ func (x *ReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReply.ProtoReflect.Descriptor instead.
 func (*ReportReply) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{14}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportReply) GetUpdate() *MapUpdate {
@@ -1548,7 +1638,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1650,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1663,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{15}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProbeRequest) GetStoreKey() string {
@@ -1591,7 +1681,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1693,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1706,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{16}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{17}
 }
 
 // Invitation asks a node without a cluster ID to join a cluster.
@@ -1629,7 +1719,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1731,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1744,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{17}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Invitation) GetClusterId() uint64 {
@@ -1678,7 +1768,7 @@ type LostNodes struct {
 
 func (x *LostNodes) Reset() {
 	*x = LostNodes{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1780,7 @@ func (x *LostNodes) String() string {
 func (*LostNodes) ProtoMessage() {}
 
 func (x *LostNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1793,7 @@ func (x *LostNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostNodes.ProtoReflect.Descriptor instead.
 func (*LostNodes) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{18}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LostNodes) GetNodeIds() []uint64 {
@@ -1738,7 +1828,7 @@ type IndexPagesRequest struct {
 
 func (x *IndexPagesRequest) Reset() {
 	*x = IndexPagesRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1840,7 @@ func (x *IndexPagesRequest) String() string {
 func (*IndexPagesRequest) ProtoMessage() {}
 
 func (x *IndexPagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1853,7 @@ func (x *IndexPagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPagesRequest.ProtoReflect.Descriptor instead.
 func (*IndexPagesRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{19}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *IndexPagesRequest) GetFile() *formatpb.IndexFile {
@@ -1791,7 +1881,7 @@ type ControlError struct {
 
 func (x *ControlError) Reset() {
 	*x = ControlError{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[20]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1893,7 @@ func (x *ControlError) String() string {
 func (*ControlError) ProtoMessage() {}
 
 func (x *ControlError) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[20]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1906,7 @@ func (x *ControlError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlError.ProtoReflect.Descriptor instead.
 func (*ControlError) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{20}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ControlError) GetCode() uint32 {
@@ -1874,7 +1964,7 @@ type ControlMessage struct {
 
 func (x *ControlMessage) Reset() {
 	*x = ControlMessage{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1976,7 @@ func (x *ControlMessage) String() string {
 func (*ControlMessage) ProtoMessage() {}
 
 func (x *ControlMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1989,7 @@ func (x *ControlMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlMessage.ProtoReflect.Descriptor instead.
 func (*ControlMessage) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{21}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ControlMessage) GetProtocolVersion() uint32 {
@@ -2378,7 +2468,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"round_trip\x18\x01 \x01(\v2 .qcommit.internal.LatencySummaryR\troundTrip\x12?\n" +
 	"\n" +
 	"loop_delay\x18\x02 \x01(\v2 .qcommit.internal.LatencySummaryR\tloopDelay\x124\n" +
-	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\xda\x06\n" +
+	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\x95\a\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.qcommit.internal.NodeRecordR\x04node\x125\n" +
@@ -2403,7 +2493,15 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\alatency\x18\x10 \x01(\v2\x1d.qcommit.internal.NodeLatencyR\alatency\x129\n" +
 	"\x19max_bucket_format_version\x18P \x01(\rR\x16maxBucketFormatVersion\x12\x18\n" +
 	"\aversion\x18Z \x01(\tR\aversion\x12(\n" +
-	"\x10store_read_error\x18[ \x01(\tR\x0estoreReadError\"D\n" +
+	"\x10store_read_error\x18[ \x01(\tR\x0estoreReadError\x129\n" +
+	"\aprocess\x18\\ \x01(\v2\x1f.qcommit.internal.ProcessReportR\aprocess\"\x88\x02\n" +
+	"\rProcessReport\x12(\n" +
+	"\x10token_set_digest\x18\x01 \x01(\x06R\x0etokenSetDigest\x12\x1f\n" +
+	"\vtoken_count\x18\x02 \x01(\rR\n" +
+	"tokenCount\x12+\n" +
+	"\x11credentials_error\x18\x03 \x01(\tR\x10credentialsError\x12:\n" +
+	"\x19has_unexpected_versioning\x18\x04 \x01(\bR\x17hasUnexpectedVersioning\x12C\n" +
+	"\x0ecommit_latency\x18\x05 \x01(\v2\x1c.qcommit.v1.LatencyQuantilesR\rcommitLatency\"D\n" +
 	"\n" +
 	"LeaderHint\x12\x1d\n" +
 	"\n" +
@@ -2499,7 +2597,7 @@ func file_qcommit_internal_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_internal_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_qcommit_internal_controller_proto_goTypes = []any{
 	(NodeState)(0),                          // 0: qcommit.internal.NodeState
 	(AbandonmentStep)(0),                    // 1: qcommit.internal.AbandonmentStep
@@ -2516,76 +2614,80 @@ var file_qcommit_internal_controller_proto_goTypes = []any{
 	(*LatencySummary)(nil),                  // 12: qcommit.internal.LatencySummary
 	(*NodeLatency)(nil),                     // 13: qcommit.internal.NodeLatency
 	(*NodeReport)(nil),                      // 14: qcommit.internal.NodeReport
-	(*LeaderHint)(nil),                      // 15: qcommit.internal.LeaderHint
-	(*ReportReply)(nil),                     // 16: qcommit.internal.ReportReply
-	(*ProbeRequest)(nil),                    // 17: qcommit.internal.ProbeRequest
-	(*GetSettingsRequest)(nil),              // 18: qcommit.internal.GetSettingsRequest
-	(*Invitation)(nil),                      // 19: qcommit.internal.Invitation
-	(*LostNodes)(nil),                       // 20: qcommit.internal.LostNodes
-	(*IndexPagesRequest)(nil),               // 21: qcommit.internal.IndexPagesRequest
-	(*ControlError)(nil),                    // 22: qcommit.internal.ControlError
-	(*ControlMessage)(nil),                  // 23: qcommit.internal.ControlMessage
-	(*replicationpb.Membership)(nil),        // 24: qcommit.internal.Membership
-	(*qcommitv1.ClusterSettings)(nil),       // 25: qcommit.v1.ClusterSettings
-	(*qcommitv1.PartitionUsage)(nil),        // 26: qcommit.v1.PartitionUsage
-	(*qcommitv1.BucketDamage)(nil),          // 27: qcommit.v1.BucketDamage
-	(*formatpb.IndexFile)(nil),              // 28: qcommit.internal.IndexFile
-	(*qcommitv1.GetStatusRequest)(nil),      // 29: qcommit.v1.GetStatusRequest
-	(*qcommitv1.DecommissionRequest)(nil),   // 30: qcommit.v1.DecommissionRequest
-	(*qcommitv1.ClusterStatus)(nil),         // 31: qcommit.v1.ClusterStatus
-	(*qcommitv1.DecommissionResponse)(nil),  // 32: qcommit.v1.DecommissionResponse
-	(*qcommitv1.ChangeSettingsRequest)(nil), // 33: qcommit.v1.ChangeSettingsRequest
+	(*ProcessReport)(nil),                   // 15: qcommit.internal.ProcessReport
+	(*LeaderHint)(nil),                      // 16: qcommit.internal.LeaderHint
+	(*ReportReply)(nil),                     // 17: qcommit.internal.ReportReply
+	(*ProbeRequest)(nil),                    // 18: qcommit.internal.ProbeRequest
+	(*GetSettingsRequest)(nil),              // 19: qcommit.internal.GetSettingsRequest
+	(*Invitation)(nil),                      // 20: qcommit.internal.Invitation
+	(*LostNodes)(nil),                       // 21: qcommit.internal.LostNodes
+	(*IndexPagesRequest)(nil),               // 22: qcommit.internal.IndexPagesRequest
+	(*ControlError)(nil),                    // 23: qcommit.internal.ControlError
+	(*ControlMessage)(nil),                  // 24: qcommit.internal.ControlMessage
+	(*replicationpb.Membership)(nil),        // 25: qcommit.internal.Membership
+	(*qcommitv1.ClusterSettings)(nil),       // 26: qcommit.v1.ClusterSettings
+	(*qcommitv1.PartitionUsage)(nil),        // 27: qcommit.v1.PartitionUsage
+	(*qcommitv1.BucketDamage)(nil),          // 28: qcommit.v1.BucketDamage
+	(*qcommitv1.LatencyQuantiles)(nil),      // 29: qcommit.v1.LatencyQuantiles
+	(*formatpb.IndexFile)(nil),              // 30: qcommit.internal.IndexFile
+	(*qcommitv1.GetStatusRequest)(nil),      // 31: qcommit.v1.GetStatusRequest
+	(*qcommitv1.DecommissionRequest)(nil),   // 32: qcommit.v1.DecommissionRequest
+	(*qcommitv1.ClusterStatus)(nil),         // 33: qcommit.v1.ClusterStatus
+	(*qcommitv1.DecommissionResponse)(nil),  // 34: qcommit.v1.DecommissionResponse
+	(*qcommitv1.ChangeSettingsRequest)(nil), // 35: qcommit.v1.ChangeSettingsRequest
 }
 var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	0,  // 0: qcommit.internal.NodeRecord.state:type_name -> qcommit.internal.NodeState
-	24, // 1: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
-	25, // 2: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
-	25, // 3: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
-	25, // 4: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
+	25, // 1: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
+	26, // 2: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
+	26, // 3: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
+	26, // 4: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
 	2,  // 5: qcommit.internal.MapUpdate.nodes:type_name -> qcommit.internal.NodeRecord
 	3,  // 6: qcommit.internal.MapUpdate.groups:type_name -> qcommit.internal.GroupRecord
 	6,  // 7: qcommit.internal.BootstrapPlan.map:type_name -> qcommit.internal.MapUpdate
 	8,  // 8: qcommit.internal.BootstrapPlan.predecessors:type_name -> qcommit.internal.ClusterRecord
 	8,  // 9: qcommit.internal.FenceState.predecessors:type_name -> qcommit.internal.ClusterRecord
-	24, // 10: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
-	26, // 11: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
-	27, // 12: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
+	25, // 10: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
+	27, // 11: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
+	28, // 12: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
 	12, // 13: qcommit.internal.NodeLatency.round_trip:type_name -> qcommit.internal.LatencySummary
 	12, // 14: qcommit.internal.NodeLatency.loop_delay:type_name -> qcommit.internal.LatencySummary
 	12, // 15: qcommit.internal.NodeLatency.sync:type_name -> qcommit.internal.LatencySummary
 	2,  // 16: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
 	11, // 17: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
 	5,  // 18: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
-	25, // 19: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
+	26, // 19: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
 	13, // 20: qcommit.internal.NodeReport.latency:type_name -> qcommit.internal.NodeLatency
-	6,  // 21: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
-	15, // 22: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
-	3,  // 23: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
-	28, // 24: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
-	14, // 25: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
-	16, // 26: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
-	19, // 27: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
-	22, // 28: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
-	10, // 29: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
-	17, // 30: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
-	20, // 31: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
-	21, // 32: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
-	3,  // 33: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
-	1,  // 34: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
-	29, // 35: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
-	30, // 36: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
-	3,  // 37: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
-	20, // 38: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
-	31, // 39: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
-	32, // 40: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
-	18, // 41: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
-	33, // 42: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
-	25, // 43: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	15, // 21: qcommit.internal.NodeReport.process:type_name -> qcommit.internal.ProcessReport
+	29, // 22: qcommit.internal.ProcessReport.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
+	6,  // 23: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
+	16, // 24: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
+	3,  // 25: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
+	30, // 26: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
+	14, // 27: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
+	17, // 28: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
+	20, // 29: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
+	23, // 30: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
+	10, // 31: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
+	18, // 32: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
+	21, // 33: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
+	22, // 34: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
+	3,  // 35: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
+	1,  // 36: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
+	31, // 37: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
+	32, // 38: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
+	3,  // 39: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
+	21, // 40: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
+	33, // 41: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
+	34, // 42: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
+	19, // 43: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
+	35, // 44: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
+	26, // 45: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_controller_proto_init() }
@@ -2593,7 +2695,7 @@ func file_qcommit_internal_controller_proto_init() {
 	if File_qcommit_internal_controller_proto != nil {
 		return
 	}
-	file_qcommit_internal_controller_proto_msgTypes[21].OneofWrappers = []any{
+	file_qcommit_internal_controller_proto_msgTypes[22].OneofWrappers = []any{
 		(*ControlMessage_Report)(nil),
 		(*ControlMessage_ReportReply)(nil),
 		(*ControlMessage_Invitation)(nil),
@@ -2621,7 +2723,7 @@ func file_qcommit_internal_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_controller_proto_rawDesc), len(file_qcommit_internal_controller_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

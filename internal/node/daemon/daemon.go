@@ -47,6 +47,8 @@ type Options struct {
 	// ShutdownDelay is the minimum time for which the node serves as unready before its listeners close.
 	ShutdownDelay time.Duration
 	ClientRouting server.Routing
+	// AllowsVersionedBucket is the operator's confirmation that noncurrent versions expire.
+	AllowsVersionedBucket bool
 	// Security is nil for a node without TLS and tokens.
 	Security      *security.Config
 	HasTestFaults bool
@@ -151,6 +153,8 @@ func runNode(ctx context.Context, options Options, coreCount int) error {
 	}
 	serverOptions := server.Options{CoreCount: coreCount, Security: options.Security, Registerer: registry, Gatherer: registry, Logger: options.Logger}
 	serverOptions.ClientRouting = options.ClientRouting
+	reporter := &processReporter{options: options, storeHealth: storeHealth}
+	config.DescribeProcess = reporter.describeProcess
 	if options.HasTestFaults {
 		serverOptions.FaultHandler = installFaults(&config, network)
 	}
@@ -161,22 +165,23 @@ func runNode(ctx context.Context, options Options, coreCount int) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go releaseIdleMemory(ctx, releaseInterval, running.Host().IsIdle)
-	return serve(ctx, running, serverOptions, options.ShutdownDelay, network.ClientListener(), httpListener)
+	return serve(ctx, running, reporter, serverOptions, options.ShutdownDelay, network.ClientListener(), httpListener)
 }
 
 // serve hands over the node's leaderships before it stops the servers, so that clients see no error.
 func serve(
-	ctx context.Context, running *node.Node, options server.Options, shutdownDelay time.Duration,
-	grpcListener, httpListener net.Listener,
+	ctx context.Context, running *node.Node, reporter *processReporter, options server.Options,
+	shutdownDelay time.Duration, grpcListener, httpListener net.Listener,
 ) error {
 	agent := running.Agent()
 	options.Backend, options.GetRoutes, options.GetReadiness = running.Backend(), agent.GetRoutes, running.GetReadiness
 	options.Admin = controller.NewAdminServer(agent)
-	options.GetStatus = func(ctx context.Context) (proto.Message, error) { return agent.GetStatus(ctx) }
+	options.GetStatus = func(ctx context.Context) (proto.Message, error) { return agent.GetSettledStatus(ctx) }
 	servers, err := server.New(options)
 	if err != nil {
 		return errors.Join(err, running.Stop())
 	}
+	reporter.latencyMeter.Store(servers.NewCommitLatencyMeter())
 	failures := make(chan error, 2)
 	go func() { failures <- servers.Serve(grpcListener, httpListener) }()
 	go func() { failures <- running.Wait() }()

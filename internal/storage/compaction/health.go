@@ -3,6 +3,8 @@ package compaction
 import (
 	"sync/atomic"
 
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/scrub"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -49,13 +51,13 @@ func getFirstError(tasks ...*task) string {
 	return ""
 }
 
-// GetHealth never blocks, and any task may call it. A nil Maintainer has found nothing.
-func (m *Maintainer) GetHealth() Health {
+// GetHealth never blocks, and any task may call it. A nil Maintainer knows only manifest.
+func (m *Maintainer) GetHealth(manifest *format.Manifest) Health {
 	if m == nil {
-		return Health{}
+		return Health{Damage: scrub.DescribeQuarantine(manifest)}
 	}
 	return Health{
-		Damage:          m.scrubber.GetFindings().Damage,
+		Damage:          m.scrubber.GetDamage(manifest),
 		CompactionError: getFirstError(&m.compactionTask),
 		CollectionError: getFirstError(&m.collectionTask),
 		ScrubError:      getFirstError(&m.inspectionTask, &m.scanTask, &m.sharingTask),

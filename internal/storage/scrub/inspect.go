@@ -37,6 +37,8 @@ type inspectedObject struct {
 	quarantined *formatpb.QuarantinedObject
 
 	exists, hasIntactExtent, hasDamagedExtent bool
+	// isNamed is set if the object is among the maxNamedCount that the report names.
+	isNamed bool
 }
 
 // inspection checks the suspects in one tree.
@@ -95,6 +97,7 @@ func (s *Scrubber) Inspect(ctx context.Context, current *tree.Tree) error {
 	}
 	state.findings.Store(findings)
 	s.findings.Store(findings)
+	s.hasInspected.Store(true)
 	now := s.options.Runtime.Elapsed()
 	s.earliestInspectionAt = now + min(inspectionPauseFactor*(now-startedAt), s.eraseDeadline/40)
 	s.nextInspectionAt = now + interval
@@ -350,6 +353,7 @@ func (i *inspection) buildFindings(previous *Findings) *Findings {
 			findings.Damage = i.damage
 			findings.damagedKeys = append(findings.damagedKeys, object.key)
 			i.damage.ObjectCount++
+			object.isNamed = i.damage.ObjectCount <= maxNamedCount
 			i.damage.ObjectKeys = appendName(i.damage.ObjectKeys, object.key)
 		}
 		if object.hasDamagedExtent && object.exists {
@@ -372,8 +376,9 @@ func (i *inspection) buildFindings(previous *Findings) *Findings {
 func (o *inspectedObject) needsRewrite(manifest *format.Manifest, isConfirmed bool) bool {
 	switch {
 	case o.quarantined == nil:
-		// The manifest tells the next leader, whose listing finds only missing and truncated objects.
-		return o.exists && o.hasDamagedExtent
+		// The manifest tells the next leader. Its listing finds the missing objects again, and so a few of
+		// them suffice, however many are lost.
+		return o.hasDamagedExtent && (o.exists || o.isNamed)
 	case o.hasIntactExtent:
 		return true
 	case !o.hasDamagedExtent && format.GetRange(o.run.File) != format.GetRange(manifest):

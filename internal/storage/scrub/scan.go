@@ -84,6 +84,10 @@ func (s *Scrubber) Scan(ctx context.Context, current *tree.Tree) (err error) {
 func (s *Scrubber) newPosition(manifest *format.Manifest) *scanPosition {
 	startAt := s.options.Runtime.Elapsed() + min(firstScanDelay, s.eraseDeadline/4)
 	position := &scanPosition{nextListingAt: startAt, nextPassAt: startAt}
+	if len(manifest.Runs) > 0 {
+		// The previous leader may have known of more missing objects than the manifest names.
+		position.nextListingAt = 0
+	}
 	if format.GetStoredBytes(manifest) > stepSize {
 		position.skipCount = s.options.Runtime.Uint64() % uint64(1+manifest.Runs[0].Sessions.EntryCount)
 		position.isPartial = true

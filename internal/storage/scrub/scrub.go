@@ -7,6 +7,7 @@
 package scrub
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -112,6 +113,8 @@ type Scrubber struct {
 	eraseDeadline time.Duration
 	// findings is nil until the first call of Inspect.
 	findings atomic.Pointer[Findings]
+	// hasInspected is set once findings are those of this leadership.
+	hasInspected atomic.Bool
 	// state is nil until the first step.
 	state atomic.Pointer[partitionState]
 
@@ -138,6 +141,28 @@ func (s *Scrubber) GetFindings() Findings {
 		return *findings
 	}
 	return Findings{}
+}
+
+// GetDamage returns nil if no damage is known. Until the first inspection of this leadership, it returns
+// what earlier leaders have recorded in manifest. Any task may call it.
+func (s *Scrubber) GetDamage(manifest *format.Manifest) *pb.BucketDamage {
+	if s.hasInspected.Load() {
+		return s.GetFindings().Damage
+	}
+	return cmp.Or(s.GetFindings().Damage, DescribeQuarantine(manifest))
+}
+
+// DescribeQuarantine returns the quarantined objects of manifest, without their sessions, or nil.
+func DescribeQuarantine(manifest *format.Manifest) *pb.BucketDamage {
+	quarantined := format.GetQuarantinedObjects(manifest.GetRuns()...)
+	if len(quarantined) == 0 {
+		return nil
+	}
+	damage := &pb.BucketDamage{ObjectCount: uint32(len(quarantined))}
+	for _, object := range quarantined {
+		damage.ObjectKeys = appendName(damage.ObjectKeys, object.Key)
+	}
+	return damage
 }
 
 // IsScanDue reports whether Scan may have work.

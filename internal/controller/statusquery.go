@@ -1,0 +1,110 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/controller/status"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// GetSettledStatus is the status for operators. The reports show no leader for a moment after an init and
+// after each planned change of a leader, so it repeats GetStatus until they have caught up.
+func (a *Agent) GetSettledStatus(ctx context.Context) (*pb.ClusterStatus, error) {
+	runtime := a.options.Runtime
+	deadline := runtime.Elapsed() + 2*leaderCallTimeout
+	for {
+		result, err := a.GetStatus(ctx)
+		if err != nil || !status.IsSettling(result) || runtime.Elapsed() >= deadline {
+			return result, err
+		}
+		if err := sched.Sleep(ctx, runtime, pollInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// GetStatus asks the controller leader. Without an answer it asks every node in its own map.
+func (a *Agent) GetStatus(ctx context.Context) (*pb.ClusterStatus, error) {
+	if a.clusterID.Load() == 0 {
+		return status.BuildNodeStatus(a.describeNode(), a.options.Version, &pb.Problem{
+			Code: "not_initialized", Message: "Node " + a.options.Address + " does not belong to a cluster.",
+			Action: a.getInitializationAction(),
+		}), nil
+	}
+	knownAddress := a.view.Load().controllerAddress
+	if result := a.requestStatus(ctx, knownAddress); result != nil {
+		return result, nil
+	}
+	if !a.HasMap() {
+		return status.BuildNodeStatus(a.describeNode(), a.options.Version, &pb.Problem{
+			Code: "no_cluster_map", Message: "Node " + a.options.Address + " has not received the cluster map.",
+			Action: "Ask another node, and check that this one reaches its --join seeds.",
+		}), nil
+	}
+	clusterMap, observed := a.queryAllNodes(ctx, leaderCallTimeout)
+	leaderID := observed.GetLeaderReport(clusterMap.GetGroup(GroupID)).GetLeaderNodeId()
+	if address := clusterMap.GetNode(leaderID).GetAddress(); address != knownAddress {
+		if result := a.requestStatus(ctx, address); result != nil {
+			return result, nil
+		}
+	}
+	input := a.newStatusInput(clusterMap, observed)
+	if a.isIsolated(ctx, clusterMap, observed) {
+		input.IsolatedNode = a.describeNode()
+	}
+	result := a.buildStatus(input)
+	if result.Total.OldestPendingErasureAgeMs == 0 && observed.hasNewerMap(clusterMap) {
+		result.Total.OldestPendingErasureAgeMs = 1 // Only that map may record an erasure that waits for this node.
+	}
+	return result, ctx.Err()
+}
+
+// requestStatus returns nil unless the controller's leader is at address and answers.
+func (a *Agent) requestStatus(ctx context.Context, address string) *pb.ClusterStatus {
+	if address == "" {
+		return nil
+	}
+	request := &message{Content: &controllerpb.ControlMessage_GetStatus{GetStatus: &pb.GetStatusRequest{}}}
+	response, _ := a.endpoint.call(ctx, address, request, leaderCallTimeout) // Silence is a result.
+	return response.GetClusterStatus()
+}
+
+func (a *Agent) buildStatus(input status.Input) *pb.ClusterStatus {
+	return a.addOwnershipProblem(status.BuildStatus(input))
+}
+
+func (a *Agent) newStatusInput(clusterMap *clustermap.Map, observed *observations) status.Input {
+	return status.Input{
+		ClusterID: a.clusterID.Load(), Map: clusterMap, Observations: observed, Now: a.options.Runtime.Now(),
+		FlushInterval: a.options.FlushInterval, EraseDeadline: a.options.Settings.Get().EraseDeadline,
+		Settings: a.options.Settings.GetRecord(),
+	}
+}
+
+// isIsolated reports whether the state of most nodes is unknown, so that they may be serving without this
+// one. A silent node is known to be stopped only if its host refuses the connection.
+func (a *Agent) isIsolated(ctx context.Context, clusterMap *clustermap.Map, observed *observations) bool {
+	nodes := slices.DeleteFunc(slices.Clone(clusterMap.Nodes), func(node *clustermap.Node) bool {
+		return !clustermap.OccupiesAddress(node) || node.State == controllerpb.NodeState_DEAD
+	})
+	var unknownCount atomic.Int64
+	_ = runConcurrently(a.options.Runtime, 0, len(nodes), func(index int) error {
+		if observed.GetNodeReport(nodes[index].Id) == nil && !a.options.RefusesConnection(ctx, nodes[index].Address) {
+			unknownCount.Add(1)
+		}
+		return nil
+	})
+	return int(unknownCount.Load()) > len(nodes)/2
+}
+
+func (a *Agent) describeProcess() *controllerpb.ProcessReport {
+	if a.options.DescribeProcess == nil {
+		return nil
+	}
+	return a.options.DescribeProcess()
+}

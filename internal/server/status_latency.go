@@ -1,0 +1,53 @@
+package server
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// CommitLatencyMeter derives the recent commit latency from the request histograms, and so adds no work to a
+// request. It is not safe for concurrent use.
+type CommitLatencyMeter struct {
+	durations *prometheus.HistogramVec
+	// older was sampled at least minActivityInterval before newer. Both are nil at first.
+	older, newer *dto.Histogram
+	newerTime    time.Time
+}
+
+// NewCommitLatencyMeter returns a meter of the commits and deletes of all protocols.
+func (s *Server) NewCommitLatencyMeter() *CommitLatencyMeter {
+	return &CommitLatencyMeter{durations: s.metrics.durations}
+}
+
+// MeasureLatency returns nil if no commit has completed since the older sample.
+func (m *CommitLatencyMeter) MeasureLatency(now time.Time) *pb.LatencyQuantiles {
+	current := m.sumHistograms()
+	if now.Sub(m.newerTime) >= minActivityInterval {
+		m.older, m.newer, m.newerTime = m.newer, current, now
+	}
+	if current.GetSampleCount() == m.older.GetSampleCount() {
+		return nil
+	}
+	latency := &pb.LatencyQuantiles{}
+	latency.P50Ms, _ = findQuantileBound(current, m.older, 0.5)
+	latency.P99Ms, _ = findQuantileBound(current, m.older, 0.99)
+	return latency
+}
+
+func (m *CommitLatencyMeter) sumHistograms() (sum *dto.Histogram) {
+	for _, protocol := range []string{protocolStream, protocolGRPC, protocolHTTP} {
+		var metric dto.Metric
+		// The Write of a histogram never fails.
+		_ = m.durations.WithLabelValues(protocol, operationWrite).(prometheus.Metric).Write(&metric)
+		*metric.Histogram.SampleCount += sum.GetSampleCount()
+		for index, bucket := range sum.GetBucket() {
+			*metric.Histogram.Bucket[index].CumulativeCount += bucket.GetCumulativeCount()
+		}
+		sum = metric.Histogram
+	}
+	return sum
+}
