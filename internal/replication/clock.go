@@ -1,36 +1,41 @@
 package replication
 
-import "time"
+import (
+	"math"
+	"time"
+)
+
+// Data expires when a commit time is old compared with a confirmed time. Two clocks must agree on each,
+// and each errs toward keeping the data, so one wrong clock deletes nothing early.
 
 // GetConfirmedTime returns a wall time that the clocks of this node and of another voter have both
-// reached. Irreversible decisions use it, so that one fast clock cannot cause them early.
+// reached.
 func (g *Group) GetConfirmedTime() time.Time {
-	_, latest, _ := g.getVoterTimeRange()
+	_, latest := g.getVoterTimeRange()
 	return time.UnixMicro(min(latest, g.host.options.Runtime.Now().UnixMicro()))
 }
 
-// GetCommitTime returns this node's wall time, unless the clocks of all other voters are later. One
-// slow clock therefore cannot make a new commit look old.
+// GetCommitTime returns a wall time that neither the clock of this node nor that of another voter has
+// passed. It is this node's time unless the clocks of all voters in contact are later.
 func (g *Group) GetCommitTime() time.Time {
-	now := g.host.options.Runtime.Now()
-	if earliest, _, count := g.getVoterTimeRange(); count > 1 && earliest > now.UnixMicro() {
-		return time.UnixMicro(earliest)
-	}
-	return now
+	earliest, _ := g.getVoterTimeRange()
+	return time.UnixMicro(max(earliest, g.host.options.Runtime.Now().UnixMicro()))
 }
 
 // getVoterTimeRange returns the bounds of the other voters' wall times at their last frames, in
-// microseconds, and the number of those voters. A voter that has sent no frame has time 0.
-func (g *Group) getVoterTimeRange() (earliest, latest int64, count int) {
+// microseconds, or zeros. A voter that is out of contact counts only for latest: its clock has moved on
+// since, so its last time would confirm a slow clock.
+func (g *Group) getVoterTimeRange() (earliest, latest int64) {
+	earliest = math.MaxInt64
 	for _, member := range g.membership.Members {
 		if member.ReplicaId == g.replicaID || member.IsLearner {
 			continue
 		}
-		wallTime := g.host.getMemberPeer(member).wallTime
-		if count++; count == 1 {
-			earliest = wallTime
+		p := g.host.getMemberPeer(member)
+		latest = max(latest, p.wallTime)
+		if p.isLive(g.host.now) {
+			earliest = min(earliest, p.wallTime)
 		}
-		earliest, latest = min(earliest, wallTime), max(latest, wallTime)
 	}
-	return earliest, latest, count
+	return min(earliest, latest), latest
 }

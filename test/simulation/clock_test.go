@@ -76,3 +76,35 @@ func TestFrequentElectionsDoNotPostponeRetention(t *testing.T) {
 		s.operations = s.operations[:operationCount]
 	})
 }
+
+func TestSlowClockOfLeaderDeletesNoSessionWhileFollowerIsStopped(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"running leader": false, "restarted leader": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *settings) { s.Retention = 4 * time.Minute }, func(s *scenario) {
+				s.waitForInitialSplits()
+				defer s.c.holdDown(true)()
+				s.sleep(s.settings.Retention) // The last time that C has reported is now as wrong as a slow clock.
+				s.a.jumpClock(-48 * time.Hour)
+				if isRestarted {
+					s.a.holdDown(false)()
+				}
+				s.pinnedMachine = s.a
+				s.waitUntil("a commit on A", func() error {
+					s.sleep(3 * time.Second)
+					_, err := s.writeSession(s.newAppend(s.sessions[0].id), 1)
+					if err != nil {
+						s.b.holdDown(false)()
+					}
+					return err
+				})
+				s.pinnedMachine = nil
+				s.requireFlush()
+				s.a.jumpClock(48 * time.Hour)
+				s.sleep(130 * time.Second) // A retention scan runs every minute.
+				if _, err := s.statSession(s.sessions[0].id, 20); err != nil {
+					s.fail("stat of a session that is younger than the retention time: %v", err)
+				}
+			})
+		})
+	}
+}

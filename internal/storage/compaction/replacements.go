@@ -29,7 +29,7 @@ type replacement struct {
 func (c *collector) selectBatches(
 	ctx context.Context, current *tree.Tree, edit *formatpb.Edit,
 ) (keys []string, cause error) {
-	erasureCutoff := c.options.Runtime.Now().Add(-c.options.EraseDeadline / 2).UnixMicro()
+	erasureCutoff := c.partition.GetConfirmedTime().Add(-c.options.EraseDeadline / 2).UnixMicro()
 	// A full list stops the erasure job that would record its removal time in the batches.
 	var waitingRemovalTime int64
 	if isDeleteListFull(current.Manifest(), c.options.Trees.GetLayout()) {
