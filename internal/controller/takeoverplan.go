@@ -62,7 +62,7 @@ func (t *takeover) buildManifests(ctx context.Context) ([]*format.Manifest, erro
 	if err != nil {
 		return nil, err
 	}
-	return bucket.BuildRestoredManifests(manifests, t.cluster.Generation)
+	return bucket.BuildRestoredManifests(manifests, t.cluster.Generation, t.runtime.Uint64())
 }
 
 // listReplacedClusters returns the predecessors, and the clusters that those were still notifying.

@@ -121,6 +121,7 @@ func (p *partition) IsLoading() bool { return p.tree != nil && p.tree.IsDownload
 func (p *partition) SetLeading(isLeading bool) {
 	if isLeading {
 		p.writer, p.flusher = newWriter(p), newFlusher(p)
+		p.startHistoryAfterRecovery()
 		return
 	}
 	p.writer.abandonProposals()

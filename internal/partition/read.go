@@ -102,6 +102,7 @@ func (p *partition) getSessionView(request *pb.ReadRequest, head format.Head, ma
 	case getLiveVersion(head) == 0:
 		return sessionView{}, newNotFoundError(request.SessionId)
 	}
+	head.RewriteVersion = max(head.RewriteVersion, p.manifest.HistoryVersion)
 	view := sessionView{head: head, log: p.group.Log(), tree: p.tree, manifest: p.manifest}
 	for _, table := range slices.Backward(p.memtables) {
 		if records, ok := table.findChain(key); ok {

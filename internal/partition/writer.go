@@ -74,7 +74,8 @@ type writer struct {
 func newWriter(p *partition) *writer {
 	return &writer{
 		partition: p, heads: map[sessionKey]format.Head{}, dedupRecords: map[[16]byte]format.DedupRecord{},
-		lastVersion: p.lastVersion, lastHash: p.manifest.LastHash, hasProposedRemoval: map[sessionKey]bool{},
+		lastVersion: max(p.lastVersion, p.manifest.HistoryVersion), lastHash: p.manifest.LastHash,
+		hasProposedRemoval: map[sessionKey]bool{},
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -74,6 +75,7 @@ func (w *world) finishWorkload() *client {
 
 func (w *world) rollBackDisks(saved snapshots) {
 	c := w.finishWorkload()
+	defer w.checkNewHistory(w.readPageCache())
 	w.countEvent("start from snapshots")
 	w.startFromSnapshots(saved, func(*machine) time.Duration { return w.drawFaultDuration() })
 	for end := w.scheduler.Elapsed() + 15*time.Second; w.scheduler.Elapsed() < end; w.sleep(pollInterval) {
@@ -112,6 +114,7 @@ func (w *world) loseTwoDisks() {
 		}
 	}
 	w.finishWorkload()
+	cache, replaced := w.readPageCache(), pageCache{}
 	w.countEvent("loss of two disks")
 	w.isRecovering = true
 	for _, lost := range members[1:replicaCount] {
@@ -122,11 +125,13 @@ func (w *world) loseTwoDisks() {
 	w.waitUntil("the recovery", func() error {
 		w.interruptSometimes(members[0])
 		request := &pb.RecoverRequest{LostNodes: listAddresses(members[1:replicaCount]), Force: true}
-		_, err := w.callRecover(members[0], request)
+		response, err := w.callRecover(members[0], request)
 		if err == nil {
+			maps.Copy(replaced, cache.selectRecoveredSessions(members[0], response))
 			w.countEvent("recovery from survivors")
 		} else if strings.Contains(err.Error(), "--from-bucket") {
 			w.recoverFromBucket()
+			replaced = cache
 		}
 		w.sleep(3 * time.Second)
 		if replicationError := w.checkReplication(); replicationError != nil {
@@ -135,6 +140,7 @@ func (w *world) loseTwoDisks() {
 		return nil
 	})
 	w.removeAbandonedLogs()
+	w.checkNewHistory(replaced)
 }
 
 func listAddresses(machines []*machine) (addresses []string) {

@@ -28,6 +28,8 @@ type restoration struct {
 	interruptedCall int
 	// omittedMachine, unless nil, is the one whose disk the extraction lacks.
 	omittedMachine *machine
+	// oldPages were read from the old cluster.
+	oldPages pageCache
 }
 
 func (w *world) startRestoration() *restoration {
@@ -182,9 +184,11 @@ func (r *restoration) waitUntilOldClusterIsFenced() {
 
 // restoreRandomly replaces a cluster under load, and then injects faults into its successor.
 func (w *world) restoreRandomly() {
+	oldPages := w.readPageCache()
 	w.startWorkload()
 	w.sleep(w.drawFaultDuration())
 	r := w.startRestoration()
+	r.oldPages = oldPages
 	endFault := drawElement(w.random,
 		func() func() { return func() {} },
 		func() func() { return r.holdOldMachinesDown(w.random.drawChance(0.5)) },

@@ -258,7 +258,7 @@ func TestAbandonedManifestsOfReleaseAreIgnored(t *testing.T) {
 		ctx := context.Background()
 		published, err := bucket.LoadManifests(ctx, s.store.content, format.AllHashes)
 		s.requireSuccess(err)
-		abandoned, err := bucket.BuildRestoredManifests(published, 2)
+		abandoned, err := bucket.BuildRestoredManifests(published, 2, 0)
 		s.requireSuccess(err)
 		for _, manifest := range abandoned {
 			s.requireSuccess(bucket.PublishManifest(ctx, s.store.content, manifest))

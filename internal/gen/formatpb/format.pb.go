@@ -99,9 +99,12 @@ type Manifest struct {
 	// Keys that nothing can reference again, ordered by log_index.
 	DeleteList []*DeleteBatch `protobuf:"bytes,11,rep,name=delete_list,json=deleteList,proto3" json:"delete_list,omitempty"`
 	// Edits of jobs before this position are rejected, so their objects are provably orphans.
-	Fence         *KeyPosition `protobuf:"bytes,12,opt,name=fence,proto3" json:"fence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fence *KeyPosition `protobuf:"bytes,12,opt,name=fence,proto3" json:"fence,omitempty"`
+	// The version at which the last restore or recovery started the partition's history, or 0. Later commits
+	// have higher versions, and it is the least rewrite version of every session.
+	HistoryVersion uint64 `protobuf:"varint,70,opt,name=history_version,json=historyVersion,proto3" json:"history_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -216,6 +219,13 @@ func (x *Manifest) GetFence() *KeyPosition {
 		return x.Fence
 	}
 	return nil
+}
+
+func (x *Manifest) GetHistoryVersion() uint64 {
+	if x != nil {
+		return x.HistoryVersion
+	}
+	return 0
 }
 
 // KeyPosition orders the objects that one partition writes in one generation.
@@ -1019,8 +1029,10 @@ type Edit struct {
 	Replacements *Replacements `protobuf:"bytes,30,opt,name=replacements,proto3" json:"replacements,omitempty"`
 	// The delete batches up to deleted_log_index that have not been executed.
 	RetainedLogIndexes []uint64 `protobuf:"varint,31,rep,packed,name=retained_log_indexes,json=retainedLogIndexes,proto3" json:"retained_log_indexes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Raises the manifest's history version.
+	HistoryVersion uint64 `protobuf:"varint,70,opt,name=history_version,json=historyVersion,proto3" json:"history_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Edit) Reset() {
@@ -1142,6 +1154,13 @@ func (x *Edit) GetRetainedLogIndexes() []uint64 {
 		return x.RetainedLogIndexes
 	}
 	return nil
+}
+
+func (x *Edit) GetHistoryVersion() uint64 {
+	if x != nil {
+		return x.HistoryVersion
+	}
+	return 0
 }
 
 // DedupRelocation replaces a deduplication section with a copy in a file of its own.
@@ -1334,7 +1353,7 @@ var File_qcommit_internal_format_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\n" +
-	"\x1dqcommit/internal/format.proto\x12\x10qcommit.internal\"\xf1\x03\n" +
+	"\x1dqcommit/internal/format.proto\x12\x10qcommit.internal\"\x9a\x04\n" +
 	"\bManifest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1352,7 +1371,8 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	" \x03(\v2\x1e.qcommit.internal.DedupSectionR\rdedupSections\x12>\n" +
 	"\vdelete_list\x18\v \x03(\v2\x1d.qcommit.internal.DeleteBatchR\n" +
 	"deleteList\x123\n" +
-	"\x05fence\x18\f \x01(\v2\x1d.qcommit.internal.KeyPositionR\x05fence\"=\n" +
+	"\x05fence\x18\f \x01(\v2\x1d.qcommit.internal.KeyPositionR\x05fence\x12'\n" +
+	"\x0fhistory_version\x18F \x01(\x04R\x0ehistoryVersion\"=\n" +
 	"\vKeyPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"L\n" +
@@ -1431,7 +1451,7 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\x0freplaced_ranges\x18\x1f \x03(\v2 .qcommit.internal.PartitionRangeR\x0ereplacedRanges\"@\n" +
 	"\fReplacements\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\x92\x05\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xbb\x05\n" +
 	"\x04Edit\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1452,7 +1472,8 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	" \x01(\v2\x1d.qcommit.internal.KeyPositionR\x05fence\x12C\n" +
 	"\vrelocations\x18\x14 \x03(\v2!.qcommit.internal.DedupRelocationR\vrelocations\x12B\n" +
 	"\freplacements\x18\x1e \x01(\v2\x1e.qcommit.internal.ReplacementsR\freplacements\x120\n" +
-	"\x14retained_log_indexes\x18\x1f \x03(\x04R\x12retainedLogIndexes\"\x80\x01\n" +
+	"\x14retained_log_indexes\x18\x1f \x03(\x04R\x12retainedLogIndexes\x12'\n" +
+	"\x0fhistory_version\x18F \x01(\x04R\x0ehistoryVersion\"\x80\x01\n" +
 	"\x0fDedupRelocation\x123\n" +
 	"\x06source\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x06source\x128\n" +
 	"\asection\x18\x02 \x01(\v2\x1e.qcommit.internal.DedupSectionR\asection\"\xc1\x01\n" +

@@ -35,6 +35,7 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.LastVersion = m.LastVersion
 	r.DedupWatermark = m.DedupWatermark
 	r.Fence = m.Fence.CloneVT()
+	r.HistoryVersion = m.HistoryVersion
 	if rhs := m.Runs; rhs != nil {
 		tmpContainer := make([]*Run, len(rhs))
 		for k, v := range rhs {
@@ -312,6 +313,7 @@ func (m *Edit) CloneVT() *Edit {
 	r.DeletedLogIndex = m.DeletedLogIndex
 	r.Fence = m.Fence.CloneVT()
 	r.Replacements = m.Replacements.CloneVT()
+	r.HistoryVersion = m.HistoryVersion
 	if rhs := m.ExpiredDedupFiles; rhs != nil {
 		tmpContainer := make([]*IndexFile, len(rhs))
 		for k, v := range rhs {
@@ -443,6 +445,13 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryVersion))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Fence != nil {
 		size, err := m.Fence.MarshalToSizedBufferVT(dAtA[:i])
@@ -1251,6 +1260,13 @@ func (m *Edit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryVersion))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.RetainedLogIndexes) > 0 {
 		var pksize2 int
 		for _, num := range m.RetainedLogIndexes {
@@ -1617,6 +1633,9 @@ func (m *Manifest) SizeVT() (n int) {
 		l = m.Fence.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HistoryVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1957,6 +1976,9 @@ func (m *Edit) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HistoryVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2331,6 +2353,25 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryVersion", wireType)
+			}
+			m.HistoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4488,6 +4529,25 @@ func (m *Edit) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetainedLogIndexes", wireType)
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryVersion", wireType)
+			}
+			m.HistoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5248,6 +5308,25 @@ func (m *Manifest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryVersion", wireType)
+			}
+			m.HistoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7420,6 +7499,25 @@ func (m *Edit) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetainedLogIndexes", wireType)
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryVersion", wireType)
+			}
+			m.HistoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -9,27 +9,26 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
-const (
-	// restoreVersionOffset exceeds the versions that a partition can issue without publishing them.
-	restoreVersionOffset = 1 << 40
-	versionLimit         = 1 << 53
-)
-
-// BuildRestoredManifests returns copies of published that are the first manifests of generation.
-func BuildRestoredManifests(published []*format.Manifest, generation uint64) (manifests []*format.Manifest, err error) {
+// BuildRestoredManifests returns copies of published that are the first manifests of generation. Each starts
+// a new history. random must be uniformly distributed.
+func BuildRestoredManifests(
+	published []*format.Manifest, generation, random uint64,
+) (manifests []*format.Manifest, err error) {
 	for _, manifest := range published {
+		lastVersion := format.GetVersionCounter(manifest)
 		switch hashRange := format.GetRange(manifest); {
 		case manifest.Generation >= generation:
 			return nil, fmt.Errorf("cannot restore as generation %d: range %v already has generation %d",
 				generation, hashRange, manifest.Generation)
-		case manifest.LastVersion >= versionLimit-2*restoreVersionOffset:
-			return nil, fmt.Errorf("cannot restore range %v: version %d is too near the limit 2^53",
-				hashRange, manifest.LastVersion)
+		case lastVersion > format.MaxRestorableVersion:
+			return nil, fmt.Errorf("cannot restore range %v: version %d is too near the limit 2^53; "+
+				"use qcommit export, and import into a new cluster", hashRange, lastVersion)
 		}
 		manifest = manifest.CloneVT()
 		manifests = append(manifests, manifest)
+		manifest.HistoryVersion = format.DrawHistoryVersion(lastVersion, random)
+		manifest.Generation, manifest.LastVersion = generation, manifest.HistoryVersion
 		// The search for orphans finds the keys of the old delete list again.
-		manifest.Generation, manifest.LastVersion = generation, manifest.LastVersion+restoreVersionOffset
 		manifest.LogIndex, manifest.FlushedIndex, manifest.Fence, manifest.DeleteList = 0, 0, nil, nil
 	}
 	return manifests, nil

@@ -17,11 +17,11 @@ func TestRestoredManifestsNeedANewerGenerationAndSkipVersions(t *testing.T) {
 		published, err := bucket.LoadManifests(context.Background(), c.Store, format.AllHashes)
 		c.Check(err)
 		for _, generation := range []uint64{1, 2} {
-			if _, err := bucket.BuildRestoredManifests(published, generation); err == nil {
+			if _, err := bucket.BuildRestoredManifests(published, generation, 0); err == nil {
 				t.Fatalf("a restore of generation 2 as generation %d was accepted", generation)
 			}
 		}
-		manifests, err := bucket.BuildRestoredManifests(published, 3)
+		manifests, err := bucket.BuildRestoredManifests(published, 3, 0)
 		c.Check(err)
 		for index, partition := range c.Partitions {
 			manifest, expected := manifests[index], partition.GetManifest().LastVersion+1<<40

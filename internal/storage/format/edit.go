@@ -37,6 +37,7 @@ func ApplyEdit(manifest *Manifest, edit *formatpb.Edit, logIndex uint64) (*Manif
 	if err != nil {
 		return nil, fmt.Errorf("%w at log index %d: %w", ErrEditRejected, logIndex, err)
 	}
+	result.HistoryVersion = max(result.HistoryVersion, edit.HistoryVersion)
 	expireDedupSections(result, edit.ExpiredDedupFiles, batch)
 	if ComparePositions(edit.Fence, result.Fence) > 0 {
 		result.Fence = edit.Fence

@@ -95,9 +95,10 @@ func copyManifest(manifest *Manifest, logIndex uint64) *Manifest {
 		Generation: manifest.Generation, FirstHash: manifest.FirstHash, LastHash: manifest.LastHash,
 		Depth: manifest.Depth, LogIndex: logIndex, FlushedIndex: manifest.FlushedIndex,
 		LastVersion: manifest.LastVersion, DedupWatermark: manifest.DedupWatermark, Fence: manifest.Fence,
-		Runs:          slices.Clone(manifest.Runs),
-		DedupSections: slices.Clone(manifest.DedupSections),
-		DeleteList:    slices.Clone(manifest.DeleteList),
+		HistoryVersion: manifest.HistoryVersion,
+		Runs:           slices.Clone(manifest.Runs),
+		DedupSections:  slices.Clone(manifest.DedupSections),
+		DeleteList:     slices.Clone(manifest.DeleteList),
 	}
 }
 

@@ -165,7 +165,7 @@ func (c *Cluster) Restore() {
 	c.Check(bucket.WriteClusterMarker(ctx, c.Store, bucket.ClusterMarker{ClusterID: generation, Generation: generation}))
 	published, err := bucket.LoadManifests(ctx, c.Store, format.AllHashes)
 	c.Check(err)
-	manifests, err := bucket.BuildRestoredManifests(published, generation)
+	manifests, err := bucket.BuildRestoredManifests(published, generation, 0)
 	c.Check(err)
 	for _, manifest := range manifests {
 		c.Check(bucket.PublishManifest(ctx, c.Store, manifest))

@@ -429,7 +429,7 @@ func TestHalfRestoredSourceIsRefused(t *testing.T) {
 	f := newFixture(t)
 	f.Split(0)
 	flushSessions(f.Cluster)
-	manifests, err := bucket.BuildRestoredManifests([]*format.Manifest{f.Partitions[0].GetManifest()}, 9)
+	manifests, err := bucket.BuildRestoredManifests([]*format.Manifest{f.Partitions[0].GetManifest()}, 9, 0)
 	f.Check(err)
 	f.Check(bucket.WriteClusterMarker(f.ctx, f.Store, bucket.ClusterMarker{ClusterID: 77, Generation: 9}))
 	f.Check(bucket.PublishManifest(f.ctx, f.Store, manifests[0]))

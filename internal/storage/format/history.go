@@ -1,0 +1,31 @@
+package format
+
+// A restore or a recovery can drop acknowledged commits, whose versions clients still hold. It therefore
+// starts a new history: the version counter jumps to Manifest.HistoryVersion, and reads report no lower
+// rewrite version. No session head is rewritten.
+//
+// The fixed part of the jump exceeds the versions that a partition can have issued without publishing
+// them. The random part separates histories that start from one state and cannot know of each other, such
+// as two restores of one backup.
+
+const (
+	// versionLimit keeps versions exact as JavaScript numbers.
+	versionLimit = 1 << 53
+	// historySpan is the number of values from which a history version is drawn.
+	historySpan = 1 << 43
+	// reservedSpanCount spans below versionLimit are left to recoveries, which cannot be refused.
+	reservedSpanCount = 64
+	// MaxRestorableVersion is the highest version after which a draw has the whole historySpan.
+	MaxRestorableVersion = versionLimit - reservedSpanCount*historySpan
+)
+
+// DrawHistoryVersion returns the start of a history after lastVersion. random must be uniformly distributed.
+func DrawHistoryVersion(lastVersion, random uint64) uint64 {
+	span := max(1, min(historySpan, (versionLimit-lastVersion)/reservedSpanCount))
+	return lastVersion + span/8 + random%span
+}
+
+// GetVersionCounter returns a version that every commit after manifest exceeds.
+func GetVersionCounter(manifest *Manifest) uint64 {
+	return max(manifest.LastVersion, manifest.HistoryVersion)
+}
