@@ -73,6 +73,8 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&options.StoredCommitSize, "stored-commit-size", 400, "bytes in each of those commits")
 	flags.Float64Var(&b.verifyShare, "verify-share", 1, "share of the sessions that the final verification reads in full")
 	flags.StringVar(&b.storeURL, "store", "", "also flush and verify every commit from this store URL")
+	flags.StringSliceVar(&options.MetricsURLs, "metrics-urls", nil,
+		"sample the load of the nodes from these /metrics URLs, for 'bench summarize'")
 	flags.StringVar(&b.cpuProfilePath, "cpu-profile", "", "write a CPU profile of the load generator to this file")
 	command.PersistentFlags().BoolVar(&b.isJSON, "json", false, "print JSON")
 	command.AddCommand(&cobra.Command{
@@ -83,6 +85,7 @@ func newBenchCommand() *cobra.Command {
 			return b.mergeReports(command.OutOrStdout(), paths)
 		},
 	})
+	command.AddCommand(newBenchSummarizeCommand(&b.isJSON), newBenchWorkersCommand(&b.isJSON))
 	return command
 }
 
@@ -102,12 +105,24 @@ func (b *benchFlags) buildOptions() (options bench.Options, err error) {
 	if b.isPreloadOnly && options.Workload != "resume" {
 		return options, fmt.Errorf("--preload requires --workload resume, not %q", options.Workload)
 	}
-	if seconds, err := strconv.ParseInt(b.startTime, 10, 64); err == nil {
-		options.StartTime = time.Unix(seconds, 0)
-	} else if options.StartTime, err = time.Parse(time.RFC3339, b.startTime); err != nil && b.startTime != "" {
-		return options, fmt.Errorf("--start-time is %q; expected RFC 3339 or Unix seconds", b.startTime)
+	if b.storeURL == "" {
+		options.UnverifiedShare = 1 - b.verifyShare
 	}
-	return options, nil
+	if b.startTime != "" {
+		options.StartTime, err = parseStartTime(b.startTime)
+	}
+	return options, err
+}
+
+func parseStartTime(text string) (time.Time, error) {
+	if seconds, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return time.Unix(seconds, 0), nil
+	}
+	startTime, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return startTime, fmt.Errorf("--start-time is %q; expected RFC 3339 or Unix seconds", text)
+	}
+	return startTime, nil
 }
 
 func (b *benchFlags) runBenchmark(ctx context.Context, output io.Writer) error {

@@ -56,5 +56,5 @@ func (b *benchFlags) runProcesses(ctx context.Context, output io.Writer) error {
 	if slices.Contains(reports, nil) {
 		return cmp.Or(failures...)
 	}
-	return errors.Join(b.printMergedReports(output, reports, b.options.ProcessCount > 1), cmp.Or(failures...))
+	return errors.Join(b.printMergedReports(output, reports, b.startTime != ""), cmp.Or(failures...))
 }

@@ -40,6 +40,7 @@ func newClientPool(options client.Options, count int) (*clientPool, error) {
 func (p *clientPool) newBulkPool() (*clientPool, error) {
 	const maxCount = 8
 	options := p.options
+	options.Timeout = max(options.Timeout, client.DefaultTimeout)
 	options.WaitOnOverload = true
 	return newClientPool(options, min(len(p.clients), maxCount))
 }

@@ -38,7 +38,7 @@ func (r *Run) VerifyExport(ctx context.Context, store objstore.Store) error {
 	err := ExportMessages(ctx, store, r.table.prefix, func(sessionID string, version, firstIndex uint64, messages [][]byte) {
 		if checker := checkers[sessionID]; checker != nil {
 			checker.addMessages(firstIndex, version, messages)
-		} else if r.options.ProcessCount == 1 {
+		} else if r.options.ProcessCount == 1 && r.options.UnverifiedShare == 0 {
 			r.reportViolation(&session{id: sessionID}, "export", fmt.Errorf("version %d belongs to a session that was never written", version))
 		}
 	})

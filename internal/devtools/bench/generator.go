@@ -37,7 +37,7 @@ func newGenerator(run *Run, index, count int) *generator {
 	return &generator{
 		run: run, index: index, count: count, nextSequence: uint64(index),
 		random:            rand.New(rand.NewPCG(run.options.Seed, uint64(run.options.ProcessIndex)<<32|uint64(index+1))),
-		requestsPerCommit: 1 + w.tailReadShare + w.fullReadShare + w.coldReadShare + w.listShare,
+		requestsPerCommit: 1 + w.getTurnReadShare() + w.tailReadShare + w.fullReadShare + w.coldReadShare + w.listShare,
 	}
 }
 
@@ -89,16 +89,18 @@ func (g *generator) sendBurst(scheduledTime time.Duration) {
 	options := &g.run.options
 	for index := options.ProcessIndex*g.count + g.index; index < options.BurstSize; index += options.ProcessCount * g.count {
 		g.run.recorder.recordLatency(schedulingLag, scheduledTime, g.run.getOffset(), nil)
-		g.sendCommit(scheduledTime, index%g.run.table.slotCount, true)
+		g.sendCommit(scheduledTime, index%g.run.table.slotCount, g.drawClient(), true)
 	}
 }
 
 func (g *generator) sendRequest(scheduledTime, now time.Duration) {
 	w := &g.run.workload
 	g.run.recorder.recordLatency(schedulingLag, scheduledTime, now, nil)
-	switch choice := g.random.Float64()*g.requestsPerCommit - 1; {
+	switch choice := g.random.Float64()*g.requestsPerCommit - 1 - w.getTurnReadShare(); {
+	case choice < 0 && w.maxTurnLength > 0:
+		g.continueTurn(scheduledTime, g.run.slotDistribution.drawSlot(g.random))
 	case choice < 0:
-		g.sendCommit(scheduledTime, g.run.slotDistribution.drawSlot(g.random), false)
+		g.sendCommit(scheduledTime, g.run.slotDistribution.drawSlot(g.random), g.drawClient(), false)
 	case choice < w.tailReadShare:
 		g.sendRead(tailRead, scheduledTime)
 	case choice < w.tailReadShare+w.fullReadShare:
@@ -110,13 +112,15 @@ func (g *generator) sendRequest(scheduledTime, now time.Duration) {
 	}
 }
 
-// drawClient returns one of the generator's own clients, or a shared one if there are too few.
-func (g *generator) drawClient() *client.Client {
+func (g *generator) drawClient() *client.Client { return g.run.clients.getClient(g.drawClientIndex()) }
+
+// drawClientIndex selects one of the generator's own clients, or a shared one if there are too few.
+func (g *generator) drawClientIndex() int {
 	index := g.index
 	if clientCount := g.run.options.ClientCount; clientCount > g.count {
 		index += g.count * g.random.IntN((clientCount-g.index+g.count-1)/g.count)
 	}
-	return g.run.clients.getClient(index)
+	return index
 }
 
 // lockSession returns the session of a slot with its mutex locked, and deletes the one that it replaced.
@@ -128,12 +132,12 @@ func (g *generator) lockSession(slotIndex int, scheduledTime time.Duration) *ses
 	return current
 }
 
-func (g *generator) sendCommit(scheduledTime time.Duration, slotIndex int, isBurst bool) {
+func (g *generator) sendCommit(scheduledTime time.Duration, slotIndex int, sender *client.Client, isBurst bool) {
 	run, w := g.run, &g.run.workload
 	commit := run.commitPool.Get().(*pendingCommit)
 	commit.key, commit.sizeSeed = run.processTag<<sequenceBits|g.nextSequence, g.random.Uint64()
 	g.nextSequence += uint64(g.count)
-	commit.client, commit.scheduledTime, commit.isBurst = g.drawClient(), scheduledTime, isBurst
+	commit.client, commit.scheduledTime, commit.isBurst = sender, scheduledTime, isBurst
 	commit.messageCount, commit.largeMessageSize = run.messageCounts.drawValue(g.random.Uint64()), 0
 	choice := g.random.Float64()
 	if choice < w.largeCommitShare {

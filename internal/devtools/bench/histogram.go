@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -88,28 +90,52 @@ func (h *Histogram) summarizeLatency() Latency {
 	return latency
 }
 
-// MarshalJSON returns the counts by bucket index.
+// inlineCountLimit is the largest count that shares a varint with its bucket's index.
+const inlineCountLimit = 7
+
+// MarshalJSON returns base64 of about one byte per used bucket, because a report has a histogram for
+// each second. A bucket is a uvarint of 8 times its distance from the previous used bucket plus its
+// count. A count above inlineCountLimit is 0 there, and follows as another uvarint.
 func (h *Histogram) MarshalJSON() ([]byte, error) {
-	counts := map[int]int64{}
+	encoded, previousIndex := []byte{}, 0
 	for index := range h.counts {
-		if count := h.counts[index].Load(); count != 0 {
-			counts[index] = count
+		count := uint64(h.counts[index].Load())
+		if count == 0 {
+			continue
 		}
+		header := uint64(index-previousIndex) * (inlineCountLimit + 1)
+		if count <= inlineCountLimit {
+			encoded = binary.AppendUvarint(encoded, header+count)
+		} else {
+			encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, header), count)
+		}
+		previousIndex = index
 	}
-	return json.Marshal(counts)
+	return json.Marshal(encoded)
 }
 
 // UnmarshalJSON reverses MarshalJSON.
 func (h *Histogram) UnmarshalJSON(data []byte) error {
-	var counts map[int]int64
-	if err := json.Unmarshal(data, &counts); err != nil {
+	var encoded []byte
+	if err := json.Unmarshal(data, &encoded); err != nil {
 		return err
 	}
-	for index, count := range counts {
-		if index < 0 || index > failureBucket || count < 0 {
-			return fmt.Errorf("histogram bucket %d has count %d; expected an index from 0 to %d and a count of at least 0", index, count, failureBucket)
+	reader, index := bytes.NewReader(encoded), uint64(0)
+	for reader.Len() > 0 {
+		header, err := binary.ReadUvarint(reader)
+		count := header % (inlineCountLimit + 1)
+		if err == nil && count == 0 {
+			count, err = binary.ReadUvarint(reader)
 		}
-		h.counts[index].Store(count)
+		if err != nil {
+			return fmt.Errorf("decode the histogram after bucket %d: %w", index, err)
+		}
+		index += header / (inlineCountLimit + 1)
+		if index > failureBucket || count > math.MaxInt64 {
+			return fmt.Errorf("histogram bucket %d has count %d; expected an index up to %d and a count below 2^63",
+				index, count, failureBucket)
+		}
+		h.counts[index].Store(int64(count))
 	}
 	return nil
 }

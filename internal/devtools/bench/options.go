@@ -39,6 +39,10 @@ type Options struct {
 	SessionCount int
 	// ClientCount is the number of SDK clients in this process; 0 is the workload's default.
 	ClientCount int
+	// UnverifiedShare of the sessions are left out of the final verifications, and are forgotten when they end.
+	UnverifiedShare float64
+	// MetricsURLs are the nodes' /metrics pages, which the process with index 0 samples during the load.
+	MetricsURLs []string
 
 	// Several processes form one run if they differ only in ProcessIndex and share a StartTime.
 	ProcessIndex, ProcessCount int

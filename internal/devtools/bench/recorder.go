@@ -43,6 +43,8 @@ type secondRecorder struct {
 	longestWait atomic.Int64
 	// These count the acknowledgments that arrived and the violations that were found in this second.
 	acknowledgedCount, violationCount atomic.Int64
+	// errorCounts covers requests of every kind. recorder.mutex guards it.
+	errorCounts map[string]int64
 }
 
 // recorder collects a run's results. Times are offsets from the end of the warmup. Its methods are
@@ -73,7 +75,7 @@ func countSeconds(duration time.Duration) int { return int((duration + time.Seco
 func (r *recorder) getSecond(offset time.Duration) *secondRecorder {
 	second := &r.seconds[offset/time.Second]
 	if second.Load() == nil {
-		second.CompareAndSwap(nil, new(secondRecorder))
+		second.CompareAndSwap(nil, &secondRecorder{errorCounts: map[string]int64{}})
 	}
 	return second.Load()
 }
@@ -97,15 +99,25 @@ func (r *recorder) recordRequest(kind latencyKind, scheduledTime, now time.Durat
 	if err == nil {
 		return
 	}
-	code := "client_overloaded"
-	if details, isProtocolError := errors.AsType[*client.Error](err); isProtocolError {
-		code = details.Code.Name()
-	}
+	code := getErrorCode(err)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.errorCounts[code]++; r.errorCounts[code] == 1 {
 		r.errorExamples[code] = err.Error()
 	}
+	if r.isMeasured(scheduledTime) {
+		r.getSecond(scheduledTime).errorCounts[code]++
+	}
+}
+
+func getErrorCode(err error) string {
+	if details, isProtocolError := errors.AsType[*client.Error](err); isProtocolError {
+		return details.Code.Name()
+	}
+	if details, isWorkerError := errors.AsType[*workerError](err); isWorkerError {
+		return details.Code
+	}
+	return "client_overloaded"
 }
 
 func (r *recorder) recordCommit(size int, scheduledTime, now time.Duration, err error) {
@@ -149,8 +161,11 @@ func (r *recorder) isMeasured(offset time.Duration) bool {
 }
 
 // copyResults returns the results of the first duration.
-func (r *recorder) copyResults(duration time.Duration) *Measurements {
+func (r *recorder) copyResults(startTime time.Time, duration time.Duration) *Measurements {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	results := &Measurements{
+		Version: measurementsVersion, StartTime: startTime,
 		Duration: duration, LastAcknowledgmentTime: time.Duration(r.lastAcknowledgmentTime.Load()),
 		CommittedBytes: r.committedBytes.Load(), Latencies: map[string]*Histogram{},
 	}
@@ -162,6 +177,7 @@ func (r *recorder) copyResults(duration time.Duration) *Measurements {
 		results.Seconds = append(results.Seconds, SecondMeasurements{
 			Commits: &second.commits, LongestWait: time.Duration(second.longestWait.Load()),
 			AcknowledgedCount: second.acknowledgedCount.Load(), ViolationCount: second.violationCount.Load(),
+			ErrorCounts: maps.Clone(second.errorCounts),
 		})
 	}
 	return results

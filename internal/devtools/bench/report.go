@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"slices"
 	"time"
 )
 
 // windowSeconds is the length of the windows in which the latency target must hold.
 const windowSeconds = 10
+
+// measurementsVersion identifies the JSON encoding of Measurements.
+const measurementsVersion = 2
 
 // Report is the result of a run, or of several processes of one run.
 type Report struct {
@@ -26,6 +28,8 @@ type Report struct {
 	Latencies map[string]Latency `json:"latencies"`
 	Windows   []Interval         `json:"windows"`
 	Seconds   []Interval         `json:"seconds"`
+	// Nodes is empty unless the nodes' metrics were sampled.
+	Nodes []NodeSamples `json:"nodes,omitempty"`
 	// Measurements is the input of MergeReports.
 	Measurements *Measurements `json:"measurements,omitempty"`
 }
@@ -55,9 +59,12 @@ type CommitFigures struct {
 
 // Interval is a second or a window. Its CommitsPerSecond counts the acknowledgments that arrived in it.
 type Interval struct {
-	StartSecond int `json:"start_s"`
+	StartSecond int   `json:"start_s"`
+	UnixSecond  int64 `json:"unix_s"`
 	CommitFigures
-	ViolationCount int64 `json:"violation_count"`
+	// ErrorCounts covers requests of every kind.
+	ErrorCounts    map[string]int64 `json:"error_counts,omitempty"`
+	ViolationCount int64            `json:"violation_count"`
 }
 
 // Findings are the errors and the results of verification, including those of the warmup.
@@ -89,7 +96,10 @@ func (v *Verification) addCounts(other Verification) {
 
 // Measurements are the histograms from which a Report's figures are computed.
 type Measurements struct {
-	Duration time.Duration `json:"duration_ns"`
+	Version int `json:"version"`
+	// StartTime is the start of Seconds[0].
+	StartTime time.Time     `json:"start_time"`
+	Duration  time.Duration `json:"duration_ns"`
 	// LastAcknowledgmentTime exceeds Duration if the cluster fell behind.
 	LastAcknowledgmentTime time.Duration         `json:"last_acknowledgment_ns"`
 	CommittedBytes         int64                 `json:"committed_bytes"`
@@ -99,14 +109,15 @@ type Measurements struct {
 
 // SecondMeasurements are the measurements of one second.
 type SecondMeasurements struct {
-	Commits           *Histogram    `json:"commits"`
-	LongestWait       time.Duration `json:"longest_wait_ns"`
-	AcknowledgedCount int64         `json:"acknowledged_count"`
-	ViolationCount    int64         `json:"violation_count"`
+	Commits           *Histogram       `json:"commits"`
+	LongestWait       time.Duration    `json:"longest_wait_ns"`
+	AcknowledgedCount int64            `json:"acknowledged_count"`
+	ViolationCount    int64            `json:"violation_count"`
+	ErrorCounts       map[string]int64 `json:"error_counts,omitempty"`
 }
 
 func sumSeconds(seconds ...SecondMeasurements) SecondMeasurements {
-	sum := SecondMeasurements{Commits: new(Histogram)}
+	sum := SecondMeasurements{Commits: new(Histogram), ErrorCounts: map[string]int64{}}
 	for _, second := range seconds {
 		if second.Commits != nil {
 			sum.Commits.addHistogram(second.Commits)
@@ -114,6 +125,9 @@ func sumSeconds(seconds ...SecondMeasurements) SecondMeasurements {
 		sum.LongestWait = max(sum.LongestWait, second.LongestWait)
 		sum.AcknowledgedCount += second.AcknowledgedCount
 		sum.ViolationCount += second.ViolationCount
+		for code, count := range second.ErrorCounts {
+			sum.ErrorCounts[code] += count
+		}
 	}
 	return sum
 }
@@ -133,12 +147,22 @@ func (s SecondMeasurements) computeFigures(duration time.Duration) CommitFigures
 
 func (m *Measurements) computeIntervals(secondCount int) []Interval {
 	intervals := []Interval{}
-	for seconds := range slices.Chunk(m.Seconds, secondCount) {
-		start, sum := len(intervals)*secondCount, sumSeconds(seconds...)
-		duration := min(time.Duration(secondCount)*time.Second, m.Duration-time.Duration(start)*time.Second)
-		intervals = append(intervals, Interval{start, sum.computeFigures(duration), sum.ViolationCount})
+	for start := 0; start < len(m.Seconds); start += secondCount {
+		intervals = append(intervals, m.ComputeInterval(start, start+secondCount))
 	}
 	return intervals
+}
+
+// ComputeInterval returns the figures of the measured seconds from start to before end.
+func (m *Measurements) ComputeInterval(start, end int) Interval {
+	start = min(max(start, 0), len(m.Seconds))
+	end = min(max(end, start), len(m.Seconds))
+	sum := sumSeconds(m.Seconds[start:end]...)
+	duration := min(time.Duration(end)*time.Second, m.Duration) - time.Duration(start)*time.Second
+	return Interval{
+		StartSecond: start, UnixSecond: m.StartTime.Unix() + int64(start), CommitFigures: sum.computeFigures(duration),
+		ErrorCounts: sum.ErrorCounts, ViolationCount: sum.ViolationCount,
+	}
 }
 
 func newReport(settings Settings, measurements *Measurements, findings Findings) *Report {
@@ -171,19 +195,30 @@ func MergeReports(reports []*Report) (*Report, error) {
 	if len(reports) == 0 {
 		return nil, errors.New("no report to merge")
 	}
-	measurements := &Measurements{Latencies: map[string]*Histogram{}}
+	measurements := &Measurements{Version: measurementsVersion, Latencies: map[string]*Histogram{}}
+	var nodes []NodeSamples
 	findings := Findings{ErrorCounts: map[string]int64{}, ErrorExamples: map[string]string{}}
 	for index, report := range reports {
 		if report.Measurements == nil {
-			return nil, fmt.Errorf("report %d has no measurements; only a run with several processes includes them", index)
+			return nil, fmt.Errorf("report %d has no measurements; only a run with a start time includes them", index)
+		}
+		if version := report.Measurements.Version; version != measurementsVersion {
+			return nil, fmt.Errorf("report %d has measurements of version %d; expected %d", index, version, measurementsVersion)
 		}
 		if report.Settings != reports[0].Settings {
 			return nil, fmt.Errorf("report %d has settings %+v; expected %+v", index, report.Settings, reports[0].Settings)
 		}
+		measurements.StartTime = reports[0].Measurements.StartTime
+		if startTime := report.Measurements.StartTime; !startTime.Equal(measurements.StartTime) {
+			return nil, fmt.Errorf("the warmup of report %d ended at %v; expected %v", index, startTime, measurements.StartTime)
+		}
+		nodes = append(nodes, report.Nodes...)
 		measurements.addMeasurements(report.Measurements)
 		findings.addFindings(report.Findings)
 	}
-	return newReport(reports[0].Settings, measurements, findings), nil
+	merged := newReport(reports[0].Settings, measurements, findings)
+	merged.Nodes = nodes
+	return merged, nil
 }
 
 func (m *Measurements) addMeasurements(other *Measurements) {

@@ -3,7 +3,8 @@
 // A request's latency starts at its scheduled time, and a failed request is infinitely slow. Each
 // acknowledgment and read is checked at once against what was acknowledged before it (session.go,
 // checker.go). The final verification compares all sessions with checksums of the acknowledgments
-// (verify.go). Memory grows by 8 bytes per 32 messages and by about 300 bytes per session.
+// (verify.go). Memory grows by 27 KB per second, and for the sessions that are live or await the final
+// verification by 8 bytes per 32 messages and about 300 bytes per session.
 package bench
 
 import (
@@ -46,6 +47,7 @@ type Run struct {
 	backgroundCount atomic.Int64
 
 	readVerification, exportVerification Verification
+	nodeSamples                          []NodeSamples
 }
 
 // New validates options and connects to the cluster.
@@ -99,14 +101,20 @@ func (r *Run) Generate(ctx context.Context) error {
 	for index := range generatorErrors {
 		generators.Go(func() { generatorErrors[index] = newGenerator(r, index, len(generatorErrors)).generateLoad(ctx) })
 	}
-	replacementContext, stopReplacements := context.WithCancel(ctx)
-	var replacements errgroup.Group
+	backgroundContext, stopBackground := context.WithCancel(ctx)
+	var background errgroup.Group
+	if r.options.ProcessIndex == 0 {
+		background.Go(func() error {
+			r.nodeSamples = sampleNodes(backgroundContext, r.options.MetricsURLs, r.options.Client)
+			return nil
+		})
+	}
 	if lifetime := r.workload.meanClientLifetime; lifetime > 0 {
-		replacements.Go(func() error { return r.clients.runReplacements(replacementContext, lifetime) })
+		background.Go(func() error { return r.clients.runReplacements(backgroundContext, lifetime) })
 	}
 	generators.Wait()
-	stopReplacements()
-	generatorErrors = append(generatorErrors, replacements.Wait())
+	stopBackground()
+	generatorErrors = append(generatorErrors, background.Wait())
 	if r.duration = r.options.Duration; ctx.Err() != nil {
 		r.duration = max(0, min(r.duration, r.getOffset()))
 	}
@@ -133,8 +141,14 @@ func (r *Run) GetReport() *Report {
 	findings := r.recorder.copyFindings()
 	findings.ReadVerification, findings.ExportVerification = r.readVerification, r.exportVerification
 	o := &r.options
-	report := newReport(Settings{o.Workload, o.Payload, o.Rate, o.SessionCount, o.Seed, o.RunID}, r.recorder.copyResults(r.duration), findings)
-	if o.ProcessCount == 1 {
+	startTime := r.GetStartTime()
+	if !o.StartTime.IsZero() {
+		startTime = o.StartTime.Add(o.Warmup) // MergeReports requires the same nanosecond from all processes.
+	}
+	measurements := r.recorder.copyResults(startTime, r.duration)
+	report := newReport(Settings{o.Workload, o.Payload, o.Rate, o.SessionCount, o.Seed, o.RunID}, measurements, findings)
+	report.Nodes = r.nodeSamples
+	if o.StartTime.IsZero() {
 		report.Measurements = nil
 	}
 	return report

@@ -49,6 +49,7 @@ func TestWorkloadsPassOnCorrectCluster(t *testing.T) {
 	requireClean(t, runLoad(t, cluster, Options{Workload: "remnant", SessionCount: 1, Payload: PayloadRandom}), "tail_read")
 	requireClean(t, runLoad(t, cluster, Options{Workload: "append", SessionCount: 5, BurstSize: 100}), "burst_commit")
 	requireClean(t, runLoad(t, cluster, Options{Workload: "agent", SessionCount: 20}), "large_commit", "full_read")
+	requireClean(t, runLoad(t, cluster, Options{Workload: "turns", SessionCount: 20}), "small_commit", "tail_read", "delete")
 	for range 2 {
 		requireClean(t, runLoad(t, cluster, Options{Workload: "resume", SessionCount: 300, StoredCommitCount: 2}), "first_commit", "cold_read")
 	}

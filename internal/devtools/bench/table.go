@@ -23,6 +23,7 @@ type slot struct {
 	mutex      sync.Mutex
 	generation int64
 	current    *session
+	turn       turn
 }
 
 // sessionTable holds the sessions of a run.
@@ -34,9 +35,11 @@ type sessionTable struct {
 	// slotCount is the number of slots to draw from. Those from firstPrivateSlot on belong to one
 	// process each, because deletes and history replacements need a single writer.
 	slotCount, firstPrivateSlot int
+	// The slots from firstDeletedSlot on delete their sessions, if the workload has removals.
+	firstDeletedSlot int
 
 	mutex sync.Mutex // guards the fields below
-	// sessions holds every session that the run has used, including the ended ones.
+	// sessions holds the sessions for the final verifications, including the ended ones.
 	sessions       []*session
 	storedSessions map[int]*session
 	storedCursor   uint64
@@ -50,11 +53,12 @@ func newSessionTable(options *Options, workload *workload) *sessionTable {
 	if workload.storedCommitShare > 0 {
 		table.slotCount = shortSessionSlotCount
 	}
-	if !workload.isSerial {
-		table.firstPrivateSlot = table.slotCount
-	}
+	table.firstDeletedSlot = table.slotCount
 	if workload.hasRemovals {
-		table.firstPrivateSlot -= table.slotCount / deletedSlotDivisor
+		table.firstDeletedSlot -= table.slotCount / deletedSlotDivisor
+	}
+	if !workload.isSerial {
+		table.firstPrivateSlot = table.firstDeletedSlot
 	}
 	table.slots = make([]slot, table.slotCount+options.ProcessCount)
 	return table
@@ -71,13 +75,19 @@ func (t *sessionTable) getGeneration(slotIndex int, offset time.Duration) int64 
 	return int64((offset + t.options.Warmup + time.Duration(mixHash(hash, 0)%uint64(lifetime))) / lifetime)
 }
 
+// getOwnSlotIndex replaces the private slot of another process by a neighboring one of this process.
+func (t *sessionTable) getOwnSlotIndex(slotIndex int) int {
+	if slotIndex < t.firstPrivateSlot {
+		return slotIndex
+	}
+	return slotIndex + t.options.ProcessIndex - (slotIndex-t.firstPrivateSlot)%t.options.ProcessCount
+}
+
 // lockSession returns the session of a slot at offset, with its mutex locked. deletable is the slot's
 // previous session if this call ended it and it is to be deleted now.
 func (t *sessionTable) lockSession(slotIndex int, offset time.Duration) (current, deletable *session) {
 	isPrivate := slotIndex >= t.firstPrivateSlot
-	if isPrivate {
-		slotIndex += t.options.ProcessIndex - (slotIndex-t.firstPrivateSlot)%t.options.ProcessCount
-	}
+	slotIndex = t.getOwnSlotIndex(slotIndex)
 	slot, generation := &t.slots[slotIndex], t.getGeneration(slotIndex, offset)
 	slot.mutex.Lock()
 	if slot.current != nil && generation <= slot.generation {
@@ -91,12 +101,19 @@ func (t *sessionTable) lockSession(slotIndex int, offset time.Duration) (current
 	current = newSession(fmt.Sprintf("%s%07d-%d", t.prefix, slotIndex, generation), &slot.mutex)
 	current.isShared = !isPrivate && t.options.ProcessCount > 1
 	current.isTrimmed = t.workload.hasRemovals && mixHash(uint64(slotIndex), uint64(generation)+1)%trimmedSessionDivisor == 0
-	current.isDeletedAtEnd = t.workload.hasRemovals && isPrivate
+	current.isDeletedAtEnd = t.workload.hasRemovals && slotIndex >= t.firstDeletedSlot
 	slot.current, slot.generation = current, generation
-	t.mutex.Lock()
-	t.sessions = append(t.sessions, current)
-	t.mutex.Unlock()
+	if isInSample(current.hash, 1-t.options.UnverifiedShare) {
+		t.mutex.Lock()
+		t.sessions = append(t.sessions, current)
+		t.mutex.Unlock()
+	}
 	return current, deletable
+}
+
+// isInSample selects share (0 to 1) of the sessions. A larger share includes every smaller one.
+func isInSample(sessionHash uint64, share float64) bool {
+	return float64(sessionHash>>11)/(1<<53) < share
 }
 
 func newSession(id string, mutex *sync.Mutex) *session {

@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	verificationConcurrency = 256
+	// verificationConcurrency bounds the final reads of all processes together, unless that leaves each
+	// fewer than minVerificationConcurrency.
+	verificationConcurrency, minVerificationConcurrency = 256, 8
 	// verificationAttemptCount bounds the reads of one session while the store fails.
 	verificationAttemptCount = 5
 )
@@ -29,9 +31,9 @@ func (r *Run) VerifyReads(ctx context.Context, share float64) error {
 	defer clients.closeClients()
 	var countsMutex sync.Mutex
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(verificationConcurrency)
+	group.SetLimit(max(minVerificationConcurrency, verificationConcurrency/r.options.ProcessCount))
 	for index, session := range r.table.sessions {
-		if groupContext.Err() != nil || float64(session.hash>>11)/(1<<53) >= share {
+		if groupContext.Err() != nil || !isInSample(session.hash, share) {
 			continue
 		}
 		group.Go(func() error {

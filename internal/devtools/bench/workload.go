@@ -37,6 +37,9 @@ type workload struct {
 	meanLifetime time.Duration
 	// hasRemovals makes some sessions trim themselves, and deletes some when they end.
 	hasRemovals bool
+	// maxTurnLength, unless it is 0, divides each session's requests into turns. In a turn, one client
+	// reads the tail and then makes 1 to maxTurnLength commits. It requires isSerial.
+	maxTurnLength int
 }
 
 var remnantWorkload = workload{
@@ -56,9 +59,27 @@ func newFleetWorkload() workload {
 	return fleet
 }
 
+// newTurnsWorkload returns fleet as agents send it. Its only tail reads are those that start a turn.
+func newTurnsWorkload() workload {
+	turns := newFleetWorkload()
+	turns.maxTurnLength, turns.isSerial, turns.tailReadShare = 20, true, 0
+	// A worker waits for each commit, so a hotter session would measure its own queue.
+	turns.hotRateLimit = 10
+	return turns
+}
+
+// getTurnReadShare returns the number of turns per commit.
+func (w *workload) getTurnReadShare() float64 {
+	if w.maxTurnLength == 0 {
+		return 0
+	}
+	return 2 / float64(1+w.maxTurnLength)
+}
+
 var workloads = map[string]workload{
 	"remnant": remnantWorkload,
 	"fleet":   newFleetWorkload(),
+	"turns":   newTurnsWorkload(),
 	// append has exactly the sizes and session rates with which the peers are measured.
 	"append": {
 		defaultRate: 30_000, defaultSessionCount: 60_000,

@@ -49,6 +49,8 @@ type Options struct {
 	// NodeCPUs are assigned to the nodes in rotation. Empty lists pin nothing.
 	NodeCPUs  [][]int
 	StoreCPUs []int
+	// Network gives each node of a new cluster its own network namespace; nil uses loopback.
+	Network *Network
 }
 
 // Cluster is a running cluster. AddNode and Stop must not run concurrently with other methods.
@@ -175,7 +177,11 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 	}
 	c.StoreURL = c.layout.ExternalStoreURL
 	if c.StoreURL == "" {
-		c.Store = newFakeStore(c.options, c.layout.FakeStoreAddress)
+		address := c.layout.FakeStoreAddress
+		if c.options.Network != nil {
+			address = replaceHost(address, bridgeAddress)
+		}
+		c.Store = newFakeStore(c.options, address)
 		c.StoreURL = formatFakeStoreURL(c.Store.Endpoint)
 		c.environment = append(c.environment, FakeStoreEnvironment...)
 		if err := c.Store.Start(); err != nil {
@@ -208,12 +214,21 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 
 func formatFakeStoreURL(endpoint string) string { return "s3://qcommit/dev?endpoint=" + endpoint }
 
+func (c *Cluster) getNodeAddresses(index int) NodeAddresses {
+	addresses := c.layout.Nodes[index]
+	if c.options.Network != nil {
+		addresses.GRPCAddress = replaceHost(addresses.GRPCAddress, formatHostAddress(index))
+		addresses.HTTPAddress = replaceHost(addresses.HTTPAddress, formatHostAddress(index))
+	}
+	return addresses
+}
+
 func (c *Cluster) newNode(index int) *Node {
 	name := fmt.Sprintf("node-%d", index)
-	node := &Node{NodeAddresses: c.layout.Nodes[index], DataDirectory: filepath.Join(c.options.Directory, name)}
+	node := &Node{NodeAddresses: c.getNodeAddresses(index), DataDirectory: filepath.Join(c.options.Directory, name)}
 	var seeds []string
-	for _, seed := range c.layout.Nodes[:MinNodeCount] {
-		seeds = append(seeds, seed.GRPCAddress)
+	for seedIndex := range MinNodeCount {
+		seeds = append(seeds, c.getNodeAddresses(seedIndex).GRPCAddress)
 	}
 	command := []string{
 		c.options.Executable, "node", "--data-dir", node.DataDirectory, "--store", c.StoreURL,
@@ -224,6 +239,10 @@ func (c *Cluster) newNode(index int) *Node {
 	}
 	if c.options.IsSecure {
 		command = append(command, "--credentials-dir", c.CredentialsDirectory)
+	}
+	if c.options.Network != nil {
+		// The addresses are not loopback addresses, but only this process and its children can reach them.
+		command = slices.Concat([]string{"ip", "netns", "exec", formatNamespaceName(index)}, command, []string{"--insecure"})
 	}
 	node.Process = Process{
 		access:      c.access,

@@ -1,0 +1,45 @@
+#!/usr/bin/env bash
+# Usage: build.sh OUTPUT_DIRECTORY [SOURCE_DIRECTORY]
+# Builds what run.sh needs. The nodes and the three SDKs come from SOURCE_DIRECTORY, by default this tree.
+# The load generators always come from this tree, so that two versions get the same load and the same checks.
+# Needs go, npm and micromamba on the PATH.
+set -euo pipefail
+root=$(realpath "$(dirname "$0")/../..")
+output_directory=$(realpath -m "${1:?usage: build.sh OUTPUT_DIRECTORY [SOURCE_DIRECTORY]}")
+source_directory=$(realpath "${2:-$root}")
+copy=$(mktemp -d)
+trap 'rm -rf "$copy"' EXIT
+export CGO_ENABLED=0
+go build -C "$root" -o "$output_directory/faults" ./benchmarks/faults
+
+tar -C "$source_directory" -c --exclude node_modules --exclude '.venv*' go.mod go.sum client cmd internal proto sdk |
+  tar -C "$copy" -x
+cd "$copy"
+rm -rf internal/devtools/{bench,devcluster} cmd/qcommit/bench*.go
+mkdir -p internal/devtools
+cp -r "$root"/internal/devtools/{bench,devcluster} internal/devtools/
+cp "$root"/cmd/qcommit/bench*.go cmd/qcommit/
+generator_files=(internal/devtools/{bench,devcluster}/*.go cmd/qcommit/bench*.go)
+# A package that the generator imports may be in another directory of the source tree.
+for package in $(grep -ohP '"github.com/qcommit/qcommit/\Kinternal/[^"]+' "${generator_files[@]}" | sort -u); do
+  if [[ ! -d $package ]]; then
+    sed -i "s|/$package\"|/$(find internal -type d -name "${package##*/}")\"|" "${generator_files[@]}"
+  fi
+done
+go build -trimpath -o "$output_directory/qcommit" ./cmd/qcommit
+
+if [[ ! -x $output_directory/conda/bin/python ]]; then
+  micromamba create --yes --quiet --override-channels --channel conda-forge --prefix "$output_directory/conda" \
+    python=3.12 protobuf=6.33 python-xxhash=3 backports.zstd=1
+fi
+rm -rf "$output_directory/python"
+cp -r sdk/python/src "$output_directory/python"
+cp "$root/sdk/python/load_worker.py" "$output_directory/python/"
+
+cd sdk/typescript
+npm ci --silent --ignore-scripts
+npm run --silent build >/dev/null
+npm prune --silent --omit dev --omit peer --omit optional --ignore-scripts
+rm -rf "$output_directory/typescript"
+cp -r . "$output_directory/typescript"
+cp "$root/sdk/typescript/scripts/load-worker.js" "$output_directory/typescript/"
