@@ -54,7 +54,7 @@ func newInitCommand() *cobra.Command {
 		},
 	}
 	flags.register(command)
-	command.Flags().Uint32Var(&request.PartitionCount, "partitions", 0, "initial partition count (default: one per node)")
+	command.Flags().Uint32Var(&request.PartitionCount, "partitions", 0, "initial partition count (default: up to four per node)")
 	command.Flags().BoolVar(&request.Restore, "restore", false,
 		"start from the data in the bucket after the loss of all disks")
 	command.Flags().BoolVar(&request.Force, "force", false,

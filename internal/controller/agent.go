@@ -62,6 +62,8 @@ type AgentOptions struct {
 	Partitions Partitions
 	// ReadIndexPages reads a local index file for another replica.
 	ReadIndexPages func(file *formatpb.IndexFile, offset int64) ([]byte, error)
+	// MeasureCPU, unless it is nil, returns the used fraction of the available CPU time since its last call.
+	MeasureCPU func() float64
 	// GetCacheErasedUntil is cache.Cache.GetErasedUntil.
 	GetCacheErasedUntil func() time.Duration
 
@@ -274,7 +276,7 @@ func runOnLoop[T any](ctx context.Context, a *Agent, callback func() T) (T, erro
 // getReportInterval keeps the controller leader's work at 500 reports per second with 1,000 nodes.
 func (a *Agent) getReportInterval() time.Duration {
 	interval := time.Second
-	if len(a.getMap().Groups) > 200 {
+	if len(a.getMap().Nodes) > 200 {
 		interval *= 2
 	}
 	return max(pollInterval, min(interval, a.options.DeadNodeTimeout/4))

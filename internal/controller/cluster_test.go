@@ -214,6 +214,19 @@ func (c *testCluster) waitUntilSettled(nodeCount int) *pb.ClusterStatus {
 	})
 }
 
+// describeReplicas returns everything in the cluster map except the leaders.
+func describeReplicas(status *pb.ClusterStatus) string {
+	description := fmt.Sprintln(status.Controller.Addresses)
+	for _, node := range status.Nodes {
+		isActive := node.State == "live" || node.State == "unreachable"
+		description += fmt.Sprintln(node.NodeId, node.Address, isActive, node.ReplicaCount)
+	}
+	for _, partition := range status.Partitions {
+		description += fmt.Sprintln(partition.FirstHash, partition.Addresses, partition.LearnerAddresses, partition.IsMoving)
+	}
+	return description
+}
+
 func getProblemCodes(status *pb.ClusterStatus) (codes []string) {
 	for _, problem := range status.Problems {
 		codes = append(codes, problem.Code)

@@ -78,8 +78,11 @@ func TestInterruptedInitCanBeRepeated(t *testing.T) {
 		if _, err := c.initialize(false); err != nil {
 			c.Fatal(err)
 		}
-		if status := c.waitUntilSettled(3); status.Controller.MapVersion != 1 {
-			c.Errorf("got map version %d, expected that the late node creates its planned replicas", status.Controller.MapVersion)
+		c.waitUntilSettled(3)
+		for _, group := range c.machines[0].node.Host().Groups() {
+			if index := group.Membership().Index; index != 1 {
+				c.Errorf("got membership index %d, expected that the late node creates its planned replicas", index)
+			}
 		}
 	})
 }

@@ -26,7 +26,7 @@ func encodeLatencies(latencies replication.Latencies) *controllerpb.NodeLatency 
 	}
 }
 
-// updateSlowNodes records which nodes are slow, and moves their leaderships.
+// updateSlowNodes records which nodes are slow.
 func (l *leader) updateSlowNodes(draft *clustermap.Draft, now time.Duration) {
 	if now < l.nextComparison {
 		return
@@ -43,14 +43,9 @@ func (l *leader) updateSlowNodes(draft *clustermap.Draft, now time.Duration) {
 		})
 	}
 	l.slowNodes.UpdateNodes(nodes, now)
-	hasSlowNode := false
 	for _, node := range nodes {
 		if record := draft.GetNode(node.ID); record.SlowReason != node.SlowReason {
 			draft.EditNode(record).SlowReason = node.SlowReason
 		}
-		hasSlowNode = hasSlowNode || node.SlowReason != ""
-	}
-	if hasSlowNode {
-		draft.ApplyMoves(draft.GetLayout(l.observations).PlanSlowLeaderMoves())
 	}
 }

@@ -12,7 +12,7 @@ import (
 const (
 	repairInterval    = time.Second
 	balancingInterval = 2 * time.Second
-	// balancingDelay is how long a new leader measures load before it balances or splits.
+	// balancingDelay is how long a new leader measures load before it moves replicas or splits.
 	balancingDelay = 10 * time.Second
 	// settlingDelay postpones balancing after a join or a split, so that nodes that are started
 	// together are placed together, and new partitions have measured rates.
@@ -33,6 +33,7 @@ type leader struct {
 	liveness     liveness
 	erasure      erasureTracker
 	slowNodes    slownodes.Detector
+	leaderships  leaderships
 	requests     []pendingRequest
 	// joinTimes holds, by node ID, when this leader first saw each joining node.
 	joinTimes map[uint64]time.Duration
@@ -53,7 +54,7 @@ func newLeader(agent *Agent, state *machineState) *leader {
 		agent: agent, machine: state.machine, term: state.leaderTerm, clusterMap: state.clusterMap,
 		observations: newObservations(), liveness: newLiveness(now), erasure: newErasureTracker(),
 		hintEpoch: agent.options.Runtime.Uint64() | 1, hints: map[uint64]versionedHint{},
-		startTime: now, lastStep: now, nextBalancing: now + balancingDelay,
+		leaderships: newLeaderships(), startTime: now, lastStep: now, nextBalancing: now + balancingDelay,
 	}
 }
 
@@ -82,6 +83,7 @@ func (l *leader) setMap(next *clustermap.Map) {
 			logger.Info("target changed", "group", clustermap.FormatGroupID(group.FirstHash), "target", targets)
 		}
 	}
+	l.pushMap(changes.Groups)
 }
 
 // describeTargets lists the target addresses, with the leader's marked by an asterisk.
@@ -99,6 +101,11 @@ func describeTargets(clusterMap *clustermap.Map, group *clustermap.Group) (descr
 func (l *leader) recordReport(report *controllerpb.NodeReport, reply *controllerpb.ReportReply) {
 	l.agent.metrics.reports.Inc()
 	reply.Challenge = l.recordContact(report)
+	l.addHints(report, reply)
+}
+
+// addHints adds the leader hints that the sender of report lacks.
+func (l *leader) addHints(report *controllerpb.NodeReport, reply *controllerpb.ReportReply) {
 	reply.HintEpoch, reply.HintVersion = l.hintEpoch, l.hintVersion
 	knownVersion := report.HintVersion
 	if report.HintEpoch != l.hintEpoch {
@@ -129,6 +136,7 @@ func (l *leader) takeStep() {
 	l.serveRequests(draft, now)
 	l.updateSlowNodes(draft, now)
 	l.planMoves(draft, now)
+	l.balanceLeaderships(draft, now, elapsed)
 	l.trackErasures(draft, now)
 	l.agent.metrics.setLeader(l)
 	if !draft.IsChanged {

@@ -21,19 +21,28 @@ const minimumSampleTime = 700 * time.Millisecond
 type localState struct {
 	// appliedMap is the map that the groups last received.
 	appliedMap *clustermap.Map
-	groups     []*controllerpb.GroupReport
-	bufferFill float64
-	latency    *controllerpb.NodeLatency
-	samples    map[uint64]rateSample
+	// successions belongs to appliedMap.
+	successions map[uint64][]uint64
+	groups      []*controllerpb.GroupReport
+	bufferFill  float64
+	latency     *controllerpb.NodeLatency
+	samples     map[uint64]rateSample
+	utilization utilizationSample
+}
+
+// utilizationSample holds the event loop's busy time at one time, and the node's utilization in the period before.
+type utilizationSample struct {
+	time, busyTime time.Duration
+	value          float64
 }
 
 // rateSample holds a leader's counters at one time, and their rates in the period before.
 type rateSample struct {
-	term                          uint64
-	depth                         uint32
-	time                          time.Duration
-	commitCount, writtenBytes     float64
-	seconds, commitRate, byteRate float64
+	term                                    uint64
+	depth                                   uint32
+	time                                    time.Duration
+	commitCount, readCount, writtenBytes    float64
+	seconds, commitRate, readRate, byteRate float64
 }
 
 // replicaSnapshot is one replica's state, copied on the event loop.
@@ -47,15 +56,21 @@ func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 	clusterMap, previousMap := a.getMap(), a.local.appliedMap
 	var bufferFill float64
 	var latencies replication.Latencies
+	var busyTime time.Duration
+	successions := a.local.successions
+	if clusterMap != previousMap {
+		successions = clusterMap.GetSuccessions()
+	}
 	snapshots, err := runOnLoop(ctx, a, func() []replicaSnapshot {
 		if clusterMap != previousMap {
 			a.applyNodes(clusterMap)
 		}
 		for _, group := range a.options.Host.Groups() {
-			a.applyRecord(clusterMap, group)
+			a.applyRecord(clusterMap, group, successions[group.ID()])
 		}
 		bufferFill = a.options.Partitions.GetBufferFill()
 		latencies = a.options.Host.GetLatencies()
+		busyTime = a.options.Host.GetBusyTime()
 		return a.readReplicas()
 	})
 	if err != nil {
@@ -63,6 +78,8 @@ func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 	}
 	a.logOwnState(previousMap, clusterMap)
 	a.local.appliedMap, a.local.bufferFill = clusterMap, bufferFill
+	a.local.successions = successions
+	a.sampleUtilization(busyTime)
 	a.local.latency = encodeLatencies(latencies)
 	a.metrics.setLatencies(latencies, clusterMap.GetNode(a.nodeID))
 	a.local.groups = a.completeReports(snapshots)
@@ -72,6 +89,20 @@ func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 		a.reporter.nextReport = 0
 	}
 	return nil
+}
+
+// sampleUtilization takes the event loop's utilization if it is above the CPU's, as it is on a node with many cores.
+func (a *Agent) sampleUtilization(busyTime time.Duration) {
+	previous, now := a.local.utilization, a.options.Runtime.Elapsed()
+	if now-previous.time < minimumSampleTime {
+		return
+	}
+	value := min(1, float64(busyTime-previous.busyTime)/float64(now-previous.time))
+	if a.options.MeasureCPU != nil {
+		value = max(value, a.options.MeasureCPU())
+	}
+	a.local.utilization = utilizationSample{time: now, busyTime: busyTime, value: value}
+	a.metrics.utilization.Set(value)
 }
 
 func haveEqualRoutes(a, b *controllerpb.GroupReport) bool {
@@ -100,7 +131,7 @@ func (a *Agent) applyNodes(clusterMap *clustermap.Map) {
 }
 
 // applyRecord runs on the event loop.
-func (a *Agent) applyRecord(clusterMap *clustermap.Map, group *replication.Group) {
+func (a *Agent) applyRecord(clusterMap *clustermap.Map, group *replication.Group, succession []uint64) {
 	host := a.options.Host
 	record := clusterMap.GetGroup(group.ID())
 	for _, member := range slices.Concat(group.Membership().Members, record.GetMembership().GetMembers()) {
@@ -111,7 +142,7 @@ func (a *Agent) applyRecord(clusterMap *clustermap.Map, group *replication.Group
 		return
 	}
 	var target replication.Target
-	for _, id := range record.TargetNodeIds {
+	for _, id := range succession {
 		target.Nodes = append(target.Nodes, replication.TargetNode{ID: id, Address: clusterMap.GetNode(id).Address})
 	}
 	if group.ID() != GroupID {
@@ -137,7 +168,7 @@ func (a *Agent) readReplicas() (snapshots []replicaSnapshot) {
 			FirstHash: partitionReport.FirstHash, LastHash: partitionReport.LastHash, Depth: partitionReport.Depth,
 			Membership: group.Membership(), Term: status.Term, LeaderNodeId: group.Leader().GetNodeId(),
 			IsLeading: group.IsLeading(), LastIndex: status.LastIndex, WaitReason: status.WaitReason,
-			IsLoading: status.IsLoading,
+			IsLoading: status.IsLoading, UnreadyNodeIds: status.UnreadyNodeIDs,
 		}})
 	}
 	slices.SortStableFunc(snapshots, func(a, b replicaSnapshot) int { return cmp.Compare(a.report.FirstHash, b.report.FirstHash) })
@@ -154,9 +185,11 @@ func (a *Agent) completeReports(snapshots []replicaSnapshot) (reports []*control
 			continue
 		}
 		sample := a.local.samples[report.FirstHash].advance(rateSample{
-			term: report.Term, depth: report.Depth, time: now, commitCount: float64(source.CommitCount), writtenBytes: float64(source.WrittenBytes),
+			term: report.Term, depth: report.Depth, time: now, commitCount: float64(source.CommitCount),
+			readCount: float64(source.ReadCount), writtenBytes: float64(source.WrittenBytes),
 		})
 		samples[report.FirstHash], report.SampleSeconds = sample, sample.seconds
+		report.ReadsPerS = sample.readRate
 		report.Usage = &pb.PartitionUsage{
 			CommitsPerS: sample.commitRate, WrittenBytesPerS: sample.byteRate, BufferedBytes: source.BufferedBytes,
 			StoredBytes: source.StoredBytes, OldestUnflushedAgeMs: source.OldestUnflushedAge.Milliseconds(),
@@ -185,5 +218,6 @@ func (s rateSample) advance(next rateSample) rateSample {
 	}
 	next.seconds = (next.time - s.time).Seconds()
 	next.commitRate, next.byteRate = (next.commitCount-s.commitCount)/next.seconds, (next.writtenBytes-s.writtenBytes)/next.seconds
+	next.readRate = (next.readCount - s.readCount) / next.seconds
 	return next
 }

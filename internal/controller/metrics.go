@@ -10,9 +10,9 @@ import (
 )
 
 type metrics struct {
-	oldestPendingErasure, isSlow prometheus.Gauge
-	underreplicatedGroups        prometheus.Gauge
-	latencies                    *prometheus.GaugeVec
+	oldestPendingErasure, isSlow       prometheus.Gauge
+	underreplicatedGroups, utilization prometheus.Gauge
+	latencies                          *prometheus.GaugeVec
 
 	mapVersion                                        prometheus.Gauge
 	isLeader, unreachableNodes, unavailablePartitions prometheus.Gauge
@@ -34,6 +34,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		isSlow: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "qcommit_node_is_slow", Help: "1 while other replicas lead this node's partitions because it is slow.",
+		}),
+		utilization: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "qcommit_node_utilization",
+			Help: "The used fraction of the CPU time that is available to the node, or of its event loop if that is more.",
 		}),
 		latencies: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "qcommit_node_latency_seconds",

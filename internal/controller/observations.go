@@ -17,12 +17,14 @@ type observations struct {
 	// leaders holds the report of each group's leader by group ID.
 	leaders map[uint64]*controllerpb.GroupReport
 	rates   map[uint64]smoothedRates
+	// totalRequests and totalBytes are the smoothed rates of all partitions.
+	totalRequests, totalBytes float64
 }
 
 // smoothedRates is an exponential moving average. Dividing by weight removes its initial bias.
 type smoothedRates struct {
-	depth                  uint32
-	commits, bytes, weight float64
+	depth                   uint32
+	requests, bytes, weight float64
 }
 
 func newObservations() *observations {
@@ -44,12 +46,15 @@ func (o *observations) GetLeaderReport(group *clustermap.Group) *controllerpb.Gr
 	return nil
 }
 
-func (o *observations) GetSmoothedRates(group *clustermap.Group) (commitsPerSecond, bytesPerSecond float64) {
-	if rates := o.rates[group.FirstHash]; rates.weight > 0 && rates.depth == group.Depth {
-		return rates.commits / rates.weight, rates.bytes / rates.weight
+// GetSmoothedRates assumes that the load was even over the hash space before the first sample. The noise of a
+// new controller leader's first samples therefore moves nothing.
+func (o *observations) GetSmoothedRates(group *clustermap.Group) (requestsPerSecond, bytesPerSecond float64) {
+	rates := o.rates[group.FirstHash]
+	if rates.depth != group.Depth {
+		rates = smoothedRates{}
 	}
-	usage := o.GetLeaderReport(group).GetUsage()
-	return usage.GetCommitsPerS(), usage.GetWrittenBytesPerS()
+	assumedShare := (1 - rates.weight) * clustermap.GetWidth(group)
+	return rates.requests + assumedShare*o.totalRequests, rates.bytes + assumedShare*o.totalBytes
 }
 
 // followReports applies the reported splits and memberships to draft, and finds each group's leader.
@@ -74,17 +79,22 @@ func (o *observations) followReports(draft *clustermap.Draft) {
 // smoothRates adds the leaders' current rates, as a sample of length elapsed, to the averages.
 func (o *observations) smoothRates(clusterMap *clustermap.Map, elapsed time.Duration) {
 	decay := math.Exp(-elapsed.Seconds() / rateTimeConstant.Seconds())
+	o.totalRequests, o.totalBytes = 0, 0
 	for _, group := range clusterMap.GetPartitions() {
 		report, rates := o.GetLeaderReport(group), o.rates[group.FirstHash]
 		if rates.depth != group.Depth {
 			rates = smoothedRates{depth: group.Depth}
 		}
 		if report.GetSampleSeconds() > 0 {
-			rates.commits = decay*rates.commits + (1-decay)*report.Usage.GetCommitsPerS()
+			rates.requests = decay*rates.requests + (1-decay)*(report.Usage.GetCommitsPerS()+report.ReadsPerS)
 			rates.bytes = decay*rates.bytes + (1-decay)*report.Usage.GetWrittenBytesPerS()
 			rates.weight = decay*rates.weight + (1 - decay)
 		}
 		o.rates[group.FirstHash] = rates
+		if rates.weight > 0 {
+			o.totalRequests += rates.requests / rates.weight
+			o.totalBytes += rates.bytes / rates.weight
+		}
 	}
 }
 

@@ -20,9 +20,11 @@ func findNode(cluster *pb.ClusterStatus, address string) *pb.NodeStatus {
 func TestDeadControllerLeaderIsRepairedAndReturns(t *testing.T) {
 	runInitializedCluster(t, 5, func(c *testCluster) {
 		m := c.findMachine(c.getStatus().Controller.LeaderAddress)
+		replicas := describeReplicas(c.getStatus())
 		m.kill()
 		c.sleep(deadNodeTimeout - 2*time.Second)
-		if cluster := c.getStatus(); cluster.Controller.MapVersion != 1 || !slices.Equal(getProblemCodes(cluster), []string{"node_unreachable", "partition_underreplicated"}) {
+		cluster, expectedCodes := c.getStatus(), []string{"node_unreachable", "partition_underreplicated"}
+		if describeReplicas(cluster) != replicas || !slices.Equal(getProblemCodes(cluster), expectedCodes) {
 			c.Fatalf("got %v, expected no repair before the timeout", cluster)
 		}
 		c.waitForStatus("repaired groups", 20*time.Second, func(cluster *pb.ClusterStatus) bool {
@@ -87,7 +89,7 @@ func TestDelayedReportDoesNotUndoReplacement(t *testing.T) {
 		c.sleep(time.Second)
 		settled := c.waitUntilSettled(3)
 		c.sleep(20 * time.Second)
-		if cluster := c.getStatus(); !cluster.IsHealthy || cluster.Controller.MapVersion != settled.Controller.MapVersion {
+		if cluster := c.getStatus(); !cluster.IsHealthy || describeReplicas(cluster) != describeReplicas(settled) {
 			c.Errorf("delayed reports changed the cluster to %v", cluster)
 		}
 	})
@@ -130,12 +132,13 @@ func TestNodeMovesToAnotherAddress(t *testing.T) {
 func TestMassOutageDelaysRepair(t *testing.T) {
 	runInitializedCluster(t, 9, func(c *testCluster) {
 		stopped := []*machine{c.machines[2], c.machines[5], c.machines[8]}
+		replicas := describeReplicas(c.getStatus())
 		for _, m := range stopped {
 			m.kill()
 		}
 		c.sleep(5 * deadNodeTimeout)
-		if cluster := c.getStatus(); cluster.Controller.MapVersion != 1 {
-			c.Fatalf("a third of the nodes went down, and the map changed: %v", cluster)
+		if cluster := c.getStatus(); describeReplicas(cluster) != replicas {
+			c.Fatalf("a third of the nodes went down, and replicas moved: %v", cluster)
 		}
 		c.waitForStatus("a repair", 8*deadNodeTimeout, func(cluster *pb.ClusterStatus) bool {
 			return slices.Equal(getProblemCodes(cluster), []string{"node_dead"})

@@ -49,6 +49,7 @@ func (a *Agent) newReportMessage() *message {
 		HintEpoch: a.reporter.hintEpoch, HintVersion: a.reporter.hintVersion, Challenge: a.reporter.challenge,
 		Version: a.options.Version, StoreReadError: a.options.StoreHealth.GetReadError(),
 		SettingFlags: a.options.SettingFlags, Settings: a.options.Settings.GetRecord(), Process: a.describeProcess(),
+		Utilization:            a.local.utilization.value,
 		MaxBucketFormatVersion: cmp.Or(a.options.MaxBucketFormatVersion, format.EncryptedVersion),
 	})}}
 }
@@ -140,16 +141,26 @@ func (a *Agent) handleReport(report *controllerpb.NodeReport) {
 		// If all controller members have moved, they reach each other only through their seeds.
 		a.options.Host.Post(func() { a.options.Host.TryAddress(report.Node.Id, report.Node.Address) })
 	}
-	reply := &controllerpb.ReportReply{}
-	if clusterMap := a.getMap(); clusterMap.IsNewerThan(report.MapEpoch, report.MapVersion) {
-		reply.Update = clusterMap.GetUpdate(report.MapEpoch, report.MapVersion)
-	}
+	reply := a.newReportReply(report)
 	if a.leader != nil {
 		a.leader.recordReport(report, reply)
 	} else {
 		reply.RedirectAddress = a.findControllerLeader()
 	}
-	a.endpoint.send(report.Node.Address, &message{ToNodeId: report.Node.Id, Content: &controllerpb.ControlMessage_ReportReply{ReportReply: reply}})
+	a.sendReportReply(report, reply)
+}
+
+func (a *Agent) newReportReply(report *controllerpb.NodeReport) *controllerpb.ReportReply {
+	reply := &controllerpb.ReportReply{}
+	if clusterMap := a.getMap(); clusterMap.IsNewerThan(report.MapEpoch, report.MapVersion) {
+		reply.Update = clusterMap.GetUpdate(report.MapEpoch, report.MapVersion)
+	}
+	return reply
+}
+
+func (a *Agent) sendReportReply(report *controllerpb.NodeReport, reply *controllerpb.ReportReply) {
+	content := &controllerpb.ControlMessage_ReportReply{ReportReply: reply}
+	a.endpoint.send(report.Node.Address, &message{ToNodeId: report.Node.Id, Content: content})
 }
 
 func (a *Agent) handleReportReply(fromAddress string, reply *controllerpb.ReportReply) {

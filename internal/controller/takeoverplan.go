@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/controller/placement"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -55,7 +56,7 @@ func (t *takeover) loadCompleteManifests(ctx context.Context) ([]*format.Manifes
 
 func (t *takeover) buildManifests(ctx context.Context) ([]*format.Manifest, error) {
 	if !t.request.Restore {
-		partitionCount := cmp.Or(int(t.request.PartitionCount), len(t.nodes))
+		partitionCount := cmp.Or(int(t.request.PartitionCount), placement.GetPartitionCount(len(t.nodes)))
 		return clustermap.NewEmptyManifests(t.cluster.Generation, partitionCount), nil
 	}
 	manifests, err := t.loadCompleteManifests(ctx)

@@ -40,6 +40,8 @@ type Config struct {
 	StoreHealth *objstore.Health
 	// DescribeProcess is optional, and returns a part of each report to the controller.
 	DescribeProcess func() *controllerpb.ProcessReport
+	// MeasureCPU is controller.AgentOptions.MeasureCPU.
+	MeasureCPU func() float64
 	// GenerateKey is nil, except in the simulation.
 	GenerateKey tree.KeyFunc
 

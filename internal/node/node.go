@@ -151,8 +151,8 @@ func (n *Node) open() (err error) {
 		IsEncryptionEnabled: func() bool { return n.agent.IsEncryptionEnabled() },
 	})
 	n.agent, err = controller.NewAgent(controller.AgentOptions{
-		ReadIndexPages: n.trees.ReadIndexPages,
-		Runtime:        c.Runtime, FS: c.FS, Store: c.Store, Network: c.Network, Host: n.host, Partitions: n.partitions, Logger: c.Logger, Registerer: c.Registerer,
+		ReadIndexPages: n.trees.ReadIndexPages, MeasureCPU: c.MeasureCPU,
+		Runtime: c.Runtime, FS: c.FS, Store: c.Store, Network: c.Network, Host: n.host, Partitions: n.partitions, Logger: c.Logger, Registerer: c.Registerer,
 		Address: c.Address, HTTPAddress: c.HTTPAddress, Zone: c.Zone, Seeds: c.Seeds, DeadNodeTimeout: c.DeadNodeTimeout,
 		Version: c.Version, StoreHealth: c.StoreHealth, DescribeProcess: c.DescribeProcess,
 		FlushInterval: c.FlushInterval, Guard: store, RefusesConnection: c.RefusesConnection,

@@ -225,10 +225,10 @@ type Report struct {
 	FirstHash, LastHash uint64
 	Depth               uint32
 	IsLeading           bool
-	// CommitCount and WrittenBytes are cumulative since the replica started.
-	CommitCount, WrittenBytes  uint64
-	BufferedBytes, StoredBytes int64
-	OldestUnflushedAge         time.Duration
+	// CommitCount, ReadCount and WrittenBytes are cumulative since the replica started.
+	CommitCount, ReadCount, WrittenBytes uint64
+	BufferedBytes, StoredBytes           int64
+	OldestUnflushedAge                   time.Duration
 	// OldestPendingErasure is the time of the oldest removal whose bytes may remain, or 0.
 	OldestPendingErasure int64
 	// HasAncestorObjects is true while the partition keeps objects of an ancestor in the bucket.
@@ -253,6 +253,7 @@ func (m *Manager) GetReports() []Report {
 		report := Report{
 			FirstHash: p.group.ID(), LastHash: p.manifest.LastHash, Depth: p.manifest.Depth, IsLeading: p.writer != nil,
 			CommitCount: p.commitCount, WrittenBytes: p.writtenBytes, BufferedBytes: p.bufferedBytes, StoredBytes: format.GetStoredBytes(p.manifest),
+			ReadCount:            p.readCount,
 			OldestUnflushedAge:   p.getReportedUnflushedAge(),
 			OldestPendingErasure: format.GetOldestPendingErasure(p.published), LastStoreError: p.lastStoreError,
 			IsLoadIndivisible: p.flusher == nil || !p.flusher.isLoadDivisible,

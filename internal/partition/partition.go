@@ -62,8 +62,8 @@ type partition struct {
 	retention atomic.Pointer[retentionState]
 	watches   map[string][]*sched.Future[struct{}]
 
-	commitCount, writtenBytes uint64
-	lastStoreError            string
+	commitCount, readCount, writtenBytes uint64
+	lastStoreError                       string
 }
 
 func (p *partition) getActiveMemtable() *memtable { return p.memtables[len(p.memtables)-1] }

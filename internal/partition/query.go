@@ -61,6 +61,7 @@ func (m *Manager) confirmLeader(
 		case !p.IsReady():
 			callback(nil, p.newUnreadyError())
 		default:
+			p.readCount++
 			callback(p, nil)
 		}
 	})

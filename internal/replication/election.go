@@ -1,12 +1,15 @@
 package replication
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 )
 
 const (
@@ -64,21 +67,26 @@ func (c *contacts) record(replicaID uint64, p *peer) {
 }
 
 // startElectionTimer schedules the first campaign by this replica's rank among the voters other
-// than failedLeaderID. They rank by sync latency, or by their order if that is unknown or equal.
+// than failedLeaderID.
 func (g *Group) startElectionTimer(failedLeaderID uint64) {
 	g.election.leaderlessSince, g.election.deadline = g.host.now, g.host.now
-	isEarlierMember := true
-	for _, member := range g.membership.Members {
-		isEarlierMember = isEarlierMember && member.ReplicaId != g.replicaID
-		if member.ReplicaId == g.replicaID || member.ReplicaId == failedLeaderID || member.IsLearner {
-			continue
+	for _, member := range g.GetSuccession() {
+		if member.ReplicaId == g.replicaID {
+			return
 		}
-		own, other := g.host.latencies.announcedSyncUs, g.host.getMemberPeer(member).syncLatencyUs
-		isTie := own == 0 || other == 0 || own == other
-		if isTie && isEarlierMember || !isTie && other < own {
+		if member.ReplicaId != failedLeaderID && !member.IsLearner {
 			g.election.deadline += campaignInterval
 		}
 	}
+}
+
+// GetSuccession returns the members in the order of the target, and then those outside it.
+func (g *Group) GetSuccession() []*rpb.Member {
+	getRank := func(member *rpb.Member) uint {
+		return uint(slices.IndexFunc(g.target.Nodes, func(node TargetNode) bool { return node.ID == member.NodeId }))
+	}
+	compareRanks := func(a, b *rpb.Member) int { return cmp.Compare(getRank(a), getRank(b)) }
+	return slices.SortedStableFunc(slices.Values(g.membership.Members), compareRanks)
 }
 
 func (g *Group) extendElectionDeadline(delay time.Duration) {
@@ -145,23 +153,9 @@ func (g *Group) handleDisconnect(nodeID uint64) {
 func (g *Group) forgetLeader() {
 	g.check(g.node.ForgetLeader())
 	g.startElectionTimer(g.leaderID)
-	g.spreadFirstCampaigns()
 	g.election.expectedEnd = g.host.now + maxElectionDuration
 	g.stepEarlyPreVote()
 	g.Wake()
-}
-
-// spreadFirstCampaigns lets the next voter go first in every second election in which this node would, so
-// that one node does not take all leaderships of a failed node or zone.
-func (g *Group) spreadFirstCampaigns() {
-	switch h := g.host; {
-	case g.election.deadline > h.now:
-	case h.now < h.firstCampaignExpiry:
-		h.firstCampaignExpiry = 0
-		g.election.deadline += 2 * campaignInterval
-	default:
-		h.firstCampaignExpiry = h.now + leaderTimeout
-	}
 }
 
 func (g *Group) handleElectionTimeout() {

@@ -98,8 +98,7 @@ type Host struct {
 	urgentPeers    []*peer
 	removedNodeIDs map[uint64]bool
 	syncWaiters    []syncWaiter
-	// firstCampaignExpiry is in the future if this node was the first to campaign in its last election.
-	firstCampaignExpiry time.Duration
+	busyTime       time.Duration
 	// submittedCount is the length of the prefix of syncWaiters that has a sequence.
 	submittedCount int
 	isDraining     bool
@@ -166,6 +165,9 @@ func (h *Host) AfterSync(callback func()) {
 // Now returns the monotonic time at the start of this iteration.
 func (h *Host) Now() time.Duration { return h.now }
 
+// GetBusyTime returns the total duration of the finished iterations.
+func (h *Host) GetBusyTime() time.Duration { return h.busyTime }
+
 // GetGroup returns nil if the node has no replica of the group.
 func (h *Host) GetGroup(id uint64) *Group { return h.groups[id] }
 
@@ -205,7 +207,9 @@ func (h *Host) Run(ctx context.Context, application Application) error {
 		if len(h.awakeGroups) > 0 {
 			h.options.Signal.Notify()
 		}
-		h.options.Signal.Wait(ctx, max(0, h.getNextDeadline()-h.options.Runtime.Elapsed()))
+		endTime := h.options.Runtime.Elapsed()
+		h.busyTime += endTime - h.now
+		h.options.Signal.Wait(ctx, max(0, h.getNextDeadline()-endTime))
 	}
 	for _, group := range h.sortedGroups {
 		group.close()

@@ -61,8 +61,6 @@ func (s *latencySamples) getSummary(now time.Duration) LatencySummary {
 type localLatencies struct {
 	loopDelays, syncs latencySamples
 	isSyncSampleDue   bool
-	// announcedSyncUs is Frame.SyncLatencyUs, which changes only at a tick.
-	announcedSyncUs uint32
 }
 
 // roundTrips measures a peer with timestamps in frames that are sent anyway.
@@ -109,10 +107,6 @@ func (h *Host) sampleSyncIfDue() {
 	h.latencies.isSyncSampleDue = false
 	start := h.now
 	h.AfterSync(func() { h.latencies.syncs.addSample(h.now, h.now-start) })
-}
-
-func (l *localLatencies) updateAnnouncement(now time.Duration) {
-	l.announcedSyncUs = uint32(l.syncs.getSummary(now).Median.Microseconds())
 }
 
 // GetLatencies returns the latencies of the last seconds.

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,9 +17,9 @@ const (
 	lagTicks = 3
 	// missingTimeout is how long a voter's node may lack the replica, which a split may still create.
 	missingTimeout = 5 * time.Second
-	// transferInterval is the least time between transfers for balance, and the least time that their
-	// recipient has been in contact.
-	transferInterval = 2 * time.Second
+	// transferRetryDelay separates a leader's attempts at a transfer for balance. It is also the least time that
+	// the recipient has been in contact.
+	transferRetryDelay = 2 * time.Second
 	// MaxFollowerFill is the buffer fill above which a follower gets no entries while the quorum does
 	// not need it. A snapshot later empties its buffer.
 	MaxFollowerFill = 1.03
@@ -32,6 +33,7 @@ type TargetNode struct {
 
 // Target is the placement to which a leader moves its group.
 type Target struct {
+	// Nodes is in the order in which they should lead.
 	Nodes []TargetNode
 	// LeaderNodeID is 0 if any node may lead.
 	LeaderNodeID uint64
@@ -44,7 +46,8 @@ type leadership struct {
 	commitHistory [lagTicks]uint64
 	tickCount     int
 	changeIndex   uint64
-	lastTransfer  time.Duration
+	// transferRetryTime follows a transfer. One that fails has blocked proposals for quorumCheckTicks.
+	transferRetryTime time.Duration
 	// hasDelayedAppends is true if any follower has a catchUp queue.
 	hasDelayedAppends bool
 }
@@ -210,26 +213,32 @@ func (g *Group) tryTransferLeadership() bool {
 	h := g.host
 	isUrgent := h.refusesLeadership() || !g.machine.IsReady()
 	isLeaving := !g.isInTarget(h.nodeID) && g.GetVoterCount() > len(g.target.Nodes)
-	if !isUrgent && h.now-g.leadership.lastTransfer < transferInterval {
+	if !isUrgent && h.now < g.leadership.transferRetryTime {
 		return false
 	}
-	var recipient *rpb.Member
-	for _, member := range g.membership.Members {
-		if member.ReplicaId == g.replicaID || member.IsLearner {
+	if !isUrgent && !isLeaving && cmp.Or(g.target.LeaderNodeID, h.nodeID) == h.nodeID {
+		return false
+	}
+	for _, member := range g.GetSuccession() {
+		if member.ReplicaId == g.replicaID || member.IsLearner || h.getMemberPeer(member).refusesLeadership {
 			continue
 		}
-		p, isPreferred := h.getMemberPeer(member), member.NodeId == g.target.LeaderNodeID
-		isBalancing := (isPreferred || isLeaving && g.isInTarget(member.NodeId)) && h.now-p.contactStart >= transferInterval
-		if (isUrgent || isBalancing) && !p.refusesLeadership && g.isServiceable(member) && (recipient == nil || isPreferred) {
-			recipient = member
+		isSelected := member.NodeId == g.target.LeaderNodeID || isLeaving && g.isInTarget(member.NodeId)
+		if (isUrgent || isSelected && g.couldLead(member)) && g.isServiceable(member) {
+			g.leadership.transferRetryTime = h.now + transferRetryDelay
+			g.leadership.getFollower(member.ReplicaId).needsAppend = true
+			g.node.TransferLeader(member.ReplicaId)
+			return true
 		}
 	}
-	if recipient != nil {
-		g.leadership.lastTransfer = h.now
-		g.leadership.getFollower(recipient.ReplicaId).needsAppend = true
-		g.node.TransferLeader(recipient.ReplicaId)
-	}
-	return recipient != nil
+	return false
+}
+
+// couldLead reports whether a follower is fit to receive the leadership for the sake of balance.
+func (g *Group) couldLead(member *rpb.Member) bool {
+	f, p := g.leadership.followers[member.ReplicaId], g.host.getMemberPeer(member)
+	return f != nil && f.isCurrent && !f.isLoading && !member.IsLearner && !p.refusesLeadership &&
+		g.host.now-p.contactStart >= transferRetryDelay
 }
 
 // reconcileMembership proposes at most one step toward the target. A voter leaves only after its
@@ -315,6 +324,8 @@ type GroupStatus struct {
 	IsLoading bool
 	// LaggingNodeIDs lists, on the leader, the members that lag, are loading or are out of contact.
 	LaggingNodeIDs []uint64
+	// UnreadyNodeIDs lists, on the leader, the followers to which it would not transfer the leadership for balance.
+	UnreadyNodeIDs []uint64
 }
 
 // GetStatus returns the replica's view of its group.
@@ -324,6 +335,9 @@ func (g *Group) GetStatus() GroupStatus {
 	for _, member := range g.membership.Members {
 		if f := g.leadership.followers[member.ReplicaId]; f != nil && (!f.isCurrent || f.isLoading) {
 			status.LaggingNodeIDs = append(status.LaggingNodeIDs, member.NodeId)
+		}
+		if g.isLeading && member.ReplicaId != g.replicaID && !g.couldLead(member) {
+			status.UnreadyNodeIDs = append(status.UnreadyNodeIDs, member.NodeId)
 		}
 	}
 	return status

@@ -47,8 +47,6 @@ type peer struct {
 	isChecked  bool
 	keepalives keepalives
 	roundTrips roundTrips
-	// syncLatencyUs is 0 if unknown.
-	syncLatencyUs uint32
 
 	frame           *rpb.Frame
 	frameEntryBytes int
@@ -141,7 +139,6 @@ func (h *Host) sendFrame(p *peer) {
 	frame.Token, frame.EchoedToken, frame.MaxEntryVersion = p.token, p.echoedToken, MaxEntryVersion
 	frame.BufferFill = float32(h.application.GetBufferFill())
 	frame.RefusesLeadership, frame.IsDegraded, frame.IsIdle = h.refusesLeadership(), h.isDegraded, h.IsIdle()
-	frame.SyncLatencyUs = h.latencies.announcedSyncUs
 	h.announceKeepalives(p, frame)
 	p.roundTrips.fillFrame(h.now, frame)
 	h.options.Network.Send(transport.Replication, p.address, frame)
@@ -153,7 +150,6 @@ func (h *Host) getPosition() *rpb.Position {
 }
 
 func (h *Host) tickPeers() {
-	h.latencies.updateAnnouncement(h.now)
 	for _, p := range h.sortedPeers {
 		p.keepalives.isFollower = false
 	}
@@ -257,7 +253,6 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 	}
 	// A follower sends only as often as its leader does, so either side being idle extends the timeout.
 	p.isConnected, p.isIdle, p.liveUntil = true, frame.IsIdle, h.now+getSilenceTimeout(frame.IsIdle || h.IsIdle())
-	p.syncLatencyUs = frame.SyncLatencyUs
 	p.keepalives.recordFrame(h.now, frame)
 	p.roundTrips.recordFrame(h.now, frame)
 	h.setPeerFill(p, float64(frame.BufferFill))

@@ -79,7 +79,7 @@ func TestStatusShowsUnknownInsteadOfZero(t *testing.T) {
 	_, err := f.RunCommand(f.ctx, "status", "--endpoints", f.Nodes[2].GRPCAddress)
 	requireErrorText(t, err, "exit status 1")
 	requireNoError(t, matchPattern(output, `(\n\w{16} .* underreplicated){3}`))
-	f.waitForMetric(2, "qcommit_controller_underreplicated_groups 4")
+	f.waitForMetric(2, "qcommit_controller_underreplicated_groups 7")
 
 	f.Nodes[1].Kill()
 	output = f.waitForStatusPattern(`(\n\w{16} +none .*){3}`)

@@ -71,11 +71,11 @@ func TestDistantFollowersElectWithoutASplitVote(t *testing.T) {
 	})
 }
 
-func TestFasterFollowerSucceedsTheLeader(t *testing.T) {
+func TestSlowFollowerDoesNotSucceedTheLeader(t *testing.T) {
 	runScenario(t, useThreePartitions, func(s *scenario) {
 		s.warmUp()
-		s.b.delaySyncs(time.Millisecond)
-		s.sleep(4 * time.Second)
+		s.b.delaySyncs(10 * time.Millisecond)
+		s.sleep(12 * time.Second)
 		s.isWorkloadRunning = false
 		s.sleep(300 * time.Millisecond) // A longer log would take precedence.
 		release := s.a.holdDown(false)

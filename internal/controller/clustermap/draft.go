@@ -86,5 +86,8 @@ func (d *Draft) ReplaceNode(old *Node, newID uint64) {
 		if group.TargetLeaderId == old.Id {
 			group.TargetLeaderId = newID
 		}
+		if group.HomeNodeId == old.Id {
+			group.HomeNodeId = newID
+		}
 	}
 }

@@ -2,6 +2,7 @@ package clustermap
 
 import (
 	"math"
+	"slices"
 
 	"github.com/qcommit/qcommit/internal/controller/placement"
 	"github.com/qcommit/qcommit/internal/gen/replicationpb"
@@ -39,7 +40,9 @@ func NewInitialMap(nodes []*Node, manifests []*format.Manifest) *Map {
 	for index, assignment := range append(assignments, assignments[0]) {
 		group := draft.Groups[index]
 		group.TargetLeaderId, group.Membership = nodes[assignment.Leader].Id, &replicationpb.Membership{Index: 1}
-		for _, replica := range assignment.Replicas {
+		// The first member of a new group wins its first election.
+		position := slices.Index(assignment.Replicas[:], assignment.Leader)
+		for _, replica := range slices.Concat(assignment.Replicas[position:], assignment.Replicas[:position]) {
 			node := nodes[replica]
 			group.TargetNodeIds = append(group.TargetNodeIds, node.Id)
 			group.Membership.Members = append(group.Membership.Members, &replicationpb.Member{ReplicaId: node.Id, NodeId: node.Id, Address: node.Address})

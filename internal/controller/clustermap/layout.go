@@ -3,6 +3,7 @@ package clustermap
 import (
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/controller/balancer"
 	"github.com/qcommit/qcommit/internal/controller/placement"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/gen/replicationpb"
@@ -16,7 +17,7 @@ type Observations interface {
 	// GetLeaderReport returns the last report of a group's leader, or nil if it has none.
 	GetLeaderReport(group *Group) *controllerpb.GroupReport
 	// GetSmoothedRates returns the recent average rates of a partition.
-	GetSmoothedRates(group *Group) (commitsPerSecond, bytesPerSecond float64)
+	GetSmoothedRates(group *Group) (requestsPerSecond, bytesPerSecond float64)
 }
 
 // CountLiveNodes returns the number of nodes that can receive replicas.
@@ -44,9 +45,9 @@ func (m *Map) GetRanges(observations Observations) []placement.Range {
 	ranges := make([]placement.Range, 0, len(m.Groups))
 	for _, group := range m.GetPartitions() {
 		report := observations.GetLeaderReport(group)
-		commitRate, byteRate := observations.GetSmoothedRates(group)
+		requestRate, byteRate := observations.GetSmoothedRates(group)
 		ranges = append(ranges, placement.Range{
-			Width: GetWidth(group), CommitsPerSecond: commitRate, BytesPerSecond: byteRate,
+			Width: GetWidth(group), RequestsPerSecond: requestRate, BytesPerSecond: byteRate,
 			IsLoadIndivisible: report.GetIsLoadIndivisible(),
 			IsSplitting:       group.IsSplitRequested, CanSplit: report != nil && !IsMoving(group) && IsSplittable(group),
 		})
@@ -62,10 +63,9 @@ func IsSplittable(group *Group) bool { return group.LastHash-group.FirstHash >= 
 func (m *Map) GetLayout(observations Observations) *placement.Layout {
 	nodes := make([]placement.Node, len(m.Nodes))
 	for index, node := range m.Nodes {
-		latency := observations.GetNodeReport(node.Id).GetLatency()
+		isBusy := observations.GetNodeReport(node.Id).GetUtilization() > balancer.BusyUtilization
 		nodes[index] = placement.Node{
-			Zone: node.Zone, State: getPlacementState(node, observations), IsSlow: node.SlowReason != "",
-			Latency: float64(latency.GetRoundTrip().GetP90Us() + latency.GetSync().GetP90Us()),
+			Zone: node.Zone, State: getPlacementState(node, observations), IsFull: isBusy || node.SlowReason != "",
 		}
 	}
 	weights := append(placement.ComputeWeights(m.GetRanges(observations), m.CountLiveNodes(observations)), 0)
@@ -75,7 +75,7 @@ func (m *Map) GetLayout(observations Observations) *placement.Layout {
 		partition.Weight = weights[index]
 		partition.IsBusy = group.IsSplitRequested || IsMoving(group)
 		partition.IsLeaderless = observations.GetLeaderReport(group) == nil
-		partition.Leader, _ = m.searchNode(group.TargetLeaderId)
+		partition.Leader, _ = m.searchNode(GetHomeNodeID(group))
 		for position, id := range group.TargetNodeIds {
 			partition.Replicas[position], _ = m.searchNode(id)
 			if !slices.Contains(GetVoterNodeIDs(group.Membership), id) {
@@ -86,13 +86,51 @@ func (m *Map) GetLayout(observations Observations) *placement.Layout {
 	return placement.NewLayout(nodes, partitions)
 }
 
+// GetBalancerInput describes the nodes, except for their costs, and the partitions with their target leaders.
+// Its indexes are those of Nodes and Groups.
+func (m *Map) GetBalancerInput(observations Observations) ([]balancer.Node, []balancer.Partition) {
+	nodes := make([]balancer.Node, len(m.Nodes))
+	for index, node := range m.Nodes {
+		nodes[index].IsLive = getPlacementState(node, observations) == placement.Live
+		nodes[index].IsSlow = node.SlowReason != ""
+	}
+	weights := placement.ComputeWeights(m.GetRanges(observations), m.CountLiveNodes(observations))
+	partitions := make([]balancer.Partition, len(weights))
+	for index, group := range m.GetPartitions() {
+		partition, report := &partitions[index], observations.GetLeaderReport(group)
+		partition.Weight = weights[index]
+		partition.Leader, _ = m.searchNode(group.TargetLeaderId)
+		partition.Home, _ = m.searchNode(GetHomeNodeID(group))
+		isSettled := report.GetLeaderNodeId() == group.TargetLeaderId
+		for _, id := range group.TargetNodeIds {
+			replica, _ := m.searchNode(id)
+			partition.Replicas = append(partition.Replicas, replica)
+			switch {
+			case id == group.TargetLeaderId:
+			case id == report.GetLeaderNodeId():
+				nodes[replica].IsTransferring, nodes[partition.Leader].IsTransferring = true, true
+			case isSettled && !slices.Contains(report.UnreadyNodeIds, id) && isVoter(group, id):
+				partition.Receivers = append(partition.Receivers, replica)
+			}
+		}
+	}
+	return nodes, partitions
+}
+
+func isVoter(group *Group, nodeID uint64) bool {
+	return slices.Contains(GetVoterNodeIDs(group.Membership), nodeID)
+}
+
 // ApplyMoves changes the targets as planned on the draft's layout.
 func (d *Draft) ApplyMoves(moves []placement.Move) {
 	for _, move := range moves {
 		group := d.EditGroup(d.Groups[move.Partition])
-		group.TargetLeaderId, group.TargetNodeIds = d.Nodes[move.Leader].Id, nil
+		group.HomeNodeId, group.TargetNodeIds = d.Nodes[move.Leader].Id, nil
 		for _, node := range move.Replicas {
 			group.TargetNodeIds = append(group.TargetNodeIds, d.Nodes[node].Id)
+		}
+		if !slices.Contains(group.TargetNodeIds, group.TargetLeaderId) {
+			group.TargetLeaderId = group.HomeNodeId
 		}
 	}
 }

@@ -8,7 +8,26 @@ const epsilon = 1e-12
 // AssignPartitions returns balanced assignments for partitions with the given weights. It requires
 // at least ReplicaCount nodes, all live. Equal nodes are used in cyclic order, which gives each
 // node at most four peers when the weights are equal.
+//
+// If each node can lead the same number of partitions, adjacent ones get one assignment. A leader then
+// sends all entries of a round to the same two followers, so more partitions need no more packets.
 func AssignPartitions(nodes []Node, weights []float64) []Assignment {
+	if len(weights)%len(nodes) != 0 {
+		return assignSeparately(nodes, weights)
+	}
+	countPerNode := len(weights) / len(nodes)
+	combinedWeights := make([]float64, len(nodes))
+	for index, weight := range weights {
+		combinedWeights[index/countPerNode] += weight
+	}
+	var assignments []Assignment
+	for _, assignment := range assignSeparately(nodes, combinedWeights) {
+		assignments = append(assignments, slices.Repeat([]Assignment{assignment}, countPerNode)...)
+	}
+	return assignments
+}
+
+func assignSeparately(nodes []Node, weights []float64) []Assignment {
 	partitions := make([]Partition, len(weights))
 	for index, weight := range weights {
 		partitions[index].Weight = weight

@@ -66,7 +66,7 @@ func (l *Layout) findReplacement(partition *Partition, position int) (best Assig
 func (l *Layout) chooseLeader(replicas [ReplicaCount]int) int {
 	best := -1
 	for _, node := range replicas {
-		if l.nodes[node].State == Live && (best < 0 || l.isBetterLeader(node, best)) {
+		if l.nodes[node].State == Live && (best < 0 || l.getLeaderCost(node) < l.getLeaderCost(best)) {
 			best = node
 		}
 	}
@@ -77,7 +77,7 @@ func (l *Layout) chooseLeader(replicas [ReplicaCount]int) int {
 // load is beyond the tolerance, and applies the moves to the layout.
 func (l *Layout) PlanBalancing() []Move {
 	moves := l.planZoneMoves()
-	nodes := slices.Clone(l.fastNodes)
+	nodes := slices.Clone(l.liveNodes)
 	getPriority := func(node int) float64 {
 		excess, deficit := l.getImbalance(node)
 		return max(excess, deficit)
@@ -168,7 +168,7 @@ func (s *moveSearch) searchMovesFrom(source int) {
 				s.evaluateAssignment(Assignment{Replicas: current.Replicas, Leader: s.layout.chooseLeader(current.Replicas)}, 0)
 			}
 			position := slices.Index(current.Replicas[:], source)
-			for _, destination := range s.layout.fastNodes {
+			for _, destination := range s.layout.liveNodes {
 				s.evaluateCopy(current, position, destination)
 			}
 		})
@@ -205,7 +205,7 @@ func (s *moveSearch) evaluateCopy(current Assignment, position, destination int)
 	if !layout.canStartCopy() || layout.usage[destination].incomingCount >= MaxIncomingCount || slices.Contains(current.Replicas[:], destination) {
 		return
 	}
-	if layout.isCopyCausedBySlowNode(current.Replicas[position], destination) {
+	if layout.nodes[destination].IsFull {
 		return
 	}
 	candidate := current
@@ -222,7 +222,7 @@ func (s *moveSearch) evaluateCopy(current Assignment, position, destination int)
 
 func (s *moveSearch) evaluateAssignment(candidate Assignment, moveCost float64) {
 	gain := s.currentCost - s.layout.getCost(candidate) - moveCost*s.layout.meanLoad
-	if gain > s.bestGain+epsilon && !s.layout.nodes[candidate.Leader].IsSlow {
+	if gain > s.bestGain+epsilon {
 		s.best, s.bestGain, s.isFound = Move{Partition: s.index, Assignment: candidate}, gain, true
 	}
 }

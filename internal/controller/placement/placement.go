@@ -1,5 +1,5 @@
-// Package placement decides which nodes hold and lead each partition, and which partitions split.
-// It is pure: equal input gives equal output.
+// Package placement decides which nodes hold each partition, which of them leads it in a healthy cluster,
+// and which partitions split. Package balancer moves the actual leaderships. Both are pure.
 //
 // A node's load is the weight of its replicas plus, once more, the weight of those that it leads.
 // Every balancing move lowers the sum over all nodes of load² + 3 leaderLoad² by a margin, so
@@ -44,10 +44,8 @@ const (
 type Node struct {
 	Zone  string
 	State NodeState
-	// IsSlow excludes the node from balancing. It leads only partitions that have no other live replica to do so.
-	IsSlow bool
-	// Latency estimates the node's commit latency as a leader, in any unit. It is 0 if unknown.
-	Latency float64
+	// IsFull reports that the node has no room for a replica that only improves the balance.
+	IsFull bool
 }
 
 // Assignment names the nodes of a group by their index in the node list.
@@ -93,9 +91,8 @@ type Layout struct {
 	nodes      []Node
 	partitions []Partition
 	usage      []NodeUsage
-	// fastNodes are the live nodes that are not slow.
-	liveNodes, fastNodes []int
-	// meanLoad is the share of one live node, and meanLeaderLoad that of one fast node.
+	liveNodes  []int
+	// meanLoad and meanLeaderLoad are the shares of one live node.
 	meanLoad, meanLeaderLoad float64
 	// copyCount is the number of replicas being copied.
 	copyCount int
@@ -124,11 +121,9 @@ func newEmptyLayout(nodes []Node, partitions []Partition) *Layout {
 			layout.liveNodes = append(layout.liveNodes, index)
 		}
 	}
-	isSlow := func(node int) bool { return nodes[node].IsSlow }
-	layout.fastNodes = slices.DeleteFunc(slices.Clone(layout.liveNodes), isSlow)
 	for _, partition := range partitions {
 		layout.meanLoad += (ReplicaCount + 1) * partition.Weight / float64(max(1, len(layout.liveNodes)))
-		layout.meanLeaderLoad += partition.Weight / float64(max(1, len(layout.fastNodes)))
+		layout.meanLeaderLoad += partition.Weight / float64(max(1, len(layout.liveNodes)))
 	}
 	return layout
 }

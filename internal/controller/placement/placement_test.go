@@ -209,11 +209,11 @@ func TestPlanSplits(t *testing.T) {
 		expected []int
 	}{
 		"idle":                   {Range{Width: 1.0 / 6}, nil},
-		"light load":             {Range{Width: 1.0 / 6, CommitsPerSecond: 4000}, nil},
-		"heavy load":             {Range{Width: 1.0 / 6, CommitsPerSecond: 20000}, []int{0}},
+		"light load":             {Range{Width: 1.0 / 6, RequestsPerSecond: 4000}, nil},
+		"heavy load":             {Range{Width: 1.0 / 6, RequestsPerSecond: 20000}, []int{0}},
 		"large commits":          {Range{Width: 1.0 / 6, BytesPerSecond: 100 << 20}, []int{0}},
-		"one hot session":        {Range{Width: 1.0 / 12, CommitsPerSecond: 20000}, nil},
-		"dominant session":       {Range{Width: 1.0 / 6, CommitsPerSecond: 20000, IsLoadIndivisible: true}, nil},
+		"one hot session":        {Range{Width: 1.0 / 24, RequestsPerSecond: 20000}, nil},
+		"dominant session":       {Range{Width: 1.0 / 6, RequestsPerSecond: 20000, IsLoadIndivisible: true}, nil},
 		"most of the hash space": {Range{Width: 0.6}, []int{0}},
 		"already splitting":      {Range{Width: 0.6, IsSplitting: true}, nil},
 	} {
@@ -223,12 +223,36 @@ func TestPlanSplits(t *testing.T) {
 	}
 }
 
-func TestEvenLoadNeverSplits(t *testing.T) {
-	ranges := []Range{{CommitsPerSecond: 130000}, {CommitsPerSecond: 90000}, {CommitsPerSecond: 80000}}
-	for index := range ranges {
-		ranges[index].Width, ranges[index].CanSplit = 1.0/3, true
+func TestEvenLoadSplitsOnlyUpToTheIntendedCount(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount, expectedCount int
+		load                     float64
+	}{{3, 6, 300000}, {5, 20, 30000}, {100, 400, 130000}, {1000, 1000, 3000000}, {5, 5, 100}} {
+		share := 1 / float64(test.nodeCount)
+		ranges := slices.Repeat([]Range{{Width: share, RequestsPerSecond: share * test.load, CanSplit: true}}, test.nodeCount)
+		for splits := []int{}; splits != nil; splits = PlanSplits(ranges, test.nodeCount) {
+			for _, index := range splits {
+				ranges[index].Width /= 2
+				ranges[index].RequestsPerSecond /= 2
+				ranges = append(ranges, ranges[index])
+			}
+		}
+		if len(ranges) != test.expectedCount {
+			t.Errorf("%+v: got %d partitions", test, len(ranges))
+		}
 	}
-	if splits := PlanSplits(ranges, 3); len(splits) > 0 {
-		t.Errorf("got splits %v, which only reduce batching", splits)
+}
+
+func TestLeaderOfSeveralPartitionsHasTwoFollowers(t *testing.T) {
+	for _, nodeCount := range []int{3, 5, 15, 100} {
+		m := newModel(nodeCount, 1, getEqualWeights(GetPartitionCount(nodeCount)))
+		m.checkLimits(t, 1.001, 4, 1)
+		replicas := map[int][ReplicaCount]int{}
+		for _, partition := range m.partitions {
+			if known, isKnown := replicas[partition.Leader]; isKnown && known != partition.Replicas {
+				t.Errorf("node %d of %d leads on nodes %v and %v", partition.Leader, nodeCount, known, partition.Replicas)
+			}
+			replicas[partition.Leader] = partition.Replicas
+		}
 	}
 }

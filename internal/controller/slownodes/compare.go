@@ -26,13 +26,8 @@ var measures = []measure{
 	{"disk", "sync", (*controllerpb.NodeLatency).GetSync, 2000, recoveryTime},
 }
 
-const (
-	// A limit is its factor times the sum of the typical value and the margin.
-	medianFactor, p90Factor = 1.5, 2
-	// If the typical p90 of the event loop delay exceeds saturatedDelayMicroseconds, no node has the CPU for more
-	// leaderships, and all limits are saturationFactor times as high.
-	saturatedDelayMicroseconds, saturationFactor = 2500, 2
-)
+// A limit is its factor times the sum of the typical value and the margin.
+const medianFactor, p90Factor = 1.5, 2
 
 func (m measure) getMedian(node Node) float64 {
 	return float64(m.getSummary(node.Latency).GetMedianUs())
@@ -59,21 +54,17 @@ func (c *comparison) addStatistic(m measure, statistic string, value, typical, l
 
 func compareNodes(nodes []Node) []comparison {
 	comparisons := make([]comparison, len(nodes))
-	loopDelays := getTypicalValues(nodes, measures[0].getP90)
 	for _, m := range measures {
 		medians, p90s := getTypicalValues(nodes, m.getMedian), getTypicalValues(nodes, m.getP90)
 		for index, node := range nodes {
-			median, p90, scale := medians[node.Zone], p90s[node.Zone], 1.0
+			median, p90 := medians[node.Zone], p90s[node.Zone]
 			if median == 0 {
 				continue
 			}
-			if loopDelays[node.Zone] > saturatedDelayMicroseconds {
-				scale = saturationFactor
-			}
 			// A median below the typical p90 hardly affects the tail.
-			medianLimit := max(p90, scale*medianFactor*(median+m.marginMicroseconds))
+			medianLimit := max(p90, medianFactor*(median+m.marginMicroseconds))
 			comparisons[index].addStatistic(m, "median", m.getMedian(node), median, medianLimit)
-			comparisons[index].addStatistic(m, "p90", m.getP90(node), p90, scale*p90Factor*(p90+m.marginMicroseconds))
+			comparisons[index].addStatistic(m, "p90", m.getP90(node), p90, p90Factor*(p90+m.marginMicroseconds))
 		}
 	}
 	return comparisons

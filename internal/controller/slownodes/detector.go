@@ -1,5 +1,5 @@
-// Package slownodes decides which nodes are too slow to lead. A quorum hides a slow follower, but one
-// slow leader sets the tail latency of the whole cluster.
+// Package slownodes finds the nodes whose latencies are well above those of the others. A quorum hides a slow
+// follower, but one slow leader sets the tail latency of the whole cluster. Package balancer acts on the result.
 //
 // Nodes are compared only with each other, and fewer than half are ever slow. The package is pure.
 package slownodes

@@ -273,6 +273,8 @@ type GroupRecord struct {
 	// The three nodes that should hold replicas, and the one that should lead.
 	TargetNodeIds  []uint64 `protobuf:"fixed64,5,rep,packed,name=target_node_ids,json=targetNodeIds,proto3" json:"target_node_ids,omitempty"`
 	TargetLeaderId uint64   `protobuf:"fixed64,6,opt,name=target_leader_id,json=targetLeaderId,proto3" json:"target_leader_id,omitempty"`
+	// The target that leads while the cluster is healthy. Any other value means target_leader_id.
+	HomeNodeId uint64 `protobuf:"fixed64,100,opt,name=home_node_id,json=homeNodeId,proto3" json:"home_node_id,omitempty"`
 	// The newest membership that a leader reported. With index 0 it is an assumption.
 	Membership       *replicationpb.Membership `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
 	IsSplitRequested bool                      `protobuf:"varint,8,opt,name=is_split_requested,json=isSplitRequested,proto3" json:"is_split_requested,omitempty"`
@@ -355,6 +357,13 @@ func (x *GroupRecord) GetTargetNodeIds() []uint64 {
 func (x *GroupRecord) GetTargetLeaderId() uint64 {
 	if x != nil {
 		return x.TargetLeaderId
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetHomeNodeId() uint64 {
+	if x != nil {
+		return x.HomeNodeId
 	}
 	return 0
 }
@@ -875,7 +884,10 @@ type GroupReport struct {
 	// Only a leader reports the fields below. The rates cover sample_seconds, which can be 0.
 	Usage         *qcommitv1.PartitionUsage `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
 	SampleSeconds float64                   `protobuf:"fixed64,11,opt,name=sample_seconds,json=sampleSeconds,proto3" json:"sample_seconds,omitempty"`
-	StoreError    string                    `protobuf:"bytes,12,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
+	ReadsPerS     float64                   `protobuf:"fixed64,100,opt,name=reads_per_s,json=readsPerS,proto3" json:"reads_per_s,omitempty"`
+	// The members that could not take over the leadership now.
+	UnreadyNodeIds []uint64 `protobuf:"fixed64,101,rep,packed,name=unready_node_ids,json=unreadyNodeIds,proto3" json:"unready_node_ids,omitempty"`
+	StoreError     string   `protobuf:"bytes,12,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
 	// A split would not divide the load: one session has most of it, or the leader has not flushed yet.
 	IsLoadIndivisible bool `protobuf:"varint,13,opt,name=is_load_indivisible,json=isLoadIndivisible,proto3" json:"is_load_indivisible,omitempty"`
 	// The partition needs, or has yet to delete, objects of an ancestor that hold messages or session IDs.
@@ -1006,6 +1018,20 @@ func (x *GroupReport) GetSampleSeconds() float64 {
 		return x.SampleSeconds
 	}
 	return 0
+}
+
+func (x *GroupReport) GetReadsPerS() float64 {
+	if x != nil {
+		return x.ReadsPerS
+	}
+	return 0
+}
+
+func (x *GroupReport) GetUnreadyNodeIds() []uint64 {
+	if x != nil {
+		return x.UnreadyNodeIds
+	}
+	return nil
 }
 
 func (x *GroupReport) GetStoreError() string {
@@ -1216,6 +1242,8 @@ type NodeReport struct {
 	// The newest settings that the node has received.
 	Settings *qcommitv1.ClusterSettings `protobuf:"bytes,15,opt,name=settings,proto3" json:"settings,omitempty"`
 	Latency  *NodeLatency               `protobuf:"bytes,16,opt,name=latency,proto3" json:"latency,omitempty"`
+	// The used fraction of the node's CPU, or of its event loop if that is more, in the last second. 0 if unknown.
+	Utilization float64 `protobuf:"fixed64,100,opt,name=utilization,proto3" json:"utilization,omitempty"`
 	// The newest format of the bucket that the node reads. 0 means 1.
 	MaxBucketFormatVersion uint32 `protobuf:"varint,80,opt,name=max_bucket_format_version,json=maxBucketFormatVersion,proto3" json:"max_bucket_format_version,omitempty"`
 	// The version of the binary.
@@ -1375,6 +1403,13 @@ func (x *NodeReport) GetLatency() *NodeLatency {
 		return x.Latency
 	}
 	return nil
+}
+
+func (x *NodeReport) GetUtilization() float64 {
+	if x != nil {
+		return x.Utilization
+	}
+	return 0
 }
 
 func (x *NodeReport) GetMaxBucketFormatVersion() uint32 {
@@ -2372,7 +2407,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"is_joining\x18\n" +
 	" \x01(\bR\tisJoining\x12\x1f\n" +
 	"\vslow_reason\x18\v \x01(\tR\n" +
-	"slowReason\"\xd6\x03\n" +
+	"slowReason\"\xf8\x03\n" +
 	"\vGroupRecord\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x18\n" +
@@ -2380,7 +2415,9 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\tlast_hash\x18\x03 \x01(\x06R\blastHash\x12\x14\n" +
 	"\x05depth\x18\x04 \x01(\rR\x05depth\x12&\n" +
 	"\x0ftarget_node_ids\x18\x05 \x03(\x06R\rtargetNodeIds\x12(\n" +
-	"\x10target_leader_id\x18\x06 \x01(\x06R\x0etargetLeaderId\x12<\n" +
+	"\x10target_leader_id\x18\x06 \x01(\x06R\x0etargetLeaderId\x12 \n" +
+	"\fhome_node_id\x18d \x01(\x06R\n" +
+	"homeNodeId\x12<\n" +
 	"\n" +
 	"membership\x18\a \x01(\v2\x1c.qcommit.internal.MembershipR\n" +
 	"membership\x12,\n" +
@@ -2424,7 +2461,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\vFenceNotice\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
-	"\fsuccessor_id\x18\x02 \x01(\x06R\vsuccessorId\"\x99\x06\n" +
+	"\fsuccessor_id\x18\x02 \x01(\x06R\vsuccessorId\"\xe3\x06\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
@@ -2445,7 +2482,9 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"is_loading\x18P \x01(\bR\tisLoading\x120\n" +
 	"\x05usage\x18\n" +
 	" \x01(\v2\x1a.qcommit.v1.PartitionUsageR\x05usage\x12%\n" +
-	"\x0esample_seconds\x18\v \x01(\x01R\rsampleSeconds\x12\x1f\n" +
+	"\x0esample_seconds\x18\v \x01(\x01R\rsampleSeconds\x12\x1e\n" +
+	"\vreads_per_s\x18d \x01(\x01R\treadsPerS\x12(\n" +
+	"\x10unready_node_ids\x18e \x03(\x06R\x0eunreadyNodeIds\x12\x1f\n" +
 	"\vstore_error\x18\f \x01(\tR\n" +
 	"storeError\x12.\n" +
 	"\x13is_load_indivisible\x18\r \x01(\bR\x11isLoadIndivisible\x120\n" +
@@ -2468,7 +2507,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"round_trip\x18\x01 \x01(\v2 .qcommit.internal.LatencySummaryR\troundTrip\x12?\n" +
 	"\n" +
 	"loop_delay\x18\x02 \x01(\v2 .qcommit.internal.LatencySummaryR\tloopDelay\x124\n" +
-	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\x95\a\n" +
+	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\xb7\a\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.qcommit.internal.NodeRecordR\x04node\x125\n" +
@@ -2490,7 +2529,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\twall_time\x18\x18 \x01(\x03R\bwallTime\x12C\n" +
 	"\rsetting_flags\x18\x0e \x01(\v2\x1e.qcommit.internal.SettingFlagsR\fsettingFlags\x127\n" +
 	"\bsettings\x18\x0f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\x127\n" +
-	"\alatency\x18\x10 \x01(\v2\x1d.qcommit.internal.NodeLatencyR\alatency\x129\n" +
+	"\alatency\x18\x10 \x01(\v2\x1d.qcommit.internal.NodeLatencyR\alatency\x12 \n" +
+	"\vutilization\x18d \x01(\x01R\vutilization\x129\n" +
 	"\x19max_bucket_format_version\x18P \x01(\rR\x16maxBucketFormatVersion\x12\x18\n" +
 	"\aversion\x18Z \x01(\tR\aversion\x12(\n" +
 	"\x10store_read_error\x18[ \x01(\tR\x0estoreReadError\x129\n" +

@@ -327,7 +327,6 @@ func (m *Frame) CloneVT() *Frame {
 	r.SendsKeepalives = m.SendsKeepalives
 	r.ProbeTime = m.ProbeTime
 	r.EchoedProbeTime = m.EchoedProbeTime
-	r.SyncLatencyUs = m.SyncLatencyUs
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*RaftMessage, len(rhs))
 		for k, v := range rhs {
@@ -1134,13 +1133,6 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SyncLatencyUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncLatencyUs))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xc0
-	}
 	if m.MaxEntryVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxEntryVersion))
 		i--
@@ -1678,9 +1670,6 @@ func (m *Frame) SizeVT() (n int) {
 	}
 	if m.MaxEntryVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxEntryVersion))
-	}
-	if m.SyncLatencyUs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SyncLatencyUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3761,25 +3750,6 @@ func (m *Frame) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxEntryVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 24:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SyncLatencyUs", wireType)
-			}
-			m.SyncLatencyUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SyncLatencyUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5877,25 +5847,6 @@ func (m *Frame) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxEntryVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 24:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SyncLatencyUs", wireType)
-			}
-			m.SyncLatencyUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SyncLatencyUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -24,6 +24,7 @@ import (
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/buildinfo"
 	"github.com/qcommit/qcommit/internal/platform/bulk"
+	"github.com/qcommit/qcommit/internal/platform/cpuusage"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/security"
@@ -149,7 +150,7 @@ func runNode(ctx context.Context, options Options, coreCount int) error {
 		Runtime: sched.NewSystemRuntime(), FS: directory, Store: store, Network: network, Logger: options.Logger, Registerer: registry,
 		Address: cmp.Or(options.AdvertiseAddress, listener.Addr().String()), HTTPAddress: httpListener.Addr().String(),
 		Zone: options.Zone, Seeds: options.Seeds, Settings: options.Settings, RefusesConnection: refusesConnection,
-		LoopSignal: loopPoller,
+		LoopSignal: loopPoller, MeasureCPU: cpuusage.NewMeter(coreCount).MeasureUtilization,
 	}
 	serverOptions := server.Options{CoreCount: coreCount, Security: options.Security, Registerer: registry, Gatherer: registry, Logger: options.Logger}
 	serverOptions.ClientRouting = options.ClientRouting

@@ -1,0 +1,164 @@
+package balancer
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// ring gives each node's partitions the next two nodes as followers, and executes transfers at once.
+type ring struct {
+	nodes      []Node
+	partitions []Partition
+}
+
+func newRing(nodeCount, partitionsPerNode int, utilization float64) *ring {
+	r := &ring{nodes: make([]Node, nodeCount)}
+	for index := range nodeCount * partitionsPerNode {
+		home := index / partitionsPerNode
+		r.partitions = append(r.partitions, Partition{
+			Weight: 1 / float64(nodeCount*partitionsPerNode), Leader: home, Home: home,
+			Replicas: []int{home, (home + 1) % nodeCount, (home + 2) % nodeCount},
+		})
+	}
+	for index, load := range GetLoads(nodeCount, r.partitions) {
+		r.nodes[index] = Node{IsLive: true, Cost: utilization / load}
+	}
+	return r
+}
+
+func (r *ring) failNode(failed int) {
+	r.nodes[failed].IsLive = false
+	for index, partition := range r.partitions {
+		if partition.Leader == failed {
+			survivors := slices.DeleteFunc(slices.Clone(partition.Replicas), func(node int) bool { return node == failed })
+			r.partitions[index].Leader = survivors[index%2]
+		}
+	}
+}
+
+func (r *ring) converge(t interface{ Fatalf(string, ...any) }) (roundCount int) {
+	for ; roundCount < 500; roundCount++ {
+		for index, partition := range r.partitions {
+			isLeader := func(node int) bool { return node == partition.Leader }
+			r.partitions[index].Receivers = slices.DeleteFunc(slices.Clone(partition.Replicas), isLeader)
+		}
+		transfers := PlanTransfers(r.nodes, r.partitions)
+		if len(transfers) == 0 {
+			return roundCount
+		}
+		isSource, isReceiver := map[int]bool{}, map[int]bool{}
+		for _, transfer := range transfers {
+			partition := &r.partitions[transfer.Partition]
+			if isSource[partition.Leader] || isReceiver[transfer.Receiver] {
+				t.Fatalf("a node gives or receives two leaderships in %v", transfers)
+			}
+			isSource[partition.Leader], isReceiver[transfer.Receiver] = true, true
+			partition.Leader = transfer.Receiver
+		}
+	}
+	t.Fatalf("leaderships still move after %d rounds", roundCount)
+	return roundCount
+}
+
+func (r *ring) expectLeaderCounts(t *testing.T, expected ...int) {
+	t.Helper()
+	counts := make([]int, len(r.nodes))
+	for _, partition := range r.partitions {
+		counts[partition.Leader]++
+	}
+	if !slices.Equal(counts[:len(expected)], expected) {
+		t.Errorf("the nodes lead %v partitions, expected %v", counts, expected)
+	}
+}
+
+func TestLostLoadSpreadsOverFourSurvivorsAndReturnsHome(t *testing.T) {
+	for _, nodeCount := range []int{5, 15, 100} {
+		for _, utilization := range []float64{0, 0.3, 0.9} {
+			r := newRing(nodeCount, 4, utilization)
+			r.failNode(0)
+			if roundCount := r.converge(t); roundCount > 2 {
+				t.Errorf("%d nodes: the load spread in %d rounds, expected at most 2", nodeCount, roundCount)
+			}
+			r.expectLeaderCounts(t, 0, 5, 5, 5, 5)
+			r.nodes[0].IsLive = true
+			r.converge(t)
+			for index, partition := range r.partitions {
+				if partition.Leader != partition.Home {
+					t.Errorf("%d nodes: partition %d is %+v after the return", nodeCount, index, partition)
+				}
+			}
+		}
+	}
+}
+
+func TestSlowNodeLosesOnlyWhatOthersHaveRoomFor(t *testing.T) {
+	for utilization, expectedCount := range map[float64]int{0: 0, 0.3: 0, 0.6: 0, 0.7: 4, 0.9: 4} {
+		r := newRing(5, 4, utilization)
+		r.nodes[0].IsSlow = true
+		r.converge(t)
+		r.expectLeaderCounts(t, expectedCount)
+	}
+}
+
+func TestSlowNodeLeadsAgainWhenOthersLackRoom(t *testing.T) {
+	r := newRing(5, 4, 0.62)
+	r.nodes[1].IsSlow = true
+	r.converge(t)
+	r.expectLeaderCounts(t, 5, 0)
+	r.failNode(3)
+	r.converge(t)
+	if !slices.ContainsFunc(r.partitions, func(partition Partition) bool { return partition.Leader == 1 }) {
+		t.Error("the slow node leads nothing beside overloaded nodes")
+	}
+}
+
+func TestSaturatedNodeLosesLoadAndReceivesNone(t *testing.T) {
+	r := newRing(5, 4, 0.6)
+	r.nodes[0].Cost *= 1.6
+	r.converge(t)
+	r.expectLeaderCounts(t, 2)
+}
+
+func TestMeasurementNoiseMovesNothing(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		r := newRing(5, 4, 0.5)
+		for index := range r.partitions {
+			r.partitions[index].Weight *= 0.9 + 0.2*random.Float64()
+		}
+		for index := range r.nodes {
+			r.nodes[index].Cost *= 0.7 + 0.6*random.Float64()
+		}
+		if roundCount := r.converge(t); roundCount != 0 {
+			t.Fatalf("noise caused %d rounds of transfers", roundCount)
+		}
+	}
+}
+
+func TestBalancingEndsAndNeverRaisesTheHighestPressure(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := newRing(rapid.IntRange(3, 12).Draw(t, "nodeCount"), rapid.IntRange(1, 4).Draw(t, "partitionsPerNode"), 0.5)
+		for index := range r.partitions {
+			r.partitions[index].Weight *= rapid.Float64Range(0.1, 5).Draw(t, "weight")
+		}
+		for index := range r.nodes {
+			r.nodes[index].Cost *= rapid.Float64Range(0, 3).Draw(t, "cost")
+			r.nodes[index].IsSlow = rapid.Bool().Draw(t, "isSlow")
+		}
+		getHighestPressure := func() (highest float64) {
+			p := newPlanner(r.nodes, r.partitions)
+			for index := range r.nodes {
+				highest = max(highest, p.getPressure(index, 0))
+			}
+			return highest
+		}
+		before := getHighestPressure()
+		r.converge(t)
+		if after := getHighestPressure(); after > before {
+			t.Fatalf("the highest pressure rose from %v to %v", before, after)
+		}
+	})
+}

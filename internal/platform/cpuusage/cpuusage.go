@@ -1,0 +1,49 @@
+// Package cpuusage measures how much of the CPU time that is available to this process it uses.
+package cpuusage
+
+import "time"
+
+// Meter belongs to one task.
+type Meter struct {
+	coreCount int
+	last      sample
+}
+
+// sample holds cumulative seconds.
+type sample struct {
+	time time.Time
+	used float64
+	// idle has an element for each processor on which the process may run.
+	idle map[int64]float64
+}
+
+// NewMeter starts the first period of a process whose quota is coreCount cores.
+func NewMeter(coreCount int) *Meter {
+	m := &Meter{coreCount: coreCount}
+	m.MeasureUtilization()
+	return m
+}
+
+// MeasureUtilization returns the used fraction of the CPU time that the process could have had since the last call,
+// or 0 if that is unknown. Time that other processes or the hypervisor have taken was not available.
+func (m *Meter) MeasureUtilization() float64 {
+	current, err := readSample()
+	if err != nil {
+		return 0
+	}
+	previous := m.last
+	m.last = current
+	return getUtilization(previous, current, m.coreCount)
+}
+
+func getUtilization(previous, current sample, coreCount int) float64 {
+	used, idle := current.used-previous.used, 0.0
+	if used <= 0 {
+		return 0
+	}
+	for processor, seconds := range previous.idle {
+		idle += max(0, current.idle[processor]-seconds)
+	}
+	quota := float64(coreCount) * current.time.Sub(previous.time).Seconds()
+	return min(1, used/min(used+idle, quota))
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package cpuusage
+
+import "errors"
+
+func readSample() (sample, error) { return sample{}, errors.ErrUnsupported }
