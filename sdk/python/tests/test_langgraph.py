@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, TypedDict
 
 import pytest
+from intercepting_client import InterceptingClient
 from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
@@ -125,34 +126,19 @@ def test_stores_in_proportion_to_the_conversation(blocking_client, prefix, varia
 
 OPERATIONS = {
     "put3": lambda saver: saver.aput(*create_put_arguments(3)),
-    "put4": lambda saver: saver.aput(*create_put_arguments(4)),
+    "put4": lambda saver: saver.aput(create_config(2), *create_put_arguments(4)[1:]),
     "prune": lambda saver: saver.aprune([THREAD_ID]),
     "delete": lambda saver: saver.aprune([THREAD_ID], strategy="delete"),
 }
-
-
-class InterceptingClient(qcommit.AsyncClient):
-    """Runs `action` before its commit number `commit_index`."""
-
-    def __init__(self, endpoints, commit_index, action):
-        super().__init__(endpoints)
-        self.remaining_count = commit_index
-        self.action = action
-
-    async def commit(self, *args, **kwargs):
-        self.remaining_count -= 1
-        if self.remaining_count == -1:
-            await self.action()
-        return await super().commit(*args, **kwargs)
 
 
 @pytest.mark.parametrize("max_message_count", [1, 10_000])
 @pytest.mark.parametrize(
     ("first", "second", "expected_step"),
     [
-        ("put3", "delete", 3),
+        ("put3", "delete", 0),
         ("put3", "prune", 3),
-        ("put3", "put4", 4),
+        ("put3", "put4", 3),
         ("put3", "crash", 2),
         ("prune", "put3", 3),
         ("prune", "prune", 2),
@@ -182,12 +168,15 @@ async def test_is_atomic_before_each_commit(
                 await OPERATIONS[first](other_saver)
             except InterruptedError:
                 assert second == "crash"
+            except qcommit.HistoryChangedError:
+                assert (first, second) == ("put3", "delete")
             if other_client.remaining_count >= 0:
                 assert commit_index > 0
                 return
             savers = [saver, QCommitSaver(client, prefix=prefix)]
             assert [await read_step(reader) for reader in savers] == [expected_step] * 2
-            await other_saver.aput(*create_put_arguments(5))
+            for step in range(expected_step + 1, 6):
+                await other_saver.aput(*create_put_arguments(step))
             savers += [other_saver, QCommitSaver(client, prefix=prefix)]
             assert [await read_step(reader) for reader in savers] == [5] * 4
             assert len({len(list(reader.list(CONFIG))) for reader in savers}) == 1
@@ -225,7 +214,25 @@ def test_keeps_every_checkpoint_of_concurrent_workers(saver, blocking_client, pr
     with ThreadPoolExecutor(32) as pool:
         list(pool.map(lambda step: savers[step % 8].put(*create_put_arguments(step)), range(1, 161)))
     expected_values = [{"constant": CONSTANT, "step": step} for step in range(160, 0, -1)]
-    assert [entry.checkpoint["channel_values"] for entry in saver.list(CONFIG)] == expected_values
+    values = [entry.checkpoint["channel_values"] for entry in saver.list(CONFIG)]
+    assert sorted(values, key=lambda value: -value["step"]) == expected_values
+
+
+def test_stores_the_writes_of_a_task_whose_record_exceeds_a_commit(saver, blocking_client, prefix):
+    config = saver.put(*create_put_arguments(1))
+    writes = [("a", str(index) + "\U0001f600" * 240) for index in range(14_000)]
+    saver.put_writes(config, writes, "task")
+    pending_writes = QCommitSaver(blocking_client, prefix=prefix).get_tuple(config).pending_writes
+    assert pending_writes == [("task", *write) for write in writes]
+
+
+def test_stores_a_whole_checkpoint_after_another_worker_has_pruned_its_parent(saver, blocking_client, prefix):
+    saver.put(*create_put_arguments(1))
+    for _ in range(2):
+        saver.put(CONFIG, empty_checkpoint(), {}, {})
+        QCommitSaver(blocking_client, prefix=prefix).prune([THREAD_ID])
+    saver.put(*create_put_arguments(2))
+    assert asyncio.run(read_step(saver)) == 2
 
 
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")

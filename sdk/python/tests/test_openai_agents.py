@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import math
 import os
 import re
@@ -10,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import agents
 import pytest
 from agents.memory import Session, SessionSettings
+from intercepting_client import InterceptingClient
 from openai.types.responses import ResponseFunctionToolCall, ResponseOutputMessage, ResponseOutputText
 
 import qcommit
@@ -17,6 +19,8 @@ from qcommit.openai_agents import QCommitSession
 
 agents.set_tracing_disabled(True)
 agents.set_trace_processors([])
+
+LARGE_ITEM = {"role": "user", "content": "é" * (9 << 20)}
 
 
 class FakeModel(agents.Model):
@@ -75,6 +79,55 @@ async def test_limit_pop_and_clear(session, client):
     assert await session.get_items() == items[:3]
     await session.clear_session()
     assert await session.get_items() == []
+
+
+async def test_keeps_items_and_batches_that_exceed_a_commit_like_sqlite_session(session):
+    operations = [
+        lambda store: store.add_items([*create_items(2), LARGE_ITEM, *create_items(1)]),
+        lambda store: store.add_items(create_items(1)),
+        *[lambda store: store.pop_item()] * 3,
+        lambda store: store.add_items(create_items(10_001)),
+        lambda store: store.pop_item(),
+    ]
+    reference = agents.SQLiteSession("reference")
+    for index, operation in enumerate(operations):
+        actual, expected = [
+            (await operation(store), await store.get_items(), await store.get_items(2))
+            for store in (session, reference)
+        ]
+        is_equal = actual == expected
+        assert is_equal, f"operation {index}"
+    reference.close()
+
+
+@pytest.mark.parametrize("action", ["append", "pop", "clear", "replace", "crash"])
+async def test_applies_a_write_in_parts_atomically(session, endpoints, action):
+    async def crash():
+        raise InterruptedError
+
+    first, second = create_items(2)
+    await session.add_items([first])
+    run_action, expected = {
+        "append": (lambda: session.add_items([second]), [first, second, LARGE_ITEM]),
+        "pop": (session.pop_item, [LARGE_ITEM]),
+        "clear": (session.clear_session, [LARGE_ITEM]),
+        "replace": (lambda: session.replace_items([LARGE_ITEM]), [LARGE_ITEM, LARGE_ITEM]),
+        "crash": (crash, [first]),
+    }[action]
+    async with InterceptingClient(endpoints, 1, run_action) as other_client:
+        with pytest.raises(InterruptedError) if action == "crash" else contextlib.nullcontext():
+            await QCommitSession(session.session_id, other_client).add_items([LARGE_ITEM])
+    is_equal = (await session.get_items(), await session.get_items(1)) == (expected, expected[-1:])
+    assert is_equal
+
+
+async def test_keeps_the_control_messages_of_the_typescript_sdk(session, client, caplog):
+    transaction = b'["qcommit",1,"transaction","operation","digest"]'
+    parts = [b'["qcommit",1,"part","a","BwAAAHsi"]', b'["qcommit",1,"part","a","YSI6MX0="]']
+    await client.commit(session.session_id, [*parts, b'["qcommit",1,"append","a",2]', b'{"b":2}', transaction])
+    assert await session.get_items() == [{"a": 1}, {"b": 2}]
+    assert [await session.pop_item() for _ in range(3)] == [{"b": 2}, {"a": 1}, None]
+    assert ((await client.read(session.session_id)).messages, caplog.text) == ([transaction], "")
 
 
 async def test_concurrent_pops_return_each_item_once(session):

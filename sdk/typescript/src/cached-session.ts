@@ -2,7 +2,7 @@
 // compare-and-swap on the cached version, so a stale cache costs a retry and never a wrong result.
 //
 // A write that exceeds one commit is enclosed in a begin and an end marker. Readers ignore the messages after an
-// unmatched begin marker, and the next writer truncates them.
+// unmatched begin marker, and the next writer truncates them. A record that exceeds one commit is divided into parts.
 import { LRUCache } from "lru-cache";
 import type { QcommitClient } from "./client.js";
 import { retryOnConflict, runExclusive } from "./concurrency.js";
@@ -13,6 +13,42 @@ const beginMarker = '{"formatVersion":2,"kind":"begin"}';
 const endMarker = '{"formatVersion":2,"kind":"end"}';
 const defaultCacheSize = 64 << 20;
 const emptySessionSize = 2048;
+/** A UTF-16 code unit of JSON text takes at most 3 bytes in a part, so a part fits in a commit. */
+const partLength = 2 << 20;
+
+/** The concatenated `text` of consecutive parts is the JSON of one record. */
+interface PartRecord {
+  formatVersion: 2;
+  kind: "part";
+  isLast: boolean;
+  text: string;
+}
+
+function encodeRecord(record: object): string[] {
+  const json = JSON.stringify(record);
+  if (Buffer.byteLength(json) <= maxCommitSize) return [json];
+  const parts: PartRecord[] = [];
+  for (let start = 0; start < json.length; start += partLength) {
+    const end = start + partLength;
+    parts.push({ formatVersion: 2, kind: "part", isLast: end >= json.length, text: json.slice(start, end) });
+  }
+  return parts.map((part) => JSON.stringify(part));
+}
+
+/** Yields each record of complete writes, with the offset of its last message. */
+function* decodeRecords(messages: string[]): Generator<[number, { formatVersion?: number; kind?: string }]> {
+  const texts: unknown[] = [];
+  for (const [offset, message] of messages.entries()) {
+    if (message === beginMarker || message === endMarker) continue;
+    const record: Partial<PartRecord> = parseJson(message) ?? {};
+    if (record.formatVersion !== 2 || record.kind !== "part") {
+      yield [offset, record];
+      continue;
+    }
+    texts.push(record.text);
+    if (record.isLast) yield [offset, parseJson(texts.splice(0).join("")) ?? {}];
+  }
+}
 
 /** Divides `messages` into the fewest commits, and at least one. */
 function splitCommits(messages: string[]): string[][] {
@@ -132,7 +168,8 @@ export abstract class CachedSession<State extends SessionState, Change> {
 
   protected async refreshState(): Promise<void> {
     let page = await this.client.readAll(this.sessionId, { fromIndex: this.nextIndex });
-    if (this.nextIndex > 0 && page.rewriteVersion !== this.#rewriteVersion) {
+    const continuesState = page.rewriteVersion === this.#rewriteVersion && page.version >= this.version;
+    if (this.nextIndex > 0 && !continuesState) {
       this.resetState();
       page = await this.client.readAll(this.sessionId);
     }
@@ -151,9 +188,15 @@ export abstract class CachedSession<State extends SessionState, Change> {
     this.#hasIncompleteWrite = true;
   }
 
+  /** Deletes the reserved session, unless another writer has changed it. */
+  protected async cancelReservation(): Promise<void> {
+    await this.client.delete(this.sessionId, { expectedVersion: this.version });
+    await this.refreshState();
+  }
+
   /** Replaces all records atomically. */
   protected async replaceRecords(records: object[]): Promise<void> {
-    const messages = records.map((record) => JSON.stringify(record));
+    const messages = records.flatMap(encodeRecord);
     if (splitCommits(messages).length === 1) {
       await this.#commitMessages(messages, { truncateFrom: 0 });
     } else {
@@ -174,7 +217,7 @@ export abstract class CachedSession<State extends SessionState, Change> {
 
   async #appendRecords(records: object[]): Promise<void> {
     if (records.length === 0) return;
-    let messages = records.map((record) => JSON.stringify(record));
+    let messages = records.flatMap(encodeRecord);
     if (splitCommits(messages).length > 1) messages = [beginMarker, ...messages, endMarker];
     await this.#commitInParts(messages);
     this.#applyMessages(messages, this.nextIndex);
@@ -201,10 +244,7 @@ export abstract class CachedSession<State extends SessionState, Change> {
   }
 
   #applyMessages(messages: string[], firstIndex: number): void {
-    for (const [offset, message] of messages.entries()) {
-      this.size += message.length;
-      if (message === beginMarker || message === endMarker) continue;
-      const record: { formatVersion?: number; kind?: string } = parseJson(message) ?? {};
+    for (const [offset, record] of decodeRecords(messages)) {
       if (this.state.applyRecord(record)) continue;
       this.resetState();
       throw new Error(
@@ -212,6 +252,7 @@ export abstract class CachedSession<State extends SessionState, Change> {
           `${record.formatVersion} and kind ${record.kind}; a newer SDK or another application wrote it`,
       );
     }
+    this.size += messages.reduce((sum, message) => sum + message.length, 0);
     this.nextIndex = firstIndex + messages.length;
   }
 }

@@ -14,8 +14,12 @@ export async function retryOnConflict<Result>(operation: () => Promise<Result>):
       const isConflict = error instanceof VersionConflictError || error instanceof HistoryChangedError;
       if (!isConflict || attemptCount === maxAttemptCount) throw error;
     }
-    if (attemptCount > 1) await sleep(Math.random() * Math.min(2 ** attemptCount, maxRetryDelayMs));
+    await waitBeforeRetry(attemptCount);
   }
+}
+
+export async function waitBeforeRetry(attemptCount: number): Promise<void> {
+  if (attemptCount > 1) await sleep(Math.random() * Math.min(2 ** attemptCount, maxRetryDelayMs));
 }
 
 /** The completion of the last operation, by client and session ID. */

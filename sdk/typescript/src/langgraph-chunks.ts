@@ -92,6 +92,16 @@ export class ChunkIndex {
     return bytes;
   }
 
+  hasChunks(value: StoredValue): boolean {
+    for (let depth = 0; depth < value.depth; depth++) {
+      const ids = this.decodeValue({ ...value, depth }).toString("latin1");
+      for (let start = 0; start < ids.length; start += chunkIdLength) {
+        if (!this.#contents.has(ids.slice(start, start + chunkIdLength))) return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns records with only the chunks of `values`. */
   exportChunks(values: StoredValue[]): ChunksRecord[] {
     const usedIds = new Set<string>();
@@ -101,7 +111,7 @@ export class ChunkIndex {
 
   #getContent(id: string): string {
     const content = this.#contents.get(id);
-    if (content === undefined) throw new Error(`chunk ${id} is missing; another application trimmed the thread's log`);
+    if (content === undefined) throw new Error(`chunk ${id} is missing; the thread's log was trimmed or restored`);
     return content;
   }
 }

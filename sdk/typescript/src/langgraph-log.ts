@@ -4,6 +4,14 @@ import type { SessionState } from "./cached-session.js";
 import { ChunkIndex, type ChunksRecord, formatVersion, type StoredValue } from "./langgraph-chunks.js";
 import type { Version1Record } from "./langgraph-version1.js";
 
+/** Bounds `prunedIds`. A run that continues from a checkpoint beyond this count fails as after a deletion. */
+const maxPrunedIdCount = 1000;
+
+export interface CheckpointKey {
+  namespace: string;
+  checkpointId: string;
+}
+
 /** One version of a channel. */
 export interface ChannelValue {
   channel: string;
@@ -23,6 +31,8 @@ export interface CheckpointRecord {
   metadata: StoredValue;
   /** The channel versions that this checkpoint added. */
   values: ChannelValue[];
+  /** Only in the first checkpoint of a pruned thread. It distinguishes pruned checkpoints from lost ones. */
+  prunedIds?: string[];
 }
 
 export interface Write {
@@ -48,7 +58,7 @@ export type TaskWrite = Write & Pick<WritesRecord, "taskId" | "taskPath">;
 
 const createKey = (...parts: (string | number)[]) => JSON.stringify(parts);
 
-function getStoredValues(record: ThreadRecord): StoredValue[] {
+export function getStoredValues(record: ThreadRecord): StoredValue[] {
   if (record.kind === "writes") return record.writes.map(({ value }) => value);
   return [record.checkpoint, record.metadata, ...record.values.flatMap(({ value }) => value ?? [])];
 }
@@ -59,11 +69,26 @@ export class ThreadLog implements SessionState {
   /** The format 1 records that have not been converted. */
   readonly version1Records: Version1Record[] = [];
   hasVersion1Records = false;
-  /** The checkpoint with the greatest ID, by namespace. */
+  /** The checkpoint with the greatest sequence number, by namespace. */
   readonly latestCheckpoints = new Map<string, CheckpointRecord>();
   readonly #checkpoints = new Map<string, CheckpointRecord>();
   readonly #writes = new Map<string, WritesRecord[]>();
   readonly #values = new Map<string, ChannelValue>();
+  /** The checkpoints and writes by their sequence numbers, which follow the order of the log. */
+  readonly #records = new Map<number, ThreadRecord>();
+  /**
+   * The sequence numbers of the checkpoints and their parents. Checkpoint IDs come from the workers' clocks, so they
+   * define no order. A parent that is stored after its child, as by a copy of a listing, has a negative number.
+   */
+  readonly #sequenceNumbers = new Map<string, number>();
+  readonly #prunedIds = new Set<string>();
+  readonly #detachedKeys = new Set<string>();
+  #lastSequenceNumber = 0;
+  #lastCheckpoint: CheckpointRecord | undefined;
+
+  get checkpointCount(): number {
+    return this.#checkpoints.size;
+  }
 
   applyRecord(record: ThreadRecord | ChunksRecord | Version1Record): boolean {
     if (record.formatVersion === 1 && ["checkpoint", "write"].includes(record.kind)) {
@@ -77,25 +102,52 @@ export class ThreadLog implements SessionState {
     return true;
   }
 
+  /** Returns the oldest record first. */
   getRecords(): ThreadRecord[] {
-    return [...this.#checkpoints.values(), ...this.#writes.values()].flat();
+    return [...this.#records].sort(([a], [b]) => a - b).map(([, record]) => record);
   }
 
-  /** Returns a self-contained log: `records`, after the chunks that they use. */
+  /** Returns a self-contained log: `records`, after the chunks that they use. Other checkpoints become pruned. */
   exportRecords(records = this.getRecords()): object[] {
-    return [...this.chunks.exportChunks(records.flatMap(getStoredValues)), ...records];
+    const checkpoints = records.filter((record) => record.kind === "checkpoint");
+    const removedIds = new Set(this.#prunedIds);
+    for (const { checkpointId } of this.#checkpoints.values()) removedIds.add(checkpointId);
+    for (const { checkpointId } of checkpoints) removedIds.delete(checkpointId);
+    const prunedIds = [...removedIds].slice(-maxPrunedIdCount);
+    return [
+      ...this.chunks.exportChunks(records.flatMap(getStoredValues)),
+      ...records.map((record) => ({ ...record, prunedIds: record === checkpoints[0] ? prunedIds : undefined })),
+    ];
   }
 
-  /** An undefined `checkpointId` selects the latest checkpoint. */
-  getCheckpoint(namespace: string, checkpointId: string | undefined): CheckpointRecord | undefined {
-    if (checkpointId === undefined) return this.latestCheckpoints.get(namespace);
+  getCheckpoint(namespace: string, checkpointId: string): CheckpointRecord | undefined {
     return this.#checkpoints.get(createKey(namespace, checkpointId));
   }
 
-  /** Reports whether a checkpoint is missing although a later one exists. */
+  /** Returns the keys of the root graph's latest checkpoint, and of the last one in any namespace. */
+  getLastKeys(): CheckpointKey[] {
+    const records = [this.latestCheckpoints.get(""), this.#lastCheckpoint].filter((record) => record !== undefined);
+    return records.map(({ namespace, checkpointId }) => ({ namespace, checkpointId }));
+  }
+
+  /** Reports whether a checkpoint belongs to this history, even if it has been pruned. */
+  isKnown({ namespace, checkpointId }: CheckpointKey): boolean {
+    return this.#sequenceNumbers.has(createKey(namespace, checkpointId)) || this.#prunedIds.has(checkpointId);
+  }
+
   isPruned(namespace: string, checkpointId: string): boolean {
-    const latestId = this.latestCheckpoints.get(namespace)?.checkpointId ?? "";
-    return checkpointId < latestId && !this.getCheckpoint(namespace, checkpointId);
+    return this.isKnown({ namespace, checkpointId }) && !this.getCheckpoint(namespace, checkpointId);
+  }
+
+  /** Reports whether a checkpoint descends from one that is missing in the middle of the log. */
+  isDetached({ namespace, checkpointId }: CheckpointKey): boolean {
+    return this.#detachedKeys.has(createKey(namespace, checkpointId));
+  }
+
+  /** Returns a negative number if `a` precedes `b`. */
+  compareOrder(a: CheckpointRecord, b: CheckpointRecord): number {
+    const getNumber = (key: CheckpointKey) => this.#sequenceNumbers.get(createKey(key.namespace, key.checkpointId));
+    return (getNumber(a) ?? 0) - (getNumber(b) ?? 0);
   }
 
   /** Returns the newest checkpoint first. An undefined `namespace` or `checkpointId` matches every checkpoint. */
@@ -103,7 +155,7 @@ export class ThreadLog implements SessionState {
     return [...this.#checkpoints.values()]
       .filter((record) => record.namespace === (namespace ?? record.namespace))
       .filter((record) => record.checkpointId === (checkpointId ?? record.checkpointId))
-      .sort((a, b) => (a.checkpointId < b.checkpointId ? 1 : -1));
+      .sort((a, b) => this.compareOrder(b, a));
   }
 
   /** Returns the parent first. */
@@ -145,10 +197,25 @@ export class ThreadLog implements SessionState {
   }
 
   #addCheckpoint(record: CheckpointRecord): void {
-    const { namespace, checkpointId } = record;
-    this.#checkpoints.set(createKey(namespace, checkpointId), record);
-    const latestId = this.latestCheckpoints.get(namespace)?.checkpointId ?? "";
-    if (checkpointId >= latestId) this.latestCheckpoints.set(namespace, record);
+    const { namespace, checkpointId, parentId } = record;
+    const key = createKey(namespace, checkpointId);
+    this.#lastSequenceNumber++;
+    const sequenceNumber = this.#sequenceNumbers.get(key) ?? this.#lastSequenceNumber;
+    this.#sequenceNumbers.set(key, sequenceNumber);
+    this.#records.set(sequenceNumber, record);
+    this.#checkpoints.set(key, record);
+    this.#lastCheckpoint = record;
+    for (const prunedId of record.prunedIds ?? []) this.#prunedIds.add(prunedId);
+    const latest = this.latestCheckpoints.get(namespace);
+    if (parentId !== undefined) {
+      const parentKey = createKey(namespace, parentId);
+      if (!this.isKnown({ namespace, checkpointId: parentId })) {
+        this.#sequenceNumbers.set(parentKey, -this.#lastSequenceNumber);
+        if (latest) this.#detachedKeys.add(parentKey);
+      }
+      if (this.#detachedKeys.has(parentKey)) this.#detachedKeys.add(key);
+    }
+    if (!latest || this.compareOrder(record, latest) >= 0) this.latestCheckpoints.set(namespace, record);
     for (const value of record.values) this.#values.set(createKey(namespace, value.channel, value.version), value);
   }
 
@@ -157,5 +224,7 @@ export class ThreadLog implements SessionState {
     const records = this.#writes.get(key) ?? [];
     records.push(record);
     this.#writes.set(key, records);
+    this.#lastSequenceNumber++;
+    this.#records.set(this.#lastSequenceNumber, record);
   }
 }

@@ -11,7 +11,14 @@ import {
 } from "@langchain/langgraph-checkpoint";
 import { createConfig } from "./langgraph-arguments.js";
 import type { StoredValue } from "./langgraph-chunks.js";
-import type { ChannelValue, CheckpointRecord, TaskWrite, ThreadLog, ThreadRecord } from "./langgraph-log.js";
+import {
+  type ChannelValue,
+  type CheckpointRecord,
+  getStoredValues,
+  type TaskWrite,
+  type ThreadLog,
+  type ThreadRecord,
+} from "./langgraph-log.js";
 
 export type DeltaHistories = Awaited<ReturnType<BaseCheckpointSaver["getDeltaChannelHistory"]>>;
 
@@ -35,6 +42,34 @@ export class ThreadReader {
 
   async loadValue<Value>(value: StoredValue): Promise<Value> {
     return (await this.serde.loadsTyped(value.type, new Uint8Array(this.log.chunks.decodeValue(value)))) as Value;
+  }
+
+  /** An undefined `checkpointId` selects the latest complete checkpoint. */
+  async findCheckpoint(namespace: string, checkpointId?: string): Promise<CheckpointRecord | undefined> {
+    if (checkpointId !== undefined) return this.log.getCheckpoint(namespace, checkpointId);
+    const latest = this.log.latestCheckpoints.get(namespace);
+    if (!latest || (await this.#checkCompleteness(latest, new Set()))) return latest;
+    for await (const record of this.listCheckpoints(namespace)) return record;
+    return undefined;
+  }
+
+  /** Yields the complete checkpoints, newest first. An undefined argument matches every checkpoint. */
+  async *listCheckpoints(
+    namespace?: string,
+    checkpointId?: string,
+    beforeId?: string,
+  ): AsyncGenerator<CheckpointRecord> {
+    const [bound] = beforeId === undefined ? [] : this.log.findCheckpoints(undefined, beforeId);
+    const damagedChannels = new Set<string>();
+    for (const record of this.log.findCheckpoints(namespace, checkpointId)) {
+      if (beforeId !== undefined) {
+        // Only its ID relates a checkpoint of another thread, or a pruned one, to this log.
+        const isBefore = bound ? await this.#isBefore(record, bound) : record.checkpointId < beforeId;
+        if (!isBefore) continue;
+      }
+      const isComplete = await this.#checkCompleteness(record, damagedChannels);
+      if (isComplete) yield record;
+    }
   }
 
   /** Returns undefined if the values of a format 1 thread were deleted before its log. */
@@ -73,20 +108,74 @@ export class ThreadReader {
   /** Returns the latest checkpoint of each namespace, the ancestors that its delta channels need, and their writes. */
   async selectLatestRecords(): Promise<ThreadRecord[]> {
     const checkpoints = new Set<CheckpointRecord>();
-    for (const latest of this.log.latestCheckpoints.values()) {
+    for (const namespace of this.log.latestCheckpoints.keys()) {
+      const latest = await this.findCheckpoint(namespace);
+      if (!latest) continue;
       for (const record of [latest, ...(await this.#findRequiredAncestors(latest))]) checkpoints.add(record);
     }
     const records: ThreadRecord[] = [];
+    const namespacesPastLatest = new Set<string>();
     for (const record of this.log.getRecords()) {
-      const checkpoint = this.log.getCheckpoint(record.namespace, record.checkpointId);
-      // A running graph can store writes before their checkpoint.
+      const { namespace, checkpointId } = record;
+      if (record === this.log.latestCheckpoints.get(namespace)) namespacesPastLatest.add(namespace);
+      const checkpoint = this.log.getCheckpoint(namespace, checkpointId);
       const isRetained = checkpoint
         ? checkpoints.has(checkpoint)
-        : !this.log.isPruned(record.namespace, record.checkpointId);
+        : this.#mayGetCheckpoint(record, namespacesPastLatest.has(namespace));
       if (!isRetained) continue;
       records.push(record.kind === "writes" ? record : { ...record, values: await this.#findValues(record) });
     }
     return records;
+  }
+
+  /**
+   * A running graph can store writes before their checkpoint. They are those of a crashed run only if the latest
+   * checkpoint is later both in the log and by its ID.
+   */
+  #mayGetCheckpoint(writes: ThreadRecord, followsLatest: boolean): boolean {
+    if (this.log.isKnown(writes) || !this.#hasChunks(getStoredValues(writes))) return false;
+    return (
+      followsLatest || writes.checkpointId > (this.log.latestCheckpoints.get(writes.namespace)?.checkpointId ?? "")
+    );
+  }
+
+  async #isBefore(record: CheckpointRecord, bound: CheckpointRecord): Promise<boolean> {
+    const ownBound = this.log.getCheckpoint(record.namespace, bound.checkpointId);
+    if (ownBound) return this.log.compareOrder(record, ownBound) < 0;
+    // A subgraph's checkpoint can overtake the one of the enclosing graph under which it ran, so that one is compared.
+    const { parents } = await this.loadValue<Partial<CheckpointMetadata>>(record.metadata);
+    const enclosing = this.log.getCheckpoint(bound.namespace, parents?.[bound.namespace] ?? "");
+    return this.log.compareOrder(enclosing ?? record, bound) < 0;
+  }
+
+  /**
+   * Reports whether the log has all that `record` refers to. SDK 0.1.0 could refer to records that a restore had lost.
+   *
+   * A lost value looks like an empty channel. So this adds the channels that lack a chunk to `damagedChannels`, and
+   * an earlier checkpoint after the same gap in the log is incomplete if it has no value for one of them.
+   */
+  async #checkCompleteness(record: CheckpointRecord, damagedChannels: Set<string>): Promise<boolean> {
+    if (!this.#hasChunks([record.checkpoint, record.metadata])) return false;
+    const versions = (await this.loadValue<Checkpoint>(record.checkpoint)).channel_versions;
+    const values = this.log.getValues(record, versions);
+    const damagedValues = values.filter(({ value }) => value && !this.#hasChunks([value]));
+    for (const { channel } of damagedValues) damagedChannels.add(channel);
+    if (damagedValues.length > 0 || !this.#hasCompleteWrites(record)) return false;
+    if (!this.log.isDetached(record)) return true;
+    const isLost = (name: string) => Object.hasOwn(versions, name) && !values.some(({ channel }) => channel === name);
+    if ([...damagedChannels].some(isLost)) return false;
+    const hasDeltas = getDeltaChannels(await this.loadValue(record.metadata)).length > 0;
+    return (
+      !hasDeltas || (await this.#findRequiredAncestors(record)).every((ancestor) => this.#hasCompleteWrites(ancestor))
+    );
+  }
+
+  #hasCompleteWrites({ namespace, checkpointId }: CheckpointRecord): boolean {
+    return this.#hasChunks(this.log.getWrites(namespace, checkpointId).map(({ value }) => value));
+  }
+
+  #hasChunks(values: StoredValue[]): boolean {
+    return values.every((value) => this.log.chunks.hasChunks(value));
   }
 
   async #findRequiredAncestors(record: CheckpointRecord): Promise<CheckpointRecord[]> {

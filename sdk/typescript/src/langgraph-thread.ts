@@ -77,6 +77,7 @@ export class ThreadSession extends CachedSession<ThreadLog, ThreadChange> {
       // The reservation precedes the read of the source, so the copy fails if the thread is deleted after that read.
       await this.reserveSession();
       log = (await this.#readEncodedLog()) ?? log;
+      if (!log.hasVersion1Records) await this.cancelReservation();
     }
     if (!log.hasVersion1Records) return;
     await this.replaceRecords(log.exportRecords());

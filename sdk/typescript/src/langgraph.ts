@@ -1,4 +1,3 @@
-import { unescape } from "node:querystring";
 import { isDeepStrictEqual } from "node:util";
 import type { RunnableConfig } from "@langchain/core/runnables";
 import {
@@ -12,7 +11,6 @@ import {
   type SerializerProtocol,
   WRITES_IDX_MAP,
 } from "@langchain/langgraph-checkpoint";
-import { SessionCache } from "./cached-session.js";
 import type { QcommitClient } from "./client.js";
 import { HistoryChangedError } from "./errors.js";
 import {
@@ -27,8 +25,10 @@ import {
   validateWrites,
 } from "./langgraph-arguments.js";
 import { formatVersion, type SerializedValue } from "./langgraph-chunks.js";
+import { getRootDependencies, recordRunStart } from "./langgraph-guard.js";
 import { type DeltaHistories, getDeltaChannels, ThreadReader } from "./langgraph-reader.js";
-import { logSuffix, type ThreadChange, ThreadSession } from "./langgraph-thread.js";
+import { ThreadStore } from "./langgraph-store.js";
+import type { ThreadChange } from "./langgraph-thread.js";
 import { validateOptions } from "./options.js";
 import { validateArray, validateClient, validateObject, validateString } from "./validation.js";
 
@@ -52,17 +52,13 @@ export interface PruneOptions {
  * Each operation is atomic against other workers and crashes.
  */
 export class QcommitSaver extends BaseCheckpointSaver {
-  readonly #client: QcommitClient;
-  readonly #prefix: string;
-  readonly #threads: SessionCache<ThreadSession>;
+  readonly #threads: ThreadStore;
 
   constructor(client: QcommitClient, options: QcommitSaverOptions = {}) {
     validateClient(client);
     validateOptions(options, saverSchema);
     super(options.serde);
-    this.#client = client;
-    this.#prefix = options.prefix ?? "langgraph/";
-    this.#threads = new SessionCache((threadId) => this.#createSession(threadId), options.cacheSize);
+    this.#threads = new ThreadStore(client, options.prefix ?? "langgraph/", options.cacheSize);
   }
 
   /** The random fraction keeps the values of two forks of a thread distinct. */
@@ -74,7 +70,8 @@ export class QcommitSaver extends BaseCheckpointSaver {
     const { threadId, namespace = "", checkpointId } = parseConfig(config);
     if (threadId === undefined) return undefined;
     const reader = await this.#readThread(threadId);
-    const record = reader.log.getCheckpoint(namespace, checkpointId);
+    const record = await reader.findCheckpoint(namespace, checkpointId);
+    if (namespace === "") recordRunStart(config, record?.checkpointId);
     return record && reader.loadTuple(threadId, record);
   }
 
@@ -87,7 +84,7 @@ export class QcommitSaver extends BaseCheckpointSaver {
     const { threadId, namespace = "", checkpointId } = parseConfig(options.config);
     if (threadId === undefined) return super.getDeltaChannelHistory(options);
     const reader = await this.#readThread(threadId);
-    return reader.loadDeltaHistories(reader.log.getCheckpoint(namespace, checkpointId), options.channels);
+    return reader.loadDeltaHistories(await reader.findCheckpoint(namespace, checkpointId), options.channels);
   }
 
   async *list(config: RunnableConfig, options: CheckpointListOptions = {}): AsyncGenerator<CheckpointTuple> {
@@ -97,10 +94,9 @@ export class QcommitSaver extends BaseCheckpointSaver {
     const filter = Object.entries<unknown>(options.filter ?? {}).filter(([, value]) => value !== undefined);
     let remainingCount = options.limit ?? Infinity;
     if (remainingCount <= 0) return;
-    for await (const listedId of threadId === undefined ? this.#listThreads() : [threadId]) {
+    for await (const listedId of threadId === undefined ? this.#threads.listThreads() : [threadId]) {
       const reader = await this.#readThread(listedId);
-      for (const record of reader.log.findCheckpoints(namespace, checkpointId)) {
-        if (beforeId !== undefined && record.checkpointId >= beforeId) continue;
+      for await (const record of reader.listCheckpoints(namespace, checkpointId, beforeId)) {
         const metadata = await reader.loadValue<Record<string, unknown>>(record.metadata);
         if (!filter.every(([key, value]) => isDeepStrictEqual(metadata[key], value))) continue;
         const tuple = await reader.loadTuple(listedId, record);
@@ -135,7 +131,11 @@ export class QcommitSaver extends BaseCheckpointSaver {
     ]);
     const hasDeltas = getDeltaChannels(metadata).length > 0;
     const attempt = { hasInheritedValues: false, isHistoryPruned: false };
-    await this.#appendChange(threadId, (encoder, log) => {
+    const dependencies = namespace === "" ? [] : getRootDependencies(config, metadata);
+    if (parentId !== undefined) {
+      dependencies.push({ namespace, checkpointId: parentId, isRequired: hasDeltas || inheritedVersions.length > 0 });
+    }
+    const encodeRecord: ThreadChange = (encoder, log) => {
       attempt.hasInheritedValues = inheritedVersions.every((entry) => log.getValue(namespace, ...entry)?.value);
       attempt.isHistoryPruned = hasDeltas && parentId !== undefined && log.isPruned(namespace, parentId);
       if (!attempt.hasInheritedValues || attempt.isHistoryPruned) return undefined;
@@ -149,11 +149,12 @@ export class QcommitSaver extends BaseCheckpointSaver {
         metadata: encoder.encodeValue(serializedMetadata),
         values: values.map((entry) => ({ ...entry, value: encoder.encodeValue(entry.value) })),
       };
-    });
+    };
+    await this.#threads.appendRecord(threadId, { checkpointId, dependencies, encodeRecord });
     if (attempt.isHistoryPruned) {
       throw new HistoryChangedError(`checkpoint ${parentId} was pruned, and the delta channels of its child need it`);
     }
-    // If the thread was deleted or pruned during a run, the unchanged values must be stored again.
+    // If the parent was pruned during a run, the unchanged values must be stored again.
     if (!attempt.hasInheritedValues) return this.put(config, checkpoint, metadata, allVersions);
     return createConfig(threadId, namespace, checkpointId);
   }
@@ -172,15 +173,18 @@ export class QcommitSaver extends BaseCheckpointSaver {
       value: await this.#serialize(value),
     }));
     const serializedWrites = await Promise.all(pendingWrites);
-    await this.#appendChange(threadId, (encoder) => ({
+    const namespace = fields.namespace ?? "";
+    const encodeRecord: ThreadChange = (encoder) => ({
       formatVersion,
       kind: "writes",
-      namespace: fields.namespace ?? "",
+      namespace,
       checkpointId,
       taskId,
       taskPath,
       writes: serializedWrites.map((write) => ({ ...write, value: encoder.encodeValue(write.value) })),
-    }));
+    });
+    const dependencies = [{ namespace, checkpointId }];
+    await this.#threads.appendRecord(threadId, { checkpointId, dependencies, encodeRecord });
   }
 
   async deleteThread(threadId: string): Promise<void> {
@@ -211,35 +215,14 @@ export class QcommitSaver extends BaseCheckpointSaver {
    */
   async migrateThreads(): Promise<number> {
     let threadCount = 0;
-    for await (const threadId of this.#listThreads()) {
+    for await (const threadId of this.#threads.listThreads()) {
       if (await this.#threads.useSession(threadId, (session) => session.migrateThread())) threadCount++;
     }
     return threadCount;
   }
 
-  /** Escapes only the control characters, which a session ID cannot contain, and the escape character. */
-  #createSession(threadId: string): ThreadSession {
-    const baseId = this.#prefix + threadId.replace(/[%\p{Cc}]/gu, encodeURIComponent);
-    return new ThreadSession(this.#client, baseId, this.#prefix + encodeURIComponent(threadId));
-  }
-
-  async *#listThreads(): AsyncGenerator<string> {
-    // A thread has two logs while it is being moved.
-    const threadIds = new Set<string>();
-    for await (const { sessionId } of this.#client.listAll(this.#prefix)) {
-      const threadId = unescape(sessionId.slice(this.#prefix.length, -logSuffix.length));
-      if (!sessionId.endsWith(logSuffix) || threadIds.has(threadId)) continue;
-      threadIds.add(threadId);
-      yield threadId;
-    }
-  }
-
   async #readThread(threadId: string): Promise<ThreadReader> {
-    return new ThreadReader(await this.#threads.useSession(threadId, (session) => session.readState()), this.serde);
-  }
-
-  #appendChange(threadId: string, change: ThreadChange): Promise<void> {
-    return this.#threads.useSession(threadId, (session) => session.appendChange(change));
+    return new ThreadReader(await this.#threads.readLog(threadId), this.serde);
   }
 
   /** Copies the bytes, because the serializer returns a caller's Uint8Array itself. */

@@ -3,10 +3,15 @@ import {
   applySessionHistoryMutations,
   type SessionHistoryRewriteArgs,
   type SessionHistoryRewriteAwareSession,
+  type SessionHistoryTransactionArgs,
+  type SessionHistoryTransactionAwareSession,
 } from "@openai/agents";
+import { type History, HistoryStore, isControl } from "./agent-history.js";
 import { decodeItem, encodeItems } from "./agent-items.js";
+import { applyTransaction, encodeTransaction } from "./agent-transactions.js";
 import type { QcommitClient } from "./client.js";
 import { retryOnConflict, runExclusive } from "./concurrency.js";
+import { HistoryChangedError } from "./errors.js";
 import { ItemCache } from "./item-cache.js";
 import { type Schema, validateOptions } from "./options.js";
 import type { Message, WriteOptions } from "./types.js";
@@ -24,17 +29,21 @@ export type ReplaceOptions = Pick<WriteOptions, "expectedVersion">;
 
 const replaceSchema: Schema<ReplaceOptions> = { expectedVersion: validateInteger };
 
-/** A `Session` of the OpenAI Agents SDK. Each item is one JSON message, and each change is one atomic commit. */
-export class QcommitSession implements SessionHistoryRewriteAwareSession {
+/** A `Session` of the OpenAI Agents SDK. Each item is one JSON message, and each change is atomic. */
+export class QcommitSession implements SessionHistoryRewriteAwareSession, SessionHistoryTransactionAwareSession {
   readonly #client: QcommitClient;
   readonly #sessionId: string;
   readonly #itemCache = new ItemCache();
+  readonly #store: HistoryStore;
+  /** The last item of the last read, unless this object has since rewritten the history. */
+  #lastReadMessage: Buffer | undefined;
 
   constructor(client: QcommitClient, sessionId: string) {
     validateClient(client);
     validateSessionId(sessionId);
     this.#client = client;
     this.#sessionId = sessionId;
+    this.#store = new HistoryStore(client, sessionId);
   }
 
   getSessionId(): Promise<string> {
@@ -46,20 +55,23 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession {
     validateLimit("limit", limit);
     if (limit <= 0) return [];
     for (let lastCount = limit; ; lastCount *= 2) {
-      const { items, messageCount } = await this.#readItems(lastCount === Infinity ? undefined : lastCount);
-      if (items.length >= limit || messageCount < lastCount) return items.slice(-limit);
+      const history = await this.#store.readHistory(lastCount === Infinity ? undefined : lastCount);
+      const isWholeSession = history.nextIndex - history.firstIndex < lastCount;
+      if (history.hasMissingParts && !isWholeSession) continue;
+      const items = this.#decodeHistory(history);
+      if (items.length >= limit || isWholeSession) return items.slice(-limit);
     }
   }
 
   /** Returns all items, and the `expectedVersion` for `replaceItems`. */
   async getItemsWithVersion(): Promise<{ items: AgentInputItem[]; version: number }> {
-    const { items, version } = await this.#readItems(undefined);
-    return { items, version };
+    const history = await this.#store.readHistory();
+    return { items: this.#decodeHistory(history), version: history.version };
   }
 
   async addItems(items: AgentInputItem[]): Promise<void> {
     const messages = encodeItems(items);
-    if (messages.length > 0) await this.#runWrite(() => this.#client.commit(this.#sessionId, messages));
+    if (messages.length > 0) await this.#runWrite(() => this.#store.writeMessages(messages, { kind: "append" }));
   }
 
   /**
@@ -68,10 +80,15 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession {
    */
   popItem(): Promise<AgentInputItem | undefined> {
     return this.#runUpdate(async () => {
-      const { items, messageCount, firstIndex, version } = await this.#readItems(1);
-      if (messageCount === 0) return undefined;
-      await this.#client.commit(this.#sessionId, [], { truncateFrom: firstIndex, expectedVersion: version });
-      return items[0];
+      let history = await this.#store.readHistory(1);
+      if (history.messages.every(isControl)) history = await this.#store.readHistory();
+      const offset = history.messages.findLastIndex((message) => !isControl(message));
+      const message = history.messages[offset];
+      if (!message) return undefined;
+      await this.#store.updateHistory(history, history.messages.toSpliced(offset, 1));
+      const item = decodeItem(message);
+      if (!item) this.#warnOfSkippedMessages(1, history.indexes[offset]);
+      return item;
     });
   }
 
@@ -83,25 +100,50 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession {
   async replaceItems(items: AgentInputItem[], options: ReplaceOptions = {}): Promise<void> {
     validateOptions(options, replaceSchema);
     const messages = encodeItems(items);
-    await this.#runWrite(() => this.#client.commit(this.#sessionId, messages, { ...options, truncateFrom: 0 }));
+    await this.#runWrite(() => this.#store.writeMessages(messages, { ...options, kind: "replace" }));
+    this.#lastReadMessage = undefined;
   }
 
-  replaceHistoryWithCompaction(items: AgentInputItem[]): Promise<void> {
-    return this.replaceItems(items);
+  /**
+   * Like `replaceItems`. As `items` summarize the history that was read, it throws `HistoryChangedError` if the last
+   * item of that history has been removed, as by a deletion during the run.
+   */
+  async replaceHistoryWithCompaction(items: AgentInputItem[]): Promise<void> {
+    const messages = encodeItems(items);
+    const isReplaced = await this.#runWrite(() => retryOnConflict(() => this.#replaceReadHistory(messages)));
+    if (isReplaced) return;
+    throw new HistoryChangedError(
+      `session ${JSON.stringify(this.#sessionId)} was deleted or truncated after the read of the compacted history`,
+    );
   }
 
   /** Rewrites the history from the first changed item on, without losing a concurrent append. */
   async applyHistoryMutations(args: SessionHistoryRewriteArgs): Promise<void> {
     validateObject("args", args);
     validateArray("mutations", args.mutations);
-    await this.#runUpdate(async () => {
-      const { messages, firstIndex, version } = await this.#client.readAll(this.#sessionId);
-      const mutated = mutateMessages(messages, args);
-      const changedIndex = messages.findIndex((message, index) => message !== mutated[index]);
-      const keptCount = changedIndex < 0 ? messages.length : changedIndex;
-      if (changedIndex < 0 && mutated.length === keptCount) return;
-      const options = { truncateFrom: firstIndex + keptCount, expectedVersion: version };
-      await this.#client.commit(this.#sessionId, mutated.slice(keptCount), options);
+    await this.#updateMessages((messages) => mutateMessages(messages, args));
+  }
+
+  /** Applies a transaction once for its `operationId`, which the session stores until it is cleared or replaced. */
+  async applyHistoryTransaction(args: SessionHistoryTransactionArgs): Promise<void> {
+    const transaction = encodeTransaction(args);
+    await this.#updateMessages((messages) => applyTransaction(messages, transaction));
+  }
+
+  async #replaceReadHistory(replacement: Message[]): Promise<boolean> {
+    const { messages, version } = await this.#store.readHistory();
+    const lastReadMessage = this.#lastReadMessage;
+    if (lastReadMessage && !messages.some((message) => message.equals(lastReadMessage))) return false;
+    const controls = messages.filter(isControl);
+    await this.#store.writeMessages([...controls, ...replacement], { kind: "replace", expectedVersion: version });
+    this.#lastReadMessage = undefined;
+    return true;
+  }
+
+  #updateMessages(update: (messages: Buffer[]) => Message[]): Promise<void> {
+    return this.#runUpdate(async () => {
+      const history = await this.#store.readHistory();
+      await this.#store.updateHistory(history, update(history.messages));
     });
   }
 
@@ -110,23 +152,33 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession {
   }
 
   #runUpdate<Result>(update: () => Promise<Result>): Promise<Result> {
-    return this.#runWrite(() => retryOnConflict(update));
+    return this.#runWrite(async () => {
+      const result = await retryOnConflict(update);
+      this.#lastReadMessage = undefined;
+      return result;
+    });
   }
 
-  async #readItems(lastCount: number | undefined) {
-    const readPages = () => this.#client.readAll(this.#sessionId, { lastCount });
-    const page = await retryOnConflict(readPages);
-    const { messages, firstIndex, version } = page;
-    const decoded = this.#itemCache.decodePage(page);
-    const items = decoded.filter((item) => item !== undefined);
-    if (items.length < messages.length) {
-      process.emitWarning(
-        `session ${JSON.stringify(this.#sessionId)}: skipped ${messages.length - items.length} messages that are ` +
-          `not JSON objects, the first at index ${firstIndex + decoded.indexOf(undefined)}`,
-        "QcommitWarning",
-      );
+  #decodeHistory(history: History): AgentInputItem[] {
+    const { messages, indexes } = history;
+    const decoded = this.#itemCache.decodePage(history);
+    const isSkipped = (message: Buffer, index: number) => !decoded[index] && !isControl(message);
+    const skippedIndex = messages.findIndex(isSkipped);
+    if (skippedIndex >= 0) {
+      this.#warnOfSkippedMessages(messages.filter(isSkipped).length, indexes[skippedIndex]);
     }
-    return { items, messageCount: messages.length, firstIndex, version };
+    const lastMessage = messages.findLast((_, index) => decoded[index]);
+    // The copy does not keep the whole page in memory.
+    this.#lastReadMessage = lastMessage && Buffer.from(lastMessage);
+    return decoded.filter((item) => item !== undefined);
+  }
+
+  #warnOfSkippedMessages(count: number, firstIndex: number | undefined): void {
+    process.emitWarning(
+      `session ${JSON.stringify(this.#sessionId)}: skipped ${count} messages that are not JSON objects, ` +
+        `the first at index ${firstIndex}`,
+      "QcommitWarning",
+    );
   }
 }
 

@@ -102,6 +102,33 @@ test("applies an append that exceeds a commit whole or not at all", async () => 
   expect(await createStore().load(key)).toEqual(entries);
 });
 
+test("keeps an entry that exceeds a commit, its neighbors and concurrent appends like InMemorySessionStore", async () => {
+  const key = createKey();
+  const batch = [{ type: "before" }, { type: "large", text: 'é"😀\\'.repeat(2 << 20) }, { type: "after" }];
+  const appendEntries = async (store: sdk.SessionStore, otherStore: sdk.SessionStore) => {
+    const subagentKey = { ...key, subpath: "a" };
+    const small = [{ type: "concurrent" }];
+    await Promise.all([store.append(key, batch), store.append(key, small), otherStore.append(subagentKey, small)]);
+    const loaded = [await otherStore.load(key), await store.load(subagentKey)];
+    await store.delete?.(subagentKey);
+    expect(await otherStore.listSessions?.(key.projectKey)).toHaveLength(1);
+    return JSON.stringify([...loaded, await otherStore.load(key)]);
+  };
+  const reference = new sdk.InMemorySessionStore();
+  const actual = await appendEntries(createStore(), createStore(await cluster.connect()));
+  expect(actual === (await appendEntries(reference, reference))).toBe(true);
+});
+
+test("stores nothing of a deleted session with a later append", async () => {
+  const [key, store] = [createKey(), createStore()];
+  await store.append(key, [{ type: "custom-title", customTitle: "secret" }]);
+  await createStore().delete(key);
+  await store.append(key, [{ type: "new" }]);
+  const { messages } = await cluster.client.readAll(`claude/${key.projectKey}/session`);
+  expect(messages.join()).toContain('"new"');
+  expect(messages.join()).not.toContain("secret");
+});
+
 test.each<[string, (store: QcommitSessionStore) => Promise<unknown>]>([
   ["key.sessionId has type undefined", (store) => store.delete({ projectKey: "a" } as never)],
   ['unknown property "subPath"', (store) => store.delete({ ...createKey(), subPath: "a" } as never)],

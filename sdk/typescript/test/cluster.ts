@@ -31,6 +31,7 @@ export class TestCluster {
   nodes: ClusterNode[] = [];
   client!: QcommitClient;
   directory = "";
+  storeUrl = "";
   #process: ChildProcess | undefined;
   readonly #clients: QcommitClient[] = [];
 
@@ -38,13 +39,15 @@ export class TestCluster {
     return this.nodes.map((node) => node.grpc_address);
   }
 
-  async start(nodeFlags: string[] = []): Promise<void> {
+  async start(nodeFlags: string[] = [], devFlags: string[] = []): Promise<void> {
     this.directory = await mkdtemp(join(tmpdir(), "qcommit-typescript-"));
-    const flags = ["dev", "--nodes", "3", "--dir", this.directory, "--", ...nodeFlags];
+    const flags = ["dev", "--nodes", "3", "--dir", this.directory, ...devFlags, "--", ...nodeFlags];
     this.#process = spawn(binaryPath, flags, { stdio: ["ignore", "ignore", "inherit"] });
     const path = join(this.directory, "cluster.json");
     await vi.waitUntil(() => existsSync(path), { timeout: 90_000 });
-    this.nodes = (JSON.parse(await readFile(path, "utf8")) as { nodes: ClusterNode[] }).nodes;
+    const description = JSON.parse(await readFile(path, "utf8")) as { nodes: ClusterNode[]; store: { url: string } };
+    this.nodes = description.nodes;
+    this.storeUrl = description.store.url;
     this.client = await this.connect();
   }
 

@@ -99,6 +99,15 @@ test("prunes a thread that exceeds a commit atomically, with a crash before each
   expect((await saver.get(config))?.channel_values.value === value).toBe(true);
 });
 
+test("stores the writes of a task whose record exceeds a commit", async () => {
+  const saver = new QcommitSaver(cluster.client);
+  const config = await putValue(saver, "many-writes", 1, 1);
+  const writes = Array.from({ length: 18_000 }, (_, index): [string, string] => ["a", `${index}${"😀".repeat(240)}`]);
+  await saver.putWrites(config, writes, "task");
+  const tuple = await new QcommitSaver(cluster.client).getTuple(config);
+  expect(tuple?.pendingWrites).toEqual(writes.map((write) => ["task", ...write]));
+});
+
 test("refuses a record of an unknown format", async () => {
   await cluster.client.commit("langgraph/newer/log", ['{"formatVersion":3,"kind":"checkpoint"}']);
   await expect(putValue(new QcommitSaver(cluster.client), "newer", 1, 1)).rejects.toThrow(

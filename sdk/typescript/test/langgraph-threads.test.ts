@@ -2,7 +2,7 @@ import { randomUUID } from "node:crypto";
 import { Annotation, Command, interrupt, MemorySaver, Send, START, StateGraph } from "@langchain/langgraph";
 import { type BaseCheckpointSaver, emptyCheckpoint } from "@langchain/langgraph-checkpoint";
 import { expect, test } from "vitest";
-import type { QcommitClient } from "../src/index.js";
+import { HistoryChangedError, type QcommitClient } from "../src/index.js";
 import { QcommitSaver } from "../src/langgraph.js";
 import { binaryPath, runFile, useCluster } from "./cluster.js";
 
@@ -25,6 +25,11 @@ function createCheckpoint(step: number) {
 function putCheckpoint(saver: QcommitSaver, step: number, id = threadId) {
   const configurable = { thread_id: id, checkpoint_id: step > 1 ? "1" : undefined };
   return saver.put({ configurable }, createCheckpoint(step), metadata, step > 1 ? { step } : { constant: 1, step });
+}
+
+/** Stores a checkpoint without a parent, as a new conversation does. */
+function putFirstCheckpoint(saver: QcommitSaver, step: number) {
+  return saver.put(config, createCheckpoint(step), metadata, { constant: 1, step });
 }
 
 /** Stores the first checkpoint as version 0.1.0 of the SDK did. */
@@ -75,17 +80,17 @@ function interceptRequest(requestIndex: number, action: () => Promise<unknown>) 
   return { client: wrapper as unknown as QcommitClient, isIntercepted: () => requestCount > requestIndex };
 }
 
-const operations = {
-  put2: (saver: QcommitSaver) => putCheckpoint(saver, 2),
-  put3: (saver: QcommitSaver) => putCheckpoint(saver, 3),
+const createOperations = (put: typeof putFirstCheckpoint) => ({
+  put2: (saver: QcommitSaver) => put(saver, 2),
+  put3: (saver: QcommitSaver) => put(saver, 3),
   write: (saver: QcommitSaver) =>
     saver.putWrites({ configurable: { thread_id: threadId, checkpoint_id: "1" } }, [["step", 2]], "task"),
   delete: (saver: QcommitSaver) => saver.deleteThread(threadId),
-  recreate: (saver: QcommitSaver) => saver.deleteThread(threadId).then(() => putCheckpoint(saver, 3)),
-  prune: (saver: QcommitSaver) => putCheckpoint(saver, 2).then(() => saver.prune([threadId])),
+  recreate: (saver: QcommitSaver) => saver.deleteThread(threadId).then(() => putFirstCheckpoint(saver, 3)),
+  prune: (saver: QcommitSaver) => put(saver, 2).then(() => saver.prune([threadId])),
   read: readStep,
   readExisting: async (saver: QcommitSaver) => expect(await readStep(saver)).toBeGreaterThan(0),
-};
+});
 const initializers = {
   "a missing thread": () => Promise.resolve(),
   "a thread": (prefix: string) => putCheckpoint(new QcommitSaver(cluster.client, { prefix }), 1),
@@ -94,30 +99,37 @@ const initializers = {
 };
 
 for (const [state, initialize] of Object.entries(initializers)) {
-  test.each<[keyof typeof operations, keyof typeof operations, number[]]>([
-    ["put2", "delete", [2]],
-    ["put2", "recreate", [3]],
+  const isMissing = state === "a missing thread";
+  const operations = createOperations(isMissing ? putFirstCheckpoint : putCheckpoint);
+  test.concurrent.each<[keyof typeof operations, keyof typeof operations, number[]]>([
+    ["put2", "delete", [isMissing ? 2 : 0]],
+    ["put2", "recreate", [isMissing ? 2 : 3]],
     ["put3", "put2", [3]],
-    ["put2", "put3", [3]],
+    ["put2", "put3", [2]],
     ["put2", "read", [2]],
-    ["prune", "put3", [3]],
-    ["prune", "delete", [0, 2]],
+    ["prune", "put3", [2, 3]],
+    ["prune", "delete", isMissing ? [0, 2] : [0]],
     ["put3", "prune", [3]],
     ["write", "delete", [0]],
-    ["delete", "put2", [0, 2]],
+    ["delete", "put2", isMissing ? [0, 2] : [0]],
     ["delete", "recreate", [0, 3]],
     ["delete", "write", [0]],
     ["delete", "read", [0]],
     ["read", "delete", [0]],
     ["read", "recreate", [3]],
-    [state === "a missing thread" ? "read" : "readExisting", "put2", [2]],
+    [isMissing ? "read" : "readExisting", "put2", [2]],
   ])(`%s on ${state} is atomic against %s before each request`, async (first, second, expectedSteps) => {
     for (let requestIndex = 0; ; requestIndex++) {
       const prefix = `${randomUUID()}/`;
       await initialize(prefix);
       const saver = new QcommitSaver(cluster.client, { prefix });
-      const { client, isIntercepted } = interceptRequest(requestIndex, () => operations[second](saver));
-      await operations[first](new QcommitSaver(client, { prefix }));
+      const runOperation = (name: typeof first, operationSaver: QcommitSaver, otherName: string) =>
+        operations[name](operationSaver).catch((error: unknown) => {
+          const mayFail = !isMissing && name !== "recreate" && ["delete", "recreate"].includes(otherName);
+          if (!mayFail || !(error instanceof HistoryChangedError)) throw error;
+        });
+      const { client, isIntercepted } = interceptRequest(requestIndex, () => runOperation(second, saver, first));
+      await runOperation(first, new QcommitSaver(client, { prefix }), second);
       if (!isIntercepted()) return;
       const step = await readStep(saver);
       expect(expectedSteps, `request ${requestIndex}`).toContain(step);
@@ -133,8 +145,9 @@ for (const [state, initialize] of Object.entries(initializers)) {
       await operations[name](new QcommitSaver(client, { prefix })).catch(() => expect(isIntercepted()).toBe(true));
       if (!isIntercepted()) return;
       const saver = new QcommitSaver(cluster.client, { prefix });
-      expect(await readStep(saver)).toBeLessThan(2);
-      await putCheckpoint(saver, 3);
+      const step = await readStep(saver);
+      expect(step).toBeLessThan(2);
+      await (step === 0 ? putFirstCheckpoint : putCheckpoint)(saver, 3);
       expect(await readStep(saver)).toBe(3);
       await saver.deleteThread(threadId);
       expect(await listSessionIds(prefix)).toEqual([]);
@@ -158,13 +171,26 @@ test("deletes the threads of one user by prefix", async () => {
   expect(await listSessionIds("langgraph/")).toHaveLength(otherIds.length);
 });
 
-test("stores a whole checkpoint after another worker has deleted its parent", async () => {
+test("refuses a checkpoint after another worker has deleted its parent", async () => {
   const saver = new QcommitSaver(cluster.client, { prefix: "parent/" });
   await putCheckpoint(saver, 1);
   await putCheckpoint(saver, 2);
   const { messages } = await cluster.client.read(`parent/${threadId}/log`);
   expect(messages.map((message) => message.includes('"channel":"constant"'))).toEqual([true, false]);
   await new QcommitSaver(await cluster.connect(), { prefix: "parent/" }).deleteThread(threadId);
+  for (const writer of [saver, new QcommitSaver(cluster.client, { prefix: "parent/" })]) {
+    await expect(putCheckpoint(writer, 3)).rejects.toThrow(HistoryChangedError);
+  }
+  expect(await listSessionIds("parent/")).toEqual([]);
+});
+
+test("stores a whole checkpoint after another worker has pruned its parent", async () => {
+  const saver = new QcommitSaver(cluster.client, { prefix: "pruned/" });
+  await putCheckpoint(saver, 1);
+  for (const id of ["a", "b"]) {
+    await saver.put(config, { ...emptyCheckpoint(), id }, metadata, {});
+    await new QcommitSaver(cluster.client, { prefix: "pruned/" }).prune([threadId]);
+  }
   await putCheckpoint(saver, 3);
   expect(await readStep(saver)).toBe(3);
 });

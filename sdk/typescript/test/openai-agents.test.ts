@@ -1,6 +1,16 @@
-import { Agent, type AgentInputItem, Runner, setTracingDisabled, tool, user } from "@openai/agents";
+import { isDeepStrictEqual } from "node:util";
+import {
+  Agent,
+  type AgentInputItem,
+  MemorySession,
+  OutputGuardrailTripwireTriggered,
+  Runner,
+  setTracingDisabled,
+  tool,
+  user,
+} from "@openai/agents";
 import { assistantMessage, functionCall, ScriptedModel } from "@openai/agents/testing";
-import { expect, test } from "vitest";
+import { expect, test, vi } from "vitest";
 import { z } from "zod";
 import { QcommitSession } from "../src/openai-agents.js";
 import { decodeMessages, useCluster } from "./cluster.js";
@@ -112,4 +122,125 @@ test("does not replace the items of another writer", async () => {
     code: "version_conflict",
   });
   expect(await session.getItems()).toEqual([user("a")]);
+});
+
+type AnySession = MemorySession | QcommitSession;
+type Operation = (session: AnySession) => Promise<unknown>;
+const createItem = (content: string): AgentInputItem => ({ role: "user", content });
+const largeItem = createItem("é".repeat(9 << 20));
+
+/** Compares the result of each operation, and the history after it. */
+async function compareWithMemorySession(sessionId: string, operations: Operation[]): Promise<void> {
+  const reference = new MemorySession();
+  for (const [index, operation] of operations.entries()) {
+    const getOutcome = async (session: AnySession) => {
+      const result = await operation(session).catch((error: unknown) => (error as Error).constructor);
+      return [result, await session.getItems(), await session.getItems(2)];
+    };
+    const actual = await getOutcome(new QcommitSession(cluster.client, sessionId));
+    expect(isDeepStrictEqual(actual, await getOutcome(reference)), `operation ${index}`).toBe(true);
+  }
+}
+
+function appendItems(operationId: string, items: AgentInputItem[]): Operation {
+  return (session) => session.applyHistoryTransaction({ operationId, transaction: { type: "append_items", items } });
+}
+
+function replaceSuffix(
+  operationId: string,
+  expectedSuffix: AgentInputItem[],
+  replacement: AgentInputItem[],
+): Operation {
+  const transaction = { type: "replace_suffix", expectedSuffix, replacement } as const;
+  return (session) => session.applyHistoryTransaction({ operationId, transaction });
+}
+
+test("has every method of MemorySession", () => {
+  const names = Object.getOwnPropertyNames(MemorySession.prototype);
+  expect(Object.getOwnPropertyNames(QcommitSession.prototype)).toEqual(expect.arrayContaining(names));
+});
+
+test("keeps the executed tool calls after a tripped output guardrail like MemorySession", async () => {
+  const runAgent = async (session: AnySession) => {
+    const model = new ScriptedModel([[functionCall("pay", {}, { callId: "call-1" })], [assistantMessage("blocked")]]);
+    const tools = [tool({ name: "pay", description: "Pays.", parameters: z.object({}), execute: () => "paid" })];
+    const execute = () => Promise.resolve({ tripwireTriggered: true, outputInfo: null });
+    const agent = new Agent({ name: "assistant", model, tools, outputGuardrails: [{ name: "block", execute }] });
+    const run = new Runner({ tracingDisabled: true }).run(agent, "Pay.", { session });
+    await expect(run).rejects.toThrow(OutputGuardrailTripwireTriggered);
+    return session.getItems();
+  };
+  const items = await runAgent(new QcommitSession(cluster.client, "guardrail"));
+  expect(items.map(({ type }) => type)).toEqual(["message", "function_call", "function_call_result"]);
+  expect(items).toEqual(await runAgent(new MemorySession()));
+});
+
+test("applies each transaction once like MemorySession", async () => {
+  const [a, b, c] = [createItem("a"), createItem("b"), createItem("c")];
+  await compareWithMemorySession("transactions", [
+    appendItems("1", [a, b]),
+    appendItems("1", [{ content: "a", role: "user" }, b]),
+    appendItems("1", [a]),
+    appendItems(" ", [a]),
+    replaceSuffix("2", [a], [c]),
+    replaceSuffix("2", [c, a, b], []),
+    replaceSuffix("2", [b], [c]),
+    replaceSuffix("3", [a, c], [b, a]),
+    replaceSuffix("2", [b], [c]),
+    replaceSuffix("4", [a], []),
+    (session) => session.popItem(),
+    (session) => session.popItem(),
+    appendItems("1", [a, b]),
+    (session) => session.clearSession(),
+    appendItems("1", [c]),
+  ]);
+});
+
+test("keeps items and batches that exceed a commit like MemorySession", async () => {
+  const small = createItem("small");
+  await compareWithMemorySession("large", [
+    (session) => Promise.all([session.addItems([small, largeItem, small]), session.addItems([small])]),
+    (session) => session.popItem(),
+    (session) => session.popItem(),
+    replaceSuffix("1", [largeItem], [small]),
+    (session) => session.addItems(Array.from({ length: 10_001 }, () => small)),
+    (session) => session.popItem(),
+  ]);
+});
+
+test.each(["append", "pop", "clear", "replace", "crash"] as const)(
+  "applies a write in parts atomically against a concurrent %s",
+  async (action) => {
+    const client = await cluster.connect();
+    const otherSession = new QcommitSession(cluster.client, `parts/${action}`);
+    const [first, second] = [user("first"), user("second")];
+    await otherSession.addItems([first]);
+    const { run, expected } = {
+      append: { run: () => otherSession.addItems([second]), expected: [first, second, largeItem] },
+      pop: { run: () => otherSession.popItem(), expected: [largeItem] },
+      clear: { run: () => otherSession.clearSession(), expected: [largeItem] },
+      replace: { run: () => otherSession.replaceItems([largeItem]), expected: [largeItem, largeItem] },
+      crash: { run: () => Promise.reject(new Error("crash")), expected: [first] },
+    }[action];
+    const commit = client.commit.bind(client);
+    vi.spyOn(client, "commit")
+      .mockImplementationOnce(commit)
+      .mockImplementationOnce((...args) => run().then(() => commit(...args)));
+    const write = new QcommitSession(client, `parts/${action}`).addItems([largeItem]);
+    await (action === "crash" ? expect(write).rejects.toThrow("crash") : write);
+    expect(JSON.stringify(await otherSession.getItems()) === JSON.stringify(expected)).toBe(true);
+    expect(JSON.stringify(await otherSession.getItems(1)) === JSON.stringify(expected.slice(-1))).toBe(true);
+  },
+);
+
+test("refuses the compaction of a history that was deleted after its read", async () => {
+  const session = new QcommitSession(cluster.client, "compaction");
+  await session.addItems([user("secret")]);
+  const history = await session.getItems();
+  await cluster.client.delete("compaction");
+  await session.addItems([user("new")]);
+  await expect(session.replaceHistoryWithCompaction(history)).rejects.toMatchObject({ code: "history_changed" });
+  expect(await session.getItems()).toEqual([user("new")]);
+  await session.replaceHistoryWithCompaction([user("summary")]);
+  expect(await session.getItems()).toEqual([user("summary")]);
 });

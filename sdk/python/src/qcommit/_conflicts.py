@@ -2,13 +2,26 @@
 
 import asyncio
 import random
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
-_MAX_ATTEMPT_COUNT = 100
+from ._errors import HistoryChangedError, VersionConflictError
+
+MAX_ATTEMPT_COUNT = 100
 _MAX_RETRY_DELAY = 0.1
+_T = TypeVar("_T")
 
 
-async def wait_before_retry(attempt_count: int, error: Exception) -> None:
-    """Apply exponential backoff with jitter, or raise `error` after the last attempt."""
-    if attempt_count == _MAX_ATTEMPT_COUNT:
-        raise error
-    await asyncio.sleep(random.uniform(0, min(0.001 * 2**attempt_count, _MAX_RETRY_DELAY)))
+async def retry_on_conflict(operation: Callable[[], Awaitable[_T]]) -> _T:
+    """Repeat `operation` while it conflicts with other writers."""
+    for attempt_count in range(1, MAX_ATTEMPT_COUNT):
+        try:
+            return await operation()
+        except (VersionConflictError, HistoryChangedError):
+            await apply_backoff(attempt_count)
+    return await operation()
+
+
+async def apply_backoff(attempt_count: int) -> None:
+    """Sleep for an exponentially growing time with jitter."""
+    await asyncio.sleep(random.uniform(0, min(2**attempt_count, _MAX_RETRY_DELAY * 1000) / 1000))

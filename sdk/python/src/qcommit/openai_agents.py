@@ -1,6 +1,7 @@
 """A `Session` for the OpenAI Agents SDK. It needs the `openai-agents` package."""
 
 import asyncio
+import functools
 import logging
 import weakref
 from collections.abc import Awaitable, Callable, Sequence
@@ -9,13 +10,12 @@ from typing import TypeVar
 from agents import TResponseInputItem
 from agents.memory import SessionABC, SessionSettings
 
+from ._agent_history import History, HistoryStore, is_control
 from ._agent_items import decode_items, encode_items
 from ._async_client import AsyncClient
 from ._blocking_client import Client
-from ._conflicts import wait_before_retry
-from ._errors import HistoryChangedError, NotFoundError, VersionConflictError
+from ._conflicts import retry_on_conflict
 from ._process import get_process
-from ._results import ReadPage
 from ._validation import check_session_id, check_unsigned, create_type_error
 
 _LOGGER = logging.getLogger("qcommit")
@@ -40,44 +40,47 @@ class QCommitSession(SessionABC):
         self.session_settings = session_settings
         self._client = client._async_client if isinstance(client, Client) else client
 
+    @property
+    def _store(self) -> HistoryStore:
+        return HistoryStore(self._client, self.session_id)
+
     async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
         """Return the last `limit` items in chronological order. The default is `session_settings.limit`, or all."""
         if limit is None and self.session_settings is not None:
             limit = self.session_settings.limit
         if limit is None:
-            return self._decode_pages(await self._read_pages(None))
+            return self._decode_history(await self._store.read_history())
         last_count = limit = check_unsigned("limit", limit)
         if limit == 0:
             return []
         while True:
-            pages = await self._read_pages(last_count)
-            items = self._decode_pages(pages)
-            if len(items) >= limit or sum(len(page.messages) for page in pages) < last_count:
+            history = await self._store.read_history(last_count)
+            items = self._decode_history(history)
+            if (len(items) >= limit and not history.has_missing_parts) or history.stored_count < last_count:
                 return items[-limit:]
             last_count *= 2
 
     async def get_items_with_version(self) -> tuple[list[TResponseInputItem], int]:
         """Return all items, and the version to pass to `replace_items`."""
-        pages = await self._read_pages(None)
-        return self._decode_pages(pages), pages[-1].version if pages else 0
+        history = await self._store.read_history()
+        return self._decode_history(history), history.version
 
     async def add_items(self, items: list[TResponseInputItem]) -> None:
-        """Append `items` in one atomic commit."""
+        """Append `items` atomically."""
         if messages := encode_items(items):
-            await self._run_write(lambda: self._client.commit(self.session_id, messages))
+            await self._run_write(lambda: self._store.write_messages(messages, "append"))
 
     async def replace_items(self, items: Sequence[TResponseInputItem], *, expected_version: int | None = None) -> None:
-        """Replace the history in one atomic commit. Raise `VersionConflictError` if it has another version."""
+        """Replace the history atomically. Raise `VersionConflictError` if it has another version."""
         messages = encode_items(items)
-        await self._run_write(
-            lambda: self._client.commit(self.session_id, messages, truncate_from=0, expected_version=expected_version)
-        )
+        await self._run_write(lambda: self._store.write_messages(messages, "replace", expected_version))
 
     async def pop_item(self) -> TResponseInputItem | None:
         """Remove the last message atomically, and return its item, or None if it is not a JSON object."""
         # The second lock, on the background loop, keeps the pops of different loops from conflicting.
         loop_thread = get_process().get_loop_thread()
-        return await self._run_write(lambda: loop_thread.await_coroutine(self._run_write(self._remove_last_item)))
+        remove_item = functools.partial(retry_on_conflict, self._remove_last_item)
+        return await self._run_write(lambda: loop_thread.await_coroutine(self._run_write(remove_item)))
 
     async def clear_session(self) -> None:
         """Delete the session."""
@@ -90,41 +93,30 @@ class QCommitSession(SessionABC):
             return await write()
 
     async def _remove_last_item(self) -> TResponseInputItem | None:
-        attempt_count = 0
-        while True:
-            try:
-                page = await self._client.read(self.session_id, last_count=1)
-                if not page.messages:
-                    return None
-                await self._client.commit(
-                    self.session_id, truncate_from=page.first_index, expected_version=page.version
-                )
-                return next(iter(self._decode_pages([page])), None)
-            except NotFoundError:
-                return None
-            except VersionConflictError as error:
-                attempt_count += 1
-                await wait_before_retry(attempt_count, error)
+        history = await self._store.read_history(last_count=1)
+        if all(map(is_control, history.messages)):
+            history = await self._store.read_history()
+        offsets = [offset for offset, message in enumerate(history.messages) if not is_control(message)]
+        if not offsets:
+            return None
+        offset = offsets[-1]
+        await self._store.remove_message(history, offset)
+        return next(iter(self._decode_messages([history.messages[offset]], [history.indexes[offset]])), None)
 
-    async def _read_pages(self, last_count: int | None) -> list[ReadPage]:
-        attempt_count = 0
-        while True:
-            try:
-                return [page async for page in self._client.read_pages(self.session_id, last_count=last_count)]
-            except NotFoundError:
-                return []
-            except HistoryChangedError as error:
-                attempt_count += 1
-                await wait_before_retry(attempt_count, error)
+    def _decode_history(self, history: History) -> list[TResponseInputItem]:
+        return self._decode_messages(history.messages, history.indexes)
 
-    def _decode_pages(self, pages: list[ReadPage]) -> list[TResponseInputItem]:
+    def _decode_messages(self, messages: list[bytes], indexes: list[int]) -> list[TResponseInputItem]:
         """Skip the messages that are not JSON objects, as the Agents SDK's own stores do."""
-        items = [item for page in pages for item in decode_items(page.messages)]
-        if None in items:
+        items = decode_items(messages)
+        skipped_indexes = [
+            indexes[offset] for offset, item in enumerate(items) if item is None and not is_control(messages[offset])
+        ]
+        if skipped_indexes:
             _LOGGER.warning(
                 "session %r: skipped %d messages that are not JSON objects, the first at index %d",
                 self.session_id,
-                items.count(None),
-                pages[0].first_index + items.index(None),
+                len(skipped_indexes),
+                skipped_indexes[0],
             )
         return [item for item in items if item is not None]

@@ -52,11 +52,15 @@ class ChunkIndex:
             try:
                 contents = [self._contents[chunk_id] for chunk_id in chunk_ids]
             except KeyError as error:
-                raise ValueError(f"chunk {error} is missing; another application trimmed the thread's log") from None
+                raise ValueError(f"chunk {error} is missing; the thread's log was trimmed or restored") from None
             if used_chunks is not None:
                 used_chunks.update(zip(chunk_ids, contents, strict=True))
             data = b"".join(contents)
         return data
+
+    def has_chunks(self, value: Record) -> bool:
+        levels = (self.decode_value(value | {"depth": depth}) for depth in range(value["depth"]))
+        return all(chunk_id in self._contents for level in levels for chunk_id in _split_ids(level))
 
     def export_chunks(self, values: Iterable[Record]) -> list[Record]:
         """Return records with only the chunks of `values`."""

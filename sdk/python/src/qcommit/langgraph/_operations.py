@@ -3,8 +3,6 @@
 Channel values are serialized on the caller's thread, and sessions are used on the background loop.
 """
 
-import re
-import urllib.parse
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from typing import Any, TypeVar
 
@@ -17,61 +15,34 @@ from langgraph.checkpoint.base import (
     CheckpointTuple,
     get_checkpoint_metadata,
 )
-from langgraph.checkpoint.serde.base import CipherProtocol, SerializerProtocol
+from langgraph.checkpoint.serde.base import SerializerProtocol
 from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
 
-from .._async_client import AsyncClient
 from .._errors import HistoryChangedError, InvalidArgumentError
 from .._executor import Executor
-from .._process import Process, get_process
+from .._process import get_process
 from .._validation import check_unsigned
 from . import _arguments as arguments
 from ._chunks import ChunkEncoder, Record, SerializedValue
+from ._guard import Dependency, get_root_dependencies, record_run_start
 from ._log import ThreadLog, create_record
 from ._reader import ThreadReader, get_delta_channels
-from ._session import SessionCache, ThreadSession
+from ._session import ThreadSession
+from ._store import StorePool, ThreadWrite
 
-_LOG_SUFFIX = "/log"
 _T = TypeVar("_T")
 
 
-class ThreadStore:
-    """The threads under one prefix. The copies that LangGraph makes of a saver share it."""
-
-    def __init__(self, client: AsyncClient, prefix: str, cache_size: int) -> None:
-        self._client = client
-        self._prefix = prefix
-        self._cache_size = cache_size
-        # A forked child has its own cache, because the locks of its parent's may be held.
-        self._caches: dict[tuple[Process, int], SessionCache] = {}
-
-    async def use_session(
-        self, thread_id: str, cipher: CipherProtocol | None, operation: Callable[[ThreadSession], Awaitable[_T]]
-    ) -> _T:
-        key = get_process(), id(cipher)
-        if key not in self._caches:
-            self._caches[key] = SessionCache(
-                lambda session_id: ThreadSession(self._client, session_id, cipher), self._cache_size
-            )
-        # A session ID cannot contain a control character.
-        escaped_id = re.sub(r"[%\x00-\x1f\x7f-\x9f]", lambda match: urllib.parse.quote(match[0]), thread_id)
-        return await self._caches[key].use_session(self._prefix + escaped_id + _LOG_SUFFIX, operation)
-
-    async def list_threads(self) -> list[str]:
-        names = [session.session_id.removeprefix(self._prefix) async for session in self._client.list_all(self._prefix)]
-        return [urllib.parse.unquote(name.removesuffix(_LOG_SUFFIX)) for name in names if name.endswith(_LOG_SUFFIX)]
-
-
 class Operations:
-    def __init__(self, store: ThreadStore, serde: SerializerProtocol, executor: Executor) -> None:
-        self._store = store
+    def __init__(self, stores: StorePool, serde: SerializerProtocol, executor: Executor) -> None:
         self._executor = executor
         self._serde = serde
-        self._cipher = None
+        cipher = None
         # Ciphertexts share no chunks, so the cipher is applied after the deduplication.
         if type(serde) is EncryptedSerializer:
             self._serde = serde.serde
-            self._cipher = serde.cipher
+            cipher = serde.cipher
+        self._store = stores.get_store(cipher)
 
     async def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
         thread_id, reader, record = await self._find_checkpoint(config)
@@ -99,9 +70,7 @@ class Operations:
         tuple_count = 0
         for listed_id in [thread_id] if thread_id else await self._run_in_background(self._store.list_threads()):
             reader = await self._read_thread(listed_id)
-            for record in reader.log.find_checkpoints(namespace, checkpoint_id):
-                if before_id is not None and record["checkpointId"] >= before_id:
-                    continue
+            for record in reader.list_checkpoints(namespace, checkpoint_id, before_id):
                 metadata = reader.load_value(record["metadata"])
                 if any(metadata.get(name) != value for name, value in expected_fields.items()):
                     continue
@@ -131,6 +100,10 @@ class Operations:
         # get_checkpoint_metadata adds the fields of config, but removes null characters from those of metadata.
         serialized_metadata = self._serialize({**get_checkpoint_metadata(config, metadata), **metadata})
         delta_parent_id = fields.checkpoint_id if get_delta_channels(metadata) else None
+        dependencies = get_root_dependencies(config, metadata) if namespace else []
+        if fields.checkpoint_id is not None:
+            is_required = bool(delta_parent_id or inherited_channels)
+            dependencies.append(Dependency(namespace, fields.checkpoint_id, is_required))
         has_inherited_values = False
         is_history_pruned = False
 
@@ -153,12 +126,12 @@ class Operations:
                 ],
             )
 
-        await self._use_session(thread_id, lambda session: session.append_change(encode_checkpoint))
+        await self._append_record(thread_id, ThreadWrite(checkpoint["id"], dependencies, encode_checkpoint))
         if is_history_pruned:
             raise HistoryChangedError(
                 f"checkpoint {delta_parent_id} was pruned, and the delta channels of its child need it"
             )
-        # If the thread was deleted or pruned during a run, the unchanged values must be stored again.
+        # If the parent was pruned during a run, the unchanged values must be stored again.
         if not has_inherited_values:
             return await self.put_checkpoint(config, checkpoint, metadata, versions)
         return arguments.create_config(thread_id, namespace, checkpoint["id"])
@@ -169,6 +142,7 @@ class Operations:
         fields = arguments.parse_config(config)
         thread_id = arguments.require_field("thread_id", fields.thread_id)
         checkpoint_id = arguments.require_field("checkpoint_id", fields.checkpoint_id)
+        namespace = fields.namespace or ""
         arguments.check_writes(writes)
         arguments.check_string("task_id", task_id)
         arguments.check_string("task_path", task_path)
@@ -179,11 +153,11 @@ class Operations:
                 {"writeIndex": WRITES_IDX_MAP.get(name, index), "channel": name, "value": encoder.encode_value(value)}
                 for index, (name, value) in enumerate(serialized_writes)
             ]
-            namespace = fields.namespace or ""
             return create_record("writes", namespace, checkpoint_id, taskId=task_id, taskPath=task_path, writes=entries)
 
         if serialized_writes:
-            await self._use_session(thread_id, lambda session: session.append_change(encode_writes))
+            dependencies = [Dependency(namespace, checkpoint_id)]
+            await self._append_record(thread_id, ThreadWrite(checkpoint_id, dependencies, encode_writes))
 
     async def delete_thread(self, thread_id: str) -> None:
         arguments.check_thread_id("thread_id", thread_id)
@@ -208,13 +182,19 @@ class Operations:
         fields = arguments.parse_config(config)
         thread_id = arguments.require_field("thread_id", fields.thread_id)
         reader = await self._read_thread(thread_id)
-        return thread_id, reader, reader.log.get_checkpoint(fields.namespace or "", fields.checkpoint_id)
+        record = reader.find_checkpoint(fields.namespace or "", fields.checkpoint_id)
+        if not fields.namespace:
+            record_run_start(config, record["checkpointId"] if record else None)
+        return thread_id, reader, record
 
     async def _read_thread(self, thread_id: str) -> ThreadReader:
-        return ThreadReader(await self._use_session(thread_id, ThreadSession.read_log), self._serde)
+        return ThreadReader(await self._run_in_background(self._store.read_log(thread_id)), self._serde)
+
+    async def _append_record(self, thread_id: str, write: ThreadWrite) -> None:
+        await self._run_in_background(self._store.append_record(thread_id, write))
 
     async def _use_session(self, thread_id: str, operation: Callable[[ThreadSession], Awaitable[_T]]) -> _T:
-        return await self._run_in_background(self._store.use_session(thread_id, self._cipher, operation))
+        return await self._run_in_background(self._store.use_session(thread_id, operation))
 
     async def _run_in_background(self, coroutine: Coroutine[Any, Any, _T]) -> _T:
         return await self._executor.run_coroutine(coroutine, get_process().get_loop_thread().loop)

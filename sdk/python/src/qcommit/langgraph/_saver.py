@@ -19,7 +19,8 @@ from .._blocking_client import Client, get_result, iterate_results
 from .._errors import InvalidArgumentError
 from .._executor import BlockingExecutor
 from .._validation import check_control_characters, check_text, check_unsigned, create_type_error
-from ._operations import Operations, ThreadStore
+from ._operations import Operations
+from ._store import StorePool
 
 
 class QCommitSaver(BaseCheckpointSaver[str]):
@@ -46,16 +47,16 @@ class QCommitSaver(BaseCheckpointSaver[str]):
             raise InvalidArgumentError("cache_size is 0; expected a positive number of bytes")
         super().__init__(serde=serde)
         async_client = client._async_client if isinstance(client, Client) else client
-        self._store = ThreadStore(async_client, prefix, cache_size)
+        self._stores = StorePool(async_client, prefix, cache_size)
         self._executor = async_client._executor
 
     @property
     def _async_operations(self) -> Operations:
-        return Operations(self._store, self.serde, self._executor)
+        return Operations(self._stores, self.serde, self._executor)
 
     @property
     def _blocking_operations(self) -> Operations:
-        return Operations(self._store, self.serde, BlockingExecutor(self._executor.dispatchers))
+        return Operations(self._stores, self.serde, BlockingExecutor(self._executor.dispatchers))
 
     def get_next_version(self, current: str | None, channel: None) -> str:
         """The random suffix keeps the values of two forks of a thread distinct."""

@@ -2,21 +2,21 @@
 
 A read fetches only the new messages, and every write is a compare-and-swap on the cached version, so a stale cache
 costs a retry and never a wrong result. A write that exceeds one commit is enclosed in a begin and an end marker.
-Readers ignore the messages after an unmatched begin marker, and the next writer truncates them.
+Readers ignore the messages after an unmatched begin marker, and the next writer truncates them. A record that exceeds
+one commit is divided into parts.
 """
 
 import asyncio
-import itertools
 import json
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from typing import TypeVar
 
 from cachetools import LRUCache
 from langgraph.checkpoint.serde.base import CipherProtocol
 
 from .._async_client import AsyncClient
-from .._conflicts import wait_before_retry
-from .._errors import HistoryChangedError, NotFoundError, VersionConflictError
+from .._conflicts import retry_on_conflict
+from .._errors import NotFoundError
 from .._results import ReadPage
 from .._validation import MAX_COMMIT_SIZE, MAX_MESSAGE_COUNT
 from ._chunks import ChunkEncoder, Record
@@ -25,6 +25,8 @@ from ._log import ThreadLog
 _BEGIN_MARKER = b'{"formatVersion":2,"kind":"begin"}'
 _END_MARKER = b'{"formatVersion":2,"kind":"end"}'
 _EMPTY_SESSION_SIZE = 2048
+# A character of JSON text takes at most 4 bytes in a part, so a part fits in a commit.
+_PART_LENGTH = 2 << 20
 _ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
 _T = TypeVar("_T")
 
@@ -38,7 +40,7 @@ class ThreadSession:
         self._session_id = session_id
         self._cipher = cipher
         self._lock = asyncio.Lock()
-        self._queued_batch: tuple[list[Change], asyncio.Task[None]] | None = None
+        self._queued_batch: tuple[list[Change], asyncio.Task[ThreadLog]] | None = None
         self._version = 0
         self._has_incomplete_write = False
         self._reset_log()
@@ -49,14 +51,14 @@ class ThreadSession:
             await self._refresh_log()
             return self._log
 
-    async def append_change(self, change: Change) -> None:
+    async def append_change(self, change: Change) -> ThreadLog:
         """Concurrent calls share one compare-and-swap, which the cancellation of a caller does not end."""
         if self._queued_batch is None:
             changes: list[Change] = []
             self._queued_batch = changes, asyncio.create_task(self._append_batch(changes))
         changes, task = self._queued_batch
         changes.append(change)
-        await asyncio.shield(task)
+        return await asyncio.shield(task)
 
     async def retain_records(self, select: Callable[[ThreadLog], list[Record]]) -> None:
         """Replace the records atomically with those that `select` returns."""
@@ -84,10 +86,11 @@ class ThreadSession:
         self._rewrite_version: int | None = None
 
     async def _refresh_log(self) -> None:
-        pages = await self._read_new_pages()
-        if self._next_index > 0 and pages[-1].rewrite_version != self._rewrite_version:
+        pages = await retry_on_conflict(self._read_new_pages)
+        continues_log = pages[-1].rewrite_version == self._rewrite_version and pages[-1].version >= self._version
+        if self._next_index > 0 and not continues_log:
             self._reset_log()
-            pages = await self._read_new_pages()
+            pages = await retry_on_conflict(self._read_new_pages)
         messages = [message for page in pages for message in page.messages]
         marker_offsets = [offset for offset, message in enumerate(messages) if message in (_BEGIN_MARKER, _END_MARKER)]
         self._has_incomplete_write = bool(marker_offsets) and messages[marker_offsets[-1]] == _BEGIN_MARKER
@@ -98,30 +101,30 @@ class ThreadSession:
         self._rewrite_version = pages[-1].rewrite_version
 
     async def _read_new_pages(self) -> list[ReadPage]:
-        attempt_count = 0
-        while True:
-            try:
-                return [page async for page in self._client.read_pages(self._session_id, from_index=self._next_index)]
-            except NotFoundError:
-                return [ReadPage([], first_index=0, next_index=0, version=0, has_more=False, rewrite_version=0)]
-            except HistoryChangedError as error:
-                attempt_count += 1
-                await wait_before_retry(attempt_count, error)
+        try:
+            return [page async for page in self._client.read_pages(self._session_id, from_index=self._next_index)]
+        except NotFoundError:
+            return [ReadPage([], first_index=0, next_index=0, version=0, has_more=False, rewrite_version=0)]
 
     async def _retry_write(self, write: Callable[[], Awaitable[None]]) -> None:
-        for attempt_count in itertools.count(1):
-            try:
-                return await write()
-            except VersionConflictError as error:
-                await wait_before_retry(attempt_count, error)
-            await self._refresh_log()
+        is_retry = False
 
-    async def _append_batch(self, changes: list[Change]) -> None:
+        async def attempt_write() -> None:
+            nonlocal is_retry
+            if is_retry:
+                await self._refresh_log()
+            is_retry = True
+            await write()
+
+        await retry_on_conflict(attempt_write)
+
+    async def _append_batch(self, changes: list[Change]) -> ThreadLog:
         async with self._lock:
             self._queued_batch = None
             if self._rewrite_version is None:
                 await self._refresh_log()
             await self._retry_write(lambda: self._append_changes(changes))
+            return self._log
 
     async def _append_changes(self, changes: list[Change]) -> None:
         encoder = ChunkEncoder(self._log.chunks)
@@ -170,17 +173,15 @@ class ThreadSession:
 
     def _apply_messages(self, messages: list[bytes], first_index: int) -> None:
         try:
-            for index, message in enumerate(messages, first_index):
-                if message not in (_BEGIN_MARKER, _END_MARKER):
-                    self._apply_message(message, index)
+            for offset, record in _decode_records(messages):
+                self._apply_record(record, first_index + offset)
         except BaseException:
             self._reset_log()
             raise
         self.size += sum(map(len, messages))
         self._next_index = first_index + len(messages)
 
-    def _apply_message(self, message: bytes, index: int) -> None:
-        record = _decode_record(message)
+    def _apply_record(self, record: Record, index: int) -> None:
         if not self._log.apply_record(record):
             raise ValueError(
                 f"message {index} of session {self._session_id!r} has formatVersion {record.get('formatVersion')} "
@@ -209,11 +210,42 @@ class SessionCache:
 
 
 def _encode_records(records: list[Record]) -> list[bytes]:
+    return [message for record in records for message in _split_message(_encode_record(record))]
+
+
+def _encode_record(record: Record) -> bytes:
     # backslashreplace turns a lone surrogate, which UTF-8 cannot encode, into its JSON escape.
-    return [_ENCODER.encode(record).encode(errors="backslashreplace") for record in records]
+    return _ENCODER.encode(record).encode(errors="backslashreplace")
 
 
-def _decode_record(message: bytes) -> Record:
+def _split_message(message: bytes) -> Iterator[bytes]:
+    """Yield `message`, or parts whose concatenated `text` it is."""
+    if len(message) <= MAX_COMMIT_SIZE:
+        yield message
+        return
+    text = message.decode()
+    for start in range(0, len(text), _PART_LENGTH):
+        end = start + _PART_LENGTH
+        yield _encode_record({"formatVersion": 2, "kind": "part", "isLast": end >= len(text), "text": text[start:end]})
+
+
+def _decode_records(messages: list[bytes]) -> Iterator[tuple[int, Record]]:
+    """Yield each record of complete writes, with the offset of its last message."""
+    texts: list[str] = []
+    for offset, message in enumerate(messages):
+        if message in (_BEGIN_MARKER, _END_MARKER):
+            continue
+        match _decode_record(message):
+            case {"formatVersion": 2, "kind": "part", "isLast": False, "text": text}:
+                texts.append(text)
+            case {"formatVersion": 2, "kind": "part", "isLast": True, "text": text}:
+                yield offset, _decode_record("".join([*texts, text]))
+                texts.clear()
+            case record:
+                yield offset, record
+
+
+def _decode_record(message: bytes | str) -> Record:
     """Return an empty record unless `message` is a JSON object."""
     try:
         record = json.loads(message)

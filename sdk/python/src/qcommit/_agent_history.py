@@ -1,0 +1,166 @@
+"""The stored history of the OpenAI Agents SDK. An item is a JSON object, and a control message is a JSON array.
+
+A write that exceeds one commit is stored in parts, and takes effect with a last message that names them. Other
+writers can append between the parts, so that an ordinary append needs no read and no compare-and-swap.
+"""
+
+import base64
+import json
+import secrets
+import struct
+from collections.abc import Iterator
+from typing import Any, Literal
+
+from ._async_client import AsyncClient
+from ._conflicts import retry_on_conflict
+from ._errors import HistoryChangedError, NotFoundError
+from ._results import CommitResult, ReadPage
+from ._validation import MAX_COMMIT_SIZE, MAX_MESSAGE_COUNT
+
+_FORMAT_VERSION = 1
+_CONTROL_PREFIX = b'["qcommit",'
+_PART_SIZE = 3 << 20
+_SIZE_FIELD = struct.Struct("<I")
+
+WriteKind = Literal["append", "replace"]
+
+
+class History:
+    """Pages in which the messages of each complete write stand for its parts."""
+
+    def __init__(self, pages: list[ReadPage]) -> None:
+        self.version = pages[-1].version if pages else 0
+        self.rewrite_version = pages[-1].rewrite_version if pages else 0
+        self.stored_count = sum(len(page.messages) for page in pages)
+        self.messages: list[bytes] = []
+        # For each of `messages`, its index in the session, or that of the message that completed its write.
+        self.indexes: list[int] = []
+        # From this offset on, `messages` are the last messages of the session, and so can be truncated.
+        self.plain_offset = 0
+        # A write is omitted, because some of its parts precede the pages.
+        self.has_missing_parts = False
+        self._parts: dict[str, list[bytes]] = {}
+        for page in pages:
+            for index, message in enumerate(page.messages, page.first_index):
+                if is_control(message):
+                    self._apply_control(message, index)
+                else:
+                    self.messages.append(message)
+                    self.indexes.append(index)
+
+    def _apply_control(self, message: bytes, index: int) -> None:
+        kind, write_id, content = _decode_control(message)
+        if kind == "replace":
+            self.messages, self.indexes = [], []
+        if kind == "transaction":
+            self.messages.append(message)
+        elif kind == "part":
+            self._parts.setdefault(write_id, []).append(base64.b64decode(content))
+        elif len(self._parts.get(write_id, ())) < content:
+            self.has_missing_parts = True
+        else:
+            self.messages += _split_messages(b"".join(self._parts.pop(write_id)))
+        self.indexes += [index] * (len(self.messages) - len(self.indexes))
+        if kind != "transaction":
+            self.plain_offset = len(self.messages)
+
+
+class HistoryStore:
+    """Reads and writes the messages of one session. Each write is atomic, whatever its size."""
+
+    def __init__(self, client: AsyncClient, session_id: str) -> None:
+        self._client = client
+        self._session_id = session_id
+
+    async def read_history(self, last_count: int | None = None) -> History:
+        async def read_pages() -> list[ReadPage]:
+            try:
+                return [page async for page in self._client.read_pages(self._session_id, last_count=last_count)]
+            except NotFoundError:
+                return []
+
+        return History(await retry_on_conflict(read_pages))
+
+    async def write_messages(self, messages: list[bytes], kind: WriteKind, expected_version: int | None = None) -> None:
+        if _fits_in_commit(messages):
+            truncate_from = 0 if kind == "replace" else None
+            await self._client.commit(
+                self._session_id, messages, expected_version=expected_version, truncate_from=truncate_from
+            )
+            return
+        content = b"".join(field for message in messages for field in (_SIZE_FIELD.pack(len(message)), message))
+        if expected_version is None:
+            await retry_on_conflict(lambda: self._write_parts(content, kind, None))
+        else:
+            await self._write_parts(content, kind, expected_version)
+
+    async def remove_message(self, history: History, offset: int) -> None:
+        """Use a compare-and-swap. `history` must be that of the whole session, unless it is one plain message."""
+        suffix = history.messages[offset + 1 :]
+        if offset >= history.plain_offset and _fits_in_commit(suffix):
+            await self._client.commit(
+                self._session_id, suffix, expected_version=history.version, truncate_from=history.indexes[offset]
+            )
+        else:
+            await self.write_messages(history.messages[:offset] + suffix, "replace", history.version)
+
+    async def _write_parts(self, content: bytes, kind: WriteKind, expected_version: int | None) -> None:
+        write_id = secrets.token_hex(16)
+        initial_history = await self.read_history(last_count=0)
+        parts: list[CommitResult] = []
+        for start in range(0, len(content), _PART_SIZE):
+            message = _encode_control("part", write_id, base64.b64encode(content[start : start + _PART_SIZE]).decode())
+            parts.append(await self._client.commit(self._session_id, [message], expected_version=expected_version))
+            if expected_version is not None:
+                expected_version = parts[-1].version
+        rewrite_version = initial_history.rewrite_version or parts[0].version
+
+        async def complete_write() -> bool:
+            version = expected_version or await self._get_version_if_intact(parts[0].first_index, rewrite_version)
+            if version is None:
+                return False
+            message = _encode_control(kind, write_id, len(parts))
+            trim_before = parts[0].first_index if kind == "replace" else None
+            await self._client.commit(self._session_id, [message], expected_version=version, trim_before=trim_before)
+            return True
+
+        is_complete = await (retry_on_conflict(complete_write) if expected_version is None else complete_write())
+        if not is_complete:
+            raise HistoryChangedError(f"session {self._session_id!r} was truncated during a write in parts")
+
+    async def _get_version_if_intact(self, from_index: int, rewrite_version: int) -> int | None:
+        """Return the session's version, or None if a message from `from_index` on may have been removed."""
+        try:
+            stat = await self._client.stat(self._session_id)
+            page = await self._client.read(self._session_id, last_count=0)
+        except NotFoundError:
+            return None
+        is_intact = page.rewrite_version == rewrite_version and stat.first_index <= from_index
+        return stat.version if is_intact else None
+
+
+def is_control(message: bytes) -> bool:
+    return message.startswith(_CONTROL_PREFIX)
+
+
+def _encode_control(kind: str, write_id: str, content: str | int) -> bytes:
+    return json.dumps(["qcommit", _FORMAT_VERSION, kind, write_id, content], separators=(",", ":")).encode()
+
+
+def _decode_control(message: bytes) -> list[Any]:
+    _, version, *fields = json.loads(message)
+    if version != _FORMAT_VERSION or fields[:1] not in (["part"], ["append"], ["replace"], ["transaction"]):
+        raise ValueError(f"a control message starts with {message[:40]!r}; a newer SDK wrote it")
+    return list(fields)
+
+
+def _split_messages(content: bytes) -> Iterator[bytes]:
+    end = 0
+    while end < len(content):
+        start = end + _SIZE_FIELD.size
+        end = start + _SIZE_FIELD.unpack_from(content, end)[0]
+        yield content[start:end]
+
+
+def _fits_in_commit(messages: list[bytes]) -> bool:
+    return len(messages) <= MAX_MESSAGE_COUNT and sum(map(len, messages)) <= MAX_COMMIT_SIZE

@@ -1,0 +1,124 @@
+// Deletions, prunes and clock skew during the runs of a graph.
+import { AsyncLocalStorage } from "node:async_hooks";
+import { randomUUID } from "node:crypto";
+import { type BaseCheckpointSaver, type CheckpointTuple, interrupt, MemorySaver } from "@langchain/langgraph";
+import { type CheckpointListOptions, emptyCheckpoint } from "@langchain/langgraph-checkpoint";
+import { expect, onTestFinished, test, vi } from "vitest";
+import { HistoryChangedError } from "../src/index.js";
+import { QcommitSaver } from "../src/langgraph.js";
+import { createChat, createThreadConfig, getExpectedTexts } from "./chat-graph.js";
+import { useCluster } from "./cluster.js";
+
+const cluster = useCluster();
+const durabilities = ["sync", "async", "exit"] as const;
+const variants = durabilities.flatMap((durability) => [false, true].map((isDelta) => ({ durability, isDelta })));
+const createSaver = (cacheSize?: number) => new QcommitSaver(cluster.client, { cacheSize });
+const readLog = async (threadId: string) => (await cluster.client.readAll(`langgraph/${threadId}/log`)).messages.join();
+
+async function listTuples(
+  saver: BaseCheckpointSaver,
+  threadId: string,
+  namespace = "",
+  options?: CheckpointListOptions,
+) {
+  const tuples: CheckpointTuple[] = [];
+  const config = { configurable: { thread_id: threadId, checkpoint_ns: namespace } };
+  for await (const tuple of saver.list(config, options)) tuples.push(tuple);
+  return tuples;
+}
+
+for (const event of ["nothing", "an eviction", "a new conversation"]) {
+  test.concurrent.each(variants)(`fails a run after a deletion and ${event}: %o`, async ({ durability, isDelta }) => {
+    const [threadId, saver] = [randomUUID(), createSaver(event === "an eviction" ? 1 : undefined)];
+    const chat = createChat(saver, { isDelta });
+    await chat.runTurn(threadId, "secret", durability);
+    let expectedLog = "";
+    // In the context of a node, the graph would run as a subgraph.
+    const runOutsideNode = AsyncLocalStorage.snapshot();
+    const beforeReply = async () => {
+      await createSaver().deleteThread(threadId);
+      if (event === "an eviction") await chat.readTexts("other");
+      if (event !== "a new conversation") return;
+      await runOutsideNode(() => chat.runTurn(threadId, "new", durability));
+      expectedLog = await readLog(threadId);
+    };
+    const run = createChat(saver, { isDelta, beforeReply }).runTurn(threadId, "interrupted", durability);
+    await expect(run).rejects.toThrow(HistoryChangedError);
+    expect(await readLog(threadId)).toBe(expectedLog);
+    await chat.runTurn(threadId, "next", durability);
+    const expectedTexts = expectedLog ? getExpectedTexts("new", "next") : getExpectedTexts("next");
+    expect(await createChat(createSaver(), { isDelta }).readTexts(threadId)).toEqual(expectedTexts);
+  });
+}
+
+test.each(durabilities)("fails an interrupt after a deletion with durability %s", async (durability) => {
+  const [threadId, saver] = [randomUUID(), createSaver()];
+  await createChat(saver).runTurn(threadId, "secret");
+  const beforeReply = () => saver.deleteThread(threadId).then(() => interrupt<string, string>("secret"));
+  await expect(createChat(saver, { beforeReply }).runTurn(threadId, "2", durability)).rejects.toThrow(
+    HistoryChangedError,
+  );
+  expect(await readLog(threadId)).toBe("");
+});
+
+test.each(variants)("runs a recreated thread during continuous prunes: %o", async ({ durability, isDelta }) => {
+  const [threadId, saver, otherSaver] = [randomUUID(), createSaver(), createSaver()];
+  const chat = createChat(saver, { isDelta });
+  await chat.runTurn(threadId, "deleted");
+  await saver.deleteThread(threadId);
+  const completion = new AbortController();
+  const pruneThread = async () => {
+    while (!completion.signal.aborted) await otherSaver.prune([threadId]);
+  };
+  const runTurns = async () => {
+    for (const name of ["1", "2", "3"]) await chat.runTurn(threadId, name, durability);
+  };
+  await Promise.all([pruneThread(), runTurns().finally(() => completion.abort())]);
+  expect(await chat.readTexts(threadId)).toEqual(getExpectedTexts("1", "2", "3"));
+});
+
+test("orders checkpoints under falling clocks as MemorySaver does under a correct one", async () => {
+  const [threadId, saver, reference] = [randomUUID(), createSaver(), new MemorySaver()];
+  const names = ["1", "2", "3"];
+  for (const name of names) await createChat(reference).runTurn(threadId, name);
+  const getTime = Date.now;
+  const clock = vi.spyOn(Date, "now");
+  onTestFinished(() => clock.mockRestore());
+  for (const [index, name] of names.entries()) {
+    clock.mockImplementation(() => getTime() - 5000 * index);
+    await createChat(createSaver()).runTurn(threadId, name);
+  }
+  const listSteps = async (checkpointer: BaseCheckpointSaver) => {
+    const tuples = await listTuples(checkpointer, threadId);
+    const before = tuples[5]?.config;
+    const listings = [
+      tuples,
+      await listTuples(checkpointer, threadId, "", { before }),
+      await listTuples(checkpointer, threadId, "agent", { before }),
+    ];
+    return listings.map((listing) => listing.map(({ metadata }) => metadata?.step));
+  };
+  expect(await listSteps(saver)).toEqual(await listSteps(reference));
+  await saver.prune([threadId]);
+  expect(await createChat(createSaver()).readTexts(threadId)).toEqual(getExpectedTexts(...names));
+});
+
+test("orders a subgraph's checkpoint after the root checkpoint that it has overtaken", async () => {
+  const [threadId, saver, root] = [randomUUID(), createSaver(), emptyCheckpoint()];
+  const metadata = { source: "loop", step: 0, parents: {} } as const;
+  const subgraphConfig = { configurable: { thread_id: threadId, checkpoint_ns: "agent" } };
+  await saver.put(subgraphConfig, emptyCheckpoint(), { ...metadata, parents: { "": root.id } }, {});
+  const before = await saver.put(createThreadConfig(threadId), root, metadata, {});
+  expect(await listTuples(saver, threadId, "agent", { before })).toEqual([]);
+});
+
+test("keeps the order of a thread that is copied newest first", async () => {
+  const [threadId, saver, source] = [randomUUID(), createSaver(), new MemorySaver()];
+  await createChat(source).runTurn(threadId, "1");
+  const tuples = await listTuples(source, threadId);
+  for (const { parentConfig = createThreadConfig(threadId), checkpoint, metadata } of tuples) {
+    await saver.put(parentConfig, checkpoint, metadata as never, checkpoint.channel_versions);
+  }
+  expect((await listTuples(saver, threadId)).map(({ config }) => config)).toEqual(tuples.map(({ config }) => config));
+  expect(await createChat(saver).readTexts(threadId)).toEqual(getExpectedTexts("1"));
+});
