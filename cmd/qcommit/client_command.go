@@ -8,6 +8,8 @@ import (
 	"golang.org/x/term"
 
 	"github.com/qcommit/qcommit/internal/api/messagetext"
+
+	"github.com/qcommit/qcommit/internal/platform/goruntime"
 )
 
 // clientCommandAnnotation marks the commands that usually send one request and exit.
@@ -53,16 +55,8 @@ func getOptionalUint64(command *cobra.Command, name string) *uint64 {
 	return &value
 }
 
-// reduceGarbageCollection suits a command that streams data through a small heap, which would
-// otherwise be collected after every few megabytes. GOGC and GOMEMLIMIT take precedence.
-func reduceGarbageCollection() {
-	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
-		minimumHeap = make([]byte, 64<<20)
-	}
-}
-
-// minimumHeap is never touched, so it raises the collector's target without using memory itself.
-var minimumHeap []byte //nolint:unused // Only the garbage collector reads it.
+// reduceGarbageCollection suits a command that streams data through a small heap.
+func reduceGarbageCollection() { goruntime.ApplyPolicy(goruntime.Policy{BallastSize: 64 << 20}) }
 
 func isTerminalStream(stream any) bool {
 	file, isFile := stream.(*os.File)

@@ -11,8 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/qcommit/qcommit/internal/platform/gcdelay"
-	"github.com/qcommit/qcommit/internal/platform/heaptuning"
+	"github.com/qcommit/qcommit/internal/platform/goruntime"
 )
 
 // commandConstructors holds one entry per subcommand, added by that subcommand's file.
@@ -27,7 +26,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		PersistentPreRunE: func(command *cobra.Command, arguments []string) error {
 			if _, isClientCommand := command.Annotations[clientCommandAnnotation]; !isClientCommand {
-				gcdelay.Cancel()
+				goruntime.ApplyPolicy(goruntime.Policy{})
 			}
 			command.SetErr(&serialWriter{output: command.ErrOrStderr()})
 			if err := checkEmptyArguments(command, arguments); err != nil {
@@ -44,7 +43,7 @@ func newRootCommand() *cobra.Command {
 }
 
 func main() {
-	heaptuning.Start()
+	goruntime.StartHeapTuning()
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal terminates the process.
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {

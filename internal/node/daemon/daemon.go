@@ -26,6 +26,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/bulk"
 	"github.com/qcommit/qcommit/internal/platform/cpuusage"
 	"github.com/qcommit/qcommit/internal/platform/disk"
+	"github.com/qcommit/qcommit/internal/platform/goruntime"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/security"
 	"github.com/qcommit/qcommit/internal/server"
@@ -87,9 +88,9 @@ func Run(ctx context.Context, options Options) error {
 	if err := options.validate(); err != nil {
 		return err
 	}
-	configureGarbageCollector(options.Settings)
+	goruntime.ApplyPolicy(options.planMemory(goruntime.GetCgroupLimit()))
 	bulk.SetParallelism(runtime.GOMAXPROCS(0) / 2)
-	coreCount := configureProcessors()
+	coreCount := goruntime.ReserveProcessors()
 	for {
 		if err := runNode(ctx, options, coreCount); !errors.Is(err, node.ErrRetired) {
 			return err
@@ -165,7 +166,7 @@ func runNode(ctx context.Context, options Options, coreCount int) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go releaseIdleMemory(ctx, releaseInterval, running.Host().IsIdle)
+	go goruntime.ReleaseIdleMemory(ctx, releaseInterval, running.Host().IsIdle)
 	return serve(ctx, running, reporter, serverOptions, options.ShutdownDelay, network.ClientListener(), httpListener)
 }
 

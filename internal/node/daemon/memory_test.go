@@ -1,28 +1,35 @@
 package daemon
 
 import (
-	"context"
-	"runtime"
-	"runtime/debug"
+	"log/slog"
+	"math"
 	"testing"
-	"time"
+
+	"github.com/qcommit/qcommit/internal/node"
 )
 
-var garbage []byte
+func TestNodeFitsIntoItsCgroup(t *testing.T) {
+	for _, cacheSize := range []int64{16 << 20, 448 << 20, 8 << 30} {
+		for _, cgroupLimit := range []int64{512 << 20, 1 << 30, 4 << 30} {
+			options := Options{Settings: node.GetDefaultSettings(), Logger: slog.New(slog.DiscardHandler)}
+			options.MemoryCacheSize = cacheSize
+			policy := options.planMemory(cgroupLimit)
+			heapLimit := policy.GetHeapLimit(cgroupLimit)
+			heapCacheSize := options.MemoryCacheSize - options.GetObjectCacheSize()
+			if heapLimit+policy.OffHeapSize >= cgroupLimit || heapLimit < heapCacheSize+min(heapCacheSize, workingMemory) {
+				t.Errorf("a cgroup of %d bytes gives a heap of %d with caches of %d, and %d bytes outside it",
+					cgroupLimit, heapLimit, heapCacheSize, policy.OffHeapSize)
+			}
+		}
+	}
+}
 
-func TestOnlyAnIdleNodeReleasesItsGarbage(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	for _, isIdle := range []bool{false, true} {
-		runtime.GC()
-		garbage = make([]byte, 2*maxIdleGarbageSize)
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		garbage = nil
-		ctx, cancel := context.WithCancel(t.Context())
-		releaseIdleMemory(ctx, time.Millisecond, func() bool { cancel(); return isIdle })
-		runtime.ReadMemStats(&after)
-		if isReleased := after.NumForcedGC > before.NumForcedGC; isReleased != isIdle {
-			t.Errorf("isIdle is %v, and the heap went from %d to %d bytes", isIdle, before.HeapAlloc, after.HeapAlloc)
+func TestLargeCgroupChangesNothing(t *testing.T) {
+	for _, cgroupLimit := range []int64{2 << 30, math.MaxInt64} {
+		options := Options{Settings: node.GetDefaultSettings()}
+		expected := options.MemoryCacheSize - options.GetObjectCacheSize() + workingMemory
+		if actual := options.planMemory(cgroupLimit).GetHeapLimit(cgroupLimit); actual != expected {
+			t.Errorf("a cgroup of %d bytes gives a heap of %d, expected %d", cgroupLimit, actual, expected)
 		}
 	}
 }

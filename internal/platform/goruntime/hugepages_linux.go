@@ -1,4 +1,4 @@
-package heaptuning
+package goruntime
 
 import (
 	"runtime/debug"

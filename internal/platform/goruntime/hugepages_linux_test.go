@@ -1,4 +1,4 @@
-package heaptuning
+package goruntime
 
 import (
 	"math"
@@ -8,8 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 )
-
-var garbage []byte
 
 func isResident(t *testing.T, page *byte) bool {
 	var residency byte

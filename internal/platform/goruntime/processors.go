@@ -1,4 +1,4 @@
-package daemon
+package goruntime
 
 import (
 	"runtime"
@@ -8,8 +8,9 @@ import (
 // and the WAL's writers keep theirs while they sleep briefly in the kernel.
 const sleepingProcessorCount = 4
 
-// configureProcessors returns the number of cores that the node may use.
-func configureProcessors() (coreCount int) {
+// ReserveProcessors adds processors for a node's sleeping threads, and returns the number of cores that
+// the process may use.
+func ReserveProcessors() (coreCount int) {
 	coreCount = runtime.GOMAXPROCS(0)
 	runtime.GOMAXPROCS(coreCount + sleepingProcessorCount)
 	return coreCount

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package heaptuning
+package goruntime
 
 // region is empty, because only Linux has transparent huge pages.
 type region struct{}

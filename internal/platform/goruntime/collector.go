@@ -1,0 +1,51 @@
+package goruntime
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"sync"
+	"time"
+)
+
+const (
+	// minHeapSize keeps an idle process on small pages, which waste less memory.
+	minHeapSize = 48 << 20
+	// minPrefaultRate is in bytes per second.
+	minPrefaultRate = 32 << 20
+)
+
+var getRegion = sync.OnceValue(adviseRegion)
+
+func readMetric(name string) uint64 {
+	sample := []metrics.Sample{{Name: name}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
+}
+
+// StartHeapTuning applies the policy again after each garbage collection. To keep page faults off the commit
+// path, it also prefaults a heap of at least minHeapSize with huge pages, up to the size at which the next
+// collection starts and at twice the allocation rate.
+func StartHeapTuning() {
+	startTime, startSize := time.Now(), readMetric("/gc/heap/allocs:bytes")
+	adjustHeap := func() {
+		defer StartHeapTuning()
+		elapsed := time.Since(startTime)
+		allocationRate := float64(readMetric("/gc/heap/allocs:bytes")-startSize) / elapsed.Seconds()
+		updateGCPercent(allocationRate, elapsed)
+		if goal := readMetric("/gc/heap/goal:bytes"); goal >= minHeapSize {
+			getRegion().prefault(goal, max(2*allocationRate, minPrefaultRate))
+		}
+	}
+	runtime.AddCleanup(new([64]byte), func(struct{}) { go adjustHeap() }, struct{}{})
+}
+
+// updateGCPercent takes the allocated bytes per second and the duration of the last collection cycle.
+func updateGCPercent(allocationRate float64, elapsed time.Duration) {
+	mutex.Lock()
+	defer mutex.Unlock()
+	// The interval grows in steps, so that a short burst of allocations maps little memory.
+	interval := min(3*elapsed, currentPolicy.CollectionInterval)
+	// The runtime scales its minimum heap of 4 MiB by the same percentage.
+	growth := allocationRate * interval.Seconds() / float64(max(4<<20, readMetric("/gc/heap/live:bytes")))
+	setGCPercent(max(currentPolicy.GCPercent, int(100*growth)))
+}

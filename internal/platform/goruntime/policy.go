@@ -1,0 +1,84 @@
+// Package goruntime makes all of the process's settings of the Go runtime.
+//
+// A process starts with a postponed first collection, which suits a short command. Any other command calls
+// ApplyPolicy. The variables GOGC and GOMEMLIMIT take precedence. journal/commit-latency.md has the gain of
+// each measure.
+package goruntime
+
+import (
+	"cmp"
+	"math"
+	"os"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+const (
+	defaultGCPercent = 100
+	// initialGCPercent postpones the first collection from a heap of 4 MiB, which package initialization
+	// alone almost fills, to one of 64 MiB.
+	initialGCPercent = 1600
+)
+
+// Policy describes how a process trades memory for fewer collections. The zero value is the runtime's
+// default, within the memory limit of the cgroup.
+type Policy struct {
+	// GCPercent is the least growth of the heap between collections. 0 selects the default.
+	GCPercent int
+	// CollectionInterval lets the heap grow for this time, if that is more than GCPercent.
+	CollectionInterval time.Duration
+	// BallastSize is added to the live heap without using memory. It suits a process that streams data
+	// through a small heap, which would otherwise be collected after every few megabytes.
+	BallastSize int64
+	// MaxHeapSize bounds the growth. 0 leaves only the bound of the cgroup.
+	MaxHeapSize int64
+	// OffHeapSize is the memory that counts for the cgroup, but is unknown to the runtime.
+	OffHeapSize int64
+}
+
+var (
+	mutex         sync.Mutex // guards the variables below and the runtime's GC percentage
+	currentPolicy Policy
+	ballast       []byte //nolint:unused // Only the garbage collector reads it.
+)
+
+func init() { setGCPercent(initialGCPercent) }
+
+func setGCPercent(percent int) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(max(percent, defaultGCPercent))
+	}
+}
+
+// ApplyPolicy replaces the policy of the process.
+func ApplyPolicy(policy Policy) {
+	mutex.Lock()
+	defer mutex.Unlock()
+	currentPolicy = policy
+	setGCPercent(policy.GCPercent)
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(policy.GetHeapLimit(GetCgroupLimit()) + policy.BallastSize)
+		ballast = make([]byte, policy.BallastSize)
+	}
+}
+
+// GetHeapLimit returns the bytes that the runtime may use in a cgroup of cgroupLimit bytes.
+func (p Policy) GetHeapLimit(cgroupLimit int64) int64 {
+	// A tenth remains for the binary, the sockets and the page cache.
+	available := cgroupLimit/10*9 - p.OffHeapSize
+	// A limit below the live heap would make the collector run continuously.
+	available = max(available, cgroupLimit/3)
+	return min(available, cmp.Or(p.MaxHeapSize, available))
+}
+
+// GetCgroupLimit returns the memory limit of the process's cgroup in bytes, or math.MaxInt64 without one.
+func GetCgroupLimit() int64 {
+	limit, err := memlimit.FromCgroup()
+	if err != nil {
+		return math.MaxInt64
+	}
+	return int64(min(limit, math.MaxInt64))
+}
