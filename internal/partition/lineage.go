@@ -155,7 +155,12 @@ func (p *partition) startCheck() {
 	s.isChecking, s.lastCheckAt = true, m.host.Now()
 	m.startTask(func() {
 		var gap string
-		stored, err := bucket.LoadManifestsSince(m.ctx, m.options.Store, lineage[0])
+		// A check makes one call per ancestor of the range. If it started again after each failure, it would
+		// rarely finish on a store that fails often.
+		store := &bucket.RetryingStore{
+			Store: m.options.Store, Runtime: m.options.Runtime, Timeout: firstCheckTimeout, OnOutage: func(error) {},
+		}
+		stored, err := bucket.LoadManifestsSince(m.ctx, store, lineage[0])
 		_, isForeign := lineage.FindForeignManifest(stored)
 		isBehind := err == nil && f != nil && !isForeign && !lineage.IsStored(stored)
 		if isBehind {
