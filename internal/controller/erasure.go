@@ -23,12 +23,17 @@ const (
 type erasureTracker struct {
 	// nodesCleanSince and groupsCleanSince are indexed by ID, and have only holders with a pending erasure.
 	nodesCleanSince, groupsCleanSince map[uint64]time.Duration
+	// groupsErasedUntil holds the wall time before which each partition has reported no pending removal.
+	groupsErasedUntil map[uint64]int64
 	// isDiskErased has the decommissioned nodes that have reported so.
 	isDiskErased map[uint64]bool
 }
 
 func newErasureTracker() erasureTracker {
-	return erasureTracker{map[uint64]time.Duration{}, map[uint64]time.Duration{}, map[uint64]bool{}}
+	return erasureTracker{
+		nodesCleanSince: map[uint64]time.Duration{}, groupsCleanSince: map[uint64]time.Duration{},
+		groupsErasedUntil: map[uint64]int64{}, isDiskErased: map[uint64]bool{},
+	}
 }
 
 // erasureStep is the input of one update of the map records.
@@ -70,14 +75,32 @@ func (l *leader) trackErasures(draft *clustermap.Draft, now time.Duration) {
 		l.trackNodeErasure(draft, node, step)
 	}
 	for _, group := range draft.GetPartitions() {
-		report := l.observations.GetLeaderReport(group)
-		isHolder := report.GetHasAncestorObjects() || report == nil && group.PendingErasureTime != 0
-		pendingTime := step.getPendingTime(group.PendingErasureTime, isHolder,
-			l.erasure.groupsCleanSince, group.FirstHash)
+		pendingTime := l.updateGroupErasure(group, step)
 		if pendingTime != group.PendingErasureTime {
 			draft.EditGroup(group).PendingErasureTime = pendingTime
 		}
 	}
+}
+
+// updateGroupErasure returns the next pending_erasure_time of a partition in the draft.
+func (l *leader) updateGroupErasure(group *clustermap.Group, step erasureStep) int64 {
+	recorded, parent := group.PendingErasureTime, l.clusterMap.FindPartition(group.FirstHash)
+	if parent != nil && parent.Depth < group.Depth && (recorded != 0 || step.pendingAge > 0) {
+		// A split's parent holds only the removals that were still pending in it. The time of one that it has
+		// erased, or that belongs to an ancestor which it no longer needed, would soon be falsely overdue.
+		_, wasClean := l.erasure.groupsCleanSince[parent.FirstHash]
+		erasedUntil, isKnown := l.erasure.groupsErasedUntil[parent.FirstHash]
+		if isKnown && (wasClean || recorded == 0) {
+			return erasedUntil
+		}
+	}
+	report := l.observations.GetLeaderReport(group)
+	if report != nil {
+		age := time.Duration(report.Usage.GetOldestPendingErasureAgeMs()) * time.Millisecond
+		l.erasure.groupsErasedUntil[group.FirstHash] = step.wallTime - age.Microseconds()
+	}
+	isHolder := report.GetHasAncestorObjects() || report == nil && recorded != 0
+	return step.getPendingTime(recorded, isHolder, l.erasure.groupsCleanSince, group.FirstHash)
 }
 
 func (l *leader) trackNodeErasure(draft *clustermap.Draft, node *clustermap.Node, step erasureStep) {
