@@ -9,6 +9,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/replication"
 )
 
 // The reserve file holds the space in which a log starts on a full disk, such as the one after a retirement.
@@ -27,16 +28,23 @@ func (r replacingRegisterer) MustRegister(collectors ...prometheus.Collector) {
 	r.Registerer.MustRegister(collectors...)
 }
 
-// openLog gives the reserve file's space to a log that cannot start otherwise.
+// openLog gives the reserve file's space to a log that cannot start otherwise. It also repairs the
+// entries that would stop their group, which needs disk reads and so must precede the event loop.
 func openLog(options logstore.Options) (*logstore.Store, error) {
 	log, err := logstore.Open(options)
 	if errors.Is(err, syscall.ENOSPC) && options.FS.Remove(reserveFileName) == nil {
 		if options.Registerer != nil {
 			options.Registerer = replacingRegisterer{options.Registerer}
 		}
-		return logstore.Open(options)
+		log, err = logstore.Open(options)
 	}
-	return log, err
+	if err != nil {
+		return nil, err
+	}
+	if err := replication.ClearUndeliverableEntries(log, options.Logger); err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	return log, nil
 }
 
 func (n *Node) getReserveFileSize() int64 {

@@ -85,7 +85,8 @@ type flusher struct {
 	// maintainer is nil until the maintenance has started.
 	maintainer atomic.Pointer[compaction.Maintainer]
 
-	lineage leaderLineage
+	lineage      leaderLineage
+	manifestSize manifestSizeCheck
 
 	isMaintained bool
 	// isLoadDivisible is true if the last sealed memtable had no dominant session.
@@ -201,7 +202,7 @@ func (f *flusher) needsSeal() bool {
 		return true
 	}
 	// While uploads are behind, more small memtables would only add store calls.
-	if len(f.uploads) >= maxUploadCount {
+	if len(f.uploads) >= maxUploadCount || f.manifestSize.err != nil {
 		return false
 	}
 	isRequested := len(f.waiters) > 0 && f.waiters[len(f.waiters)-1].index > active.startIndex
@@ -217,6 +218,9 @@ func (f *flusher) startUploads() {
 	}
 	for _, table := range p.memtables {
 		if table.sealIndex > startedIndex && len(f.uploads) < maxUploadCount {
+			if !f.checkManifestSize() {
+				return
+			}
 			started := &upload{sealIndex: table.sealIndex, schedule: p.manager.newFlushSchedule(table)}
 			started.stored = sched.NewFuture[struct{}](p.manager.options.Runtime)
 			var predecessor *sched.Future[struct{}]
@@ -228,6 +232,16 @@ func (f *flusher) startUploads() {
 			p.manager.startTask(func() { f.runUpload(started, predecessor, table, manifest) })
 		}
 	}
+}
+
+// checkManifestSize reports whether a flush may start. Otherwise the status shows the reason as a store error.
+func (f *flusher) checkManifestSize() bool {
+	p := f.partition
+	err := f.manifestSize.validateSize(p.manifest, p.manager.options.Trees.GetLayout().ManifestSizeLimit)
+	if err != nil && p.lastStoreError == "" {
+		p.recordStoreResult("flush", err)
+	}
+	return err == nil
 }
 
 // runUpload retries until it succeeds or the flusher stops. It runs as its own task.
@@ -295,10 +309,16 @@ func (f *flusher) proposeEdits() {
 		}
 	}
 	for _, pending := range f.edits {
-		if pending.index == 0 {
+		if pending.index != 0 {
+			continue
+		}
+		if err := validateEditSize(pending.edit); err != nil {
+			pending.result.Set(struct{}{}, err)
+		} else {
 			pending.index = f.proposeMessage(editEntry, pending.edit)
 		}
 	}
+	f.edits = slices.DeleteFunc(f.edits, func(pending *pendingEdit) bool { return pending.index == 0 })
 }
 
 func (f *flusher) proposeMessage(kind entryKind, message interface{ MarshalVT() ([]byte, error) }) uint64 {

@@ -2,7 +2,12 @@ package partition
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
+
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
 func TestDominantSessionCountsCommitsAndBytes(t *testing.T) {
@@ -25,5 +30,18 @@ func TestDominantSessionCountsCommitsAndBytes(t *testing.T) {
 		if actual := hasDominantSession(table, nil); actual != test.expected {
 			t.Errorf("%+v: hasDominantSession = %v", test, actual)
 		}
+	}
+}
+
+func TestOversizedEditFailsItsJobWithoutAProposal(t *testing.T) {
+	pending := &pendingEdit{
+		edit:   &formatpb.Edit{OrphanKeys: slices.Repeat([]string{strings.Repeat("k", 70)}, 1_000_000)},
+		result: sched.NewFuture[struct{}](sched.NewSystemRuntime()),
+	}
+	f := &flusher{edits: []*pendingEdit{pending}}
+	f.proposeEdits()
+	_, err := pending.result.Wait(t.Context(), 0)
+	if err == nil || !strings.Contains(err.Error(), "72000002 bytes exceeds the limit") || len(f.edits) != 0 {
+		t.Fatalf("the result is %v and %d edits remain, expected a refusal and none", err, len(f.edits))
 	}
 }

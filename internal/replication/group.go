@@ -215,8 +215,13 @@ func (g *Group) CanPropose() bool {
 	return status.RaftState == raft.StateLeader && status.GetTerm() == g.term && status.LeadTransferee == raft.None
 }
 
-// Propose appends a copy of data, which must not be empty, to the leader's log.
+// Propose appends a copy of data, which must not be empty, to the leader's log. It refuses more than
+// MaxEntrySize bytes.
 func (g *Group) Propose(data []byte) (index uint64, ok bool) {
+	if len(data) > MaxEntrySize {
+		g.logger.Error("refused an oversized proposal", "size", len(data), "limit", MaxEntrySize)
+		return 0, false
+	}
 	if !g.CanPropose() || g.node.Propose(data) != nil {
 		return 0, false
 	}

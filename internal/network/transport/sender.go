@@ -54,6 +54,8 @@ type sender struct {
 	mutex       sync.Mutex // guards the fields below
 	queue       []queuedMessage
 	queuedBytes int
+	// hasOverflowed is true from a message that the full queue refused until the queue is next found empty.
+	hasOverflowed bool
 	// While isIdle is false, the goroutine of run owns the three fields after it.
 	isIdle bool
 	buffer []byte
@@ -103,7 +105,13 @@ func (s *sender) enqueue(queued queuedMessage) {
 		s.queue = append(s.queue, queued)
 		s.queuedBytes += queued.size
 	}
+	isFirstOverflow := isFull && !s.hasOverflowed
+	s.hasOverflowed = s.hasOverflowed || isFull
 	s.mutex.Unlock()
+	if isFirstOverflow {
+		s.network.options.Logger.Warn("dropping peer messages, because their queue is full",
+			"address", s.address, "channel", s.channel)
+	}
 	if isFull {
 		s.network.metrics.droppedMessages.Inc()
 	} else if wasEmpty {
@@ -132,6 +140,7 @@ func (s *sender) setConnected(isConnected bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isIdle = isConnected && len(s.queue) == 0
+	s.hasOverflowed = s.hasOverflowed && len(s.queue) > 0
 }
 
 func (s *sender) dropQueue() {

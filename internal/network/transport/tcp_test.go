@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"os"
 	"testing"
@@ -163,12 +164,17 @@ func TestStalledPeerIsDisconnected(t *testing.T) {
 
 func TestQueueIsBounded(t *testing.T) {
 	for size, expectedCount := range map[int]int{1: maxQueuedMessages, maxQueuedBytes / 4: 4} {
-		queue := &sender{network: &TCP{metrics: newMetrics(nil)}}
+		var log bytes.Buffer
+		options := TCPOptions{Logger: slog.New(slog.NewTextHandler(&log, nil))}
+		queue := &sender{network: &TCP{options: options, metrics: newMetrics(nil)}}
 		for range 2 * expectedCount {
 			queue.enqueue(queuedMessage{size: size})
 		}
 		if len(queue.queue) != expectedCount {
 			t.Errorf("%d queued messages of %d bytes, expected %d", len(queue.queue), size, expectedCount)
+		}
+		if count := bytes.Count(log.Bytes(), []byte("queue is full")); count != 1 {
+			t.Errorf("the overflow was logged %d times, expected once", count)
 		}
 	}
 }

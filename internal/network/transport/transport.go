@@ -14,8 +14,8 @@ const (
 	ChannelCount
 )
 
-// MaxMessageSize bounds an encoded Message.
-const MaxMessageSize = 64 << 20
+// MaxMessageSize bounds an encoded Message. It leaves room for the rest of a frame beside a snapshot of 64 MiB.
+const MaxMessageSize = 66 << 20
 
 // Message is a protobuf message with generated vtprotobuf methods.
 type Message interface {
@@ -35,7 +35,8 @@ type Handler interface {
 // Network delivers messages at most once, in order within one connection.
 type Network interface {
 	// Send never blocks. It connects on demand and drops message if the peer is unreachable or the
-	// bounded queue is full. The caller does not modify message afterwards.
+	// bounded queue is full. Both are counted, and logged when they begin. The caller keeps message
+	// within MaxMessageSize, and does not modify it afterwards.
 	Send(channel Channel, address string, message Message)
 	// SetHandler installs the receiver of a channel. Messages without a handler are dropped.
 	SetHandler(channel Channel, handler Handler)

@@ -107,6 +107,16 @@ func (g *Group) ReadEntries(low, high uint64) ([][]byte, error) {
 	return g.readData(low, high, math.MaxUint64, func(int) {})
 }
 
+// GetEntrySize returns the length of an entry's data, or 0 if the log does not contain index.
+func (g *Group) GetEntrySize(index uint64) int {
+	g.store.mutex.Lock()
+	defer g.store.mutex.Unlock()
+	if entry := g.findEntryLocked(index); entry != nil {
+		return int(entry.dataLength)
+	}
+	return 0
+}
+
 // GetDataInMemory returns nil for an entry that is empty, missing or only on the disk.
 func (g *Group) GetDataInMemory(index uint64) []byte {
 	g.store.mutex.Lock()

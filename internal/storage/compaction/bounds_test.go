@@ -221,3 +221,18 @@ func TestFirstErasureInAnIdlePartitionUploadsNoData(t *testing.T) {
 		}
 	}
 }
+
+func TestIdlePartitionExpiresSectionsOnlyOfAFullManifest(t *testing.T) {
+	for sizeLimit, expectedCount := range map[int]int{0: 1, 100: 0} {
+		runClusterTest(t, defaultEraseDeadline, func(c *testCluster) {
+			c.setLayout(tree.Layout{ManifestSizeLimit: sizeLimit})
+			c.Dedup = []format.DedupRecord{{CommitTime: c.Runtime.Now().UnixMicro()}}
+			c.appendToSessions(1, 100)
+			c.Flush()
+			c.AdvanceTime(2 * dedupWindow)
+			if count := len(c.Partitions[0].GetManifest().DedupSections); count != expectedCount {
+				t.Errorf("%d sections remain with the size limit %d, expected %d", count, sizeLimit, expectedCount)
+			}
+		})
+	}
+}

@@ -29,8 +29,9 @@ func hasDeletedSessionIDs(manifest *format.Manifest) bool {
 
 // findExpiredSections returns the files of the deduplication sections to drop.
 func (c *collector) findExpiredSections(manifest *format.Manifest, now time.Duration) (files []*formatpb.IndexFile) {
-	// Other expired sections only cost space, so an idle partition keeps them.
-	if manifest.FlushedIndex == c.collectedFlushedIndex && !hasDeletedSessionIDs(manifest) {
+	// Other expired sections only cost space, so an idle partition keeps them, unless its flushes wait for space.
+	if manifest.FlushedIndex == c.collectedFlushedIndex && !hasDeletedSessionIDs(manifest) &&
+		manifest.SizeVT() < c.options.Trees.GetLayout().ManifestSizeLimit {
 		return nil
 	}
 	// An ID dated in the future would raise the watermark there, and block correct clients until then.

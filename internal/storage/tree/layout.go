@@ -14,6 +14,8 @@ const (
 	largeFileSize        = 32 << 20
 	// freedObjectLimit keys take 1.2 MB of a log entry and of a manifest.
 	freedObjectLimit = 16 << 10
+	// DefaultManifestSizeLimit keeps a manifest, which is also a Raft snapshot, within one message to a peer.
+	DefaultManifestSizeLimit = 48 << 20
 )
 
 // Layout holds the sizes into which flushed data is divided. Each zero means the default. Smaller values
@@ -31,17 +33,20 @@ type Layout struct {
 	LargeFileSize int64
 	// FreedObjectLimit is the number of objects without live bytes that one merge puts on the delete list.
 	FreedObjectLimit int
+	// ManifestSizeLimit is the encoded size of a manifest from which flushes wait.
+	ManifestSizeLimit int
 }
 
 func (l Layout) withDefaults() Layout {
 	return Layout{
-		ObjectSize:       cmp.Or(l.ObjectSize, targetObjectSize),
-		ExtentSize:       cmp.Or(l.ExtentSize, targetExtentSize),
-		SegmentSize:      cmp.Or(l.SegmentSize, targetSegmentSize),
-		FullRunWeight:    cmp.Or(l.FullRunWeight, DefaultFullRunWeight),
-		ListingBatchSize: cmp.Or(l.ListingBatchSize, DefaultListingBatchSize),
-		LargeFileSize:    cmp.Or(l.LargeFileSize, largeFileSize),
-		FreedObjectLimit: cmp.Or(l.FreedObjectLimit, freedObjectLimit),
+		ObjectSize:        cmp.Or(l.ObjectSize, targetObjectSize),
+		ExtentSize:        cmp.Or(l.ExtentSize, targetExtentSize),
+		SegmentSize:       cmp.Or(l.SegmentSize, targetSegmentSize),
+		FullRunWeight:     cmp.Or(l.FullRunWeight, DefaultFullRunWeight),
+		ListingBatchSize:  cmp.Or(l.ListingBatchSize, DefaultListingBatchSize),
+		LargeFileSize:     cmp.Or(l.LargeFileSize, largeFileSize),
+		FreedObjectLimit:  cmp.Or(l.FreedObjectLimit, freedObjectLimit),
+		ManifestSizeLimit: cmp.Or(l.ManifestSizeLimit, DefaultManifestSizeLimit),
 	}
 }
 
