@@ -14,7 +14,25 @@ The check uses the pass that already validated each line. Conversations without 
 damaged ones, so neither blank lines nor a repair change an ID. Rows are grouped in a 64 MiB buffer, because one commit
 per interleaved row would also need one `stat` per row. Their files are read in sequence, since a session can span files.
 
+## Evidence instead of the absence of a contradiction
+
+The check above was a wrong guess: it stored everything as one session unless a top-level field contradicted that. Nested messages,
+nested IDs and JSON text passed it with exit status 0.
+
+| Question | Option | Result |
+| --- | --- | --- |
+| Is the file one session? | Every record must be a message | Refuses agent transcripts, which have tool calls and summaries |
+| | **Messages and typed events only, at least one message, and no contradiction at any depth** | Model-written samples with `sid` and with MongoDB's `$oid` still passed. Now an ID that is neither constant nor unique is a contradiction. A grouping field whose name does not end in `id` or `key` passes. |
+| Is a string JSON text? | Decode each string that parses | Changes a user's text that happens to be JSON |
+| | **The file's first string decides** | A mixed column is an error |
+| Exit status of `--skip-damaged` | 0 if only whole conversations are skipped | A wrongly detected format makes messages look like damaged conversations |
+| | **Always 1** | The same as `export` |
+| Does the input continue the session? | Adjacent indexes | Joined a trimmed session to a later one with the same ID |
+| | **One equal message, or a version that this import wrote** | `extract` has no overlap, and needs a flag |
+
 ## Measurements
+
+These precede the search of nested fields.
 
 Seconds, three alternating runs. The client, three nodes and an in-memory store shared 4 cores of a machine with a load
 average of 44, so only large differences count. Messages have about 490 bytes.

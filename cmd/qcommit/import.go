@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +21,7 @@ const maxNamedSkippedFiles = 10
 type importFlags struct {
 	clientFlags
 	sessionID string
+	isDryRun  bool
 	options   importer.Options
 	progress  importer.Progress
 }
@@ -57,30 +59,42 @@ Repeating an import resumes it: stored messages are compared with the input, and
 	flagSet.StringVar(&options.Prefix, "prefix", "", "prepend this to every session ID")
 	flagSet.StringVar((*string)(&options.Format), "format", string(importer.FormatAuto),
 		"messages, conversations, rows, export, or auto to decide for each file")
-	flagSet.StringVar(&options.SessionField, "session-field", "", "`field` with the session ID of each record")
-	flagSet.StringVar(&options.MessagesField, "messages-field", "", "`field` with the messages of each record")
+	flagSet.StringVar(&options.SessionField, "session-field", "", "`field` with the session ID; a.b is a nested one")
+	flagSet.StringVar(&options.MessagesField, "messages-field", "", "`field` with the messages; a.b is a nested one")
 	flagSet.BoolVar(&options.KeepsFields, "keep-fields", false,
 		"store a conversation's other fields, such as tools or system, as its first message")
-	flagSet.BoolVar(&options.SkipsDamaged, "skip-damaged", false, "report and skip invalid lines and a truncated end")
+	flagSet.BoolVar(&options.SkipsDamaged, "skip-damaged", false,
+		"continue after invalid records and a truncated end; the exit status is still 1")
+	flagSet.BoolVar(&options.ContinuesSessions, "continue-sessions", false,
+		"for the output of extract: append to sessions that have no message in common with the input")
+	flagSet.BoolVar(&flags.isDryRun, "dry-run", false, "print the sessions that would change, and store nothing")
 	flagSet.IntVar(&options.Parallelism, "parallelism", 1024, "number of sessions written concurrently")
 	command.MarkFlagsMutuallyExclusive("session", "session-field")
 	return command
 }
 
 func (f *importFlags) findSources(command *cobra.Command, paths []string) ([]importer.Source, error) {
-	filePaths := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return path == "-" })
-	sources, skippedPaths, err := importer.FindSources(filePaths)
-	if err != nil {
-		return nil, err
+	var sources []importer.Source
+	var skippedPaths []string
+	for index, path := range paths {
+		if path != "-" {
+			found, skipped, err := importer.FindSources([]string{path})
+			if err != nil {
+				return nil, err
+			}
+			sources, skippedPaths = append(sources, found...), append(skippedPaths, skipped...)
+			continue
+		}
+		if slices.Index(paths, path) < index {
+			return nil, errors.New(`the argument "-" is repeated, but standard input can be read only once`)
+		}
+		open := func() (io.ReadCloser, error) { return io.NopCloser(command.InOrStdin()), nil }
+		sources = append(sources, importer.Source{Name: "stdin", Open: open})
 	}
 	if count := len(skippedPaths); count > 0 {
 		f.progress.SkippedFileCount.Add(int64(count))
 		fmt.Fprintf(command.ErrOrStderr(), "skipped %d files that are not named %s, such as %q\n",
 			count, importer.SourcePatterns, skippedPaths[:min(count, maxNamedSkippedFiles)])
-	}
-	if slices.Contains(paths, "-") {
-		open := func() (io.ReadCloser, error) { return io.NopCloser(command.InOrStdin()), nil }
-		sources = append(sources, importer.Source{Name: "stdin", Open: open})
 	}
 	if f.sessionID != "" {
 		if len(sources) != 1 {
@@ -104,8 +118,12 @@ func describeImport(progress *importer.Progress, sourceCount int) string {
 	return text
 }
 
-func (f *importFlags) run(command *cobra.Command, cluster *client.Client, sources []importer.Source) error {
+func (f *importFlags) run(command *cobra.Command, cluster importer.Cluster, sources []importer.Source) error {
 	reduceGarbageCollection()
+	dryRun := importer.NewDryRun(cluster)
+	if f.isDryRun {
+		cluster = dryRun
+	}
 	progress, errorOutput := &f.progress, command.ErrOrStderr()
 	f.options.Progress = progress
 	f.options.ReportError = func(err error) { fmt.Fprintln(errorOutput, err) }
@@ -118,7 +136,13 @@ func (f *importFlags) run(command *cobra.Command, cluster *client.Client, source
 	} else if err != nil {
 		return err
 	}
-	err = f.printResult(command, map[string]any{
+	err = f.printSummary(command, len(sources), dryRun.ListSessions())
+	return errors.Join(err, checkImportIsComplete(progress))
+}
+
+func (f *importFlags) printSummary(command *cobra.Command, sourceCount int, planned []importer.PlannedSession) error {
+	progress := &f.progress
+	result := map[string]any{
 		"file_count":             progress.FileCount.Load(),
 		"read_bytes":             progress.ReadBytes.Load(),
 		"error_count":            progress.ErrorCount.Load(),
@@ -127,14 +151,29 @@ func (f *importFlags) run(command *cobra.Command, cluster *client.Client, source
 		"created_session_count":  progress.CreatedSessionCount.Load(),
 		"skipped_file_count":     progress.SkippedFileCount.Load(),
 		"skipped_record_count":   progress.SkippedRecordCount.Load(),
-	}, "%s", describeImport(progress, len(sources)))
-	if errorCount := progress.ErrorCount.Load(); errorCount > 0 {
-		return errors.Join(err, fmt.Errorf("%d files or sessions are incomplete; "+
-			"correct the errors above and repeat the command", errorCount))
 	}
+	if !f.isDryRun {
+		return f.printResult(command, result, "%s", describeImport(progress, sourceCount))
+	}
+	result["dry_run"], result["sessions"] = true, planned
+	var table strings.Builder
+	for _, session := range planned {
+		fmt.Fprintf(&table, "%q\t%d messages\t%#q\n", session.SessionID, session.MessageCount, session.Preview)
+	}
+	return f.printResult(command, result, "%sdry run, nothing was stored: %s",
+		table.String(), describeImport(progress, sourceCount))
+}
+
+func checkImportIsComplete(progress *importer.Progress) error {
 	storedCount := progress.ImportedMessageCount.Load() + progress.ExistingMessageCount.Load()
-	if storedCount == 0 && progress.SkippedRecordCount.Load()+progress.SkippedFileCount.Load() > 0 {
-		return errors.Join(err, errors.New("the input has no message apart from what was skipped"))
+	switch {
+	case progress.ErrorCount.Load() > 0:
+		return fmt.Errorf("%d files or sessions are incomplete; correct the errors above and repeat the command",
+			progress.ErrorCount.Load())
+	case storedCount == 0 && progress.SkippedRecordCount.Load()+progress.SkippedFileCount.Load() > 0:
+		return errors.New("the input has no message apart from what was skipped")
+	case progress.SkippedRecordCount.Load() > 0:
+		return fmt.Errorf("the sessions lack the %d skipped records", progress.SkippedRecordCount.Load())
 	}
-	return err
+	return nil
 }

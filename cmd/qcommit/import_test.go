@@ -7,6 +7,8 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -82,6 +84,7 @@ func runImportTests(t *testing.T, expectsFailure bool, tests map[string]importTe
 const (
 	question     = `{"role":"user","content":"\ud83d<é"}`
 	answer       = `{"role":"assistant","content":1.0}`
+	event        = `{"type":"summary","sessionId":1}`
 	exchange     = question + " " + answer
 	exchangeList = "[" + question + "," + answer + "]"
 	conversation = `{"messages":` + exchangeList + "}\n"
@@ -118,8 +121,8 @@ func TestImportSeparatesConversations(t *testing.T) {
 			expectedSessions: textByName{"s/1": "1", "s/2": "2"},
 		},
 		"constant session field": {
-			files:            textByName{"a.jsonl": "{}\n{\"sessionId\":1}\n{\"sessionId\":1}"},
-			expectedSessions: textByName{"a": `{} {"sessionId":1} {"sessionId":1}`},
+			files:            textByName{"a.jsonl": event + "\n" + question + "\n" + event},
+			expectedSessions: textByName{"a": event + " " + question + " " + event},
 		},
 		"forced single session": {
 			files: textByName{"a.jsonl": "[1]\n{\"messages\":[]}"}, flags: "--format messages",
@@ -154,16 +157,21 @@ func TestImportGroupsRows(t *testing.T) {
 func TestImportRefusesAmbiguousInput(t *testing.T) {
 	tests := map[string]importTest{}
 	for content, expected := range (textByName{
-		"{\"session_id\":1}\n{\"session_id\":2}":              `changes from 1 to 2; pass --session-field "session_id"`,
-		`[{},{"CHAT_ID":"a"},{"CHAT_ID":"b"}]`:                "a.jsonl: record 3: the file is ambiguous",
-		"{}\n" + conversation:                                 `field "messages" is a list of messages`,
-		`{"chosen":` + exchangeList + "}":                     `--messages-field "chosen"`,
-		`{"messages":"[{}]"}`:                                 "convert it to an array",
+		`[{"role":"","session_id":1},{"role":"","session_id":2}]`: `changes from 1 to 2; pass --session-field "session_id"`,
+		`[{"type":1},{"type":1,"CHAT_ID":"a"},{"CHAT_ID":"b"}]`:   "a.jsonl: record 3: the file is ambiguous",
+		question + "\n" + conversation:                            `field "messages" is a list of messages`,
+		`{"chosen":` + exchangeList + "}":                         `--messages-field "chosen"`,
+		`{"prompt":"a","completion":"b"}`:                         "the record is no message",
+		event:                                                     "no record so far is a message",
+		fmt.Sprintf(`[%[1]s1},%[1]s2},%[1]s1}]`, `{"role":"","text":"","sid":`): `field "sid" groups the messages`,
+		strconv.Quote(question):                               "the record is JSON text",
+		`{"a":[{"role":1}],"b":[{"role":1}]}`:                 "are both lists of messages",
+		`{"messages":[{"chat_id":1},{"chat_id":2}]}`:          "the record is a list of rows",
 		`{"conversations":[{"messages":[]}]}`:                 "jq -c '.conversations[]'",
 		`[{"mapping":{},"current_node":"a"}]`:                 "ChatGPT export",
 		`[{"id":1,"messages":[1]},{"id":1,"messages":[1,2]}]`: `session "1" is also in`,
 		conversation + question:                               "a.jsonl:2: the record is no conversation",
-		"[\n1]\n[\n2]":                                        "data follows the JSON array",
+		"[\n" + answer + "]\n[\n2]":                           "data follows the JSON array",
 		"1\n{\"role\":":                                       "--skip-damaged",
 		"PAR1":                                                "the file type is Parquet",
 		compressWithGzip(conversation)[:30]:                   "the gzip data is truncated",
@@ -174,9 +182,83 @@ func TestImportRefusesAmbiguousInput(t *testing.T) {
 	runImportTests(t, true, tests)
 }
 
+// Each record is a template for the sessions a and b.
+func TestImportNamesTheFlagsThatReadNestedRecords(t *testing.T) {
+	suggestion := regexp.MustCompile(`pass ((?:--\S+-field "[^"]+" ?)+)`)
+	for record, expected := range (textByName{
+		`{"role":"user","content":"","metadata":{"session_id":"ID"}}`:                 "RECORD",
+		`{"role":"user","content":"","metadata":"{\"threadId\":\"ID\"}"}`:             "RECORD",
+		`{"role":"user","content":"","chatId":{"$oid":"ID"}}`:                         "RECORD",
+		`{"conversation":{"id":"ID"},"message":` + answer + `}`:                       "RECORD",
+		`{"config":{"thread_id":"ID"},"values":{"messages":` + exchangeList + `}}`:    exchange,
+		`{"id":"ID","type":"chat","data":{"log":[{"type":"ai","content":""}]}}`:       `{"type":"ai","content":""}`,
+		`{"meta":{"session_id":"ID"},"messages":` + strconv.Quote(exchangeList) + `}`: exchange,
+		`{"session_id":"ID","history":` + strconv.Quote(exchangeList) + `}`:           exchange,
+		`{"session_id":"ID","state":` + strconv.Quote(conversation) + `}`:             exchange,
+		`{"session_id":"ID","items":[` + strconv.Quote(answer) + `]}`:                 answer,
+		`{"id":1,"session_id":"ID","message_data":` + strconv.Quote(question) + `}`:   question,
+		`{"session_id":"ID","message":` + strconv.Quote(strconv.Quote(answer)) + `}`:  answer,
+	}) {
+		files, expectedSessions := textByName{}, textByName{}
+		for _, id := range []string{"a", "b"} {
+			line := strings.Replace(record, "ID", id, 1)
+			files["f.jsonl"] += line + "\n"
+			expectedSessions[id] = strings.Replace(expected, "RECORD", line, 1)
+		}
+		sessions, output, err := importFiles(t, files, "")
+		flags := suggestion.FindStringSubmatch(output)
+		if err == nil || len(sessions) > 0 || flags == nil {
+			t.Errorf("%s: sessions = %q, output = %q; expected a refusal that names flags", record, sessions, output)
+			continue
+		}
+		sessions, output, err = importFiles(t, files, strings.ReplaceAll(flags[1], `"`, ""))
+		if err != nil || !maps.Equal(sessions, expectedSessions) {
+			t.Errorf("%s with %s: sessions = %q, output = %q", record, flags[1], sessions, output)
+		}
+	}
+}
+
+func TestImportOfRowsNeverSucceedsWithAlteredConversations(t *testing.T) {
+	const flags = "--session-field s --messages-field m"
+	row := `{"s":"a","time":1,"m":` + strconv.Quote(answer) + "}\n"
+	runImportTests(t, true, map[string]importTest{
+		"metadata": {
+			files: textByName{"f.jsonl": row}, flags: flags + " --keep-fields", expectedOutput: "between the messages",
+		},
+		"skipped rows": {
+			files: textByName{"f.jsonl": row + `{"s":"a","m":"{\"ro"}` + "\n" + `{"m":1}`}, flags: flags + " --skip-damaged",
+			expectedSessions: textByName{"a": answer}, expectedOutput: "lack the 2 skipped records",
+		},
+		"content without its role": {
+			files: textByName{"f.jsonl": `{"s":"a","role":"user","m":"x"}`}, flags: flags,
+			expectedOutput: "omit --messages-field",
+		},
+		"mixed strings": {
+			files: textByName{"f.jsonl": `{"s":"a","m":"x"}` + "\n" + row}, flags: flags, expectedOutput: "one form",
+		},
+		"conversation as a message": {
+			files: textByName{"f.jsonl": `{"s":"a","m":{"messages":[1]}}`}, flags: flags,
+			expectedOutput: `--messages-field "m.messages"`,
+		},
+	})
+}
+
+func TestImportDryRunStoresNothing(t *testing.T) {
+	runImportTests(t, false, map[string]importTest{
+		"several commits": {
+			files: textByName{"a.jsonl": strings.Repeat(answer+"\n", 25_000)}, flags: "--dry-run",
+			expectedOutput: "\"a\"\t25000 messages\t`" + answer + "`\ndry run",
+		},
+		"trimmed session": {
+			files: textByName{"a.jsonl": `{"session_id":"t","first_index":10005,"encoding":"json","messages":[7]}`},
+			flags: "--dry-run --json", expectedOutput: `[{"session_id":"t","message_count":1,"preview":"7"}]`,
+		},
+	})
+}
+
 func TestImportSkipsDamageOnRequest(t *testing.T) {
 	compressed := compressWithGzip(conversation + conversation)
-	runImportTests(t, false, map[string]importTest{
+	runImportTests(t, true, map[string]importTest{
 		"lines": {
 			files: textByName{"a.jsonl": "{\"mess\n" + conversation + "\"\xe9\"\n" + conversation + conversation[:20]},
 			flags: "--skip-damaged", expectedSessions: textByName{"a/2": exchange, "a/4": exchange},

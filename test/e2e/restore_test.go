@@ -137,7 +137,7 @@ func TestRestoreFencesRunningClusterAndExtractSavesItsCommits(t *testing.T) {
 	endpoints := "--endpoints=" + restored.GetEndpoints()[0]
 	restored.runCommand("delete", endpoints, "deleted")
 	restored.runCommand("commit", endpoints, "rewritten", "--empty", "--truncate-from=2", "--trim-before=1")
-	restored.runCommand("import", endpoints, path)
+	restored.runCommand("import", endpoints, path, "--continue-sessions")
 	restored.requireMessages("continued", "a", "b", "c", "d")
 	restored.requireMessages("rewritten", "kept", "new")
 	restored.requireMissing("deleted")

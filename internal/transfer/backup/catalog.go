@@ -134,7 +134,8 @@ func findLatestID(ctx context.Context, repository objstore.Store) (string, error
 	latest := entries[len(entries)-1]
 	for _, entry := range entries {
 		if entry.positionError != nil && !entry.storedTime.Before(latest.storedTime) {
-			return "", fmt.Errorf("backup %s may be the latest; pass the ID of another: %w", entry.id, entry.positionError)
+			return "", fmt.Errorf("backup %s may be the latest; pass the ID of another: %w",
+				entry.id, entry.positionError)
 		}
 	}
 	return latest.id, nil

@@ -78,8 +78,8 @@ func (p *pruner) holdsLostMessages(
 		}
 		if sessions != "" {
 			p.result.Problems = append(p.result.Problems, fmt.Sprintf("backup %s stays, because it may have messages "+
-				"of %s that the newest backup has lost; make an intact backup, or run qcommit backup delete --backup %[1]s",
-				candidate.ID, sessions))
+				"of %s that the newest backup has lost; make an intact backup, or run "+
+				"qcommit backup delete --backup %[1]s", candidate.ID, sessions))
 			return true, nil
 		}
 	}

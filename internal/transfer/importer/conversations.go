@@ -22,10 +22,10 @@ type conversation struct {
 func (p *parser) parseConversation() error {
 	messagesField, array := "", p.record.text
 	if !p.record.isArray() {
-		fields := p.options.getMessagesFields()
-		if messagesField, array = p.record.findField(fields, isArrayValue); array == nil {
+		messagesField, array = p.record.findMessageList(p.options)
+		if array == nil {
 			return newDamageError("the record is no conversation; expected an array in the field %s",
-				strings.Join(fields, " or "))
+				strings.Join(p.options.getMessagesFields(), " or "))
 		}
 	}
 	idField, id, err := p.getConversationID()
@@ -33,9 +33,13 @@ func (p *parser) parseConversation() error {
 		return err
 	}
 	messages := copyElements(array)
-	if p.options.Format == FormatAuto && len(messages) > 0 && isConversation(decodeMember(messages[0])) {
-		return fmt.Errorf("the file is ambiguous: the record is a list of conversations; extract them with "+
-			"`jq -c '.%s[]'`, or pass --format conversations to store each as one message", messagesField)
+	if err := p.decodeMessages(messages); err != nil {
+		return err
+	}
+	if p.options.Format == FormatAuto {
+		if err := checkSingleConversation(messagesField, messages); err != nil {
+			return fmt.Errorf("the file is ambiguous: %w, or pass --format conversations to store it as one session", err)
+		}
 	}
 	next := &conversation{id: id, messages: p.addOtherFields(messages, messagesField, idField), location: p.location}
 	if err := validateMessages(next.messages...); err != nil {
@@ -58,13 +62,31 @@ func (p *parser) parseConversation() error {
 	return p.addConversation(next)
 }
 
+// checkSingleConversation returns an error if the elements of the array at path belong to several conversations.
+func checkSingleConversation(path string, elements [][]byte) error {
+	firstValues := sessionValues{}
+	var element record
+	for _, text := range elements {
+		_ = element.decode(text) // The enclosing record is valid.
+		content := element.inspectContent()
+		if isConversation(&element) || len(content.listPaths) > 0 && !element.isMessage() {
+			return fmt.Errorf("the record is a list of conversations; extract them with `jq -c '.%s[]'`", path)
+		}
+		if err := firstValues.checkFields(content.sessionFields); err != nil {
+			return fmt.Errorf("the record is a list of rows; extract them with `jq -c '.%s[]'`, in whose output %w",
+				path, err)
+		}
+	}
+	return nil
+}
+
 func (p *parser) isObjectDocument() bool {
 	return p.source.hasJSONExtension() && p.location.layout != layoutArray
 }
 
 func isConversation(r *record) bool {
 	_, messages := r.findField(messagesFields, isArrayValue)
-	return messages != nil || r.isArray() && startsWithMessage(r.text)
+	return messages != nil || r.isArray() && isMessageList(r.text)
 }
 
 // getConversationID returns empty strings if the session is named after the source.
@@ -72,22 +94,30 @@ func (p *parser) getConversationID() (field, id string, err error) {
 	if p.source.IsSessionExplicit {
 		return "", "", nil
 	}
-	field, value := p.findIDField()
-	if field != "" {
-		id, err = decodeID(field, value)
+	field = p.options.SessionField
+	if field == "" {
+		if field, err = p.findIDField(); field == "" || err != nil {
+			return "", "", err
+		}
 	}
+	id, err = decodeID(field, p.record.findPath(field))
 	return field, id, err
 }
 
-func (p *parser) findIDField() (field string, value []byte) {
-	if field = p.options.SessionField; field != "" {
-		_, value = p.record.findField([]string{field}, isAnyValue)
-		return field, value
+// findIDField returns "" for a conversation without an ID.
+func (p *parser) findIDField() (string, error) {
+	fields := p.record.inspectContent().sessionFields
+	for _, field := range fields {
+		if isPlainSessionField([]byte(field.path)) && p.record.hasField(field.path) {
+			return field.path, nil
+		}
 	}
-	for name, value := range p.record.iterateSessionFields {
-		return string(name), value
+	name, _ := p.record.findField(recordIDFields, isID)
+	if name == "" && len(fields) > 0 && p.options.Format == FormatAuto {
+		return "", fmt.Errorf("the file is ambiguous: field %.80q may be the session ID; pass --session-field %.80[1]q, "+
+			"or pass --format conversations to number the sessions", fields[0].path)
 	}
-	return p.record.findField(recordIDFields, isID)
+	return name, nil
 }
 
 func copyElements(array []byte) [][]byte {
@@ -99,26 +129,41 @@ func copyElements(array []byte) [][]byte {
 	return elements
 }
 
-// addOtherFields prepends an object with the record's fields except usedFields, or reports them.
-func (p *parser) addOtherFields(messages [][]byte, usedFields ...string) [][]byte {
-	if !p.record.isObject() {
-		return messages
+// addOtherFields prepends an object with the record's fields except usedPaths, or reports them.
+func (p *parser) addOtherFields(messages [][]byte, usedPaths ...string) [][]byte {
+	if fields := p.collectOtherFields(&p.record, "", usedPaths); fields != nil {
+		return slices.Insert(messages, 0, fields)
+	}
+	return messages
+}
+
+// collectOtherFields returns nil instead of an empty object. The paths of the members of r start with prefix.
+func (p *parser) collectOtherFields(r *record, prefix string, usedPaths []string) []byte {
+	if !r.isObject() {
+		return nil
 	}
 	var fields [][]byte
-	for _, member := range p.record.members {
-		switch name := getName(member); {
-		case slices.Contains(usedFields, string(name)):
+	for _, member := range r.members {
+		path := prefix + string(getName(member))
+		var value []byte
+		switch {
+		case slices.Contains(usedPaths, path):
+		case slices.ContainsFunc(usedPaths, func(used string) bool { return strings.HasPrefix(used, path+".") }):
+			value = p.collectOtherFields(decodeMember(expandJSONText(member.Value)), path+".", usedPaths)
 		case p.options.KeepsFields:
-			fields = append(fields, slices.Concat(member.QuotedName, []byte(":"), member.Value))
-		case !p.ignoredFields[string(name)] && len(p.ignoredFields) < maxIgnoredFieldCount:
-			p.ignoredFields[string(name)] = true
-			p.reportIgnoredField(string(name), p.location)
+			value = member.Value
+		case !p.ignoredFields[path] && len(p.ignoredFields) < maxIgnoredFieldCount:
+			p.ignoredFields[path] = true
+			p.reportIgnoredField(path, p.location, p.format)
+		}
+		if value != nil {
+			fields = append(fields, slices.Concat(member.QuotedName, []byte(":"), value))
 		}
 	}
 	if len(fields) == 0 {
-		return messages
+		return nil
 	}
-	return slices.Insert(messages, 0, fmt.Appendf(nil, "{%s}", bytes.Join(fields, []byte(","))))
+	return fmt.Appendf(nil, "{%s}", bytes.Join(fields, []byte(",")))
 }
 
 // addFirstConversation returns no damageError, because its error does not concern the current record.

@@ -44,11 +44,13 @@ type Options struct {
 	Format Format
 	// Prefix is prepended to every session ID.
 	Prefix string
-	// SessionField and MessagesField name the fields of a conversation or a row.
+	// SessionField and MessagesField name the fields of a conversation or a row. A dot separates nested names.
 	SessionField, MessagesField string
-	// KeepsFields stores the other fields of such a record as a message before its messages.
+	// KeepsFields stores the other fields of a conversation as a message before its messages.
 	KeepsFields  bool
 	SkipsDamaged bool
+	// ContinuesSessions appends at a session's next index although no message shows that the input has its history.
+	ContinuesSessions bool
 	// Parallelism is the number of sessions that are written concurrently.
 	Parallelism int
 	// ReportError receives each error that ends only one source or session, and ReportWarning each part
@@ -206,7 +208,10 @@ func (i *importer) claimSession(sessionID, sourceName string) error {
 }
 
 func (i *importer) runWriter(ctx context.Context, queue <-chan *chunk) error {
-	w := writer{cluster: i.cluster, progress: i.options.Progress}
+	w := writer{
+		cluster: i.cluster, progress: i.options.Progress, continuesSessions: i.options.ContinuesSessions,
+		matchedVersions: map[uint64]uint64{},
+	}
 	failedSessions := map[string]bool{}
 	for c := range queue {
 		var err error
@@ -240,13 +245,17 @@ func (i *importer) reportWarning(format string, arguments ...any) {
 	i.options.ReportWarning(fmt.Sprintf(format, arguments...))
 }
 
-func (i *importer) reportIgnoredField(name string, first location) {
+func (i *importer) reportIgnoredField(name string, first location, format Format) {
+	advice := "--keep-fields stores it"
+	if format != FormatConversations {
+		advice = fmt.Sprintf("--format %s without --messages-field stores whole records", format)
+	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if !i.reportedFields[name] && len(i.reportedFields) < maxIgnoredFieldCount {
 		i.reportedFields[name] = true
 		i.options.ReportWarning(fmt.Sprintf("%s: field %.80q is not stored, here or in other records "+
-			"(--keep-fields stores it)", first, name))
+			"(%s)", first, name, advice))
 	}
 }
 

@@ -31,6 +31,13 @@ func newSource(sessionID, content string) Source {
 	return Source{Name: sessionID + ".jsonl", SessionID: sessionID, Open: func() (io.ReadCloser, error) { return io.NopCloser(strings.NewReader(content)), nil }}
 }
 
+// newSessionSource is a source of which the user has said that it is one session.
+func newSessionSource(sessionID, content string) Source {
+	source := newSource(sessionID, content)
+	source.IsSessionExplicit = true
+	return source
+}
+
 // runImport returns the counters and all errors.
 func runImport(t *testing.T, cluster Cluster, sources ...Source) (*Progress, error) {
 	var reported error
@@ -61,7 +68,7 @@ func TestLineEndingsAndByteOrderMarks(t *testing.T) {
 		"{\"a\": 1}\n2\n", "{\"a\": 1}\r\n2\r\n", "\xef\xbb\xbf{\"a\": 1}\n2", "\n {\"a\": 1} \n \t\r\n\n2\n\n",
 		"\xff\xfe{\x00\"\x00a\x00\"\x00:\x00 \x001\x00}\x00\r\x00\n\x002\x00",
 	} {
-		if _, err := runImport(t, cluster, newSource(fmt.Sprint(index), content)); err != nil {
+		if _, err := runImport(t, cluster, newSessionSource(fmt.Sprint(index), content)); err != nil {
 			t.Fatal(err)
 		}
 		checkSession(t, cluster, fmt.Sprint(index), 0, `{"a": 1}`, "2")
@@ -102,7 +109,7 @@ func TestResume(t *testing.T) {
 	for index := range 25_000 {
 		lines = append(lines, fmt.Sprint(index))
 	}
-	source := newSource("s", strings.Join(lines, "\n"))
+	source := newSessionSource("s", strings.Join(lines, "\n"))
 	if _, err := runImport(t, interruptedCluster{cluster}, source); !errors.Is(err, client.ErrOutcomeUnknown) {
 		t.Fatalf("error = %v, expected ErrOutcomeUnknown", err)
 	}
@@ -113,9 +120,43 @@ func TestResume(t *testing.T) {
 	checkSession(t, cluster, "s", 0, lines...)
 }
 
+func TestAdjacentIndexesJoinNoHistories(t *testing.T) {
+	cluster := startClient(t)
+	for index, test := range []struct {
+		trimBefore uint64
+		firstIndex int
+		messages   string
+	}{{0, 2, "[3]"}, {2, 2, "[3]"}, {2, 0, "[7,8,3]"}, {2, 3, "[4]"}} {
+		id, stored := fmt.Sprint(index), []string{"1", "2"}
+		request := &client.CommitRequest{SessionId: id, Messages: [][]byte{{'1'}, {'2'}}, TrimBefore: &test.trimBefore}
+		if _, err := cluster.Commit(t.Context(), request); err != nil {
+			t.Fatal(err)
+		}
+		source := newSource("export", formatExportLine(id, test.firstIndex, "json", test.messages))
+		if _, err := runImport(t, cluster, source); !errors.Is(err, errMismatch) {
+			t.Errorf("%+v: error = %v; expected a mismatch", test, err)
+		}
+		checkSession(t, cluster, id, test.trimBefore, stored[test.trimBefore:]...)
+	}
+}
+
+func TestTrimmedSessionResumesAfterEveryCommit(t *testing.T) {
+	cluster := startClient(t)
+	source := newSource("export", formatExportLine("s", 25_000, "json", "[1,2]"))
+	for range 3 {
+		if _, err := runImport(t, interruptedCluster{cluster}, source); !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Fatalf("error = %v, expected ErrOutcomeUnknown", err)
+		}
+	}
+	if _, err := runImport(t, cluster, source); err != nil {
+		t.Fatal(err)
+	}
+	checkSession(t, cluster, "s", 25_000, "1", "2")
+}
+
 func TestBadInput(t *testing.T) {
 	cluster := startClient(t)
-	if _, err := runImport(t, cluster, newSource("taken", "1\n2\n")); err != nil {
+	if _, err := runImport(t, cluster, newSessionSource("taken", "1\n2\n")); err != nil {
 		t.Fatal(err)
 	}
 	first := formatExportLine("e", 0, "json", "[1]")
@@ -123,20 +164,20 @@ func TestBadInput(t *testing.T) {
 		source   Source
 		expected string
 	}{
-		{newSource("s", "1\n\n{\"a\":\n"), "s.jsonl:3: invalid JSON"},
+		{newSessionSource("s", "1\n\n{\"a\":\n"), "s.jsonl:3: invalid JSON"},
 		{newSource("s", "\"\xe9\"\n"), "s.jsonl:1: invalid UTF-8"},
 		{newSource("s", `"`+strings.Repeat("x", 16<<20)+`"`), "s.jsonl:1: too_large"},
 		{newSource("s", "[1]\n[2]"), "s.jsonl:1: the file is ambiguous"},
-		{newSource("", "1"), "--session"},
-		{newSource("good", "1"), "also in good.jsonl"},
-		{newSource("taken", "1\n3\n4\n"), "another message at index 1"},
+		{newSource("", `{"role":"user","content":""}`), "--session"},
+		{newSessionSource("good", "1"), "also in good.jsonl"},
+		{newSessionSource("taken", "1\n3\n4\n"), "another message at index 1"},
 		{newSource("s", first+"{}\n"), "s.jsonl:2: invalid export line"},
 		{newSource("s", first+formatExportLine("e", 5, "json", "[1]")), "s.jsonl:2: first_index"},
 		{newSource("s", formatExportLine("taken", 5, "json", "[1]")), "next index is 2"},
 		{newSource("s", formatExportLine("e", 0, "base64", "[[1]]")), "expected a base64 string"},
 		{newSource("s", formatExportLine("e", 1<<50, "json", "[1]")), "the limit is"},
 	} {
-		if _, err := runImport(t, cluster, test.source, newSource("good", "1")); err == nil || !strings.Contains(err.Error(), test.expected) {
+		if _, err := runImport(t, cluster, test.source, newSessionSource("good", "1")); err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("error = %v, expected %q", err, test.expected)
 		}
 	}
@@ -164,9 +205,9 @@ func TestFindSources(t *testing.T) {
 	}
 }
 
-func parseContent(content string) (messages []string, err error) {
+func parseContent(source Source, content string) (messages []string, err error) {
 	options := Options{Format: FormatAuto, ReportWarning: func(string) {}}
-	p := newImporter(nil, options).newParser(newSource("s", ""), nil)
+	p := newImporter(nil, options).newParser(source, nil)
 	p.emit = func(c *chunk) error {
 		for _, message := range c.messages {
 			messages = append(messages, string(message))
@@ -185,7 +226,7 @@ func TestParsePreservesMessages(t *testing.T) {
 			expected = append(expected, string(line))
 		}
 		separator := rapid.SampledFrom([]string{"\n", "\r\n", " \n\n"}).Draw(t, "separator")
-		if messages, err := parseContent(strings.Join(expected, separator)); err != nil || !slices.Equal(messages, expected) {
+		if messages, err := parseContent(newSessionSource("s", ""), strings.Join(expected, separator)); err != nil || !slices.Equal(messages, expected) {
 			t.Fatalf("messages = %q, error %v", messages, err)
 		}
 	})
@@ -195,8 +236,9 @@ func FuzzParse(f *testing.F) {
 	f.Add("{\"a\":1}\r\n2")
 	f.Add(formatExportLine("a", 0, "base64", `["/w=="]`))
 	f.Add(`[{"id":1,"messages":[{"role":"user"}],"tools":[]},[{}]]`)
+	f.Add(`{"meta":{"thread":{"id":1}},"messages":"[\"{\\\"role\\\":1}\"]","m":" \"{}\""}`)
 	f.Fuzz(func(t *testing.T, content string) {
-		if _, err := parseContent(content); err != nil && !strings.HasPrefix(err.Error(), "s.jsonl:") {
+		if _, err := parseContent(newSource("s", ""), content); err != nil && !strings.HasPrefix(err.Error(), "s.jsonl:") {
 			t.Fatalf("error %q does not name the file", err)
 		}
 	})

@@ -1,23 +1,35 @@
 package importer
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 )
 
-var errNoFileName = errors.New("the input is a conversation without a file name; pass --session")
+var (
+	errNoFileName = errors.New("the input is a conversation without a file name; pass --session")
+	errNoMessage  = errors.New("no record so far is a message with a role and content; " +
+		"pass --session-field with the field that names each record's session")
+)
 
-func (p *parser) parseMessage() (err error) {
+func (p *parser) parseMessage() error {
+	messages, err := p.copyRecordMessages()
+	if err != nil {
+		return err
+	}
 	if p.options.Format == FormatAuto {
-		if err := p.checkSingleSession(); err != nil {
+		if err := p.checkSingleSession(messages); err != nil {
 			return p.newAmbiguityError(err)
 		}
 	}
-	if err := validateMessages(p.record.text); err != nil {
-		return err
+	for _, message := range messages {
+		if err := p.addMessage(message); err != nil {
+			return err
+		}
 	}
-	message := bytes.Clone(p.record.text)
+	return nil
+}
+
+func (p *parser) addMessage(message []byte) (err error) {
 	if p.current == nil && p.firstConversation == nil {
 		if p.source.SessionID == "" {
 			return errNoFileName
@@ -29,25 +41,44 @@ func (p *parser) parseMessage() (err error) {
 	if err := p.addFirstConversation(); err != nil {
 		return err
 	}
+	if p.needsMessage && !p.current.hasCapacity(1, len(message)) {
+		return p.newAmbiguityError(errNoMessage)
+	}
 	p.current, err = p.appendMessage(p.current, message)
 	return err
 }
 
-// checkSingleSession returns an error if the record indicates that the source has several conversations.
-func (p *parser) checkSingleSession() error {
+// checkSingleSession returns an error unless the record, which has messages, recognizably continues one conversation.
+func (p *parser) checkSingleSession(messages [][]byte) error {
 	if p.record.isArray() && p.recordCount == 1 {
 		return errors.New("the first record is an array; pass --format conversations for one session per record")
 	}
-	if err := p.record.checkSingleMessage(); err != nil {
+	content, message := p.record.inspectContent(), &p.record
+	if p.options.MessagesField == "" {
+		if err := p.record.checkSingleMessage(&content); err != nil {
+			return err
+		}
+	} else if path, list := p.record.findMessageList(p.options); list != nil || len(messages) != 1 {
+		return fmt.Errorf("field %q is a list, unlike in the first record; convert the records to one form", path)
+	} else {
+		message = decodeMember(messages[0])
+	}
+	if err := p.firstSessionValues.checkFields(content.sessionFields); err != nil {
 		return err
 	}
-	for field, value := range p.record.iterateSessionFields {
-		if first, isKnown := p.firstSessionValues[string(field)]; !isKnown {
-			p.firstSessionValues[string(field)] = string(value)
-		} else if first != string(value) {
-			return fmt.Errorf("field %q changes from %.80s to %.80s; pass --session-field %q for one session per value",
-				field, first, value, field)
-		}
+	// finishSource skips a document that remains without a second record.
+	mayBeUnrelated := p.recordCount == 1 && p.isObjectDocument()
+	switch {
+	case message.isMessage():
+		p.needsMessage = false
+		return p.groups.checkFields(content.otherIDFields)
+	case message.isEvent() || p.source.IsSessionExplicit || mayBeUnrelated:
+	case len(content.sessionFields) > 0:
+		return fmt.Errorf("the record is no message with a role and content; "+
+			"pass --session-field %.80q for one session per value", content.sessionFields[0].path)
+	default:
+		return errors.New("the record is no message with a role and content; " +
+			"name its session with --session-field or its list of messages with --messages-field")
 	}
 	return nil
 }
@@ -62,9 +93,5 @@ func (p *parser) newAmbiguityError(cause error) error {
 
 // isUnrelatedDocument reports whether the parsed source is a *.json file such as a configuration.
 func (p *parser) isUnrelatedDocument() bool {
-	isSingleMessage := p.options.Format == FormatAuto && p.format == FormatMessages && p.recordCount == 1
-	if !isSingleMessage || p.firstConversation == nil || p.location.layout == layoutArray {
-		return false
-	}
-	return p.source.hasJSONExtension() && !decodeMember(p.firstConversation.messages[0]).hasField("role")
+	return p.needsMessage && p.recordCount == 1 && p.isObjectDocument()
 }

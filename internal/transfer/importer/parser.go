@@ -15,7 +15,8 @@ type Format string
 
 // The formats.
 const (
-	// FormatAuto decides by the first record, and refuses a source whose later records contradict it.
+	// FormatAuto decides by the first record, and refuses a source whose later records contradict it. It
+	// stores a source as one session only if its records are recognizably messages.
 	FormatAuto Format = "auto"
 	// FormatMessages is one session, in which each record is a message.
 	FormatMessages Format = "messages"
@@ -53,7 +54,11 @@ type parser struct {
 	current     *chunk
 
 	// firstSessionValues holds the first value of each session field in a conversation file.
-	firstSessionValues map[string]string
+	firstSessionValues sessionValues
+	groups             groupDetector
+	// needsMessage is set while an automatically detected conversation file has had only other records.
+	needsMessage bool
+	stringKind   stringKind
 	// firstConversation is set while its session ID depends on whether another record follows.
 	firstConversation *conversation
 	// ignoredFields avoids the importer's lock for a field that this source has reported.
@@ -63,7 +68,7 @@ type parser struct {
 func (i *importer) newParser(source Source, emit func(*chunk) error) *parser {
 	return &parser{
 		importer: i, source: source, format: i.options.Format, emit: emit, location: location{sourceName: source.Name},
-		firstSessionValues: map[string]string{}, ignoredFields: map[string]bool{},
+		firstSessionValues: sessionValues{}, groups: newGroupDetector(), ignoredFields: map[string]bool{},
 	}
 }
 
@@ -131,6 +136,11 @@ func (p *parser) dispatchRecord(text []byte) error {
 	}
 	if p.format == FormatAuto {
 		p.format = p.record.detectFormat(p.options)
+		p.needsMessage = p.format == FormatMessages && !p.source.IsSessionExplicit
+	}
+	if p.options.KeepsFields && p.format != FormatConversations && p.options.MessagesField != "" {
+		return fmt.Errorf("--keep-fields would store each record's other fields between the messages; "+
+			"to store whole records, pass --format %s without --messages-field", p.format)
 	}
 	if p.source.IsSessionExplicit && (p.format == FormatExport || p.format == FormatRows) {
 		return fmt.Errorf("format %s names its sessions, so --session does not apply; "+
@@ -154,6 +164,9 @@ func (p *parser) finishSource() error {
 	}
 	if p.isUnrelatedDocument() {
 		return fmt.Errorf("%s: %w (--format messages stores it as one message)", p.source.Name, errNoConversation)
+	}
+	if p.needsMessage {
+		return fmt.Errorf("%s: %w", p.source.Name, p.newAmbiguityError(errNoMessage))
 	}
 	if first := p.firstConversation; first != nil {
 		if p.recordCount == 1 {

@@ -2,39 +2,12 @@ package importer
 
 import (
 	"bytes"
-	"errors"
-	"fmt"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/qcommit/qcommit/internal/api/jsonscan"
 	"github.com/qcommit/qcommit/internal/api/messagetext"
 )
-
-// The field names that are recognized without an option, in order of precedence.
-var (
-	messagesFields = []string{"messages", "conversations", "conversation", "chat_messages"}
-	speakerFields  = []string{"role", "from", "sender", "speaker", "author"}
-	recordIDFields = []string{"id", "uuid", "_id", "ID", "Id"}
-)
-
-// isSessionField recognizes names such as session_id, threadId and "Conversation ID".
-func isSessionField(name []byte) bool {
-	letters := make([]byte, 0, 32)
-	for _, character := range name {
-		if character != '_' && character != '-' && character != ' ' {
-			letters = append(letters, character|('a'-'A'))
-		}
-	}
-	for _, suffix := range [...]string{"uuid", "id", "key"} {
-		letters = bytes.TrimSuffix(letters, []byte(suffix))
-	}
-	switch string(letters) {
-	case "session", "chatsession", "conversation", "conv", "thread", "chat", "dialog", "dialogue":
-		return true
-	}
-	return false
-}
 
 // record is a valid JSON value: a line, or an element of a file's array.
 type record struct {
@@ -122,16 +95,21 @@ func (r *record) findField(names []string, isAccepted func([]byte) bool) (name s
 	return name, value
 }
 
-// iterateSessionFields yields the names and values of the fields that seem to hold a session ID.
-func (r *record) iterateSessionFields(yield func(name, value []byte) bool) {
-	if !r.isObject() {
-		return
+// findPath returns the value of the field path or, if there is none, of the nested field whose names path joins with
+// dots. It returns nil for a missing field.
+func (r *record) findPath(path string) []byte {
+	if _, value := r.findField([]string{path}, isAnyValue); value != nil || !r.isObject() {
+		return value
 	}
-	for _, member := range r.members {
-		if name := getName(member); isID(member.Value) && isSessionField(name) && !yield(name, member.Value) {
-			return
+	for index, character := range path {
+		if character != '.' {
+			continue
+		}
+		if _, value := r.findField([]string{path[:index]}, isAnyValue); value != nil {
+			return decodeMember(expandJSONText(value)).findPath(path[index+1:])
 		}
 	}
+	return nil
 }
 
 func (r *record) hasField(names ...string) bool {
@@ -155,68 +133,4 @@ func decodeID(field string, value []byte) (string, error) {
 		return "", newDamageError("field %q: %w", field, err)
 	}
 	return string(id), nil
-}
-
-// detectFormat returns the format of a source whose first valid record is r.
-func (r *record) detectFormat(options Options) Format {
-	_, messages := r.findField(options.getMessagesFields(), isArrayValue)
-	hasFieldOption := options.SessionField != "" || options.MessagesField != ""
-	switch {
-	// The values are ignored, so that an export with an invalid one is an error and not a conversation.
-	case !hasFieldOption && r.hasField("session_id") && r.hasField("encoding") && r.hasField("messages"):
-		return FormatExport
-	case options.SessionField != "" && messages == nil:
-		return FormatRows
-	case hasFieldOption, messages != nil && !r.hasField("role"):
-		return FormatConversations
-	case r.isArray() && (len(r.members) == 0 || r.members[0].Value[0] == '{'):
-		return FormatConversations
-	default:
-		return FormatMessages
-	}
-}
-
-// checkSingleMessage returns an error if r seems to contain a conversation.
-func (r *record) checkSingleMessage() error {
-	if r.isArray() && startsWithMessage(r.text) {
-		return errors.New("the value is an array of messages")
-	}
-	if !r.isObject() {
-		return nil
-	}
-	if name, value := r.findField(messagesFields, isArrayValue); value != nil {
-		return newMessageListError(name)
-	}
-	if r.hasField("role") {
-		return nil
-	}
-	if r.hasField("mapping") && r.hasField("current_node") {
-		return errors.New(`field "mapping" is a tree of messages, as in a ChatGPT export; convert it to an array`)
-	}
-	for _, member := range r.members {
-		name := getName(member)
-		isList := string(name) == "messages" || string(name) == "conversations"
-		if isList && (member.Value[0] == '{' || bytes.HasPrefix(member.Value, []byte(`"[`))) {
-			return fmt.Errorf("field %q is %.20s...; convert it to an array", name, member.Value)
-		}
-		if isArrayValue(member.Value) && startsWithMessage(member.Value) {
-			return newMessageListError(string(name))
-		}
-	}
-	return nil
-}
-
-func newMessageListError(field string) error {
-	return fmt.Errorf("field %.80q is a list of messages; pass --messages-field %.80q for one session per record",
-		field, field)
-}
-
-// startsWithMessage reports whether the first element of array is a message or a conversation.
-func startsWithMessage(array []byte) bool {
-	elements := decodeMember(array).members
-	if len(elements) == 0 {
-		return false
-	}
-	first := decodeMember(elements[0].Value)
-	return first.hasField(speakerFields...) || first.hasField(messagesFields...)
 }

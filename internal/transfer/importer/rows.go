@@ -1,6 +1,9 @@
 package importer
 
-import "bytes"
+import (
+	"bytes"
+	"fmt"
+)
 
 // maxRowBufferSize bounds the memory in which interleaved rows are grouped by session.
 const maxRowBufferSize = 64 << 20
@@ -20,17 +23,20 @@ type rowSession struct {
 }
 
 func (p *parser) parseRow() error {
-	_, value := p.record.findField([]string{p.options.SessionField}, isAnyValue)
-	id, err := decodeID(p.options.SessionField, value)
+	id, err := decodeID(p.options.SessionField, p.record.findPath(p.options.SessionField))
 	if err != nil {
 		return err
 	}
-	messages, err := p.copyRowMessages()
+	messages, err := p.copyRecordMessages()
 	if err != nil {
 		return err
 	}
-	if err := validateMessages(messages...); err != nil {
-		return err
+	if p.options.Format == FormatAuto && p.options.MessagesField == "" {
+		content := p.record.inspectContent()
+		content.sessionFields = []sessionField{{path: p.options.SessionField}}
+		if err := p.record.checkSingleMessage(&content); err != nil {
+			return fmt.Errorf("the file is ambiguous: %w, or pass --format rows to store each record as one message", err)
+		}
 	}
 	session, err := p.openRowSession(id)
 	if err != nil {
@@ -49,20 +55,49 @@ func (p *parser) parseRow() error {
 	return p.rows.emitChunks(p.emit)
 }
 
-// copyRowMessages returns the whole row, or the value or the elements of Options.MessagesField.
-func (p *parser) copyRowMessages() ([][]byte, error) {
-	field := p.options.MessagesField
-	if field == "" {
-		return [][]byte{bytes.Clone(p.record.text)}, nil
+// copyRecordMessages returns the whole record, or the value or the elements of Options.MessagesField.
+func (p *parser) copyRecordMessages() ([][]byte, error) {
+	path := p.options.MessagesField
+	if path == "" {
+		return [][]byte{bytes.Clone(p.record.text)}, validateMessages(p.record.text)
 	}
-	switch _, value := p.record.findField([]string{field}, isAnyValue); {
-	case value == nil || string(value) == "null":
-		return nil, newDamageError("field %q is missing or null; expected a message or an array of messages", field)
-	case isArrayValue(value):
-		return p.addOtherFields(copyElements(value), field, p.options.SessionField), nil
-	default:
-		return p.addOtherFields([][]byte{bytes.Clone(value)}, field, p.options.SessionField), nil
+	value := p.record.findPath(path)
+	if value == nil || string(value) == "null" {
+		return nil, newDamageError("field %q is missing or null; expected a message or an array of messages", path)
 	}
+	messages := [][]byte{bytes.Clone(value)}
+	if err := p.decodeMessages(messages); err != nil {
+		return nil, err
+	}
+	if p.options.Format == FormatAuto {
+		if err := p.checkMessagesField(decodeMember(messages[0])); err != nil {
+			return nil, fmt.Errorf("the file is ambiguous: %w, or pass --format %s to store that field as it is",
+				err, p.format)
+		}
+	}
+	if isArrayValue(messages[0]) {
+		messages = copyElements(messages[0])
+		if err := p.decodeMessages(messages); err != nil {
+			return nil, err
+		}
+	}
+	return p.addOtherFields(messages, path, p.options.SessionField), validateMessages(messages...)
+}
+
+// checkMessagesField returns an error if the value of Options.MessagesField is more or less than a message.
+func (p *parser) checkMessagesField(value *record) error {
+	path := p.options.MessagesField
+	isComplete := value.isMessage() || value.isEvent() || isConversation(value)
+	if p.record.hasField(speakerFields...) && !isComplete {
+		return fmt.Errorf("field %q lacks the record's role; omit --messages-field to store whole records", path)
+	}
+	if !value.isObject() {
+		return nil
+	}
+	var content recordContent
+	content.addFields(value, path+".", value.isBareMessage(), 0)
+	content.sessionFields = nil
+	return value.checkSingleMessage(&content)
 }
 
 // openRowSession returns a session that has a chunk.

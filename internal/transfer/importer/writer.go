@@ -18,8 +18,11 @@ var errMismatch = errors.New("the session does not match the input")
 
 // writer commits the chunks of the sessions assigned to it, in order.
 type writer struct {
-	cluster  Cluster
-	progress *Progress
+	cluster           Cluster
+	progress          *Progress
+	continuesSessions bool
+	// matchedVersions holds, by session hash, the last version that is known to have the history of the input.
+	matchedVersions map[uint64]uint64
 	// The last known head of sessionID. A missing session has version 0.
 	sessionID                      string
 	version, firstIndex, nextIndex uint64
@@ -62,41 +65,59 @@ func (w *writer) loadHead(ctx context.Context) error {
 }
 
 func (w *writer) appendMissing(ctx context.Context, c *chunk) error {
-	if w.nextIndex < c.firstIndex {
-		if err := w.skipTrimmedIndexes(ctx, c); err != nil {
-			return err
-		}
-	}
-	existingCount := min(w.nextIndex, c.getNextIndex()) - c.firstIndex
+	existingCount := min(max(w.nextIndex, c.firstIndex), c.getNextIndex()) - c.firstIndex
 	if err := w.compareExisting(ctx, c, c.firstIndex+existingCount); err != nil {
 		return err
 	}
 	missing := c.messages[existingCount:]
-	if len(missing) > 0 || w.version == 0 {
-		if err := w.commit(ctx, &client.CommitRequest{Messages: missing}); err != nil {
-			return err
-		}
+	var err error
+	switch {
+	case w.nextIndex < c.firstIndex:
+		err = w.commitAfterPadding(ctx, c)
+	case len(missing) == 0 && w.version != 0:
+	case w.hasInputHistory():
+		err = w.commit(ctx, &client.CommitRequest{Messages: missing})
+	default:
+		err = fmt.Errorf("%w: they have no message in common before index %d, so their histories may differ; delete the "+
+			"session or use another prefix (the output of extract needs import --continue-sessions)",
+			errMismatch, w.nextIndex)
+	}
+	if err != nil {
+		return err
 	}
 	w.progress.ImportedMessageCount.Add(int64(len(missing)))
 	w.progress.ExistingMessageCount.Add(int64(existingCount))
 	return nil
 }
 
-// skipTrimmedIndexes advances an empty session to the first index of a trimmed one, with empty
-// messages that the same commit trims.
-func (w *writer) skipTrimmedIndexes(ctx context.Context, c *chunk) error {
-	if c.isContinuation || w.firstIndex != w.nextIndex {
-		return fmt.Errorf("%w: its next index is %d, but the input continues at %d", errMismatch, w.nextIndex, c.firstIndex)
+// hasInputHistory reports whether the session never had a message, or this import has compared or written the end of
+// its current version. Adjacent indexes prove nothing, because a session can have been deleted and written again.
+func (w *writer) hasInputHistory() bool {
+	return w.nextIndex == 0 || w.continuesSessions || w.matchedVersions[backend.HashSessionID(w.sessionID)] == w.version
+}
+
+// commitAfterPadding advances an empty session to the first index of a trimmed one, with empty messages that the same
+// commit trims. The last padding shares the commit of c if it fits, so an interrupted import is recognizable by a next
+// index that is a multiple of backend.MaxMessageCount.
+func (w *writer) commitAfterPadding(ctx context.Context, c *chunk) error {
+	isPadding := w.firstIndex == w.nextIndex && (w.nextIndex%backend.MaxMessageCount == 0 || w.continuesSessions)
+	if c.isContinuation || !isPadding {
+		return fmt.Errorf("%w: its next index is %d, but the input continues at %d",
+			errMismatch, w.nextIndex, c.firstIndex)
 	}
 	if c.firstIndex > maxPaddingCount {
 		return fmt.Errorf("%w: first_index is %d; the limit is %d", errMismatch, c.firstIndex, maxPaddingCount)
 	}
-	for w.nextIndex < c.firstIndex {
+	for w.nextIndex < c.getNextIndex() {
 		count := min(c.firstIndex-w.nextIndex, backend.MaxMessageCount)
-		if err := w.commit(ctx, &client.CommitRequest{Messages: make([][]byte, count), TrimBefore: new(w.nextIndex + count)}); err != nil {
+		request := &client.CommitRequest{Messages: make([][]byte, count), TrimBefore: new(w.nextIndex + count)}
+		if c.getNextIndex()-w.nextIndex <= backend.MaxMessageCount {
+			request.Messages = append(request.Messages, c.messages...)
+		}
+		if err := w.commit(ctx, request); err != nil {
 			return err
 		}
-		w.firstIndex = w.nextIndex
+		w.firstIndex = request.GetTrimBefore()
 	}
 	return nil
 }
@@ -113,10 +134,12 @@ func (w *writer) compareExisting(ctx context.Context, c *chunk, endIndex uint64)
 		}
 		for _, message := range page.Messages {
 			if !bytes.Equal(message, c.messages[index-c.firstIndex]) {
-				return fmt.Errorf("%w: it has another message at index %d; delete the session or use another prefix", errMismatch, index)
+				return fmt.Errorf("%w: it has another message at index %d; delete the session or use another prefix",
+					errMismatch, index)
 			}
 			index++
 		}
+		w.matchedVersions[backend.HashSessionID(w.sessionID)] = w.version
 	}
 	return nil
 }
@@ -131,5 +154,6 @@ func (w *writer) commit(ctx context.Context, request *client.CommitRequest) erro
 		w.progress.CreatedSessionCount.Add(1)
 	}
 	w.version, w.nextIndex = response.Version, response.NextIndex
+	w.matchedVersions[backend.HashSessionID(w.sessionID)] = w.version
 	return nil
 }

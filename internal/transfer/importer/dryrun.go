@@ -1,0 +1,83 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/qcommit/qcommit/client"
+)
+
+// PlannedSession describes what an import would append to one session.
+type PlannedSession struct {
+	SessionID    string `json:"session_id"`
+	MessageCount int    `json:"message_count"`
+	// Preview is the start of the first of these messages.
+	Preview string `json:"preview"`
+
+	version, firstIndex, nextIndex uint64
+}
+
+// DryRun is a Cluster that reads from another, and keeps only a summary of each commit, in memory.
+type DryRun struct {
+	Cluster
+
+	mutex    sync.Mutex // guards sessions
+	sessions map[string]PlannedSession
+}
+
+// NewDryRun returns a DryRun that reads from cluster.
+func NewDryRun(cluster Cluster) *DryRun {
+	return &DryRun{Cluster: cluster, sessions: map[string]PlannedSession{}}
+}
+
+// Stat implements Cluster.
+func (d *DryRun) Stat(ctx context.Context, request *client.StatRequest) (*client.StatResponse, error) {
+	d.mutex.Lock()
+	session, isPlanned := d.sessions[request.SessionId]
+	d.mutex.Unlock()
+	if !isPlanned {
+		return d.Cluster.Stat(ctx, request)
+	}
+	return &client.StatResponse{
+		Version: session.version, FirstIndex: session.firstIndex, NextIndex: session.nextIndex,
+	}, nil
+}
+
+// Commit implements Cluster. The commits of one session must not be concurrent.
+func (d *DryRun) Commit(ctx context.Context, request *client.CommitRequest) (*client.CommitResponse, error) {
+	head, err := d.Stat(ctx, &client.StatRequest{SessionId: request.SessionId})
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return nil, err
+	}
+	if head.GetVersion() != request.GetExpectedVersion() {
+		return nil, client.ErrVersionConflict
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	session := d.sessions[request.SessionId]
+	session.SessionID, session.version = request.SessionId, head.GetVersion()+1
+	session.firstIndex = max(head.GetFirstIndex(), request.GetTrimBefore())
+	session.nextIndex = head.GetNextIndex() + uint64(len(request.Messages))
+	liveMessages := request.Messages[max(session.firstIndex, head.GetNextIndex())-head.GetNextIndex():]
+	if session.MessageCount == 0 && len(liveMessages) > 0 {
+		session.Preview = fmt.Sprintf("%.80s", liveMessages[0])
+	}
+	session.MessageCount += len(liveMessages)
+	d.sessions[request.SessionId] = session
+	return &client.CommitResponse{Version: session.version, NextIndex: session.nextIndex}, nil
+}
+
+// ListSessions returns the sessions that would change, sorted by ID.
+func (d *DryRun) ListSessions() []PlannedSession {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	sessions := make([]PlannedSession, 0, len(d.sessions))
+	for _, id := range slices.Sorted(maps.Keys(d.sessions)) {
+		sessions = append(sessions, d.sessions[id])
+	}
+	return sessions
+}
