@@ -110,6 +110,7 @@ type Agent struct {
 	invitedClusterID atomic.Uint64
 	isInitializing   atomic.Bool
 	isJoining        atomic.Bool
+	hasRunAsMember   atomic.Bool
 	storeProbeCount  atomic.Int32
 	indexReadCount   atomic.Int32
 	oldLogs          atomic.Pointer[OldLogs]

@@ -113,7 +113,7 @@ func haveEqualRoutes(a, b *controllerpb.GroupReport) bool {
 func (a *Agent) logOwnState(previousMap, clusterMap *clustermap.Map) {
 	state := clusterMap.GetNode(a.nodeID).GetState()
 	if state == controllerpb.NodeState_DECOMMISSIONED && (previousMap == nil || previousMap.GetNode(a.nodeID).GetState() != state) {
-		a.options.Logger.Warn("this node is decommissioned and can be stopped; it joins again only with an empty data directory")
+		a.options.Logger.Warn("this node is decommissioned and can be stopped; at its next start it joins as a new node")
 	}
 }
 

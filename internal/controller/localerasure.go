@@ -90,6 +90,7 @@ func (a *Agent) observeDeparture(clusterMap *clustermap.Map) {
 	if replicaCount > 0 {
 		e.isDiskErased.Store(false)
 	}
+	a.retireDecommissionedIdentity(clusterMap)
 }
 
 // getPendingAge returns 0 if no removal is pending.

@@ -19,6 +19,8 @@ func (a *Agent) CheckMembership() error {
 		return errors.New("the node does not belong to a cluster yet; run qcommit init, or start it with --join")
 	case record == nil:
 		return errors.New("the node has not received a cluster map that contains it yet")
+	case clustermap.HasLeft(record) && !a.hasRunAsMember.Load():
+		return errors.New("the node of this data directory has left the cluster, and a new one is about to join")
 	case clustermap.HasLeft(record):
 		return nil
 	// A controller of a release without the joining state reveals only a predecessor at the same address.

@@ -33,6 +33,8 @@ type Config struct {
 	Address, HTTPAddress, Zone string
 	// Seeds are addresses through which a node without a cluster joins one.
 	Seeds []string
+	// StoreLocation is the result of objstore.GetLocation for Store.
+	StoreLocation string
 	// RefusesConnection reports whether the host of address is up and has no listener on its port.
 	RefusesConnection func(ctx context.Context, address string) bool
 	// Version and StoreHealth are reported in the status. Both are optional.

@@ -48,6 +48,8 @@ func (n *Node) retire(cause error) error {
 		}
 	} else if errors.Is(cause, replication.ErrDivergedLog) {
 		kind, message = divergedLog, "the log differs from the cluster's; keeping it and rejoining as a new node"
+	} else if errors.Is(cause, controller.ErrDecommissioned) {
+		message = "the node was decommissioned before this start; joining as a new node"
 	}
 	var clusterID uint64
 	if n.host != nil {
@@ -65,7 +67,8 @@ func (n *Node) retire(cause error) error {
 func needsRetirement(failure error) bool {
 	_, isAbandoned := errors.AsType[*controller.AbandonedError](failure)
 	isUnusable := errors.Is(failure, replication.ErrOldDisk) || errors.Is(failure, logstore.ErrCorrupt)
-	return isAbandoned || isUnusable || errors.Is(failure, replication.ErrDivergedLog)
+	return isAbandoned || isUnusable || errors.Is(failure, replication.ErrDivergedLog) ||
+		errors.Is(failure, controller.ErrDecommissioned)
 }
 
 // loadOldLogs lists the logs that were set aside, and passes them to the agent.

@@ -24,6 +24,10 @@ type machine struct {
 	clockOffset time.Duration
 	// readLatency is the mean duration of a disk read.
 	readLatency time.Duration
+	// isLogSyncStalled blocks the syncs of the WAL, but no other disk operation.
+	isLogSyncStalled bool
+	// copiedStore, unless nil, replaces the world's store.
+	copiedStore *objectStore
 	// flags, unless nil, replaces the values with which the cluster was initialized.
 	flags *clustersettings.Values
 
@@ -88,6 +92,9 @@ func (m *machine) startProcess() {
 		Address: m.address, HTTPAddress: m.address + "1", Settings: w.settings.Settings,
 		RefusesConnection: m.isConnectionRefused, GenerateKey: w.generateKey,
 	}
+	if m.copiedStore != nil {
+		config.Store, config.StoreLocation = &storeClient{m.copiedStore, m.process, m.address}, "copy"
+	}
 	if m.flags != nil {
 		config.Values = *m.flags
 	}
@@ -122,6 +129,7 @@ func (m *machine) handleExit(err error) {
 	isRecoveryStep := w.isRecovering && (isAbandoned || errors.Is(err, replication.ErrDivergedLog))
 	switch {
 	case m.expectedRefusal != nil && errors.Is(err, m.expectedRefusal):
+	case errors.Is(err, controller.ErrDecommissioned) && m.isLeaving:
 	case errors.Is(err, controller.ErrFenced) && m.mayBeFenced:
 		m.fencedExitCount++
 	case errors.Is(err, node.ErrRetired) && (m.mayRetire || isRecoveryStep):
