@@ -13,14 +13,15 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 )
 
-func TestReplacedClusterCannotDeleteObjects(t *testing.T) {
+// openReplacedGuard returns a guard that has stored "object", after which another cluster has taken the store.
+func openReplacedGuard(t *testing.T) (*controller.Guard, objstore.Store) {
 	ctx, store := t.Context(), memstore.New()
 	runtime := sched.NewSystemRuntime()
 	log, err := logstore.Open(logstore.Options{FS: memdisk.New(memdisk.Options{}).Mount(), Runtime: runtime})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer log.Close()
+	t.Cleanup(func() { _ = log.Close() })
 	guarded, err := controller.NewGuard(controller.GuardOptions{
 		Runtime: runtime, Store: store, Log: log, GetClusterID: func() uint64 { return 1 }, StopNode: func(error) {},
 	})
@@ -31,6 +32,12 @@ func TestReplacedClusterCannotDeleteObjects(t *testing.T) {
 	); err != nil {
 		t.Fatal(err)
 	}
+	return guarded, store
+}
+
+func TestReplacedClusterCannotDeleteObjects(t *testing.T) {
+	ctx := t.Context()
+	guarded, store := openReplacedGuard(t)
 	if err := guarded.Delete(ctx, []string{"object"}); !errors.Is(err, controller.ErrWrongStore) {
 		t.Errorf("Delete returned %v, expected ErrWrongStore", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -143,5 +144,36 @@ func TestRecoverFromOlderCopyOfBucket(t *testing.T) {
 		s.recoverFromBucket()
 		s.removeAbandonedLogs()
 		s.operations = s.operations[:operationCount] // The history continues from the copy.
+	})
+}
+
+// The leader's first comparison with the bucket has passed, and its periodic one is not due.
+func TestLeaderPublishesNothingBesideForeignManifest(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		ctx, id := context.Background(), s.sessions[0].id
+		s.waitForInitialSplits()
+		s.sleep(2 * time.Minute) // The maintenance publishes its last manifest.
+		s.requireFlush()
+		s.requireWrite(s.newAppend(id))
+		manifests, err := bucket.LoadManifests(ctx, s.store.content, format.AllHashes)
+		s.requireSuccess(err)
+		var foreignKeys []string
+		for _, foreign := range manifests {
+			foreign.LogIndex += 1000
+			foreignKeys = append(foreignKeys, format.GetManifestID(foreign).GetKey())
+			s.requireSuccess(bucket.PublishManifest(ctx, s.store.content, foreign))
+		}
+		s.store.intercept = func(call storeCall) storeOutcome {
+			if call.isPut(format.ManifestPrefix) {
+				s.fail("%s published %s, although its log lacks a manifest of the bucket", call.address, call.key)
+			}
+			return storeOutcome{}
+		}
+		if s.flushSessions(id, 3) == nil {
+			s.fail("a flush succeeded, although a foreign manifest hides it")
+		}
+		s.store.intercept = nil
+		s.requireSuccess(s.store.content.Delete(ctx, foreignKeys))
+		s.loseAllPower()
 	})
 }

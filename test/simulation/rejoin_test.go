@@ -136,3 +136,30 @@ func TestOldDiskDoesNotElectShorterLogInRepeatedSplit(t *testing.T) {
 		g.filter, s.store.intercept = nil, nil
 	})
 }
+
+// B passes the rejoin check with C while A, the only witness of its rollback, is silent.
+func TestOldDiskFormsNoQuorumWithUncheckedWitness(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		s.waitForInitialSplits()
+		g := s.selectGroup(0)
+		rollBack := g.backUpWithoutWitness()
+		s.commitToAllSessions()
+		s.sleep(time.Second)
+		rollBack()
+		g.isLinkDown = func(from, to *machine) bool { return from == s.a || to == s.a }
+		s.commitToAllSessions()
+		s.sleep(time.Second)
+		release := s.c.holdDown(false)
+		s.network.filterFrame = func(route link, frame *rpb.Frame) bool {
+			if route.from == s.a.address {
+				frame.Reports = nil
+			}
+			return true
+		}
+		s.requireNoService(10 * time.Second)
+		s.b.mayRetire = true
+		s.network.filterFrame, s.store.intercept = nil, nil
+		release()
+		g.waitForState("the retirement of "+s.b.address, func() bool { return !s.b.mayRetire })
+	})
+}

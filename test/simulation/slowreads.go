@@ -43,6 +43,13 @@ func (f slowReadFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return f.File.ReadAt(buffer, offset)
 }
 
+func (f slowReadFile) Sync() error {
+	for f.machine.isLogSyncStalled && isLogFile(f.name) {
+		f.machine.world.sleep(pollInterval)
+	}
+	return f.File.Sync()
+}
+
 func isOnEventLoop() bool {
 	var callers [64]uintptr
 	return slices.ContainsFunc(callers[:runtime.Callers(2, callers[:])], func(caller uintptr) bool {
