@@ -57,3 +57,13 @@ about 4 ms of each other, 4.5 s before the first new node joined.
 - A bucket copy that lacks an index file cannot be restored in part.
 - The check of a restore keeps the keys of 16 partitions in memory, and lists a split parent's objects once per descendant.
   It has not been measured on a large bucket.
+
+## A successor on a copy
+
+A copy of a bucket has the original's claim, so a forced restore sent notices to the original's nodes. They read their
+store to refute a notice, and exited if it was down. No content can tell the two cases apart, because the node cannot read
+any. Modification times do not either, because a copy can keep them. A notice now has the sender's endpoint, bucket and
+prefix, and binds only a node with the same. The price is that a node which reaches the same bucket under another URL is
+fenced only once it can read it. Its commits can then be extracted, whereas a wrongly fenced cluster is an outage.
+
+The successor's ID moved to a new field, so that a node of `51fb73e` only reads its store after a notice.

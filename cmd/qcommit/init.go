@@ -47,6 +47,7 @@ func newInitCommand() *cobra.Command {
 			if request.Restore {
 				fmt.Fprintln(command.ErrOrStderr(), restoreWarning)
 			}
+			printInitWarnings(command, response)
 			return flags.printMessage(command.OutOrStdout(), response, func() {
 				fmt.Fprintf(command.OutOrStdout(), "initialized cluster %s (generation %d) with %d nodes and %d partitions\n",
 					response.ClusterId, response.Generation, response.NodeCount, response.PartitionCount)
@@ -60,9 +61,15 @@ func newInitCommand() *cobra.Command {
 	command.Flags().BoolVar(&request.Force, "force", false,
 		"fence the store's previous cluster even if its nodes are running or do not answer")
 	command.Flags().BoolVar(&request.AllowMissingData, "allow-missing-data", false,
-		"restore even if data objects are missing; the sessions in them are unreadable")
+		"restore even if objects are missing or damaged; their messages are unreadable")
 	command.Flags().BoolVar(&request.IsStoreNew, "new-store", false, "for qcommit dev: no other cluster knows the store")
 	command.Flags().Lookup("new-store").Hidden = true
 	command.Flags().DurationVar(&wait, "wait", 30*time.Second, "how long to wait for each node to come up")
 	return command
+}
+
+func printInitWarnings(command *cobra.Command, response *pb.InitializeResponse) {
+	for _, warning := range response.Warnings {
+		fmt.Fprintln(command.ErrOrStderr(), "warning:", warning)
+	}
 }

@@ -58,7 +58,7 @@ func newRecoverCommand() *cobra.Command {
 	command.Flags().BoolVar(&request.FromBucket, "from-bucket", false,
 		"continue from the content of the bucket, as a new cluster on the same nodes")
 	command.Flags().BoolVar(&request.AllowMissingData, "allow-missing-data", false,
-		"with --from-bucket, continue although data objects are missing")
+		"with --from-bucket, continue although objects are missing or damaged")
 	return command
 }
 

@@ -50,6 +50,7 @@ func recoverFromBucket(command *cobra.Command, flags *clientFlags, request *pb.R
 	if err != nil {
 		return fmt.Errorf("%w; to finish, run qcommit init --restore --endpoints %s", err, addresses)
 	}
+	printInitWarnings(command, restored)
 	return flags.printMessage(command.OutOrStdout(), restored, func() {
 		fmt.Fprintf(command.OutOrStdout(), "continuing as cluster %s (generation %d) with %d nodes and %d partitions\n",
 			restored.ClusterId, restored.Generation, restored.NodeCount, restored.PartitionCount)

@@ -15,6 +15,7 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/placement"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -119,6 +120,7 @@ func (b *abandonment) checkBucket(ctx context.Context) error {
 	restore := &takeover{
 		initialization: &initialization{request: &pb.InitializeRequest{AllowMissingData: b.request.AllowMissingData}},
 		store:          options.Guard, runtime: options.Runtime, isChecked: map[format.ManifestID]bool{},
+		indexCheck: bucket.NewIndexCheck(options.Runtime, options.Guard),
 	}
 	_, err := restore.loadCompleteManifests(ctx)
 	return err

@@ -41,6 +41,8 @@ type GuardOptions struct {
 	Log          *logstore.Store
 	Logger       *slog.Logger
 	GetClusterID func() uint64
+	// StoreLocation is the result of objstore.GetLocation for Store.
+	StoreLocation string
 	// StopNode ends the node with an error. It must not block.
 	StopNode func(error)
 }
@@ -52,7 +54,8 @@ type GuardOptions struct {
 //  2. A node that finds another owner is fenced: it records that in its WAL, notifies the other
 //     nodes and stops. It does not start again unless the store confirms its cluster.
 //  3. A fence notice makes the node read the store, which decides. A notice from a successor also
-//     fences a node that cannot read the store.
+//     fences a node that cannot read the store, if both have the same store location. A successor on
+//     a copy of the store therefore stops no node.
 //  4. A starting node waits up to startTimeout for the store or a notice. No commit waits for either.
 type Guard struct {
 	options GuardOptions
@@ -123,7 +126,7 @@ func (g *Guard) WaitUntilStartIsAllowed(ctx context.Context) error {
 		return nil
 	}
 	_, err := g.startResult.Wait(ctx, startTimeout)
-	if errors.Is(err, sched.ErrTimeout) && g.notice.Load().GetSuccessorId() == 0 && g.getState().FenceReason == "" {
+	if errors.Is(err, sched.ErrTimeout) && !g.isBinding(g.notice.Load()) && g.getState().FenceReason == "" {
 		g.options.Logger.Warn("starting before the store has confirmed that it belongs to this cluster")
 		return nil
 	}
@@ -145,7 +148,7 @@ func (g *Guard) Run(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		g.handleVerification(notice.GetSuccessorId(), err)
+		g.handleVerification(notice, err)
 		g.notice.CompareAndSwap(notice, nil)
 		if g.owner.Load() == nil {
 			g.signal.Wait(ctx, retryDelay)
@@ -155,8 +158,20 @@ func (g *Guard) Run(ctx context.Context) {
 	}
 }
 
-// handleVerification takes the result of a read that began after the notice of successorID, if that is not 0.
-func (g *Guard) handleVerification(successorID uint64, err error) {
+// isBinding reports whether notice, which may be nil, fences the node unless the store refutes it.
+func (g *Guard) isBinding(notice *controllerpb.FenceNotice) bool {
+	return notice.GetSuccessorId() != 0 && notice.StoreLocation == g.options.StoreLocation
+}
+
+func (g *Guard) newNotice(clusterID, successorID uint64) *controllerpb.FenceNotice {
+	return &controllerpb.FenceNotice{
+		ClusterId: clusterID, SuccessorId: successorID, StoreLocation: g.options.StoreLocation,
+	}
+}
+
+// handleVerification takes the result of a read that began after notice, if that is not nil.
+func (g *Guard) handleVerification(notice *controllerpb.FenceNotice, err error) {
+	successorID := notice.GetSuccessorId()
 	switch reason := g.getState().FenceReason; {
 	case err == nil:
 		g.updateState(func(state *controllerpb.FenceState) {
@@ -168,7 +183,7 @@ func (g *Guard) handleVerification(successorID uint64, err error) {
 		g.startResult.Set(struct{}{}, nil)
 	case reason != "":
 		g.stopNode(newFencedError(reason))
-	case successorID != 0:
+	case g.isBinding(notice):
 		g.fenceNode(successorID, fmt.Sprintf("cluster %016x has been restored from cluster %016x, and the store "+
 			"does not confirm the latter as its owner (%v)", successorID, g.options.GetClusterID(), err))
 	default:
@@ -198,7 +213,7 @@ func (g *Guard) fenceNode(successorID uint64, reason string) {
 		g.isFenced = true
 	})
 	g.stopNode(newFencedError(reason))
-	g.notifyPeers(&controllerpb.FenceNotice{ClusterId: g.options.GetClusterID(), SuccessorId: successorID})
+	g.notifyPeers(g.newNotice(g.options.GetClusterID(), successorID))
 }
 
 func (g *Guard) stopNode(err error) {
@@ -211,13 +226,13 @@ func newFencedError(reason string) error {
 		"and then empty the data directory", ErrFenced, reason)
 }
 
-// handleNotice does not block. A notice without a successor does not replace one that awaits its check.
+// handleNotice does not block. No notice replaces a binding one that awaits its check.
 func (g *Guard) handleNotice(notice *controllerpb.FenceNotice) {
 	isRefuted := slices.Contains(g.getState().RefutedClusterIds, notice.SuccessorId)
 	if isRefuted || notice.ClusterId == 0 || notice.ClusterId != g.options.GetClusterID() {
 		return
 	}
-	if pending := g.notice.Load(); pending.GetSuccessorId() == 0 {
+	if pending := g.notice.Load(); !g.isBinding(pending) {
 		g.notice.CompareAndSwap(pending, notice)
 		g.signal.Notify()
 	}

@@ -117,9 +117,12 @@ func (i *initialization) run(ctx context.Context) (*pb.InitializeResponse, error
 	if err != nil {
 		return nil, err
 	}
+	for _, warning := range plan.warnings {
+		i.agent.options.Logger.Warn("the cluster was initialized with a warning", "warning", warning)
+	}
 	return &pb.InitializeResponse{
 		ClusterId: clustermap.FormatID(marker.ClusterID), Generation: marker.Generation,
-		NodeCount: uint32(len(i.nodes)), PartitionCount: uint32(len(plan.manifests)),
+		NodeCount: uint32(len(i.nodes)), PartitionCount: uint32(len(plan.manifests)), Warnings: plan.warnings,
 	}, nil
 }
 

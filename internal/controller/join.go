@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,11 +81,14 @@ type bootstrapPlan struct {
 	clusterMap   *clustermap.Map
 	manifests    [][]byte
 	predecessors []*clusterRecord
+	originID     uint64
+	warnings     []string
 }
 
 func (p *bootstrapPlan) encode() []byte {
 	return clustermap.EncodeRecord(&controllerpb.BootstrapPlan{
 		Map: p.clusterMap.GetUpdate(0, 0), Manifests: p.manifests, Predecessors: p.predecessors,
+		Warnings: p.warnings, OriginId: p.originID,
 	})
 }
 
@@ -100,7 +104,10 @@ func decodePlan(data []byte) (*bootstrapPlan, error) {
 	if count := len(clusterMap.GetPartitions()); count == 0 || count != len(stored.Manifests) {
 		return nil, fmt.Errorf("plan has %d partitions and %d manifests", count, len(stored.Manifests))
 	}
-	return &bootstrapPlan{clusterMap: clusterMap, manifests: stored.Manifests, predecessors: stored.Predecessors}, nil
+	return &bootstrapPlan{
+		clusterMap: clusterMap, manifests: stored.Manifests, predecessors: stored.Predecessors,
+		warnings: stored.Warnings, originID: stored.OriginId,
+	}, nil
 }
 
 func loadPlan(ctx context.Context, store objstore.Store, clusterID uint64) (*bootstrapPlan, error) {
@@ -143,7 +150,9 @@ func (a *Agent) joinCluster(ctx context.Context, clusterID uint64) error {
 		return err
 	}
 	guard.owner.Store(&owner)
-	guard.updateState(func(state *controllerpb.FenceState) { state.Predecessors = plan.predecessors })
+	guard.updateState(func(state *controllerpb.FenceState) {
+		state.Predecessors, state.OriginId = plan.predecessors, plan.originID
+	})
 	host, result := a.options.Host, sched.NewFuture[struct{}](a.options.Runtime)
 	host.Post(func() {
 		host.SetClusterID(clusterID)
@@ -160,6 +169,13 @@ func (a *Agent) joinCluster(ctx context.Context, clusterID uint64) error {
 	a.signal.Notify()
 	a.options.Logger.Info("joined the cluster", "cluster", clustermap.FormatID(clusterID), "node", clustermap.FormatID(a.nodeID))
 	return nil
+}
+
+// GetOriginID returns the ID of the cluster that created the data, which every restore keeps. It is 0 before
+// the node has joined. Any task may call it.
+func (a *Agent) GetOriginID() uint64 {
+	clusterID := a.clusterID.Load()
+	return cmp.Or(a.options.Guard.getState().OriginId, clusterID)
 }
 
 // createPlannedGroups runs on the event loop.

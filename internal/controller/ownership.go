@@ -192,7 +192,7 @@ func (a *Agent) notifyPeers(notice *controllerpb.FenceNotice) {
 func (a *Agent) notifyIfReplaced(address string, clusterID uint64) {
 	hasID := func(record *clusterRecord) bool { return record.ClusterId == clusterID }
 	if slices.ContainsFunc(a.options.Guard.getState().Predecessors, hasID) {
-		a.sendFenceNotice(address, &controllerpb.FenceNotice{ClusterId: clusterID, SuccessorId: a.clusterID.Load()})
+		a.sendFenceNotice(address, a.options.Guard.newNotice(clusterID, a.clusterID.Load()))
 	}
 }
 

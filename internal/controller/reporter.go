@@ -204,6 +204,7 @@ func (a *Agent) handleProbe(ctx context.Context, tasks *sched.Group, request *me
 		return
 	}
 	response, key := a.newReportMessage(), request.GetProbe().GetStoreKey()
+	response.StoreLocation = a.options.Guard.options.StoreLocation
 	if key == "" {
 		a.endpoint.respond(request, response)
 		return

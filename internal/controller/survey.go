@@ -28,6 +28,8 @@ const (
 	nodeRunning
 	// nodeOnOtherStore runs on the bucket of which this store is a copy.
 	nodeOnOtherStore
+	// nodeOnUnknownStore cannot read its store, whose location differs but may name the same bucket.
+	nodeOnUnknownStore
 )
 
 // survey holds the addresses of a cluster by their state.
@@ -84,6 +86,8 @@ func (a *Agent) surveyNode(ctx context.Context, address string, clusterID uint64
 		return nodeStopped
 	case isProbeKeyMissing(storeError):
 		return nodeOnOtherStore
+	case storeError != nil && response.StoreLocation != a.options.Guard.options.StoreLocation:
+		return nodeOnUnknownStore
 	}
 	return nodeRunning
 }

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
-	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -46,7 +45,10 @@ type takeover struct {
 	// hasAnswer is true if one of them has answered through the store.
 	hasAnswer bool
 	// isChecked holds the manifests whose objects are known to exist.
-	isChecked map[format.ManifestID]bool
+	isChecked  map[format.ManifestID]bool
+	indexCheck *bucket.IndexCheck
+	// warnings describes the old nodes that could not be fenced.
+	warnings []string
 }
 
 func newRefusal(format string, arguments ...any) error {
@@ -61,6 +63,7 @@ func (i *initialization) takeOverStore(
 	t := &takeover{
 		initialization: i, store: options.Store, runtime: options.Runtime, previous: previous,
 		cluster: bucket.ClusterMarker{ClusterID: options.Runtime.Uint64() | 1}, isChecked: map[format.ManifestID]bool{},
+		indexCheck: bucket.NewIndexCheck(options.Runtime, options.Store),
 	}
 	if err := t.checkContent(ctx); err != nil {
 		return nil, cluster, err
@@ -72,7 +75,8 @@ func (i *initialization) takeOverStore(
 		}
 	}()
 	for _, step := range []func(context.Context) error{
-		t.checkSharedStore, t.checkStoreIsUnused, t.claimGeneration, t.writeMarker, t.waitUntilPredecessorsStop,
+		t.checkSharedStore, t.checkStoreIsUnused, t.claimGeneration, t.recordOrigin, t.writeMarker,
+		t.waitUntilPredecessorsStop,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, cluster, err
@@ -153,6 +157,11 @@ func newRunningClusterError(clusterID uint64, evidence string) error {
 		"and stop its nodes, or pass --force to fence it", clusterID, evidence)
 }
 
+func describeUnknownStore(cluster *clusterRecord, found survey) string {
+	return fmt.Sprintf("the nodes of cluster %016x at %s cannot read their store and do not report this store's URL",
+		cluster.ClusterId, found.describeAddresses(nodeOnUnknownStore))
+}
+
 func (t *takeover) surveyPredecessors(ctx context.Context) error {
 	var remaining []*clusterRecord
 	for _, cluster := range t.predecessors {
@@ -163,6 +172,9 @@ func (t *takeover) surveyPredecessors(ctx context.Context) error {
 		case t.request.Force:
 		case len(found[nodeRunning]) > 0 && cluster.ClusterId == t.previous.GetOwner().ClusterID:
 			return newRunningClusterError(cluster.ClusterId, "at "+found.describeAddresses(nodeRunning))
+		case len(found[nodeOnUnknownStore]) > 0:
+			return newRefusal("%s, and nothing was changed; if this store is a copy of theirs, pass --force, which "+
+				"leaves them running; otherwise stop them", describeUnknownStore(cluster, found))
 		case len(found[nodeSilent]) > 0:
 			return newRefusal("cluster %016x may be running, because %s neither answer nor refuse a connection, "+
 				"and nothing was changed; make sure that these machines are off or destroyed, and then pass --force",
@@ -237,6 +249,13 @@ func (t *takeover) claimGeneration(ctx context.Context) error {
 	return bucket.DeleteAbandonedManifests(ctx, t.store, ids)
 }
 
+func (t *takeover) recordOrigin(ctx context.Context) error {
+	if !t.request.Restore {
+		return t.previous.DeleteOriginID(ctx, t.store)
+	}
+	return bucket.WriteOriginID(ctx, t.store, t.previous.GetOriginID())
+}
+
 func (t *takeover) writeMarker(ctx context.Context) error {
 	if err := bucket.WriteClusterMarker(ctx, t.store, t.cluster); err != nil {
 		return fmt.Errorf("write the cluster marker: %w", err)
@@ -249,7 +268,7 @@ func (t *takeover) writeMarker(ctx context.Context) error {
 func (t *takeover) waitUntilPredecessorsStop(ctx context.Context) error {
 	startTime := t.runtime.Elapsed()
 	for _, cluster := range t.predecessors {
-		notice := &controllerpb.FenceNotice{ClusterId: cluster.ClusterId, SuccessorId: t.cluster.ClusterID}
+		notice := t.agent.options.Guard.newNotice(cluster.ClusterId, t.cluster.ClusterID)
 		for {
 			for _, address := range cluster.Addresses {
 				t.agent.sendFenceNotice(address, notice)
@@ -259,9 +278,10 @@ func (t *takeover) waitUntilPredecessorsStop(ctx context.Context) error {
 			}
 			found := t.agent.surveyCluster(ctx, cluster, t.getProbeKey())
 			if !t.request.Force {
-				found[nodeRunning] = append(found[nodeRunning], found[nodeSilent]...)
+				found[nodeRunning] = slices.Concat(found[nodeRunning], found[nodeSilent], found[nodeOnUnknownStore])
 			}
 			if len(found[nodeRunning]) == 0 {
+				t.warnAboutUnknownStore(cluster, found)
 				break
 			}
 			if t.runtime.Elapsed()-startTime > t.timeout {
@@ -275,4 +295,11 @@ func (t *takeover) waitUntilPredecessorsStop(ctx context.Context) error {
 	}
 	// The nodes that only the store reaches stop at their next poll.
 	return sched.Sleep(ctx, t.runtime, max(0, startTime+takeoverWait-t.runtime.Elapsed()))
+}
+
+func (t *takeover) warnAboutUnknownStore(cluster *clusterRecord, found survey) {
+	if len(found[nodeOnUnknownStore]) > 0 {
+		t.warnings = append(t.warnings, fmt.Sprintf("Some old nodes keep running, because %s. If this is their store, "+
+			"stop them: they acknowledge commits until they can read it.", describeUnknownStore(cluster, found)))
+	}
 }

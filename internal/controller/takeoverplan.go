@@ -15,7 +15,10 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
-const copyAdvice = "if it is a copy, repeat the copy while the source cluster is stopped"
+const (
+	copyAdvice        = "if it is a copy, repeat the copy while the source cluster is stopped"
+	missingDataAdvice = copyAdvice + ", or pass --allow-missing-data to restore everything else"
+)
 
 func (t *takeover) checkPublishedState(ctx context.Context) (err error) {
 	if t.request.Restore {
@@ -24,13 +27,21 @@ func (t *takeover) checkPublishedState(ctx context.Context) (err error) {
 	return err
 }
 
-// loadCompleteManifests returns the published state, if every object that it references exists.
+// loadCompleteManifests returns the published state, if its index files are intact and its data objects
+// exist, or if the request allows missing data.
 func (t *takeover) loadCompleteManifests(ctx context.Context) ([]*format.Manifest, error) {
-	manifests, err := bucket.LoadManifests(ctx, t.store, format.AllHashes)
+	manifests, err := t.indexCheck.LoadManifests(ctx)
 	if errors.Is(err, objstore.ErrNotFound) || errors.Is(err, format.ErrCorrupt) {
 		return nil, newRefusal("the store is incomplete: %v; %s", err, copyAdvice)
 	} else if err != nil {
 		return nil, fmt.Errorf("read the manifests: %w", err)
+	}
+	if t.request.AllowMissingData {
+		return manifests, nil
+	}
+	if damage := t.indexCheck.ListDamage(manifests...); len(damage) > 0 {
+		return nil, newRefusal("the store is incomplete: %d index files are missing or damaged (%v); %s",
+			len(damage), damage[0], missingDataAdvice)
 	}
 	var unchecked []*format.Manifest
 	for _, manifest := range manifests {
@@ -39,19 +50,45 @@ func (t *takeover) loadCompleteManifests(ctx context.Context) ([]*format.Manifes
 			t.isChecked[id] = true
 		}
 	}
-	missing, err := bucket.FindMissingObjects(ctx, t.runtime, t.store, unchecked)
+	missing, err := t.describeMissingObjects(ctx, unchecked)
+	if missing != "" {
+		return nil, newRefusal("the store is incomplete: %s; %s", missing, missingDataAdvice)
+	}
+	return manifests, err
+}
+
+// describeMissingObjects returns "" if the store has every object that manifests reference.
+func (t *takeover) describeMissingObjects(ctx context.Context, manifests []*format.Manifest) (string, error) {
+	missing, err := bucket.FindMissingObjects(ctx, t.runtime, t.store, manifests)
 	examples := strings.Join(missing.Examples, "; ")
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("check the referenced objects: %w", err)
-	case missing.IndexPartCount > 0:
-		return nil, newRefusal("the store is incomplete: index files are missing or damaged (%s); %s",
-			examples, copyAdvice)
-	case missing.DataObjectCount > 0 && !t.request.AllowMissingData:
-		return nil, newRefusal("the store is incomplete: %d data objects are missing (%s); %s, or pass "+
-			"--allow-missing-data to restore the other sessions", missing.DataObjectCount, examples, copyAdvice)
+		return "", fmt.Errorf("check the referenced objects: %w", err)
+	case missing.DataObjectCount > 0:
+		return fmt.Sprintf("%d data objects are missing (%s)", missing.DataObjectCount, examples), nil
 	}
-	return manifests, nil
+	return "", nil
+}
+
+// repairManifests replaces the damaged index files of restored manifests, and describes all missing data.
+func (t *takeover) repairManifests(ctx context.Context, manifests []*format.Manifest) (warnings []string, err error) {
+	for _, manifest := range manifests {
+		loss, err := t.indexCheck.RepairManifest(ctx, manifest)
+		if err != nil {
+			return nil, err
+		}
+		if loss != "" {
+			warnings = append(warnings, loss)
+		}
+	}
+	missing, err := t.describeMissingObjects(ctx, manifests)
+	if missing != "" {
+		warnings = append(warnings, missing+".")
+	}
+	if len(warnings) > 0 {
+		warnings = append(warnings, "Reads of lost messages fail with data_loss. qcommit verify names their sessions.")
+	}
+	return warnings, err
 }
 
 func (t *takeover) buildManifests(ctx context.Context) ([]*format.Manifest, error) {
@@ -88,10 +125,19 @@ func (t *takeover) writePlan(ctx context.Context) (*bootstrapPlan, error) {
 		return nil, err
 	}
 	plan := &bootstrapPlan{clusterMap: clustermap.NewInitialMap(t.listNodes(), manifests)}
+	if t.request.Restore {
+		plan.originID = t.previous.GetOriginID()
+	}
 	t.addBucketFormat(plan.clusterMap)
 	if err := t.addSettings(ctx, plan.clusterMap); err != nil {
 		return nil, err
 	}
+	if t.request.AllowMissingData {
+		if plan.warnings, err = t.repairManifests(ctx, manifests); err != nil {
+			return nil, err
+		}
+	}
+	plan.warnings = append(plan.warnings, t.warnings...)
 	for _, manifest := range manifests {
 		plan.manifests = append(plan.manifests, format.EncodeManifest(manifest))
 	}

@@ -6,6 +6,7 @@ func (n *Node) openGuard() (_ *controller.Guard, err error) {
 	n.guard, err = controller.NewGuard(controller.GuardOptions{
 		Runtime: n.config.Runtime, Store: n.config.Store, Log: n.log, Logger: n.config.Logger,
 		GetClusterID: func() uint64 { return n.host.ClusterID() }, StopNode: n.fail,
+		StoreLocation: n.config.StoreLocation,
 	})
 	return n.guard, err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -85,4 +86,15 @@ func Open(ctx context.Context, url string, options Options) (Store, error) {
 	store.uploads = newLink(stallTimeout, outages)
 	store.downloads = newLink(stallTimeout, outages)
 	return store, nil
+}
+
+// GetLocation returns the endpoint, bucket and prefix of a store from Open, in one spelling, and "" for any
+// other store. Different locations can still name one bucket, as through a proxy.
+func GetLocation(store Store) string {
+	opened, isOpened := store.(*s3Store)
+	if !isOpened {
+		return ""
+	}
+	endpoint := strings.TrimSuffix(aws.ToString(opened.client.Options().BaseEndpoint), "/")
+	return fmt.Sprintf("s3://%s/%s?endpoint=%s", opened.bucket, opened.prefix, strings.ToLower(endpoint))
 }

@@ -36,7 +36,7 @@ type InitializeRequest struct {
 	// Fence the store's previous cluster even if its nodes are running or silent. Without it, the call
 	// then fails with FAILED_PRECONDITION.
 	Force bool `protobuf:"varint,10,opt,name=force,proto3" json:"force,omitempty"`
-	// Restore even if data objects are missing. The sessions in them are unreadable.
+	// Restore even if data objects are missing or index files are damaged. Their messages are unreadable.
 	AllowMissingData bool `protobuf:"varint,11,opt,name=allow_missing_data,json=allowMissingData,proto3" json:"allow_missing_data,omitempty"`
 	// The caller has just created the store, so init does not wait for another cluster to answer there.
 	IsStoreNew    bool `protobuf:"varint,12,opt,name=is_store_new,json=isStoreNew,proto3" json:"is_store_new,omitempty"`
@@ -129,8 +129,10 @@ type InitializeResponse struct {
 	Generation     uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	NodeCount      uint32                 `protobuf:"varint,3,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
 	PartitionCount uint32                 `protobuf:"varint,4,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What allow_missing_data could not restore, and which nodes force could not fence.
+	Warnings      []string `protobuf:"bytes,5,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InitializeResponse) Reset() {
@@ -189,6 +191,13 @@ func (x *InitializeResponse) GetPartitionCount() uint32 {
 		return x.PartitionCount
 	}
 	return 0
+}
+
+func (x *InitializeResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 type GetStatusRequest struct {
@@ -1571,7 +1580,7 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	" \x01(\bR\x05force\x12,\n" +
 	"\x12allow_missing_data\x18\v \x01(\bR\x10allowMissingData\x12 \n" +
 	"\fis_store_new\x18\f \x01(\bR\n" +
-	"isStoreNew\"\x9b\x01\n" +
+	"isStoreNew\"\xb7\x01\n" +
 	"\x12InitializeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -1580,7 +1589,8 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"generation\x12\x1d\n" +
 	"\n" +
 	"node_count\x18\x03 \x01(\rR\tnodeCount\x12'\n" +
-	"\x0fpartition_count\x18\x04 \x01(\rR\x0epartitionCount\"\x12\n" +
+	"\x0fpartition_count\x18\x04 \x01(\rR\x0epartitionCount\x12\x1a\n" +
+	"\bwarnings\x18\x05 \x03(\tR\bwarnings\"\x12\n" +
 	"\x10GetStatusRequest\"\xf4\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +

@@ -5,6 +5,7 @@ import (
 
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/devtools/devcluster"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
 )
 
 func (f *fixture) readPage(sessionID string) *client.ReadResponse {
@@ -12,6 +13,13 @@ func (f *fixture) readPage(sessionID string) *client.ReadResponse {
 	page, err := f.client.Read(f.ctx, &client.ReadRequest{SessionId: sessionID})
 	requireNoError(f.t, err)
 	return page
+}
+
+func (f *fixture) readOriginID() uint64 {
+	store, _ := f.listStoreKeys()
+	ownership, err := bucket.ReadOwnership(f.ctx, store)
+	requireNoError(f.t, err)
+	return ownership.GetOriginID()
 }
 
 // requireLostHistory requires that no request continues from lost, which is a page of another history.
@@ -43,6 +51,7 @@ func TestNoVersionOfLostHistoryIsValidAfterRestores(t *testing.T) {
 	}
 	f.commitMessages("s", "unflushed")
 	lostPages := []*client.ReadResponse{f.readPage("s")}
+	expectedOriginID := f.readOriginID()
 	f.KillNodes()
 	for _, storeURL := range []string{f.StoreURL, firstURL, secondURL, secondURL} {
 		restored := startCluster(t, devcluster.Options{
@@ -53,6 +62,9 @@ func TestNoVersionOfLostHistoryIsValidAfterRestores(t *testing.T) {
 		})
 		for _, lost := range lostPages {
 			restored.requireLostHistory("s", lost)
+		}
+		if originID := restored.readOriginID(); originID != expectedOriginID {
+			t.Errorf("origin of %s = %016x; expected %016x", storeURL, originID, expectedOriginID)
 		}
 		lostPages = append(lostPages, restored.readPage("s"))
 		restored.KillNodes()

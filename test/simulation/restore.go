@@ -28,6 +28,7 @@ type restoration struct {
 	interruptedCall int
 	// omittedMachine, unless nil, is the one whose disk the extraction lacks.
 	omittedMachine *machine
+	originID       uint64
 	// oldPages were read from the old cluster.
 	oldPages pageCache
 }
@@ -36,6 +37,9 @@ func (w *world) startRestoration() *restoration {
 	r := &restoration{world: w}
 	for _, m := range w.machines {
 		m.mayBeFenced = true
+		if m.node != nil {
+			r.originID = max(r.originID, m.node.Agent().GetOriginID())
+		}
 	}
 	w.store.intercept = r.interceptCall
 	r.replaceCandidates()
@@ -134,6 +138,11 @@ func (r *restoration) completeRestore(isForced bool) {
 		r.waitUntil("a restore", func() error { return r.attemptRestore(true) })
 	}
 	r.checkSingleSpareCluster()
+	for _, m := range r.candidates {
+		if m.node != nil && m.node.Agent().GetOriginID() != r.originID {
+			r.fail("restore: %s has origin %016x, expected %016x", m.address, m.node.Agent().GetOriginID(), r.originID)
+		}
+	}
 	r.countEvent("completed restore")
 }
 

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -375,4 +376,49 @@ func TestExtractionUsesNewestReplica(t *testing.T) {
 		release()
 		r.finishRestore()
 	})
+}
+
+func TestRestoreOfCopyStopsNoNodeOfOriginal(t *testing.T) {
+	for name, test := range map[string]struct {
+		hideOriginal func(*restoration) (reveal func())
+		refusal      string
+	}{
+		"running":  {func(*restoration) func() { return func() {} }, "cannot read their store"},
+		"isolated": {(*restoration).separateNetworks, "neither answer nor refuse"},
+		"stopped":  {func(r *restoration) func() { return r.holdOldMachinesDown(false) }, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, nil, func(s *scenario) {
+				s.writeFlushedAndUnflushed()
+				copied := *s.store
+				copied.content, copied.pendingCounts = memstore.New(), map[string]int{}
+				for key, data := range s.readObjects("") {
+					s.requireSuccess(copied.content.Put(context.Background(), key, []byte(data)))
+				}
+				r := s.startRestoration()
+				for _, m := range r.candidates {
+					m.copiedStore = &copied
+					m.holdDown(false)()
+				}
+				for _, m := range s.machines {
+					m.mayBeFenced = false
+				}
+				r.isOldStoreDown = true
+				reveal := test.hideOriginal(r)
+				s.sleep(time.Second)
+				if test.refusal != "" {
+					s.requireErrorText(r.attemptRestore(false), test.refusal)
+				}
+				s.requireSuccess(r.attemptRestore(true))
+				s.sleep(3 * time.Second)
+				reveal()
+				s.sleep(20 * time.Second)
+				s.commitToAllSessions()
+				r.isOldStoreDown = false
+				for _, m := range r.candidates {
+					m.removePermanently()
+				}
+			})
+		})
+	}
 }

@@ -605,7 +605,11 @@ type BootstrapPlan struct {
 	// The encoded manifest of each partition, in hash order.
 	Manifests [][]byte `protobuf:"bytes,2,rep,name=manifests,proto3" json:"manifests,omitempty"`
 	// The replaced clusters, whose nodes receive fence notices.
-	Predecessors  []*ClusterRecord `protobuf:"bytes,10,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	Predecessors []*ClusterRecord `protobuf:"bytes,10,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	// The warnings of init, which a repetition returns too.
+	Warnings []string `protobuf:"bytes,70,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The cluster that created the data, or 0 if that is this one.
+	OriginId      uint64 `protobuf:"fixed64,71,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -659,6 +663,20 @@ func (x *BootstrapPlan) GetPredecessors() []*ClusterRecord {
 		return x.Predecessors
 	}
 	return nil
+}
+
+func (x *BootstrapPlan) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *BootstrapPlan) GetOriginId() uint64 {
+	if x != nil {
+		return x.OriginId
+	}
+	return 0
 }
 
 // ClusterRecord lists the nodes of a cluster. It is the content of the cluster's claim in the bucket.
@@ -749,8 +767,10 @@ type FenceState struct {
 	// The clusters whose fence notices the node's store has refuted.
 	RefutedClusterIds []uint64         `protobuf:"fixed64,3,rep,packed,name=refuted_cluster_ids,json=refutedClusterIds,proto3" json:"refuted_cluster_ids,omitempty"`
 	Predecessors      []*ClusterRecord `protobuf:"bytes,4,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The cluster that created the data, or 0 if that is this one.
+	OriginId      uint64 `protobuf:"fixed64,71,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FenceState) Reset() {
@@ -811,12 +831,21 @@ func (x *FenceState) GetPredecessors() []*ClusterRecord {
 	return nil
 }
 
+func (x *FenceState) GetOriginId() uint64 {
+	if x != nil {
+		return x.OriginId
+	}
+	return 0
+}
+
 // FenceNotice makes a node of cluster_id read the owner of its store.
 type FenceNotice struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The cluster that was restored from the data of cluster_id, or 0 if the new owner is unrelated.
-	SuccessorId   uint64 `protobuf:"fixed64,2,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
+	SuccessorId uint64 `protobuf:"fixed64,3,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
+	// The sender's store location. A node that cannot read its store obeys only a notice with its own.
+	StoreLocation string `protobuf:"bytes,4,opt,name=store_location,json=storeLocation,proto3" json:"store_location,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -863,6 +892,13 @@ func (x *FenceNotice) GetSuccessorId() uint64 {
 		return x.SuccessorId
 	}
 	return 0
+}
+
+func (x *FenceNotice) GetStoreLocation() string {
+	if x != nil {
+		return x.StoreLocation
+	}
+	return ""
 }
 
 // GroupReport is the state of one replica.
@@ -1970,6 +2006,8 @@ type ControlMessage struct {
 	// A request has a request_id, and its response has the same value as response_id.
 	RequestId  uint64 `protobuf:"fixed64,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	ResponseId uint64 `protobuf:"fixed64,6,opt,name=response_id,json=responseId,proto3" json:"response_id,omitempty"`
+	// In the response to a probe: the endpoint, bucket and prefix of the sender's store.
+	StoreLocation string `protobuf:"bytes,7,opt,name=store_location,json=storeLocation,proto3" json:"store_location,omitempty"`
 	// Types that are valid to be assigned to Content:
 	//
 	//	*ControlMessage_Report
@@ -2067,6 +2105,13 @@ func (x *ControlMessage) GetResponseId() uint64 {
 		return x.ResponseId
 	}
 	return 0
+}
+
+func (x *ControlMessage) GetStoreLocation() string {
+	if x != nil {
+		return x.StoreLocation
+	}
+	return ""
 }
 
 func (x *ControlMessage) GetContent() isControlMessage_Content {
@@ -2437,12 +2482,14 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x122\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x1c.qcommit.internal.NodeRecordR\x05nodes\x125\n" +
-	"\x06groups\x18\x06 \x03(\v2\x1d.qcommit.internal.GroupRecordR\x06groups\"\xa1\x01\n" +
+	"\x06groups\x18\x06 \x03(\v2\x1d.qcommit.internal.GroupRecordR\x06groups\"\xda\x01\n" +
 	"\rBootstrapPlan\x12-\n" +
 	"\x03map\x18\x01 \x01(\v2\x1b.qcommit.internal.MapUpdateR\x03map\x12\x1c\n" +
 	"\tmanifests\x18\x02 \x03(\fR\tmanifests\x12C\n" +
 	"\fpredecessors\x18\n" +
-	" \x03(\v2\x1f.qcommit.internal.ClusterRecordR\fpredecessors\"\xbe\x01\n" +
+	" \x03(\v2\x1f.qcommit.internal.ClusterRecordR\fpredecessors\x12\x1a\n" +
+	"\bwarnings\x18F \x03(\tR\bwarnings\x12\x1b\n" +
+	"\torigin_id\x18G \x01(\x06R\boriginId\"\xbe\x01\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2451,17 +2498,19 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x1c\n" +
 	"\taddresses\x18\x04 \x03(\tR\taddresses\x12)\n" +
-	"\x10replacement_time\x18\x05 \x01(\x03R\x0freplacementTime\"\xcb\x01\n" +
+	"\x10replacement_time\x18\x05 \x01(\x03R\x0freplacementTime\"\xe8\x01\n" +
 	"\n" +
 	"FenceState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\ffence_reason\x18\x02 \x01(\tR\vfenceReason\x12.\n" +
 	"\x13refuted_cluster_ids\x18\x03 \x03(\x06R\x11refutedClusterIds\x12C\n" +
-	"\fpredecessors\x18\x04 \x03(\v2\x1f.qcommit.internal.ClusterRecordR\fpredecessors\"O\n" +
+	"\fpredecessors\x18\x04 \x03(\v2\x1f.qcommit.internal.ClusterRecordR\fpredecessors\x12\x1b\n" +
+	"\torigin_id\x18G \x01(\x06R\boriginId\"|\n" +
 	"\vFenceNotice\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
-	"\fsuccessor_id\x18\x02 \x01(\x06R\vsuccessorId\"\xe3\x06\n" +
+	"\fsuccessor_id\x18\x03 \x01(\x06R\vsuccessorId\x12%\n" +
+	"\x0estore_location\x18\x04 \x01(\tR\rstoreLocationJ\x04\b\x02\x10\x03\"\xe3\x06\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
@@ -2571,7 +2620,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\"<\n" +
 	"\fControlError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xa3\f\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xca\f\n" +
 	"\x0eControlMessage\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -2582,7 +2631,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\x06R\trequestId\x12\x1f\n" +
 	"\vresponse_id\x18\x06 \x01(\x06R\n" +
-	"responseId\x126\n" +
+	"responseId\x12%\n" +
+	"\x0estore_location\x18\a \x01(\tR\rstoreLocation\x126\n" +
 	"\x06report\x18\n" +
 	" \x01(\v2\x1c.qcommit.internal.NodeReportH\x00R\x06report\x12B\n" +
 	"\freport_reply\x18\v \x01(\v2\x1d.qcommit.internal.ReportReplyH\x00R\vreportReply\x12>\n" +

@@ -151,7 +151,8 @@ func runNode(ctx context.Context, options Options, coreCount int) error {
 		Runtime: sched.NewSystemRuntime(), FS: directory, Store: store, Network: network, Logger: options.Logger, Registerer: registry,
 		Address: cmp.Or(options.AdvertiseAddress, listener.Addr().String()), HTTPAddress: httpListener.Addr().String(),
 		Zone: options.Zone, Seeds: options.Seeds, Settings: options.Settings, RefusesConnection: refusesConnection,
-		LoopSignal: loopPoller, MeasureCPU: cpuusage.NewMeter(coreCount).MeasureUtilization,
+		StoreLocation: objstore.GetLocation(store),
+		LoopSignal:    loopPoller, MeasureCPU: cpuusage.NewMeter(coreCount).MeasureUtilization,
 	}
 	serverOptions := server.Options{CoreCount: coreCount, Security: options.Security, Registerer: registry, Gatherer: registry, Logger: options.Logger}
 	serverOptions.ClientRouting = options.ClientRouting

@@ -35,6 +35,7 @@ type Ownership struct {
 	// Claims is sorted by generation.
 	Claims            []ClusterMarker
 	PlannedClusterIDs []uint64
+	recordedOriginID  uint64
 }
 
 // ReadOwnership makes one GET and one LIST.
@@ -50,6 +51,8 @@ func ReadOwnership(ctx context.Context, store objstore.Store) (Ownership, error)
 			ownership.Claims = append(ownership.Claims, cluster)
 		} else if _, err := fmt.Sscanf(object.Key, planKeyLayout, &cluster.ClusterID); err == nil {
 			ownership.PlannedClusterIDs = append(ownership.PlannedClusterIDs, cluster.ClusterID)
+		} else if _, err := fmt.Sscanf(object.Key, originKeyLayout, &cluster.ClusterID); err == nil {
+			ownership.recordedOriginID = cluster.ClusterID
 		}
 		return nil
 	})

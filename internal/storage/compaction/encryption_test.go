@@ -134,7 +134,7 @@ func TestDescendantsShareEncryptedObjectUntilTheLastDropsIt(t *testing.T) {
 				t.Fatalf("the split uploaded %d bytes of data, expected 0", size)
 			}
 		}
-		c.runWithoutMaintainers(c.Restore)
+		c.runWithoutMaintainers(func() { c.Restore() })
 		for _, partition := range c.Partitions {
 			c.AdvanceTime(shortEraseDeadline)
 			c.checkNoWrites(shortEraseDeadline)

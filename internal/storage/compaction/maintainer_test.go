@@ -215,7 +215,7 @@ func TestTombstoneSurvivesMergesThatExcludeTheOldestRun(t *testing.T) {
 		if runCount := len(c.Partitions[0].GetManifest().Runs); runCount > dataFanIn+recentRunCount {
 			t.Fatalf("the manifest has %d runs, so the tombstone was not merged", runCount)
 		}
-		c.runWithoutMaintainers(c.Restore)
+		c.runWithoutMaintainers(func() { c.Restore() })
 		c.CheckTrees()
 		c.CheckBucket()
 		if version := c.Partitions[0].GetManifest().LastVersion; version <= c.Sessions["session-0"].Head.Version {

@@ -57,7 +57,7 @@ func drawAction(t *rapid.T, c *testCluster) {
 	case "restart":
 		c.runWithoutMaintainers(c.Restart)
 	case "restore":
-		c.runWithoutMaintainers(c.Restore)
+		c.runWithoutMaintainers(func() { c.Restore() })
 	}
 }
 

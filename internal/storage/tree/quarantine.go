@@ -91,7 +91,7 @@ func (m *merger) quarantineObjects(ctx context.Context, edit *formatpb.Compactio
 	}
 	if len(m.damaged) > 0 {
 		// A range can keep all objects of an ancestor in the bucket.
-		m.writer.listWriters(edit.Output, func(id format.ObjectID) bool { return m.damaged[id] == nil })
+		listWriters(edit.Output, m.writer.objects, func(id format.ObjectID) bool { return m.damaged[id] == nil })
 	}
 	return nil
 }

@@ -265,14 +265,14 @@ func (w *runWriter) finishRun() *formatpb.Run {
 	run.Removals = finishOptionalTable(w.removals)
 	run.ObjectTableOffset = format.WriteObjectTable(w.file, w.objects)
 	run.HasSegments = w.encrypts
-	w.listWriters(run, func(format.ObjectID) bool { return true })
+	listWriters(run, w.objects, func(format.ObjectID) bool { return true })
 	return run
 }
 
 // listWriters sets the ranges of run to the writers of the selected objects.
-func (w *runWriter) listWriters(run *formatpb.Run, isSelected func(format.ObjectID) bool) {
+func listWriters(run *formatpb.Run, objects []format.Object, isSelected func(format.ObjectID) bool) {
 	run.DataRanges, run.EncryptedRanges = nil, nil
-	for _, object := range w.objects {
+	for _, object := range objects {
 		writer, writers := object.ID.Range, format.GetWriterList(run, object)
 		if !format.ContainsWriter(*writers, writer) && isSelected(object.ID) {
 			*writers = append(*writers, &formatpb.PartitionRange{FirstHash: writer.First, LastHash: writer.Last})

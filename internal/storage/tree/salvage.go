@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -24,7 +25,7 @@ func (r markingReader) ReadContent(destination []byte, offset int64) error {
 	return err
 }
 
-// salvageCursor visits the readable entries of one run.
+// salvageCursor visits the readable entries of one table of a run.
 type salvageCursor struct {
 	format.Cursor
 	reader  RunReader
@@ -35,6 +36,25 @@ type salvageCursor struct {
 	// lacksRoot is true if all entries are unreadable.
 	lacksRoot bool
 }
+
+func newSalvageCursor(reader RunReader, table *formatpb.IndexTable, firstKey []byte) *salvageCursor {
+	cursor := &salvageCursor{reader: reader}
+	cursor.Reset(markingReader{reader.Content}, reader.Run.File, table)
+	cursor.skipGap(cursor.Seek(firstKey))
+	return cursor
+}
+
+// skipGap follows a move that returned isValid.
+func (c *salvageCursor) skipGap(isValid bool) {
+	c.isValid, c.gapCause = isValid, nil
+	for errors.As(c.Err, new(unreadableError)) {
+		c.gapCause = c.Err
+		c.gapLastID, c.lacksRoot = c.SkipUnreadableBlock()
+		c.isValid = !c.lacksRoot && c.Next()
+	}
+}
+
+func (c *salvageCursor) isAt(sessionID string) bool { return c.isValid && string(c.Key) == sessionID }
 
 // mayHide reports whether the run can have an unreadable entry of a session before the current one.
 func (c *salvageCursor) mayHide(sessionID string, hash uint64) (bool, error) {
@@ -66,22 +86,14 @@ type SalvageIterator struct {
 func NewSalvageIterator(runs []RunReader, hashRange format.HashRange, firstID string) *SalvageIterator {
 	s := &SalvageIterator{SessionIterator: SessionIterator{runs: runs, hashRange: hashRange}}
 	for _, reader := range runs {
-		cursor := &salvageCursor{reader: reader}
-		cursor.Reset(markingReader{reader.Content}, reader.Run.File, reader.Run.Sessions)
-		s.skipGap(cursor, cursor.Seek([]byte(firstID)))
+		cursor := newSalvageCursor(reader, reader.Run.Sessions, []byte(firstID))
+		s.recordMove(cursor)
 		s.salvageCursors = append(s.salvageCursors, cursor)
 	}
 	return s
 }
 
-// skipGap follows a move of cursor that returned isValid.
-func (s *SalvageIterator) skipGap(cursor *salvageCursor, isValid bool) {
-	cursor.isValid, cursor.gapCause = isValid, nil
-	for errors.As(cursor.Err, new(unreadableError)) {
-		cursor.gapCause = cursor.Err
-		cursor.gapLastID, cursor.lacksRoot = cursor.SkipUnreadableBlock()
-		cursor.isValid = !cursor.lacksRoot && cursor.Next()
-	}
+func (s *SalvageIterator) recordMove(cursor *salvageCursor) {
 	if cursor.gapCause != nil {
 		s.Gaps = append(s.Gaps, cursor.gapCause)
 	}
@@ -93,23 +105,9 @@ func (s *SalvageIterator) skipGap(cursor *salvageCursor, isValid bool) {
 // Next moves to the next session that has a readable entry. It returns false at the end or after an
 // error, which is then in Err.
 func (s *SalvageIterator) Next() bool {
-	for s.Err == nil {
-		var lowest *salvageCursor
-		for _, cursor := range s.salvageCursors {
-			if cursor.isValid && (lowest == nil || string(cursor.Key) < string(lowest.Key)) {
-				lowest = cursor
-			}
-		}
-		if lowest == nil {
-			return false
-		}
-		s.ID, s.Hash = string(lowest.Key), xxhash.Sum64(lowest.Key)
+	for s.findLowestID() {
 		s.Damage = s.resolveSession()
-		for _, cursor := range s.salvageCursors {
-			if cursor.isValid && string(cursor.Key) == s.ID {
-				s.skipGap(cursor, cursor.Next())
-			}
-		}
+		s.advanceCursors()
 		if s.hashRange.ContainsHash(s.Hash) {
 			return s.Err == nil
 		}
@@ -117,11 +115,35 @@ func (s *SalvageIterator) Next() bool {
 	return false
 }
 
+// findLowestID sets ID and Hash, also to a session outside the range. It returns false as Next does.
+func (s *SalvageIterator) findLowestID() bool {
+	var lowest *salvageCursor
+	for _, cursor := range s.salvageCursors {
+		if cursor.isValid && (lowest == nil || string(cursor.Key) < string(lowest.Key)) {
+			lowest = cursor
+		}
+	}
+	if lowest == nil || s.Err != nil {
+		return false
+	}
+	s.ID, s.Hash = string(lowest.Key), xxhash.Sum64(lowest.Key)
+	return true
+}
+
+func (s *SalvageIterator) advanceCursors() {
+	for _, cursor := range s.salvageCursors {
+		if cursor.isAt(s.ID) {
+			cursor.skipGap(cursor.Next())
+			s.recordMove(cursor)
+		}
+	}
+}
+
 // resolveSession sets Head and Extents, or returns the damage that prevents it.
 func (s *SalvageIterator) resolveSession() (damage error) {
 	hasHead := false
 	for runIndex, cursor := range slices.Backward(s.salvageCursors) {
-		if !cursor.isValid || string(cursor.Key) != s.ID {
+		if !cursor.isAt(s.ID) {
 			var isHidden bool
 			if isHidden, s.Err = cursor.mayHide(s.ID, s.Hash); isHidden || s.Err != nil {
 				return cursor.gapCause

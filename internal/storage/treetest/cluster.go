@@ -159,19 +159,25 @@ func (c *Cluster) Restart() {
 }
 
 // Restore starts the next generation from the bucket, on an empty disk. Everything must be published.
-func (c *Cluster) Restore() {
+// It returns, for each partition, the description of what damaged index files have cost.
+func (c *Cluster) Restore() (losses []string) {
 	c.Close()
 	ctx, generation := context.Background(), c.Partitions[0].GetManifest().Generation+1
 	c.Check(bucket.WriteClusterMarker(ctx, c.Store, bucket.ClusterMarker{ClusterID: generation, Generation: generation}))
-	published, err := bucket.LoadManifests(ctx, c.Store, format.AllHashes)
+	check := bucket.NewIndexCheck(c.Runtime, c.Store)
+	published, err := check.LoadManifests(ctx)
 	c.Check(err)
 	manifests, err := bucket.BuildRestoredManifests(published, generation, 0)
 	c.Check(err)
 	for _, manifest := range manifests {
+		loss, err := check.RepairManifest(ctx, manifest)
+		c.Check(err)
+		losses = append(losses, loss)
 		c.Check(bucket.PublishManifest(ctx, c.Store, manifest))
 	}
 	c.Disk = memdisk.New(memdisk.Options{})
 	c.start(manifests)
+	return losses
 }
 
 // Split replaces a partition with its halves, which have not published yet.

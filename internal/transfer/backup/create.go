@@ -56,7 +56,7 @@ func CreateBackup(
 	if err != nil {
 		return Summary{}, err
 	}
-	created.Cluster = ownership.GetOwner()
+	created.Cluster, created.OriginID = ownership.GetOwner(), ownership.GetOriginID()
 	isUnchanged := len(entries) > 0 && entries[len(entries)-1].position == getPosition(created.manifests)
 	usageError := checkSourceIsInUse(ctx, source, repository, isUnchanged, options.IsSourceConfirmed)
 	if usageError != nil && isUnchanged {

@@ -48,6 +48,8 @@ type Summary struct {
 type record struct {
 	Summary
 	Partitions []partitionRecord `json:"partitions"`
+	// OriginID is 0 in a backup of release 51fb73e, whose origin is Cluster.
+	OriginID uint64 `json:"origin_id,string,omitempty"`
 	// Settings holds the newest revision of the cluster settings by its key.
 	Settings map[string][]byte `json:"settings"`
 	// manifests holds the decoded manifests of Partitions.

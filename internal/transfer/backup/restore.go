@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,9 @@ func RestoreCluster(
 	if len(stored.Problems) > 0 && !allowsDamage {
 		return Summary{}, fmt.Errorf("backup %s has %d damaged objects, such as %s; pass --allow-missing-data "+
 			"to restore the other sessions", stored.ID, len(stored.Problems), stored.Problems[0])
+	}
+	if err := bucket.WriteOriginID(ctx, target, cmp.Or(stored.OriginID, stored.Cluster.ClusterID)); err != nil {
+		return Summary{}, err
 	}
 	// The ranges are disjoint, so init refuses the target until the last manifest exists.
 	if err := stored.publishState(ctx, target); err != nil {

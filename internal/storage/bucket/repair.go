@@ -1,0 +1,159 @@
+package bucket
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
+)
+
+// IndexCheck finds the index files with which no replica could start, and replaces them for a restore.
+// It reads each file once. One task uses it at a time.
+type IndexCheck struct {
+	runtime sched.Runtime
+	store   objstore.Store
+	// damage has each checked file, with nil if it is intact.
+	damage map[format.ObjectID]error
+}
+
+// NewIndexCheck returns a check that has read nothing.
+func NewIndexCheck(runtime sched.Runtime, store objstore.Store) *IndexCheck {
+	return &IndexCheck{runtime: runtime, store: store, damage: map[format.ObjectID]error{}}
+}
+
+// LoadManifests returns the published state after checking its index files. It starts again after finding
+// damage, because a running cluster may have collected the file.
+func (c *IndexCheck) LoadManifests(ctx context.Context) ([]*format.Manifest, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		manifests, err := LoadManifests(ctx, c.store, format.AllHashes)
+		if err != nil {
+			return nil, err
+		}
+		hasNewDamage, err := c.checkFiles(ctx, manifests)
+		if err != nil || !hasNewDamage || attemptCount == maxLoadAttempts {
+			return manifests, err
+		}
+	}
+}
+
+func (c *IndexCheck) checkFiles(ctx context.Context, manifests []*format.Manifest) (hasNewDamage bool, err error) {
+	var files []*formatpb.IndexFile
+	for _, manifest := range manifests {
+		for _, file := range format.GetIndexFiles(manifest) {
+			if _, isChecked := c.damage[format.GetFileID(file)]; !isChecked {
+				c.damage[format.GetFileID(file)] = nil
+				files = append(files, file)
+			}
+		}
+	}
+	damage, tasks := make([]error, len(files)), sched.NewGroup(c.runtime, referenceTaskCount)
+	for index := 0; index < len(files) && tasks.Err() == nil; index++ {
+		tasks.Go(func() error {
+			err := format.VerifyFile(newRemoteReader(ctx, c.runtime, c.store, files[index]), files[index])
+			if !tree.IsDamage(err) {
+				return err
+			}
+			damage[index] = err
+			return nil
+		})
+	}
+	if err := tasks.Wait(); err != nil {
+		clear(c.damage)
+		return false, err
+	}
+	for index, file := range files {
+		c.damage[format.GetFileID(file)] = damage[index]
+		hasNewDamage = hasNewDamage || damage[index] != nil
+	}
+	return hasNewDamage, nil
+}
+
+func (c *IndexCheck) isDamaged(file *formatpb.IndexFile) bool {
+	return c.damage[format.GetFileID(file)] != nil
+}
+
+// ListDamage returns the first defect of each damaged index file of manifests, which LoadManifests has returned.
+func (c *IndexCheck) ListDamage(manifests ...*format.Manifest) (damage []error) {
+	isListed := map[format.ObjectID]bool{}
+	for _, manifest := range manifests {
+		for _, file := range format.GetIndexFiles(manifest) {
+			if id := format.GetFileID(file); c.isDamaged(file) && !isListed[id] {
+				isListed[id] = true
+				damage = append(damage, c.damage[id])
+			}
+		}
+	}
+	return damage
+}
+
+// RepairManifest removes the damaged index files from manifest, which BuildRestoredManifests has returned.
+// It returns a description of the loss for the operator, or "" if there is no damage.
+func (c *IndexCheck) RepairManifest(ctx context.Context, manifest *format.Manifest) (string, error) {
+	damage := c.ListDamage(manifest)
+	if len(damage) == 0 {
+		return "", nil
+	}
+	result := tree.RepairResult{Runs: manifest.Runs}
+	if slices.ContainsFunc(manifest.Runs, func(run *formatpb.Run) bool { return c.isDamaged(run.File) }) {
+		losses := &lossChecker{store: c.store, manifest: manifest, isLost: map[string]bool{}}
+		var err error
+		result, err = tree.RepairRuns(ctx, c.store, tree.RepairInput{
+			Manifest: manifest, Runs: openDamagedRuns(ctx, losses), IsDamaged: c.isDamaged,
+			Now: c.runtime.Now().UnixMicro(),
+		})
+		if err != nil {
+			return "", fmt.Errorf("repair the index of partition %v: %w", format.GetRange(manifest), err)
+		}
+	}
+	manifest.Runs = result.Runs
+	c.dropDamagedSections(manifest)
+	return fmt.Sprintf("Partition %v had %d missing or damaged index files (%v). %s",
+		format.GetRange(manifest), len(damage), damage[0], describeLoss(result)), nil
+}
+
+// dropDamagedSections raises the watermark as an expiry does, so that a retry with an SDK's commit ID is
+// refused instead of being applied again.
+func (c *IndexCheck) dropDamagedSections(manifest *format.Manifest) {
+	now := c.runtime.Now().UnixMicro()
+	var kept []*formatpb.DedupSection
+	for _, section := range manifest.DedupSections {
+		if !c.isDamaged(section.File) {
+			kept = append(kept, section)
+			continue
+		}
+		// An ID that is dated in the future must not block correct clients until then.
+		manifest.DedupWatermark = max(manifest.DedupWatermark, min(section.MaxCommitIdTime, now))
+		if deleteTime := section.GetOldestDeleteTime(); deleteTime != 0 && len(kept) > 0 {
+			// The files of the older sections can still have the ID of the deleted session.
+			previous := kept[len(kept)-1]
+			previous.OldestDeleteTime = new(format.GetOlderTime(previous.GetOldestDeleteTime(), deleteTime))
+		}
+	}
+	manifest.DedupSections = kept
+}
+
+func describeLoss(result tree.RepairResult) string {
+	var sentences []string
+	if count := result.IncompleteSessionCount; count > 0 {
+		sentences = append(sentences, fmt.Sprintf("%d sessions have lost messages.", count))
+	}
+	if count := result.UncertainSessionCount; count > 0 {
+		sentences = append(sentences, fmt.Sprintf("%d sessions may have been changed or deleted after their last "+
+			"readable state; each now ends with one unreadable message in %s.",
+			count, strings.Join(result.UncertainKeys, " or ")))
+	}
+	if count := result.UnreadableEntryCount; count > 0 {
+		sentences = append(sentences, fmt.Sprintf("Up to %d sessions whose IDs are unreadable are gone.", count))
+	}
+	if len(sentences) == 0 {
+		sentences = append(sentences, "No session has lost a message with them.")
+	}
+	sentences = append(sentences, "A retry of an earlier request with the caller's own commit_id can be applied again.")
+	return strings.Join(sentences, " ")
+}
