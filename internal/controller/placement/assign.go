@@ -1,9 +1,6 @@
 package placement
 
-import (
-	"os"
-	"slices"
-)
+import "slices"
 
 // epsilon absorbs rounding errors in sums of weights, so that equal loads compare as equal.
 const epsilon = 1e-12
@@ -24,15 +21,6 @@ func AssignPartitions(nodes []Node, weights []float64) []Assignment {
 		combinedWeights[index/countPerNode] += weight
 	}
 	var assignments []Assignment
-	if os.Getenv("QCOMMIT_EXPERIMENT_VARIED_REPLICAS") != "" {
-		// Half of a node's partitions have the next two nodes as followers, and half the previous two.
-		for index := range weights {
-			leader, step := index/countPerNode, 1+index%2*(len(nodes)-2)
-			replicas := [ReplicaCount]int{leader, (leader + step) % len(nodes), (leader + 2*step) % len(nodes)}
-			assignments = append(assignments, Assignment{Replicas: replicas, Leader: leader})
-		}
-		return assignments
-	}
 	for _, assignment := range assignSeparately(nodes, combinedWeights) {
 		assignments = append(assignments, slices.Repeat([]Assignment{assignment}, countPerNode)...)
 	}
