@@ -138,6 +138,13 @@ groups:
         annotations:
           summary: "Compaction, deletion or the scrub fails in {{ $value }} partitions of {{ $labels.instance }}."
           action: "See Failing background work in the runbook."
+      - alert: QcommitNoCapacityForFailure
+        expr: avg_over_time(qcommit_controller_utilization_after_loss[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "After the loss of a {{ $labels.unit }}, the other nodes would lack the CPU for the present load."
+          action: "Add nodes or cores. See Sizing in the deployment guide."
       - alert: QcommitNodeSlow
         expr: qcommit_node_is_slow > 0
         for: 15m

@@ -72,7 +72,8 @@ func fetchStatus(ctx context.Context, flags connectionFlags) (*pb.ClusterStatus,
 func printStatus(output io.Writer, cluster *pb.ClusterStatus, rowLimit int) {
 	view := statusview.New(cluster)
 	printSummary(output, cluster, view)
-	printTable(output, "NODE\tID\tZONE\tSTATE\tREPLICAS\tLEADERS\tCOMMITS/S\tP99\tLOAD/MEAN\tBUFFER\tERASURE\tVERSION",
+	printTable(output,
+		"NODE\tID\tZONE\tSTATE\tREPLICAS\tLEADERS\tCOMMITS/S\tP99\tLOAD/MEAN\tCPU\tBUFFER\tERASURE\tVERSION",
 		view.SelectNodes(rowLimit), len(view.Nodes), formatNodeRow)
 	printTable(output, "PARTITION\tLEADER\tCOMMITS/S\tBACKLOG\tOLDEST\tSTORED\tREPLICAS\tHEALTH",
 		view.SelectPartitions(rowLimit), len(view.Partitions), formatPartitionRow)
@@ -97,6 +98,7 @@ func printSummary(output io.Writer, cluster *pb.ClusterStatus, view statusview.V
 	fmt.Fprintf(output, "Settings    %s\n", formatSettings(cluster.Settings))
 	fmt.Fprintf(output, "Commits/s   %s, written: %s\n", total.CommitRate, total.WriteRate)
 	fmt.Fprintf(output, "Latency     of commits on the slowest node, p50: %s, p99: %s\n", view.CommitP50, view.CommitP99)
+	fmt.Fprintf(output, "CPU         %s\n", view.Capacity)
 	fmt.Fprintf(output, "Backlog     %s, oldest unflushed commit: %s\n", total.Backlog, total.OldestUnflushed)
 	fmt.Fprintf(output, "Stored      %s, oldest pending erasure: %s\n", total.Stored, total.OldestErasure)
 }
@@ -105,7 +107,8 @@ func formatNodeRow(node statusview.Node) []string {
 	return []string{
 		node.Address, node.NodeId, cmp.Or(node.Zone, "-"), node.Health,
 		fmt.Sprint(node.ReplicaCount), fmt.Sprint(node.LeaderCount),
-		node.CommitRate, node.CommitP99, node.RelativeLoad, node.BufferFill, node.OldestErasure, node.Version,
+		node.CommitRate, node.CommitP99, node.RelativeLoad, node.Utilization,
+		node.BufferFill, node.OldestErasure, node.Version,
 	}
 }
 

@@ -7,12 +7,13 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/status"
 	"github.com/qcommit/qcommit/internal/replication"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 type metrics struct {
 	oldestPendingErasure, isSlow       prometheus.Gauge
 	underreplicatedGroups, utilization prometheus.Gauge
-	latencies                          *prometheus.GaugeVec
+	latencies, lossUtilizations        *prometheus.GaugeVec
 
 	mapVersion                                        prometheus.Gauge
 	isLeader, unreachableNodes, unavailablePartitions prometheus.Gauge
@@ -33,7 +34,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Help: "Age of the oldest removal whose bytes may remain. The controller leader includes the silent nodes.",
 		}),
 		isSlow: factory.NewGauge(prometheus.GaugeOpts{
-			Name: "qcommit_node_is_slow", Help: "1 while other replicas lead this node's partitions because it is slow.",
+			Name: "qcommit_node_is_slow", Help: "1 while this node is much slower than the others.",
 		}),
 		utilization: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "qcommit_node_utilization",
@@ -43,6 +44,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "qcommit_node_latency_seconds",
 			Help: "The latencies of the last 4 s by which nodes are compared. 0 without enough samples.",
 		}, []string{"part", "statistic"}),
+		lossUtilizations: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "qcommit_controller_utilization_after_loss",
+			Help: "The predicted utilization of the survivors of a failure. 0 except on the controller leader.",
+		}, []string{"unit"}),
 		underreplicatedGroups: newGauge("underreplicated_groups",
 			"Raft groups with fewer than 3 voters on live nodes. 0 except on the controller leader."),
 		mapVersion:            newGauge("map_version", "Version of this node's cluster map."),
@@ -73,8 +78,10 @@ func (m *metrics) setLatencies(latencies replication.Latencies, record *clusterm
 // setLeader updates the leader's gauges. l is nil on any other node.
 func (m *metrics) setLeader(l *leader) {
 	var isLeader, unreachableCount, unavailableCount, underreplicatedCount float64
+	var capacity *pb.Capacity
 	if l != nil {
 		isLeader = 1
+		capacity = status.GetCapacity(l.clusterMap, l.observations)
 		for _, node := range l.clusterMap.Nodes {
 			if clustermap.OccupiesAddress(node) && l.observations.reports[node.Id] == nil {
 				unreachableCount++
@@ -91,6 +98,8 @@ func (m *metrics) setLeader(l *leader) {
 			}
 		}
 	}
+	m.lossUtilizations.WithLabelValues("node").Set(capacity.GetUtilizationAfterNodeLoss())
+	m.lossUtilizations.WithLabelValues("zone").Set(capacity.GetUtilizationAfterZoneLoss())
 	m.isLeader.Set(isLeader)
 	m.underreplicatedGroups.Set(underreplicatedCount)
 	m.unreachableNodes.Set(unreachableCount)

@@ -254,6 +254,8 @@ type ClusterStatus struct {
 	UnknownPartitionCount uint32 `protobuf:"varint,8,opt,name=unknown_partition_count,json=unknownPartitionCount,proto3" json:"unknown_partition_count,omitempty"`
 	// Absent until a new or upgraded cluster has adopted its first settings.
 	Settings *ClusterSettings `protobuf:"bytes,12,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Absent while it is unknown.
+	Capacity *Capacity `protobuf:"bytes,40,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// The called node reaches neither the controller nor most nodes. A partition without a leader_address
 	// may then have a leader, and an unreachable node may be healthy.
 	IsNodeIsolated bool `protobuf:"varint,13,opt,name=is_node_isolated,json=isNodeIsolated,proto3" json:"is_node_isolated,omitempty"`
@@ -354,11 +356,80 @@ func (x *ClusterStatus) GetSettings() *ClusterSettings {
 	return nil
 }
 
+func (x *ClusterStatus) GetCapacity() *Capacity {
+	if x != nil {
+		return x.Capacity
+	}
+	return nil
+}
+
 func (x *ClusterStatus) GetIsNodeIsolated() bool {
 	if x != nil {
 		return x.IsNodeIsolated
 	}
 	return false
+}
+
+// Capacity holds mean utilizations of the live nodes. Above 1, the survivors could not serve the present load.
+type Capacity struct {
+	state                    protoimpl.MessageState `protogen:"open.v1"`
+	Utilization              float64                `protobuf:"fixed64,1,opt,name=utilization,proto3" json:"utilization,omitempty"`
+	UtilizationAfterNodeLoss float64                `protobuf:"fixed64,2,opt,name=utilization_after_node_loss,json=utilizationAfterNodeLoss,proto3" json:"utilization_after_node_loss,omitempty"`
+	// For the largest zone. 0 with fewer than three zones, where that loss would end quorums.
+	UtilizationAfterZoneLoss float64 `protobuf:"fixed64,3,opt,name=utilization_after_zone_loss,json=utilizationAfterZoneLoss,proto3" json:"utilization_after_zone_loss,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
+}
+
+func (x *Capacity) Reset() {
+	*x = Capacity{}
+	mi := &file_qcommit_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Capacity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Capacity) ProtoMessage() {}
+
+func (x *Capacity) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Capacity.ProtoReflect.Descriptor instead.
+func (*Capacity) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Capacity) GetUtilization() float64 {
+	if x != nil {
+		return x.Utilization
+	}
+	return 0
+}
+
+func (x *Capacity) GetUtilizationAfterNodeLoss() float64 {
+	if x != nil {
+		return x.UtilizationAfterNodeLoss
+	}
+	return 0
+}
+
+func (x *Capacity) GetUtilizationAfterZoneLoss() float64 {
+	if x != nil {
+		return x.UtilizationAfterZoneLoss
+	}
+	return 0
 }
 
 type Problem struct {
@@ -375,7 +446,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[4]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +458,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[4]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +471,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Problem) GetCode() string {
@@ -437,7 +508,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[5]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +520,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[5]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +533,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ControllerStatus) GetLeaderAddress() string {
@@ -502,9 +573,11 @@ type NodeStatus struct {
 	CommitsPerS float64 `protobuf:"fixed64,9,opt,name=commits_per_s,json=commitsPerS,proto3" json:"commits_per_s,omitempty"`
 	// The node's load divided by the mean load.
 	RelativeLoad float64 `protobuf:"fixed64,10,opt,name=relative_load,json=relativeLoad,proto3" json:"relative_load,omitempty"`
+	// The used fraction of the CPU time that is available to the node, or of its event loop if that is more. 0 if unknown.
+	Utilization float64 `protobuf:"fixed64,40,opt,name=utilization,proto3" json:"utilization,omitempty"`
 	// The fraction of --buffer-limit that is in use.
 	BufferFill float64 `protobuf:"fixed64,11,opt,name=buffer_fill,json=bufferFill,proto3" json:"buffer_fill,omitempty"`
-	// Unless empty, the node is slower than the others in this way, and other replicas lead its partitions.
+	// Unless empty, the node is slower than the others in this way, and leads only what they have no room for.
 	SlowReason string `protobuf:"bytes,12,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
 	// The version of the node's binary. Empty if it is unknown.
 	Version string `protobuf:"bytes,13,opt,name=version,proto3" json:"version,omitempty"`
@@ -522,7 +595,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[6]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +607,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[6]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +620,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeStatus) GetNodeId() string {
@@ -620,6 +693,13 @@ func (x *NodeStatus) GetRelativeLoad() float64 {
 	return 0
 }
 
+func (x *NodeStatus) GetUtilization() float64 {
+	if x != nil {
+		return x.Utilization
+	}
+	return 0
+}
+
 func (x *NodeStatus) GetBufferFill() float64 {
 	if x != nil {
 		return x.BufferFill
@@ -680,7 +760,7 @@ type LatencyQuantiles struct {
 
 func (x *LatencyQuantiles) Reset() {
 	*x = LatencyQuantiles{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[7]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +772,7 @@ func (x *LatencyQuantiles) String() string {
 func (*LatencyQuantiles) ProtoMessage() {}
 
 func (x *LatencyQuantiles) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[7]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +785,7 @@ func (x *LatencyQuantiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyQuantiles.ProtoReflect.Descriptor instead.
 func (*LatencyQuantiles) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LatencyQuantiles) GetP50Ms() float64 {
@@ -746,7 +826,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +838,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +851,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PartitionStatus) GetFirstHash() string {
@@ -859,7 +939,7 @@ type BucketDamage struct {
 
 func (x *BucketDamage) Reset() {
 	*x = BucketDamage{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +951,7 @@ func (x *BucketDamage) String() string {
 func (*BucketDamage) ProtoMessage() {}
 
 func (x *BucketDamage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +964,7 @@ func (x *BucketDamage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketDamage.ProtoReflect.Descriptor instead.
 func (*BucketDamage) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BucketDamage) GetObjectCount() uint32 {
@@ -931,7 +1011,7 @@ type PartitionUsage struct {
 
 func (x *PartitionUsage) Reset() {
 	*x = PartitionUsage{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1023,7 @@ func (x *PartitionUsage) String() string {
 func (*PartitionUsage) ProtoMessage() {}
 
 func (x *PartitionUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1036,7 @@ func (x *PartitionUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionUsage.ProtoReflect.Descriptor instead.
 func (*PartitionUsage) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PartitionUsage) GetCommitsPerS() float64 {
@@ -1013,7 +1093,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1105,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1118,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DecommissionRequest) GetNode() string {
@@ -1070,7 +1150,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1162,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1175,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DecommissionResponse) GetNodeId() string {
@@ -1150,7 +1230,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1242,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1255,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClusterSettings) GetRevision() uint64 {
@@ -1218,7 +1298,7 @@ type ChangeSettingsRequest struct {
 
 func (x *ChangeSettingsRequest) Reset() {
 	*x = ChangeSettingsRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1310,7 @@ func (x *ChangeSettingsRequest) String() string {
 func (*ChangeSettingsRequest) ProtoMessage() {}
 
 func (x *ChangeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1323,7 @@ func (x *ChangeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangeSettingsRequest) GetSettings() *ClusterSettings {
@@ -1270,7 +1350,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1362,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1375,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SplitRequest) GetHash() string {
@@ -1316,7 +1396,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1408,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1421,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SplitResponse) GetLeftFirstHash() string {
@@ -1375,7 +1455,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1467,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1480,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecoverRequest) GetLostNodes() []string {
@@ -1443,7 +1523,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1535,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1548,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecoverResponse) GetLostNodeIds() []string {
@@ -1509,7 +1589,7 @@ type RecoveredGroup struct {
 
 func (x *RecoveredGroup) Reset() {
 	*x = RecoveredGroup{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[19]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1601,7 @@ func (x *RecoveredGroup) String() string {
 func (*RecoveredGroup) ProtoMessage() {}
 
 func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[19]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1614,7 @@ func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredGroup.ProtoReflect.Descriptor instead.
 func (*RecoveredGroup) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecoveredGroup) GetName() string {
@@ -1591,7 +1671,7 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"node_count\x18\x03 \x01(\rR\tnodeCount\x12'\n" +
 	"\x0fpartition_count\x18\x04 \x01(\rR\x0epartitionCount\x12\x1a\n" +
 	"\bwarnings\x18\x05 \x03(\tR\bwarnings\"\x12\n" +
-	"\x10GetStatusRequest\"\xf4\x03\n" +
+	"\x10GetStatusRequest\"\xa6\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1d\n" +
@@ -1607,8 +1687,13 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"partitions\x120\n" +
 	"\x05total\x18\a \x01(\v2\x1a.qcommit.v1.PartitionUsageR\x05total\x126\n" +
 	"\x17unknown_partition_count\x18\b \x01(\rR\x15unknownPartitionCount\x127\n" +
-	"\bsettings\x18\f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\x12(\n" +
-	"\x10is_node_isolated\x18\r \x01(\bR\x0eisNodeIsolated\"O\n" +
+	"\bsettings\x18\f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\x120\n" +
+	"\bcapacity\x18( \x01(\v2\x14.qcommit.v1.CapacityR\bcapacity\x12(\n" +
+	"\x10is_node_isolated\x18\r \x01(\bR\x0eisNodeIsolated\"\xaa\x01\n" +
+	"\bCapacity\x12 \n" +
+	"\vutilization\x18\x01 \x01(\x01R\vutilization\x12=\n" +
+	"\x1butilization_after_node_loss\x18\x02 \x01(\x01R\x18utilizationAfterNodeLoss\x12=\n" +
+	"\x1butilization_after_zone_loss\x18\x03 \x01(\x01R\x18utilizationAfterZoneLoss\"O\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
@@ -1617,7 +1702,7 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
-	"mapVersion\"\xe1\x04\n" +
+	"mapVersion\"\x83\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
@@ -1631,7 +1716,8 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"peer_count\x18\b \x01(\rR\tpeerCount\x12\"\n" +
 	"\rcommits_per_s\x18\t \x01(\x01R\vcommitsPerS\x12#\n" +
 	"\rrelative_load\x18\n" +
-	" \x01(\x01R\frelativeLoad\x12\x1f\n" +
+	" \x01(\x01R\frelativeLoad\x12 \n" +
+	"\vutilization\x18( \x01(\x01R\vutilization\x12\x1f\n" +
 	"\vbuffer_fill\x18\v \x01(\x01R\n" +
 	"bufferFill\x12\x1f\n" +
 	"\vslow_reason\x18\f \x01(\tR\n" +
@@ -1731,58 +1817,60 @@ func file_qcommit_v1_admin_proto_rawDescGZIP() []byte {
 	return file_qcommit_v1_admin_proto_rawDescData
 }
 
-var file_qcommit_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_qcommit_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_qcommit_v1_admin_proto_goTypes = []any{
 	(*InitializeRequest)(nil),     // 0: qcommit.v1.InitializeRequest
 	(*InitializeResponse)(nil),    // 1: qcommit.v1.InitializeResponse
 	(*GetStatusRequest)(nil),      // 2: qcommit.v1.GetStatusRequest
 	(*ClusterStatus)(nil),         // 3: qcommit.v1.ClusterStatus
-	(*Problem)(nil),               // 4: qcommit.v1.Problem
-	(*ControllerStatus)(nil),      // 5: qcommit.v1.ControllerStatus
-	(*NodeStatus)(nil),            // 6: qcommit.v1.NodeStatus
-	(*LatencyQuantiles)(nil),      // 7: qcommit.v1.LatencyQuantiles
-	(*PartitionStatus)(nil),       // 8: qcommit.v1.PartitionStatus
-	(*BucketDamage)(nil),          // 9: qcommit.v1.BucketDamage
-	(*PartitionUsage)(nil),        // 10: qcommit.v1.PartitionUsage
-	(*DecommissionRequest)(nil),   // 11: qcommit.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),  // 12: qcommit.v1.DecommissionResponse
-	(*ClusterSettings)(nil),       // 13: qcommit.v1.ClusterSettings
-	(*ChangeSettingsRequest)(nil), // 14: qcommit.v1.ChangeSettingsRequest
-	(*SplitRequest)(nil),          // 15: qcommit.v1.SplitRequest
-	(*SplitResponse)(nil),         // 16: qcommit.v1.SplitResponse
-	(*RecoverRequest)(nil),        // 17: qcommit.v1.RecoverRequest
-	(*RecoverResponse)(nil),       // 18: qcommit.v1.RecoverResponse
-	(*RecoveredGroup)(nil),        // 19: qcommit.v1.RecoveredGroup
+	(*Capacity)(nil),              // 4: qcommit.v1.Capacity
+	(*Problem)(nil),               // 5: qcommit.v1.Problem
+	(*ControllerStatus)(nil),      // 6: qcommit.v1.ControllerStatus
+	(*NodeStatus)(nil),            // 7: qcommit.v1.NodeStatus
+	(*LatencyQuantiles)(nil),      // 8: qcommit.v1.LatencyQuantiles
+	(*PartitionStatus)(nil),       // 9: qcommit.v1.PartitionStatus
+	(*BucketDamage)(nil),          // 10: qcommit.v1.BucketDamage
+	(*PartitionUsage)(nil),        // 11: qcommit.v1.PartitionUsage
+	(*DecommissionRequest)(nil),   // 12: qcommit.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),  // 13: qcommit.v1.DecommissionResponse
+	(*ClusterSettings)(nil),       // 14: qcommit.v1.ClusterSettings
+	(*ChangeSettingsRequest)(nil), // 15: qcommit.v1.ChangeSettingsRequest
+	(*SplitRequest)(nil),          // 16: qcommit.v1.SplitRequest
+	(*SplitResponse)(nil),         // 17: qcommit.v1.SplitResponse
+	(*RecoverRequest)(nil),        // 18: qcommit.v1.RecoverRequest
+	(*RecoverResponse)(nil),       // 19: qcommit.v1.RecoverResponse
+	(*RecoveredGroup)(nil),        // 20: qcommit.v1.RecoveredGroup
 }
 var file_qcommit_v1_admin_proto_depIdxs = []int32{
-	4,  // 0: qcommit.v1.ClusterStatus.problems:type_name -> qcommit.v1.Problem
-	5,  // 1: qcommit.v1.ClusterStatus.controller:type_name -> qcommit.v1.ControllerStatus
-	6,  // 2: qcommit.v1.ClusterStatus.nodes:type_name -> qcommit.v1.NodeStatus
-	8,  // 3: qcommit.v1.ClusterStatus.partitions:type_name -> qcommit.v1.PartitionStatus
-	10, // 4: qcommit.v1.ClusterStatus.total:type_name -> qcommit.v1.PartitionUsage
-	13, // 5: qcommit.v1.ClusterStatus.settings:type_name -> qcommit.v1.ClusterSettings
-	7,  // 6: qcommit.v1.NodeStatus.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
-	10, // 7: qcommit.v1.PartitionStatus.usage:type_name -> qcommit.v1.PartitionUsage
-	9,  // 8: qcommit.v1.PartitionStatus.damage:type_name -> qcommit.v1.BucketDamage
-	13, // 9: qcommit.v1.ChangeSettingsRequest.settings:type_name -> qcommit.v1.ClusterSettings
-	19, // 10: qcommit.v1.RecoverResponse.groups:type_name -> qcommit.v1.RecoveredGroup
-	0,  // 11: qcommit.v1.Admin.Initialize:input_type -> qcommit.v1.InitializeRequest
-	2,  // 12: qcommit.v1.Admin.GetStatus:input_type -> qcommit.v1.GetStatusRequest
-	11, // 13: qcommit.v1.Admin.Decommission:input_type -> qcommit.v1.DecommissionRequest
-	14, // 14: qcommit.v1.Admin.ChangeSettings:input_type -> qcommit.v1.ChangeSettingsRequest
-	15, // 15: qcommit.v1.Admin.Split:input_type -> qcommit.v1.SplitRequest
-	17, // 16: qcommit.v1.Admin.Recover:input_type -> qcommit.v1.RecoverRequest
-	1,  // 17: qcommit.v1.Admin.Initialize:output_type -> qcommit.v1.InitializeResponse
-	3,  // 18: qcommit.v1.Admin.GetStatus:output_type -> qcommit.v1.ClusterStatus
-	12, // 19: qcommit.v1.Admin.Decommission:output_type -> qcommit.v1.DecommissionResponse
-	13, // 20: qcommit.v1.Admin.ChangeSettings:output_type -> qcommit.v1.ClusterSettings
-	16, // 21: qcommit.v1.Admin.Split:output_type -> qcommit.v1.SplitResponse
-	18, // 22: qcommit.v1.Admin.Recover:output_type -> qcommit.v1.RecoverResponse
-	17, // [17:23] is the sub-list for method output_type
-	11, // [11:17] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 0: qcommit.v1.ClusterStatus.problems:type_name -> qcommit.v1.Problem
+	6,  // 1: qcommit.v1.ClusterStatus.controller:type_name -> qcommit.v1.ControllerStatus
+	7,  // 2: qcommit.v1.ClusterStatus.nodes:type_name -> qcommit.v1.NodeStatus
+	9,  // 3: qcommit.v1.ClusterStatus.partitions:type_name -> qcommit.v1.PartitionStatus
+	11, // 4: qcommit.v1.ClusterStatus.total:type_name -> qcommit.v1.PartitionUsage
+	14, // 5: qcommit.v1.ClusterStatus.settings:type_name -> qcommit.v1.ClusterSettings
+	4,  // 6: qcommit.v1.ClusterStatus.capacity:type_name -> qcommit.v1.Capacity
+	8,  // 7: qcommit.v1.NodeStatus.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
+	11, // 8: qcommit.v1.PartitionStatus.usage:type_name -> qcommit.v1.PartitionUsage
+	10, // 9: qcommit.v1.PartitionStatus.damage:type_name -> qcommit.v1.BucketDamage
+	14, // 10: qcommit.v1.ChangeSettingsRequest.settings:type_name -> qcommit.v1.ClusterSettings
+	20, // 11: qcommit.v1.RecoverResponse.groups:type_name -> qcommit.v1.RecoveredGroup
+	0,  // 12: qcommit.v1.Admin.Initialize:input_type -> qcommit.v1.InitializeRequest
+	2,  // 13: qcommit.v1.Admin.GetStatus:input_type -> qcommit.v1.GetStatusRequest
+	12, // 14: qcommit.v1.Admin.Decommission:input_type -> qcommit.v1.DecommissionRequest
+	15, // 15: qcommit.v1.Admin.ChangeSettings:input_type -> qcommit.v1.ChangeSettingsRequest
+	16, // 16: qcommit.v1.Admin.Split:input_type -> qcommit.v1.SplitRequest
+	18, // 17: qcommit.v1.Admin.Recover:input_type -> qcommit.v1.RecoverRequest
+	1,  // 18: qcommit.v1.Admin.Initialize:output_type -> qcommit.v1.InitializeResponse
+	3,  // 19: qcommit.v1.Admin.GetStatus:output_type -> qcommit.v1.ClusterStatus
+	13, // 20: qcommit.v1.Admin.Decommission:output_type -> qcommit.v1.DecommissionResponse
+	14, // 21: qcommit.v1.Admin.ChangeSettings:output_type -> qcommit.v1.ClusterSettings
+	17, // 22: qcommit.v1.Admin.Split:output_type -> qcommit.v1.SplitResponse
+	19, // 23: qcommit.v1.Admin.Recover:output_type -> qcommit.v1.RecoverResponse
+	18, // [18:24] is the sub-list for method output_type
+	12, // [12:18] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_v1_admin_proto_init() }
@@ -1796,7 +1884,7 @@ func file_qcommit_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_v1_admin_proto_rawDesc), len(file_qcommit_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

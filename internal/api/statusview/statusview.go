@@ -25,6 +25,8 @@ type View struct {
 	LiveNodeCount, LedPartitionCount int
 	// Versions lists the versions of the live nodes.
 	Versions string
+	// Capacity says whether the cluster can lose a node or a zone at its present load.
+	Capacity string
 	// CommitP50 and CommitP99 are the highest values of any node.
 	CommitP50, CommitP99 string
 }
@@ -37,6 +39,7 @@ type Usage struct {
 // Node is one row of the node table.
 type Node struct {
 	*pb.NodeStatus
+	Utilization                                                          string
 	Health, Version, CommitRate, RelativeLoad, BufferFill, OldestErasure string
 	CommitP99                                                            string
 	IsHealthy                                                            bool
@@ -72,6 +75,7 @@ func New(status *pb.ClusterStatus) View {
 			view.LedPartitionCount++
 		}
 	}
+	view.Capacity = formatCapacity(status.GetCapacity())
 	view.Versions = formatVersions(versionCounts)
 	view.Total = formatUsage(status.GetTotal(), view.LedPartitionCount, len(view.Partitions))
 	view.CommitP50, view.CommitP99 = formatLatency(p50Ms), formatLatency(p99Ms)
@@ -95,7 +99,7 @@ func isReporting(node *pb.NodeStatus) bool {
 func newNode(node *pb.NodeStatus) Node {
 	row := Node{
 		NodeStatus: node, Health: node.State, Version: cmp.Or(node.Version, Unknown),
-		CommitRate: Unknown, RelativeLoad: Unknown, BufferFill: Unknown, CommitP99: Unknown,
+		CommitRate: Unknown, RelativeLoad: Unknown, Utilization: Unknown, BufferFill: Unknown, CommitP99: Unknown,
 		OldestErasure: formatAge(node.OldestPendingErasureAgeMs),
 		IsHealthy:     node.State == "live" && len(node.ProblemCodes) == 0 && node.SlowReason == "",
 	}
@@ -107,6 +111,9 @@ func newNode(node *pb.NodeStatus) Node {
 	if isReporting(node) {
 		row.CommitRate = fmt.Sprintf("%.0f", node.CommitsPerS)
 		row.CommitP99 = formatLatency(node.CommitLatency.GetP99Ms())
+		if node.Utilization > 0 {
+			row.Utilization = fmt.Sprintf("%.0f%%", 100*node.Utilization)
+		}
 		row.RelativeLoad = fmt.Sprintf("%.2f", node.RelativeLoad)
 		row.BufferFill = fmt.Sprintf("%.0f%%", 100*node.BufferFill)
 	} else if node.OldestPendingErasureAgeMs == 0 {

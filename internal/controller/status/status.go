@@ -53,6 +53,7 @@ func BuildStatus(input Input) *pb.ClusterStatus {
 		}
 	}
 	status.Settings = input.Settings
+	status.Capacity = GetCapacity(input.Map, input.Observations)
 	status.IsNodeIsolated = input.IsolatedNode != nil
 	status.Nodes = buildNodes(input)
 	for _, node := range status.Nodes {
@@ -138,6 +139,7 @@ func buildNodes(input Input) (nodes []*pb.NodeStatus) {
 		if report.GetHasSetAsideLog() { // It can have the bytes of any earlier removal.
 			node.OldestPendingErasureAgeMs = max(1, node.OldestPendingErasureAgeMs)
 		}
+		node.Utilization = report.GetUtilization()
 		node.PeerCount = uint32(layout.GetUsage(index).GetPeerCount())
 		node.RelativeLoad, node.BufferFill = layout.GetRelativeLoad(index), report.GetBufferFill()
 		nodes, byID[record.Id] = append(nodes, node), node

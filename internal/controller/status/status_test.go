@@ -131,3 +131,19 @@ func TestNodeWithOtherTokensIsNamedInLargeCluster(t *testing.T) {
 		t.Errorf("got problems %v, expected tokens_differ with node77:1 first", status.Problems)
 	}
 }
+
+func TestCapacityDividesTheWorkAmongTheSurvivors(t *testing.T) {
+	status := buildTestStatus(7, func(o *fakeObservations) {
+		delete(o.nodes, 7)
+		for id, report := range o.nodes {
+			report.Utilization, report.Node.Zone = 0.75, fmt.Sprint(id%3)
+		}
+	})
+	capacity := status.Capacity
+	if capacity.Utilization != 0.75 || capacity.UtilizationAfterNodeLoss != 0.9 || capacity.UtilizationAfterZoneLoss != 1.125 {
+		t.Errorf("got capacity %v, expected the work of 4.5 nodes on 6, 5 and 4", capacity)
+	}
+	if status := buildTestStatus(3, func(o *fakeObservations) { o.nodes[1].Utilization = 0.5 }); status.Capacity != nil {
+		t.Errorf("got capacity %v, although two nodes report no utilization", status.Capacity)
+	}
+}
