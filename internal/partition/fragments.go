@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -84,6 +85,16 @@ func (p *partition) GetCheckpointVersion() uint32 {
 	return 1
 }
 
+// readPayloadSize returns the size of the result of readPayload, without reading a fragment.
+func (v *sessionView) readPayloadSize(r *indexedRecord) (int, error) {
+	if r.flags&isFragmented == 0 {
+		return int(r.payloadSize), nil
+	}
+	encodedList, err := v.log.ReadEntryData(r.entryIndex, int(r.payloadOffset), int(r.payloadSize))
+	size, _ := binary.Uvarint(encodedList)
+	return int(size), err
+}
+
 // readPayload returns the payload of an unflushed commit.
 func (v *sessionView) readPayload(r *indexedRecord) ([]byte, error) {
 	if v.isMemoryOnly {
@@ -91,7 +102,8 @@ func (v *sessionView) readPayload(r *indexedRecord) ([]byte, error) {
 	}
 	data, err := v.log.ReadEntryData(r.entryIndex, int(r.payloadOffset), int(r.payloadSize))
 	if err != nil || r.flags&isFragmented == 0 {
-		return data, err
+		// A slice would retain the whole log entry, which can be a thousand times the reserved size.
+		return bytes.Clone(data), err
 	}
 	return joinFragments(data, 0, r.entryIndex, func(index uint64) ([]byte, error) {
 		entries, err := v.log.ReadEntries(index, index+1)

@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/payload"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
@@ -19,8 +20,7 @@ import (
 )
 
 const (
-	// pageSize is the decoded size at which a read page ends, after a whole commit.
-	pageSize = 4 << 20
+	pageSize = backend.PageSize
 	// messageOverhead counts toward pageSize, so that empty messages fill a page too.
 	messageOverhead = 32
 	// minEncodedCommitSize is the mean commit size below which payloads cost more than plain messages.
@@ -214,9 +214,15 @@ func (v *sessionView) collectCommits(ctx context.Context, sessionID string, low,
 			return nil, fmt.Errorf("the index has no commit for message %d", low)
 		}
 	}
+	if collected.nextIndex < flushedHigh {
+		return collected, nil
+	}
+	if err := v.reservePayloads(ctx, collected.size, buffered); err != nil {
+		return nil, err
+	}
 	collected.commits = slices.Grow(collected.commits, len(buffered))
 	for _, commit := range slices.Backward(buffered) {
-		if collected.size >= pageSize || collected.nextIndex < flushedHigh {
+		if collected.size >= pageSize {
 			break
 		}
 		data, err := v.readPayload(commit.indexedRecord)
@@ -228,4 +234,23 @@ func (v *sessionView) collectCommits(ctx context.Context, sessionID string, low,
 		}
 	}
 	return collected, nil
+}
+
+// reservePayloads reserves a page of size bytes plus the unflushed commits that it may take. Their decoded size
+// is known only once they are loaded, and is reserved before they are decoded.
+func (v *sessionView) reservePayloads(ctx context.Context, size int, buffered []liveCommit) error {
+	if v.isMemoryOnly {
+		return nil // Such a read copies no payload.
+	}
+	for _, commit := range slices.Backward(buffered) {
+		if size >= pageSize {
+			break
+		}
+		payloadSize, err := v.readPayloadSize(commit.indexedRecord)
+		if err != nil {
+			return err
+		}
+		size += payloadSize + messageOverhead*int(commit.messageCount)
+	}
+	return backend.ReserveLoadMemory(ctx, size)
 }

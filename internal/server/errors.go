@@ -37,12 +37,6 @@ var errorStatuses = map[pb.ErrorCode]struct {
 	pb.ErrorCode_ERROR_CODE_DATA_LOSS:         {http.StatusInternalServerError, codes.DataLoss},
 }
 
-func newOverloadError(subject string, limit int) *pb.Error {
-	err := pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node is overloaded: the limit of %d %s is reached", limit, subject)
-	err.RetryAfterMs = 100
-	return err
-}
-
 // convertError returns the API error for err, or nil. Any other error becomes UNAVAILABLE, so a
 // submitted write must report its own OUTCOME_UNKNOWN.
 func convertError(err error) *pb.Error {

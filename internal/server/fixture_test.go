@@ -315,20 +315,25 @@ func receiveResponses(t testing.TB, stream pb.Sessions_StreamClient, count int) 
 func (f *fixture) waitUntilReleased(t *testing.T) {
 	t.Helper()
 	s := f.server
-	waitUntil(t, "all memory is released", func() bool {
-		for _, b := range []*budget{
-			s.streamBudgets.requests, s.streamBudgets.responses, s.unaryBudgets.requests, s.unaryBudgets.responses,
-			s.gateway.budgets.requests, s.gateway.budgets.responses,
-		} {
-			for index := range b {
-				if !b[index].available.TryAcquire(int64(b[index].capacity)) {
-					return false
-				}
-				b[index].available.Release(int64(b[index].capacity))
-			}
-		}
-		return true
-	})
+	var limiters []*limiter
+	for _, r := range []*resources{s.streamResources, s.gatewayResources, s.unaryResources} {
+		limiters = slices.Concat(limiters, []*limiter{r.execution, r.lists, r.calls}, r.requests[:], r.responses[:])
+	}
+	for _, l := range limiters {
+		waitUntil(t, "all capacity is released", func() bool { return l.getHeldCost() == 0 && l.countWaiters() == 0 })
+	}
+}
+
+func (l *limiter) getHeldCost() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.queue.GetHeldCost()
+}
+
+func (l *limiter) countWaiters() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.queue.CountWaiters()
 }
 
 func (b *memoryBackend) Submit(submissions ...backend.Submission) {

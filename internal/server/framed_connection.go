@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -40,10 +39,10 @@ type framedConnection struct {
 	inputError error
 }
 
-func (c *framedConnection) openStream(s *Server, tracked *trackedConnection, credential security.Credential) {
+func (c *framedConnection) openStream(s *Server, origin *caller, credential security.Credential) {
 	ctx, cancel := context.WithCancel(context.Background())
 	c.release = cancel
-	c.stream = s.newStream(ctx, tracked, credential, c.wakeSender)
+	c.stream = s.newStream(ctx, origin, credential, c.wakeSender)
 	stop := c.finishAtShutdown()
 	context.AfterFunc(ctx, func() { stop() })
 }
@@ -61,17 +60,20 @@ func (c *framedConnection) HandleInput(input []byte) int {
 			break
 		}
 		work += frameWork
-		requests := c.server.streamBudgets.requests
-		if work > maxInlineWork || !c.outbox.hasCapacity() || !requests.tryAcquire(len(batch)) {
+		if work > maxInlineWork || !c.outbox.hasCapacity() {
 			break
 		}
-		buffer := newRequestBuffer(requests, len(batch))
+		buffer, isAcquired := c.tryAcquireRequestBuffer(len(batch))
+		if !isAcquired {
+			break
+		}
 		copy(*buffer.data, batch)
 		if c.inputError = c.processBatch(buffer, c.server.intake.addSubmission); c.inputError != nil {
 			break
 		}
 		rest = rest[framing.HeaderSize+len(batch):]
 	}
+	c.connection.PauseInput(c.getPause())
 	return len(input) - len(rest)
 }
 
@@ -83,33 +85,35 @@ func (c *framedConnection) ReceiveMessage(source io.Reader) error {
 	return c.receiveBatch(func() (requestBuffer, error) { return c.receiveFrame(source) })
 }
 
-// receiveFrame reserves memory only after smallSizeLimit bytes of the frame have arrived.
+// receiveFrame reserves memory only after headSize bytes of the frame have arrived.
 func (c *framedConnection) receiveFrame(source io.Reader) (requestBuffer, error) {
 	c.extendReadDeadline()
 	size, err := framing.ReadSize(source, maxRequestSize)
 	if err != nil {
 		return requestBuffer{}, err
 	}
-	head := grpccodec.BufferPool.Get(min(size, smallSizeLimit))
+	head := grpccodec.BufferPool.Get(min(size, headSize))
 	defer grpccodec.BufferPool.Put(head)
 	if _, err := io.ReadFull(source, *head); err != nil {
 		return requestBuffer{}, err
 	}
-	buffer, err := acquireRequestBuffer(c.ctx, c.server.streamBudgets.requests, size)
+	buffer, err := c.acquireRequestBuffer(c.ctx, size, headSize)
 	if err != nil {
 		return requestBuffer{}, err
 	}
-	headSize := copy(*buffer.data, *head)
-	if size > headSize {
-		defer buffer.budget.startTransfer(c.tracked, size)()
-	}
-	for chunk := range slices.Chunk((*buffer.data)[headSize:], transferChunkSize) {
-		c.tracked.recordActivity()
-		c.extendReadDeadline()
-		if _, err := io.ReadFull(source, chunk); err != nil {
+	copy(*buffer.data, *head)
+	c.tracked.input.startTransfer()
+	defer c.tracked.input.endTransfer()
+	for offset := len(*head); offset < size; offset += minProgressSize {
+		if offset%transferChunkSize == headSize {
+			c.tracked.recordActivity()
+			c.extendReadDeadline()
+		}
+		if _, err := io.ReadFull(source, (*buffer.data)[offset:min(offset+minProgressSize, size)]); err != nil {
 			buffer.release()
 			return requestBuffer{}, err
 		}
+		c.tracked.input.addBytes(minProgressSize)
 	}
 	return buffer, nil
 }
@@ -141,6 +145,8 @@ func (c *framedConnection) close(err error) {
 func (c *framedConnection) wakeSender(isOnEventLoop bool) {
 	switch {
 	case c.wakeCount.Add(1) > 1:
+	case isOnEventLoop && c.getPause() > 0:
+		time.AfterFunc(c.getPause(), func() { c.server.intake.queueSend(c) })
 	case isOnEventLoop && c.server.intake.isBusy.Load():
 		c.server.intake.queueSend(c)
 	default:
@@ -183,12 +189,12 @@ func (c *framedConnection) encodeBatch(size int) *[]byte {
 // finishSending writes the unwritten data of the connection and frame, and then continues as the sender.
 func (c *framedConnection) finishSending(frame *[]byte) {
 	deadline := time.Now().Add(getSendTimeout(c.server.options.StallTimeout, len(*frame)))
-	endTransfers := startTransfers(c.tracked, c.outbox.reservations...)
+	c.tracked.output.startTransfer()
 	err := cmp.Or(c.connection.SetWriteDeadline(deadline), c.connection.Flush())
 	if err == nil {
 		_, err = c.tracked.Write(*frame)
 	}
-	endTransfers()
+	c.tracked.output.endTransfer()
 	grpccodec.BufferPool.Put(frame)
 	c.outbox.releaseBatch()
 	if err != nil {

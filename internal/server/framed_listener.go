@@ -30,7 +30,7 @@ func (s *Server) acceptFramedConnection(socket net.Conn) {
 		return
 	}
 	c := &framedConnection{connection: connection}
-	c.openStream(s, tracked, credential)
+	c.openStream(s, s.newCaller(protocolStream, principal, tracked), credential)
 	c.applyHello(&hello, principal)
 	if err := s.intake.poller.Add(connection, c); err != nil {
 		c.HandleClose(err)

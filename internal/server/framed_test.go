@@ -59,6 +59,7 @@ func TestFramedProtocol(t *testing.T) {
 	t.Run("refusals", TestStreamRefusesSingleRequests)
 	t.Run("ping and subscription", TestStreamPingAndSubscription)
 	t.Run("request count", TestStreamBoundsRequestCount)
+	t.Run("waiting writes", TestWaitingWritesAreServedInOrder)
 	t.Run("large commits", TestLargeCommitsAreBoundedAndDoNotBlockSmallOnes)
 	t.Run("client that does not read", TestClientThatDoesNotReadIsDisconnected)
 	t.Run("reads beyond the budget", TestReadsBeyondTheBudgetComplete)

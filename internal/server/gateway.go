@@ -10,20 +10,14 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-const (
-	// maxForwarderCount is the number of tokens that get their own connections to the leaders, and with them
-	// their own concurrency limit there. Further tokens share one more forwarder.
-	maxForwarderCount = 8
-	// forwardedWriteOverhead is the memory of a forwarded write besides its content.
-	forwardedWriteOverhead = 1 << 10
-)
+// maxForwarderCount is the number of tokens that get their own connections to the leaders, and with them
+// their own part of the capacity there. Further tokens share one more forwarder.
+const maxForwarderCount = 8
 
 // gateway bounds the connections in a large cluster. A client gets a partition map that names a few nodes, and
 // those forward every request of its connections, over connections that all their clients share.
 type gateway struct {
 	options Options
-	// budgets is separate from Server.streamBudgets for the same reason as Server.unaryBudgets.
-	budgets budgets
 	layout  atomic.Pointer[gatewayLayout]
 
 	mutex      sync.Mutex // guards forwarders, whose key is a token name
@@ -32,16 +26,13 @@ type gateway struct {
 
 // gatewayLayout caches what follows from the node count of routes.
 type gatewayLayout struct {
-	routes        *pb.Routes
-	sectorCount   int
-	overloadError *pb.Error
+	routes      *pb.Routes
+	sectorCount int
 }
 
 func newGateway(options Options) *gateway {
-	g := &gateway{options: options, budgets: newNodeBudgets(), forwarders: map[string]*client.Forwarder{}}
-	// Each class exceeds maxStreamRequestBytes, so that a single client is delayed and not refused.
-	g.budgets.requests = newBudget(64<<20, 64<<20, 128<<20)
-	g.layout.Store(&gatewayLayout{overloadError: errOverloaded})
+	g := &gateway{options: options, forwarders: map[string]*client.Forwarder{}}
+	g.layout.Store(&gatewayLayout{})
 	return g
 }
 
@@ -49,7 +40,7 @@ func (g *gateway) getLayout() *gatewayLayout {
 	layout := g.layout.Load()
 	if routes := g.options.GetRoutes(); routes != layout.routes {
 		nodeCount := routes.CountNodes()
-		layout = &gatewayLayout{routes, getSectorCount(g.options.ClientRouting, nodeCount), scaleRetryHint(nodeCount)}
+		layout = &gatewayLayout{routes, getSectorCount(g.options.ClientRouting, nodeCount)}
 		g.layout.Store(layout)
 	}
 	return layout
@@ -87,35 +78,32 @@ func (g *gateway) close() {
 // applyHello makes s either end of a forwarded request's path, if hello asks for that.
 func (s *stream) applyHello(hello *pb.Hello, principal *security.Principal) {
 	if hello.TokenName != "" && s.credential.IsNode() {
-		s.tenant = hello.TokenName
+		s.token = s.server.metrics.getToken(hello.TokenName)
 	}
 	if g := s.server.gateway; hello.GatewaySeed != 0 && g.getLayout().sectorCount > 0 {
 		s.forwarder = g.getForwarder(principal.Name)
-		s.responseBudgets[len(s.responseBudgets)-1] = g.budgets.responses
+		s.resources = s.server.gatewayResources
 	}
 }
 
-// forwardWrite answers request, whose encoding has size bytes, unless it returns an error. The leader
-// validates its content.
-func (s *stream) forwardWrite(request *pb.Request, size int, principal *security.Principal) *pb.Error {
-	if err := authorizeWrite(principal, request.Commit, request.Delete); err != nil {
+// forwardWrite answers request unless it returns an error. The leader validates its content.
+func (s *stream) forwardWrite(request *pb.Request, pending pendingRequest) *pb.Error {
+	if err := authorizeWrite(pending.batch.principal, request.Commit, request.Delete); err != nil {
 		return err
 	}
-	memory := s.server.gateway.budgets.requests
-	size += forwardedWriteOverhead
-	if !memory.tryAcquire(size) {
-		return errOverloaded
-	}
 	s.server.metrics.forwardedRequests.Inc()
-	s.outbox.addRequestBytes(size)
-	id := request.Id
+	if request.TimeoutMs > 0 {
+		request.TimeoutMs -= uint32(pending.waitTime.Milliseconds()) // A request expires before this reaches 0.
+	}
+	pending.batch.retain()
 	deliverResult := func(response *pb.Response, err error) {
-		memory.release(size)
-		s.outbox.addRequestBytes(-size)
 		if err != nil {
 			response = &pb.Response{Error: convertError(err)}
 		}
-		response.Id = id
+		response.Id = pending.id
+		s.server.reportRequest(s.caller, pending.newReport(operationForward, response.Error))
+		pending.execution.release()
+		pending.batch.release()
 		s.outbox.Deliver(&pb.ResponseBatch{Responses: []*pb.Response{response}})
 	}
 	if err := s.forwarder.ForwardWrite(s.ctx, request, deliverResult); err != nil {
@@ -126,9 +114,18 @@ func (s *stream) forwardWrite(request *pb.Request, size int, principal *security
 
 func (q *streamQuery) forward(ctx context.Context) (*pb.Response, error) {
 	q.stream.server.metrics.forwardedRequests.Inc()
+	if read, isRead := q.request.(*pb.ReadRequest); isRead {
+		page, err := reserveBeforeTransfer(deductWaitTime(q.forwardRead), &q.memory)(ctx, read)
+		return &pb.Response{Id: q.id, Read: page}, err
+	}
 	response, err := q.stream.forwarder.ForwardQuery(ctx, q.request)
 	if err == nil {
 		response.Id = q.id
 	}
 	return response, err
+}
+
+func (q *streamQuery) forwardRead(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
+	response, err := q.stream.forwarder.ForwardQuery(ctx, request)
+	return response.GetRead(), err
 }

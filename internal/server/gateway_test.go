@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -114,9 +115,10 @@ func TestGatewayChecksTokens(t *testing.T) {
 	reader := gateway.openFramedStream(leader.tokens["reader"])
 	requireResponseCode(t, executeRequest(t, reader, newGatewayCommit("t/a", 1)), pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
 
-	direct := leader.server.newStream(t.Context(), nil, security.ParseCredential("Bearer "+leader.tokens["reader"], nil), nil)
-	if direct.applyHello(&pb.Hello{TokenName: "tenant"}, nil); direct.tenant != "" {
-		t.Error("a token selected the concurrency limit of another")
+	origin := leader.server.newCaller(protocolStream, &security.Principal{Name: "reader"}, nil)
+	direct := leader.server.newStream(t.Context(), origin, security.ParseCredential("Bearer "+leader.tokens["reader"], nil), nil)
+	if direct.applyHello(&pb.Hello{TokenName: "tenant"}, nil); direct.token.name != "reader" {
+		t.Error("a token selected the capacity of another")
 	}
 }
 
@@ -125,7 +127,8 @@ func TestGatewayPassesOnRefusalsWithoutRoutes(t *testing.T) {
 	stream := startGateway(t, leader).openFramedStream("")
 	requireResponseCode(t, executeRequest(t, stream, newGatewayCommit("s", 1)), 0)
 	for _, refusal := range []*pb.Error{
-		errOverloaded, {Code: pb.ErrorCode_ERROR_CODE_BUFFER_FULL, RetryAfterMs: 40},
+		{Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE, RetryAfterMs: 10},
+		{Code: pb.ErrorCode_ERROR_CODE_BUFFER_FULL, RetryAfterMs: 40},
 		{Code: pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER}, {Code: pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT, CurrentVersion: 3},
 		{Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, IsExpired: true}, {Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN},
 	} {
@@ -156,7 +159,7 @@ func TestGatewayReportsUnknownOutcomeOnlyForSentWrite(t *testing.T) {
 	gateway.waitUntilReleased(t)
 }
 
-func TestGatewayRefusesWritesBeyondItsMemoryOrLimits(t *testing.T) {
+func TestGatewayRefusesWritesBeyondItsCapacityOrLimits(t *testing.T) {
 	gateway := startGateway(t, startFixture(t, Options{}))
 	stream := gateway.openFramedStream("")
 	requireResponseCode(t, executeRequest(t, stream, newGatewayCommit("s", 20<<20)), pb.ErrorCode_ERROR_CODE_TOO_LARGE)
@@ -164,23 +167,13 @@ func TestGatewayRefusesWritesBeyondItsMemoryOrLimits(t *testing.T) {
 	request.PrecedingCommitIds = []string{string(make([]byte, 1000))}
 	requireResponseCode(t, executeRequest(t, stream, request), pb.ErrorCode_ERROR_CODE_TOO_LARGE)
 
-	class := &gateway.server.gateway.budgets.requests[0]
-	requireNoError(t, class.available.Acquire(t.Context(), int64(class.capacity)))
-	if actual := executeRequest(t, stream, newGatewayCommit("s", 1)).Error; actual.String() != errOverloaded.String() {
-		t.Errorf("error = %v; expected %v", actual, errOverloaded)
+	execution := gateway.server.gatewayResources.execution
+	held, _ := execution.tryAcquire(admission.Key{}, admission.ExecutionCapacity)
+	request = newGatewayCommit("s", 1)
+	request.TimeoutMs = 10
+	if actual := executeRequest(t, stream, request).Error; !isOverload(actual) {
+		t.Errorf("error = %v; expected %v", actual, execution.refusal)
 	}
-	class.available.Release(int64(class.capacity))
+	held.release()
 	requireResponseCode(t, executeRequest(t, stream, newGatewayCommit("s", 1)), 0)
-}
-
-func TestRetryHintGrowsWithClusterSize(t *testing.T) {
-	for nodeCount, expected := range map[int]uint32{5: 10, 100: 485, 1000: 1000} {
-		routes := newTestRoutes(nodeCount)
-		f := startFixture(t, Options{ClientRouting: RoutingGateway, GetRoutes: func() *pb.Routes { return routes }})
-		class := &f.server.gateway.budgets.requests[0]
-		requireNoError(t, class.available.Acquire(t.Context(), int64(class.capacity)))
-		if actual := executeRequest(t, f.openFramedStream(""), newGatewayCommit("s", 1)).Error; actual.GetRetryAfterMs() != expected {
-			t.Errorf("%d nodes: retry_after_ms = %d; expected %d", nodeCount, actual.GetRetryAfterMs(), expected)
-		}
-	}
 }

@@ -139,7 +139,7 @@ func (s *Server) newCallHandler(serve func(*grpcCall, *security.Principal) error
 			}
 		}
 		if stream.Context().Err() == nil {
-			s.metrics.countError(convertError(err))
+			s.reportFailure(err)
 		}
 		return convertToGRPCError(err)
 	}
@@ -152,18 +152,18 @@ func newUnaryHandler[T any, P interface {
 	return s.newCallHandler(func(call *grpcCall, principal *security.Principal) error {
 		call.connection.requestCount.Add(1)
 		defer call.connection.requestCount.Add(-1)
-		memory := &reservation{budgets: []*budget{s.unaryBudgets.responses}}
+		memory := &reservation{caller: s.newCaller(protocolGRPC, principal, call.connection)}
 		defer memory.release()
 		response, err := s.executeUnary(call, principal, P(new(T)), memory)
 		if err != nil {
 			return err
 		}
-		return call.send(response, memory)
+		return call.send(response)
 	})
 }
 
 func (s *Server) executeUnary(call *grpcCall, principal *security.Principal, request message, memory *reservation) (message, error) {
-	buffer, err := call.receiveOnly(s.unaryBudgets.requests)
+	buffer, err := call.receiveOnly(memory.caller)
 	if err != nil {
 		return nil, err
 	}
@@ -179,5 +179,5 @@ func (s *Server) executeUnary(call *grpcCall, principal *security.Principal, req
 	if _, isGetRoutes := request.(*pb.GetRoutesRequest); isGetRoutes {
 		return cmp.Or(s.options.GetRoutes(), &pb.Routes{}), nil
 	}
-	return s.execute(withConnection(call.Context(), call.connection), protocolGRPC, principal, request, memory)
+	return s.execute(call.Context(), principal, request, memory)
 }

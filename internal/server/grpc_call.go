@@ -56,7 +56,7 @@ func newGRPCCall(stream grpc.ServerStream, stallTimeout time.Duration) (*grpcCal
 	}, nil
 }
 
-// receiveHead returns the size of the next message and up to smallSizeLimit bytes of it. It returns
+// receiveHead returns the size of the next message and up to headSize bytes of it. It returns
 // io.EOF if the client has closed its side.
 func (c *grpcCall) receiveHead() (size int, head mem.BufferSlice, err error) {
 	if err := c.reader.ReadMessageHeader(c.header[:]); err != nil {
@@ -69,7 +69,7 @@ func (c *grpcCall) receiveHead() (size int, head mem.BufferSlice, err error) {
 	if size > maxRequestSize {
 		return 0, nil, backend.NewTooLargeError("the gRPC message", size, maxRequestSize, "bytes")
 	}
-	head, err = c.readBytes(min(size, smallSizeLimit))
+	head, err = c.readBytes(min(size, headSize))
 	return size, head, err
 }
 
@@ -81,15 +81,16 @@ func (c *grpcCall) readBytes(size int) (mem.BufferSlice, error) {
 	return data, err
 }
 
-// receiveRest reserves size bytes from b and receives the message that starts with head.
-func (c *grpcCall) receiveRest(b *budget, size int, head mem.BufferSlice) (requestBuffer, error) {
+// receiveRest reserves size bytes for origin and receives the message that starts with head.
+func (c *grpcCall) receiveRest(origin *caller, size int, head mem.BufferSlice) (requestBuffer, error) {
 	defer head.Free()
-	buffer, err := acquireRequestBuffer(c.Context(), b, size)
+	buffer, err := origin.acquireRequestBuffer(c.Context(), size, streamWindowSize)
 	if err != nil {
 		return requestBuffer{}, err
 	}
-	if size > smallSizeLimit {
-		defer b.startTransfer(c.connection, size)()
+	if size > headSize {
+		c.connection.input.startTransfer()
+		defer c.connection.input.endTransfer()
 	}
 	for offset := head.CopyTo(*buffer.data); offset < size; {
 		timer := time.AfterFunc(c.stallTimeout, c.connection.closeStalled)
@@ -106,7 +107,7 @@ func (c *grpcCall) receiveRest(b *budget, size int, head mem.BufferSlice) (reque
 }
 
 // receiveOnly receives the request of a unary call.
-func (c *grpcCall) receiveOnly(b *budget) (requestBuffer, error) {
+func (c *grpcCall) receiveOnly(origin *caller) (requestBuffer, error) {
 	timer := time.AfterFunc(c.stallTimeout, c.connection.closeStalled)
 	size, head, err := c.receiveHead()
 	timer.Stop()
@@ -115,7 +116,7 @@ func (c *grpcCall) receiveOnly(b *budget) (requestBuffer, error) {
 	} else if err != nil {
 		return requestBuffer{}, err
 	}
-	return c.receiveRest(b, size, head)
+	return c.receiveRest(origin, size, head)
 }
 
 // getSendTimeout returns the time in which a client must receive a message of size bytes.
@@ -125,8 +126,9 @@ func getSendTimeout(stallTimeout time.Duration, size int) time.Duration {
 
 // send returns once gRPC holds at most trackedSendSize bytes of the call's messages, so that the caller
 // can release their reservations. It closes the connection of a client that does not read.
-func (c *grpcCall) send(response message, reservations ...*reservation) error {
-	defer startTransfers(c.connection, reservations...)()
+func (c *grpcCall) send(response message) error {
+	c.connection.output.startTransfer()
+	defer c.connection.output.endTransfer()
 	size := response.SizeVT()
 	timeout := getSendTimeout(c.stallTimeout, size)
 	if c.sendTimer == nil {

@@ -3,15 +3,16 @@ package server
 import "github.com/qcommit/qcommit/internal/security"
 
 // serveStream serves one call of Sessions.Stream. A new goroutine receives, and the call's handler sends.
-func (s *Server) serveStream(call *grpcCall, _ *security.Principal) error {
+func (s *Server) serveStream(call *grpcCall, principal *security.Principal) error {
 	wakeSender := make(chan struct{}, 1)
-	st := s.newStream(call.Context(), call.connection, call.credential, func(bool) { signal(wakeSender) })
+	origin := s.newCaller(protocolStream, principal, call.connection)
+	st := s.newStream(call.Context(), origin, call.credential, func(bool) { signal(wakeSender) })
 	defer st.finishAtShutdown()()
 	defer st.outbox.close()
 	go func() { st.endInput(receiveBatches(call, st)) }()
 	for {
 		for st.outbox.takeBatch() {
-			err := call.send(&st.outbox.batch, st.outbox.reservations...)
+			err := call.send(&st.outbox.batch)
 			st.outbox.releaseBatch()
 			if err != nil {
 				return err
@@ -33,7 +34,7 @@ func receiveBatches(call *grpcCall, st *stream) error {
 		size, head, err := call.receiveHead()
 		if err == nil {
 			err = st.receiveBatch(func() (requestBuffer, error) {
-				return call.receiveRest(st.server.streamBudgets.requests, size, head)
+				return call.receiveRest(st.caller, size, head)
 			})
 		}
 		if err != nil {

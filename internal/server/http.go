@@ -149,15 +149,16 @@ func (s *Server) routeRequest(routes map[string]httpRoute, writer http.ResponseW
 		s.writeError(writer, request, err, http.StatusMethodNotAllowed)
 		return
 	}
-	principal, err := s.authorizeHTTP(request, route.access)
-	if err == nil {
-		err = convertError(route.handle(writer, request, principal))
+	principal, denial := s.authorizeHTTP(request, route.access)
+	var err error = denial
+	if denial == nil {
+		err = route.handle(writer, request, principal)
 	}
-	if err != nil {
+	if apiError := convertError(err); apiError != nil {
 		if route.access != accessPublic {
-			s.metrics.countError(err)
+			s.reportFailure(err)
 		}
-		s.writeError(writer, request, err, 0)
+		s.writeError(writer, request, apiError, 0)
 	}
 }
 

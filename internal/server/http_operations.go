@@ -1,10 +1,12 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"io"
 	"mime"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
@@ -20,7 +22,7 @@ func (s *Server) newOperationHandler(decode requestDecoder) httpHandler {
 		if mediaType, _, _ := mime.ParseMediaType(contentType); mediaType != jsonContentType {
 			return backend.NewInvalidArgumentError("Content-Type is %.200q; expected %s", contentType, jsonContentType)
 		}
-		memory := &reservation{budgets: []*budget{s.unaryBudgets.responses}}
+		memory := &reservation{caller: s.newCaller(protocolHTTP, principal, getConnection(request.Context()))}
 		defer memory.release()
 		response, encoding, err := s.executeHTTP(writer, request, principal, decode, memory)
 		if err != nil {
@@ -34,7 +36,8 @@ func (s *Server) newOperationHandler(decode requestDecoder) httpHandler {
 		if err != nil {
 			return err
 		}
-		defer startTransfers(getConnection(request.Context()), memory)()
+		memory.caller.tracked.output.startTransfer()
+		defer memory.caller.tracked.output.endTransfer()
 		s.writeBody(writer, http.StatusOK, jsonContentType, body)
 		return nil
 	}
@@ -42,7 +45,7 @@ func (s *Server) newOperationHandler(decode requestDecoder) httpHandler {
 
 func (s *Server) executeHTTP(writer http.ResponseWriter, request *http.Request, principal *security.Principal,
 	decode requestDecoder, memory *reservation) (message, messageEncoding, error) {
-	body, buffer, err := s.readBody(writer, request)
+	body, buffer, err := s.readBody(writer, request, memory.caller)
 	if err != nil {
 		return nil, "", err
 	}
@@ -53,35 +56,62 @@ func (s *Server) executeHTTP(writer http.ResponseWriter, request *http.Request, 
 	if err != nil {
 		return nil, "", err
 	}
-	response, err := s.execute(request.Context(), protocolHTTP, principal, operation, memory)
+	ctx, cancel, err := applyTimeoutHeader(request)
+	if err != nil {
+		return nil, "", err
+	}
+	defer cancel()
+	response, err := s.execute(ctx, principal, operation, memory)
 	return response, encoding, err
 }
 
+// applyTimeoutHeader returns the context of request, with a deadline if the caller has stated its timeout.
+func applyTimeoutHeader(request *http.Request) (context.Context, context.CancelFunc, error) {
+	const name = "Qcommit-Timeout-Ms"
+	value := request.Header.Get(name)
+	if value == "" {
+		return request.Context(), func() {}, nil
+	}
+	timeoutMs, err := strconv.ParseUint(value, 10, 32)
+	if err != nil || timeoutMs == 0 {
+		return nil, nil, backend.NewInvalidArgumentError("%s is %.200q; expected a positive 32-bit integer", name, value)
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(timeoutMs)*time.Millisecond)
+	return ctx, cancel, nil
+}
+
 // readBody returns the body and the buffer that holds it. Like grpcCall, it reserves memory once the
-// first smallSizeLimit bytes have arrived.
-func (s *Server) readBody(writer http.ResponseWriter, request *http.Request) ([]byte, requestBuffer, error) {
+// first headSize bytes have arrived.
+func (s *Server) readBody(
+	writer http.ResponseWriter, request *http.Request, origin *caller,
+) ([]byte, requestBuffer, error) {
 	if request.ContentLength > maxRequestSize {
 		return nil, requestBuffer{}, backend.NewTooLargeError("the request body", int(request.ContentLength), maxRequestSize, "bytes")
 	}
 	if coding := request.Header.Get("Content-Encoding"); coding != "" && coding != "identity" {
 		return nil, requestBuffer{}, backend.NewInvalidArgumentError("Content-Encoding is %.200q; expected identity", coding)
 	}
-	head, err := io.ReadAll(io.LimitReader(request.Body, smallSizeLimit))
+	headLimit := headSize
+	if request.ContentLength < 0 {
+		headLimit = smallSizeLimit // Beyond its head, a body of unknown length reserves maxRequestSize.
+	}
+	head, err := io.ReadAll(io.LimitReader(request.Body, int64(headLimit)))
 	if err != nil {
 		return nil, requestBuffer{}, newBodyError(len(head), err)
 	}
 	capacity := len(head)
-	if len(head) == smallSizeLimit {
+	if len(head) == headLimit {
 		if capacity = int(request.ContentLength); capacity < 0 {
 			capacity = maxRequestSize
 		}
 	}
-	buffer, err := acquireRequestBuffer(request.Context(), s.unaryBudgets.requests, capacity)
+	buffer, err := origin.acquireRequestBuffer(request.Context(), capacity, headLimit)
 	if err != nil {
 		return nil, requestBuffer{}, err
 	}
 	if capacity > len(head) {
-		defer s.unaryBudgets.requests.startTransfer(getConnection(request.Context()), capacity)()
+		origin.tracked.input.startTransfer()
+		defer origin.tracked.input.endTransfer()
 	}
 	size, err := s.readBodyRest(writer, request.Body, *buffer.data, copy(*buffer.data, head))
 	if err != nil {

@@ -63,13 +63,27 @@ func (i *intake) finishPass() (interval time.Duration) {
 	i.submissionMutex.Lock()
 	defer i.submissionMutex.Unlock()
 	if len(i.submissions) > 0 {
-		i.isBusy.Store(len(i.submissions) > maxInlineSubmissionCount)
-		i.backend.Submit(slices.Clone(i.submissions)...)
 		interval = i.backend.GetRoundInterval()
 	}
-	i.reads.finishPass(shouldDeferReads(i.submissions, interval))
-	i.submissions = slices.Delete(i.submissions, 0, len(i.submissions))
+	defersReads := shouldDeferReads(i.submissions, interval)
+	i.submitLocked()
+	i.reads.finishPass(defersReads)
 	return interval
+}
+
+// submitCollected submits without waiting for the end of a pass.
+func (i *intake) submitCollected() {
+	i.submissionMutex.Lock()
+	defer i.submissionMutex.Unlock()
+	i.submitLocked()
+}
+
+func (i *intake) submitLocked() {
+	if len(i.submissions) > 0 {
+		i.isBusy.Store(len(i.submissions) > maxInlineSubmissionCount)
+		i.backend.Submit(slices.Clone(i.submissions)...)
+		i.submissions = slices.Delete(i.submissions, 0, len(i.submissions))
+	}
 }
 
 // queueSend has another goroutine empty the outbox of c.

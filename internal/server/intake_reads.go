@@ -75,7 +75,8 @@ func (q *streamQuery) readFromMemory() *pb.Response {
 	}
 	q.read = q.stream.server.options.Backend.Read
 	response := &pb.Response{Id: q.id, Read: page}
-	if q.memory.Reserve(response.SizeVT()) != nil {
+	size := response.SizeVT()
+	if err := q.memory.Reserve(size, size); err != nil {
 		return nil
 	}
 	return response

@@ -7,11 +7,10 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/admission"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -66,64 +65,39 @@ func TestIdleConnectionsDoNotLockOutNewClients(t *testing.T) {
 func TestStalledTransfersYieldTheirMemory(t *testing.T) {
 	const readBody = `{"session_id":"a","encoding":"base64"}`
 	read := &pb.Request{Read: &pb.ReadRequest{SessionId: "a"}}
-	for name, startStalledTransfer := range map[string]func(*testing.T, *fixture) *budget{
-		"HTTP download": func(t *testing.T, f *fixture) *budget {
+	for name, startStalledTransfer := range map[string]func(*testing.T, *fixture) budget{
+		"HTTP download": func(t *testing.T, f *fixture) budget {
 			dialRaw(t, f.httpURL, fmt.Sprintf(rawRequestFormat, "read", len(readBody), readBody))
-			return f.server.unaryBudgets.responses
+			return f.server.unaryResources.responses
 		},
-		"HTTP upload": func(t *testing.T, f *fixture) *budget {
+		"HTTP upload": func(t *testing.T, f *fixture) budget {
 			dialRaw(t, f.httpURL, fmt.Sprintf(rawRequestFormat, "commit", 16<<20, make([]byte, 2*smallSizeLimit)))
-			return f.server.unaryBudgets.requests
+			return f.server.unaryResources.requests
 		},
-		"framed download": func(t *testing.T, f *fixture) *budget {
+		"framed download": func(t *testing.T, f *fixture) budget {
 			sendRequests(t, f.openFramedStream(""), read)
-			return f.server.streamBudgets.responses
+			return f.server.streamResources.responses
 		},
-		"gRPC download": func(t *testing.T, f *fixture) *budget {
+		"gRPC download": func(t *testing.T, f *fixture) budget {
 			sendRequests(t, f.openStream(""), read, read, read, read)
-			return f.server.streamBudgets.responses
+			return f.server.streamResources.responses
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startFixture(t, Options{StallTimeout: time.Hour})
 			f.backend.update(func() { f.backend.sessions["a"] = &pb.ReadResponse{Messages: [][]byte{make([]byte, 16<<20)}} })
-			b := startStalledTransfer(t, f)
-			capacity := b[2].capacity
-			waitUntil(t, "the transfer holds memory", func() bool {
-				if !b.tryAcquire(capacity) {
-					return true
-				}
-				b.release(capacity)
-				return false
-			})
+			large := startStalledTransfer(t, f)[2]
+			waitUntil(t, "the transfer holds memory", func() bool { return large.getHeldCost() > 0 })
+			rest, _ := large.tryAcquire(admission.Key{Token: "other"}, 128<<20-1)
+			defer rest.release()
 			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 			defer cancel()
-			requireNoError(t, b.acquire(ctx, capacity))
+			_, err := large.acquire(ctx, admission.Request{Key: admission.Key{Token: "third"}, Cost: 1, Size: 1})
+			requireNoError(t, err)
+			if heldCost := large.getHeldCost(); heldCost != 128<<20 {
+				t.Errorf("%d bytes are held, expected only those of the other tokens", heldCost)
+			}
 		})
 	}
-}
-
-func TestListsTakeTurnsByTokenAndConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var gate listGate
-		var order []string
-		for _, name := range []string{"a1", "a1", "a1", "a2", "b3"} {
-			go func() {
-				if gate.enter(t.Context(), name[0], name[1], time.Minute) == nil {
-					order = append(order, name)
-					gate.leave()
-				}
-			}()
-			synctest.Wait()
-		}
-		if err := gate.enter(t.Context(), "c", "4", time.Second); convertError(err).GetRetryAfterMs() == 0 {
-			t.Errorf("a list without a turn got %v, expected a retry hint", err)
-		}
-		gate.leave()
-		synctest.Wait()
-		if expected := []string{"a1", "b3", "a2", "a1", "a1"}; !slices.Equal(order, expected) || gate.freeCount != 1 {
-			t.Errorf("the order is %v and freeCount is %d, expected %v and 1", order, gate.freeCount, expected)
-		}
-	})
 }

@@ -1,7 +1,8 @@
 package server
 
 import (
-	"time"
+	"strings"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -25,7 +26,7 @@ const (
 	operationStat     = "stat"
 	operationList     = "list"
 	operationFlush    = "flush"
-	// operationForward is a query, other than a long poll or a flush, that a gateway forwards.
+	// operationForward is a request, other than a long poll or a flush, that a gateway forwards.
 	operationForward = "forward"
 )
 
@@ -39,9 +40,18 @@ type metrics struct {
 	streamWriteDurations prometheus.Observer
 	errors               map[pb.ErrorCode]prometheus.Counter
 	forwardedRequests    prometheus.Counter
-	overloadRefusals     prometheus.Counter
 	connections          *prometheus.GaugeVec
 	droppedConnections   *prometheus.CounterVec
+
+	tokenRequests, tokenBytes, tokenErrors, tokenQueueTime, tokenRefusals *prometheus.CounterVec
+	// tokens maps a name to its *tokenMetrics.
+	tokens sync.Map
+}
+
+// tokenMetrics holds the counters of one token.
+type tokenMetrics struct {
+	name                                         string
+	requests, bytes, errors, queueTime, refusals prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, credentials *security.Config) *metrics {
@@ -55,9 +65,6 @@ func newMetrics(registerer prometheus.Registerer, credentials *security.Config) 
 		forwardedRequests: factory.NewCounter(prometheus.CounterOpts{
 			Name: "qcommit_forwarded_requests_total", Help: "Requests sent on to a partition leader.",
 		}),
-		overloadRefusals: factory.NewCounter(prometheus.CounterOpts{
-			Name: "qcommit_overload_refusals_total", Help: "Attempts refused at their token's concurrency limit.",
-		}),
 		connections: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "qcommit_client_connections", Help: "Open client connections.",
 		}, []string{"protocol"}),
@@ -65,6 +72,14 @@ func newMetrics(registerer prometheus.Registerer, credentials *security.Config) 
 			Name: "qcommit_client_connections_dropped_total", Help: "Client connections closed at the connection limit or after a stall.",
 		}, []string{"protocol", "reason"}),
 	}
+	newTokenCounter := func(name, help string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"token"})
+	}
+	m.tokenRequests = newTokenCounter("qcommit_token_requests_total", "Answered requests to sessions.")
+	m.tokenBytes = newTokenCounter("qcommit_token_request_bytes_total", "Encoded size of those requests.")
+	m.tokenErrors = newTokenCounter("qcommit_token_errors_total", "Errors other than version_conflict and not_found.")
+	m.tokenQueueTime = newTokenCounter("qcommit_token_queue_seconds_total", "Time that requests waited for capacity.")
+	m.tokenRefusals = newTokenCounter("qcommit_overload_refusals_total", "Attempts refused for lack of capacity.")
 	m.streamWriteDurations = m.durations.WithLabelValues(protocolStream, operationWrite)
 	errorCounts := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "qcommit_request_errors_total", Help: "Failed requests by error code.",
@@ -83,10 +98,46 @@ func newMetrics(registerer prometheus.Registerer, credentials *security.Config) 
 	return m
 }
 
-func (m *metrics) observeDuration(protocol, operation string, startTime time.Time, err *pb.Error) {
-	if isCompleted(err) {
-		m.durations.WithLabelValues(protocol, operation).Observe(time.Since(startTime).Seconds())
+func (m *metrics) getToken(name string) *tokenMetrics {
+	token, isFound := m.tokens.Load(name)
+	if !isFound {
+		label := strings.ToValidUTF8(name, "?") // A name from a Hello is not validated, and a label must be UTF-8.
+		token, _ = m.tokens.LoadOrStore(name, &tokenMetrics{
+			name:      name,
+			requests:  m.tokenRequests.WithLabelValues(label),
+			bytes:     m.tokenBytes.WithLabelValues(label),
+			errors:    m.tokenErrors.WithLabelValues(label),
+			queueTime: m.tokenQueueTime.WithLabelValues(label),
+			refusals:  m.tokenRefusals.WithLabelValues(label),
+		})
 	}
+	return token.(*tokenMetrics)
+}
+
+func (m *metrics) observeRequest(c *caller, report *requestReport) {
+	c.token.requests.Inc()
+	c.token.bytes.Add(float64(report.size))
+	if waitTime := report.queueTime + report.memoryTime; waitTime > 0 {
+		c.token.queueTime.Add(waitTime.Seconds())
+	}
+	m.countError(report.err)
+	if isOverload(report.err) {
+		c.token.refusals.Inc()
+	}
+	switch {
+	case report.err.GetRequiredSize() > 0: // The leader only announces the size of a page.
+	case !isCompleted(report.err):
+		c.token.errors.Inc()
+	case c.protocol == protocolStream && report.operation == operationWrite:
+		m.streamWriteDurations.Observe(report.duration.Seconds())
+	default:
+		m.durations.WithLabelValues(c.protocol, report.operation).Observe(report.duration.Seconds())
+	}
+}
+
+// isOverload reports whether err is the refusal of a limiter.
+func isOverload(err *pb.Error) bool {
+	return err.GetCode() == pb.ErrorCode_ERROR_CODE_UNAVAILABLE && err.RetryAfterMs > 0
 }
 
 // isCompleted reports whether a request with the result err was evaluated against its session.

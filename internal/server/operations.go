@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -27,29 +28,44 @@ type message interface {
 
 // execute runs one unary gRPC or HTTP request. The caller releases memory after it has sent the result.
 func (s *Server) execute(
-	ctx context.Context, protocol string, principal *security.Principal, request message, memory *reservation,
+	ctx context.Context, principal *security.Principal, request message, memory *reservation,
 ) (message, error) {
-	operation, startTime := getOperationLabel(request), time.Now()
-	response, err := s.executeOperation(ctx, operation, principal, request, memory)
-	s.metrics.observeDuration(protocol, operation, startTime, convertError(err))
-	if operation == operationLongPoll {
+	startTime := time.Now()
+	report := requestReport{operation: getOperationLabel(request), sessionID: getSessionID(request), size: request.SizeVT()}
+	_, report.isDelete = request.(*pb.DeleteRequest)
+	response, err := s.executeOperation(ctx, &report, principal, request, memory)
+	if report.operation == operationLongPoll {
 		if refusal := s.options.Security.Reauthenticate(principal); refusal != nil {
-			return nil, refusal
+			response, err = nil, refusal
 		}
 	}
-	return response, err
+	report.err, report.duration, report.memoryTime = convertError(err), time.Since(startTime), memory.waitTime
+	if ctx.Err() == nil || report.operation == operationWrite {
+		s.reportRequest(memory.caller, report)
+	}
+	if err != nil {
+		return nil, reportedError{report.err}
+	}
+	return response, nil
 }
 
 func (s *Server) executeOperation(
-	ctx context.Context, operation string, principal *security.Principal, request message, memory *reservation,
+	ctx context.Context, report *requestReport, principal *security.Principal, request message, memory *reservation,
 ) (message, error) {
-	calls, err := s.acquireCall(operation)
+	call, refusal := memory.caller.acquireCall(report.operation)
+	if refusal != nil {
+		return nil, refusal
+	}
+	defer call.release()
+	ctx, cancel := s.newRequestContext(ctx, request)
+	defer cancel()
+	startTime := time.Now()
+	execution, err := s.acquireExecution(ctx, memory.caller, report)
+	report.queueTime = time.Since(startTime)
 	if err != nil {
 		return nil, err
 	}
-	defer calls.Release(1)
-	ctx, cancel := s.newRequestContext(ctx, request)
-	defer cancel()
+	defer execution.release()
 	switch request := request.(type) {
 	case *pb.CommitRequest:
 		return s.executeCommit(ctx, principal, request)
@@ -60,11 +76,29 @@ func (s *Server) executeOperation(
 		return nil, err
 	}
 	return loadWithReservation(ctx, request, memory, func(ctx context.Context) (message, error) {
-		return s.executeQuery(ctx, principal, request, memory)
+		return s.executeQuery(ctx, request, memory)
 	})
 }
 
-// newRequestContext applies the request's timeout. Shutdown does not wait for a long poll or a flush.
+// acquireExecution waits until the request of report may run. A read or a flush takes no capacity, because it
+// may wait for the object store, whose outage must not delay other requests.
+func (s *Server) acquireExecution(ctx context.Context, c *caller, report *requestReport) (grant, error) {
+	switch report.operation {
+	case operationList:
+		return c.acquireList(ctx)
+	case operationWrite, operationStat:
+		return c.resources.execution.acquire(ctx, admission.Request{
+			Key:  c.getPartitionKey(s.options.GetRoutes(), report.sessionID),
+			Cost: admission.GetExecutionCost(report.size),
+			Size: waitingRequestSize,
+		})
+	default:
+		return grant{}, nil
+	}
+}
+
+// newRequestContext applies a default timeout unless the caller has a deadline. Shutdown does not wait for a
+// long poll or a flush.
 func (s *Server) newRequestContext(ctx context.Context, request message) (context.Context, context.CancelFunc) {
 	timeout, endsAtShutdown := s.options.RequestTimeout, false
 	switch request := request.(type) {
@@ -72,6 +106,9 @@ func (s *Server) newRequestContext(ctx context.Context, request message) (contex
 		timeout, endsAtShutdown = readTimeoutFactor*timeout+time.Duration(request.WaitMs)*time.Millisecond, request.WaitMs > 0
 	case *pb.FlushRequest:
 		timeout, endsAtShutdown = flushTimeoutFactor*timeout, true
+	}
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = maxRequestTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	if !endsAtShutdown {
@@ -84,20 +121,13 @@ func (s *Server) newRequestContext(ctx context.Context, request message) (contex
 	}
 }
 
-func (s *Server) executeQuery(
-	ctx context.Context, principal *security.Principal, request message, memory *reservation,
-) (message, error) {
+func (s *Server) executeQuery(ctx context.Context, request message, memory *reservation) (message, error) {
 	switch request := request.(type) {
 	case *pb.ReadRequest:
 		return queryLeader(ctx, s, request, deductWaitTime(s.options.Backend.Read), reserveBeforeTransfer(deductWaitTime(s.forwarder.Read), memory))
 	case *pb.StatRequest:
 		return queryLeader(ctx, s, request, s.options.Backend.Stat, s.forwarder.Stat)
 	case *pb.ListRequest:
-		err := s.clusterLists.enter(ctx, principal.Name, getConnection(ctx), s.options.RequestTimeout/2)
-		if err != nil {
-			return nil, err
-		}
-		defer s.clusterLists.leave()
 		return forward(ctx, s, request, s.forwarder.List)
 	default:
 		return forward(ctx, s, request.(*pb.FlushRequest), s.forwarder.Flush)
@@ -124,12 +154,15 @@ func reserveBeforeTransfer(read backend.ReadFunction, memory *reservation) backe
 	return func(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
 		for {
 			request.SizeLimit = uint32(max(memory.size, mediumSizeLimit))
+			if memory.limit > 0 {
+				request.SizeLimit = min(request.SizeLimit, uint32(memory.limit))
+			}
 			response, err := read(ctx, request)
-			requiredSize := convertError(err).GetRequiredSize()
+			requiredSize := int(convertError(err).GetRequiredSize())
 			if requiredSize == 0 {
 				return response, err
 			}
-			if err := memory.Reserve(int(requiredSize)); err != nil {
+			if err := memory.Reserve(requiredSize, requiredSize); err != nil {
 				return nil, err
 			}
 		}
@@ -174,7 +207,7 @@ func (s *Server) executeCommit(ctx context.Context, principal *security.Principa
 		return nil, err
 	}
 	request.Messages, request.Payload = nil, write.Payload // The leader need not compress again.
-	return s.executeWrite(write, request.CommitId, func() (message, error) {
+	return s.executeWrite(ctx, write, request.CommitId, func() (message, error) {
 		return forward(ctx, s, request, s.forwarder.Commit)
 	})
 }
@@ -187,16 +220,17 @@ func (s *Server) executeDelete(ctx context.Context, principal *security.Principa
 	if err != nil {
 		return nil, err
 	}
-	return s.executeWrite(write, request.CommitId, func() (message, error) {
+	return s.executeWrite(ctx, write, request.CommitId, func() (message, error) {
 		return forward(ctx, s, request, s.forwarder.Delete)
 	})
 }
 
 // executeWrite submits write locally, and calls forwardWrite if this node cannot complete it.
 func (s *Server) executeWrite(
-	write backend.Write, commitID string, forwardWrite func() (message, error),
+	ctx context.Context, write backend.Write, commitID string, forwardWrite func() (message, error),
 ) (message, error) {
-	response := s.submitWrite(write)
+	deadline, _ := ctx.Deadline()
+	response := s.submitWrite(write, time.Until(deadline))
 	switch {
 	case response.Commit != nil:
 		return response.Commit, nil
@@ -228,14 +262,14 @@ func (s *responseSink) Deliver(batch *pb.ResponseBatch) {
 
 // submitWrite waits for the response even if the client has left, so that the write stays within the
 // bounds on calls and memory while the backend holds it.
-func (s *Server) submitWrite(write backend.Write) *pb.Response {
+func (s *Server) submitWrite(write backend.Write, timeout time.Duration) *pb.Response {
 	sink := &responseSink{responses: make(chan *pb.Response, 1)}
 	s.options.Backend.Submit(backend.Submission{Writes: []backend.Write{write}, Sink: sink})
 	select {
 	case response := <-sink.responses:
 		return response
-	case <-time.After(s.options.RequestTimeout):
+	case <-time.After(timeout):
 		return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-			"the write was not acknowledged within %s", s.options.RequestTimeout)}
+			"the write was not acknowledged within %s", timeout.Round(time.Millisecond))}
 	}
 }

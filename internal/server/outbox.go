@@ -34,10 +34,12 @@ type outbox struct {
 	wakeReceiver chan struct{}
 	// requestCount is the number of admitted requests whose responses are unsent. It increases only
 	// under mutex.
-	requestCount   atomic.Int64
-	requestBytes   atomic.Int64
-	heartbeatTimer *time.Timer
-	isHeartbeating atomic.Bool
+	requestCount atomic.Int64
+	// longCallCount counts the long polls and flushes among them that are in progress, and blockingCount the
+	// waiting requests that have no timeout.
+	longCallCount, blockingCount atomic.Int64
+	heartbeatTimer               *time.Timer
+	isHeartbeating               atomic.Bool
 
 	// The sender owns batch, and the reservations of its query results, from takeBatch to releaseBatch.
 	batch        pb.ResponseBatch
@@ -121,8 +123,10 @@ func (o *outbox) stopHeartbeats() {
 	o.heartbeatTimer.Stop()
 }
 
-func (o *outbox) addRequestBytes(size int) {
-	if o.requestBytes.Add(int64(size)); size < 0 {
+// countBlockingRequests adds count to blockingCount if blocksInput is true.
+func (o *outbox) countBlockingRequests(count int64, blocksInput bool) {
+	if blocksInput {
+		o.blockingCount.Add(count)
 		signal(o.wakeReceiver)
 	}
 }
@@ -141,12 +145,16 @@ func (o *outbox) waitUntil(ctx context.Context, condition func() bool) error {
 
 // hasCapacity reports whether the stream may receive another batch.
 func (o *outbox) hasCapacity() bool {
-	return o.requestBytes.Load() < maxStreamRequestBytes && o.requestCount.Load() < maxStreamRequestCount
+	return o.blockingCount.Load() == 0 && o.isBelowRequestLimit()
+}
+
+func (o *outbox) isBelowRequestLimit() bool {
+	return o.requestCount.Load()-o.longCallCount.Load() < maxStreamRequestCount
 }
 
 // admit counts requests, each of which must then get exactly one response.
 func (o *outbox) admit(ctx context.Context, count int) error {
-	if err := o.waitUntil(ctx, func() bool { return o.requestCount.Load() < maxStreamRequestCount }); err != nil {
+	if err := o.waitUntil(ctx, o.isBelowRequestLimit); err != nil {
 		return err
 	}
 	o.mutex.Lock()

@@ -3,32 +3,37 @@ package server
 import (
 	"context"
 
+	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/api/grpccodec"
 )
 
-// requestBuffer is a pooled buffer whose size is reserved in a budget.
+// requestBuffer is a pooled buffer whose size is reserved in the request memory.
 type requestBuffer struct {
 	data   *[]byte
-	budget *budget
-	size   int
+	memory grant
 }
 
-func acquireRequestBuffer(ctx context.Context, b *budget, size int) (requestBuffer, error) {
-	if !b.tryAcquire(size) {
-		if err := b.acquire(ctx, size); err != nil {
-			return requestBuffer{}, err
-		}
+// acquireRequestBuffer waits for size bytes, of which up to bufferedSize arrive in the node's memory meanwhile.
+func (c *caller) acquireRequestBuffer(ctx context.Context, size, bufferedSize int) (requestBuffer, error) {
+	cost := max(size, 1)
+	request := admission.Request{Key: c.getConnectionKey(), Cost: cost, Size: min(cost, bufferedSize)}
+	memory, err := c.resources.requests.getClass(size).acquire(ctx, request)
+	if err != nil {
+		return requestBuffer{}, err
 	}
-	return newRequestBuffer(b, size), nil
+	return requestBuffer{grpccodec.BufferPool.Get(size), memory}, nil
 }
 
-// newRequestBuffer requires that size is reserved in b.
-func newRequestBuffer(b *budget, size int) requestBuffer {
-	return requestBuffer{data: grpccodec.BufferPool.Get(size), budget: b, size: size}
+func (c *caller) tryAcquireRequestBuffer(size int) (_ requestBuffer, isAcquired bool) {
+	memory, isAcquired := c.resources.requests.getClass(size).tryAcquire(c.getConnectionKey(), max(size, 1))
+	if !isAcquired {
+		return requestBuffer{}, false
+	}
+	return requestBuffer{grpccodec.BufferPool.Get(size), memory}, true
 }
 
 // release invalidates every slice and string that aliases the buffer.
 func (r requestBuffer) release() {
 	grpccodec.BufferPool.Put(r.data)
-	r.budget.release(r.size)
+	r.memory.release()
 }

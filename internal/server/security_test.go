@@ -28,7 +28,9 @@ type securedFixture struct {
 	tokens map[string]string
 }
 
-func startSecuredFixture(t *testing.T) securedFixture {
+func startSecuredFixture(t *testing.T) securedFixture { return startSecuredFixtureWith(t, Options{}) }
+
+func startSecuredFixtureWith(t *testing.T, options Options) securedFixture {
 	directory := filepath.Join(t.TempDir(), "credentials")
 	requireNoError(t, security.Generate(directory, security.NodeCertificateOptions{Validity: time.Hour}))
 	tokens := map[string]string{"unknown": "qct_unknown"}
@@ -43,7 +45,8 @@ func startSecuredFixture(t *testing.T) securedFixture {
 	config, err := security.Load(directory)
 	requireNoError(t, err)
 	faults := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
-	return securedFixture{startFixture(t, Options{Security: config, Admin: acceptingAdmin{}, FaultHandler: faults}), directory, tokens}
+	options.Security, options.Admin, options.FaultHandler = config, acceptingAdmin{}, faults
+	return securedFixture{startFixture(t, options), directory, tokens}
 }
 
 func TestHTTPAuthorization(t *testing.T) {

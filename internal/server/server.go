@@ -2,8 +2,8 @@
 //
 // A stream passes requests to the backend, unless the node is its gateway (gateway.go). The unary gRPC methods
 // and the HTTP API share the functions in operations.go, which try the backend and then forward
-// through the Go SDK. Memory for requests and for read responses is reserved from the budgets in
-// budget.go, and a client that holds a reservation without making progress is disconnected.
+// through the Go SDK. Requests of all protocols wait for execution and for memory in the fair queues
+// of resources.go, and a client that holds memory without making progress is disconnected.
 package server
 
 import (
@@ -20,7 +20,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
@@ -37,10 +36,6 @@ const (
 	DefaultMaxConnections = 8192
 	// framedConnectionFactor multiplies the limit for the framed protocol, whose connections are small.
 	framedConnectionFactor = 8
-	// A node scans for one list at a time on each coresPerList cores.
-	coresPerList = 4
-	// clusterListFactor is the number of unary and HTTP lists that run at once, for each scan that may.
-	clusterListFactor = 8
 
 	defaultStallTimeout   = 20 * time.Second
 	defaultRequestTimeout = 10 * time.Second
@@ -49,12 +44,6 @@ const (
 	maxRequestSize = 32 << 20
 	// transferChunkSize is the amount that a client must send or receive within the stall timeout.
 	transferChunkSize = 1 << 20
-	// maxConcurrentCalls bounds the reads and unary calls of one node, and separately its long polls.
-	// Each takes a goroutine.
-	maxConcurrentCalls = 32768
-	// maxConcurrentFlushes is a separate bound, because flushes accumulate during a store outage. With a
-	// stream's long polls, they stay below maxStreamRequestCount.
-	maxConcurrentFlushes = 8192
 )
 
 // Options configures a Server. Only Backend and GetRoutes are required.
@@ -82,7 +71,8 @@ type Options struct {
 	MaxConnections int
 	// StallTimeout is how long a client may pause while it sends a request or receives a response.
 	StallTimeout time.Duration
-	// RequestTimeout bounds the retries of a unary or HTTP request. Reads and flushes get a multiple of it.
+	// RequestTimeout is the timeout of an HTTP request, and of a unary one without a deadline. Reads and flushes
+	// get a multiple of it.
 	RequestTimeout time.Duration
 }
 
@@ -96,13 +86,7 @@ type Server struct {
 	grpc      *grpc.Server
 	http      *http.Server
 
-	// A forwarded request holds memory of unaryBudgets here while it waits for streamBudgets on the
-	// leader. With one shared budget, two nodes that forward to each other could deadlock.
-	streamBudgets, unaryBudgets budgets
-	calls, longPolls, flushes   *semaphore.Weighted
-	writes                      *semaphore.Weighted
-	// partitionLists admits the scans of this node, and clusterLists the unary and HTTP lists that it merges.
-	partitionLists, clusterLists listGate
+	streamResources, gatewayResources, unaryResources *resources
 
 	grpcConnections, httpConnections, framedConnections *connectionSet
 
@@ -132,20 +116,16 @@ func New(options Options) (*Server, error) {
 		return nil, fmt.Errorf("create the forwarding client: %w", err)
 	}
 	s := &Server{
-		options:       options,
-		metrics:       newMetrics(options.Registerer, options.Security),
-		activity:      newActivityMeter(time.Now()),
-		forwarder:     forwarder,
-		gateway:       gateway,
-		streamBudgets: newNodeBudgets(),
-		unaryBudgets:  newNodeBudgets(),
-		calls:         semaphore.NewWeighted(maxConcurrentCalls),
-		longPolls:     semaphore.NewWeighted(maxConcurrentCalls),
-		flushes:       semaphore.NewWeighted(maxConcurrentFlushes),
-		writes:        semaphore.NewWeighted(maxNodeWriteCount),
+		options:   options,
+		metrics:   newMetrics(options.Registerer, options.Security),
+		activity:  newActivityMeter(time.Now()),
+		forwarder: forwarder,
+		gateway:   gateway,
 	}
-	s.partitionLists.freeCount = max(1, options.CoreCount/coresPerList)
-	s.clusterLists.freeCount = clusterListFactor * s.partitionLists.freeCount
+	listCount := max(1, options.CoreCount/coresPerList)
+	s.streamResources = s.newResources(listCount)
+	s.gatewayResources = s.newResources(listCount)
+	s.unaryResources = s.newResources(clusterListFactor * listCount)
 	pool := &connectionPool{limit: portshare.GetClientConnectionLimit()}
 	s.grpcConnections = pool.addSet(options.MaxConnections, options.Logger, s.metrics, protocolGRPC)
 	s.httpConnections = pool.addSet(options.MaxConnections, options.Logger, s.metrics, protocolHTTP)
@@ -210,21 +190,6 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		return nil
 	})
 	return group.Wait()
-}
-
-// acquireCall takes one unit of the returned semaphore, which the caller releases.
-func (s *Server) acquireCall(operation string) (*semaphore.Weighted, *pb.Error) {
-	calls, subject, limit := s.calls, "concurrent calls", maxConcurrentCalls
-	switch operation {
-	case operationLongPoll:
-		calls, subject = s.longPolls, "concurrent long polls"
-	case operationFlush:
-		calls, subject, limit = s.flushes, "waiting flushes", maxConcurrentFlushes
-	}
-	if !calls.TryAcquire(1) {
-		return nil, newOverloadError(subject, limit)
-	}
-	return calls, nil
 }
 
 // getReadiness returns why the node should receive no new clients, or nil.

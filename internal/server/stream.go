@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,14 +14,6 @@ import (
 )
 
 const (
-	// A stream stops receiving while it has this many unanswered requests, or bytes of batches with
-	// unanswered writes.
-	maxStreamRequestCount = 32768
-	maxStreamRequestBytes = 32 << 20
-	// maxStreamLongPollCount is below maxStreamRequestCount, so that long polls cannot block other requests.
-	maxStreamLongPollCount = 16384
-	// maxNodeWriteCount bounds the writes that all streams together have submitted to the backend.
-	maxNodeWriteCount = 262144
 	// maxSubmissionCount bounds the writes of one backend.Submission.
 	maxSubmissionCount = 4096
 	// heartbeatInterval separates the empty batches that a stream sends while it is not receiving. A
@@ -33,18 +24,17 @@ const (
 // stream processes the batches of one call of Sessions.Stream, or of one connection of the framed
 // protocol. Its receiver decodes and submits requests, and its sender empties the outbox.
 type stream struct {
+	*caller
 	server     *Server
-	tracked    *trackedConnection
 	credential security.Credential
 	outbox     *outbox
 	// ctx ends with the connection, and queryContext also when the stream fails or the node shuts down.
 	ctx, queryContext context.Context
 	cancelQueries     context.CancelFunc
-	longPollCount     atomic.Int32
-	// responseBudgets has the stream's own budget first, so that one client cannot take the node's.
-	responseBudgets []*budget
-	// tenant is constant from the first request on.
-	tenant string
+	// waitingCount counts the requests that have entered the execution queue and are not yet submitted.
+	waitingCount atomic.Int64
+	// lastWaitTime is the time.Duration for which the request that was admitted last had waited.
+	lastWaitTime atomic.Int64
 	// forwarder is nil unless this node is the client's gateway.
 	forwarder *client.Forwarder
 
@@ -52,21 +42,20 @@ type stream struct {
 	subscribedClientID uint64
 	unsubscribe        func()
 	request            pb.Request
-	refusals           []*pb.Response
+	routes             *pb.Routes
 }
 
 // newStream returns a stream that calls wakeSender when its outbox has changed. ctx must end after it.
 func (s *Server) newStream(
-	ctx context.Context, tracked *trackedConnection, credential security.Credential, wakeSender func(bool),
+	ctx context.Context, origin *caller, credential security.Credential, wakeSender func(bool),
 ) *stream {
 	st := &stream{
-		server:          s,
-		tracked:         tracked,
-		credential:      credential,
-		outbox:          newOutbox(wakeSender),
-		ctx:             ctx,
-		responseBudgets: []*budget{newBudget(4<<20, 8<<20, 24<<20), s.streamBudgets.responses},
-		unsubscribe:     func() {},
+		server:      s,
+		caller:      origin,
+		credential:  credential,
+		outbox:      newOutbox(wakeSender),
+		ctx:         ctx,
+		unsubscribe: func() {},
 	}
 	st.queryContext, st.cancelQueries = context.WithCancel(ctx)
 	return st
@@ -91,26 +80,27 @@ func (s *stream) endInput(err error) {
 	s.outbox.finish(err)
 }
 
-// receiveBatch processes the batch that receive returns, and waits until the stream may receive another.
+// receiveBatch waits until the stream may receive a batch, and processes the one that receive returns.
 func (s *stream) receiveBatch(receive func() (requestBuffer, error)) error {
 	s.outbox.startHeartbeats()
 	defer s.outbox.stopHeartbeats()
+	if err := s.outbox.waitUntil(s.ctx, s.outbox.hasCapacity); err != nil {
+		return err
+	}
 	buffer, err := receive()
 	if err != nil {
 		return err
 	}
 	submit := func(submission backend.Submission) { s.server.options.Backend.Submit(submission) }
-	if err := s.processBatch(buffer, submit); err != nil {
-		return err
-	}
-	return s.outbox.waitUntil(s.ctx, s.outbox.hasCapacity)
+	return s.processBatch(buffer, submit)
 }
 
 // processBatch takes ownership of buffer. It does not block if the outbox has
 // capacity and the batch has at most maxSubmissionCount requests.
 func (s *stream) processBatch(buffer requestBuffer, submit func(backend.Submission)) error {
-	sink := newBatchSink(s, buffer)
-	defer sink.release(1)
+	batch := &receivedBatch{buffer: buffer, startTime: time.Now()}
+	batch.retain()
+	defer batch.release()
 	s.tracked.recordActivity()
 	requestCount, clientID, err := inspectBatch(*buffer.data)
 	if err != nil {
@@ -128,106 +118,33 @@ func (s *stream) processBatch(buffer requestBuffer, submit func(backend.Submissi
 		s.outbox.addPing()
 		return nil
 	}
-	s.setTenant(principal)
-	var writes []backend.Write
-	admittedCount := 0
-	for field := range iterateFields(*buffer.data) {
+	batch.principal, batch.clientID = principal, clientID
+	return s.processRequests(batch, requestCount, submit)
+}
+
+func (s *stream) processRequests(batch *receivedBatch, requestCount int, submit func(backend.Submission)) error {
+	run := requestRun{stream: s, submit: submit}
+	for field := range iterateFields(*batch.buffer.data) {
 		if field.number != batchRequestsField {
 			continue
 		}
-		if admittedCount == 0 {
-			admittedCount = min(requestCount, maxSubmissionCount)
-			requestCount -= admittedCount
-			if err := s.outbox.admit(s.ctx, admittedCount); err != nil {
+		if run.expectedCount == 0 {
+			run.expectedCount = min(requestCount, maxSubmissionCount)
+			requestCount -= run.expectedCount
+			if err := s.outbox.admit(s.ctx, run.expectedCount); err != nil {
 				return err
 			}
 		}
-		if write, isWrite := s.processRequest(field.value, principal, sink.startTime, submit); isWrite {
-			write.RequestID, write.ClientID = s.request.Id, clientID
-			writes = append(slices.Grow(writes, admittedCount), write)
+		if err := decodeRequest(field.value, &s.request); err != nil {
+			run.refuseRequest(pendingRequest{id: s.request.Id, batch: batch, size: len(field.value)}, "", err)
+		} else {
+			s.admitRequest(&run, batch, field.value, &s.request)
 		}
-		if admittedCount--; admittedCount > 0 {
-			continue
-		}
-		s.deliverRefusals()
-		if len(writes) > 0 {
-			sink.referenceCount.Add(int64(len(writes)))
-			submit(backend.Submission{Writes: writes, Sink: sink})
-			writes = nil
+		run.expectedCount--
+		if run.expectedCount == 0 {
+			run.finish()
 		}
 	}
 	s.request = pb.Request{}
 	return nil
-}
-
-// processRequest decodes data into s.request. It returns a valid write, and otherwise answers the
-// request or starts its query.
-func (s *stream) processRequest(
-	data []byte, principal *security.Principal, startTime time.Time, submit func(backend.Submission),
-) (write backend.Write, isWrite bool) {
-	request := &s.request
-	err := decodeRequest(data, request)
-	switch {
-	case err != nil:
-	case s.forwarder != nil && (request.Commit != nil || request.Delete != nil):
-		err = s.forwardWrite(request, len(data), principal)
-	case request.Commit != nil || request.Delete != nil:
-		write, err = prepareWrite(principal, request.Commit, request.Delete, startTime)
-		if err == nil {
-			err = write.SetPredecessors(request.PrecedingCommitIds)
-		}
-		if err == nil && !s.server.writes.TryAcquire(1) {
-			err = newOverloadError("writes in progress", maxNodeWriteCount)
-		}
-		if err == nil {
-			return write, true
-		}
-	default:
-		err = s.startQuery(request.Id, copyQuery(request), principal, startTime, submit)
-	}
-	if err != nil {
-		s.refusals = append(s.refusals, &pb.Response{Id: request.Id, Error: err})
-	}
-	return backend.Write{}, false
-}
-
-// batchSink receives the responses to the writes of one batch, whose payloads alias its buffer. One
-// sink per batch gives each write its start time and releases memory without a map of request IDs.
-type batchSink struct {
-	stream    *stream
-	buffer    requestBuffer
-	startTime time.Time
-	// referenceCount is the number of unanswered writes, plus 1 while the batch is being decoded.
-	referenceCount atomic.Int64
-}
-
-func newBatchSink(s *stream, buffer requestBuffer) *batchSink {
-	sink := &batchSink{stream: s, buffer: buffer, startTime: time.Now()}
-	sink.referenceCount.Store(1)
-	s.outbox.addRequestBytes(buffer.size)
-	return sink
-}
-
-// Deliver implements backend.Sink.
-func (b *batchSink) Deliver(batch *pb.ResponseBatch) {
-	server, count := b.stream.server, len(batch.Responses)
-	duration := time.Since(b.startTime).Seconds()
-	for _, response := range batch.Responses {
-		if isCompleted(response.Error) {
-			server.metrics.streamWriteDurations.Observe(duration)
-		}
-		server.metrics.countError(response.Error)
-	}
-	b.stream.outbox.Deliver(batch)
-	if count > 0 {
-		server.writes.Release(int64(count))
-		b.release(count)
-	}
-}
-
-func (b *batchSink) release(count int) {
-	if b.referenceCount.Add(-int64(count)) == 0 {
-		b.buffer.release()
-		b.stream.outbox.addRequestBytes(-b.buffer.size)
-	}
 }

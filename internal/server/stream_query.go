@@ -4,71 +4,74 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // streamQuery is a request of a stream that is not a write. It has a goroutine while it runs, unless
 // deferredReads answers it.
 type streamQuery struct {
+	pendingRequest
 	stream    *stream
 	request   message
 	operation string
-	startTime time.Time
-	calls     *semaphore.Weighted
+	timeout   time.Duration
+	call      grant
 	// read is the function for the next attempt of a read.
-	read   backend.ReadFunction
-	memory reservation
-	id     uint64
+	read             backend.ReadFunction
+	memory           reservation
+	confirmationTime time.Duration
 }
 
-func (s *stream) startQuery(
-	id uint64, request message, principal *security.Principal, startTime time.Time, submit func(backend.Submission),
-) *pb.Error {
-	if err := admitQuery(principal, request); err != nil {
+func (s *stream) startQuery(decoded *pb.Request, pending pendingRequest, submit func(backend.Submission)) *pb.Error {
+	request := copyQuery(decoded)
+	if err := admitQuery(pending.batch.principal, request); err != nil {
 		return err
 	}
-	operation := getOperationLabel(request)
-	if s.forwarder != nil && operation != operationLongPoll && operation != operationFlush {
-		operation = operationForward
+	q := &streamQuery{
+		pendingRequest: pending, stream: s, request: request, operation: getOperationLabel(request),
+		timeout: getTimeout(decoded), memory: reservation{caller: s.caller},
 	}
-	if operation == operationLongPoll && s.longPollCount.Load() >= maxStreamLongPollCount {
-		return newOverloadError("long polls on one stream", maxStreamLongPollCount)
+	q.sessionID = getSessionID(request) // A query outlives the buffer of its batch.
+	if s.forwarder != nil && !q.isLongCall() {
+		q.operation = operationForward
 	}
-	calls, err := s.server.acquireCall(operation)
-	if err != nil {
+	var err *pb.Error
+	if q.call, err = s.acquireCall(q.operation); err != nil {
 		return err
 	}
-	q := &streamQuery{stream: s, id: id, request: request, operation: operation, startTime: startTime, calls: calls}
-	q.memory.budgets = s.responseBudgets
 	s.tracked.requestCount.Add(1)
-	if operation == operationLongPoll {
-		s.longPollCount.Add(1)
+	if q.isLongCall() {
+		s.outbox.longCallCount.Add(1)
 	}
-	if operation == operationRead {
-		submit(backend.Submission{Read: request.(*pb.ReadRequest), ContinueRead: q.start})
+	if q.operation == operationRead {
+		submit(backend.Submission{Read: request.(*pb.ReadRequest), ContinueRead: q.continueRead})
 	} else {
-		q.start(s.server.options.Backend.Read)
+		q.read = s.server.options.Backend.Read
+		go q.run()
 	}
 	return nil
 }
 
-func (q *streamQuery) start(read backend.ReadFunction) {
+func (q *streamQuery) isLongCall() bool {
+	return q.operation == operationLongPoll || q.operation == operationFlush
+}
+
+func (q *streamQuery) continueRead(read backend.ReadFunction) {
 	q.read = read
-	if q.operation == operationRead {
-		if q.stream.server.intake.reads.tryAdd(q) {
-			return
-		}
+	q.confirmationTime = time.Since(q.batch.startTime) - q.waitTime
+	// From here on the read may wait for the object store, whose outage must not delay other requests.
+	q.execution.release()
+	if !q.stream.server.intake.reads.tryAdd(q) {
+		go q.run()
 	}
-	go q.run()
 }
 
 func (q *streamQuery) run() {
 	s := q.stream
-	response, err := loadWithReservation(s.queryContext, q.request, &q.memory, q.load)
+	ctx, cancel := context.WithDeadline(s.queryContext, q.batch.startTime.Add(q.timeout))
+	defer cancel()
+	response, err := loadWithReservation(ctx, q.request, &q.memory, q.load)
 	if err == nil && q.operation == operationLongPoll {
 		// The token may have expired or been revoked before these messages were committed.
 		if _, refusal := s.server.options.Security.Authenticate(s.credential); refusal != nil {
@@ -77,20 +80,21 @@ func (q *streamQuery) run() {
 	}
 	if err != nil {
 		response = &pb.Response{Id: q.id, Error: convertError(err)}
-		if s.queryContext.Err() == nil {
-			s.server.metrics.countError(response.Error)
-		}
 	}
 	q.finish(response)
 }
 
 func (q *streamQuery) finish(response *pb.Response) {
 	s := q.stream
-	s.server.metrics.observeDuration(protocolStream, q.operation, q.startTime, response.Error)
-	if q.operation == operationLongPoll {
-		s.longPollCount.Add(-1)
+	if s.queryContext.Err() == nil {
+		report := q.newReport(q.operation, response.Error)
+		report.confirmationTime, report.memoryTime = q.confirmationTime, q.memory.waitTime
+		s.server.reportRequest(s.caller, report)
 	}
-	q.calls.Release(1)
+	if q.isLongCall() {
+		s.outbox.longCallCount.Add(-1)
+	}
+	q.call.release()
 	s.tracked.requestCount.Add(-1)
 	s.outbox.addQueryResult(queryResult{response: response, memory: &q.memory})
 }
@@ -106,15 +110,24 @@ func (q *streamQuery) load(ctx context.Context) (_ *pb.Response, err error) {
 		q.read = b.Read
 	case *pb.StatRequest:
 		response.Stat, err = b.Stat(ctx, request)
+		q.execution.release()
 	case *pb.ListPartitionRequest:
-		gate := &q.stream.server.partitionLists
-		if err := gate.enter(ctx, q.stream.tenant, q.stream.tracked, maxListDelay); err != nil {
-			return nil, err
-		}
-		defer gate.leave()
-		response.ListPartition, err = b.ListPartition(ctx, request)
+		response.ListPartition, err = q.listPartition(ctx, request)
 	case *pb.FlushPartitionRequest:
 		response.FlushPartition, err = b.FlushPartition(ctx, request)
 	}
 	return response, err
+}
+
+func (q *streamQuery) listPartition(
+	ctx context.Context, request *pb.ListPartitionRequest,
+) (*pb.ListPartitionResponse, error) {
+	startTime := time.Now()
+	list, err := q.stream.acquireList(ctx)
+	q.waitTime += time.Since(startTime)
+	if err != nil {
+		return nil, err
+	}
+	defer list.release()
+	return q.stream.server.options.Backend.ListPartition(ctx, request)
 }

@@ -120,13 +120,15 @@ func TestStreamBoundsRequestCount(t *testing.T) {
 		requests = append(requests, newCommit(id, "a"))
 	}
 	sendRequests(t, stream, requests...)
-	f.backend.waitUntil(t, "the stream is full", func() bool { return f.backend.queuedCount >= maxStreamRequestCount })
+	execution := f.server.streamResources.execution
+	isAtLimit := func() bool { return f.backend.queuedCount+execution.countWaiters() == maxStreamRequestCount }
+	f.backend.waitUntil(t, "the stream is full", isAtLimit)
 	for range 3 {
 		if batch, err := stream.Recv(); err != nil || batch.SizeVT() != 0 {
 			t.Fatalf("got %v, %v; expected a heartbeat", batch, err)
 		}
 	}
-	f.backend.waitUntil(t, "the count is at the limit", func() bool { return f.backend.queuedCount == maxStreamRequestCount })
+	f.backend.waitUntil(t, "the count is at the limit", isAtLimit)
 	f.backend.resume()
 	receiveResponses(t, stream, len(requests))
 }
@@ -142,10 +144,10 @@ func TestLargeCommitsAreBoundedAndDoNotBlockSmallOnes(t *testing.T) {
 		sendRequests(t, stream, large)
 		clients.Go(func() { receiveResponses(t, stream, 1) })
 	}
-	class, _ := f.server.streamBudgets.requests.getClass(size)
-	admittedCount := class.capacity / large.SizeVT()
+	class := f.server.streamResources.requests.getClass(size)
+	const admittedCount = (64 << 20) / size
 	f.backend.waitUntil(t, "the other streams wait", func() bool {
-		return f.backend.queuedCount == admittedCount && int(class.waiterCount.Load()) == streamCount-admittedCount
+		return f.backend.queuedCount == admittedCount && class.countWaiters() == streamCount-admittedCount
 	})
 	sendRequests(t, f.openStream(""), newCommit(1, "small"))
 	f.backend.waitUntil(t, "the small commit is submitted", func() bool { return f.backend.queuedCount == admittedCount+1 })

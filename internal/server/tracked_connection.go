@@ -8,8 +8,14 @@ import (
 	"time"
 )
 
-// progressChunkSize is the most that a connection writes between two records of its activity.
-const progressChunkSize = 256 << 10
+const (
+	// progressChunkSize is the most that a connection writes between two records of its progress.
+	progressChunkSize = 256 << 10
+	// A client is stalled once the node has waited contendedStallTimeout for it to transfer minProgressSize. That
+	// replaces Options.StallTimeout while other clients wait for memory that it holds.
+	contendedStallTimeout = 500 * time.Millisecond
+	minProgressSize       = 64 << 10
+)
 
 // clockOrigin is the zero of the monotonic times in this package.
 var clockOrigin = time.Now()
@@ -20,8 +26,41 @@ type trackedConnection struct {
 	set          *connectionSet
 	activityTime atomic.Int64
 	// requestCount counts the requests in progress, other than a stream's writes.
-	requestCount atomic.Int32
+	requestCount   atomic.Int32
+	input, output  progress
+	isStallCounted atomic.Bool
 }
+
+// progress tells whether the node waits in vain for one direction of a connection.
+type progress struct {
+	transferCount atomic.Int32
+	// size counts the bytes since lastTime.
+	size, lastTime atomic.Int64
+}
+
+// startTransfer records that the node waits for the client until endTransfer.
+func (p *progress) startTransfer() {
+	if p.transferCount.Load() == 0 {
+		p.addBytes(minProgressSize)
+	}
+	p.transferCount.Add(1)
+}
+
+func (p *progress) endTransfer() { p.transferCount.Add(-1) }
+
+func (p *progress) addBytes(size int) {
+	totalSize := p.size.Add(int64(size))
+	if totalSize >= minProgressSize {
+		p.size.Store(0)
+		p.lastTime.Store(int64(time.Since(clockOrigin)))
+	}
+}
+
+func (p *progress) isStalled() bool {
+	return p.transferCount.Load() > 0 && time.Since(clockOrigin)-time.Duration(p.lastTime.Load()) >= contendedStallTimeout
+}
+
+func (c *trackedConnection) isStalled() bool { return c.input.isStalled() || c.output.isStalled() }
 
 // connectionKey is the context key of the connection of an HTTP request.
 type connectionKey struct{}
@@ -58,6 +97,7 @@ func (c *trackedConnection) getIdleTime() time.Duration {
 func (c *trackedConnection) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
 	c.recordActivity()
+	c.input.addBytes(size)
 	return size, err
 }
 
@@ -70,6 +110,7 @@ func (c *trackedConnection) Write(data []byte) (int, error) {
 			return writtenSize, err
 		}
 		c.recordActivity()
+		c.output.addBytes(size)
 	}
 	return writtenSize, nil
 }
@@ -82,6 +123,10 @@ func (c *trackedConnection) Close() error {
 
 // closeStalled is the only way to free data that gRPC has queued for a client that does not read.
 func (c *trackedConnection) closeStalled() {
+	wasCounted := c.isStallCounted.Swap(true)
+	if wasCounted {
+		return
+	}
 	c.set.stalledCount.Inc()
 	c.set.logLimiter.Do(func() {
 		c.set.logger.Warn("closing a stalled client connection", "address", c.RemoteAddr().String())

@@ -171,3 +171,29 @@ func copyQuery(request *pb.Request) message {
 		return &pb.FlushPartitionRequest{FirstHash: request.FlushPartition.FirstHash}
 	}
 }
+
+// getOperation returns the operation of a request that decodeRequest has accepted.
+func getOperation(request *pb.Request) message {
+	switch {
+	case request.Commit != nil:
+		return request.Commit
+	case request.Delete != nil:
+		return request.Delete
+	case request.Read != nil:
+		return request.Read
+	case request.Stat != nil:
+		return request.Stat
+	case request.ListPartition != nil:
+		return request.ListPartition
+	default:
+		return request.FlushPartition
+	}
+}
+
+// getSessionID returns "" for an operation without a session.
+func getSessionID(operation message) string {
+	if request, hasSession := operation.(interface{ GetSessionId() string }); hasSession {
+		return request.GetSessionId()
+	}
+	return ""
+}

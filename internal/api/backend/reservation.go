@@ -2,10 +2,18 @@ package backend
 
 import "context"
 
+const (
+	// PageSize is the decoded size at which a read page ends, after a whole commit.
+	PageSize = 4 << 20
+	// maxUnrequestedSize bounds the other commits in the first and the last extent of a page.
+	maxUnrequestedSize = 256 << 10
+)
+
 // ReadReservation accounts for the memory of one read response.
 type ReadReservation interface {
-	// Reserve raises the reservation to size bytes. It does not block.
-	Reserve(size int) error
+	// Reserve raises the reservation to size bytes, of which the page takes at least minSize. It compares minSize
+	// with size_limit, and does not block.
+	Reserve(size, minSize int) error
 }
 
 type readReservationKey struct{}
@@ -20,7 +28,15 @@ func WithReadReservation(ctx context.Context, reservation ReadReservation) conte
 // the memory and repeats the read.
 func ReserveReadMemory(ctx context.Context, size int) error {
 	if reservation, ok := ctx.Value(readReservationKey{}).(ReadReservation); ok {
-		return reservation.Reserve(size)
+		return reservation.Reserve(size, size)
+	}
+	return nil
+}
+
+// ReserveLoadMemory is ReserveReadMemory for the stored commits of a page, which Backend.Read is about to load.
+func ReserveLoadMemory(ctx context.Context, size int) error {
+	if reservation, ok := ctx.Value(readReservationKey{}).(ReadReservation); ok {
+		return reservation.Reserve(size, min(size, PageSize)-maxUnrequestedSize)
 	}
 	return nil
 }

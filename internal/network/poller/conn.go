@@ -44,6 +44,8 @@ type Conn struct {
 	needsGoroutine bool
 	remainder      []byte
 	readError      error
+	// pause is the argument of the last PauseInput.
+	pause time.Duration
 }
 
 // NewConn takes over the socket of source, and closes source also after an error.
@@ -109,6 +111,16 @@ func (c *Conn) Close() error {
 		c.poller.Post(func() { c.handler.HandleClose(net.ErrClosed) })
 	}
 	return c.socket.closeLocked()
+}
+
+// PauseInput, called from HandleInput, leaves further input in the socket for duration. It has no effect on a
+// connection whose input is large enough for a goroutine.
+func (c *Conn) PauseInput(duration time.Duration) { c.pause = duration }
+
+func (c *Conn) resumeInput() {
+	if err := c.poller.register(c); err != nil {
+		c.handler.HandleClose(err)
+	}
 }
 
 // readAvailable reads into buffer without blocking, with at most callCount system calls.

@@ -205,13 +205,19 @@ func (p *Poller) serveConnections(descriptors []int) {
 	}
 	p.pollReadyConnections()
 	p.helpers.Wait()
-	p.ready = slices.DeleteFunc(p.ready, func(c *Conn) bool { return !c.needsGoroutine || !p.unregister(c) })
+	p.ready = slices.DeleteFunc(p.ready, func(c *Conn) bool {
+		return !c.needsGoroutine && c.pause == 0 || !p.unregister(c)
+	})
 	if p.options.FinishPass != nil {
 		p.nextPassTime = startTime.Add(p.options.FinishPass())
 		p.isPassDue = p.nextPassTime.After(startTime)
 	}
 	for _, c := range p.ready {
-		go c.receiveRemainder()
+		if c.needsGoroutine {
+			go c.receiveRemainder()
+		} else {
+			time.AfterFunc(c.pause, c.resumeInput)
+		}
 	}
 	clear(p.ready)
 	p.ready = p.ready[:0]

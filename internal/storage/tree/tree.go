@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/storage/cache"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -117,7 +118,8 @@ func (t *Tree) FindDedup(key [16]byte, commitIDTime int64) (format.DedupRecord, 
 }
 
 // ReadCommits returns the commits that hold the messages [low, high), or a prefix of them with about
-// sizeLimit decoded bytes. The first and the last commit may reach beyond that range.
+// sizeLimit decoded bytes. The first and the last commit may reach beyond that range. It calls
+// backend.ReserveLoadMemory before it loads them.
 func (t *Tree) ReadCommits(ctx context.Context, sessionID string, low, high uint64, sizeLimit int) ([]format.Commit, error) {
 	resolver := extentResolver{low: low, high: high}
 	err := t.visitEntries(sessionID, func(runIndex int, value []byte) (bool, error) {
@@ -133,6 +135,13 @@ func (t *Tree) ReadCommits(ctx context.Context, sessionID string, low, high uint
 	extents := resolver.finish()
 	ranges, err := t.getRanges(extents, sizeLimit)
 	if err != nil {
+		return nil, err
+	}
+	var size int64
+	for _, extent := range extents[:len(ranges)] {
+		size += max(extent.Length, extent.DecodedSize)
+	}
+	if err := backend.ReserveLoadMemory(ctx, int(size)); err != nil {
 		return nil, err
 	}
 	contents, err := t.readRanges(ctx, ranges, extents, sizeLimit)

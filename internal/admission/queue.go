@@ -1,0 +1,298 @@
+package admission
+
+import (
+	"container/heap"
+	"container/list"
+	"time"
+)
+
+// Key names the owners of a request, from the widest to the narrowest.
+type Key struct {
+	Token string
+	// Group is a comparable value for requests that can stall together, such as those of one partition.
+	Group any
+	// Client is a comparable value. The requests of one client to one group are admitted in arrival order.
+	Client any
+}
+
+// Request asks a Queue for a part of its capacity.
+type Request struct {
+	Key
+	// Cost is the capacity that the request holds from its admission to its release. It is positive.
+	Cost int
+	// Size is the memory that the request occupies while it waits, in bytes. It is positive.
+	Size int
+	// Timeout is the time for which the caller still waits for the response.
+	Timeout time.Duration
+	// IsResumed puts the request before its token's others. It is for a request that was admitted, and has released
+	// its Grant only to ask for a larger one. Waiting twice would make every such request expire in overload.
+	IsResumed bool
+}
+
+// Grant is the capacity that an admitted request holds. The zero value holds nothing.
+type Grant struct {
+	group *owner
+	cost  int
+}
+
+// IsHeld reports whether g belongs to an admitted request.
+func (g Grant) IsHeld() bool { return g.group != nil }
+
+// Waiter is a request that has been enqueued.
+type Waiter[T any] struct {
+	Value T
+	// Dequeue sets WaitTime, and Grant unless the request has expired.
+	Grant    Grant
+	WaitTime time.Duration
+
+	client                  *owner
+	element                 *list.Element // nil after the request has left the queue
+	cost, size, heapIndex   int
+	arrivalTime, expiryTime time.Duration
+}
+
+// Queue divides a fixed capacity among requests, and holds those that must wait. It has no clock and no
+// goroutine, and is not safe for concurrent use. docs/overload.md explains why these rules are stable:
+//
+//  1. A token gets at most half of the capacity that the other tokens leave, and a group at most half of what
+//     the other groups leave of their token's part. So whoever stalls or floods cannot exclude the others.
+//  2. Admission does not depend on the request's own cost, so small requests cannot starve a large one. Each
+//     limit can therefore be exceeded by one request.
+//  3. Waiting requests are admitted round-robin by token, then by group, then by client.
+//  4. A request expires after three quarters of its timeout. The last quarter is for its execution and response.
+//  5. Above maxBacklogSize, a token's clients with more than an equal part of it cannot enqueue. Above twice
+//     that size, none can.
+type Queue[T any] struct {
+	capacity, maxBacklogSize int
+	root                     owner
+	// tokens is never pruned, because its keys come from the cluster's token file.
+	tokens      map[string]*owner
+	expiries    expiryHeap[T]
+	spareOwners []*owner
+}
+
+// owner is the root, a token, a group or a client.
+type owner struct {
+	key      any
+	parent   *owner
+	children map[any]*owner
+	// heldCost is 0 for a client.
+	heldCost, backlogSize int
+	// waiting holds the children that have a backlog or, for a client, its waiters. The front is next.
+	waiting list.List
+	// element is in parent.waiting while backlogSize is positive.
+	element *list.Element
+}
+
+// NewQueue returns an empty Queue. maxBacklogSize applies to the sum of Request.Size of each token.
+func NewQueue[T any](capacity, maxBacklogSize int) *Queue[T] {
+	return &Queue[T]{capacity: capacity, maxBacklogSize: maxBacklogSize, tokens: map[string]*owner{}}
+}
+
+// TryAcquire admits a request if there is capacity for it that no waiting request of its token can take.
+func (q *Queue[T]) TryAcquire(key Key, cost int) (grant Grant, isAdmitted bool) {
+	token := q.getToken(key.Token)
+	group := q.getChild(token, key.Group)
+	if !q.hasCapacity(token, group.heldCost) || q.findAdmissibleGroup(token) != nil {
+		q.pruneOwner(group)
+		return Grant{}, false
+	}
+	group.addCost(cost)
+	return Grant{group, cost}, true
+}
+
+// Release returns the capacity of grant. The caller then calls Dequeue.
+func (q *Queue[T]) Release(grant Grant) {
+	if grant.IsHeld() {
+		grant.group.addCost(-grant.cost)
+		q.pruneOwner(grant.group)
+	}
+}
+
+// Enqueue makes request wait, or returns nil if the backlog is full. The caller then calls Dequeue.
+func (q *Queue[T]) Enqueue(now time.Duration, request Request, value T) *Waiter[T] {
+	token := q.getToken(request.Token)
+	if token.backlogSize >= 2*q.maxBacklogSize {
+		return nil
+	}
+	group := q.getChild(token, request.Group)
+	client := q.getChild(group, request.Client)
+	hasEqualPart := client.backlogSize*group.waiting.Len()*token.waiting.Len() >= q.maxBacklogSize
+	if hasEqualPart && token.backlogSize >= q.maxBacklogSize {
+		return nil
+	}
+	waiter := &Waiter[T]{
+		Value: value, client: client, cost: request.Cost, size: request.Size,
+		arrivalTime: now, expiryTime: now + request.Timeout - request.Timeout/4,
+	}
+	waiter.element = client.waiting.PushBack(waiter)
+	heap.Push(&q.expiries, waiter)
+	for o := client; o != &q.root; o = o.parent {
+		if o.backlogSize == 0 {
+			o.element = o.parent.waiting.PushBack(o)
+		}
+		o.backlogSize += waiter.size
+	}
+	if request.IsResumed {
+		client.waiting.MoveToFront(waiter.element)
+		group.waiting.MoveToFront(client.element)
+		token.waiting.MoveToFront(group.element)
+	}
+	return waiter
+}
+
+// Dequeue returns a request that has expired or is admitted, or nil if all must wait. While requests wait, the
+// caller also calls it periodically, so that expired ones are refused in time.
+func (q *Queue[T]) Dequeue(now time.Duration) *Waiter[T] {
+	if len(q.expiries) > 0 && q.expiries[0].expiryTime <= now {
+		waiter := q.expiries[0]
+		waiter.WaitTime = now - waiter.arrivalTime
+		q.Remove(waiter)
+		return waiter
+	}
+	for element := q.root.waiting.Front(); element != nil; element = element.Next() {
+		group := q.findAdmissibleGroup(element.Value.(*owner))
+		if group == nil {
+			continue
+		}
+		client := group.waiting.Front().Value.(*owner)
+		for o := client; o != &q.root; o = o.parent {
+			o.parent.waiting.MoveToBack(o.element)
+		}
+		waiter := client.waiting.Front().Value.(*Waiter[T])
+		group.addCost(waiter.cost)
+		waiter.Grant = Grant{group, waiter.cost}
+		waiter.WaitTime = now - waiter.arrivalTime
+		q.Remove(waiter)
+		return waiter
+	}
+	return nil
+}
+
+// Remove withdraws waiter. It returns false if waiter has already left the queue.
+func (q *Queue[T]) Remove(waiter *Waiter[T]) bool {
+	if waiter.element == nil {
+		return false
+	}
+	client, group := waiter.client, waiter.client.parent
+	client.waiting.Remove(waiter.element)
+	waiter.element = nil
+	heap.Remove(&q.expiries, waiter.heapIndex)
+	for o := client; o != &q.root; o = o.parent {
+		o.backlogSize -= waiter.size
+		if o.backlogSize == 0 {
+			o.parent.waiting.Remove(o.element)
+		}
+	}
+	q.pruneOwner(client)
+	q.pruneOwner(group)
+	return true
+}
+
+// CountWaiters returns the number of waiting requests.
+func (q *Queue[T]) CountWaiters() int { return len(q.expiries) }
+
+// GetHeldCost returns the capacity that all admitted requests hold.
+func (q *Queue[T]) GetHeldCost() int { return q.root.heldCost }
+
+// GetBlockingGroups returns the Key.Group of each group that holds or awaits capacity for which another group
+// waits. Other tokens count only while the whole capacity is held, because each token has its own part until then.
+func (q *Queue[T]) GetBlockingGroups() (keys []any) {
+	isExhausted := q.root.heldCost >= q.capacity && len(q.expiries) > 0
+	for _, token := range q.tokens {
+		for key, group := range token.children {
+			otherWaitingCount := token.waiting.Len() - min(group.backlogSize, 1)
+			if isExhausted || otherWaitingCount > 0 {
+				keys = append(keys, key)
+			}
+		}
+	}
+	return keys
+}
+
+// hasCapacity applies rule 1 to a group of token that holds groupCost.
+func (q *Queue[T]) hasCapacity(token *owner, groupCost int) bool {
+	tokenLimit := (q.capacity - (q.root.heldCost - token.heldCost) + 1) / 2
+	groupLimit := (tokenLimit - (token.heldCost - groupCost) + 1) / 2
+	return groupCost < groupLimit
+}
+
+func (q *Queue[T]) findAdmissibleGroup(token *owner) *owner {
+	if !q.hasCapacity(token, 0) {
+		return nil
+	}
+	for element := token.waiting.Front(); element != nil; element = element.Next() {
+		if group := element.Value.(*owner); q.hasCapacity(token, group.heldCost) {
+			return group
+		}
+	}
+	return nil
+}
+
+func (q *Queue[T]) getToken(name string) *owner {
+	token := q.tokens[name]
+	if token == nil {
+		token = &owner{parent: &q.root}
+		q.tokens[name] = token
+	}
+	return token
+}
+
+// getChild reuses pruned owners, because on a healthy node nearly every request creates a group.
+func (q *Queue[T]) getChild(parent *owner, key any) *owner {
+	child := parent.children[key]
+	if child != nil {
+		return child
+	}
+	if last := len(q.spareOwners) - 1; last >= 0 {
+		child, q.spareOwners = q.spareOwners[last], q.spareOwners[:last]
+	} else {
+		child = new(owner)
+	}
+	if parent.children == nil {
+		parent.children = map[any]*owner{}
+	}
+	child.key, child.parent = key, parent
+	parent.children[key] = child
+	return child
+}
+
+// pruneOwner removes a group or client that neither holds capacity nor waits.
+func (q *Queue[T]) pruneOwner(o *owner) {
+	if o.heldCost == 0 && o.backlogSize == 0 {
+		delete(o.parent.children, o.key)
+		*o = owner{}
+		q.spareOwners = append(q.spareOwners, o)
+	}
+}
+
+func (o *owner) addCost(cost int) {
+	for ; o != nil; o = o.parent {
+		o.heldCost += cost
+	}
+}
+
+// expiryHeap implements heap.Interface, with the earliest expiry first.
+type expiryHeap[T any] []*Waiter[T]
+
+func (h expiryHeap[T]) Len() int           { return len(h) }
+func (h expiryHeap[T]) Less(i, j int) bool { return h[i].expiryTime < h[j].expiryTime }
+
+func (h expiryHeap[T]) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *expiryHeap[T]) Push(value any) {
+	waiter := value.(*Waiter[T])
+	waiter.heapIndex = len(*h)
+	*h = append(*h, waiter)
+}
+
+func (h *expiryHeap[T]) Pop() any {
+	last := len(*h) - 1
+	waiter := (*h)[last]
+	(*h)[last] = nil
+	*h = (*h)[:last]
+	return waiter
+}

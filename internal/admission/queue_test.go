@@ -1,0 +1,199 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+func acquireAll(q *Queue[string], key Key) (count int) {
+	for ; ; count++ {
+		if _, isAdmitted := q.TryAcquire(key, 1); !isAdmitted {
+			return count
+		}
+	}
+}
+
+// newRequest takes the token, the group and the client from the first three characters of name.
+func newRequest(name string) Request {
+	return Request{Key: Key{name[:1], name[1], name[2]}, Cost: 1, Size: 1, Timeout: 4 * time.Second}
+}
+
+func dequeueAll(q *Queue[string], now time.Duration) (names []string) {
+	for waiter := q.Dequeue(now); waiter != nil; waiter = q.Dequeue(now) {
+		if !waiter.Grant.IsHeld() {
+			waiter.Value += " expired"
+		}
+		names = append(names, waiter.Value)
+		q.Release(waiter.Grant)
+	}
+	return names
+}
+
+func TestEachOwnerGetsHalfOfWhatTheOthersLeave(t *testing.T) {
+	q := NewQueue[string](1024, 1)
+	var counts []int
+	for _, name := range []string{"a1x", "a2x", "a3x", "b1x"} {
+		counts = append(counts, acquireAll(q, newRequest(name).Key))
+	}
+	if expected := []int{256, 128, 64, 144}; !slices.Equal(counts, expected) {
+		t.Errorf("the groups got %v, expected %v", counts, expected)
+	}
+}
+
+func TestAdmissionIsRoundRobinByTokenGroupAndClient(t *testing.T) {
+	q := NewQueue[string](1, 100)
+	for _, name := range []string{"a1x1", "a1x2", "a1x3", "a1y1", "a2x1", "b1z1", "b1z2"} {
+		q.Enqueue(0, newRequest(name), name)
+	}
+	if _, isAdmitted := q.TryAcquire(newRequest("a3w").Key, 1); isAdmitted {
+		t.Error("a new request overtook the waiting ones")
+	}
+	expected := []string{"a1x1", "b1z1", "a2x1", "b1z2", "a1y1", "a1x2", "a1x3"}
+	if order := dequeueAll(q, 0); !slices.Equal(order, expected) {
+		t.Errorf("the order is %v, expected %v", order, expected)
+	}
+}
+
+func TestResumedRequestDoesNotWaitTwice(t *testing.T) {
+	q := NewQueue[string](1, 100)
+	for _, name := range []string{"a1x", "a2x", "a2y", "a2y resumed"} {
+		request := newRequest(name)
+		request.IsResumed = len(name) > 3
+		q.Enqueue(0, request, name)
+	}
+	if order := dequeueAll(q, 0); order[0] != "a2y resumed" {
+		t.Errorf("the order is %v, expected the resumed request first", order)
+	}
+}
+
+func TestRequestsExpireByTheirOwnTimeout(t *testing.T) {
+	q := NewQueue[string](1, 100)
+	acquireAll(q, Key{})
+	short := newRequest("a1x")
+	short.Timeout = time.Second
+	q.Enqueue(0, newRequest("a1x"), "long")
+	q.Enqueue(0, short, "short")
+	for _, step := range []struct {
+		nowMs    time.Duration
+		expected []string
+	}{{749, nil}, {750, []string{"short expired"}}, {2999, nil}, {3000, []string{"long expired"}}} {
+		if actual := dequeueAll(q, step.nowMs*time.Millisecond); !slices.Equal(actual, step.expected) {
+			t.Errorf("after %d ms got %v, expected %v", step.nowMs, actual, step.expected)
+		}
+	}
+}
+
+func TestFullBacklogRefusesOnlyItsCause(t *testing.T) {
+	const maxBacklogSize = 100
+	q := NewQueue[string](1, maxBacklogSize)
+	var counts []int
+	for _, name := range []string{"a1x", "a1y", "a2x", "a3x", "b1x"} {
+		count := 0
+		for q.Enqueue(0, newRequest(name), name) != nil {
+			count++
+		}
+		counts = append(counts, count)
+	}
+	if expected := []int{100, 50, 50, 0, 100}; !slices.Equal(counts, expected) {
+		t.Errorf("the clients enqueued %v, expected %v", counts, expected)
+	}
+}
+
+func TestGroupBlocksOnlyOtherGroups(t *testing.T) {
+	q := NewQueue[string](8, 100)
+	acquireAll(q, newRequest("a1x").Key)
+	q.Enqueue(0, newRequest("a1x"), "")
+	q.Enqueue(0, newRequest("b2x"), "")
+	if groups := q.GetBlockingGroups(); len(groups) > 0 {
+		t.Errorf("got %v, expected none while each group waits for itself", groups)
+	}
+	q.Enqueue(0, newRequest("a3x"), "")
+	if groups := q.GetBlockingGroups(); !slices.Contains(groups, any(byte('1'))) || slices.Contains(groups, any(byte('2'))) {
+		t.Errorf("got %c, expected group 1 and not group 2", groups)
+	}
+}
+
+func TestRandomOperationsKeepTheBoundAndLeaveNoState(t *testing.T) {
+	const capacity, maxCost = 200, 20
+	random, q := rand.New(rand.NewPCG(1, 2)), NewQueue[string](capacity, 50)
+	var grants []Grant
+	var waiters []*Waiter[string]
+	for now := range time.Duration(100_000) {
+		request := Request{
+			Key:  Key{string(rune('a' + random.IntN(4))), random.IntN(5), random.IntN(5)},
+			Cost: 1 + random.IntN(maxCost), Size: 1 + random.IntN(9), Timeout: time.Duration(random.IntN(2000)),
+			IsResumed: random.IntN(10) == 0,
+		}
+		switch operation := random.IntN(5); {
+		case operation == 0:
+			if grant, isAdmitted := q.TryAcquire(request.Key, request.Cost); isAdmitted {
+				grants = append(grants, grant)
+			}
+		case operation == 1:
+			if waiter := q.Dequeue(now); waiter != nil && waiter.Grant.IsHeld() {
+				grants = append(grants, waiter.Grant)
+			}
+		case operation == 2 && len(grants) > 0:
+			q.Release(grants[0])
+			grants = grants[1:]
+		case operation == 3 && len(waiters) > 0:
+			q.Remove(waiters[max(0, len(waiters)-1-random.IntN(200))])
+		default:
+			if waiter := q.Enqueue(now, request, ""); waiter != nil {
+				waiters = append(waiters, waiter)
+			}
+		}
+		if q.GetHeldCost() >= capacity+maxCost {
+			t.Fatalf("%d is held, expected at most one request above %d", q.GetHeldCost(), capacity)
+		}
+	}
+	for _, grant := range grants {
+		q.Release(grant)
+	}
+	dequeueAll(q, 0)
+	for name, token := range q.tokens {
+		if len(token.children) > 0 || token.heldCost != 0 || token.backlogSize != 0 {
+			t.Errorf("token %s is left with %+v", name, token)
+		}
+	}
+}
+
+// The model is a node that completes 10 requests per millisecond in the order of their admission.
+func TestGoodputHoldsInOverloadAndLatencyRecovers(t *testing.T) {
+	const ratePerMs, timeout, overloadDuration = 10, 2 * time.Second, 10 * time.Second
+	q := NewQueue[time.Duration](ExecutionCapacity, 48<<20)
+	var running []*Waiter[time.Duration]
+	acknowledgedCount, client := 0, 0
+	for now := time.Duration(0); now < overloadDuration+6*time.Second; now += time.Millisecond {
+		offeredCount := ratePerMs / 2
+		if now < overloadDuration {
+			offeredCount = 3 * ratePerMs
+		}
+		for range offeredCount {
+			client++
+			key := Key{"a", client % 7, client % 1000}
+			q.Enqueue(now, Request{Key: key, Cost: GetExecutionCost(700), Size: 1200, Timeout: timeout}, now)
+		}
+		for waiter := q.Dequeue(now); waiter != nil; waiter = q.Dequeue(now) {
+			if waiter.Grant.IsHeld() {
+				running = append(running, waiter)
+			}
+		}
+		for range min(ratePerMs, len(running)) {
+			latency := now - running[0].Value
+			if latency > timeout || latency > 0 && now > overloadDuration+4*time.Second {
+				t.Fatalf("a request took %s at %s", latency, now)
+			}
+			if now < overloadDuration {
+				acknowledgedCount++
+			}
+			q.Release(running[0].Grant)
+			running = running[1:]
+		}
+	}
+	if expected := ratePerMs * int(overloadDuration.Milliseconds()); acknowledgedCount != expected {
+		t.Errorf("%d requests were acknowledged in overload, expected %d", acknowledgedCount, expected)
+	}
+}

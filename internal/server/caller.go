@@ -1,0 +1,57 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/qcommit/qcommit/internal/admission"
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/security"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// caller is the origin of a stream or of one unary or HTTP request, to which limiters and metrics charge it.
+type caller struct {
+	protocol  string
+	token     *tokenMetrics
+	tracked   *trackedConnection
+	resources *resources
+}
+
+func (s *Server) newCaller(protocol string, principal *security.Principal, tracked *trackedConnection) *caller {
+	c := &caller{protocol: protocol, token: s.metrics.getToken(principal.Name), tracked: tracked, resources: s.unaryResources}
+	if protocol == protocolStream {
+		c.resources = s.streamResources
+	}
+	return c
+}
+
+// getConnectionKey is for capacity whose release can depend on the client.
+func (c *caller) getConnectionKey() admission.Key {
+	return admission.Key{Token: c.token.name, Group: c.tracked}
+}
+
+// getPartitionKey is for capacity whose release depends on the partition of sessionID.
+func (c *caller) getPartitionKey(routes *pb.Routes, sessionID string) admission.Key {
+	key := admission.Key{Token: c.token.name, Client: c.tracked}
+	index, _ := slices.BinarySearchFunc(routes.GetRoutes(), backend.HashSessionID(sessionID),
+		func(route *pb.Route, hash uint64) int { return cmp.Compare(route.LastHash, hash) })
+	// Unlike a hash, an index below 256 needs no allocation. A split shifts it, which only regroups requests.
+	key.Group = index
+	return key
+}
+
+// acquireList waits until the caller may run a list.
+func (c *caller) acquireList(ctx context.Context) (grant, error) {
+	return c.resources.lists.acquire(ctx, admission.Request{Key: c.getConnectionKey(), Cost: 1, Size: waitingRequestSize})
+}
+
+// acquireCall admits a request that takes a goroutine. It does not wait, because waiting would take one too.
+func (c *caller) acquireCall(operation string) (grant, *pb.Error) {
+	call, isAdmitted := c.resources.calls.tryAcquire(admission.Key{Token: c.token.name, Group: operation}, 1)
+	if !isAdmitted {
+		return grant{}, c.resources.calls.refusal
+	}
+	return call, nil
+}

@@ -1,0 +1,178 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/admission"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+const (
+	// waiterCheckInterval is the period of the checks for expired requests and stalled clients.
+	waiterCheckInterval = 50 * time.Millisecond
+	// maxRoundLength bounds the requests that a limiter dequeues while it holds its mutex.
+	maxRoundLength = 128
+	// retryAfterMs is the retry hint of every refusal. A refusal means that the backlog is seconds long, so an
+	// earlier retry would only add load.
+	retryAfterMs = 1000
+)
+
+// resumeFunction receives the result of a wait, and must not block. admitted holds nothing after an expiry.
+type resumeFunction func(admitted grant, waitTime time.Duration)
+
+// limiter adds a mutex, the clock and a dispatcher to an admission.Queue. The dispatcher is a goroutine that
+// exists only while requests wait, and makes all calls of their resumeFunctions.
+type limiter struct {
+	// refusal is the error of a request that expires or finds the backlog full.
+	refusal *pb.Error
+	// finishRound runs on the dispatcher after each series of resumeFunctions.
+	finishRound    func()
+	wakeDispatcher chan struct{}
+
+	mutex         sync.Mutex // guards the fields below
+	queue         *admission.Queue[resumeFunction]
+	hasDispatcher bool
+}
+
+// grant is capacity of a limiter. The zero value holds nothing.
+type grant struct {
+	admission.Grant
+	limiter *limiter
+}
+
+// newLimiter returns a limiter whose refusals name resource.
+func newLimiter(resource string, capacity, maxBacklogSize int) *limiter {
+	refusal := pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node is overloaded: no capacity for %s", resource)
+	refusal.RetryAfterMs = retryAfterMs
+	return &limiter{
+		refusal:        refusal,
+		finishRound:    func() {},
+		wakeDispatcher: make(chan struct{}, 1),
+		queue:          admission.NewQueue[resumeFunction](capacity, maxBacklogSize),
+	}
+}
+
+func (l *limiter) tryAcquire(key admission.Key, cost int) (_ grant, isAdmitted bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	admitted, isAdmitted := l.queue.TryAcquire(key, cost)
+	return grant{admitted, l}, isAdmitted
+}
+
+// enqueue returns nil if the backlog is full. Otherwise the dispatcher calls resume once.
+func (l *limiter) enqueue(request admission.Request, resume resumeFunction) *admission.Waiter[resumeFunction] {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.hasDispatcher {
+		l.hasDispatcher = true
+		go l.runDispatcher()
+	}
+	signal(l.wakeDispatcher)
+	return l.queue.Enqueue(time.Since(clockOrigin), request, resume)
+}
+
+// acquire blocks until request is admitted. It takes the request's timeout from ctx.
+func (l *limiter) acquire(ctx context.Context, request admission.Request) (grant, error) {
+	admitted, isAdmitted := l.tryAcquire(request.Key, request.Cost)
+	if isAdmitted {
+		return admitted, nil
+	}
+	request.Timeout = maxRequestTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		request.Timeout = time.Until(deadline)
+	}
+	result := make(chan grant, 1)
+	waiter := l.enqueue(request, func(admitted grant, _ time.Duration) { result <- admitted })
+	if waiter == nil {
+		return grant{}, l.refusal
+	}
+	select {
+	case admitted = <-result:
+	case <-ctx.Done():
+		if l.removeWaiter(waiter) {
+			return grant{}, ctx.Err()
+		}
+		admitted = <-result
+	}
+	if !admitted.IsHeld() {
+		return grant{}, l.refusal
+	}
+	return admitted, nil
+}
+
+func (l *limiter) removeWaiter(waiter *admission.Waiter[resumeFunction]) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.queue.Remove(waiter)
+}
+
+// release resets g, so a second call does nothing.
+func (g *grant) release() {
+	if !g.IsHeld() {
+		return
+	}
+	l := g.limiter
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queue.Release(g.Grant)
+	*g = grant{}
+	if l.hasDispatcher {
+		signal(l.wakeDispatcher)
+	}
+}
+
+func (l *limiter) runDispatcher() {
+	ticker := time.NewTicker(waiterCheckInterval)
+	defer ticker.Stop()
+	for {
+		round, isFinished := l.dequeueRound()
+		if isFinished {
+			return
+		}
+		for _, waiter := range round {
+			waiter.Value(grant{waiter.Grant, l}, waiter.WaitTime)
+		}
+		if len(round) > 0 {
+			l.finishRound()
+			signal(l.wakeDispatcher)
+		}
+		select {
+		case <-l.wakeDispatcher:
+		case <-ticker.C:
+			l.closeStalledConnections()
+		}
+	}
+}
+
+// dequeueRound ends the calling dispatcher, and returns true, if no request waits.
+func (l *limiter) dequeueRound() (round []*admission.Waiter[resumeFunction], isFinished bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.queue.CountWaiters() == 0 {
+		l.hasDispatcher = false
+		return nil, true
+	}
+	now := time.Since(clockOrigin)
+	for len(round) < maxRoundLength {
+		waiter := l.queue.Dequeue(now)
+		if waiter == nil {
+			break
+		}
+		round = append(round, waiter)
+	}
+	return round, false
+}
+
+// closeStalledConnections reclaims everything that a stalled client holds while another client waits for it.
+func (l *limiter) closeStalledConnections() {
+	l.mutex.Lock()
+	groups := l.queue.GetBlockingGroups()
+	l.mutex.Unlock()
+	for _, group := range groups {
+		if connection, isConnection := group.(*trackedConnection); isConnection && connection.isStalled() {
+			connection.closeStalled()
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/admission"
+	"github.com/qcommit/qcommit/internal/api/backend"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+var errResponseMemoryExhausted = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+	"the memory for read responses is exhausted")
+
+// reservation is the memory of one response, held until the response is sent. It implements
+// backend.ReadReservation, and is not safe for concurrent use.
+type reservation struct {
+	caller *caller
+	// memory holds size bytes, or nothing.
+	memory grant
+	size   int
+	// limit, if nonzero, is the size_limit of a read.
+	limit    int
+	waitTime time.Duration
+	wasHeld  bool
+}
+
+// Reserve implements backend.ReadReservation. After errResponseMemoryExhausted it holds nothing, so that no
+// request waits for memory while it holds some.
+func (r *reservation) Reserve(size, minSize int) error {
+	if r.limit > 0 && minSize > r.limit {
+		err := backend.NewTooLargeError("the page", size, r.limit, "bytes")
+		err.RequiredSize = uint32(size)
+		return err
+	}
+	if r.memory.IsHeld() && size <= r.size {
+		return nil
+	}
+	r.wasHeld = r.memory.IsHeld()
+	r.release()
+	r.size = size + size/16 + 512 // The margin covers the encoding overhead of a typical page.
+	var isAcquired bool
+	r.memory, isAcquired = r.getClass().tryAcquire(r.caller.getConnectionKey(), r.size)
+	if !isAcquired {
+		return errResponseMemoryExhausted
+	}
+	return nil
+}
+
+func (r *reservation) getClass() *limiter { return r.caller.resources.responses.getClass(r.size) }
+
+// waitForMemory acquires the size at which Reserve failed.
+func (r *reservation) waitForMemory(ctx context.Context) (err error) {
+	startTime := time.Now()
+	request := admission.Request{
+		Key: r.caller.getConnectionKey(), Cost: r.size, Size: waitingRequestSize, IsResumed: r.wasHeld,
+	}
+	r.memory, err = r.getClass().acquire(ctx, request)
+	r.waitTime += time.Since(startTime)
+	return err
+}
+
+func (r *reservation) release() { r.memory.release() }
+
+// loadWithReservation runs load for request, and returns the result with its memory reserved. Only load finds out
+// the size, and waiting inside it would retain a snapshot. So load fails before it uses memory that is not
+// available, and runs again once the memory is held.
+func loadWithReservation[R interface{ SizeVT() int }](
+	ctx context.Context, request message, memory *reservation, load func(context.Context) (R, error),
+) (R, error) {
+	if read, isRead := request.(*pb.ReadRequest); isRead {
+		memory.limit = int(read.SizeLimit)
+	}
+	ctx = backend.WithReadReservation(ctx, memory)
+	for {
+		result, err := load(ctx)
+		if err == nil {
+			size := result.SizeVT()
+			if err = memory.Reserve(size, size); err == nil {
+				return result, nil
+			}
+		}
+		if errors.Is(err, errResponseMemoryExhausted) {
+			err = memory.waitForMemory(ctx)
+		}
+		if err != nil {
+			var zero R
+			return zero, err
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package server
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/admission"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// pauseDivisor divides the time for which a stream's requests wait, and gives the time for which its input and its
+// responses are left to accumulate. An overloaded node then spends its system calls on larger batches.
+const pauseDivisor = 8
+
+// admitRequest adds a decoded request to run if it can execute now, and otherwise leaves it to the dispatcher.
+func (s *stream) admitRequest(run *requestRun, batch *receivedBatch, data []byte, request *pb.Request) {
+	pending := pendingRequest{id: request.Id, batch: batch, size: len(data)}
+	sessionID, isQueued := s.getQueuedSessionID(request)
+	if !isQueued {
+		run.startRequest(request, pending)
+		return
+	}
+	pending.sessionID = sessionID
+	// A write must not overtake one that waits. So while any does, the stream's requests pass through the queue,
+	// and are grouped by the same partition map.
+	hasWaitingRequests := s.waitingCount.Load() > 0
+	if !hasWaitingRequests {
+		s.routes = s.server.options.GetRoutes()
+	}
+	key := s.getPartitionKey(s.routes, sessionID)
+	if !hasWaitingRequests {
+		s.lastWaitTime.Store(0)
+		pending.execution, _ = s.resources.execution.tryAcquire(key, admission.GetExecutionCost(len(data)))
+	}
+	if pending.execution.IsHeld() {
+		run.startRequest(request, pending)
+		return
+	}
+	run.submitWrites() // The dispatcher could otherwise submit this request before them.
+	if !s.enqueueRequest(key, data, request, pending) {
+		run.refuseRequest(pending, getOperationLabel(getOperation(request)), s.resources.execution.refusal)
+	}
+}
+
+// getQueuedSessionID returns false for a request that takes no execution capacity, because it may wait for a
+// commit or for the object store. A list has its own limiter.
+func (s *stream) getQueuedSessionID(request *pb.Request) (sessionID string, isQueued bool) {
+	sessionID = cmp.Or(request.Commit.GetSessionId(), request.Delete.GetSessionId())
+	if sessionID == "" && s.forwarder == nil && request.Read.GetWaitMs() == 0 {
+		sessionID = cmp.Or(request.Read.GetSessionId(), request.Stat.GetSessionId())
+	}
+	return sessionID, sessionID != ""
+}
+
+// enqueueRequest returns false if the backlog is full. A waiting request stays encoded and is not validated, so
+// one that expires costs little.
+func (s *stream) enqueueRequest(key admission.Key, data []byte, request *pb.Request, pending pendingRequest) bool {
+	queued := admission.Request{
+		Key: key, Cost: admission.GetExecutionCost(len(data)), Size: waitingRequestSize,
+		Timeout: getTimeout(request) - s.getPause(),
+	}
+	// Without timeout_ms the node cannot tell when a refusal is due, so the stream stops receiving instead.
+	blocksInput := request.TimeoutMs == 0
+	if !blocksInput && len(*pending.batch.buffer.data) <= smallSizeLimit {
+		queued.Size += len(data)
+	}
+	operation := getOperationLabel(getOperation(request))
+	pending.batch.retain()
+	s.countWaitingRequests(1, blocksInput)
+	waiter := s.resources.execution.enqueue(queued, func(execution grant, waitTime time.Duration) {
+		pending.execution, pending.waitTime = execution, waitTime
+		s.resumeRequest(data, pending, operation)
+		s.outbox.countBlockingRequests(-1, blocksInput)
+		pending.batch.release()
+	})
+	if waiter == nil {
+		s.countWaitingRequests(-1, blocksInput)
+		pending.batch.release()
+	}
+	return waiter != nil
+}
+
+func (s *stream) countWaitingRequests(count int64, blocksInput bool) {
+	s.waitingCount.Add(count)
+	s.outbox.countBlockingRequests(count, blocksInput)
+}
+
+// resumeRequest runs on the dispatcher, and adds the request to its round.
+func (s *stream) resumeRequest(data []byte, pending pendingRequest, operation string) {
+	run := s.resources.round[s]
+	if run == nil {
+		run = &requestRun{stream: s, submit: s.server.intake.addSubmission}
+		s.resources.round[s] = run
+	}
+	run.resumedCount++
+	if !pending.execution.IsHeld() {
+		run.refuseRequest(pending, operation, s.resources.execution.refusal)
+		return
+	}
+	s.lastWaitTime.Store(int64(pending.waitTime))
+	if s.queryContext.Err() != nil {
+		// The client has left or the node is shutting down, and the client sends the request again.
+		run.refuseRequest(pending, operation, errDraining)
+		return
+	}
+	var request pb.Request
+	_ = decodeRequest(data, &request) // The receiver has decoded the same data without an error.
+	run.startRequest(&request, pending)
+}
+
+// finishRound submits the requests that the dispatcher of r has resumed.
+func (s *Server) finishRound(r *resources) {
+	for _, run := range r.round {
+		run.finish()
+	}
+	s.intake.submitCollected()
+	for st, run := range r.round {
+		st.waitingCount.Add(-run.resumedCount)
+	}
+	clear(r.round)
+}
+
+// getPause returns how long the stream's input and responses may accumulate. It is 0 unless requests wait. It
+// follows the request that was admitted last, so a stalled partition does not delay the requests to others.
+func (s *stream) getPause() time.Duration {
+	if s.waitingCount.Load() == 0 {
+		return 0
+	}
+	return min(time.Duration(s.lastWaitTime.Load())/pauseDivisor, heartbeatInterval).Truncate(time.Millisecond)
+}
+
+// getTimeout returns the time for which the sender of request waits.
+func getTimeout(request *pb.Request) time.Duration {
+	return min(cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, maxRequestTimeout), maxRequestTimeout)
+}

@@ -1,0 +1,140 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/admission"
+	"github.com/qcommit/qcommit/internal/api/backend"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+const longTimeoutMs = 600_000
+
+// sendCommits sends count commits of size bytes in small batches, with the IDs 0 to count-1.
+func sendCommits(t *testing.T, stream pb.Sessions_StreamClient, sessionID string, count, size int, timeoutMs uint32) {
+	var requests []*pb.Request
+	message := make([]byte, size)
+	for id := range count {
+		request := newCommit(uint64(id), sessionID, message)
+		request.TimeoutMs = timeoutMs
+		requests = append(requests, request)
+		if len(requests) == 20 || id == count-1 {
+			sendRequests(t, stream, requests...)
+			requests = nil
+		}
+	}
+}
+
+func TestWaitingWritesAreServedInOrder(t *testing.T) {
+	const count = 10_000
+	for _, timeoutMs := range []uint32{0, longTimeoutMs} {
+		f := startFixture(t, Options{})
+		f.backend.update(func() { f.backend.isPaused = true })
+		stream := f.openStream("")
+		sendCommits(t, stream, "a", count, 1, timeoutMs)
+		waitUntil(t, "commits wait", func() bool { return f.server.streamResources.execution.countWaiters() > 0 })
+		f.backend.resume()
+		for id, response := range receiveResponses(t, stream, count) {
+			if response.Commit.GetNextIndex() != id+1 {
+				t.Fatalf("commit %d with timeout_ms %d got %v", id, timeoutMs, response)
+			}
+		}
+		f.waitUntilReleased(t)
+	}
+}
+
+func TestExpiredRequestsAreRefusedWithoutEffect(t *testing.T) {
+	f := startFixture(t, Options{RequestTimeout: 4 * time.Second})
+	streamCapacity, _ := f.server.streamResources.execution.tryAcquire(admission.Key{}, admission.ExecutionCapacity)
+	unaryCapacity, _ := f.server.unaryResources.execution.tryAcquire(admission.Key{}, admission.ExecutionCapacity)
+	var clients sync.WaitGroup
+	clients.Go(func() { f.post("commit", `{"session_id":"a"}`).expect(t, 503, "overloaded") })
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	defer cancel()
+	_, err := pb.NewSessionsClient(f.dial("")).Commit(ctx, &pb.CommitRequest{SessionId: "a"})
+	expectGRPCError(t, err, pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
+	clients.Wait()
+	for _, stream := range []pb.Sessions_StreamClient{f.openStream(""), f.openFramedStream("")} {
+		sendCommits(t, stream, "a", 1, 1, 10)
+		sendRequests(t, stream, &pb.Request{Id: 1, Read: &pb.ReadRequest{SessionId: "a"}, TimeoutMs: 10})
+		for id, response := range receiveResponses(t, stream, 2) {
+			if !isOverload(response.Error) {
+				t.Errorf("request %d got %v, expected unavailable with a retry hint", id, response)
+			}
+		}
+	}
+	streamCapacity.release()
+	unaryCapacity.release()
+	f.post("stat", `{"session_id":"a"}`).expect(t, 404, "")
+	f.waitUntilReleased(t)
+}
+
+func TestUnaryRequestWaitsUntilItsCallersDeadline(t *testing.T) {
+	f := startFixture(t, Options{RequestTimeout: 10 * time.Millisecond})
+	f.backend.update(func() { f.backend.isPaused = true })
+	time.AfterFunc(300*time.Millisecond, f.backend.resume)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := pb.NewSessionsClient(f.dial("")).Commit(ctx, &pb.CommitRequest{SessionId: "a"})
+	requireNoError(t, err)
+}
+
+// stallingBackend never answers a submission to stalledSessionID, like a partition without a quorum.
+type stallingBackend struct {
+	*memoryBackend
+	stalledSessionID string
+}
+
+func (b stallingBackend) Submit(submissions ...backend.Submission) {
+	runSubmissions(submissions, func(writes []backend.Write, sink backend.Sink) {
+		if writes[0].SessionID != b.stalledSessionID {
+			b.SubmitWrites(writes, sink)
+		}
+	}, b.Read)
+}
+
+func TestFullBacklogOfOnePartitionDelaysNoOtherPartition(t *testing.T) {
+	hash := backend.HashSessionID("stalled")
+	routes := &pb.Routes{Routes: []*pb.Route{{LastHash: hash - 1}, {LastHash: hash}, {LastHash: math.MaxUint64}}}
+	f := startFixture(t, Options{
+		Backend: stallingBackend{newMemoryBackend(), "stalled"}, GetRoutes: func() *pb.Routes { return routes },
+	})
+	const size = 10_000
+	stream := f.openFramedStream("")
+	sendCommits(t, stream, "stalled", 2*maxBacklogSize/size, size, longTimeoutMs)
+	const otherID = 1 << 30
+	sendRequests(t, stream, newCommit(otherID, "other"))
+	var other *pb.Response
+	refusalCount := -1
+	for other == nil {
+		responses := receiveResponses(t, stream, 1)
+		other = responses[otherID]
+		refusalCount += len(responses)
+	}
+	if other.Error != nil || refusalCount < maxBacklogSize/size/2 {
+		t.Errorf("another partition answered %v after %d refusals; expected success after the excess", other, refusalCount)
+	}
+}
+
+func TestBacklogOfOneTokenDelaysNoOtherToken(t *testing.T) {
+	f := startSecuredFixture(t)
+	f.backend.update(func() { f.backend.isPaused = true })
+	const clientCount, count = 10, 2000
+	for index := range clientCount {
+		sendCommits(t, f.openFramedStream(f.tokens["writer"]), fmt.Sprint(index), count, 1, longTimeoutMs)
+	}
+	execution, submittedCount := f.server.streamResources.execution, 0
+	f.backend.waitUntil(t, "all commits have arrived", func() bool {
+		submittedCount = f.backend.queuedCount
+		return submittedCount+execution.countWaiters() == clientCount*count
+	})
+	sendCommits(t, f.openFramedStream(f.tokens["tenant"]), "t/a", 1000, 1, longTimeoutMs)
+	f.backend.waitUntil(t, "the other token's commits are submitted", func() bool {
+		return f.backend.queuedCount == submittedCount+1000
+	})
+}
