@@ -38,4 +38,11 @@ empty conversation. So a checkpoint after a gap is also incomplete if it has no 
 
 The cached sessions already had begin and end markers, and needed only a record kind for the pieces of a message. The
 Agents SDK adapters append without a read, and those markers would make each append a compare-and-swap. Their parts carry
-a write ID instead, so that other appends can come between them, and only the last small message is conditional.
+a write ID instead, so that other appends can come between them.
+
+**Wrong guess.** A first version made every commit of a large Claude append a compare-and-swap, and also the last one of
+a large Agents SDK append. An 18 MiB entry then completed only when the other worker stopped after 15 s: in the Claude
+store with an append every 100 ms, and in the Agents SDK session with back-to-back appends. The Claude store now writes
+its parts unconditionally and then a small conditional reference. An Agents SDK append checks its parts afterwards.
+Both then completed within 18 of the other worker's appends. The exception is the Claude store against back-to-back
+appends, where even the small compare-and-swap lost all its 100 attempts.

@@ -121,6 +121,20 @@ async def test_applies_a_write_in_parts_atomically(session, endpoints, action):
     assert is_equal
 
 
+async def test_completes_an_append_in_parts_while_another_worker_appends_before_each_commit(session, endpoints):
+    async def append_item():
+        assert len(expected) < 10
+        other_client.remaining_count = 0
+        expected.extend(create_items(1))
+        await session.add_items(create_items(1))
+
+    expected = []
+    async with InterceptingClient(endpoints, 0, append_item) as other_client:
+        await QCommitSession(session.session_id, other_client).add_items([LARGE_ITEM])
+    is_equal = await session.get_items() == [*expected, LARGE_ITEM]
+    assert is_equal
+
+
 async def test_keeps_the_control_messages_of_the_typescript_sdk(session, client, caplog):
     transaction = b'["qcommit",1,"transaction","operation","digest"]'
     parts = [b'["qcommit",1,"part","a","BwAAAHsi"]', b'["qcommit",1,"part","a","YSI6MX0="]']

@@ -4,10 +4,10 @@
 // writers can append between the parts, so that an ordinary append needs no read and no compare-and-swap.
 import { randomUUID } from "node:crypto";
 import type { QcommitClient } from "./client.js";
+import { fitsInCommit } from "./commit-limits.js";
 import { retryOnConflict } from "./concurrency.js";
-import { HistoryChangedError, NotFoundError } from "./errors.js";
+import { HistoryChangedError, NotFoundError, OutcomeUnknownError } from "./errors.js";
 import type { Message, Page } from "./types.js";
-import { maxCommitSize, maxMessageCount } from "./validation.js";
 
 const formatVersion = 1;
 const controlPrefix = Buffer.from('["qcommit",');
@@ -25,8 +25,10 @@ export interface History extends Page {
   indexes: number[];
   /** The number of last `messages` that are also the last messages of the session, and so can be truncated. */
   plainCount: number;
-  /** A write is omitted, because some of its parts precede the page. */
+  /** A write is omitted, because some of its parts precede the page or were removed before its last message. */
   hasMissingParts: boolean;
+  /** Whether each write in parts has taken effect, by its ID. */
+  writeOutcomes: Map<string, boolean>;
 }
 
 interface WriteMode {
@@ -50,7 +52,14 @@ export function decodeControl(message: Buffer): Control | undefined {
 }
 
 function assembleHistory(page: Page): History {
-  const history: History = { ...page, messages: [], indexes: [], plainCount: 0, hasMissingParts: false };
+  const history: History = {
+    ...page,
+    messages: [],
+    indexes: [],
+    plainCount: 0,
+    hasMissingParts: false,
+    writeOutcomes: new Map(),
+  };
   const partsByWriteId = new Map<string, Buffer[]>();
   const addMessage = (message: Buffer, offset: number) => {
     history.messages.push(message);
@@ -67,8 +76,12 @@ function assembleHistory(page: Page): History {
     const [kind, writeId, content] = control;
     const parts = partsByWriteId.get(writeId) ?? [];
     if (kind === "replace") Object.assign(history, { messages: [], indexes: [] });
-    if (kind === "part") partsByWriteId.set(writeId, [...parts, Buffer.from(content, "base64")]);
-    else if (parts.length < content) history.hasMissingParts = true;
+    if (kind === "part") {
+      partsByWriteId.set(writeId, [...parts, Buffer.from(content, "base64")]);
+      continue;
+    }
+    history.writeOutcomes.set(writeId, parts.length === content);
+    if (parts.length < content) history.hasMissingParts = true;
     else for (const assembled of splitMessages(Buffer.concat(parts))) addMessage(assembled, offset);
   }
   return history;
@@ -91,11 +104,6 @@ function splitMessages(content: Buffer): Buffer[] {
     messages.push(content.subarray(start, end));
   }
   return messages;
-}
-
-function fitsInCommit(messages: Message[]): boolean {
-  const size = messages.reduce((sum, message) => sum + Buffer.byteLength(message), 0);
-  return messages.length <= maxMessageCount && size <= maxCommitSize;
 }
 
 /** Reads and writes the messages of one session. Each write is atomic, whatever its size. */
@@ -155,18 +163,35 @@ export class HistoryStore {
     let lastPart = firstPart;
     for (let index = 1; index < partCount; index++) lastPart = await commitPart(index, lastPart.version);
 
-    const completeWrite = (version: number) =>
+    const completeWrite = (version?: number) =>
       this.client.commit(this.sessionId, [encodeControl(kind, writeId, partCount)], {
         expectedVersion: version,
         trimBefore: kind === "replace" ? firstPart.firstIndex : undefined,
       });
-    const completeIfIntact = async () => {
-      const version = await this.#getVersionIfIntact(firstPart.firstIndex, rewriteVersion);
-      return version === undefined ? undefined : completeWrite(version);
-    };
-    const result = await (isConditional ? completeWrite(lastPart.version) : retryOnConflict(completeIfIntact));
-    if (result) return;
+    const getVersionIfIntact = () => this.#getVersionIfIntact(firstPart.firstIndex, rewriteVersion);
+    let isApplied = true;
+    if (isConditional) {
+      await completeWrite(lastPart.version);
+    } else if (kind === "append") {
+      // An append without all its parts has no effect, so the check can follow it and no other writer can starve it.
+      await completeWrite();
+      isApplied = (await getVersionIfIntact()) !== undefined || (await this.#readWriteOutcome(writeId));
+    } else {
+      isApplied = await retryOnConflict(async () => {
+        const version = await getVersionIfIntact();
+        if (version !== undefined) await completeWrite(version);
+        return version !== undefined;
+      });
+    }
+    if (isApplied) return;
     throw new HistoryChangedError(`session ${JSON.stringify(this.sessionId)} was truncated during a write in parts`);
+  }
+
+  async #readWriteOutcome(writeId: string): Promise<boolean> {
+    const isApplied = (await this.readHistory()).writeOutcomes.get(writeId);
+    if (isApplied !== undefined) return isApplied;
+    const message = `session ${JSON.stringify(this.sessionId)} was truncated before a write in parts was confirmed`;
+    throw new OutcomeUnknownError(message, "");
   }
 
   /** Returns the session's version, or undefined if a message from `fromIndex` on may have been removed. */

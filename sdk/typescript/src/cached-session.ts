@@ -5,67 +5,23 @@
 // unmatched begin marker, and the next writer truncates them. A record that exceeds one commit is divided into parts.
 import { LRUCache } from "lru-cache";
 import type { QcommitClient } from "./client.js";
+import { fitsInCommit, splitCommits } from "./commit-limits.js";
 import { retryOnConflict, runExclusive } from "./concurrency.js";
+import { HistoryChangedError } from "./errors.js";
+import { DividedRecord, RecordAssembler } from "./record-parts.js";
 import type { CommitOptions } from "./types.js";
-import { maxCommitSize, maxMessageCount } from "./validation.js";
 
 const beginMarker = '{"formatVersion":2,"kind":"begin"}';
 const endMarker = '{"formatVersion":2,"kind":"end"}';
 const defaultCacheSize = 64 << 20;
 const emptySessionSize = 2048;
-/** A UTF-16 code unit of JSON text takes at most 3 bytes in a part, so a part fits in a commit. */
-const partLength = 2 << 20;
-
-/** The concatenated `text` of consecutive parts is the JSON of one record. */
-interface PartRecord {
-  formatVersion: 2;
-  kind: "part";
-  isLast: boolean;
-  text: string;
-}
 
 function encodeRecord(record: object): string[] {
   const json = JSON.stringify(record);
-  if (Buffer.byteLength(json) <= maxCommitSize) return [json];
-  const parts: PartRecord[] = [];
-  for (let start = 0; start < json.length; start += partLength) {
-    const end = start + partLength;
-    parts.push({ formatVersion: 2, kind: "part", isLast: end >= json.length, text: json.slice(start, end) });
-  }
-  return parts.map((part) => JSON.stringify(part));
-}
-
-/** Yields each record of complete writes, with the offset of its last message. */
-function* decodeRecords(messages: string[]): Generator<[number, { formatVersion?: number; kind?: string }]> {
-  const texts: unknown[] = [];
-  for (const [offset, message] of messages.entries()) {
-    if (message === beginMarker || message === endMarker) continue;
-    const record: Partial<PartRecord> = parseJson(message) ?? {};
-    if (record.formatVersion !== 2 || record.kind !== "part") {
-      yield [offset, record];
-      continue;
-    }
-    texts.push(record.text);
-    if (record.isLast) yield [offset, parseJson(texts.splice(0).join("")) ?? {}];
-  }
-}
-
-/** Divides `messages` into the fewest commits, and at least one. */
-function splitCommits(messages: string[]): string[][] {
-  let commit: string[] = [];
-  const commits = [commit];
-  let commitSize = 0;
-  for (const message of messages) {
-    const size = Buffer.byteLength(message);
-    if (commit.length === maxMessageCount || (commit.length > 0 && commitSize + size > maxCommitSize)) {
-      commit = [];
-      commits.push(commit);
-      commitSize = 0;
-    }
-    commit.push(message);
-    commitSize += size;
-  }
-  return commits;
+  if (fitsInCommit([json])) return [json];
+  const divided = new DividedRecord(json);
+  const parts = divided.createParts();
+  return [...parts, JSON.stringify(divided.reference)];
 }
 
 /** Returns undefined for invalid JSON. */
@@ -94,6 +50,7 @@ export abstract class CachedSession<State extends SessionState, Change> {
   /** Undefined before the first read. */
   #rewriteVersion: number | undefined;
   #hasIncompleteWrite = false;
+  #assembler = new RecordAssembler();
   #queuedRead: Promise<State> | undefined;
   #queuedBatch: { changes: Change[]; completion: Promise<void> } | undefined;
 
@@ -105,7 +62,7 @@ export abstract class CachedSession<State extends SessionState, Change> {
   protected abstract createState(): State;
 
   /** Returns the records that apply `changes` to `state`, which it must not modify. */
-  protected abstract encodeChanges(changes: Change[]): object[];
+  protected abstract encodeChanges(changes: Change[]): object[] | Promise<object[]>;
 
   /** Returns a state with every write that was acknowledged before the call. Later appends modify it. */
   readState(): Promise<State> {
@@ -121,9 +78,9 @@ export abstract class CachedSession<State extends SessionState, Change> {
   appendChange(change: Change): Promise<void> {
     if (!this.#queuedBatch) {
       const changes: Change[] = [];
-      const completion = this.runWrite(() => {
+      const completion = this.runWrite(async () => {
         closeBatch();
-        return this.#appendRecords(this.encodeChanges(changes));
+        await this.#appendRecords(await this.encodeChanges(changes));
       });
       const closeBatch = () => {
         if (this.#queuedBatch?.changes === changes) this.#queuedBatch = undefined;
@@ -161,6 +118,7 @@ export abstract class CachedSession<State extends SessionState, Change> {
 
   protected resetState(): void {
     this.state = this.createState();
+    this.#assembler = new RecordAssembler();
     this.size = 0;
     this.nextIndex = 0;
     this.#rewriteVersion = undefined;
@@ -180,6 +138,21 @@ export abstract class CachedSession<State extends SessionState, Change> {
     this.#applyMessages(messages, page.firstIndex);
     this.version = page.version;
     this.#rewriteVersion = page.rewriteVersion;
+  }
+
+  /**
+   * Stores the parts of `records` that the session lacks, so that a write needs only their small references. The parts
+   * need no compare-and-swap, which a write of several commits would always lose against another active writer.
+   */
+  protected async storeParts(records: DividedRecord[]): Promise<void> {
+    const isMissing = (record: DividedRecord) => !this.#assembler.hasParts(record);
+    if (!records.some(isMissing)) return;
+    if (this.#hasIncompleteWrite) await this.#commitMessages([]);
+    const messages = records.filter(isMissing).flatMap((record) => record.createParts());
+    for (const commit of splitCommits(messages)) await this.client.commit(this.sessionId, commit);
+    await this.refreshState();
+    if (!records.some(isMissing)) return;
+    throw new HistoryChangedError(`session ${JSON.stringify(this.sessionId)} was truncated during a write in parts`);
   }
 
   /** Creates the session without records, so that its deletion fails the next compare-and-swap. */
@@ -244,8 +217,10 @@ export abstract class CachedSession<State extends SessionState, Change> {
   }
 
   #applyMessages(messages: string[], firstIndex: number): void {
-    for (const [offset, record] of decodeRecords(messages)) {
-      if (this.state.applyRecord(record)) continue;
+    for (const [offset, message] of messages.entries()) {
+      if (message === beginMarker || message === endMarker) continue;
+      const record = this.#assembler.addRecord(parseJson(message) ?? {});
+      if (!record || this.state.applyRecord(record)) continue;
       this.resetState();
       throw new Error(
         `message ${firstIndex + offset} of session ${JSON.stringify(this.sessionId)} has formatVersion ` +

@@ -50,7 +50,7 @@ export class QcommitSessionStore implements SessionStore {
     validateArray("entries", entries);
     const lines = Array.from(entries, (entry, index) => encodeEntry(`entries[${index}]`, entry));
     if (lines.length === 0) return;
-    await this.#sessions.useSession(sessionId, (session) => session.appendChange({ key: { ...key }, lines }));
+    await this.#sessions.useSession(sessionId, (session) => session.appendEntries({ ...key }, lines));
   }
 
   async load(key: SessionKey): Promise<SessionStoreEntry[] | null> {

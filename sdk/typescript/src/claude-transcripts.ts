@@ -6,6 +6,8 @@ import {
   type SessionSummaryEntry,
 } from "@anthropic-ai/claude-agent-sdk";
 import { CachedSession, parseJson, type SessionState } from "./cached-session.js";
+import { fitsInCommit } from "./commit-limits.js";
+import { DividedRecord } from "./record-parts.js";
 
 const formatVersion = 1;
 
@@ -16,6 +18,13 @@ interface EntryRecord {
   entry: SessionStoreEntry;
 }
 
+/** The entries of an append that exceeds one commit. */
+interface BatchRecord {
+  formatVersion: number;
+  kind: "batch";
+  records: EntryRecord[];
+}
+
 /** The last record of each write. `data` is absent while there is no main transcript. */
 interface SummaryRecord {
   formatVersion: number;
@@ -23,10 +32,13 @@ interface SummaryRecord {
   data?: SessionSummaryEntry["data"];
 }
 
-/** `lines` has the JSON of each entry. */
 interface Append {
   key: SessionKey;
+  /** The JSON of the entry of each of `records`. */
   lines: string[];
+  records: EntryRecord[];
+  /** A `BatchRecord`, if the append needs one. */
+  batch: DividedRecord | undefined;
 }
 
 /** The JSON of each entry in order, by its `uuid`, or by its index if it has none. */
@@ -38,10 +50,11 @@ class Transcripts implements SessionState {
   readonly bySubpath = new Map<string | undefined, Transcript>();
   summaryData: SummaryRecord["data"];
 
-  applyRecord(record: EntryRecord | SummaryRecord): boolean {
-    if (record.formatVersion !== formatVersion || !["entry", "summary"].includes(record.kind)) return false;
+  applyRecord(record: EntryRecord | BatchRecord | SummaryRecord): boolean {
+    if (record.formatVersion !== formatVersion || !["entry", "batch", "summary"].includes(record.kind)) return false;
     if (record.kind === "summary") this.summaryData = record.data;
-    else this.#addEntry(record);
+    else if (record.kind === "entry") this.#addEntry(record);
+    else for (const entryRecord of record.records) this.#addEntry(entryRecord);
     return true;
   }
 
@@ -61,6 +74,14 @@ export class TranscriptSession extends CachedSession<Transcripts, Append> {
     return (await this.readState()).summaryData;
   }
 
+  /** `lines` has the JSON of each entry. */
+  appendEntries(key: SessionKey, lines: string[]): Promise<void> {
+    const records = lines.map((line) => createRecord(key.subpath, line));
+    const batchRecord: BatchRecord = { formatVersion, kind: "batch", records };
+    const batch = fitsInCommit(lines) ? undefined : new DividedRecord(JSON.stringify(batchRecord));
+    return this.appendChange({ key, lines, records, batch });
+  }
+
   deleteSubpath(deletedSubpath: string): Promise<void> {
     return this.runWrite(async () => {
       await this.refreshState();
@@ -77,23 +98,24 @@ export class TranscriptSession extends CachedSession<Transcripts, Append> {
     return new Transcripts();
   }
 
-  protected encodeChanges(appends: Append[]): (EntryRecord | SummaryRecord)[] {
-    const records: EntryRecord[] = [];
+  protected async encodeChanges(appends: Append[]): Promise<object[]> {
+    await this.storeParts(appends.flatMap(({ batch }) => batch ?? []));
+    const newRecords: object[] = [];
     const changedUuids = new Set<unknown>();
     let data = this.state.summaryData;
-    for (const { key, lines } of appends) {
+    for (const { key, lines, records, batch } of appends) {
       const transcript = this.state.bySubpath.get(key.subpath);
-      for (const line of lines) {
-        const record = createRecord(key.subpath, line);
+      if (batch) newRecords.push(batch.reference);
+      for (const [index, record] of records.entries()) {
         const { uuid } = record.entry;
-        if (typeof uuid === "string" && transcript?.get(uuid) === line && !changedUuids.has(uuid)) continue;
+        if (typeof uuid === "string" && transcript?.get(uuid) === lines[index] && !changedUuids.has(uuid)) continue;
         changedUuids.add(uuid);
-        records.push(record);
+        if (!batch) newRecords.push(record);
         if (key.subpath !== undefined) continue;
         data = foldSessionSummary(data && { sessionId: key.sessionId, mtime: 0, data }, key, [record.entry]).data;
       }
     }
-    return [...records, { formatVersion, kind: "summary", data }];
+    return [...newRecords, { formatVersion, kind: "summary", data }];
   }
 }
 

@@ -119,6 +119,19 @@ test("keeps an entry that exceeds a commit, its neighbors and concurrent appends
   expect(actual === (await appendEntries(reference, reference))).toBe(true);
 });
 
+test("completes an append that exceeds a commit while another worker appends after each of its commits", async () => {
+  const [key, client, otherStore] = [createKey(), await cluster.connect(), createStore()];
+  const commit = client.commit.bind(client);
+  const spy = vi.spyOn(client, "commit").mockImplementation(async (...args) => {
+    expect(spy.mock.calls.length).toBeLessThan(10);
+    const result = await commit(...args);
+    await otherStore.append(key, [{ type: "small" }]);
+    return result;
+  });
+  await createStore(client).append(key, [{ type: "large", text: "a".repeat(17 << 20) }]);
+  expect((await otherStore.load(key))?.map(({ type }) => type)).toEqual(["small", "small", "large", "small"]);
+});
+
 test("stores nothing of a deleted session with a later append", async () => {
   const [key, store] = [createKey(), createStore()];
   await store.append(key, [{ type: "custom-title", customTitle: "secret" }]);

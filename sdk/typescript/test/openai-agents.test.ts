@@ -233,6 +233,19 @@ test.each(["append", "pop", "clear", "replace", "crash"] as const)(
   },
 );
 
+test("completes an append in parts while another worker appends before each of its commits", async () => {
+  const [client, otherSession] = [await cluster.connect(), new QcommitSession(cluster.client, "busy")];
+  const commit = client.commit.bind(client);
+  const spy = vi.spyOn(client, "commit").mockImplementation(async (...args) => {
+    expect(spy.mock.calls.length).toBeLessThan(10);
+    await otherSession.addItems([createItem("small")]);
+    return commit(...args);
+  });
+  await new QcommitSession(client, "busy").addItems([largeItem]);
+  const expected = [...spy.mock.calls.map(() => createItem("small")), largeItem];
+  expect(isDeepStrictEqual(await otherSession.getItems(), expected)).toBe(true);
+});
+
 test("refuses the compaction of a history that was deleted after its read", async () => {
   const session = new QcommitSession(cluster.client, "compaction");
   await session.addItems([user("secret")]);

@@ -13,7 +13,7 @@ from typing import Any, Literal
 
 from ._async_client import AsyncClient
 from ._conflicts import retry_on_conflict
-from ._errors import HistoryChangedError, NotFoundError
+from ._errors import HistoryChangedError, NotFoundError, OutcomeUnknownError
 from ._results import CommitResult, ReadPage
 from ._validation import MAX_COMMIT_SIZE, MAX_MESSAGE_COUNT
 
@@ -37,8 +37,10 @@ class History:
         self.indexes: list[int] = []
         # From this offset on, `messages` are the last messages of the session, and so can be truncated.
         self.plain_offset = 0
-        # A write is omitted, because some of its parts precede the pages.
+        # A write is omitted, because some of its parts precede the pages or were removed before its last message.
         self.has_missing_parts = False
+        # Whether each write in parts has taken effect, by its ID.
+        self.write_outcomes: dict[str, bool] = {}
         self._parts: dict[str, list[bytes]] = {}
         for page in pages:
             for index, message in enumerate(page.messages, page.first_index):
@@ -58,7 +60,9 @@ class History:
             self._parts.setdefault(write_id, []).append(base64.b64decode(content))
         elif len(self._parts.get(write_id, ())) < content:
             self.has_missing_parts = True
+            self.write_outcomes[write_id] = False
         else:
+            self.write_outcomes[write_id] = True
             self.messages += _split_messages(b"".join(self._parts.pop(write_id)))
         self.indexes += [index] * (len(self.messages) - len(self.indexes))
         if kind != "transaction":
@@ -115,18 +119,37 @@ class HistoryStore:
                 expected_version = parts[-1].version
         rewrite_version = initial_history.rewrite_version or parts[0].version
 
-        async def complete_write() -> bool:
-            version = expected_version or await self._get_version_if_intact(parts[0].first_index, rewrite_version)
-            if version is None:
-                return False
+        async def complete_write(version: int | None) -> None:
             message = _encode_control(kind, write_id, len(parts))
             trim_before = parts[0].first_index if kind == "replace" else None
             await self._client.commit(self._session_id, [message], expected_version=version, trim_before=trim_before)
-            return True
 
-        is_complete = await (retry_on_conflict(complete_write) if expected_version is None else complete_write())
-        if not is_complete:
+        async def complete_if_intact() -> bool:
+            version = await self._get_version_if_intact(parts[0].first_index, rewrite_version)
+            if version is not None:
+                await complete_write(version)
+            return version is not None
+
+        is_applied = True
+        if expected_version is not None:
+            await complete_write(expected_version)
+        elif kind == "append":
+            # An append without all its parts has no effect, so the check can follow it and no writer can starve it.
+            await complete_write(None)
+            version = await self._get_version_if_intact(parts[0].first_index, rewrite_version)
+            is_applied = version is not None or await self._read_write_outcome(write_id)
+        else:
+            is_applied = await retry_on_conflict(complete_if_intact)
+        if not is_applied:
             raise HistoryChangedError(f"session {self._session_id!r} was truncated during a write in parts")
+
+    async def _read_write_outcome(self, write_id: str) -> bool:
+        history = await self.read_history()
+        if write_id in history.write_outcomes:
+            return history.write_outcomes[write_id]
+        error = OutcomeUnknownError(f"session {self._session_id!r} was truncated before a write in parts was confirmed")
+        error.is_expired = True
+        raise error
 
     async def _get_version_if_intact(self, from_index: int, rewrite_version: int) -> int | None:
         """Return the session's version, or None if a message from `from_index` on may have been removed."""

@@ -8,6 +8,7 @@ one commit is divided into parts.
 
 import asyncio
 import json
+import secrets
 from collections.abc import Awaitable, Callable, Iterator
 from typing import TypeVar
 
@@ -219,28 +220,28 @@ def _encode_record(record: Record) -> bytes:
 
 
 def _split_message(message: bytes) -> Iterator[bytes]:
-    """Yield `message`, or parts whose concatenated `text` it is."""
+    """Yield `message`, or parts whose concatenated `text` it is, and then a reference to them."""
     if len(message) <= MAX_COMMIT_SIZE:
         yield message
         return
     text = message.decode()
+    reference = {"formatVersion": 2, "kind": "reference", "id": secrets.token_hex(16)}
     for start in range(0, len(text), _PART_LENGTH):
-        end = start + _PART_LENGTH
-        yield _encode_record({"formatVersion": 2, "kind": "part", "isLast": end >= len(text), "text": text[start:end]})
+        yield _encode_record(reference | {"kind": "part", "text": text[start : start + _PART_LENGTH]})
+    yield _encode_record(reference)
 
 
 def _decode_records(messages: list[bytes]) -> Iterator[tuple[int, Record]]:
     """Yield each record of complete writes, with the offset of its last message."""
-    texts: list[str] = []
+    texts_by_id: dict[str, list[str]] = {}
     for offset, message in enumerate(messages):
         if message in (_BEGIN_MARKER, _END_MARKER):
             continue
         match _decode_record(message):
-            case {"formatVersion": 2, "kind": "part", "isLast": False, "text": text}:
-                texts.append(text)
-            case {"formatVersion": 2, "kind": "part", "isLast": True, "text": text}:
-                yield offset, _decode_record("".join([*texts, text]))
-                texts.clear()
+            case {"formatVersion": 2, "kind": "part", "id": record_id, "text": text}:
+                texts_by_id.setdefault(record_id, []).append(text)
+            case {"formatVersion": 2, "kind": "reference", "id": record_id} if record_id in texts_by_id:
+                yield offset, _decode_record("".join(texts_by_id.pop(record_id)))
             case record:
                 yield offset, record
 
