@@ -65,6 +65,8 @@ func (i *initialization) takeOverStore(
 		cluster: bucket.ClusterMarker{ClusterID: options.Runtime.Uint64() | 1}, isChecked: map[format.ManifestID]bool{},
 		indexCheck: bucket.NewIndexCheck(options.Runtime, options.Store),
 	}
+	// A store on which no cluster has run lacks manifests until qcommit backup restore has finished.
+	t.indexCheck.AllowsLostManifests = t.request.AllowMissingData && len(previous.PlannedClusterIDs) > 0
 	if err := t.checkContent(ctx); err != nil {
 		return nil, cluster, err
 	}

@@ -83,7 +83,7 @@ func TestOlderCopyOfBucketIsReportedAndLeftUnchanged(t *testing.T) {
 }
 
 func TestReplacedObjectIsKeptWhileItsReplacementIsMissing(t *testing.T) {
-	for name, isInherited := range map[string]bool{"own": false, "inherited": true} {
+	for name, isInherited := range map[string]bool{"own": false, "inherited": true, "fast clock": false} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *settings) { s.EraseDeadline, s.sessionCount = 4*time.Minute, 1 }, func(s *scenario) {
 				if !isInherited {
@@ -96,6 +96,11 @@ func TestReplacedObjectIsKeptWhileItsReplacementIsMissing(t *testing.T) {
 					trim := &pb.CommitRequest{SessionId: s.sessions[0].id, TrimBefore: new(uint64(1))}
 					s.requireWrite(writeRequest{commit: trim})
 					s.requireFlush()
+				}
+				if name == "fast clock" {
+					s.assignRoles()
+					s.a.jumpClock(48 * time.Hour)
+					defer s.a.jumpClock(-48 * time.Hour)
 				}
 				knownKeys, replacementKey := s.listDataKeys(), ""
 				for ; replacementKey == ""; s.sleep(100 * time.Millisecond) {

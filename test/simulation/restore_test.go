@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -11,10 +12,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/treetest"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -418,6 +421,39 @@ func TestRestoreOfCopyStopsNoNodeOfOriginal(t *testing.T) {
 				for _, m := range r.candidates {
 					m.removePermanently()
 				}
+			})
+		})
+	}
+}
+
+func TestRestoreWithLostManifestSavesOtherPartitions(t *testing.T) {
+	for _, damage := range []treetest.Damage{treetest.FlippedBit, treetest.Deletion} {
+		t.Run(string(damage), func(t *testing.T) {
+			runScenario(t, func(s *settings) { s.sessionCount = 12 }, func(s *scenario) {
+				s.waitForInitialSplits()
+				s.commitToAllSessions()
+				s.requireFlush()
+				s.sleep(3 * time.Minute) // The maintenance collects all older manifests.
+				expected, r := s.readBucket(), s.startRestoration()
+				r.holdOldMachinesDown(false)
+				manifests, err := bucket.LoadManifests(context.Background(), s.store.content, format.AllHashes)
+				s.requireSuccess(err)
+				lost := format.GetManifestID(manifests[0])
+				for _, key := range s.listKeys(format.ManifestPrefix + "0000000000000000") {
+					_, err = treetest.ApplyDamage(context.Background(), s.store.content, key, damage)
+					s.requireSuccess(err)
+				}
+				s.requireErrorText(r.attemptRestore(true), "the store is incomplete")
+				request := &pb.InitializeRequest{Restore: true, AllowMissingData: true}
+				s.requireSuccess(s.callInitialize(r.candidates, request))
+				restored := s.readBucket()
+				for _, checked := range s.sessions {
+					isLost := lost.Range.ContainsHash(backend.HashSessionID(checked.id))
+					if isKept := reflect.DeepEqual(restored[checked.id], expected[checked.id]); isKept == isLost {
+						s.fail("session %q: restored is %t, expected %t", checked.id, isKept, !isLost)
+					}
+				}
+				r.switchCluster()
 			})
 		})
 	}

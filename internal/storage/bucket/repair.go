@@ -16,10 +16,14 @@ import (
 // IndexCheck finds the index files with which no replica could start, and replaces them for a restore.
 // It reads each file once. One task uses it at a time.
 type IndexCheck struct {
+	// AllowsLostManifests restores a partition without a readable manifest as an empty one.
+	AllowsLostManifests bool
+
 	runtime sched.Runtime
 	store   objstore.Store
 	// damage has each checked file, with nil if it is intact.
-	damage map[format.ObjectID]error
+	damage     map[format.ObjectID]error
+	lostRanges map[format.HashRange]error
 }
 
 // NewIndexCheck returns a check that has read nothing.
@@ -31,7 +35,7 @@ func NewIndexCheck(runtime sched.Runtime, store objstore.Store) *IndexCheck {
 // damage, because a running cluster may have collected the file.
 func (c *IndexCheck) LoadManifests(ctx context.Context) ([]*format.Manifest, error) {
 	for attemptCount := 1; ; attemptCount++ {
-		manifests, err := LoadManifests(ctx, c.store, format.AllHashes)
+		manifests, err := c.loadReadableManifests(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -95,6 +99,10 @@ func (c *IndexCheck) ListDamage(manifests ...*format.Manifest) (damage []error) 
 // RepairManifest removes the damaged index files from manifest, which BuildRestoredManifests has returned.
 // It returns a description of the loss for the operator, or "" if there is no damage.
 func (c *IndexCheck) RepairManifest(ctx context.Context, manifest *format.Manifest) (string, error) {
+	if cause := c.lostRanges[format.GetRange(manifest)]; cause != nil {
+		return fmt.Sprintf("Partition %v had no readable manifest (%v). All of its sessions are gone.",
+			format.GetRange(manifest), cause), nil
+	}
 	damage := c.ListDamage(manifest)
 	if len(damage) == 0 {
 		return "", nil

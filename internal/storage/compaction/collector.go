@@ -114,7 +114,7 @@ func (c *collector) listOldManifests(ctx context.Context, published *format.Mani
 // getGracePeriod returns 0 once an erasure has used half of its deadline, because leaderships that are
 // shorter than the period would postpone it forever. Readers then start again.
 func (c *collector) getGracePeriod(manifest *format.Manifest) time.Duration {
-	cutoff := c.options.Runtime.Now().Add(-c.options.EraseDeadline / 2).UnixMicro()
+	cutoff := c.partition.GetConfirmedTime().Add(-c.options.EraseDeadline / 2).UnixMicro()
 	if removalTime := format.GetOldestPendingErasure(manifest); removalTime != 0 && removalTime < cutoff {
 		return 0
 	}
