@@ -133,7 +133,7 @@ func TestInterruptedRecoverFromBucketLeavesOldCluster(t *testing.T) {
 // C misses the replacement of B, so its own membership seems to keep a quorum without the lost nodes.
 func TestRecoverForcesSurvivorThatMissedMembershipChange(t *testing.T) {
 	runScenario(t, func(s *settings) {
-		s.partitionCount = 8                 // The added node causes no split.
+		useThreePartitions(s)
 		s.DeadNodeTimeout = 15 * time.Second // C's controller has missed the decommissioning too.
 	}, func(s *scenario) {
 		s.commitToAllSessions()
@@ -145,18 +145,32 @@ func TestRecoverForcesSurvivorThatMissedMembershipChange(t *testing.T) {
 			})
 			return true
 		}
+		var initialIDs []uint64
+		for _, view := range s.inspectGroups() {
+			initialIDs = append(initialIDs, view.id)
+		}
 		added := s.addMachine()
 		s.b.isLeaving = true
 		s.waitForDecommission(s.b)
 		s.b.removePermanently()
+		// The added node can cause a split, which C misses too. Its replica then cannot continue both halves.
+		lacksSplit := slices.ContainsFunc(s.inspectGroups(), func(view *groupView) bool {
+			return !slices.Contains(initialIDs, view.id)
+		})
 		s.a.replaceDisk(s.newDisk())
 		added.replaceDisk(s.newDisk())
 		s.network.filterFrame = nil
 		s.sleep(2 * time.Second)
 		request := &pb.RecoverRequest{LostNodes: []string{s.a.address, added.address}, Force: true}
-		if _, err := s.callRecover(s.c, request); err != nil {
-			s.fail("recover: %w", err)
+		_, err := s.callRecover(s.c, request)
+		switch {
+		case !lacksSplit && err == nil:
+			s.waitForDecommission(s.b)
+		case lacksSplit && err != nil && strings.Contains(err.Error(), "older than the bucket"):
+			s.recoverFromBucket()
+			s.removeAbandonedLogs()
+		default:
+			s.fail("recover returned %v, and lacksSplit is %t", err, lacksSplit)
 		}
-		s.waitForDecommission(s.b)
 	})
 }
