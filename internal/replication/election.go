@@ -34,6 +34,8 @@ type election struct {
 	// expectedEnd is maxElectionDuration after this replica last gave up a leader.
 	expectedEnd  time.Duration
 	earlyPreVote earlyPreVote
+	// staleHeartbeatEnd is preVoteLifetime after the connection to the leader has closed.
+	staleHeartbeatEnd time.Duration
 	// campaignCount and voteCount count pre-votes and votes since the last contact with a leader.
 	campaignCount, voteCount int
 	contacts                 contacts
@@ -145,7 +147,14 @@ func (g *Group) handleDisconnect(nodeID uint64) {
 		g.node.ReportUnreachable(member.ReplicaId)
 	case member.ReplicaId == g.leaderID:
 		g.forgetLeader()
+		g.election.staleHeartbeatEnd = g.host.now + preVoteLifetime
 	}
+}
+
+// isStaleHeartbeat reports whether message may have been in flight when the leader stopped. Each direction has
+// its own connection, so it can arrive after the disconnect, and it would end this replica's campaign.
+func (g *Group) isStaleHeartbeat(message *raftpb.Message) bool {
+	return g.leaderID == raft.None && message.GetTerm() == g.term && g.host.now < g.election.staleHeartbeatEnd
 }
 
 // forgetLeader lets this replica grant pre-votes. A false alarm is harmless, because the other

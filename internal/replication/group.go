@@ -289,6 +289,9 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 		if wire.Term >= g.term && wire.Commit > g.getLogEnd().index && !g.node.HasReady() {
 			g.check(fmt.Errorf("%w: the leader has an acknowledgment of index %d", ErrOldDisk, wire.Commit))
 		}
+		if g.isStaleHeartbeat(message) {
+			return
+		}
 		// Entries that raft has not handed to the log yet are committed by a later message.
 		wire.Commit = min(wire.Commit, g.getLogEnd().index)
 	case raftpb.MsgAppResp:
