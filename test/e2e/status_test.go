@@ -130,14 +130,17 @@ func TestOldestUnflushedAgeSurvivesRestart(t *testing.T) {
 }
 
 func TestStatusIsHealthyRightAfterInit(t *testing.T) {
-	f := startFixture(t)
+	f := startFixture(t, "--test-faults")
 	for round := range 3 {
 		f.KillNodes()
 		for _, node := range f.Nodes {
 			requireNoError(t, node.Wipe(), node.Start("--store", f.formatStoreURL(fmt.Sprint("qcommit/round-", round))))
+			// Slow syncs make the first elections outlast the start of the next command.
+			waitUntil(f.ctx, t, func() error { return node.SetFaults(f.ctx, devcluster.Faults{SyncDelayMilliseconds: 50}) })
 		}
 		f.runCommand("init", "--endpoints", strings.Join(f.GetEndpoints(), ","))
-		f.runCommand("status", "--endpoints", f.Nodes[round].GRPCAddress)
+		output := f.runCommand("status", "--endpoints", f.Nodes[round].GRPCAddress)
+		requireNoError(t, matchPattern(string(output), "No problems"))
 	}
 }
 
