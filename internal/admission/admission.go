@@ -81,6 +81,20 @@ func (c *Controller) Update(now time.Duration, fill float64, drainedBytes int64)
 	c.peak.addFill(fill)
 }
 
+// SetLedShare reports the fraction of the cluster's sessions that this node leads.
+func (c *Controller) SetLedShare(now time.Duration, share float64) {
+	if share > 0 && share != c.drain.ledShare {
+		c.refillTokens(now)
+		c.drain.changeLedShare(now, share)
+	}
+}
+
+// CancelUpload replaces EndUpload after the end of a leadership, which says nothing about the store.
+func (c *Controller) CancelUpload(now time.Duration, upload Upload) {
+	c.refillTokens(now)
+	c.drain.removeUpload(now, upload)
+}
+
 // StartUpload reports the start of an attempt to upload size bytes of the buffer. EndUpload must follow.
 func (c *Controller) StartUpload(now time.Duration, size int64) Upload {
 	return c.drain.startUpload(now, size)

@@ -25,7 +25,12 @@ type Upload struct {
 // drainEstimator divides the uploaded bytes by their service time. Concurrent uploads share the bandwidth,
 // so each is charged an equal part of the elapsed time. The result therefore depends neither on their
 // number nor on whether they end together, and one upload is enough for it.
+//
+// The nodes share a slow store in proportion to what they lead. Service time is therefore weighted by ledShare,
+// and the rate follows a moved leadership at once, instead of after drainWindow.
 type drainEstimator struct {
+	// ledShare is 0 until the node first leads, which counts as 1.
+	ledShare    float64
 	uploadCount int
 	// pendingSize and pendingServiceTime are the sums over the uploads in progress.
 	pendingSize        int64
@@ -49,8 +54,18 @@ type drainSample struct {
 
 func (s drainSample) getRate() float64 { return s.size / s.serviceSeconds }
 
+// getWeightedTime returns the service time since updateTime.
+func (e *drainEstimator) getWeightedTime(now time.Duration) time.Duration {
+	return time.Duration(float64(now-e.updateTime) * cmp.Or(e.ledShare, 1))
+}
+
+func (e *drainEstimator) changeLedShare(now time.Duration, share float64) {
+	e.changeUploadCount(now, 0)
+	e.ledShare = share
+}
+
 func (e *drainEstimator) changeUploadCount(now time.Duration, change int) {
-	share := (now - e.updateTime) / time.Duration(max(e.uploadCount, 1))
+	share := e.getWeightedTime(now) / time.Duration(max(e.uploadCount, 1))
 	e.serviceTime += share
 	e.pendingServiceTime += share * time.Duration(e.uploadCount)
 	e.updateTime = now
@@ -75,11 +90,15 @@ func (e *drainEstimator) addRelease(now time.Duration) {
 	}
 }
 
-// endUpload restarts the estimate after a failure, because an outage says nothing about the rate after it.
-func (e *drainEstimator) endUpload(now time.Duration, upload Upload, isStored bool) {
+func (e *drainEstimator) removeUpload(now time.Duration, upload Upload) {
 	e.changeUploadCount(now, -1)
 	e.pendingSize -= upload.size
 	e.pendingServiceTime -= e.serviceTime - upload.startServiceTime
+}
+
+// endUpload restarts the estimate after a failure, because an outage says nothing about the rate after it.
+func (e *drainEstimator) endUpload(now time.Duration, upload Upload, isStored bool) {
+	e.removeUpload(now, upload)
 	if !isStored || now >= e.stallTime {
 		e.samples, e.stallTime = e.samples[:0], 0
 	}
@@ -124,8 +143,8 @@ func (e *drainEstimator) getRate(now time.Duration) (rate float64, isKnown bool)
 	// Late uploads lower the rate to what it would be if they all ended now.
 	pendingSeconds := e.pendingServiceTime.Seconds()
 	if e.uploadCount > 0 {
-		pendingSeconds += (now - e.updateTime).Seconds()
+		pendingSeconds += e.getWeightedTime(now).Seconds()
 	}
 	bound := (e.total.size + float64(e.pendingSize)) / (e.total.serviceSeconds + pendingSeconds)
-	return min(e.total.getRate(), bound), true
+	return min(e.total.getRate(), bound) * cmp.Or(e.ledShare, 1), true
 }

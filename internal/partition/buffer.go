@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"math"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
@@ -28,6 +29,9 @@ func (m *Manager) GetBufferFill() float64 { return m.bufferFill }
 // IsDrained implements replication.BufferingStateMachine.
 func (p *partition) IsDrained() bool { return p.bufferedBytes == 0 }
 
+// GetBufferLimit implements replication.BufferingStateMachine.
+func (p *partition) GetBufferLimit() int64 { return p.manager.options.BufferLimit }
+
 func (m *Manager) updateBufferFill() {
 	if m.writableBytes <= 0 {
 		// The log is using its reserve, which is for flush records and elections.
@@ -41,7 +45,18 @@ func (m *Manager) updateBufferFill() {
 func (m *Manager) updateAdmission() {
 	m.updateBufferFill()
 	m.uploadWeight.Store(getUploadWeight(m.bufferFill))
+	m.admission.SetLedShare(m.host.Now(), m.getLedShare())
 	m.admission.Update(m.host.Now(), m.bufferFill, m.drainedBytes)
+}
+
+// getLedShare returns the fraction of all session hashes that is in the partitions that this node leads.
+func (m *Manager) getLedShare() (share float64) {
+	for _, p := range m.partitions {
+		if p.flusher != nil {
+			share += float64(p.manifest.LastHash-p.manifest.FirstHash) / math.MaxUint64
+		}
+	}
+	return share
 }
 
 // getMemtableSize keeps the active memtables a small part of the buffer, so that it drains smoothly.

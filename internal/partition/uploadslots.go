@@ -1,6 +1,9 @@
 package partition
 
 import (
+	"context"
+	"errors"
+
 	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 )
@@ -51,6 +54,12 @@ func (m *Manager) measureUpload(size int64, attempt func() error) error {
 	var measured admission.Upload
 	m.host.Post(func() { measured = m.admission.StartUpload(m.host.Now(), size) })
 	err := attempt()
-	m.host.Post(func() { m.admission.EndUpload(m.host.Now(), measured, err == nil) })
+	m.host.Post(func() {
+		if errors.Is(err, context.Canceled) {
+			m.admission.CancelUpload(m.host.Now(), measured)
+		} else {
+			m.admission.EndUpload(m.host.Now(), measured, err == nil)
+		}
+	})
 	return err
 }

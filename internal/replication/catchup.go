@@ -12,7 +12,29 @@ const (
 	maxCatchUpTime = 20 * time.Second
 	// minCatchUpRate, in bytes per second, spares a short log the wait.
 	minCatchUpRate = 4 << 20
+	// maxCatchUpFill is MaxFollowerFill for a lagging follower. The difference has room for the last appends
+	// of several leaders, which are far larger than those to a current follower.
+	maxCatchUpFill = 1
 )
+
+// catchUpWindow limits the delayed appends of all groups to one node, in each TickInterval, to half of the
+// free space that the node has reported, as other leaders send too. Its next report would come too late to stop them.
+type catchUpWindow struct {
+	endTime  time.Duration
+	freeFill float64
+}
+
+// reserveSpace reports whether an append that takes fill of the buffer may leave. The first of each
+// interval always may, because it can be the one that releases the buffer.
+func (w *catchUpWindow) reserveSpace(now time.Duration, reportedFill, fill float64) bool {
+	if now >= w.endTime {
+		*w = catchUpWindow{endTime: now + TickInterval, freeFill: (maxCatchUpFill - reportedFill) / 2}
+	} else if w.freeFill < fill {
+		return false
+	}
+	w.freeFill -= fill
+	return true
+}
 
 // catchUp delays the appends to a lagging follower that the quorum does not need. At full speed they
 // would take the processors and the connections from commits. To raft this is a slow network, and its
@@ -75,14 +97,28 @@ func (g *Group) sendDelayedAppends() {
 		}
 		c := &f.catchUp
 		for len(c.queue) > 0 && (!f.isPaced || c.isDue(g.host.now, g.appliedIndex)) {
+			size := 0
 			for _, entry := range c.queue[0].GetEntries() {
-				c.sentBytes += len(entry.GetData())
+				size += len(entry.GetData())
 			}
+			if f.isPaced && !g.reserveFollowerSpace(g.host.getMemberPeer(member), size) {
+				break
+			}
+			c.sentBytes += size
 			g.send(c.queue[0])
 			c.queue = slices.Delete(c.queue, 0, 1)
 		}
 		l.hasDelayedAppends = l.hasDelayedAppends || len(c.queue) > 0
 	}
+}
+
+// reserveFollowerSpace assumes that the buffer of p has the size of this node's.
+func (g *Group) reserveFollowerSpace(p *peer, size int) bool {
+	machine, canBuffer := g.machine.(BufferingStateMachine)
+	if !canBuffer {
+		return true
+	}
+	return p.catchUpWindow.reserveSpace(g.host.now, p.bufferFill, float64(size)/float64(machine.GetBufferLimit()))
 }
 
 // updatePacedFollowers runs on each tick. hasQuorum says that the current followers suffice.

@@ -4,6 +4,8 @@ package replication
 type BufferingStateMachine interface {
 	// IsDrained reports whether the replica has released all of its applied entries.
 	IsDrained() bool
+	// GetBufferLimit returns the size of the node's buffer in bytes.
+	GetBufferLimit() int64
 }
 
 // isDrained reports whether the log has only entries that a full follower needs to release its buffer. No

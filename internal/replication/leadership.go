@@ -161,7 +161,8 @@ func (g *Group) tickLeadership() {
 
 // setPeerFill withholds entries as soon as p is full, instead of at the next tick.
 func (h *Host) setPeerFill(p *peer, fill float64) {
-	hasBecomeFull := p.bufferFill <= MaxFollowerFill && fill > MaxFollowerFill
+	hasBecomeFull := p.bufferFill <= MaxFollowerFill && fill > MaxFollowerFill ||
+		p.bufferFill <= maxCatchUpFill && fill > maxCatchUpFill
 	p.bufferFill = fill
 	if !hasBecomeFull {
 		return
@@ -182,7 +183,8 @@ func (g *Group) updateWithheldFollowers() {
 			continue
 		}
 		f.isWithheld = false
-		if g.host.getMemberPeer(member).bufferFill > MaxFollowerFill {
+		fill := g.host.getMemberPeer(member).bufferFill
+		if fill > MaxFollowerFill || fill > maxCatchUpFill && !f.isCurrent {
 			fullFollowers = append(fullFollowers, f)
 		} else if f.isCurrent && !member.IsLearner {
 			availableCount++
@@ -191,6 +193,9 @@ func (g *Group) updateWithheldFollowers() {
 	hasQuorum := availableCount > g.GetVoterCount()/2
 	for _, f := range fullFollowers {
 		f.isWithheld = hasQuorum && !g.isDrained()
+		if f.isWithheld {
+			f.catchUp = catchUp{}
+		}
 	}
 	g.updatePacedFollowers(hasQuorum)
 }

@@ -24,6 +24,8 @@ const (
 
 // peer is another node that this node has exchanged frames with.
 type peer struct {
+	catchUpWindow catchUpWindow
+
 	nodeID  uint64
 	address string
 

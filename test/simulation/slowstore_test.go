@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/partition"
+	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -99,11 +101,29 @@ func runSteadyLoad(t *testing.T, bufferLimit int64, script func(*steadyLoad)) {
 	}
 }
 
+// waitForFirstUpload passes the time in which no node can know the store's rate. A partial second in it is not
+// the start of throttling: the buffer has filled up, or has released what was uploaded before an outage.
+func (l *steadyLoad) waitForFirstUpload() {
+	// The slow store takes 6.6 s for one memtable of each node.
+	const maxSeconds = 10
+	hasUploaded := false
+	l.store.intercept = func(call storeCall) storeOutcome {
+		hasUploaded = hasUploaded || call.isPut(format.ObjectPrefix) && strings.HasSuffix(call.key, ".data")
+		return storeOutcome{}
+	}
+	for seconds := 0; !hasUploaded; seconds++ {
+		if l.runSecond() == 0 && seconds >= maxSeconds {
+			l.fail("the buffers are full, and no upload has ended within %d s", maxSeconds)
+		}
+	}
+}
+
 // requireEvenRate limits the store to 60% of the load. From 3 s after all nodes have started to
 // throttle, every second must be within 20% of the mean, which must be near what the store can take.
 func (l *steadyLoad) requireEvenRate(t *testing.T) {
 	const drainRate = 0.6 * loadCommitRate
 	l.store.uploadBytesPerSecond = drainRate * loadMessageSize
+	l.waitForFirstUpload()
 	for slices.Min(l.highestFills[:]) <= 0.5 {
 		l.runSecond()
 	}
