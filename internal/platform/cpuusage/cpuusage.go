@@ -25,7 +25,10 @@ func NewMeter(coreCount int) *Meter {
 }
 
 // MeasureUtilization returns the used fraction of the CPU time that the process could have had since the last call,
-// or 0 if that is unknown. Time that other processes or the hypervisor have taken was not available.
+// or 0 if that is unknown.
+//
+// The kernel and the hypervisor do not charge the process for all the work that its packets cause. Other work on
+// its processors therefore counts as its own, up to the same amount again. The rest was not available to it.
 func (m *Meter) MeasureUtilization() float64 {
 	current, err := readSample()
 	if err != nil {
@@ -44,6 +47,8 @@ func getUtilization(previous, current sample, coreCount int) float64 {
 	for processor, seconds := range previous.idle {
 		idle += max(0, current.idle[processor]-seconds)
 	}
-	quota := float64(coreCount) * current.time.Sub(previous.time).Seconds()
-	return min(1, used/min(used+idle, quota))
+	period := current.time.Sub(previous.time).Seconds()
+	busy := float64(len(current.idle))*period - idle
+	caused := min(max(busy, used), 2*used)
+	return min(1, max(caused/(caused+idle), used/(float64(coreCount)*period)))
 }
