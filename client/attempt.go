@@ -1,8 +1,11 @@
 package client
 
 import (
+	"cmp"
+	"math"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/directack"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -17,6 +20,8 @@ type attempt struct {
 	precedingCommitIDs []string
 	// isSent is false while the attempt waits in its stream and cannot have reached the node.
 	isSent bool
+	// isLeaderUnconfirmed is set if the partition has had no response since a failure.
+	isLeaderUnconfirmed bool
 	// tally holds the ReplicaAcks that named this attempt. Storing it here bounds the unmatched state.
 	tally directack.Tally
 }
@@ -24,8 +29,9 @@ type attempt struct {
 func (c *Client) startAttemptLocked(call *call, s *stream, now time.Time) {
 	call.state, call.attempt = callInFlight, attempt{id: c.pending.newAttemptID(call), stream: s, startTime: now}
 	call.attemptCount++
-	if s.inFlightCount++; s.inFlightCount == 1 && !s.isPingOutstanding {
-		s.activityTime = now
+	s.inFlightCount++
+	if interval := call.getPingInterval(); s.inFlightCount == 1 || interval < s.pingInterval {
+		s.pingInterval = interval
 	}
 	s.unansweredBytes += call.getSize()
 	s.unsentIDs = append(s.unsentIDs, call.attempt.id)
@@ -36,24 +42,49 @@ func (c *Client) startAttemptLocked(call *call, s *stream, now time.Time) {
 	}
 }
 
+// fillRequest sets request to the attempt of call that is sent at now.
+func (call *call) fillRequest(request *pb.Request, now time.Time) {
+	*request = pb.Request{
+		Id: call.attempt.id, Commit: call.request.Commit, Delete: call.request.Delete, Read: call.request.Read,
+		Stat: call.request.Stat, ListPartition: call.request.ListPartition, FlushPartition: call.request.FlushPartition,
+		PrecedingCommitIds: call.attempt.precedingCommitIDs, TimeoutMs: getMillisecondsUntil(call.deadline, now),
+	}
+	if wait := call.getWaitDuration(); wait > 0 {
+		request.Read = request.Read.CloneVT()
+		request.Read.WaitMs = getMillisecondsUntil(call.startTime.Add(wait), now)
+	}
+	if call.hasCallerCommitID {
+		if !call.isOutcomeUnknown {
+			call.firstSendTime = cmp.Or(backend.GetFirstSendTime(call.ctx), now)
+		}
+		request.Age = &pb.WriteAge{
+			CallMs:       uint64(now.Sub(call.firstSendTime).Milliseconds()),
+			ConnectionMs: uint64(now.Sub(call.attempt.stream.connection.startTime).Milliseconds()),
+		}
+	}
+}
+
+// getMillisecondsUntil rounds up, and returns at least 1, because the protocol takes 0 for an absent value.
+func getMillisecondsUntil(end, now time.Time) uint32 {
+	return uint32(min(max((end.Sub(now)-1).Milliseconds()+1, 1), math.MaxUint32))
+}
+
 func (c *Client) endAttemptLocked(call *call) {
 	call.state = callWaiting
 	call.attempt.stream.inFlightCount--
-	if call.queue != nil {
-		call.queue.inFlightCount--
-	}
+	call.queue.inFlightCount--
 }
 
 // abandonAttemptLocked ends an attempt that has no response.
 func (c *Client) abandonAttemptLocked(call *call) {
 	c.endAttemptLocked(call)
 	if call.attempt.isSent && call.isWrite() {
-		call.markOutcomeUnknown(c.options.Timeout)
+		call.isOutcomeUnknown = true
 	}
 }
 
 // handleBatchLocked matches responses and ReplicaAcks with the attempts in flight.
-func (c *Client) handleBatchLocked(batch *pb.ResponseBatch) {
+func (c *Client) handleBatchLocked(s *stream, batch *pb.ResponseBatch) {
 	for _, response := range batch.Responses {
 		if call := c.pending.findAttempt(response.Id); call != nil {
 			c.handleResponseLocked(call, response)
@@ -67,5 +98,8 @@ func (c *Client) handleBatchLocked(batch *pb.ResponseBatch) {
 				c.handleResponseLocked(call, response)
 			}
 		}
+	}
+	for _, route := range batch.AnnouncedRoutes {
+		c.handleAnnouncementLocked(s, route)
 	}
 }

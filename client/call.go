@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"math"
 	"sync"
 	"time"
 
@@ -29,35 +28,35 @@ const (
 	callCompleted
 )
 
-// call is one request with all its attempts, or one probe.
+// call is one request with all its attempts.
 type call struct {
 	// The fields of this block are constant after submit.
-	request           pb.Request
-	commit            pb.CommitRequest
-	sessionID         string
-	hash              uint64
-	class             streamClass
-	hasCallerCommitID bool
-	weight            int64
-	ctx               context.Context
+	request             pb.Request
+	commit              pb.CommitRequest
+	sessionID           string
+	hash                uint64
+	class               streamClass
+	hasCallerCommitID   bool
+	weight              int64
+	ctx                 context.Context
+	startTime, deadline time.Time
 	// Either callback is called or done is closed.
 	callback func(*CommitResponse, error)
 	done     chan struct{}
 
-	state    callState
-	deadline time.Time
-	// A probe has probedPartition instead of a queue.
-	queue           *queue
-	probedPartition *partition
-	slot            uint32
-	sequence        uint64
-	attemptCount    int
-	attempt         attempt
+	state        callState
+	queue        *queue
+	slot         uint32
+	sequence     uint64
+	attemptCount int
+	attempt      attempt
 	// isOutcomeUnknown is set once an attempt of a write has ended without a definite result.
 	isOutcomeUnknown bool
-	lastError        *Error
-	// needsRetryToken is set from a refusal by backpressure until the retry.
-	needsRetryToken bool
+	// firstSendTime is when the first attempt that may have taken effect was sent. It needs hasCallerCommitID.
+	firstSendTime time.Time
+	lastError     *Error
+	// failureCount determines the backoff. It omits redirects and unsent attempts.
+	failureCount int
 
 	response *pb.Response
 	err      error
@@ -78,9 +77,9 @@ func (call *call) getCommitID() string {
 	return cmp.Or(call.request.Commit.GetCommitId(), call.request.Delete.GetCommitId())
 }
 
-// getRemainingMilliseconds returns the timeout_ms of an attempt that is sent at now. It is never 0, which means unknown.
-func (call *call) getRemainingMilliseconds(now time.Time) uint32 {
-	return uint32(min(max(call.deadline.Sub(now).Milliseconds()+1, 1), math.MaxUint32))
+// getWaitDuration returns 0 unless call is a long poll.
+func (call *call) getWaitDuration() time.Duration {
+	return time.Duration(call.request.Read.GetWaitMs()) * time.Millisecond
 }
 
 // execute submits call and waits for its result.
@@ -103,10 +102,11 @@ func (c *Client) execute(ctx context.Context, call *call) (*pb.Response, error) 
 
 // submit queues call. After an error, call had no effect and does not complete.
 func (c *Client) submit(ctx context.Context, call *call) error {
-	call.ctx = ctx
+	call.ctx, call.startTime = ctx, time.Now()
 	deadline, hasDeadline := ctx.Deadline()
 	if !hasDeadline {
-		deadline = time.Now().Add(c.getTimeout(call))
+		forwardedTimeout := time.Duration(call.request.TimeoutMs) * time.Millisecond
+		deadline = call.startTime.Add(cmp.Or(forwardedTimeout, c.options.Timeout+call.getWaitDuration()))
 	}
 	call.deadline = deadline
 	if err := c.acquireCapacity(ctx, call); err != nil {
@@ -141,10 +141,6 @@ func (c *Client) abortLocked(call *call, cause error) {
 	if call.state == callCompleted {
 		return
 	}
-	if call.probedPartition != nil {
-		c.endProbeLocked(call)
-		return
-	}
 	lastError := call.lastError
 	switch call.state {
 	case callInFlight:
@@ -156,9 +152,7 @@ func (c *Client) abortLocked(call *call, cause error) {
 		// Reporting the success now would break the order of completions.
 		call.isOutcomeUnknown = true
 	case callWaiting:
-		if target := c.findPartitionLocked(call.hash); target.leader == "" {
-			lastError = cmp.Or(target.lastError, lastError)
-		}
+		lastError = cmp.Or(c.findPartitionLocked(call.hash).lastError, lastError)
 	}
 	c.failLocked(call, call.newInterruptionError(cause, cmp.Or(lastError, call.queue.lastError)))
 }
@@ -190,11 +184,11 @@ func (c *Client) startReporterLocked() {
 }
 
 // handleBatchAndUnlock handles a received batch, and reports a few results without another goroutine.
-func (c *Client) handleBatchAndUnlock(batch *pb.ResponseBatch) {
+func (c *Client) handleBatchAndUnlock(s *stream, batch *pb.ResponseBatch) {
 	defer c.mutex.Unlock()
 	hasOtherReporter := c.isReporting
 	c.isReporting = true
-	c.handleBatchLocked(batch)
+	c.handleBatchLocked(s, batch)
 	if hasOtherReporter {
 		return
 	}

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"slices"
-	"time"
 )
 
 // slotBits is the number of low bits of a request ID that hold the slot of its call.
@@ -12,9 +11,7 @@ const slotBits = 24
 // callTable holds the incomplete calls. Because a request ID names its slot, matching a response
 // touches one cache line and no other call, which keeps the client's critical sections short.
 type callTable struct {
-	slots []*call
-	// dueTimes has, by slot, the time before which the sweep skips a call. It then touches no call of a backlog.
-	dueTimes      []time.Time
+	slots         []*call
 	freeSlots     []uint32
 	lastSequence  uint64
 	lastAttemptID uint64
@@ -29,10 +26,9 @@ func (t *callTable) add(call *call) {
 	call.sequence = t.lastSequence
 	if last := len(t.freeSlots) - 1; last >= 0 {
 		call.slot, t.freeSlots = t.freeSlots[last], t.freeSlots[:last]
-		t.slots[call.slot], t.dueTimes[call.slot] = call, time.Time{}
+		t.slots[call.slot] = call
 	} else {
 		call.slot, t.slots = uint32(len(t.slots)), append(t.slots, call)
-		t.dueTimes = append(t.dueTimes, time.Time{})
 	}
 }
 
@@ -57,18 +53,9 @@ func (t *callTable) findAttempt(id uint64) *call {
 }
 
 // filter returns the matching calls in submission order. The table may change while they are processed.
-func (t *callTable) filter(isMatch func(*call) bool) []*call {
-	return t.filterSlots(func(slot int) bool { return isMatch(t.slots[slot]) })
-}
-
-// filterDue is filter for the calls whose due time has come.
-func (t *callTable) filterDue(now time.Time, isMatch func(*call) bool) []*call {
-	return t.filterSlots(func(slot int) bool { return !now.Before(t.dueTimes[slot]) && isMatch(t.slots[slot]) })
-}
-
-func (t *callTable) filterSlots(isMatch func(slot int) bool) (matches []*call) {
-	for slot, call := range t.slots {
-		if call != nil && isMatch(slot) {
+func (t *callTable) filter(isMatch func(*call) bool) (matches []*call) {
+	for _, call := range t.slots {
+		if call != nil && isMatch(call) {
 			matches = append(matches, call)
 		}
 	}

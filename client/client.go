@@ -7,9 +7,10 @@
 // A request passes through these files:
 //
 //	call.go       admits it, enforces its deadline and runs its callback
-//	queue.go      orders it among the writes to its session, and decides on retries; budget.go limits them
-//	routing.go    finds its partition; failover.go finds a leader when there is none
+//	queue.go      orders it among the writes to its session
+//	routing.go    finds its partition
 //	stream.go     sends it and receives the response
+//	retry.go      decides on another attempt; failover.go and route_watch.go select its node
 package client
 
 import (
@@ -54,9 +55,6 @@ type Options struct {
 	MaxInFlightBytes int64
 	// FailOnBufferFull returns ErrBufferFull at once instead of retrying until the deadline.
 	FailOnBufferFull bool
-	// WaitOnOverload retries until the deadline, instead of returning ErrUnavailable once the client has
-	// sent more than the cluster can take for a second. It suits bulk loads.
-	WaitOnOverload bool
 	// DisableDirectAck completes commits only on the leader's response. That adds one network hop
 	// to each commit, and saves the connections to followers and their packets.
 	DisableDirectAck bool
@@ -101,14 +99,13 @@ type Client struct {
 	writeQueues map[string]*queue
 	// freeQueues avoids allocation, and with it garbage collection work, while the mutex is held.
 	freeQueues []*queue
-	budget     retryBudget
 	// partitions is sorted and covers every hash.
 	partitions []*partition
 	streams    map[streamKey]*stream
 
-	// pingInterval was last extended at slowPingTime.
-	pingInterval time.Duration
-	slowPingTime time.Time
+	// cluster and hasGateways are those of the last partition map.
+	cluster     clusterIdentity
+	hasGateways bool
 
 	// sweepTimer runs while there are pending calls.
 	sweepTimer   *time.Timer
@@ -136,9 +133,7 @@ func buildClient(options Options) *Client {
 		minCallWeight: max(options.MaxInFlightBytes/int64(options.MaxInFlightCount), 1),
 		writeQueues:   map[string]*queue{},
 		partitions:    []*partition{{lastHash: math.MaxUint64}},
-		budget:        newRetryBudget(),
 		streams:       map[streamKey]*stream{},
-		pingInterval:  minPingInterval,
 	}
 	if !options.DisableDirectAck {
 		c.clientID = rand.Uint64() | 1

@@ -275,17 +275,6 @@ func TestCommitIsSentBehindManyUnansweredOnes(t *testing.T) {
 	}
 }
 
-func TestNodeWithoutFramedProtocolIsReached(t *testing.T) {
-	cluster := fakecluster.Start(t, 1)
-	cluster.ServeOnlyGRPC()
-	cluster.RequireToken("token")
-	c := newClient(t, Options{Endpoints: cluster.Addresses, Token: "token"})
-	mustCommit(t, c, newCommit("s", "a"))
-	if messages := readMessages(t, c, &ReadRequest{SessionId: "s"}); len(messages) != 1 {
-		t.Fatalf("messages = %q", messages)
-	}
-}
-
 func TestAppendToMessageLeavesNextUnchanged(t *testing.T) {
 	_, c := startClient(t, 1, Options{})
 	mustCommit(t, c, newCommit("s", "a", "b"))

@@ -69,7 +69,17 @@ func isAccessError(details *Error) bool {
 
 // isLeaderError reports whether details means that the node cannot serve the partition now.
 func isLeaderError(details *Error) bool {
-	return hasCode(details, pb.ErrorCode_ERROR_CODE_NOT_LEADER, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
+	return hasCode(details, pb.ErrorCode_ERROR_CODE_NOT_LEADER, pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN) && !isOverload(details) && !details.IsExpired
+}
+
+// isOverload reports whether a node refused a request, without effect, because it has too much work.
+func isOverload(details *Error) bool {
+	return hasCode(details, pb.ErrorCode_ERROR_CODE_UNAVAILABLE) && details.RetryAfterMs > 0
+}
+
+func isBackpressure(details *Error) bool {
+	return hasCode(details, pb.ErrorCode_ERROR_CODE_BUFFER_FULL) || isOverload(details)
 }
 
 func hasCode(details *Error, codes ...pb.ErrorCode) bool {
@@ -95,6 +105,11 @@ func (call *call) newInterruptionError(cause error, lastError *Error) error {
 func (call *call) newOutcomeUnknownError(reason string) *Error {
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 		"the change may have taken effect; retry with commit_id %q: %s", call.getCommitID(), reason)
+}
+
+// newFailedRetryError is for an error that says nothing about an earlier attempt with an unknown outcome.
+func (call *call) newFailedRetryError(details *Error) error {
+	return newRequestError(call.newOutcomeUnknownError("a retry failed with " + details.Error()))
 }
 
 // isConclusive reports whether details proves that no attempt of the write has taken effect and

@@ -15,8 +15,7 @@ const leaderSearchTimeout = time.Second
 
 // Forwarder is the part of a gateway node that sends other clients' requests to the leaders. Applications use Client.
 //
-// It finds leaders as a Client does, but leaves call order, backpressure and unknown outcomes to the
-// original client: it repeats a write only if that was not sent, or was refused with NOT_LEADER.
+// It follows leader changes as a Client does, but leaves call order and all other errors to the original client.
 type Forwarder struct{ client *Client }
 
 // NewForwarder returns a Forwarder whose requests count toward the concurrency limit of tokenName.
@@ -77,7 +76,7 @@ func (f *Forwarder) ForwardQuery(ctx context.Context, query any) (*pb.Response, 
 		}
 	case *pb.StatRequest:
 		call.request.Stat = query
-		call.setSession(query.SessionId, smallWrites) // It may be a probe, which must not wait behind a page.
+		call.setSession(query.SessionId, smallWrites)
 	case *pb.ListPartitionRequest:
 		call.request.ListPartition, call.hash = query, query.FirstHash
 	case *pb.FlushPartitionRequest:
@@ -86,29 +85,28 @@ func (f *Forwarder) ForwardQuery(ctx context.Context, query any) (*pb.Response, 
 	return f.client.execute(ctx, call)
 }
 
+// IsFailing reports whether the last attempts for the partition of hash have found no leader.
+func (f *Forwarder) IsFailing(hash uint64) bool {
+	f.client.mutex.Lock()
+	defer f.client.mutex.Unlock()
+	return f.client.findPartitionLocked(hash).failureCount > 0
+}
+
 // Close fails the incomplete requests and closes all connections.
 func (f *Forwarder) Close() { f.client.Close() }
 
 // isQueuedBySession is false for a forwarded write, whose order only its preceding commit IDs determine.
 func (c *Client) isQueuedBySession(call *call) bool { return call.isWrite() && !c.isForwarder }
 
-// getTimeout applies to a call whose context has no deadline.
-func (c *Client) getTimeout(call *call) time.Duration {
-	if c.isForwarder {
-		return leaderSearchTimeout
-	}
-	return c.options.Timeout + time.Duration(call.request.Read.GetWaitMs())*time.Millisecond
-}
-
-// isDeadlineSuspended is true for a forwarded call in flight, which the original client's deadline bounds.
-func (c *Client) isDeadlineSuspended(call *call) bool {
-	return c.isForwarder && call.state == callInFlight && call.queue != nil
+func (c *Client) isLeaderSearchExpired(call *call, now time.Time) bool {
+	return c.isForwarder && call.state == callWaiting && now.Sub(call.startTime) > leaderSearchTimeout
 }
 
 // failForwardedCallLocked passes on a leader's error without its route, so that the client keeps its gateways.
 func (c *Client) failForwardedCallLocked(call *call, details *Error) {
-	if isLeaderError(details) && !isBackpressure(details) && !details.IsExpired {
-		c.suspectLeaderLocked(c.findPartitionLocked(call.hash), call.attempt.stream.address, details)
+	if call.isOutcomeUnknown && details.Code != pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
+		c.failLocked(call, call.newFailedRetryError(details))
+		return
 	}
 	details = details.CloneVT()
 	details.Route = nil

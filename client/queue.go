@@ -1,21 +1,10 @@
 package client
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
-	pb "github.com/qcommit/qcommit/proto/qcommitv1"
-)
-
-const (
-	minRetryDelay           = 2 * time.Millisecond
-	maxRetryDelay           = 100 * time.Millisecond
-	maxBufferFullRetryDelay = time.Second
-	// A rejected write is not retried within minAttemptDuration of its deadline, because a timeout in
-	// flight would turn a definite buffer_full into outcome_unknown.
-	minAttemptDuration = 50 * time.Millisecond
 )
 
 // queue holds the incomplete writes to one session in call order, or a single read. The writes take
@@ -42,12 +31,11 @@ type queue struct {
 	// retryTime is the earliest time of the next send, and lastError the reason.
 	retryTime time.Time
 	lastError *Error
-	// isDelayed is set while a timer will resume the queue, isParked while a partition will, and
-	// isThrottled while the retry budget will.
-	isDelayed, isParked, isThrottled bool
+	// isDelayed is set while a timer will resume the queue, and isWaitingForLeader while a partition will.
+	isDelayed, isWaitingForLeader bool
 }
 
-func (q *queue) isSuspended() bool { return q.isDelayed || q.isParked || q.isThrottled }
+func (q *queue) isSuspended() bool { return q.isDelayed || q.isWaitingForLeader }
 
 func (c *Client) enqueueLocked(call *call) {
 	var q *queue
@@ -67,15 +55,7 @@ func (c *Client) enqueueLocked(call *call) {
 		}
 	}
 	call.queue, q.calls = q, append(q.calls, call)
-	if c.options.WaitOnOverload && len(c.budget.waiting) > 0 {
-		// The oldest waiting call gets this attempt, so that new calls cannot delay it beyond its deadline.
-		call.needsRetryToken = true
-		c.budget.tokens++
-		c.resumeThrottledLocked()
-	}
 	c.advanceLocked(q)
-	c.budget.addCall()
-	c.resumeThrottledLocked()
 }
 
 // advanceLocked completes and sends whatever the invariants allow.
@@ -154,121 +134,29 @@ func (c *Client) sendLocked(q *queue) {
 		if !ok {
 			return
 		}
-		s := c.getStreamLocked(target.leader, call.class, now)
-		if q.inFlightCount > 0 && s != q.stream {
+		key := streamKey{target.leader, call.class}
+		if q.inFlightCount > 0 && (key != q.stream.streamKey || q.stream.failure != nil || target.sendAllowance == 0) {
 			return
 		}
-		if s == nil {
-			c.parkLocked(target, q)
+		if target.sendAllowance == 0 {
+			c.waitForLeaderLocked(target, q, now)
 			return
 		}
-		if c.budget.isShedding() && !call.isOutcomeUnknown && !s.filter.shouldSend() {
-			c.shedLocked(q, s.filter.lastRefusal)
-			return
+		if target.sendAllowance != unlimited {
+			target.sendAllowance--
 		}
-		if call.needsRetryToken && !c.mayRetryLocked(q, call, now) {
-			return
-		}
+		s := c.getStreamLocked(key)
 		q.stream = s
 		q.inFlightCount++
 		c.startAttemptLocked(call, s, now)
-		call.attempt.precedingCommitIDs = precedingCommitIDs
+		call.attempt.precedingCommitIDs, call.attempt.isLeaderUnconfirmed = precedingCommitIDs, target.failureCount > 0
 		if call.class == smallWrites {
 			c.subscribeLocked(target, now)
 		}
 	}
 }
 
-// handleResponseLocked processes the response to the attempt in flight of call.
-func (c *Client) handleResponseLocked(call *call, response *pb.Response) {
-	call.attempt.stream.unansweredBytes -= call.getSize()
-	if call.probedPartition != nil {
-		c.handleProbeResponseLocked(call, response.Error)
-		return
-	}
-	c.endAttemptLocked(call)
-	details := response.Error
-	if details == nil {
-		call.state, call.response, call.queue.lastError = callSucceeded, response, nil
-		if call.isWrite() {
-			call.attempt.stream.latency.Add(time.Since(call.attempt.startTime))
-		}
-		if call.queue.window > 0 {
-			call.queue.window++
-		}
-		c.budget.addSuccess(call)
-		c.advanceLocked(call.queue)
-		c.resumeThrottledLocked()
-		return
-	}
-	if details.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && call.isWrite() {
-		call.markOutcomeUnknown(c.options.Timeout)
-	}
-	if details.Code == pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER && isBackpressure(call.queue.lastError) {
-		details = call.queue.lastError
-	}
-	switch {
-	case c.isForwarder && details.Code != pb.ErrorCode_ERROR_CODE_NOT_LEADER:
-		c.failForwardedCallLocked(call, details)
-	case details.IsExpired:
-		c.failLocked(call, newRequestError(details))
-	case details.Code == pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER:
-		call.queue.startRecovery()
-		c.advanceLocked(call.queue)
-	case isBackpressure(details):
-		c.handleBackpressureLocked(call, details)
-	case isLeaderError(details):
-		c.applyRouteLocked(details.Route)
-		c.suspectLeaderLocked(c.findPartitionLocked(call.hash), call.attempt.stream.address, details)
-		c.retryLocked(call, details)
-	case call.isOutcomeUnknown && !call.isConclusive(details):
-		c.failLocked(call, newRequestError(call.newOutcomeUnknownError("a retry failed with "+details.Error())))
-	default:
-		c.failLocked(call, newRequestError(details))
-	}
-}
-
-// markOutcomeUnknown records that an attempt may have taken effect. A node cannot tell when a
-// caller's commit ID has left the deduplication window, so its retries end within timeout.
-func (call *call) markOutcomeUnknown(timeout time.Duration) {
-	if limit := time.Now().Add(timeout); call.hasCallerCommitID && limit.Before(call.deadline) {
-		call.deadline = limit
-	}
-	call.isOutcomeUnknown = true
-}
-
 func (q *queue) startRecovery() { q.isRecovering, q.window = true, 1 }
-
-// retryLocked schedules another attempt of call, whose last attempt has ended with reason.
-func (c *Client) retryLocked(call *call, reason *Error) {
-	if c.isForwarder && call.isOutcomeUnknown {
-		c.failLocked(call, newRequestError(call.newOutcomeUnknownError(reason.Message)))
-		return
-	}
-	q := call.queue
-	if retryTime := time.Now().Add(getRetryDelay(reason, call.attemptCount)); retryTime.After(q.retryTime) {
-		q.retryTime = retryTime
-	}
-	call.lastError, q.lastError = reason, reason
-	q.startRecovery()
-	if isBackpressure(reason) && !call.isOutcomeUnknown && call.deadline.Sub(q.retryTime) < minAttemptDuration {
-		c.failLocked(call, newRequestError(reason))
-		return
-	}
-	c.advanceLocked(q)
-}
-
-// getRetryDelay backs off exponentially, with jitter. The first retry after a leader change has no delay.
-func getRetryDelay(reason *Error, attemptCount int) time.Duration {
-	limit := maxRetryDelay
-	if reason.Code == pb.ErrorCode_ERROR_CODE_BUFFER_FULL {
-		limit = maxBufferFullRetryDelay
-	} else if attemptCount == 1 && reason.RetryAfterMs == 0 {
-		return 0
-	}
-	delay := max(min(minRetryDelay<<min(attemptCount, 10), limit), time.Duration(reason.RetryAfterMs)*time.Millisecond)
-	return delay + rand.N(delay/4)
-}
 
 // failLocked completes call, which has no attempt in flight. An error does not wait for earlier calls.
 func (c *Client) failLocked(call *call, err error) {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -19,6 +20,14 @@ const (
 	discoveredAddressCount = 3
 )
 
+// clusterIdentity is the cluster to which a client is bound. It is zero until a partition map has named one.
+type clusterIdentity struct{ id, originID uint64 }
+
+// isForeign is false for the map of a node whose release does not name its cluster.
+func (i clusterIdentity) isForeign(routes *pb.Routes) bool {
+	return i.id != 0 && routes.GetClusterId() != 0 && routes.ClusterId != i.id
+}
+
 // Connect fetches the partition map, and fails within 3 s if no endpoint supplies it. It is
 // optional: requests fetch the map themselves, and keep trying until their deadline.
 func (c *Client) Connect(ctx context.Context) error {
@@ -28,8 +37,14 @@ func (c *Client) Connect(ctx context.Context) error {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.applyRoutesLocked(routes)
+	c.recordRefreshLocked()
+	c.applyMapLocked(routes)
 	return nil
+}
+
+func (c *Client) recordRefreshLocked() {
+	c.refreshTime = time.Now()
+	c.runAfter(minRefreshInterval, c.retryUnroutedCallsLocked)
 }
 
 // refreshRoutesLocked starts a refresh unless one is running or ended within minInterval.
@@ -48,26 +63,44 @@ func (c *Client) refreshRoutesLocked(now time.Time, minInterval time.Duration) {
 		routes, failure := c.fetchRoutes(c.lifetime, discovered)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.isRefreshing, c.refreshTime = false, time.Now()
+		c.isRefreshing = false
+		c.recordRefreshLocked()
 		if failure == nil {
-			c.applyRoutesLocked(routes)
+			c.applyMapLocked(routes)
 		} else {
 			c.handleRefreshFailureLocked(failure)
 		}
 	})
 }
 
-func (c *Client) applyRoutesLocked(routes *pb.Routes) {
-	c.refreshTime = time.Now()
+func (c *Client) applyMapLocked(routes *pb.Routes) {
+	c.hasGateways = routes.HasGateways
 	if !suitsDirectAck(routes) {
 		c.clientID = 0
 	}
-	for _, route := range routes.Routes {
-		c.applyRouteLocked(route)
+	var obsoleteStreams []*stream
+	if c.cluster.isForeign(routes) {
+		obsoleteStreams = slices.Collect(maps.Values(c.streams))
+		clear(c.streams)
+		for _, target := range c.partitions {
+			target.leader, target.sendAllowance = "", 0
+			target.backoffID++
+		}
 	}
+	if routes.ClusterId != 0 {
+		c.cluster = clusterIdentity{routes.ClusterId, routes.OriginId}
+	}
+	c.applyRoutesLocked(routes.Routes...)
+	for _, s := range obsoleteStreams {
+		c.failStreamLocked(s, newUnavailableError("%s: the cluster was replaced by a restore", s.address))
+	}
+}
+
+// retryUnroutedCallsLocked makes the calls that still have no route start another refresh.
+func (c *Client) retryUnroutedCallsLocked() {
 	for _, target := range c.partitions {
-		if target.leader != "" {
-			c.resumeLocked(target)
+		if target.leader == "" {
+			c.resumeLocked(target, 0)
 		}
 	}
 }
@@ -87,11 +120,13 @@ func (c *Client) handleRefreshFailureLocked(failure *Error) {
 }
 
 type routesResult struct {
+	address string
 	routes  *pb.Routes
 	failure *Error
 }
 
-// fetchRoutes returns the first partition map that an endpoint or a discovered node supplies.
+// fetchRoutes returns the first partition map of the client's cluster that an endpoint or a discovered node supplies.
+// If there is none, it accepts a restore of that cluster at an endpoint.
 func (c *Client) fetchRoutes(ctx context.Context, discovered []string) (*pb.Routes, *Error) {
 	if c.options.GetRoutes != nil {
 		return checkRoutes("the route source", c.options.GetRoutes())
@@ -101,7 +136,11 @@ func (c *Client) fetchRoutes(ctx context.Context, discovered []string) (*pb.Rout
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	results := make(chan routesResult, len(addresses))
+	c.mutex.Lock()
+	cluster := c.cluster
+	c.mutex.Unlock()
 	var messages []string
+	var restoredRoutes *pb.Routes
 	for startedCount := 0; len(messages) < len(addresses); {
 		var hedge <-chan time.Time
 		if startedCount < len(addresses) {
@@ -110,17 +149,28 @@ func (c *Client) fetchRoutes(ctx context.Context, discovered []string) (*pb.Rout
 			hedge = time.After(refreshHedgeDelay)
 			go func() {
 				routes, failure := c.requestRoutes(ctx, address)
-				results <- routesResult{routes, failure}
+				results <- routesResult{address, routes, failure}
 			}()
 		}
 		select {
 		case <-hedge:
 		case result := <-results:
-			if result.failure == nil || isAccessError(result.failure) {
+			if cluster.isForeign(result.routes) {
+				result.failure = newUnavailableError("%s belongs to cluster %016x, expected %016x",
+					result.address, result.routes.ClusterId, cluster.id)
+				if result.routes.OriginId == cluster.originID && slices.Contains(c.options.Endpoints, result.address) {
+					restoredRoutes = result.routes
+				}
+			}
+			// A client that has a cluster continues after an access error, which may come from another cluster.
+			if result.failure == nil || cluster.id == 0 && isAccessError(result.failure) {
 				return result.routes, result.failure
 			}
 			messages = append(messages, result.failure.Message)
 		}
+	}
+	if restoredRoutes != nil {
+		return restoredRoutes, nil
 	}
 	const maxMessageCount = 5
 	return nil, newUnavailableError("no endpoint returned the partition map: %s", strings.Join(messages[:min(len(messages), maxMessageCount)], "; "))
@@ -129,7 +179,7 @@ func (c *Client) fetchRoutes(ctx context.Context, discovered []string) (*pb.Rout
 func (c *Client) requestRoutes(ctx context.Context, address string) (*pb.Routes, *Error) {
 	routes, err := c.loadRoutes(ctx, address)
 	if err != nil {
-		return nil, convertStatus(address, err)
+		return nil, convertConnectionError(address, err)
 	}
 	return checkRoutes(address, routes)
 }

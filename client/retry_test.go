@@ -63,35 +63,6 @@ func TestReadLeavesPausedNode(t *testing.T) {
 	}
 }
 
-func TestNoRetryStormWithoutLeader(t *testing.T) {
-	const commitCount = 3000
-	cluster, c := startClient(t, 1, Options{})
-	mustCommit(t, c, newCommit("s"))
-	cluster.SetLeader(-1)
-	var probeCount, attemptCount, successCount atomic.Int64
-	cluster.SetInterceptor(func(_ int, request *pb.Request, execute func() *pb.Response) *pb.Response {
-		if request.Commit == nil {
-			probeCount.Add(1)
-		} else {
-			attemptCount.Add(1)
-		}
-		return execute()
-	})
-	for _, sessionID := range generateNumbers(commitCount) {
-		c.CommitAsync(t.Context(), newCommit(sessionID), func(_ *CommitResponse, err error) {
-			if err == nil {
-				successCount.Add(1)
-			}
-		})
-	}
-	waitUntil(t, "20 rounds of probes have failed", func() bool { return probeCount.Load() >= 20*fakecluster.NodeCount })
-	cluster.SetLeader(1)
-	waitUntil(t, "all commits have succeeded", func() bool { return successCount.Load() == commitCount })
-	if attemptCount.Load() > 2*commitCount {
-		t.Fatalf("%d attempts for %d commits, expected at most 2 each", attemptCount.Load(), commitCount)
-	}
-}
-
 func TestErrorAfterUnknownOutcome(t *testing.T) {
 	conflict := func(currentVersion uint64) *Error {
 		return &Error{Code: pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT, CurrentVersion: currentVersion}

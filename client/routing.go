@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -24,22 +25,25 @@ type partition struct {
 	// The bounds are inclusive.
 	firstHash, lastHash uint64
 	addresses           []string
-	// leader is empty while it is unknown or suspected.
-	leader        string
-	subscribeTime time.Time
+	// leader receives the partition's requests. It is empty before the first route.
+	leader string
+	// isLeaderGuessed is set from a failure until a response or an announcement.
+	isLeaderGuessed          bool
+	subscribeTime, watchTime time.Time
 
-	// parked holds the queues that wait for a leader, in arrival order.
-	parked []*queue
-	// candidates holds the addresses that nodes have named since the leader was lost.
-	candidates []string
-	probes     map[string]*call
-	// probeTime is the time of the last round of probes, and searchTime that of the first.
-	probeTime, searchTime time.Time
-	// confirmationTime is when a probe last found that leader was right.
-	confirmationTime  time.Time
-	isSearchScheduled bool
-	lastError         *Error
+	// failureCount counts the nodes that have failed since the last one that served the partition.
+	failureCount     int
+	firstFailureTime time.Time
+	lastError        *Error
+	nextReplicaIndex int
+	// sendAllowance is the number of attempts that may start. The other queues are in waitingQueues, in arrival order.
+	sendAllowance int
+	waitingQueues []*queue
+	// backoffID changes to cancel the timers of a backoff.
+	backoffID int
 }
+
+func (p *partition) containsHash(hash uint64) bool { return hash >= p.firstHash && hash <= p.lastHash }
 
 func (c *Client) findPartitionIndexLocked(hash uint64) int {
 	return sort.Search(len(c.partitions), func(index int) bool { return c.partitions[index].lastHash >= hash })
@@ -49,53 +53,47 @@ func (c *Client) findPartitionLocked(hash uint64) *partition {
 	return c.partitions[c.findPartitionIndexLocked(hash)]
 }
 
-// applyRouteLocked merges a hint, which may be nil or stale, into the partition table.
-func (c *Client) applyRouteLocked(route *pb.Route) {
-	if len(route.GetAddresses()) == 0 || route.FirstHash > route.LastHash {
-		return
-	}
-	c.splitLocked(route.FirstHash)
-	c.splitLocked(route.LastHash + 1) // The overflow to 0 is an existing boundary.
-	for _, target := range c.partitions[c.findPartitionIndexLocked(route.FirstHash) : c.findPartitionIndexLocked(route.LastHash)+1] {
-		isFirstRoute := len(target.addresses) == 0
-		if isFirstRoute || target.firstHash == route.FirstHash && target.lastHash == route.LastHash {
+// findPartitionsLocked returns the partitions that overlap firstHash to lastHash, inclusive.
+func (c *Client) findPartitionsLocked(firstHash, lastHash uint64) []*partition {
+	return c.partitions[c.findPartitionIndexLocked(firstHash) : c.findPartitionIndexLocked(max(firstHash, lastHash))+1]
+}
+
+// applyRoutesLocked merges routes, which may be nil or stale, into the partition table. They replace no leader.
+func (c *Client) applyRoutesLocked(routes ...*pb.Route) {
+	var changed []*partition
+	for _, route := range routes {
+		if len(route.GetAddresses()) == 0 || route.FirstHash > route.LastHash {
+			continue
+		}
+		for _, hash := range [...]uint64{route.FirstHash, route.LastHash + 1} { // An overflow gives the boundary 0.
+			if left := c.findPartitionLocked(hash); left.firstHash != hash {
+				c.splitLocked(left, hash)
+				changed = append(changed, left)
+			}
+		}
+		for _, target := range c.findPartitionsLocked(route.FirstHash, route.LastHash) {
 			target.addresses = route.Addresses
+			if target.leader == "" {
+				target.leader, target.lastError = cmp.Or(route.LeaderAddress, route.Addresses[0]), nil
+				target.sendAllowance = unlimited
+				changed = append(changed, target)
+			}
 		}
-		if isFirstRoute {
-			target.leader = route.LeaderAddress
-		}
-		if target.leader == "" {
-			target.addCandidates(route)
-		}
+	}
+	// A waiting queue now has a route, or may belong to the other half of a split.
+	for _, target := range changed {
+		c.resumeLocked(target, target.sendAllowance)
 	}
 }
 
-func (p *partition) addCandidates(route *pb.Route) {
-	for _, address := range append([]string{route.GetLeaderAddress()}, route.GetAddresses()...) {
-		if address != "" && !slices.Contains(p.candidates, address) {
-			p.candidates = append(p.candidates, address)
-		}
+// splitLocked makes hash, which is inside left, the first hash of a new partition.
+func (c *Client) splitLocked(left *partition, hash uint64) {
+	right := &partition{firstHash: hash, lastHash: left.lastHash, addresses: left.addresses, leader: left.leader}
+	if right.leader != "" {
+		right.sendAllowance = unlimited
 	}
-}
-
-// splitLocked makes hash the first hash of a partition.
-func (c *Client) splitLocked(hash uint64) {
-	index := c.findPartitionIndexLocked(hash)
-	left := c.partitions[index]
-	if left.firstHash == hash {
-		return
-	}
-	right := &partition{firstHash: hash, lastHash: left.lastHash, addresses: left.addresses, leader: left.leader, lastError: left.lastError}
+	c.partitions = slices.Insert(c.partitions, c.findPartitionIndexLocked(hash)+1, right)
 	left.lastHash = hash - 1
-	c.partitions = slices.Insert(c.partitions, index+1, right)
-	left.parked = slices.DeleteFunc(left.parked, func(q *queue) bool {
-		if len(q.calls) == 0 || q.calls[0].hash < hash {
-			return false
-		}
-		right.parked = append(right.parked, q)
-		return true
-	})
-	c.scheduleSearchLocked(right)
 }
 
 func suitsDirectAck(routes *pb.Routes) bool {
@@ -109,7 +107,7 @@ func (c *Client) subscribeLocked(target *partition, now time.Time) {
 	}
 	target.subscribeTime = now
 	for _, address := range target.addresses {
-		c.getStreamLocked(address, smallWrites, now)
+		c.getOptionalStreamLocked(address, now)
 	}
 	c.refreshRoutesLocked(now, maxRouteAge)
 }

@@ -7,9 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/qcommit/qcommit/internal/platform/median"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -23,8 +20,8 @@ const (
 	// socket's buffer always takes. That costs less than waking the sender.
 	maxInlineCount = 3
 	maxInlineBytes = 12 << 10
-	// redialDelay is the time between the failure of a stream and the next connection attempt.
-	redialDelay = 50 * time.Millisecond
+	// redialDelay is the time between the failure of a stream and the next connection that no call needs.
+	redialDelay = time.Second
 )
 
 // streamClass selects one of the connections to a node. Each class has its own TCP connection, so
@@ -42,7 +39,7 @@ type streamKey struct {
 	class   streamClass
 }
 
-// stream is one connection with one Stream call. It is replaced after a failure.
+// stream is one connection and what waits to be sent on it. It is replaced after a failure.
 type stream struct {
 	streamKey
 	cancel  context.CancelFunc
@@ -52,7 +49,7 @@ type stream struct {
 	sendMutex sync.Mutex
 	batch     pb.RequestBatch
 	// connection is nil until it is established.
-	connection connection
+	connection *connection
 
 	// unsentIDs may name attempts that have ended.
 	unsentIDs     []uint64
@@ -62,49 +59,56 @@ type stream struct {
 	// targetCount is the length of unsentIDs that ends the sender's wait for a larger batch.
 	targetCount int
 	latency     median.Estimator
-	// activityTime is when a batch last arrived, the stream began to expect one, or it was pinged.
-	activityTime      time.Time
+	// watchedHashes holds the first hash of each route that is in unsentWatches, or sent and not yet announced.
+	watchedHashes map[uint64]bool
+	unsentWatches []*pb.Route
+	// silenceStart is zero, or when a sweep found the stream waiting for input or pinged it.
+	silenceStart      time.Time
+	pingInterval      time.Duration
 	hasReceived       bool
 	isPingDue         bool
 	isPingOutstanding bool
-	filter            sendFilter
 	// failure is nil while the stream is usable.
 	failure    *Error
 	redialTime time.Time
 }
 
-// getStreamLocked returns the stream to address, which may still be connecting. It returns nil if
-// address is empty or has just failed.
-func (c *Client) getStreamLocked(address string, class streamClass, now time.Time) *stream {
-	key := streamKey{address, class}
-	s := c.streams[key]
-	if s != nil && s.failure == nil {
-		return s
-	}
-	if address == "" || s != nil && now.Before(s.redialTime) {
+// getOptionalStreamLocked returns a stream for watches and ReplicaAcks, or nil if address has just failed.
+func (c *Client) getOptionalStreamLocked(address string, now time.Time) *stream {
+	key := streamKey{address, smallWrites}
+	if s := c.streams[key]; s != nil && now.Before(s.redialTime) {
 		return nil
 	}
+	return c.getStreamLocked(key)
+}
+
+// getStreamLocked returns a stream that has not failed, and may still be connecting.
+func (c *Client) getStreamLocked(key streamKey) *stream {
+	if s := c.streams[key]; s != nil && s.failure == nil {
+		return s
+	}
 	ctx, cancel := context.WithCancel(c.lifetime)
-	s = &stream{streamKey: key, cancel: cancel, hasWork: make(chan struct{}, 1)}
-	if class == smallWrites && c.clientID != 0 {
+	s := &stream{streamKey: key, cancel: cancel, hasWork: make(chan struct{}, 1), watchedHashes: map[uint64]bool{}}
+	if key.class == smallWrites && c.clientID != 0 {
 		// The first batch subscribes to ReplicaAcks.
 		s.batch.ClientId = c.clientID
 		s.isPingDue = true
 		notify(s.hasWork)
 	}
 	c.streams[key] = s
+	clusterID := c.cluster.id
 	c.goroutines.Go(func() {
-		err := c.runStream(ctx, s)
+		err := c.runStream(ctx, s, clusterID)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.failStreamLocked(s, convertStatus(address, err))
+		c.failStreamLocked(s, convertConnectionError(key.address, err))
 	})
 	return s
 }
 
 // runStream connects and receives until the stream fails.
-func (c *Client) runStream(ctx context.Context, s *stream) error {
-	connection, err := c.connect(ctx, s.streamKey)
+func (c *Client) runStream(ctx context.Context, s *stream, clusterID uint64) error {
+	connection, err := c.connect(ctx, s.streamKey, clusterID)
 	if err != nil {
 		return err
 	}
@@ -116,11 +120,9 @@ func (c *Client) runStream(ctx context.Context, s *stream) error {
 		if err := connection.receiveBatch(batch); err != nil {
 			return err
 		}
-		now := time.Now()
 		c.mutex.Lock()
-		c.adaptPingIntervalLocked(s, now)
-		s.activityTime, s.hasReceived, s.isPingOutstanding = now, true, false
-		c.handleBatchAndUnlock(batch)
+		s.hasReceived = true
+		c.handleBatchAndUnlock(s, batch)
 		clear(batch.Responses)
 		clear(batch.ReplicaAcks)
 		*batch = pb.ResponseBatch{Responses: batch.Responses[:0], ReplicaAcks: batch.ReplicaAcks[:0]}
@@ -173,11 +175,14 @@ func (s *stream) tryStartInlineSendLocked() bool {
 // fillBatchLocked moves unsent attempts into batch, whose Requests it reuses, and reports whether to send it.
 func (c *Client) fillBatchLocked(s *stream, batch *pb.RequestBatch) bool {
 	requests := batch.Requests[:0]
-	batch.Requests = requests
+	batch.Requests, batch.WatchedRoutes = requests, nil
 	if s.isPingDue {
 		s.isPingDue = false
 		notify(s.hasWork)
 		return true
+	}
+	if len(s.unsentWatches) > 0 {
+		batch.WatchedRoutes, s.unsentWatches = &pb.Routes{Routes: s.unsentWatches, HasGateways: c.hasGateways}, nil
 	}
 	takenCount, size, now := 0, 0, time.Now()
 	for ; takenCount < len(s.unsentIDs) && len(requests) < maxBatchCount && size < maxBatchSize; takenCount++ {
@@ -192,20 +197,13 @@ func (c *Client) fillBatchLocked(s *stream, batch *pb.RequestBatch) bool {
 		if *request == nil {
 			*request = new(pb.Request)
 		}
-		**request = pb.Request{
-			Id: call.attempt.id, Commit: call.request.Commit, Delete: call.request.Delete, Read: call.request.Read,
-			Stat: call.request.Stat, ListPartition: call.request.ListPartition, FlushPartition: call.request.FlushPartition,
-			PrecedingCommitIds: call.attempt.precedingCommitIDs, TimeoutMs: call.request.TimeoutMs,
-		}
-		if !c.isForwarder {
-			(*request).TimeoutMs = call.getRemainingMilliseconds(now)
-		}
+		call.fillRequest(*request, now)
 	}
 	if s.unsentIDs = slices.Delete(s.unsentIDs, 0, takenCount); len(s.unsentIDs) > 0 {
 		notify(s.hasWork)
 	}
 	batch.Requests = requests
-	return len(requests) > 0
+	return len(requests) > 0 || batch.WatchedRoutes != nil
 }
 
 // failStreamLocked closes s and retries its attempts in submission order.
@@ -214,45 +212,28 @@ func (c *Client) failStreamLocked(s *stream, failure *Error) {
 		return
 	}
 	s.cancel()
-	s.failure, s.unsentIDs = failure, nil
+	s.failure, s.unsentIDs, s.redialTime = failure, nil, time.Now().Add(redialDelay)
 	// A node checks the token before it reads a request, and a retry would not change the answer.
 	isRefused := isAccessError(failure) && !s.hasReceived
-	if !isRefused {
-		s.redialTime = time.Now().Add(redialDelay)
-	}
 	for _, call := range c.pending.filter(func(call *call) bool { return call.state == callInFlight && call.attempt.stream == s }) {
 		switch {
 		case call.state != callInFlight || call.attempt.stream != s:
 			// The processing of an earlier call has ended this attempt.
-		case isRefused || call.probedPartition != nil:
+		case isRefused:
 			c.handleResponseLocked(call, &pb.Response{Error: failure})
 		default:
+			c.failOverLocked(call, failure)
 			c.abandonAttemptLocked(call)
-			c.suspectLeaderLocked(c.findPartitionLocked(call.hash), s.address, failure)
-			c.retryLocked(call, failure)
+			c.retryFailedAttemptLocked(call, failure)
 		}
 	}
 }
 
-// convertStatus returns an access error for a refused token, and UNAVAILABLE for any other failure
+// convertConnectionError returns an access error for a refused token, and UNAVAILABLE for any other failure
 // of a connection to address.
-func convertStatus(address string, err error) *Error {
+func convertConnectionError(address string, err error) *Error {
 	if refusal, _ := errors.AsType[*Error](err); isAccessError(refusal) {
 		return pb.NewError(refusal.Code, "%s: %s", address, refusal.Message)
 	}
-	grpcStatus := status.Convert(err)
-	message := grpcStatus.Message()
-	for _, detail := range grpcStatus.Details() {
-		if details, isError := detail.(*Error); isError {
-			message = details.Message
-		}
-	}
-	code := pb.ErrorCode_ERROR_CODE_UNAVAILABLE
-	switch grpcStatus.Code() {
-	case codes.Unauthenticated:
-		code = pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED
-	case codes.PermissionDenied:
-		code = pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED
-	}
-	return pb.NewError(code, "%s: %s", address, message)
+	return newUnavailableError("%s: %v", address, err)
 }

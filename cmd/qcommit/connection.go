@@ -113,7 +113,6 @@ func (f *connectionFlags) newClient() (*client.Client, error) {
 	}
 	// One command sends too little to pay for the connections to the followers.
 	options.DisableDirectAck = true
-	options.WaitOnOverload = true
 	cluster, err := client.New(options)
 	if err != nil {
 		return nil, err

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"sort"
 	"sync/atomic"
 	"time"
 
@@ -57,8 +56,9 @@ func (a *Agent) adoptMap(candidate *clustermap.Map) {
 func (a *Agent) GetRoutes() *pb.Routes {
 	current := a.view.Load()
 	routes := current.routes.Load()
-	if routes == nil {
+	if clusterID := a.clusterID.Load(); routes == nil || routes.ClusterId != clusterID {
 		routes = current.buildRoutes()
+		routes.ClusterId, routes.OriginId = clusterID, a.GetOriginID()
 		current.routes.Store(routes)
 	}
 	return routes
@@ -66,12 +66,7 @@ func (a *Agent) GetRoutes() *pb.Routes {
 
 // FindRoute returns the route for a session hash, or nil.
 func (a *Agent) FindRoute(hash uint64) *pb.Route {
-	routes := a.GetRoutes().Routes
-	index := sort.Search(len(routes), func(index int) bool { return routes[index].LastHash >= hash })
-	if index == len(routes) || routes[index].FirstHash > hash {
-		return nil
-	}
-	return routes[index]
+	return a.GetRoutes().FindRoute(hash)
 }
 
 // HasPredecessor returns false once the cluster has accepted this node, and no group has a replica
@@ -102,8 +97,16 @@ func (v *view) buildRoutes() *pb.Routes {
 		}
 	}
 	routes.Routes = slices.Grow(routes.Routes, len(draft.Groups))
+	successions := draft.GetSuccessions()
 	for _, group := range draft.GetPartitions() {
-		routes.Routes = append(routes.Routes, draft.GetRoute(group, cmp.Or(localLeaders[group.FirstHash], v.hints[group.FirstHash])))
+		route := draft.GetRoute(group, cmp.Or(localLeaders[group.FirstHash], v.hints[group.FirstHash]))
+		// A client that has lost the leader tries the addresses in order, so the planned successor comes before the rest.
+		getRank := func(address string) uint {
+			hasAddress := func(nodeID uint64) bool { return draft.GetNode(nodeID).GetAddress() == address }
+			return uint(slices.IndexFunc(successions[group.FirstHash], hasAddress))
+		}
+		slices.SortStableFunc(route.Addresses, func(a, b string) int { return cmp.Compare(getRank(a), getRank(b)) })
+		routes.Routes = append(routes.Routes, route)
 	}
 	return routes
 }

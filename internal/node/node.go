@@ -223,6 +223,9 @@ func (n *Node) closeStorage() error {
 // Backend returns the node's partitions.
 func (n *Node) Backend() backend.Backend { return n.partitions }
 
+// Leaderships returns the partitions that the node leads.
+func (n *Node) Leaderships() *backend.Leaderships { return n.partitions.GetLeaderships() }
+
 // Agent returns the node's controller agent.
 func (n *Node) Agent() *controller.Agent { return n.agent }
 

@@ -68,6 +68,7 @@ type Manager struct {
 	uploadWeight      atomic.Int64
 	pageLoadSlots     *sched.Semaphore
 	isFlushLate       *atomic.Bool
+	leaderships       *backend.Leaderships
 	// startTime and startedAt are the wall time and the monotonic time of NewManager.
 	startTime time.Time
 	startedAt time.Duration
@@ -92,6 +93,7 @@ type Manager struct {
 	// suspendedUntil is the time until which writes are refused.
 	suspendedUntil time.Duration
 	hasUnusedFiles bool
+	dedupHorizon   dedupHorizon
 }
 
 // NewManager returns a Manager without partitions. Canceling ctx ends its tasks and waiting requests.
@@ -112,6 +114,7 @@ func NewManager(ctx context.Context, options Options) *Manager {
 		uploadMemory:  sched.NewSemaphore(options.Runtime, 2*options.MemtableSize),
 		uploadSlots:   sched.NewSemaphore(options.Runtime, uploadSlotCapacity),
 		pageLoadSlots: sched.NewSemaphore(options.Runtime, maxPageLoadCount),
+		leaderships:   backend.NewLeaderships(),
 		subscribers:   map[uint64]backend.Sink{}, outgoingBatches: map[backend.Sink]*pb.ResponseBatch{},
 		admission: admission.NewController(options.BufferLimit), hasUnusedFiles: true,
 	}
@@ -157,7 +160,7 @@ func (m *Manager) newNotLeaderError(hash uint64) *pb.Error {
 		return err
 	}
 	err.Route = &pb.Route{FirstHash: p.group.ID(), LastHash: p.manifest.LastHash}
-	for _, member := range p.group.Membership().Members {
+	for _, member := range p.group.GetSuccession() {
 		err.Route.Addresses = append(err.Route.Addresses, m.host.GetAddress(member))
 	}
 	if leader := p.group.Leader(); leader != nil {
@@ -193,6 +196,7 @@ func (m *Manager) StartIteration() {
 	}
 	m.nextUpdate = m.host.Now() + replication.TickInterval/2
 	m.writableBytes = m.options.Log.GetWritableBytes()
+	m.dedupHorizon.advance(m.host.Now(), m.options.Settings.Get().DedupWindow)
 	m.updateAdmission()
 	m.metrics.update(m)
 	m.isFlushLate.Store(m.bufferFill > minLateFill || slices.ContainsFunc(m.partitions, (*partition).isFlushLate))

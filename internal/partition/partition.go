@@ -119,6 +119,7 @@ func (p *partition) IsLoading() bool { return p.tree != nil && p.tree.IsDownload
 
 // SetLeading implements replication.StateMachine.
 func (p *partition) SetLeading(isLeading bool) {
+	p.manager.leaderships.SetLeading(p.group.ID(), p.manifest.LastHash, isLeading)
 	if isLeading {
 		p.writer, p.flusher = newWriter(p), newFlusher(p)
 		p.startHistoryAfterRecovery()
@@ -256,6 +257,7 @@ func (p *partition) applySplit(index uint64, body []byte) error {
 	p.group.BroadcastCommitIndex()
 	if p.flusher != nil {
 		p.logger.Info("split the partition", "right_half", fmt.Sprintf("%016x", right.FirstHash))
+		p.manager.leaderships.SetLeading(p.group.ID(), left.LastHash, true)
 		p.flusher.stop()
 		p.flusher = newFlusher(p)
 		p.wakeAllWatches()

@@ -25,6 +25,9 @@ func (m *Manager) Submit(submissions ...backend.Submission) {
 	})
 }
 
+// GetLeaderships returns the partitions that this node leads.
+func (m *Manager) GetLeaderships() *backend.Leaderships { return m.leaderships }
+
 func (m *Manager) enqueueWrite(write *backend.Write, sink backend.Sink, arrivedAt time.Duration) {
 	p := m.findPartition(write.SessionHash)
 	if p == nil {

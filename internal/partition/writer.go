@@ -91,6 +91,7 @@ func (p *partition) processQueue() {
 			consumedCount += p.writer.proposeEntry(p.queue[consumedCount:])
 		}
 		p.queue = slices.Delete(p.queue, 0, consumedCount)
+	case p.group.ShouldHoldRequest(p.queue[0].arrivedAt):
 	case !p.group.IsElected():
 		p.refuseQueue(p.manager.newNotLeaderError(p.group.ID()))
 	case p.manager.host.Now()-p.queue[0].arrivedAt > queueTimeout:

@@ -7,14 +7,14 @@ import (
 )
 
 const (
-	// maxBarrierHoldTime bounds the wait of a barrier for an election, up to the next tick.
-	maxBarrierHoldTime = 250 * time.Millisecond
+	// maxHoldTime bounds the wait of a request for an election, up to the next tick.
+	maxHoldTime = 250 * time.Millisecond
 	// maxElectionDuration is the time without a leader from which barriers fail at once.
 	maxElectionDuration = 2 * time.Second
 )
 
-// heldBarriers wait for the result of an election. Clients search for a leader with one read per replica, so
-// they learn the result at once and without polling.
+// heldBarriers wait for the result of an election. A client that has lost its leader sends its requests to
+// another replica, and so learns the result at once and without polling.
 type heldBarriers struct {
 	callbacks []func(isConfirmed bool)
 	deadline  time.Duration
@@ -31,9 +31,14 @@ func (g *Group) isElectionExpected() bool {
 	return g.host.now < g.election.expectedEnd
 }
 
+// ShouldHoldRequest reports whether a request that arrived at arrivedAt should still wait for an election.
+func (g *Group) ShouldHoldRequest(arrivedAt time.Duration) bool {
+	return g.isElectionExpected() && g.host.now < arrivedAt+maxHoldTime
+}
+
 func (g *Group) holdBarrier(callback func(isConfirmed bool)) {
 	if len(g.heldBarriers.callbacks) == 0 {
-		g.heldBarriers.deadline = g.host.now + maxBarrierHoldTime
+		g.heldBarriers.deadline = g.host.now + maxHoldTime
 	}
 	g.heldBarriers.callbacks = append(g.heldBarriers.callbacks, callback)
 }

@@ -68,6 +68,10 @@ func (g *Group) updateRole(ready raft.Ready) {
 	if previousState == raft.StateLeader && g.term == previousTerm {
 		g.announceResignation()
 	}
+	if previousLeaderID != raft.None && g.term > previousTerm {
+		// This is a transfer. Requests wait for its end, so that their redirect names the new leader.
+		g.election.expectedEnd = g.host.now + maxElectionDuration
+	}
 	g.handleRoleChange(previousState)
 	if g.state == raft.StateLeader {
 		g.host.metrics.electionsWon.Inc()

@@ -64,7 +64,7 @@ func TestMessagesSurviveJSONRoundTrip(t *testing.T) {
 
 // checkBatchDecoding compares the incremental decoder with the generated one.
 func checkBatchDecoding(t rapid.TB, data []byte) {
-	count, clientID, err := inspectBatch(data)
+	count, clientID, _, err := inspectBatch(data)
 	if err != nil {
 		return
 	}

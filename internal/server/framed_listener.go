@@ -24,22 +24,26 @@ func (s *Server) acceptFramedConnection(socket net.Conn) {
 		return
 	}
 	var hello pb.Hello
-	credential, principal, err := s.receiveHello(connection, &hello)
+	credential, err := s.receiveHello(connection, &hello)
+	handshakeTime := time.Now()
+	var principal *security.Principal
+	if err == nil {
+		principal, err = s.answerHello(connection, &hello, credential)
+	}
 	if err != nil {
 		tracked.Close()
 		return
 	}
 	c := &framedConnection{connection: connection}
 	c.openStream(s, s.newCaller(protocolStream, principal, tracked), credential)
+	c.handshakeTime = handshakeTime
 	c.applyHello(&hello, principal)
 	if err := s.intake.poller.Add(connection, c); err != nil {
 		c.HandleClose(err)
 	}
 }
 
-func (s *Server) receiveHello(
-	connection *poller.Conn, hello *pb.Hello,
-) (credential security.Credential, principal *security.Principal, err error) {
+func (s *Server) receiveHello(connection *poller.Conn, hello *pb.Hello) (credential security.Credential, err error) {
 	err = cmp.Or(connection.SetDeadline(time.Now().Add(s.options.StallTimeout/2)), framing.ReadMagic(connection))
 	var state *tls.ConnectionState
 	if err == nil && s.framedTLS != nil {
@@ -49,22 +53,33 @@ func (s *Server) receiveHello(
 		err = framing.ReadMessage(connection, framing.MaxHelloSize, hello)
 	}
 	if err != nil {
-		return credential, nil, err
+		return credential, err
 	}
 	var authorization string
 	if hello.Token != "" {
 		authorization = "Bearer " + hello.Token
 	}
-	credential = security.ParseCredential(authorization, state)
+	return security.ParseCredential(authorization, state), nil
+}
+
+// answerHello checks the cluster before the token, because a client takes a refused token as final.
+func (s *Server) answerHello(
+	connection *poller.Conn, hello *pb.Hello, credential security.Credential,
+) (principal *security.Principal, err error) {
 	var welcome pb.ResponseBatch
-	principal, welcome.Error = s.options.Security.Authenticate(credential)
+	if clusterID := s.options.GetRoutes().GetClusterId(); hello.ClusterId != 0 && hello.ClusterId != clusterID {
+		welcome.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the node belongs to cluster %016x, expected %016x", clusterID, hello.ClusterId)
+	} else {
+		principal, welcome.Error = s.options.Security.Authenticate(credential)
+	}
 	if welcome.Error == nil && hello.RequestsRoutes {
 		welcome.Routes = s.gateway.selectRoutes(hello.GatewaySeed)
 	}
 	_, err = connection.Write(framing.AppendFrame([]byte(framing.Magic), &welcome))
 	if welcome.Error != nil {
 		s.metrics.countError(welcome.Error)
-		return credential, nil, welcome.Error
+		return nil, welcome.Error
 	}
-	return credential, principal, err
+	return principal, err
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -52,7 +53,7 @@ func (g *gateway) selectRoutes(seed uint32) *pb.Routes {
 	if seed == 0 || layout.sectorCount == 0 {
 		return layout.routes
 	}
-	return newGatewayRoutes(layout.routes, layout.sectorCount, seed)
+	return newGatewayRoutes(layout, seed)
 }
 
 func (g *gateway) getForwarder(tokenName string) *client.Forwarder {
@@ -81,7 +82,7 @@ func (s *stream) applyHello(hello *pb.Hello, principal *security.Principal) {
 		s.token = s.server.metrics.getToken(hello.TokenName)
 	}
 	if g := s.server.gateway; hello.GatewaySeed != 0 && g.getLayout().sectorCount > 0 {
-		s.forwarder = g.getForwarder(principal.Name)
+		s.forwarder, s.gatewaySeed = g.getForwarder(principal.Name), hello.GatewaySeed
 		s.resources = s.server.gatewayResources
 	}
 }
@@ -89,6 +90,10 @@ func (s *stream) applyHello(hello *pb.Hello, principal *security.Principal) {
 // forwardWrite answers request unless it returns an error. The leader validates its content.
 func (s *stream) forwardWrite(request *pb.Request, pending pendingRequest) *pb.Error {
 	if err := authorizeWrite(pending.batch.principal, request.Commit, request.Delete); err != nil {
+		return err
+	}
+	firstSendTime, err := s.getFirstSendTime(request.Age, pending.batch.startTime)
+	if err != nil {
 		return err
 	}
 	s.server.metrics.forwardedRequests.Inc()
@@ -106,7 +111,8 @@ func (s *stream) forwardWrite(request *pb.Request, pending pendingRequest) *pb.E
 		pending.batch.release()
 		s.outbox.Deliver(&pb.ResponseBatch{Responses: []*pb.Response{response}})
 	}
-	if err := s.forwarder.ForwardWrite(s.ctx, request, deliverResult); err != nil {
+	ctx := backend.WithFirstSendTime(s.ctx, firstSendTime)
+	if err := s.forwarder.ForwardWrite(ctx, request, deliverResult); err != nil {
 		deliverResult(nil, err)
 	}
 	return nil

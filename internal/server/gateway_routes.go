@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -53,26 +54,47 @@ func getSectorCount(routing Routing, nodeCount int) int {
 	return int(math.Ceil(math.Sqrt(float64(nodeCount)) / 2))
 }
 
-// newGatewayRoutes gives all partitions of a sector the addresses of one of them, whose replicas are in
+// gatewaySelector gives all partitions of a sector the addresses of one of them, whose replicas are in
 // different zones. Rendezvous hashing makes every node select the same one for seed, also after most splits.
-// The partitions keep their bounds, so that a client lists them concurrently and fails over for each alone.
-func newGatewayRoutes(routes *pb.Routes, sectorCount int, seed uint32) *pb.Routes {
-	getSector := func(route *pb.Route) uint64 {
-		sector, _ := bits.Mul64(route.FirstHash, uint64(sectorCount))
-		return sector
+type gatewaySelector struct {
+	layout *gatewayLayout
+	seed   uint32
+	// selected caches the result of selectPartition by sector.
+	selected map[uint64]*pb.Route
+}
+
+func (s *gatewaySelector) getSector(route *pb.Route) uint64 {
+	sector, _ := bits.Mul64(route.FirstHash, uint64(s.layout.sectorCount))
+	return sector
+}
+
+// selectPartition returns the partition whose replicas are the gateways for route, which is one of the layout's.
+func (s *gatewaySelector) selectPartition(route *pb.Route) *pb.Route {
+	sector, routes := s.getSector(route), s.layout.routes.Routes
+	if selected := s.selected[sector]; selected != nil {
+		return selected
 	}
-	selected := make([]*pb.Route, sectorCount)
-	scores := make([]uint64, sectorCount)
-	key := binary.LittleEndian.AppendUint32(make([]byte, 0, 12), seed)
-	for _, route := range routes.Routes {
-		sector := getSector(route)
-		if score := xxhash.Sum64(binary.LittleEndian.AppendUint64(key, route.FirstHash)); score >= scores[sector] {
-			selected[sector], scores[sector] = route, score
+	if s.selected == nil {
+		s.selected = map[uint64]*pb.Route{}
+	}
+	var highestScore uint64
+	key := binary.LittleEndian.AppendUint32(make([]byte, 0, 12), s.seed)
+	index := sort.Search(len(routes), func(index int) bool { return s.getSector(routes[index]) >= sector })
+	for ; index < len(routes) && s.getSector(routes[index]) == sector; index++ {
+		if score := xxhash.Sum64(binary.LittleEndian.AppendUint64(key, routes[index].FirstHash)); score >= highestScore {
+			s.selected[sector], highestScore = routes[index], score
 		}
 	}
-	result := &pb.Routes{HasGateways: true}
-	for _, route := range routes.Routes {
-		gateways := selected[getSector(route)]
+	return s.selected[sector]
+}
+
+// newGatewayRoutes keeps the bounds of the partitions, so that a client lists them concurrently and fails over for
+// each alone.
+func newGatewayRoutes(layout *gatewayLayout, seed uint32) *pb.Routes {
+	selector := gatewaySelector{layout: layout, seed: seed}
+	result := &pb.Routes{HasGateways: true, ClusterId: layout.routes.ClusterId, OriginId: layout.routes.OriginId}
+	for _, route := range layout.routes.Routes {
+		gateways := selector.selectPartition(route)
 		result.Routes = append(result.Routes, &pb.Route{
 			FirstHash: route.FirstHash, LastHash: route.LastHash,
 			Addresses: gateways.Addresses, LeaderAddress: gateways.LeaderAddress,

@@ -52,7 +52,7 @@ func TestGatewayRoutesBoundConnectionsAndSpreadClients(t *testing.T) {
 	clientCounts := map[string]int{}
 	for seed := range uint32(2000) {
 		partitionCounts := map[string]int{}
-		for index, route := range newGatewayRoutes(routes, sectorCount, seed).Routes {
+		for index, route := range newGatewayRoutes(&gatewayLayout{routes: routes, sectorCount: sectorCount}, seed).Routes {
 			if original := routes.Routes[index]; route.FirstHash != original.FirstHash || route.LastHash != original.LastHash {
 				t.Fatalf("route = %v; expected the bounds of %v", route, original)
 			}
@@ -149,12 +149,10 @@ func TestGatewayReportsUnknownOutcomeOnlyForSentWrite(t *testing.T) {
 	leader.backend.update(func() { leader.backend.isPaused = true })
 	requireNoError(t, stream.Send(&pb.RequestBatch{Requests: []*pb.Request{newGatewayCommit("s", 1)}}))
 	leader.backend.waitUntil(t, "the leader has the write", func() bool { return leader.backend.queuedCount == 1 })
-	leader.server.framedConnections.closeAll()
-	requireResponseCode(t, receiveResponses(t, stream, 1)[0], pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
-
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
 	_ = leader.server.Shutdown(ended)
+	requireResponseCode(t, receiveResponses(t, stream, 1)[0], pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
 	requireResponseCode(t, executeRequest(t, stream, newGatewayCommit("s", 1)), pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
 	gateway.waitUntilReleased(t)
 }

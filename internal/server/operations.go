@@ -207,7 +207,7 @@ func (s *Server) executeCommit(ctx context.Context, principal *security.Principa
 		return nil, err
 	}
 	request.Messages, request.Payload = nil, write.Payload // The leader need not compress again.
-	return s.executeWrite(ctx, write, request.CommitId, func() (message, error) {
+	return s.executeWrite(ctx, write, request.CommitId, func(ctx context.Context) (message, error) {
 		return forward(ctx, s, request, s.forwarder.Commit)
 	})
 }
@@ -220,16 +220,17 @@ func (s *Server) executeDelete(ctx context.Context, principal *security.Principa
 	if err != nil {
 		return nil, err
 	}
-	return s.executeWrite(ctx, write, request.CommitId, func() (message, error) {
+	return s.executeWrite(ctx, write, request.CommitId, func(ctx context.Context) (message, error) {
 		return forward(ctx, s, request, s.forwarder.Delete)
 	})
 }
 
 // executeWrite submits write locally, and calls forwardWrite if this node cannot complete it.
 func (s *Server) executeWrite(
-	ctx context.Context, write backend.Write, commitID string, forwardWrite func() (message, error),
+	ctx context.Context, write backend.Write, commitID string, forwardWrite func(context.Context) (message, error),
 ) (message, error) {
 	deadline, _ := ctx.Deadline()
+	write.FirstSendTime = time.Now()
 	response := s.submitWrite(write, time.Until(deadline))
 	switch {
 	case response.Commit != nil:
@@ -239,9 +240,12 @@ func (s *Server) executeWrite(
 	case !isForwardable(response.Error):
 		return nil, response.Error
 	}
-	result, err := forwardWrite()
-	if err == nil || response.Error.Code != pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
-		return result, err
+	if response.Error.Code != pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
+		return forwardWrite(ctx)
+	}
+	result, err := forwardWrite(backend.WithFirstSendTime(ctx, write.FirstSendTime))
+	if err == nil {
+		return result, nil
 	}
 	// The retry's error says nothing about the local attempt.
 	return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,

@@ -46,12 +46,13 @@ type outbox struct {
 	reservations []*reservation
 
 	// mutex guards the fields below.
-	mutex        sync.Mutex
-	responses    []*pb.Response
-	acks         []*pb.ReplicaAck
-	ackCount     int
-	queryResults []queryResult
-	pingCount    int
+	mutex         sync.Mutex
+	responses     []*pb.Response
+	acks          []*pb.ReplicaAck
+	ackCount      int
+	queryResults  []queryResult
+	pingCount     int
+	announcements []*pb.Route
 	// After isFinishing no request is admitted. The stream ends with finalError once all are answered.
 	isFinishing bool
 	finalError  error
@@ -108,6 +109,16 @@ func (o *outbox) addQueryResult(result queryResult) {
 func (o *outbox) addPing() {
 	o.mutex.Lock()
 	o.pingCount = min(o.pingCount+1, maxQueuedPings)
+	o.mutex.Unlock()
+	o.wakeSender(false)
+}
+
+// addAnnouncements drops routes for a client that keeps adding watches and does not read their answers.
+func (o *outbox) addAnnouncements(routes []*pb.Route) {
+	o.mutex.Lock()
+	if len(o.announcements) < maxWatchCount {
+		o.announcements = append(o.announcements, routes...)
+	}
 	o.mutex.Unlock()
 	o.wakeSender(false)
 }
@@ -189,6 +200,7 @@ func (o *outbox) takeBatch() bool {
 	batch.Responses = append(batch.Responses, o.responses[:count]...)
 	o.responses = slices.Delete(o.responses, 0, count)
 	batch.ReplicaAcks, o.acks, o.ackCount = o.acks, batch.ReplicaAcks, 0
+	batch.AnnouncedRoutes, o.announcements = o.announcements, nil
 	size := 0
 	for len(o.queryResults) > 0 && size < maxBatchQuerySize {
 		result := o.queryResults[0]
@@ -197,7 +209,7 @@ func (o *outbox) takeBatch() bool {
 		batch.Responses = append(batch.Responses, result.response)
 		o.reservations = append(o.reservations, result.memory)
 	}
-	return len(batch.Responses)+len(batch.ReplicaAcks) > 0
+	return len(batch.Responses)+len(batch.ReplicaAcks)+len(batch.AnnouncedRoutes) > 0
 }
 
 // getFinalError reports whether the stream has nothing left to send, and the error that ends it.
@@ -216,6 +228,7 @@ func (o *outbox) releaseBatch() {
 	signal(o.wakeReceiver)
 	o.batch.Responses = slices.Delete(o.batch.Responses, 0, len(o.batch.Responses))
 	o.batch.ReplicaAcks = slices.Delete(o.batch.ReplicaAcks, 0, len(o.batch.ReplicaAcks))
+	o.batch.AnnouncedRoutes = nil
 	o.reservations = slices.Delete(o.reservations, 0, len(o.reservations))
 }
 

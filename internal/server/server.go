@@ -51,7 +51,9 @@ type Options struct {
 	Backend backend.Backend
 	// GetRoutes returns the node's partition map, which is nil or empty before initialization.
 	GetRoutes func() *pb.Routes
-	Admin     pb.AdminServer
+	// Leaderships has the partitions that Backend leads.
+	Leaderships *backend.Leaderships
+	Admin       pb.AdminServer
 	// GetStatus answers GET /v1/status. The status page shows a *pb.ClusterStatus.
 	GetStatus func(ctx context.Context) (proto.Message, error)
 	// GetReadiness returns why the node is not ready, or nil.
@@ -83,6 +85,7 @@ type Server struct {
 	activity  *activityMeter
 	forwarder *client.Client
 	gateway   *gateway
+	announcer *announcer
 	grpc      *grpc.Server
 	http      *http.Server
 
@@ -104,13 +107,13 @@ func New(options Options) (*Server, error) {
 	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
 	options.StallTimeout = cmp.Or(options.StallTimeout, defaultStallTimeout)
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, defaultRequestTimeout)
+	options.Leaderships = cmp.Or(options.Leaderships, backend.NewLeaderships())
 	gateway := newGateway(options)
 	gatewaySeed := rand.Uint32() | 1
 	forwarder, err := client.New(client.Options{
 		GetRoutes:        func() *pb.Routes { return gateway.selectRoutes(gatewaySeed) },
 		TLS:              options.Security.NewPeerClientTLS(),
 		FailOnBufferFull: true,
-		WaitOnOverload:   true,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("create the forwarding client: %w", err)
@@ -121,6 +124,7 @@ func New(options Options) (*Server, error) {
 		activity:  newActivityMeter(time.Now()),
 		forwarder: forwarder,
 		gateway:   gateway,
+		announcer: newAnnouncer(options),
 	}
 	listCount := max(1, options.CoreCount/coresPerList)
 	s.streamResources = s.newResources(listCount)
@@ -147,6 +151,10 @@ func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
 	group, ctx := errgroup.WithContext(s.draining)
 	group.Go(func() error {
 		s.options.Security.Watch(ctx, s.options.Logger)
+		return nil
+	})
+	group.Go(func() error {
+		s.announcer.run(ctx)
 		return nil
 	})
 	sharedListener := portshare.NewListener(grpcListener)

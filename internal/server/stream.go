@@ -36,9 +36,13 @@ type stream struct {
 	// lastWaitTime is the time.Duration for which the request that was admitted last had waited.
 	lastWaitTime atomic.Int64
 	// forwarder is nil unless this node is the client's gateway.
-	forwarder *client.Forwarder
+	forwarder   *client.Forwarder
+	gatewaySeed uint32
+	// handshakeTime precedes the answer to the Hello of the framed protocol.
+	handshakeTime time.Time
 
 	// The receiver owns the fields below.
+	watcher            *routeWatcher
 	subscribedClientID uint64
 	unsubscribe        func()
 	request            pb.Request
@@ -102,7 +106,7 @@ func (s *stream) processBatch(buffer requestBuffer, submit func(backend.Submissi
 	batch.retain()
 	defer batch.release()
 	s.tracked.recordActivity()
-	requestCount, clientID, err := inspectBatch(*buffer.data)
+	requestCount, clientID, watchedRoutes, err := inspectBatch(*buffer.data)
 	if err != nil {
 		return err
 	}
@@ -114,7 +118,11 @@ func (s *stream) processBatch(buffer requestBuffer, submit func(backend.Submissi
 		s.unsubscribe()
 		s.subscribedClientID, s.unsubscribe = clientID, s.server.options.Backend.Subscribe(clientID, s.outbox)
 	}
-	if requestCount == 0 {
+	if watchedRoutes != nil {
+		if err := s.watchRoutes(watchedRoutes); err != nil {
+			return err
+		}
+	} else if requestCount == 0 {
 		s.outbox.addPing()
 		return nil
 	}

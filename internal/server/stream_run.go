@@ -84,6 +84,9 @@ func (r *requestRun) addWrite(request *pb.Request, pending pendingRequest) *pb.E
 	if err == nil {
 		err = write.SetPredecessors(request.PrecedingCommitIds)
 	}
+	if err == nil {
+		write.FirstSendTime, err = r.stream.getFirstSendTime(request.Age, batch.startTime)
+	}
 	if err != nil {
 		return err
 	}

@@ -78,18 +78,21 @@ func newMessageCountError(count int) *pb.Error {
 }
 
 // inspectBatch validates the framing of an encoded RequestBatch.
-func inspectBatch(data []byte) (requestCount int, clientID uint64, err error) {
+func inspectBatch(data []byte) (requestCount int, clientID uint64, watchedRoutes []byte, err error) {
 	for field := range iterateFields(data) {
 		switch {
 		case field.number == batchRequestsField && field.wireType == protowire.BytesType:
 			requestCount++
 		case field.number == batchClientIDField && field.wireType == protowire.Fixed64Type:
 			clientID, _ = protowire.ConsumeFixed64(field.value)
-		case field.number <= batchClientIDField:
-			return 0, 0, backend.NewInvalidArgumentError("the RequestBatch is not valid protobuf after %d requests", requestCount)
+		case field.number == batchWatchedRoutesField && field.wireType == protowire.BytesType:
+			watchedRoutes = field.value
+		case field.number <= batchWatchedRoutesField:
+			return 0, 0, nil, backend.NewInvalidArgumentError(
+				"the RequestBatch is not valid protobuf after %d requests", requestCount)
 		}
 	}
-	return requestCount, clientID, nil
+	return requestCount, clientID, watchedRoutes, nil
 }
 
 // estimateWork returns the bytes that processing an encoded RequestBatch reads or decompresses, plus a

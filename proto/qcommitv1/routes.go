@@ -1,5 +1,7 @@
 package qcommitv1
 
+import "sort"
+
 // CountNodes returns the number of distinct addresses in x, which may be nil.
 func (x *Routes) CountNodes() int {
 	addresses := map[string]struct{}{}
@@ -9,4 +11,14 @@ func (x *Routes) CountNodes() int {
 		}
 	}
 	return len(addresses)
+}
+
+// FindRoute returns the route that contains hash, or nil. x may be nil.
+func (x *Routes) FindRoute(hash uint64) *Route {
+	routes := x.GetRoutes()
+	index := sort.Search(len(routes), func(index int) bool { return routes[index].LastHash >= hash })
+	if index == len(routes) || routes[index].FirstHash > hash {
+		return nil
+	}
+	return routes[index]
 }

@@ -1192,7 +1192,9 @@ type Request struct {
 	// in flight. Unless the leader has recently accepted them all, it answers OUT_OF_ORDER.
 	PrecedingCommitIds []string `protobuf:"bytes,8,rep,name=preceding_commit_ids,json=precedingCommitIds,proto3" json:"preceding_commit_ids,omitempty"`
 	// How long the caller still waits for the response when it sends this request, rounded up. 0 means unknown.
-	TimeoutMs     uint32 `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// For a commit or delete with the caller's own commit_id. Only in the framed protocol.
+	Age           *WriteAge `protobuf:"bytes,10,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1290,20 +1292,86 @@ func (x *Request) GetTimeoutMs() uint32 {
 	return 0
 }
 
-// RequestBatch without requests is a ping, which the node answers with an empty ResponseBatch.
+func (x *Request) GetAge() *WriteAge {
+	if x != nil {
+		return x.Age
+	}
+	return nil
+}
+
+// WriteAge lets a node compute, on its own clock, the earliest time at which a call can have taken effect. If that is
+// before the deduplication window and the commit ID is unknown, the node answers OUTCOME_UNKNOWN with is_expired.
+type WriteAge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time since the client sent the call's first attempt with an unknown outcome, or 0 if there is none.
+	CallMs uint64 `protobuf:"varint,1,opt,name=call_ms,json=callMs,proto3" json:"call_ms,omitempty"`
+	// The time since the client received the answer to its Hello. It reveals how long this request was in transit.
+	ConnectionMs  uint64 `protobuf:"varint,2,opt,name=connection_ms,json=connectionMs,proto3" json:"connection_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteAge) Reset() {
+	*x = WriteAge{}
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteAge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteAge) ProtoMessage() {}
+
+func (x *WriteAge) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteAge.ProtoReflect.Descriptor instead.
+func (*WriteAge) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *WriteAge) GetCallMs() uint64 {
+	if x != nil {
+		return x.CallMs
+	}
+	return 0
+}
+
+func (x *WriteAge) GetConnectionMs() uint64 {
+	if x != nil {
+		return x.ConnectionMs
+	}
+	return 0
+}
+
+// RequestBatch without requests and watched_routes is a ping, which the node answers with an empty ResponseBatch.
 type RequestBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	// A random nonzero value subscribes this stream to the ReplicaAcks of that client and requests
 	// ReplicaAcks for the commits in this batch.
-	ClientId      uint64 `protobuf:"fixed64,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	ClientId uint64 `protobuf:"fixed64,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	// Only in the framed protocol: routes as the client knows them. The node answers each once, in announced_routes, when
+	// it leads the partition of first_hash, or knows of a split or of a replica that the route lacks.
+	WatchedRoutes *Routes `protobuf:"bytes,3,opt,name=watched_routes,json=watchedRoutes,proto3" json:"watched_routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[18]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1383,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[18]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1396,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{18}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1343,6 +1411,13 @@ func (x *RequestBatch) GetClientId() uint64 {
 		return x.ClientId
 	}
 	return 0
+}
+
+func (x *RequestBatch) GetWatchedRoutes() *Routes {
+	if x != nil {
+		return x.WatchedRoutes
+	}
+	return nil
 }
 
 // Response has either error or the field of the request's operation.
@@ -1362,7 +1437,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[19]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1449,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[19]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1462,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{19}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1461,7 +1536,7 @@ type ReplicaAck struct {
 
 func (x *ReplicaAck) Reset() {
 	*x = ReplicaAck{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[20]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1548,7 @@ func (x *ReplicaAck) String() string {
 func (*ReplicaAck) ProtoMessage() {}
 
 func (x *ReplicaAck) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[20]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1561,7 @@ func (x *ReplicaAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaAck.ProtoReflect.Descriptor instead.
 func (*ReplicaAck) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{20}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaAck) GetPartition() uint64 {
@@ -1531,14 +1606,16 @@ type ResponseBatch struct {
 	// Only in the framed protocol: why the node refuses or ends the connection.
 	Error *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// Only in the framed protocol: the answer to Hello.requests_routes.
-	Routes        *Routes `protobuf:"bytes,4,opt,name=routes,proto3" json:"routes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Routes *Routes `protobuf:"bytes,4,opt,name=routes,proto3" json:"routes,omitempty"`
+	// The answers to watched_routes, with the same first_hash.
+	AnnouncedRoutes []*Route `protobuf:"bytes,5,rep,name=announced_routes,json=announcedRoutes,proto3" json:"announced_routes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[21]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1627,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[21]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1640,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{21}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1594,6 +1671,13 @@ func (x *ResponseBatch) GetRoutes() *Routes {
 	return nil
 }
 
+func (x *ResponseBatch) GetAnnouncedRoutes() []*Route {
+	if x != nil {
+		return x.AnnouncedRoutes
+	}
+	return nil
+}
+
 // Hello is a client's first message in the framed protocol, which the node answers with a ResponseBatch.
 type Hello struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1602,14 +1686,16 @@ type Hello struct {
 	// A random nonzero value, the same on all connections of a client, lets nodes act as its gateways and selects them.
 	GatewaySeed uint32 `protobuf:"varint,3,opt,name=gateway_seed,json=gatewaySeed,proto3" json:"gateway_seed,omitempty"`
 	// Only from a gateway: the name of the token whose requests it forwards on this connection.
-	TokenName     string `protobuf:"bytes,4,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
+	TokenName string `protobuf:"bytes,4,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
+	// Unless 0, a node that does not belong to this cluster refuses the connection with UNAVAILABLE.
+	ClusterId     uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1707,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1720,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{22}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Hello) GetToken() string {
@@ -1665,6 +1751,13 @@ func (x *Hello) GetTokenName() string {
 	return ""
 }
 
+func (x *Hello) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
 type Error struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Code         ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=qcommit.v1.ErrorCode" json:"code,omitempty"`
@@ -1684,7 +1777,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1789,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1802,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{23}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -1769,7 +1862,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1874,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1887,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{24}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{25}
 }
 
 // Route locates the sessions whose XXH64 hash (seed 0) of the ID is in first_hash to last_hash, inclusive.
@@ -1802,17 +1895,19 @@ type Route struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	FirstHash uint64                 `protobuf:"fixed64,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
 	LastHash  uint64                 `protobuf:"fixed64,2,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
-	// The gRPC addresses of the replicas.
+	// The gRPC addresses of the replicas, in the order in which a client tries them.
 	Addresses []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// Empty while the leader is unknown.
 	LeaderAddress string `protobuf:"bytes,4,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only in announced_routes, instead of leader_address.
+	IsSenderLeading bool `protobuf:"varint,5,opt,name=is_sender_leading,json=isSenderLeading,proto3" json:"is_sender_leading,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1919,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1932,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{25}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Route) GetFirstHash() uint64 {
@@ -1868,19 +1963,29 @@ func (x *Route) GetLeaderAddress() string {
 	return ""
 }
 
+func (x *Route) GetIsSenderLeading() bool {
+	if x != nil {
+		return x.IsSenderLeading
+	}
+	return false
+}
+
 type Routes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted by first_hash.
 	Routes []*Route `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
 	// The routes name gateways, which forward requests to the leaders, instead of replicas.
-	HasGateways   bool `protobuf:"varint,2,opt,name=has_gateways,json=hasGateways,proto3" json:"has_gateways,omitempty"`
+	HasGateways bool `protobuf:"varint,2,opt,name=has_gateways,json=hasGateways,proto3" json:"has_gateways,omitempty"`
+	// A restore creates a cluster with a new cluster_id and the same origin_id.
+	ClusterId     uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	OriginId      uint64 `protobuf:"fixed64,4,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1997,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2010,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{26}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Routes) GetRoutes() []*Route {
@@ -1920,6 +2025,20 @@ func (x *Routes) GetHasGateways() bool {
 		return x.HasGateways
 	}
 	return false
+}
+
+func (x *Routes) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Routes) GetOriginId() uint64 {
+	if x != nil {
+		return x.OriginId
+	}
+	return 0
 }
 
 var File_qcommit_v1_sessions_proto protoreflect.FileDescriptor
@@ -2026,7 +2145,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\"5\n" +
 	"\x16FlushPartitionResponse\x12\x1b\n" +
-	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\xbf\x03\n" +
+	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\xe7\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06commit\x18\x02 \x01(\v2\x19.qcommit.v1.CommitRequestR\x06commit\x121\n" +
@@ -2037,10 +2156,16 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x0fflush_partition\x18\a \x01(\v2!.qcommit.v1.FlushPartitionRequestR\x0eflushPartition\x120\n" +
 	"\x14preceding_commit_ids\x18\b \x03(\tR\x12precedingCommitIds\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\"\\\n" +
+	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\x12&\n" +
+	"\x03age\x18\n" +
+	" \x01(\v2\x14.qcommit.v1.WriteAgeR\x03age\"H\n" +
+	"\bWriteAge\x12\x17\n" +
+	"\acall_ms\x18\x01 \x01(\x04R\x06callMs\x12#\n" +
+	"\rconnection_ms\x18\x02 \x01(\x04R\fconnectionMs\"\x97\x01\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.qcommit.v1.RequestR\brequests\x12\x1b\n" +
-	"\tclient_id\x18\x02 \x01(\x06R\bclientId\"\x9e\x03\n" +
+	"\tclient_id\x18\x02 \x01(\x06R\bclientId\x129\n" +
+	"\x0ewatched_routes\x18\x03 \x01(\v2\x12.qcommit.v1.RoutesR\rwatchedRoutes\"\x9e\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1a.qcommit.v1.CommitResponseR\x06commit\x122\n" +
@@ -2057,18 +2182,21 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x04 \x01(\x06R\treplicaId\x122\n" +
-	"\tresponses\x18\x05 \x03(\v2\x14.qcommit.v1.ResponseR\tresponses\"\xd3\x01\n" +
+	"\tresponses\x18\x05 \x03(\v2\x14.qcommit.v1.ResponseR\tresponses\"\x91\x02\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.qcommit.v1.ResponseR\tresponses\x129\n" +
 	"\freplica_acks\x18\x02 \x03(\v2\x16.qcommit.v1.ReplicaAckR\vreplicaAcks\x12'\n" +
 	"\x05error\x18\x03 \x01(\v2\x11.qcommit.v1.ErrorR\x05error\x12*\n" +
-	"\x06routes\x18\x04 \x01(\v2\x12.qcommit.v1.RoutesR\x06routes\"\x88\x01\n" +
+	"\x06routes\x18\x04 \x01(\v2\x12.qcommit.v1.RoutesR\x06routes\x12<\n" +
+	"\x10announced_routes\x18\x05 \x03(\v2\x11.qcommit.v1.RouteR\x0fannouncedRoutes\"\xa7\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12'\n" +
 	"\x0frequests_routes\x18\x02 \x01(\bR\x0erequestsRoutes\x12!\n" +
 	"\fgateway_seed\x18\x03 \x01(\rR\vgatewaySeed\x12\x1d\n" +
 	"\n" +
-	"token_name\x18\x04 \x01(\tR\ttokenName\"\x88\x02\n" +
+	"token_name\x18\x04 \x01(\tR\ttokenName\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x05 \x01(\x06R\tclusterId\"\x88\x02\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.qcommit.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2078,16 +2206,20 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"is_expired\x18\x06 \x01(\bR\tisExpired\x12#\n" +
 	"\rrequired_size\x18\a \x01(\rR\frequiredSize\"\x12\n" +
-	"\x10GetRoutesRequest\"\x88\x01\n" +
+	"\x10GetRoutesRequest\"\xb4\x01\n" +
 	"\x05Route\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\x06R\blastHash\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12%\n" +
-	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress\"V\n" +
+	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress\x12*\n" +
+	"\x11is_sender_leading\x18\x05 \x01(\bR\x0fisSenderLeading\"\x92\x01\n" +
 	"\x06Routes\x12)\n" +
 	"\x06routes\x18\x01 \x03(\v2\x11.qcommit.v1.RouteR\x06routes\x12!\n" +
-	"\fhas_gateways\x18\x02 \x01(\bR\vhasGateways*\xcc\x03\n" +
+	"\fhas_gateways\x18\x02 \x01(\bR\vhasGateways\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1b\n" +
+	"\torigin_id\x18\x04 \x01(\x06R\boriginId*\xcc\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x18\n" +
@@ -2128,7 +2260,7 @@ func file_qcommit_v1_sessions_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_v1_sessions_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qcommit_v1_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_qcommit_v1_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_qcommit_v1_sessions_proto_goTypes = []any{
 	(ErrorCode)(0),                 // 0: qcommit.v1.ErrorCode
 	(*CommitRequest)(nil),          // 1: qcommit.v1.CommitRequest
@@ -2149,15 +2281,16 @@ var file_qcommit_v1_sessions_proto_goTypes = []any{
 	(*FlushPartitionRequest)(nil),  // 16: qcommit.v1.FlushPartitionRequest
 	(*FlushPartitionResponse)(nil), // 17: qcommit.v1.FlushPartitionResponse
 	(*Request)(nil),                // 18: qcommit.v1.Request
-	(*RequestBatch)(nil),           // 19: qcommit.v1.RequestBatch
-	(*Response)(nil),               // 20: qcommit.v1.Response
-	(*ReplicaAck)(nil),             // 21: qcommit.v1.ReplicaAck
-	(*ResponseBatch)(nil),          // 22: qcommit.v1.ResponseBatch
-	(*Hello)(nil),                  // 23: qcommit.v1.Hello
-	(*Error)(nil),                  // 24: qcommit.v1.Error
-	(*GetRoutesRequest)(nil),       // 25: qcommit.v1.GetRoutesRequest
-	(*Route)(nil),                  // 26: qcommit.v1.Route
-	(*Routes)(nil),                 // 27: qcommit.v1.Routes
+	(*WriteAge)(nil),               // 19: qcommit.v1.WriteAge
+	(*RequestBatch)(nil),           // 20: qcommit.v1.RequestBatch
+	(*Response)(nil),               // 21: qcommit.v1.Response
+	(*ReplicaAck)(nil),             // 22: qcommit.v1.ReplicaAck
+	(*ResponseBatch)(nil),          // 23: qcommit.v1.ResponseBatch
+	(*Hello)(nil),                  // 24: qcommit.v1.Hello
+	(*Error)(nil),                  // 25: qcommit.v1.Error
+	(*GetRoutesRequest)(nil),       // 26: qcommit.v1.GetRoutesRequest
+	(*Route)(nil),                  // 27: qcommit.v1.Route
+	(*Routes)(nil),                 // 28: qcommit.v1.Routes
 }
 var file_qcommit_v1_sessions_proto_depIdxs = []int32{
 	10, // 0: qcommit.v1.ListResponse.sessions:type_name -> qcommit.v1.SessionSummary
@@ -2168,43 +2301,46 @@ var file_qcommit_v1_sessions_proto_depIdxs = []int32{
 	7,  // 5: qcommit.v1.Request.stat:type_name -> qcommit.v1.StatRequest
 	14, // 6: qcommit.v1.Request.list_partition:type_name -> qcommit.v1.ListPartitionRequest
 	16, // 7: qcommit.v1.Request.flush_partition:type_name -> qcommit.v1.FlushPartitionRequest
-	18, // 8: qcommit.v1.RequestBatch.requests:type_name -> qcommit.v1.Request
-	2,  // 9: qcommit.v1.Response.commit:type_name -> qcommit.v1.CommitResponse
-	4,  // 10: qcommit.v1.Response.delete:type_name -> qcommit.v1.DeleteResponse
-	6,  // 11: qcommit.v1.Response.read:type_name -> qcommit.v1.ReadResponse
-	8,  // 12: qcommit.v1.Response.stat:type_name -> qcommit.v1.StatResponse
-	15, // 13: qcommit.v1.Response.list_partition:type_name -> qcommit.v1.ListPartitionResponse
-	17, // 14: qcommit.v1.Response.flush_partition:type_name -> qcommit.v1.FlushPartitionResponse
-	24, // 15: qcommit.v1.Response.error:type_name -> qcommit.v1.Error
-	20, // 16: qcommit.v1.ReplicaAck.responses:type_name -> qcommit.v1.Response
-	20, // 17: qcommit.v1.ResponseBatch.responses:type_name -> qcommit.v1.Response
-	21, // 18: qcommit.v1.ResponseBatch.replica_acks:type_name -> qcommit.v1.ReplicaAck
-	24, // 19: qcommit.v1.ResponseBatch.error:type_name -> qcommit.v1.Error
-	27, // 20: qcommit.v1.ResponseBatch.routes:type_name -> qcommit.v1.Routes
-	0,  // 21: qcommit.v1.Error.code:type_name -> qcommit.v1.ErrorCode
-	26, // 22: qcommit.v1.Error.route:type_name -> qcommit.v1.Route
-	26, // 23: qcommit.v1.Routes.routes:type_name -> qcommit.v1.Route
-	19, // 24: qcommit.v1.Sessions.Stream:input_type -> qcommit.v1.RequestBatch
-	1,  // 25: qcommit.v1.Sessions.Commit:input_type -> qcommit.v1.CommitRequest
-	3,  // 26: qcommit.v1.Sessions.Delete:input_type -> qcommit.v1.DeleteRequest
-	5,  // 27: qcommit.v1.Sessions.Read:input_type -> qcommit.v1.ReadRequest
-	7,  // 28: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
-	9,  // 29: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
-	12, // 30: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
-	25, // 31: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
-	22, // 32: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
-	2,  // 33: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
-	4,  // 34: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
-	6,  // 35: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
-	8,  // 36: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
-	11, // 37: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
-	13, // 38: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
-	27, // 39: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
-	32, // [32:40] is the sub-list for method output_type
-	24, // [24:32] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	19, // 8: qcommit.v1.Request.age:type_name -> qcommit.v1.WriteAge
+	18, // 9: qcommit.v1.RequestBatch.requests:type_name -> qcommit.v1.Request
+	28, // 10: qcommit.v1.RequestBatch.watched_routes:type_name -> qcommit.v1.Routes
+	2,  // 11: qcommit.v1.Response.commit:type_name -> qcommit.v1.CommitResponse
+	4,  // 12: qcommit.v1.Response.delete:type_name -> qcommit.v1.DeleteResponse
+	6,  // 13: qcommit.v1.Response.read:type_name -> qcommit.v1.ReadResponse
+	8,  // 14: qcommit.v1.Response.stat:type_name -> qcommit.v1.StatResponse
+	15, // 15: qcommit.v1.Response.list_partition:type_name -> qcommit.v1.ListPartitionResponse
+	17, // 16: qcommit.v1.Response.flush_partition:type_name -> qcommit.v1.FlushPartitionResponse
+	25, // 17: qcommit.v1.Response.error:type_name -> qcommit.v1.Error
+	21, // 18: qcommit.v1.ReplicaAck.responses:type_name -> qcommit.v1.Response
+	21, // 19: qcommit.v1.ResponseBatch.responses:type_name -> qcommit.v1.Response
+	22, // 20: qcommit.v1.ResponseBatch.replica_acks:type_name -> qcommit.v1.ReplicaAck
+	25, // 21: qcommit.v1.ResponseBatch.error:type_name -> qcommit.v1.Error
+	28, // 22: qcommit.v1.ResponseBatch.routes:type_name -> qcommit.v1.Routes
+	27, // 23: qcommit.v1.ResponseBatch.announced_routes:type_name -> qcommit.v1.Route
+	0,  // 24: qcommit.v1.Error.code:type_name -> qcommit.v1.ErrorCode
+	27, // 25: qcommit.v1.Error.route:type_name -> qcommit.v1.Route
+	27, // 26: qcommit.v1.Routes.routes:type_name -> qcommit.v1.Route
+	20, // 27: qcommit.v1.Sessions.Stream:input_type -> qcommit.v1.RequestBatch
+	1,  // 28: qcommit.v1.Sessions.Commit:input_type -> qcommit.v1.CommitRequest
+	3,  // 29: qcommit.v1.Sessions.Delete:input_type -> qcommit.v1.DeleteRequest
+	5,  // 30: qcommit.v1.Sessions.Read:input_type -> qcommit.v1.ReadRequest
+	7,  // 31: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
+	9,  // 32: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
+	12, // 33: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
+	26, // 34: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
+	23, // 35: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
+	2,  // 36: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
+	4,  // 37: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
+	6,  // 38: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
+	8,  // 39: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
+	11, // 40: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
+	13, // 41: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
+	28, // 42: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
+	35, // [35:43] is the sub-list for method output_type
+	27, // [27:35] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_v1_sessions_proto_init() }
@@ -2221,7 +2357,7 @@ func file_qcommit_v1_sessions_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_v1_sessions_proto_rawDesc), len(file_qcommit_v1_sessions_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

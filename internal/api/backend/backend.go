@@ -73,6 +73,8 @@ type Write struct {
 	Fingerprint uint64
 	// CommitIDTime is the creation time in an SDK-generated commit ID, and 0 for any other ID.
 	CommitIDTime int64
+	// FirstSendTime is zero, or a monotonic time of this process before which no attempt of the call took effect.
+	FirstSendTime time.Time
 
 	// Predecessors are the writes that the leader must have accepted before this one.
 	Predecessors []Predecessor

@@ -36,12 +36,11 @@ func newClientPool(options client.Options, count int) (*clientPool, error) {
 	return pool, nil
 }
 
-// newBulkPool returns clients for unpaced work, which waits in overload instead of failing.
+// newBulkPool returns clients for unpaced work.
 func (p *clientPool) newBulkPool() (*clientPool, error) {
 	const maxCount = 8
 	options := p.options
 	options.Timeout = max(options.Timeout, client.DefaultTimeout)
-	options.WaitOnOverload = true
 	return newClientPool(options, min(len(p.clients), maxCount))
 }
 

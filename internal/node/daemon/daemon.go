@@ -178,6 +178,7 @@ func serve(
 ) error {
 	agent := running.Agent()
 	options.Backend, options.GetRoutes, options.GetReadiness = running.Backend(), agent.GetRoutes, running.GetReadiness
+	options.Leaderships = running.Leaderships()
 	options.Admin = controller.NewAdminServer(agent)
 	options.GetStatus = func(ctx context.Context) (proto.Message, error) { return agent.GetSettledStatus(ctx) }
 	servers, err := server.New(options)

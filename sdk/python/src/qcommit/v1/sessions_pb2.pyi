@@ -217,7 +217,7 @@ class FlushPartitionResponse(_message.Message):
     def __init__(self, last_hash: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "preceding_commit_ids", "timeout_ms")
+    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "preceding_commit_ids", "timeout_ms", "age")
     ID_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
@@ -227,6 +227,7 @@ class Request(_message.Message):
     FLUSH_PARTITION_FIELD_NUMBER: _ClassVar[int]
     PRECEDING_COMMIT_IDS_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    AGE_FIELD_NUMBER: _ClassVar[int]
     id: int
     commit: CommitRequest
     delete: DeleteRequest
@@ -236,15 +237,26 @@ class Request(_message.Message):
     flush_partition: FlushPartitionRequest
     preceding_commit_ids: _containers.RepeatedScalarFieldContainer[str]
     timeout_ms: int
-    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., stat: _Optional[_Union[StatRequest, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionRequest, _Mapping]] = ..., preceding_commit_ids: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ...) -> None: ...
+    age: WriteAge
+    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., stat: _Optional[_Union[StatRequest, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionRequest, _Mapping]] = ..., preceding_commit_ids: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[_Union[WriteAge, _Mapping]] = ...) -> None: ...
+
+class WriteAge(_message.Message):
+    __slots__ = ("call_ms", "connection_ms")
+    CALL_MS_FIELD_NUMBER: _ClassVar[int]
+    CONNECTION_MS_FIELD_NUMBER: _ClassVar[int]
+    call_ms: int
+    connection_ms: int
+    def __init__(self, call_ms: _Optional[int] = ..., connection_ms: _Optional[int] = ...) -> None: ...
 
 class RequestBatch(_message.Message):
-    __slots__ = ("requests", "client_id")
+    __slots__ = ("requests", "client_id", "watched_routes")
     REQUESTS_FIELD_NUMBER: _ClassVar[int]
     CLIENT_ID_FIELD_NUMBER: _ClassVar[int]
+    WATCHED_ROUTES_FIELD_NUMBER: _ClassVar[int]
     requests: _containers.RepeatedCompositeFieldContainer[Request]
     client_id: int
-    def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ..., client_id: _Optional[int] = ...) -> None: ...
+    watched_routes: Routes
+    def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ..., client_id: _Optional[int] = ..., watched_routes: _Optional[_Union[Routes, _Mapping]] = ...) -> None: ...
 
 class Response(_message.Message):
     __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "error")
@@ -281,28 +293,32 @@ class ReplicaAck(_message.Message):
     def __init__(self, partition: _Optional[int] = ..., term: _Optional[int] = ..., index: _Optional[int] = ..., replica_id: _Optional[int] = ..., responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ...) -> None: ...
 
 class ResponseBatch(_message.Message):
-    __slots__ = ("responses", "replica_acks", "error", "routes")
+    __slots__ = ("responses", "replica_acks", "error", "routes", "announced_routes")
     RESPONSES_FIELD_NUMBER: _ClassVar[int]
     REPLICA_ACKS_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     ROUTES_FIELD_NUMBER: _ClassVar[int]
+    ANNOUNCED_ROUTES_FIELD_NUMBER: _ClassVar[int]
     responses: _containers.RepeatedCompositeFieldContainer[Response]
     replica_acks: _containers.RepeatedCompositeFieldContainer[ReplicaAck]
     error: Error
     routes: Routes
-    def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ..., replica_acks: _Optional[_Iterable[_Union[ReplicaAck, _Mapping]]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., routes: _Optional[_Union[Routes, _Mapping]] = ...) -> None: ...
+    announced_routes: _containers.RepeatedCompositeFieldContainer[Route]
+    def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ..., replica_acks: _Optional[_Iterable[_Union[ReplicaAck, _Mapping]]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., routes: _Optional[_Union[Routes, _Mapping]] = ..., announced_routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ...) -> None: ...
 
 class Hello(_message.Message):
-    __slots__ = ("token", "requests_routes", "gateway_seed", "token_name")
+    __slots__ = ("token", "requests_routes", "gateway_seed", "token_name", "cluster_id")
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     REQUESTS_ROUTES_FIELD_NUMBER: _ClassVar[int]
     GATEWAY_SEED_FIELD_NUMBER: _ClassVar[int]
     TOKEN_NAME_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     token: str
     requests_routes: bool
     gateway_seed: int
     token_name: str
-    def __init__(self, token: _Optional[str] = ..., requests_routes: _Optional[bool] = ..., gateway_seed: _Optional[int] = ..., token_name: _Optional[str] = ...) -> None: ...
+    cluster_id: int
+    def __init__(self, token: _Optional[str] = ..., requests_routes: _Optional[bool] = ..., gateway_seed: _Optional[int] = ..., token_name: _Optional[str] = ..., cluster_id: _Optional[int] = ...) -> None: ...
 
 class Error(_message.Message):
     __slots__ = ("code", "message", "retry_after_ms", "current_version", "route", "is_expired", "required_size")
@@ -327,21 +343,27 @@ class GetRoutesRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Route(_message.Message):
-    __slots__ = ("first_hash", "last_hash", "addresses", "leader_address")
+    __slots__ = ("first_hash", "last_hash", "addresses", "leader_address", "is_sender_leading")
     FIRST_HASH_FIELD_NUMBER: _ClassVar[int]
     LAST_HASH_FIELD_NUMBER: _ClassVar[int]
     ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     LEADER_ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    IS_SENDER_LEADING_FIELD_NUMBER: _ClassVar[int]
     first_hash: int
     last_hash: int
     addresses: _containers.RepeatedScalarFieldContainer[str]
     leader_address: str
-    def __init__(self, first_hash: _Optional[int] = ..., last_hash: _Optional[int] = ..., addresses: _Optional[_Iterable[str]] = ..., leader_address: _Optional[str] = ...) -> None: ...
+    is_sender_leading: bool
+    def __init__(self, first_hash: _Optional[int] = ..., last_hash: _Optional[int] = ..., addresses: _Optional[_Iterable[str]] = ..., leader_address: _Optional[str] = ..., is_sender_leading: _Optional[bool] = ...) -> None: ...
 
 class Routes(_message.Message):
-    __slots__ = ("routes", "has_gateways")
+    __slots__ = ("routes", "has_gateways", "cluster_id", "origin_id")
     ROUTES_FIELD_NUMBER: _ClassVar[int]
     HAS_GATEWAYS_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    ORIGIN_ID_FIELD_NUMBER: _ClassVar[int]
     routes: _containers.RepeatedCompositeFieldContainer[Route]
     has_gateways: bool
-    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., has_gateways: _Optional[bool] = ...) -> None: ...
+    cluster_id: int
+    origin_id: int
+    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., has_gateways: _Optional[bool] = ..., cluster_id: _Optional[int] = ..., origin_id: _Optional[int] = ...) -> None: ...

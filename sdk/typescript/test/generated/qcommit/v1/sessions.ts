@@ -190,9 +190,22 @@ export interface Request {
   precedingCommitIds: string[];
   /** How long the caller still waits for the response when it sends this request, rounded up. 0 means unknown. */
   timeoutMs: number;
+  /** For a commit or delete with the caller's own commit_id. Only in the framed protocol. */
+  age: WriteAge | undefined;
 }
 
-/** RequestBatch without requests is a ping, which the node answers with an empty ResponseBatch. */
+/**
+ * WriteAge lets a node compute, on its own clock, the earliest time at which a call can have taken effect. If that is
+ * before the deduplication window and the commit ID is unknown, the node answers OUTCOME_UNKNOWN with is_expired.
+ */
+export interface WriteAge {
+  /** The time since the client sent the call's first attempt with an unknown outcome, or 0 if there is none. */
+  callMs: bigint;
+  /** The time since the client received the answer to its Hello. It reveals how long this request was in transit. */
+  connectionMs: bigint;
+}
+
+/** RequestBatch without requests and watched_routes is a ping, which the node answers with an empty ResponseBatch. */
 export interface RequestBatch {
   requests: Request[];
   /**
@@ -200,6 +213,11 @@ export interface RequestBatch {
    * ReplicaAcks for the commits in this batch.
    */
   clientId: bigint;
+  /**
+   * Only in the framed protocol: routes as the client knows them. The node answers each once, in announced_routes, when
+   * it leads the partition of first_hash, or knows of a split or of a replica that the route lacks.
+   */
+  watchedRoutes: Routes | undefined;
 }
 
 /** Response has either error or the field of the request's operation. */
@@ -234,7 +252,11 @@ export interface ResponseBatch {
     | Error
     | undefined;
   /** Only in the framed protocol: the answer to Hello.requests_routes. */
-  routes: Routes | undefined;
+  routes:
+    | Routes
+    | undefined;
+  /** The answers to watched_routes, with the same first_hash. */
+  announcedRoutes: Route[];
 }
 
 /** Hello is a client's first message in the framed protocol, which the node answers with a ResponseBatch. */
@@ -245,6 +267,8 @@ export interface Hello {
   gatewaySeed: number;
   /** Only from a gateway: the name of the token whose requests it forwards on this connection. */
   tokenName: string;
+  /** Unless 0, a node that does not belong to this cluster refuses the connection with UNAVAILABLE. */
+  clusterId: bigint;
 }
 
 export interface Error {
@@ -270,10 +294,12 @@ export interface GetRoutesRequest {
 export interface Route {
   firstHash: bigint;
   lastHash: bigint;
-  /** The gRPC addresses of the replicas. */
+  /** The gRPC addresses of the replicas, in the order in which a client tries them. */
   addresses: string[];
   /** Empty while the leader is unknown. */
   leaderAddress: string;
+  /** Only in announced_routes, instead of leader_address. */
+  isSenderLeading: boolean;
 }
 
 export interface Routes {
@@ -281,6 +307,9 @@ export interface Routes {
   routes: Route[];
   /** The routes name gateways, which forward requests to the leaders, instead of replicas. */
   hasGateways: boolean;
+  /** A restore creates a cluster with a new cluster_id and the same origin_id. */
+  clusterId: bigint;
+  originId: bigint;
 }
 
 function createBaseCommitRequest(): CommitRequest {
@@ -1578,6 +1607,7 @@ function createBaseRequest(): Request {
     flushPartition: undefined,
     precedingCommitIds: [],
     timeoutMs: 0,
+    age: undefined,
   };
 }
 
@@ -1612,6 +1642,9 @@ export const Request: MessageFns<Request> = {
     }
     if (message.timeoutMs !== 0) {
       writer.uint32(72).uint32(message.timeoutMs);
+    }
+    if (message.age !== undefined) {
+      WriteAge.encode(message.age, writer.uint32(82).fork()).join();
     }
     return writer;
   },
@@ -1701,6 +1734,77 @@ export const Request: MessageFns<Request> = {
             message.timeoutMs = reader.uint32();
             continue;
           }
+          case 10: {
+            if (tag !== 82) {
+              break;
+            }
+
+            message.age = WriteAge.decode(reader, reader.uint32());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseWriteAge(): WriteAge {
+  return { callMs: 0n, connectionMs: 0n };
+}
+
+export const WriteAge: MessageFns<WriteAge> = {
+  encode(message: WriteAge, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.callMs !== 0n) {
+      if (BigInt.asUintN(64, message.callMs) !== message.callMs) {
+        throw new globalThis.Error("value provided for field message.callMs of type uint64 too large");
+      }
+      writer.uint32(8).uint64(message.callMs);
+    }
+    if (message.connectionMs !== 0n) {
+      if (BigInt.asUintN(64, message.connectionMs) !== message.connectionMs) {
+        throw new globalThis.Error("value provided for field message.connectionMs of type uint64 too large");
+      }
+      writer.uint32(16).uint64(message.connectionMs);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): WriteAge {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseWriteAge();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.callMs = reader.uint64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.connectionMs = reader.uint64() as bigint;
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1715,7 +1819,7 @@ export const Request: MessageFns<Request> = {
 };
 
 function createBaseRequestBatch(): RequestBatch {
-  return { requests: [], clientId: 0n };
+  return { requests: [], clientId: 0n, watchedRoutes: undefined };
 }
 
 export const RequestBatch: MessageFns<RequestBatch> = {
@@ -1728,6 +1832,9 @@ export const RequestBatch: MessageFns<RequestBatch> = {
         throw new globalThis.Error("value provided for field message.clientId of type fixed64 too large");
       }
       writer.uint32(17).fixed64(message.clientId);
+    }
+    if (message.watchedRoutes !== undefined) {
+      Routes.encode(message.watchedRoutes, writer.uint32(26).fork()).join();
     }
     return writer;
   },
@@ -1759,6 +1866,14 @@ export const RequestBatch: MessageFns<RequestBatch> = {
             }
 
             message.clientId = reader.fixed64() as bigint;
+            continue;
+          }
+          case 3: {
+            if (tag !== 26) {
+              break;
+            }
+
+            message.watchedRoutes = Routes.decode(reader, reader.uint32());
             continue;
           }
         }
@@ -2012,7 +2127,7 @@ export const ReplicaAck: MessageFns<ReplicaAck> = {
 };
 
 function createBaseResponseBatch(): ResponseBatch {
-  return { responses: [], replicaAcks: [], error: undefined, routes: undefined };
+  return { responses: [], replicaAcks: [], error: undefined, routes: undefined, announcedRoutes: [] };
 }
 
 export const ResponseBatch: MessageFns<ResponseBatch> = {
@@ -2028,6 +2143,9 @@ export const ResponseBatch: MessageFns<ResponseBatch> = {
     }
     if (message.routes !== undefined) {
       Routes.encode(message.routes, writer.uint32(34).fork()).join();
+    }
+    for (const v of message.announcedRoutes) {
+      Route.encode(v!, writer.uint32(42).fork()).join();
     }
     return writer;
   },
@@ -2077,6 +2195,14 @@ export const ResponseBatch: MessageFns<ResponseBatch> = {
             message.routes = Routes.decode(reader, reader.uint32());
             continue;
           }
+          case 5: {
+            if (tag !== 42) {
+              break;
+            }
+
+            message.announcedRoutes.push(Route.decode(reader, reader.uint32()));
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -2091,7 +2217,7 @@ export const ResponseBatch: MessageFns<ResponseBatch> = {
 };
 
 function createBaseHello(): Hello {
-  return { token: "", requestsRoutes: false, gatewaySeed: 0, tokenName: "" };
+  return { token: "", requestsRoutes: false, gatewaySeed: 0, tokenName: "", clusterId: 0n };
 }
 
 export const Hello: MessageFns<Hello> = {
@@ -2107,6 +2233,12 @@ export const Hello: MessageFns<Hello> = {
     }
     if (message.tokenName !== "") {
       writer.uint32(34).string(message.tokenName);
+    }
+    if (message.clusterId !== 0n) {
+      if (BigInt.asUintN(64, message.clusterId) !== message.clusterId) {
+        throw new globalThis.Error("value provided for field message.clusterId of type fixed64 too large");
+      }
+      writer.uint32(41).fixed64(message.clusterId);
     }
     return writer;
   },
@@ -2154,6 +2286,14 @@ export const Hello: MessageFns<Hello> = {
             }
 
             message.tokenName = reader.string();
+            continue;
+          }
+          case 5: {
+            if (tag !== 41) {
+              break;
+            }
+
+            message.clusterId = reader.fixed64() as bigint;
             continue;
           }
         }
@@ -2328,7 +2468,7 @@ export const GetRoutesRequest: MessageFns<GetRoutesRequest> = {
 };
 
 function createBaseRoute(): Route {
-  return { firstHash: 0n, lastHash: 0n, addresses: [], leaderAddress: "" };
+  return { firstHash: 0n, lastHash: 0n, addresses: [], leaderAddress: "", isSenderLeading: false };
 }
 
 export const Route: MessageFns<Route> = {
@@ -2350,6 +2490,9 @@ export const Route: MessageFns<Route> = {
     }
     if (message.leaderAddress !== "") {
       writer.uint32(34).string(message.leaderAddress);
+    }
+    if (message.isSenderLeading !== false) {
+      writer.uint32(40).bool(message.isSenderLeading);
     }
     return writer;
   },
@@ -2399,6 +2542,14 @@ export const Route: MessageFns<Route> = {
             message.leaderAddress = reader.string();
             continue;
           }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.isSenderLeading = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -2413,7 +2564,7 @@ export const Route: MessageFns<Route> = {
 };
 
 function createBaseRoutes(): Routes {
-  return { routes: [], hasGateways: false };
+  return { routes: [], hasGateways: false, clusterId: 0n, originId: 0n };
 }
 
 export const Routes: MessageFns<Routes> = {
@@ -2423,6 +2574,18 @@ export const Routes: MessageFns<Routes> = {
     }
     if (message.hasGateways !== false) {
       writer.uint32(16).bool(message.hasGateways);
+    }
+    if (message.clusterId !== 0n) {
+      if (BigInt.asUintN(64, message.clusterId) !== message.clusterId) {
+        throw new globalThis.Error("value provided for field message.clusterId of type fixed64 too large");
+      }
+      writer.uint32(25).fixed64(message.clusterId);
+    }
+    if (message.originId !== 0n) {
+      if (BigInt.asUintN(64, message.originId) !== message.originId) {
+        throw new globalThis.Error("value provided for field message.originId of type fixed64 too large");
+      }
+      writer.uint32(33).fixed64(message.originId);
     }
     return writer;
   },
@@ -2454,6 +2617,22 @@ export const Routes: MessageFns<Routes> = {
             }
 
             message.hasGateways = reader.bool();
+            continue;
+          }
+          case 3: {
+            if (tag !== 25) {
+              break;
+            }
+
+            message.clusterId = reader.fixed64() as bigint;
+            continue;
+          }
+          case 4: {
+            if (tag !== 33) {
+              break;
+            }
+
+            message.originId = reader.fixed64() as bigint;
             continue;
           }
         }

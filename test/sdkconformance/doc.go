@@ -1,0 +1,14 @@
+// Package sdkconformance checks that an SDK follows docs/sdk-rules.md. Each scenario in scenarios/ scripts a fake
+// cluster of three nodes, of which node 0 leads the only partition. scenario_test.go defines the steps.
+//
+// The SDK runs in a driver process, whose command is $QCOMMIT_SDK_DRIVER. The default is godriver, and the check.sh of
+// each other SDK sets its own. A driver's argument is a JSON object with endpoints and an optional token. Each line of
+// its input is a call, which it starts without waiting for earlier ones:
+//
+//	{"id": 1, "operation": "commit", "session": "s", "message": "a", "timeout_ms": 30000}
+//
+// It prints one line for each result, and exits at the end of its input:
+//
+//	{"id": 1, "error": "unavailable", "detail": "the error's text"}
+//	{"id": 2, "messages": ["a"]}
+package sdkconformance

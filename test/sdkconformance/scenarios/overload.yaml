@@ -1,0 +1,50 @@
+- name: a refusal is retried at the same node with backoff
+  steps:
+    - respond: [&refusal {error: unavailable, retry_after_ms: 1}, *refusal, {error: buffer_full}, *refusal]
+    - run: {}
+    - expect_traffic:
+        nodes: [0, 0, 0, 0, 0]
+        attempts: [{}, {min_delay_ms: 50}, {min_delay_ms: 100}, {min_delay_ms: 200}, {min_delay_ms: 400}]
+
+- name: a retry waits for retry_after_ms
+  steps:
+    - respond: [{error: unavailable, retry_after_ms: 400}]
+    - run: {}
+    - expect_traffic: {nodes: [0, 0], attempts: [{}, {min_delay_ms: 400}]}
+
+- name: a refusal is final if its delay exceeds the timeout
+  steps:
+    - respond: [{error: buffer_full, retry_after_ms: 600000}, {error: unavailable, retry_after_ms: 600000}]
+    - run: {timeout_ms: 300000, error: buffer_full}
+    - run: {timeout_ms: 300000, error: unavailable}
+    - expect_traffic: {nodes: [0, 0]}
+
+- name: a growing backlog waits through a long overload
+  steps:
+    - respond: [{error: unavailable, retry_after_ms: 10, is_repeated: true}]
+    - start: {session: "a#", count: 50}
+    - sleep: 250ms
+    - start: {session: "b#", count: 50}
+    - sleep: 250ms
+    - start: {session: "c#", count: 50}
+    - sleep: 250ms
+    - start: {session: "d#", count: 50}
+    - wait_for_attempt_count: 1200
+    - respond: []
+    - wait_for_results: {}
+
+- name: a slow node gets no further request, and each follower one watch
+  steps:
+    - hold_requests: 0
+    - start: {session: "a#", count: 100}
+    - wait_for_watch_count: 2
+    - sleep: 3500ms
+    - release_requests: 0
+    - wait_for_results: {}
+    - expect_traffic: {attempt_count: [100, 100], watch_count: [2, 2], connection_count: [2, 2], ping_count: [1, 3]}
+    - hold_requests: 0
+    - start: {session: "b#", count: 100}
+    - sleep: 400ms
+    - release_requests: 0
+    - wait_for_results: {}
+    - expect_traffic: {attempt_count: [100, 100], watch_count: [0, 0], connection_count: [0, 0], ping_count: [0, 1]}
