@@ -50,3 +50,7 @@ if [[ -z ${QCOMMIT_BINARY:-} ]]; then
   make -C ../.. build
 fi
 pytest "$@"
+if [[ $# == 0 ]]; then
+  PYTHONPATH=$PWD/src QCOMMIT_SDK_DRIVER="python ../../sdk/python/tests/conformance_driver.py" \
+    go test -count 1 -parallel 8 ../../test/sdkconformance
+fi

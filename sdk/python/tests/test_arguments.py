@@ -57,7 +57,6 @@ async def test_empty_commit_id(client, session_id):
         ({"endpoints": [("127.0.0.1", 1)]}, "endpoints[0] has type tuple"),
         ({"tls": True}, "tls has type bool"),
         ({"token": b"secret"}, "token has type bytes"),
-        ({"wait_on_overload": "no"}, "wait_on_overload has type str"),
         ({"timeout": None}, "timeout has type NoneType"),
     ],
 )

@@ -7,7 +7,6 @@ import xxhash
 from mock_node import MAGIC, MockNode, encode_frame
 
 import qcommit
-from qcommit._stream import PingInterval
 from qcommit.v1 import sessions_pb2 as pb
 
 
@@ -56,17 +55,6 @@ async def test_one_connection_carries_routes_commits_and_tail_reads():
             await client.read("session", last_count=10)
         assert len(node.connections) == 1
         assert all(timer.cancelled() for timer in asyncio.get_running_loop()._scheduled)
-
-
-def test_ping_interval_follows_slow_pings():
-    interval = PingInterval()
-    interval.record_round_trip(0.001, now=0)
-    assert interval.get_seconds(now=0) == 0.06
-    interval.record_round_trip(0.1, now=1)
-    interval.record_round_trip(0.05, now=2)
-    assert [interval.get_seconds(now) for now in (2, 6)] == [0.2, 0.06]
-    interval.record_round_trip(2, now=7)
-    assert interval.get_seconds(now=7) == 1
 
 
 async def test_host_name():

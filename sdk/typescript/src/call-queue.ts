@@ -22,8 +22,6 @@ export class CallQueue {
   retryTime = 0;
   lastFailure: pb.Error | undefined;
   retryTimer: NodeJS.Timeout | undefined;
-  /** Set while the queue waits for the retry budget. */
-  isThrottled = false;
   readonly #calls: Call[] = [];
   /** The calls before this index are not sent before the current attempts have ended. */
   #sendIndex = 0;
@@ -40,11 +38,6 @@ export class CallQueue {
 
   addCall(call: Call): void {
     this.#calls.push(call);
-  }
-
-  /** Returns the incomplete calls that are not in flight and cannot have taken effect. */
-  getUnsentCalls(): Call[] {
-    return this.#calls.filter((call) => !call.isFinished && !call.attempt && !call.isOutcomeUnknown);
   }
 
   /** Returns the call that the invariants allow to send now. */
@@ -66,13 +59,6 @@ export class CallQueue {
     this.connection = connection;
     this.inFlightCount++;
     this.#sendIndex++;
-  }
-
-  /** Records a retryable failure of `call`, and returns the earliest time of its retry. */
-  recordFailure(call: Call, failure: pb.Error): number {
-    call.lastFailure = failure;
-    this.lastFailure = failure;
-    return Math.max(this.retryTime, performance.now() + call.getRetryDelayMs(failure));
   }
 
   recordRefusal(): void {

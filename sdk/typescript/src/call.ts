@@ -1,22 +1,20 @@
 import type { Attempt, TrafficClass } from "./connection.js";
 import { estimateSize } from "./encoding.js";
 import { OutcomeUnknownError, type QcommitError, UnavailableError } from "./errors.js";
-import { convertFailure, isBackpressure, pb } from "./wire.js";
+import { convertFailure, pb } from "./wire.js";
 
 /** The encoded size from which a commit uses the connection for large commits. */
 const largeCommitSize = 64 << 10;
 /** The bounds of a page on the connection for small writes. */
 const maxSharedMessageCount = 32;
 const maxSharedPageSize = 64 << 10;
-const minRetryDelayMs = 2;
-const maxRetryDelayMs = 100;
-const maxBufferFullRetryDelayMs = 1000;
+/** Below the time in which followers replace a silent leader, so that the route watches are there before that. */
+export const overdueDelayMs = 100;
 
-/** What a request addresses: a session, or the sessions with a prefix in the partition of `hash`. */
+/** What a request addresses: a session, or the partition of `hash`. */
 export interface Target {
   hash: bigint;
   sessionId?: string;
-  prefix?: string;
 }
 
 /** One request with all its attempts. */
@@ -29,25 +27,30 @@ export class Call {
   trafficClass: TrafficClass;
   /** The attempt in flight. */
   attempt: Attempt | undefined;
-  attemptCount = 0;
+  readonly startTime = performance.now();
+  readonly deadline: number;
+  readonly #waitMs: number;
+  /** When the first attempt that may have taken effect was sent. It needs `hasCallerCommitId`. */
+  #firstSendTime = 0;
+  /** Determines the backoff. It omits redirects and unsent attempts. */
+  failureCount = 0;
   /** Set once an attempt of a write has ended without a definite result. */
   isOutcomeUnknown = false;
   lastFailure: pb.Error | undefined;
   /** Set once the call has succeeded. */
   response: pb.Response | undefined;
-  isFinished = false;
-  /** Set from a refusal by backpressure until the retry. */
-  needsRetryToken = false;
 
   constructor(
     readonly operation: pb.Operation,
     readonly target: Target,
-    public deadline: number,
+    readonly timeoutMs: number,
     readonly signal: AbortSignal | undefined,
     readonly resolve: (response: pb.Response) => void,
     readonly reject: (error: QcommitError) => void,
   ) {
     const write = operation.commit ?? operation.delete;
+    this.#waitMs = operation.read?.waitMs ?? 0;
+    this.deadline = this.startTime + timeoutMs + this.#waitMs;
     this.size = estimateSize(operation);
     this.commitId = write?.commitId;
     this.#expectedVersion = write?.expectedVersion ?? 0;
@@ -71,20 +74,20 @@ export class Call {
     return true;
   }
 
-  /** Returns a read that succeeds only on a confirmed leader, and that a token which permits this call also permits. */
-  createProbe(): pb.Operation {
-    const { hash, sessionId, prefix = "" } = this.target;
-    if (sessionId !== undefined) return { stat: { sessionId } };
-    return { listPartition: { firstHash: hash, prefix, afterSessionId: "", limit: 1 } };
+  /** Returns the request of `attempt`, which is sent at `now`. */
+  createRequest({ id, precedingCommitIds, connection }: Attempt, now: number): pb.Request {
+    const { operation } = this;
+    if (operation.read?.waitMs) operation.read.waitMs = roundDuration(this.#waitMs - (now - this.startTime));
+    let age: pb.WriteAge | undefined;
+    if (this.hasCallerCommitId) {
+      if (!this.isOutcomeUnknown) this.#firstSendTime = now;
+      age = { callMs: Math.floor(now - this.#firstSendTime), connectionMs: Math.floor(now - connection.startTime) };
+    }
+    return { id, operation, precedingCommitIds, timeoutMs: roundDuration(this.deadline - now), age };
   }
 
-  /** Backs off exponentially, with jitter. The first retry after a leader change has no delay. */
-  getRetryDelayMs(failure: pb.Error): number {
-    const isBufferFull = failure.code === pb.ErrorCode.ERROR_CODE_BUFFER_FULL;
-    if (!isBackpressure(failure) && this.attemptCount <= 1) return 0;
-    const limitMs = isBufferFull ? maxBufferFullRetryDelayMs : maxRetryDelayMs;
-    const delayMs = Math.max(Math.min(minRetryDelayMs * 2 ** this.attemptCount, limitMs), failure.retryAfterMs);
-    return delayMs * (1 + Math.random() / 4);
+  isOverdue(now: number): boolean {
+    return this.attempt !== undefined && now - this.attempt.startTime > overdueDelayMs;
   }
 
   /** Returns the error of a call whose last attempt ended with `failure`. */
@@ -118,4 +121,9 @@ export class Call {
       options,
     );
   }
+}
+
+/** Rounds up, and returns at least 1, because the protocol takes 0 for an absent value. */
+function roundDuration(durationMs: number): number {
+  return Math.min(Math.max(Math.ceil(durationMs), 1), 2 ** 32 - 1);
 }

@@ -15,8 +15,3 @@ export function createCommitId(): string {
   }
   return prefix + String(sequence++);
 }
-
-/** Reports whether `commitId` has the format of `createCommitId`. */
-export function hasCreationTime(commitId: string): boolean {
-  return /^qc1-[0-9a-f]{14}-/.test(commitId);
-}

@@ -1,6 +1,5 @@
-import { Connection, type TrafficClass } from "./connection.js";
+import { type AnnouncementHandler, Connection, type TrafficClass } from "./connection.js";
 import type { Dialer } from "./dialer.js";
-import { PingInterval } from "./ping-interval.js";
 import { createFailure, isAccessFailure, type pb } from "./wire.js";
 
 /** How long a node has to return the partition map before the next one is also asked. */
@@ -10,44 +9,62 @@ const maxTimerDelayMs = 2 ** 31 - 1;
 
 /** The connections of a client, each opened on first use. */
 export class ConnectionPool {
-  readonly pingInterval = new PingInterval();
   /** By traffic class and address. */
   readonly #connections: Record<TrafficClass, Map<string, Connection>> = {
     smallWrites: new Map(),
     largeWrites: new Map(),
     reads: new Map(),
   };
+  /** The connections that wait for a partition map. */
+  readonly #loadingConnections = new Set<Connection>();
   #isClosed = false;
 
-  constructor(private readonly dialer: Dialer) {}
+  constructor(
+    private readonly dialer: Dialer,
+    private readonly onAnnouncement: AnnouncementHandler,
+  ) {}
 
   get hasPendingIo(): boolean {
     return this.#listConnections().some((connection) => connection.hasPendingIo);
   }
 
-  /** Returns undefined if the previous connection has just failed. */
-  getConnection(address: string, trafficClass: TrafficClass): Connection | undefined {
+  /** Returns a connection that has not failed, and may still be connecting. */
+  getConnection(address: string, trafficClass: TrafficClass): Connection {
     const previous = this.#connections[trafficClass].get(address);
-    if (previous) {
-      if (previous.redialTime === undefined) return previous;
-      if (performance.now() < previous.redialTime) return undefined;
-    }
-    const connection = new Connection(this.dialer, this.pingInterval, address, trafficClass);
+    if (previous && previous.redialTime === undefined) return previous;
+    const connection = new Connection(this.dialer, this.onAnnouncement, address, trafficClass);
     this.#connections[trafficClass].set(address, connection);
     return connection;
   }
 
+  /** Returns a connection for watches, or undefined if `address` has just failed. */
+  getOptionalConnection(address: string, now: number): Connection | undefined {
+    const redialTime = this.#connections.smallWrites.get(address)?.redialTime ?? now;
+    return now < redialTime ? undefined : this.getConnection(address, "smallWrites");
+  }
+
+  removeConnections(): Connection[] {
+    const connections = this.#listConnections();
+    for (const byAddress of Object.values(this.#connections)) byAddress.clear();
+    return connections;
+  }
+
   /**
-   * Asks `addresses` in rotation from a random index, and returns the first partition map, or else the
-   * failures. The connection that returned the map stays open for requests.
+   * Asks `addresses` in rotation from a random index, and returns the first partition map for which `checkRoutes`
+   * returns no failure, or else the failures. The connection that returned the map stays open for requests.
    */
-  async loadRoutes(addresses: readonly string[], timeoutMs: number): Promise<pb.Routes | pb.Error[]> {
+  async loadRoutes(
+    addresses: readonly string[],
+    timeoutMs: number,
+    checkRoutes: (address: string, map: pb.Routes) => pb.Error | undefined,
+  ): Promise<pb.Routes | pb.Error[]> {
     const firstIndex = Math.floor(Math.random() * addresses.length);
     const connections: Connection[] = [];
     const failures: pb.Error[] = [];
     const timers: NodeJS.Timeout[] = [];
     const closeConnections = () => {
       for (const connection of connections) {
+        this.#loadingConnections.delete(connection);
         if (this.#connections.smallWrites.get(connection.address) === connection) continue;
         connection.close(createFailure(`${connection.address}: no response within ${Math.round(timeoutMs)} ms`));
       }
@@ -58,26 +75,32 @@ export class ConnectionPool {
         isFinished = true;
         resolve(result);
       };
+      const handleAnswer = (connection: Connection, received: pb.Routes | pb.Error) => {
+        if (isFinished && "routes" in received) return;
+        const answer = "routes" in received ? (checkRoutes(connection.address, received) ?? received) : received;
+        if ("routes" in answer) {
+          this.#adoptConnection(connection, answer);
+          finish(answer);
+          return;
+        }
+        failures.push(answer);
+        // A client that has a cluster continues after an access failure, which may come from another cluster.
+        const isRefused = isAccessFailure(answer) && this.dialer.clusterId === 0n;
+        if (isRefused || this.#isClosed || failures.length === addresses.length) finish(failures);
+        dialNext();
+      };
       const dialNext = () => {
         if (isFinished || connections.length === addresses.length) return;
         const address = addresses[(firstIndex + connections.length) % addresses.length] as string;
         const connection: Connection = new Connection(
           this.dialer,
-          this.pingInterval,
+          this.onAnnouncement,
           address,
           "smallWrites",
-          (answer) => {
-            if ("routes" in answer) {
-              this.#adoptConnection(connection, answer);
-              finish(answer);
-              return;
-            }
-            failures.push(answer);
-            if (isAccessFailure(answer) || failures.length === addresses.length) finish(failures);
-            dialNext();
-          },
+          (answer) => handleAnswer(connection, answer),
         );
         connections.push(connection);
+        this.#loadingConnections.add(connection);
       };
       timers.push(setInterval(dialNext, Math.min(hedgeDelayMs, timeoutMs / (2 * addresses.length))));
       timers.push(setTimeout(finish, Math.min(timeoutMs, maxTimerDelayMs), failures));
@@ -90,15 +113,17 @@ export class ConnectionPool {
   }
 
   checkLiveness(now: number): void {
-    for (const connection of this.#listConnections()) {
-      if (connection.redialTime === undefined) connection.checkLiveness(now);
-      else if (now > connection.redialTime) this.#connections[connection.trafficClass].delete(connection.address);
+    for (const byAddress of Object.values(this.#connections)) {
+      for (const [address, connection] of byAddress) {
+        if (connection.redialTime === undefined) connection.checkLiveness(now);
+        else if (now > connection.redialTime) byAddress.delete(address);
+      }
     }
   }
 
   close(failure: pb.Error): void {
     this.#isClosed = true;
-    for (const connection of this.#listConnections()) connection.close(failure);
+    for (const connection of [...this.#listConnections(), ...this.#loadingConnections]) connection.close(failure);
   }
 
   #listConnections(): Connection[] {

@@ -1,8 +1,7 @@
+import type { Call } from "./call.js";
 import type { BatchStream, Dialer, StreamHandler } from "./dialer.js";
-import { estimateSize } from "./encoding.js";
-import type { PingInterval } from "./ping-interval.js";
 import { TransientMap } from "./transient-map.js";
-import { createFailure, isAccessFailure, type pb } from "./wire.js";
+import { createFailure, type pb } from "./wire.js";
 
 // A batch ends at maxBatchCount requests, or with the request that reaches maxBatchSize. Small
 // commits then stay below the 256 KiB from which a node queues a batch with the large ones.
@@ -10,18 +9,21 @@ const maxBatchCount = 256;
 const maxBatchSize = 144 << 10;
 /** This many requests are sent before the end of the tick, so that the node works while the caller continues. */
 const earlyBatchCount = 32;
-const redialDelayMs = 50;
-/** The silence after which a handshake or a write is ended if all its attempts have been canceled. */
-const abandonedIoTimeoutMs = 1000;
+/** The time between the failure of a connection and the next one that no call needs. */
+const redialDelayMs = 1000;
+// A connection that expects input is pinged after one interval without any, and replaced after another. The interval
+// is a quarter of a call's timeout, within these bounds, which leaves the call time for a retry.
+const minPingIntervalMs = 250;
+const maxPingIntervalMs = 1500;
 
 /** Each class has its own TCP connection to a node, so that no small commit waits behind a large message. */
 export type TrafficClass = "smallWrites" | "largeWrites" | "reads";
 
-/** The silence after which a connection is replaced. The longer one allows 16 MiB at 5 Mbit/s. */
-const closeTimeoutsMs: Record<TrafficClass, number> = { smallWrites: 3000, largeWrites: 30_000, reads: 30_000 };
-
 /** One transmission of a request. Each has a new ID, so a late response to a canceled attempt matches nothing. */
-export interface Attempt extends pb.Request {
+export interface Attempt {
+  readonly id: number;
+  readonly call: Call;
+  readonly precedingCommitIds: readonly string[];
   readonly connection: Connection;
   readonly startTime: number;
   /** False while the request cannot have reached the node. */
@@ -31,6 +33,8 @@ export interface Attempt extends pb.Request {
   readonly onFailure: (failure: pb.Error) => void;
 }
 
+export type AnnouncementHandler = (address: string, route: pb.Route) => void;
+
 /**
  * One stream to a node. It sends requests only after the node has answered the Hello, so that a refused
  * connection or token never causes an unknown outcome.
@@ -38,20 +42,26 @@ export interface Attempt extends pb.Request {
 export class Connection implements StreamHandler {
   /** Set once the connection is unusable. */
   redialTime: number | undefined;
+  /** The end of the handshake. */
+  startTime = 0;
   readonly #stream: BatchStream;
   readonly #attempts = new TransientMap<number, Attempt>();
   #unsent: Attempt[] = [];
   #lastId = 0;
   #isReady = false;
   #isWriteScheduled = false;
-  #activityTime = performance.now();
-  /** The time of the unanswered ping or Hello. */
-  #pingTime: number | undefined = this.#activityTime;
+  /** The first hash of each route that is in `unsentWatches`, or sent and not yet announced. */
+  readonly #watchedHashes = new Set<bigint>();
+  #unsentWatches: pb.WatchedRoute[] = [];
+  /** When a sweep found the connection waiting for input, or pinged it. */
+  #silenceStart: number | undefined;
+  #isPingOutstanding = false;
+  #pingIntervalMs = maxPingIntervalMs;
 
   /** With `onRoutes`, the Hello requests the partition map. */
   constructor(
-    dialer: Dialer,
-    private readonly pingInterval: PingInterval,
+    private readonly dialer: Dialer,
+    private readonly onAnnouncement: AnnouncementHandler,
     readonly address: string,
     readonly trafficClass: TrafficClass,
     private readonly onRoutes?: (answer: pb.Routes | pb.Error) => void,
@@ -69,14 +79,14 @@ export class Connection implements StreamHandler {
   }
 
   startAttempt(
-    operation: pb.Operation,
+    call: Call,
     precedingCommitIds: readonly string[],
     onResponse: Attempt["onResponse"],
     onFailure: Attempt["onFailure"],
   ): Attempt {
     const attempt = {
       id: ++this.#lastId,
-      operation,
+      call,
       precedingCommitIds,
       connection: this,
       startTime: performance.now(),
@@ -84,7 +94,8 @@ export class Connection implements StreamHandler {
       onResponse,
       onFailure,
     };
-    if (this.#attempts.size === 0) this.#activityTime = attempt.startTime;
+    if (this.#attempts.size === 0) this.#pingIntervalMs = maxPingIntervalMs;
+    this.#pingIntervalMs = Math.min(this.#pingIntervalMs, Math.max(call.timeoutMs / 4, minPingIntervalMs));
     this.#attempts.set(attempt.id, attempt);
     this.#unsent.push(attempt);
     if (this.#unsent.length >= earlyBatchCount) this.#writeBatches();
@@ -97,33 +108,39 @@ export class Connection implements StreamHandler {
     this.#attempts.delete(attempt.id);
   }
 
-  /** Reports whether a ping is unanswered after `timeoutMs`. A long poll does not count as silence. */
-  isSilent(now: number, timeoutMs: number): boolean {
-    return this.#pingTime !== undefined && now - this.#pingTime > timeoutMs;
+  /** Makes sure that the node has a watch for `route`. */
+  watchRoute(route: pb.WatchedRoute): void {
+    if (this.#watchedHashes.has(route.firstHash)) return;
+    this.#watchedHashes.add(route.firstHash);
+    this.#unsentWatches.push(route);
+    this.#scheduleWrite();
   }
 
-  /** Sends a ping to a silent node, and closes the connection if the silence continues. */
+  /** Fails attempts only after an unanswered ping, so that a blocked event loop does not count as silence. */
   checkLiveness(now: number): void {
-    const timeoutMs = closeTimeoutsMs[this.trafficClass];
-    if (this.isSilent(now, timeoutMs)) {
-      this.close(createFailure(`${this.address}: nothing received for ${timeoutMs} ms`));
-    } else if (this.#attempts.size === 0 && this.hasPendingIo && now - this.#activityTime > abandonedIoTimeoutMs) {
-      this.close(createFailure(`${this.address}: the connection has no request`));
-    } else if (
-      this.#attempts.size > 0 &&
-      this.#pingTime === undefined &&
-      now - this.#activityTime > this.pingInterval.getIntervalMs(now)
-    ) {
-      this.#pingTime = now;
-      this.#stream.writeBatch([], 0);
+    if (this.#stream.hasNewInput) {
+      this.#stream.hasNewInput = false;
+      this.#silenceStart = undefined;
+      this.#isPingOutstanding = false;
     }
+    if (this.#attempts.size === 0 && !this.hasPendingIo) return;
+    this.#silenceStart ??= now;
+    // A handshake takes several round trips, and later calls gain from it too.
+    const intervalMs = this.#isReady ? this.#pingIntervalMs : maxPingIntervalMs;
+    if (now - this.#silenceStart < intervalMs) return;
+    if (this.#isPingOutstanding) {
+      this.close(createFailure(`${this.address}: nothing received for ${2 * intervalMs} ms`));
+      return;
+    }
+    this.#isPingOutstanding = true;
+    this.#silenceStart = now;
+    if (this.#isReady) this.#stream.writeBatch([], 0, () => this.#scheduleWrite());
   }
 
   /** Fails the attempts in the order of their start. */
   close(failure: pb.Error): void {
     if (this.redialTime !== undefined) return;
-    // Without a delay after a refused token, each request gets that error and not a timeout.
-    this.redialTime = performance.now() + (isAccessFailure(failure) ? 0 : redialDelayMs);
+    this.redialTime = performance.now() + redialDelayMs;
     this.#stream.close();
     if (!this.#isReady) this.onRoutes?.(failure);
     this.#unsent = [];
@@ -134,29 +151,27 @@ export class Connection implements StreamHandler {
   }
 
   handleBatch(batch: pb.ResponseBatch): void {
-    if (!this.#isReady) this.onRoutes?.(batch.routes ?? { routes: [] });
-    this.#activityTime = performance.now();
-    this.#finishPing();
-    this.#isReady = true;
+    if (!this.#isReady) {
+      this.#isReady = true;
+      this.startTime = performance.now();
+      this.onRoutes?.(batch.routes ?? { routes: [], hasGateways: false, clusterId: 0n, originId: 0n });
+    }
     for (const response of batch.responses) {
       const attempt = this.#attempts.get(response.id);
       if (!attempt) continue;
       this.cancelAttempt(attempt);
       attempt.onResponse(response);
     }
+    for (const route of batch.announcedRoutes ?? []) {
+      this.#watchedHashes.delete(route.firstHash);
+      this.onAnnouncement(this.address, route);
+    }
     this.#scheduleWrite();
-  }
-
-  #finishPing(): void {
-    // A handshake and a large message take longer. After a failover, no attempt is in flight.
-    const isRoundTrip = this.#isReady && this.trafficClass === "smallWrites" && this.#attempts.size > 0;
-    if (isRoundTrip && this.#pingTime !== undefined) this.pingInterval.recordPing(this.#pingTime, this.#activityTime);
-    this.#pingTime = undefined;
   }
 
   /** There is no timer: a batch is whatever accumulated during the current tick or the previous write. */
   #scheduleWrite(): void {
-    if (this.#isWriteScheduled || this.#unsent.length === 0) return;
+    if (this.#isWriteScheduled || this.#unsent.length + this.#unsentWatches.length === 0) return;
     this.#isWriteScheduled = true;
     process.nextTick(() => {
       this.#isWriteScheduled = false;
@@ -165,11 +180,17 @@ export class Connection implements StreamHandler {
   }
 
   #writeBatches(): void {
+    if (this.#unsentWatches.length > 0 && this.#isWritable) {
+      const watches = { routes: this.#unsentWatches, hasGateways: this.dialer.hasGateways };
+      this.#stream.writeWatches(watches, () => this.#scheduleWrite());
+      this.#unsentWatches = [];
+    }
     while (this.#unsent.length > 0 && this.#isWritable) this.#writeBatch();
   }
 
   #writeBatch(): void {
-    const batch: Attempt[] = [];
+    const batch: pb.Request[] = [];
+    const now = performance.now();
     let size = 0;
     let takenCount = 0;
     for (const attempt of this.#unsent) {
@@ -177,8 +198,8 @@ export class Connection implements StreamHandler {
       takenCount++;
       if (!this.#attempts.get(attempt.id)) continue;
       attempt.isSent = true;
-      size += estimateSize(attempt.operation);
-      batch.push(attempt);
+      size += attempt.call.size;
+      batch.push(attempt.call.createRequest(attempt, now));
     }
     this.#unsent.splice(0, takenCount);
     if (batch.length > 0) this.#stream.writeBatch(batch, size, () => this.#scheduleWrite());

@@ -12,6 +12,10 @@ export function decodeBatch(message: Buffer): pb.ResponseBatch {
     if (reader.fieldNumber === 1) batch.responses.push(decodeResponse(reader.getMessage()));
     else if (reader.fieldNumber === 3) batch.error = decodeError(reader.getMessage());
     else if (reader.fieldNumber === 4) batch.routes = decodeRoutes(reader.getMessage());
+    else if (reader.fieldNumber === 5) {
+      batch.announcedRoutes ??= [];
+      batch.announcedRoutes.push(decodeRoute(reader.getMessage()));
+    }
   }
   return batch;
 }
@@ -123,20 +127,25 @@ function decodeError(reader: FieldReader): pb.Error {
 }
 
 function decodeRoutes(reader: FieldReader): pb.Routes {
-  const routes: pb.Route[] = [];
+  const map: pb.Routes = { routes: [], hasGateways: false, clusterId: 0n, originId: 0n };
   while (reader.readField()) {
-    if (reader.fieldNumber === 1) routes.push(decodeRoute(reader.getMessage()));
+    if (reader.fieldNumber === 1) map.routes.push(decodeRoute(reader.getMessage()));
+    else if (reader.fieldNumber === 2) map.hasGateways = reader.integer !== 0;
+    else if (reader.fieldNumber === 3) map.clusterId = reader.getFixed64();
+    else if (reader.fieldNumber === 4) map.originId = reader.getFixed64();
   }
-  return { routes };
+  return map;
 }
 
 function decodeRoute(reader: FieldReader): pb.Route {
-  const route: pb.Route = { firstHash: 0n, lastHash: 0n, addresses: [], leaderAddress: "" };
+  const addresses: string[] = [];
+  const route: pb.Route = { firstHash: 0n, lastHash: 0n, addresses, leaderAddress: "", isSenderLeading: false };
   while (reader.readField()) {
     if (reader.fieldNumber === 1) route.firstHash = reader.getFixed64();
     else if (reader.fieldNumber === 2) route.lastHash = reader.getFixed64();
-    else if (reader.fieldNumber === 3) route.addresses.push(reader.getString());
+    else if (reader.fieldNumber === 3) addresses.push(reader.getString());
     else if (reader.fieldNumber === 4) route.leaderAddress = reader.getString();
+    else if (reader.fieldNumber === 5) route.isSenderLeading = reader.integer !== 0;
   }
   return route;
 }

@@ -1,7 +1,7 @@
 import type { Socket } from "node:net";
 import type { SecureContext } from "node:tls";
 import { decodeBatch } from "./decoding.js";
-import { encodeBatch, encodeHello } from "./encoding.js";
+import { encodeBatch, encodeHello, encodeWatches } from "./encoding.js";
 import { InvalidArgumentError } from "./errors.js";
 import { FrameReader, magic } from "./frames.js";
 import type { ClientOptions } from "./types.js";
@@ -24,6 +24,8 @@ export interface StreamHandler {
 
 /** One connection of the framed protocol. It does not keep the process alive. */
 export class BatchStream {
+  /** Set by every read, so that a large frame on a slow network does not count as silence. */
+  hasNewInput = false;
   #socket = new net.Socket();
   #state: "connecting" | "handshake" | "open" | "closed" = "connecting";
 
@@ -56,14 +58,18 @@ export class BatchStream {
   }
 
   /** `size` estimates the encoded size. Calls `onWritten` once the operating system has accepted the batch. */
-  writeBatch(requests: readonly pb.Request[], size: number, onWritten?: () => void): void {
+  writeBatch(requests: readonly pb.Request[], size: number, onWritten: () => void): void {
     const buffer = acquireBuffer(size);
     this.#socket.write(encodeBatch(requests, buffer), () => {
       if (isDeferred) releaseBuffer(buffer);
-      onWritten?.();
+      onWritten();
     });
     const isDeferred = this.isWriting;
     if (!isDeferred) releaseBuffer(buffer);
+  }
+
+  writeWatches(watches: pb.WatchedRoutes, onWritten: () => void): void {
+    this.#socket.write(encodeWatches(watches), onWritten);
   }
 
   close(): void {
@@ -89,6 +95,7 @@ export class BatchStream {
     const reader = new FrameReader((message) => this.#handleBatch(decodeBatch(message)));
     this.#socket.write(hello);
     this.#socket.on("data", (chunk) => {
+      this.hasNewInput = true;
       try {
         reader.addChunk(chunk);
       } catch (error) {
@@ -124,6 +131,9 @@ export class BatchStream {
 
 /** Opens connections with the client's credentials. */
 export class Dialer {
+  /** These describe the cluster to which the client is bound. The ID is 0 until a partition map has named one. */
+  clusterId = 0n;
+  hasGateways = false;
   readonly #gatewaySeed = 1 + Math.floor(Math.random() * (2 ** 32 - 1));
   readonly #token: string;
   readonly #secureContext: SecureContext | undefined;
@@ -137,7 +147,8 @@ export class Dialer {
   }
 
   openStream(address: string, requestsRoutes: boolean, handler: StreamHandler): BatchStream {
-    const hello = encodeHello(this.#token, requestsRoutes, this.#gatewaySeed);
+    // Any cluster may answer a request for the partition map, so that the client can recognize a restore.
+    const hello = encodeHello(this.#token, requestsRoutes, this.#gatewaySeed, requestsRoutes ? 0n : this.clusterId);
     return new BatchStream(address, handler, hello, this.#secureContext);
   }
 }

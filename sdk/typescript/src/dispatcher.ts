@@ -1,42 +1,34 @@
+import { addJitter, getBackoffMs } from "./backoff.js";
 import { Call, type Target } from "./call.js";
 import { CallQueue } from "./call-queue.js";
-import { hasCreationTime } from "./commit-id.js";
 import type { Attempt, Connection } from "./connection.js";
 import { ConnectionPool } from "./connection-pool.js";
 import { Dialer } from "./dialer.js";
-import { discoverRoutes, updateRoutes } from "./discovery.js";
 import { BufferFullError, type QcommitError } from "./errors.js";
-import { LeaderSearch } from "./leader-search.js";
-import { RetryBudget } from "./retry-budget.js";
-import { RoutingTable } from "./routing.js";
+import { Failover } from "./failover.js";
+import { RouteLoader } from "./route-loader.js";
+import { type Partition, RoutingTable } from "./routing.js";
 import { SweepTimer } from "./sweep-timer.js";
 import { TransientMap } from "./transient-map.js";
 import type { ClientOptions, WriteOptions } from "./types.js";
-import { createFailure, isBackpressure, isLeaderFailure, isOverload, pb } from "./wire.js";
+import { createFailure, isBackpressure, isLeaderFailure, pb } from "./wire.js";
 
 /** One periodic sweep replaces a timer per call, and runs only while there are calls. */
 const sweepIntervalMs = 25;
-/** A call without a signal needs no sweep before its deadline or its connection's first ping. */
+/** A call without a signal needs no sweep before its deadline or the time at which it is overdue. */
 const maxFirstSweepDelayMs = 75;
 /** Below this number of calls, a small read uses the connection for small writes. It bounds their delay. */
 const maxSharedReadCount = 8;
-/** The minimum age of a small write at which the other replicas are probed, as for an unanswered ping. */
-const stallTimeoutMs = 200;
-/** How long such writes cause no probes after their leader has answered one, to spare an overloaded cluster. */
-const probeSuppressionMs = 1000;
 /** No retry starts this close to the deadline: a timeout in flight would turn buffer_full into outcome_unknown. */
 const minAttemptDurationMs = 50;
-/** Bounds the retries of an unknown outcome whose commit ID has no creation time. */
-const maxUndatedRetryMs = 30_000;
-const refreshTimeoutMs = 1000;
 const closedReason = "the client is closed";
 
 /** Routes each request to its partition's leader, and retries it until it has a result or a timeout. */
 export class Dispatcher {
-  readonly routes: RoutingTable;
+  readonly routes = new RoutingTable((partition) => this.#resumeQueues(partition));
   readonly #pool: ConnectionPool;
-  readonly #search: LeaderSearch;
-  readonly #budget: RetryBudget;
+  readonly #loader: RouteLoader;
+  readonly #failover: Failover;
   /** The calls without a result. */
   readonly #calls = new TransientMap<Call, CallQueue>();
   readonly #writeQueues = new TransientMap<string | undefined, CallQueue>();
@@ -51,21 +43,20 @@ export class Dispatcher {
     this.#timeoutMs = options.timeoutMs ?? 30_000;
     this.#maxInFlightCount = options.maxInFlightCount ?? 65_536;
     this.#maxInFlightBytes = options.maxInFlightBytes ?? 256 << 20;
-    this.routes = new RoutingTable(options.endpoints);
-    this.#pool = new ConnectionPool(new Dialer(options));
-    const shedQueue = options.waitOnOverload ? undefined : this.#shedQueue.bind(this);
-    this.#budget = new RetryBudget(() => this.#calls.size, this.#advanceQueue.bind(this), shedQueue);
-    this.#search = new LeaderSearch(this.routes, this.#pool, options.endpoints, (call) => this.#resendCall(call));
+    const dialer = new Dialer(options);
+    this.#pool = new ConnectionPool(dialer, (address, route) => this.#handleAnnouncement(address, route));
+    this.#loader = new RouteLoader(this.routes, this.#pool, dialer, options.endpoints);
+    this.#failover = new Failover(this.routes, this.#loader, this.#pool, (partition) => this.#resumeQueues(partition));
   }
 
   /** Loads the partition map from any endpoint. */
   async connect(): Promise<void> {
-    await discoverRoutes(this.routes, this.#pool, this.options);
+    await this.#loader.connect(this.options.connectTimeoutMs);
   }
 
-  /** Reloads the partition map from the replicas of `hash`. A failure only leaves the map stale. */
-  async refreshRoutes(hash: bigint): Promise<void> {
-    await updateRoutes(this.routes, this.#pool, this.routes.findPartition(hash).addresses, refreshTimeoutMs);
+  /** Reloads the partition map. A failure only leaves it stale. */
+  async refreshRoutes(): Promise<void> {
+    await this.#loader.refreshRoutes(0);
   }
 
   execute(
@@ -74,17 +65,14 @@ export class Dispatcher {
     { timeoutMs = this.#timeoutMs, signal, commitId }: WriteOptions,
   ): Promise<pb.Response> {
     return new Promise((resolve, reject) => {
-      const now = performance.now();
-      const deadline = now + timeoutMs + (operation.read?.waitMs ?? 0);
-      const call = new Call(operation, target, deadline, signal, resolve, reject);
+      const call = new Call(operation, target, timeoutMs, signal, resolve, reject);
       call.hasCallerCommitId = commitId !== undefined;
       if (this.#calls.size < maxSharedReadCount) call.shareConnection();
       const queue = this.#admit(call);
       this.#sweepTimer.schedule(
-        now + (signal || timeoutMs < maxFirstSweepDelayMs ? sweepIntervalMs : maxFirstSweepDelayMs),
+        call.startTime + (signal || timeoutMs < maxFirstSweepDelayMs ? sweepIntervalMs : maxFirstSweepDelayMs),
       );
       this.#advanceQueue(queue);
-      this.#budget.addCall();
     });
   }
 
@@ -92,8 +80,6 @@ export class Dispatcher {
     this.#isClosed = true;
     for (const [call, queue] of this.#calls) this.#interrupt(call, queue, closedReason);
     this.#sweepTimer.cancel();
-    this.#search.close();
-    this.#budget.close();
     this.#pool.close(createFailure(closedReason));
   }
 
@@ -115,7 +101,7 @@ export class Dispatcher {
 
   /** Sends whatever the invariants of `queue` allow, or makes it wait for its retry time or a leader. */
   #advanceQueue(queue: CallQueue): void {
-    if (this.#isClosed || queue.retryTimer || queue.isThrottled) return;
+    if (this.#isClosed || queue.retryTimer) return;
     for (let next = queue.getNextCall(); next; next = queue.getNextCall()) {
       if (queue.retryTime > 0 && queue.retryTime > performance.now()) {
         this.#delayQueue(queue);
@@ -123,17 +109,21 @@ export class Dispatcher {
       }
       const { call, precedingCommitIds } = next;
       const partition = this.routes.findPartition(call.target.hash);
-      const connection = partition.leader && this.#pool.getConnection(partition.leader, call.trafficClass);
-      if (queue.inFlightCount > 0 && connection !== queue.connection) return;
-      if (!connection) {
-        partition.leader = undefined;
-        this.#search.addCall(partition, call);
+      if (partition.sendAllowance === 0) {
+        partition.waitingQueues.add(queue);
         return;
       }
-      if (call.needsRetryToken && !(this.#hasRetryTime(call, performance.now()) && this.#budget.takeToken(queue)))
-        return;
-      this.#startAttempt(call, queue, connection, precedingCommitIds);
+      const connection = this.#pool.getConnection(partition.leader, call.trafficClass);
+      if (queue.inFlightCount > 0 && connection !== queue.connection) return;
+      partition.sendAllowance--;
+      this.#startAttempt(call, queue, connection, precedingCommitIds, partition.failureCount > 0);
     }
+  }
+
+  #resumeQueues({ waitingQueues }: Partition): void {
+    const queues = [...waitingQueues];
+    waitingQueues.clear();
+    for (const queue of queues) this.#advanceQueue(queue);
   }
 
   #delayQueue(queue: CallQueue): void {
@@ -145,108 +135,97 @@ export class Dispatcher {
     queue.retryTimer = setTimeout(endDelay, queue.retryTime - performance.now() + 1).unref();
   }
 
-  #startAttempt(call: Call, queue: CallQueue, connection: Connection, precedingCommitIds: string[]): void {
-    const attempt: Attempt = connection.startAttempt(
-      call.operation,
-      precedingCommitIds,
-      (response) => {
-        call.attempt = undefined;
-        queue.inFlightCount--;
-        if (response.error) {
-          this.#handleFailure(call, queue, connection.address, response.error);
-        } else {
-          this.#finish(call, queue, response);
-          this.#budget.addSuccess(call.lastFailure);
-        }
-      },
-      (failure) => {
-        this.#abandonAttempt(call, queue, attempt);
-        this.#handleFailure(call, queue, connection.address, failure);
-      },
-    );
+  #startAttempt(
+    call: Call,
+    queue: CallQueue,
+    connection: Connection,
+    precedingCommitIds: string[],
+    isLeaderUnconfirmed: boolean,
+  ): void {
+    const handleResponse = (response: pb.Response) => {
+      this.#reportResult(call, connection.address, response.error, isLeaderUnconfirmed);
+      call.attempt = undefined;
+      queue.inFlightCount--;
+      if (response.error) this.#handleFailure(call, queue, response.error, true);
+      else this.#finish(call, queue, response);
+    };
+    const handleClose = (failure: pb.Error) => {
+      this.#reportResult(call, connection.address, failure, isLeaderUnconfirmed);
+      this.#abandonAttempt(call, queue, attempt);
+      // A revoked token ends a connection without saying what became of its requests.
+      const reason = attempt.isSent ? createFailure(failure.message) : failure;
+      this.#handleFailure(call, queue, reason, attempt.isSent);
+    };
+    const attempt = connection.startAttempt(call, precedingCommitIds, handleResponse, handleClose);
     call.attempt = attempt;
-    call.attemptCount++;
-    call.needsRetryToken = false;
     queue.recordAttempt(connection);
+  }
+
+  #reportResult({ target }: Call, address: string, failure: pb.Error | undefined, isLeaderUnconfirmed: boolean): void {
+    if (failure && isLeaderFailure(failure)) this.#failover.reportFailure(target.hash, address, failure);
+    else if (isLeaderUnconfirmed) this.#failover.reportResponse(this.routes.findPartition(target.hash), address);
   }
 
   #abandonAttempt(call: Call, queue: CallQueue, attempt: Attempt): void {
     attempt.connection.cancelAttempt(attempt);
     call.attempt = undefined;
     queue.inFlightCount--;
-    if (attempt.isSent) this.#markOutcomeUnknown(call);
+    if (attempt.isSent && call.commitId !== undefined) call.isOutcomeUnknown = true;
   }
 
-  #retryQueue(queue: CallQueue): void {
-    queue.recordRefusal();
-    this.#advanceQueue(queue);
-  }
-
-  #markOutcomeUnknown(call: Call): void {
-    if (call.commitId === undefined) return;
-    call.isOutcomeUnknown = true;
-    // A node cannot tell when an ID without a creation time has left the deduplication window.
-    if (!hasCreationTime(call.commitId)) call.deadline = Math.min(call.deadline, performance.now() + maxUndatedRetryMs);
-  }
-
-  #handleFailure(call: Call, queue: CallQueue, address: string, failure: pb.Error): void {
-    const isOutOfOrder = failure.code === pb.ErrorCode.ERROR_CODE_OUT_OF_ORDER;
+  #handleFailure(call: Call, queue: CallQueue, failure: pb.Error, isSent: boolean): void {
+    const { code } = failure;
+    const isOutOfOrder = code === pb.ErrorCode.ERROR_CODE_OUT_OF_ORDER;
+    if (code === pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN && call.commitId !== undefined) call.isOutcomeUnknown = true;
     if (isOutOfOrder && queue.lastFailure && isBackpressure(queue.lastFailure)) {
       this.#handleBackpressure(call, queue, queue.lastFailure);
     } else if (isBackpressure(failure)) {
       this.#handleBackpressure(call, queue, failure);
-    } else if (isOutOfOrder || (failure.code === pb.ErrorCode.ERROR_CODE_TOO_LARGE && call.removeSizeLimit())) {
-      this.#retryQueue(queue);
+    } else if (isOutOfOrder || (code === pb.ErrorCode.ERROR_CODE_TOO_LARGE && call.removeSizeLimit())) {
+      queue.recordRefusal();
+      this.#advanceQueue(queue);
+    } else if (!isLeaderFailure(failure)) {
+      this.#finish(call, queue, undefined, call.createError(failure));
+    } else if (code === pb.ErrorCode.ERROR_CODE_NOT_LEADER || !isSent) {
+      this.#retryCall(call, queue, failure, 0);
     } else {
-      if (failure.code === pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN) this.#markOutcomeUnknown(call);
-      if (isLeaderFailure(failure) && !failure.isExpired) this.#handleLeaderFailure(call, queue, address, failure);
-      else this.#finish(call, queue, undefined, call.createError(failure));
+      // The first failure has no delay. The later ones are for a request that fails while others succeed.
+      call.failureCount++;
+      this.#retryCall(call, queue, failure, getBackoffMs(call.failureCount - 1));
     }
-  }
-
-  #handleLeaderFailure(call: Call, queue: CallQueue, address: string, failure: pb.Error): void {
-    if (failure.route) this.routes.applyRoute(failure.route);
-    const partition = this.routes.findPartition(call.target.hash);
-    if (partition.leader === address) partition.leader = undefined;
-    queue.retryTime = queue.recordFailure(call, failure);
-    this.#retryQueue(queue);
   }
 
   #handleBackpressure(call: Call, queue: CallQueue, failure: pb.Error): void {
-    this.#budget.addRefusal(failure);
-    const retryTime = queue.recordFailure(call, failure);
-    const failsAtOnce =
-      !call.isOutcomeUnknown && (isOverload(failure) ? this.#budget.isShedding : this.options.failOnBufferFull);
-    if (failsAtOnce && isOverload(failure)) {
-      this.#shedQueue(queue, failure);
-    } else if (failsAtOnce || !this.#hasRetryTime(call, retryTime)) {
-      this.#finish(call, queue, undefined, call.createError(failure));
-    } else {
-      call.needsRetryToken = true;
-      queue.retryTime = retryTime;
-      this.#retryQueue(queue);
-    }
+    call.failureCount++;
+    queue.lastFailure = failure;
+    const delayMs = Math.max(getBackoffMs(call.failureCount), addJitter(failure.retryAfterMs));
+    const isFinal =
+      (this.options.failOnBufferFull === true && failure.code === pb.ErrorCode.ERROR_CODE_BUFFER_FULL) ||
+      call.deadline - performance.now() < delayMs + minAttemptDurationMs;
+    if (isFinal && !call.isOutcomeUnknown) this.#finish(call, queue, undefined, call.createError(failure));
+    else this.#retryCall(call, queue, failure, delayMs);
   }
 
-  #hasRetryTime(call: Call, retryTime: number): boolean {
-    return call.isOutcomeUnknown || retryTime + minAttemptDurationMs < call.deadline;
-  }
-
-  #shedQueue(queue: CallQueue, failure: pb.Error): void {
-    for (const call of queue.getUnsentCalls()) this.#finish(call, queue, undefined, call.createError(failure));
+  #retryCall(call: Call, queue: CallQueue, failure: pb.Error, delayMs: number): void {
+    call.lastFailure = failure;
+    queue.lastFailure = failure;
+    queue.retryTime = Math.max(queue.retryTime, performance.now() + delayMs);
+    queue.recordRefusal();
+    this.#advanceQueue(queue);
   }
 
   #interrupt(call: Call, queue: CallQueue, reason: string): void {
-    call.lastFailure ??= queue.lastFailure;
+    const partition = this.routes.findPartition(call.target.hash);
+    call.lastFailure = partition.lastFailure ?? call.lastFailure ?? queue.lastFailure;
     if (call.attempt) {
       call.lastFailure = createFailure(`no response from ${call.attempt.connection.address}`);
       this.#abandonAttempt(call, queue, call.attempt);
     }
     this.#finish(call, queue, undefined, call.createInterruptionError(reason));
+    if (queue.isEmpty) partition.waitingQueues.delete(queue);
   }
 
   #finish(call: Call, queue: CallQueue, response: pb.Response | undefined, error?: QcommitError): void {
-    call.isFinished = true;
     call.response = response;
     this.#calls.delete(call);
     if (this.#calls.size === 0) this.#sweepTimer.unref();
@@ -263,53 +242,53 @@ export class Dispatcher {
     }
   }
 
-  /** Enforces deadlines and signals, and detects stalls. */
+  /** Enforces deadlines and signals, and detects overdue attempts and dead connections. */
   #sweep(): void {
     const now = performance.now();
     this.#pool.checkLiveness(now);
     for (const [call, queue] of this.#calls) {
       if (call.signal?.aborted) this.#interrupt(call, queue, "the request was aborted");
       else if (now >= call.deadline) this.#interrupt(call, queue, "the request timed out");
-      else if (call.attempt) this.#checkStall(call, queue, call.attempt, now);
+      else this.#checkProgress(call, now);
     }
     if (this.#calls.size > 0 || this.#pool.hasPendingIo) this.#sweepTimer.schedule(performance.now() + sweepIntervalMs);
     if (this.#calls.size === 0) this.#sweepTimer.unref();
   }
 
-  /** Moves a stalled call only if another node has proved to be the leader, and otherwise searches for one. */
-  #checkStall(call: Call, queue: CallQueue, attempt: Attempt, now: number): void {
-    const { connection } = attempt;
-    const isSmall = call.trafficClass === "smallWrites";
-    const pingIntervalMs = this.#pool.pingInterval.getIntervalMs(now);
-    const maxAgeMs = Math.max(stallTimeoutMs, 2 * pingIntervalMs);
-    const isSilent = connection.isSilent(now, pingIntervalMs);
-    const isLate = isSmall && call.commitId !== undefined && now - attempt.startTime > maxAgeMs;
-    if ((!isSilent && !isLate) || this.#moveAttempt(call, queue)) return;
+  #checkProgress(call: Call, now: number): void {
+    if (call.attempt && !call.isOverdue(now)) return;
     const partition = this.routes.findPartition(call.target.hash);
-    if (isSilent && isSmall) partition.leader = undefined;
-    if (isSilent || now - partition.confirmationTime > probeSuppressionMs) this.#search.addCall(partition, call);
+    if (partition.leader === "") void this.#loader.refreshRoutes();
+    const address = call.attempt?.connection.address;
+    if (address === undefined) return;
+    if (partition.leader === address || partition.isLeaderGuessed)
+      this.#failover.watchFollowers(partition, address, now);
+    else this.#moveOverdueCalls(partition, now);
   }
 
-  /** Continues `call` after a search. If it has stalled at a former leader, all calls of its partition move. */
-  #resendCall(call: Call): void {
-    const queue = this.#calls.get(call);
-    if (!queue) return;
-    if (!this.#moveAttempt(call, queue)) {
-      this.#advanceQueue(queue);
-      return;
-    }
-    const partition = this.routes.findPartition(call.target.hash);
-    for (const [otherCall, otherQueue] of this.#calls) {
-      if (this.routes.findPartition(otherCall.target.hash) === partition) this.#moveAttempt(otherCall, otherQueue);
+  #handleAnnouncement(address: string, route: pb.Route): void {
+    this.routes.applyRoutes([route]);
+    if (!route.isSenderLeading) return;
+    for (const partition of this.routes.findPartitions(route)) {
+      this.#failover.confirmLeader(partition, address);
+      this.#moveOverdueCalls(partition, performance.now());
     }
   }
 
-  /** Resends `call` and returns true if its attempt is in flight to another node than the known leader. */
-  #moveAttempt(call: Call, queue: CallQueue): boolean {
-    const { leader } = this.routes.findPartition(call.target.hash);
-    if (!call.attempt || leader === undefined || leader === call.attempt.connection.address) return false;
-    this.#abandonAttempt(call, queue, call.attempt);
-    this.#retryQueue(queue);
-    return true;
+  /**
+   * Sends the attempts at former leaders to the confirmed leader, if one of them is overdue. Until then the former
+   * leader may still answer, as after a planned transfer, which leaves no outcome unknown.
+   */
+  #moveOverdueCalls({ firstHash, lastHash, leader }: Partition, now: number): void {
+    const attempts: [Attempt, CallQueue][] = [];
+    for (const [{ attempt, target }, queue] of this.#calls) {
+      const isInPartition = target.hash >= firstHash && target.hash <= lastHash;
+      if (attempt && isInPartition && attempt.connection.address !== leader) attempts.push([attempt, queue]);
+    }
+    if (!attempts.some(([{ call }]) => call.isOverdue(now))) return;
+    for (const [attempt, queue] of attempts) {
+      this.#abandonAttempt(attempt.call, queue, attempt);
+      this.#retryCall(attempt.call, queue, createFailure(`no response from ${attempt.connection.address}`), 0);
+    }
   }
 }

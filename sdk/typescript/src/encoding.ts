@@ -15,11 +15,19 @@ export function estimateSize({ commit }: pb.Operation): number {
   return size;
 }
 
-export function encodeHello(token: string, requestsRoutes: boolean, gatewaySeed = 0): Buffer {
+export function encodeHello(token: string, requestsRoutes: boolean, gatewaySeed = 0, clusterId = 0n): Buffer {
   const writer = new FieldWriter(Buffer.alloc(frameHeaderSize), frameHeaderSize);
   writer.writeBytes(1, token);
   writer.writeInteger(2, Number(requestsRoutes));
   writer.writeInteger(3, gatewaySeed);
+  writer.writeFixed64(5, clusterId);
+  return finishFrame(writer);
+}
+
+/** Encodes a RequestBatch without requests. */
+export function encodeWatches(watches: pb.WatchedRoutes): Buffer {
+  const writer = new FieldWriter(Buffer.alloc(frameHeaderSize), frameHeaderSize);
+  writer.writeMessage(3, watches, writeRoutes);
   return finishFrame(writer);
 }
 
@@ -35,7 +43,7 @@ function finishFrame({ buffer, offset }: FieldWriter): Buffer {
   return buffer.subarray(0, offset);
 }
 
-function writeRequest(writer: FieldWriter, { id, operation, precedingCommitIds }: pb.Request): void {
+function writeRequest(writer: FieldWriter, { id, operation, precedingCommitIds, timeoutMs, age }: pb.Request): void {
   writer.writeInteger(1, id);
   writer.writeMessage(2, operation.commit, writeCommit);
   writer.writeMessage(3, operation.delete, writeDelete);
@@ -44,6 +52,24 @@ function writeRequest(writer: FieldWriter, { id, operation, precedingCommitIds }
   writer.writeMessage(6, operation.listPartition, writeListPartition);
   writer.writeMessage(7, operation.flushPartition, writeFlushPartition);
   for (const commitId of precedingCommitIds) writer.writeBytes(8, commitId);
+  writer.writeInteger(9, timeoutMs);
+  writer.writeMessage(10, age, writeAge);
+}
+
+function writeAge(writer: FieldWriter, age: pb.WriteAge): void {
+  writer.writeInteger(1, age.callMs);
+  writer.writeInteger(2, age.connectionMs);
+}
+
+function writeRoutes(writer: FieldWriter, { routes, hasGateways }: pb.WatchedRoutes): void {
+  for (const route of routes) writer.writeMessage(1, route, writeRoute);
+  writer.writeInteger(2, Number(hasGateways));
+}
+
+function writeRoute(writer: FieldWriter, route: pb.WatchedRoute): void {
+  writer.writeFixed64(1, route.firstHash);
+  writer.writeFixed64(2, route.lastHash);
+  for (const address of route.addresses) writer.writeBytes(3, address);
 }
 
 function writeCommit(writer: FieldWriter, request: pb.CommitRequest): void {

@@ -18,7 +18,7 @@ async function visitPartitions(dispatcher: Dispatcher, visit: (range: HashRange)
       const coveredHash = await visit({ firstHash, lastHash });
       if (coveredHash >= lastHash) return;
       // Without the new bounds, the rest of a split range would be visited sequentially.
-      await dispatcher.refreshRoutes(firstHash);
+      await dispatcher.refreshRoutes();
       await visitRange({ firstHash: coveredHash + 1n, lastHash });
     });
     await Promise.all(visits);
@@ -69,7 +69,7 @@ async function listAfterCursor(
     const share = (options.limit * Number(lastHash - firstHash)) / Number(maxHash);
     const limit = Math.min(Math.floor(share + 4 * Math.sqrt(share)) + 8, options.limit);
     const operation = { listPartition: { firstHash, prefix, afterSessionId, limit } };
-    const page = getResult(await dispatcher.execute(operation, { hash: firstHash, prefix }, options), "listPartition");
+    const page = getResult(await dispatcher.execute(operation, { hash: firstHash }, options), "listPartition");
     for (const { sessionId, version, updateTime } of page.sessions) {
       // The partition can be wider than the range that this visit covers.
       const hash = hashId(sessionId);

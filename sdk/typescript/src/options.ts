@@ -73,7 +73,6 @@ export const clientSchema: Schema<types.ClientOptions> = {
   maxInFlightCount: validatePositive,
   maxInFlightBytes: validatePositive,
   failOnBufferFull: validateBoolean,
-  waitOnOverload: validateBoolean,
 };
 
 export const requestSchema: Schema<types.RequestOptions> = {

@@ -1,4 +1,4 @@
-// The parts of sessions.proto that the SDK uses. A hash is a bigint, and every other integer is a number.
+// The parts of sessions.proto that the SDK uses. A hash or a cluster's ID is a bigint, and every other integer is a number.
 import type * as types from "./types.js";
 
 export enum ErrorCode {
@@ -59,6 +59,13 @@ export interface Request {
   readonly id: number;
   readonly operation: Operation;
   readonly precedingCommitIds: readonly string[];
+  readonly timeoutMs?: number;
+  readonly age?: WriteAge;
+}
+
+export interface WriteAge {
+  callMs: number;
+  connectionMs: number;
 }
 
 export interface ListPartitionResponse {
@@ -86,6 +93,7 @@ export interface ResponseBatch {
   responses: Response[];
   error?: Error;
   routes?: Routes;
+  announcedRoutes?: Route[];
 }
 
 export interface Error {
@@ -97,13 +105,24 @@ export interface Error {
   isExpired: boolean;
 }
 
-export interface Route {
+export interface WatchedRoute {
   firstHash: bigint;
   lastHash: bigint;
-  addresses: string[];
-  leaderAddress: string;
+  addresses: readonly string[];
 }
 
-export interface Routes {
+export interface Route extends WatchedRoute {
+  leaderAddress: string;
+  isSenderLeading: boolean;
+}
+
+export interface WatchedRoutes {
+  routes: readonly WatchedRoute[];
+  hasGateways: boolean;
+}
+
+export interface Routes extends WatchedRoutes {
   routes: Route[];
+  clusterId: bigint;
+  originId: bigint;
 }

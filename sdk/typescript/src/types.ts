@@ -16,8 +16,6 @@ export interface ClientOptions {
   maxInFlightBytes?: number;
   /** Reports the cluster's `buffer_full` at once instead of retrying until the timeout. */
   failOnBufferFull?: boolean;
-  /** Retries until the timeout, instead of failing with `UnavailableError` after a second of overload. */
-  waitOnOverload?: boolean;
 }
 
 /** The options of every request. */

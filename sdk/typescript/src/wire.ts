@@ -12,17 +12,17 @@ export function createFailure(message: string, code = pb.ErrorCode.ERROR_CODE_UN
   return { code, message, retryAfterMs: 0, currentVersion: 0, route: undefined, isExpired: false };
 }
 
-/** Reports whether another node, or a later attempt, may serve the request. */
-export function isLeaderFailure({ code }: pb.Error): boolean {
+/** Reports whether another replica should be tried. */
+export function isLeaderFailure(failure: pb.Error): boolean {
   return (
-    code === pb.ErrorCode.ERROR_CODE_NOT_LEADER ||
-    code === pb.ErrorCode.ERROR_CODE_UNAVAILABLE ||
-    code === pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN
+    failure.code === pb.ErrorCode.ERROR_CODE_NOT_LEADER ||
+    (failure.code === pb.ErrorCode.ERROR_CODE_UNAVAILABLE && !isOverload(failure)) ||
+    (failure.code === pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN && !failure.isExpired)
   );
 }
 
 /** Reports whether a node refused the request, without effect, because it has too much work. */
-export function isOverload({ code, retryAfterMs }: pb.Error): boolean {
+function isOverload({ code, retryAfterMs }: pb.Error): boolean {
   return code === pb.ErrorCode.ERROR_CODE_UNAVAILABLE && retryAfterMs > 0;
 }
 

@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { QcommitClient } from "../src/index.js";
+import { InvalidArgumentError, QcommitClient } from "../src/index.js";
 import { QcommitSaver } from "../src/langgraph.js";
 import { QcommitSession } from "../src/openai-agents.js";
 import { decodeMessages, useCluster } from "./cluster.js";
@@ -63,4 +63,10 @@ test.each<[string, (client: QcommitClient) => unknown]>([
     message: expect.stringContaining(message) as string,
   });
   expect(decodeMessages(await client.read("a"))).toEqual(["a"]);
+});
+
+test("refuses a token with a control character without printing it", async () => {
+  await expect(QcommitClient.connect({ endpoints: ["127.0.0.1:1"], token: "secret\nsecret" })).rejects.toThrow(
+    new InvalidArgumentError("token contains a character other than printable ASCII"),
+  );
 });

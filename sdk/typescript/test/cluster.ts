@@ -66,8 +66,8 @@ export class TestCluster {
   /** Returns the node that leads the first partition. */
   async findLeader(): Promise<ClusterNode> {
     const getLeader = async () => {
-      const pool = new ConnectionPool(new Dialer({ endpoints: this.endpoints }));
-      const result = await pool.loadRoutes(this.endpoints, 1000);
+      const pool = new ConnectionPool(new Dialer({ endpoints: this.endpoints }), vi.fn());
+      const result = await pool.loadRoutes(this.endpoints, 1000, () => undefined);
       pool.close(createFailure("the pool is closed"));
       return !Array.isArray(result) && this.nodes.find((node) => node.grpc_address === result.routes[0]?.leaderAddress);
     };

@@ -1,7 +1,7 @@
 // Compares the SDK's codec with the one that is generated from sessions.proto.
 import { expect, test } from "vitest";
 import { decodeBatch } from "../src/decoding.js";
-import { encodeBatch, encodeHello } from "../src/encoding.js";
+import { encodeBatch, encodeHello, encodeWatches } from "../src/encoding.js";
 import { frameHeaderSize, FrameReader, magic } from "../src/frames.js";
 import * as pb from "../src/protocol.js";
 import { convertMessages } from "../src/validation.js";
@@ -19,7 +19,7 @@ function getFrameMessage(frame: Buffer): Buffer {
 /** Converts a value of the generated codec to the SDK's types. */
 function convertValue(value: unknown, name = ""): unknown {
   if (name.endsWith("Time")) return new Date(Number(value) / 1000);
-  if (typeof value === "bigint") return name.endsWith("Hash") ? value : Number(value);
+  if (typeof value === "bigint") return /(Hash|clusterId|originId)$/.test(name) ? value : Number(value);
   if (value instanceof Uint8Array) return Buffer.from(value);
   if (Array.isArray(value)) return value.map((element) => convertValue(element));
   if (typeof value !== "object" || value === null) return value;
@@ -35,7 +35,7 @@ function createResponseBatch(integer: number): generated.ResponseBatch {
   const version = BigInt(integer);
   const indexes = { version, firstIndex: version + 1n, nextIndex: version + 2n };
   const updateTime = 1_799_000_000_123_456n;
-  const route = { firstHash, lastHash, addresses: ["a:1", "b:2"], leaderAddress: "b:2" };
+  const route = { firstHash, lastHash, addresses: ["a:1", "b:2"], leaderAddress: "b:2", isSenderLeading: integer > 0 };
   const code = generated.ErrorCode.ERROR_CODE_NOT_LEADER;
   const error = {
     code,
@@ -57,7 +57,8 @@ function createResponseBatch(integer: number): generated.ResponseBatch {
     { error },
   ];
   const responses = results.map((result) => ({ id: version, ...result }) as generated.Response);
-  return { responses, replicaAcks: [], error, routes: { routes: [route], hasGateways: false } };
+  const routes = { routes: [route], hasGateways: integer > 0, clusterId: firstHash, originId: lastHash };
+  return { responses, replicaAcks: [], error, routes, announcedRoutes: [route] };
 }
 
 test("has the error codes of sessions.proto", () => {
@@ -65,8 +66,20 @@ test("has the error codes of sessions.proto", () => {
 });
 
 test("encodes a Hello", () => {
-  const hello = { token: "t".repeat(200), requestsRoutes: true, gatewaySeed: 2 ** 32 - 1, tokenName: "" };
-  expect(generated.Hello.decode(getFrameMessage(encodeHello(hello.token, true, hello.gatewaySeed)))).toEqual(hello);
+  const hello = {
+    token: "t".repeat(200),
+    requestsRoutes: true,
+    gatewaySeed: 2 ** 32 - 1,
+    tokenName: "",
+    clusterId: lastHash,
+  };
+  const frame = encodeHello(hello.token, true, hello.gatewaySeed, hello.clusterId);
+  expect(generated.Hello.decode(getFrameMessage(frame))).toEqual(hello);
+});
+
+test("encodes watched routes", () => {
+  const watchedRoutes = { routes: [{ firstHash, lastHash, addresses: ["a:1", "b:2"] }], hasGateways: true };
+  expect(generated.RequestBatch.decode(getFrameMessage(encodeWatches(watchedRoutes)))).toMatchObject({ watchedRoutes });
 });
 
 test.each(integers)("encodes every operation with integers from %i", (id) => {
@@ -106,13 +119,12 @@ test.each(integers)("decodes every result with integers from %i, and skips unkno
   // Field 100 has each wire type.
   const writer = generated.ResponseBatch.encode(batch).uint32(800).uint64(lastHash).uint32(801).fixed64(1n);
   const message = writer.uint32(802).string("unknown").uint32(805).fixed32(1).finish();
-  const routes = { routes: batch.routes?.routes };
-  expect(decodeBatch(Buffer.from(message))).toEqual(convertValue({ ...batch, routes, replicaAcks: undefined }));
+  expect(decodeBatch(Buffer.from(message))).toEqual(convertValue({ ...batch, replicaAcks: undefined }));
 });
 
 test("refuses every truncation of a response", () => {
   for (const response of createResponseBatch(2 ** 32).responses) {
-    const batch = { responses: [response], replicaAcks: [], error: undefined, routes: undefined };
+    const batch = { responses: [response], replicaAcks: [], error: undefined, routes: undefined, announcedRoutes: [] };
     const message = Buffer.from(generated.ResponseBatch.encode(batch).finish());
     for (let size = 1; size < message.length; size++) {
       expect(() => decodeBatch(message.subarray(0, size))).toThrow(RangeError);

@@ -23,7 +23,6 @@ from ._validation import (
     check_text,
     check_timeout,
     check_unsigned,
-    create_type_error,
     parse_endpoints,
 )
 from .v1 import sessions_pb2 as pb
@@ -41,7 +40,6 @@ class AsyncClient:
 
     `endpoints` holds the "host:port" of some nodes, as a sequence or separated by commas; the others
     are discovered. `timeout` bounds a request with its retries, in seconds. Connections open on first use.
-    With `wait_on_overload`, a request waits until its timeout even under sustained overload.
     """
 
     def __init__(
@@ -51,12 +49,9 @@ class AsyncClient:
         token: str | None = None,
         tls: TLSConfig | None = None,
         timeout: float = DEFAULT_TIMEOUT,
-        wait_on_overload: bool = False,
     ) -> None:
-        if not isinstance(wait_on_overload, bool):
-            raise create_type_error("wait_on_overload", wait_on_overload, "bool")
         addresses, credentials = parse_endpoints(endpoints), Credentials(token, tls)
-        dispatchers = DispatcherPool(lambda loop: Dispatcher(loop, addresses, credentials, wait_on_overload))
+        dispatchers = DispatcherPool(lambda loop: Dispatcher(loop, addresses, credentials))
         self._executor = Executor(dispatchers)
         self._timeout = check_timeout(timeout, ValueError)
 

@@ -61,11 +61,8 @@ class Client:
         token: str | None = None,
         tls: TLSConfig | None = None,
         timeout: float = DEFAULT_TIMEOUT,
-        wait_on_overload: bool = False,
     ) -> None:
-        self._async_client = AsyncClient(
-            endpoints, token=token, tls=tls, timeout=timeout, wait_on_overload=wait_on_overload
-        )
+        self._async_client = AsyncClient(endpoints, token=token, tls=tls, timeout=timeout)
         self._inline_client = copy.copy(self._async_client)
         self._inline_client._executor = BlockingExecutor(self._async_client._executor.dispatchers)
 

@@ -1,6 +1,7 @@
 """One request with all its attempts, and the rules that decide its outcome."""
 
 import enum
+import math
 import os
 import random
 import time
@@ -17,9 +18,25 @@ if TYPE_CHECKING:
 
 # The largest commit or page on a stream of the class SMALL.
 MAX_SMALL_SIZE = 64 << 10
-_MIN_RETRY_DELAY = 0.002
-_MAX_RETRY_DELAY = 0.1
-_MAX_BACKPRESSURE_RETRY_DELAY = 1.0
+# Below the time in which followers replace a silent leader, so that the route watches are there before that.
+OVERDUE_DELAY = 0.1
+_MIN_BACKOFF = 0.05
+_MAX_BACKOFF = 1.0
+_MAX_FIELD_SECONDS = (2**32 - 1) // 1000
+
+
+def get_backoff(failure_count: int) -> float:
+    """Return the delay after `failure_count` consecutive failures, which is 0 for none."""
+    return add_jitter(min(_MIN_BACKOFF * (1 << min(failure_count - 1, 10)), _MAX_BACKOFF)) if failure_count else 0.0
+
+
+def add_jitter(delay: float) -> float:
+    return delay * random.uniform(1, 1.25)
+
+
+def _convert_to_milliseconds(seconds: float) -> int:
+    """Round up, and return at least 1, because the protocol takes 0 for an absent value."""
+    return math.ceil(min(seconds, _MAX_FIELD_SECONDS) * 1000) if seconds > 0 else 1
 
 
 def generate_commit_id() -> str:
@@ -60,20 +77,21 @@ class Call:
     """A commit has `messages`, and its `request` holds only its options, so that a plain one needs none."""
 
     __slots__ = (
-        "attempt_count",
         "attempt_id",
         "attempt_time",
         "callback",
         "commit_id",
         "deadline",
+        "failure_count",
+        "first_send_time",
         "future",
         "has_caller_commit_id",
+        "is_leader_unconfirmed",
         "is_outcome_unknown",
         "is_pending",
         "is_write",
         "last_error",
         "messages",
-        "needs_retry_token",
         "preceding_commit_ids",
         "queue_key",
         "request",
@@ -81,15 +99,20 @@ class Call:
         "session_hash",
         "session_id",
         "size",
+        "start_time",
         "stream",
         "stream_class",
         "timeout",
     )
 
     future: ResponseFuture
+    # When the first attempt that may have taken effect was sent. It needs `has_caller_commit_id`.
+    first_send_time: float
     # These describe the last attempt. `attempt_id` is 0 unless it is in flight.
     stream: "Stream"
     callback: Callable[["Call", pb.Response], None]
+    # True if the partition had had no response since a failure.
+    is_leader_unconfirmed: bool
 
     def __init__(
         self,
@@ -115,25 +138,32 @@ class Call:
         # Calls with equal keys take effect in call order.
         self.queue_key = session_id if is_write else object()
         self.preceding_commit_ids: Sequence[str] = ()
-        self.attempt_time = time.monotonic()
+        self.start_time = self.attempt_time = time.monotonic()
         self.deadline = self.attempt_time + timeout
-        self.attempt_count = 0
+        # Determines the backoff. It omits redirects and unsent attempts.
+        self.failure_count = 0
         self.attempt_id = 0
         # Holds a success until it can complete in call order.
         self.response: pb.Response | None = None
         self.last_error: pb.Error | None = None
         # Set once an attempt of a write has ended without a definite result.
         self.is_outcome_unknown = False
-        # True from a refusal by backpressure until the retry.
-        self.needs_retry_token = False
         # True from the submission until the completion.
         self.is_pending = False
 
-    def fill_request(self, request: pb.Request) -> None:
+    def fill_request(self, request: pb.Request, now: float) -> None:
         """Write the current attempt into an element of a batch."""
         request.id = self.attempt_id
+        request.timeout_ms = _convert_to_milliseconds(self.deadline - now)
         if self.request is not None:
             request.MergeFrom(self.request)
+            if wait := self.get_wait_duration():
+                request.read.wait_ms = _convert_to_milliseconds(wait - (now - self.start_time))
+        if self.has_caller_commit_id:
+            if not self.is_outcome_unknown:
+                self.first_send_time = now
+            request.age.call_ms = int((now - self.first_send_time) * 1000)
+            request.age.connection_ms = int((now - self.stream.start_time) * 1000)
         if self.messages is not None:
             commit = request.commit
             commit.session_id = self.session_id
@@ -151,13 +181,12 @@ class Call:
         self.request.read.size_limit, self.stream_class = 0, StreamClass.LARGE_READS
         return True
 
-    def get_retry_delay(self, error: pb.Error) -> float:
-        """Back off exponentially, with jitter. The first retry after a leader change has no delay."""
-        if self.attempt_count == 1 and not is_backpressure(error):
-            return 0.0
-        limit = _MAX_BACKPRESSURE_RETRY_DELAY if is_backpressure(error) else _MAX_RETRY_DELAY
-        delay = min(_MIN_RETRY_DELAY * (1 << min(self.attempt_count, 10)), limit)
-        return max(delay, error.retry_after_ms / 1000) * random.uniform(1, 1.25)
+    def get_wait_duration(self) -> float:
+        """Return 0 unless the call is a long poll."""
+        return 0.0 if self.request is None else self.request.read.wait_ms / 1000
+
+    def is_overdue(self, now: float) -> bool:
+        return self.attempt_id != 0 and now - self.attempt_time > OVERDUE_DELAY
 
     def create_exception(self, error: pb.Error) -> QCommitError:
         """Return the exception for a call that ends with `error`."""

@@ -59,6 +59,8 @@ class Connection:
         self._tls: ssl.SSLObject | None = None
         self._tls_input, self._tls_output = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._input, self._output = bytearray(), bytearray()
+        # Set by every read, so that a large frame on a slow network does not count as silence.
+        self.has_new_input = False
         self._has_magic = False
         self._is_established = False
         self._is_closed = False
@@ -207,6 +209,7 @@ class Connection:
             return
         if not data:
             raise ConnectionError("the node closed the connection")
+        self.has_new_input = True
         if self._tls is None:
             self._input += data
         elif self._is_established:

@@ -4,48 +4,33 @@ import asyncio
 import time
 from collections.abc import Sequence
 
-from ._call import Call, StreamClass, generate_commit_ids
+from ._call import Call, add_jitter, generate_commit_ids, get_backoff
 from ._credentials import Credentials
-from ._errors import LEADER_ERROR_CODES, UnavailableError, create_unavailable_error, is_backpressure, is_overload
+from ._errors import UnavailableError, create_unavailable_error, is_backpressure, is_leader_error
+from ._failover import Failover
 from ._queue import CallQueue
-from ._retry_budget import RetryBudget
 from ._router import Partition, Router
 from ._stream import StreamPool
 from .v1 import sessions_pb2 as pb
 
 _SWEEP_INTERVAL = 0.025
-# The age of a small write at which the replicas are probed, unless a probe has recently confirmed the leader.
-_STALL_TIMEOUT = 0.2
-_CONFIRMATION_LIFETIME = 1.0
 # A rejected write is not retried this close to its deadline, because a timeout in flight would turn
 # a definite buffer_full into outcome_unknown.
 _MIN_ATTEMPT_DURATION = 0.05
-# A node cannot tell when a caller's commit ID has left the deduplication window, so retries after
-# an unknown outcome end within this many seconds, whatever the timeout.
-_MAX_UNKNOWN_RETRY_DURATION = 30.0
 CLOSED_MESSAGE = "the client is closed"
 
 
 class Dispatcher:
     """All methods run on `loop`."""
 
-    def __init__(
-        self,
-        loop: asyncio.AbstractEventLoop,
-        endpoints: Sequence[str],
-        credentials: Credentials,
-        wait_on_overload: bool,
-    ) -> None:
+    def __init__(self, loop: asyncio.AbstractEventLoop, endpoints: Sequence[str], credentials: Credentials) -> None:
         self.loop = loop
-        self._pool = StreamPool(loop, credentials)
-        self.router = Router(endpoints, self._pool, self._handle_route_update, self._fail_parked_calls)
-        shed_queue = None if wait_on_overload else self._shed_queue
-        self._budget = RetryBudget(loop, self._count_calls, self._advance_queue, shed_queue)
+        self._pool = StreamPool(loop, credentials, self._handle_announcement)
+        self.router = Router(endpoints, self._pool, self._resume_queues, self._fail_waiting_calls)
+        self._failover = Failover(self.router, self._pool, self._resume_queues)
         # The incomplete calls by their `queue_key`. A call needs no queue while it is the only one with
         # its key, and its first attempt is in flight.
         self._queues: dict[object, Call | CallQueue] = {}
-        # The queues that wait for a leader.
-        self._parked_queues: dict[CallQueue, None] = {}
         self._commit_ids = generate_commit_ids()
         # None while there is no call, so that an idle client never wakes up.
         self._sweep_timer: asyncio.TimerHandle | None = None
@@ -73,9 +58,10 @@ class Dispatcher:
             self._commit_ids = generate_commit_ids()
         if call.is_write and not call.commit_id:
             call.commit_id = next(self._commit_ids)
-        key, leader = call.queue_key, self.router.find_partition(call.session_hash).leader
-        if key not in self._queues and (stream := self._pool.get_stream(leader, call.stream_class)):
-            self._queues[key] = call
+        key, partition = call.queue_key, self.router.find_partition(call.session_hash)
+        if key not in self._queues and partition.leader and not partition.failure_count:
+            self._queues[key], call.is_leader_unconfirmed = call, False
+            stream = self._pool.get_stream(partition.leader, call.stream_class)
             stream.start_attempt(call, self._handle_response, is_idle)
         else:
             queue = self._get_queue(key)
@@ -83,7 +69,6 @@ class Dispatcher:
             self._advance_queue(queue)
         if is_idle:
             self._sweep_timer = self.loop.call_later(_SWEEP_INTERVAL, self._sweep_calls)
-        self._budget.record_call()
 
     def cancel_call(self, call: Call) -> None:
         self._fail_call(call, create_unavailable_error("the request was canceled"))
@@ -122,12 +107,7 @@ class Dispatcher:
 
     def _advance_queue(self, queue: CallQueue) -> None:
         """Send whatever the queue's invariants allow, or make it wait for its retry time or a leader."""
-        if (
-            queue.is_scheduled
-            or queue in self._parked_queues
-            or queue in self._budget.waiting_queues
-            or self._is_closed
-        ):
+        if queue.is_scheduled or self._is_closed:
             return
         while call := queue.prepare_next_call():
             if queue.retry_time and (delay := queue.retry_time - time.monotonic()) > 0:
@@ -142,18 +122,17 @@ class Dispatcher:
         self._advance_queue(queue)
 
     def _send_call(self, queue: CallQueue, call: Call) -> bool:
-        leader = self.router.find_partition(call.session_hash).leader
-        stream = self._pool.get_stream(leader, call.stream_class) if leader else None
+        partition = self.router.find_partition(call.session_hash)
+        if not partition.send_allowance:
+            partition.waiting_queues[queue] = None
+            if not partition.leader:
+                self.router.refresh_routes()
+            return False
+        stream = self._pool.get_stream(partition.leader, call.stream_class)
         if queue.in_flight_count and stream is not queue.stream:
             return False
-        if stream is None:
-            self._parked_queues[queue] = None
-            self.router.probe_replicas(call)
-            return False
-        now = time.monotonic()
-        if call.needs_retry_token and not (_can_retry_at(call, now) and self._budget.take_token(queue)):
-            return False
-        call.attempt_time, call.needs_retry_token = now, False
+        partition.send_allowance -= 1
+        call.attempt_time, call.is_leader_unconfirmed = time.monotonic(), partition.failure_count > 0
         stream.start_attempt(call, self._handle_response)
         queue.record_attempt(call, stream)
         return True
@@ -164,19 +143,18 @@ class Dispatcher:
             if not call.future.done():
                 call.future.set_result(call.response)
 
-    def _count_calls(self) -> int:
-        return sum(1 if isinstance(entry, Call) else len(list(entry)) for entry in self._queues.values())
-
-    def _resume_queues(self) -> None:
-        queues, self._parked_queues = self._parked_queues, {}
+    def _resume_queues(self, partition: Partition) -> None:
+        queues, partition.waiting_queues = partition.waiting_queues, {}
         for queue in queues:
             self._advance_queue(queue)
 
-    def _fail_parked_calls(self, error: pb.Error) -> None:
-        for call in [call for queue in self._parked_queues for call in queue]:
+    def _fail_waiting_calls(self, partition: Partition, error: pb.Error) -> None:
+        for call in [call for queue in partition.waiting_queues for call in queue]:
             self._fail_call(call, error)
 
     def _handle_response(self, call: Call, response: pb.Response) -> None:
+        if call.is_leader_unconfirmed and not is_leader_error(response.error):
+            self._failover.report_response(self.router.find_partition(call.session_hash), call.stream.address)
         is_error = response.HasField("error")
         if not is_error and self._queues[call.queue_key] is call:
             call.is_pending = False
@@ -185,6 +163,8 @@ class Dispatcher:
                 call.future.set_result(response)
             return
         queue = self._get_queue(call.queue_key)
+        if is_error and is_leader_error(response.error):
+            self._failover.report_failure(call.session_hash, call.stream.address, response.error)
         queue.in_flight_count -= 1
         if is_error:
             self._handle_error(call, queue, response.error)
@@ -193,44 +173,45 @@ class Dispatcher:
             queue.record_success()
             self._complete_successes(queue)
             self._advance_queue(queue)
-            self._budget.record_success(call.last_error)
 
     def _handle_error(self, call: Call, queue: CallQueue, error: pb.Error) -> None:
         if error.code == pb.ERROR_CODE_OUT_OF_ORDER and queue.last_error and is_backpressure(queue.last_error):
             error = queue.last_error
         if error.code == pb.ERROR_CODE_OUTCOME_UNKNOWN and call.is_write:
             call.is_outcome_unknown = True
-            call.deadline = min(call.deadline, time.monotonic() + _MAX_UNKNOWN_RETRY_DURATION)
         if error.code == pb.ERROR_CODE_OUT_OF_ORDER or (error.required_size and call.remove_size_limit()):
             queue.record_refusal()
             self._advance_queue(queue)
         elif is_backpressure(error):
-            call.needs_retry_token = True
-            self._budget.record_refusal(error)
-            self._retry_call(call, queue, error)
-            if is_overload(error) and self._budget.is_shedding():
-                self._shed_queue(queue, error)
-        elif error.code in LEADER_ERROR_CODES and not error.is_expired:
-            self.router.report_failure(call.session_hash, call.stream.address, error)
-            self._retry_call(call, queue, error)
+            self._handle_backpressure(call, queue, error)
+        elif not is_leader_error(error):
+            self._fail_call(call, error)
+        elif error.code == pb.ERROR_CODE_NOT_LEADER or _is_unsent(call, error):
+            self._retry_call(call, queue, error, 0.0)
+        else:
+            # The first failure has no delay. The later ones are for a request that fails while others succeed.
+            call.failure_count += 1
+            self._retry_call(call, queue, error, get_backoff(call.failure_count - 1))
+
+    def _handle_backpressure(self, call: Call, queue: CallQueue, error: pb.Error) -> None:
+        call.failure_count += 1
+        queue.last_error = error
+        delay = max(get_backoff(call.failure_count), add_jitter(error.retry_after_ms / 1000))
+        if call.is_outcome_unknown or call.deadline - time.monotonic() >= delay + _MIN_ATTEMPT_DURATION:
+            self._retry_call(call, queue, error, delay)
         else:
             self._fail_call(call, error)
 
-    def _retry_call(self, call: Call, queue: CallQueue, error: pb.Error) -> None:
-        retry_time = max(queue.retry_time, time.monotonic() + call.get_retry_delay(error))
+    def _retry_call(self, call: Call, queue: CallQueue, error: pb.Error, delay: float) -> None:
         call.last_error = queue.last_error = error
+        queue.retry_time = max(queue.retry_time, time.monotonic() + delay)
         queue.record_refusal()
-        if is_backpressure(error) and not _can_retry_at(call, retry_time):
-            self._fail_call(call, error)
-            return
-        queue.retry_time = retry_time
         self._advance_queue(queue)
 
-    def _shed_queue(self, queue: CallQueue, error: pb.Error) -> None:
-        """Fail the calls that cannot have taken effect, once the last attempt in flight is refused."""
-        if not queue.in_flight_count:
-            for call in [call for call in queue if not call.is_outcome_unknown]:
-                self._fail_call(call, error)
+    def _abandon_attempt(self, call: Call, queue: CallQueue) -> None:
+        is_sent = call.stream.abandon_attempt(call)
+        call.is_outcome_unknown |= is_sent and call.is_write
+        queue.in_flight_count -= 1
 
     def _fail_call(self, call: Call, error: pb.Error) -> None:
         """Complete `call` at once unless it has a result. An error does not wait for earlier calls."""
@@ -238,9 +219,7 @@ class Dispatcher:
             return
         queue = self._get_queue(call.queue_key)
         if call.attempt_id:
-            is_sent = call.stream.abandon_attempt(call)
-            call.is_outcome_unknown |= is_sent and call.is_write
-            queue.in_flight_count -= 1
+            self._abandon_attempt(call, queue)
         self._remove_call(call)
         if not call.future.done():
             call.future.set_exception(call.create_exception(error))
@@ -255,65 +234,54 @@ class Dispatcher:
         queue = self._get_queue(call.queue_key)
         queue.remove_call(call)
         if queue.get_first_call() is None:
-            self._parked_queues.pop(queue, None)
-            self._budget.waiting_queues.pop(queue, None)
+            self.router.find_partition(call.session_hash).waiting_queues.pop(queue, None)
             self._remove_queue(call.queue_key)
 
     def _sweep_calls(self) -> None:
-        """Enforce deadlines and detect stalls. One periodic sweep replaces a timer per call."""
+        """Enforce deadlines, and detect overdue attempts. One periodic sweep replaces a timer per call."""
         self._sweep_timer = self.loop.call_later(_SWEEP_INTERVAL, self._sweep_calls)
         now = time.monotonic()
         self._pool.check_liveness(now)
         for call in self._list_calls():
+            partition = self.router.find_partition(call.session_hash)
             if now >= call.deadline and call.is_pending:
                 call.last_error = self._get_queue(call.queue_key).last_error or call.last_error
-                partition = self.router.find_partition(call.session_hash)
-                self._fail_call(call, call.create_timeout_error(None if partition.leader else partition.last_error))
-        for call in self._move_stalled_calls(now):
-            self._check_leader(call, now)
-        self._resume_queues()
+                self._fail_call(call, call.create_timeout_error(partition.last_error))
+            elif not partition.leader:
+                self.router.refresh_routes()
+            elif call.is_overdue(now):
+                if partition.leader == call.stream.address or partition.is_leader_guessed:
+                    self._failover.watch_followers(partition, call.stream.address, now)
+                else:
+                    self._move_overdue_calls(partition, now)
 
-    def _handle_route_update(self) -> None:
-        self._move_stalled_calls(time.monotonic())
-        self._resume_queues()
+    def _handle_announcement(self, address: str, route: pb.Route) -> None:
+        self.router.apply_routes([route])
+        if route.is_sender_leading:
+            for partition in self.router.find_partitions(route):
+                self._failover.confirm_leader(partition, address)
+                self._move_overdue_calls(partition, time.monotonic())
 
-    def _move_stalled_calls(self, now: float) -> list[Call]:
-        """Return the stalled calls that stay: unless another node proves to be the leader, theirs may only be slow."""
-        calls = self._list_calls()
-        timeout = max(_STALL_TIMEOUT, 2 * self._pool.ping_interval.get_seconds(now))
-        stalled_calls = [call for call in calls if _is_stalled(call, now, timeout)]
-        former_leaders = {
-            (partition, address)
-            for partition, address in map(self._get_destination, stalled_calls)
-            if partition.leader not in ("", address)
-        }
-        if former_leaders:
-            for call in calls:
-                if call.attempt_id and self._get_destination(call) in former_leaders:
-                    call.stream.fail_attempt(call, _create_stall_error(call))
-        return [call for call in stalled_calls if _is_stalled(call, now, timeout)]
+    def _move_overdue_calls(self, partition: Partition, now: float) -> None:
+        """Send the attempts at former leaders to the confirmed leader, if one of them is overdue.
 
-    def _get_destination(self, call: Call) -> tuple[Partition, str]:
-        return self.router.find_partition(call.session_hash), call.stream.address
-
-    def _check_leader(self, call: Call, now: float) -> None:
-        is_silent = call.stream.is_silent(now)
-        if is_silent and call.stream_class is StreamClass.SMALL:
-            self.router.report_failure(call.session_hash, call.stream.address, _create_stall_error(call))
-        if is_silent or now - self.router.find_partition(call.session_hash).confirmation_time > _CONFIRMATION_LIFETIME:
-            self.router.probe_replicas(call)
+        Until then the former leader may still answer, as after a planned transfer, which leaves no outcome unknown.
+        """
+        calls = [call for call in self._list_calls() if _is_at_former_leader(call, partition)]
+        if not any(call.is_overdue(now) for call in calls):
+            return
+        for call in calls:
+            if _is_at_former_leader(call, partition):
+                queue = self._get_queue(call.queue_key)
+                self._abandon_attempt(call, queue)
+                self._retry_call(call, queue, create_unavailable_error(f"no response from {call.stream.address}"), 0.0)
 
 
-def _can_retry_at(call: Call, retry_time: float) -> bool:
-    return call.is_outcome_unknown or call.deadline - retry_time >= _MIN_ATTEMPT_DURATION
+def _is_at_former_leader(call: Call, partition: Partition) -> bool:
+    is_in_partition = partition.first_hash <= call.session_hash <= partition.last_hash
+    return is_in_partition and call.attempt_id != 0 and call.stream.address != partition.leader
 
 
-def _is_stalled(call: Call, now: float, write_timeout: float) -> bool:
-    if not call.attempt_id:
-        return False
-    is_overdue = now - call.attempt_time > write_timeout and call.is_write and call.stream_class is StreamClass.SMALL
-    return is_overdue or call.stream.is_silent(now)
-
-
-def _create_stall_error(call: Call) -> pb.Error:
-    return create_unavailable_error(f"no response from {call.stream.address}")
+def _is_unsent(call: Call, error: pb.Error) -> bool:
+    """A failed stream reports OUTCOME_UNKNOWN for every attempt that it has sent."""
+    return call.stream.failure_time is not None and error.code != pb.ERROR_CODE_OUTCOME_UNKNOWN

@@ -103,6 +103,11 @@ def is_overload(error: pb.Error) -> bool:
     return error.code == pb.ERROR_CODE_UNAVAILABLE and error.retry_after_ms > 0
 
 
+def is_leader_error(error: pb.Error) -> bool:
+    """Report whether another replica should be tried."""
+    return error.code in LEADER_ERROR_CODES and not is_overload(error) and not error.is_expired
+
+
 def is_backpressure(error: pb.Error) -> bool:
     return error.code == pb.ERROR_CODE_BUFFER_FULL or is_overload(error)
 

@@ -1,5 +1,6 @@
 """Fetches the partition map, which a node returns in the handshake of a new connection."""
 
+import random
 from collections.abc import Callable, Sequence
 
 from ._call import StreamClass
@@ -12,13 +13,23 @@ _TIMEOUT = 3.0
 
 
 class RouteRefresh:
-    """Calls `on_result` once. The next address is tried after a failure, or after a delay without a response."""
+    """Calls `on_result` once. The next address is tried after a failure, or after a delay without a response.
+
+    If no node of the client's cluster answers, the result can be the map of a restore of that cluster at an endpoint.
+    """
 
     def __init__(
-        self, pool: StreamPool, addresses: Sequence[str], on_result: Callable[[pb.Routes | pb.Error], None]
+        self,
+        pool: StreamPool,
+        endpoints: Sequence[str],
+        discovered_addresses: Sequence[str],
+        on_result: Callable[[pb.Routes | pb.Error], None],
     ) -> None:
         self._pool = pool
-        self._addresses = list(reversed(addresses))
+        self._endpoints = endpoints
+        self._addresses = list({*endpoints, *discovered_addresses})
+        random.shuffle(self._addresses)
+        self._restored_routes: pb.Routes | None = None
         self._on_result = on_result
         self._streams: list[Stream] = []
         self._messages: list[str] = []
@@ -38,15 +49,14 @@ class RouteRefresh:
 
     def _handle_result(self, stream: Stream, result: pb.Routes | pb.Error) -> None:
         self._streams.remove(stream)
+        if isinstance(result, pb.Routes):
+            result = self._check_routes(stream.address, result)
         if isinstance(result, pb.Routes) and any(stream.address in route.addresses for route in result.routes):
             self._pool.add_stream(stream)
         else:
             stream.close()
-        if isinstance(result, pb.Routes) and not result.routes:
-            result = create_unavailable_error(
-                f"{stream.address} has no partition map: the node is starting, or `qcommit init` has not run"
-            )
-        if isinstance(result, pb.Routes) or result.code in ACCESS_ERROR_CODES:
+        # A client that has a cluster continues after an access error, which may come from another cluster.
+        if isinstance(result, pb.Routes) or (result.code in ACCESS_ERROR_CODES and not self._pool.cluster_id):
             self.close()
             self._on_result(result)
             return
@@ -57,7 +67,20 @@ class RouteRefresh:
         elif not self._streams:
             self._report_failure()
 
+    def _check_routes(self, address: str, routes: pb.Routes) -> pb.Routes | pb.Error:
+        if not routes.routes:
+            return create_unavailable_error(
+                f"{address} has no partition map: the node is starting, or `qcommit init` has not run"
+            )
+        if not self._pool.is_foreign(routes):
+            return routes
+        if routes.origin_id == self._pool.origin_id and address in self._endpoints:
+            self._restored_routes = routes
+        return create_unavailable_error(
+            f"{address} belongs to cluster {routes.cluster_id:016x}, expected {self._pool.cluster_id:016x}"
+        )
+
     def _report_failure(self) -> None:
         self.close()
         messages = self._messages + [f"no response from {stream.address}" for stream in self._streams]
-        self._on_result(create_unavailable_error("; ".join(messages)))
+        self._on_result(self._restored_routes or create_unavailable_error("; ".join(messages)))

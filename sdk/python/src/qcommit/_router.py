@@ -1,69 +1,77 @@
-"""The partition map, and the search for a partition's leader.
+"""The partition map of the cluster to which a client is bound."""
 
-A probe is a linearizable read: it changes nothing, can go to all replicas at once, and succeeds
-only on a leader that a quorum confirms.
-"""
-
+import asyncio
 import bisect
-import functools
+import math
 import random
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
-from ._call import Call, StreamClass
-from ._errors import ACCESS_ERROR_CODES, LEADER_ERROR_CODES
+from ._errors import ACCESS_ERROR_CODES, create_unavailable_error
+from ._queue import CallQueue
 from ._route_refresh import RouteRefresh
 from ._stream import StreamPool
 from .v1 import sessions_pb2 as pb
 
 HASH_COUNT = 1 << 64
-# The intervals of probes and of refreshes are half of the search's duration, within these bounds.
-_MIN_PROBE_INTERVAL = 0.01
-_MAX_PROBE_INTERVAL = 0.5
 _MIN_REFRESH_INTERVAL = 0.2
-_MAX_REFRESH_INTERVAL = 1.0
-_PROBE_TIMEOUT = 5.0
-# A refresh needs a new connection, so an ordinary election must not make every client start one.
-_REFRESH_DELAY = 0.5
-_MAX_SAMPLED_ADDRESS_COUNT = 3
+_DISCOVERED_ADDRESS_COUNT = 3
 
 
 class Partition:
-    """A range of session hashes. `leader` is empty while it is unknown."""
+    """What the client knows about a range of session hashes, whose bounds are inclusive."""
 
-    def __init__(self, addresses: list[str], leader: str = "") -> None:
+    # True from a failure until a response or an announcement.
+    is_leader_guessed = False
+    # The number of nodes that have failed since the last one that served the partition.
+    failure_count = 0
+    first_failure_time = 0.0
+    last_error: pb.Error | None = None
+    next_replica_index = 0
+    backoff_timer: asyncio.TimerHandle | None = None
+    watch_time = -math.inf
+
+    def __init__(self, first_hash: int, last_hash: int, addresses: Sequence[str], leader: str) -> None:
+        self.first_hash, self.last_hash = first_hash, last_hash
         self.addresses = addresses
+        # Receives the partition's requests. It is empty before the first route.
         self.leader = leader
-        self.last_error: pb.Error | None = None
-        # When the search for the leader started, and when its last round did.
-        self.search_time: float | None = None
-        self.probe_time = float("-inf")
-        self.confirmation_time = float("-inf")
-        self.probes: dict[str, Call] = {}
+        # The number of attempts that may start. The other queues wait in arrival order.
+        self.send_allowance = math.inf if leader else 0
+        self.waiting_queues: dict[CallQueue, None] = {}
+
+    def cancel_backoff(self) -> None:
+        if self.backoff_timer is not None:
+            self.backoff_timer.cancel()
 
 
 class Router:
-    """Calls `on_update` when a leader may have become known, and `on_access_error` if the token is refused."""
+    """Passes a partition to `resume_queues` when its waiting queues may be able to continue."""
 
     def __init__(
         self,
         endpoints: Sequence[str],
         pool: StreamPool,
-        on_update: Callable[[], None],
-        on_access_error: Callable[[pb.Error], None],
+        resume_queues: Callable[[Partition], None],
+        fail_waiting_calls: Callable[[Partition, pb.Error], None],
     ) -> None:
         self._endpoints = endpoints
         self._pool = pool
-        self._on_update = on_update
-        self._on_access_error = on_access_error
-        # _partitions[i] starts at _first_hashes[i]. Together they cover every hash.
+        self._resume_queues = resume_queues
+        self._fail_waiting_calls = fail_waiting_calls
+        # partitions[i] starts at _first_hashes[i]. Together they cover every hash.
         self._first_hashes = [0]
-        self._partitions = [Partition([])]
+        self.partitions = [Partition(0, HASH_COUNT - 1, [], "")]
         self._refresh: RouteRefresh | None = None
-        self._refresh_time = float("-inf")
+        self._refresh_time = -math.inf
 
     def find_partition(self, session_hash: int) -> Partition:
-        return self._partitions[bisect.bisect_right(self._first_hashes, session_hash) - 1]
+        return self.partitions[bisect.bisect_right(self._first_hashes, session_hash) - 1]
+
+    def find_partitions(self, route: pb.Route) -> list[Partition]:
+        """Return the partitions that overlap `route`."""
+        start_index = bisect.bisect_right(self._first_hashes, route.first_hash) - 1
+        return self.partitions[start_index : bisect.bisect_right(self._first_hashes, route.last_hash)]
 
     def divide_range(self, hashes: range) -> list[range]:
         """Cut `hashes` at the known partition boundaries."""
@@ -72,116 +80,70 @@ class Router:
         boundaries = [hashes.start, *self._first_hashes[start_index:end_index], hashes.stop]
         return list(map(range, boundaries, boundaries[1:]))
 
-    def report_failure(self, session_hash: int, address: str, error: pb.Error) -> None:
-        """Record that `address` failed to serve the partition of `session_hash`."""
-        self._apply_route(error.route)
-        partition = self.find_partition(session_hash)
-        if partition.leader == address:
-            partition.leader, partition.last_error = "", error
-
-    def probe_replicas(self, call: Call) -> None:
-        """Run one round of the search for the leader that `call` needs."""
-        partition, now = self.find_partition(call.session_hash), time.monotonic()
-        duration = 0.0 if partition.search_time is None else now - partition.search_time
-        if now - partition.probe_time < min(max(duration / 2, _MIN_PROBE_INTERVAL), _MAX_PROBE_INTERVAL):
-            return
-        partition.search_time, partition.probe_time = now - duration, now
-        if not partition.addresses or duration > _REFRESH_DELAY:
-            self.refresh_routes(min(max(duration / 2, _MIN_REFRESH_INTERVAL), _MAX_REFRESH_INTERVAL))
-        for address in partition.addresses:
-            if previous := partition.probes.get(address):
-                if now < previous.deadline:
-                    continue
-                previous.stream.abandon_attempt(partition.probes.pop(address))
-            if stream := self._pool.get_stream(address, StreamClass.SMALL):
-                probe = partition.probes[address] = _create_probe(call)
-                stream.start_attempt(probe, functools.partial(self._handle_probe_response, partition))
-
     def refresh_routes(self, min_interval: float = _MIN_REFRESH_INTERVAL) -> None:
         """Fetch the partition map, unless a refresh is running or has ended within `min_interval`."""
         if self._refresh is None and time.monotonic() - self._refresh_time > min_interval:
-            self._refresh = RouteRefresh(self._pool, self._choose_addresses(), self._finish_refresh)
+            self._refresh = RouteRefresh(self._pool, self._endpoints, self._sample_addresses(), self._finish_refresh)
+
+    def apply_routes(self, routes: Iterable[pb.Route]) -> None:
+        """Merge routes, which may be empty or stale. They replace no leader."""
+        changed: list[Partition] = []
+        for route in routes:
+            if not route.addresses or route.first_hash > route.last_hash:
+                continue
+            changed += self._split_partition(route.first_hash) + self._split_partition(route.last_hash + 1)
+            for partition in self.find_partitions(route):
+                partition.addresses = route.addresses[:]
+                if not partition.leader:
+                    partition.leader, partition.last_error = route.leader_address or route.addresses[0], None
+                    partition.send_allowance = math.inf
+                    changed.append(partition)
+        # A waiting queue now has a route, or may belong to the other half of a split.
+        for partition in changed:
+            self._resume_queues(partition)
 
     def close(self) -> None:
         # No further refresh starts.
-        self._refresh_time = float("inf")
+        self._refresh_time = math.inf
         if self._refresh is not None:
             self._refresh.close()
+        for partition in self.partitions:
+            partition.cancel_backoff()
 
-    def _choose_addresses(self) -> list[str]:
-        """Return a few endpoints and discovered nodes, known leaders first."""
-        groups = (
-            {partition.leader for partition in self._partitions if partition.leader},
-            set(self._endpoints),
-            {address for partition in self._partitions for address in partition.addresses},
-        )
-        samples = (random.sample(list(group), min(len(group), _MAX_SAMPLED_ADDRESS_COUNT)) for group in groups)
-        return list(dict.fromkeys(address for sample in samples for address in sample))
-
-    def _handle_probe_response(self, probed: Partition, probe: Call, response: pb.Response) -> None:
-        address, error = probe.stream.address, response.error
-        del probed.probes[address]
-        self._apply_route(error.route)
-        partition = self.find_partition(probe.session_hash)
-        if error.code in LEADER_ERROR_CODES:
-            partition.last_error = error
-            return
-        if error.code in (pb.ERROR_CODE_UNSPECIFIED, pb.ERROR_CODE_NOT_FOUND):
-            partition.leader, partition.confirmation_time = address, time.monotonic()
-        elif not partition.leader:
-            # An access or validation error proves nothing, but ends the search so that each call gets its own answer.
-            partition.leader = (partition.last_error or error).route.leader_address or address
-        partition.last_error, partition.search_time = None, None
-        # An older probe must not restore a former leader.
-        while partition.probes:
-            _, other = partition.probes.popitem()
-            other.stream.abandon_attempt(other)
-        self._on_update()
+    def _sample_addresses(self) -> list[str]:
+        addresses = list({address for partition in self.partitions for address in partition.addresses})
+        return random.sample(addresses, min(len(addresses), _DISCOVERED_ADDRESS_COUNT))
 
     def _finish_refresh(self, result: pb.Routes | pb.Error) -> None:
         self._refresh, self._refresh_time = None, time.monotonic()
         if isinstance(result, pb.Routes):
-            for route in result.routes:
-                self._apply_route(route)
-            self._on_update()
+            self._apply_map(result)
             return
-        for partition in self._partitions:
-            if not partition.addresses:
+        for partition in self.partitions:
+            if not partition.leader:
                 partition.last_error = result
-        if result.code in ACCESS_ERROR_CODES:
-            self._on_access_error(result)
+                if result.code in ACCESS_ERROR_CODES:
+                    self._fail_waiting_calls(partition, result)
 
-    def _apply_route(self, route: pb.Route) -> None:
-        """Merge a hint. It may be stale, so it names the leader only of a partition that had no route."""
-        if not route.addresses or route.first_hash > route.last_hash:
-            return
-        start, end = self._split_partition(route.first_hash), self._split_partition(route.last_hash + 1)
-        addresses = [address for address in (route.leader_address, *route.addresses) if address]
-        for partition in self._partitions[start:end]:
-            if not partition.addresses:
-                partition.leader, partition.last_error, partition.search_time = route.leader_address, None, None
-            # Nodes can disagree during a search, so it keeps every candidate.
-            previous = [] if partition.leader and end - start == 1 else partition.addresses
-            partition.addresses = list(dict.fromkeys(addresses + previous))
+    def _apply_map(self, routes: pb.Routes) -> None:
+        obsolete_streams = []
+        if self._pool.is_foreign(routes):
+            obsolete_streams = self._pool.remove_streams()
+            for partition in self.partitions:
+                partition.leader, partition.send_allowance = "", 0
+                partition.cancel_backoff()
+        self._pool.bind_cluster(routes)
+        self.apply_routes(routes.routes)
+        for stream in obsolete_streams:
+            stream.fail_connection(create_unavailable_error(f"{stream.address}: the cluster was replaced by a restore"))
 
-    def _split_partition(self, first_hash: int) -> int:
-        """Make `first_hash` a partition boundary, and return its index."""
-        index = bisect.bisect_left(self._first_hashes, first_hash)
-        if first_hash < HASH_COUNT and self._first_hashes[index : index + 1] != [first_hash]:
-            left = self._partitions[index - 1]
-            self._first_hashes.insert(index, first_hash)
-            self._partitions.insert(index, Partition(left.addresses, left.leader))
-        return index
-
-
-def _create_probe(call: Call) -> Call:
-    """Use a request that the token of `call` permits."""
-    request = pb.Request()
-    if call.session_id or call.request is None:
-        request.stat.session_id = call.session_id
-    else:
-        prefix = call.request.list_partition.prefix
-        request.list_partition.CopyFrom(pb.ListPartitionRequest(first_hash=call.session_hash, prefix=prefix, limit=1))
-    probe = Call(request, call.session_id, _PROBE_TIMEOUT)
-    probe.session_hash = call.session_hash
-    return probe
+    def _split_partition(self, first_hash: int) -> list[Partition]:
+        """Make `first_hash` a partition boundary, and return the partition that has shrunk, if any."""
+        index = bisect.bisect_right(self._first_hashes, first_hash)
+        left = self.partitions[index - 1]
+        if first_hash in (left.first_hash, HASH_COUNT):
+            return []
+        self._first_hashes.insert(index, first_hash)
+        self.partitions.insert(index, Partition(first_hash, left.last_hash, left.addresses, left.leader))
+        left.last_hash = first_hash - 1
+        return [left]

@@ -3,12 +3,12 @@
 import asyncio
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from ._call import Call, StreamClass
 from ._connection import Connection
 from ._credentials import Credentials
-from ._errors import create_unavailable_error
+from ._errors import ACCESS_ERROR_CODES, create_unavailable_error
 from ._process import get_process
 from .v1 import sessions_pb2 as pb
 
@@ -17,33 +17,12 @@ from .v1 import sessions_pb2 as pb
 _EARLY_BATCH_COUNT = 32
 _MAX_BATCH_COUNT = 256
 _MAX_BATCH_SIZE = 256 << 10
-_RECONNECT_DELAY = 0.1
-# A handshake may take this much longer than a ping.
-_HANDSHAKE_ALLOWANCE = 0.1
-# A stream with attempts in flight is pinged after an interval without a response.
-_MIN_PING_INTERVAL = 0.06
-_MAX_PING_INTERVAL = 1.0
-_RAISED_PING_INTERVAL_LIFETIME = 5.0
-# For the streams that are not SMALL, so that a long poll needs fewer pings.
-_MIN_LARGE_PING_INTERVAL = 0.15
-# A connection is replaced after this many seconds of silence. The longer timeout allows 16 MiB at 5 Mbit/s.
-_SMALL_CLOSE_TIMEOUT = 3.0
-_LARGE_CLOSE_TIMEOUT = 30.0
-
-
-class PingInterval:
-    """Follows slow pings, so that an overloaded or distant client does not suspect healthy nodes."""
-
-    _raised_interval = 0.0
-    _expiry_time = float("-inf")
-
-    def get_seconds(self, now: float) -> float:
-        return self._raised_interval if now < self._expiry_time else _MIN_PING_INTERVAL
-
-    def record_round_trip(self, duration: float, now: float) -> None:
-        interval = min(2 * duration, _MAX_PING_INTERVAL)
-        if interval >= self.get_seconds(now):
-            self._raised_interval, self._expiry_time = interval, now + _RAISED_PING_INTERVAL_LIFETIME
+# The time between the failure of a stream and the next connection that no call needs.
+_REDIAL_DELAY = 1.0
+# A stream that expects input is pinged after one interval without any, and replaced after another. The interval is a
+# quarter of a call's timeout, within these bounds, which leaves the call time for a retry.
+_MIN_PING_INTERVAL = 0.25
+_MAX_PING_INTERVAL = 1.5
 
 
 class Stream:
@@ -62,18 +41,21 @@ class Stream:
         self.address = address
         self.stream_class = stream_class
         self.failure_time: float | None = None
+        # The end of the handshake, or 0 before that.
+        self.start_time = 0.0
+        self._pool = pool
         self._loop = pool.loop
         self._on_routes = on_routes
         # Each attempt has a new ID, so a response to an abandoned one matches nothing. They are sent in that order.
         self._attempts: dict[int, Call] = {}
         self._last_id = 0
         self._last_sent_id = 0
-        self._is_small = stream_class is StreamClass.SMALL
-        self._ping_interval = pool.ping_interval
-        self._close_timeout = _SMALL_CLOSE_TIMEOUT if self._is_small else _LARGE_CLOSE_TIMEOUT
-        self._activity_time = time.monotonic()
-        # The handshake counts as the first ping.
-        self._ping_time: float | None = self._activity_time + _HANDSHAKE_ALLOWANCE
+        # The first hash of each route that is in `_unsent_watches`, or sent and not yet announced.
+        self._watched_hashes: set[int] = set()
+        self._unsent_watches: list[pb.Route] = []
+        # When a sweep found the stream waiting for input, or pinged it.
+        self._silence_start: float | None = None
+        self._is_ping_outstanding = False
         self._is_ping_due = False
         self._connection = Connection(
             pool.loop,
@@ -83,17 +65,14 @@ class Stream:
             hello=pool.create_hello(requests_routes=on_routes is not None),
             on_batch=self._handle_batch,
             on_writable=self._send_batches,
-            on_failure=self._handle_failure,
+            on_failure=self.fail_connection,
         )
 
     def start_attempt(self, call: Call, callback: Callable[[Call, pb.Response], None], is_urgent: bool = False) -> None:
         """With `is_urgent`, do not wait for the other requests of this loop iteration."""
         call.attempt_id = self._last_id = attempt_id = self._last_id + 1
-        call.attempt_count += 1
         call.stream = self
         call.callback = callback
-        if not self._attempts:
-            self._activity_time = call.attempt_time
         self._attempts[attempt_id] = call
         unsent_count = attempt_id - self._last_sent_id
         if is_urgent or unsent_count == _EARLY_BATCH_COUNT:
@@ -107,73 +86,97 @@ class Stream:
         del self._attempts[attempt_id]
         return attempt_id <= self._last_sent_id
 
-    def fail_attempt(self, call: Call, error: pb.Error) -> None:
+    def _fail_attempt(self, call: Call, error: pb.Error) -> None:
         """End the attempt with `error`, or with OUTCOME_UNKNOWN if it may have reached the node."""
         if self.abandon_attempt(call):
             error = pb.Error(code=pb.ERROR_CODE_OUTCOME_UNKNOWN, message=error.message)
         call.callback(call, pb.Response(error=error))
 
-    def is_silent(self, now: float) -> bool:
-        """Silence requires an unanswered ping, so that a blocked event loop does not count."""
-        return self._ping_time is not None and now - self._ping_time > self._get_ping_interval(now)
+    def watch_route(self, first_hash: int, last_hash: int, addresses: Sequence[str]) -> None:
+        """Make sure that the node has a watch for the route."""
+        if first_hash not in self._watched_hashes:
+            self._watched_hashes.add(first_hash)
+            self._unsent_watches.append(pb.Route(first_hash=first_hash, last_hash=last_hash, addresses=addresses))
+            self._loop.call_soon(self._send_batches)
 
     def check_liveness(self, now: float) -> None:
-        if self._ping_time is not None and now - self._ping_time > self._close_timeout:
-            self.close()
-            message = f"{self.address}: nothing received for {self._close_timeout} s"
-            self._handle_failure(create_unavailable_error(message))
-        elif self._attempts and self._ping_time is None and now - self._activity_time > self._get_ping_interval(now):
-            self._ping_time, self._is_ping_due = now, True
+        """Close the stream only after an unanswered ping, so that a blocked event loop does not count as silence."""
+        if self._connection.has_new_input:
+            self._connection.has_new_input, self._silence_start, self._is_ping_outstanding = False, None, False
+        if self.failure_time is not None or (self.start_time and not self._attempts):
+            return
+        if self._silence_start is None:
+            self._silence_start = now
+        silence = now - self._silence_start
+        if silence < _MIN_PING_INTERVAL or silence < self._get_ping_interval():
+            return
+        if self._is_ping_outstanding:
+            self.fail_connection(create_unavailable_error(f"{self.address}: nothing received for {2 * silence:.1f} s"))
+        else:
+            self._is_ping_due, self._is_ping_outstanding, self._silence_start = True, True, now
             self._send_batches()
+
+    def fail_connection(self, error: pb.Error) -> None:
+        """Close the connection, and end the attempts in the order of their start."""
+        self.close()
+        self.failure_time = time.monotonic()
+        if error.code not in ACCESS_ERROR_CODES:
+            # Any other code describes the connection, and must not end the retries of its requests.
+            error = create_unavailable_error(error.message)
+        for attempt_id in list(self._attempts):
+            if call := self._attempts.get(attempt_id):
+                self._fail_attempt(call, error)
+        self._report_routes(error)
 
     def close(self) -> None:
         """Close the connection without ending the attempts."""
         self._connection.close()
 
-    def _get_ping_interval(self, now: float) -> float:
-        interval = self._ping_interval.get_seconds(now)
-        return interval if self._is_small else max(interval, _MIN_LARGE_PING_INTERVAL)
+    def _get_ping_interval(self) -> float:
+        if not self.start_time:
+            # A handshake takes several round trips, and later calls gain from it too.
+            return _MAX_PING_INTERVAL
+        timeout = min(call.timeout - call.get_wait_duration() for call in self._attempts.values())
+        return min(max(timeout / 4, _MIN_PING_INTERVAL), _MAX_PING_INTERVAL)
 
     def _send_batches(self) -> None:
         # Requests follow the handshake, so those for an unreachable node are never sent.
         if self._is_ping_due and self._connection.is_writable():
             self._is_ping_due = False
             self._connection.send_frame(b"")
+        if self._unsent_watches and self._connection.is_writable():
+            routes = pb.Routes(routes=self._unsent_watches, has_gateways=self._pool.has_gateways)
+            self._unsent_watches = []
+            self._connection.send_frame(pb.RequestBatch(watched_routes=routes).SerializeToString())
         while self._last_sent_id < self._last_id and self._connection.is_writable():
             self._connection.send_frame(self._encode_batch())
 
     def _encode_batch(self) -> bytes:
         batch = pb.RequestBatch()
         add_request = batch.requests.add
-        attempt_id, size = self._last_sent_id, 0
+        attempt_id, size, now = self._last_sent_id, 0, time.monotonic()
         last_id = min(self._last_id, attempt_id + _MAX_BATCH_COUNT)
         while attempt_id < last_id and size < _MAX_BATCH_SIZE:
             attempt_id += 1
             if call := self._attempts.get(attempt_id):
-                call.fill_request(add_request())
+                call.fill_request(add_request(), now)
                 size += call.size
         self._last_sent_id = attempt_id
         return batch.SerializeToString()
 
     def _handle_batch(self, batch: pb.ResponseBatch) -> None:
-        now = time.monotonic()
-        if self._ping_time is not None and self._is_small and self._last_sent_id and self._attempts:
-            self._ping_interval.record_round_trip(now - self._ping_time, now)
-        self._activity_time, self._ping_time = now, None
+        if not self.start_time and not batch.HasField("error"):
+            self.start_time = time.monotonic()
+            self._report_routes(batch.routes)
+            self._send_batches()
         for response in batch.responses:
             if call := self._attempts.pop(response.id, None):
                 call.attempt_id = 0
                 call.callback(call, response)
-        if not self._last_sent_id and not batch.HasField("error"):
-            self._report_routes(batch.routes)
-            self._send_batches()
-
-    def _handle_failure(self, error: pb.Error) -> None:
-        self.failure_time, self._ping_time = time.monotonic(), None
-        for attempt_id in list(self._attempts):
-            if call := self._attempts.get(attempt_id):
-                self.fail_attempt(call, error)
-        self._report_routes(error)
+        if self._watched_hashes:
+            for route in batch.announced_routes:
+                self._watched_hashes.discard(route.first_hash)
+                self._pool.on_announcement(self.address, route)
 
     def _report_routes(self, result: pb.Routes | pb.Error) -> None:
         on_routes, self._on_routes = self._on_routes, None
@@ -184,30 +187,58 @@ class Stream:
 class StreamPool:
     """Opens each stream on first use."""
 
-    def __init__(self, loop: asyncio.AbstractEventLoop, credentials: Credentials) -> None:
+    def __init__(
+        self,
+        loop: asyncio.AbstractEventLoop,
+        credentials: Credentials,
+        on_announcement: Callable[[str, pb.Route], None],
+    ) -> None:
         self.loop = loop
         self.process = get_process()
         self.credentials = credentials
-        self.ping_interval = PingInterval()
+        self.on_announcement = on_announcement
+        # These describe the cluster to which the client is bound. The IDs are 0 until a partition map has named one.
+        self.cluster_id = self.origin_id = 0
+        self.has_gateways = False
         self._streams: dict[tuple[str, StreamClass], Stream] = {}
         # The `random` module would give the same gateways to all processes of a program that seeds it.
         self._gateway_seed = int.from_bytes(os.urandom(4), "little") | 1
 
-    def create_hello(self, requests_routes: bool) -> pb.Hello:
-        return pb.Hello(token=self.credentials.token, requests_routes=requests_routes, gateway_seed=self._gateway_seed)
+    def is_foreign(self, routes: pb.Routes) -> bool:
+        """Return False for the map of a node whose release does not name its cluster."""
+        return self.cluster_id != 0 and routes.cluster_id not in (0, self.cluster_id)
 
-    def get_stream(self, address: str, stream_class: StreamClass) -> Stream | None:
-        """Return None if `address` is empty, and for a short time after the previous stream to it failed."""
+    def bind_cluster(self, routes: pb.Routes) -> None:
+        self.has_gateways = routes.has_gateways
+        if routes.cluster_id:
+            self.cluster_id, self.origin_id = routes.cluster_id, routes.origin_id
+
+    def create_hello(self, requests_routes: bool) -> pb.Hello:
+        """Any cluster may answer a request for the partition map, so that the client can recognize a restore."""
+        return pb.Hello(
+            token=self.credentials.token,
+            requests_routes=requests_routes,
+            gateway_seed=self._gateway_seed,
+            cluster_id=0 if requests_routes else self.cluster_id,
+        )
+
+    def get_stream(self, address: str, stream_class: StreamClass) -> Stream:
+        """Return a stream that has not failed, and may still be connecting."""
         stream = self._streams.get((address, stream_class))
-        if stream is not None:
-            if stream.failure_time is None:
-                return stream
-            if time.monotonic() - stream.failure_time < _RECONNECT_DELAY:
-                return None
-        if not address:
-            return None
-        stream = self._streams[address, stream_class] = Stream(self, address, stream_class)
+        if stream is None or stream.failure_time is not None:
+            stream = self._streams[address, stream_class] = Stream(self, address, stream_class)
         return stream
+
+    def get_optional_stream(self, address: str, now: float) -> Stream | None:
+        """Return a stream for watches, or None if `address` has just failed."""
+        stream = self._streams.get((address, StreamClass.SMALL))
+        if stream is not None and stream.failure_time is not None and now - stream.failure_time < _REDIAL_DELAY:
+            return None
+        return self.get_stream(address, StreamClass.SMALL)
+
+    def remove_streams(self) -> list[Stream]:
+        streams, self._streams = self._streams, {}
+        return list(streams.values())
 
     def add_stream(self, stream: Stream) -> None:
         """Close `stream` if the pool already has one like it."""
