@@ -47,6 +47,7 @@ type Waiter[T any] struct {
 
 	client                  *owner
 	element                 *list.Element // nil after the request has left the queue
+	arrival                 *list.Element
 	cost, size, heapIndex   int
 	arrivalTime, expiryTime time.Duration
 }
@@ -58,7 +59,8 @@ type Waiter[T any] struct {
 //     the other groups leave of their token's part. So whoever stalls or floods cannot exclude the others.
 //  2. Admission does not depend on the request's own cost, so small requests cannot starve a large one. Each
 //     limit can therefore be exceeded by one request.
-//  3. Waiting requests are admitted round-robin by token, then by group, then by client.
+//  3. Waiting requests are admitted round-robin by token, then by group. A group alternates between its oldest
+//     request and round-robin by client, so that neither a busy client nor a quiet one bears the whole delay.
 //  4. A request expires after three quarters of its timeout. The last quarter is for its execution and response.
 //  5. Above maxBacklogSize, a token's clients with more than an equal part of it cannot enqueue. Above twice
 //     that size, none can.
@@ -80,6 +82,9 @@ type owner struct {
 	heldCost, backlogSize int
 	// waiting holds the children that have a backlog or, for a client, its waiters. The front is next.
 	waiting list.List
+	// arrivals holds all waiters of a group, the oldest first.
+	arrivals         list.List
+	isRoundRobinNext bool
 	// element is in parent.waiting while backlogSize is positive.
 	element *list.Element
 }
@@ -126,6 +131,7 @@ func (q *Queue[T]) Enqueue(now time.Duration, request Request, value T) *Waiter[
 		arrivalTime: now, expiryTime: now + request.Timeout - request.Timeout/4,
 	}
 	waiter.element = client.waiting.PushBack(waiter)
+	waiter.arrival = group.arrivals.PushBack(waiter)
 	heap.Push(&q.expiries, waiter)
 	for o := client; o != &q.root; o = o.parent {
 		if o.backlogSize == 0 {
@@ -135,6 +141,7 @@ func (q *Queue[T]) Enqueue(now time.Duration, request Request, value T) *Waiter[
 	}
 	if request.IsResumed {
 		client.waiting.MoveToFront(waiter.element)
+		group.arrivals.MoveToFront(waiter.arrival)
 		group.waiting.MoveToFront(client.element)
 		token.waiting.MoveToFront(group.element)
 	}
@@ -155,11 +162,9 @@ func (q *Queue[T]) Dequeue(now time.Duration) *Waiter[T] {
 		if group == nil {
 			continue
 		}
-		client := group.waiting.Front().Value.(*owner)
-		for o := client; o != &q.root; o = o.parent {
-			o.parent.waiting.MoveToBack(o.element)
-		}
-		waiter := client.waiting.Front().Value.(*Waiter[T])
+		group.parent.waiting.MoveToBack(group.element)
+		q.root.waiting.MoveToBack(element)
+		waiter := group.selectWaiter().(*Waiter[T])
 		group.addCost(waiter.cost)
 		waiter.Grant = Grant{group, waiter.cost}
 		waiter.WaitTime = now - waiter.arrivalTime
@@ -176,6 +181,7 @@ func (q *Queue[T]) Remove(waiter *Waiter[T]) bool {
 	}
 	client, group := waiter.client, waiter.client.parent
 	client.waiting.Remove(waiter.element)
+	group.arrivals.Remove(waiter.arrival)
 	waiter.element = nil
 	heap.Remove(&q.expiries, waiter.heapIndex)
 	for o := client; o != &q.root; o = o.parent {
@@ -264,6 +270,18 @@ func (q *Queue[T]) pruneOwner(o *owner) {
 		*o = owner{}
 		q.spareOwners = append(q.spareOwners, o)
 	}
+}
+
+// selectWaiter applies rule 3 to a group.
+func (o *owner) selectWaiter() any {
+	isRoundRobin := o.isRoundRobinNext
+	o.isRoundRobinNext = !isRoundRobin
+	if !isRoundRobin {
+		return o.arrivals.Front().Value
+	}
+	client := o.waiting.Front().Value.(*owner)
+	o.waiting.MoveToBack(client.element)
+	return client.waiting.Front().Value
 }
 
 func (o *owner) addCost(cost int) {

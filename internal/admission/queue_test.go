@@ -44,15 +44,31 @@ func TestEachOwnerGetsHalfOfWhatTheOthersLeave(t *testing.T) {
 
 func TestAdmissionIsRoundRobinByTokenGroupAndClient(t *testing.T) {
 	q := NewQueue[string](1, 100)
-	for _, name := range []string{"a1x1", "a1x2", "a1x3", "a1y1", "a2x1", "b1z1", "b1z2"} {
+	for _, name := range []string{"a1x1", "a1x2", "a1x3", "a1x4", "a1y1", "a2x1", "b1z1", "b1z2"} {
 		q.Enqueue(0, newRequest(name), name)
 	}
 	if _, isAdmitted := q.TryAcquire(newRequest("a3w").Key, 1); isAdmitted {
 		t.Error("a new request overtook the waiting ones")
 	}
-	expected := []string{"a1x1", "b1z1", "a2x1", "b1z2", "a1y1", "a1x2", "a1x3"}
+	expected := []string{"a1x1", "b1z1", "a2x1", "b1z2", "a1x2", "a1x3", "a1y1", "a1x4"}
 	if order := dequeueAll(q, 0); !slices.Equal(order, expected) {
 		t.Errorf("the order is %v, expected %v", order, expected)
+	}
+}
+
+// A gateway or a batch job sends much on one connection. Round-robin alone would give it a thousandth here.
+func TestBusyClientIsNotStarvedByManyQuietOnes(t *testing.T) {
+	q := NewQueue[string](1, 10_000)
+	for range 10 {
+		q.Enqueue(0, newRequest("a1x"), "busy")
+	}
+	for client := range 1000 {
+		request := newRequest("a1x")
+		request.Client = client
+		q.Enqueue(0, request, "quiet")
+	}
+	if order := dequeueAll(q, 0); slices.Contains(order[20:], "busy") {
+		t.Errorf("the order starts with %v, expected the busy client's requests among them", order[:20])
 	}
 }
 
