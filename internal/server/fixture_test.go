@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -196,7 +197,8 @@ func startFixture(t testing.TB, options Options) *fixture {
 		options.GetStatus = func(context.Context) (proto.Message, error) { return &pb.ClusterStatus{IsHealthy: true}, nil }
 	}
 	registry := prometheus.NewRegistry()
-	options.Registerer, options.Gatherer, options.Logger = registry, registry, slog.New(slog.DiscardHandler)
+	options.Registerer, options.Gatherer = registry, registry
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	var err error
 	f.server, err = New(options)
 	requireNoError(t, err)

@@ -125,7 +125,7 @@ func (c *framedConnection) extendReadDeadline() {
 // HandleClose implements poller.Handler. Only a client whose request was refused gets further responses.
 func (c *framedConnection) HandleClose(err error) {
 	if refusal, isRefusal := errors.AsType[*pb.Error](err); isRefusal {
-		c.server.metrics.countError(refusal)
+		c.server.reportFailure(describeFramedConnection(c.connection), refusal)
 	} else {
 		c.close(err)
 	}
@@ -202,4 +202,8 @@ func (c *framedConnection) finishSending(frame *[]byte) {
 		return
 	}
 	c.sendWithoutBlocking()
+}
+
+func describeFramedConnection(connection *poller.Conn) callReport {
+	return callReport{address: connection.RemoteAddr().String(), protocol: protocolStream, operation: "connection"}
 }

@@ -78,7 +78,7 @@ func (s *Server) answerHello(
 	}
 	_, err = connection.Write(framing.AppendFrame([]byte(framing.Magic), &welcome))
 	if welcome.Error != nil {
-		s.metrics.countError(welcome.Error)
+		s.reportFailure(describeFramedConnection(connection), welcome.Error)
 		return nil, welcome.Error
 	}
 	return principal, err

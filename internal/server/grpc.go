@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/reflection"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/grpccodec"
@@ -48,14 +49,9 @@ func (s *Server) newGRPCServer() *grpc.Server {
 		grpc.ConnectionTimeout(s.options.StallTimeout / 2),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: time.Minute, Timeout: defaultStallTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-			if err := s.authorizeMethod(ctx, info.FullMethod); err != nil {
-				return nil, err
-			}
-			return handler(ctx, request)
-		}),
+		grpc.UnaryInterceptor(s.interceptUnaryCall),
 		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-			if err := s.authorizeMethod(stream.Context(), info.FullMethod); err != nil {
+			if _, err := s.authorizeMethod(stream.Context(), info.FullMethod); err != nil {
 				return err
 			}
 			return handler(service, stream)
@@ -107,10 +103,31 @@ func getGRPCCredential(ctx context.Context) security.Credential {
 	return security.ParseCredential(authorization, state)
 }
 
+func describeGRPCCall(ctx context.Context, principal *security.Principal) callReport {
+	origin, _ := peer.FromContext(ctx)
+	method, _ := grpc.Method(ctx)
+	return callReport{principal, origin.Addr.String(), protocolGRPC, method}
+}
+
+// interceptUnaryCall authorizes a call to a service other than Sessions, and audits one that can change the cluster.
+func (s *Server) interceptUnaryCall(
+	ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
+) (any, error) {
+	principal, err := s.authorizeMethod(ctx, info.FullMethod)
+	if err != nil {
+		return nil, err
+	}
+	response, err := handler(ctx, request)
+	if strings.HasPrefix(info.FullMethod, "/qcommit.v1.Admin/") && info.FullMethod != pb.Admin_GetStatus_FullMethodName {
+		s.reportAdminCall(describeGRPCCall(ctx, principal), request.(proto.Message), err)
+	}
+	return response, err
+}
+
 // authorizeMethod guards the services other than Sessions. An unlisted method requires the admin role.
-func (s *Server) authorizeMethod(ctx context.Context, method string) error {
+func (s *Server) authorizeMethod(ctx context.Context, method string) (*security.Principal, error) {
 	if strings.HasPrefix(method, "/qcommit.v1.Sessions/") || strings.HasPrefix(method, "/grpc.health.v1.Health/") {
-		return nil
+		return nil, nil
 	}
 	principal, err := s.options.Security.Authenticate(getGRPCCredential(ctx))
 	switch {
@@ -121,10 +138,10 @@ func (s *Server) authorizeMethod(ctx context.Context, method string) error {
 		err = principal.AuthorizeCluster(security.RoleAdmin)
 	}
 	if err == nil {
-		return nil
+		return principal, nil
 	}
-	s.metrics.countError(err)
-	return convertToGRPCError(err)
+	s.reportFailure(describeGRPCCall(ctx, principal), err)
+	return nil, convertToGRPCError(err)
 }
 
 // newCallHandler returns a handler that authenticates the caller and then runs serve.
@@ -138,8 +155,8 @@ func (s *Server) newCallHandler(serve func(*grpcCall, *security.Principal) error
 				err = serve(call, principal)
 			}
 		}
-		if stream.Context().Err() == nil {
-			s.reportFailure(err)
+		if err != nil && stream.Context().Err() == nil {
+			s.reportFailure(describeGRPCCall(stream.Context(), nil), err)
 		}
 		return convertToGRPCError(err)
 	}

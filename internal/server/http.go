@@ -156,7 +156,7 @@ func (s *Server) routeRequest(routes map[string]httpRoute, writer http.ResponseW
 	}
 	if apiError := convertError(err); apiError != nil {
 		if route.access != accessPublic {
-			s.reportFailure(err)
+			s.reportFailure(callReport{principal, request.RemoteAddr, protocolHTTP, path}, err)
 		}
 		s.writeError(writer, request, apiError, 0)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -41,6 +42,7 @@ type metrics struct {
 	errors               map[pb.ErrorCode]prometheus.Counter
 	forwardedRequests    prometheus.Counter
 	connections          *prometheus.GaugeVec
+	omittedRecords       *prometheus.CounterVec
 	droppedConnections   *prometheus.CounterVec
 
 	tokenRequests, tokenBytes, tokenErrors, tokenQueueTime, tokenRefusals *prometheus.CounterVec
@@ -48,10 +50,11 @@ type metrics struct {
 	tokens sync.Map
 }
 
-// tokenMetrics holds the counters of one token.
+// tokenMetrics holds the counters and the log limits of one token.
 type tokenMetrics struct {
 	name                                         string
 	requests, bytes, errors, queueTime, refusals prometheus.Counter
+	slowLogLimit, denialLogLimit                 *rate.Limiter
 }
 
 func newMetrics(registerer prometheus.Registerer, credentials *security.Config) *metrics {
@@ -65,6 +68,9 @@ func newMetrics(registerer prometheus.Registerer, credentials *security.Config) 
 		forwardedRequests: factory.NewCounter(prometheus.CounterOpts{
 			Name: "qcommit_forwarded_requests_total", Help: "Requests sent on to a partition leader.",
 		}),
+		omittedRecords: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "qcommit_log_records_omitted_total", Help: "Records omitted by a rate limit or for a slow output.",
+		}, []string{"log"}),
 		connections: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "qcommit_client_connections", Help: "Open client connections.",
 		}, []string{"protocol"}),
@@ -109,6 +115,9 @@ func (m *metrics) getToken(name string) *tokenMetrics {
 			errors:    m.tokenErrors.WithLabelValues(label),
 			queueTime: m.tokenQueueTime.WithLabelValues(label),
 			refusals:  m.tokenRefusals.WithLabelValues(label),
+
+			slowLogLimit:   newLogLimit(slowLogRate),
+			denialLogLimit: newLogLimit(denialLogRate),
 		})
 	}
 	return token.(*tokenMetrics)
@@ -154,6 +163,11 @@ func (m *metrics) countError(err *pb.Error) {
 	if counter := m.errors[err.Code]; counter != nil {
 		counter.Inc()
 	}
+}
+
+// isLongCall reports whether an operation waits for an event, however idle the node is.
+func isLongCall(operation string) bool {
+	return operation == operationLongPoll || operation == operationFlush
 }
 
 // getOperationLabel returns the operation label of a request message.

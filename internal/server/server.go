@@ -20,6 +20,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
@@ -89,6 +90,9 @@ type Server struct {
 	grpc      *grpc.Server
 	http      *http.Server
 
+	slowLog, auditLog       *requestLog
+	anonymousDenialLogLimit *rate.Limiter
+
 	streamResources, gatewayResources, unaryResources *resources
 
 	grpcConnections, httpConnections, framedConnections *connectionSet
@@ -140,6 +144,9 @@ func New(options Options) (*Server, error) {
 	if s.intake, err = startIntake(options.Backend, options.CoreCount); err != nil {
 		return nil, errors.Join(err, forwarder.Close())
 	}
+	s.slowLog = startRequestLog("slow", options.Logger, s.metrics)
+	s.auditLog = startRequestLog("audit", options.Logger, s.metrics)
+	s.anonymousDenialLogLimit = newLogLimit(denialLogRate)
 	s.grpc = s.newGRPCServer()
 	s.http = s.newHTTPServer()
 	return s, nil
@@ -182,6 +189,8 @@ func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
 // flight, so the backend must still be running. When ctx ends it closes the remaining connections.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.startDraining()
+	defer s.slowLog.close(ctx)
+	defer s.auditLog.close(ctx)
 	defer s.forwarder.Close()
 	defer s.gateway.close()
 	defer s.intake.stop()

@@ -33,7 +33,7 @@ func (s *stream) startQuery(decoded *pb.Request, pending pendingRequest, submit 
 		timeout: getTimeout(decoded), memory: reservation{caller: s.caller},
 	}
 	q.sessionID = getSessionID(request) // A query outlives the buffer of its batch.
-	if s.forwarder != nil && !q.isLongCall() {
+	if s.forwarder != nil && !isLongCall(q.operation) {
 		q.operation = operationForward
 	}
 	var err *pb.Error
@@ -41,7 +41,7 @@ func (s *stream) startQuery(decoded *pb.Request, pending pendingRequest, submit 
 		return err
 	}
 	s.tracked.requestCount.Add(1)
-	if q.isLongCall() {
+	if isLongCall(q.operation) {
 		s.outbox.longCallCount.Add(1)
 	}
 	if q.operation == operationRead {
@@ -51,10 +51,6 @@ func (s *stream) startQuery(decoded *pb.Request, pending pendingRequest, submit 
 		go q.run()
 	}
 	return nil
-}
-
-func (q *streamQuery) isLongCall() bool {
-	return q.operation == operationLongPoll || q.operation == operationFlush
 }
 
 func (q *streamQuery) continueRead(read backend.ReadFunction) {
@@ -91,7 +87,7 @@ func (q *streamQuery) finish(response *pb.Response) {
 		report.confirmationTime, report.memoryTime = q.confirmationTime, q.memory.waitTime
 		s.server.reportRequest(s.caller, report)
 	}
-	if q.isLongCall() {
+	if isLongCall(q.operation) {
 		s.outbox.longCallCount.Add(-1)
 	}
 	q.call.release()
