@@ -29,6 +29,10 @@ class Cluster:
         command = [QCOMMIT, "bench", "--json", "--verify-share", "0.01", *self.client_flags, *flags.split()]
         return subprocess.Popen(["taskset", "-c", cpus, *command], stdout=subprocess.PIPE)
 
+    def get_peak_memory_mib(self) -> int:
+        statuses = [Path(f"/proc/{node['pid']}/status").read_text() for node in self.nodes]
+        return max(int(status.split("VmHWM:")[1].split()[0]) for status in statuses) // 1024
+
 
 def wait_for_report(bench: subprocess.Popen[bytes]) -> Report:
     report: Report = json.loads(bench.communicate()[0])

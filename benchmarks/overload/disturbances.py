@@ -20,6 +20,7 @@ from cluster import QCOMMIT, Cluster, start_cluster, wait_for_report
 SECONDS = int(os.environ.get("DURATION_SECONDS", 15))
 VICTIM_CPUS = os.environ.get("VICTIM_CPUS", "7")
 DISTURBANCE_CPUS = os.environ.get("DISTURBANCE_CPUS", "8-9")
+GREEDY_FLAGS = os.environ.get("GREEDY_FLAGS", "--rate 150000 --payload random")
 GREETINGS = {
     "idle-silent": ("grpc_address", b""),
     "idle-framed": ("grpc_address", b"\xc8QC1\0\0\0\0"),
@@ -84,7 +85,7 @@ def disturb_cluster(cluster: Cluster, name: str) -> Iterator[str]:
         time.sleep(0.3)
         refused = [other for other in GREETINGS if other != "idle-silent" and not is_answered(cluster, other)]
         yield f"protocols that refuse new clients: {refused}"
-    elif name == "none":
+    elif name in ("none", "tls"):
         yield "no disturbance"
     elif name == "lists":
         yield f"{asyncio.run(repeat_lists(cluster)) // SECONDS} lists/s"
@@ -94,9 +95,9 @@ def disturb_cluster(cluster: Cluster, name: str) -> Iterator[str]:
         time.sleep(1)
         yield "another large read: " + time_request(cluster, "read", session_id="large", encoding="base64")
     else:
-        flags = f"--token-file {cluster.directory}/greedy.token --rate 150000 --payload random --request-timeout 2s"
+        flags = f"--token-file {cluster.directory}/greedy.token {GREEDY_FLAGS} --request-timeout 2s"
         report = wait_for_report(cluster.start_bench(f"{flags} --warmup 0s --duration {SECONDS}s", DISTURBANCE_CPUS))
-        yield f"the greedy token: {report['commits_per_s']:.0f}/s"
+        yield f"the greedy token: {report['commits_per_s']:.0f}/s, errors {report['error_counts']}"
     for connection in connections:
         connection.close()
 
@@ -109,7 +110,7 @@ def add_greedy_token(cluster: Cluster) -> None:
 
 
 parser = argparse.ArgumentParser(description=__doc__)
-parser.add_argument("names", nargs="+", choices=["none", "token", "lists", "downloads", *GREETINGS])
+parser.add_argument("names", nargs="+", choices=["none", "tls", "token", "lists", "downloads", *GREETINGS])
 os.environ.setdefault("NODE_CPUS", "0-1 2-3 4-5")
 os.environ.setdefault("STORE_CPUS", "6")
 subprocess.run(["taskset", "-pc", DISTURBANCE_CPUS, str(os.getpid())], check=True, stdout=subprocess.DEVNULL)
@@ -117,7 +118,7 @@ descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
 resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
 
 for name in parser.parse_args().names:
-    with start_cluster(f"--secure={name == 'token'}") as cluster:
+    with start_cluster(f"--secure={name in ('tls', 'token')}") as cluster:
         if name == "token":
             add_greedy_token(cluster)
         elif name == "downloads":

@@ -1,30 +1,37 @@
 #!/usr/bin/env python3
-"""Offers --rate commits/s of remnant, beside a client with 500/s that continues for 5 s afterwards."""
+"""Offers each rate to a new cluster, beside a client with 500 commits/s that continues for 6 s afterwards."""
 
 import argparse
 import time
 
 from cluster import start_cluster, wait_for_report
 
+RECOVERY_SECONDS = 6
+
+
+def run_rate(rate: int, seconds: int, bench_flags: list[str]) -> None:
+    with start_cluster() as cluster:
+        start_time = int(time.time()) + 4
+        flags = f"--workload append --warmup 0s --start-time {start_time - 1}"
+        light = cluster.start_bench(f"{flags} --rate 500 --duration {1 + seconds + RECOVERY_SECONDS}s")
+        flags = f"--warmup 0s --start-time {start_time} {' '.join(bench_flags)}"
+        report = wait_for_report(cluster.start_bench(f"{flags} --rate {rate} --duration {seconds}s"))
+        light_report = wait_for_report(light)
+        peak_memory = cluster.get_peak_memory_mib()
+
+    rates = [round(second["commits_per_s"]) for second in report["seconds"]]
+    print(f"offered {rate}/s: acknowledged {sum(rates) // len(rates)}/s", end=" ")
+    print(f"with p99 {report['acknowledged_p99_ms']:.0f} ms; errors {report['error_counts']}; {peak_memory} MiB")
+    print(f"  scheduling lag p99: {report['latencies']['scheduling_lag']['p99_ms']:.0f}")
+    print("  thousands by second:", *(rate // 1000 for rate in rates))
+    print(f"  light client: p99 {light_report['acknowledged_p99_ms']:.0f}, errors {light_report['error_counts']}", end="")
+    recovery = light_report["seconds"][-RECOVERY_SECONDS:]
+    print("; p99 afterwards:", *(round(second["commit_p99_ms"]) for second in recovery), flush=True)
+
+
 parser = argparse.ArgumentParser(description=__doc__, epilog="Other flags go to qcommit bench.")
-parser.add_argument("--rate", type=int, required=True)
+parser.add_argument("--rate", type=int, nargs="+", required=True, help="commits per second")
 parser.add_argument("--seconds", type=int, default=30)
-arguments, bench_flags = parser.parse_known_args()
-
-with start_cluster() as cluster:
-    start_time = int(time.time()) + 4
-    flags = f"--workload append --warmup 0s --start-time {start_time - 1}"
-    light = cluster.start_bench(f"{flags} --rate 500 --duration {arguments.seconds + 6}s")
-    flags = f"--warmup 0s --start-time {start_time} {' '.join(bench_flags)}"
-    report = wait_for_report(cluster.start_bench(f"{flags} --rate {arguments.rate} --duration {arguments.seconds}s"))
-    light_report = wait_for_report(light)
-
-rates = [round(second["commits_per_s"]) for second in report["seconds"]]
-latency_key = "acknowledged_p99_ms" if "acknowledged_p99_ms" in report else "commit_p99_ms"
-print(f"acknowledged {sum(rates) // len(rates)}/s with p99 {report[latency_key]} ms; errors {report['error_counts']}")
-print("  scheduling lag p99:", report["latencies"]["scheduling_lag"]["p99_ms"])
-print("  thousands acknowledged by second:", *(rate // 1000 for rate in rates))
-print("  p99 by second:", *(round(second[latency_key]) for second in report["seconds"]))
-light_latencies = [round(second["commit_p99_ms"]) for second in light_report["seconds"][-5:]]
-print(f"  light client: p99 {light_report[latency_key]} ms, errors {light_report['error_counts']}", end="; ")
-print("p99 by second afterwards:", *light_latencies)
+arguments, other_flags = parser.parse_known_args()
+for offered_rate in arguments.rate:
+    run_rate(offered_rate, arguments.seconds, other_flags)
