@@ -121,6 +121,7 @@ func (c *Client) moveOverdueCallsLocked(target *partition, now time.Time) {
 	for _, call := range calls {
 		if isAtFormerLeader(call) {
 			c.abandonAttemptLocked(call)
+			c.closeIfAbandonedLocked(call.attempt.stream)
 			c.retryLocked(call, newUnavailableError("no response from %s", call.attempt.stream.address), 0)
 		}
 	}

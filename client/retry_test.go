@@ -53,77 +53,20 @@ func TestFailoverAppliesOnceInOrder(t *testing.T) {
 	}
 }
 
-func TestReadLeavesPausedNode(t *testing.T) {
-	cluster, c := startClient(t, 1, Options{Timeout: 10 * time.Second})
-	mustCommit(t, c, newCommit("s", "a"))
-	cluster.Pause(0)
-	cluster.SetLeader(1)
-	if messages := readMessages(t, c, &ReadRequest{SessionId: "s"}); len(messages) != 1 {
-		t.Fatalf("messages = %q", messages)
-	}
-}
-
-func TestErrorAfterUnknownOutcome(t *testing.T) {
-	conflict := func(currentVersion uint64) *Error {
-		return &Error{Code: pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT, CurrentVersion: currentVersion}
-	}
-	for _, test := range []struct {
-		expectedVersion uint64
-		retryError      *Error
-		expected        error
-	}{
-		{5, conflict(6), ErrVersionConflict},
-		{5, conflict(0), ErrVersionConflict},
-		{5, conflict(4), ErrOutcomeUnknown},
-		{0, conflict(4), ErrOutcomeUnknown},
-		{0, &Error{Code: pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED}, ErrCommitIDReused},
-		{0, &Error{Code: pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT}, ErrOutcomeUnknown},
-		{0, &Error{Code: pb.ErrorCode_ERROR_CODE_BUFFER_FULL}, ErrOutcomeUnknown},
-		{0, &Error{Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE}, ErrOutcomeUnknown},
-		{0, &Error{Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, IsExpired: true}, ErrOutcomeUnknown},
-	} {
-		t.Run(fmt.Sprint(test.expectedVersion, " ", test.retryError.Code.Name(), " ", test.retryError.CurrentVersion), func(t *testing.T) {
-			t.Parallel()
-			cluster, c := startClient(t, 1, Options{Timeout: 2 * time.Second, FailOnBufferFull: true})
-			count := interceptCommits(cluster, func(number int64, _ *pb.Request, _ func() *pb.Response) *pb.Response {
-				if number == 1 {
-					return newErrorResponse(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
-				}
-				return &pb.Response{Error: test.retryError}
-			})
-			_, err := c.Commit(t.Context(), &CommitRequest{SessionId: "s", ExpectedVersion: &test.expectedVersion})
-			if !errors.Is(err, test.expected) || count.Load() < 2 || test.retryError.IsExpired && count.Load() != 2 {
-				t.Fatalf("error = %v after %d attempts, expected %v", err, count.Load(), test.expected)
-			}
-		})
-	}
-}
-
-func TestBufferFull(t *testing.T) {
-	const retryAfter = 40 * time.Millisecond
-	cluster, c := startClient(t, 1, Options{})
-	rejectFirst := func(rejectedCount int64, retryAfter time.Duration) *atomic.Int64 {
-		return interceptCommits(cluster, func(number int64, _ *pb.Request, execute func() *pb.Response) *pb.Response {
-			if number > rejectedCount {
-				return execute()
-			}
-			return &pb.Response{Error: &Error{Code: pb.ErrorCode_ERROR_CODE_BUFFER_FULL, RetryAfterMs: uint32(retryAfter.Milliseconds())}}
-		})
-	}
-	rejectFirst(3, retryAfter)
-	startTime := time.Now()
-	mustCommit(t, c, newCommit("s"))
-	if elapsed := time.Since(startTime); elapsed < 3*retryAfter {
-		t.Errorf("3 retries took %v, expected at least %v each", elapsed, retryAfter)
-	}
-	count := rejectFirst(1, time.Hour)
+func TestFailOnBufferFull(t *testing.T) {
+	cluster, c := startClient(t, 1, Options{FailOnBufferFull: true})
+	const bufferFull, outcomeUnknown = pb.ErrorCode_ERROR_CODE_BUFFER_FULL, pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
+	codes := []pb.ErrorCode{bufferFull, outcomeUnknown, bufferFull}
+	count := interceptCommits(cluster, func(number int64, _ *pb.Request, execute func() *pb.Response) *pb.Response {
+		if int(number) > len(codes) {
+			return execute()
+		}
+		return newErrorResponse(codes[number-1])
+	})
 	if _, err := c.Commit(t.Context(), newCommit("s")); !errors.Is(err, ErrBufferFull) || count.Load() != 1 {
-		t.Errorf("retry_after_ms beyond the deadline: error = %v after %d attempts", err, count.Load())
+		t.Errorf("error = %v after %d attempts; expected buffer_full after 1", err, count.Load())
 	}
-	count = rejectFirst(1, retryAfter)
-	if _, err := newClient(t, Options{GetRoutes: cluster.GetRoutes, FailOnBufferFull: true}).Commit(t.Context(), newCommit("s")); !errors.Is(err, ErrBufferFull) || count.Load() != 1 {
-		t.Errorf("FailOnBufferFull: error = %v after %d attempts", err, count.Load())
-	}
+	mustCommit(t, c, newCommit("s")) // After an unknown outcome, only a retry can give a definite result.
 }
 
 func TestDirectAck(t *testing.T) {

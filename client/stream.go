@@ -89,6 +89,7 @@ func (c *Client) getStreamLocked(key streamKey) *stream {
 	}
 	ctx, cancel := context.WithCancel(c.lifetime)
 	s := &stream{streamKey: key, cancel: cancel, hasWork: make(chan struct{}, 1), watchedHashes: map[uint64]bool{}}
+	s.silenceStart, s.isPingOutstanding = time.Now(), true // The handshake counts as the first ping.
 	if key.class == smallWrites && c.clientID != 0 {
 		// The first batch subscribes to ReplicaAcks.
 		s.batch.ClientId = c.clientID

@@ -10,6 +10,8 @@ const (
 	// A stream that expects input is pinged after one ping interval without any, and replaced after another. The
 	// interval is a quarter of a call's timeout, within these bounds, which leaves the call time for a retry.
 	minPingInterval, maxPingInterval = 250 * time.Millisecond, 1500 * time.Millisecond
+	// handshakeTimeout does not depend on a call: a handshake takes several round trips, and serves later calls too.
+	handshakeTimeout = 2 * maxPingInterval
 )
 
 // trackLocked adds call to the pending calls. One periodic sweep replaces a timer per call, and
@@ -54,12 +56,10 @@ func (call *call) getPingInterval() time.Duration {
 
 // checkSilenceLocked closes s only after an unanswered ping, so that a pause of this process does not count as silence.
 func (c *Client) checkSilenceLocked(s *stream, now time.Time) {
-	interval := maxPingInterval // A handshake takes several round trips, and later calls gain from it too.
-	if s.connection != nil {
-		interval = s.pingInterval
-		if s.connection.hasNewInput.Swap(false) {
-			s.silenceStart, s.isPingOutstanding = time.Time{}, false
-		}
+	s.recordNewInput()
+	interval := s.pingInterval
+	if s.connection == nil {
+		interval = handshakeTimeout
 	}
 	switch {
 	case s.failure != nil:
@@ -71,9 +71,28 @@ func (c *Client) checkSilenceLocked(s *stream, now time.Time) {
 		s.silenceStart = now
 	case now.Sub(s.silenceStart) < interval:
 	case s.isPingOutstanding:
-		c.failStreamLocked(s, newUnavailableError("%s: nothing received for %v", s.address, 2*interval))
+		c.failStreamLocked(s, newUnavailableError("%s: no answer to a ping or handshake within %v", s.address, interval))
 	default:
 		s.isPingDue, s.isPingOutstanding, s.silenceStart = true, true, now
 		notify(s.hasWork)
+	}
+}
+
+func (s *stream) recordNewInput() {
+	if s.connection == nil {
+		return
+	}
+	hasNewInput := s.connection.hasNewInput.Swap(false)
+	if hasNewInput {
+		s.silenceStart, s.isPingOutstanding = time.Time{}, false
+	}
+}
+
+// closeIfAbandonedLocked closes s if it is silent and its attempts have moved. TCP retransmits their bytes at growing
+// intervals, so the connection would stay silent for seconds after its node has returned.
+func (c *Client) closeIfAbandonedLocked(s *stream) {
+	s.recordNewInput()
+	if s.inFlightCount == 0 && !s.silenceStart.IsZero() {
+		c.failStreamLocked(s, newUnavailableError("no response from %s", s.address))
 	}
 }

@@ -15,6 +15,8 @@ const redialDelayMs = 1000;
 // is a quarter of a call's timeout, within these bounds, which leaves the call time for a retry.
 const minPingIntervalMs = 250;
 const maxPingIntervalMs = 1500;
+/** Does not depend on a call: a handshake takes several round trips, and serves later calls too. */
+const handshakeTimeoutMs = 2 * maxPingIntervalMs;
 
 /** Each class has its own TCP connection to a node, so that no small commit waits behind a large message. */
 export type TrafficClass = "smallWrites" | "largeWrites" | "reads";
@@ -53,9 +55,9 @@ export class Connection implements StreamHandler {
   /** The first hash of each route that is in `unsentWatches`, or sent and not yet announced. */
   readonly #watchedHashes = new Set<bigint>();
   #unsentWatches: pb.WatchedRoute[] = [];
-  /** When a sweep found the connection waiting for input, or pinged it. */
-  #silenceStart: number | undefined;
-  #isPingOutstanding = false;
+  /** When a sweep found the connection waiting for input, or pinged it. The handshake counts as the first ping. */
+  #silenceStart: number | undefined = performance.now();
+  #isPingOutstanding = true;
   #pingIntervalMs = maxPingIntervalMs;
 
   /** With `onRoutes`, the Hello requests the partition map. */
@@ -125,16 +127,24 @@ export class Connection implements StreamHandler {
     }
     if (this.#attempts.size === 0 && !this.hasPendingIo) return;
     this.#silenceStart ??= now;
-    // A handshake takes several round trips, and later calls gain from it too.
-    const intervalMs = this.#isReady ? this.#pingIntervalMs : maxPingIntervalMs;
+    const intervalMs = this.#isReady ? this.#pingIntervalMs : handshakeTimeoutMs;
     if (now - this.#silenceStart < intervalMs) return;
     if (this.#isPingOutstanding) {
-      this.close(createFailure(`${this.address}: nothing received for ${2 * intervalMs} ms`));
+      this.close(createFailure(`${this.address}: no answer to a ping or handshake within ${intervalMs} ms`));
       return;
     }
     this.#isPingOutstanding = true;
     this.#silenceStart = now;
     if (this.#isReady) this.#stream.writeBatch([], 0, () => this.#scheduleWrite());
+  }
+
+  /**
+   * Closes the connection if it is silent and its attempts have moved. TCP retransmits their bytes at growing
+   * intervals, so it would stay silent for seconds after its node has returned.
+   */
+  closeIfAbandoned(): void {
+    const isSilent = this.#silenceStart !== undefined && !this.#stream.hasNewInput;
+    if (isSilent && this.#attempts.size === 0) this.close(createFailure(`no response from ${this.address}`));
   }
 
   /** Fails the attempts in the order of their start. */

@@ -288,6 +288,7 @@ export class Dispatcher {
     if (!attempts.some(([{ call }]) => call.isOverdue(now))) return;
     for (const [attempt, queue] of attempts) {
       this.#abandonAttempt(attempt.call, queue, attempt);
+      attempt.connection.closeIfAbandoned();
       this.#retryCall(attempt.call, queue, createFailure(`no response from ${attempt.connection.address}`), 0);
     }
   }

@@ -50,3 +50,14 @@
   steps:
     - sleep: 2s
     - expect_traffic: {nodes: [], ping_count: [0, 0]}
+
+- name: a returning node is not sent requests on the connection that had become silent
+  steps:
+    - drop_connections: 0
+    - start: {}
+    - wait_for_attempt_count: 1
+    - set_leader: 2
+    - wait_for_results: {}
+    - set_leader: 0
+    - run: {}
+    - expect_traffic: {attempt_count: [3, 4]}

@@ -34,6 +34,8 @@
     - wait_for_results: {}
 
 - name: a slow node gets no further request, and each follower one watch
+  is_cold: true
+  endpoints: [0]
   steps:
     - hold_requests: 0
     - start: {session: "a#", count: 100}
@@ -41,7 +43,7 @@
     - sleep: 3500ms
     - release_requests: 0
     - wait_for_results: {}
-    - expect_traffic: {attempt_count: [100, 100], watch_count: [2, 2], connection_count: [2, 2], ping_count: [1, 3]}
+    - expect_traffic: {attempt_count: [100, 100], watch_count: [2, 2], connection_count: [3, 4], ping_count: [1, 3]}
     - hold_requests: 0
     - start: {session: "b#", count: 100}
     - sleep: 400ms

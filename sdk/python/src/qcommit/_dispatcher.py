@@ -274,6 +274,7 @@ class Dispatcher:
             if _is_at_former_leader(call, partition):
                 queue = self._get_queue(call.queue_key)
                 self._abandon_attempt(call, queue)
+                call.stream.close_if_abandoned()
                 self._retry_call(call, queue, create_unavailable_error(f"no response from {call.stream.address}"), 0.0)
 
 

@@ -23,6 +23,8 @@ _REDIAL_DELAY = 1.0
 # quarter of a call's timeout, within these bounds, which leaves the call time for a retry.
 _MIN_PING_INTERVAL = 0.25
 _MAX_PING_INTERVAL = 1.5
+# Does not depend on a call: a handshake takes several round trips, and serves later calls too.
+_HANDSHAKE_TIMEOUT = 2 * _MAX_PING_INTERVAL
 
 
 class Stream:
@@ -53,9 +55,9 @@ class Stream:
         # The first hash of each route that is in `_unsent_watches`, or sent and not yet announced.
         self._watched_hashes: set[int] = set()
         self._unsent_watches: list[pb.Route] = []
-        # When a sweep found the stream waiting for input, or pinged it.
-        self._silence_start: float | None = None
-        self._is_ping_outstanding = False
+        # When a sweep found the stream waiting for input, or pinged it. The handshake counts as the first ping.
+        self._silence_start: float | None = time.monotonic()
+        self._is_ping_outstanding = True
         self._is_ping_due = False
         self._connection = Connection(
             pool.loop,
@@ -111,10 +113,19 @@ class Stream:
         if silence < _MIN_PING_INTERVAL or silence < self._get_ping_interval():
             return
         if self._is_ping_outstanding:
-            self.fail_connection(create_unavailable_error(f"{self.address}: nothing received for {2 * silence:.1f} s"))
+            message = f"{self.address}: no answer to a ping or handshake within {silence:.1f} s"
+            self.fail_connection(create_unavailable_error(message))
         else:
             self._is_ping_due, self._is_ping_outstanding, self._silence_start = True, True, now
             self._send_batches()
+
+    def close_if_abandoned(self) -> None:
+        """Close the stream if it is silent and its attempts have moved.
+
+        TCP retransmits their bytes at growing intervals, so it would stay silent for seconds after its node returns.
+        """
+        if not self._attempts and self._silence_start is not None and not self._connection.has_new_input:
+            self.fail_connection(create_unavailable_error(f"no response from {self.address}"))
 
     def fail_connection(self, error: pb.Error) -> None:
         """Close the connection, and end the attempts in the order of their start."""
@@ -134,8 +145,7 @@ class Stream:
 
     def _get_ping_interval(self) -> float:
         if not self.start_time:
-            # A handshake takes several round trips, and later calls gain from it too.
-            return _MAX_PING_INTERVAL
+            return _HANDSHAKE_TIMEOUT
         timeout = min(call.timeout - call.get_wait_duration() for call in self._attempts.values())
         return min(max(timeout / 4, _MIN_PING_INTERVAL), _MAX_PING_INTERVAL)
 
