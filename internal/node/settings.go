@@ -14,7 +14,7 @@ const settingsKey = "cluster-settings"
 
 // getEraseInterval returns the part of the erase deadline for the log and the cache. Removed bytes first
 // wait for a flush, and then leave the log, the cache and the bucket in parallel.
-func (n *Node) getEraseInterval() time.Duration { return n.settings.Get().EraseDeadline / 4 }
+func (n *Node) getEraseInterval() time.Duration { return n.settings.Get().GetEraseSchedule().DiskStage }
 
 // GetClusterSettings returns the values that apply on this node.
 func (n *Node) GetClusterSettings() clustersettings.Values { return n.settings.Get() }

@@ -362,9 +362,10 @@ func (f *flusher) startPublication() {
 	// A maintainer's edit shares the manifest of the next flush, if that is due soon. The rewrite of a single
 	// run does not, because an erasure can consist of many in sequence.
 	isFlushDue := p.getActiveMemtable().size > 0 || len(f.uploads) > 0
+	maxDelay := min(m.options.FlushInterval, m.options.Settings.Get().GetEraseSchedule().MaxPause)
 	if isFlushDue && manifest.FlushedIndex == p.published.FlushedIndex && len(f.edits) > 0 &&
 		len(f.edits[len(f.edits)-1].edit.GetCompaction().GetInputs()) != 1 &&
-		m.host.Now()-f.edits[0].submittedAt < min(m.options.FlushInterval, m.options.Settings.Get().EraseDeadline/40) {
+		m.host.Now()-f.edits[0].submittedAt < maxDelay {
 		return
 	}
 	if !f.takePublicationCheck() {

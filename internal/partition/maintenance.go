@@ -36,9 +36,9 @@ func (p *partition) getMaintenanceHealth() compaction.Health {
 	return p.flusher.maintainer.Load().GetHealth(p.manifest)
 }
 
-// getFlushInterval limits the wait for a flush to a quarter of the erase deadline.
+// getFlushInterval limits the wait for a flush to the first stage of an erasure.
 func (m *Manager) getFlushInterval() time.Duration {
-	return min(m.options.FlushInterval, m.options.Settings.Get().EraseDeadline/4)
+	return min(m.options.FlushInterval, m.options.Settings.Get().GetEraseSchedule().BatchStage)
 }
 
 // GetKeyAllocator implements compaction.Partition.

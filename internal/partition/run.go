@@ -69,7 +69,7 @@ func (m *Manager) writeRun(ctx context.Context, job *tree.Job, log *logstore.Gro
 		Requests: table.collectRequests(),
 	}
 	settings := m.options.Settings.Get()
-	input.HasOwnDedupFile = compaction.NeedsOwnDedupFile(settings.DedupWindow, settings.EraseDeadline)
+	input.HasOwnDedupFile = compaction.NeedsOwnDedupFile(settings.DedupWindow, settings.GetEraseSchedule())
 	if !input.HasOwnDedupFile || slices.ContainsFunc(manifest.DedupSections, format.HasSessionIDs) {
 		input.OldestDeleteTime = table.oldestDeleteTime
 	}

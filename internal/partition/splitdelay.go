@@ -14,22 +14,22 @@ const maxSplitDelay = time.Minute
 // its deadline. That may also be an erasure of another partition, in the objects of a common ancestor.
 func (f *flusher) shouldDelaySplit() bool {
 	p, m := f.partition, f.partition.manager
-	deadline, now := m.options.Settings.Get().EraseDeadline, m.host.Now()
-	if delay := now - f.firstSplitRequestAt; delay >= min(maxSplitDelay, deadline/2) {
-		return delay < min(maxSplitDelay, deadline) && f.awaitsErasureRound(deadline)
+	schedule, now := m.options.Settings.Get().GetEraseSchedule(), m.host.Now()
+	if delay := now - f.firstSplitRequestAt; delay >= min(maxSplitDelay, schedule.GetCollectionStart()) {
+		return delay < min(maxSplitDelay, schedule.Deadline) && f.awaitsErasureRound(schedule.BatchStage)
 	}
 	removalTime := format.GetOldestPendingErasure(p.manifest)
-	if removalTime != 0 && m.options.Runtime.Now().Sub(time.UnixMicro(removalTime)) > deadline/4 {
+	if removalTime != 0 && m.options.Runtime.Now().Sub(time.UnixMicro(removalTime)) > schedule.BatchStage {
 		return true
 	}
 	hasAncestorKeys := format.HasAncestorObjects(p.manifest) || !f.maintainer.Load().HasCollectedAncestors()
-	return hasAncestorKeys && now-f.startedAt > deadline/16
+	return hasAncestorKeys && now-f.startedAt > schedule.CheckInterval
 }
 
 // awaitsErasureRound reports whether any removal that was due at its first call is pending. Continuous
 // removals keep an erasure due, so later ones do not count.
-func (f *flusher) awaitsErasureRound(deadline time.Duration) bool {
-	cutoff := f.partition.manager.options.Runtime.Now().Add(-deadline / 4).UnixMicro()
+func (f *flusher) awaitsErasureRound(dueAge time.Duration) bool {
+	cutoff := f.partition.manager.options.Runtime.Now().Add(-dueAge).UnixMicro()
 	f.awaitedRemovalTime = cmp.Or(f.awaitedRemovalTime, cutoff)
 	removalTime := format.GetOldestPendingErasure(f.partition.manifest)
 	return removalTime != 0 && removalTime < f.awaitedRemovalTime

@@ -53,7 +53,7 @@ func newCollector(options Options, partition Partition) *collector {
 	c := &collector{
 		options: options, partition: partition, lastCollectionAt: now - collectionInterval, changedAt: now,
 		// Each split or change of leader starts a new collector, so both of its tasks start early.
-		nextOrphanSearchAt: now + min(collectionInterval, options.EraseDeadline/40),
+		nextOrphanSearchAt: now + min(collectionInterval, options.schedule.MaxPause),
 	}
 	c.searchedAt.Store(int64(now))
 	return c
@@ -68,8 +68,9 @@ func (c *collector) collect(ctx context.Context, current *tree.Tree) error {
 	if c.hasSearched.Swap(false) {
 		c.isCollected = false // Each search is followed by a check for late manifests.
 	}
-	isDue := now-c.lastCollectionAt >= min(collectionInterval, c.options.EraseDeadline/16, c.options.DedupWindow) ||
-		now-c.changedAt >= idleTimeout/2 || isDeleteListFull(manifest, c.options.Trees.GetLayout())
+	interval := min(collectionInterval, c.options.schedule.CheckInterval, c.options.DedupWindow)
+	isDue := now-c.lastCollectionAt >= interval || now-c.changedAt >= idleTimeout/2 ||
+		isDeleteListFull(manifest, c.options.Trees.GetLayout())
 	expiredFiles := c.findExpiredSections(manifest, now)
 	if !isDue || c.isCollected && len(manifest.DeleteList) == 0 && len(expiredFiles) == 0 {
 		return nil
@@ -114,11 +115,11 @@ func (c *collector) listOldManifests(ctx context.Context, published *format.Mani
 // getGracePeriod returns 0 once an erasure has used half of its deadline, because leaderships that are
 // shorter than the period would postpone it forever. Readers then start again.
 func (c *collector) getGracePeriod(manifest *format.Manifest) time.Duration {
-	cutoff := c.partition.GetConfirmedTime().Add(-c.options.EraseDeadline / 2).UnixMicro()
+	cutoff := c.partition.GetConfirmedTime().Add(-c.options.schedule.GetCollectionStart()).UnixMicro()
 	if removalTime := format.GetOldestPendingErasure(manifest); removalTime != 0 && removalTime < cutoff {
 		return 0
 	}
-	return min(readerGracePeriod, c.options.EraseDeadline/40)
+	return min(readerGracePeriod, c.options.schedule.MaxPause)
 }
 
 func (c *collector) deleteKeys(ctx context.Context, keys []string) error {

@@ -154,12 +154,13 @@ func (m *Maintainer) resolvePurges(current *tree.Tree, selected plan, pace tree.
 	return selected.withPurgedOlderRuns(), nil
 }
 
-// getErasureRate returns the bytes per second at which an erasure takes an eighth of the deadline. It
+// getErasureRate returns the bytes per second at which an erasure takes its scheduled JobDuration. It
 // expects to rewrite the index and the unencrypted objects or, once it is late, everything.
 func (m *Maintainer) getErasureRate(manifest *format.Manifest) float64 {
-	duration := m.options.EraseDeadline / 8
+	duration := m.options.schedule.JobDuration
+	plannedAge := m.options.schedule.BatchStage + duration
 	removalTime := format.GetOldestPendingErasure(manifest)
-	isLate := removalTime != 0 && m.options.Runtime.Now().Sub(time.UnixMicro(removalTime)) > 3*duration
+	isLate := removalTime != 0 && m.options.Runtime.Now().Sub(time.UnixMicro(removalTime)) > plannedAge
 	var size int64
 	for _, run := range manifest.Runs {
 		size += indexPassCount*tree.GetRunWeight(run) + run.ReclaimableBytes

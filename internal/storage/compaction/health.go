@@ -76,5 +76,5 @@ func (m *Maintainer) IsAncestorCollectionLate() bool {
 	if m == nil || m.HasCollectedAncestors() {
 		return false
 	}
-	return int64(m.options.Runtime.Elapsed()-m.options.EraseDeadline/8) > m.collector.searchedAt.Load()
+	return int64(m.options.Runtime.Elapsed()-m.options.schedule.JobDuration) > m.collector.searchedAt.Load()
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
@@ -86,6 +87,9 @@ type Options struct {
 	IsFlushLate func() bool
 	// IsEncryptionEnabled reports whether every node reads format.EncryptedVersion. Any task may call it.
 	IsEncryptionEnabled func() bool
+
+	// NewMaintainer derives schedule from EraseDeadline.
+	schedule clustersettings.EraseSchedule
 }
 
 // Maintainer does the background work of one partition during one leadership.
@@ -116,9 +120,10 @@ type Maintainer struct {
 
 // NewMaintainer returns the maintainer of partition.
 func NewMaintainer(options Options, partition Partition) *Maintainer {
+	options.schedule = clustersettings.NewEraseSchedule(options.EraseDeadline)
 	return &Maintainer{
 		options: options, partition: partition, lastFlushAt: options.Runtime.Elapsed(),
-		scrubber:  options.Scrub.NewScrubber(partition, options.EraseDeadline),
+		scrubber:  options.Scrub.NewScrubber(partition, options.schedule),
 		collector: newCollector(options, partition),
 	}
 }
@@ -139,12 +144,12 @@ func (m *Maintainer) Run(ctx context.Context) {
 }
 
 func (m *Maintainer) getPollInterval() time.Duration {
-	return min(time.Second, m.options.EraseDeadline/40)
+	return min(time.Second, m.options.schedule.MaxPause)
 }
 
 // shouldYield reports whether a merge waits one more poll interval for late flushes.
 func (m *Maintainer) shouldYield(selected plan) bool {
-	isOverdue := m.yieldedTime >= min(maxYieldTime, m.options.EraseDeadline/40)
+	isOverdue := m.yieldedTime >= min(maxYieldTime, m.options.schedule.MaxPause)
 	if selected.isErasure || selected.isIndexOnly || isOverdue || !m.options.IsFlushLate() {
 		return false
 	}
@@ -169,7 +174,7 @@ func (m *Maintainer) repeat(
 			m.options.Logger.Warn("background work failed and will be retried", "work", name, "error", err)
 		}
 		state.recordResult(err)
-		interval = min(2*interval, maxRetryDelay, m.options.EraseDeadline/40)
+		interval = min(2*interval, maxRetryDelay, m.options.schedule.MaxPause)
 		if state.failureCount < reportedFailureCount {
 			interval = m.getPollInterval()
 		}
@@ -200,10 +205,9 @@ func (m *Maintainer) usesEncryption(manifest *format.Manifest) bool {
 	return format.HasSegments(manifest) || m.options.IsEncryptionEnabled()
 }
 
-// choosePlan starts an erasure after a quarter of the deadline. The flush before it and the
-// collection after it may take a quarter each.
+// choosePlan starts an erasure at the end of its oldest removal's batch stage.
 func (m *Maintainer) choosePlan(manifest *format.Manifest, findings scrub.Findings) (plan, bool) {
-	now, delay := m.options.Runtime.Elapsed(), m.options.EraseDeadline/4
+	now, delay := m.options.Runtime.Elapsed(), m.options.schedule.BatchStage
 	m.observeFlushes(manifest, now)
 	if format.GetOldestPendingErasure(manifest) == 0 {
 		m.removalSeenAt = 0
@@ -212,8 +216,10 @@ func (m *Maintainer) choosePlan(manifest *format.Manifest, findings scrub.Findin
 	}
 	cutoff := m.options.Runtime.Now().Add(-delay).UnixMicro()
 	isRemovalDue := func(removalTime int64) bool { return removalTime <= cutoff || now-m.removalSeenAt >= delay }
-	policy := planner{fullRunWeight: m.options.Trees.GetLayout().FullRunWeight, eraseDeadline: m.options.EraseDeadline}
-	policy.isFlushLate = m.options.IsFlushLate()
+	policy := planner{
+		fullRunWeight: m.options.Trees.GetLayout().FullRunWeight, eraseDeadline: m.options.schedule.Deadline,
+		isFlushLate: m.options.IsFlushLate(),
+	}
 	if !m.usesEncryption(manifest) {
 		policy.fullRunWeight = math.MaxInt64 // A node that reads only version 1 would merge partly purged runs.
 	}
@@ -223,7 +229,8 @@ func (m *Maintainer) choosePlan(manifest *format.Manifest, findings scrub.Findin
 		merge.isIndexOnly, merge.keepsUnusedObjects = true, true
 		return merge, hasMerge && merge.end-merge.start > 1
 	}
-	isInheritanceDue := m.options.History.observeInheritance(manifest, now) >= min(inheritanceDelay, delay/10)
+	inheritanceAge := m.options.History.observeInheritance(manifest, now)
+	isInheritanceDue := inheritanceAge >= min(inheritanceDelay, m.options.schedule.MaxPause)
 	erasure, hasErasure := policy.planErasure(manifest, erasureTriggers{isRemovalDue, isInheritanceDue})
 	// A long erasure yields to a merge of later runs between its jobs.
 	if hasErasure && (!hasMerge || merge.start < erasure.end) {

@@ -30,7 +30,7 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 		return nil
 	}
 	if c.isSearchFailing = true; isScheduled {
-		c.nextOrphanSearchAt = now + min(collectionInterval, c.options.EraseDeadline/8) // applies after a failure
+		c.nextOrphanSearchAt = now + min(collectionInterval, c.options.schedule.JobDuration) // applies after a failure
 	}
 	fence := c.partition.GetKeyAllocator().GetFence()
 	own := newReferenceFilter(current, c.options.Trees.GetLayout().ListingBatchSize)
@@ -63,9 +63,9 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 		return err
 	}
 	keys = append(keys, others.keys...)
-	interval := min(orphanInterval, c.options.EraseDeadline/4)
+	interval := min(orphanInterval, c.options.schedule.CollectionStage)
 	if others.hasNeededKeys || own.isFull() || len(keys) >= maxOrphanCount {
-		interval = min(ancestorInterval, c.options.EraseDeadline/16)
+		interval = min(ancestorInterval, c.options.schedule.CheckInterval)
 	}
 	if c.isSearchFailing = false; isScheduled {
 		c.nextOrphanSearchAt = c.options.Runtime.Elapsed() + interval

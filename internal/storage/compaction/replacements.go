@@ -29,7 +29,7 @@ type replacement struct {
 func (c *collector) selectBatches(
 	ctx context.Context, current *tree.Tree, edit *formatpb.Edit,
 ) (keys []string, cause error) {
-	erasureCutoff := c.partition.GetConfirmedTime().Add(-c.options.EraseDeadline / 2).UnixMicro()
+	erasureCutoff := c.partition.GetConfirmedTime().Add(-c.options.schedule.GetCollectionStart()).UnixMicro()
 	// A full list stops the erasure job that would record its removal time in the batches.
 	var waitingRemovalTime int64
 	if isDeleteListFull(current.Manifest(), c.options.Trees.GetLayout()) {
@@ -53,7 +53,8 @@ func (c *collector) selectBatches(
 // delayRetry returns cause, after a collection interval if a replacement is missing or truncated.
 func (c *collector) delayRetry(ctx context.Context, cause error) error {
 	if errors.Is(cause, objstore.ErrNotFound) || errors.Is(cause, objstore.ErrInvalidRange) {
-		return errors.Join(cause, sched.Sleep(ctx, c.options.Runtime, min(collectionInterval, c.options.EraseDeadline/16)))
+		delay := min(collectionInterval, c.options.schedule.CheckInterval)
+		return errors.Join(cause, sched.Sleep(ctx, c.options.Runtime, delay))
 	}
 	return cause
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -15,8 +16,8 @@ const maxSectionDelay = 10 * time.Minute
 
 // NeedsOwnDedupFile reports whether a deduplication section can live too long to share the index file
 // of its run, which has session IDs. An own file costs one more PUT per flush.
-func NeedsOwnDedupFile(dedupWindow, eraseDeadline time.Duration) bool {
-	return dedupWindow > eraseDeadline/4-maxSectionDelay
+func NeedsOwnDedupFile(dedupWindow time.Duration, schedule clustersettings.EraseSchedule) bool {
+	return dedupWindow > schedule.CollectionStage-maxSectionDelay
 }
 
 // hasDeletedSessionIDs reports whether an erasure may be waiting for the expiry of sections.
@@ -52,11 +53,11 @@ func (c *collector) findExpiredSections(manifest *format.Manifest, now time.Dura
 
 // isExpiryTooLate reports whether the settings, or the age of a delete, leave no time for the expiry of sections.
 func (m *Maintainer) isExpiryTooLate(manifest *format.Manifest) bool {
-	cutoff := m.options.Runtime.Now().Add(-m.options.EraseDeadline / 2).UnixMicro()
+	cutoff := m.options.Runtime.Now().Add(-m.options.schedule.GetCollectionStart()).UnixMicro()
 	hasLateDelete := func(section *formatpb.DedupSection) bool {
 		return section.GetOldestDeleteTime() != 0 && section.GetOldestDeleteTime() < cutoff
 	}
-	return NeedsOwnDedupFile(m.options.DedupWindow, m.options.EraseDeadline) ||
+	return NeedsOwnDedupFile(m.options.DedupWindow, m.options.schedule) ||
 		slices.ContainsFunc(manifest.DedupSections, hasLateDelete)
 }
 

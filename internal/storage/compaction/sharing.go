@@ -11,9 +11,6 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
-// sharingCheckDivisor is the part of the erase deadline between two calls of findSharedDamage.
-const sharingCheckDivisor = 16
-
 // getSharingRange returns the range of all partitions that can list the encrypted objects of manifest.
 func getSharingRange(manifest *format.Manifest) format.HashRange {
 	widest := format.GetRange(manifest)
@@ -35,7 +32,7 @@ func (m *Maintainer) isSharingCheckDue() bool {
 // of its writer has quarantined. Only then can the object be deleted, which that partition's erasure needs.
 func (m *Maintainer) findSharedDamage(ctx context.Context, current *tree.Tree) error {
 	manifest, history := current.Manifest(), m.options.History
-	interval := m.options.EraseDeadline / sharingCheckDivisor
+	interval := m.options.schedule.CheckInterval
 	m.nextSharingCheckAt = history.limitDueTime(manifest, sharingCheck, m.options.Runtime.Elapsed()+interval)
 	if !m.isSharingCheckDue() {
 		return nil

@@ -20,9 +20,6 @@ const (
 	inspectionInterval = 30 * time.Second
 	// An inspection reads the whole local index, so the next one waits this many times its duration.
 	inspectionPauseFactor = 10
-	// confirmationDivisor is the fraction of the erase deadline for which an object must stay corrupt
-	// before an erasure may delete it.
-	confirmationDivisor = 16
 	// maxNamedCount bounds the keys and the session IDs in a report.
 	maxNamedCount = 20
 	probeCount    = 16
@@ -72,7 +69,7 @@ func (s *Scrubber) Inspect(ctx context.Context, current *tree.Tree) error {
 	state.addSuspects(current.TakeSuspectIndexKeys()...)
 	keys := state.takeSuspects()
 	hasKnownDamage := len(previous.damagedKeys) > 0 || len(format.GetQuarantinedObjects(manifest.Runs...)) > 0
-	interval := min(inspectionInterval, s.eraseDeadline/40)
+	interval := min(inspectionInterval, s.schedule.MaxPause)
 	if !hasKnownDamage {
 		s.nextInspectionAt = startedAt + interval
 	}
@@ -99,7 +96,7 @@ func (s *Scrubber) Inspect(ctx context.Context, current *tree.Tree) error {
 	s.findings.Store(findings)
 	s.hasInspected.Store(true)
 	now := s.options.Runtime.Elapsed()
-	s.earliestInspectionAt = now + min(inspectionPauseFactor*(now-startedAt), s.eraseDeadline/40)
+	s.earliestInspectionAt = now + min(inspectionPauseFactor*(now-startedAt), s.schedule.MaxPause)
 	s.nextInspectionAt = now + interval
 	return s.repairError
 }
@@ -362,7 +359,7 @@ func (i *inspection) buildFindings(previous *Findings) *Findings {
 				since = now
 			}
 			findings.corruptSince[object.ID] = since
-			findings.IsConfirmed[object.ID] = now-since >= i.eraseDeadline/confirmationDivisor
+			findings.IsConfirmed[object.ID] = now-since >= i.schedule.CheckInterval
 		}
 		if object.needsRewrite(manifest, findings.IsConfirmed[object.ID]) {
 			runID := format.GetFileID(object.run.File)

@@ -82,7 +82,7 @@ func (s *Scrubber) Scan(ctx context.Context, current *tree.Tree) (err error) {
 }
 
 func (s *Scrubber) newPosition(manifest *format.Manifest) *scanPosition {
-	startAt := s.options.Runtime.Elapsed() + min(firstScanDelay, s.eraseDeadline/4)
+	startAt := s.options.Runtime.Elapsed() + min(firstScanDelay, s.schedule.BatchStage)
 	position := &scanPosition{nextListingAt: startAt, nextPassAt: startAt}
 	if len(manifest.Runs) > 0 {
 		// The previous leader may have known of more missing objects than the manifest names.
@@ -95,7 +95,9 @@ func (s *Scrubber) newPosition(manifest *format.Manifest) *scanPosition {
 	return position
 }
 
-func (s *Scrubber) getListingInterval() time.Duration { return min(listingInterval, s.eraseDeadline/4) }
+func (s *Scrubber) getListingInterval() time.Duration {
+	return min(listingInterval, s.schedule.BatchStage)
+}
 
 // checkListing finds missing and truncated objects with one call for each thousand.
 func (s *Scrubber) checkListing(ctx context.Context, current *tree.Tree, position *scanPosition) error {

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -109,8 +110,8 @@ type Partition interface {
 type Scrubber struct {
 	*Node
 	partition Partition
-	// eraseDeadline shortens the intervals, because the erasure of a damaged object depends on them.
-	eraseDeadline time.Duration
+	// schedule shortens the intervals, because the erasure of a damaged object depends on them.
+	schedule clustersettings.EraseSchedule
 	// findings is nil until the first call of Inspect.
 	findings atomic.Pointer[Findings]
 	// hasInspected is set once findings are those of this leadership.
@@ -129,9 +130,9 @@ type Scrubber struct {
 }
 
 // NewScrubber returns the scrubber of partition.
-func (n *Node) NewScrubber(partition Partition, eraseDeadline time.Duration) *Scrubber {
+func (n *Node) NewScrubber(partition Partition, schedule clustersettings.EraseSchedule) *Scrubber {
 	return &Scrubber{
-		Node: n, partition: partition, eraseDeadline: eraseDeadline, hasRepaired: map[format.ObjectID]bool{},
+		Node: n, partition: partition, schedule: schedule, hasRepaired: map[format.ObjectID]bool{},
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	"github.com/qcommit/qcommit/internal/storage/treetest"
@@ -33,7 +34,7 @@ func runScrubTest(t *testing.T, test func(*testCluster)) {
 }
 
 func (c *testCluster) startLeadership() {
-	c.scrubber = c.node.NewScrubber(c.Partitions[0], defaultEraseDeadline)
+	c.scrubber = c.node.NewScrubber(c.Partitions[0], clustersettings.NewEraseSchedule(defaultEraseDeadline))
 }
 
 func (c *testCluster) flushSessions(count, size int) {
