@@ -33,7 +33,9 @@ type observedRemoval struct {
 }
 
 // getEraseInterval returns the running time in which a node's log, cache and index directory drop unused bytes.
-func (a *Agent) getEraseInterval() time.Duration { return a.options.Settings.Get().EraseDeadline / 4 }
+func (a *Agent) getEraseInterval() time.Duration {
+	return a.options.Settings.Get().GetEraseSchedule().DiskStage
+}
 
 // updateErasure follows each reading of the local replicas.
 func (a *Agent) updateErasure(clusterMap *clustermap.Map, snapshots []replicaSnapshot) {

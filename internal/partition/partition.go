@@ -19,6 +19,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/storage/compaction"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
@@ -350,7 +351,7 @@ func (p *partition) recordStoreResult(operation string, err error) {
 	if p.lastStoreError == "" {
 		p.logger.Warn("object store operation failed and will be retried", "operation", operation, "error", err)
 	}
-	p.lastStoreError = fmt.Sprintf("%s: %v", operation, err)
+	p.lastStoreError = operation + ": " + compaction.FormatReportedError(err)
 }
 
 // getHead returns the committed head of a session, whose key is key. A missing session has the zero

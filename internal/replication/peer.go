@@ -18,7 +18,7 @@ const (
 	peerExpiry = time.Minute
 	// witnessedBootCount bounds the positions remembered per peer.
 	witnessedBootCount = 4
-	// frameEntryLimit is the size of entry data at which a frame is sent before the iteration ends.
+	// frameEntryLimit is the size of entries and snapshots at which a frame is sent before the iteration ends.
 	frameEntryLimit = 1 << 20
 )
 
@@ -119,6 +119,7 @@ func (h *Host) getFrame(p *peer, isUrgent bool) *rpb.Frame {
 func (h *Host) enqueueMessage(p *peer, message *rpb.RaftMessage, isUrgent bool) {
 	frame := h.getFrame(p, isUrgent)
 	frame.Messages = append(frame.Messages, message)
+	p.frameEntryBytes += len(message.Snapshot)
 	for _, entry := range message.Entries {
 		p.frameEntryBytes += len(entry.Data)
 	}

@@ -2,6 +2,7 @@ package compaction
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"slices"
 	"strings"
@@ -234,5 +235,15 @@ func TestIdlePartitionExpiresSectionsOnlyOfAFullManifest(t *testing.T) {
 				t.Errorf("%d sections remain with the size limit %d, expected %d", count, sizeLimit, expectedCount)
 			}
 		})
+	}
+}
+
+func TestReportedErrorIsCutBetweenCharacters(t *testing.T) {
+	var failing task
+	for range reportedFailureCount {
+		failing.recordResult(errors.New(strings.Repeat("é", 10*maxReportedErrorLength)))
+	}
+	if actual := getFirstError(&failing); actual != strings.Repeat("é", maxReportedErrorLength) {
+		t.Fatalf("the reported error has %d bytes, expected %d characters", len(actual), maxReportedErrorLength)
 	}
 }

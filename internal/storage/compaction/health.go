@@ -1,6 +1,7 @@
 package compaction
 
 import (
+	"fmt"
 	"sync/atomic"
 
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -10,6 +11,12 @@ import (
 
 // reportedFailureCount is the number of consecutive failures from which a task's error is reported.
 const reportedFailureCount = 3
+
+// maxReportedErrorLength is in characters.
+const maxReportedErrorLength = 2000
+
+// FormatReportedError bounds err for a report to the controller, because it can quote a response of the store.
+func FormatReportedError(err error) string { return fmt.Sprintf("%.*s", maxReportedErrorLength, err) }
 
 // Health describes what a partition's background work has found, and what keeps it from working.
 type Health struct {
@@ -38,7 +45,7 @@ func (t *task) recordResult(err error) {
 	}
 	t.failureCount++
 	if t.failureCount >= reportedFailureCount {
-		t.lastError.Store(new(err.Error()))
+		t.lastError.Store(new(FormatReportedError(err)))
 	}
 }
 
