@@ -247,3 +247,15 @@ func TestReportedErrorIsCutBetweenCharacters(t *testing.T) {
 		t.Fatalf("the reported error has %d bytes, expected %d characters", len(actual), maxReportedErrorLength)
 	}
 }
+
+func TestErasureDoesNotWaitForAllMergesOfABacklog(t *testing.T) {
+	runClusterTest(t, shortEraseDeadline, func(c *testCluster) {
+		c.writeFullRuns()
+		c.Delete("long")
+		for range 300 {
+			c.appendToSessions(1, 40)
+			c.Flush()
+		}
+		c.finishErasure()
+	})
+}

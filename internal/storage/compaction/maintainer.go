@@ -116,6 +116,8 @@ type Maintainer struct {
 	// yieldedTime is how long the next or current merge has waited for late flushes.
 	yieldedTime time.Duration
 	purges      purgeProgress
+	// wasLastJobPartial is plan.isPartial of the last finished job.
+	wasLastJobPartial bool
 }
 
 // NewMaintainer returns the maintainer of partition.
@@ -232,8 +234,8 @@ func (m *Maintainer) choosePlan(manifest *format.Manifest, findings scrub.Findin
 	inheritanceAge := m.options.History.observeInheritance(manifest, now)
 	isInheritanceDue := inheritanceAge >= min(inheritanceDelay, m.options.schedule.MaxPause)
 	erasure, hasErasure := policy.planErasure(manifest, erasureTriggers{isRemovalDue, isInheritanceDue})
-	// A long erasure yields to a merge of later runs between its jobs.
-	if hasErasure && (!hasMerge || merge.start < erasure.end) {
+	// A long erasure yields to a merge of later runs between its jobs, but not to a series of partial ones.
+	if hasErasure && (!hasMerge || merge.start < erasure.end || m.wasLastJobPartial) {
 		return erasure, true
 	}
 	if !hasMerge {
@@ -284,6 +286,7 @@ func (m *Maintainer) mergeIfDue(ctx context.Context, current *tree.Tree) error {
 	if selected.isErasure && completesRemovals && !edit.Compaction.Output.GetIsErasureIncomplete() {
 		m.removalSeenAt = 0
 	}
+	m.wasLastJobPartial = selected.isPartial
 	m.compactionTask.skipsPause = selected.isErasure && !completesRemovals
 	m.options.Metrics.compactions.Inc()
 	return nil

@@ -33,6 +33,8 @@ type plan struct {
 	isIndexOnly bool
 	start, end  int
 	isErasure   bool
+	// isPartial marks a merge that leaves runs of its tier to further merges.
+	isPartial bool
 	// objectLimit bounds the rewritten objects. 0 means no limit.
 	objectLimit int
 	findings    scrub.Findings
@@ -109,6 +111,7 @@ func (p planner) limitMerge(runs []*formatpb.Run, start, end int) plan {
 	for weight := int64(0); selected.end < end && weight < p.fullRunWeight; selected.end++ {
 		weight += tree.GetRunWeight(runs[selected.end])
 	}
+	selected.isPartial = selected.end < end
 	return selected
 }
 
