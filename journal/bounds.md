@@ -24,6 +24,9 @@ Both new limits could deadlock at first. A list that is full of batches whose re
 waited for the list. And a partition whose flushes wait looked idle, and an idle partition keeps its expired deduplication
 sections. Each has a planted bug. A waiting partition also kept sealing small memtables, which refilled the manifest at once.
 
+Ending a merge at a full run turned one merge of a backlog into dozens, and a due erasure yielded to each. The model test missed
+its deadline about once in 5,000 histories. An erasure now goes next after a partial merge.
+
 ## An entry that is already in a log
 
 | Option | Result |
@@ -42,7 +45,9 @@ one or two flushes, no merge had encrypted the data at all. Forbidding erasures 
 runs of tombstones, so the rule is that a merge copies at most twice what it adds. A first version encrypted each idle flush by
 itself, and the next merge then copied both again. `BenchmarkPolicy` has the same counts as before.
 
-ERASE
+With real processes and 403 MB in 1,000 sessions, the erasure of 10 sessions uploaded 365 MB at `51fb73e` and 0.11 MB now. The load
+before it uploaded 805 MB instead of 675, because every partition was now merged. `BenchmarkYear` changed by less than 1%, except with
+retention: 6.78 TB a day instead of 6.42 in the last month, and 6.61 instead of 6.53 over the last nine.
 
 ## `erasure_overdue` under splits
 
