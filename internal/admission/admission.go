@@ -95,6 +95,9 @@ func (c *Controller) CancelUpload(now time.Duration, upload Upload) {
 	c.drain.removeUpload(now, upload)
 }
 
+// IsThrottling reports whether the token bucket is in use.
+func (c *Controller) IsThrottling() bool { return c.isThrottling }
+
 // StartUpload reports the start of an attempt to upload size bytes of the buffer. EndUpload must follow.
 func (c *Controller) StartUpload(now time.Duration, size int64) Upload {
 	return c.drain.startUpload(now, size)

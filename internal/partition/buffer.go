@@ -44,7 +44,7 @@ func (m *Manager) updateBufferFill() {
 
 func (m *Manager) updateAdmission() {
 	m.updateBufferFill()
-	m.uploadWeight.Store(getUploadWeight(m.bufferFill))
+	m.uploadWeight.Store(getUploadWeight(m.bufferFill, m.admission.IsThrottling()))
 	m.admission.SetLedShare(m.host.Now(), m.getLedShare())
 	m.admission.Update(m.host.Now(), m.bufferFill, m.drainedBytes)
 }

@@ -9,22 +9,24 @@ import (
 )
 
 // Parallel uploads share a slow store's bandwidth, so they release nothing for long and then much at once.
-// A buffer with little free space cannot bridge that. Above minLimitedUploadFill, a node therefore runs
-// only one upload per fillPerUpload below singleUploadFill, and at least one.
+// A buffer with little free space cannot bridge that, and a node's share of the bandwidth varies with its number
+// of uploads. While it throttles commits, a node therefore runs one upload per fillPerUpload below
+// singleUploadFill, and from 1 to maxThrottledUploadCount.
 const (
-	minLimitedUploadFill = 0.5
-	singleUploadFill     = 0.9
-	fillPerUpload        = 0.08
+	maxThrottledUploadCount = 4
+	singleUploadFill        = 0.9
+	fillPerUpload           = 0.08
 	// uploadSlotCapacity is divisible by each upload count.
 	uploadSlotCapacity = 60
 )
 
 // getUploadWeight returns the part of uploadSlotCapacity that an upload takes at fill.
-func getUploadWeight(fill float64) int64 {
-	if fill <= minLimitedUploadFill {
+func getUploadWeight(fill float64, isThrottling bool) int64 {
+	if !isThrottling {
 		return 0
 	}
-	return uploadSlotCapacity / max(1, int64((singleUploadFill-fill)/fillPerUpload))
+	uploadCount := int64((singleUploadFill - fill) / fillPerUpload)
+	return uploadSlotCapacity / min(max(1, uploadCount), maxThrottledUploadCount)
 }
 
 // acquireUploadSlot returns the weight to release after one attempt. predecessor is nil, or set when the
