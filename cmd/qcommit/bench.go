@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime/debug"
 	"runtime/pprof"
 	"strconv"
 	"strings"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/devtools/bench"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/goruntime"
 )
 
 func init() { commandConstructors = append(commandConstructors, newBenchCommand) }
@@ -139,9 +139,7 @@ func (b *benchFlags) runBenchmark(ctx context.Context, output io.Writer) error {
 			return err
 		}
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(benchGCPercent)
-	}
+	goruntime.ApplyPolicy(goruntime.Policy{GCPercent: benchGCPercent})
 	run, err := bench.New(ctx, options)
 	if err != nil {
 		return err
