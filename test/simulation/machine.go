@@ -22,6 +22,7 @@ type machine struct {
 	// firstBackup is the disk before the cluster was initialized, or nil.
 	firstBackup *memdisk.Disk
 	clockOffset time.Duration
+	cpu         cpuModel
 	// readLatency is the mean duration of a disk read.
 	readLatency time.Duration
 	// isLogSyncStalled blocks the syncs of the WAL, but no other disk operation.
@@ -85,12 +86,12 @@ func (m *machine) startProcess() {
 	w := m.world
 	m.process, m.hasSeenDiskFault = w.scheduler.NewProcess(m.address), m.hasDiskFault
 	m.process.JumpClock(m.clockOffset)
-	m.endpoint = w.network.openEndpoint(m.process, m.address)
+	m.endpoint = w.network.openEndpoint(m.process, m.address, &m.cpu)
 	config := node.Config{
 		Runtime: m.process, FS: recordingFS{slowReadFS{m.disk.Mount(), m}, m.recorder}, Network: m.endpoint,
 		Store: &storeClient{w.store, m.process, m.address}, Logger: w.newLogger(m.address),
 		Address: m.address, HTTPAddress: m.address + "1", Settings: w.settings.Settings,
-		RefusesConnection: m.isConnectionRefused, GenerateKey: w.generateKey,
+		RefusesConnection: m.isConnectionRefused, GenerateKey: w.generateKey, MeasureCPU: newCPUMeter(m.process),
 	}
 	if m.copiedStore != nil {
 		config.Store, config.StoreLocation = &storeClient{m.copiedStore, m.process, m.address}, "copy"

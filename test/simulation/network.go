@@ -49,6 +49,7 @@ type endpoint struct {
 	isClosed    bool
 	// isSilent marks a closed endpoint whose machine sends no TCP reset.
 	isSilent bool
+	cpu      *cpuModel
 }
 
 type packet struct {
@@ -72,8 +73,8 @@ func (n *network) drawLatency() time.Duration {
 	return n.latency/2 + time.Duration(n.random.Int64N(int64(n.latency)))
 }
 
-func (n *network) openEndpoint(process *simsched.Process, address string) *endpoint {
-	opened := &endpoint{network: n, process: process, address: address}
+func (n *network) openEndpoint(process *simsched.Process, address string, cpu *cpuModel) *endpoint {
+	opened := &endpoint{network: n, process: process, address: address, cpu: cpu}
 	n.endpoints[address] = opened
 	return opened
 }
@@ -109,6 +110,7 @@ func (e *endpoint) Send(channel transport.Channel, address string, message trans
 	if _, err := message.MarshalToSizedBufferVT(data); err != nil || len(data) > transport.MaxMessageSize {
 		panic(fmt.Sprintf("encode a message of %d bytes: %v", len(data), err))
 	}
+	e.cpu.chargePacket(e.process, len(data))
 	receiver := outgoing.receiver
 	switch {
 	case receiver == nil:
@@ -119,7 +121,7 @@ func (e *endpoint) Send(channel transport.Channel, address string, message trans
 	case len(outgoing.packets) >= maxQueuedPacketCount || n.random.drawChance(n.breakProbability):
 		outgoing.breakConnection()
 	default:
-		latency := n.drawLatency() + n.sendDelays[e.address]
+		latency := n.drawLatency() + n.sendDelays[e.address] + e.process.GetPendingCPUTime()
 		outgoing.packets = append(outgoing.packets, packet{data, n.scheduler.Elapsed() + latency})
 		n.scheduler.AfterFunc(latency, outgoing.signal.Notify)
 	}
@@ -159,6 +161,7 @@ func (c *connection) runReceiver() {
 		default:
 			data := c.packets[0].data
 			c.packets = c.packets[1:]
+			c.receiver.cpu.chargePacket(c.receiver.process, len(data))
 			if handler := c.receiver.handlers[c.channel]; handler != nil {
 				handler.HandleMessage(data)
 			}

@@ -20,7 +20,9 @@ type Process struct {
 	clockOffset time.Duration
 
 	isKilled, isPaused bool
-	suspended          []*task // became runnable during the pause
+	suspended          []*task // became runnable during the pause, or before busyUntil
+	// busyUntil is the virtual time at which the process has finished all work that it was charged for.
+	busyUntil, cpuTime time.Duration
 }
 
 // NewProcess returns a process without tasks. The name appears in error messages.
@@ -59,6 +61,30 @@ func (p *Process) Pause() { p.isPaused = true }
 // Resume ends a pause.
 func (p *Process) Resume() {
 	p.isPaused = false
+	p.wakeSuspendedTasks()
+}
+
+// ConsumeCPU occupies the process's only core for duration. The caller continues at once, but no task of
+// the process is scheduled again until that time has passed.
+func (p *Process) ConsumeCPU(duration time.Duration) {
+	p.busyUntil = max(p.busyUntil, p.scheduler.now) + duration
+	p.cpuTime += duration
+}
+
+// GetPendingCPUTime returns the consumed time that has yet to pass. It should delay the caller's output.
+func (p *Process) GetPendingCPUTime() time.Duration { return max(0, p.busyUntil-p.scheduler.now) }
+
+// GetCPUTime returns the consumed time that has passed.
+func (p *Process) GetCPUTime() time.Duration { return p.cpuTime - p.GetPendingCPUTime() }
+
+func (p *Process) suspendTask(suspended *task) {
+	if !p.isPaused && len(p.suspended) == 0 {
+		p.scheduler.AfterFunc(p.GetPendingCPUTime(), p.wakeSuspendedTasks)
+	}
+	p.suspended = append(p.suspended, suspended)
+}
+
+func (p *Process) wakeSuspendedTasks() {
 	p.scheduler.runnable = append(p.scheduler.runnable, p.suspended...)
 	p.suspended = nil
 }

@@ -120,8 +120,8 @@ func (s *Scheduler) runRandomTask() {
 	s.runnable = s.runnable[:lastIndex]
 	switch process := next.process; {
 	case process.isKilled:
-	case process.isPaused:
-		process.suspended = append(process.suspended, next)
+	case process.isPaused || process.GetPendingCPUTime() > 0:
+		process.suspendTask(next)
 	default:
 		s.stepCount++
 		s.traceHash = (s.traceHash ^ next.id<<40 ^ uint64(s.now)) * traceHashMultiplier

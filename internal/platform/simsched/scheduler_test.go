@@ -122,3 +122,28 @@ func TestRunReportsFailureWithSeed(t *testing.T) {
 		}
 	}
 }
+
+func TestConsumedCPUTimeDelaysOnlyItsProcess(t *testing.T) {
+	scheduler := simsched.New(1)
+	var startTimes []time.Duration
+	err := scheduler.Run(time.Minute, func(main *simsched.Process) {
+		busy := scheduler.NewProcess("busy")
+		for range 3 {
+			busy.Go(func() {
+				startTimes = append(startTimes, scheduler.Elapsed())
+				busy.ConsumeCPU(time.Second)
+			})
+		}
+		_ = sched.Sleep(t.Context(), main, 1500*time.Millisecond)
+		if busy.GetCPUTime() != 1500*time.Millisecond || busy.GetPendingCPUTime() != 500*time.Millisecond {
+			t.Errorf("CPU time = %v, pending %v; expected 1.5s and 500ms", busy.GetCPUTime(), busy.GetPendingCPUTime())
+		}
+		busy.Pause()
+		_ = sched.Sleep(t.Context(), main, 1500*time.Millisecond)
+		busy.Resume()
+		_ = sched.Sleep(t.Context(), main, time.Second)
+	})
+	if expected := []time.Duration{0, time.Second, 3 * time.Second}; err != nil || !slices.Equal(startTimes, expected) {
+		t.Fatalf("start times = %v, error = %v; expected %v", startTimes, err, expected)
+	}
+}
