@@ -61,6 +61,8 @@ type follower struct {
 	catchUp       catchUp
 	// needsAppend permits one append without entries.
 	needsAppend bool
+	// lastAppendStart is the first index of the last append in this tick, or 0.
+	lastAppendStart uint64
 	// readyAt and missingSince are 0 unless reports say that the replica is ready or does not exist.
 	readyAt, missingSince time.Duration
 }
@@ -83,15 +85,15 @@ func (l *leadership) handleHeartbeatResponse(message *rpb.RaftMessage) {
 	}
 }
 
-// shouldDrop reports whether message is withheld from a full follower or carries only a commit index.
-// Followers learn that index from the next entry or heartbeat, which halves the messages per entry.
+// shouldDrop reports whether message is withheld from a full follower, is a duplicate or carries only a commit
+// index. Followers learn that index from the next entry or heartbeat, which halves the messages per entry.
 func (l *leadership) shouldDrop(message *raftpb.Message) bool {
 	f := l.followers[message.GetTo()]
 	if f == nil || message.GetType() != raftpb.MsgApp {
 		return false
 	}
 	if len(message.GetEntries()) > 0 {
-		return f.isWithheld
+		return f.isWithheld || !f.recordAppend(message.GetIndex())
 	}
 	if !f.isReplicating {
 		return false
@@ -99,6 +101,14 @@ func (l *leadership) shouldDrop(message *raftpb.Message) bool {
 	isRedundant := !f.needsAppend
 	f.needsAppend = false
 	return isRedundant
+}
+
+// recordAppend returns false if the entries after previousIndex were just sent. raft repeats a probe, with all
+// its entries, for each heartbeat response, and a follower that resumes from a pause sends hundreds of those at once.
+func (f *follower) recordAppend(previousIndex uint64) (isNew bool) {
+	isNew = f.lastAppendStart != previousIndex+1
+	f.lastAppendStart = previousIndex + 1
+	return isNew
 }
 
 // BroadcastCommitIndex makes the followers apply the committed entries without waiting for a tick.
@@ -138,6 +148,7 @@ func (g *Group) tickLeadership() {
 			return
 		}
 		f := l.getFollower(replicaID)
+		f.lastAppendStart = 0
 		f.isReplicating = progress.State == tracker.StateReplicate
 		f.isCurrent = f.isReplicating && progress.Match >= l.commitHistory[0] && g.host.getMemberPeer(member).isLive(g.host.now)
 		g.host.isDegraded = g.host.isDegraded || !f.isCurrent && !member.IsLearner
