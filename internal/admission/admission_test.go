@@ -258,3 +258,16 @@ func TestLateUploadLowersTheRateWhileOtherPartitionsDrain(t *testing.T) {
 		t.Fatalf("the rate is %.0f and isKnown is %v, expected 1 MiB/s", rate, isKnown)
 	}
 }
+
+func TestRateFollowsMovedLeadershipsAtOnce(t *testing.T) {
+	c := NewController(1024 * mebibyte)
+	c.SetLedShare(0, 0.25)
+	c.EndUpload(time.Second, c.StartUpload(0, 10*mebibyte), true)
+	c.CancelUpload(time.Second, c.StartUpload(time.Second, 10*mebibyte))
+	for share, expected := range map[float64]float64{0.5: 20 * mebibyte, 0.125: 5 * mebibyte} {
+		c.SetLedShare(time.Second, share)
+		if rate, isKnown := c.drain.getRate(time.Second); !isKnown || rate != expected {
+			t.Errorf("the rate at share %v is %.0f and isKnown is %v, expected %.0f", share, rate, isKnown, expected)
+		}
+	}
+}

@@ -1,9 +1,13 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
@@ -54,6 +58,25 @@ func TestOneProbeFindsTheSuccessorOfASilentLeader(t *testing.T) {
 }
 
 func TestDistantFollowersElectWithoutASplitVote(t *testing.T) {
+	runDistantElection(t, func(*scenario, *machine) {})
+}
+
+func TestHeartbeatOfStoppedLeaderDelaysNoElection(t *testing.T) {
+	runDistantElection(t, func(s *scenario, leader *machine) {
+		isInFlight := false
+		s.network.filterFrame = func(route link, frame *rpb.Frame) bool {
+			isHeartbeat := func(message *rpb.RaftMessage) bool { return hasType(message, raftpb.MsgHeartbeat) }
+			isInFlight = isInFlight || route.from == leader.address && slices.ContainsFunc(frame.Messages, isHeartbeat)
+			return true
+		}
+		for !isInFlight {
+			s.sleep(time.Millisecond)
+		}
+	})
+}
+
+// runDistantElection stops a leader when waitForCrashTime returns.
+func runDistantElection(t *testing.T, waitForCrashTime func(s *scenario, leader *machine)) {
 	runScenario(t, useThreePartitions, func(s *scenario) {
 		s.useEqualMachines()
 		for _, m := range s.machines {
@@ -62,6 +85,7 @@ func TestDistantFollowersElectWithoutASplitVote(t *testing.T) {
 		s.sleep(5 * time.Second)
 		leader := s.inspectGroups()[0].findLeader()
 		term := leader.Term()
+		waitForCrashTime(s, leader.machine)
 		release := leader.machine.holdDown(false)
 		s.sleep(320 * time.Millisecond) // An election takes three round trips.
 		if next := s.inspectGroups()[0].findLeader(); next.Group == nil || next.Term() != term+1 {

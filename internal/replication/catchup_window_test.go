@@ -1,0 +1,22 @@
+package replication
+
+import (
+	"testing"
+	"time"
+)
+
+func TestCatchUpSendsHalfOfTheFreeSpacePerInterval(t *testing.T) {
+	const appendFill = 1.0 / 64
+	var window catchUpWindow
+	var now time.Duration
+	for reportedFill, expectedCount := range map[float64]int{0: 32, 0.75: 8, 0.99: 1, 1.1: 1} {
+		now += TickInterval
+		count := 0
+		for count < 100 && window.reserveSpace(now, reportedFill, appendFill) {
+			count++
+		}
+		if count != expectedCount {
+			t.Errorf("%d appends left at a fill of %v, expected %d", count, reportedFill, expectedCount)
+		}
+	}
+}
