@@ -106,7 +106,7 @@ func printSummary(output io.Writer, cluster *pb.ClusterStatus, view statusview.V
 func formatNodeRow(node statusview.Node) []string {
 	return []string{
 		node.Address, node.NodeId, cmp.Or(node.Zone, "-"), node.Health,
-		fmt.Sprint(node.ReplicaCount), fmt.Sprint(node.LeaderCount),
+		fmt.Sprint(node.ReplicaCount), node.LedPartitionCount,
 		node.CommitRate, node.CommitP99, node.RelativeLoad, node.Utilization,
 		node.BufferFill, node.OldestErasure, node.Version,
 	}

@@ -60,7 +60,7 @@ func checkVotingGroup(group *replication.Group) error {
 	case reason != "":
 		return errors.New(reason)
 	case group.Leader() == nil:
-		return errors.New("there is no leader")
+		return errors.New("this node knows of no leader")
 	case group.GetVoterCount() == 1:
 		return errors.New("a single voter accepts no write")
 	}

@@ -64,14 +64,24 @@ func (a *Agent) GetStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 	return result, ctx.Err()
 }
 
-// requestStatus returns nil unless the controller's leader is at address and answers.
+// requestStatus returns nil unless the controller's leader is at address, answers and reaches most nodes. Two of
+// its three replicas can be isolated together with this node.
 func (a *Agent) requestStatus(ctx context.Context, address string) *pb.ClusterStatus {
 	if address == "" {
 		return nil
 	}
 	request := &message{Content: &controllerpb.ControlMessage_GetStatus{GetStatus: &pb.GetStatusRequest{}}}
 	response, _ := a.endpoint.call(ctx, address, request, leaderCallTimeout) // Silence is a result.
-	return response.GetClusterStatus()
+	result, unreachableCount := response.GetClusterStatus(), 0
+	for _, node := range result.GetNodes() {
+		if node.State == status.NodeUnreachable {
+			unreachableCount++
+		}
+	}
+	if unreachableCount > len(result.GetNodes())/2 {
+		return nil
+	}
+	return result
 }
 
 func (a *Agent) buildStatus(input status.Input) *pb.ClusterStatus {

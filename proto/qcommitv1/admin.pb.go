@@ -256,7 +256,7 @@ type ClusterStatus struct {
 	Settings *ClusterSettings `protobuf:"bytes,12,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Absent while it is unknown.
 	Capacity *Capacity `protobuf:"bytes,40,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	// The called node reaches neither the controller nor most nodes. A partition without a leader_address
+	// The called node cannot reach most nodes. A partition without a leader_address
 	// may then have a leader, and an unreachable node may be healthy.
 	IsNodeIsolated bool `protobuf:"varint,13,opt,name=is_node_isolated,json=isNodeIsolated,proto3" json:"is_node_isolated,omitempty"`
 	unknownFields  protoimpl.UnknownFields

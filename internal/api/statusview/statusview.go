@@ -41,7 +41,7 @@ type Node struct {
 	*pb.NodeStatus
 	Utilization                                                          string
 	Health, Version, CommitRate, RelativeLoad, BufferFill, OldestErasure string
-	CommitP99                                                            string
+	LedPartitionCount, CommitP99                                         string
 	IsHealthy                                                            bool
 }
 
@@ -62,6 +62,10 @@ func New(status *pb.ClusterStatus) View {
 		p50Ms = max(p50Ms, node.CommitLatency.GetP50Ms())
 		p99Ms = max(p99Ms, node.CommitLatency.GetP99Ms())
 		row := newNode(node)
+		row.LedPartitionCount = fmt.Sprint(node.LeaderCount)
+		if node.IsSilent && status.IsNodeIsolated {
+			row.LedPartitionCount = Unknown
+		}
 		view.Nodes = append(view.Nodes, row)
 		if isReporting(node) {
 			view.LiveNodeCount++

@@ -28,7 +28,7 @@ type problemKind struct{ code, summary, action string }
 // problemKinds is ordered by severity.
 var problemKinds = []problemKind{
 	{"node_isolated", "The called node reaches too few nodes to know the cluster's state",
-		"Ask another node for the status. If it answers, repair the called node's network. If the other " +
+		"Ask another node for the status. If it reaches the others, repair the called node's network. If their " +
 			"machines are down, start them with their disks; if those are permanently lost, run qcommit recover."},
 	{"log_behind_bucket", "Partitions whose disks are older than the bucket refuse commits and reads",
 		"Start the nodes with their current disks. If those are lost, run qcommit recover --from-bucket."},
