@@ -36,7 +36,7 @@ func (b *benchmark) listGenerators() []generator {
 	arguments := []string{
 		"--workload=fleet", fmt.Sprint("--rate=", o.rate), fmt.Sprint("--processes=", o.processCount),
 		fmt.Sprint("--verify-share=", min(1, verifiedCommitCount/commitCount/float64(o.processCount))),
-		"--metrics-urls=" + strings.Join(metricsURLs, ","),
+		"--verify-counts", "--metrics-urls=" + strings.Join(metricsURLs, ","),
 	}
 	arguments = devcluster.OverrideFlags(arguments, o.benchArguments...)
 	generators := []generator{{"go", o.cpus.goClients, []string{"bench"}, arguments}}

@@ -25,12 +25,12 @@ func init() { commandConstructors = append(commandConstructors, newBenchCommand)
 const benchGCPercent = 400
 
 type benchFlags struct {
-	connection                          connectionFlags
-	options                             bench.Options
-	startTime, storeURL, cpuProfilePath string
-	childCount                          int
-	verifyShare                         float64
-	isPreloadOnly, isJSON               bool
+	connection                            connectionFlags
+	options                               bench.Options
+	startTime, storeURL, cpuProfilePath   string
+	childCount                            int
+	verifyShare                           float64
+	countsMessages, isPreloadOnly, isJSON bool
 }
 
 func newBenchCommand() *cobra.Command {
@@ -72,6 +72,8 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&options.StoredCommitCount, "stored-commits", 1, "commits in each stored session of resume")
 	flags.IntVar(&options.StoredCommitSize, "stored-commit-size", 400, "bytes in each of those commits")
 	flags.Float64Var(&b.verifyShare, "verify-share", 1, "share of the sessions that the final verification reads in full")
+	flags.BoolVar(&b.countsMessages, "verify-counts", false,
+		"also list all sessions and compare their message counts with the acknowledgments of all processes")
 	flags.StringVar(&b.storeURL, "store", "", "also flush and verify every commit from this store URL")
 	flags.StringSliceVar(&options.MetricsURLs, "metrics-urls", nil,
 		"sample the load of the nodes from these /metrics URLs, for 'bench summarize'")
@@ -101,6 +103,10 @@ func (b *benchFlags) buildOptions() (options bench.Options, err error) {
 	}
 	if b.childCount < 1 {
 		return options, fmt.Errorf("--processes is %d; expected at least 1", b.childCount)
+	}
+	if b.countsMessages && !bench.CanCountMessages(options.Workload) {
+		return options, fmt.Errorf("--verify-counts requires a workload that only appends to new sessions, not %q",
+			options.Workload)
 	}
 	if b.isPreloadOnly && options.Workload != "resume" {
 		return options, fmt.Errorf("--preload requires --workload resume, not %q", options.Workload)
@@ -153,6 +159,9 @@ func (b *benchFlags) runBenchmark(ctx context.Context, output io.Writer) error {
 	}
 	if err = run.VerifyReads(ctx, b.verifyShare); err == nil && store != nil {
 		err = run.VerifyExport(ctx, store)
+	}
+	if err == nil && b.countsMessages {
+		err = run.CountMessages(ctx)
 	}
 	report := run.GetReport()
 	return errors.Join(printReport(output, report, report.ViolationCount, b.isJSON), err)

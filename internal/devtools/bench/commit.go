@@ -135,8 +135,10 @@ func (c *pendingCommit) applyResultLocked(response *client.CommitResponse, err e
 	switch {
 	case err == nil:
 		violation = c.session.addAcknowledgmentLocked(c, response)
+		c.run.totals.addMessages(c.session.hash, int64(c.messageCount), 0)
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		c.session.addUnknownLocked(c)
+		c.run.totals.addMessages(c.session.hash, 0, int64(c.messageCount))
 	default:
 		violation = checkWriteError(err)
 	}
@@ -170,5 +172,10 @@ func (r *Run) startDeleteLocked(connection *client.Client, session *session) {
 		defer session.mutex.Unlock()
 		session.rewriteCount++
 		session.isDeleted, session.hasUnknownRewrite = err == nil, errors.Is(err, client.ErrOutcomeUnknown)
+		if messageCount := int64(session.nextIndex); session.isDeleted {
+			r.totals.addMessages(session.hash, -messageCount, 0)
+		} else if session.hasUnknownRewrite {
+			r.totals.addMessages(session.hash, -messageCount, messageCount)
+		}
 	})
 }

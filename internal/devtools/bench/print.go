@@ -45,6 +45,11 @@ func (r *Report) PrintFindings(output io.Writer) {
 	}
 	r.ReadVerification.printCounts(output, "through reads")
 	r.ExportVerification.printCounts(output, "from the bucket alone")
+	r.CountVerification.printCounts(output, "by their counts")
+	if counts := r.MessageCounts; counts != nil {
+		fmt.Fprintf(output, "The message counts are not verified: %d of %d processes reported them\n",
+			counts.MergedProcessCount, counts.ProcessCount)
+	}
 	for _, violation := range r.Violations {
 		fmt.Fprintln(output, "VIOLATION:", violation)
 	}

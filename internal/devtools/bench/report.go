@@ -74,9 +74,12 @@ type Findings struct {
 	ErrorExamples     map[string]string `json:"error_examples"`
 	ViolationCount    int64             `json:"violation_count"`
 	Violations        []string          `json:"violations,omitempty"`
-	// ReadVerification and ExportVerification are zero if they did not run.
+	// The verifications are zero if they did not run.
 	ReadVerification   Verification `json:"read_verification"`
 	ExportVerification Verification `json:"export_verification"`
+	CountVerification  Verification `json:"count_verification"`
+	// MessageCounts is nil unless it lacks those of other processes.
+	MessageCounts *MessageCounts `json:"message_counts,omitempty"`
 }
 
 // Verification counts what a final verification compared with the acknowledgments.
@@ -251,4 +254,6 @@ func (f *Findings) addFindings(other Findings) {
 	f.Violations = append(f.Violations, other.Violations...)
 	f.ReadVerification.addCounts(other.ReadVerification)
 	f.ExportVerification.addCounts(other.ExportVerification)
+	f.CountVerification.addCounts(other.CountVerification)
+	f.addMessageCounts(other.MessageCounts)
 }

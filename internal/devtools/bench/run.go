@@ -47,6 +47,7 @@ type Run struct {
 	backgroundCount atomic.Int64
 
 	readVerification, exportVerification Verification
+	totals                               MessageCounts
 	nodeSamples                          []NodeSamples
 }
 
@@ -140,6 +141,7 @@ func (r *Run) GetProgress() Findings { return r.recorder.copyFindings() }
 func (r *Run) GetReport() *Report {
 	findings := r.recorder.copyFindings()
 	findings.ReadVerification, findings.ExportVerification = r.readVerification, r.exportVerification
+	findings.addMessageCounts(&r.totals)
 	o := &r.options
 	startTime := r.GetStartTime()
 	if !o.StartTime.IsZero() {

@@ -14,7 +14,7 @@ import (
 )
 
 // runLoad runs a short load in which sessions end quickly, and verifies it.
-func runLoad(t *testing.T, cluster *fakecluster.Cluster, options Options) *Report {
+func runLoad(t *testing.T, cluster *fakecluster.Cluster, options Options, finishLoad ...func()) *Report {
 	options.Client.Endpoints, options.Rate, options.Duration, options.ClientCount = cluster.Addresses, 1000, time.Second, 2
 	run, err := New(t.Context(), options)
 	if err != nil {
@@ -25,6 +25,15 @@ func runLoad(t *testing.T, cluster *fakecluster.Cluster, options Options) *Repor
 	run.workload.meanLifetime /= 400
 	for _, err := range []error{run.Preload(t.Context()), run.Generate(t.Context()), run.VerifyReads(t.Context(), 1)} {
 		if err != nil {
+			t.Error(err)
+		}
+	}
+	for _, finish := range finishLoad {
+		finish()
+	}
+	if CanCountMessages(options.Workload) {
+		run.options.Client.Timeout = 0 // finishLoad has waited for the other processes.
+		if err := run.CountMessages(t.Context()); err != nil {
 			t.Error(err)
 		}
 	}
@@ -59,11 +68,12 @@ func TestProcessesShareSessionsAndMerge(t *testing.T) {
 	cluster := fakecluster.Start(t, 4)
 	reports, startTime := []*Report{{}, {}}, time.Now().Add(2*time.Second)
 	codecGetters[PayloadText]()
-	var processes sync.WaitGroup
+	var processes, loads sync.WaitGroup
+	loads.Add(len(reports))
 	for index := range reports {
 		processes.Go(func() {
 			options := Options{Workload: "remnant", SessionCount: 5, ProcessIndex: index, ProcessCount: 2, StartTime: startTime, Warmup: time.Second}
-			content, _ := json.Marshal(runLoad(t, cluster, options))
+			content, _ := json.Marshal(runLoad(t, cluster, options, loads.Done, loads.Wait))
 			if err := json.Unmarshal(content, reports[index]); err != nil {
 				t.Error(err)
 			}
@@ -75,6 +85,9 @@ func TestProcessesShareSessionsAndMerge(t *testing.T) {
 		t.Fatal(err)
 	}
 	requireClean(t, merged)
+	if merged.CountVerification.MessageCount == 0 || reports[0].CountVerification.MessageCount != 0 {
+		t.Errorf("count verification = %+v; expected one only in the merged report", merged.CountVerification)
+	}
 	count := merged.Latencies["small_commit"].Count
 	if expected := reports[0].Latencies["small_commit"].Count + reports[1].Latencies["small_commit"].Count; count != expected {
 		t.Errorf("merged count = %d; expected %d", count, expected)
@@ -96,6 +109,11 @@ var plantedBugs = []struct {
 		return &pb.Response{Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_TOO_LARGE}}
 	}},
 	{"commit is applied twice", "differ from the acknowledged", false, func(request *pb.Request, execute func() *pb.Response) *pb.Response {
+		execute()
+		request.Commit.CommitId += "x"
+		return execute()
+	}},
+	{"duplicate is counted", "the listed sessions", false, func(request *pb.Request, execute func() *pb.Response) *pb.Response {
 		execute()
 		request.Commit.CommitId += "x"
 		return execute()
