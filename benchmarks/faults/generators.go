@@ -60,7 +60,8 @@ func (b *benchmark) runGenerator(ctx context.Context, g generator, reportPath st
 		"--start-time=" + b.origin.Add(-o.warmup).Format(time.RFC3339Nano),
 		"--warmup=" + o.warmup.String(), "--duration=" + o.getDuration().String(),
 	}
-	command := newPinnedCommand(ctx, g.cpus, slices.Concat([]string{o.binary}, g.subcommand, commonFlags, g.arguments)...)
+	arguments := slices.Concat([]string{o.binary}, g.subcommand, commonFlags, g.arguments)
+	command := newPinnedCommand(ctx, g.cpus, arguments...)
 	command.Stderr = os.Stderr
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	report, err := command.Output()

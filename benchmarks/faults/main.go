@@ -122,8 +122,9 @@ func (b *benchmark) startCluster(ctx context.Context) (err error) {
 	}
 	b.cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Executable: options.binary, Directory: filepath.Join(options.outputDirectory, "cluster"),
-		NodeCount: options.nodeCount, NodeCPUs: options.cpus.nodes, StoreCPUs: options.cpus.store, IsStoreInMemory: true,
-		NodeArguments: options.nodeArguments, InitArguments: options.initArguments, Network: b.network,
+		NodeCount: options.nodeCount, NodeCPUs: options.cpus.nodes, StoreCPUs: options.cpus.store,
+		IsStoreInMemory: true,
+		NodeArguments:   options.nodeArguments, InitArguments: options.initArguments, Network: b.network,
 	})
 	return err
 }
@@ -150,7 +151,8 @@ func (b *benchmark) writeSummary(reportPaths []string, faults []summary.Fault) e
 		return err
 	}
 	result.PrintText(os.Stdout)
-	if err := os.WriteFile(filepath.Join(b.options.outputDirectory, "plot.svg"), result.RenderPlot(), 0o644); err != nil {
+	plotPath := filepath.Join(b.options.outputDirectory, "plot.svg")
+	if err := os.WriteFile(plotPath, result.RenderPlot(), 0o644); err != nil {
 		return err
 	}
 	if result.ViolationCount > 0 {

@@ -31,7 +31,8 @@ func addFieldsFlag(fields *[]string, name, usage string) {
 func parseOptions() (*options, error) {
 	o := &options{}
 	pflag.StringVar(&o.binary, "binary", "bin/qcommit", "the binary of the nodes and of the load generator")
-	pflag.StringVar(&o.outputDirectory, "output", "", "new directory for data, logs, reports and plot (default: temporary)")
+	pflag.StringVar(&o.outputDirectory, "output", "",
+		"new directory for data, logs, reports and plot (default: temporary)")
 	pflag.IntVar(&o.nodeCount, "nodes", 5, "node count")
 	pflag.IntVar(&o.coresPerNode, "cores", 1, "cores per node")
 	pflag.IntVar(&o.processCount, "processes", 10, "processes that share the Go clients")
@@ -42,10 +43,12 @@ func parseOptions() (*options, error) {
 	pflag.DurationVar(&o.recoveryTime, "recovery", 25*time.Second, "time from then until the next fault")
 	addFieldsFlag(&o.nodeArguments, "node-flags", "space-separated flags for qcommit node")
 	addFieldsFlag(&o.initArguments, "init-flags", "space-separated flags for qcommit init")
-	addFieldsFlag(&o.benchArguments, "bench-flags", "space-separated flags for qcommit bench, such as '--workload turns'")
+	addFieldsFlag(&o.benchArguments, "bench-flags",
+		"space-separated flags for qcommit bench, such as '--workload turns'")
 	addFieldsFlag(&o.pythonWorkerCommand, "python-worker", "command of a Python worker; empty for none")
 	addFieldsFlag(&o.typescriptWorkerCommand, "typescript-worker", "command of a TypeScript worker; empty for none")
-	faultNames := pflag.StringSlice("faults", getFaultNames(), "the schedule; a name may repeat; empty for a healthy run")
+	faultNames := pflag.StringSlice("faults", getFaultNames(),
+		"the schedule; a name may repeat; empty for a healthy run")
 	cpuList := pflag.String("cpus", fmt.Sprint("0-", runtime.NumCPU()-1), "the CPUs to divide among all processes")
 	pflag.Parse()
 	switch {

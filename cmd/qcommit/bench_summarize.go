@@ -15,8 +15,9 @@ func newBenchSummarizeCommand(isJSON *bool) *cobra.Command {
 		Use:   "summarize REPORT.json...",
 		Short: "Report and plot failures and latency around each fault of a run",
 		Long: "Takes one JSON report per client machine and workload, all with the same --start-time and --warmup.\n" +
-			"Each line of --faults is NAME NODES START END. NODES are indexes into the run's --metrics-urls, separated by\n" +
-			"commas, or - for none. START and END are the Unix seconds at which the fault was injected and undone.",
+			"Each line of --faults is NAME NODES START END. NODES are indexes into the run's --metrics-urls,\n" +
+			"separated by commas, or - for none. START and END are the Unix seconds at which the fault\n" +
+			"was injected and undone.",
 		Example: "  qcommit bench summarize --faults faults.txt --plot run.svg report-*.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, reportPaths []string) (err error) {

@@ -134,7 +134,8 @@ func (f *Findings) addMessageCounts(counts *MessageCounts) {
 		f.ViolationCount++
 		if len(f.Violations) < maxViolationMessages {
 			f.Violations = append(f.Violations, fmt.Sprintf(
-				"the listed sessions of group %d have %d messages; expected %d to %d", group, storedCount, minimum, maximum))
+				"the listed sessions of group %d have %d messages; expected %d to %d",
+				group, storedCount, minimum, maximum))
 		}
 	}
 }

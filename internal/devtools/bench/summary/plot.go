@@ -63,7 +63,8 @@ func (s *Summary) buildClientPanels() []panel {
 		}
 		latencies = append(latencies, series{workload.Name + " p99", p99})
 		if index == 0 {
-			latencies = append(latencies, series{workload.Name + " longest", longest}, series{workload.Name + " p50", p50})
+			latencies = append(latencies, series{workload.Name + " longest", longest})
+			latencies = append(latencies, series{workload.Name + " p50", p50})
 		}
 		failures = append(failures, series{workload.Name, failed})
 	}
@@ -96,7 +97,9 @@ func (w *Workload) buildNodePanels() []panel {
 		requestSeries = append(requestSeries, series{name, requests})
 		coreSeries = append(coreSeries, series{name, cores})
 	}
-	return []panel{newLinearPanel("Answered requests per second", requestSeries), newLinearPanel("Busy cores", coreSeries)}
+	return []panel{
+		newLinearPanel("Answered requests per second", requestSeries), newLinearPanel("Busy cores", coreSeries),
+	}
 }
 
 func newLinearPanel(title string, allSeries []series) panel {
@@ -155,8 +158,8 @@ func (p panel) getY(value float64) float64 {
 func (p panel) drawChart(image *bytes.Buffer, pixelsPerSecond float64) {
 	fmt.Fprintf(image, `<text y="-10" font-weight="bold">%s</text>`+"\n", p.title)
 	for _, tick := range p.ticks {
-		fmt.Fprintf(image, `<path d="M0 %.1f h%g" stroke="#ddd"/><text x="-6" y="%.1f" text-anchor="end">%.6g</text>`+"\n",
-			p.getY(tick), plotWidth, p.getY(tick)+4, tick)
+		fmt.Fprintf(image, `<path d="M0 %.1f h%g" stroke="#ddd"/>`, p.getY(tick), plotWidth)
+		fmt.Fprintf(image, `<text x="-6" y="%.1f" text-anchor="end">%.6g</text>`+"\n", p.getY(tick)+4, tick)
 	}
 	for index, series := range p.series {
 		color := seriesColors[index%len(seriesColors)]

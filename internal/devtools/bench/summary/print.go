@@ -41,7 +41,8 @@ func (w *Workload) printFaults(output io.Writer) {
 			addedLoad = fmt.Sprintf("%+.0f%% %+.0f%%", 100*fault.AddedLoad.RequestShare, 100*fault.AddedLoad.CPU)
 		}
 		fmt.Fprintf(table, "%s\t%.0f\t%d\t%s\t%s\t%s\t%s\t%s\n",
-			fault.Name, w.getOffset(fault.StartUnixSeconds), fault.Whole.FailedCount, formatLatency(fault.Whole.LongestStall),
+			fault.Name, w.getOffset(fault.StartUnixSeconds), fault.Whole.FailedCount,
+			formatLatency(fault.Whole.LongestStall),
 			w.formatRatio(fault.During.P99)+w.formatMedianMachine(fault.During),
 			w.formatRatio(fault.Return.P99)+w.formatMedianMachine(fault.Return),
 			w.formatRatio(fault.Whole.WorstSecondP99), addedLoad)
@@ -53,7 +54,8 @@ func (w *Workload) printTotals(output io.Writer) {
 	report := w.merged
 	fmt.Fprintf(output, "%s: %.0f commits/s, healthy p50 %s p99 %s%s, overall p99 %s, longest %s, %d failed",
 		w.Name, report.CommitsPerSecond, formatLatency(w.Healthy.P50), formatLatency(w.Healthy.P99),
-		w.formatMedianMachine(w.Healthy), formatLatency(report.P99), formatLatency(report.LongestStall), report.ErrorCount)
+		w.formatMedianMachine(w.Healthy), formatLatency(report.P99), formatLatency(report.LongestStall),
+		report.ErrorCount)
 	if report.ErrorCount > 0 {
 		warmupCount := report.ErrorCount - countFailures(report.Measurements.ComputeInterval(0, len(report.Seconds)))
 		fmt.Fprintf(output, " (warmup %d, healthy %d)", warmupCount, w.Healthy.FailedCount)

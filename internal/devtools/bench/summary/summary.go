@@ -87,7 +87,9 @@ func SummarizeFiles(reportPaths []string, faults []Fault) (*Summary, error) {
 		summary.FailedCount += workload.merged.ErrorCount
 		summary.ViolationCount += workload.merged.ViolationCount
 	}
-	slices.SortStableFunc(summary.Workloads, func(a, b *Workload) int { return cmp.Compare(b.merged.Rate, a.merged.Rate) })
+	slices.SortStableFunc(summary.Workloads, func(a, b *Workload) int {
+		return cmp.Compare(b.merged.Rate, a.merged.Rate)
+	})
 	return summary, nil
 }
 
