@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -55,32 +56,58 @@ func listKeys(t *testing.T, store objstore.Store, prefix string) (keys []string)
 }
 
 func TestStoreContract(t *testing.T) {
-	openFake := func(t *testing.T, options fakestore.Options) objstore.Store {
-		return openStore(t, "s3://qcommit/a/b?endpoint="+startFakeStore(t, options).Endpoint(), objstore.Options{})
+	startFake := func(t *testing.T, options fakestore.Options) string {
+		return "s3://qcommit/a/b?endpoint=" + startFakeStore(t, options).Endpoint()
 	}
-	for name, open := range map[string]func(*testing.T) objstore.Store{
-		"memstore":         func(*testing.T) objstore.Store { return memstore.New() },
-		"fakestore memory": func(t *testing.T) objstore.Store { return openFake(t, fakestore.Options{}) },
-		"fakestore disk":   func(t *testing.T) objstore.Store { return openFake(t, fakestore.Options{Directory: t.TempDir()}) },
-		"fakestore faults": func(t *testing.T) objstore.Store {
-			return openFake(t, fakestore.Options{Faults: fakestore.Faults{
+	t.Run("memstore", func(t *testing.T) { checkStore(t, memstore.New()) })
+	for name, startStore := range map[string]func(*testing.T) (storeURL string){
+		"fakestore memory": func(t *testing.T) string { return startFake(t, fakestore.Options{}) },
+		"fakestore disk":   func(t *testing.T) string { return startFake(t, fakestore.Options{Directory: t.TempDir()}) },
+		"fakestore faults": func(t *testing.T) string {
+			return startFake(t, fakestore.Options{Faults: fakestore.Faults{
 				FailureRate: 0.02, LostResponseRate: 0.02, TruncatedGetRate: 0.05, DeleteKeyFailureRate: 0.02,
 			}})
 		},
-		"external": func(t *testing.T) objstore.Store {
+		"external": func(t *testing.T) string {
 			if *externalURL == "" {
 				t.Skip("-store is not set")
 			}
-			return openStore(t, *externalURL, objstore.Options{})
+			return *externalURL
 		},
-		"versitygw": func(t *testing.T) objstore.Store { return openStore(t, s3test.StartVersityGW(t), objstore.Options{}) },
+		"versitygw": func(t *testing.T) string { return s3test.StartVersityGW(t) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			store := open(t)
-			t.Run("put and get", func(t *testing.T) { checkPutAndGet(t, store) })
-			t.Run("errors", func(t *testing.T) { checkErrors(t, store) })
-			t.Run("list and delete", func(t *testing.T) { checkListAndDelete(t, store) })
+			storeURL := startStore(t)
+			checkStore(t, openStore(t, storeURL, objstore.Options{}))
+			t.Run("copy", func(t *testing.T) { checkCopy(t, storeURL) })
 		})
+	}
+}
+
+func checkStore(t *testing.T, store objstore.Store) {
+	t.Run("put and get", func(t *testing.T) { checkPutAndGet(t, store) })
+	t.Run("errors", func(t *testing.T) { checkErrors(t, store) })
+	t.Run("list and delete", func(t *testing.T) { checkListAndDelete(t, store) })
+}
+
+func checkCopy(t *testing.T, storeURL string) {
+	const key = "copy/a b+c%2F&é"
+	parsed, err := url.Parse(storeURL)
+	requireSuccess(t, err)
+	source := openStore(t, storeURL, objstore.Options{})
+	target := openStore(t, parsed.JoinPath("target").String(), objstore.Options{})
+	for _, size := range []int64{1, 3<<20 + 17} {
+		expected := generateBytes(int(size))
+		requireSuccess(t, source.Put(t.Context(), key, expected))
+		requireSuccess(t, objstore.CopyObject(t.Context(), source, target, key, size))
+		requireSuccess(t, source.Delete(t.Context(), []string{key}))
+		if err := objstore.CopyObject(t.Context(), source, target, key, size); !errors.Is(err, objstore.ErrNotFound) {
+			t.Errorf("missing source: error is %v, expected ErrNotFound", err)
+		}
+		actual, err := target.Get(t.Context(), key, 0, objstore.WholeObject)
+		if err != nil || !bytes.Equal(actual, expected) {
+			t.Fatalf("size %d: the copy has %d bytes and error %v, expected the stored bytes", size, len(actual), err)
+		}
 	}
 }
 

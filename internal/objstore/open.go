@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -34,8 +33,8 @@ type Options struct {
 	Health *Health
 }
 
-// Open returns the Store at s3://bucket/prefix?endpoint=...&region=... It sends no request, so it
-// succeeds while the store is down.
+// Open returns the Store at s3://bucket/prefix?endpoint=...&region=...&profile=... It sends no request,
+// so it succeeds while the store is down.
 func Open(ctx context.Context, url string, options Options) (Store, error) {
 	parsed, err := parseURL(url)
 	if err != nil {
@@ -52,7 +51,7 @@ func Open(ctx context.Context, url string, options Options) (Store, error) {
 	loadConfiguration := func(ctx context.Context) (aws.Config, error) {
 		return config.LoadDefaultConfig(ctx, config.WithHTTPClient(httpClient), config.WithRegion(parsed.region),
 			config.WithDefaultRegion(defaultRegion), config.WithCredentialsProvider(options.Credentials),
-			config.WithLogger(logging.Nop{}))
+			config.WithSharedConfigProfile(parsed.profile), config.WithLogger(logging.Nop{}))
 	}
 	credentials := &credentialsCache{load: func(ctx context.Context) (aws.Credentials, error) {
 		reloaded, err := loadConfiguration(ctx)
@@ -95,6 +94,5 @@ func GetLocation(store Store) string {
 	if !isOpened {
 		return ""
 	}
-	endpoint := strings.TrimSuffix(aws.ToString(opened.client.Options().BaseEndpoint), "/")
-	return fmt.Sprintf("s3://%s/%s?endpoint=%s", opened.bucket, opened.prefix, strings.ToLower(endpoint))
+	return fmt.Sprintf("s3://%s/%s?endpoint=%s", opened.bucket, opened.prefix, opened.getEndpoint())
 }

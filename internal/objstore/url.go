@@ -21,6 +21,7 @@ type location struct {
 	prefix   string // empty, or ending in "/"
 	endpoint string
 	region   string
+	profile  string
 }
 
 // parseURL parses s3://bucket/prefix?endpoint=...&region=... Its errors quote only the offending
@@ -60,19 +61,21 @@ func (l *location) parseQuery(rawQuery string) error {
 	for _, name := range slices.Sorted(maps.Keys(query)) {
 		value := query.Get(name)
 		switch {
-		case name != "endpoint" && name != "region":
-			return fmt.Errorf("unknown parameter %q, expected endpoint or region", name)
+		case name != "endpoint" && name != "region" && name != "profile":
+			return fmt.Errorf("unknown parameter %q, expected endpoint, region or profile", name)
 		case len(query[name]) > 1:
 			return fmt.Errorf("parameter %s appears %d times", name, len(query[name]))
 		case name == "region" && !regionPattern.MatchString(value):
 			return fmt.Errorf("region %q is not a name such as us-east-1", value)
+		case name == "profile" && value == "":
+			return errors.New("profile is empty, expected the name of a profile in the AWS configuration files")
 		case name == "endpoint":
 			if err := validateEndpoint(value); err != nil {
 				return err
 			}
 		}
 	}
-	l.endpoint, l.region = query.Get("endpoint"), query.Get("region")
+	l.endpoint, l.region, l.profile = query.Get("endpoint"), query.Get("region"), query.Get("profile")
 	return nil
 }
 

@@ -128,9 +128,16 @@ func (s *Server) serveWithFaults(writer http.ResponseWriter, request *http.Reque
 }
 
 func (s *Server) serveOperation(writer http.ResponseWriter, request *http.Request, operation string) {
-	if operation != "PutObject" || !isPlainPut(request) {
+	var err error
+	switch {
+	case operation == "PutObject" && isPlainPut(request):
+		err = s.putObject(writer, request)
+	case operation == "CopyObject":
+		err = s.copyObject(writer, request)
+	default:
 		s.protocol.ServeHTTP(writer, request)
-	} else if err := s.putObject(writer, request); err != nil {
+	}
+	if err != nil {
 		writeError(writer, err)
 	}
 }
