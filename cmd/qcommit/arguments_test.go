@@ -60,7 +60,7 @@ func TestEveryRepeatedFlagAccumulatesOrIsRefused(t *testing.T) {
 			}
 			return
 		}
-		for _, value := range []string{flag.DefValue, "1", "json", "auto"} {
+		for _, value := range []string{flag.DefValue, "1", "json", "auto", "0/1"} {
 			if _, err := parseCommandLine(t, path, option+value); err == nil {
 				checkRefusal(t, "is repeated", path, option+value, option+"12345")
 				return

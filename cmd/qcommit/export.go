@@ -18,6 +18,7 @@ func init() { commandConstructors = append(commandConstructors, newExportCommand
 type exportFlags struct {
 	retryingStoreFlags
 	prefix, encoding, outputDirectory, resumeToken string
+	shard                                          bucket.Shard
 }
 
 func newExportCommand() *cobra.Command {
@@ -40,6 +41,11 @@ A damaged session is skipped and named on standard error. All others are exporte
 	command.Flags().StringVar(&flags.encoding, "encoding", string(messagetext.JSON), "json where possible, or base64 for every commit")
 	command.Flags().StringVar(&flags.outputDirectory, "output-dir", "", "write one file per session to this new or empty directory")
 	command.Flags().StringVar(&flags.resumeToken, "resume", "", "continue with the token of an interrupted export")
+	command.Flags().Func("shard", "export one of COUNT disjoint parts of the sessions: `INDEX/COUNT`, from 0/COUNT on",
+		func(text string) (err error) {
+			flags.shard, err = bucket.ParseShard(text)
+			return err
+		})
 	return command
 }
 
@@ -82,6 +88,7 @@ func (f *exportFlags) run(command *cobra.Command) error {
 	})
 	err = exporter.Export(command.Context(), store, output, exporter.Options{
 		Prefix: f.prefix, ForcesBase64: encoding == messagetext.Base64, Progress: &progress, Cursor: cursor,
+		Shard:  f.shard,
 		OnSkip: func(sessionID string, damage error) { printSkippedSession(command.ErrOrStderr(), sessionID, damage) },
 	})
 	stopProgress()

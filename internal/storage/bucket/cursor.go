@@ -13,6 +13,7 @@ import (
 // instead of partitions, so it stays valid after splits.
 type ExportCursor struct {
 	Prefix string           `json:"prefix,omitempty"`
+	Shard  Shard            `json:"shard,omitzero"`
 	Ranges []remainingRange `json:"ranges"`
 	// HasSkipped is true if the export has skipped damaged sessions so far.
 	HasSkipped bool `json:"has_skipped,omitempty"`

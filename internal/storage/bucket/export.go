@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/qcommit/qcommit/internal/api/payload"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
@@ -22,7 +23,8 @@ var ErrDamageSkipped = errors.New("the bucket is damaged")
 // ExportOptions select the sessions of Export.
 type ExportOptions struct {
 	Prefix string
-	// Cursor, unless nil, continues an interrupted export with the same Prefix.
+	Shard  Shard
+	// Cursor, unless nil, continues an interrupted export with the same Prefix and Shard.
 	Cursor *ExportCursor
 	// OnProgress, if set, receives the estimated fraction of the stored bytes that is finished.
 	OnProgress func(fraction float64)
@@ -57,7 +59,11 @@ func Export(ctx context.Context, runtime sched.Runtime, store objstore.Store, op
 	e := &exporter{runtime: runtime, store: store, options: options, emit: emit}
 	cursor := options.Cursor
 	if cursor == nil {
-		cursor = &ExportCursor{Prefix: options.Prefix, Ranges: []remainingRange{{HashRange: format.AllHashes}}}
+		cursor = &ExportCursor{Prefix: options.Prefix, Shard: options.Shard}
+		cursor.Ranges = []remainingRange{{HashRange: format.AllHashes}}
+	}
+	if cursor.Shard != options.Shard {
+		return fmt.Errorf("the shard is %v, but the interrupted export had %v", options.Shard, cursor.Shard)
 	}
 	if cursor.Prefix != options.Prefix {
 		return fmt.Errorf("the prefix is %q, but the interrupted export had %q", options.Prefix, cursor.Prefix)
@@ -66,7 +72,9 @@ func Export(ctx context.Context, runtime sched.Runtime, store objstore.Store, op
 	hasSkipped := cursor.HasSkipped || e.lastDamage != nil
 	switch {
 	case err != nil && !e.hasPartialSession:
-		return &InterruptedError{err, &ExportCursor{Prefix: cursor.Prefix, Ranges: e.remaining, HasSkipped: hasSkipped}}
+		return &InterruptedError{err, &ExportCursor{
+			Prefix: cursor.Prefix, Shard: cursor.Shard, Ranges: e.remaining, HasSkipped: hasSkipped,
+		}}
 	case err != nil || !hasSkipped:
 		return err
 	case e.lastDamage == nil:
@@ -108,6 +116,10 @@ func (e *exporter) exportRanges(ctx context.Context, ranges []remainingRange) er
 
 // exportRange exports the sessions after afterID. failureCount counts the attempts since the last progress.
 func (e *exporter) exportRange(ctx context.Context, hashRange format.HashRange, afterID string, failureCount int) error {
+	shardRange := e.options.Shard.getRange()
+	if !shardRange.OverlapsRange(hashRange) {
+		return nil
+	}
 	manifests, err := LoadManifests(ctx, e.store, hashRange)
 	if tree.IsDamage(err) {
 		return e.exportIntactParts(ctx, hashRange, afterID, err)
@@ -115,9 +127,14 @@ func (e *exporter) exportRange(ctx context.Context, hashRange format.HashRange, 
 		e.remaining = append(e.remaining, remainingRange{hashRange, afterID})
 		return err
 	}
+	manifests = slices.DeleteFunc(manifests, func(manifest *format.Manifest) bool {
+		return !shardRange.OverlapsRange(format.GetRange(manifest))
+	})
 	if failureCount == 0 {
 		for _, manifest := range manifests {
-			e.storedBytes += format.GetStoredBytes(manifest)
+			selected := e.options.Shard.selectHashes(manifest)
+			share := (1 + float64(selected.Last-selected.First)) / (1 + float64(manifest.LastHash-manifest.FirstHash))
+			e.storedBytes += int64(share * float64(format.GetStoredBytes(manifest)))
 		}
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -84,7 +84,7 @@ func (t *manifestTask) queueIndexedSessions(ctx context.Context, firstID string)
 	t.readObject = func(extent tree.RunExtent) (format.Object, error) {
 		return objects.getObject(extent), nil
 	}
-	sessions := tree.NewSessionIterator(runs, format.GetRange(t.manifest), firstID)
+	sessions := tree.NewSessionIterator(runs, t.options.Shard.selectHashes(t.manifest), firstID)
 	for sessions.Next() && strings.HasPrefix(sessions.ID, t.options.Prefix) {
 		if err := objects.loadObjects(ctx, sessions.Extents); err != nil {
 			return err
@@ -98,7 +98,7 @@ func (t *manifestTask) queueIndexedSessions(ctx context.Context, firstID string)
 
 // queueSalvagedSessions is slower than queueIndexedSessions, and continues after damaged index pages.
 func (t *manifestTask) queueSalvagedSessions(ctx context.Context, firstID string) (err error) {
-	runs, hashRange := openDamagedRuns(ctx, t.losses), format.GetRange(t.manifest)
+	runs, hashRange := openDamagedRuns(ctx, t.losses), t.options.Shard.selectHashes(t.manifest)
 	t.readObject = func(extent tree.RunExtent) (format.Object, error) {
 		return runs[extent.RunIndex].ReadObject(extent.ObjectIndex)
 	}

@@ -37,7 +37,8 @@ type Options struct {
 	ForcesBase64 bool
 	// Progress is updated during the export.
 	Progress *Progress
-	// Cursor and OnSkip are those of bucket.ExportOptions.
+	// Shard, Cursor and OnSkip are those of bucket.ExportOptions.
+	Shard  bucket.Shard
 	Cursor *bucket.ExportCursor
 	OnSkip func(sessionID string, damage error)
 }
@@ -94,7 +95,7 @@ func Export(ctx context.Context, store objstore.Store, output Output, options Op
 		return submitChunk()
 	}
 	exportError := bucket.Export(ctx, sched.NewSystemRuntime(), store, bucket.ExportOptions{
-		Prefix: options.Prefix, Cursor: options.Cursor, OnSkip: options.OnSkip,
+		Prefix: options.Prefix, Shard: options.Shard, Cursor: options.Cursor, OnSkip: options.OnSkip,
 		OnProgress: func(fraction float64) { options.Progress.Percent.Store(int64(100 * fraction)) },
 	}, emit)
 	_ = submitChunk() // It fails only with the writer.
