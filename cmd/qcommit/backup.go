@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/statusview"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/transfer/backup"
 )
 
@@ -22,7 +24,7 @@ const repositoryUsage = "`URL` of the backups: the --to of qcommit backup"
 type backupFlags struct {
 	outageFlags
 	sourceFlagName, sourceURL, targetURL string
-	isJSON                               bool
+	isJSON, isWorker                     bool
 }
 
 func (f *backupFlags) register(command *cobra.Command, sourceFlagName, sourceUsage string) {
@@ -33,11 +35,20 @@ func (f *backupFlags) register(command *cobra.Command, sourceFlagName, sourceUsa
 	command.Flags().BoolVar(&f.isJSON, "json", false, "print JSON")
 }
 
-func (f *backupFlags) openSource(command *cobra.Command) (objstore.Store, error) {
+func (f *backupFlags) openSource(command *cobra.Command) (*bucket.RetryingStore, error) {
 	return f.openRetryingStore(command, f.sourceFlagName, f.sourceURL)
 }
 
-type copyFunc func(source, target objstore.Store, progress *backup.Progress) (backup.Summary, error)
+// registerCopy adds the flags that runCopy needs.
+func (f *backupFlags) registerCopy(command *cobra.Command, targetUsage string) {
+	command.Flags().StringVar(&f.targetURL, "to", "", targetUsage)
+	command.Flags().BoolVar(&f.isWorker, "worker", false,
+		"share the work of the same command without --worker, which alone completes the copy")
+}
+
+type copyFunc func(
+	source, target objstore.Store, options backup.CopyOptions, progress *backup.Progress,
+) (backup.Summary, error)
 
 // runCopy runs a backup or a restore with progress, and prints its result.
 func (f *backupFlags) runCopy(command *cobra.Command, copyStore copyFunc) (backup.Summary, error) {
@@ -53,12 +64,26 @@ func (f *backupFlags) runCopy(command *cobra.Command, copyStore copyFunc) (backu
 			statusview.FormatBytes(float64(progress.VerifiedBytes.Load())))
 	}
 	stopProgress := startProgress(command.ErrOrStderr(), func() string {
+		if count := progress.RemainingTaskCount.Load(); count > 0 || progress.PartitionCount.Load() == 0 {
+			return fmt.Sprintf("%d tasks remain, %s", count, describeTransfers())
+		}
 		return fmt.Sprintf("%d of %d partitions, %s",
 			progress.FinishedPartitionCount.Load(), progress.PartitionCount.Load(), describeTransfers())
 	})
-	summary, err := copyStore(source, target, &progress)
+	options := backup.CopyOptions{IsWorker: f.isWorker}
+	options.CopyInStore = func(ctx context.Context, key string, size int64) error {
+		return objstore.CopyObject(ctx, source.Store, target.Store, key, size)
+	}
+	summary, err := copyStore(source, target, options, &progress)
 	stopProgress()
 	if err != nil {
+		return summary, err
+	}
+	if f.isWorker && f.isJSON {
+		return summary, printJSON(command.OutOrStdout(), map[string]int64{"copied_bytes": progress.CopiedBytes.Load()})
+	} else if f.isWorker {
+		_, err = fmt.Fprintf(command.OutOrStdout(), "%s; the command without --worker completes the copy\n",
+			describeTransfers())
 		return summary, err
 	}
 	for _, problem := range slices.Concat(summary.Problems, summary.OtherProblems) {
@@ -90,7 +115,10 @@ The cluster may be running. Only new objects are copied, so repeating the comman
 interrupted backup. Run "qcommit flush" first to include the newest commits.`,
 		Example: "  qcommit backup --store s3://bucket/qcommit --to s3://backups/qcommit",
 		RunE: func(command *cobra.Command, _ []string) error {
-			createBackup := func(source, target objstore.Store, progress *backup.Progress) (backup.Summary, error) {
+			createBackup := func(
+				source, target objstore.Store, copyOptions backup.CopyOptions, progress *backup.Progress,
+			) (backup.Summary, error) {
+				options.CopyOptions = copyOptions
 				return backup.CreateBackup(command.Context(), source, target, options, progress)
 			}
 			summary, err := flags.runCopy(command, createBackup)
@@ -108,9 +136,9 @@ interrupted backup. Run "qcommit flush" first to include the newest commits.`,
 		},
 	}
 	flags.register(command, "store", "the cluster's store `URL`: s3://bucket/prefix?endpoint=...")
-	command.Flags().StringVar(&flags.targetURL, "to", "", "`URL` of an empty prefix, or of this cluster's backups")
+	flags.registerCopy(command, "`URL` of an empty prefix, or of this cluster's backups")
 	command.Flags().BoolVar(&options.VerifiesAll, "verify-all", false,
-		"also read the data objects that earlier backups have copied, and replace damaged ones")
+		"also read all objects that earlier backups have copied, and replace damaged ones")
 	command.Flags().BoolVar(&options.IsSourceConfirmed, "confirm-source", false,
 		"state that --store is still in use, although a cluster was restored from these backups")
 	command.AddCommand(newBackupListCommand(), newBackupPruneCommand(), newBackupDeleteCommand())

@@ -30,15 +30,18 @@ func newBackupRestoreCommand() *cobra.Command {
 		Short:   "Copy a backup to an empty prefix, on which qcommit init --restore starts a cluster",
 		Example: "  qcommit backup restore --from s3://backups/qcommit --backup latest --to s3://bucket/restored",
 		RunE: func(command *cobra.Command, _ []string) error {
-			restoreCluster := func(source, target objstore.Store, progress *backup.Progress) (backup.Summary, error) {
-				summary, err := backup.RestoreCluster(command.Context(), source, target, backupID, allowsDamage, progress)
-				if err == nil && !isDrill {
+			restoreCluster := func(
+				source, target objstore.Store, copyOptions backup.CopyOptions, progress *backup.Progress,
+			) (backup.Summary, error) {
+				options := backup.RestoreOptions{CopyOptions: copyOptions, AllowsDamage: allowsDamage}
+				summary, err := backup.RestoreCluster(command.Context(), source, target, backupID, options, progress)
+				if err == nil && !isDrill && !flags.isWorker {
 					recordRestore(command, source, summary.ID)
 				}
 				return summary, err
 			}
 			_, err := flags.runCopy(command, restoreCluster)
-			if err == nil {
+			if err == nil && !flags.isWorker {
 				fmt.Fprintln(command.ErrOrStderr(),
 					"next, start empty nodes with the --to URL as their --store, and run qcommit init --restore")
 			}
@@ -47,7 +50,7 @@ func newBackupRestoreCommand() *cobra.Command {
 	}
 	flags.register(command, "from", repositoryUsage)
 	registerBackupID(command, &backupID)
-	command.Flags().StringVar(&flags.targetURL, "to", "", "`URL` of an empty prefix, the store of the new cluster")
+	flags.registerCopy(command, "`URL` of an empty prefix, the store of the new cluster")
 	command.Flags().BoolVar(&allowsDamage, "allow-missing-data", false, "finish even if objects are damaged")
 	command.Flags().BoolVar(&isDrill, "drill", false, "the original cluster stays in use; write nothing to --from")
 	return command

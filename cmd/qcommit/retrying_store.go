@@ -27,8 +27,10 @@ func (f *retryingStoreFlags) register(command *cobra.Command) {
 
 func (f *retryingStoreFlags) openStore(command *cobra.Command) (objstore.Store, error) {
 	store, err := f.openRetryingStore(command, "store", f.storeURL)
-	if err != nil || f.backupID == "" {
-		return store, err
+	if err != nil {
+		return nil, err
+	} else if f.backupID == "" {
+		return store, nil
 	}
 	view, _, err := backup.OpenBackup(command.Context(), store, f.backupID)
 	return view, err
@@ -42,7 +44,7 @@ func (f *outageFlags) register(command *cobra.Command) {
 		"how long to retry once the store has answered and then fails")
 }
 
-func (f *outageFlags) openRetryingStore(command *cobra.Command, flagName, url string) (objstore.Store, error) {
+func (f *outageFlags) openRetryingStore(command *cobra.Command, flagName, url string) (*bucket.RetryingStore, error) {
 	if f.outageTimeout < 0 {
 		return nil, fmt.Errorf("--outage-timeout is %v; expected 0 or more", f.outageTimeout)
 	}

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
@@ -69,12 +70,13 @@ func VisitRunObjects(
 }
 
 // VisitMismatches passes to visit each object of manifest that a listing of store lacks, or has with another size.
+// It holds the whole listing, in 16 bytes per object, and so reads each object table once.
 func VisitMismatches(
 	ctx context.Context, runtime sched.Runtime, store objstore.Store,
 	manifest *format.Manifest, visit func(tree.Mismatch),
 ) error {
 	check := tree.ListingCheck{
-		Manifest: manifest, BatchSize: tree.DefaultListingBatchSize, OnMismatch: visit,
+		Manifest: manifest, BatchSize: math.MaxInt, OnMismatch: visit,
 		OpenRun: func(runIndex int) tree.RunReader {
 			return openRemoteRun(ctx, runtime, store, manifest.Runs[runIndex])
 		},
@@ -92,5 +94,23 @@ func VerifyRun(
 	v := &verifier{runtime: runtime, store: store, isTrusted: isTrusted}
 	damagedKeys := map[string]error{}
 	err := v.verifyRun(ctx, hashRange, run, damagedKeys)
+	return damagedKeys, err
+}
+
+// VerifyRunObjects is VerifyRun without the check of the index's structure, so it reads the index only once.
+func VerifyRunObjects(
+	ctx context.Context, runtime sched.Runtime, store objstore.Store,
+	hashRange format.HashRange, run *formatpb.Run, isTrusted func(format.ObjectID) bool,
+) (map[string]error, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	reader := openRemoteRun(ctx, runtime, store, run)
+	objects, err := tree.ReadObjectTables([]tree.RunReader{reader})
+	if err != nil {
+		return nil, err
+	}
+	v := &verifier{runtime: runtime, store: store, isTrusted: isTrusted}
+	damagedKeys := map[string]error{}
+	err = v.verifyObjects(ctx, hashRange, reader, objects[0], damagedKeys)
 	return damagedKeys, err
 }

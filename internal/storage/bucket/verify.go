@@ -298,11 +298,16 @@ func (v *verifier) verifyRun(
 	if err != nil {
 		return err
 	}
-	loader := tree.NewLoader(v.runtime, v.store, prefetchBatchCount)
+	return v.verifyObjects(ctx, hashRange, readers[0], objects[0], damagedKeys)
+}
+
+// verifyObjects adds the first defect of each of objects, the run's object table, to damagedKeys.
+func (v *verifier) verifyObjects(
+	ctx context.Context, hashRange format.HashRange, reader tree.RunReader,
+	objects []format.Object, damagedKeys map[string]error,
+) error {
+	run, loader := reader.Run, tree.NewLoader(v.runtime, v.store, prefetchBatchCount)
 	queueCheck := func(id format.ObjectID, extent format.Extent, check func(data []byte) error) {
-		if v.isTrusted(id) {
-			return
-		}
 		key := id.GetDataKey()
 		loader.AddExtent(key, extent, func(data []byte, damage error) error {
 			if damage == nil {
@@ -314,18 +319,26 @@ func (v *verifier) verifyRun(
 			return nil
 		})
 	}
-	for _, object := range objects[0] {
+	// A run has hundreds of extents per object, and v.isTrusted is a search.
+	isTrusted := make([]bool, len(objects))
+	for index, object := range objects {
 		writers := *format.GetWriterList(run, object)
 		if !format.ContainsWriter(writers, object.ID.Range) && !format.IsQuarantined(run, object.ID) {
 			return fmt.Errorf("%w: the manifest omits the range of %s", format.ErrCorrupt, object.ID.GetDataKey())
 		}
-		queueCheck(object.ID, format.Extent{Length: format.HeaderSize}, object.VerifyDataHeader)
+		isTrusted[index] = v.isTrusted(object.ID)
+		if !isTrusted[index] {
+			queueCheck(object.ID, format.Extent{Length: format.HeaderSize}, object.VerifyDataHeader)
+		}
 	}
-	sessions := tree.NewSessionIterator(readers, hashRange, "")
+	sessions := tree.NewSessionIterator([]tree.RunReader{reader}, hashRange, "")
 	for sessions.Next() {
 		hash := sessions.Hash
 		for _, extent := range sessions.Extents {
-			id := objects[0][extent.ObjectIndex].ID
+			if isTrusted[extent.ObjectIndex] {
+				continue
+			}
+			id := objects[extent.ObjectIndex].ID
 			queueCheck(id, extent.Extent, func(data []byte) error { return v.verifyExtent(data, extent.Extent, hash) })
 			if err := loader.RunIfFull(ctx); err != nil {
 				return err
@@ -338,7 +351,7 @@ func (v *verifier) verifyRun(
 	if err := loader.Run(ctx); err != nil || v.onObjectVerified == nil {
 		return err
 	}
-	readObjects := slices.DeleteFunc(objects[0], func(object format.Object) bool {
+	readObjects := slices.DeleteFunc(objects, func(object format.Object) bool {
 		return v.isTrusted(object.ID) || damagedKeys[object.ID.GetDataKey()] != nil
 	})
 	for _, object := range readObjects {

@@ -32,6 +32,8 @@ type fixture struct {
 // timedStore is a store with its own clock, which advances by a millisecond with each PUT.
 type timedStore struct {
 	objstore.Store
+	// putMutex makes the PUTs visible in the order of their times.
+	putMutex    sync.Mutex
 	elapsedTime atomic.Int64
 	putTimes    sync.Map
 }
@@ -43,6 +45,8 @@ func (s *timedStore) advanceClock(duration time.Duration) time.Time {
 }
 
 func (s *timedStore) Put(ctx context.Context, key string, data []byte) error {
+	s.putMutex.Lock()
+	defer s.putMutex.Unlock()
 	s.putTimes.Store(key, s.advanceClock(time.Millisecond))
 	return s.Store.Put(ctx, key, data)
 }
@@ -104,7 +108,7 @@ func (f *fixture) exportSessions(store objstore.Store) map[string]string {
 func (f *fixture) requireRestore(id string, expected map[string]string) {
 	f.Helper()
 	target, before := memstore.New(), f.readObjects(f.repository)
-	_, err := RestoreCluster(f.ctx, f.repository, target, id, false, &Progress{})
+	_, err := RestoreCluster(f.ctx, f.repository, target, id, RestoreOptions{}, &Progress{})
 	f.Check(err)
 	if len(expected) == 0 || !maps.Equal(f.exportSessions(target), expected) {
 		f.Fatalf("the restore of backup %s differs from the %d expected sessions", id, len(expected))
@@ -298,7 +302,7 @@ func TestInterruptedBackupAndRestoreResume(t *testing.T) {
 	}, func() { f.requireRestore(LatestID, firstSessions) })
 	target := memstore.New()
 	f.repeatUntilSuccess(target, func(target objstore.Store) error {
-		_, err := RestoreCluster(f.ctx, f.repository, target, LatestID, false, &Progress{})
+		_, err := RestoreCluster(f.ctx, f.repository, target, LatestID, RestoreOptions{}, &Progress{})
 		return err
 	}, func() {
 		if _, err := bucket.LoadManifests(f.ctx, target, format.AllHashes); err == nil {
@@ -323,11 +327,11 @@ func TestDamagedSourceObjectIsReportedAndCopiedAfterItsRepair(t *testing.T) {
 			t.Fatalf("%s of %s: the problems are %q", damage, key, problems)
 		}
 		target := memstore.New()
-		_, err := RestoreCluster(f.ctx, f.repository, target, LatestID, false, &Progress{})
+		_, err := RestoreCluster(f.ctx, f.repository, target, LatestID, RestoreOptions{}, &Progress{})
 		f.requireError(err, "--allow-missing-data")
-		_, err = RestoreCluster(f.ctx, f.repository, target, intact.ID, false, &Progress{})
+		_, err = RestoreCluster(f.ctx, f.repository, target, intact.ID, RestoreOptions{}, &Progress{})
 		f.requireError(err, "unfinished restore")
-		_, err = RestoreCluster(f.ctx, f.repository, target, LatestID, true, &Progress{})
+		_, err = RestoreCluster(f.ctx, f.repository, target, LatestID, RestoreOptions{AllowsDamage: true}, &Progress{})
 		f.Check(err)
 		result, err := PruneBackups(f.ctx, f.repository, PruneOptions{KeepCount: 1})
 		if err != nil || !slices.Contains(result.KeptIDs, intact.ID) {
@@ -375,7 +379,7 @@ func TestMistakesAreRefusedWithoutAChange(t *testing.T) {
 		f.requireError(err, mistake.text)
 	}
 	for _, target := range []objstore.Store{f.Store, f.repository} {
-		_, err := RestoreCluster(f.ctx, f.repository, target, LatestID, false, &Progress{})
+		_, err := RestoreCluster(f.ctx, f.repository, target, LatestID, RestoreOptions{}, &Progress{})
 		f.requireError(err, "not empty")
 	}
 	_, err := PruneBackups(f.ctx, f.Store, PruneOptions{KeepCount: 1})
@@ -394,7 +398,7 @@ func TestResumedRestoreRefusesAClaimedTarget(t *testing.T) {
 	summary, target := f.createBackup(), memstore.New()
 	f.Check(writeJSON(f.ctx, target, restoreKey, summary.ID))
 	f.Check(target.Put(f.ctx, bucket.GetClaimKey(bucket.ClusterMarker{ClusterID: 77, Generation: 9}), nil))
-	_, err := RestoreCluster(f.ctx, f.repository, target, summary.ID, false, &Progress{})
+	_, err := RestoreCluster(f.ctx, f.repository, target, summary.ID, RestoreOptions{}, &Progress{})
 	f.requireError(err, "not empty")
 }
 

@@ -9,14 +9,12 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
-	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
 const (
@@ -41,6 +39,8 @@ type copyResult struct {
 	partitions []copiedPartition
 	// These are the fields of Summary with the same names.
 	problems, otherProblems, repairedKeys []string
+	// lastRecheckedKey is the field of record with the same name.
+	lastRecheckedKey string
 }
 
 // partitionCopier copies one partition, or its descendants if it splits meanwhile.
@@ -49,45 +49,58 @@ type partitionCopier struct {
 	runtime sched.Runtime
 	// These hold the IDs of the intact index files, and of the runs whose objects are copied or verified.
 	copiedFiles, copiedRuns, trustedRuns sync.Map
-
-	mutex sync.Mutex // guards trustedObjects
-	// trustedObjects holds the data objects that the previous backup has verified.
-	trustedObjects tree.ObjectSet
+	// trustedObjects holds the data objects that the previous backup or a task has verified.
+	trustedObjects objectSet
 }
 
 // copyCluster copies the objects of a published manifest of each partition. It neither copies nor verifies the intact
-// data objects of previous, if the target still lists them. previous can be empty.
-func copyCluster(
-	ctx context.Context, source, target objstore.Store, previous *record, progress *Progress,
-) (copyResult, error) {
-	manifests, err := bucket.LoadManifests(ctx, source, format.AllHashes)
+// objects of job.previous, if the target still lists them.
+func copyCluster(ctx context.Context, job copyJob) (copyResult, error) {
+	t := newTransfer(job)
+	if err := t.executeSharedTasks(ctx); err != nil {
+		return copyResult{}, err
+	}
+	return t.completeCopy(ctx)
+}
+
+// completeCopy is the second phase of a copy. worker.go describes the first.
+func (t *transfer) completeCopy(ctx context.Context) (copyResult, error) {
+	// A receipt covers the extents that its run needs, so it must not come from a newer run than the manifests have.
+	listing, err := t.taskStore.listTasks(ctx, "")
 	if err != nil {
 		return copyResult{}, err
 	}
-	progress.PartitionCount.Store(int64(len(manifests)))
-	shared := &transfer{
-		source: source, target: countingStore{target, progress}, memory: semaphore.NewWeighted(transferMemorySize),
+	manifests, err := bucket.LoadManifests(ctx, t.source, format.AllHashes)
+	if err != nil {
+		return copyResult{}, err
 	}
+	t.progress.PartitionCount.Store(int64(len(manifests)))
+	recheck := selectRecheckedFiles(t.previous, manifests, t.options.recheckSize)
 	results := make([][]copiedPartition, len(manifests))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(partitionTaskCount)
 	for index, manifest := range manifests {
 		group.Go(func() (err error) {
-			copier := &partitionCopier{transfer: shared, runtime: sched.NewSystemRuntime()}
-			if err = copier.trustAncestor(ctx, manifest, previous); err == nil {
+			copier := &partitionCopier{transfer: t, runtime: sched.NewSystemRuntime()}
+			if err = copier.trustAncestor(ctx, manifest, recheck); err == nil {
+				err = copier.trustReceipts(ctx, manifest, listing)
+			}
+			if err == nil {
 				results[index], err = copier.copyPartition(ctx, manifest, 1)
 			}
 			if err != nil {
 				return fmt.Errorf("partition %v: %w", format.GetRange(manifest), err)
 			}
-			progress.FinishedPartitionCount.Add(1)
+			t.progress.FinishedPartitionCount.Add(1)
 			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return copyResult{}, err
 	}
-	return shared.summarizeCopy(slices.Concat(results...)), nil
+	result := t.summarizeCopy(slices.Concat(results...))
+	result.lastRecheckedKey = recheck.lastKey
+	return result, nil
 }
 
 func (t *transfer) summarizeCopy(partitions []copiedPartition) copyResult {

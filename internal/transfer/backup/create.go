@@ -14,14 +14,15 @@ import (
 
 // CreateOptions configure CreateBackup.
 type CreateOptions struct {
-	// VerifiesAll also reads and repairs the data objects that the backup shares with the previous one.
+	CopyOptions
+	// VerifiesAll also reads and repairs all objects that the backup shares with the previous one.
 	VerifiesAll bool
 	// IsSourceConfirmed states that the source is still in use after a restore from the repository.
 	IsSourceConfirmed bool
 }
 
 // CreateBackup adds a backup of the cluster in source to repository. It only reads source. Damaged objects are no
-// error, but are named in the result.
+// error, but are named in the result. A worker adds no backup, and returns an empty Summary.
 func CreateBackup(
 	ctx context.Context, source, repository objstore.Store, options CreateOptions, progress *Progress,
 ) (Summary, error) {
@@ -49,10 +50,12 @@ func CreateBackup(
 	if err != nil {
 		return Summary{}, err
 	}
-	if options.VerifiesAll {
-		previous = &record{}
+	job := newBackupJob(repository, entries, previous, options)
+	job.source, job.progress = source, progress
+	if options.IsWorker {
+		return Summary{}, newTransfer(job).executeSharedTasks(ctx)
 	}
-	created, err := copyState(ctx, source, repository, previous, progress)
+	created, err := copyState(ctx, job)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -66,18 +69,41 @@ func CreateBackup(
 	err = lease.runWhileValid(ctx, func(ctx context.Context) error {
 		return addBackup(ctx, repository, entries, created)
 	})
+	if err == nil {
+		_ = deleteTasks(ctx, repository) // The backup is complete, and the next one or a prune deletes what remains.
+	}
 	if err == nil && usageError != nil {
 		err = fmt.Errorf("backup %s is stored, but %w", created.ID, usageError)
 	}
 	return created.Summary, err
 }
 
-// copyState copies the objects of source, and returns the record that references them.
-func copyState(
-	ctx context.Context, source, repository objstore.Store, previous *record, progress *Progress,
-) (*record, error) {
+// newBackupJob returns the job of the backup that follows entries, without its source and its progress.
+func newBackupJob(repository objstore.Store, entries []*catalogEntry, previous *record, options CreateOptions) copyJob {
+	job := copyJob{target: repository, options: options.CopyOptions, previous: previous}
+	scope, wasListed := "first", map[string]bool{}
+	for _, entry := range entries {
+		scope, wasListed[recordPrefix+entry.id] = "after-"+entry.id, true
+	}
+	if options.VerifiesAll {
+		job.previous, scope = &record{}, "all-"+scope
+	}
+	job.taskStore = newTaskStore(repository, scope)
+	job.checkIsUnfinished = func(ctx context.Context) error {
+		return objstore.ListAll(ctx, repository, recordPrefix, func(object objstore.ObjectInfo) error {
+			if isRepositoryKey(recordPrefix, object.Key) && !wasListed[object.Key] {
+				return errCopyFinished
+			}
+			return nil
+		})
+	}
+	return job
+}
+
+// copyState copies the objects of job.source, and returns the record that references them.
+func copyState(ctx context.Context, job copyJob) (*record, error) {
 	startTime := time.Now().UTC()
-	copied, err := copyCluster(ctx, source, repository, previous, progress)
+	copied, err := copyCluster(ctx, job)
 	if err != nil {
 		return nil, fmt.Errorf("%w; the backup is incomplete, and repeating the command resumes it", err)
 	}
@@ -87,7 +113,7 @@ func copyState(
 	if slices.ContainsFunc(created.manifests, hasOtherGeneration) {
 		return nil, errors.New("the source is being restored; repeat the backup when qcommit init has finished")
 	}
-	if created.Settings, err = readSettings(ctx, source); err != nil {
+	if created.Settings, err = readSettings(ctx, job.source); err != nil {
 		return nil, fmt.Errorf("read the cluster settings: %w", err)
 	}
 	return created, nil
@@ -95,14 +121,16 @@ func copyState(
 
 // claimRepository accepts an empty prefix, or the repository of the source's cluster.
 func claimRepository(ctx context.Context, repository objstore.Store, source bucket.Ownership) error {
+	// The listing comes first, because another process of the same backup can store repositoryKey at any time.
+	contentError := requireNoKeys(ctx, repository, "", "--to must be empty or hold backups, never a cluster")
 	var cluster bucket.ClusterMarker
 	if err := readJSON(ctx, repository, repositoryKey, &cluster); err == nil {
 		return requireSameLineage(cluster, source)
 	} else if !errors.Is(err, objstore.ErrNotFound) {
 		return fmt.Errorf("target: %w", err)
 	}
-	if err := requireNoKeys(ctx, repository, "", "--to must be empty or hold backups, never a cluster"); err != nil {
-		return err
+	if contentError != nil {
+		return contentError
 	}
 	return writeJSON(ctx, repository, repositoryKey, source.GetOwner())
 }
@@ -135,7 +163,7 @@ func newRecord(startTime time.Time, copied copyResult) *record {
 		ID: startTime.Format(idLayout), PartitionCount: len(copied.partitions),
 		StartTime: startTime, EndTime: time.Now().UTC(),
 		Problems: copied.problems, OtherProblems: copied.otherProblems, RepairedKeys: copied.repairedKeys,
-	}}
+	}, LastRecheckedKey: copied.lastRecheckedKey}
 	for _, partition := range copied.partitions {
 		partition.manifest.DeleteList = nil
 		encoded := format.EncodeManifest(partition.manifest)

@@ -46,9 +46,9 @@ func TestDamagedIndexFileOfTheSourceCostsOnlyItsSessions(t *testing.T) {
 			}
 			f.pruneBackups(PruneOptions{KeepCount: 1}, summary.ID)
 			target := memstore.New()
-			_, err := RestoreCluster(f.ctx, f.repository, target, LatestID, false, &Progress{})
+			_, err := RestoreCluster(f.ctx, f.repository, target, LatestID, RestoreOptions{}, &Progress{})
 			f.requireError(err, "--allow-missing-data")
-			_, err = RestoreCluster(f.ctx, f.repository, target, LatestID, true, &Progress{})
+			_, err = RestoreCluster(f.ctx, f.repository, target, LatestID, RestoreOptions{AllowsDamage: true}, &Progress{})
 			f.Check(err)
 			actual, expected := f.listReadableSessions(target), f.listReadableSessions(f.Store)
 			if len(expected) < 900 || !slices.Equal(actual, expected) {

@@ -35,7 +35,7 @@ func DeleteRepository(ctx context.Context, repository objstore.Store) error {
 	if err != nil {
 		return err
 	}
-	err = deletePrefixes(ctx, held, catalogPrefix, recordPrefix, format.ObjectPrefix)
+	err = deletePrefixes(ctx, held, taskPrefix, catalogPrefix, recordPrefix, format.ObjectPrefix)
 	if err == nil {
 		err = held.deleteKeys(ctx, []string{lastRestoreKey, repositoryKey})
 	}
@@ -95,6 +95,9 @@ func isRepositoryKey(prefix, key string) bool {
 	case recordPrefix:
 		_, err := time.Parse(idLayout, name)
 		return err == nil
+	case taskPrefix:
+		isTaskKey := strings.HasSuffix(name, receiptSuffix) || strings.Contains(name, claimInfix)
+		return isTaskKey && !strings.Contains(name, "/")
 	default:
 		return !strings.Contains(name, "/")
 	}

@@ -55,6 +55,10 @@ func PruneBackups(ctx context.Context, repository objstore.Store, options PruneO
 		return PruneResult{}, fmt.Errorf("nothing was deleted: %w", err)
 	}
 	if !options.IsDryRun {
+		// The objects of an unfinished backup are deleted below, so its receipts would name missing objects.
+		if err := deletePrefixes(ctx, p.lease, taskPrefix); err != nil {
+			return PruneResult{}, err
+		}
 		if err := deleteBackups(ctx, p.lease, deleted); err != nil {
 			return p.result, err
 		}

@@ -52,6 +52,8 @@ type record struct {
 	OriginID uint64 `json:"origin_id,string,omitempty"`
 	// Settings holds the newest revision of the cluster settings by its key.
 	Settings map[string][]byte `json:"settings"`
+	// LastRecheckedKey is the lastKey of the backup's indexRecheck.
+	LastRecheckedKey string `json:"last_rechecked_key,omitempty"`
 	// manifests holds the decoded manifests of Partitions.
 	manifests []*format.Manifest
 }
@@ -102,7 +104,8 @@ func formatProblem(key string, cause error) string { return fmt.Sprintf("object 
 func getDamagedKeys(problems []string) map[string]bool {
 	keys := map[string]bool{}
 	for _, problem := range problems {
-		key, _, _ := strings.Cut(strings.TrimPrefix(problem, "object "), ": ")
+		_, description, _ := strings.Cut(problem, "object ")
+		key, _, _ := strings.Cut(description, ": ")
 		keys[key] = true
 	}
 	return keys

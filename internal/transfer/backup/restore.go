@@ -13,10 +13,18 @@ import (
 // restoreKey holds the backup's ID in the target of an unfinished restore.
 const restoreKey = "restore.json"
 
+// RestoreOptions configure RestoreCluster.
+type RestoreOptions struct {
+	CopyOptions
+	// AllowsDamage completes the restore of a backup with damaged objects.
+	AllowsDamage bool
+}
+
 // RestoreCluster copies a backup to the empty store target, for qcommit init --restore. It only reads repository.
 // It writes no cluster marker or claim, so the new cluster neither contacts nor fences the original one.
+// A worker never completes the restore, and returns an empty Summary.
 func RestoreCluster(
-	ctx context.Context, repository, target objstore.Store, id string, allowsDamage bool, progress *Progress,
+	ctx context.Context, repository, target objstore.Store, id string, options RestoreOptions, progress *Progress,
 ) (Summary, error) {
 	stored, err := readRecord(ctx, repository, id)
 	if err != nil {
@@ -29,12 +37,20 @@ func RestoreCluster(
 	if err := claimRestoreTarget(ctx, target, stored.ID); err != nil {
 		return Summary{}, err
 	}
-	copied, err := copyCluster(ctx, source, target, &record{}, progress)
+	job := copyJob{
+		source: source, target: target, options: options.CopyOptions, progress: progress,
+		previous: &record{}, taskStore: newTaskStore(target, "restore-"+stored.ID),
+		checkIsUnfinished: func(ctx context.Context) error { return checkRestoreIsUnfinished(ctx, target, stored.ID) },
+	}
+	if options.IsWorker {
+		return Summary{}, newTransfer(job).executeSharedTasks(ctx)
+	}
+	copied, err := copyCluster(ctx, job)
 	if err != nil {
 		return Summary{}, fmt.Errorf("%w; the restore is incomplete, and --backup %s resumes it", err, stored.ID)
 	}
 	stored.Problems, stored.OtherProblems, stored.RepairedKeys = copied.problems, nil, nil
-	if len(stored.Problems) > 0 && !allowsDamage {
+	if len(stored.Problems) > 0 && !options.AllowsDamage {
 		return Summary{}, fmt.Errorf("backup %s has %d damaged objects, such as %s; pass --allow-missing-data "+
 			"to restore the other sessions", stored.ID, len(stored.Problems), stored.Problems[0])
 	}
@@ -45,23 +61,38 @@ func RestoreCluster(
 	if err := stored.publishState(ctx, target); err != nil {
 		return Summary{}, err
 	}
-	return stored.Summary, target.Delete(ctx, []string{restoreKey})
+	if err := target.Delete(ctx, []string{restoreKey}); err != nil {
+		return Summary{}, err
+	}
+	_ = deleteTasks(ctx, target) // The restore is complete, and a cluster ignores these keys.
+	return stored.Summary, nil
 }
 
+const restoreTargetAdvice = "a restore needs a new bucket or prefix in --to"
+
 func claimRestoreTarget(ctx context.Context, target objstore.Store, id string) error {
-	const advice = "a restore needs a new bucket or prefix in --to"
-	var unfinishedID string
-	switch err := readJSON(ctx, target, restoreKey, &unfinishedID); {
-	case err == nil && unfinishedID == id:
-		return requireNoKeys(ctx, target, bucket.InitPrefix+"claim-", advice)
-	case err == nil:
-		return fmt.Errorf("the target has an unfinished restore of backup %s; pass that ID or another --to",
-			unfinishedID)
-	case !errors.Is(err, objstore.ErrNotFound):
-		return fmt.Errorf("target: %w", err)
-	}
-	if err := requireNoKeys(ctx, target, "", advice); err != nil {
+	// The listing comes first, because another process of the same restore can store restoreKey at any time.
+	contentError := requireNoKeys(ctx, target, "", restoreTargetAdvice)
+	if err := checkRestoreIsUnfinished(ctx, target, id); !errors.Is(err, errCopyFinished) {
 		return err
 	}
+	if contentError != nil {
+		return contentError
+	}
 	return writeJSON(ctx, target, restoreKey, id)
+}
+
+// checkRestoreIsUnfinished returns errCopyFinished if target has no unfinished restore.
+func checkRestoreIsUnfinished(ctx context.Context, target objstore.Store, id string) error {
+	var unfinishedID string
+	switch err := readJSON(ctx, target, restoreKey, &unfinishedID); {
+	case errors.Is(err, objstore.ErrNotFound):
+		return errCopyFinished
+	case err != nil:
+		return fmt.Errorf("target: %w", err)
+	case unfinishedID != id:
+		return fmt.Errorf("the target has an unfinished restore of backup %s; pass that ID or another --to",
+			unfinishedID)
+	}
+	return requireNoKeys(ctx, target, bucket.InitPrefix+"claim-", restoreTargetAdvice)
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,8 +30,15 @@ const (
 type Progress struct {
 	PartitionCount, FinishedPartitionCount atomic.Int64
 	CopiedObjectCount, CopiedBytes         atomic.Int64
+	// RemainingTaskCount counts the tasks without a receipt that this process has not started.
+	RemainingTaskCount atomic.Int64
 	// VerifiedBytes counts what was read from the target.
 	VerifiedBytes atomic.Int64
+}
+
+func (p *Progress) countCopy(size int64) {
+	p.CopiedObjectCount.Add(1)
+	p.CopiedBytes.Add(size)
 }
 
 // countingStore adds the transfers of a target to progress.
@@ -51,20 +59,50 @@ func (s countingStore) Put(ctx context.Context, key string, data []byte) error {
 	if err := s.Store.Put(ctx, key, data); err != nil {
 		return fmt.Errorf("write %s to the target: %w", key, err)
 	}
-	s.progress.CopiedObjectCount.Add(1)
-	s.progress.CopiedBytes.Add(int64(len(data)))
+	s.progress.countCopy(int64(len(data)))
 	return nil
 }
 
-// transfer copies single objects between two stores. It is safe for concurrent use.
-type transfer struct {
+// CopyOptions configure a backup or a restore.
+type CopyOptions struct {
+	// IsWorker makes this process only share the work of the one without it, which completes the copy.
+	IsWorker bool
+	// CopyInStore, if set, is objstore.CopyObject for the two stores.
+	CopyInStore func(ctx context.Context, key string, size int64) error
+	// Tests replace defaultTaskSize and defaultRecheckSize with these.
+	taskSize, recheckSize int64
+}
+
+// copyJob describes one backup or restore.
+type copyJob struct {
 	source, target objstore.Store
-	memory         *semaphore.Weighted
+	options        CopyOptions
+	progress       *Progress
+	// previous names the objects that the target should already have. It can be empty.
+	previous  *record
+	taskStore taskStore
+	// checkIsUnfinished returns errCopyFinished once any process has completed the job.
+	checkIsUnfinished func(context.Context) error
+}
+
+// transfer is one process's part of a copyJob. It is safe for concurrent use.
+type transfer struct {
+	copyJob
+	memory *semaphore.Weighted
+	// isCopyRefused is set once options.CopyInStore has returned objstore.ErrCopyRefused.
+	isCopyRefused atomic.Bool
 	// keyLocks keeps the halves of a split from both copying a shared object. A lock is acquired before memory.
 	keyLocks [4096]sync.Mutex
 	// targetDamage holds the damaged objects that were found in the target, and replaced those that were copied again.
 	// sourceDamage holds the damaged index parts of the source.
 	targetDamage, replaced, sourceDamage damageSet
+}
+
+func newTransfer(job copyJob) *transfer {
+	job.target = countingStore{job.target, job.progress}
+	job.options.taskSize = cmp.Or(job.options.taskSize, defaultTaskSize)
+	job.options.recheckSize = cmp.Or(job.options.recheckSize, defaultRecheckSize)
+	return &transfer{copyJob: job, memory: semaphore.NewWeighted(transferMemorySize)}
 }
 
 func (t *transfer) lockKey(key string) (unlock func()) {
@@ -164,7 +202,25 @@ func (t *transfer) copyMissingObject(ctx context.Context, key string, size int64
 	if _, err := t.target.Get(ctx, key, size-1, 1); !tree.IsObjectDamage(err) {
 		return err
 	}
+	if t.tryCopyInStore(ctx, key, size) {
+		return nil
+	}
 	return t.copyObject(ctx, key, size)
+}
+
+// tryCopyInStore reports no error, because copyObject then retries through an outage or names the cause.
+func (t *transfer) tryCopyInStore(ctx context.Context, key string, size int64) (isCopied bool) {
+	if t.options.CopyInStore == nil || t.isCopyRefused.Load() {
+		return false
+	}
+	// The copy needs no memory, but minTransferSize bounds the concurrent requests.
+	err := t.runWithMemory(ctx, 0, func() error { return t.options.CopyInStore(ctx, key, size) })
+	if errors.Is(err, objstore.ErrCopyRefused) {
+		t.isCopyRefused.Store(true)
+	} else if err == nil {
+		t.progress.countCopy(size)
+	}
+	return err == nil
 }
 
 func (t *transfer) copyObject(ctx context.Context, key string, estimatedSize int64) error {

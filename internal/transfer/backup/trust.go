@@ -61,9 +61,9 @@ func findDamagedParts(ctx context.Context, store objstore.Store, file *formatpb.
 	return nil
 }
 
-// trustAncestor marks as finished the data objects that previous has verified for the range of manifest.
-func (c *partitionCopier) trustAncestor(ctx context.Context, manifest *format.Manifest, previous *record) error {
-	ancestor := previous.findAncestor(manifest)
+// trustAncestor marks as finished what the previous backup has verified for the range of manifest.
+func (c *partitionCopier) trustAncestor(ctx context.Context, manifest *format.Manifest, recheck indexRecheck) error {
+	ancestor := c.previous.findAncestor(manifest)
 	if ancestor == nil {
 		return nil
 	}
@@ -71,13 +71,20 @@ func (c *partitionCopier) trustAncestor(ctx context.Context, manifest *format.Ma
 	if err := findListedDamage(ctx, c.target, ancestor, &listedDamage); err != nil {
 		return err
 	}
-	wasDamaged := getDamagedKeys(previous.Problems)
+	wasDamaged := getDamagedKeys(c.previous.Problems)
 	for key, cause := range listedDamage.iterateCauses {
 		if !wasDamaged[key] {
 			c.targetDamage.addCause(key, cause)
 		}
 	}
 	isDamaged := func(key string) bool { return wasDamaged[key] || listedDamage.containsKey(key) }
+	wasReported := getDamagedKeys(c.previous.OtherProblems)
+	isSuspect := func(key string) bool { return isDamaged(key) || wasReported[key] }
+	for _, file := range format.GetIndexFiles(ancestor) {
+		if id := format.GetFileID(file); !recheck.isSelected[id] && !hasDamagedPart(file, isSuspect) {
+			c.copiedFiles.Store(id, true)
+		}
+	}
 	verifiedRuns := slices.DeleteFunc(slices.Clone(ancestor.Runs), func(run *formatpb.Run) bool {
 		return hasDamagedPart(run.File, isDamaged)
 	})
@@ -92,9 +99,7 @@ func (c *partitionCopier) trustRun(ctx context.Context, run *formatpb.Run, isDam
 			isComplete = false
 			return
 		}
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.trustedObjects.AddObject(object.ID, object.Size)
+		c.trustedObjects.addObject(object.ID, object.Size)
 	})
 	if isComplete && err == nil {
 		c.copiedRuns.Store(format.GetFileID(run.File), true)
@@ -104,8 +109,52 @@ func (c *partitionCopier) trustRun(ctx context.Context, run *formatpb.Run, isDam
 }
 
 func (c *partitionCopier) isTrusted(id format.ObjectID) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	_, wasAdded := c.trustedObjects.RemoveObject(id)
-	return wasAdded
+	return c.trustedObjects.containsObject(id)
+}
+
+// trustReceipts marks as finished what tasks have verified for the range of manifest, if the target still lists it.
+func (c *partitionCopier) trustReceipts(ctx context.Context, manifest *format.Manifest, listing taskListing) error {
+	receipts, err := c.taskStore.loadReceipts(ctx, listing, format.GetRange(manifest))
+	if err != nil {
+		return err
+	}
+	var partSizes sync.Map
+	err = receipts.visitListedObjects(ctx, c.target, func(object objstore.ObjectInfo) {
+		id, isData, _ := format.ParseObjectKey(object.Key)
+		if !isData {
+			partSizes.Store(object.Key, object.Size)
+		} else if receipts.objects.containsObject(id) && receipts.objects.getSize(id) == object.Size {
+			c.trustedObjects.addObject(id, object.Size)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return runForEach(manifest.Runs, func(run *formatpb.Run) error {
+		id := format.GetFileID(run.File)
+		for partIndex := range format.GetPartCount(run.File) {
+			size, _ := partSizes.Load(id.GetIndexKey(partIndex))
+			if !receipts.hasIndexFile[id] || size != format.GetPartSize(run.File, partIndex) {
+				return nil
+			}
+		}
+		return c.trustVerifiedIndex(ctx, run)
+	})
+}
+
+// trustVerifiedIndex marks the index file of run as finished, and also the run if all its objects are trusted.
+func (c *partitionCopier) trustVerifiedIndex(ctx context.Context, run *formatpb.Run) error {
+	isComplete := len(run.QuarantinedObjects) == 0
+	err := bucket.VisitRunObjects(ctx, c.runtime, c.target, run, func(object format.Object) {
+		isComplete = isComplete && c.isTrusted(object.ID)
+	})
+	if err != nil {
+		return ignoreDamage(err)
+	}
+	c.copiedFiles.Store(format.GetFileID(run.File), true)
+	if isComplete {
+		c.copiedRuns.Store(format.GetFileID(run.File), true)
+		c.trustedRuns.Store(format.GetFileID(run.File), true)
+	}
+	return nil
 }
