@@ -93,7 +93,8 @@ func (c *Client) flushPartition(ctx context.Context, hash uint64, sessionID stri
 	return response.GetFlushPartition().GetLastHash(), err
 }
 
-// List returns one page of sessions, sorted by ID. The response has a Cursor if there may be more.
+// List returns one page of sessions, sorted by ID. The response has a Cursor if there may be more. Behind many
+// deleted sessions, a page with a Cursor can be short or empty.
 func (c *Client) List(ctx context.Context, request *ListRequest) (*ListResponse, error) {
 	if err := backend.ValidateList(request.Prefix, request.Limit); err != nil {
 		return nil, newRequestError(err)
@@ -104,50 +105,69 @@ func (c *Client) List(ctx context.Context, request *ListRequest) (*ListResponse,
 	limit := int(cmp.Or(request.Limit, backend.DefaultListLimit))
 	response := &ListResponse{Cursor: request.Cursor}
 	for {
-		sessions, cursor, err := c.listAfter(ctx, request.Prefix, response.Cursor, limit-len(response.Sessions))
+		round, err := c.listAfter(ctx, request.Prefix, response.Cursor, limit-len(response.Sessions))
 		if err != nil {
 			return nil, err
 		}
-		response.Sessions, response.Cursor = append(response.Sessions, sessions...), cursor
+		response.Sessions, response.Cursor = append(response.Sessions, round.sessions...), round.lastID
 		if len(response.Sessions) > limit {
 			response.Sessions, response.Cursor = response.Sessions[:limit], response.Sessions[limit-1].SessionId
 		}
-		if len(response.Sessions) == limit || cursor == "" {
+		if len(response.Sessions) == limit || round.lastID == "" || round.isShort {
 			return response, nil
 		}
 	}
 }
 
-// listAfter returns all sessions with an ID above afterID and at most lastID, which it chooses for
-// about expectedCount of them. An empty lastID means that there is no upper bound.
-func (c *Client) listAfter(ctx context.Context, prefix, afterID string, expectedCount int) (sessions []*SessionSummary, lastID string, err error) {
-	var mutex sync.Mutex
+// listRound has all sessions with an ID above the requested one and at most lastID.
+type listRound struct {
+	sessions []*SessionSummary
+	// lastID is empty if there is no upper bound.
+	lastID string
+	// isShort is true if a partition has ended its scan at lastID because of deleted sessions.
+	isShort bool
+}
+
+func (r *listRound) addPage(page *pb.ListPartitionResponse, hashes hashRange) {
+	lastID := page.GetLastScannedId()
+	for _, session := range page.GetSessions() {
+		// The partition can be wider than the range that the call covers.
+		if hash := backend.HashSessionID(session.SessionId); hash >= hashes.first && hash <= hashes.last {
+			r.sessions = append(r.sessions, session)
+		}
+		lastID = max(lastID, session.SessionId)
+	}
+	if page.GetHasMore() && (r.lastID == "" || lastID < r.lastID) {
+		r.lastID, r.isShort = lastID, page.LastScannedId != ""
+	}
+}
+
+// listAfter chooses the round's lastID for about expectedCount sessions.
+func (c *Client) listAfter(
+	ctx context.Context, prefix, afterID string, expectedCount int,
+) (round listRound, err error) {
+	var mutex sync.Mutex // guards round
 	err = c.visitPartitions(ctx, func(ctx context.Context, hashes hashRange) (uint64, error) {
 		// IDs are spread evenly over the hashes, so a partition needs little more than its share.
 		share := float64(expectedCount) * float64(hashes.last-hashes.first) / math.MaxUint64
-		limit := min(uint32(share+4*math.Sqrt(share))+8, uint32(expectedCount))
+		request := &pb.ListPartitionRequest{
+			FirstHash: hashes.first, Prefix: prefix, AfterSessionId: afterID, AcceptsShortPage: true,
+			Limit: min(uint32(share+4*math.Sqrt(share))+8, uint32(expectedCount)),
+		}
 		response, err := c.execute(ctx, &call{
-			request: pb.Request{ListPartition: &pb.ListPartitionRequest{FirstHash: hashes.first, Prefix: prefix, AfterSessionId: afterID, Limit: limit}},
-			hash:    hashes.first, class: reads,
+			request: pb.Request{ListPartition: request}, hash: hashes.first, class: reads,
 		})
 		if err != nil {
 			return 0, err
 		}
-		page := response.GetListPartition()
 		mutex.Lock()
 		defer mutex.Unlock()
-		for index, session := range page.GetSessions() {
-			// The partition can be wider than the range that this call covers.
-			if hash := backend.HashSessionID(session.SessionId); hash >= hashes.first && hash <= hashes.last {
-				sessions = append(sessions, session)
-			}
-			if page.HasMore && index == len(page.Sessions)-1 && (lastID == "" || session.SessionId < lastID) {
-				lastID = session.SessionId
-			}
-		}
-		return page.GetLastHash(), nil
+		round.addPage(response.GetListPartition(), hashes)
+		return response.GetListPartition().GetLastHash(), nil
 	})
-	sessions = slices.DeleteFunc(sessions, func(session *SessionSummary) bool { return lastID != "" && session.SessionId > lastID })
-	slices.SortFunc(sessions, func(a, b *SessionSummary) int { return strings.Compare(a.SessionId, b.SessionId) })
-	return sessions, lastID, err
+	round.sessions = slices.DeleteFunc(round.sessions, func(session *SessionSummary) bool {
+		return round.lastID != "" && session.SessionId > round.lastID
+	})
+	slices.SortFunc(round.sessions, func(a, b *SessionSummary) int { return strings.Compare(a.SessionId, b.SessionId) })
+	return round, err
 }

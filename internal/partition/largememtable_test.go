@@ -2,7 +2,6 @@ package partition
 
 import (
 	"fmt"
-	"maps"
 	runtimemetrics "runtime/metrics"
 	"slices"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/qcommit/qcommit/internal/storage/format"
-	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 func addTestRecord(table *memtable, sessionID string, head format.Head) {
@@ -60,30 +58,6 @@ func TestFlushSortsSessionsByID(t *testing.T) {
 		}
 		if slices.Sort(ids); !slices.Equal(actual, ids) {
 			t.Fatalf("the order is %q, expected %q", actual, ids)
-		}
-	})
-}
-
-func TestListFindsFirstLiveSessionsOfMemtables(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		var view listView
-		isDeleted := map[string]bool{}
-		for range 3 {
-			table := newMemtable(0, nil)
-			for _, id := range rapid.SliceOfN(rapid.StringMatching(`[a-e]{1,2}`), 0, 40).Draw(t, "ids") {
-				isDeleted[id] = rapid.IntRange(0, 3).Draw(t, "operation") == 3
-				addTestRecord(table, id, format.Head{Version: 1, IsDeleted: isDeleted[id]})
-			}
-			view.memtables = append(view.memtables, *table)
-		}
-		request := &pb.ListPartitionRequest{AfterSessionId: "ab"}
-		maps.DeleteFunc(isDeleted, func(id string, _ bool) bool {
-			return isDeleted[id] || id <= request.AfterSessionId
-		})
-		limit := rapid.IntRange(1, 5).Draw(t, "limit")
-		expected := slices.Sorted(maps.Keys(isDeleted))[:min(limit, len(isDeleted))]
-		if actual, _ := view.findBufferedSessions(request, format.AllHashes, limit); !slices.Equal(actual, expected) {
-			t.Fatalf("the first sessions are %q, expected %q", actual, expected)
 		}
 	})
 }

@@ -3,8 +3,6 @@ package partition
 import (
 	"context"
 	"errors"
-	"slices"
-	"strings"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -67,6 +65,18 @@ func (m *Manager) confirmLeader(
 	})
 }
 
+// reuseBarrier returns the confirm argument of queryAfter for a request whose barrier confirmedGroup, unless nil, has
+// passed. The state of a replica only advances, so one barrier covers all later queries of the request on it.
+func reuseBarrier(confirmedGroup *replication.Group) func(*replication.Group, func(bool)) {
+	return func(group *replication.Group, callback func(bool)) {
+		if group == confirmedGroup {
+			callback(group.IsLeading())
+		} else {
+			group.Barrier(callback)
+		}
+	}
+}
+
 // querySession is queryLeader for a query that needs the head of a session. The calling task loads the
 // index pages that are not in memory.
 func querySession[T any](
@@ -75,17 +85,10 @@ func querySession[T any](
 	var zero T
 	var pages tree.Pages
 	var confirmedGroup *replication.Group
-	// The state of a replica only advances, so one barrier covers all later attempts on it.
-	confirm := func(group *replication.Group, callback func(bool)) {
-		if group == confirmedGroup {
-			callback(group.IsLeading())
-		} else {
-			group.Barrier(callback)
-		}
-	}
 	for {
 		var source *tree.Tree
 		var miss *tree.PageMissError
+		confirm := reuseBarrier(confirmedGroup)
 		value, err := queryAfter(m, backend.HashSessionID(sessionID), confirm, func(p *partition) (T, error) {
 			head, err := p.getHead(sessionID, getSessionKey(sessionID), pages)
 			if err == nil {
@@ -149,96 +152,4 @@ func (m *Manager) FlushPartition(ctx context.Context, request *pb.FlushPartition
 			return nil, err
 		}
 	}
-}
-
-// listView is a snapshot of all session heads of a partition.
-type listView struct {
-	tree     *tree.Tree
-	lastHash uint64
-	// memtables is oldest first. Only sessionIDs, lastRecords and records may be used.
-	memtables []memtable
-}
-
-// ListPartition implements backend.Backend.
-func (m *Manager) ListPartition(_ context.Context, request *pb.ListPartitionRequest) (*pb.ListPartitionResponse, error) {
-	view, err := queryLeader(m, request.FirstHash, func(p *partition) (listView, error) {
-		view := listView{tree: p.tree, lastHash: p.manifest.LastHash}
-		for _, table := range p.memtables {
-			view.memtables = append(view.memtables, *table)
-		}
-		active := &view.memtables[len(view.memtables)-1]
-		active.lastRecords = slices.Clone(active.lastRecords)
-		p.tree.Retain()
-		return view, nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	defer view.tree.Release()
-	limit := int(request.Limit)
-	if limit == 0 {
-		limit = backend.DefaultListLimit
-	}
-	sessions, err := view.listSessions(request, limit+1)
-	if err != nil {
-		return nil, newIndexError(err)
-	}
-	return &pb.ListPartitionResponse{Sessions: sessions[:min(limit, len(sessions))], HasMore: len(sessions) > limit, LastHash: view.lastHash}, nil
-}
-
-// findBufferedSessions returns the first limit live sessions in the memtables that match request, sorted by
-// ID. heads also has the deleted ones, at least up to the last of those.
-func (v *listView) findBufferedSessions(
-	request *pb.ListPartitionRequest, hashRange format.HashRange, limit int,
-) (liveIDs []string, heads map[string]*format.Head) {
-	heads = map[string]*format.Head{}
-	// maxID is empty until limit live sessions are known.
-	var maxID string
-	keepFirstIDs := func() {
-		slices.Sort(liveIDs)
-		if len(liveIDs) >= limit {
-			liveIDs, maxID = liveIDs[:limit], liveIDs[limit-1]
-		}
-	}
-	for _, table := range slices.Backward(v.memtables) {
-		for index, sessionID := range table.sessionIDs.iterateIDs() {
-			if !strings.HasPrefix(sessionID, request.Prefix) || sessionID <= request.AfterSessionId ||
-				maxID != "" && sessionID > maxID || heads[sessionID] != nil {
-				continue
-			}
-			head := &table.records.getElement(table.lastRecords[index]).head
-			heads[sessionID] = head
-			if !head.IsDeleted && hashRange.ContainsHash(backend.HashSessionID(sessionID)) {
-				liveIDs = append(liveIDs, sessionID)
-			}
-			if len(liveIDs) == 2*limit {
-				keepFirstIDs()
-			}
-		}
-	}
-	keepFirstIDs()
-	return liveIDs, heads
-}
-
-// listSessions returns the first limit live sessions that match request, sorted by ID.
-func (v *listView) listSessions(request *pb.ListPartitionRequest, limit int) ([]*pb.SessionSummary, error) {
-	hashRange := format.HashRange{First: request.FirstHash, Last: v.lastHash}
-	liveIDs, buffered := v.findBufferedSessions(request, hashRange, limit)
-	var sessions []*pb.SessionSummary
-	add := func(sessionID string, head *format.Head) {
-		sessions = append(sessions, &pb.SessionSummary{SessionId: sessionID, Version: head.Version, UpdateTime: head.UpdateTime})
-	}
-	for _, sessionID := range liveIDs {
-		add(sessionID, buffered[sessionID])
-	}
-	flushedCount := 0
-	err := v.tree.ScanHeads(request.Prefix, request.AfterSessionId, func(sessionID string, head format.Head) bool {
-		if buffered[sessionID] == nil && hashRange.ContainsHash(backend.HashSessionID(sessionID)) {
-			add(sessionID, &head)
-			flushedCount++
-		}
-		return flushedCount < limit
-	})
-	slices.SortFunc(sessions, func(a, b *pb.SessionSummary) int { return strings.Compare(a.SessionId, b.SessionId) })
-	return sessions[:min(limit, len(sessions))], err
 }

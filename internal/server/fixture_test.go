@@ -146,7 +146,10 @@ func (b *memoryBackend) Stat(ctx context.Context, request *pb.StatRequest) (*pb.
 	return &pb.StatResponse{Version: session.GetVersion(), NextIndex: session.GetNextIndex()}, err
 }
 
-func (b *memoryBackend) ListPartition(_ context.Context, request *pb.ListPartitionRequest) (*pb.ListPartitionResponse, error) {
+func (b *memoryBackend) ListPartition(ctx context.Context, request *pb.ListPartitionRequest) (*pb.ListPartitionResponse, error) {
+	if err := backend.AcquireScan(ctx); err != nil {
+		return nil, err
+	}
 	response := &pb.ListPartitionResponse{LastHash: math.MaxUint64}
 	b.update(func() {
 		for id, session := range b.sessions {

@@ -118,12 +118,13 @@ func (q *streamQuery) load(ctx context.Context) (_ *pb.Response, err error) {
 func (q *streamQuery) listPartition(
 	ctx context.Context, request *pb.ListPartitionRequest,
 ) (*pb.ListPartitionResponse, error) {
-	startTime := time.Now()
-	list, err := q.stream.acquireList(ctx)
-	q.waitTime += time.Since(startTime)
-	if err != nil {
-		return nil, err
+	var list grant
+	defer func() { list.release() }()
+	acquireList := func() (err error) {
+		startTime := time.Now()
+		list, err = q.stream.acquireList(ctx)
+		q.waitTime += time.Since(startTime)
+		return err
 	}
-	defer list.release()
-	return q.stream.server.options.Backend.ListPartition(ctx, request)
+	return q.stream.server.options.Backend.ListPartition(backend.WithScanLimiter(ctx, acquireList), request)
 }

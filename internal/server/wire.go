@@ -169,7 +169,8 @@ func copyQuery(request *pb.Request) message {
 	case request.ListPartition != nil:
 		list := request.ListPartition
 		return &pb.ListPartitionRequest{FirstHash: list.FirstHash, Prefix: strings.Clone(list.Prefix),
-			AfterSessionId: strings.Clone(list.AfterSessionId), Limit: list.Limit}
+			AfterSessionId: strings.Clone(list.AfterSessionId), Limit: list.Limit,
+			AcceptsShortPage: list.AcceptsShortPage}
 	default:
 		return &pb.FlushPartitionRequest{FirstHash: request.FlushPartition.FirstHash}
 	}

@@ -964,8 +964,10 @@ type ListPartitionRequest struct {
 	// Exclusive lower bound of the session IDs.
 	AfterSessionId string `protobuf:"bytes,3,opt,name=after_session_id,json=afterSessionId,proto3" json:"after_session_id,omitempty"`
 	Limit          uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The caller understands last_scanned_id.
+	AcceptsShortPage bool `protobuf:"varint,5,opt,name=accepts_short_page,json=acceptsShortPage,proto3" json:"accepts_short_page,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListPartitionRequest) Reset() {
@@ -1026,12 +1028,21 @@ func (x *ListPartitionRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListPartitionRequest) GetAcceptsShortPage() bool {
+	if x != nil {
+		return x.AcceptsShortPage
+	}
+	return false
+}
+
 type ListPartitionResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sessions []*SessionSummary      `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	HasMore  bool                   `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// The response covers first_hash to last_hash, inclusive.
-	LastHash      uint64 `protobuf:"fixed64,3,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
+	LastHash uint64 `protobuf:"fixed64,3,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
+	// Set if the scan ended early, after many deleted sessions. The response is complete up to this ID, inclusive.
+	LastScannedId string `protobuf:"bytes,4,opt,name=last_scanned_id,json=lastScannedId,proto3" json:"last_scanned_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1085,6 +1096,13 @@ func (x *ListPartitionResponse) GetLastHash() uint64 {
 		return x.LastHash
 	}
 	return 0
+}
+
+func (x *ListPartitionResponse) GetLastScannedId() string {
+	if x != nil {
+		return x.LastScannedId
+	}
+	return ""
 }
 
 // FlushPartitionRequest flushes the partition that contains first_hash.
@@ -2130,17 +2148,19 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\fFlushRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\"\x0f\n" +
-	"\rFlushResponse\"\x8d\x01\n" +
+	"\rFlushResponse\"\xbb\x01\n" +
 	"\x14ListPartitionRequest\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12(\n" +
 	"\x10after_session_id\x18\x03 \x01(\tR\x0eafterSessionId\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x87\x01\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12,\n" +
+	"\x12accepts_short_page\x18\x05 \x01(\bR\x10acceptsShortPage\"\xaf\x01\n" +
 	"\x15ListPartitionResponse\x126\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1a.qcommit.v1.SessionSummaryR\bsessions\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12\x1b\n" +
-	"\tlast_hash\x18\x03 \x01(\x06R\blastHash\"6\n" +
+	"\tlast_hash\x18\x03 \x01(\x06R\blastHash\x12&\n" +
+	"\x0flast_scanned_id\x18\x04 \x01(\tR\rlastScannedId\"6\n" +
 	"\x15FlushPartitionRequest\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\"5\n" +

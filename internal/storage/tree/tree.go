@@ -174,12 +174,13 @@ func (t *Tree) getRanges(extents []RunExtent, sizeLimit int) (ranges []cache.Ran
 	return ranges, nil
 }
 
-// ScanHeads visits the partition's live sessions with prefix after afterID, in order, until visit returns false.
+// ScanHeads visits the partition's sessions and tombstones with prefix after afterID, in order, until visit returns
+// false.
 func (t *Tree) ScanHeads(prefix, afterID string, visit func(sessionID string, head format.Head) bool) error {
 	sessions := NewSessionIterator(t.runs, format.GetRange(t.manifest), max(prefix, afterID+"\x00"))
 	sessions.skipsExtents = true
 	for sessions.Next() && strings.HasPrefix(sessions.ID, prefix) {
-		if !sessions.Head.IsDeleted && !visit(sessions.ID, sessions.Head) {
+		if !visit(sessions.ID, sessions.Head) {
 			break
 		}
 	}

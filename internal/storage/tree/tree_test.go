@@ -119,7 +119,12 @@ func TestScanHeadsHonorsPrefixAndCursor(t *testing.T) {
 		c.Flush()
 		for _, test := range [][3]string{{"b/", "", "b/1 b/3 b/4"}, {"b", "b", "b/1 b/3 b/4"}, {"b/", "b/3", "b/4"}, {"b/", "c", ""}, {"", "", "a b b/1"}} {
 			var ids []string
-			c.Check(acquireTree(c).ScanHeads(test[0], test[1], func(id string, _ format.Head) bool { ids = append(ids, id); return len(ids) < 3 }))
+			c.Check(acquireTree(c).ScanHeads(test[0], test[1], func(id string, head format.Head) bool {
+				if !head.IsDeleted {
+					ids = append(ids, id)
+				}
+				return len(ids) < 3
+			}))
 			if actual := strings.Join(ids, " "); actual != test[2] {
 				t.Fatalf("prefix %q after %q gave %q, expected %q", test[0], test[1], actual, test[2])
 			}

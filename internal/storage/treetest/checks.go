@@ -74,7 +74,12 @@ func (c *Cluster) CheckTrees() {
 	var listedIDs []string
 	for _, p := range c.Partitions {
 		current, _ := p.AcquireTree(context.Background())
-		c.Check(current.ScanHeads("", "", func(id string, _ format.Head) bool { listedIDs = append(listedIDs, id); return true }))
+		c.Check(current.ScanHeads("", "", func(id string, head format.Head) bool {
+			if !head.IsDeleted {
+				listedIDs = append(listedIDs, id)
+			}
+			return true
+		}))
 		current.Release()
 	}
 	if slices.Sort(listedIDs); !slices.Equal(listedIDs, c.listLiveIDs()) {

@@ -7,6 +7,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 import qcommit
+from qcommit._call import hash_session_id
 from qcommit._payload import compress_messages
 
 
@@ -167,6 +168,18 @@ async def test_list(client, session_id):
     assert [session.session_id async for session in client.list_all(session_id)] == expected
     with pytest.raises(qcommit.TooLargeError, match="prefix"):
         await client.list("x" * 2000)
+
+
+async def test_list_page_ends_after_many_deleted_sessions(client, session_id):
+    candidates = (f"{session_id}/b/{index}" for index in range(640_000))
+    deleted_ids = [candidate for candidate in candidates if hash_session_id(candidate) >> 58 == 0]
+    await asyncio.gather(*map(client.commit, [f"{session_id}/a", f"{session_id}/c", *deleted_ids]))
+    await asyncio.gather(*map(client.delete, deleted_ids))
+    page = await client.list(session_id)
+    assert [session.session_id for session in page.sessions] == [f"{session_id}/a"]
+    page = await client.list(session_id, cursor=page.cursor)
+    assert [session.session_id for session in page.sessions] == [f"{session_id}/c"]
+    assert page.cursor is None
 
 
 def test_blocking_client(endpoints, session_id):

@@ -88,6 +88,7 @@ function decodeListPartition(reader: FieldReader): pb.ListPartitionResponse {
     if (reader.fieldNumber === 1) page.sessions.push(decodeSummary(reader.getMessage()));
     else if (reader.fieldNumber === 2) page.hasMore = reader.integer !== 0;
     else if (reader.fieldNumber === 3) page.lastHash = reader.getFixed64();
+    else if (reader.fieldNumber === 4) page.lastScannedId = reader.getString();
   }
   return page;
 }

@@ -106,6 +106,7 @@ function writeListPartition(writer: FieldWriter, request: pb.ListPartitionReques
   writer.writeBytes(2, request.prefix);
   writer.writeBytes(3, request.afterSessionId);
   writer.writeInteger(4, request.limit);
+  writer.writeInteger(5, Number(request.acceptsShortPage));
 }
 
 function writeFlushPartition(writer: FieldWriter, request: { firstHash: bigint }): void {

@@ -50,25 +50,29 @@ export async function listSessions(
     });
     sessions = sessions.concat(page.sessions);
     cursor = page.cursor;
+    if (page.isShort) break;
   }
   if (sessions.length > limit) cursor = sessions[limit - 1]?.sessionId;
   return { sessions: sessions.slice(0, limit), cursor };
 }
 
-/** Returns all sessions from `options.cursor` to the result's cursor, which it chooses for about `options.limit` of them. */
+/**
+ * Returns all sessions from `options.cursor` to the result's cursor, which it chooses for about `options.limit` of them.
+ * `isShort` is true if a partition has ended its scan there because of deleted sessions.
+ */
 async function listAfterCursor(
   dispatcher: Dispatcher,
   hashId: HashFunction,
   options: RequestOptions & { prefix: string; cursor: string; limit: number },
-): Promise<SessionList> {
+): Promise<SessionList & { isShort: boolean }> {
   const { prefix, cursor: afterSessionId } = options;
   const entries: Entry[] = [];
-  let lastEntry: Pick<Entry, "key" | "sessionId"> | undefined;
+  let lastEntry: { key: string; sessionId: string; isShort: boolean } | undefined;
   await visitPartitions(dispatcher, async ({ firstHash, lastHash }) => {
     // IDs are spread evenly over the hashes, so a partition needs little more than its share.
     const share = (options.limit * Number(lastHash - firstHash)) / Number(maxHash);
     const limit = Math.min(Math.floor(share + 4 * Math.sqrt(share)) + 8, options.limit);
-    const operation = { listPartition: { firstHash, prefix, afterSessionId, limit } };
+    const operation = { listPartition: { firstHash, prefix, afterSessionId, limit, acceptsShortPage: true } };
     const page = getResult(await dispatcher.execute(operation, { hash: firstHash }, options), "listPartition");
     for (const { sessionId, version, updateTime } of page.sessions) {
       // The partition can be wider than the range that this visit covers.
@@ -76,9 +80,9 @@ async function listAfterCursor(
       if (hash < firstHash || hash > lastHash) continue;
       entries.push({ key: getSortKey(sessionId), sessionId, version, updateTime });
     }
-    const sessionId = page.hasMore ? page.sessions.at(-1)?.sessionId : undefined;
+    const sessionId = page.hasMore ? (page.lastScannedId ?? page.sessions.at(-1)?.sessionId) : undefined;
     if (sessionId !== undefined && (!lastEntry || getSortKey(sessionId) < lastEntry.key)) {
-      lastEntry = { key: getSortKey(sessionId), sessionId };
+      lastEntry = { key: getSortKey(sessionId), sessionId, isShort: page.lastScannedId !== undefined };
     }
     return page.lastHash;
   });
@@ -86,7 +90,7 @@ async function listAfterCursor(
     .filter(({ key }) => !lastEntry || key <= lastEntry.key)
     .sort((a, b) => (a.key < b.key ? -1 : 1))
     .map(({ sessionId, version, updateTime }) => ({ sessionId, version, updateTime }));
-  return { sessions, cursor: lastEntry?.sessionId };
+  return { sessions, cursor: lastEntry?.sessionId, isShort: lastEntry?.isShort ?? false };
 }
 
 interface Entry extends SessionSummary {

@@ -43,6 +43,7 @@ export interface ListPartitionRequest {
   prefix: string;
   afterSessionId: string;
   limit: number;
+  acceptsShortPage: boolean;
 }
 
 /** Has exactly one property. */
@@ -72,6 +73,7 @@ export interface ListPartitionResponse {
   sessions: types.SessionSummary[];
   hasMore: boolean;
   lastHash: bigint;
+  lastScannedId?: string;
 }
 
 /** The result of each operation. */

@@ -112,7 +112,7 @@ export interface ListOptions extends RequestOptions {
   limit?: number;
 }
 
-/** Sessions sorted by the UTF-8 bytes of their IDs. `cursor` is set if there may be more. */
+/** Sessions sorted by the UTF-8 bytes of their IDs. `cursor` is set if there may be more, even on an empty page. */
 export interface SessionList {
   sessions: SessionSummary[];
   cursor?: string;

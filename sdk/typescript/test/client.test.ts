@@ -1,6 +1,7 @@
 import { execFileSync } from "node:child_process";
 import { setImmediate } from "node:timers/promises";
 import { expect, test } from "vitest";
+import createHasher from "xxhash-wasm";
 import * as qcommit from "../src/index.js";
 import { binaryPath, decodeMessages, useCluster } from "./cluster.js";
 
@@ -162,4 +163,17 @@ test("routes, lists and flushes with a partition map that splits have made stale
   expect(listed).toEqual(sessionIds);
   await flusher.flush();
   for (const sessionId of sessionIds) expect((await flusher.stat(sessionId)).flushed).toBe(true);
+});
+
+test("ends a page after many deleted sessions", async () => {
+  const { client } = cluster;
+  const hasher = await createHasher();
+  const candidates = Array.from({ length: 640_000 }, (_, index) => `deleted/b/${index}`);
+  const deletedIds = candidates.filter((sessionId) => hasher.h64(sessionId) >> 58n === 0n);
+  await Promise.all(["deleted/a", "deleted/c", ...deletedIds].map((sessionId) => client.commit(sessionId, [])));
+  await Promise.all(deletedIds.map((sessionId) => client.delete(sessionId)));
+  const { sessions, cursor } = await client.list({ prefix: "deleted/" });
+  expect(sessions).toMatchObject([{ sessionId: "deleted/a" }]);
+  const lastPage = await client.list({ prefix: "deleted/", cursor });
+  expect(lastPage).toMatchObject({ sessions: [{ sessionId: "deleted/c" }], cursor: undefined });
 });

@@ -52,7 +52,14 @@ function createResponseBatch(integer: number): generated.ResponseBatch {
     { delete: { deleted: integer > 0 } },
     { read: { ...indexes, messages, hasMore: integer > 0, rewriteVersion: version + 3n, payloads: [] } },
     { stat: { ...indexes, updateTime, flushed: integer > 0 } },
-    { listPartition: { sessions: [{ sessionId: "\ufeff😀", version, updateTime }], hasMore: integer > 0, lastHash } },
+    {
+      listPartition: {
+        sessions: [{ sessionId: "\ufeff😀", version, updateTime }],
+        hasMore: integer > 0,
+        lastHash,
+        lastScannedId: "é",
+      },
+    },
     { flushPartition: { lastHash } },
     { error },
   ];
@@ -91,7 +98,7 @@ test.each(integers)("encodes every operation with integers from %i", (id) => {
     { delete: write },
     { read: { sessionId: "b", ...range, waitMs: 60_000, sizeLimit: 65_536 } },
     { stat: { sessionId: "c" } },
-    { listPartition: { firstHash, prefix: "d", afterSessionId: "e", limit: 10_000 } },
+    { listPartition: { firstHash, prefix: "d", afterSessionId: "e", limit: 10_000, acceptsShortPage: true } },
     { flushPartition: { firstHash } },
   ];
   const precedingCommitIds = ["f", "é"];

@@ -69,11 +69,11 @@ async def list_sessions(dispatcher: Dispatcher, prefix: str, cursor: str, limit:
     fan_out = _FanOut(dispatcher, timeout)
     sessions: list[SessionSummary] = []
     while True:
-        found, cursor = await _list_after(fan_out, prefix, cursor, limit - len(sessions))
+        found, cursor, is_short = await _list_after(fan_out, prefix, cursor, limit - len(sessions))
         sessions += found
         if len(sessions) > limit:
             return ListPage(sessions[:limit], sessions[limit - 1].session_id)
-        if len(sessions) == limit or not cursor:
+        if len(sessions) == limit or not cursor or is_short:
             return ListPage(sessions, cursor or None)
 
 
@@ -83,21 +83,26 @@ def _create_flush_request(first_hash: int) -> pb.Request:
 
 async def _list_after(
     fan_out: _FanOut, prefix: str, after_id: str, expected_count: int
-) -> tuple[list[SessionSummary], str]:
-    """Return about `expected_count` sessions, and the ID up to which they are complete, or "" if there are no more."""
+) -> tuple[list[SessionSummary], str, bool]:
+    """Return about `expected_count` sessions, and the ID up to which they are complete, or "" if there are no more.
+
+    The third result is true if a partition has ended its scan at that ID because of deleted sessions.
+    """
 
     def create_request(hashes: range) -> pb.Request:
         # IDs are spread evenly over the hashes, so a partition needs little more than its share.
         share = expected_count * (hashes.stop - hashes.start) / HASH_COUNT
         limit = min(int(share + 4 * math.sqrt(share)) + 8, expected_count)
         request = pb.ListPartitionRequest(
-            first_hash=hashes.start, prefix=prefix, after_session_id=after_id, limit=limit
+            first_hash=hashes.start, prefix=prefix, after_session_id=after_id, limit=limit, accepts_short_page=True
         )
         return pb.Request(list_partition=request)
 
     pages = [(hashes, response.list_partition) for hashes, response in await fan_out.visit_partitions(create_request)]
     # The order of code points equals the nodes' order of UTF-8 bytes.
-    last_id = min((page.sessions[-1].session_id for _, page in pages if page.has_more), default="")
+    last_ids = (page.last_scanned_id or page.sessions[-1].session_id for _, page in pages if page.has_more)
+    last_id = min(last_ids, default="")
+    is_short = any(page.has_more and page.last_scanned_id == last_id for _, page in pages)
     sessions = []
     for hashes, page in pages:
         for session in page.sessions:
@@ -108,4 +113,4 @@ async def _list_after(
             if hashes.start <= hash_session_id(session_id) < hashes.stop:
                 sessions.append(SessionSummary(session_id, session.version, convert_time(session.update_time)))
     sessions.sort(key=operator.attrgetter("session_id"))
-    return sessions, last_id
+    return sessions, last_id, is_short

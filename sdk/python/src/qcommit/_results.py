@@ -48,7 +48,7 @@ class SessionSummary:
 
 @dataclass(slots=True)
 class ListPage:
-    """Sessions sorted by ID. `cursor` is None on the last page."""
+    """Sessions sorted by ID. `cursor` is None on the last page. Any other page can be short or empty."""
 
     sessions: list[SessionSummary]
     cursor: str | None

@@ -183,26 +183,30 @@ class FlushResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class ListPartitionRequest(_message.Message):
-    __slots__ = ("first_hash", "prefix", "after_session_id", "limit")
+    __slots__ = ("first_hash", "prefix", "after_session_id", "limit", "accepts_short_page")
     FIRST_HASH_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     AFTER_SESSION_ID_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
+    ACCEPTS_SHORT_PAGE_FIELD_NUMBER: _ClassVar[int]
     first_hash: int
     prefix: str
     after_session_id: str
     limit: int
-    def __init__(self, first_hash: _Optional[int] = ..., prefix: _Optional[str] = ..., after_session_id: _Optional[str] = ..., limit: _Optional[int] = ...) -> None: ...
+    accepts_short_page: bool
+    def __init__(self, first_hash: _Optional[int] = ..., prefix: _Optional[str] = ..., after_session_id: _Optional[str] = ..., limit: _Optional[int] = ..., accepts_short_page: _Optional[bool] = ...) -> None: ...
 
 class ListPartitionResponse(_message.Message):
-    __slots__ = ("sessions", "has_more", "last_hash")
+    __slots__ = ("sessions", "has_more", "last_hash", "last_scanned_id")
     SESSIONS_FIELD_NUMBER: _ClassVar[int]
     HAS_MORE_FIELD_NUMBER: _ClassVar[int]
     LAST_HASH_FIELD_NUMBER: _ClassVar[int]
+    LAST_SCANNED_ID_FIELD_NUMBER: _ClassVar[int]
     sessions: _containers.RepeatedCompositeFieldContainer[SessionSummary]
     has_more: bool
     last_hash: int
-    def __init__(self, sessions: _Optional[_Iterable[_Union[SessionSummary, _Mapping]]] = ..., has_more: _Optional[bool] = ..., last_hash: _Optional[int] = ...) -> None: ...
+    last_scanned_id: str
+    def __init__(self, sessions: _Optional[_Iterable[_Union[SessionSummary, _Mapping]]] = ..., has_more: _Optional[bool] = ..., last_hash: _Optional[int] = ..., last_scanned_id: _Optional[str] = ...) -> None: ...
 
 class FlushPartitionRequest(_message.Message):
     __slots__ = ("first_hash",)

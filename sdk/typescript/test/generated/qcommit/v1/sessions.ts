@@ -152,6 +152,8 @@ export interface ListPartitionRequest {
   /** Exclusive lower bound of the session IDs. */
   afterSessionId: string;
   limit: number;
+  /** The caller understands last_scanned_id. */
+  acceptsShortPage: boolean;
 }
 
 export interface ListPartitionResponse {
@@ -159,6 +161,8 @@ export interface ListPartitionResponse {
   hasMore: boolean;
   /** The response covers first_hash to last_hash, inclusive. */
   lastHash: bigint;
+  /** Set if the scan ended early, after many deleted sessions. The response is complete up to this ID, inclusive. */
+  lastScannedId: string;
 }
 
 /** FlushPartitionRequest flushes the partition that contains first_hash. */
@@ -1346,7 +1350,7 @@ export const FlushResponse: MessageFns<FlushResponse> = {
 };
 
 function createBaseListPartitionRequest(): ListPartitionRequest {
-  return { firstHash: 0n, prefix: "", afterSessionId: "", limit: 0 };
+  return { firstHash: 0n, prefix: "", afterSessionId: "", limit: 0, acceptsShortPage: false };
 }
 
 export const ListPartitionRequest: MessageFns<ListPartitionRequest> = {
@@ -1365,6 +1369,9 @@ export const ListPartitionRequest: MessageFns<ListPartitionRequest> = {
     }
     if (message.limit !== 0) {
       writer.uint32(32).uint32(message.limit);
+    }
+    if (message.acceptsShortPage !== false) {
+      writer.uint32(40).bool(message.acceptsShortPage);
     }
     return writer;
   },
@@ -1414,6 +1421,14 @@ export const ListPartitionRequest: MessageFns<ListPartitionRequest> = {
             message.limit = reader.uint32();
             continue;
           }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.acceptsShortPage = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1428,7 +1443,7 @@ export const ListPartitionRequest: MessageFns<ListPartitionRequest> = {
 };
 
 function createBaseListPartitionResponse(): ListPartitionResponse {
-  return { sessions: [], hasMore: false, lastHash: 0n };
+  return { sessions: [], hasMore: false, lastHash: 0n, lastScannedId: "" };
 }
 
 export const ListPartitionResponse: MessageFns<ListPartitionResponse> = {
@@ -1444,6 +1459,9 @@ export const ListPartitionResponse: MessageFns<ListPartitionResponse> = {
         throw new globalThis.Error("value provided for field message.lastHash of type fixed64 too large");
       }
       writer.uint32(25).fixed64(message.lastHash);
+    }
+    if (message.lastScannedId !== "") {
+      writer.uint32(34).string(message.lastScannedId);
     }
     return writer;
   },
@@ -1483,6 +1501,14 @@ export const ListPartitionResponse: MessageFns<ListPartitionResponse> = {
             }
 
             message.lastHash = reader.fixed64() as bigint;
+            continue;
+          }
+          case 4: {
+            if (tag !== 34) {
+              break;
+            }
+
+            message.lastScannedId = reader.string();
             continue;
           }
         }

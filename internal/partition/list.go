@@ -1,0 +1,194 @@
+package partition
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// maxSkippedCount bounds the deleted sessions that one list passes in the memtables, and again in the index files.
+const maxSkippedCount = 8192
+
+// listView is a snapshot of all session heads of a partition.
+type listView struct {
+	tree     *tree.Tree
+	lastHash uint64
+	// memtables is oldest first. Only sessionIDs, lastRecords and records may be used.
+	memtables []memtable
+}
+
+// ListPartition implements backend.Backend.
+func (m *Manager) ListPartition(
+	ctx context.Context, request *pb.ListPartitionRequest,
+) (*pb.ListPartitionResponse, error) {
+	// The barrier takes a round of replication and no processor, so it precedes the wait for the node's few scans.
+	// The snapshot follows that wait, so that a waiting list holds no memory.
+	getGroup := func(p *partition) (*replication.Group, error) { return p.group, nil }
+	confirmedGroup, err := queryLeader(m, request.FirstHash, getGroup)
+	if err != nil {
+		return nil, err
+	}
+	if err := backend.AcquireScan(ctx); err != nil {
+		return nil, err
+	}
+	view, err := queryAfter(m, request.FirstHash, reuseBarrier(confirmedGroup), (*partition).acquireListView)
+	if err != nil {
+		return nil, err
+	}
+	defer view.tree.Release()
+	response, err := view.listSessions(request)
+	if err != nil {
+		return nil, newIndexError(err)
+	}
+	return response, nil
+}
+
+func (p *partition) acquireListView() (listView, error) {
+	view := listView{tree: p.tree, lastHash: p.manifest.LastHash}
+	for _, table := range p.memtables {
+		view.memtables = append(view.memtables, *table)
+	}
+	active := &view.memtables[len(view.memtables)-1]
+	active.lastRecords = slices.Clone(active.lastRecords)
+	p.tree.Retain()
+	return view, nil
+}
+
+func (v *listView) listSessions(request *pb.ListPartitionRequest) (*pb.ListPartitionResponse, error) {
+	scan := newListScan(request, v.lastHash, maxSkippedCount)
+	scan.addMemtables(v.memtables)
+	err := scan.addSource(true, func(visit headVisitor) error {
+		return v.tree.ScanHeads(request.Prefix, request.AfterSessionId, visit)
+	})
+	return scan.buildResponse(), err
+}
+
+// listScan merges the heads of several sources, which it receives newest first, into one page.
+type listScan struct {
+	request   *pb.ListPartitionRequest
+	hashRange format.HashRange
+	// A source ends after liveLimit live sessions, which is one more than a page, or after skipLimit other entries.
+	liveLimit, skipLimit int
+	// heads holds the newest head of each visited session.
+	heads map[string]*format.Head
+	// lastID is the ID up to which every source so far is complete, or empty if each was read to its end.
+	lastID string
+}
+
+// headVisitor returns false to end a scan.
+type headVisitor = func(sessionID string, head format.Head) bool
+
+func newListScan(request *pb.ListPartitionRequest, lastHash uint64, skipLimit int) *listScan {
+	if !request.AcceptsShortPage {
+		skipLimit = math.MaxInt
+	}
+	return &listScan{
+		request: request, hashRange: format.HashRange{First: request.FirstHash, Last: lastHash},
+		liveLimit: int(cmp.Or(request.Limit, backend.DefaultListLimit)) + 1, skipLimit: skipLimit,
+		heads: map[string]*format.Head{},
+	}
+}
+
+func (s *listScan) isAfterLastID(sessionID string) bool {
+	return s.lastID != "" && sessionID > s.lastID
+}
+
+func (s *listScan) isListed(sessionID string, head *format.Head) bool {
+	return !head.IsDeleted && s.hashRange.ContainsHash(backend.HashSessionID(sessionID))
+}
+
+// addMemtables takes the oldest memtable first. Their IDs are not sorted.
+func (s *listScan) addMemtables(tables []memtable) {
+	var liveIDs, skippedIDs []string
+	for _, table := range slices.Backward(tables) {
+		for index, sessionID := range table.sessionIDs.iterateIDs() {
+			if !strings.HasPrefix(sessionID, s.request.Prefix) || sessionID <= s.request.AfterSessionId ||
+				s.isAfterLastID(sessionID) || s.heads[sessionID] != nil {
+				continue
+			}
+			head := &table.records.getElement(table.lastRecords[index]).head
+			s.heads[sessionID] = head
+			if s.isListed(sessionID, head) {
+				liveIDs = append(liveIDs, sessionID)
+			} else {
+				skippedIDs = append(skippedIDs, sessionID)
+			}
+			if len(liveIDs)/2 == s.liveLimit {
+				liveIDs = s.keepFirstIDs(liveIDs, s.liveLimit)
+			}
+			if len(skippedIDs)/2 == s.skipLimit {
+				skippedIDs = s.keepFirstIDs(skippedIDs, s.skipLimit)
+			}
+		}
+	}
+	s.keepFirstIDs(liveIDs, s.liveLimit)
+	s.keepFirstIDs(skippedIDs, s.skipLimit)
+}
+
+// keepFirstIDs returns the first limit of ids in ID order, and ends the scan there if ids has that many.
+func (s *listScan) keepFirstIDs(ids []string, limit int) []string {
+	if len(ids) < limit {
+		return ids
+	}
+	slices.Sort(ids)
+	if !s.isAfterLastID(ids[limit-1]) {
+		s.lastID = ids[limit-1]
+	}
+	return ids[:limit]
+}
+
+// addSource takes a function that visits the requested heads in ID order, including the tombstones. Those of
+// the source that isOldest hide nothing, so they are not retained.
+func (s *listScan) addSource(isOldest bool, scanHeads func(headVisitor) error) error {
+	var liveCount, skippedCount int
+	return scanHeads(func(sessionID string, head format.Head) bool {
+		if s.isAfterLastID(sessionID) {
+			return false
+		}
+		if s.heads[sessionID] != nil {
+			return true
+		}
+		isListed := s.isListed(sessionID, &head)
+		if isListed || !isOldest {
+			s.heads[sessionID] = new(head)
+		}
+		if isListed {
+			liveCount++
+		} else {
+			skippedCount++
+		}
+		if liveCount == s.liveLimit || skippedCount == s.skipLimit {
+			s.lastID = sessionID
+		}
+		return sessionID != s.lastID
+	})
+}
+
+func (s *listScan) buildResponse() *pb.ListPartitionResponse {
+	var ids []string
+	for sessionID, head := range s.heads {
+		if !s.isAfterLastID(sessionID) && s.isListed(sessionID, head) {
+			ids = append(ids, sessionID)
+		}
+	}
+	slices.Sort(ids)
+	response := &pb.ListPartitionResponse{LastHash: s.hashRange.Last}
+	response.HasMore = len(ids) >= s.liveLimit || s.lastID != ""
+	if len(ids) < s.liveLimit {
+		response.LastScannedId = s.lastID
+	}
+	for _, sessionID := range ids[:min(len(ids), s.liveLimit-1)] {
+		head := s.heads[sessionID]
+		response.Sessions = append(response.Sessions,
+			&pb.SessionSummary{SessionId: sessionID, Version: head.Version, UpdateTime: head.UpdateTime})
+	}
+	return response
+}

@@ -1,0 +1,47 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/internal/api/backend"
+)
+
+func TestListPageEndsAfterManyDeletedSessions(t *testing.T) {
+	f := startFixture(t)
+	var writes errgroup.Group
+	writes.SetLimit(1024)
+	// About 10,000 of these are in the first sixteenth of the hashes, and so in one partition.
+	for index := range 160_000 {
+		id := fmt.Sprint("b/", index)
+		if backend.HashSessionID(id)>>60 != 0 {
+			continue
+		}
+		writes.Go(func() error {
+			if _, err := f.client.Commit(f.ctx, &client.CommitRequest{SessionId: id}); err != nil {
+				return err
+			}
+			_, err := f.client.Delete(f.ctx, &client.DeleteRequest{SessionId: id})
+			return err
+		})
+	}
+	requireNoError(t, writes.Wait())
+	f.commitMessages("a", "m")
+	f.commitMessages("c", "m")
+	for _, location := range []string{"buffered", "flushed"} {
+		first, err := f.client.List(f.ctx, &client.ListRequest{})
+		requireNoError(t, err)
+		if len(first.Sessions) != 1 || first.Sessions[0].SessionId != "a" || first.Cursor == "" {
+			t.Fatalf("%s tombstones: the first page is {%v}; expected session a and a cursor", location, first)
+		}
+		second, err := f.client.List(f.ctx, &client.ListRequest{Cursor: first.Cursor})
+		requireNoError(t, err)
+		if len(second.Sessions) != 1 || second.Sessions[0].SessionId != "c" || second.Cursor != "" {
+			t.Fatalf("%s tombstones: the second page is {%v}; expected session c and no cursor", location, second)
+		}
+		f.flushAll()
+	}
+}
