@@ -20,12 +20,21 @@ mkdir -p internal/devtools
 cp -r "$root"/internal/devtools/{bench,devcluster} internal/devtools/
 cp "$root"/cmd/qcommit/bench*.go cmd/qcommit/
 generator_files=(internal/devtools/{bench,devcluster}/*.go cmd/qcommit/bench*.go)
-# A package that the generator imports may be in another directory of the source tree.
+# A package that the generator imports may be in another directory of the source tree, or be newer than it.
 for package in $(grep -ohP '"github.com/qcommit/qcommit/\Kinternal/[^"]+' "${generator_files[@]}" | sort -u); do
-  if [[ ! -d $package ]]; then
-    sed -i "s|/$package\"|/$(find internal -type d -name "${package##*/}")\"|" "${generator_files[@]}"
+  if [[ -d $package ]]; then continue; fi
+  old_path=$(find internal -type d -name "${package##*/}")
+  if [[ -n $old_path ]]; then
+    sed -i "s|/$package\"|/$old_path\"|" "${generator_files[@]}"
+  else
+    tar -C "$root" -c "$package" | tar -x
   fi
 done
+# Such a package may need modules that the source tree lacks. All others keep their versions.
+grep -oP '^\t\K\S+ v\S+' "$root/go.mod" | while read -r module version; do
+  grep -qF "$module v" go.mod || go mod edit -require "$module@$version"
+done
+sort -u -o go.sum go.sum "$root/go.sum"
 go build -trimpath -o "$output_directory/qcommit" ./cmd/qcommit
 
 if [[ ! -x $output_directory/conda/bin/python ]]; then
