@@ -20,6 +20,8 @@ const (
 	// shortest pause between two passes over the content.
 	listingInterval    = 5 * time.Minute
 	listingObjectCount = 10_000
+	// maxListingInterval lets a missing object be found within a day, even if one listing is lost to an outage.
+	maxListingInterval = 8 * time.Hour
 	// The pause after a pass is pauseFactor times the time that its bytes take at scanRate.
 	pauseFactor = 100
 	maxPause    = 7 * 24 * time.Hour
@@ -40,6 +42,7 @@ type scanPosition struct {
 	// Restarts would otherwise hide the last sessions of a partition whose pass takes weeks.
 	skipCount uint64
 	isPartial bool
+	readBack  readBack
 }
 
 // indexPart is one object of an index file.
@@ -65,9 +68,16 @@ func (s *Scrubber) Scan(ctx context.Context, current *tree.Tree) (err error) {
 		state.position.Store(s.newPosition(current.Manifest()))
 	}
 	position := *state.position.Load()
+	if position.readBack.isOutdated(now) {
+		if err := position.readBack.skipOldObjects(current, now); err != nil {
+			return err
+		}
+	}
 	switch {
 	case now >= position.nextListingAt:
 		err = s.checkListing(ctx, current, &position)
+	case now >= position.readBack.nextRoundAt:
+		err = s.readNewObjects(ctx, current, &position.readBack)
 	case now < position.nextPassAt:
 		return nil
 	case !position.isIndexChecked:
@@ -115,7 +125,7 @@ func (s *Scrubber) checkListing(ctx context.Context, current *tree.Tree, positio
 		return err
 	}
 	interval := s.getListingInterval() * time.Duration(1+listedCount/listingObjectCount)
-	position.nextListingAt = s.options.Runtime.Elapsed() + interval
+	position.nextListingAt = s.options.Runtime.Elapsed() + min(interval, maxListingInterval)
 	return nil
 }
 
@@ -184,7 +194,7 @@ func (s *Scrubber) checkSessions(ctx context.Context, current *tree.Tree, positi
 		} else if err := search.addSession(ctx, sessions); err != nil {
 			return err
 		}
-		if count == stepSessionCount || search.size >= stepSize || len(search.keys) >= stepObjectCount {
+		if search.isStepComplete(count) {
 			return search.loader.Run(ctx)
 		}
 	}
@@ -194,7 +204,9 @@ func (s *Scrubber) checkSessions(ctx context.Context, current *tree.Tree, positi
 	if err := search.loader.Run(ctx); err != nil {
 		return err
 	}
-	next := scanPosition{nextListingAt: position.nextListingAt, isIndexChecked: position.isPartial}
+	next := scanPosition{
+		nextListingAt: position.nextListingAt, isIndexChecked: position.isPartial, readBack: position.readBack,
+	}
 	if !position.isPartial {
 		s.passes.Inc()
 		passDuration := time.Duration(format.GetStoredBytes(manifest)/scanRate) * time.Second
@@ -225,6 +237,10 @@ func (s *Scrubber) newSuspectSearch(current *tree.Tree, store objstore.Store) *s
 		state: s.getState(current.Manifest()), runs: current.GetRuns(),
 		loader: tree.NewLoader(s.options.Runtime, store, 0), keys: map[objectPosition]string{},
 	}
+}
+
+func (s *suspectSearch) isStepComplete(sessionCount int) bool {
+	return sessionCount == stepSessionCount || s.size >= stepSize || len(s.keys) >= stepObjectCount
 }
 
 func (s *suspectSearch) addSession(ctx context.Context, session *tree.SessionIterator) error {

@@ -173,7 +173,8 @@ func (s *Scrubber) IsScanDue() bool {
 		return true
 	}
 	position := state.position.Load()
-	return position == nil || s.options.Runtime.Elapsed() >= min(position.nextListingAt, position.nextPassAt)
+	return position == nil ||
+		s.options.Runtime.Elapsed() >= min(position.nextListingAt, position.nextPassAt, position.readBack.nextRoundAt)
 }
 
 // IsInspectionDue reports whether Inspect may have work. Only the task of Inspect calls it.
