@@ -1,0 +1,176 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/api/backend"
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/node"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+const (
+	warmupDuration = 2 * time.Second
+	sampleDuration = 2 * time.Second
+	// faultDuration is long enough for the controller to mark a node as slow.
+	faultDuration = 8 * time.Second
+	// settleDuration after a disturbance, the cluster must be as it was before.
+	settleDuration = 8 * time.Second
+)
+
+// fleetFigures describe the calls that started in some period.
+type fleetFigures struct {
+	outcomeCounts [callTimedOut + 1]int
+	p99           time.Duration
+	// servedCounts holds the acknowledgments of each machine.
+	servedCounts []int
+}
+
+func (f *fleet) computeFigures(start, end time.Duration) fleetFigures {
+	figures := fleetFigures{servedCounts: make([]int, len(f.machines))}
+	latencies := []time.Duration{0}
+	for _, call := range f.calls {
+		if call.startTime < start || call.startTime >= end {
+			continue
+		}
+		figures.outcomeCounts[call.outcome]++
+		if call.outcome != callAcknowledged {
+			latencies = append(latencies, fleetTimeout)
+			continue
+		}
+		latencies = append(latencies, call.latency)
+		figures.servedCounts[slices.Index(f.machines, call.lastTarget)]++
+	}
+	slices.Sort(latencies)
+	figures.p99 = latencies[len(latencies)*99/100].Round(time.Millisecond / 10)
+	return figures
+}
+
+func (f fleetFigures) countFailures() int {
+	return f.outcomeCounts[callRefused] + f.outcomeCounts[callTimedOut]
+}
+
+func (f *fleet) describeSeconds() string {
+	var description strings.Builder
+	for start := f.startTime; start < f.calls[len(f.calls)-1].startTime; start += time.Second {
+		figures := f.computeFigures(start, start+time.Second)
+		fmt.Fprintf(&description, "%4v: %d refused, %d timed out, p99 %v, served %v\n", start-f.startTime,
+			figures.outcomeCounts[callRefused], figures.outcomeCounts[callTimedOut], figures.p99, figures.servedCounts)
+	}
+	return description.String()
+}
+
+// checkSessions requires that each session has every acknowledged commit once, and no refused one.
+func (f *fleet) checkSessions() {
+	readers := sched.NewGroup(f.main, 16)
+	c := f.newClient()
+	for _, session := range f.sessions {
+		readers.Go(func() error {
+			response, err := callBackend(c, backend.HashSessionID(session.id), 20, fleetTimeout,
+				func(ctx context.Context, b backend.Backend) (*pb.StatResponse, error) {
+					return b.Stat(ctx, &pb.StatRequest{SessionId: session.id})
+				}, nil)
+			count := response.GetNextIndex()
+			if count < session.acknowledgedCount || count > session.acknowledgedCount+session.unknownCount {
+				f.fail("session %+v has %d messages (error: %v)", session, count, err)
+			}
+			return nil
+		})
+	}
+	_ = readers.Wait() // the tasks return no errors
+}
+
+// runAtPeakLoad calls disturb on 5 loaded nodes, and requires that its effects end when it returns.
+// check receives the period of the disturbance, after all calls are complete.
+func runAtPeakLoad(t *testing.T, disturb func(*fleet), check func(f *fleet, start, end time.Duration)) {
+	t.Parallel()
+	_, err := runScript(*firstSeed, getLogOutput(), func(w *world) {
+		w.settings = settings{Settings: node.GetDefaultSettings(), nodeCount: 5, syncLatency: time.Millisecond}
+		w.settings.SegmentSize, w.settings.DiskCacheSize = 1<<20, 16<<20
+		w.network.latency, w.store.latency = 500*time.Microsecond, 30*time.Millisecond
+		w.startCluster()
+		for _, m := range w.machines {
+			m.delaySyncs(0)
+		}
+		w.sleep(3 * time.Second) // The leaderships move to their targets.
+		f := w.startFleet()
+		w.sleep(warmupDuration + sampleDuration)
+		start := w.scheduler.Elapsed()
+		disturb(f)
+		end := w.scheduler.Elapsed()
+		w.sleep(settleDuration + sampleDuration)
+		f.rate = 0
+		w.sleep(fleetTimeout + time.Second)
+		t.Logf("the disturbance lasted from %v to %v\n%s", start-f.startTime, end-f.startTime, f.describeSeconds())
+		check(f, start, end)
+		before := f.computeFigures(start-sampleDuration, start)
+		after := f.computeFigures(end+settleDuration, end+settleDuration+sampleDuration)
+		if after.countFailures() > 0 || after.p99 > before.p99*3/2 {
+			w.fail("%v after the disturbance, p99 is %v and %d calls fail; expected at most 1.5 times %v and none",
+				settleDuration, after.p99, after.countFailures(), before.p99)
+		}
+		f.checkSessions()
+		// The other final checks need a history of every call, which would be too long to search.
+		w.result.Set(struct{}{}, nil)
+		w.sleep(time.Second)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireNoFailure(f *fleet, _, _ time.Duration) {
+	if count := f.computeFigures(0, timeLimit).countFailures(); count > 0 {
+		f.fail("%d of %d calls failed; expected none", count, len(f.calls))
+	}
+}
+
+func TestKillAtPeakLoadFailsNoCommit(t *testing.T) {
+	runAtPeakLoad(t, func(f *fleet) {
+		restart := drawElement(f.random, f.machines...).holdDown(false)
+		f.sleep(faultDuration)
+		restart()
+	}, requireNoFailure)
+}
+
+// forbidRepeatedAppends fails if one frame carries the same entries many times. Delayed appends of a few ticks can
+// share a frame.
+func (f *fleet) forbidRepeatedAppends() {
+	const maxCopyCount = 5
+	f.network.filterFrame = func(route link, frame *rpb.Frame) bool {
+		copyCounts := map[[2]uint64]int{}
+		for _, message := range frame.Messages {
+			key := [2]uint64{message.GroupId, message.Index}
+			copyCounts[key] += min(1, len(message.Entries))
+			if copyCounts[key] > maxCopyCount {
+				f.fail("a frame on %v has the entries of group %016x after index %d more than %d times",
+					route, message.GroupId, message.Index, maxCopyCount)
+			}
+		}
+		return true
+	}
+}
+
+func TestPauseAtPeakLoadFailsNoCommit(t *testing.T) {
+	runAtPeakLoad(t, func(f *fleet) {
+		f.forbidRepeatedAppends()
+		process := drawElement(f.random, f.machines...).process
+		process.Pause()
+		f.sleep(faultDuration)
+		process.Resume()
+	}, requireNoFailure)
+}
+
+func TestBurstAtPeakLoadFailsNoCommit(t *testing.T) {
+	runAtPeakLoad(t, func(f *fleet) {
+		f.rate = 2 * fleetRate
+		f.sleep(time.Second)
+		f.rate = fleetRate
+	}, requireNoFailure)
+}
