@@ -22,14 +22,17 @@ the fixes, 20,000 seeds of `8691257` failed 6 in other ways. Three more causes c
 Three of these are one mistake: a status that infers from elapsed time what a component could have reported. The WAL's
 part of the erasure status is still such a timer.
 
-## Tests that still fail on some seeds
+## Scenarios that failed on some seeds
 
-| Scenario | Seeds | Cause |
-| --- | --- | --- |
-| `TestNodeWithoutStoreStaysNearItsBufferLimit` | 4% | The fill reaches 1.05 to 1.07 when a snapshot lets the appends resume. One append is up to 1.6% of the scaled buffer. Resetting the pacing of a full follower did not help: 10 of 200 seeds still failed. |
-| `TestAdmittedRateIsEvenWithSlowStore` | 7% | Mostly, nothing is admitted for the 2 s before the first uploads after the outage end. Starting the check after the first release changed nothing. In another seed a slow node lost its leaderships, and the others' drain estimates needed 10 s to take up its share. |
-| `TestFlushSurvivesLostPutResponses` | 0.4% | 40% of all calls fail, without the S3 client's retries, and a publication needs several in a row |
-| `TestDistantFollowersElectWithoutASplitVote` | 0.4% | The vote is not split, but the leader's first commit comes after the bound |
+| Scenario | Failed seeds before | Cause | Fix | After |
+| --- | --- | --- | --- | --- |
+| `TestNodeWithoutStoreStaysNearItsBufferLimit` | 5 of 100 | When a snapshot lets the appends resume, several partitions send up to 1.6% of the scaled buffer each before the follower's next report. | A lagging follower gets half of its free space per leader and tick, and nothing above 100%, where its queue is dropped. The parts were not measured separately. Resetting the pacing alone had left 10 of 200. | 0 of 300 |
+| `TestAdmittedRateIsEvenWithSlowStore` | 8 of 60 | A node lost its leaderships, and the others' estimates needed 10 s to take up its share | The estimate is per led hash range, and a canceled upload is no outage | 4 of 41, all of the next kind |
+| | | The test took a partial second before the first upload for the start of throttling. No rate can be known then. Waiting for the first release had not helped, because one can be left over from before the outage. | The test waits for the first upload, and fails if full buffers wait over 10 s for it | 0 of 101 with an outage; 1 of 140 without |
+| | | Just below half of the buffer, uploads were unlimited. One node ran 6 and another 3, so their shares changed faster than their estimates. | Uploads are limited for as long as commits are throttled | 0 of 200 |
+| `TestFlushSurvivesLostPutResponses` | 6 of 1,000 | The comparison with the bucket makes one call per ancestor, and started again after each failure | It repeats only the failed call | 0 of 2,000 |
+| `TestDistantFollowersElectWithoutASplitVote` | 6 of 1,000 | The guess that the bound was too tight was wrong. The stopped leader's last heartbeat arrived after the disconnect, and ended both campaigns. | Heartbeats of that term are ignored for 100 ms | 0 of 4,000 |
+| `TestRecoverForcesSurvivorThatMissedMembershipChange` with 3 partitions | 3 of 200 | The survivor also missed a split, and the refusal was right. Eight partitions had only avoided that case. | The test requires the refusal exactly then, and recovers from the bucket | 0 of 3,000 |
 
 ## Histories that the checker could not decide
 

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -145,18 +146,13 @@ func TestRecoverForcesSurvivorThatMissedMembershipChange(t *testing.T) {
 			})
 			return true
 		}
-		var initialIDs []uint64
-		for _, view := range s.inspectGroups() {
-			initialIDs = append(initialIDs, view.id)
-		}
 		added := s.addMachine()
 		s.b.isLeaving = true
 		s.waitForDecommission(s.b)
 		s.b.removePermanently()
 		// The added node can cause a split, which C misses too. Its replica then cannot continue both halves.
-		lacksSplit := slices.ContainsFunc(s.inspectGroups(), func(view *groupView) bool {
-			return !slices.Contains(initialIDs, view.id)
-		})
+		partitionCount := len(s.inspectGroups()) - 1 // One group is the controller.
+		lacksSplit := len(s.c.node.Backend().(*partition.Manager).GetReports()) < partitionCount
 		s.a.replaceDisk(s.newDisk())
 		added.replaceDisk(s.newDisk())
 		s.network.filterFrame = nil
