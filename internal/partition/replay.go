@@ -24,7 +24,7 @@ func (w *writer) checkReplay(write queuedWrite) bool {
 		return w.handleIndexError(write, err)
 	}
 	if !isReplay {
-		return w.checkWriteAge(write)
+		return true
 	}
 	refusal := pb.NewError(pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED,
 		"this request was applied to session %q before the deduplication window, and is not applied again; "+

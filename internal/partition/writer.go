@@ -232,7 +232,8 @@ func (w *writer) checkCommitID(write queuedWrite) bool {
 		return w.respondAfterBarrier(write, &pb.Response{Id: write.RequestID, Error: pb.NewError(pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED,
 			"commit_id was already used for a different request to session %q", write.SessionID)})
 	case write.CommitIDTime == 0:
-		return w.checkReplay(write)
+		// The age comes first, because the refusal of a replay says that this call had no effect.
+		return w.checkWriteAge(write) && w.checkReplay(write)
 	case write.CommitIDTime <= w.partition.tree.Manifest().DedupWatermark:
 		expiration := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 			"commit_id was created at %s, before the deduplication window; if the request is new, correct the client's clock",
