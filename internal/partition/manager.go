@@ -163,7 +163,7 @@ func (m *Manager) newNotLeaderError(hash uint64) *pb.Error {
 	for _, member := range p.group.GetSuccession() {
 		err.Route.Addresses = append(err.Route.Addresses, m.host.GetAddress(member))
 	}
-	if leader := p.group.Leader(); leader != nil {
+	if leader := p.group.GetExpectedLeader(); leader != nil {
 		err.Route.LeaderAddress = m.host.GetAddress(leader)
 	} else {
 		err.Message = fmt.Sprintf("partition %016x has no leader", p.group.ID())

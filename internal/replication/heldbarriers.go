@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 )
 
 const (
@@ -34,6 +36,18 @@ func (g *Group) isElectionExpected() bool {
 // ShouldHoldRequest reports whether a request that arrived at arrivedAt should still wait for an election.
 func (g *Group) ShouldHoldRequest(arrivedAt time.Duration) bool {
 	return g.isElectionExpected() && g.host.now < arrivedAt+maxHoldTime
+}
+
+// GetExpectedLeader returns the leader, or else the other replica that has this one's vote in a running election, or
+// nil. A leader that steps down for a transfer thereby redirects the requests that it has already started.
+func (g *Group) GetExpectedLeader() *rpb.Member {
+	if leader := g.Leader(); leader != nil || !g.isElectionExpected() {
+		return leader
+	}
+	if vote := g.node.BasicStatus().GetVote(); vote != g.replicaID && g.getLogEnd().term < g.term {
+		return findMember(g.knownMembership, vote)
+	}
+	return nil
 }
 
 func (g *Group) holdBarrier(callback func(isConfirmed bool)) {

@@ -63,14 +63,14 @@ func (g *Group) updateRole(ready raft.Ready) {
 	if g.term == previousTerm && g.state == previousState && g.leaderID == previousLeaderID {
 		return
 	}
+	if previousLeaderID != raft.None && g.term > previousTerm {
+		// This is a transfer. Requests wait for its end, so that their redirect names the new leader.
+		g.election.expectedEnd = g.host.now + maxElectionDuration
+	}
 	g.setLeading(false)
 	g.leadership = leadership{}
 	if previousState == raft.StateLeader && g.term == previousTerm {
 		g.announceResignation()
-	}
-	if previousLeaderID != raft.None && g.term > previousTerm {
-		// This is a transfer. Requests wait for its end, so that their redirect names the new leader.
-		g.election.expectedEnd = g.host.now + maxElectionDuration
 	}
 	g.handleRoleChange(previousState)
 	if g.state == raft.StateLeader {
