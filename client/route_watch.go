@@ -17,8 +17,24 @@ func (call *call) isOverdue(now time.Time) bool {
 	return call.state == callInFlight && now.Sub(call.attempt.startTime) > overdueDelay
 }
 
-func (c *Client) handleOverdueCallLocked(call *call, now time.Time) {
-	target, s := c.findPartitionLocked(call.hash), call.attempt.stream
+// handleOverdueCallsLocked reacts once per partition and stream, so that a large backlog costs little.
+func (c *Client) handleOverdueCallsLocked(now time.Time) {
+	type destination struct {
+		partition *partition
+		stream    *stream
+	}
+	overdue := map[destination]bool{}
+	for _, call := range c.pending.slots {
+		if call != nil && call.isOverdue(now) {
+			overdue[destination{c.findPartitionLocked(call.hash), call.attempt.stream}] = true
+		}
+	}
+	for found := range overdue {
+		c.handleOverdueDestinationLocked(found.partition, found.stream, now)
+	}
+}
+
+func (c *Client) handleOverdueDestinationLocked(target *partition, s *stream, now time.Time) {
 	switch {
 	case target.leader != s.address && !target.isLeaderGuessed:
 		c.moveOverdueCallsLocked(target, now)

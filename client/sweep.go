@@ -29,14 +29,12 @@ func (c *Client) sweepLocked() {
 	for _, s := range c.streams {
 		c.checkSilenceLocked(s, now)
 	}
-	isDue := func(call *call) bool { return c.getInterruption(call, now) != nil || call.isOverdue(now) }
-	for _, call := range c.pending.filter(isDue) {
+	for _, call := range c.pending.filter(func(call *call) bool { return c.getInterruption(call, now) != nil }) {
 		if cause := c.getInterruption(call, now); cause != nil {
 			c.abortLocked(call, cause)
-		} else if call.isOverdue(now) {
-			c.handleOverdueCallLocked(call, now)
 		}
 	}
+	c.handleOverdueCallsLocked(now)
 	if !c.pending.isEmpty() {
 		c.sweepTimer.Reset(sweepInterval)
 	}
