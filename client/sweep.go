@@ -69,7 +69,8 @@ func (c *Client) checkSilenceLocked(s *stream, now time.Time) {
 		s.silenceStart = now
 	case now.Sub(s.silenceStart) < interval:
 	case s.isPingOutstanding:
-		c.failStreamLocked(s, newUnavailableError("%s: no answer to a ping or handshake within %v", s.address, interval))
+		failure := newUnavailableError("%s: no answer to a ping or handshake within %v", s.address, interval)
+		c.failStreamLocked(s, failure)
 	default:
 		s.isPingDue, s.isPingOutstanding, s.silenceStart = true, true, now
 		notify(s.hasWork)

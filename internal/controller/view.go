@@ -100,7 +100,7 @@ func (v *view) buildRoutes() *pb.Routes {
 	successions := draft.GetSuccessions()
 	for _, group := range draft.GetPartitions() {
 		route := draft.GetRoute(group, cmp.Or(localLeaders[group.FirstHash], v.hints[group.FirstHash]))
-		// A client that has lost the leader tries the addresses in order, so the planned successor comes before the rest.
+		// A client that has lost the leader tries the addresses in order, so they follow the planned succession.
 		getRank := func(address string) uint {
 			hasAddress := func(nodeID uint64) bool { return draft.GetNode(nodeID).GetAddress() == address }
 			return uint(slices.IndexFunc(successions[group.FirstHash], hasAddress))

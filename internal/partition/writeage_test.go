@@ -15,7 +15,7 @@ func TestLongerWindowDoesNotMoveDedupHorizonBack(t *testing.T) {
 	} {
 		horizon.advance(step.now, step.window)
 		if horizon.time != step.expected {
-			t.Errorf("horizon at %v with window %v = %v; expected %v", step.now, step.window, horizon.time, step.expected)
+			t.Errorf("horizon at %v = %v; expected %v", step.now, horizon.time, step.expected)
 		}
 	}
 }

@@ -81,7 +81,8 @@ func (s *gatewaySelector) selectPartition(route *pb.Route) *pb.Route {
 	key := binary.LittleEndian.AppendUint32(make([]byte, 0, 12), s.seed)
 	index := sort.Search(len(routes), func(index int) bool { return s.getSector(routes[index]) >= sector })
 	for ; index < len(routes) && s.getSector(routes[index]) == sector; index++ {
-		if score := xxhash.Sum64(binary.LittleEndian.AppendUint64(key, routes[index].FirstHash)); score >= highestScore {
+		score := xxhash.Sum64(binary.LittleEndian.AppendUint64(key, routes[index].FirstHash))
+		if score >= highestScore {
 			s.selected[sector], highestScore = routes[index], score
 		}
 	}

@@ -59,7 +59,8 @@ func (s *stream) watchRoutes(data []byte) error {
 		if field.number == 0 || len(field.value) > maxWatchedRouteSize || route.UnmarshalVTUnsafe(field.value) != nil ||
 			len(route.Addresses) > maxWatchedAddressCount || route.FirstHash > route.LastHash {
 			return backend.NewInvalidArgumentError(
-				"watched_routes has an invalid route; expected first_hash <= last_hash, at most %d addresses and %d bytes",
+				"watched_routes has an invalid route; "+
+					"expected first_hash <= last_hash, at most %d addresses and %d bytes",
 				maxWatchedAddressCount, maxWatchedRouteSize)
 		}
 		s.watcher.addWatch(&route, hasGateways)

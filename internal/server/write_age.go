@@ -29,7 +29,7 @@ func (s *stream) getFirstSendTime(age *pb.WriteAge, now time.Time) (time.Time, *
 	}
 	transitTime := s.getTransitTime(age, now)
 	if transitTime > s.server.options.StallTimeout {
-		// If the client's clock stood still, as in a suspended machine, all its requests on this connection appear late.
+		// If the client's clock stood still, as in a suspended machine, every later request appears late too.
 		err := pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"the request was in transit for %v, so the connection ends", transitTime.Round(time.Millisecond))
 		s.outbox.finish(err)

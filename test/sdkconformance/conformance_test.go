@@ -140,7 +140,8 @@ func (r *runner) changeCluster(s step) {
 func (r *runner) startCalls(template call) {
 	for index := range max(template.Count, 1) {
 		next := template
-		next.ID, next.Operation, next.TimeoutMs = len(r.calls), cmp.Or(next.Operation, "commit"), cmp.Or(next.TimeoutMs, 30_000)
+		next.ID = len(r.calls)
+		next.Operation, next.TimeoutMs = cmp.Or(next.Operation, "commit"), cmp.Or(next.TimeoutMs, 30_000)
 		next.Session = strings.ReplaceAll(cmp.Or(next.Session, "s"), "#", fmt.Sprint(index))
 		next.Message = strings.ReplaceAll(next.Message, "#", fmt.Sprint(index))
 		r.calls = append(r.calls, next)

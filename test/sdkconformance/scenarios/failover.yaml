@@ -94,7 +94,9 @@
     - expect_traffic: {attempt_count: [500, 505]}
 
 - name: a leader that fails every request is tried by one request at a time
+  is_cold: true
   steps:
+    - set_replicas: [0]
     - respond: [{error: unavailable, is_repeated: true}]
     - start: {}
     - wait_for_attempt_count: 6
