@@ -119,7 +119,7 @@ resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
 
 for name in parser.parse_args().names:
     with start_cluster(f"--secure={name in ('tls', 'token')}") as cluster:
-        if name == "token":
+        if name in ("tls", "token"):
             add_greedy_token(cluster)
         elif name == "downloads":
             messages = [base64.b64encode(os.urandom(4 << 20)).decode()] * 2
