@@ -33,6 +33,12 @@ class Cluster:
         statuses = [Path(f"/proc/{node['pid']}/status").read_text() for node in self.nodes]
         return max(int(status.split("VmHWM:")[1].split()[0]) for status in statuses) // 1024
 
+    def get_slow_stages_ms(self) -> list[tuple[int, int]]:
+        """Returns the queue and execution times of the first node's slow log."""
+        lines = (self.directory / "node-0.log").read_text().splitlines()
+        records = [json.loads(line) for line in lines if '"log":"slow"' in line]
+        return [(record["queue"] // 10**6, (record["duration"] - record["queue"]) // 10**6) for record in records]
+
 
 def wait_for_report(bench: subprocess.Popen[bytes]) -> Report:
     report: Report = json.loads(bench.communicate()[0])

@@ -18,11 +18,13 @@ def run_rate(rate: int, seconds: int, bench_flags: list[str]) -> None:
         report = wait_for_report(cluster.start_bench(f"{flags} --rate {rate} --duration {seconds}s"))
         light_report = wait_for_report(light)
         peak_memory = cluster.get_peak_memory_mib()
+        stages = cluster.get_slow_stages_ms()
 
     rates = [round(second["commits_per_s"]) for second in report["seconds"]]
     print(f"offered {rate}/s: acknowledged {sum(rates) // len(rates)}/s", end=" ")
     print(f"with p99 {report['acknowledged_p99_ms']:.0f} ms; errors {report['error_counts']}; {peak_memory} MiB")
     print(f"  scheduling lag p99: {report['latencies']['scheduling_lag']['p99_ms']:.0f}")
+    print("  queue+execution of the last slow requests:", *(f"{queue}+{rest}" for queue, rest in stages[-8:]))
     print("  thousands by second:", *(rate // 1000 for rate in rates))
     print(f"  light client: p99 {light_report['acknowledged_p99_ms']:.0f}, errors {light_report['error_counts']}", end="")
     recovery = light_report["seconds"][-RECOVERY_SECONDS:]

@@ -7,14 +7,14 @@ const (
 	ExecutionCapacity = 16 << 20
 	// requestCost is the work of one request, as a number of bytes.
 	requestCost = 2 << 10
-	// maxChargedSize is the size above which a partition replicates a write in fragments between other writes.
+	// MaxChargedSize is the size above which a partition replicates a write in fragments between other writes.
 	// The memory for requests bounds such writes, and charging their size would make small ones wait for them.
-	maxChargedSize = 128 << 10
+	MaxChargedSize = 128 << 10
 )
 
 // GetExecutionCost returns what a request of size bytes takes of ExecutionCapacity.
 func GetExecutionCost(size int) int {
-	if size > maxChargedSize {
+	if size > MaxChargedSize {
 		return requestCost
 	}
 	return requestCost + size

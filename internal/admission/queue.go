@@ -24,6 +24,8 @@ type Request struct {
 	Size int
 	// Timeout is the time for which the caller still waits for the response.
 	Timeout time.Duration
+	// ServiceTime estimates the part of Timeout that the request needs besides its wait. It may be 0.
+	ServiceTime time.Duration
 	// IsResumed puts the request before its token's others. It is for a request that was admitted, and has released
 	// its Grant only to ask for a larger one. Waiting twice would make every such request expire in overload.
 	IsResumed bool
@@ -61,7 +63,8 @@ type Waiter[T any] struct {
 //     limit can therefore be exceeded by one request.
 //  3. Waiting requests are admitted round-robin by token, then by group. A group alternates between its oldest
 //     request and round-robin by client, so that neither a busy client nor a quiet one bears the whole delay.
-//  4. A request expires after three quarters of its timeout. The last quarter is for its execution and response.
+//  4. A request expires after three quarters of what its service time leaves of its timeout, so that a request
+//     that is admitted at the last moment is still answered in time.
 //  5. Above maxBacklogSize, a token's clients with more than an equal part of it cannot enqueue. Above twice
 //     that size, none can.
 type Queue[T any] struct {
@@ -126,9 +129,11 @@ func (q *Queue[T]) Enqueue(now time.Duration, request Request, value T) *Waiter[
 	if hasEqualPart && token.backlogSize >= q.maxBacklogSize {
 		return nil
 	}
+	// The bound keeps an estimate from a past stall from refusing requests that have hardly waited.
+	spareTime := max(request.Timeout-request.ServiceTime, request.Timeout/2)
 	waiter := &Waiter[T]{
 		Value: value, client: client, cost: request.Cost, size: request.Size,
-		arrivalTime: now, expiryTime: now + request.Timeout - request.Timeout/4,
+		arrivalTime: now, expiryTime: now + spareTime - spareTime/4,
 	}
 	waiter.element = client.waiting.PushBack(waiter)
 	waiter.arrival = group.arrivals.PushBack(waiter)

@@ -88,7 +88,7 @@ func TestRequestsExpireByTheirOwnTimeout(t *testing.T) {
 	q := NewQueue[string](1, 100)
 	acquireAll(q, Key{})
 	short := newRequest("a1x")
-	short.Timeout = time.Second
+	short.Timeout, short.ServiceTime = 1200*time.Millisecond, 200*time.Millisecond
 	q.Enqueue(0, newRequest("a1x"), "long")
 	q.Enqueue(0, short, "short")
 	for _, step := range []struct {

@@ -100,7 +100,7 @@ func (s *stream) forwardWrite(request *pb.Request, pending pendingRequest) *pb.E
 	if request.TimeoutMs > 0 {
 		request.TimeoutMs -= uint32(pending.waitTime.Milliseconds()) // A request expires before this reaches 0.
 	}
-	pending.batch.retain()
+	pending.retainData()
 	deliverResult := func(response *pb.Response, err error) {
 		if err != nil {
 			response = &pb.Response{Error: convertError(err)}
@@ -108,7 +108,7 @@ func (s *stream) forwardWrite(request *pb.Request, pending pendingRequest) *pb.E
 		response.Id = pending.id
 		s.server.reportRequest(s.caller, pending.newReport(operationForward, response.Error))
 		pending.execution.release()
-		pending.batch.release()
+		pending.releaseData()
 		s.outbox.Deliver(&pb.ResponseBatch{Responses: []*pb.Response{response}})
 	}
 	ctx := backend.WithFirstSendTime(s.ctx, firstSendTime)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/admission"
@@ -9,9 +10,7 @@ import (
 // These are all bounds on requests in progress. docs/api.md lists what one token and one connection get of them.
 const (
 	// A token's requests that wait for execution may occupy maxBacklogSize, including waitingRequestSize each.
-	// That is less than its part of the request memory, so its sockets are still read when the backlog is full,
-	// and no request ages where its timeout cannot be seen.
-	maxBacklogSize     = 48 << 20
+	maxBacklogSize     = 96 << 20
 	waitingRequestSize = 512
 
 	// Memory has three size classes, so that a small message never waits behind a large one.
@@ -41,6 +40,8 @@ const (
 type resources struct {
 	execution, lists, calls *limiter
 	requests, responses     budget
+	// executionTime is the time.Duration from admission to response of the last small write that had to wait.
+	executionTime atomic.Int64
 	// round belongs to the dispatcher of execution.
 	round map[*stream]*requestRun
 }

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
+	"strings"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/admission"
@@ -56,26 +58,32 @@ func (s *stream) getQueuedSessionID(request *pb.Request) (sessionID string, isQu
 // one that expires costs little.
 func (s *stream) enqueueRequest(key admission.Key, data []byte, request *pb.Request, pending pendingRequest) bool {
 	queued := admission.Request{
-		Key: key, Cost: admission.GetExecutionCost(len(data)), Size: waitingRequestSize,
-		Timeout: getTimeout(request) - s.getPause(),
+		Key: key, Cost: admission.GetExecutionCost(len(data)), Size: waitingRequestSize, Timeout: getTimeout(request),
+		// The request may have spent one pause in the socket, and its response may spend another in the outbox.
+		ServiceTime: time.Duration(s.resources.executionTime.Load()) + 2*s.getPause(),
 	}
 	// Without timeout_ms the node cannot tell when a refusal is due, so the stream stops receiving instead.
 	blocksInput := request.TimeoutMs == 0
-	if !blocksInput && len(*pending.batch.buffer.data) <= smallSizeLimit {
+	if !blocksInput && len(data) <= admission.MaxChargedSize {
+		// One waiting request would retain its whole batch. Those would fill the request memory and stop the input,
+		// and later requests would then age in their sockets, where the node cannot see it.
 		queued.Size += len(data)
+		data = bytes.Clone(data)
+		pending.sessionID = strings.Clone(pending.sessionID)
+		pending.hasOwnData = true
 	}
 	operation := getOperationLabel(getOperation(request))
-	pending.batch.retain()
+	pending.retainData()
 	s.countWaitingRequests(1, blocksInput)
 	waiter := s.resources.execution.enqueue(queued, func(execution grant, waitTime time.Duration) {
 		pending.execution, pending.waitTime = execution, waitTime
 		s.resumeRequest(data, pending, operation)
 		s.outbox.countBlockingRequests(-1, blocksInput)
-		pending.batch.release()
+		pending.releaseData()
 	})
 	if waiter == nil {
 		s.countWaitingRequests(-1, blocksInput)
-		pending.batch.release()
+		pending.releaseData()
 	}
 	return waiter != nil
 }

@@ -11,7 +11,7 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// receivedBatch is an encoded RequestBatch. Its waiting requests and unanswered writes alias the buffer.
+// receivedBatch is an encoded RequestBatch. Its unanswered writes alias the buffer.
 type receivedBatch struct {
 	buffer         requestBuffer
 	startTime      time.Time
@@ -30,14 +30,27 @@ func (b *receivedBatch) release() {
 
 // pendingRequest is what a stream remembers of an unanswered request.
 type pendingRequest struct {
-	id    uint64
-	batch *receivedBatch
-	// sessionID aliases the buffer of batch.
+	id        uint64
+	batch     *receivedBatch
 	sessionID string
 	size      int
 	execution grant
 	waitTime  time.Duration
 	isDelete  bool
+	// Unless hasOwnData is set, the request and sessionID alias the buffer of batch.
+	hasOwnData bool
+}
+
+func (p *pendingRequest) retainData() {
+	if !p.hasOwnData {
+		p.batch.retain()
+	}
+}
+
+func (p *pendingRequest) releaseData() {
+	if !p.hasOwnData {
+		p.batch.release()
+	}
 }
 
 func (p *pendingRequest) newReport(operation string, err *pb.Error) requestReport {
@@ -96,7 +109,7 @@ func (r *requestRun) addWrite(request *pb.Request, pending pendingRequest) *pb.E
 		r.sink = &writeSink{stream: r.stream}
 		r.sink.writes = slices.Grow(r.sink.initialWrites[:0], r.expectedCount)
 	}
-	batch.retain()
+	pending.retainData()
 	r.writes = append(r.writes, write)
 	r.sink.writes = append(r.sink.writes, pending)
 	return nil
@@ -142,7 +155,11 @@ func (w *writeSink) Deliver(batch *pb.ResponseBatch) {
 	for _, response := range batch.Responses {
 		write := w.findWrite(response.Id)
 		write.execution.release()
-		w.stream.server.reportRequest(w.stream.caller, write.newReport(operationWrite, response.Error))
+		report := write.newReport(operationWrite, response.Error)
+		w.stream.server.reportRequest(w.stream.caller, report)
+		if write.hasOwnData && response.Error == nil {
+			w.stream.resources.executionTime.Store(int64(report.duration - report.queueTime))
+		}
 	}
 	w.unansweredCount -= len(batch.Responses)
 	w.stream.outbox.Deliver(batch)
@@ -151,7 +168,7 @@ func (w *writeSink) Deliver(batch *pb.ResponseBatch) {
 	}
 	// A client may repeat an ID, so a response does not tell whose buffer the backend has finished with.
 	for _, write := range w.writes {
-		write.batch.release()
+		write.releaseData()
 	}
 	w.writes = nil
 }
