@@ -95,7 +95,8 @@ def disturb_cluster(cluster: Cluster, name: str) -> Iterator[str]:
         time.sleep(1)
         yield "another large read: " + time_request(cluster, "read", session_id="large", encoding="base64")
     else:
-        flags = f"--token-file {cluster.directory}/greedy.token {GREEDY_FLAGS} --request-timeout 2s"
+        cluster.client_flags[-1] = f"{cluster.directory}/greedy.token"
+        flags = f"{GREEDY_FLAGS} --request-timeout 2s"
         report = wait_for_report(cluster.start_bench(f"{flags} --warmup 0s --duration {SECONDS}s", DISTURBANCE_CPUS))
         yield f"the greedy token: {report['commits_per_s']:.0f}/s, errors {report['error_counts']}"
     for connection in connections:

@@ -28,6 +28,7 @@ type intake struct {
 	// isBusy is set if the last pass had more than maxInlineSubmissionCount submissions.
 	isBusy atomic.Bool
 	reads  deferredReads
+	lag    inputLag
 
 	submissionMutex sync.Mutex // guards submissions, which holds those of the current pass
 	submissions     []backend.Submission
@@ -39,7 +40,10 @@ type intake struct {
 
 func startIntake(b backend.Backend, coreCount int) (_ *intake, err error) {
 	i := &intake{backend: b, maxSenderCount: max(1, coreCount/2)}
-	i.poller, err = poller.New(poller.Options{MaxHelperCount: i.maxSenderCount - 1, FinishPass: i.finishPass})
+	i.lag.passEnd = make(chan struct{}, 1)
+	i.poller, err = poller.New(poller.Options{
+		MaxHelperCount: i.maxSenderCount - 1, StartPass: i.lag.startPass, FinishPass: i.finishPass,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -68,6 +72,7 @@ func (i *intake) finishPass() (interval time.Duration) {
 	defersReads := shouldDeferReads(i.submissions, interval)
 	i.submitLocked()
 	i.reads.finishPass(defersReads)
+	i.lag.finishPass()
 	return interval
 }
 

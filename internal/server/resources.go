@@ -42,8 +42,9 @@ type resources struct {
 	requests, responses     budget
 	// executionTime is the time.Duration from admission to response of the last small write that had to wait.
 	executionTime atomic.Int64
-	// round belongs to the dispatcher of execution.
-	round map[*stream]*requestRun
+	// The dispatcher of execution owns these fields. hasAdmitted is false if its round has only expired requests.
+	hasAdmitted bool
+	round       map[*stream]*requestRun
 }
 
 // newResources returns limiters under which one token runs listCount lists at once.

@@ -10,9 +10,12 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// pauseDivisor divides the time for which a stream's requests wait, and gives the time for which its input and its
-// responses are left to accumulate. An overloaded node then spends its system calls on larger batches.
-const pauseDivisor = 8
+// A stream's input and responses are left to accumulate for the wait of its requests divided by pauseDivisor, and at
+// most maxPause. An overloaded node then spends its system calls on larger batches.
+const (
+	pauseDivisor = 5
+	maxPause     = 250 * time.Millisecond
+)
 
 // admitRequest adds a decoded request to run if it can execute now, and otherwise leaves it to the dispatcher.
 func (s *stream) admitRequest(run *requestRun, batch *receivedBatch, data []byte, request *pb.Request) {
@@ -60,7 +63,7 @@ func (s *stream) enqueueRequest(key admission.Key, data []byte, request *pb.Requ
 	queued := admission.Request{
 		Key: key, Cost: admission.GetExecutionCost(len(data)), Size: waitingRequestSize, Timeout: getTimeout(request),
 		// The request may have spent one pause in the socket, and its response may spend another in the outbox.
-		ServiceTime: time.Duration(s.resources.executionTime.Load()) + 2*s.getPause(),
+		ServiceTime: time.Duration(s.resources.executionTime.Load()) + 2*s.getPause() + s.server.intake.lag.getDuration(),
 	}
 	// Without timeout_ms the node cannot tell when a refusal is due, so the stream stops receiving instead.
 	blocksInput := request.TimeoutMs == 0
@@ -105,7 +108,7 @@ func (s *stream) resumeRequest(data []byte, pending pendingRequest, operation st
 		run.refuseRequest(pending, operation, s.resources.execution.refusal)
 		return
 	}
-	s.lastWaitTime.Store(int64(pending.waitTime))
+	s.resources.hasAdmitted = true
 	if s.queryContext.Err() != nil {
 		// The client has left or the node is shutting down, and the client sends the request again.
 		run.refuseRequest(pending, operation, errDraining)
@@ -113,6 +116,9 @@ func (s *stream) resumeRequest(data []byte, pending pendingRequest, operation st
 	}
 	var request pb.Request
 	_ = decodeRequest(data, &request) // The receiver has decoded the same data without an error.
+	if request.TimeoutMs > 0 {        // Other clients expect an answer to a ping within heartbeatInterval.
+		s.lastWaitTime.Store(int64(pending.waitTime))
+	}
 	run.startRequest(&request, pending)
 }
 
@@ -126,6 +132,10 @@ func (s *Server) finishRound(r *resources) {
 		st.waitingCount.Add(-run.resumedCount)
 	}
 	clear(r.round)
+	if r.hasAdmitted {
+		r.hasAdmitted = false
+		s.intake.lag.yieldToInput()
+	}
 }
 
 // getPause returns how long the stream's input and responses may accumulate. It is 0 unless requests wait. It
@@ -134,7 +144,7 @@ func (s *stream) getPause() time.Duration {
 	if s.waitingCount.Load() == 0 {
 		return 0
 	}
-	return min(time.Duration(s.lastWaitTime.Load())/pauseDivisor, heartbeatInterval).Truncate(time.Millisecond)
+	return min(time.Duration(s.lastWaitTime.Load())/pauseDivisor, maxPause).Truncate(time.Millisecond)
 }
 
 // getTimeout returns the time for which the sender of request waits.

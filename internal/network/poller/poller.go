@@ -41,6 +41,8 @@ type Options struct {
 	BulkSize int
 	// MaxHelperCount bounds the goroutines that join the polling one for a pass over many connections.
 	MaxHelperCount int
+	// StartPass runs before each pass over the ready connections.
+	StartPass func(now time.Time)
 	// FinishPass runs after each pass over the ready connections, and before a temporary goroutine
 	// receives from any of them. It returns the least time from the start of this pass to the next.
 	// After a positive time, that pass takes place even without input.
@@ -191,6 +193,9 @@ func (p *Poller) sleep(timeout, passDelay time.Duration) []int {
 
 func (p *Poller) serveConnections(descriptors []int) {
 	startTime := time.Now()
+	if p.options.StartPass != nil {
+		p.options.StartPass(startTime)
+	}
 	p.mutex.Lock()
 	for _, descriptor := range descriptors {
 		if c := p.connections[descriptor]; c != nil {
