@@ -12,9 +12,10 @@ if [[ ${SECURE:-0} == 1 ]]; then
   dev_flags=(--secure)
   export QCOMMIT_TLS_CA=$directory/credentials/ca.crt QCOMMIT_TOKEN_FILE=$directory/credentials/admin.token
 fi
+if [[ -n ${STORE_FLAGS:-} ]]; then dev_flags+=(--store-flags "$STORE_FLAGS"); fi
 read -ra node_flags <<<"${NODE_FLAGS:-}"
 "$qcommit" dev --dir "$directory" --node-cpus "${NODE_CPUS:-12-15 16-19 20-23}" --store-cpus "${STORE_CPUS:-10-11}" \
-  "${dev_flags[@]}" --store-in-memory --store-flags "${STORE_FLAGS:-}" -- "${node_flags[@]}" >/dev/null &
+  "${dev_flags[@]}" --store-in-memory -- "${node_flags[@]}" >/dev/null &
 dev_pid=$!
 trap 'kill $dev_pid; wait; rm -rf "$directory"' EXIT
 until [[ -f $directory/cluster.json ]]; do
