@@ -46,12 +46,14 @@ type Waiter[T any] struct {
 	// Dequeue sets WaitTime, and Grant unless the request has expired.
 	Grant    Grant
 	WaitTime time.Duration
+	// Cause is nil unless ExpireGroup has ended the wait.
+	Cause error
 
-	client                  *owner
-	element                 *list.Element // nil after the request has left the queue
-	arrival                 *list.Element
-	cost, size, heapIndex   int
-	arrivalTime, expiryTime time.Duration
+	client                *owner
+	element               *list.Element // nil after the request has left the queue
+	arrival               *list.Element
+	cost, size, heapIndex int
+	arrivalTime           time.Duration
 }
 
 // Queue divides a fixed capacity among requests, and holds those that must wait. It has no clock and no
@@ -131,13 +133,10 @@ func (q *Queue[T]) Enqueue(now time.Duration, request Request, value T) *Waiter[
 	}
 	// The bound keeps an estimate from a past stall from refusing requests that have hardly waited.
 	spareTime := max(request.Timeout-request.ServiceTime, request.Timeout/2)
-	waiter := &Waiter[T]{
-		Value: value, client: client, cost: request.Cost, size: request.Size,
-		arrivalTime: now, expiryTime: now + spareTime - spareTime/4,
-	}
+	waiter := &Waiter[T]{Value: value, client: client, cost: request.Cost, size: request.Size, arrivalTime: now}
 	waiter.element = client.waiting.PushBack(waiter)
 	waiter.arrival = group.arrivals.PushBack(waiter)
-	heap.Push(&q.expiries, waiter)
+	heap.Push(&q.expiries, expiry[T]{now + spareTime - spareTime/4, waiter})
 	for o := client; o != &q.root; o = o.parent {
 		if o.backlogSize == 0 {
 			o.element = o.parent.waiting.PushBack(o)
@@ -156,8 +155,8 @@ func (q *Queue[T]) Enqueue(now time.Duration, request Request, value T) *Waiter[
 // Dequeue returns a request that has expired or is admitted, or nil if all must wait. While requests wait, the
 // caller also calls it periodically, so that expired ones are refused in time.
 func (q *Queue[T]) Dequeue(now time.Duration) *Waiter[T] {
-	if len(q.expiries) > 0 && q.expiries[0].expiryTime <= now {
-		waiter := q.expiries[0]
+	if len(q.expiries) > 0 && q.expiries[0].time <= now {
+		waiter := q.expiries[0].waiter
 		waiter.WaitTime = now - waiter.arrivalTime
 		q.Remove(waiter)
 		return waiter
@@ -177,6 +176,20 @@ func (q *Queue[T]) Dequeue(now time.Duration) *Waiter[T] {
 		return waiter
 	}
 	return nil
+}
+
+// ExpireGroup makes the waiting requests of the group that holds grant expire with cause, which is not nil. It is for
+// an error that each of them would get too.
+func (q *Queue[T]) ExpireGroup(grant Grant, cause error) {
+	for element := grant.group.arrivals.Back(); element != nil; element = element.Prev() {
+		waiter := element.Value.(*Waiter[T])
+		if waiter.Cause != nil {
+			return // An earlier call has covered this request and the older ones.
+		}
+		waiter.Cause = cause
+		q.expiries[waiter.heapIndex].time = waiter.arrivalTime
+		heap.Fix(&q.expiries, waiter.heapIndex)
+	}
 }
 
 // Remove withdraws waiter. It returns false if waiter has already left the queue.
@@ -293,29 +306,4 @@ func (o *owner) addCost(cost int) {
 	for ; o != nil; o = o.parent {
 		o.heldCost += cost
 	}
-}
-
-// expiryHeap implements heap.Interface, with the earliest expiry first.
-type expiryHeap[T any] []*Waiter[T]
-
-func (h expiryHeap[T]) Len() int           { return len(h) }
-func (h expiryHeap[T]) Less(i, j int) bool { return h[i].expiryTime < h[j].expiryTime }
-
-func (h expiryHeap[T]) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = i, j
-}
-
-func (h *expiryHeap[T]) Push(value any) {
-	waiter := value.(*Waiter[T])
-	waiter.heapIndex = len(*h)
-	*h = append(*h, waiter)
-}
-
-func (h *expiryHeap[T]) Pop() any {
-	last := len(*h) - 1
-	waiter := (*h)[last]
-	(*h)[last] = nil
-	*h = (*h)[:last]
-	return waiter
 }

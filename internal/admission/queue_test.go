@@ -92,10 +92,10 @@ func TestRequestsExpireByTheirOwnTimeout(t *testing.T) {
 	q.Enqueue(0, newRequest("a1x"), "long")
 	q.Enqueue(0, short, "short")
 	for _, step := range []struct {
-		nowMs    time.Duration
+		nowMs    int
 		expected []string
 	}{{749, nil}, {750, []string{"short expired"}}, {2999, nil}, {3000, []string{"long expired"}}} {
-		if actual := dequeueAll(q, step.nowMs*time.Millisecond); !slices.Equal(actual, step.expected) {
+		if actual := dequeueAll(q, time.Duration(step.nowMs)*time.Millisecond); !slices.Equal(actual, step.expected) {
 			t.Errorf("after %d ms got %v, expected %v", step.nowMs, actual, step.expected)
 		}
 	}

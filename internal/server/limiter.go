@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -19,8 +20,8 @@ const (
 	retryAfterMs = 1000
 )
 
-// resumeFunction receives the result of a wait, and must not block. admitted holds nothing after an expiry.
-type resumeFunction func(admitted grant, waitTime time.Duration)
+// resumeFunction receives the result of a wait, and must not block. admitted holds nothing if err is set.
+type resumeFunction func(admitted grant, waitTime time.Duration, err *pb.Error)
 
 // limiter adds a mutex, the clock and a dispatcher to an admission.Queue. The dispatcher is a goroutine that
 // exists only while requests wait, and makes all calls of their resumeFunctions.
@@ -84,7 +85,7 @@ func (l *limiter) acquire(ctx context.Context, request admission.Request) (grant
 		request.Timeout = time.Until(deadline)
 	}
 	result := make(chan grant, 1)
-	waiter := l.enqueue(request, func(admitted grant, _ time.Duration) { result <- admitted })
+	waiter := l.enqueue(request, func(admitted grant, _ time.Duration, _ *pb.Error) { result <- admitted })
 	if waiter == nil {
 		return grant{}, l.refusal
 	}
@@ -106,6 +107,13 @@ func (l *limiter) removeWaiter(waiter *admission.Waiter[resumeFunction]) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.queue.Remove(waiter)
+}
+
+// refuseWaiters answers the requests that wait in the group of g with err.
+func (g *grant) refuseWaiters(err *pb.Error) {
+	g.limiter.mutex.Lock()
+	defer g.limiter.mutex.Unlock()
+	g.limiter.queue.ExpireGroup(g.Grant, err)
 }
 
 // release resets g, so a second call does nothing.
@@ -132,7 +140,11 @@ func (l *limiter) runDispatcher() {
 			return
 		}
 		for _, waiter := range round {
-			waiter.Value(grant{waiter.Grant, l}, waiter.WaitTime)
+			var err *pb.Error
+			if !waiter.Grant.IsHeld() {
+				err = cmp.Or(convertError(waiter.Cause), l.refusal)
+			}
+			waiter.Value(grant{waiter.Grant, l}, waiter.WaitTime, err)
 		}
 		if len(round) > 0 {
 			l.finishRound()

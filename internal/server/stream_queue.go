@@ -78,9 +78,9 @@ func (s *stream) enqueueRequest(key admission.Key, data []byte, request *pb.Requ
 	operation := getOperationLabel(getOperation(request))
 	pending.retainData()
 	s.countWaitingRequests(1, blocksInput)
-	waiter := s.resources.execution.enqueue(queued, func(execution grant, waitTime time.Duration) {
+	waiter := s.resources.execution.enqueue(queued, func(execution grant, waitTime time.Duration, err *pb.Error) {
 		pending.execution, pending.waitTime = execution, waitTime
-		s.resumeRequest(data, pending, operation)
+		s.resumeRequest(data, pending, operation, err)
 		s.outbox.countBlockingRequests(-1, blocksInput)
 		pending.releaseData()
 	})
@@ -97,15 +97,18 @@ func (s *stream) countWaitingRequests(count int64, blocksInput bool) {
 }
 
 // resumeRequest runs on the dispatcher, and adds the request to its round.
-func (s *stream) resumeRequest(data []byte, pending pendingRequest, operation string) {
+func (s *stream) resumeRequest(data []byte, pending pendingRequest, operation string, err *pb.Error) {
 	run := s.resources.round[s]
 	if run == nil {
 		run = &requestRun{stream: s, submit: s.server.intake.addSubmission}
 		s.resources.round[s] = run
 	}
 	run.resumedCount++
-	if !pending.execution.IsHeld() {
-		run.refuseRequest(pending, operation, s.resources.execution.refusal)
+	if err.GetCode() == pb.ErrorCode_ERROR_CODE_NOT_LEADER {
+		s.lastWaitTime.Store(0) // The client needs its remaining time for the new leader.
+	}
+	if err != nil {
+		run.refuseRequest(pending, operation, err)
 		return
 	}
 	s.resources.hasAdmitted = true

@@ -138,3 +138,24 @@ func TestBacklogOfOneTokenDelaysNoOtherToken(t *testing.T) {
 		return f.backend.queuedCount == submittedCount+1000
 	})
 }
+
+func TestBacklogOfAMovedPartitionIsRedirectedWithoutExecution(t *testing.T) {
+	const count = 10_000
+	f := startFixture(t, Options{})
+	f.backend.update(func() { f.backend.isPaused = true })
+	stream := f.openFramedStream("")
+	sendCommits(t, stream, "a", count, 1, longTimeoutMs)
+	execution := f.server.streamResources.execution
+	f.backend.waitUntil(t, "all commits have arrived", func() bool {
+		return f.backend.queuedCount+execution.countWaiters() == count
+	})
+	execution.tryAcquire(admission.Key{}, admission.ExecutionCapacity)
+	f.backend.update(func() { f.backend.refusal = &pb.Error{Code: pb.ErrorCode_ERROR_CODE_NOT_LEADER} })
+	f.backend.resume()
+	requireNoError(t, stream.socket.SetReadDeadline(time.Now().Add(time.Minute)))
+	for id, response := range receiveResponses(t, stream, count) {
+		if response.Error.GetCode() != pb.ErrorCode_ERROR_CODE_NOT_LEADER {
+			t.Fatalf("commit %d got %v, expected NOT_LEADER", id, response)
+		}
+	}
+}

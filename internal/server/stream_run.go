@@ -154,6 +154,10 @@ type writeSink struct {
 func (w *writeSink) Deliver(batch *pb.ResponseBatch) {
 	for _, response := range batch.Responses {
 		write := w.findWrite(response.Id)
+		if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_NOT_LEADER {
+			// The partition's backlog would otherwise keep its part of the capacity, only to get the same answer.
+			write.execution.refuseWaiters(response.Error)
+		}
 		write.execution.release()
 		report := write.newReport(operationWrite, response.Error)
 		w.stream.server.reportRequest(w.stream.caller, report)
