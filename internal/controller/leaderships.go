@@ -1,16 +1,12 @@
 package controller
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/balancer"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 )
-
-// usageTimeConstant is the time constant of a node's smoothed utilization and load.
-const usageTimeConstant = 2 * time.Second
 
 // leaderships is the controller leader's soft state for package balancer.
 //
@@ -19,34 +15,28 @@ const usageTimeConstant = 2 * time.Second
 type leaderships struct {
 	// transferDeadlines holds, by group ID, when a requested transfer is given up.
 	transferDeadlines map[uint64]time.Duration
-	usage             map[uint64]nodeUsage
+	costs             balancer.CostModel
 }
 
-// nodeUsage holds two exponential moving averages with equal weights, so their ratio has no initial bias.
-type nodeUsage struct{ utilization, load float64 }
-
 func newLeaderships() leaderships {
-	return leaderships{transferDeadlines: map[uint64]time.Duration{}, usage: map[uint64]nodeUsage{}}
+	return leaderships{transferDeadlines: map[uint64]time.Duration{}}
 }
 
 // balanceLeaderships records the results of elections in draft, and requests the next transfers.
 func (l *leader) balanceLeaderships(draft *clustermap.Draft, now, elapsed time.Duration) {
 	l.followElections(draft, now)
 	nodes, partitions := draft.GetBalancerInput(l.observations)
-	decay := math.Exp(-elapsed.Seconds() / usageTimeConstant.Seconds())
+	measurements := make([]balancer.Measurement, len(nodes))
 	for index, load := range balancer.GetLoads(len(nodes), partitions) {
 		id := draft.Nodes[index].Id
-		usage, utilization := l.leaderships.usage[id], l.observations.reports[id].GetUtilization()
-		if utilization == 0 || load == 0 {
-			delete(l.leaderships.usage, id)
-			continue
+		report := l.observations.reports[id]
+		measurements[index] = balancer.Measurement{
+			NodeID: id, Load: load, Utilization: report.GetUtilization(),
+			CommitSeconds: report.GetProcess().GetMeanCommitSeconds(),
 		}
-		usage.utilization = decay*usage.utilization + (1-decay)*utilization
-		usage.load = decay*usage.load + (1-decay)*load
-		l.leaderships.usage[id] = usage
-		if usage.load > 0 {
-			nodes[index].Cost = usage.utilization / usage.load
-		}
+	}
+	for index, cost := range l.leaderships.costs.UpdateCosts(measurements, elapsed) {
+		nodes[index].Cost = cost
 	}
 	for _, transfer := range balancer.PlanTransfers(nodes, partitions) {
 		group := draft.Groups[transfer.Partition]

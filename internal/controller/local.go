@@ -14,8 +14,8 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// minimumSampleTime is the shortest period from which a rate is computed.
-const minimumSampleTime = 700 * time.Millisecond
+// MinSampleTime is the shortest period from which a rate is computed.
+const MinSampleTime = 700 * time.Millisecond
 
 // localState is the agent's record of the node's replicas.
 type localState struct {
@@ -94,7 +94,7 @@ func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 // sampleUtilization takes the event loop's utilization if it is above the CPU's, as it is on a node with many cores.
 func (a *Agent) sampleUtilization(busyTime time.Duration) {
 	previous, now := a.local.utilization, a.options.Runtime.Elapsed()
-	if now-previous.time < minimumSampleTime {
+	if now-previous.time < MinSampleTime {
 		return
 	}
 	value := min(1, float64(busyTime-previous.busyTime)/float64(now-previous.time))
@@ -213,7 +213,7 @@ func (s rateSample) advance(next rateSample) rateSample {
 	if s.term != next.term || s.depth != next.depth || next.commitCount < s.commitCount || next.writtenBytes < s.writtenBytes {
 		return next
 	}
-	if next.time-s.time < minimumSampleTime {
+	if next.time-s.time < MinSampleTime {
 		return s
 	}
 	next.seconds = (next.time - s.time).Seconds()

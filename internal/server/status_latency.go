@@ -16,6 +16,10 @@ type CommitLatencyMeter struct {
 	// older was sampled at least minActivityInterval before newer. Both are nil at first.
 	older, newer *dto.Histogram
 	newerTime    time.Time
+	// meanSeconds covers the period that ended with the sample periodEnd.
+	meanSeconds   float64
+	periodEnd     *dto.Histogram
+	periodEndTime time.Time
 }
 
 // NewCommitLatencyMeter returns a meter of the commits and deletes of all protocols.
@@ -38,12 +42,24 @@ func (m *CommitLatencyMeter) MeasureLatency(now time.Time) *pb.LatencyQuantiles 
 	return latency
 }
 
+// MeasureMeanSeconds returns the mean latency in the last period of at least minPeriod, or 0 if it had no commit.
+func (m *CommitLatencyMeter) MeasureMeanSeconds(now time.Time, minPeriod time.Duration) float64 {
+	if now.Sub(m.periodEndTime) >= minPeriod {
+		current := m.sumHistograms()
+		count := current.GetSampleCount() - m.periodEnd.GetSampleCount()
+		m.meanSeconds = (current.GetSampleSum() - m.periodEnd.GetSampleSum()) / float64(max(1, count))
+		m.periodEnd, m.periodEndTime = current, now
+	}
+	return m.meanSeconds
+}
+
 func (m *CommitLatencyMeter) sumHistograms() (sum *dto.Histogram) {
 	for _, protocol := range []string{protocolStream, protocolGRPC, protocolHTTP} {
 		var metric dto.Metric
 		// The Write of a histogram never fails.
 		_ = m.durations.WithLabelValues(protocol, operationWrite).(prometheus.Metric).Write(&metric)
 		*metric.Histogram.SampleCount += sum.GetSampleCount()
+		*metric.Histogram.SampleSum += sum.GetSampleSum()
 		for index, bucket := range sum.GetBucket() {
 			*metric.Histogram.Bucket[index].CumulativeCount += bucket.GetCumulativeCount()
 		}

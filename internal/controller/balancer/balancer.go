@@ -21,8 +21,6 @@ const (
 	// minGain is the hysteresis, as a fraction of the pressure of a chain's first node.
 	minGain        = 0.04
 	maxChainLength = 3
-	// minCost keeps pressures proportional to loads if no node reports a utilization.
-	minCost = 1e-6
 )
 
 // Node is a machine that can lead.
@@ -33,7 +31,7 @@ type Node struct {
 	IsSlow bool
 	// IsTransferring reports that the node gives or receives a leadership. It takes part in one step at a time.
 	IsTransferring bool
-	// Cost is the measured utilization divided by the load of the same period, or 0 if that is unknown.
+	// Cost is the utilization per unit of load. It is positive; see CostModel.
 	Cost float64
 }
 
@@ -96,38 +94,23 @@ type planner struct {
 	loads      []float64
 	// ledPartitions holds the indexes of the partitions that each node leads.
 	ledPartitions [][]int
-	typicalCost   float64
 }
 
 func newPlanner(nodes []Node, partitions []Partition) *planner {
 	p := &planner{
 		nodes: slices.Clone(nodes), partitions: partitions, loads: GetLoads(len(nodes), partitions),
-		ledPartitions: make([][]int, len(nodes)), typicalCost: minCost,
+		ledPartitions: make([][]int, len(nodes)),
 	}
 	for index, partition := range partitions {
 		p.ledPartitions[partition.Leader] = append(p.ledPartitions[partition.Leader], index)
 	}
-	var costs []float64
-	for _, node := range nodes {
-		if node.IsLive && node.Cost > minCost {
-			costs = append(costs, node.Cost)
-		}
-	}
-	if len(costs) > 0 {
-		slices.Sort(costs)
-		p.typicalCost = costs[(len(costs)-1)/2]
-	}
 	return p
 }
 
-// getPressure returns the pressure of a node that leads addedWeight more than now. The node's own cost counts only
-// if it leaves no room. Below that it is mostly noise and fixed overhead, and equal loads are the better balance.
+// getPressure returns the pressure of a node that leads addedWeight more than now.
 func (p *planner) getPressure(index int, addedWeight float64) float64 {
-	node, load := p.nodes[index], p.loads[index]+leaderCost*addedWeight
-	pressure := p.typicalCost * load
-	if node.Cost*load > BusyUtilization {
-		pressure = max(pressure, node.Cost*load)
-	}
+	node := p.nodes[index]
+	pressure := node.Cost * (p.loads[index] + leaderCost*addedWeight)
 	if node.IsSlow {
 		pressure = max(pressure, BusyUtilization)
 	}

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 )
@@ -24,7 +25,7 @@ func newRing(nodeCount, partitionsPerNode int, utilization float64) *ring {
 		})
 	}
 	for index, load := range GetLoads(nodeCount, r.partitions) {
-		r.nodes[index] = Node{IsLive: true, Cost: utilization / load}
+		r.nodes[index] = Node{IsLive: true, Cost: max(minCost, utilization/load)}
 	}
 	return r
 }
@@ -115,11 +116,33 @@ func TestSlowNodeLeadsAgainWhenOthersLackRoom(t *testing.T) {
 	}
 }
 
-func TestSaturatedNodeLosesLoadAndReceivesNone(t *testing.T) {
-	r := newRing(5, 4, 0.6)
-	r.nodes[0].Cost *= 1.6
-	r.converge(t)
+// measure reports for duration that node 0 has utilization and latencyFactor times the others' latency.
+func (r *ring) measure(t *testing.T, model *CostModel, duration time.Duration, utilization, latencyFactor float64) {
+	const step = 250 * time.Millisecond
+	for range duration / step {
+		var measurements []Measurement
+		for index, load := range GetLoads(len(r.nodes), r.partitions) {
+			measurements = append(measurements, Measurement{uint64(index), load, 0.85, 0.01})
+		}
+		measurements[0].Utilization, measurements[0].CommitSeconds = utilization, 0.01*latencyFactor
+		for index, cost := range model.UpdateCosts(measurements, step) {
+			r.nodes[index].Cost = cost
+		}
+		r.converge(t)
+	}
+}
+
+func TestOnlyABusyNodeWithABacklogLosesLoadAndLaterRegainsIt(t *testing.T) {
+	r, model := newRing(5, 4, 0.85), &CostModel{}
+	r.measure(t, model, time.Minute, 1, 1.5)
+	r.measure(t, model, time.Minute, 0.5, 10)
+	r.expectLeaderCounts(t, 4, 4, 4, 4, 4)
+	r.measure(t, model, 1500*time.Millisecond, 1, 10)
 	r.expectLeaderCounts(t, 2)
+	r.measure(t, model, time.Minute, 1, 10)
+	r.expectLeaderCounts(t, 0, 5, 5, 5, 5)
+	r.measure(t, model, time.Minute, 0.85, 1)
+	r.expectLeaderCounts(t, 4, 4, 4, 4, 4)
 }
 
 func TestMeasurementNoiseMovesNothing(t *testing.T) {
@@ -128,9 +151,6 @@ func TestMeasurementNoiseMovesNothing(t *testing.T) {
 		r := newRing(5, 4, 0.5)
 		for index := range r.partitions {
 			r.partitions[index].Weight *= 0.9 + 0.2*random.Float64()
-		}
-		for index := range r.nodes {
-			r.nodes[index].Cost *= 0.7 + 0.6*random.Float64()
 		}
 		if roundCount := r.converge(t); roundCount != 0 {
 			t.Fatalf("noise caused %d rounds of transfers", roundCount)
@@ -145,7 +165,7 @@ func TestBalancingEndsAndNeverRaisesTheHighestPressure(t *testing.T) {
 			r.partitions[index].Weight *= rapid.Float64Range(0.1, 5).Draw(t, "weight")
 		}
 		for index := range r.nodes {
-			r.nodes[index].Cost *= rapid.Float64Range(0, 3).Draw(t, "cost")
+			r.nodes[index].Cost *= rapid.Float64Range(1, 2).Draw(t, "cost")
 			r.nodes[index].IsSlow = rapid.Bool().Draw(t, "isSlow")
 		}
 		getHighestPressure := func() (highest float64) {

@@ -1488,8 +1488,10 @@ type ProcessReport struct {
 	HasUnexpectedVersioning bool `protobuf:"varint,4,opt,name=has_unexpected_versioning,json=hasUnexpectedVersioning,proto3" json:"has_unexpected_versioning,omitempty"`
 	// Absent unless the node has answered commits in the last seconds.
 	CommitLatency *qcommitv1.LatencyQuantiles `protobuf:"bytes,5,opt,name=commit_latency,json=commitLatency,proto3" json:"commit_latency,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The mean duration of the last second's commits, with their wait for admission. 0 if there were none.
+	MeanCommitSeconds float64 `protobuf:"fixed64,6,opt,name=mean_commit_seconds,json=meanCommitSeconds,proto3" json:"mean_commit_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ProcessReport) Reset() {
@@ -1555,6 +1557,13 @@ func (x *ProcessReport) GetCommitLatency() *qcommitv1.LatencyQuantiles {
 		return x.CommitLatency
 	}
 	return nil
+}
+
+func (x *ProcessReport) GetMeanCommitSeconds() float64 {
+	if x != nil {
+		return x.MeanCommitSeconds
+	}
+	return 0
 }
 
 type LeaderHint struct {
@@ -2583,14 +2592,15 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x19max_bucket_format_version\x18P \x01(\rR\x16maxBucketFormatVersion\x12\x18\n" +
 	"\aversion\x18Z \x01(\tR\aversion\x12(\n" +
 	"\x10store_read_error\x18[ \x01(\tR\x0estoreReadError\x129\n" +
-	"\aprocess\x18\\ \x01(\v2\x1f.qcommit.internal.ProcessReportR\aprocess\"\x88\x02\n" +
+	"\aprocess\x18\\ \x01(\v2\x1f.qcommit.internal.ProcessReportR\aprocess\"\xb8\x02\n" +
 	"\rProcessReport\x12(\n" +
 	"\x10token_set_digest\x18\x01 \x01(\x06R\x0etokenSetDigest\x12\x1f\n" +
 	"\vtoken_count\x18\x02 \x01(\rR\n" +
 	"tokenCount\x12+\n" +
 	"\x11credentials_error\x18\x03 \x01(\tR\x10credentialsError\x12:\n" +
 	"\x19has_unexpected_versioning\x18\x04 \x01(\bR\x17hasUnexpectedVersioning\x12C\n" +
-	"\x0ecommit_latency\x18\x05 \x01(\v2\x1c.qcommit.v1.LatencyQuantilesR\rcommitLatency\"D\n" +
+	"\x0ecommit_latency\x18\x05 \x01(\v2\x1c.qcommit.v1.LatencyQuantilesR\rcommitLatency\x12.\n" +
+	"\x13mean_commit_seconds\x18\x06 \x01(\x01R\x11meanCommitSeconds\"D\n" +
 	"\n" +
 	"LeaderHint\x12\x1d\n" +
 	"\n" +

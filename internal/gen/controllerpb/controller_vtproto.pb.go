@@ -456,6 +456,7 @@ func (m *ProcessReport) CloneVT() *ProcessReport {
 	r.TokenCount = m.TokenCount
 	r.CredentialsError = m.CredentialsError
 	r.HasUnexpectedVersioning = m.HasUnexpectedVersioning
+	r.MeanCommitSeconds = m.MeanCommitSeconds
 	if rhs := m.CommitLatency; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *qcommitv1.LatencyQuantiles
@@ -2233,6 +2234,12 @@ func (m *ProcessReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MeanCommitSeconds != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.MeanCommitSeconds))))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.CommitLatency != nil {
 		if vtmsg, ok := interface{}(m.CommitLatency).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -3877,6 +3884,9 @@ func (m *ProcessReport) SizeVT() (n int) {
 			l = proto.Size(m.CommitLatency)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MeanCommitSeconds != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7690,6 +7700,17 @@ func (m *ProcessReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeanCommitSeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.MeanCommitSeconds = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13006,6 +13027,17 @@ func (m *ProcessReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeanCommitSeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.MeanCommitSeconds = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/controller"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/server"
@@ -28,6 +29,7 @@ func (r *processReporter) describeProcess() *controllerpb.ProcessReport {
 	}
 	if meter := r.latencyMeter.Load(); meter != nil {
 		report.CommitLatency = meter.MeasureLatency(time.Now())
+		report.MeanCommitSeconds = meter.MeasureMeanSeconds(time.Now(), controller.MinSampleTime)
 	}
 	return report
 }
