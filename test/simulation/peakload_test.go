@@ -56,6 +56,11 @@ func (f fleetFigures) countFailures() int {
 	return f.outcomeCounts[callRefused] + f.outcomeCounts[callTimedOut]
 }
 
+// getHighestLoad returns the share of the busiest machine, in units of an equal share.
+func (f fleetFigures) getHighestLoad() float64 {
+	return float64(slices.Max(f.servedCounts)*len(f.servedCounts)) / float64(f.outcomeCounts[callAcknowledged])
+}
+
 func (f *fleet) describeSeconds() string {
 	var description strings.Builder
 	for start := f.startTime; start < f.calls[len(f.calls)-1].startTime; start += time.Second {
@@ -131,12 +136,22 @@ func requireNoFailure(f *fleet, _, _ time.Duration) {
 	}
 }
 
+func requireSpreadLoad(f *fleet, start, end time.Duration) {
+	requireNoFailure(f, start, end)
+	// Four survivors have at least 1.25. The rest allows for the unequal number of sessions in the partitions.
+	const maxLoad = 1.4
+	if figures := f.computeFigures(start+2*time.Second, end); figures.getHighestLoad() > maxLoad {
+		f.fail("from 2 s after the fault, the nodes served %v; expected at most %v times an equal share",
+			figures.servedCounts, maxLoad)
+	}
+}
+
 func TestKillAtPeakLoadFailsNoCommit(t *testing.T) {
 	runAtPeakLoad(t, func(f *fleet) {
 		restart := drawElement(f.random, f.machines...).holdDown(false)
 		f.sleep(faultDuration)
 		restart()
-	}, requireNoFailure)
+	}, requireSpreadLoad)
 }
 
 // forbidRepeatedAppends fails if one frame carries the same entries many times. Delayed appends of a few ticks can
@@ -164,6 +179,15 @@ func TestPauseAtPeakLoadFailsNoCommit(t *testing.T) {
 		process.Pause()
 		f.sleep(faultDuration)
 		process.Resume()
+	}, requireSpreadLoad)
+}
+
+func TestSlowCPUAtPeakLoadFailsNoCommit(t *testing.T) {
+	runAtPeakLoad(t, func(f *fleet) {
+		target := drawElement(f.random, f.machines...)
+		target.cpu.costFactor *= 2
+		f.sleep(faultDuration)
+		target.cpu.costFactor /= 2
 	}, requireNoFailure)
 }
 
@@ -173,4 +197,19 @@ func TestBurstAtPeakLoadFailsNoCommit(t *testing.T) {
 		f.sleep(time.Second)
 		f.rate = fleetRate
 	}, requireNoFailure)
+}
+
+func TestOverloadAtPeakLoadKeepsGoodput(t *testing.T) {
+	runAtPeakLoad(t, func(f *fleet) {
+		f.rate = 3 * fleetRate
+		f.sleep(6 * time.Second)
+		f.rate = fleetRate
+	}, func(f *fleet, _, end time.Duration) {
+		// The calls of the last fleetTimeout are left out, because they are served after the overload.
+		counts := f.computeFigures(end-fleetTimeout-time.Second, end-fleetTimeout).outcomeCounts
+		if counts[callAcknowledged] < fleetRate || counts[callRefused] == 0 || counts[callTimedOut] > 0 {
+			f.fail("in one second, %d calls were acknowledged, %d refused and %d timed out; expected %d, some and none",
+				counts[callAcknowledged], counts[callRefused], counts[callTimedOut], fleetRate)
+		}
+	})
 }
