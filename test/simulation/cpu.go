@@ -3,6 +3,7 @@ package simulation
 import (
 	"time"
 
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/platform/simsched"
 )
 
@@ -34,4 +35,21 @@ func newCPUMeter(process *simsched.Process) func() float64 {
 		lastTime, lastCPUTime = process.Elapsed(), process.GetCPUTime()
 		return float64(used) / float64(max(elapsed, 1))
 	}
+}
+
+// commitDurations sums the commits that a node has answered since its last report.
+type commitDurations struct {
+	total time.Duration
+	count int
+}
+
+func (c *commitDurations) addCommit(duration time.Duration) {
+	c.total += duration
+	c.count++
+}
+
+func (c *commitDurations) describeProcess() *controllerpb.ProcessReport {
+	report := &controllerpb.ProcessReport{MeanCommitSeconds: c.total.Seconds() / float64(max(1, c.count))}
+	*c = commitDurations{}
+	return report
 }

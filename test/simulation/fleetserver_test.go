@@ -124,6 +124,7 @@ func (s *fleetServer) dispatchWaiters() {
 // Deliver implements backend.Sink.
 func (a *fleetAttempt) Deliver(batch *pb.ResponseBatch) {
 	a.server.queue.Release(a.grant)
+	a.server.machine.commitDurations.addCommit(a.server.fleet.scheduler.Elapsed() - a.sendTime)
 	a.server.sendResponse(a, batch.Responses[0].Error)
 	a.server.dispatchWaiters()
 }

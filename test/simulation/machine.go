@@ -20,9 +20,10 @@ type machine struct {
 	disk     *memdisk.Disk
 	recorder *syncRecorder
 	// firstBackup is the disk before the cluster was initialized, or nil.
-	firstBackup *memdisk.Disk
-	clockOffset time.Duration
-	cpu         cpuModel
+	firstBackup     *memdisk.Disk
+	clockOffset     time.Duration
+	cpu             cpuModel
+	commitDurations commitDurations
 	// readLatency is the mean duration of a disk read.
 	readLatency time.Duration
 	// isLogSyncStalled blocks the syncs of the WAL, but no other disk operation.
@@ -92,6 +93,7 @@ func (m *machine) startProcess() {
 		Store: &storeClient{w.store, m.process, m.address}, Logger: w.newLogger(m.address),
 		Address: m.address, HTTPAddress: m.address + "1", Settings: w.settings.Settings,
 		RefusesConnection: m.isConnectionRefused, GenerateKey: w.generateKey, MeasureCPU: newCPUMeter(m.process),
+		DescribeProcess: m.commitDurations.describeProcess,
 	}
 	if m.copiedStore != nil {
 		config.Store, config.StoreLocation = &storeClient{m.copiedStore, m.process, m.address}, "copy"

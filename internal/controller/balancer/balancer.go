@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	// BusyUtilization is the utilization above which a node has no room. A slow node has at least this pressure,
-	// so the others take its leaderships only while they have room.
+	// BusyUtilization is the utilization above which a node has no room.
 	BusyUtilization = 0.75
+	// A slow node has at least slowPressure, so the others take its leaderships only while they stay below that.
+	// Above it, their additional load costs more latency than a slow leader usually does.
+	slowPressure = 0.6
 	// leaderCost is what leading adds to the cost of a replica, in units of that cost.
 	leaderCost = 3
 	// minGain is the hysteresis, as a fraction of the pressure of a chain's first node.
@@ -112,7 +114,7 @@ func (p *planner) getPressure(index int, addedWeight float64) float64 {
 	node := p.nodes[index]
 	pressure := node.Cost * (p.loads[index] + leaderCost*addedWeight)
 	if node.IsSlow {
-		pressure = max(pressure, BusyUtilization)
+		pressure = max(pressure, slowPressure)
 	}
 	return pressure
 }

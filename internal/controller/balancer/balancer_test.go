@@ -96,7 +96,7 @@ func TestLostLoadSpreadsOverFourSurvivorsAndReturnsHome(t *testing.T) {
 }
 
 func TestSlowNodeLosesOnlyWhatOthersHaveRoomFor(t *testing.T) {
-	for utilization, expectedCount := range map[float64]int{0: 0, 0.3: 0, 0.6: 0, 0.7: 4, 0.9: 4} {
+	for utilization, expectedCount := range map[float64]int{0: 0, 0.3: 0, 0.5: 0, 0.6: 4, 0.9: 4} {
 		r := newRing(5, 4, utilization)
 		r.nodes[0].IsSlow = true
 		r.converge(t)
@@ -105,7 +105,7 @@ func TestSlowNodeLosesOnlyWhatOthersHaveRoomFor(t *testing.T) {
 }
 
 func TestSlowNodeLeadsAgainWhenOthersLackRoom(t *testing.T) {
-	r := newRing(5, 4, 0.62)
+	r := newRing(5, 4, 0.5)
 	r.nodes[1].IsSlow = true
 	r.converge(t)
 	r.expectLeaderCounts(t, 5, 0)

@@ -28,11 +28,12 @@ func (d *Draft) SetTargetLeader(group *Group, nodeID uint64) {
 func (m *Map) GetSuccessions() map[uint64][]uint64 {
 	type inheritance struct{ leaderID, successorID uint64 }
 	inheritedWidths, ledWidths := map[inheritance]float64{}, map[uint64]float64{}
-	for _, group := range m.Groups {
+	for _, group := range m.GetPartitions() {
 		ledWidths[group.TargetLeaderId] += GetWidth(group)
 	}
 	for _, node := range m.Nodes {
-		if node.SlowReason != "" || node.State != controllerpb.NodeState_ACTIVE {
+		isEvacuated := node.SlowReason != "" && ledWidths[node.Id] == 0
+		if isEvacuated || node.State != controllerpb.NodeState_ACTIVE {
 			ledWidths[node.Id]++ // More than any other node, so it comes last.
 		}
 	}
