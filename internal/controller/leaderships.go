@@ -35,9 +35,10 @@ func (l *leader) balanceLeaderships(draft *clustermap.Draft, now, elapsed time.D
 			CommitSeconds: report.GetProcess().GetMeanCommitSeconds(),
 		}
 	}
-	for index, cost := range l.leaderships.costs.UpdateCosts(measurements, elapsed) {
-		nodes[index].Cost = cost
+	for _, partition := range partitions {
+		measurements[partition.Leader].LeaderCount++
 	}
+	l.leaderships.costs.UpdateNodes(nodes, measurements, elapsed)
 	for _, transfer := range balancer.PlanTransfers(nodes, partitions) {
 		group := draft.Groups[transfer.Partition]
 		draft.SetTargetLeader(group, draft.Nodes[transfer.Receiver].Id)

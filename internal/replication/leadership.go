@@ -119,7 +119,18 @@ func (g *Group) BroadcastCommitIndex() {
 }
 
 // SetTarget sets the placement to which this replica moves the group whenever it leads.
-func (g *Group) SetTarget(target Target) { g.target = target }
+func (g *Group) SetTarget(target Target) {
+	isLeaderChanged := target.LeaderNodeID != g.target.LeaderNodeID
+	g.target = target
+	if isLeaderChanged && g.mayReconfigure() {
+		g.tryTransferLeadership()
+	}
+}
+
+// mayReconfigure reports whether this replica leads, knows which followers are current, and is changing nothing.
+func (g *Group) mayReconfigure() bool {
+	return g.leadership.tickCount > lagTicks && g.CanPropose() && !g.HasPendingMembership()
+}
 
 func (g *Group) recordFollowerReport(p *peer, report *rpb.ReplicaReport) {
 	member := findMemberByNode(g.membership, p.nodeID)
@@ -133,6 +144,9 @@ func (g *Group) recordFollowerReport(p *peer, report *rpb.ReplicaReport) {
 		f.missingSince = 0
 		if report.IsReady {
 			f.readyAt = g.host.now
+		}
+		if report.IsReady && p.nodeID == g.target.LeaderNodeID && g.couldLead(member) && g.mayReconfigure() {
+			g.tryTransferLeadership()
 		}
 	} else if f.missingSince == 0 {
 		f.missingSince = g.host.now
@@ -165,7 +179,7 @@ func (g *Group) tickLeadership() {
 	copy(l.commitHistory[:], l.commitHistory[1:])
 	l.commitHistory[lagTicks-1] = g.appliedIndex
 	l.tickCount++
-	if l.tickCount > lagTicks && g.CanPropose() && !g.HasPendingMembership() && !g.tryTransferLeadership() {
+	if g.mayReconfigure() && !g.tryTransferLeadership() {
 		g.reconcileMembership()
 	}
 }
@@ -244,6 +258,7 @@ func (g *Group) tryTransferLeadership() bool {
 			g.leadership.transferRetryTime = h.now + transferRetryDelay
 			g.leadership.getFollower(member.ReplicaId).needsAppend = true
 			g.node.TransferLeader(member.ReplicaId)
+			g.Wake()
 			return true
 		}
 	}

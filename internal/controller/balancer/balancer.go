@@ -33,6 +33,8 @@ type Node struct {
 	IsSlow bool
 	// IsTransferring reports that the node gives or receives a leadership. It takes part in one step at a time.
 	IsTransferring bool
+	// HasBacklog reports that commits wait for the node. It then receives no leadership.
+	HasBacklog bool
 	// Cost is the utilization per unit of load. It is positive; see CostModel.
 	Cost float64
 }
@@ -153,7 +155,7 @@ func (s *chainSearch) extendChain(prefix chain, source int, receivedWeight float
 			continue
 		}
 		for _, receiver := range partition.Receivers {
-			if !s.nodes[receiver].IsLive || s.nodes[receiver].IsTransferring {
+			if !s.nodes[receiver].IsLive || s.nodes[receiver].IsTransferring || s.nodes[receiver].HasBacklog {
 				continue
 			}
 			next := chain{

@@ -12,14 +12,19 @@ const (
 	costTimeConstant = 4 * time.Second
 	// A busy node has a backlog if its commits take backlogFactor times as long as the median node's.
 	backlogFactor = 2
-	// During a backlog, a node's cost rises to twice the common one in surchargeRiseTime. It then leads next to
-	// nothing, and so burdens the others no more than a lost node. Afterwards the cost returns in surchargeFallTime.
-	surchargeRiseTime, surchargeFallTime = 4 * time.Second, time.Minute
+	// A node's cost is one to two times the common one. At the upper bound it leads next to nothing, and so
+	// burdens the others no more than a lost node. The cost crosses that range in adjustmentTime: upward during a
+	// backlog, or sooner during a long one, and downward while the node is faster than the median. Otherwise it
+	// falls in forgettingTime.
+	adjustmentTime, forgettingTime = 3 * time.Second, time.Minute
+	// settlingTime after a node has gained a leadership, its backlog may still be that of the election.
+	settlingTime = 2500 * time.Millisecond
 )
 
 // Measurement describes a node's last second. A value of 0 is unknown.
 type Measurement struct {
 	NodeID                           uint64
+	LeaderCount                      int
 	Load, Utilization, CommitSeconds float64
 }
 
@@ -31,12 +36,41 @@ type Measurement struct {
 type CostModel struct {
 	// These are exponential moving averages of the cluster's sums. Their ratio has no initial bias.
 	utilization, load float64
-	// surcharges holds, by node ID, the fraction by which a cost exceeds the common one.
-	surcharges map[uint64]float64
+	nodes             map[uint64]nodeCost
 }
 
-// UpdateCosts adds measurements as a sample of length elapsed, and returns the cost of each of their nodes.
-func (c *CostModel) UpdateCosts(measurements []Measurement, elapsed time.Duration) []float64 {
+type nodeCost struct {
+	// surcharge is the fraction by which the node's cost exceeds the common one.
+	surcharge     float64
+	hasBacklog    bool
+	leaderCount   int
+	timeSinceGain time.Duration
+}
+
+func (n nodeCost) addMeasurement(measured Measurement, medianSeconds float64, elapsed time.Duration) nodeCost {
+	n.timeSinceGain += elapsed
+	if measured.LeaderCount > n.leaderCount {
+		n.timeSinceGain = 0
+	}
+	n.leaderCount = measured.LeaderCount
+	isBusy, step := measured.Utilization > BusyUtilization, elapsed.Seconds()/adjustmentTime.Seconds()
+	n.hasBacklog = isBusy && measured.CommitSeconds > backlogFactor*medianSeconds
+	switch {
+	case n.hasBacklog:
+		if n.timeSinceGain >= settlingTime {
+			n.surcharge += step * math.Log2(measured.CommitSeconds/medianSeconds)
+		}
+	case measured.CommitSeconds <= medianSeconds && (measured.CommitSeconds > 0 || !isBusy):
+		n.surcharge -= step
+	default:
+		n.surcharge -= elapsed.Seconds() / forgettingTime.Seconds()
+	}
+	n.surcharge = min(max(n.surcharge, 0), 1)
+	return n
+}
+
+// UpdateNodes adds one measurement per node as a sample of length elapsed, and sets each Cost and HasBacklog.
+func (c *CostModel) UpdateNodes(nodes []Node, measurements []Measurement, elapsed time.Duration) {
 	decay := math.Exp(-elapsed.Seconds() / costTimeConstant.Seconds())
 	c.utilization *= decay
 	c.load *= decay
@@ -50,25 +84,19 @@ func (c *CostModel) UpdateCosts(measurements []Measurement, elapsed time.Duratio
 			latencies = append(latencies, measured.CommitSeconds)
 		}
 	}
-	commonCost, backlogSeconds := minCost, math.Inf(1)
+	commonCost, medianSeconds := minCost, 0.0
 	if c.load > 0 {
 		commonCost = max(minCost, c.utilization/c.load)
 	}
 	if len(latencies) > 0 {
 		slices.Sort(latencies)
-		backlogSeconds = backlogFactor * latencies[(len(latencies)-1)/2]
+		medianSeconds = latencies[(len(latencies)-1)/2]
 	}
-	costs, surcharges := make([]float64, len(measurements)), map[uint64]float64{}
+	costs := make(map[uint64]nodeCost, len(measurements))
 	for index, measured := range measurements {
-		change := -elapsed.Seconds() / surchargeFallTime.Seconds()
-		if measured.Utilization > BusyUtilization && measured.CommitSeconds > backlogSeconds {
-			change = elapsed.Seconds() / surchargeRiseTime.Seconds()
-		}
-		if surcharge := min(1, c.surcharges[measured.NodeID]+change); surcharge > 0 {
-			surcharges[measured.NodeID] = surcharge
-		}
-		costs[index] = commonCost * (1 + surcharges[measured.NodeID])
+		cost := c.nodes[measured.NodeID].addMeasurement(measured, medianSeconds, elapsed)
+		nodes[index].Cost, nodes[index].HasBacklog = commonCost*(1+cost.surcharge), cost.hasBacklog
+		costs[measured.NodeID] = cost
 	}
-	c.surcharges = surcharges
-	return costs
+	c.nodes = costs
 }
