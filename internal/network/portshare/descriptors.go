@@ -13,6 +13,8 @@ const (
 	maxSilentCount = 4096
 	// minSilentTime is the least time that a connection gets for its first byte.
 	minSilentTime = 50 * time.Millisecond
+	// initialTableLength is the number of descriptors for which GrowDescriptorTable takes 8 bytes of kernel memory.
+	initialTableLength = 32768
 )
 
 // GetClientConnectionLimit returns the share of the process's file descriptors for client connections.
@@ -25,6 +27,17 @@ func GetClientConnectionLimit() int {
 
 // GetDuplicateLimit returns the share for second descriptors of connections that wait for a transfer.
 func GetDuplicateLimit() int { return getDescriptorLimit() / 32 }
+
+// GrowDescriptorTable enlarges the process's descriptor table in advance. Linux doubles the table on demand, and
+// each time blocks every thread that needs a descriptor for an RCU grace period, which is tens of milliseconds on
+// a busy machine. A burst of connections would wait for several doublings, and so would the opening of a file.
+func GrowDescriptorTable() {
+	// The table never shrinks. After a failure it still grows on demand.
+	lastDescriptor := min(initialTableLength, getDescriptorLimit()) - 1
+	if duplicate, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, lastDescriptor); err == nil {
+		unix.Close(duplicate)
+	}
+}
 
 func getDescriptorLimit() int {
 	var limit unix.Rlimit

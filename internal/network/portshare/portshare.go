@@ -48,6 +48,7 @@ func (l *Listener) Run(ctx context.Context, firstByte byte, divert func(net.Conn
 	defer cancel()
 	context.AfterFunc(ctx, func() { l.source.Close() })
 	defer l.source.Close()
+	tasks.Go(GrowDescriptorTable)
 	for {
 		socket, err := l.source.Accept()
 		switch {
