@@ -132,6 +132,7 @@ func TestSecuredClusterFromDocumentation(t *testing.T) {
 
 	checkForeignNodesAreRefused(t, s)
 	checkMonitoring(t, s)
+	checkBackupUnits(t, s)
 	s.expectSuccess(`! grep -e hello -e qct_ node-*.log`, "")
 }
 

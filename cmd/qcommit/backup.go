@@ -142,7 +142,7 @@ interrupted backup. Run "qcommit flush" first to include the newest commits.`,
 	command.Flags().BoolVar(&options.IsSourceConfirmed, "confirm-source", false,
 		"state that --store is still in use, although a cluster was restored from these backups")
 	command.AddCommand(newBackupListCommand(), newBackupPruneCommand(), newBackupDeleteCommand())
-	command.AddCommand(newBackupRestoreCommand(), newBackupRestoreSessionsCommand())
+	command.AddCommand(newBackupRestoreCommand(), newBackupRestoreSessionsCommand(), newBackupMonitorCommand())
 	return command
 }
 
