@@ -14,8 +14,13 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// maxSkippedCount bounds the deleted sessions that one list passes in the memtables, and again in the index files.
-const maxSkippedCount = 8192
+// The partitions together pass pageSkipCount deleted sessions for one page, in the memtables and again in the index
+// files. Each gets the share of its hashes, so the cost of a page does not grow with their number, but at least
+// minSkipCount, which takes less time than the request itself.
+const (
+	pageSkipCount = 32768
+	minSkipCount  = 128
+)
 
 // listView is a snapshot of all session heads of a partition.
 type listView struct {
@@ -63,7 +68,8 @@ func (p *partition) acquireListView() (listView, error) {
 }
 
 func (v *listView) listSessions(request *pb.ListPartitionRequest) (*pb.ListPartitionResponse, error) {
-	scan := newListScan(request, v.lastHash, maxSkippedCount)
+	share := float64(v.lastHash-request.FirstHash) / math.MaxUint64
+	scan := newListScan(request, v.lastHash, max(minSkipCount, int(share*pageSkipCount)))
 	scan.addMemtables(v.memtables)
 	err := scan.addSource(true, func(visit headVisitor) error {
 		return v.tree.ScanHeads(request.Prefix, request.AfterSessionId, visit)

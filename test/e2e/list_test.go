@@ -7,19 +7,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/api/backend"
 )
 
 func TestListPageEndsAfterManyDeletedSessions(t *testing.T) {
 	f := startFixture(t)
 	var writes errgroup.Group
 	writes.SetLimit(1024)
-	// About 10,000 of these are in the first sixteenth of the hashes, and so in one partition.
-	for index := range 160_000 {
+	for index := range 40_000 {
 		id := fmt.Sprint("b/", index)
-		if backend.HashSessionID(id)>>60 != 0 {
-			continue
-		}
 		writes.Go(func() error {
 			if _, err := f.client.Commit(f.ctx, &client.CommitRequest{SessionId: id}); err != nil {
 				return err

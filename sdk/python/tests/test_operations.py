@@ -7,7 +7,6 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 import qcommit
-from qcommit._call import hash_session_id
 from qcommit._payload import compress_messages
 
 
@@ -171,8 +170,7 @@ async def test_list(client, session_id):
 
 
 async def test_list_page_ends_after_many_deleted_sessions(client, session_id):
-    candidates = (f"{session_id}/b/{index}" for index in range(640_000))
-    deleted_ids = [candidate for candidate in candidates if hash_session_id(candidate) >> 58 == 0]
+    deleted_ids = [f"{session_id}/b/{index}" for index in range(40_000)]
     await asyncio.gather(*map(client.commit, [f"{session_id}/a", f"{session_id}/c", *deleted_ids]))
     await asyncio.gather(*map(client.delete, deleted_ids))
     page = await client.list(session_id)

@@ -1,7 +1,6 @@
 import { execFileSync } from "node:child_process";
 import { setImmediate } from "node:timers/promises";
 import { expect, test } from "vitest";
-import createHasher from "xxhash-wasm";
 import * as qcommit from "../src/index.js";
 import { binaryPath, decodeMessages, useCluster } from "./cluster.js";
 
@@ -167,9 +166,7 @@ test("routes, lists and flushes with a partition map that splits have made stale
 
 test("ends a page after many deleted sessions", async () => {
   const { client } = cluster;
-  const hasher = await createHasher();
-  const candidates = Array.from({ length: 640_000 }, (_, index) => `deleted/b/${index}`);
-  const deletedIds = candidates.filter((sessionId) => hasher.h64(sessionId) >> 58n === 0n);
+  const deletedIds = Array.from({ length: 40_000 }, (_, index) => `deleted/b/${index}`);
   await Promise.all(["deleted/a", "deleted/c", ...deletedIds].map((sessionId) => client.commit(sessionId, [])));
   await Promise.all(deletedIds.map((sessionId) => client.delete(sessionId)));
   const { sessions, cursor } = await client.list({ prefix: "deleted/" });
