@@ -1,5 +1,5 @@
 # Prometheus alert rules for nodes scraped as job "qcommit". docs/runbook.md has the procedures.
-# The thresholds assume the default --flush-interval, --buffer-limit and erase deadline.
+# The thresholds assume the default --flush-interval and erase deadline.
 groups:
   - name: qcommit
     # A store outage can fill the buffers within a minute, which is the default interval.
@@ -73,11 +73,11 @@ groups:
           summary: "{{ $labels.instance }} has a commit unflushed for {{ $value | humanizeDuration }}."
           action: "See Store outage in the runbook."
       - alert: QcommitBufferFilling
-        # Commits are throttled from 0.5. The age excludes the normal growth between two flushes.
+        # With a slow store, commits are throttled from 0.5.
         expr: >
-          qcommit_buffer_fill_ratio > 0.4 or (qcommit_buffer_fill_ratio
-            and predict_linear(qcommit_buffer_fill_ratio[45s], 300) > 0.5
-            and qcommit_oldest_unflushed_seconds > 20)
+          qcommit_buffer_fill_ratio > 0.4
+            or (qcommit_buffer_fill_ratio and qcommit_buffer_time_until_full_seconds < 3600
+              and qcommit_oldest_unflushed_seconds > 20)
         for: 5s
         labels: {severity: warning}
         annotations:
@@ -179,6 +179,13 @@ groups:
         annotations:
           summary: "The session index of {{ $labels.instance }} will fill its disk within 14 days."
           action: "Enlarge the disks, add nodes, or set a retention."
+      - alert: QcommitIndexLarge
+        expr: qcommit_index_fill_ratio > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The index of {{ $labels.instance }} uses {{ $value | humanizePercentage }} of its share of the disk."
+          action: "See Full index in the runbook."
       - alert: QcommitDiskLow
         expr: qcommit_disk_available_bytes + qcommit_buffered_bytes < 4 * 2^30 + qcommit_index_bytes
         for: 5m

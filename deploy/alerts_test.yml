@@ -7,6 +7,7 @@ tests:
     input_series:
       - {series: 'qcommit_store_is_failing{job="qcommit", instance="a", operation="put"}', values: 0x13 1x10}
       - {series: 'qcommit_buffer_fill_ratio{job="qcommit", instance="a"}', values: 0.02x11 0.02+0.04x12}
+      - {series: 'qcommit_buffer_time_until_full_seconds{job="qcommit", instance="a"}', values: _x15 100-5x9}
       - {series: 'qcommit_oldest_unflushed_seconds{job="qcommit", instance="a"}', values: 2x11 2+5x12}
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing", alertname=~"QcommitStoreDown|QcommitBufferFilling"})

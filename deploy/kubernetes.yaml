@@ -124,4 +124,4 @@ spec:
       spec:
         accessModes: [ReadWriteOnce]
         resources:
-          requests: {storage: 50Gi}
+          requests: {storage: 1Ti}

@@ -3,9 +3,11 @@
 import contextlib
 import json
 import os
+import re
 import subprocess
 import tempfile
 import time
+import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -25,8 +27,8 @@ class Cluster:
         self.store_endpoint = description["store"]["endpoint"]
         self.client_flags = ["--endpoints", ",".join(node["grpc_address"] for node in self.nodes)]
 
-    def start_bench(self, flags: str, cpus: str = CLIENT_CPUS) -> subprocess.Popen[bytes]:
-        command = [QCOMMIT, "bench", "--json", "--verify-share", "0.01", *self.client_flags, *flags.split()]
+    def start_bench(self, flags: str, cpus: str = CLIENT_CPUS, verify_share: float = 0.01) -> subprocess.Popen[bytes]:
+        command = [QCOMMIT, "bench", "--json", f"--verify-share={verify_share}", *self.client_flags, *flags.split()]
         return subprocess.Popen(["taskset", "-c", cpus, *command], stdout=subprocess.PIPE)
 
     def get_peak_memory_mib(self) -> int:
@@ -38,6 +40,16 @@ class Cluster:
         lines = (self.directory / "node-0.log").read_text().splitlines()
         records = [json.loads(line) for line in lines if '"log":"slow"' in line]
         return [(record["queue"] // 10**6, (record["duration"] - record["queue"]) // 10**6) for record in records]
+
+
+def set_store_faults(cluster: Cluster, **faults: int) -> None:
+    url = cluster.store_endpoint + "/_fakestore/faults"
+    urllib.request.urlopen(urllib.request.Request(url, json.dumps(faults).encode(), method="PUT")).close()
+
+
+def read_metric(cluster: Cluster, name: str) -> list[float]:
+    pages = [urllib.request.urlopen(f"http://{node['http_address']}/metrics").read().decode() for node in cluster.nodes]
+    return [float(value) for page in pages for value in re.findall(rf"^{name} (.+)$", page, re.MULTILINE)]
 
 
 def wait_for_report(bench: subprocess.Popen[bytes]) -> Report:

@@ -2,24 +2,10 @@
 """Limits the store's bandwidth, optionally after an outage, and prints the admitted rate of each second."""
 
 import argparse
-import json
-import re
 import statistics
 import time
-import urllib.request
 
-from cluster import Cluster, start_cluster, wait_for_report
-
-
-def set_store_faults(cluster: Cluster, **faults: int) -> None:
-    url = cluster.store_endpoint + "/_fakestore/faults"
-    urllib.request.urlopen(urllib.request.Request(url, json.dumps(faults).encode(), method="PUT")).close()
-
-
-def read_metric(cluster: Cluster, name: str) -> list[float]:
-    pages = [urllib.request.urlopen(f"http://{node['http_address']}/metrics").read().decode() for node in cluster.nodes]
-    return [float(value) for page in pages for value in re.findall(rf"^{name} (.+)$", page, re.MULTILINE)]
-
+from cluster import read_metric, set_store_faults, start_cluster, wait_for_report
 
 parser = argparse.ArgumentParser(description=__doc__, epilog="Other flags go to qcommit bench.")
 parser.add_argument("--rate", type=int, default=30000)

@@ -52,7 +52,8 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&options.HTTPListenAddress, "http-listen", "127.0.0.1:7401", "`address` for the HTTP API, metrics and the status page")
 	flags.StringVar(&options.AdvertiseAddress, "advertise", "", "`address` at which others reach --listen (default: --listen)")
 	flags.StringVar(&options.Zone, "zone", "", "failure domain; a partition's replicas are spread over zones")
-	flags.Var((*byteSize)(&options.BufferLimit), "buffer-limit", "unflushed bytes on this node at which commits are refused")
+	flags.Var((*byteSize)(&options.BufferLimit), "buffer-limit",
+		"unflushed bytes on this node at which commits are refused; with 0, only the disk limits them")
 	flags.Var((*byteSize)(&options.MemoryCacheSize), "memory-cache", "memory for cached log entries, commits and index pages")
 	flags.Var((*byteSize)(&options.DiskCacheSize), "disk-cache", "disk space for cached commits")
 	flags.DurationVar(&options.FlushInterval, "flush-interval", options.FlushInterval, "age of the oldest commit at which a partition flushes")

@@ -14,13 +14,18 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
+const (
+	bufferLimitName  = "buffer-limit"
+	bufferLimitUsage = "unflushed bytes on a node at which commits are refused; with 0, each node's flag applies"
+)
+
 func init() { commandConstructors = append(commandConstructors, newSettingsCommand) }
 
 func newSettingsCommand() *cobra.Command {
 	var flags clientFlags
 	command := &cobra.Command{
 		Use:   "settings",
-		Short: "Show or change the cluster's retention, erase deadline and deduplication window",
+		Short: "Show or change the cluster's retention, erase deadline, deduplication window and buffer limit",
 		Args:  withUsageHint(cobra.NoArgs),
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings, err := fetchSettings(command.Context(), &flags.connectionFlags)
@@ -35,6 +40,7 @@ func newSettingsCommand() *cobra.Command {
 					value := clustersettings.FormatDuration(*definition.GetField(&values))
 					fmt.Fprintf(table, "%s\t%s\t%s\n", definition.Name, value, definition.Description)
 				}
+				fmt.Fprintf(table, "%s\t%v\t%s\n", bufferLimitName, new(byteSize(settings.BufferLimitBytes)), bufferLimitUsage)
 				table.Flush()
 			})
 		},
@@ -71,6 +77,9 @@ func formatSettings(settings *pb.ClusterSettings) string {
 		} else {
 			parts = append(parts, definition.Name+" "+clustersettings.FormatDuration(value))
 		}
+	}
+	if limit := byteSize(settings.BufferLimitBytes); limit != 0 {
+		parts = append(parts, bufferLimitName+" "+limit.String())
 	}
 	return strings.Join(parts, ", ")
 }

@@ -39,6 +39,7 @@ func newSettingsSetCommand() *cobra.Command {
 	}
 	flags.register(command)
 	registerSettingFlags(command.Flags(), &flags.values, "")
+	command.Flags().Var((*byteSize)(&flags.values.BufferLimitOverride), bufferLimitName, bufferLimitUsage)
 	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "print the effect and change nothing")
 	command.Flags().Bool("yes", false, "confirm a new or shorter retention without a prompt")
 	return command
@@ -48,8 +49,11 @@ func newSettingsSetCommand() *cobra.Command {
 // never changes the cluster.
 func (f *settingsSetFlags) readCommandLine(command *cobra.Command, _ []string) (err error) {
 	f.explicitNames = listExplicitSettings(command.Flags())
+	if command.Flags().Changed(bufferLimitName) {
+		f.explicitNames = append(f.explicitNames, bufferLimitName)
+	}
 	if len(f.explicitNames) == 0 {
-		return errors.New("expected --retention, --erase-deadline or --dedup-window on the command line")
+		return errors.New("expected --retention, --erase-deadline, --dedup-window or --buffer-limit on the command line")
 	}
 	f.isConfirmed, err = command.Flags().GetBool("yes")
 	return err
@@ -62,6 +66,9 @@ func (f *settingsSetFlags) applyFlags(current *pb.ClusterSettings) (*pb.ClusterS
 		if slices.Contains(f.explicitNames, definition.Name) {
 			*definition.GetField(&values) = *definition.GetField(&f.values)
 		}
+	}
+	if slices.Contains(f.explicitNames, bufferLimitName) {
+		values.BufferLimitOverride = f.values.BufferLimitOverride
 	}
 	if values == clustersettings.FromProto(current) {
 		return current, nil

@@ -100,6 +100,9 @@ func printSummary(output io.Writer, cluster *pb.ClusterStatus, view statusview.V
 	fmt.Fprintf(output, "Latency     of commits on the slowest node, p50: %s, p99: %s\n", view.CommitP50, view.CommitP99)
 	fmt.Fprintf(output, "CPU         %s\n", view.Capacity)
 	fmt.Fprintf(output, "Backlog     %s, oldest unflushed commit: %s\n", total.Backlog, total.OldestUnflushed)
+	if view.Forecast != "" {
+		fmt.Fprintf(output, "Forecast    %s\n", view.Forecast)
+	}
 	fmt.Fprintf(output, "Stored      %s, oldest pending erasure: %s\n", total.Stored, total.OldestErasure)
 }
 

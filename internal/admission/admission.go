@@ -19,8 +19,8 @@ const (
 	// The rate equals the drain rate at a peak of targetFill, and differs by rateSlope per unit of fill.
 	targetFill = 0.6
 	rateSlope  = 0.35
-	// While nothing drains, commits stop at stalledFill. The rest bridges the first releases afterwards.
-	stalledFill = 0.96
+	// While nothing drains, commits stop at StalledFill. The rest bridges the first releases afterwards.
+	StalledFill = 0.96
 	// Below targetFill the rate applies only after startDelay. Meanwhile the other nodes pass throttleFill
 	// too, which they might not once the fill has stopped rising.
 	startDelay = 3 * time.Second
@@ -31,6 +31,9 @@ const (
 
 	// A smaller fall of the fill may come from a change of the free disk space.
 	minReleaseFill = 0.001
+	// slowestFillSeconds and minReleaseFill refer to at most this many bytes, because neither the rates nor the
+	// releases grow with the disk.
+	maxScaledLimit = 4 << 30
 
 	// burstSeconds covers the pause of an SDK whose retry budget is used up.
 	burstSeconds      = 0.2
@@ -66,13 +69,16 @@ func NewController(limitBytes int64) *Controller {
 	return &Controller{limit: float64(limitBytes)}
 }
 
+// SetLimit changes the limit, which must stay positive.
+func (c *Controller) SetLimit(limitBytes int64) { c.limit = float64(limitBytes) }
+
 // Update reports the buffer's fill, where 1 is the limit, and the cumulative bytes released by the
 // partitions that this node leads. The owner calls it every 100 ms and after each release.
 func (c *Controller) Update(now time.Duration, fill float64, drainedBytes int64) {
 	c.refillTokens(now)
 	releasedBytes := max(0, drainedBytes-c.drainedBytes)
 	c.drainedBytes = drainedBytes
-	if fill < c.reportedFill-minReleaseFill {
+	if (c.reportedFill-fill)*c.limit > minReleaseFill*min(c.limit, maxScaledLimit) {
 		c.drain.addRelease(now)
 	}
 	c.fill, c.reportedFill = fill, fill
@@ -121,7 +127,7 @@ func (c *Controller) getMaxFill(now time.Duration) float64 {
 	if _, isKnown := c.drain.getRate(now); isKnown {
 		return 1
 	}
-	return stalledFill
+	return StalledFill
 }
 
 // Admit charges a commit of size bytes, or returns how long to wait before another attempt.
@@ -185,7 +191,7 @@ func (c *Controller) updateRate(now time.Duration) float64 {
 	if now-c.throttleTime < startDelay && peak < targetFill {
 		return headroomRate
 	}
-	drainRate = max(drainRate, c.limit/slowestFillSeconds)
+	drainRate = max(drainRate, min(c.limit, maxScaledLimit)/slowestFillSeconds)
 	factor := 1 + rateSlope*(targetFill-peak)
 	return min(drainRate*factor, headroomRate)
 }

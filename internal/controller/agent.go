@@ -46,6 +46,7 @@ type Partitions interface {
 	GetReports() []partition.Report
 	RequestSplit(firstHash uint64, depth uint32)
 	GetBufferFill() float64
+	GetDiskStatus() *pb.DiskStatus
 	SuspendWrites(duration time.Duration)
 	HasUnflushedWrites() bool
 	// CompareLogWithBucket runs in any task.

@@ -25,6 +25,7 @@ type localState struct {
 	successions map[uint64][]uint64
 	groups      []*controllerpb.GroupReport
 	bufferFill  float64
+	disk        *pb.DiskStatus
 	latency     *controllerpb.NodeLatency
 	samples     map[uint64]rateSample
 	utilization utilizationSample
@@ -55,6 +56,7 @@ type replicaSnapshot struct {
 func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 	clusterMap, previousMap := a.getMap(), a.local.appliedMap
 	var bufferFill float64
+	var disk *pb.DiskStatus
 	var latencies replication.Latencies
 	var busyTime time.Duration
 	successions := a.local.successions
@@ -69,6 +71,7 @@ func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 			a.applyRecord(clusterMap, group, successions[group.ID()])
 		}
 		bufferFill = a.options.Partitions.GetBufferFill()
+		disk = a.options.Partitions.GetDiskStatus()
 		latencies = a.options.Host.GetLatencies()
 		busyTime = a.options.Host.GetBusyTime()
 		return a.readReplicas()
@@ -77,7 +80,7 @@ func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 		return err
 	}
 	a.logOwnState(previousMap, clusterMap)
-	a.local.appliedMap, a.local.bufferFill = clusterMap, bufferFill
+	a.local.appliedMap, a.local.bufferFill, a.local.disk = clusterMap, bufferFill, disk
 	a.local.successions = successions
 	a.sampleUtilization(busyTime)
 	a.local.latency = encodeLatencies(latencies)

@@ -49,7 +49,7 @@ func (a *Agent) newReportMessage() *message {
 		HintEpoch: a.reporter.hintEpoch, HintVersion: a.reporter.hintVersion, Challenge: a.reporter.challenge,
 		Version: a.options.Version, StoreReadError: a.options.StoreHealth.GetReadError(),
 		SettingFlags: a.options.SettingFlags, Settings: a.options.Settings.GetRecord(), Process: a.describeProcess(),
-		Utilization:            a.local.utilization.value,
+		Utilization: a.local.utilization.value, Disk: a.local.disk,
 		MaxBucketFormatVersion: cmp.Or(a.options.MaxBucketFormatVersion, format.EncryptedVersion),
 	})}}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,8 +58,13 @@ type Settings struct {
 	// ExplicitFlagNames lists the settings in Values that the operator gave.
 	ExplicitFlagNames []string
 
-	// BufferLimit bounds the unflushed bytes of all replicas on the node.
+	// BufferLimit, unless 0, bounds the unflushed bytes of all replicas on the node. So does the disk.
 	BufferLimit int64
+	// ResidentLimit bounds the unflushed bytes whose index is in memory.
+	ResidentLimit int64
+	// SpillDelay is the time after its seal at which the index of an unflushed memtable moves to the disk. Log
+	// entries leave the WAL after twice that time.
+	SpillDelay time.Duration
 	// MemtableSize and FlushInterval are the size and the age at which a partition flushes.
 	MemtableSize    int64
 	FlushInterval   time.Duration
@@ -84,7 +90,7 @@ type Settings struct {
 // GetDefaultSettings returns the settings for production.
 func GetDefaultSettings() Settings {
 	return Settings{
-		BufferLimit: 4 << 30, MemtableSize: 64 << 20, FlushInterval: 10 * time.Second,
+		ResidentLimit: 4 << 30, SpillDelay: 15 * time.Second, MemtableSize: 64 << 20, FlushInterval: 10 * time.Second,
 		Values: clustersettings.GetDefaults(), DeadNodeTimeout: time.Minute,
 		MemoryCacheSize: 448 << 20, DiskCacheSize: 4 << 30, MaxProposalCount: 16, FragmentSize: 128 << 10,
 	}
@@ -96,7 +102,7 @@ func (s Settings) GetObjectCacheSize() int64 { return s.MemoryCacheSize / 7 * 3 
 // Validate checks the settings that the command line exposes, and names their flags.
 func (s Settings) Validate() error {
 	return cmp.Or(
-		checkMinimum("--buffer-limit", s.BufferLimit, 1<<20),
+		checkMinimum("--buffer-limit", cmp.Or(s.BufferLimit, math.MaxInt64), clustersettings.MinBufferLimit),
 		checkMinimum("--memory-cache", s.MemoryCacheSize, 16<<20),
 		checkMinimum("--disk-cache", s.DiskCacheSize, 0),
 		checkMinimum("--flush-interval", s.FlushInterval, 10*time.Millisecond),

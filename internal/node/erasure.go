@@ -88,7 +88,7 @@ func (n *Node) eraseDisk() error {
 	}
 	return n.waitUntil(func() bool {
 		n.trees.RemoveUnused()
-		return n.trees.IsEmpty() && n.cache.IsEmpty()
+		return n.trees.IsEmpty() && n.backlog.IsEmpty() && n.cache.IsEmpty()
 	})
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/cache"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -49,6 +50,7 @@ type Node struct {
 	guard      *controller.Guard
 	cache      *cache.Cache
 	trees      *tree.Store
+	backlog    *backlog.Store
 	host       *replication.Host
 	partitions *partition.Manager
 	agent      *controller.Agent
@@ -104,6 +106,7 @@ func (n *Node) open() (err error) {
 	logOptions := logstore.Options{
 		FS: c.FS, Runtime: c.Runtime, Logger: c.Logger, Registerer: c.Registerer, SegmentSize: c.SegmentSize, CacheSize: c.MemoryCacheSize / 7 * 3,
 		SyncDelay: c.SyncDelay, EraseInterval: n.getEraseInterval(), OnSynced: signal.Notify, OnFailure: n.fail,
+		ArchiveDelay: 2 * c.SpillDelay,
 	}
 	if n.log, err = openLog(logOptions); errors.Is(err, logstore.ErrCorrupt) {
 		return n.retire(err)
@@ -134,12 +137,26 @@ func (n *Node) open() (err error) {
 		return err
 	}
 	n.trees.SetEraseInterval(n.getEraseInterval())
+	return n.openReplicas(store, signal)
+}
+
+// openReplicas creates the event loop and what runs on it.
+func (n *Node) openReplicas(store *controller.Guard, signal sched.Signal) (err error) {
+	c := n.config
 	if n.host, err = replication.NewHost(replication.Options{
 		Runtime: c.Runtime, Log: n.log, Network: c.Network, Store: store, Address: c.Address, Logger: c.Logger, Registerer: c.Registerer, Signal: signal,
 	}); err != nil {
 		return err
 	}
+	var backlogTables []*backlog.Table
+	n.backlog, backlogTables, err = backlog.Open(backlog.Options{
+		Runtime: c.Runtime, FS: c.FS, Trees: n.trees, Logger: c.Logger, Registerer: c.Registerer,
+	})
+	if err != nil {
+		return err
+	}
 	n.partitions = partition.NewManager(n.ctx, partition.Options{
+		Backlog: n.backlog, BacklogTables: backlogTables, ResidentLimit: c.ResidentLimit, SpillDelay: c.SpillDelay,
 		Runtime: c.Runtime, Host: n.host, Log: n.log, Store: store, Trees: n.trees, Logger: c.Logger, Registerer: c.Registerer, Tasks: n.tasks,
 		FindRoute:   func(hash uint64) *pb.Route { return n.agent.FindRoute(hash) },
 		BufferLimit: c.BufferLimit, MemtableSize: c.MemtableSize, FlushInterval: c.FlushInterval,
@@ -208,6 +225,9 @@ func (n *Node) writeFinalWitness() {
 }
 
 func (n *Node) closeStorage() error {
+	if n.partitions != nil {
+		n.partitions.CloseBacklog()
+	}
 	if n.trees != nil {
 		n.trees.Close()
 	}

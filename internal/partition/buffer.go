@@ -1,11 +1,13 @@
 package partition
 
 import (
+	"cmp"
 	"math"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -14,8 +16,13 @@ const (
 	// applies only during a stall, which is the age of the oldest unsynced record and so includes a
 	// backlog on a slow disk. Before that, the backlog is at most half a second of writes.
 	maxUnsyncedBytes = 256 << 20
-	// From minLateFill on, compactions leave the store's bandwidth to the flushes.
+	// From a backlogFill of minLateFill on, compactions leave the store's bandwidth to the flushes.
 	minLateFill = 0.3
+	// Above these fractions of Options.ResidentLimit, memtables are spilled at once and at full speed, a replay
+	// waits for the spills, and the fraction counts as the buffer's fill because the spills fail or are too slow.
+	urgentSpillFill         = 0.35
+	maxReplayFill           = 0.4
+	minLimitingResidentFill = 0.5
 	// fixedRetryDelay is the retry delay of a refusal that the admission controller did not compute.
 	fixedRetryDelay = time.Second
 	// fullDiskFill is the buffer fill of a node whose log is using its reserve. It exceeds the
@@ -30,20 +37,43 @@ func (m *Manager) GetBufferFill() float64 { return m.bufferFill }
 func (p *partition) IsDrained() bool { return p.bufferedBytes == 0 }
 
 // GetBufferLimit implements replication.BufferingStateMachine.
-func (p *partition) GetBufferLimit() int64 { return p.manager.options.BufferLimit }
+func (p *partition) GetBufferLimit() int64 { return p.manager.getResidentLimit() }
+
+// getBufferLimit returns the limit of the cluster's settings, or else that of the node.
+func (m *Manager) getBufferLimit() int64 {
+	return cmp.Or(m.options.Settings.GetRecord().GetBufferLimitBytes(), m.options.BufferLimit, math.MaxInt64)
+}
+
+func (m *Manager) getResidentLimit() int64 { return min(m.getBufferLimit(), m.options.ResidentLimit) }
+
+func (m *Manager) getCapacity() int64 {
+	return min(m.getBufferLimit(), m.bufferedBytes+max(0, m.writableBytes))
+}
+
+func (m *Manager) getResidentFill() float64 {
+	return float64(m.bufferedBytes-m.spilledBytes) / float64(m.options.ResidentLimit)
+}
+
+func (m *Manager) isOverLimit() bool {
+	return m.bufferedBytes > m.getBufferLimit() || m.getResidentFill() > 1
+}
 
 func (m *Manager) updateBufferFill() {
 	if m.writableBytes <= 0 {
 		// The log is using its reserve, which is for flush records and elections.
 		m.bufferFill = fullDiskFill
 	} else {
-		capacity := min(m.options.BufferLimit, m.bufferedBytes+m.writableBytes)
-		m.bufferFill = float64(m.bufferedBytes) / float64(capacity)
+		m.bufferFill = float64(m.bufferedBytes) / float64(m.getCapacity())
 	}
+	if residentFill := m.getResidentFill(); residentFill > minLimitingResidentFill && m.writableBytes > 0 {
+		m.bufferFill = max(m.bufferFill, residentFill)
+	}
+	m.backlogFill = max(m.bufferFill, float64(m.bufferedBytes)/float64(m.options.ResidentLimit))
 }
 
 func (m *Manager) updateAdmission() {
 	m.updateBufferFill()
+	m.admission.SetLimit(max(m.getCapacity(), m.getResidentLimit()))
 	m.uploadWeight.Store(getUploadWeight(m.bufferFill, m.admission.IsThrottling()))
 	m.admission.SetLedShare(m.host.Now(), m.getLedShare())
 	m.admission.Update(m.host.Now(), m.bufferFill, m.drainedBytes)
@@ -61,7 +91,7 @@ func (m *Manager) getLedShare() (share float64) {
 
 // getMemtableSize keeps the active memtables a small part of the buffer, so that it drains smoothly.
 func (m *Manager) getMemtableSize() int64 {
-	return min(m.options.MemtableSize, m.options.BufferLimit/int64(8*len(m.partitions)))
+	return min(m.options.MemtableSize, m.getResidentLimit()/int64(8*len(m.partitions)))
 }
 
 func (m *Manager) isBufferUnderPressure(group *replication.Group) bool {
@@ -72,8 +102,11 @@ func getAdmissionSize(write *backend.Write) int64 {
 	return int64(len(write.Payload)+len(write.SessionID)) + recordOverhead
 }
 
-// admit returns buffer_full unless the buffer has room for write.
-func (m *Manager) admit(write *backend.Write, sessionBytes int64, quorumFill float64) *pb.Error {
+// admit returns buffer_full unless the buffer and the index have room for write. head is that of its session.
+func (m *Manager) admit(write *backend.Write, head format.Head, sessionBytes int64, quorumFill float64) *pb.Error {
+	if err := m.checkIndexBudget(write, head); err != nil {
+		return err
+	}
 	retryAfter, isAdmitted := fixedRetryDelay, false
 	size := getAdmissionSize(write)
 	switch {

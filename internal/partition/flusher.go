@@ -122,8 +122,10 @@ func newFlusher(p *partition) *flusher {
 	}
 }
 
-func (p *partition) isFlushLate() bool {
-	return p.flusher != nil && p.getOldestUnflushedAge() > p.manager.getFlushInterval()+lateFlushDelay
+func (p *partition) isFlushLate() bool { return p.flusher != nil && p.hasLateWrite() }
+
+func (p *partition) hasLateWrite() bool {
+	return p.getOldestUnflushedAge() > p.manager.getFlushInterval()+lateFlushDelay
 }
 
 func (f *flusher) stop() {
@@ -206,7 +208,7 @@ func (f *flusher) needsSeal() bool {
 		return false
 	}
 	isRequested := len(f.waiters) > 0 && f.waiters[len(f.waiters)-1].index > active.startIndex
-	isUnderPressure := len(p.memtables) == 1 && p.manager.isBufferUnderPressure(p.group)
+	isUnderPressure := p.getMemtableCount() == 1 && p.manager.isBufferUnderPressure(p.group)
 	return isRequested || isUnderPressure || f.splitRequestedAt > active.firstWriteAt || p.manager.host.Now()-active.firstWriteAt >= p.manager.getFlushInterval()
 }
 
@@ -216,21 +218,21 @@ func (f *flusher) startUploads() {
 	if len(f.uploads) > 0 {
 		startedIndex = f.uploads[len(f.uploads)-1].sealIndex
 	}
-	for _, table := range p.memtables {
-		if table.sealIndex > startedIndex && len(f.uploads) < maxUploadCount {
-			if !f.checkManifestSize() {
-				return
-			}
-			started := &upload{sealIndex: table.sealIndex, schedule: p.manager.newFlushSchedule(table)}
-			started.stored = sched.NewFuture[struct{}](p.manager.options.Runtime)
-			var predecessor *sched.Future[struct{}]
-			if len(f.uploads) > 0 {
-				predecessor = f.uploads[len(f.uploads)-1].stored
-			}
-			f.uploads = append(f.uploads, started)
-			manifest := p.manifest
-			p.manager.startTask(func() { f.runUpload(started, predecessor, table, manifest) })
+	for len(f.uploads) < maxUploadCount {
+		table := p.findSealedMemtable(startedIndex)
+		if table == nil || !f.checkManifestSize() {
+			return
 		}
+		startedIndex = table.sealIndex
+		started := &upload{sealIndex: table.sealIndex, schedule: p.manager.newFlushSchedule(table)}
+		started.stored = sched.NewFuture[struct{}](p.manager.options.Runtime)
+		var predecessor *sched.Future[struct{}]
+		if len(f.uploads) > 0 {
+			predecessor = f.uploads[len(f.uploads)-1].stored
+		}
+		f.uploads = append(f.uploads, started)
+		manifest := p.manifest
+		p.manager.startTask(func() { f.runUpload(started, predecessor, table, manifest) })
 	}
 }
 
@@ -249,14 +251,20 @@ func (f *flusher) runUpload(
 	target *upload, predecessor *sched.Future[struct{}], table *memtable, manifest *formatpb.Manifest,
 ) {
 	m := f.partition.manager
-	isLoadDivisible := !hasDominantSession(table, pacing.NewPacer(pacing.WithSchedule(f.ctx, target.schedule)))
-	f.post(func() { f.isLoadDivisible = isLoadDivisible })
+	if !table.isSpilled {
+		isLoadDivisible := !hasDominantSession(table, pacing.NewPacer(pacing.WithSchedule(f.ctx, target.schedule)))
+		f.post(func() { f.isLoadDivisible = isLoadDivisible })
+	}
 	for isRetry := false; ; isRetry = true {
 		weight, err := f.acquireUploadSlot(predecessor, isRetry)
 		if err != nil {
 			return
 		}
-		err = m.measureUpload(table.size, func() error { return f.attemptUpload(target, table, manifest) })
+		schedule := target.schedule
+		if isRetry || table.isSpilled || m.options.Runtime.Elapsed() > table.sealedAt+maxPacedFlushTime {
+			schedule = m.drain.waitForStart(f.ctx, m.options.Runtime, table.size)
+		}
+		err = m.measureUpload(table.size, func() error { return f.attemptUpload(target, schedule, table, manifest) })
 		m.uploadSlots.Release(weight)
 		if err == nil {
 			target.stored.Set(struct{}{}, nil)
@@ -283,10 +291,12 @@ func hasDominantSession(table *memtable, pacer *pacing.Pacer) bool {
 	return 2*highestLoad > totalLoad
 }
 
-func (f *flusher) attemptUpload(target *upload, table *memtable, manifest *formatpb.Manifest) error {
+func (f *flusher) attemptUpload(
+	target *upload, schedule *pacing.Schedule, table *memtable, manifest *formatpb.Manifest,
+) error {
 	p := f.partition
 	job := f.keys.BeginJob()
-	edit, err := p.manager.writeRun(pacing.WithSchedule(f.ctx, target.schedule), job, p.group.Log(), table, manifest)
+	edit, err := p.manager.writeRun(pacing.WithSchedule(f.ctx, schedule), job, p.group.Log(), table, manifest)
 	f.post(func() {
 		p.recordStoreResult("upload", err)
 		if err == nil {
@@ -407,7 +417,7 @@ func (f *flusher) requestFlush() *sched.Future[struct{}] {
 	index := active.startIndex
 	if active.size > 0 {
 		index++
-	} else if len(p.memtables) == 1 {
+	} else if p.getMemtableCount() == 1 {
 		index = 0
 	}
 	if count := len(f.waiters); count == 0 || f.waiters[count-1].index != index {
@@ -426,8 +436,8 @@ func (f *flusher) requestFlush() *sched.Future[struct{}] {
 func (f *flusher) proposeSplit() {
 	p := f.partition
 	active := p.getActiveMemtable()
-	if f.splitRequestedAt == 0 || len(p.memtables) > 1 || len(p.unpublished) > 0 || f.sealIndex > p.group.AppliedIndex() ||
-		active.size > 0 && active.firstWriteAt < f.splitRequestedAt {
+	if f.splitRequestedAt == 0 || p.getMemtableCount() > 1 || len(p.unpublished) > 0 ||
+		f.sealIndex > p.group.AppliedIndex() || active.size > 0 && active.firstWriteAt < f.splitRequestedAt {
 		return
 	}
 	membership := p.group.Membership()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -25,6 +26,7 @@ const (
 // listView is a snapshot of all session heads of a partition.
 type listView struct {
 	tree     *tree.Tree
+	backlog  backlog.Index
 	lastHash uint64
 	// memtables is oldest first. Only sessionIDs, lastRecords and records may be used.
 	memtables []memtable
@@ -44,20 +46,24 @@ func (m *Manager) ListPartition(
 	if err := backend.AcquireScan(ctx); err != nil {
 		return nil, err
 	}
-	view, err := queryAfter(m, request.FirstHash, reuseBarrier(confirmedGroup), (*partition).acquireListView)
-	if err != nil {
-		return nil, err
+	for attemptCount := 1; ; attemptCount++ {
+		view, err := queryAfter(m, request.FirstHash, reuseBarrier(confirmedGroup), (*partition).acquireListView)
+		if err != nil {
+			return nil, err
+		}
+		response, err := view.listSessions(request)
+		view.tree.Release()
+		if err == nil {
+			return response, nil
+		}
+		if !isSnapshotReleased(err) || attemptCount == maxReadAttempts {
+			return nil, newIndexError(err)
+		}
 	}
-	defer view.tree.Release()
-	response, err := view.listSessions(request)
-	if err != nil {
-		return nil, newIndexError(err)
-	}
-	return response, nil
 }
 
 func (p *partition) acquireListView() (listView, error) {
-	view := listView{tree: p.tree, lastHash: p.manifest.LastHash}
+	view := listView{tree: p.tree, backlog: p.backlog.index, lastHash: p.manifest.LastHash}
 	for _, table := range p.memtables {
 		view.memtables = append(view.memtables, *table)
 	}
@@ -71,7 +77,13 @@ func (v *listView) listSessions(request *pb.ListPartitionRequest) (*pb.ListParti
 	share := float64(v.lastHash-request.FirstHash) / math.MaxUint64
 	scan := newListScan(request, v.lastHash, max(minSkipCount, int(share*pageSkipCount)))
 	scan.addMemtables(v.memtables)
-	err := scan.addSource(true, func(visit headVisitor) error {
+	err := scan.addSource(false, func(visit headVisitor) error {
+		return v.backlog.ScanHeads(v.tree, request.Prefix, request.AfterSessionId, visit)
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = scan.addSource(true, func(visit headVisitor) error {
 		return v.tree.ScanHeads(request.Prefix, request.AfterSessionId, visit)
 	})
 	return scan.buildResponse(), err

@@ -19,6 +19,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/compaction"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/scrub"
@@ -33,6 +34,7 @@ type Options struct {
 	Log        *logstore.Store
 	Store      objstore.Store
 	Trees      *tree.Store
+	Backlog    *backlog.Store
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	// Tasks receives the background tasks, which end when the manager's context is canceled.
@@ -40,8 +42,15 @@ type Options struct {
 	// FindRoute returns the cluster map's route for a hash, or nil.
 	FindRoute func(hash uint64) *pb.Route
 
-	// BufferLimit bounds the unflushed bytes of all replicas on the node.
+	// BacklogTables are those that backlog.Open has returned.
+	BacklogTables []*backlog.Table
+
+	// BufferLimit, unless 0, bounds the unflushed bytes of all replicas on the node. So does the disk.
 	BufferLimit int64
+	// ResidentLimit bounds those of them that are not spilled.
+	ResidentLimit int64
+	// SpillDelay is the time after its seal at which an unflushed memtable is spilled.
+	SpillDelay time.Duration
 	// MemtableSize and FlushInterval are the size and the age at which a partition flushes.
 	MemtableSize  int64
 	FlushInterval time.Duration
@@ -90,6 +99,15 @@ type Manager struct {
 	bufferedBytes, drainedBytes, writableBytes int64
 	bufferFill                                 float64
 	nextUpdate, lastFileRemoval                time.Duration
+	// spilledBytes is the part of bufferedBytes in spilled memtables.
+	spilledBytes int64
+	spiller      spiller
+	drain        drainPacer
+	// backlogFill tells how far the flushes are behind. Unlike bufferFill, it does not fall with a larger disk.
+	backlogFill float64
+	forecast    bufferForecast
+	// indexFill is the used fraction of the disk budget of the trees.
+	indexFill float64
 	// suspendedUntil is the time until which writes are refused.
 	suspendedUntil time.Duration
 	hasUnusedFiles bool
@@ -116,7 +134,8 @@ func NewManager(ctx context.Context, options Options) *Manager {
 		pageLoadSlots: sched.NewSemaphore(options.Runtime, maxPageLoadCount),
 		leaderships:   backend.NewLeaderships(),
 		subscribers:   map[uint64]backend.Sink{}, outgoingBatches: map[backend.Sink]*pb.ResponseBatch{},
-		admission: admission.NewController(options.BufferLimit), hasUnusedFiles: true,
+		admission: admission.NewController(options.ResidentLimit), hasUnusedFiles: true,
+		spiller: spiller{unclaimedTables: options.BacklogTables},
 	}
 }
 
@@ -198,8 +217,12 @@ func (m *Manager) StartIteration() {
 	m.writableBytes = m.options.Log.GetWritableBytes()
 	m.dedupHorizon.advance(m.host.Now(), m.options.Settings.Get().DedupWindow)
 	m.updateAdmission()
+	m.advanceSpiller()
+	m.drain.updateInflow(m.host.Now())
+	m.updateForecast()
+	m.updateIndexFill()
 	m.metrics.update(m)
-	m.isFlushLate.Store(m.bufferFill > minLateFill || slices.ContainsFunc(m.partitions, (*partition).isFlushLate))
+	m.isFlushLate.Store(m.backlogFill > minLateFill || slices.ContainsFunc(m.partitions, (*partition).isFlushLate))
 	// A canceled job leaves files that no later change of an idle partition would remove.
 	m.hasUnusedFiles = m.hasUnusedFiles || m.host.Now()-m.lastFileRemoval >= m.options.Trees.GetUnopenedFileLifetime()
 	if m.hasUnusedFiles && !slices.ContainsFunc(m.partitions, func(p *partition) bool { return p.tree == nil }) {
@@ -273,6 +296,9 @@ func (m *Manager) GetReports() []Report {
 		}
 		for _, table := range p.memtables {
 			report.OldestPendingErasure = format.GetOlderTime(report.OldestPendingErasure, table.oldestRemovalTime)
+		}
+		for _, table := range p.backlog.index {
+			report.OldestPendingErasure = format.GetOlderTime(report.OldestPendingErasure, table.GetOldestRemovalTime())
 		}
 		if f := p.flusher; f != nil {
 			report.Divergence, report.BucketGap = f.lineage.divergence, f.lineage.bucketGap

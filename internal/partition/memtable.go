@@ -6,11 +6,12 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/qcommit/qcommit/internal/gen/backlogpb"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // The buffer charges these sizes for index memory, in addition to the bytes in the log. The index
-// therefore stays a bounded fraction of the buffer limit, however small the commits are.
+// therefore stays a bounded fraction of Options.ResidentLimit, however small the commits are.
 const (
 	entryOverhead   = 256
 	recordOverhead  = 384
@@ -43,6 +44,10 @@ type memtable struct {
 	firstWriteAt, sealedAt time.Duration
 	// firstCommitTime is the commit time of the first record, in Unix microseconds.
 	firstCommitTime int64
+	// isSpilled marks a memtable without the fields below. loadMemtable builds them again.
+	isSpilled bool
+	// manifestEntries holds the edits, publications and splits among the entries.
+	manifestEntries []*backlogpb.BacklogEntry
 
 	sessions   sessionTable
 	sessionIDs idList

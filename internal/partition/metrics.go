@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,6 +13,7 @@ type metrics struct {
 	bufferedBytes, bufferFill, oldestUnflushed         prometheus.Gauge
 	republications                                     prometheus.Counter
 	mismatches, writableBytes                          prometheus.Gauge
+	indexFill, secondsUntilFull, secondsUntilDrained   prometheus.Gauge
 	queueDuration, replicationDuration                 prometheus.Observer
 	damagedObjects, damagedSessions, failingPartitions prometheus.Gauge
 }
@@ -35,6 +37,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			"Partitions led by this node whose log is older than the bucket, or newer than its objects."),
 		writableBytes: newGauge("qcommit_disk_available_bytes",
 			"Disk space that the log can still use, without its reserve."),
+		indexFill: newGauge("qcommit_index_fill_ratio", "Used fraction of the index's share of the disk."),
+		secondsUntilFull: newGauge("qcommit_buffer_time_until_full_seconds",
+			"Time until a growing backlog fills the buffer, or +Inf."),
+		secondsUntilDrained: newGauge("qcommit_buffer_time_until_drained_seconds",
+			"Time until a shrinking backlog has drained, or 0."),
 		writes:          newCounter("qcommit_writes_total", "Commits and deletes that this node committed as leader."),
 		refusals:        newCounter("qcommit_buffer_full_total", "Writes refused with buffer_full."),
 		flushes:         newCounter("qcommit_flushes_total", "Memtables that this node flushed as leader."),
@@ -65,6 +72,14 @@ func (s *metrics) update(m *Manager) {
 	s.bufferedBytes.Set(float64(m.bufferedBytes))
 	s.writableBytes.Set(float64(max(0, m.writableBytes)))
 	s.mismatches.Set(float64(mismatchCount))
+	status := m.GetDiskStatus()
+	secondsUntilFull := math.Inf(1)
+	if status.SecondsUntilFull != nil {
+		secondsUntilFull = float64(*status.SecondsUntilFull)
+	}
+	s.secondsUntilFull.Set(secondsUntilFull)
+	s.secondsUntilDrained.Set(float64(status.GetSecondsUntilDrained()))
+	s.indexFill.Set(status.IndexFill)
 	s.bufferFill.Set(m.bufferFill)
 	s.oldestUnflushed.Set(oldestAge.Seconds())
 }

@@ -11,7 +11,7 @@ const (
 	// A flush is spread over flushDutyCycle of the time in which its memtable filled, up to maxPacedFlushTime.
 	flushDutyCycle    = 0.6
 	maxPacedFlushTime = 4 * time.Second
-	// maxPacedFill is the buffer fill above which the buffer drains at full speed. Throttling starts at 0.5.
+	// maxPacedFill is the Manager.backlogFill above which the buffer drains at full speed.
 	maxPacedFill = 0.25
 	// A replica that serves downloads index files at downloadRate, for at most maxPacedDownloadTime.
 	downloadRate         = 16 << 20
@@ -26,9 +26,12 @@ func (m *Manager) newFlushSchedule(table *memtable) *pacing.Schedule {
 	return pacing.NewSchedule(m.options.Runtime, rate, table.sealedAt+period)
 }
 
+// needsFullSpeed is false for a spilled backlog, which drainPacer paces.
+func (m *Manager) needsFullSpeed() bool { return m.backlogFill > maxPacedFill && m.spilledBytes == 0 }
+
 // expediteUrgentUploads ends the pacing of uploads that someone waits for, or that are behind.
 func (f *flusher) expediteUrgentUploads() {
-	isBehind := len(f.uploads) > 1 || f.partition.manager.bufferFill > maxPacedFill
+	isBehind := len(f.uploads) > 1 || f.partition.manager.needsFullSpeed()
 	if isBehind || len(f.waiters) > 0 || f.splitRequestedAt != 0 {
 		for _, running := range f.uploads {
 			running.schedule.RemoveLimit()
@@ -53,7 +56,7 @@ func (p *partition) newDownloadSchedule() *pacing.Schedule {
 	m := p.manager
 	deadline := m.host.Now() + min(maxPacedDownloadTime, m.getFlushInterval()/4)
 	schedule := pacing.NewSchedule(m.options.Runtime, downloadRate, deadline)
-	if p.tree == nil || m.bufferFill > maxPacedFill || len(p.memtables) > maxUploadCount {
+	if p.tree == nil || m.needsFullSpeed() || len(p.memtables) > maxUploadCount {
 		schedule.RemoveLimit()
 	}
 	return schedule

@@ -20,7 +20,7 @@ func TestFlushIsPacedUnlessUrgent(t *testing.T) {
 		"retry":          {time.Second, 0, func(*flusher) { time.Sleep(time.Second) }},
 		"waiter":         {time.Second, 0, func(f *flusher) { f.waiters = []flushWaiter{{}} }},
 		"split":          {time.Second, 0, func(f *flusher) { f.splitRequestedAt = 1 }},
-		"filling buffer": {time.Second, 0, func(f *flusher) { f.partition.manager.bufferFill = 0.3 }},
+		"filling buffer": {time.Second, 0, func(f *flusher) { f.partition.manager.backlogFill = 0.3 }},
 		"backlog":        {time.Second, 0, func(f *flusher) { f.uploads = append(f.uploads, f.uploads[0]) }},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -45,7 +46,8 @@ func (p *partition) getCachedTree(pages tree.Pages) *tree.Tree {
 // loadPages adds the page of miss, and others that write probably needs, to pages. It releases source,
 // and runs outside the event loop.
 func (m *Manager) loadPages(
-	ctx context.Context, source *tree.Tree, miss *tree.PageMissError, pages tree.Pages, write *backend.Write,
+	ctx context.Context, source *tree.Tree, spilled backlog.Index,
+	miss *tree.PageMissError, pages tree.Pages, write *backend.Write,
 ) (tree.Pages, error) {
 	defer source.Release()
 	if err := m.pageLoadSlots.Acquire(ctx, 1); err != nil {
@@ -55,12 +57,15 @@ func (m *Manager) loadPages(
 	source.PrefetchFilters(miss, backend.HashSessionID(write.SessionID))
 	return source.LoadPages(miss, pages, func(view *tree.Tree) {
 		// The next evaluation repeats the lookups that it needs, and reports their errors.
-		_, _, _ = view.GetHead(write.SessionID)
+		if _, isFound, _ := spilled.GetHead(view, write.SessionID); !isFound {
+			_, _, _ = view.GetHead(write.SessionID)
+		}
 		if write.HasCommitID {
+			_, _, _ = spilled.FindDedup(view, write.DedupKey, write.CommitIDTime)
 			_, _, _ = view.FindDedup(write.DedupKey, write.CommitIDTime)
 		}
 		if write.HasCommitID && write.CommitIDTime == 0 {
-			_, _ = isHarmfulReplay(view, write, false)
+			_, _ = isHarmfulReplay(view, spilled, write, false)
 		}
 	})
 }
@@ -81,8 +86,9 @@ func (w *writer) handleIndexError(write queuedWrite, err error) bool {
 	loads.sessions[write.key] = load
 	loads.ordered = append(loads.ordered, load)
 	source.Retain()
+	spilled := w.partition.backlog.index
 	m.startTask(func() {
-		pages, err := m.loadPages(ctx, source, miss, write.pages, write.Write)
+		pages, err := m.loadPages(ctx, source, spilled, miss, write.pages, write.Write)
 		m.host.Post(func() {
 			switch {
 			case load.writes == nil:

@@ -1,7 +1,8 @@
 // Package partition holds the sessions of one hash range: it evaluates writes on the leader, indexes
 // the unflushed log, serves reads across the log and the bucket, and drives the flush.
 //
-// A partition's state is a tree of flushed data and a list of memtables with everything after it.
+// A partition's state is a tree of flushed data and a list of memtables with everything after it. Memtables
+// whose flush is late are spilled: their indexes move to the local disk.
 // Except for Manager's implementation of backend.Backend, all methods run on the event loop.
 package partition
 
@@ -46,9 +47,12 @@ type partition struct {
 	cachedView tree.CachedView
 	// cancelOpen is not nil while a tree is being opened.
 	cancelOpen context.CancelFunc
-	// memtables is oldest first and ends with the active one.
+	// checkpointLogIndex is the LogIndex of the checkpoint's manifest.
+	checkpointLogIndex uint64
+	backlog            partitionBacklog
+	// memtables holds those that are not spilled. It is oldest first and ends with the active one.
 	memtables []*memtable
-	// lastReleased is nil or the memtable before memtables[0]. It spares most head lookups in the tree.
+	// lastReleased is nil or the newest flushed memtable. It spares most head lookups in the tree.
 	lastReleased  *memtable
 	bufferedBytes int64
 	lastVersion   uint64
@@ -76,7 +80,10 @@ func (p *partition) containsHash(hash uint64) bool {
 func (p *partition) addBufferedBytes(size int64) {
 	p.bufferedBytes += size
 	p.manager.bufferedBytes += size
-	if p.manager.writableBytes > 0 && p.manager.bufferedBytes > p.manager.options.BufferLimit {
+	if p.flusher != nil {
+		p.manager.drain.addedBytes += max(0, size)
+	}
+	if p.manager.writableBytes > 0 && p.manager.isOverLimit() {
 		p.manager.updateBufferFill() // The leaders learn with the next frame that this follower is full.
 	}
 }
@@ -91,6 +98,7 @@ func (p *partition) Restore(index uint64, state []byte) error {
 	p.releaseState()
 	p.manifest, p.published, p.unpublished = manifest, manifest, nil
 	p.memtables, p.lastVersion = []*memtable{newMemtable(index, nil)}, manifest.LastVersion
+	p.backlog, p.checkpointLogIndex = newPartitionBacklog(p.manager.ctx), manifest.LogIndex
 	p.openPublishedTree()
 	return nil
 }
@@ -101,6 +109,7 @@ func (p *partition) releaseState() {
 		p.cancelOpen = nil
 	}
 	p.replaceTree(nil)
+	p.releaseBacklog()
 	p.lastReleased = nil
 	p.addBufferedBytes(-p.bufferedBytes)
 }
@@ -113,10 +122,14 @@ func (p *partition) Close() {
 }
 
 // IsReady implements replication.StateMachine.
-func (p *partition) IsReady() bool { return p.tree != nil && !p.tree.IsDownloading() && p.mayServe() }
+func (p *partition) IsReady() bool { return p.tree != nil && !p.lacksIndex() && p.mayServe() }
 
 // IsLoading implements replication.LoadingStateMachine.
-func (p *partition) IsLoading() bool { return p.tree != nil && p.tree.IsDownloading() && p.mayServe() }
+func (p *partition) IsLoading() bool { return p.tree != nil && p.lacksIndex() && p.mayServe() }
+
+func (p *partition) lacksIndex() bool {
+	return p.tree.IsDownloading() || p.backlog.findDamagedTable() != nil
+}
 
 // SetLeading implements replication.StateMachine.
 func (p *partition) SetLeading(isLeading bool) {
@@ -170,6 +183,9 @@ func (p *partition) Apply(index uint64, data []byte) error {
 	}
 	if err != nil {
 		return fmt.Errorf("apply index %d: %w", index, err)
+	}
+	if kind == editEntry || kind == publishedEntry || kind == splitEntry {
+		p.recordManifestEntry(index, data)
 	}
 	return nil
 }
@@ -316,6 +332,7 @@ func (p *partition) openPublishedTree() {
 // installTree releases the part of the buffer that opened replaces.
 func (p *partition) installTree(opened *tree.Tree) {
 	manifest := opened.Manifest()
+	p.releaseSpilledMemtables(manifest.FlushedIndex)
 	for p.memtables[0].sealIndex != 0 && p.memtables[0].sealIndex <= manifest.FlushedIndex {
 		p.addBufferedBytes(-p.memtables[0].size)
 		if p.lastReleased = nil; p.flusher != nil {
@@ -324,8 +341,9 @@ func (p *partition) installTree(opened *tree.Tree) {
 		}
 		p.memtables = slices.Delete(p.memtables, 0, 1)
 	}
-	if p.tree != nil || p.memtables[0].startIndex != p.group.CheckpointIndex() {
-		p.group.Checkpoint(p.memtables[0].startIndex, format.EncodeManifest(manifest))
+	if p.tree != nil || p.getBufferStartIndex() != p.group.CheckpointIndex() {
+		p.group.Checkpoint(p.getBufferStartIndex(), format.EncodeManifest(manifest))
+		p.checkpointLogIndex = manifest.LogIndex
 	}
 	p.replaceTree(opened)
 	p.manager.updateAdmission()
@@ -362,17 +380,22 @@ func (p *partition) getHead(sessionID string, key sessionKey, pages tree.Pages) 
 			return chain.getLast().head, nil
 		}
 	}
+	flushed := p.getCachedTree(pages)
+	if head, isFound, err := p.backlog.index.GetHead(flushed, sessionID); isFound || err != nil {
+		return head, err
+	}
 	if p.lastReleased != nil {
 		if chain, ok := p.lastReleased.findChain(key); ok {
 			return chain.getLast().head, nil
 		}
 	}
-	head, _, err := p.getCachedTree(pages).GetHead(sessionID)
+	head, _, err := flushed.GetHead(sessionID)
 	return head, err
 }
 
 // getSessionBytes returns the size of a session's unflushed payloads.
-func (p *partition) getSessionBytes(key sessionKey) (size int64) {
+func (p *partition) getSessionBytes(key sessionKey, sessionHash uint64) int64 {
+	size := p.backlog.sessionBytes[sessionHash]
 	for _, table := range p.memtables {
 		if slot := table.sessions.find(key); slot != nil {
 			size += slot.getPayloadBytes()

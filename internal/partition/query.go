@@ -7,6 +7,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -87,6 +88,7 @@ func querySession[T any](
 	var confirmedGroup *replication.Group
 	for {
 		var source *tree.Tree
+		var spilled backlog.Index
 		var miss *tree.PageMissError
 		confirm := reuseBarrier(confirmedGroup)
 		value, err := queryAfter(m, backend.HashSessionID(sessionID), confirm, func(p *partition) (T, error) {
@@ -97,14 +99,15 @@ func querySession[T any](
 			if !errors.As(err, &miss) {
 				return zero, newIndexError(err)
 			}
-			confirmedGroup, source = p.group, p.tree
+			confirmedGroup, source, spilled = p.group, p.tree, p.backlog.index
 			source.Retain()
 			return zero, miss
 		})
 		if _, isMiss := errors.AsType[*tree.PageMissError](err); !isMiss {
 			return value, err
 		}
-		if pages, err = m.loadPages(ctx, source, miss, pages, &backend.Write{SessionID: sessionID}); err != nil {
+		pages, err = m.loadPages(ctx, source, spilled, miss, pages, &backend.Write{SessionID: sessionID})
+		if err != nil {
 			return zero, newIndexError(err)
 		}
 	}

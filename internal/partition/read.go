@@ -14,6 +14,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/payload"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -33,9 +34,10 @@ const (
 type sessionView struct {
 	head format.Head
 	// chains is newest first.
-	chains []chain
-	log    *logstore.Group
-	tree   *tree.Tree
+	chains  []chain
+	backlog backlog.Index
+	log     *logstore.Group
+	tree    *tree.Tree
 	// manifest has every committed edit, and can be newer than tree.
 	manifest *format.Manifest
 	watch    *watch
@@ -81,7 +83,7 @@ func (m *Manager) readFromView(ctx context.Context, request *pb.ReadRequest, vie
 			m.options.Trees.ReportSuspectSession(strings.Clone(request.SessionId))
 			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_DATA_LOSS,
 				"messages of session %q are damaged or missing in the bucket: %v", request.SessionId, err)
-		case (errors.Is(err, raft.ErrCompacted) || tree.IsObjectDamage(err)) && attemptCount < maxReadAttempts:
+		case (isSnapshotReleased(err) || tree.IsObjectDamage(err)) && attemptCount < maxReadAttempts:
 			if damagedManifest = nil; tree.IsObjectDamage(err) {
 				damagedManifest = view.tree.Manifest()
 			}
@@ -94,6 +96,11 @@ func (m *Manager) readFromView(ctx context.Context, request *pb.ReadRequest, vie
 	return nil, ctx.Err()
 }
 
+// isSnapshotReleased reports whether a flush or a merge has removed local data that a read needed.
+func isSnapshotReleased(err error) bool {
+	return errors.Is(err, raft.ErrCompacted) || errors.Is(err, tree.ErrIndexClosed)
+}
+
 func (p *partition) getSessionView(request *pb.ReadRequest, head format.Head, mayWait bool) (sessionView, error) {
 	key := getSessionKey(request.SessionId)
 	switch {
@@ -103,7 +110,7 @@ func (p *partition) getSessionView(request *pb.ReadRequest, head format.Head, ma
 		return sessionView{}, newNotFoundError(request.SessionId)
 	}
 	head.RewriteVersion = max(head.RewriteVersion, p.manifest.HistoryVersion)
-	view := sessionView{head: head, log: p.group.Log(), tree: p.tree, manifest: p.manifest}
+	view := sessionView{head: head, backlog: p.backlog.index, log: p.group.Log(), tree: p.tree, manifest: p.manifest}
 	for _, table := range slices.Backward(p.memtables) {
 		if records, ok := table.findChain(key); ok {
 			view.chains = append(view.chains, records)
@@ -192,10 +199,9 @@ func (v *sessionView) readPage(ctx context.Context, request *pb.ReadRequest) (*p
 // collectCommits returns the commits of a prefix of the messages [low, high): first from the tree,
 // then from the log.
 func (v *sessionView) collectCommits(ctx context.Context, sessionID string, low, high uint64) (*page, error) {
-	buffered := make([]liveCommit, 0, 16)
-	flushedHigh := high
-	for _, records := range v.chains {
-		buffered, flushedHigh = records.appendLiveCommits(buffered, low, flushedHigh)
+	buffered, flushedHigh, err := v.appendBufferedCommits(make([]liveCommit, 0, 16), sessionID, low, high)
+	if err != nil {
+		return nil, err
 	}
 	collected := &page{nextIndex: low}
 	if low < flushedHigh {

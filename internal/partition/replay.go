@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -19,7 +20,7 @@ import (
 // ID and no deduplication record, so no memtable has it.
 func (w *writer) checkReplay(write queuedWrite) bool {
 	flushed := w.partition.getCachedTree(write.pages)
-	isReplay, err := isHarmfulReplay(flushed, write.Write, w.hasUnflushedRemoval(write.key))
+	isReplay, err := isHarmfulReplay(flushed, w.partition.backlog.index, write.Write, w.hasRecentRemoval(write.key))
 	if err != nil {
 		return w.handleIndexError(write, err)
 	}
@@ -34,16 +35,23 @@ func (w *writer) checkReplay(write queuedWrite) bool {
 }
 
 // isHarmfulReplay spares the common case, an append to a session without removals, the request tables.
-func isHarmfulReplay(flushed *tree.Tree, write *backend.Write, hasUnflushedRemoval bool) (bool, error) {
-	if !write.IsDelete && write.TruncateFrom == nil && !hasUnflushedRemoval {
-		if hasRemoval, err := flushed.HasRemoval(write.SessionHash); !hasRemoval {
+func isHarmfulReplay(
+	flushed *tree.Tree, spilled backlog.Index, write *backend.Write, hasRecentRemoval bool,
+) (bool, error) {
+	if !write.IsDelete && write.TruncateFrom == nil && !hasRecentRemoval {
+		hasRemoval, err := spilled.HasRemoval(flushed, write.SessionID)
+		if !hasRemoval && err == nil {
+			hasRemoval, err = flushed.HasRemoval(write.SessionHash)
+		}
+		if !hasRemoval {
 			return false, err
 		}
 	}
 	return flushed.HasRequest(write.SessionHash, format.GetRequestDigest(&write.DedupKey, write.Fingerprint))
 }
 
-func (w *writer) hasUnflushedRemoval(key sessionKey) bool {
+// hasRecentRemoval covers the proposed writes and the memtables that are not spilled.
+func (w *writer) hasRecentRemoval(key sessionKey) bool {
 	return w.hasProposedRemoval[key] || slices.ContainsFunc(w.partition.memtables, func(table *memtable) bool {
 		slot := table.sessions.find(key)
 		return slot != nil && slot.sessionIndex != noSession && table.hasRemoval[slot.sessionIndex]

@@ -42,7 +42,8 @@ var flushScratches = mempool.New(func() *flushScratch { return &flushScratch{} }
 
 // writeRun uploads the live messages of a sealed memtable that are in the range of manifest.
 func (m *Manager) writeRun(ctx context.Context, job *tree.Job, log *logstore.Group, table *memtable, manifest *format.Manifest) (*formatpb.Edit, error) {
-	if err := m.uploadMemory.Acquire(ctx, table.size); err != nil {
+	size := table.size
+	if err := m.uploadMemory.Acquire(ctx, size); err != nil {
 		return nil, err
 	}
 	scratch := flushScratches.Acquire()
@@ -52,12 +53,13 @@ func (m *Manager) writeRun(ctx context.Context, job *tree.Job, log *logstore.Gro
 	// The entries are released as soon as they are copied into objects, whose memory has its own bound.
 	releaseEntries := sync.OnceFunc(func() {
 		source.entries = nil
-		m.uploadMemory.Release(table.size)
+		m.uploadMemory.Release(size)
 	})
 	defer releaseEntries()
 	if err := source.readEntries(log); err != nil {
 		return nil, fmt.Errorf("read log entries %d to %d: %w", table.startIndex+1, table.sealIndex, err)
 	}
+	table = source.table
 	sessions := func(yield func(tree.SessionChange) bool) {
 		defer releaseEntries()
 		source.yieldChanges(yield)
@@ -90,7 +92,12 @@ type runSource struct {
 	err       error
 }
 
-func (s *runSource) readEntries(log *logstore.Group) error {
+// readEntries also replaces a spilled memtable by a complete one.
+func (s *runSource) readEntries(log *logstore.Group) (err error) {
+	if s.table.isSpilled {
+		s.table, s.entries, err = loadMemtable(log, s.table.startIndex, s.table.sealIndex, s.pacer)
+		return err
+	}
 	s.entries = make([][]byte, 0, s.table.sealIndex-s.table.startIndex)
 	for low := s.table.startIndex + 1; low < s.table.sealIndex; low += entryBatchLength {
 		batch, err := log.ReadEntries(low, min(low+entryBatchLength, s.table.sealIndex))

@@ -23,7 +23,7 @@ func (p *partition) mayAcceptWrites() bool {
 func (m *Manager) HasUnflushedWrites() bool {
 	return slices.ContainsFunc(m.partitions, func(p *partition) bool {
 		status := p.group.GetStatus()
-		isUnflushed := func(table *memtable) bool { return table.size > 0 && !p.isPublished(table) }
-		return status.AppliedIndex < status.LastIndex || slices.ContainsFunc(p.memtables, isUnflushed)
+		_, hasUnpublishedWrite := p.findOldestUnpublished()
+		return status.AppliedIndex < status.LastIndex || hasUnpublishedWrite
 	})
 }

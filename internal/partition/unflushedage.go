@@ -5,8 +5,8 @@ import "time"
 // getOldestUnflushedAge returns the time since this replica applied the oldest write that is not
 // published, or 0.
 func (p *partition) getOldestUnflushedAge() time.Duration {
-	if table := p.findOldestUnpublished(); table != nil {
-		return p.manager.host.Now() - table.firstWriteAt
+	if oldest, exists := p.findOldestUnpublished(); exists {
+		return p.manager.host.Now() - oldest.appliedAt
 	}
 	return 0
 }
@@ -14,18 +14,28 @@ func (p *partition) getOldestUnflushedAge() time.Duration {
 // getReportedUnflushedAge also counts the time before this process started. That relies on the clocks,
 // so it is only reported and decides nothing.
 func (p *partition) getReportedUnflushedAge() time.Duration {
-	m, table := p.manager, p.findOldestUnpublished()
-	if table == nil || table.firstCommitTime == 0 || table.firstCommitTime >= m.startTime.UnixMicro() {
+	m := p.manager
+	oldest, _ := p.findOldestUnpublished()
+	if oldest.commitTime == 0 || oldest.commitTime >= m.startTime.UnixMicro() {
 		return p.getOldestUnflushedAge()
 	}
-	return m.startTime.Sub(time.UnixMicro(table.firstCommitTime)) + m.options.Runtime.Elapsed() - m.startedAt
+	return m.startTime.Sub(time.UnixMicro(oldest.commitTime)) + m.options.Runtime.Elapsed() - m.startedAt
 }
 
-func (p *partition) findOldestUnpublished() *memtable {
+// writeTimes holds the monotonic time at which this replica applied a write, and its commit time or 0.
+type writeTimes struct {
+	appliedAt  time.Duration
+	commitTime int64
+}
+
+func (p *partition) findOldestUnpublished() (oldest writeTimes, exists bool) {
+	if spilled := p.backlog.getMemtablesAfter(p.published.GetFlushedIndex()); len(spilled) > 0 {
+		return writeTimes{spilled[0].firstWriteAt, spilled[0].FirstCommitTime}, true
+	}
 	for _, table := range p.memtables {
 		if table.size > 0 && !p.isPublished(table) {
-			return table
+			return writeTimes{table.firstWriteAt, table.firstCommitTime}, true
 		}
 	}
-	return nil
+	return writeTimes{}, false
 }

@@ -200,7 +200,7 @@ func (w *writer) evaluate(write queuedWrite, now int64, quorumFill float64, r *r
 	}
 	if write.isFragmented {
 		r.flags |= isFragmented
-	} else if err := m.admit(write.Write, p.getSessionBytes(write.key), quorumFill); err != nil {
+	} else if err := m.admit(write.Write, head, p.getSessionBytes(write.key, write.SessionHash), quorumFill); err != nil {
 		return w.refuse(write, err)
 	}
 	if write.HasCommitID {
@@ -253,7 +253,12 @@ func (w *writer) findDedupRecord(write queuedWrite) (format.DedupRecord, bool, e
 			return earlier, true, nil
 		}
 	}
-	return w.partition.getCachedTree(write.pages).FindDedup(write.DedupKey, write.CommitIDTime)
+	flushed := w.partition.getCachedTree(write.pages)
+	earlier, isFound, err := w.partition.backlog.index.FindDedup(flushed, write.DedupKey, write.CommitIDTime)
+	if isFound || err != nil {
+		return earlier, isFound, err
+	}
+	return flushed.FindDedup(write.DedupKey, write.CommitIDTime)
 }
 
 func newIndexError(err error) *pb.Error {

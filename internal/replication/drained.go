@@ -4,7 +4,9 @@ package replication
 type BufferingStateMachine interface {
 	// IsDrained reports whether the replica has released all of its applied entries.
 	IsDrained() bool
-	// GetBufferLimit returns the size of the node's buffer in bytes.
+	// MayApply is false while committed entries must wait. The state machine calls Group.Wake afterwards.
+	MayApply() bool
+	// GetBufferLimit returns the fewest bytes that can fill the node's empty buffer.
 	GetBufferLimit() int64
 }
 

@@ -123,6 +123,7 @@ func (h *Host) loadGroup(log *logstore.Group) *Group {
 	snapshot, err := log.Snapshot()
 	if g.check(err) && !raft.IsEmptySnap(snapshot) {
 		g.restore(snapshot)
+		g.skipReplay()
 	}
 	g.node, err = raft.NewRawNode(&raft.Config{
 		ID: g.replicaID, Storage: logstore.MemoryStorage{Group: log}, Applied: g.appliedIndex, Logger: raftLogger{g.logger},

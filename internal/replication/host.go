@@ -197,10 +197,10 @@ func (h *Host) Run(ctx context.Context, application Application) error {
 	h.application = application
 	h.now = h.options.Runtime.Elapsed()
 	h.nextTick, h.nextPeerCheck, h.lastActivity = h.now, h.now, h.now
-	h.options.Log.StartReadAhead()
 	for _, log := range h.options.Log.Groups() {
 		h.loadGroup(log).closeGate()
 	}
+	h.options.Log.StartReadAhead()
 	h.options.Network.SetHandler(transport.Replication, frameHandler{h})
 	for h.err == nil && ctx.Err() == nil {
 		h.runIteration()

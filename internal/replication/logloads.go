@@ -34,7 +34,13 @@ func (q *messageQueue) addMessage(message *raftpb.Message) { q.messages = append
 
 func (q *messageQueue) removeFirstMessage() { q.messages = slices.Delete(q.messages, 0, 1) }
 
-func (q *messageQueue) hasLoadedMessage() bool { return len(q.messages) > 0 && !q.isLoading }
+func (g *Group) canApplyEntries() bool {
+	if queue := &g.logLoads.applies; len(queue.messages) == 0 || queue.isLoading {
+		return false
+	}
+	machine, canBuffer := g.machine.(BufferingStateMachine)
+	return !canBuffer || machine.MayApply()
+}
 
 // startLoad pauses queue until it passes the result of logstore.Group.StartLoad to callback.
 func (g *Group) startLoad(queue *messageQueue, entries []*raftpb.Entry, callback func(loaded []*raftpb.Entry)) {
@@ -56,7 +62,7 @@ func (g *Group) startLoad(queue *messageQueue, entries []*raftpb.Entry, callback
 // applyLoadedEntries runs after a Ready, so that a snapshot that raft has accepted is already restored.
 func (g *Group) applyLoadedEntries() {
 	queue := &g.logLoads.applies
-	for queue.hasLoadedMessage() && !g.isClosed && g.host.err == nil {
+	for g.canApplyEntries() && !g.isClosed && g.host.err == nil {
 		message := queue.messages[0]
 		isOvertaken := message.Entries[len(message.Entries)-1].GetIndex() <= g.appliedIndex
 		if !isOvertaken && logstore.NeedsLoad(message.Entries) {

@@ -16,7 +16,7 @@ func (g *Group) process() {
 		g.releaseHeldBarriers()
 		g.machine.Process()
 		g.requestReadIndex()
-		if !g.node.HasReady() && !g.logLoads.applies.hasLoadedMessage() {
+		if !g.node.HasReady() && !g.canApplyEntries() {
 			break
 		}
 		if round == maxReadyRounds {

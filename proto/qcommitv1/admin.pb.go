@@ -575,7 +575,7 @@ type NodeStatus struct {
 	RelativeLoad float64 `protobuf:"fixed64,10,opt,name=relative_load,json=relativeLoad,proto3" json:"relative_load,omitempty"`
 	// The used fraction of the CPU time that is available to the node, or of its event loop if that is more. 0 if unknown.
 	Utilization float64 `protobuf:"fixed64,40,opt,name=utilization,proto3" json:"utilization,omitempty"`
-	// The fraction of --buffer-limit that is in use.
+	// The used fraction of the buffer, whose capacity is the free disk space or the buffer limit.
 	BufferFill float64 `protobuf:"fixed64,11,opt,name=buffer_fill,json=bufferFill,proto3" json:"buffer_fill,omitempty"`
 	// Unless empty, the node is slower than the others in this way, and leads only what they have no room for.
 	SlowReason string `protobuf:"bytes,12,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
@@ -589,6 +589,8 @@ type NodeStatus struct {
 	OldestPendingErasureAgeMs int64 `protobuf:"varint,20,opt,name=oldest_pending_erasure_age_ms,json=oldestPendingErasureAgeMs,proto3" json:"oldest_pending_erasure_age_ms,omitempty"`
 	// From the receipt of a commit or delete to its result. Absent unless the node has answered any in the last seconds.
 	CommitLatency *LatencyQuantiles `protobuf:"bytes,21,opt,name=commit_latency,json=commitLatency,proto3" json:"commit_latency,omitempty"`
+	// Absent if the node does not report it.
+	Disk          *DiskStatus `protobuf:"bytes,50,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,6 +751,77 @@ func (x *NodeStatus) GetCommitLatency() *LatencyQuantiles {
 	return nil
 }
 
+func (x *NodeStatus) GetDisk() *DiskStatus {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
+// DiskStatus describes the two things that grow on a node's disk: the buffer and the index.
+type DiskStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time until commits are refused, at the rate of the last 30 s. Absent unless a backlog is growing.
+	SecondsUntilFull *int64 `protobuf:"varint,1,opt,name=seconds_until_full,json=secondsUntilFull,proto3,oneof" json:"seconds_until_full,omitempty"`
+	// Absent unless a backlog is shrinking.
+	SecondsUntilDrained *int64 `protobuf:"varint,2,opt,name=seconds_until_drained,json=secondsUntilDrained,proto3,oneof" json:"seconds_until_drained,omitempty"`
+	// The used fraction of the index's share of the disk. At 1, new sessions and callers' own commit IDs are refused.
+	IndexFill     float64 `protobuf:"fixed64,3,opt,name=index_fill,json=indexFill,proto3" json:"index_fill,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskStatus) Reset() {
+	*x = DiskStatus{}
+	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskStatus) ProtoMessage() {}
+
+func (x *DiskStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskStatus.ProtoReflect.Descriptor instead.
+func (*DiskStatus) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DiskStatus) GetSecondsUntilFull() int64 {
+	if x != nil && x.SecondsUntilFull != nil {
+		return *x.SecondsUntilFull
+	}
+	return 0
+}
+
+func (x *DiskStatus) GetSecondsUntilDrained() int64 {
+	if x != nil && x.SecondsUntilDrained != nil {
+		return *x.SecondsUntilDrained
+	}
+	return 0
+}
+
+func (x *DiskStatus) GetIndexFill() float64 {
+	if x != nil {
+		return x.IndexFill
+	}
+	return 0
+}
+
 // LatencyQuantiles holds the upper bounds of histogram buckets, the last of which is 10 s.
 type LatencyQuantiles struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -760,7 +833,7 @@ type LatencyQuantiles struct {
 
 func (x *LatencyQuantiles) Reset() {
 	*x = LatencyQuantiles{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +845,7 @@ func (x *LatencyQuantiles) String() string {
 func (*LatencyQuantiles) ProtoMessage() {}
 
 func (x *LatencyQuantiles) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[8]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +858,7 @@ func (x *LatencyQuantiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyQuantiles.ProtoReflect.Descriptor instead.
 func (*LatencyQuantiles) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LatencyQuantiles) GetP50Ms() float64 {
@@ -826,7 +899,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +911,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[9]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +924,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PartitionStatus) GetFirstHash() string {
@@ -939,7 +1012,7 @@ type BucketDamage struct {
 
 func (x *BucketDamage) Reset() {
 	*x = BucketDamage{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1024,7 @@ func (x *BucketDamage) String() string {
 func (*BucketDamage) ProtoMessage() {}
 
 func (x *BucketDamage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[10]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1037,7 @@ func (x *BucketDamage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketDamage.ProtoReflect.Descriptor instead.
 func (*BucketDamage) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BucketDamage) GetObjectCount() uint32 {
@@ -1011,7 +1084,7 @@ type PartitionUsage struct {
 
 func (x *PartitionUsage) Reset() {
 	*x = PartitionUsage{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1096,7 @@ func (x *PartitionUsage) String() string {
 func (*PartitionUsage) ProtoMessage() {}
 
 func (x *PartitionUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[11]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1109,7 @@ func (x *PartitionUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionUsage.ProtoReflect.Descriptor instead.
 func (*PartitionUsage) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PartitionUsage) GetCommitsPerS() float64 {
@@ -1093,7 +1166,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1178,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[12]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1191,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DecommissionRequest) GetNode() string {
@@ -1150,7 +1223,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1235,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[13]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1248,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DecommissionResponse) GetNodeId() string {
@@ -1224,13 +1297,15 @@ type ClusterSettings struct {
 	EraseDeadlineMs int64 `protobuf:"varint,3,opt,name=erase_deadline_ms,json=eraseDeadlineMs,proto3" json:"erase_deadline_ms,omitempty"`
 	// The minimum time for which a commit_id is remembered.
 	DedupWindowMs int64 `protobuf:"varint,4,opt,name=dedup_window_ms,json=dedupWindowMs,proto3" json:"dedup_window_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Unless 0, it replaces the --buffer-limit of every node.
+	BufferLimitBytes int64 `protobuf:"varint,5,opt,name=buffer_limit_bytes,json=bufferLimitBytes,proto3" json:"buffer_limit_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1317,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[14]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1330,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClusterSettings) GetRevision() uint64 {
@@ -1286,6 +1361,13 @@ func (x *ClusterSettings) GetDedupWindowMs() int64 {
 	return 0
 }
 
+func (x *ClusterSettings) GetBufferLimitBytes() int64 {
+	if x != nil {
+		return x.BufferLimitBytes
+	}
+	return 0
+}
+
 type ChangeSettingsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// All values, with the revision that follows the one in ClusterStatus.
@@ -1298,7 +1380,7 @@ type ChangeSettingsRequest struct {
 
 func (x *ChangeSettingsRequest) Reset() {
 	*x = ChangeSettingsRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1392,7 @@ func (x *ChangeSettingsRequest) String() string {
 func (*ChangeSettingsRequest) ProtoMessage() {}
 
 func (x *ChangeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[15]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1405,7 @@ func (x *ChangeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeSettingsRequest) GetSettings() *ClusterSettings {
@@ -1350,7 +1432,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1444,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[16]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1457,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SplitRequest) GetHash() string {
@@ -1396,7 +1478,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1490,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[17]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1503,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SplitResponse) GetLeftFirstHash() string {
@@ -1455,7 +1537,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1549,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[18]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1562,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecoverRequest) GetLostNodes() []string {
@@ -1523,7 +1605,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[19]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1617,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[19]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1630,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecoverResponse) GetLostNodeIds() []string {
@@ -1589,7 +1671,7 @@ type RecoveredGroup struct {
 
 func (x *RecoveredGroup) Reset() {
 	*x = RecoveredGroup{}
-	mi := &file_qcommit_v1_admin_proto_msgTypes[20]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1683,7 @@ func (x *RecoveredGroup) String() string {
 func (*RecoveredGroup) ProtoMessage() {}
 
 func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_admin_proto_msgTypes[20]
+	mi := &file_qcommit_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1696,7 @@ func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredGroup.ProtoReflect.Descriptor instead.
 func (*RecoveredGroup) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_qcommit_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecoveredGroup) GetName() string {
@@ -1702,7 +1784,7 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
-	"mapVersion\"\x83\x05\n" +
+	"mapVersion\"\xaf\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
@@ -1726,7 +1808,16 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\tis_silent\x18\x0e \x01(\bR\bisSilent\x12#\n" +
 	"\rproblem_codes\x18\x0f \x03(\tR\fproblemCodes\x12@\n" +
 	"\x1doldest_pending_erasure_age_ms\x18\x14 \x01(\x03R\x19oldestPendingErasureAgeMs\x12C\n" +
-	"\x0ecommit_latency\x18\x15 \x01(\v2\x1c.qcommit.v1.LatencyQuantilesR\rcommitLatency\"@\n" +
+	"\x0ecommit_latency\x18\x15 \x01(\v2\x1c.qcommit.v1.LatencyQuantilesR\rcommitLatency\x12*\n" +
+	"\x04disk\x182 \x01(\v2\x16.qcommit.v1.DiskStatusR\x04disk\"\xc8\x01\n" +
+	"\n" +
+	"DiskStatus\x121\n" +
+	"\x12seconds_until_full\x18\x01 \x01(\x03H\x00R\x10secondsUntilFull\x88\x01\x01\x127\n" +
+	"\x15seconds_until_drained\x18\x02 \x01(\x03H\x01R\x13secondsUntilDrained\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"index_fill\x18\x03 \x01(\x01R\tindexFillB\x15\n" +
+	"\x13_seconds_until_fullB\x18\n" +
+	"\x16_seconds_until_drained\"@\n" +
 	"\x10LatencyQuantiles\x12\x15\n" +
 	"\x06p50_ms\x18\x01 \x01(\x01R\x05p50Ms\x12\x15\n" +
 	"\x06p99_ms\x18\x02 \x01(\x01R\x05p99Ms\"\xfb\x02\n" +
@@ -1765,12 +1856,13 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x17remaining_replica_count\x18\x03 \x01(\rR\x15remainingReplicaCount\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
 	"isComplete\x12*\n" +
-	"\x11has_unerased_disk\x18\x14 \x01(\bR\x0fhasUnerasedDisk\"\xa4\x01\n" +
+	"\x11has_unerased_disk\x18\x14 \x01(\bR\x0fhasUnerasedDisk\"\xd2\x01\n" +
 	"\x0fClusterSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x03R\vretentionMs\x12*\n" +
 	"\x11erase_deadline_ms\x18\x03 \x01(\x03R\x0feraseDeadlineMs\x12&\n" +
-	"\x0fdedup_window_ms\x18\x04 \x01(\x03R\rdedupWindowMs\"\x84\x01\n" +
+	"\x0fdedup_window_ms\x18\x04 \x01(\x03R\rdedupWindowMs\x12,\n" +
+	"\x12buffer_limit_bytes\x18\x05 \x01(\x03R\x10bufferLimitBytes\"\x84\x01\n" +
 	"\x15ChangeSettingsRequest\x127\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\x122\n" +
 	"\x15is_deletion_confirmed\x18\x02 \x01(\bR\x13isDeletionConfirmed\"\"\n" +
@@ -1817,7 +1909,7 @@ func file_qcommit_v1_admin_proto_rawDescGZIP() []byte {
 	return file_qcommit_v1_admin_proto_rawDescData
 }
 
-var file_qcommit_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_qcommit_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_qcommit_v1_admin_proto_goTypes = []any{
 	(*InitializeRequest)(nil),     // 0: qcommit.v1.InitializeRequest
 	(*InitializeResponse)(nil),    // 1: qcommit.v1.InitializeResponse
@@ -1827,50 +1919,52 @@ var file_qcommit_v1_admin_proto_goTypes = []any{
 	(*Problem)(nil),               // 5: qcommit.v1.Problem
 	(*ControllerStatus)(nil),      // 6: qcommit.v1.ControllerStatus
 	(*NodeStatus)(nil),            // 7: qcommit.v1.NodeStatus
-	(*LatencyQuantiles)(nil),      // 8: qcommit.v1.LatencyQuantiles
-	(*PartitionStatus)(nil),       // 9: qcommit.v1.PartitionStatus
-	(*BucketDamage)(nil),          // 10: qcommit.v1.BucketDamage
-	(*PartitionUsage)(nil),        // 11: qcommit.v1.PartitionUsage
-	(*DecommissionRequest)(nil),   // 12: qcommit.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),  // 13: qcommit.v1.DecommissionResponse
-	(*ClusterSettings)(nil),       // 14: qcommit.v1.ClusterSettings
-	(*ChangeSettingsRequest)(nil), // 15: qcommit.v1.ChangeSettingsRequest
-	(*SplitRequest)(nil),          // 16: qcommit.v1.SplitRequest
-	(*SplitResponse)(nil),         // 17: qcommit.v1.SplitResponse
-	(*RecoverRequest)(nil),        // 18: qcommit.v1.RecoverRequest
-	(*RecoverResponse)(nil),       // 19: qcommit.v1.RecoverResponse
-	(*RecoveredGroup)(nil),        // 20: qcommit.v1.RecoveredGroup
+	(*DiskStatus)(nil),            // 8: qcommit.v1.DiskStatus
+	(*LatencyQuantiles)(nil),      // 9: qcommit.v1.LatencyQuantiles
+	(*PartitionStatus)(nil),       // 10: qcommit.v1.PartitionStatus
+	(*BucketDamage)(nil),          // 11: qcommit.v1.BucketDamage
+	(*PartitionUsage)(nil),        // 12: qcommit.v1.PartitionUsage
+	(*DecommissionRequest)(nil),   // 13: qcommit.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),  // 14: qcommit.v1.DecommissionResponse
+	(*ClusterSettings)(nil),       // 15: qcommit.v1.ClusterSettings
+	(*ChangeSettingsRequest)(nil), // 16: qcommit.v1.ChangeSettingsRequest
+	(*SplitRequest)(nil),          // 17: qcommit.v1.SplitRequest
+	(*SplitResponse)(nil),         // 18: qcommit.v1.SplitResponse
+	(*RecoverRequest)(nil),        // 19: qcommit.v1.RecoverRequest
+	(*RecoverResponse)(nil),       // 20: qcommit.v1.RecoverResponse
+	(*RecoveredGroup)(nil),        // 21: qcommit.v1.RecoveredGroup
 }
 var file_qcommit_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: qcommit.v1.ClusterStatus.problems:type_name -> qcommit.v1.Problem
 	6,  // 1: qcommit.v1.ClusterStatus.controller:type_name -> qcommit.v1.ControllerStatus
 	7,  // 2: qcommit.v1.ClusterStatus.nodes:type_name -> qcommit.v1.NodeStatus
-	9,  // 3: qcommit.v1.ClusterStatus.partitions:type_name -> qcommit.v1.PartitionStatus
-	11, // 4: qcommit.v1.ClusterStatus.total:type_name -> qcommit.v1.PartitionUsage
-	14, // 5: qcommit.v1.ClusterStatus.settings:type_name -> qcommit.v1.ClusterSettings
+	10, // 3: qcommit.v1.ClusterStatus.partitions:type_name -> qcommit.v1.PartitionStatus
+	12, // 4: qcommit.v1.ClusterStatus.total:type_name -> qcommit.v1.PartitionUsage
+	15, // 5: qcommit.v1.ClusterStatus.settings:type_name -> qcommit.v1.ClusterSettings
 	4,  // 6: qcommit.v1.ClusterStatus.capacity:type_name -> qcommit.v1.Capacity
-	8,  // 7: qcommit.v1.NodeStatus.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
-	11, // 8: qcommit.v1.PartitionStatus.usage:type_name -> qcommit.v1.PartitionUsage
-	10, // 9: qcommit.v1.PartitionStatus.damage:type_name -> qcommit.v1.BucketDamage
-	14, // 10: qcommit.v1.ChangeSettingsRequest.settings:type_name -> qcommit.v1.ClusterSettings
-	20, // 11: qcommit.v1.RecoverResponse.groups:type_name -> qcommit.v1.RecoveredGroup
-	0,  // 12: qcommit.v1.Admin.Initialize:input_type -> qcommit.v1.InitializeRequest
-	2,  // 13: qcommit.v1.Admin.GetStatus:input_type -> qcommit.v1.GetStatusRequest
-	12, // 14: qcommit.v1.Admin.Decommission:input_type -> qcommit.v1.DecommissionRequest
-	15, // 15: qcommit.v1.Admin.ChangeSettings:input_type -> qcommit.v1.ChangeSettingsRequest
-	16, // 16: qcommit.v1.Admin.Split:input_type -> qcommit.v1.SplitRequest
-	18, // 17: qcommit.v1.Admin.Recover:input_type -> qcommit.v1.RecoverRequest
-	1,  // 18: qcommit.v1.Admin.Initialize:output_type -> qcommit.v1.InitializeResponse
-	3,  // 19: qcommit.v1.Admin.GetStatus:output_type -> qcommit.v1.ClusterStatus
-	13, // 20: qcommit.v1.Admin.Decommission:output_type -> qcommit.v1.DecommissionResponse
-	14, // 21: qcommit.v1.Admin.ChangeSettings:output_type -> qcommit.v1.ClusterSettings
-	17, // 22: qcommit.v1.Admin.Split:output_type -> qcommit.v1.SplitResponse
-	19, // 23: qcommit.v1.Admin.Recover:output_type -> qcommit.v1.RecoverResponse
-	18, // [18:24] is the sub-list for method output_type
-	12, // [12:18] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 7: qcommit.v1.NodeStatus.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
+	8,  // 8: qcommit.v1.NodeStatus.disk:type_name -> qcommit.v1.DiskStatus
+	12, // 9: qcommit.v1.PartitionStatus.usage:type_name -> qcommit.v1.PartitionUsage
+	11, // 10: qcommit.v1.PartitionStatus.damage:type_name -> qcommit.v1.BucketDamage
+	15, // 11: qcommit.v1.ChangeSettingsRequest.settings:type_name -> qcommit.v1.ClusterSettings
+	21, // 12: qcommit.v1.RecoverResponse.groups:type_name -> qcommit.v1.RecoveredGroup
+	0,  // 13: qcommit.v1.Admin.Initialize:input_type -> qcommit.v1.InitializeRequest
+	2,  // 14: qcommit.v1.Admin.GetStatus:input_type -> qcommit.v1.GetStatusRequest
+	13, // 15: qcommit.v1.Admin.Decommission:input_type -> qcommit.v1.DecommissionRequest
+	16, // 16: qcommit.v1.Admin.ChangeSettings:input_type -> qcommit.v1.ChangeSettingsRequest
+	17, // 17: qcommit.v1.Admin.Split:input_type -> qcommit.v1.SplitRequest
+	19, // 18: qcommit.v1.Admin.Recover:input_type -> qcommit.v1.RecoverRequest
+	1,  // 19: qcommit.v1.Admin.Initialize:output_type -> qcommit.v1.InitializeResponse
+	3,  // 20: qcommit.v1.Admin.GetStatus:output_type -> qcommit.v1.ClusterStatus
+	14, // 21: qcommit.v1.Admin.Decommission:output_type -> qcommit.v1.DecommissionResponse
+	15, // 22: qcommit.v1.Admin.ChangeSettings:output_type -> qcommit.v1.ClusterSettings
+	18, // 23: qcommit.v1.Admin.Split:output_type -> qcommit.v1.SplitResponse
+	20, // 24: qcommit.v1.Admin.Recover:output_type -> qcommit.v1.RecoverResponse
+	19, // [19:25] is the sub-list for method output_type
+	13, // [13:19] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_v1_admin_proto_init() }
@@ -1878,13 +1972,14 @@ func file_qcommit_v1_admin_proto_init() {
 	if File_qcommit_v1_admin_proto != nil {
 		return
 	}
+	file_qcommit_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_v1_admin_proto_rawDesc), len(file_qcommit_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -42,18 +42,22 @@ func (l *steadyLoad) Deliver(batch *pb.ResponseBatch) {
 	}
 }
 
+// findLeaderOfHash returns nil if the partition of hash has no leader.
+func findLeaderOfHash(groups []*groupView, hash uint64) (leader *machine) {
+	for _, view := range groups {
+		if view.id <= hash {
+			leader = view.findLeader().machine
+		}
+	}
+	return leader
+}
+
 func (l *steadyLoad) submitCommit(groups []*groupView) {
 	message := make([]byte, loadMessageSize)
 	_, _ = l.payloads.Read(message)
 	sessionID := fmt.Sprint("load/", l.random.IntN(1000))
 	write, _ := backend.PrepareCommit(&pb.CommitRequest{SessionId: sessionID, Messages: [][]byte{message}})
-	var leader *machine
-	for _, view := range groups {
-		if view.id <= write.SessionHash {
-			leader = view.findLeader().machine
-		}
-	}
-	if leader != nil {
+	if leader := findLeaderOfHash(groups, write.SessionHash); leader != nil {
 		leader.node.Backend().Submit(backend.Submission{Writes: []backend.Write{write}, Sink: l})
 	}
 }

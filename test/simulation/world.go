@@ -124,11 +124,13 @@ type world struct {
 func RunSeed(seed uint64, logOutput io.Writer) (Report, error) {
 	return runScript(seed, logOutput, func(w *world) {
 		w.settings.Layout = selectLayout(seed)
+		selectSpilling(&w.settings, seed)
 		w.startCluster()
 		w.startWorkload()
 		w.startTransientSessions()
 		duration := w.random.drawDuration(10*time.Second, 40*time.Second)
 		saved := w.scheduleSnapshots(duration)
+		w.scheduleLongOutage(seed, duration)
 		w.injectRandomFaults(duration)
 		w.checkErasureAfterFaults()
 		w.recoverRandomly(saved)

@@ -15,12 +15,17 @@ import (
 // maxDuration keeps the sum of a setting and a monotonic time within a time.Duration.
 const maxDuration = 36500 * 24 * time.Hour
 
-// Values holds one value for each entry of Definitions.
+// MinBufferLimit is the smallest buffer limit other than 0.
+const MinBufferLimit = 1 << 20
+
+// Values holds one value for each entry of Definitions, and the buffer limit.
 type Values struct {
 	// Retention is 0 if sessions never expire.
 	Retention     time.Duration
 	EraseDeadline time.Duration
 	DedupWindow   time.Duration
+	// BufferLimitOverride, unless 0, replaces the --buffer-limit of every node. No node's flag proposes it.
+	BufferLimitOverride int64
 }
 
 // Definition describes one setting.
@@ -37,7 +42,7 @@ type Definition struct {
 	isSafer func(a, b time.Duration) bool
 }
 
-// Definitions lists all settings.
+// Definitions lists the settings that the nodes' flags propose.
 var Definitions = []Definition{
 	{
 		Name:          "retention",
@@ -75,6 +80,9 @@ func IsRetentionShorter(retention, other time.Duration) bool {
 
 // Validate returns an error that names the flag of the first value outside its range.
 func (v Values) Validate() error {
+	if limit := v.BufferLimitOverride; limit != 0 && limit < MinBufferLimit {
+		return fmt.Errorf("--buffer-limit is %d, but the minimum is %d", limit, MinBufferLimit)
+	}
 	for _, definition := range Definitions {
 		value := *definition.GetField(&v)
 		if value == 0 && definition.canBeDisabled {
@@ -139,6 +147,8 @@ func FromProto(settings *pb.ClusterSettings) Values {
 		Retention:     toDuration(settings.GetRetentionMs()),
 		EraseDeadline: toDuration(settings.GetEraseDeadlineMs()),
 		DedupWindow:   toDuration(settings.GetDedupWindowMs()),
+
+		BufferLimitOverride: settings.GetBufferLimitBytes(),
 	}
 }
 
@@ -149,6 +159,8 @@ func (v Values) ToProto(revision uint64) *pb.ClusterSettings {
 		RetentionMs:     v.Retention.Milliseconds(),
 		EraseDeadlineMs: v.EraseDeadline.Milliseconds(),
 		DedupWindowMs:   v.DedupWindow.Milliseconds(),
+
+		BufferLimitBytes: v.BufferLimitOverride,
 	}
 }
 

@@ -18,6 +18,8 @@ const Unknown = "unknown"
 
 // View holds the formatted values of a status.
 type View struct {
+	// Forecast is empty unless a backlog grows or shrinks.
+	Forecast   string
 	Total      Usage
 	Nodes      []Node
 	Partitions []Partition
@@ -80,6 +82,7 @@ func New(status *pb.ClusterStatus) View {
 		}
 	}
 	view.Capacity = formatCapacity(status.GetCapacity())
+	view.Forecast = formatForecast(status.GetNodes())
 	view.Versions = formatVersions(versionCounts)
 	view.Total = formatUsage(status.GetTotal(), view.LedPartitionCount, len(view.Partitions))
 	view.CommitP50, view.CommitP99 = formatLatency(p50Ms), formatLatency(p99Ms)
@@ -87,6 +90,28 @@ func New(status *pb.ClusterStatus) View {
 		view.CommitP50, view.CommitP99 = Unknown, Unknown
 	}
 	return view
+}
+
+// formatForecast describes the buffer that is full first, and the one that drains last.
+func formatForecast(nodes []*pb.NodeStatus) string {
+	var untilFull, untilDrained []int64
+	for _, node := range nodes {
+		switch disk := node.Disk; {
+		case disk == nil:
+		case disk.SecondsUntilFull != nil:
+			untilFull = append(untilFull, *disk.SecondsUntilFull)
+		case disk.SecondsUntilDrained != nil:
+			untilDrained = append(untilDrained, *disk.SecondsUntilDrained)
+		}
+	}
+	var parts []string
+	if len(untilFull) > 0 {
+		parts = append(parts, fmt.Sprint("buffer full in ", time.Duration(slices.Min(untilFull))*time.Second))
+	}
+	if len(untilDrained) > 0 {
+		parts = append(parts, fmt.Sprint("drained in ", time.Duration(slices.Max(untilDrained))*time.Second))
+	}
+	return strings.Join(parts, ", ")
 }
 
 func formatLatency(boundMs float64) string {

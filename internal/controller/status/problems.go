@@ -16,6 +16,8 @@ import (
 const (
 	// highBufferFill is the buffer fill from which commits are about to be limited.
 	highBufferFill = 0.7
+	// highIndexFill leaves a steadily growing index as much time until commits are refused as it has had.
+	highIndexFill = 0.5
 	// flushAllowance is how long an upload may take before the backlog is a problem.
 	flushAllowance = 30 * time.Second
 
@@ -38,11 +40,14 @@ var problemKinds = []problemKind{
 	{"data_damaged", "Objects in the bucket are damaged or missing, so reads fail with data_loss", damageAction},
 	{"controller_unavailable", "The controller has no leader, so repair, balancing and joining are suspended; commits and reads continue", recoverAction},
 	{"replica_waiting", "Replicas wait before they rejoin their groups", "Restart the other replicas' nodes, or restore access to the object store."},
-	{"buffer_full", "Commits are limited or refused on nodes whose buffer is filling", "Restore the object store's throughput, lower the load, add nodes or raise --buffer-limit."},
+	{"buffer_full", "Commits are limited or refused on nodes whose buffer is filling",
+		"Restore the object store's throughput, lower the load, add nodes, enlarge the disks or raise the buffer limit."},
 	{"store_unreadable", "Nodes cannot read the object store, so reads of uncached messages fail",
 		"Check the store's availability, the credentials and the bucket policy."},
 	{"store_failing", "Uploads to the object store fail", "Check the store's availability, the credentials and the bucket policy. Commits continue until the buffer is full."},
 	{"flush_delayed", "Acknowledged commits are late in reaching the bucket", "Check the object store's latency and throttling, and the leaders' logs."},
+	{"index_large", "The index fills its share of the disk; at 100%, new sessions and own commit IDs are refused",
+		"Enlarge the disks, add nodes, or delete sessions with a retention."},
 	{"node_dead", "Nodes are dead", "Restart each node, start an empty one at its address, or remove it with qcommit decommission."},
 	{"node_unreachable", "Nodes do not report", "Restart each node or repair its network. Its replicas move after --dead-node-timeout."},
 	{"partition_underreplicated", "Groups with fewer than 3 live voters stop at the next failure", "Restart the missing nodes or wait for the repair. Add a node if fewer than 3 are live."},
@@ -80,6 +85,8 @@ func findProblems(input Input, status *pb.ClusterStatus) findings {
 			found.addSubject("node_unreachable", node.NodeId, "%s", node.Address)
 		case node.BufferFill >= highBufferFill:
 			found.addSubject("buffer_full", node.NodeId, "%s (%.0f%%)", node.Address, 100*node.BufferFill)
+		case node.Disk.GetIndexFill() >= highIndexFill:
+			found.addSubject("index_large", node.NodeId, "%s (%.0f%%)", node.Address, 100*node.Disk.IndexFill)
 		}
 	}
 	for _, node := range input.Map.Nodes {

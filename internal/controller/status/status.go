@@ -139,6 +139,7 @@ func buildNodes(input Input) (nodes []*pb.NodeStatus) {
 		if report.GetHasSetAsideLog() { // It can have the bytes of any earlier removal.
 			node.OldestPendingErasureAgeMs = max(1, node.OldestPendingErasureAgeMs)
 		}
+		node.Disk = report.GetDisk()
 		node.Utilization = report.GetUtilization()
 		node.PeerCount = uint32(layout.GetUsage(index).GetPeerCount())
 		node.RelativeLoad, node.BufferFill = layout.GetRelativeLoad(index), report.GetBufferFill()

@@ -1287,7 +1287,8 @@ type NodeReport struct {
 	// Empty unless most of the node's recent reads from the object store have failed.
 	StoreReadError string `protobuf:"bytes,91,opt,name=store_read_error,json=storeReadError,proto3" json:"store_read_error,omitempty"`
 	// Absent from a node of a release without this field.
-	Process       *ProcessReport `protobuf:"bytes,92,opt,name=process,proto3" json:"process,omitempty"`
+	Process       *ProcessReport        `protobuf:"bytes,92,opt,name=process,proto3" json:"process,omitempty"`
+	Disk          *qcommitv1.DiskStatus `protobuf:"bytes,110,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1472,6 +1473,13 @@ func (x *NodeReport) GetStoreReadError() string {
 func (x *NodeReport) GetProcess() *ProcessReport {
 	if x != nil {
 		return x.Process
+	}
+	return nil
+}
+
+func (x *NodeReport) GetDisk() *qcommitv1.DiskStatus {
+	if x != nil {
+		return x.Disk
 	}
 	return nil
 }
@@ -2565,7 +2573,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"round_trip\x18\x01 \x01(\v2 .qcommit.internal.LatencySummaryR\troundTrip\x12?\n" +
 	"\n" +
 	"loop_delay\x18\x02 \x01(\v2 .qcommit.internal.LatencySummaryR\tloopDelay\x124\n" +
-	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\xb7\a\n" +
+	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\xe3\a\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.qcommit.internal.NodeRecordR\x04node\x125\n" +
@@ -2592,7 +2600,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x19max_bucket_format_version\x18P \x01(\rR\x16maxBucketFormatVersion\x12\x18\n" +
 	"\aversion\x18Z \x01(\tR\aversion\x12(\n" +
 	"\x10store_read_error\x18[ \x01(\tR\x0estoreReadError\x129\n" +
-	"\aprocess\x18\\ \x01(\v2\x1f.qcommit.internal.ProcessReportR\aprocess\"\xb8\x02\n" +
+	"\aprocess\x18\\ \x01(\v2\x1f.qcommit.internal.ProcessReportR\aprocess\x12*\n" +
+	"\x04disk\x18n \x01(\v2\x16.qcommit.v1.DiskStatusR\x04disk\"\xb8\x02\n" +
 	"\rProcessReport\x12(\n" +
 	"\x10token_set_digest\x18\x01 \x01(\x06R\x0etokenSetDigest\x12\x1f\n" +
 	"\vtoken_count\x18\x02 \x01(\rR\n" +
@@ -2728,13 +2737,14 @@ var file_qcommit_internal_controller_proto_goTypes = []any{
 	(*qcommitv1.ClusterSettings)(nil),       // 26: qcommit.v1.ClusterSettings
 	(*qcommitv1.PartitionUsage)(nil),        // 27: qcommit.v1.PartitionUsage
 	(*qcommitv1.BucketDamage)(nil),          // 28: qcommit.v1.BucketDamage
-	(*qcommitv1.LatencyQuantiles)(nil),      // 29: qcommit.v1.LatencyQuantiles
-	(*formatpb.IndexFile)(nil),              // 30: qcommit.internal.IndexFile
-	(*qcommitv1.GetStatusRequest)(nil),      // 31: qcommit.v1.GetStatusRequest
-	(*qcommitv1.DecommissionRequest)(nil),   // 32: qcommit.v1.DecommissionRequest
-	(*qcommitv1.ClusterStatus)(nil),         // 33: qcommit.v1.ClusterStatus
-	(*qcommitv1.DecommissionResponse)(nil),  // 34: qcommit.v1.DecommissionResponse
-	(*qcommitv1.ChangeSettingsRequest)(nil), // 35: qcommit.v1.ChangeSettingsRequest
+	(*qcommitv1.DiskStatus)(nil),            // 29: qcommit.v1.DiskStatus
+	(*qcommitv1.LatencyQuantiles)(nil),      // 30: qcommit.v1.LatencyQuantiles
+	(*formatpb.IndexFile)(nil),              // 31: qcommit.internal.IndexFile
+	(*qcommitv1.GetStatusRequest)(nil),      // 32: qcommit.v1.GetStatusRequest
+	(*qcommitv1.DecommissionRequest)(nil),   // 33: qcommit.v1.DecommissionRequest
+	(*qcommitv1.ClusterStatus)(nil),         // 34: qcommit.v1.ClusterStatus
+	(*qcommitv1.DecommissionResponse)(nil),  // 35: qcommit.v1.DecommissionResponse
+	(*qcommitv1.ChangeSettingsRequest)(nil), // 36: qcommit.v1.ChangeSettingsRequest
 }
 var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	0,  // 0: qcommit.internal.NodeRecord.state:type_name -> qcommit.internal.NodeState
@@ -2759,35 +2769,36 @@ var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	26, // 19: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
 	13, // 20: qcommit.internal.NodeReport.latency:type_name -> qcommit.internal.NodeLatency
 	15, // 21: qcommit.internal.NodeReport.process:type_name -> qcommit.internal.ProcessReport
-	29, // 22: qcommit.internal.ProcessReport.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
-	6,  // 23: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
-	16, // 24: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
-	3,  // 25: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
-	30, // 26: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
-	14, // 27: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
-	17, // 28: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
-	20, // 29: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
-	23, // 30: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
-	10, // 31: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
-	18, // 32: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
-	21, // 33: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
-	22, // 34: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
-	3,  // 35: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
-	1,  // 36: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
-	31, // 37: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
-	32, // 38: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
-	3,  // 39: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
-	21, // 40: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
-	33, // 41: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
-	34, // 42: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
-	19, // 43: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
-	35, // 44: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
-	26, // 45: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	29, // 22: qcommit.internal.NodeReport.disk:type_name -> qcommit.v1.DiskStatus
+	30, // 23: qcommit.internal.ProcessReport.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
+	6,  // 24: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
+	16, // 25: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
+	3,  // 26: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
+	31, // 27: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
+	14, // 28: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
+	17, // 29: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
+	20, // 30: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
+	23, // 31: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
+	10, // 32: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
+	18, // 33: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
+	21, // 34: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
+	22, // 35: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
+	3,  // 36: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
+	1,  // 37: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
+	32, // 38: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
+	33, // 39: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
+	3,  // 40: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
+	21, // 41: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
+	34, // 42: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
+	35, // 43: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
+	19, // 44: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
+	36, // 45: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
+	26, // 46: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_controller_proto_init() }

@@ -206,7 +206,9 @@ type GroupImage struct {
 	Commit        uint64 `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
 	LastIndex     uint64 `protobuf:"varint,10,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The terms of the entries in (snapshot_index, last_index], in ascending order of index.
-	TermRuns      []*GroupTermRun `protobuf:"bytes,11,rep,name=term_runs,json=termRuns,proto3" json:"term_runs,omitempty"`
+	TermRuns []*GroupTermRun `protobuf:"bytes,11,rep,name=term_runs,json=termRuns,proto3" json:"term_runs,omitempty"`
+	// The entries in (snapshot_index, archived_index] are in archive files instead of the WAL.
+	ArchivedIndex uint64 `protobuf:"varint,12,opt,name=archived_index,json=archivedIndex,proto3" json:"archived_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +320,91 @@ func (x *GroupImage) GetTermRuns() []*GroupTermRun {
 	return nil
 }
 
+func (x *GroupImage) GetArchivedIndex() uint64 {
+	if x != nil {
+		return x.ArchivedIndex
+	}
+	return 0
+}
+
+// ArchiveFooter ends an archive file. The entries are divided into spans of one entry type and a bounded size.
+type ArchiveFooter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	OffsetsStart  int64                  `protobuf:"varint,2,opt,name=offsets_start,json=offsetsStart,proto3" json:"offsets_start,omitempty"`
+	// For each span: the number of entries up to its end, the mean size of their data, and their type.
+	SpanEnds      []uint32 `protobuf:"varint,3,rep,packed,name=span_ends,json=spanEnds,proto3" json:"span_ends,omitempty"`
+	SpanMeanSizes []uint32 `protobuf:"varint,4,rep,packed,name=span_mean_sizes,json=spanMeanSizes,proto3" json:"span_mean_sizes,omitempty"`
+	SpanTypes     []byte   `protobuf:"bytes,5,opt,name=span_types,json=spanTypes,proto3" json:"span_types,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveFooter) Reset() {
+	*x = ArchiveFooter{}
+	mi := &file_qcommit_internal_logstore_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveFooter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveFooter) ProtoMessage() {}
+
+func (x *ArchiveFooter) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_logstore_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveFooter.ProtoReflect.Descriptor instead.
+func (*ArchiveFooter) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_logstore_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ArchiveFooter) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *ArchiveFooter) GetOffsetsStart() int64 {
+	if x != nil {
+		return x.OffsetsStart
+	}
+	return 0
+}
+
+func (x *ArchiveFooter) GetSpanEnds() []uint32 {
+	if x != nil {
+		return x.SpanEnds
+	}
+	return nil
+}
+
+func (x *ArchiveFooter) GetSpanMeanSizes() []uint32 {
+	if x != nil {
+		return x.SpanMeanSizes
+	}
+	return nil
+}
+
+func (x *ArchiveFooter) GetSpanTypes() []byte {
+	if x != nil {
+		return x.SpanTypes
+	}
+	return nil
+}
+
 // GroupTermRun is the term of the entries from first_index up to the next run.
 type GroupTermRun struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -329,7 +416,7 @@ type GroupTermRun struct {
 
 func (x *GroupTermRun) Reset() {
 	*x = GroupTermRun{}
-	mi := &file_qcommit_internal_logstore_proto_msgTypes[4]
+	mi := &file_qcommit_internal_logstore_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +428,7 @@ func (x *GroupTermRun) String() string {
 func (*GroupTermRun) ProtoMessage() {}
 
 func (x *GroupTermRun) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_logstore_proto_msgTypes[4]
+	mi := &file_qcommit_internal_logstore_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +441,7 @@ func (x *GroupTermRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupTermRun.ProtoReflect.Descriptor instead.
 func (*GroupTermRun) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_logstore_proto_rawDescGZIP(), []int{4}
+	return file_qcommit_internal_logstore_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupTermRun) GetFirstIndex() uint64 {
@@ -386,7 +473,7 @@ const file_qcommit_internal_logstore_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"@\n" +
 	"\tStoreBoot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
-	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\"\xde\x02\n" +
+	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\"\x85\x03\n" +
 	"\n" +
 	"GroupImage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +
@@ -401,7 +488,15 @@ const file_qcommit_internal_logstore_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\n" +
 	" \x01(\x04R\tlastIndex\x12;\n" +
-	"\tterm_runs\x18\v \x03(\v2\x1e.qcommit.internal.GroupTermRunR\btermRuns\"C\n" +
+	"\tterm_runs\x18\v \x03(\v2\x1e.qcommit.internal.GroupTermRunR\btermRuns\x12%\n" +
+	"\x0earchived_index\x18\f \x01(\x04R\rarchivedIndex\"\xbf\x01\n" +
+	"\rArchiveFooter\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
+	"\roffsets_start\x18\x02 \x01(\x03R\foffsetsStart\x12\x1b\n" +
+	"\tspan_ends\x18\x03 \x03(\rR\bspanEnds\x12&\n" +
+	"\x0fspan_mean_sizes\x18\x04 \x03(\rR\rspanMeanSizes\x12\x1d\n" +
+	"\n" +
+	"span_types\x18\x05 \x01(\fR\tspanTypes\"C\n" +
 	"\fGroupTermRun\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x12\n" +
@@ -419,19 +514,20 @@ func file_qcommit_internal_logstore_proto_rawDescGZIP() []byte {
 	return file_qcommit_internal_logstore_proto_rawDescData
 }
 
-var file_qcommit_internal_logstore_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_qcommit_internal_logstore_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_qcommit_internal_logstore_proto_goTypes = []any{
 	(*StoreImage)(nil),    // 0: qcommit.internal.StoreImage
 	(*StoreMetadata)(nil), // 1: qcommit.internal.StoreMetadata
 	(*StoreBoot)(nil),     // 2: qcommit.internal.StoreBoot
 	(*GroupImage)(nil),    // 3: qcommit.internal.GroupImage
-	(*GroupTermRun)(nil),  // 4: qcommit.internal.GroupTermRun
+	(*ArchiveFooter)(nil), // 4: qcommit.internal.ArchiveFooter
+	(*GroupTermRun)(nil),  // 5: qcommit.internal.GroupTermRun
 }
 var file_qcommit_internal_logstore_proto_depIdxs = []int32{
 	1, // 0: qcommit.internal.StoreImage.metadata:type_name -> qcommit.internal.StoreMetadata
 	2, // 1: qcommit.internal.StoreImage.boots:type_name -> qcommit.internal.StoreBoot
 	3, // 2: qcommit.internal.StoreImage.groups:type_name -> qcommit.internal.GroupImage
-	4, // 3: qcommit.internal.GroupImage.term_runs:type_name -> qcommit.internal.GroupTermRun
+	5, // 3: qcommit.internal.GroupImage.term_runs:type_name -> qcommit.internal.GroupTermRun
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -450,7 +546,7 @@ func file_qcommit_internal_logstore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_logstore_proto_rawDesc), len(file_qcommit_internal_logstore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

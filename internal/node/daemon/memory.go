@@ -3,7 +3,6 @@ package daemon
 import (
 	"time"
 
-	"github.com/qcommit/qcommit/internal/node"
 	"github.com/qcommit/qcommit/internal/platform/goruntime"
 )
 
@@ -12,8 +11,6 @@ const (
 	workingMemory = 750 << 20
 	// uploadMemory is the allowance for the buffers of uploads, which are outside the heap.
 	uploadMemory = 150 << 20
-	// bufferBytesPerIndexByte gives the memtables of a buffer beyond the default size.
-	bufferBytesPerIndexByte = 8
 
 	releaseInterval = 5 * time.Second
 )
@@ -26,13 +23,12 @@ func (o *Options) planMemory(cgroupLimit int64) goruntime.Policy {
 			"requested_bytes", o.MemoryCacheSize, "used_bytes", maxCacheSize)
 		o.MemoryCacheSize = maxCacheSize
 	}
-	extraBufferSize := max(0, o.BufferLimit-node.GetDefaultSettings().BufferLimit)
 	heapCacheSize := o.MemoryCacheSize - o.GetObjectCacheSize()
 	return goruntime.Policy{
 		GCPercent: 200,
 		// This keeps the commits that meet a mark phase of 10 ms far below 1%.
 		CollectionInterval: 8 * time.Second,
-		MaxHeapSize:        heapCacheSize + workingMemory + extraBufferSize/bufferBytesPerIndexByte,
+		MaxHeapSize:        heapCacheSize + workingMemory,
 		OffHeapSize:        o.GetObjectCacheSize() + uploadMemory,
 	}
 }

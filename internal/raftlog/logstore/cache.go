@@ -46,7 +46,7 @@ func (g *Group) SetApplied(index uint64, retain bool) {
 }
 
 func (g *Group) releaseAppliedDataLocked() {
-	for index := max(g.lastCachedIndex, g.image.SnapshotIndex) + 1; index <= g.appliedIndex; index++ {
+	for index := max(g.lastCachedIndex, g.image.getBaseIndex()) + 1; index <= g.appliedIndex; index++ {
 		entry := g.findEntryLocked(index)
 		if entry == nil || entry.segment == nil {
 			return

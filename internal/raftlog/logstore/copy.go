@@ -51,7 +51,7 @@ func (s *Store) findCopySourceLocked(now time.Duration) (source *segmentUsage) {
 	for _, usage := range s.segments[:len(s.segments)-1] {
 		switch {
 		case usage.liveBytes == 0 || usage.liveBytes > writableBytes:
-		case s.isErasureDue(usage, now):
+		case s.isErasureDue(usage.garbage, now):
 			return usage
 		case source == nil && 2*usage.liveBytes < usage.usedBytes && now-usage.lastWriteTime >= sparseSegmentAge:
 			source = usage
@@ -100,7 +100,7 @@ func (s *Store) planCopyStep(source *segmentUsage, group *Group, firstIndex uint
 		return nil, nil, s.isOpen
 	}
 	var size int64
-	for index := max(firstIndex, bounds.first, group.image.SnapshotIndex+1); index <= bounds.last && size < copyStepSize; index++ {
+	for index := max(firstIndex, bounds.first, group.image.getBaseIndex()+1); index <= bounds.last && size < copyStepSize; index++ {
 		if entry := group.findEntryLocked(index); entry != nil && entry.segment == source {
 			indexes, locations = append(indexes, index), append(locations, entry.getLocation())
 			size += entry.getLocation().GetSize()

@@ -27,13 +27,17 @@ func (s *Store) WaitUntilErased(ctx context.Context) error {
 	return nil
 }
 
-// hasGarbage reports whether an unreleased segment may hold an entry that was discarded by cutoff.
+// hasGarbage reports whether an unreleased segment or an archive may hold an entry that was discarded by cutoff.
 func (s *Store) hasGarbage(cutoff time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.ContainsFunc(s.segments, func(usage *segmentUsage) bool {
-		return usage.hasGarbage && usage.garbageTime <= cutoff
-	})
+	for _, group := range s.groups {
+		if len(group.archives) > 0 && group.archives[0].hadGarbageAt(cutoff) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(s.segments, func(usage *segmentUsage) bool { return usage.hadGarbageAt(cutoff) }) ||
+		slices.ContainsFunc(s.obsoleteFiles, func(file obsoleteFile) bool { return file.hadGarbageAt(cutoff) })
 }
 
 // GetCreatedGroupCount returns the number of groups that were recovered or created, including deleted ones.

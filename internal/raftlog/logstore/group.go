@@ -22,7 +22,9 @@ type GroupState struct {
 type Group struct {
 	store   *Store
 	image   groupImage
-	entries []storedEntry // the entries in (image.SnapshotIndex, image.LastIndex]
+	entries []storedEntry // the entries in (image.getBaseIndex(), image.LastIndex]
+	// archives is ascending, and holds the entries in (image.SnapshotIndex, image.ArchivedIndex].
+	archives []*archive
 
 	appliedIndex    uint64
 	retainsData     bool
@@ -73,6 +75,19 @@ func (s *Store) addGroup(image *logstorepb.GroupImage) *Group {
 
 // ID returns the ID that was passed to CreateGroup.
 func (g *Group) ID() uint64 { return g.image.Id }
+
+// GetIncarnation returns the random number that distinguishes the group from others with its ID.
+func (g *Group) GetIncarnation() uint64 { return g.image.Incarnation }
+
+// ListTermStarts returns the first entry of each term in the log up to lastIndex, without data.
+func (g *Group) ListTermStarts(lastIndex uint64) (entries []*raftpb.Entry) {
+	g.store.mutex.Lock()
+	defer g.store.mutex.Unlock()
+	for _, run := range g.image.TermRuns[:g.image.countTermRuns(lastIndex)] {
+		entries = append(entries, &raftpb.Entry{Index: new(run.FirstIndex), Term: new(run.Term)})
+	}
+	return entries
+}
 
 // Metadata returns the group's opaque metadata.
 func (g *Group) Metadata() []byte {
@@ -160,6 +175,7 @@ func (g *Group) deleteLocked() {
 	g.store.discardEntriesLocked(g.entries)
 	g.entries, g.isDeleted = nil, true
 	g.image.SnapshotIndex, g.image.SnapshotTerm = g.image.LastIndex, g.image.getTerm(g.image.LastIndex)
+	g.discardOldArchivesLocked()
 	delete(g.store.groups, g.ID())
 }
 
@@ -181,7 +197,7 @@ func (g *Group) appendEntriesLocked(entries []*raftpb.Entry) {
 			continue
 		}
 		sequence := g.applyRecordLocked(label{kind: kindEntry, entryType: entryType, index: index, term: entry.GetTerm()}, data)
-		keptCount := index - g.image.SnapshotIndex - 1
+		keptCount := index - g.image.getBaseIndex() - 1
 		g.store.discardEntriesLocked(g.entries[keptCount:])
 		g.entries = append(g.entries[:keptCount], storedEntry{data: data, dataLength: uint32(len(data)), entryType: entryType, sequence: sequence})
 		g.lastCachedIndex = min(g.lastCachedIndex, index-1)
@@ -191,17 +207,23 @@ func (g *Group) appendEntriesLocked(entries []*raftpb.Entry) {
 func (g *Group) setSnapshotLocked(kind recordKind, snapshot *raftpb.Snapshot) {
 	metadata := snapshot.GetMetadata()
 	g.applyRecordLocked(label{kind: kind, index: metadata.GetIndex(), term: metadata.GetTerm()}, encodeMessage(snapshot))
-	discardedCount := len(g.entries) - int(g.image.LastIndex-g.image.SnapshotIndex)
+	g.discardOldEntriesLocked()
+	g.discardOldArchivesLocked()
+}
+
+// discardOldEntriesLocked is called after a record has advanced the base index.
+func (g *Group) discardOldEntriesLocked() {
+	discardedCount := len(g.entries) - int(g.image.LastIndex-g.image.getBaseIndex())
 	g.store.discardEntriesLocked(g.entries[:discardedCount])
 	if g.entries = g.entries[discardedCount:]; len(g.entries) < discardedCount {
 		g.entries = slices.Clone(g.entries) // frees the array
 	}
 }
 
-// findEntryLocked returns nil if the log does not contain index.
+// findEntryLocked returns nil if the WAL does not contain index.
 func (g *Group) findEntryLocked(index uint64) *storedEntry {
-	if !g.image.containsEntry(index) {
+	if index <= g.image.getBaseIndex() || index > g.image.LastIndex {
 		return nil
 	}
-	return &g.entries[index-g.image.SnapshotIndex-1]
+	return &g.entries[index-g.image.getBaseIndex()-1]
 }

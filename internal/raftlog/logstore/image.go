@@ -21,9 +21,12 @@ func (g groupImage) applyRecord(record label, data []byte) error {
 		g.Metadata = data
 	case kindHardState:
 		g.Term, g.Vote = record.term, record.index
+	case kindArchive:
+		g.ArchivedIndex = record.index
 	case kindEntry:
-		if record.index <= g.SnapshotIndex || record.index > g.LastIndex+1 {
-			return fmt.Errorf("entry %d of group %d is outside [%d, %d]", record.index, g.Id, g.SnapshotIndex+1, g.LastIndex+1)
+		if record.index <= g.getBaseIndex() || record.index > g.LastIndex+1 {
+			return fmt.Errorf("entry %d of group %d is outside [%d, %d]",
+				record.index, g.Id, g.getBaseIndex()+1, g.LastIndex+1)
 		}
 		if record.index <= g.LastIndex {
 			g.TermRuns = g.TermRuns[:g.countTermRuns(record.index-1)]
@@ -34,7 +37,7 @@ func (g groupImage) applyRecord(record label, data []byte) error {
 		g.LastIndex = record.index
 	case kindCheckpoint, kindInstallSnapshot:
 		if record.kind == kindInstallSnapshot || record.index >= g.LastIndex {
-			g.TermRuns, g.LastIndex = nil, record.index
+			g.TermRuns, g.LastIndex, g.ArchivedIndex = nil, record.index, 0
 		} else {
 			g.TermRuns = slices.Delete(g.TermRuns, 0, max(0, g.countTermRuns(record.index+1)-1))
 		}
@@ -51,9 +54,8 @@ func (g groupImage) countTermRuns(index uint64) int {
 	return sort.Search(len(g.TermRuns), func(runIndex int) bool { return g.TermRuns[runIndex].FirstIndex > index })
 }
 
-func (g groupImage) containsEntry(index uint64) bool {
-	return index > g.SnapshotIndex && index <= g.LastIndex
-}
+// getBaseIndex returns the index after which the entries are in the WAL.
+func (g groupImage) getBaseIndex() uint64 { return max(g.SnapshotIndex, g.ArchivedIndex) }
 
 // getTerm returns the term of an entry or of the snapshot index.
 func (g groupImage) getTerm(index uint64) uint64 {

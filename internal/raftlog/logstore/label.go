@@ -20,6 +20,7 @@ const (
 	kindEntryCopy       recordKind = 8  // like kindEntry, but only changes the entry's location
 	kindCheckpoint      recordKind = 9  // data: raftpb.Snapshot
 	kindInstallSnapshot recordKind = 10 // data: raftpb.Snapshot
+	kindArchive         recordKind = 11 // no data; the entries up to index are in archive files
 )
 
 // label is the part of a record that stays readable when its data is damaged. Every record of a group

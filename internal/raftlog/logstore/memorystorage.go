@@ -11,12 +11,18 @@ import (
 var placeholder [32 << 20]byte
 
 // MemoryStorage is a raft.Storage that never reads the disk. Raft needs only the size of an entry's
-// data, so an entry that has left memory gets a placeholder of that size. Its owner must replace such
-// entries through Group.StartLoad before it sends or applies them.
+// data, so an entry that has left memory gets a placeholder of that size, or of an estimate if it is archived.
+// Its owner must replace such entries through Group.StartLoad before it sends or applies them.
 type MemoryStorage struct{ *Group }
 
 // Entries implements raft.Storage.
 func (s MemoryStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	return collectEntries(low, high, maxSize, s.describeWALEntries, s.describeArchivedEntries)
+}
+
+func getPlaceholder(size uint32) []byte { return placeholder[:min(len(placeholder), int(size))] }
+
+func (s MemoryStorage) describeWALEntries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	s.store.mutex.Lock()
 	defer s.store.mutex.Unlock()
 	data, locations, err := s.planReadLocked(low, high, maxSize)
@@ -27,7 +33,7 @@ func (s MemoryStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, erro
 	for offset, entry := range entries {
 		entry.Data = data[offset]
 		if entry.Data != nil && len(entry.Data) == 0 {
-			entry.Data = placeholder[:min(len(placeholder), int(locations[0].DataLength))]
+			entry.Data = getPlaceholder(locations[0].DataLength)
 			locations = locations[1:]
 		}
 	}

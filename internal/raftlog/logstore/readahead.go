@@ -27,11 +27,13 @@ type readAhead struct {
 type readCursor struct {
 	group                *Group
 	nextIndex, lastIndex uint64
+	// readsAll includes the entries that are applied or in memory.
+	readsAll bool
 }
 
 // readChunk is the entries of all groups in one range of a segment.
 type readChunk struct {
-	entries []chunkEntry // ordered by offset
+	entries []chunkEntry // each group's in the order of its log
 	// lastIndexes has the index of the last entry of each group.
 	lastIndexes []chunkEntry
 	isRead      bool
@@ -41,18 +43,23 @@ type chunkEntry struct {
 	group           *Group
 	index, sequence uint64
 	location        wal.Location
+	entryType       byte
 }
 
-// StartReadAhead starts to load the committed entries. The owner calls it once, before it applies them
-// and reports that with Group.SetApplied.
+// StartReadAhead starts to load the committed entries after those that Group.SetApplied has reported, and to
+// verify the archives. The owner calls it once, before it applies those entries and reports that too.
 func (s *Store) StartReadAhead() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, group := range s.listGroupsLocked() {
+		if group.getReplayedIndexLocked() < group.image.ArchivedIndex {
+			continue // The group would keep the chunks from the others until it has replayed its archives.
+		}
 		group.readAheadIndex = min(group.image.Commit, group.image.LastIndex)
 		s.readAhead.cursors = append(s.readAhead.cursors, &readCursor{group: group, lastIndex: group.readAheadIndex})
 	}
 	s.advanceReadAheadLocked()
+	s.startArchiveCheckLocked()
 }
 
 func (g *Group) getReplayedIndexLocked() uint64 { return max(g.appliedIndex, g.image.SnapshotIndex) }
@@ -80,6 +87,9 @@ func (s *Store) advanceReadAheadLocked() {
 
 // findNextLocked skips the entries that need no read. It returns nil if none is left.
 func (c *readCursor) findNextLocked() *storedEntry {
+	if c.readsAll && c.nextIndex <= c.lastIndex {
+		return c.group.findEntryLocked(c.nextIndex)
+	}
 	for c.nextIndex = max(c.nextIndex, c.group.getReplayedIndexLocked()+1); c.nextIndex <= c.lastIndex; c.nextIndex++ {
 		if entry := c.group.findEntryLocked(c.nextIndex); entry == nil || !entry.isInMemory() {
 			return entry
@@ -102,7 +112,8 @@ func (r *readAhead) planChunkLocked(size int64) *readChunk {
 	for _, cursor := range r.cursors {
 		previousCount := len(chunk.entries)
 		for entry := cursor.findNextLocked(); entry != nil && entry.segment == oldest.segment && entry.offset <= oldest.offset+size; entry = cursor.findNextLocked() {
-			chunk.entries = append(chunk.entries, chunkEntry{cursor.group, cursor.nextIndex, entry.sequence, entry.getLocation()})
+			chunk.entries = append(chunk.entries,
+				chunkEntry{cursor.group, cursor.nextIndex, entry.sequence, entry.getLocation(), entry.entryType})
 			cursor.nextIndex++
 		}
 		if count := len(chunk.entries); count > previousCount {
@@ -112,14 +123,33 @@ func (r *readAhead) planChunkLocked(size int64) *readChunk {
 	return chunk
 }
 
+// readChunkData reads the entries of chunk in the order of their offsets, and returns their data in the order
+// of chunk.entries. After an error, each element is nil.
+func (s *Store) readChunkData(chunk *readChunk) ([][]byte, error) {
+	compareOffsets := func(a, b wal.Location) int { return cmp.Compare(a.Offset, b.Offset) }
+	locations := make([]wal.Location, len(chunk.entries))
+	for index, entry := range chunk.entries {
+		locations[index] = entry.location
+	}
+	slices.SortFunc(locations, compareOffsets)
+	data := make([][]byte, len(locations))
+	stored, err := s.log.Read(locations)
+	if err != nil {
+		return data, err
+	}
+	for index, entry := range chunk.entries {
+		position, _ := slices.BinarySearchFunc(locations, entry.location, compareOffsets)
+		data[index] = stored[position]
+	}
+	return data, nil
+}
+
 // loadChunk ignores a failed read, which the reader of the entry then repeats and reports.
 func (s *Store) loadChunk(chunk *readChunk) {
-	slices.SortFunc(chunk.entries, func(a, b chunkEntry) int { return cmp.Compare(a.location.Offset, b.location.Offset) })
-	locations := make([]wal.Location, len(chunk.entries))
-	for index, loaded := range chunk.entries {
-		locations[index] = loaded.location
+	stored, err := s.readChunkData(chunk)
+	if err != nil {
+		stored = nil
 	}
-	stored, _ := s.log.Read(locations)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index, data := range stored {

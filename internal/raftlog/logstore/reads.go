@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -71,8 +72,15 @@ func (g *Group) Term(index uint64) (uint64, error) {
 // Entries implements raft.Storage. It reads the disk for entries that have left memory. If that
 // fails, it calls Options.OnFailure and returns raft.ErrCompacted, because Raft panics on other errors.
 func (g *Group) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	return collectEntries(low, high, maxSize, g.readWALEntries, g.readArchivedEntries)
+}
+
+func (g *Group) readWALEntries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	var entries []*raftpb.Entry
 	data, err := g.readData(low, high, maxSize, func(count int) { entries = g.describeEntriesLocked(low, count) })
+	if errors.Is(err, errArchived) {
+		return nil, err
+	}
 	if err != nil && entries != nil {
 		return nil, raft.ErrCompacted
 	}
@@ -82,7 +90,7 @@ func (g *Group) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	return entries, err
 }
 
-// describeEntriesLocked returns count entries from low, without data.
+// describeEntriesLocked returns count entries from low, without data. Archived ones have no type yet.
 func (g *Group) describeEntriesLocked(low uint64, count int) []*raftpb.Entry {
 	type entryFields struct {
 		entry       raftpb.Entry
@@ -94,7 +102,9 @@ func (g *Group) describeEntriesLocked(low uint64, count int) []*raftpb.Entry {
 	for offset := range allocation {
 		fields, index := &allocation[offset], low+uint64(offset)
 		fields.index, fields.term = index, g.image.getTerm(index)
-		fields.entryType = raftpb.EntryType(g.findEntryLocked(index).entryType)
+		if stored := g.findEntryLocked(index); stored != nil {
+			fields.entryType = raftpb.EntryType(stored.entryType)
+		}
 		fields.entry.Index, fields.entry.Term, fields.entry.Type = &fields.index, &fields.term, &fields.entryType
 		entries[offset] = &fields.entry
 	}
@@ -104,10 +114,18 @@ func (g *Group) describeEntriesLocked(low uint64, count int) []*raftpb.Entry {
 // ReadEntries returns the data of the entries in [low, high), with large sequential reads for those
 // that have left memory. It returns raft.ErrCompacted or raft.ErrUnavailable like Entries.
 func (g *Group) ReadEntries(low, high uint64) ([][]byte, error) {
-	return g.readData(low, high, math.MaxUint64, func(int) {})
+	data, err := g.readData(low, high, math.MaxUint64, func(int) {})
+	if !errors.Is(err, errArchived) {
+		return data, err
+	}
+	entries, err := g.Entries(low, high, math.MaxUint64)
+	for _, entry := range entries {
+		data = append(data, entry.Data)
+	}
+	return data, err
 }
 
-// GetEntrySize returns the length of an entry's data, or 0 if the log does not contain index.
+// GetEntrySize returns the length of an entry's data, or 0 if the WAL does not contain index.
 func (g *Group) GetEntrySize(index uint64) int {
 	g.store.mutex.Lock()
 	defer g.store.mutex.Unlock()
@@ -128,7 +146,7 @@ func (g *Group) GetDataInMemory(index uint64) []byte {
 }
 
 // ReadEntryData returns length bytes at offset in the data of an entry. An entry that has left
-// memory is read and verified as a whole, and then cached.
+// memory is read and verified as a whole, and then cached unless it is archived.
 func (g *Group) ReadEntryData(index uint64, offset, length int) ([]byte, error) {
 	data := g.GetDataInMemory(index)
 	if data == nil {
@@ -146,6 +164,9 @@ func (g *Group) ReadEntryData(index uint64, offset, length int) ([]byte, error) 
 func (g *Group) readAndCacheEntry(index uint64) ([]byte, error) {
 	var sequence uint64
 	data, err := g.readData(index, index+1, math.MaxUint64, func(int) { sequence = g.findEntryLocked(index).sequence })
+	if errors.Is(err, errArchived) {
+		data, err = g.ReadEntries(index, index+1)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -202,6 +223,9 @@ func (g *Group) planReadLocked(low, high, sizeLimit uint64) (data [][]byte, loca
 	}
 	if high < low || high > g.image.LastIndex+1 {
 		return nil, nil, raft.ErrUnavailable
+	}
+	if low <= g.image.ArchivedIndex && low < high {
+		return nil, nil, errArchived
 	}
 	if sizeLimit != math.MaxUint64 && low <= g.readAheadIndex {
 		high = g.limitReplayLocked(low, high)

@@ -143,9 +143,11 @@ func (s *Store) findGroupLocked(record label) *Group {
 func (s *Store) locateEntries(recovery *wal.Recovery) error {
 	groups, remainingCount := s.listGroupsLocked(), uint64(len(recovery.Headers))
 	for _, group := range groups {
-		entryCount := group.image.LastIndex - group.image.SnapshotIndex
-		if group.image.LastIndex < group.image.SnapshotIndex || entryCount > remainingCount {
-			return fmt.Errorf("%w: too few records for entries (%d, %d] of group %d", ErrCorrupt, group.image.SnapshotIndex, group.image.LastIndex, group.ID())
+		baseIndex := group.image.getBaseIndex()
+		entryCount := group.image.LastIndex - baseIndex
+		if group.image.LastIndex < baseIndex || entryCount > remainingCount {
+			return fmt.Errorf("%w: too few records for entries (%d, %d] of group %d",
+				ErrCorrupt, baseIndex, group.image.LastIndex, group.ID())
 		}
 		group.entries, remainingCount = make([]storedEntry, entryCount), remainingCount-entryCount
 	}
@@ -170,7 +172,8 @@ func (s *Store) locateEntries(recovery *wal.Recovery) error {
 	}
 	for _, group := range groups {
 		if offset := slices.IndexFunc(group.entries, func(entry storedEntry) bool { return entry.segment == nil }); offset >= 0 {
-			return fmt.Errorf("%w: entry %d of group %d is damaged or missing", ErrCorrupt, group.image.SnapshotIndex+1+uint64(offset), group.ID())
+			return fmt.Errorf("%w: entry %d of group %d is damaged or missing",
+				ErrCorrupt, group.image.getBaseIndex()+1+uint64(offset), group.ID())
 		}
 	}
 	return nil

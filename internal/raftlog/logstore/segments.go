@@ -16,9 +16,18 @@ type segmentUsage struct {
 	// releaseSequence covers every record that discarded or moved one of the segment's entries.
 	releaseSequence uint64
 	lastWriteTime   time.Duration
-	hasGarbage      bool
-	garbageTime     time.Duration // when hasGarbage was set
 	indexRanges     map[*Group]*indexRange
+	garbage
+}
+
+// garbage records since when a file holds a discarded entry.
+type garbage struct {
+	hasGarbage  bool
+	garbageTime time.Duration // when hasGarbage was set
+}
+
+func (g garbage) hadGarbageAt(cutoff time.Duration) bool {
+	return g.hasGarbage && g.garbageTime <= cutoff
 }
 
 // indexRange bounds the indexes of one group's entries in a segment. Both ends are inclusive.
@@ -30,9 +39,9 @@ func (s *Store) addSegmentLocked(number uint64, now time.Duration) *segmentUsage
 	return usage
 }
 
-func (u *segmentUsage) markGarbage(now time.Duration) {
-	if !u.hasGarbage {
-		u.hasGarbage, u.garbageTime = true, now
+func (g *garbage) markGarbage(now time.Duration) {
+	if !g.hasGarbage {
+		g.hasGarbage, g.garbageTime = true, now
 	}
 }
 
@@ -114,12 +123,12 @@ func (s *Store) SetEraseInterval(interval time.Duration) {
 	s.log.SetEraseDelay(s.getEraseDelay())
 }
 
-func (s *Store) isErasureDue(usage *segmentUsage, now time.Duration) bool {
-	return usage.hasGarbage && now-usage.garbageTime >= s.getEraseDelay()
+func (s *Store) isErasureDue(state garbage, now time.Duration) bool {
+	return state.hadGarbageAt(now - s.getEraseDelay())
 }
 
-// Maintain releases segments, and starts to empty those that are sparse or must be erased. The owner
-// calls it every 100 ms. It does not block.
+// Maintain releases segments, and starts to empty those that are sparse or old or must be erased.
+// The owner calls it every 100 ms. It does not block.
 func (s *Store) Maintain() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -142,7 +151,7 @@ func (s *Store) Maintain() {
 		s.log.ReleaseSegment(usage.number)
 		return true
 	})
-	needsErasure := now-s.lastRollTime >= s.getEraseDelay()/4 && (s.isErasureDue(active, now) || s.log.IsRollDue())
+	needsErasure := now-s.lastRollTime >= s.getEraseDelay()/4 && (s.isErasureDue(active.garbage, now) || s.log.IsRollDue())
 	if needsErasure || s.needsRollForSpaceLocked(now) {
 		s.log.RequestRoll()
 		s.lastRollTime, needsImage = now, true
@@ -152,5 +161,6 @@ func (s *Store) Maintain() {
 	}
 	s.log.Submit()
 	s.startCopyLocked(now)
+	s.startArchiverLocked(now)
 	s.advanceReadAheadLocked() // A snapshot or a deletion may have discarded its entries.
 }

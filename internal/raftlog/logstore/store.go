@@ -11,10 +11,13 @@
 //  2. A segment is released only when it precedes a durable image, and the records that discarded or
 //     moved its entries are durable.
 //  3. Within one incarnation of a group, index and term identify an entry's data, as Raft guarantees.
+//  4. An archive holds only applied entries, and is durable before the record that refers to it. It is
+//     removed only when the record that discarded its entries is durable, or another archive has them.
 package logstore
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -35,6 +38,7 @@ import (
 const (
 	defaultCacheSize     = 256 << 20
 	defaultEraseInterval = time.Hour
+	defaultArchiveDelay  = 30 * time.Second
 	maximumBootCount     = 1024
 	// On a full disk, a boot starts with a metadata record with bootKey instead of an image. It takes one block.
 	bootKey = "boot/1"
@@ -56,6 +60,8 @@ type Options struct {
 	SyncDelay time.Duration
 	// EraseInterval bounds how long the bytes of a discarded entry stay on disk. It restarts at Open.
 	EraseInterval time.Duration
+	// ArchiveDelay is the age from which applied entries may move from the WAL to archive files.
+	ArchiveDelay time.Duration
 	// OnSynced runs on a sync task after SyncedSequence advanced. It must not block.
 	OnSynced func()
 	// OnFailure runs once, after a failed write, sync or read. Nothing is synced afterwards.
@@ -64,10 +70,14 @@ type Options struct {
 
 // Store holds the groups and the metadata of one node.
 type Store struct {
-	options     Options
-	log         *wal.Log
-	tasks       *sched.Group
-	copiedBytes prometheus.Counter
+	options Options
+	log     *wal.Log
+	tasks   *sched.Group
+	// ctx is canceled by Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	copiedBytes, archivedBytes prometheus.Counter
 
 	mutex         sync.Mutex // guards the fields below and every Group; acquired before the mutex of log
 	groups        map[uint64]*Group
@@ -80,7 +90,9 @@ type Store struct {
 	cache         entryCache
 	readAhead     readAhead
 	lastRollTime  time.Duration
+	obsoleteFiles []obsoleteFile
 	isCopying     bool
+	isArchiving   bool
 	isOpen        bool
 
 	createdGroupCount int
@@ -89,6 +101,7 @@ type Store struct {
 // Open replays the directory "wal" and durably starts a new boot.
 func Open(options Options) (*Store, error) {
 	options.EraseInterval = cmp.Or(options.EraseInterval, defaultEraseInterval)
+	options.ArchiveDelay = cmp.Or(options.ArchiveDelay, defaultArchiveDelay)
 	s := &Store{
 		options:  options,
 		tasks:    sched.NewGroup(options.Runtime, 0),
@@ -98,7 +111,11 @@ func Open(options Options) (*Store, error) {
 		copiedBytes: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "qcommit_wal_copied_bytes_total", Help: "Bytes of entries copied forward so that their segments can be released.",
 		}),
+		archivedBytes: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
+			Name: "qcommit_wal_archived_bytes_total", Help: "Bytes of unflushed entries moved to archive files.",
+		}),
 	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
 	log, recovery, err := wal.Open(wal.Options{
 		FS: options.FS, Runtime: options.Runtime, Logger: options.Logger, Registerer: options.Registerer,
 		SegmentSize: options.SegmentSize, SyncDelay: options.SyncDelay, EraseDelay: s.getEraseDelay(),
@@ -109,6 +126,9 @@ func Open(options Options) (*Store, error) {
 	}
 	s.log = log
 	if err = s.replay(recovery); err == nil {
+		err = s.recoverArchives()
+	}
+	if err == nil {
 		err = s.startBoot(recovery.LastSequence)
 	}
 	if err != nil {
@@ -160,6 +180,7 @@ func (s *Store) Close() error {
 	s.mutex.Lock()
 	s.isOpen = false
 	s.mutex.Unlock()
+	s.cancel()
 	s.log.PrepareClose()
 	return errors.Join(s.tasks.Wait(), s.log.Close())
 }

@@ -199,6 +199,9 @@ func (l *Log) GetUnsyncedBytes() int64 {
 	return l.unsyncedBytes
 }
 
+// GetSegmentSize returns Options.SegmentSize or its default.
+func (l *Log) GetSegmentSize() int64 { return l.options.SegmentSize }
+
 // GetWriteRate returns the bytes written per second, averaged over about a second.
 func (l *Log) GetWriteRate() int64 { return l.writeRate.Load() }
 

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -37,6 +38,7 @@ func (t *Tree) newView(access *pageAccess) *Tree {
 		return bound
 	}
 	view := *t
+	view.access = access
 	view.runs = slices.Clone(t.runs)
 	for index, run := range t.runs {
 		view.runs[index].Content = bindReader(run.Content)
@@ -73,7 +75,8 @@ func (t *Tree) LoadPages(miss *PageMissError, pages Pages, prefetch func(*Tree))
 	}
 	reader := miss.reader
 	reader.access = &pageAccess{pages: pages}
-	if _, err := reader.getUncachedPage(miss.pageIndex, nil); err != nil {
+	// After ErrIndexClosed, the next lookup uses the file's replacement.
+	if _, err := reader.getUncachedPage(miss.pageIndex, nil); err != nil && !errors.Is(err, ErrIndexClosed) {
 		return nil, err
 	}
 	prefetch(t.newView(reader.access))

@@ -12,9 +12,9 @@ import (
 // maxComparisonSortLength bounds the records that are sorted without a pause.
 const maxComparisonSortLength = 48
 
-// sortDedupRecords sorts records, whose keys are equal in their first depth bytes, in place. The keys are
+// SortDedupRecords sorts records, whose keys are equal in their first depth bytes, in place. The keys are
 // hashes, so a radix sort needs two passes where a comparison sort needs 16.
-func sortDedupRecords(records []format.DedupRecord, depth int, pacer *pacing.Pacer) {
+func SortDedupRecords(records []format.DedupRecord, depth int, pacer *pacing.Pacer) {
 	if len(records) <= maxComparisonSortLength || depth == len(records[0].Key) {
 		slices.SortFunc(records, compareDedupRecords)
 		return
@@ -22,7 +22,7 @@ func sortDedupRecords(records []format.DedupRecord, depth int, pacer *pacing.Pac
 	start := 0
 	for _, end := range groupByKeyByte(records, depth, pacer) {
 		if end-start > 1 {
-			sortDedupRecords(records[start:end], depth+1, pacer)
+			SortDedupRecords(records[start:end], depth+1, pacer)
 		}
 		start = end
 	}

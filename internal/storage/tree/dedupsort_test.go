@@ -19,7 +19,7 @@ func TestRadixSortOrdersRecordsAndLosesNone(t *testing.T) {
 				records[index].Version = uint64(index)
 			}
 			sorted := slices.Clone(records)
-			sortDedupRecords(sorted, 0, nil)
+			SortDedupRecords(sorted, 0, nil)
 			isSorted := slices.IsSortedFunc(sorted, func(a, b format.DedupRecord) int {
 				return bytes.Compare(a.Key[:], b.Key[:])
 			})

@@ -32,7 +32,7 @@ func (w *runWriter) writeDedupSection(input *FlushInput) *formatpb.DedupSection 
 }
 
 func (w *runWriter) writeDedupTable(records []format.DedupRecord) *formatpb.IndexTable {
-	sortDedupRecords(records, 0, w.pacer)
+	SortDedupRecords(records, 0, w.pacer)
 	table := format.NewTableWriter(w.file, int64(len(records)))
 	for index := range records {
 		record := &records[index]

@@ -40,6 +40,11 @@ type localFile struct {
 	loading     *sched.Semaphore
 	content     atomic.Pointer[fileContent]
 	isRepairing atomic.Bool
+	// isRebuilding marks a file that a replica without a tree awaits. Peers supply it while the store fails.
+	isRebuilding atomic.Bool
+	// isOnlyCopy marks the file of a LocalIndex. A failed read of it sets isDamaged instead of starting a repair.
+	isOnlyCopy bool
+	isDamaged  atomic.Bool
 
 	referenceCount int
 	expiresAt      time.Duration
@@ -61,10 +66,10 @@ type fileContent struct {
 
 func (f *localFile) setContent(content *fileContent) {
 	if content != nil {
-		f.store.localBytes.Add(float64(content.size))
+		f.store.localBytes.Add(content.size)
 	}
 	if old := f.content.Swap(content); old != nil {
-		f.store.localBytes.Sub(float64(old.size))
+		f.store.localBytes.Add(-old.size)
 		if old.file != nil {
 			_ = old.file.Close() // The file is only read.
 		}
@@ -99,12 +104,13 @@ func (f *localFile) download(ctx context.Context, description *formatpb.IndexFil
 	defer writer.abort()
 	buffer := partBuffers.Acquire()
 	defer partBuffers.Release(buffer)
+	source := partSource{store: f.store, file: description, mayAvoidStore: f.isRebuilding.Load()}
 	for partIndex := range format.GetPartCount(description) {
 		if writer.err != nil {
 			break
 		}
 		destination := buffer.Data[:format.GetPartSize(description, partIndex)]
-		part, err := f.store.fetchPart(objstore.WithBuffer(ctx, destination), description, partIndex)
+		part, err := source.fetchPart(objstore.WithBuffer(ctx, destination), partIndex)
 		if err != nil {
 			return err
 		}

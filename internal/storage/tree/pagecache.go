@@ -140,8 +140,7 @@ func (r cachedReader) readPage(pageIndex int64, buffer *[format.PageSize]byte) (
 		err = format.VerifyPages(r.file.id, pageIndex, page)
 	}
 	if err != nil {
-		r.file.startRepair(r.description, err)
-		return nil, err
+		return nil, r.handleReadError(err)
 	}
 	r.file.store.pageMisses.Inc()
 	r.file.store.pages.insertPage(r.getPageKey(pageIndex), page)
@@ -165,9 +164,8 @@ func newScanReader(source cachedReader) scanReader {
 }
 
 func (r scanReader) ReadContent(destination []byte, offset int64) error {
-	err := r.chunks.ReadContent(destination, offset)
-	if err != nil {
-		r.file.startRepair(r.description, err)
+	if err := r.chunks.ReadContent(destination, offset); err != nil {
+		return r.handleReadError(err)
 	}
-	return err
+	return nil
 }

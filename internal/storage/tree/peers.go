@@ -30,14 +30,32 @@ func FetchBucketPart(
 	return part, nil
 }
 
+// partSource supplies the parts of one download.
+type partSource struct {
+	store *Store
+	file  *formatpb.IndexFile
+	// With mayAvoidStore, a failure of the store sets avoidsStore, so that the next parts do not wait for it.
+	mayAvoidStore, avoidsStore bool
+}
+
 // fetchPart returns one verified part from the bucket or, if it is damaged there, from other replicas.
-func (s *Store) fetchPart(ctx context.Context, file *formatpb.IndexFile, partIndex int) ([]byte, error) {
-	part, err := FetchBucketPart(ctx, s.options.Store, file, partIndex)
-	if !IsDamage(err) || s.options.ReadFromPeers == nil {
-		return part, err
+func (p *partSource) fetchPart(ctx context.Context, partIndex int) ([]byte, error) {
+	s, readFromPeers := p.store, p.store.options.ReadFromPeers
+	if p.avoidsStore {
+		return assemblePart(ctx, readFromPeers, p.file, partIndex)
 	}
-	s.suspectIndexKeys.addSuspect(format.GetFileID(file).GetIndexKey(partIndex))
-	part, peerError := assemblePart(ctx, s.options.ReadFromPeers, file, partIndex)
+	part, err := FetchBucketPart(ctx, s.options.Store, p.file, partIndex)
+	switch {
+	case err == nil || readFromPeers == nil:
+		return part, err
+	case IsDamage(err):
+		s.suspectIndexKeys.addSuspect(format.GetFileID(p.file).GetIndexKey(partIndex))
+	case p.mayAvoidStore && ctx.Err() == nil:
+		p.avoidsStore = true
+	default:
+		return nil, err
+	}
+	part, peerError := assemblePart(ctx, readFromPeers, p.file, partIndex)
 	if peerError != nil {
 		return nil, fmt.Errorf("%w; %w", err, peerError)
 	}

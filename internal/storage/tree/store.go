@@ -61,7 +61,7 @@ type Store struct {
 	uploadMemory  *sched.Semaphore
 	eraseInterval atomic.Int64
 	fileCount     atomic.Uint64
-	localBytes    prometheus.Gauge
+	localBytes    atomic.Int64
 	pageMisses    prometheus.Counter
 
 	suspectSessions, suspectIndexKeys suspectList
@@ -83,13 +83,18 @@ func NewStore(options Options) (*Store, error) {
 	s := &Store{
 		options: options, repairs: sched.NewGroup(options.Runtime, 0), pages: newPageCache(options.IndexCacheSize),
 		uploadMemory: sched.NewSemaphore(options.Runtime, uploadMemorySize), files: map[string]*localFile{},
-		localBytes: promauto.With(options.Registerer).NewGauge(prometheus.GaugeOpts{Name: "qcommit_index_bytes", Help: "Size of the open local index files."}),
 		pageMisses: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{Name: "qcommit_index_page_misses_total", Help: "Index pages that lookups read from disk."}),
 	}
+	promauto.With(options.Registerer).NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "qcommit_index_bytes", Help: "Size of the open local index files."},
+		func() float64 { return float64(s.GetIndexBytes()) })
 	s.backgroundDownloads = sched.NewSemaphore(options.Runtime, downloadCount)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s, nil
 }
+
+// GetIndexBytes returns the size of the open index files, including those that the disk has refused.
+func (s *Store) GetIndexBytes() int64 { return s.localBytes.Load() }
 
 // Close closes the files. No Tree may be used afterwards.
 func (s *Store) Close() {
@@ -152,6 +157,7 @@ func (s *Store) openTree(ctx context.Context, manifest *format.Manifest, maxAwai
 			file.startRepair(description, fs.ErrNotExist)
 		}
 		if file.content.Load() == nil && downloads.Err() == nil {
+			file.isRebuilding.Store(maxAwaitedSize != math.MaxInt64)
 			downloads.Go(func() error { return file.load(ctx, description, description.Size > maxAwaitedSize) })
 		}
 	}

@@ -36,6 +36,8 @@ type Tree struct {
 	isRetired    *bool
 	memoryView   *atomic.Pointer[Tree]
 	isMemoryView bool
+	// access is nil except in a view.
+	access *pageAccess
 }
 
 // lookup holds the buffers of one point lookup.

@@ -1,0 +1,292 @@
+package logstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/platform/sched"
+)
+
+// Entries that wait long for their flush move from the WAL to archive files. That bounds the memory of the
+// entry index and the WAL that a restart scans. It also drops the padding of the batches, and separates the
+// groups, so that a flush or a new replica reads only its own entries. See journal/disk-buffer.md.
+const (
+	// A pass starts when this many segments of the largest size are older than Options.ArchiveDelay.
+	archivePassSegmentCount = 4
+	// A pass runs at archiveRateFactor times the write rate of the WAL, and at least at minimumArchiveRate.
+	archiveRateFactor  = 2
+	minimumArchiveRate = 32 << 20
+	// spansPerSegment gives spans of 256 KiB by default, which is the size of a message to a follower.
+	spansPerSegment = 256
+	// archiveRetryDelay follows an attempt that has failed on a full disk.
+	archiveRetryDelay = time.Second
+)
+
+// errSourceDiscarded ends the writing of an archive whose entries were discarded meanwhile.
+var errSourceDiscarded = errors.New("entries were discarded while they were archived")
+
+// obsoleteFile is an archive file that holds no needed entry.
+type obsoleteFile struct {
+	path string
+	garbage
+}
+
+// startArchiverLocked starts the next job on archive files. Only one runs at a time, and removals come first,
+// so none can affect a newer file of the same name.
+func (s *Store) startArchiverLocked(now time.Duration) {
+	if s.isArchiving {
+		return
+	}
+	job := s.chooseArchiverJobLocked(now)
+	if job == nil {
+		return
+	}
+	s.isArchiving = true
+	s.tasks.Go(func() error {
+		switch err := job(); {
+		case errors.Is(err, syscall.ENOSPC):
+			_ = sched.Sleep(s.ctx, s.options.Runtime, archiveRetryDelay) // It fails only after Close.
+		case err != nil && !errors.Is(err, errSourceDiscarded) && !errors.Is(err, context.Canceled):
+			s.log.Fail(fmt.Errorf("maintain the archive files: %w", err))
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.isArchiving = false
+		return nil
+	})
+}
+
+func (s *Store) chooseArchiverJobLocked(now time.Duration) func() error {
+	if len(s.obsoleteFiles) > 0 {
+		return s.removeObsoleteFiles
+	}
+	var erased *Group
+	for _, group := range s.groups {
+		isDue := len(group.archives) > 0 && s.isErasureDue(group.archives[0].garbage, now)
+		if isDue && (erased == nil || group.ID() < erased.ID()) {
+			erased = group
+		}
+	}
+	if erased != nil {
+		source, firstIndex := erased.archives[0], erased.image.SnapshotIndex+1
+		return func() error { return erased.rewriteArchive(source, firstIndex) }
+	}
+	if cursors := s.planArchivePassLocked(now); cursors != nil {
+		return func() error { return s.runArchivePass(cursors) }
+	}
+	return nil
+}
+
+// planArchivePassLocked returns the entries whose archiving empties the oldest segments, or nil.
+func (s *Store) planArchivePassLocked(now time.Duration) (cursors []*readCursor) {
+	passSize := archivePassSegmentCount * s.log.GetSegmentSize()
+	var sources []*segmentUsage
+	var size int64
+	for _, usage := range s.segments[:len(s.segments)-1] {
+		if size >= passSize || now-usage.lastWriteTime < s.options.ArchiveDelay {
+			break
+		}
+		if usage.liveBytes > 0 && usage.isAppliedLocked() {
+			sources, size = append(sources, usage), size+usage.liveBytes
+		}
+	}
+	if size < passSize || s.log.GetWritableBytes() < 2*size {
+		return nil
+	}
+	for _, group := range s.listGroupsLocked() {
+		cursor := &readCursor{group: group, nextIndex: group.image.getBaseIndex() + 1, readsAll: true}
+		for _, usage := range sources {
+			if bounds := usage.indexRanges[group]; bounds != nil {
+				cursor.lastIndex = max(cursor.lastIndex, min(bounds.last, group.image.LastIndex))
+			}
+		}
+		if cursor.nextIndex <= cursor.lastIndex {
+			cursors = append(cursors, cursor)
+		}
+	}
+	return cursors
+}
+
+// isAppliedLocked reports whether the segment's entries and all earlier ones of their groups are synced and
+// applied. No leader can then replace them.
+func (u *segmentUsage) isAppliedLocked() bool {
+	for group, bounds := range u.indexRanges {
+		if min(bounds.last, group.image.LastIndex) > max(group.lastCachedIndex, group.image.getBaseIndex()) {
+			return false
+		}
+	}
+	return true
+}
+
+// runArchivePass writes one archive for each cursor. It reads the WAL once for all of them.
+func (s *Store) runArchivePass(cursors []*readCursor) error {
+	writers := map[*Group]*archiveWriter{}
+	for _, cursor := range cursors {
+		writer := cursor.group.newArchiveWriter(cursor.nextIndex, cursor.lastIndex)
+		defer writer.stream.Close()
+		writers[cursor.group] = writer
+	}
+	reader := readAhead{cursors: slices.Clone(cursors)}
+	for {
+		startTime := s.options.Runtime.Elapsed()
+		s.mutex.Lock()
+		chunk := reader.planChunkLocked(copyStepSize)
+		s.mutex.Unlock()
+		if chunk == nil {
+			break
+		}
+		size, err := s.archiveChunk(chunk, writers)
+		if err != nil {
+			return err
+		}
+		if err := s.paceStep(startTime, size, archiveRateFactor*s.log.GetWriteRate()); err != nil {
+			return err
+		}
+	}
+	for _, cursor := range cursors {
+		created, err := writers[cursor.group].finishFile()
+		if err == nil {
+			// All are installed together. Otherwise the segments would become sparse, and be copied forward.
+			defer cursor.group.installArchive(created)
+		} else if !errors.Is(err, errSourceDiscarded) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *Group) newArchiveWriter(firstIndex, lastIndex uint64) *archiveWriter {
+	id := archiveID{g.GetIncarnation(), firstIndex, lastIndex}
+	return newArchiveWriter(g.store.options.FS, id, int(g.store.log.GetSegmentSize()/spansPerSegment))
+}
+
+func (s *Store) archiveChunk(chunk *readChunk, writers map[*Group]*archiveWriter) (size int, err error) {
+	stored, readErr := s.readChunkData(chunk)
+	for position, entry := range chunk.entries {
+		if readErr != nil {
+			// An entry has moved, is discarded or is damaged. This read distinguishes the three.
+			repeated, err := entry.group.ReadEntries(entry.index, entry.index+1)
+			if err != nil {
+				return 0, fmt.Errorf("%w: %w", errSourceDiscarded, err)
+			}
+			stored[position] = repeated[0]
+		}
+		writers[entry.group].addEntry(entry.entryType, stored[position])
+		size += len(stored[position])
+	}
+	s.archivedBytes.Add(float64(size))
+	return size, nil
+}
+
+// paceStep waits until a step of size bytes that began at startTime has taken its time at bytesPerSecond.
+func (s *Store) paceStep(startTime time.Duration, size int, bytesPerSecond int64) error {
+	duration := time.Duration(size) * time.Second / time.Duration(max(minimumArchiveRate, bytesPerSecond))
+	if remaining := startTime + duration - s.options.Runtime.Elapsed(); remaining > 0 {
+		return sched.Sleep(s.ctx, s.options.Runtime, remaining)
+	}
+	return s.ctx.Err()
+}
+
+// installArchive makes a durable file the location of its entries.
+func (g *Group) installArchive(created *archive) {
+	s := g.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	baseIndex := g.image.getBaseIndex()
+	g.archives = append(g.archives, created)
+	if !g.isDeleted && created.lastIndex > baseIndex {
+		g.applyRecordLocked(label{kind: kindArchive, index: created.lastIndex}, nil)
+		g.discardOldEntriesLocked()
+		s.appendStagedLocked()
+	}
+	g.discardOldArchivesLocked()
+}
+
+// discardOldArchivesLocked is called after the record that discards entries was staged.
+func (g *Group) discardOldArchivesLocked() {
+	for len(g.archives) > 0 {
+		oldest := g.archives[0]
+		isObsolete := oldest.lastIndex <= g.image.SnapshotIndex || oldest.lastIndex > g.image.ArchivedIndex
+		if isObsolete || oldest.firstIndex <= g.image.SnapshotIndex {
+			oldest.markGarbage(g.store.options.Runtime.Elapsed())
+		}
+		if !isObsolete {
+			return
+		}
+		g.store.obsoleteFiles = append(g.store.obsoleteFiles, obsoleteFile{oldest.getPath(), oldest.garbage})
+		g.archives = slices.Delete(g.archives, 0, 1)
+	}
+}
+
+// removeObsoleteFiles first syncs the records that have made the files obsolete.
+func (s *Store) removeObsoleteFiles() error {
+	s.mutex.Lock()
+	files := s.obsoleteFiles
+	s.mutex.Unlock()
+	if err := s.log.WaitUntilSynced(); err != nil {
+		return err
+	}
+	for _, file := range files {
+		if err := s.options.FS.Remove(file.path); err != nil {
+			return err
+		}
+		// Discarding blocks delays the syncs of the WAL, and a removed replica leaves thousands of files.
+		if err := sched.Sleep(s.ctx, s.options.Runtime, copyStepInterval); err != nil {
+			return err
+		}
+	}
+	if err := s.options.FS.SyncDirectory(archiveDirectory); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.obsoleteFiles = s.obsoleteFiles[len(files):]
+	return nil
+}
+
+// rewriteArchive erases the discarded entries of the group's first archive, which are those before firstIndex.
+func (g *Group) rewriteArchive(source *archive, firstIndex uint64) error {
+	s := g.store
+	writer := g.newArchiveWriter(firstIndex, source.lastIndex)
+	defer writer.stream.Close()
+	if err := g.scanEntries(firstIndex, source.lastIndex, writer.addEntry); err != nil {
+		return err
+	}
+	created, err := writer.finishFile()
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(g.archives) > 0 && g.archives[0] == source {
+		s.obsoleteFiles = append(s.obsoleteFiles, obsoleteFile{source.getPath(), source.garbage})
+		g.archives = g.archives[1:]
+	}
+	g.archives = slices.Insert(g.archives, 0, created)
+	g.discardOldArchivesLocked()
+	return nil
+}
+
+// scanEntries passes the entries [firstIndex, lastIndex] to visit at minimumArchiveRate.
+func (g *Group) scanEntries(firstIndex, lastIndex uint64, visit func(entryType byte, data []byte)) error {
+	for index := firstIndex; index <= lastIndex; {
+		startTime, size := g.store.options.Runtime.Elapsed(), 0
+		entries, err := g.Entries(index, lastIndex+1, copyStepSize)
+		if err != nil {
+			return fmt.Errorf("%w: %w", errSourceDiscarded, err)
+		}
+		for _, entry := range entries {
+			visit(byte(entry.GetType()), entry.Data)
+			size += len(entry.Data)
+		}
+		index += uint64(len(entries))
+		if err := g.store.paceStep(startTime, size, minimumArchiveRate); err != nil {
+			return err
+		}
+	}
+	return nil
+}
