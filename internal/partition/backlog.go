@@ -197,7 +197,7 @@ func (p *partition) recordManifestEntry(index uint64, data []byte) {
 // getEntriesAfterCheckpoint returns those of entries that the checkpoint's manifest does not contain.
 func (p *partition) getEntriesAfterCheckpoint(entries []*backlogpb.BacklogEntry) []*backlogpb.BacklogEntry {
 	return slices.DeleteFunc(slices.Clone(entries), func(entry *backlogpb.BacklogEntry) bool {
-		return entry.Index <= p.checkpointLogIndex
+		return entry.Index <= p.checkpoint.LogIndex
 	})
 }
 

@@ -30,7 +30,7 @@ const storeRetryDelay = 250 * time.Millisecond
 
 // partition is the state machine of one replica. Its group ID is the first hash of its range.
 //
-// The manifests are ordered: tree.Manifest() <= published <= manifest. The memtables start at
+// The manifests are ordered: checkpoint <= tree.Manifest() <= published <= manifest. The memtables start at
 // tree.Manifest().FlushedIndex, which is also the Raft checkpoint.
 type partition struct {
 	manager *Manager
@@ -47,9 +47,10 @@ type partition struct {
 	cachedView tree.CachedView
 	// cancelOpen is not nil while a tree is being opened.
 	cancelOpen context.CancelFunc
-	// checkpointLogIndex is the LogIndex of the checkpoint's manifest.
-	checkpointLogIndex uint64
-	backlog            partitionBacklog
+	checkpoint *format.Manifest
+	// lastOpened is the manifest of the last attempt to open a tree.
+	lastOpened *format.Manifest
+	backlog    partitionBacklog
 	// memtables holds those that are not spilled. It is oldest first and ends with the active one.
 	memtables []*memtable
 	// lastReleased is nil or the newest flushed memtable. It spares most head lookups in the tree.
@@ -98,7 +99,7 @@ func (p *partition) Restore(index uint64, state []byte) error {
 	p.releaseState()
 	p.manifest, p.published, p.unpublished = manifest, manifest, nil
 	p.memtables, p.lastVersion = []*memtable{newMemtable(index, nil)}, manifest.LastVersion
-	p.backlog, p.checkpointLogIndex = newPartitionBacklog(p.manager.ctx), manifest.LogIndex
+	p.backlog, p.checkpoint = newPartitionBacklog(p.manager.ctx), manifest
 	p.openPublishedTree()
 	return nil
 }
@@ -299,6 +300,12 @@ func (p *partition) openPublishedTree() {
 		return
 	}
 	m, manifest := p.manager, p.published
+	// The first tree alternates between two manifests. The files of the checkpoint may have been collected, and
+	// during an outage the other replicas may not have those of the published one.
+	if p.tree == nil && p.lastOpened == manifest {
+		manifest = p.checkpoint
+	}
+	p.lastOpened = manifest
 	ctx, cancel := context.WithCancel(pacing.WithSchedule(m.ctx, p.newDownloadSchedule()))
 	p.cancelOpen = cancel
 	// A replica that could lead keeps its tree until the next one is local.
@@ -343,7 +350,7 @@ func (p *partition) installTree(opened *tree.Tree) {
 	}
 	if p.tree != nil || p.getBufferStartIndex() != p.group.CheckpointIndex() {
 		p.group.Checkpoint(p.getBufferStartIndex(), format.EncodeManifest(manifest))
-		p.checkpointLogIndex = manifest.LogIndex
+		p.checkpoint = manifest
 	}
 	p.replaceTree(opened)
 	p.manager.updateAdmission()

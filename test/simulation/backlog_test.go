@@ -83,6 +83,43 @@ func TestSpilledWritesAreDeduplicatedAndListed(t *testing.T) {
 	})
 }
 
+func TestTruncationOfSpilledCommit(t *testing.T) {
+	runScenario(t, useBacklog, func(s *scenario) {
+		s.store.outageCount++
+		for index := range uint64(3) {
+			request := s.newAppend(s.sessions[0].id)
+			request.commit.TruncateFrom = &index
+			s.requireWrite(request)
+			s.readAllSessions()
+			s.spillEarlierWrites()
+			s.readAllSessions()
+		}
+		s.store.outageCount--
+	})
+}
+
+func TestPartlyFlushedTableStaysReadable(t *testing.T) {
+	runScenario(t, useBacklog, func(s *scenario) {
+		s.store.outageCount++
+		for range 50 {
+			s.commitToAllSessions()
+		}
+		s.sleep(time.Second)
+		uploadCount := 0
+		s.store.intercept = func(call storeCall) storeOutcome {
+			if call.method != "put" || !strings.HasSuffix(call.key, ".data") {
+				return storeOutcome{}
+			}
+			uploadCount++
+			return storeOutcome{isFailure: uploadCount > 3}
+		}
+		s.store.outageCount--
+		s.sleep(10 * time.Second)
+		s.readAllSessions()
+		s.store.intercept = nil
+	})
+}
+
 func TestSpilledDeleteStopsReplayOfFlushedCommit(t *testing.T) {
 	runScenario(t, func(s *settings) { useBacklog(s); useShortDedupWindow(s) }, func(s *scenario) {
 		request := s.newOpaqueAppend(0, "own")

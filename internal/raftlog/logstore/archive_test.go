@@ -193,3 +193,17 @@ func TestDamagedOrMissingArchiveIsReportedAfterStart(t *testing.T) {
 		})
 	}
 }
+
+func TestArchiveStaysUntilItsCheckpointIsSynced(t *testing.T) {
+	runSimulation(t, 1, func(h *harness) {
+		group := h.createArchivableGroups(50)[0]
+		h.runMaintenance(time.Second)
+		expected := h.listArchives()
+		h.device.SetStalled(true)
+		h.checkpointAllEntries(group)
+		h.runMaintenance(time.Second)
+		if names := h.listArchives(); len(names) == 0 || !slices.Equal(names, expected) {
+			t.Errorf("the archives are %v, expected %v", names, expected)
+		}
+	})
+}
