@@ -71,6 +71,7 @@ func TestFailOnBufferFull(t *testing.T) {
 
 func TestDirectAck(t *testing.T) {
 	cluster, c := startClient(t, 1, Options{})
+	mustCommit(t, c, newCommit("first"))
 	responses := make(chan *pb.Response, 2)
 	interceptCommits(cluster, func(_ int64, _ *pb.Request, execute func() *pb.Response) *pb.Response {
 		responses <- execute()

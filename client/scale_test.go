@@ -19,3 +19,16 @@ func TestLargeClusterGetsNoDirectAckSubscriptions(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstCommitOpensNoDirectAckSubscriptions(t *testing.T) {
+	_, c := startClient(t, 1, Options{})
+	for commitIndex, expected := range []bool{false, true} {
+		mustCommit(t, c, newCommit("s"))
+		c.mutex.Lock()
+		hasSubscribed := !c.partitions[0].subscribeTime.IsZero()
+		c.mutex.Unlock()
+		if hasSubscribed != expected {
+			t.Errorf("after commit %d, hasSubscribed = %v, expected %v", commitIndex, hasSubscribed, expected)
+		}
+	}
+}
