@@ -21,6 +21,8 @@ BACKUPS='s3://qcommit/backups?endpoint=http://127.0.0.1:9000' QCOMMIT_METRICS_LI
 	s.expectSuccess(readCommands("backup/qcommit-backup-monitor.service")+` &
 until curl -s http://127.0.0.1:7402; do kill -0 $!; sleep 0.1; done`, "")
 	s.expectFailure(scrape, "repository.json")
+	s.expectFailure("export QCOMMIT_WORKER=true\n"+readCommands("backup/qcommit-backup.service"), "without --worker")
+	s.expectFailure(scrape, "no completed backup")
 	s.expectSuccess(readCommands("backup/qcommit-backup.service"), "holds")
 	metrics := s.expectSuccess(scrape, "qcommit_backup_damaged_objects 0\n")
 	s.expectSuccess(scrape+` | awk -v now=$(date +%s) '/^qcommit_backup_start/ && now - $2 < 600'`, "seconds")

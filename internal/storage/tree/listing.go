@@ -79,14 +79,14 @@ func (s *ObjectSet) RemoveObject(id format.ObjectID) (size int64, wasAdded bool)
 	return int64(group.entries[index].size), true
 }
 
-// IterateIDs yields the objects that were not removed.
-func (s *ObjectSet) IterateIDs() iter.Seq[format.ObjectID] {
-	return func(yield func(format.ObjectID) bool) {
+// IterateIDs yields the objects that were not removed, and their sizes.
+func (s *ObjectSet) IterateIDs() iter.Seq2[format.ObjectID, int64] {
+	return func(yield func(format.ObjectID, int64) bool) {
 		for _, group := range s.groups {
 			id := group.writer
 			for _, entry := range group.entries {
 				id.Sequence = entry.sequence
-				if !entry.isRemoved && !yield(id) {
+				if !entry.isRemoved && !yield(id, int64(entry.size)) {
 					return
 				}
 			}

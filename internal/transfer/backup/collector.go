@@ -15,6 +15,10 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
+// pruneBatchSize listed objects, which hold a petabyte, take 1 GiB. Each batch reads the object tables of all kept
+// backups, so with smaller batches the time would grow with the square of the stored data.
+const pruneBatchSize = 64 << 20
+
 // collector deletes the objects that no kept backup references.
 type collector struct {
 	*pruner
@@ -73,7 +77,7 @@ func (c *collector) collectObjects(ctx context.Context) error {
 		if c.OnProgress != nil {
 			c.OnProgress(listedCount)
 		}
-		if listedCount%tree.DefaultListingBatchSize == 0 {
+		if listedCount%pruneBatchSize == 0 {
 			return c.deleteCandidates(ctx)
 		}
 		return nil
@@ -103,15 +107,24 @@ func (c *collector) deleteCandidates(ctx context.Context) error {
 	if err := runForEach(slices.Collect(maps.Values(c.neededRuns)), removeObjects); err != nil {
 		return fmt.Errorf("read the object table of a kept backup: %w", err)
 	}
-	// RemoveObject can reorder the set, so it must not run during the iteration.
-	for _, id := range slices.Collect(c.candidates.IterateIDs()) {
+	for id, size := range c.candidates.IterateIDs() {
 		if !c.mayBeInUnreadableRun(id) {
-			size, _ := c.candidates.RemoveObject(id)
 			c.addUnneededObject(id.GetDataKey(), size)
 		}
+		if len(c.unneededKeys) < deleteBatchSize {
+			continue
+		}
+		if err := c.deleteUnneededKeys(ctx); err != nil {
+			return err
+		}
 	}
+	c.candidates = tree.ObjectSet{}
+	return c.deleteUnneededKeys(ctx)
+}
+
+func (c *collector) deleteUnneededKeys(ctx context.Context) error {
 	keys := c.unneededKeys
-	c.candidates, c.unneededKeys = tree.ObjectSet{}, nil
+	c.unneededKeys = nil
 	if c.IsDryRun {
 		return nil
 	}
