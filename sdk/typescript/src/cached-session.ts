@@ -81,7 +81,7 @@ export abstract class CachedSession<State extends SessionState, Change> {
       const completion = this.runWrite(async () => {
         closeBatch();
         await this.#appendRecords(await this.encodeChanges(changes));
-      });
+      }, this.prepareAppendRetry?.bind(this));
       const closeBatch = () => {
         if (this.#queuedBatch?.changes === changes) this.#queuedBatch = undefined;
       };
@@ -102,17 +102,23 @@ export abstract class CachedSession<State extends SessionState, Change> {
   }
 
   /** Runs `operation` after the earlier ones, and repeats it on a refreshed state after a conflict. */
-  protected runWrite(operation: () => Promise<void>): Promise<void> {
+  protected runWrite(
+    operation: () => Promise<void>,
+    prepareRetry?: (conflictCount: number) => Promise<void>,
+  ): Promise<void> {
     let attemptCount = 0;
     this.#queuedBatch = undefined;
     return this.#enqueueOperation(() =>
       retryOnConflict(async () => {
+        if (attemptCount > 0) await prepareRetry?.(attemptCount);
         if (attemptCount++ > 0 || this.#rewriteVersion === undefined) await this.refreshState();
         await this.prepareWrite?.();
         await operation();
       }),
     );
   }
+
+  protected prepareAppendRetry?(conflictCount: number): Promise<void>;
 
   protected prepareWrite?(): Promise<void>;
 

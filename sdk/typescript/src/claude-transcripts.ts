@@ -10,6 +10,10 @@ import { fitsInCommit } from "./commit-limits.js";
 import { DividedRecord } from "./record-parts.js";
 
 const formatVersion = 1;
+/** A write with this many conflicts is starved: it competes with a writer that never pauses. */
+const starvedConflictCount = 10;
+/** A starved append above this length stores its entries in parts, so that its compare-and-swap is small. */
+const maxStarvedLength = 16 << 10;
 
 interface EntryRecord {
   formatVersion: number;
@@ -39,6 +43,7 @@ interface Append {
   records: EntryRecord[];
   /** A `BatchRecord`, if the append needs one. */
   batch: DividedRecord | undefined;
+  attemptCount: number;
 }
 
 /** The JSON of each entry in order, by its `uuid`, or by its index if it has none. */
@@ -77,9 +82,8 @@ export class TranscriptSession extends CachedSession<Transcripts, Append> {
   /** `lines` has the JSON of each entry. */
   appendEntries(key: SessionKey, lines: string[]): Promise<void> {
     const records = lines.map((line) => createRecord(key.subpath, line));
-    const batchRecord: BatchRecord = { formatVersion, kind: "batch", records };
-    const batch = fitsInCommit(lines) ? undefined : new DividedRecord(JSON.stringify(batchRecord));
-    return this.appendChange({ key, lines, records, batch });
+    const batch = fitsInCommit(lines) ? undefined : createBatch(records);
+    return this.appendChange({ key, lines, records, batch, attemptCount: 0 });
   }
 
   deleteSubpath(deletedSubpath: string): Promise<void> {
@@ -98,7 +102,21 @@ export class TranscriptSession extends CachedSession<Transcripts, Append> {
     return new Transcripts();
   }
 
+  /**
+   * A writer with a current cache needs one round trip, and a retry needs two. An empty commit outdates that cache, so
+   * the other writer needs three.
+   */
+  protected override async prepareAppendRetry(conflictCount: number): Promise<void> {
+    if (conflictCount >= starvedConflictCount) await this.client.commit(this.sessionId, []);
+  }
+
   protected async encodeChanges(appends: Append[]): Promise<object[]> {
+    const length = appends.flatMap(({ lines }) => lines).reduce((sum, line) => sum + line.length, 0);
+    for (const append of appends) {
+      append.attemptCount++;
+      const needsParts = append.attemptCount > starvedConflictCount && length > maxStarvedLength;
+      if (needsParts) append.batch ??= createBatch(append.records);
+    }
     await this.storeParts(appends.flatMap(({ batch }) => batch ?? []));
     const newRecords: object[] = [];
     const changedUuids = new Set<unknown>();
@@ -117,6 +135,10 @@ export class TranscriptSession extends CachedSession<Transcripts, Append> {
     }
     return [...newRecords, { formatVersion, kind: "summary", data }];
   }
+}
+
+function createBatch(records: EntryRecord[]): DividedRecord {
+  return new DividedRecord(JSON.stringify({ formatVersion, kind: "batch", records } satisfies BatchRecord));
 }
 
 function createRecord(subpath: string | undefined, line: string): EntryRecord {

@@ -132,6 +132,25 @@ test("completes an append that exceeds a commit while another worker appends aft
   expect((await otherStore.load(key))?.map(({ type }) => type)).toEqual(["small", "small", "large", "small"]);
 });
 
+test.each([10, 4 << 20])("completes an append of %i bytes while another worker appends without pause", async (size) => {
+  const [key, otherStore] = [createKey(), createStore(await cluster.connect())];
+  const stop = new AbortController();
+  let smallCount = 0;
+  const otherAppends = (async () => {
+    for (; !stop.signal.aborted; smallCount++) await otherStore.append(key, [{ type: "small" }]);
+  })();
+  try {
+    for (let count = 0; count < 3; count++) {
+      await createStore().append(key, [{ type: "custom-title", customTitle: "title", text: "a".repeat(size) }]);
+    }
+  } finally {
+    stop.abort();
+    await otherAppends;
+  }
+  expect((await otherStore.load(key))?.length).toBe(smallCount + 3);
+  expect((await otherStore.listSessionSummaries(key.projectKey))[0]?.data).toMatchObject({ customTitle: "title" });
+});
+
 test("stores nothing of a deleted session with a later append", async () => {
   const [key, store] = [createKey(), createStore()];
   await store.append(key, [{ type: "custom-title", customTitle: "secret" }]);
