@@ -182,6 +182,34 @@ func TestImportRefusesAmbiguousInput(t *testing.T) {
 	runImportTests(t, true, tests)
 }
 
+func TestImportRefusesMessagesThatAnUnknownFieldGroups(t *testing.T) {
+	createFile := func(record string) textByName {
+		return textByName{"a.jsonl": fmt.Sprintf(strings.Repeat(record+"\n", 3), 1, 1, 2)}
+	}
+	tests := map[string]importTest{}
+	for path, record := range (textByName{
+		"user":       `{"user":"u%d","role":"user","content":""}`,
+		"dialog_no":  `{"dialog_no":%d,"type":"human","text":""}`,
+		"id":         `{"id":%d,"from":"gpt","value":""}`,
+		"meta.email": `{"meta":{"email":"u%d"},"message":{"role":"user","content":""}}`,
+	}) {
+		tests[path] = importTest{files: createFile(record), expectedOutput: fmt.Sprintf("--session-field %q", path)}
+	}
+	runImportTests(t, true, tests)
+	for record, flags := range (textByName{
+		`{"role":"user","content":"","name":"n%d"}`:                          "",
+		`{"role":"user","content":"","createdAt":%d}`:                        "",
+		`{"author":{"role":"r%d"},"content":""}`:                             "",
+		`{"role":"user","content":"","meta":{"usage":{"total":%d}}}`:         "",
+		`{"type":"user","cwd":"/%d","message":{"role":"user","content":""}}`: "",
+		`{"user":"u%d","role":"user","content":""}`:                          "--session a",
+	}) {
+		if sessions, output, err := importFiles(t, createFile(record), flags); err != nil || len(sessions) != 1 {
+			t.Errorf("%s: sessions = %q, output = %q; expected one session", record, sessions, output)
+		}
+	}
+}
+
 // Each record is a template for the sessions a and b.
 func TestImportNamesTheFlagsThatReadNestedRecords(t *testing.T) {
 	suggestion := regexp.MustCompile(`pass ((?:--\S+-field "[^"]+" ?)+)`)

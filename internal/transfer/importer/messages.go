@@ -71,7 +71,10 @@ func (p *parser) checkSingleSession(messages [][]byte) error {
 	switch {
 	case message.isMessage():
 		p.needsMessage = false
-		return p.groups.checkFields(content.otherIDFields)
+		if p.source.IsSessionExplicit || p.record.isTranscriptEvent() {
+			return p.groups.checkFields(content.otherIDFields)
+		}
+		return p.groups.checkFields(append(content.otherIDFields, content.unknownFields...))
 	case message.isEvent() || p.source.IsSessionExplicit || mayBeUnrelated:
 	case len(content.sessionFields) > 0:
 		return fmt.Errorf("the record is no message with a role and content; "+

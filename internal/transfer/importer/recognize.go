@@ -51,6 +51,13 @@ func (r *record) isMessage() bool {
 // isEvent reports whether r can be an entry between the messages of a transcript, such as a tool call or a summary.
 func (r *record) isEvent() bool { return r.hasField("type", "role") }
 
+// isTranscriptEvent reports whether r wraps a message as in an agent's transcript. The other fields of such an event
+// describe the agent's state, such as its directory or version, and change within a session.
+func (r *record) isTranscriptEvent() bool {
+	_, wrapped := r.findField(wrapperFields, func(value []byte) bool { return value[0] == '{' })
+	return wrapped != nil && r.hasField("type")
+}
+
 // isMessageList reports whether one of the first elements of array is a message or a conversation.
 func isMessageList(array []byte) bool {
 	const inspectedCount = 8
@@ -69,6 +76,8 @@ type recordContent struct {
 	sessionFields []sessionField
 	// otherIDFields holds the IDs whose names do not say what they identify.
 	otherIDFields []sessionField
+	// unknownFields holds the other strings and numbers that are not known to describe one message.
+	unknownFields []sessionField
 	// listPaths names the lists of messages, and encodedPaths the single messages that are JSON text.
 	listPaths, encodedPaths []string
 }
@@ -115,6 +124,8 @@ func (c *recordContent) addIDField(prefix string, name, value []byte, isOnlyMemb
 		c.sessionFields = append(c.sessionFields, sessionField{string(path), value})
 	} else if isUnknownIDField(name) {
 		c.otherIDFields = append(c.otherIDFields, sessionField{string(path), value})
+	} else if !isMessageAttribute(path, name) {
+		c.unknownFields = append(c.unknownFields, sessionField{string(path), value})
 	}
 }
 

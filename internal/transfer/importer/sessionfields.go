@@ -20,6 +20,11 @@ var (
 		"parent", "message", "request", "response", "prompt", "call", "tool", "turn", "run",
 		"invocation", "model", "agent",
 	}
+	// attributeNouns name what varies between the messages of one conversation.
+	attributeNouns = slices.Concat(turnNouns, speakerFields, contentFields, []string{
+		"type", "kind", "time", "date", "created", "token", "status", "reason", "weight", "score", "rating", "cost",
+		"latency", "duration", "step", "refusal", "recipient",
+	})
 )
 
 type sessionField struct {
@@ -61,6 +66,14 @@ func isUnknownIDField(name []byte) bool {
 	return hasIDSuffix && len(noun) > 0 && !slices.ContainsFunc(turnNouns, isPart)
 }
 
+// isMessageAttribute recognizes fields such as role, name, createdAt and usage.total. name is the end of path.
+func isMessageAttribute(path, name []byte) bool {
+	noun, _ := appendNoun(make([]byte, 0, 32), name)
+	isPart := func(candidate string) bool { return bytes.Contains(noun, []byte(candidate)) }
+	return slices.Contains([]string{"name", "author.name", "ts"}, string(path)) ||
+		bytes.Contains(path, []byte("usage")) || slices.ContainsFunc(attributeNouns, isPart)
+}
+
 // sessionValues holds the first value of each session field among the messages of one session.
 type sessionValues map[string]string
 
@@ -78,7 +91,7 @@ func (v sessionValues) checkFields(fields []sessionField) error {
 	return nil
 }
 
-// groupDetector finds an ID field that is neither constant nor unique, and so divides the messages into groups.
+// groupDetector finds a field that is neither constant nor unique, and so divides the messages into groups.
 type groupDetector struct {
 	isSeen map[fieldValue]bool
 	// valueCounts and hasRepetition are keyed by path.
