@@ -24,7 +24,14 @@ messages stay stored, and a truncation accepts them.
 A newer entry with the same rewrite version as an older one proves that the lost entry replaced nothing. That saves
 sessions that `export` skips.
 
+The unreadable message alone was not enough: with `limit` 1, 7 of 7 deleted sessions returned their first message. The manifest
+now lists the rewrite versions of uncertain sessions, and a read refuses their older commits. That costs other reads a search
+of an empty list, where resolving each session's last extent would have cost index reads.
+
+A partition without a manifest first started empty, and the search for orphans then deleted its objects, also when an older
+manifest was intact. Copying them elsewhere would take as long as the partition is large, and a field of the manifest would
+need a command that clears it. An empty marker in the bucket needs neither.
+
 ## Limits
 
-A read of an uncertain session that stops before its end returns the older messages, although the session may have
-been deleted. That is also how an operator inspects it. Leaves below an unreadable interior block are not searched for.
+The loss of only the newest manifest cannot be detected while an older one has not been collected. Leaves below an unreadable interior block are not searched for.

@@ -33,7 +33,7 @@ func (t *takeover) loadCompleteManifests(ctx context.Context) ([]*format.Manifes
 	manifests, err := t.indexCheck.LoadManifests(ctx)
 	if errors.Is(err, objstore.ErrNotFound) || errors.Is(err, format.ErrCorrupt) {
 		return nil, newRefusal("the store is incomplete: %v; %s; if it comes from a backup, repeat qcommit backup "+
-			"restore; otherwise init --restore --allow-missing-data deletes that whole partition and "+
+			"restore; otherwise init --restore --allow-missing-data starts that partition empty and "+
 			"restores the others", err, copyAdvice)
 	} else if err != nil {
 		return nil, fmt.Errorf("read the manifests: %w", err)

@@ -111,7 +111,6 @@ type Manager struct {
 	// suspendedUntil is the time until which writes are refused.
 	suspendedUntil time.Duration
 	hasUnusedFiles bool
-	dedupHorizon   dedupHorizon
 }
 
 // NewManager returns a Manager without partitions. Canceling ctx ends its tasks and waiting requests.
@@ -215,7 +214,6 @@ func (m *Manager) StartIteration() {
 	}
 	m.nextUpdate = m.host.Now() + replication.TickInterval/2
 	m.writableBytes = m.options.Log.GetWritableBytes()
-	m.dedupHorizon.advance(m.host.Now(), m.options.Settings.Get().DedupWindow)
 	m.updateAdmission()
 	m.advanceSpiller()
 	m.drain.updateInflow(m.host.Now())

@@ -109,7 +109,6 @@ func (p *partition) getSessionView(request *pb.ReadRequest, head format.Head, ma
 	case getLiveVersion(head) == 0:
 		return sessionView{}, newNotFoundError(request.SessionId)
 	}
-	head.RewriteVersion = max(head.RewriteVersion, p.manifest.HistoryVersion)
 	view := sessionView{head: head, backlog: p.backlog.index, log: p.group.Log(), tree: p.tree, manifest: p.manifest}
 	for _, table := range slices.Backward(p.memtables) {
 		if records, ok := table.findChain(key); ok {
@@ -172,13 +171,18 @@ func (v *sessionView) readPage(ctx context.Context, request *pb.ReadRequest) (*p
 	if err != nil {
 		return nil, err
 	}
+	if len(collected.commits) > 0 && collected.commits[0].Version < format.GetOldestCertainVersion(v.manifest, v.head) {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_DATA_LOSS,
+			"session %q may have been changed or deleted in an index file that was lost before a restore; "+
+				"delete it, or accept its messages with a truncation", request.SessionId)
+	}
 	if err := v.reserveMemory(ctx, collected.size); err != nil {
 		return nil, err
 	}
 	high = min(high, collected.nextIndex)
 	response := &pb.ReadResponse{
 		FirstIndex: low, NextIndex: high, HasMore: high < v.head.NextIndex,
-		Version: v.head.Version, RewriteVersion: v.head.RewriteVersion,
+		Version: v.head.Version, RewriteVersion: max(v.head.RewriteVersion, v.manifest.HistoryVersion),
 	}
 	if request.AcceptsPayloads && collected.size >= minEncodedCommitSize*max(1, len(collected.commits)) {
 		response.Payloads, err = collected.getPayloads(low, high)

@@ -75,6 +75,18 @@ func openClient(t *testing.T, options client.Options) *client.Client {
 }
 
 func TestCallThatOutlastsDedupWindowTakesEffectOnce(t *testing.T) {
+	checkRetryAfterDedupExpiry(t, func(*fixture) {})
+}
+
+func TestLongerDedupWindowAndRestartRepeatNoCall(t *testing.T) {
+	checkRetryAfterDedupExpiry(t, func(f *fixture) {
+		f.runCommand("settings", "set", "--dedup-window=1h", "--endpoints", f.Nodes[0].GRPCAddress)
+		f.KillNodes()
+		f.restartAllNodes()
+	})
+}
+
+func checkRetryAfterDedupExpiry(t *testing.T, runBeforeRetry func(*fixture)) {
 	f := startFixture(t, "--dedup-window=2s", "--client-routing=gateway")
 	proxy := startProxy(t, f.Nodes[0].GRPCAddress)
 	route := &pb.Route{LastHash: math.MaxUint64, Addresses: []string{proxy.address}, LeaderAddress: proxy.address}
@@ -92,6 +104,7 @@ func TestCallThatOutlastsDedupWindowTakesEffectOnce(t *testing.T) {
 	_, err = f.client.Read(f.ctx, &client.ReadRequest{SessionId: "chat", AfterVersion: new(uint64(0)), WaitMs: 60_000})
 	requireNoError(t, err)
 	f.waitForDedupExpiry("chat")
+	runBeforeRetry(f)
 	proxy.target.Store(&f.Nodes[0].GRPCAddress)
 	err = <-result
 	f.requireMessages("chat", "once")

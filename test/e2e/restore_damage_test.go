@@ -72,6 +72,15 @@ func TestRestoreWithDamagedIndexFilesSavesEverythingElse(t *testing.T) {
 				_, err := f.client.Read(f.ctx, &client.ReadRequest{SessionId: id})
 				requireError(t, err, client.ErrDataLoss)
 			}
+			f.commitMessages(deleted, "new")
+			for range 2 {
+				for _, id := range []string{deleted, stale} {
+					_, err := f.client.Read(f.ctx, &client.ReadRequest{SessionId: id, Limit: 1})
+					requireError(t, err, client.ErrDataLoss)
+				}
+				f.requireRead(&client.ReadRequest{SessionId: deleted, LastCount: new(uint64(1))}, "new")
+				f.flushAll()
+			}
 			f.deleteSession(deleted)
 			f.commitRequest(&client.CommitRequest{SessionId: stale, TruncateFrom: new(uint64(1))})
 			f.commitRequest(&client.CommitRequest{SessionId: continued, TrimBefore: new(uint64(2))})

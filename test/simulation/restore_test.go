@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -429,7 +430,7 @@ func TestRestoreOfCopyStopsNoNodeOfOriginal(t *testing.T) {
 func TestRestoreWithLostManifestSavesOtherPartitions(t *testing.T) {
 	for _, damage := range []treetest.Damage{treetest.FlippedBit, treetest.Deletion} {
 		t.Run(string(damage), func(t *testing.T) {
-			runScenario(t, func(s *settings) { s.sessionCount = 12 }, func(s *scenario) {
+			runScenario(t, func(s *settings) { s.sessionCount, s.EraseDeadline = 12, 4*time.Minute }, func(s *scenario) {
 				s.waitForInitialSplits()
 				s.commitToAllSessions()
 				s.requireFlush()
@@ -454,7 +455,31 @@ func TestRestoreWithLostManifestSavesOtherPartitions(t *testing.T) {
 					}
 				}
 				r.switchCluster()
+				s.checkRetainedKeys(lost.Range, lost.Generation)
 			})
 		})
+	}
+}
+
+// checkRetainedKeys requires that the keys of a lost partition stay until the operator deletes its marker.
+func (s *scenario) checkRetainedKeys(lost format.HashRange, generation uint64) {
+	listLostKeys := func() []string {
+		isOtherKey := func(key string) bool { return !strings.Contains(key, fmt.Sprintf("/%v/%d-", lost, generation)) }
+		return slices.DeleteFunc(s.listKeys(""), isOtherKey)
+	}
+	runCollections := func() {
+		s.commitToAllSessions()
+		s.requireFlush()
+		s.sleep(s.settings.EraseDeadline)
+	}
+	expected := listLostKeys()
+	runCollections()
+	if actual := listLostKeys(); len(expected) == 0 || !slices.Equal(actual, expected) {
+		s.fail("the keys of the lost partition are %q, expected %q", actual, expected)
+	}
+	s.requireSuccess(s.store.content.Delete(context.Background(), s.listKeys(bucket.InitPrefix+"retained-")))
+	runCollections()
+	if actual := listLostKeys(); len(actual) > 0 {
+		s.fail("the keys %q remain after the deletion of their marker", actual)
 	}
 }

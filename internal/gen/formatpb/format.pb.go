@@ -103,8 +103,14 @@ type Manifest struct {
 	// The version at which the last restore or recovery started the partition's history, or 0. Later commits
 	// have higher versions, and it is the least rewrite version of every session.
 	HistoryVersion uint64 `protobuf:"varint,70,opt,name=history_version,json=historyVersion,proto3" json:"history_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The history_version of each restore that could not determine the last state of some sessions. It is their
+	// rewrite version until a truncation accepts their older commits.
+	UncertainVersions []uint64 `protobuf:"varint,71,rep,packed,name=uncertain_versions,json=uncertainVersions,proto3" json:"uncertain_versions,omitempty"`
+	// The deduplication window, in microseconds, with which sections last expired, or 0. A longer window does not
+	// restore their records.
+	ExpiryWindow  int64 `protobuf:"varint,72,opt,name=expiry_window,json=expiryWindow,proto3" json:"expiry_window,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -224,6 +230,20 @@ func (x *Manifest) GetFence() *KeyPosition {
 func (x *Manifest) GetHistoryVersion() uint64 {
 	if x != nil {
 		return x.HistoryVersion
+	}
+	return 0
+}
+
+func (x *Manifest) GetUncertainVersions() []uint64 {
+	if x != nil {
+		return x.UncertainVersions
+	}
+	return nil
+}
+
+func (x *Manifest) GetExpiryWindow() int64 {
+	if x != nil {
+		return x.ExpiryWindow
 	}
 	return 0
 }
@@ -1031,8 +1051,10 @@ type Edit struct {
 	RetainedLogIndexes []uint64 `protobuf:"varint,31,rep,packed,name=retained_log_indexes,json=retainedLogIndexes,proto3" json:"retained_log_indexes,omitempty"`
 	// Raises the manifest's history version.
 	HistoryVersion uint64 `protobuf:"varint,70,opt,name=history_version,json=historyVersion,proto3" json:"history_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unless 0, replaces the manifest's expiry window.
+	ExpiryWindow  int64 `protobuf:"varint,72,opt,name=expiry_window,json=expiryWindow,proto3" json:"expiry_window,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Edit) Reset() {
@@ -1159,6 +1181,13 @@ func (x *Edit) GetRetainedLogIndexes() []uint64 {
 func (x *Edit) GetHistoryVersion() uint64 {
 	if x != nil {
 		return x.HistoryVersion
+	}
+	return 0
+}
+
+func (x *Edit) GetExpiryWindow() int64 {
+	if x != nil {
+		return x.ExpiryWindow
 	}
 	return 0
 }
@@ -1353,7 +1382,7 @@ var File_qcommit_internal_format_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\n" +
-	"\x1dqcommit/internal/format.proto\x12\x10qcommit.internal\"\x9a\x04\n" +
+	"\x1dqcommit/internal/format.proto\x12\x10qcommit.internal\"\xee\x04\n" +
 	"\bManifest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1372,7 +1401,9 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\vdelete_list\x18\v \x03(\v2\x1d.qcommit.internal.DeleteBatchR\n" +
 	"deleteList\x123\n" +
 	"\x05fence\x18\f \x01(\v2\x1d.qcommit.internal.KeyPositionR\x05fence\x12'\n" +
-	"\x0fhistory_version\x18F \x01(\x04R\x0ehistoryVersion\"=\n" +
+	"\x0fhistory_version\x18F \x01(\x04R\x0ehistoryVersion\x12-\n" +
+	"\x12uncertain_versions\x18G \x03(\x04R\x11uncertainVersions\x12#\n" +
+	"\rexpiry_window\x18H \x01(\x03R\fexpiryWindow\"=\n" +
 	"\vKeyPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"L\n" +
@@ -1451,7 +1482,7 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\x0freplaced_ranges\x18\x1f \x03(\v2 .qcommit.internal.PartitionRangeR\x0ereplacedRanges\"@\n" +
 	"\fReplacements\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xbb\x05\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xe0\x05\n" +
 	"\x04Edit\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1473,7 +1504,8 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\vrelocations\x18\x14 \x03(\v2!.qcommit.internal.DedupRelocationR\vrelocations\x12B\n" +
 	"\freplacements\x18\x1e \x01(\v2\x1e.qcommit.internal.ReplacementsR\freplacements\x120\n" +
 	"\x14retained_log_indexes\x18\x1f \x03(\x04R\x12retainedLogIndexes\x12'\n" +
-	"\x0fhistory_version\x18F \x01(\x04R\x0ehistoryVersion\"\x80\x01\n" +
+	"\x0fhistory_version\x18F \x01(\x04R\x0ehistoryVersion\x12#\n" +
+	"\rexpiry_window\x18H \x01(\x03R\fexpiryWindow\"\x80\x01\n" +
 	"\x0fDedupRelocation\x123\n" +
 	"\x06source\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x06source\x128\n" +
 	"\asection\x18\x02 \x01(\v2\x1e.qcommit.internal.DedupSectionR\asection\"\xc1\x01\n" +

@@ -100,8 +100,12 @@ func (c *IndexCheck) ListDamage(manifests ...*format.Manifest) (damage []error) 
 // It returns a description of the loss for the operator, or "" if there is no damage.
 func (c *IndexCheck) RepairManifest(ctx context.Context, manifest *format.Manifest) (string, error) {
 	if cause := c.lostRanges[format.GetRange(manifest)]; cause != nil {
-		return fmt.Sprintf("Partition %v had no readable manifest (%v). All of its sessions are gone.",
-			format.GetRange(manifest), cause), nil
+		key := retainedRange{format.GetRange(manifest), manifest.Generation}.getMarkerKey()
+		if err := c.store.Put(ctx, key, nil); err != nil {
+			return "", fmt.Errorf("store %s: %w", key, err)
+		}
+		return fmt.Sprintf("Partition %v had no readable manifest (%v). All of its sessions are gone. Its objects "+
+			"stay in the bucket, without erasure, until you delete %s.", format.GetRange(manifest), cause, key), nil
 	}
 	damage := c.ListDamage(manifest)
 	if len(damage) == 0 {
@@ -120,6 +124,9 @@ func (c *IndexCheck) RepairManifest(ctx context.Context, manifest *format.Manife
 		}
 	}
 	manifest.Runs = result.Runs
+	if result.UncertainSessionCount > 0 {
+		manifest.UncertainVersions = append(manifest.UncertainVersions, manifest.HistoryVersion)
+	}
 	c.dropDamagedSections(manifest)
 	return fmt.Sprintf("Partition %v had %d missing or damaged index files (%v). %s",
 		format.GetRange(manifest), len(damage), damage[0], describeLoss(result)), nil

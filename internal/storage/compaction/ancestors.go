@@ -89,9 +89,10 @@ func (s *supersededRanges) addObject(ctx context.Context, key string, id format.
 	return s.addUnreferencedKey(ctx, key, id.Range, successors)
 }
 
-func (s *supersededRanges) addManifest(ctx context.Context, key string) error {
+func (s *supersededRanges) addManifest(ctx context.Context, key string, retained bucket.RetainedRanges) error {
 	id, ok := format.ParseManifestKey(key)
-	if !ok || id.Range == format.GetRange(s.own) || id.Generation > s.own.Generation {
+	if !ok || id.Range == format.GetRange(s.own) || id.Generation > s.own.Generation ||
+		retained.ContainsWriter(id.Range, id.Generation) {
 		return nil
 	}
 	successors, err := s.loadSuccessors(ctx, key, id.Range, id.Generation)

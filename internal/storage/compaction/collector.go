@@ -76,7 +76,9 @@ func (c *collector) collect(ctx context.Context, current *tree.Tree) error {
 		return nil
 	}
 	edit := format.NewEdit(manifest)
-	edit.ExpiredDedupFiles = expiredFiles
+	if len(expiredFiles) > 0 {
+		edit.ExpiredDedupFiles, edit.ExpiryWindow = expiredFiles, c.options.DedupWindow.Microseconds()
+	}
 	keys, err := c.listOldManifests(ctx, manifest)
 	if err != nil {
 		return err
@@ -103,13 +105,25 @@ func (c *collector) collect(ctx context.Context, current *tree.Tree) error {
 
 // listOldManifests returns the keys of the manifests that the published one supersedes.
 func (c *collector) listOldManifests(ctx context.Context, published *format.Manifest) (keys []string, err error) {
+	retained, err := c.listRetainedRanges(ctx, published)
+	if err != nil {
+		return nil, err
+	}
 	ids, err := bucket.ListManifests(ctx, c.options.Store, format.GetRange(published).String()+"/")
 	for _, id := range ids {
-		if id.Compare(format.GetManifestID(published)) < 0 {
+		if id.Compare(format.GetManifestID(published)) < 0 && !retained.ContainsWriter(id.Range, id.Generation) {
 			keys = append(keys, id.GetKey())
 		}
 	}
 	return keys, err
+}
+
+// listRetainedRanges makes no call in a cluster that has never been restored.
+func (c *collector) listRetainedRanges(ctx context.Context, manifest *format.Manifest) (bucket.RetainedRanges, error) {
+	if manifest.HistoryVersion == 0 {
+		return nil, nil
+	}
+	return bucket.ListRetainedRanges(ctx, c.options.Store)
 }
 
 // getGracePeriod returns 0 once an erasure has used half of its deadline, because leaderships that are

@@ -36,10 +36,14 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	own := newReferenceFilter(current, c.options.Trees.GetLayout().ListingBatchSize)
 	others := newSupersededRanges(c.options, manifest)
 	ownRange := format.GetRange(manifest)
-	err := bucket.ListRangeKeys(ctx, c.options.Store, format.ObjectPrefix, ownRange, func(key string) error {
+	retained, err := c.listRetainedRanges(ctx, manifest)
+	if err != nil {
+		return err
+	}
+	err = bucket.ListRangeKeys(ctx, c.options.Store, format.ObjectPrefix, ownRange, func(key string) error {
 		id, isData, ok := format.ParseObjectKey(key)
 		switch {
-		case !ok || id.Generation > manifest.Generation:
+		case !ok || id.Generation > manifest.Generation || retained.ContainsWriter(id.Range, id.Generation):
 		case id.Range != format.GetRange(manifest):
 			return others.addObject(ctx, key, id, isData)
 		case id.Generation < manifest.Generation || format.ComparePositions(id.GetPosition(), fence) < 0:
@@ -52,7 +56,7 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	}
 	if err == nil {
 		err = bucket.ListRangeKeys(ctx, c.options.Store, format.ManifestPrefix, ownRange, func(key string) error {
-			return others.addManifest(ctx, key)
+			return others.addManifest(ctx, key, retained)
 		})
 	}
 	if err != nil {

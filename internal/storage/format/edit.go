@@ -1,6 +1,7 @@
 package format
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,6 +40,7 @@ func ApplyEdit(manifest *Manifest, edit *formatpb.Edit, logIndex uint64) (*Manif
 	}
 	result.HistoryVersion = max(result.HistoryVersion, edit.HistoryVersion)
 	expireDedupSections(result, edit.ExpiredDedupFiles, batch)
+	result.ExpiryWindow = cmp.Or(edit.ExpiryWindow, result.ExpiryWindow)
 	if ComparePositions(edit.Fence, result.Fence) > 0 {
 		result.Fence = edit.Fence
 	}

@@ -1,5 +1,7 @@
 package format
 
+import "slices"
+
 // A restore or a recovery can drop acknowledged commits, whose versions clients still hold. It therefore
 // starts a new history: the version counter jumps to Manifest.HistoryVersion, and reads report no lower
 // rewrite version. No session head is rewritten.
@@ -28,4 +30,13 @@ func DrawHistoryVersion(lastVersion, random uint64) uint64 {
 // GetVersionCounter returns a version that every commit after manifest exceeds.
 func GetVersionCounter(manifest *Manifest) uint64 {
 	return max(manifest.LastVersion, manifest.HistoryVersion)
+}
+
+// GetOldestCertainVersion returns the version below which the commits of a session may have been removed by a change
+// that was lost with an index file, or 0. head is the stored one.
+func GetOldestCertainVersion(manifest *Manifest, head Head) uint64 {
+	if slices.Contains(manifest.UncertainVersions, head.RewriteVersion) {
+		return head.RewriteVersion
+	}
+	return 0
 }

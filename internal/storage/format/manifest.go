@@ -95,10 +95,11 @@ func copyManifest(manifest *Manifest, logIndex uint64) *Manifest {
 		Generation: manifest.Generation, FirstHash: manifest.FirstHash, LastHash: manifest.LastHash,
 		Depth: manifest.Depth, LogIndex: logIndex, FlushedIndex: manifest.FlushedIndex,
 		LastVersion: manifest.LastVersion, DedupWatermark: manifest.DedupWatermark, Fence: manifest.Fence,
-		HistoryVersion: manifest.HistoryVersion,
-		Runs:           slices.Clone(manifest.Runs),
-		DedupSections:  slices.Clone(manifest.DedupSections),
-		DeleteList:     slices.Clone(manifest.DeleteList),
+		HistoryVersion: manifest.HistoryVersion, UncertainVersions: manifest.UncertainVersions,
+		ExpiryWindow:  manifest.ExpiryWindow,
+		Runs:          slices.Clone(manifest.Runs),
+		DedupSections: slices.Clone(manifest.DedupSections),
+		DeleteList:    slices.Clone(manifest.DeleteList),
 	}
 }
 

@@ -17,8 +17,8 @@ import (
 //  1. If a newer run has the session, its head is known, and the substitute holds the messages that no
 //     older run is proven to supply. The session is incomplete.
 //  2. Otherwise the lost entry may have changed or deleted the session, which is uncertain. The substitute
-//     appends one unreadable message, so no read reaches the end of a history that may be stale. The older
-//     messages stay stored, because a lost file of one flush makes every idle session uncertain.
+//     appends one unreadable message, and Manifest.UncertainVersions keeps reads from the older ones. Those
+//     stay stored, because a lost file of one flush makes every idle session uncertain.
 
 // RepairInput describes the damage of one partition.
 type RepairInput struct {
