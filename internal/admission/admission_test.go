@@ -112,6 +112,20 @@ func (s *simulation) runUntilThrottled(clientCount uint64) {
 	}
 }
 
+func TestAdmittedRateOfDiskSizedBufferFollowsDrainRate(t *testing.T) {
+	const limit = 500e9
+	s := newSimulation(limit, 4, 0.6*inflowRate, 1)
+	for index := range s.partitions {
+		s.partitions[index].waitingBytes = 0.501 * limit / 4
+		s.bufferedBytes += s.partitions[index].waitingBytes
+	}
+	for second := range 300 {
+		if ratio := s.runSecond(10) / s.drainRate; second > 30 && (ratio < 0.8 || ratio > 1.2) {
+			t.Fatalf("second %d admitted %.2f of the drain rate, expected 0.8 to 1.2", second, ratio)
+		}
+	}
+}
+
 func TestAdmittedRateFollowsDrainRate(t *testing.T) {
 	for _, limit := range []int64{256 * mebibyte, 1024 * mebibyte, 4096 * mebibyte} {
 		for _, partitionCount := range []int{1, 2, 6} {

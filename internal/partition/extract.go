@@ -13,6 +13,7 @@ import (
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -125,13 +126,8 @@ type ExtractedSession struct {
 	KeptEndIndex uint64
 
 	log *logstore.Group
-	// commits have the bounds of their remaining messages, and no payload.
-	commits []extractedCommit
-}
-
-type extractedCommit struct {
-	format.Commit
-	record indexedRecord
+	// commits have the bounds of their remaining messages.
+	commits []backlog.Commit
 }
 
 // ExtractSessions returns the sessions that the log has writes of, sorted by ID. It includes the entries
@@ -182,9 +178,9 @@ func (s *ExtractedSession) addRecord(entryIndex uint64, r *record) {
 	firstIndex := r.head.NextIndex - uint64(r.messageCount)
 	s.Head, s.KeptEndIndex = r.head, min(s.KeptEndIndex, firstIndex)
 	s.HasRemoval = s.HasRemoval || r.flags&hasRemoval != 0
-	for len(s.commits) > 0 && s.commits[len(s.commits)-1].GetNextIndex() > firstIndex {
+	for len(s.commits) > 0 && s.commits[len(s.commits)-1].NextIndex > firstIndex {
 		if last := &s.commits[len(s.commits)-1]; last.FirstIndex < firstIndex {
-			last.MessageCount = uint32(firstIndex - last.FirstIndex)
+			last.NextIndex = firstIndex
 		} else {
 			s.commits = s.commits[:len(s.commits)-1]
 		}
@@ -192,29 +188,23 @@ func (s *ExtractedSession) addRecord(entryIndex uint64, r *record) {
 	if r.messageCount == 0 {
 		return
 	}
-	s.commits = append(s.commits, extractedCommit{
-		format.Commit{
-			Version: r.head.Version, FirstIndex: firstIndex, MessageCount: r.messageCount,
-			CommitTime: r.head.UpdateTime,
-		},
-		indexedRecord{
-			result: r.result, entryIndex: entryIndex,
-			payloadOffset: uint32(r.payloadOffset), payloadSize: uint32(len(r.payload)),
-		},
-	})
+	indexed := newIndexedRecord(entryIndex, r)
+	s.commits = append(s.commits, liveCommit{&indexed, firstIndex, r.head.NextIndex}.toBacklogCommit())
 }
 
 // ReadCommits passes the live messages to emit, as bucket.Export does.
 func (s *ExtractedSession) ReadCommits(emit func(format.Commit) error) error {
 	view, lastVersion := sessionView{log: s.log}, uint64(0)
-	for _, commit := range s.commits {
-		if commit.GetNextIndex() <= s.Head.FirstIndex {
+	for _, located := range s.commits {
+		if located.NextIndex <= s.Head.FirstIndex {
 			continue
 		}
-		var err error
-		if commit.Payload, err = view.readPayload(&commit.record); err != nil {
+		live := newLiveCommit(located)
+		data, err := view.readPayload(live.indexedRecord)
+		if err != nil {
 			return err
 		}
+		commit := live.withPayload(data)
 		if commit.FirstIndex < s.Head.FirstIndex {
 			messages, err := commit.DecodeMessages()
 			if err != nil {
@@ -224,7 +214,7 @@ func (s *ExtractedSession) ReadCommits(emit func(format.Commit) error) error {
 			commit.FirstIndex, commit.MessageCount = s.Head.FirstIndex, uint32(len(messages))
 			commit.Payload = payload.Append(nil, messages)
 		}
-		if err := emit(commit.Commit); err != nil {
+		if err := emit(commit); err != nil {
 			return err
 		}
 		lastVersion = commit.Version

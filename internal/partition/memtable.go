@@ -31,6 +31,13 @@ type indexedRecord struct {
 	maxCommitIDTime int64
 }
 
+func newIndexedRecord(entryIndex uint64, r *record) indexedRecord {
+	return indexedRecord{
+		result: r.result, entryIndex: entryIndex, previous: noRecord,
+		payloadOffset: uint32(r.payloadOffset), payloadSize: uint32(len(r.payload)),
+	}
+}
+
 // memtable indexes the committed writes of the log entries after startIndex, up to the next seal.
 //
 // sessionIDs and records only grow, and their elements never change, so another task may keep
@@ -94,9 +101,7 @@ func (m *memtable) addRecords(entryIndex uint64, batch *recordBatch) (size int64
 
 func (m *memtable) addRecord(entryIndex uint64, r *record, key sessionKey) (size int64) {
 	recordIndex := m.records.count
-	indexed := indexedRecord{
-		result: r.result, entryIndex: entryIndex, previous: noRecord, payloadOffset: uint32(r.payloadOffset), payloadSize: uint32(len(r.payload)),
-	}
+	indexed := newIndexedRecord(entryIndex, r)
 	size = recordOverhead
 	if r.flags&hasCommitID != 0 {
 		m.maxCommitIDTime = max(m.maxCommitIDTime, r.commitIDTime)
