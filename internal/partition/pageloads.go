@@ -61,7 +61,7 @@ func (m *Manager) loadPages(
 			_, _, _ = view.GetHead(write.SessionID)
 		}
 		if write.HasCommitID {
-			_, _, _ = spilled.FindDedup(view, write.DedupKey, write.CommitIDTime)
+			_, _, _ = spilled.FindDedup(view, write.SessionHash, write.DedupKey, write.CommitIDTime)
 			_, _, _ = view.FindDedup(write.DedupKey, write.CommitIDTime)
 		}
 		if write.HasCommitID && write.CommitIDTime == 0 {

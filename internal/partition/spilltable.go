@@ -74,6 +74,14 @@ func (m *Manager) writeTable(
 	for _, record := range dedupRecords {
 		writer.AddDedupRecord(record)
 	}
+	var missingHashes []uint64
+	for _, unchained := range sealed.unchainedDeletes {
+		missingHashes = append(missingHashes, unchained.sessionHash)
+	}
+	slices.Sort(missingHashes)
+	for _, hash := range slices.Compact(missingHashes) {
+		writer.AddMissingSession(hash)
+	}
 	return writer.FinishTable()
 }
 

@@ -254,7 +254,8 @@ func (w *writer) findDedupRecord(write queuedWrite) (format.DedupRecord, bool, e
 		}
 	}
 	flushed := w.partition.getCachedTree(write.pages)
-	earlier, isFound, err := w.partition.backlog.index.FindDedup(flushed, write.DedupKey, write.CommitIDTime)
+	spilled := w.partition.backlog.index
+	earlier, isFound, err := spilled.FindDedup(flushed, write.SessionHash, write.DedupKey, write.CommitIDTime)
 	if isFound || err != nil {
 		return earlier, isFound, err
 	}

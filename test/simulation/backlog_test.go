@@ -71,8 +71,14 @@ func TestSpilledWritesAreDeduplicatedAndListed(t *testing.T) {
 		s.deleteSession(2)
 		requests := []writeRequest{s.newAppend(s.sessions[0].id), s.newOpaqueAppend(1, "own")}
 		versions := []uint64{s.requireWrite(requests[0]).Commit.Version, s.requireWrite(requests[1]).Commit.Version}
+		deletion := writeRequest{delete: &pb.DeleteRequest{SessionId: "missing", CommitId: "own"}}
+		s.requireWrite(deletion)
 		s.spillEarlierWrites()
 		s.loseAllPower()
+		s.requireWrite(s.newAppend("missing"))
+		if s.requireWrite(deletion).Delete.Deleted {
+			s.fail("the retry of a delete has removed a later commit")
+		}
 		for index, request := range requests {
 			if version := s.requireWrite(request).Commit.Version; version != versions[index] {
 				s.fail("the retry has version %d, expected %d", version, versions[index])

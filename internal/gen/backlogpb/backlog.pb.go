@@ -37,8 +37,10 @@ type BacklogFooter struct {
 	DedupRecords       *formatpb.IndexTable `protobuf:"bytes,7,opt,name=dedup_records,json=dedupRecords,proto3" json:"dedup_records,omitempty"`
 	MaxCommitIdTime    int64                `protobuf:"varint,8,opt,name=max_commit_id_time,json=maxCommitIdTime,proto3" json:"max_commit_id_time,omitempty"`
 	HasOpaqueCommitIds bool                 `protobuf:"varint,9,opt,name=has_opaque_commit_ids,json=hasOpaqueCommitIds,proto3" json:"has_opaque_commit_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The hashes of the missing sessions that a delete with the caller's own commit ID has named.
+	MissingSessions *formatpb.IndexTable `protobuf:"bytes,10,opt,name=missing_sessions,json=missingSessions,proto3" json:"missing_sessions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BacklogFooter) Reset() {
@@ -132,6 +134,13 @@ func (x *BacklogFooter) GetHasOpaqueCommitIds() bool {
 		return x.HasOpaqueCommitIds
 	}
 	return false
+}
+
+func (x *BacklogFooter) GetMissingSessions() *formatpb.IndexTable {
+	if x != nil {
+		return x.MissingSessions
+	}
+	return nil
 }
 
 // BacklogSource identifies the log that a table describes. The table is valid only beside a WAL that
@@ -409,7 +418,7 @@ var File_qcommit_internal_backlog_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_backlog_proto_rawDesc = "" +
 	"\n" +
-	"\x1eqcommit/internal/backlog.proto\x12\x10qcommit.internal\x1a\x1dqcommit/internal/format.proto\"\xf6\x03\n" +
+	"\x1eqcommit/internal/backlog.proto\x12\x10qcommit.internal\x1a\x1dqcommit/internal/format.proto\"\xbf\x04\n" +
 	"\rBacklogFooter\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x127\n" +
 	"\x06source\x18\x02 \x01(\v2\x1f.qcommit.internal.BacklogSourceR\x06source\x12?\n" +
@@ -419,7 +428,9 @@ const file_qcommit_internal_backlog_proto_rawDesc = "" +
 	"\acommits\x18\x06 \x01(\v2\x1c.qcommit.internal.IndexTableR\acommits\x12A\n" +
 	"\rdedup_records\x18\a \x01(\v2\x1c.qcommit.internal.IndexTableR\fdedupRecords\x12+\n" +
 	"\x12max_commit_id_time\x18\b \x01(\x03R\x0fmaxCommitIdTime\x121\n" +
-	"\x15has_opaque_commit_ids\x18\t \x01(\bR\x12hasOpaqueCommitIds\"f\n" +
+	"\x15has_opaque_commit_ids\x18\t \x01(\bR\x12hasOpaqueCommitIds\x12G\n" +
+	"\x10missing_sessions\x18\n" +
+	" \x01(\v2\x1c.qcommit.internal.IndexTableR\x0fmissingSessions\"f\n" +
 	"\rBacklogSource\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1a\n" +
@@ -471,13 +482,14 @@ var file_qcommit_internal_backlog_proto_depIdxs = []int32{
 	6, // 3: qcommit.internal.BacklogFooter.sessions:type_name -> qcommit.internal.IndexTable
 	6, // 4: qcommit.internal.BacklogFooter.commits:type_name -> qcommit.internal.IndexTable
 	6, // 5: qcommit.internal.BacklogFooter.dedup_records:type_name -> qcommit.internal.IndexTable
-	3, // 6: qcommit.internal.BacklogMemtable.manifest_entries:type_name -> qcommit.internal.BacklogEntry
-	4, // 7: qcommit.internal.BacklogMemtable.large_sessions:type_name -> qcommit.internal.BacklogSession
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	6, // 6: qcommit.internal.BacklogFooter.missing_sessions:type_name -> qcommit.internal.IndexTable
+	3, // 7: qcommit.internal.BacklogMemtable.manifest_entries:type_name -> qcommit.internal.BacklogEntry
+	4, // 8: qcommit.internal.BacklogMemtable.large_sessions:type_name -> qcommit.internal.BacklogSession
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_backlog_proto_init() }

@@ -34,6 +34,7 @@ func (m *BacklogFooter) CloneVT() *BacklogFooter {
 	r.DedupRecords = m.DedupRecords.CloneVT()
 	r.MaxCommitIdTime = m.MaxCommitIdTime
 	r.HasOpaqueCommitIds = m.HasOpaqueCommitIds
+	r.MissingSessions = m.MissingSessions.CloneVT()
 	if rhs := m.Memtables; rhs != nil {
 		tmpContainer := make([]*BacklogMemtable, len(rhs))
 		for k, v := range rhs {
@@ -176,6 +177,16 @@ func (m *BacklogFooter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MissingSessions != nil {
+		size, err := m.MissingSessions.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.HasOpaqueCommitIds {
 		i--
@@ -528,6 +539,10 @@ func (m *BacklogFooter) SizeVT() (n int) {
 	}
 	if m.HasOpaqueCommitIds {
 		n += 2
+	}
+	if m.MissingSessions != nil {
+		l = m.MissingSessions.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -926,6 +941,42 @@ func (m *BacklogFooter) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasOpaqueCommitIds = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingSessions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.MissingSessions == nil {
+				m.MissingSessions = &formatpb.IndexTable{}
+			}
+			if err := m.MissingSessions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1756,6 +1807,42 @@ func (m *BacklogFooter) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasOpaqueCommitIds = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingSessions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.MissingSessions == nil {
+				m.MissingSessions = &formatpb.IndexTable{}
+			}
+			if err := m.MissingSessions.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -47,6 +47,7 @@ func TestArchivingBoundsEntryIndexAndWAL(t *testing.T) {
 			}
 		}
 		h.device.Crash()
+		h.requireFormatVersion(2)
 		h.openStore()
 		for _, group := range h.store.Groups() {
 			h.verifyEntries(group, 1, entryCount+1, archivedEntrySize)
@@ -56,7 +57,16 @@ func TestArchivingBoundsEntryIndexAndWAL(t *testing.T) {
 		if names := h.listArchives(); len(names) > 0 {
 			t.Errorf("archives %v remain after the checkpoints", names)
 		}
+		h.requireFormatVersion(1)
 	})
+}
+
+func (h *harness) requireFormatVersion(expected byte) {
+	h.Helper()
+	control, err := disk.ReadFile(h.device, "wal/control")
+	if err != nil || control[4] != expected || control[disk.BlockSize+4] != expected {
+		h.Fatalf("a slot of the control file does not have format version %d (error %v)", expected, err)
+	}
 }
 
 func TestRecentAndUnappliedEntriesStayInWAL(t *testing.T) {

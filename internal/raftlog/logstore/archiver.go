@@ -65,7 +65,9 @@ func (s *Store) chooseArchiverJobLocked(now time.Duration) func() error {
 		return s.removeObsoleteFiles
 	}
 	var erased *Group
+	hasArchives := false
 	for _, group := range s.groups {
+		hasArchives = hasArchives || len(group.archives) > 0
 		isDue := len(group.archives) > 0 && s.isErasureDue(group.archives[0].garbage, now)
 		if isDue && (erased == nil || group.ID() < erased.ID()) {
 			erased = group
@@ -78,7 +80,22 @@ func (s *Store) chooseArchiverJobLocked(now time.Duration) func() error {
 	if cursors := s.planArchivePassLocked(now); cursors != nil {
 		return func() error { return s.runArchivePass(cursors) }
 	}
+	hasNewerImage := s.archiveSequence < s.imageSequence && s.imageSequence <= s.log.SyncedSequence()
+	if s.hasArchiveVersion && !hasArchives && hasNewerImage {
+		return func() error { return s.setArchiveVersion(false) }
+	}
 	return nil
+}
+
+// setArchiveVersion makes a binary without archives refuse the log, or accept it again. Only the running job
+// accesses hasArchiveVersion.
+func (s *Store) setArchiveVersion(hasArchives bool) error {
+	if s.hasArchiveVersion == hasArchives {
+		return nil
+	}
+	err := s.log.SetExternalFiles(hasArchives)
+	s.hasArchiveVersion = hasArchives && err == nil
+	return err
 }
 
 // planArchivePassLocked returns the entries whose archiving empties the oldest segments, or nil.
@@ -124,6 +141,9 @@ func (u *segmentUsage) isAppliedLocked() bool {
 
 // runArchivePass writes one archive for each cursor. It reads the WAL once for all of them.
 func (s *Store) runArchivePass(cursors []*readCursor) error {
+	if err := s.setArchiveVersion(true); err != nil {
+		return err
+	}
 	writers := map[*Group]*archiveWriter{}
 	for _, cursor := range cursors {
 		writer := cursor.group.newArchiveWriter(cursor.nextIndex, cursor.lastIndex)
@@ -199,7 +219,7 @@ func (g *Group) installArchive(created *archive) {
 	baseIndex := g.image.getBaseIndex()
 	g.archives = append(g.archives, created)
 	if !g.isDeleted && created.lastIndex > baseIndex {
-		g.applyRecordLocked(label{kind: kindArchive, index: created.lastIndex}, nil)
+		s.archiveSequence = g.applyRecordLocked(label{kind: kindArchive, index: created.lastIndex}, nil)
 		g.discardOldEntriesLocked()
 		s.appendStagedLocked()
 	}

@@ -96,6 +96,10 @@ type Store struct {
 	isOpen        bool
 
 	createdGroupCount int
+	// hasArchiveVersion is true while the WAL's format version announces archives. archiveSequence is that of the
+	// last record that may refer to one.
+	hasArchiveVersion bool
+	archiveSequence   uint64
 }
 
 // Open replays the directory "wal" and durably starts a new boot.
@@ -125,6 +129,7 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	s.log = log
+	s.hasArchiveVersion, s.archiveSequence = recovery.HasExternalFiles, recovery.LastSequence
 	if err = s.replay(recovery); err == nil {
 		err = s.recoverArchives()
 	}

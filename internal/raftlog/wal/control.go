@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,10 +14,13 @@ import (
 )
 
 const (
-	formatVersion    = 1
-	controlPath      = directoryName + "/control"
-	controlMagic     = "QWAL"
-	controlSlotCount = 2
+	formatVersion = 1
+	// externalFilesVersion is formatVersion while the records refer to other files, which an older binary would
+	// take for damage.
+	externalFilesVersion = 2
+	controlPath          = directoryName + "/control"
+	controlMagic         = "QWAL"
+	controlSlotCount     = 2
 )
 
 // controlState is the content of one slot of the control file.
@@ -94,8 +98,9 @@ func (c *controlFile) loadState() error {
 	if c.slotIndex < 0 {
 		return fmt.Errorf("%w: no slot of %s has a valid checksum", ErrCorrupt, controlPath)
 	}
-	if c.state.version != formatVersion {
-		return fmt.Errorf("%s has format version %d, expected %d", controlPath, c.state.version, formatVersion)
+	if c.state.version != formatVersion && c.state.version != externalFilesVersion {
+		return fmt.Errorf("%s has format version %d, expected %d or %d",
+			controlPath, c.state.version, formatVersion, externalFilesVersion)
 	}
 	return nil
 }
@@ -104,8 +109,35 @@ func (c *controlFile) storeSyncedSequence(sequence uint64) error {
 	if sequence <= c.state.syncedSequence {
 		return nil
 	}
-	state, slotIndex := c.state, (c.slotIndex+1)%controlSlotCount
+	state := c.state
 	state.syncedSequence = sequence
+	return c.storeState(state)
+}
+
+// SetExternalFiles stores whether the records may refer to files outside the log. It waits for the disk.
+func (l *Log) SetExternalFiles(hasFiles bool) error {
+	return l.updateControlFile(func() error {
+		state := l.control.state
+		state.version = formatVersion
+		if hasFiles {
+			state.version = externalFilesVersion
+		}
+		// Both slots get the version, because either can count while their sequences are equal.
+		if err := l.control.storeState(state); err != nil {
+			return err
+		}
+		return l.control.storeState(state)
+	})
+}
+
+func (l *Log) updateControlFile(update func() error) error {
+	_ = l.controlLock.Acquire(context.Background(), 1) // the context is never canceled
+	defer l.controlLock.Release(1)
+	return update()
+}
+
+func (c *controlFile) storeState(state controlState) error {
+	slotIndex := (c.slotIndex + 1) % controlSlotCount
 	if _, err := c.file.WriteAt(state.encode(), int64(slotIndex)*disk.BlockSize); err != nil {
 		return err
 	}

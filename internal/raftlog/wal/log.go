@@ -53,7 +53,8 @@ type Log struct {
 	metrics           *metrics
 	salt              uint64
 	epoch             uint32
-	control           *controlFile // owned by the maintenance task
+	control           *controlFile
+	controlLock       *sched.Semaphore // guards control until Close
 	tasks             *sched.Group
 	maintenanceSignal sched.Signal
 	syncedSequence    atomic.Uint64 // modified under mutex
@@ -92,6 +93,7 @@ func Open(options Options) (*Log, *Recovery, error) {
 		metrics:           newMetrics(options.Registerer),
 		tasks:             sched.NewGroup(options.Runtime, 0),
 		maintenanceSignal: options.Runtime.NewSignal(),
+		controlLock:       sched.NewSemaphore(options.Runtime, 1),
 		pool:              newSegmentPool(options.SegmentSize),
 		pending:           &batch{},
 	}

@@ -105,7 +105,7 @@ func (m *maintainer) confirmSyncedSequence() error {
 		return nil
 	}
 	m.confirmationTime, m.confirmedSegment = now, segmentNumber
-	return m.control.storeSyncedSequence(m.SyncedSequence())
+	return m.updateControlFile(func() error { return m.control.storeSyncedSequence(m.SyncedSequence()) })
 }
 
 func (l *Log) measureFreeDiskBytes() error {

@@ -23,6 +23,8 @@ type Recovery struct {
 	LastSequence uint64
 	// Segments is in ascending order. New records continue in the last one.
 	Segments []SegmentInfo
+	// HasExternalFiles is the argument of the last SetExternalFiles.
+	HasExternalFiles bool
 }
 
 // SegmentInfo describes a segment that holds records.
@@ -60,6 +62,7 @@ func (l *Log) recoverState() (*Recovery, error) {
 		delete(headersByFile, scanned)
 	}
 	l.epoch++
+	recovery.HasExternalFiles = l.control.state.version == externalFilesVersion
 	if discardedCount := recovery.discardTornTail(syncedSequence); discardedCount > 0 {
 		l.options.Logger.Info("discarded the unsynced tail of the WAL", "record_count", discardedCount, "last_sequence", recovery.LastSequence)
 	}

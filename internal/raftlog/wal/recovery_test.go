@@ -160,8 +160,8 @@ func TestControlFileDamage(t *testing.T) {
 		{"second slot", "", func(device *memdisk.Disk) error { return flipSlot(device, 1) }},
 		{"both slots", ErrCorrupt.Error(), func(device *memdisk.Disk) error { return errors.Join(flipSlot(device, 0), flipSlot(device, 1)) }},
 		{"missing", ErrCorrupt.Error(), func(device *memdisk.Disk) error { return device.Remove(controlPath) }},
-		{"newer version", "format version 2, expected 1", func(device *memdisk.Disk) error {
-			return disk.WriteFileAtomically(device, controlPath, controlState{version: 2}.encode())
+		{"newer version", "format version 3, expected 1 or 2", func(device *memdisk.Disk) error {
+			return disk.WriteFileAtomically(device, controlPath, controlState{version: 3}.encode())
 		}},
 	} {
 		runSimulation(t, func(runtime sched.Runtime, device *memdisk.Disk) {

@@ -73,28 +73,48 @@ func (x Index) HasRemoval(flushed *tree.Tree, sessionID string) (hasRemoval bool
 
 // FindDedup returns the result of an earlier write with key. commitIDTime is 0 for an ID without a creation
 // time. An ID that is newer than all of a table's costs no lookup in that table.
-func (x Index) FindDedup(flushed *tree.Tree, key [16]byte, commitIDTime int64) (format.DedupRecord, bool, error) {
+func (x Index) FindDedup(
+	flushed *tree.Tree, sessionHash uint64, key [16]byte, commitIDTime int64,
+) (format.DedupRecord, bool, error) {
 	for _, table := range slices.Backward(x) {
 		if commitIDTime > table.footer.MaxCommitIdTime || commitIDTime == 0 && !table.footer.HasOpaqueCommitIds {
 			continue
 		}
-		if record, isFound, err := table.findDedup(flushed, key); isFound || err != nil {
+		record, isFound, err := table.findDedup(flushed, sessionHash, key, commitIDTime == 0)
+		if isFound || err != nil {
 			return record, isFound, err
 		}
 	}
 	return format.DedupRecord{}, false, nil
 }
 
-func (t *Table) findDedup(flushed *tree.Tree, key [16]byte) (format.DedupRecord, bool, error) {
+func (t *Table) findDedup(
+	flushed *tree.Tree, sessionHash uint64, key [16]byte, isOpaque bool,
+) (format.DedupRecord, bool, error) {
 	l := lookupPool.Get().(*lookup)
 	defer lookupPool.Put(l)
+	reader := t.GetReader(flushed)
+	// The filters of the records grow with the commits and outgrow the page cache. Those of the sessions do not.
+	if isOpaque && !t.mayHaveSession(&l.cursor, reader, sessionHash) {
+		return format.DedupRecord{}, false, l.cursor.Err
+	}
 	l.key = append(l.key[:0], key[:]...)
-	l.cursor.Reset(t.GetReader(flushed), t.footer.File, t.footer.DedupRecords)
+	l.cursor.Reset(reader, t.footer.File, t.footer.DedupRecords)
 	if !l.cursor.Find(l.key, format.GetDedupHash(&key)) {
 		return format.DedupRecord{}, false, l.cursor.Err
 	}
 	record, err := format.DecodeDedupValue(key, l.cursor.Value)
 	return record, err == nil, err
+}
+
+// mayHaveSession returns false after an error, which is then in cursor.Err.
+func (t *Table) mayHaveSession(cursor *format.Cursor, reader format.ContentReader, sessionHash uint64) bool {
+	cursor.Reset(reader, t.footer.File, t.footer.Sessions)
+	if mayExist := cursor.TestFilter(sessionHash); mayExist || cursor.Err != nil {
+		return mayExist
+	}
+	cursor.Reset(reader, t.footer.File, t.footer.MissingSessions)
+	return cursor.TestFilter(sessionHash)
 }
 
 // commitRange is the messages [low, high) of the session at position in table.

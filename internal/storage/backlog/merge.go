@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/backlogpb"
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -62,7 +63,11 @@ func (s *Store) MergeTables(ctx context.Context, inputs Index) (*Table, error) {
 	if err := w.mergeSessions(inputs); err != nil {
 		return nil, err
 	}
-	if err := w.mergeDedupRecords(inputs); err != nil {
+	if err := w.mergeHashedEntries(w.dedupRecords, inputs, (*backlogpb.BacklogFooter).GetDedupRecords); err != nil {
+		return nil, err
+	}
+	err := w.mergeHashedEntries(w.missingSessions, inputs, (*backlogpb.BacklogFooter).GetMissingSessions)
+	if err != nil {
 		return nil, err
 	}
 	return w.FinishTable()
@@ -130,13 +135,16 @@ func (w *Writer) copyCommits(r commitRange, cursor *format.Cursor) error {
 	return err
 }
 
-func (w *Writer) mergeDedupRecords(inputs Index) error {
+// mergeHashedEntries writes the newest value of each key in the B-trees that getEntries selects.
+func (w *Writer) mergeHashedEntries(
+	output *format.TableWriter, inputs Index, getEntries func(*backlogpb.BacklogFooter) *formatpb.IndexTable,
+) error {
 	var records mergingIterator
 	for _, input := range inputs {
-		records.addCursor(input.NewScanReader(), input, input.footer.DedupRecords, nil)
+		records.addCursor(input.NewScanReader(), input, getEntries(input.footer), nil)
 	}
 	for records.moveToNextKey() {
-		w.addEncodedDedupRecord(records.current[0].Key, records.current[0].Value)
+		w.addHashedEntry(output, records.current[0].Key, records.current[0].Value)
 		if err := w.getError(); err != nil {
 			return err
 		}

@@ -1,10 +1,10 @@
 // Package backlog keeps the index of unflushed log entries on the local disk, so that a node's memory does not
 // limit its buffer. The payloads stay in the log.
 //
-// A table indexes consecutive sealed memtables of one replica. It has three B-trees of package format: the
-// sessions by ID, their live commits, and the deduplication records. Adjacent tables are merged, so a lookup
-// visits few. A table is derived from the log: if it is lost or damaged, the replica builds it again.
-// See journal/disk-buffer.md.
+// A table indexes consecutive sealed memtables of one replica. It has B-trees of package format for the
+// sessions by ID, their live commits, the deduplication records, and the sessions that have only such a record.
+// Adjacent tables are merged, so a lookup visits few. A table is derived from the log: if it is lost or damaged,
+// the replica builds it again. See journal/disk-buffer.md.
 package backlog
 
 import (

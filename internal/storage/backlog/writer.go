@@ -3,6 +3,7 @@ package backlog
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -37,8 +38,8 @@ type Writer struct {
 	// partBuffer is nil while the file is small.
 	partBuffer *[format.PartSize]byte
 
-	sessions, commits, dedupRecords *format.TableWriter
-	sessionCount                    uint32
+	sessions, commits, dedupRecords, missingSessions *format.TableWriter
+	sessionCount                                     uint32
 	// commitCount, firstCommit and lastCommit describe the current session.
 	commitCount             int
 	firstCommit, lastCommit Commit
@@ -57,6 +58,7 @@ func (s *Store) NewWriter(
 	w.file = format.NewFileWriter(id, formatVersion, w.getPartBuffer, w.writePart)
 	w.sessions, w.commits = format.NewTableWriter(w.file, sessionCount), format.NewTableWriter(w.file, 0)
 	w.dedupRecords = format.NewTableWriter(w.file, dedupCount)
+	w.missingSessions = format.NewTableWriter(w.file, 0)
 	return w
 }
 
@@ -112,11 +114,19 @@ func (w *Writer) AddSession(sessionID string, session Session) {
 // AddDedupRecord adds a record after all sessions. The keys must ascend.
 func (w *Writer) AddDedupRecord(record format.DedupRecord) {
 	w.key, w.value = append(w.key[:0], record.Key[:]...), format.AppendDedupValue(w.value[:0], record)
-	w.addEncodedDedupRecord(w.key, w.value)
+	w.addHashedEntry(w.dedupRecords, w.key, w.value)
 }
 
-func (w *Writer) addEncodedDedupRecord(key, value []byte) {
-	w.dedupRecords.AddEntry(key, value, format.GetDedupHash((*[16]byte)(key)))
+// AddMissingSession adds the session of a delete that has the caller's own commit ID and found nothing. The
+// hashes must ascend.
+func (w *Writer) AddMissingSession(hash uint64) {
+	w.key = format.AppendSessionKey(w.key[:0], hash)
+	w.addHashedEntry(w.missingSessions, w.key, nil)
+}
+
+// addHashedEntry adds a key that starts with its big-endian filter hash.
+func (w *Writer) addHashedEntry(entries *format.TableWriter, key, value []byte) {
+	entries.AddEntry(key, value, binary.BigEndian.Uint64(key))
 	w.pacer.CountBytes(entryCost)
 }
 
@@ -126,7 +136,7 @@ func (w *Writer) getError() error { return cmp.Or(w.ctx.Err(), w.stream.GetError
 func (w *Writer) FinishTable() (*Table, error) {
 	footer := w.footer
 	footer.Sessions, footer.Commits = w.sessions.Finish(), w.commits.Finish()
-	footer.DedupRecords = w.dedupRecords.Finish()
+	footer.DedupRecords, footer.MissingSessions = w.dedupRecords.Finish(), w.missingSessions.Finish()
 	footer.FormatVersion, footer.File = formatVersion, w.file.Finish()
 	encoded, err := footer.MarshalVT()
 	if err != nil {
