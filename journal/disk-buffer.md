@@ -1,0 +1,54 @@
+# A buffer that the disk limits
+
+## Problem
+
+At 30,000 commits/s, an outage of the store ended the commits after 87 s. Four hours are 432 million commits. Three things grew with them:
+
+- the memtables, at about 130 bytes per commit
+- the log's entry index, at 59 bytes per entry (measured below). With 12 replicas on a node, an entry has only a few commits.
+- a restart, which read the whole WAL twice
+
+## Options
+
+| Design | Result |
+| --- | --- |
+| Local runs: encode each late memtable in the bucket's format, store it on each replica, truncate the log, upload later | Not built. See below. |
+| Page only the memtables' index, and leave the entries in the WAL | Built, and measured with an `ArchiveDelay` of a day. Lost. |
+| Page the memtables' index, and move old entries to one file per group | Chosen |
+
+`go test ./internal/raftlog/logstore -run '^$' -bench Backlog -benchtime 1x` counts both built designs on a simulated disk, with 12 groups,
+entries of 2,400 bytes and three entries per sync. The losing design is the same code without the archiver, so no commit had to be reverted.
+
+| Per byte of entry data | In the WAL | In archives |
+| --- | --: | --: |
+| Stored | 1.15 | 1.03 |
+| Written | 2.29 | 2.18 |
+| Read by a restart, before any replay | 1.15 | 0.02 |
+| Read when each group reads its entries once | 13.3 | 1.04 |
+| Heap per entry, in bytes | 59 | 11 |
+
+The benchmark's segments, and with them its spans, are 64 times smaller than the default, and the heap of archives is per span and per file.
+
+My wrong guess was that copying the entries would double the writes. A growing WAL already writes each byte twice, because a new segment
+is filled with zeros first. With archives the segments are reused instead. The second surprise was the factor 13: the groups are interleaved
+more finely than a read, so each flush and each new replica read the entries of all groups. A paged entry index and segment summaries would have
+fixed the memory and the restart, but not that.
+
+Local runs would store about a sixth less (computed: no record headers), and their drain would be a plain copy. I rejected them by reasoning,
+not by measurement. Raft would no longer replicate the backlog: a snapshot would have to carry hundreds of GB, a damaged run would need its own
+repair from peers, and `extract`, `recover` and the rollback checks would each need a second source. Every replica would also have to produce the
+same objects with the same encryption keys, and no node could use the feature before the last one is upgraded. With archives the log
+stays the only truth, and no message between nodes changes.
+
+## Decisions within the design
+
+- **Tables are merged four at a time, up to 256 memtables.** Without merges, four hours leave about 1,000 tables per partition. With them it was 9.5.
+  A table can be partly flushed, so a lookup compares each commit's log index with the tree's.
+- **A restart skips the replay** of the entries that tables cover. Their footers keep the few entries that change the manifest. The checkpoint already has
+  the newest membership. A table records a WAL position, so it is ignored beside a log that was rolled back.
+- **Raft gets estimated sizes** for archived entries. Even four bytes per entry would be 600 MB for four hours with three commits per entry.
+- **Two fills.** The thresholds that protect the disk (50% and above) still refer to the capacity. Those that mean "the flush is behind" refer to
+  4 GiB, as before. The token bucket's floor of a buffer per 2,000 s would have been 250 MB/s on 500 GB, so it is capped too. With a slow store, half of the
+  disk fills before the throttling starts. That is deliberate: a store that is slow for an hour then costs no commit, and the alert on the age fires after 40 s.
+- **Own commit IDs test a table's session filter first.** The filters of the records take 2 bytes per commit, which is 864 MB for four hours.
+- **The drain is paced.** Unpaced, it ran at 12 times the inflow of 20,000 commits/s, and the p99 of the median second was 948 ms (3 cores per node, on a busy machine).
