@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/framing"
-	"github.com/qcommit/qcommit/internal/api/grpccodec"
+	"github.com/qcommit/qcommit/internal/api/grpcwire"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -63,8 +63,8 @@ func (c *connection) Read(buffer []byte) (int, error) {
 }
 
 func (c *connection) sendBatch(batch *pb.RequestBatch) error {
-	frame := grpccodec.BufferPool.Get(framing.HeaderSize + batch.SizeVT())
-	defer grpccodec.BufferPool.Put(frame)
+	frame := grpcwire.BufferPool.Get(framing.HeaderSize + batch.SizeVT())
+	defer grpcwire.BufferPool.Put(frame)
 	_, err := c.socket.Write(framing.AppendFrame((*frame)[:0], batch))
 	return err
 }

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/qcommit/qcommit/internal/api/messagejson"
+	"github.com/qcommit/qcommit/internal/api/messagetext"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -76,5 +76,5 @@ func (f *clientFlags) printMessage(output io.Writer, message proto.Message, prin
 		printText()
 		return nil
 	}
-	return printJSON(output, messagejson.Convert(message))
+	return printJSON(output, messagetext.ConvertProtobuf(message))
 }

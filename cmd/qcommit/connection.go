@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/api/grpcdial"
+	"github.com/qcommit/qcommit/internal/api/grpcwire"
 )
 
 // connectionFlags holds the flags of every command that calls a cluster.
@@ -140,7 +140,7 @@ func (f *connectionFlags) dial(address string) (*grpc.ClientConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return grpcdial.Dial(address, options.TLS, options.Token)
+	return grpcwire.Dial(address, options.TLS, options.Token)
 }
 
 // printJSON writes value as one line.

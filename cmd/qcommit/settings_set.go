@@ -13,7 +13,7 @@ import (
 
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
-	"github.com/qcommit/qcommit/internal/api/messagejson"
+	"github.com/qcommit/qcommit/internal/api/messagetext"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -85,7 +85,7 @@ func (f *settingsSetFlags) changeSettings(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	result := map[string]any{"settings": messagejson.Convert(next), "dry_run": f.isDryRun}
+	result := map[string]any{"settings": messagetext.ConvertProtobuf(next), "dry_run": f.isDryRun}
 	retention := clustersettings.FromProto(next).Retention
 	isDeleting := clustersettings.IsRetentionShorter(retention, clustersettings.FromProto(current).Retention)
 	if isDeleting {

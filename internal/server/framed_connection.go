@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/framing"
-	"github.com/qcommit/qcommit/internal/api/grpccodec"
+	"github.com/qcommit/qcommit/internal/api/grpcwire"
 	"github.com/qcommit/qcommit/internal/network/poller"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -92,8 +92,8 @@ func (c *framedConnection) receiveFrame(source io.Reader) (requestBuffer, error)
 	if err != nil {
 		return requestBuffer{}, err
 	}
-	head := grpccodec.BufferPool.Get(min(size, headSize))
-	defer grpccodec.BufferPool.Put(head)
+	head := grpcwire.BufferPool.Get(min(size, headSize))
+	defer grpcwire.BufferPool.Put(head)
 	if _, err := io.ReadFull(source, *head); err != nil {
 		return requestBuffer{}, err
 	}
@@ -169,7 +169,7 @@ func (c *framedConnection) sendWithoutBlocking() {
 				go c.finishSending(frame)
 				return
 			}
-			grpccodec.BufferPool.Put(frame)
+			grpcwire.BufferPool.Put(frame)
 			c.outbox.releaseBatch()
 		}
 		if isFinished, err := c.outbox.getFinalError(); isFinished {
@@ -181,7 +181,7 @@ func (c *framedConnection) sendWithoutBlocking() {
 }
 
 func (c *framedConnection) encodeBatch(size int) *[]byte {
-	frame := grpccodec.BufferPool.Get(framing.HeaderSize + size)
+	frame := grpcwire.BufferPool.Get(framing.HeaderSize + size)
 	*frame = framing.AppendFrame((*frame)[:0], &c.outbox.batch)
 	return frame
 }
@@ -195,7 +195,7 @@ func (c *framedConnection) finishSending(frame *[]byte) {
 		_, err = c.tracked.Write(*frame)
 	}
 	c.tracked.output.endTransfer()
-	grpccodec.BufferPool.Put(frame)
+	grpcwire.BufferPool.Put(frame)
 	c.outbox.releaseBatch()
 	if err != nil {
 		c.close(err)

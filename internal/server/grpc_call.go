@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/api/grpccodec"
+	"github.com/qcommit/qcommit/internal/api/grpcwire"
 	"github.com/qcommit/qcommit/internal/security"
 )
 
@@ -140,7 +140,7 @@ func (c *grpcCall) send(response message) error {
 	if size < trackedSendSize {
 		return c.SendMsg(response)
 	}
-	tracked := &trackedMessage{data: grpccodec.BufferPool.Get(size), written: make(chan struct{})}
+	tracked := &trackedMessage{data: grpcwire.BufferPool.Get(size), written: make(chan struct{})}
 	if _, err := response.MarshalToSizedBufferVT(*tracked.data); err != nil {
 		return err
 	}
@@ -163,17 +163,17 @@ type trackedMessage struct {
 }
 
 // Get implements mem.BufferPool.
-func (m *trackedMessage) Get(length int) *[]byte { return grpccodec.BufferPool.Get(length) }
+func (m *trackedMessage) Get(length int) *[]byte { return grpcwire.BufferPool.Get(length) }
 
 // Put implements mem.BufferPool.
 func (m *trackedMessage) Put(buffer *[]byte) {
-	grpccodec.BufferPool.Put(buffer)
+	grpcwire.BufferPool.Put(buffer)
 	close(m.written)
 }
 
-// serverCodec adds trackedMessage to grpccodec.Codec.
+// serverCodec adds trackedMessage to grpcwire.Codec.
 type serverCodec struct {
-	grpccodec.Codec
+	grpcwire.Codec
 }
 
 // Marshal implements encoding.CodecV2.

@@ -18,7 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/api/messagejson"
+	"github.com/qcommit/qcommit/internal/api/messagetext"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -179,7 +179,7 @@ func (s *Server) serveStatus(writer http.ResponseWriter, request *http.Request, 
 	if err != nil {
 		return err
 	}
-	body, err := json.Marshal(messagejson.Convert(status))
+	body, err := json.Marshal(messagetext.ConvertProtobuf(status))
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/api/grpccodec"
+	"github.com/qcommit/qcommit/internal/api/grpcwire"
 	"github.com/qcommit/qcommit/internal/platform/bulk"
 	"github.com/qcommit/qcommit/internal/security"
 )
@@ -29,8 +29,8 @@ func (s *Server) newOperationHandler(decode requestDecoder) httpHandler {
 			return err
 		}
 		// Base64 takes 4/3 of the size, and JSON syntax up to 4 times that of a tiny message.
-		buffer := grpccodec.BufferPool.Get(response.SizeVT()*3/2 + 256)
-		defer grpccodec.BufferPool.Put(buffer)
+		buffer := grpcwire.BufferPool.Get(response.SizeVT()*3/2 + 256)
+		defer grpcwire.BufferPool.Put(buffer)
 		var body []byte
 		bulk.RunIfLarge(len(*buffer), func() { body, err = appendResponse((*buffer)[:0], response, encoding) })
 		if err != nil {

@@ -15,7 +15,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/api/jsonscan"
+	"github.com/qcommit/qcommit/internal/api/messagetext"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -78,7 +78,7 @@ func decodeCommit(body []byte) (message, messageEncoding, error) {
 			jsonField{"expected_version", &request.ExpectedVersion},
 			jsonField{"truncate_from", &request.TruncateFrom}, jsonField{"trim_before", &request.TrimBefore})
 	}
-	if messages, remainder, isCut := jsonscan.CutArray(body, "messages", backend.MaxMessageCount); isCut && decodeFields(remainder) == nil {
+	if messages, remainder, isCut := messagetext.CutJSONArray(body, "messages", backend.MaxMessageCount); isCut && decodeFields(remainder) == nil {
 		request.Messages = messages
 	} else if err := decodeFields(body); err != nil {
 		return nil, encoding, err

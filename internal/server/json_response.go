@@ -8,7 +8,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/api/jsonscan"
 	"github.com/qcommit/qcommit/internal/api/messagetext"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -82,7 +81,7 @@ func appendMessages(body []byte, response *pb.ReadResponse, encoding messageEnco
 		switch {
 		case encoding == encodingBase64:
 			body = append(base64.StdEncoding.AppendEncode(append(body, '"'), data), '"')
-		case jsonscan.IsValid(data):
+		case messagetext.IsValidJSON(data):
 			body = append(body, data...)
 		default:
 			return nil, backend.NewInvalidArgumentError(`the message at index %d is not JSON; read it with "encoding": "base64"`,

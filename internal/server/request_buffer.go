@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/qcommit/qcommit/internal/admission"
-	"github.com/qcommit/qcommit/internal/api/grpccodec"
+	"github.com/qcommit/qcommit/internal/api/grpcwire"
 )
 
 // requestBuffer is a pooled buffer whose size is reserved in the request memory.
@@ -21,7 +21,7 @@ func (c *caller) acquireRequestBuffer(ctx context.Context, size, bufferedSize in
 	if err != nil {
 		return requestBuffer{}, err
 	}
-	return requestBuffer{grpccodec.BufferPool.Get(size), memory}, nil
+	return requestBuffer{grpcwire.BufferPool.Get(size), memory}, nil
 }
 
 func (c *caller) tryAcquireRequestBuffer(size int) (_ requestBuffer, isAcquired bool) {
@@ -29,11 +29,11 @@ func (c *caller) tryAcquireRequestBuffer(size int) (_ requestBuffer, isAcquired 
 	if !isAcquired {
 		return requestBuffer{}, false
 	}
-	return requestBuffer{grpccodec.BufferPool.Get(size), memory}, true
+	return requestBuffer{grpcwire.BufferPool.Get(size), memory}, true
 }
 
 // release invalidates every slice and string that aliases the buffer.
 func (r requestBuffer) release() {
-	grpccodec.BufferPool.Put(r.data)
+	grpcwire.BufferPool.Put(r.data)
 	r.memory.release()
 }

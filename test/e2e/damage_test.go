@@ -20,7 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/api/grpcdial"
+	"github.com/qcommit/qcommit/internal/api/grpcwire"
 	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 	"github.com/qcommit/qcommit/internal/devtools/fakestore"
 	"github.com/qcommit/qcommit/internal/objstore"
@@ -101,7 +101,7 @@ func (f *fixture) requireDataLossInEveryInterface(sessionID string) {
 		response := f.fetchHTTPText(node, http.MethodPost, "/v1/read", fmt.Sprintf(`{"session_id":%q}`, sessionID))
 		requireSubstring(f.t, response, "500 ")
 		requireSubstring(f.t, response, `"data_loss"`)
-		connection, err := grpcdial.Dial(node.GRPCAddress, nil, "")
+		connection, err := grpcwire.Dial(node.GRPCAddress, nil, "")
 		requireNoError(f.t, err)
 		_, err = pb.NewSessionsClient(connection).Read(f.ctx, &pb.ReadRequest{SessionId: sessionID})
 		if requireNoError(f.t, connection.Close()); status.Code(err) != codes.DataLoss {

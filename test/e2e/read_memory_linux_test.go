@@ -19,7 +19,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/qcommit/qcommit/client"
-	"github.com/qcommit/qcommit/internal/api/grpcdial"
+	"github.com/qcommit/qcommit/internal/api/grpcwire"
 	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -126,7 +126,7 @@ func connectSDKReaders(f *fixture) readFunction {
 func connectGRPCReaders(f *fixture) readFunction {
 	var clients []pb.SessionsClient
 	for _, address := range f.GetEndpoints() {
-		connection, err := grpcdial.Dial(address, nil, "")
+		connection, err := grpcwire.Dial(address, nil, "")
 		requireNoError(f.t, err)
 		f.t.Cleanup(func() { connection.Close() })
 		clients = append(clients, pb.NewSessionsClient(connection))

@@ -1,4 +1,5 @@
 // Package messagetext converts between messages, which are bytes, and the text of files and terminals.
+// It also scans JSON without decoding it, and prepares protobuf messages for JSON output.
 package messagetext
 
 import (
@@ -11,8 +12,6 @@ import (
 	"strconv"
 	"unicode"
 	"unicode/utf8"
-
-	"github.com/qcommit/qcommit/internal/api/jsonscan"
 )
 
 // Encoding is the text form of a message. It implements pflag.Value; the zero value is unset.
@@ -57,7 +56,7 @@ func (e Encoding) Parse(text []byte) ([]byte, error) {
 const jsonWhitespace = " \t\r\n"
 
 func validateJSON(text []byte) error {
-	if jsonscan.IsValid(text) {
+	if IsValidJSON(text) {
 		return nil
 	}
 	if !utf8.Valid(text) {
@@ -114,7 +113,7 @@ func (e Encoding) FormatValue(message []byte) (any, error) {
 func IsEmbeddableJSON(message []byte) bool {
 	return len(bytes.Trim(message, jsonWhitespace)) == len(message) &&
 		bytes.IndexByte(message, '\n') < 0 && bytes.IndexByte(message, '\r') < 0 &&
-		jsonscan.IsPortable(message)
+		IsPortableJSON(message)
 }
 
 // SelectEncoding returns the first of JSON, Text and Base64 that can format every message as a value.
@@ -122,7 +121,7 @@ func SelectEncoding(messages [][]byte) Encoding {
 	switch {
 	case slices.ContainsFunc(messages, func(message []byte) bool { return !utf8.Valid(message) }):
 		return Base64
-	case slices.ContainsFunc(messages, func(message []byte) bool { return !jsonscan.IsValid(message) }):
+	case slices.ContainsFunc(messages, func(message []byte) bool { return !IsValidJSON(message) }):
 		return Text
 	default:
 		return JSON

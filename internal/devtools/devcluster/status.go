@@ -7,7 +7,7 @@ import (
 	"os/exec"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/grpcdial"
+	"github.com/qcommit/qcommit/internal/api/grpcwire"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -15,7 +15,7 @@ const statusPollInterval = 200 * time.Millisecond
 
 // GetStatus returns the cluster's status as the node reports it.
 func (n *Node) GetStatus(ctx context.Context) (*pb.ClusterStatus, error) {
-	connection, err := grpcdial.Dial(n.GRPCAddress, n.access.tls, n.access.adminToken)
+	connection, err := grpcwire.Dial(n.GRPCAddress, n.access.tls, n.access.adminToken)
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/api/jsonscan"
 	"github.com/qcommit/qcommit/internal/api/messagetext"
 )
 
@@ -65,7 +64,7 @@ func matchExportLayout(line []byte) exportLine {
 		}
 	}
 	firstIndex, err := strconv.ParseUint(values[3], 10, 64)
-	if err != nil || values[0] != "" || remainder != "" || !jsonscan.IsValid(line) {
+	if err != nil || values[0] != "" || remainder != "" || !messagetext.IsValidJSON(line) {
 		return exportLine{}
 	}
 	return exportLine{
@@ -75,7 +74,7 @@ func matchExportLayout(line []byte) exportLine {
 
 // decodeExportLine returns messages that do not alias line.
 func decodeExportLine(line []byte) (decoded exportLine, err error) {
-	messages, remainder, isCut := jsonscan.CutArray(bytes.Clone(line), "messages", backend.MaxMessageCount)
+	messages, remainder, isCut := messagetext.CutJSONArray(bytes.Clone(line), "messages", backend.MaxMessageCount)
 	if isCut {
 		line = remainder
 	}

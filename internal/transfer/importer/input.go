@@ -10,7 +10,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/klauspost/compress/gzip"
 
-	"github.com/qcommit/qcommit/internal/api/jsonscan"
+	"github.com/qcommit/qcommit/internal/api/messagetext"
 )
 
 const (
@@ -94,11 +94,11 @@ func (p *parser) detectLayout(input io.Reader) (layout, io.Reader, error) {
 	switch opener {
 	case '[':
 		mayBeRecord := nextOpener != 0 || p.format == FormatMessages && !p.source.hasJSONExtension()
-		if !mayBeRecord || !jsonscan.IsValid(firstLine) {
+		if !mayBeRecord || !messagetext.IsValidJSON(firstLine) {
 			result = layoutArray
 		}
 	case '{':
-		if len(firstLine) == 1 || p.source.hasJSONExtension() && !jsonscan.IsValid(firstLine) {
+		if len(firstLine) == 1 || p.source.hasJSONExtension() && !messagetext.IsValidJSON(firstLine) {
 			result = layoutValues
 		}
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/qcommit/qcommit/internal/api/jsonscan"
 	"github.com/qcommit/qcommit/internal/api/messagetext"
 )
 
@@ -13,14 +12,14 @@ import (
 type record struct {
 	text []byte
 	// members holds the members of an object or the elements of an array, and aliases text.
-	members []jsonscan.Member
+	members []messagetext.JSONMember
 }
 
 // decode replaces the record. It reuses the memory of members.
 func (r *record) decode(text []byte) error {
 	r.text = bytes.Trim(text, jsonWhitespace)
 	var isAccepted bool
-	if r.members, isAccepted = jsonscan.AppendMembers(r.members[:0], r.text); isAccepted {
+	if r.members, isAccepted = messagetext.AppendJSONMembers(r.members[:0], r.text); isAccepted {
 		return nil
 	}
 	r.members = r.members[:0]
@@ -42,7 +41,7 @@ func (r *record) decodeDeeplyNested() {
 	}
 	_, _ = decoder.ReadToken()
 	for kind := decoder.PeekKind(); kind != ']' && kind != '}' && kind != 0; kind = decoder.PeekKind() {
-		var member jsonscan.Member
+		var member messagetext.JSONMember
 		if r.isObject() {
 			member.QuotedName = readValue()
 		}
@@ -63,7 +62,7 @@ func decodeMember(value []byte) *record {
 func (r *record) isArray() bool  { return r.text[0] == '[' }
 func (r *record) isObject() bool { return r.text[0] == '{' }
 
-func getName(member jsonscan.Member) []byte {
+func getName(member messagetext.JSONMember) []byte {
 	if bytes.IndexByte(member.QuotedName, '\\') < 0 {
 		return member.QuotedName[1 : len(member.QuotedName)-1]
 	}

@@ -1,16 +1,16 @@
-package jsonscan
+package messagetext
 
 import "bytes"
 
-// Member is a member of an object, or an element of an array. Its fields alias the input.
-type Member struct {
+// JSONMember is a member of an object, or an element of an array. Its fields alias the input.
+type JSONMember struct {
 	// QuotedName is the JSON string, and nil for an element.
 	QuotedName []byte
 	Value      []byte
 }
 
-// AppendMembers validates an object or an array, and appends its members or elements.
-func AppendMembers(members []Member, data []byte) (_ []Member, isAccepted bool) {
+// AppendJSONMembers validates an object or an array, and appends its members or elements.
+func AppendJSONMembers(members []JSONMember, data []byte) (_ []JSONMember, isAccepted bool) {
 	offset := skipWhitespace(data, 0)
 	closer := byte(']')
 	if opener := getByte(data, offset); opener == '{' {
@@ -20,7 +20,7 @@ func AppendMembers(members []Member, data []byte) (_ []Member, isAccepted bool) 
 	}
 	offset = skipWhitespace(data, offset+1)
 	for hasMore := getByte(data, offset) != closer; hasMore; {
-		var member Member
+		var member JSONMember
 		valueStart := offset
 		if closer == '}' {
 			valueStart = skipName(data, offset)

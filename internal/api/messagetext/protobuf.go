@@ -1,15 +1,14 @@
-// Package messagejson converts the messages of the Admin service for JSON output. Unlike protojson, it
-// keeps 64-bit integers as numbers, as the rest of the HTTP API does.
-package messagejson
+package messagetext
 
 import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// Convert returns every field of message by its protobuf name, for encoding/json. An unset message is
-// nil and an empty list is not. Map fields are not supported.
-func Convert(message proto.Message) map[string]any {
+// ConvertProtobuf returns every field of message by its protobuf name, for encoding/json. An unset message is
+// nil and an empty list is not. Map fields are not supported. Unlike protojson, it keeps 64-bit integers as
+// numbers, as the rest of the HTTP API does.
+func ConvertProtobuf(message proto.Message) map[string]any {
 	source := message.ProtoReflect()
 	if !source.IsValid() {
 		return nil
@@ -25,7 +24,7 @@ func Convert(message proto.Message) map[string]any {
 func convertValue(value protoreflect.Value) any {
 	switch typed := value.Interface().(type) {
 	case protoreflect.Message:
-		return Convert(typed.Interface())
+		return ConvertProtobuf(typed.Interface())
 	case protoreflect.List:
 		elements := make([]any, typed.Len())
 		for index := range elements {

@@ -1,4 +1,4 @@
-package messagejson
+package messagetext
 
 import (
 	"encoding/json"
@@ -10,7 +10,7 @@ import (
 func TestConvertKeepsNumbersAndZeroValues(t *testing.T) {
 	const expected = `{"addresses":[],"groups":[{"cause":"","last_index":7,"name":"","survivor_address":""}],` +
 		`"lost_node_ids":[]}`
-	actual, err := json.Marshal(Convert(&pb.RecoverResponse{Groups: []*pb.RecoveredGroup{{LastIndex: 7}}}))
+	actual, err := json.Marshal(ConvertProtobuf(&pb.RecoverResponse{Groups: []*pb.RecoveredGroup{{LastIndex: 7}}}))
 	if err != nil || string(actual) != expected {
 		t.Errorf("got %s, %v; expected %s", actual, err, expected)
 	}

@@ -1,8 +1,4 @@
-// Package jsonscan validates JSON and finds the bounds of values, several times faster than a decoder.
-//
-// It is a fast path without diagnostics: it accepts only valid JSON in valid UTF-8, but also rejects
-// values nested deeper than maxDepth. After a rejection, callers use a full decoder.
-package jsonscan
+package messagetext
 
 import (
 	"encoding/binary"
@@ -12,14 +8,19 @@ import (
 	"unicode/utf8"
 )
 
+// This scanner validates JSON and finds the bounds of values, several times faster than a decoder.
+//
+// It is a fast path without diagnostics: it accepts only valid JSON in valid UTF-8, but also rejects
+// values nested deeper than maxDepth. After a rejection, callers use a full decoder.
+
 const (
 	maxDepth = 256
 	// rejected is returned instead of an offset.
 	rejected = -1
 )
 
-// IsValid reports whether data is one JSON value in valid UTF-8. Its result is exact at any depth.
-func IsValid(data []byte) bool {
+// IsValidJSON reports whether data is one JSON value in valid UTF-8. Its result is exact at any depth.
+func IsValidJSON(data []byte) bool {
 	return isAccepted(data) || json.Valid(data) && utf8.Valid(data)
 }
 
@@ -29,10 +30,10 @@ func isAccepted(data []byte) bool {
 	return end != rejected && skipWhitespace(data, end) == len(data)
 }
 
-// CutArray finds the first member of object that has the given name, without escapes. It returns the
+// CutJSONArray finds the first member of object that has the given name, without escapes. It returns the
 // elements of its array, which alias object, and a copy of object in which that array is empty. The
 // caller must validate the copy. isCut is false if there is no such array of at most maxCount elements.
-func CutArray(object []byte, name string, maxCount int) (elements [][]byte, remainder []byte, isCut bool) {
+func CutJSONArray(object []byte, name string, maxCount int) (elements [][]byte, remainder []byte, isCut bool) {
 	start := findMember(object, name)
 	if start == rejected || getByte(object, start) != '[' {
 		return nil, nil, false

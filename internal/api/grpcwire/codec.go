@@ -1,6 +1,6 @@
-// Package grpccodec is the gRPC codec of qcommit's clients and servers. It writes standard protobuf
-// with the generated vtprotobuf methods, which use no reflection, into pooled buffers.
-package grpccodec
+// Package grpcwire has the gRPC codec and the connection options of qcommit's clients and servers. The codec writes
+// standard protobuf with the generated vtprotobuf methods, which use no reflection, into pooled buffers.
+package grpcwire
 
 import (
 	"google.golang.org/grpc/encoding"

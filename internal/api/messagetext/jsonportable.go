@@ -1,4 +1,4 @@
-package jsonscan
+package messagetext
 
 import (
 	"bytes"
@@ -9,9 +9,9 @@ import (
 
 const unicodeEscapeSize = len(`\u0000`)
 
-// IsPortable reports whether data is valid JSON that strict parsers accept too: it has no escaped lone
+// IsPortableJSON reports whether data is valid JSON that strict parsers accept too: it has no escaped lone
 // surrogate, and is nested at most maxDepth levels deep.
-func IsPortable(data []byte) bool {
+func IsPortableJSON(data []byte) bool {
 	return isAccepted(data) && !hasLoneSurrogate(data)
 }
 

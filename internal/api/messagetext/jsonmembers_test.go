@@ -1,4 +1,4 @@
-package jsonscan
+package messagetext
 
 import (
 	"encoding/json"
@@ -15,7 +15,7 @@ func TestAppendMembersAgreesWithDecoder(t *testing.T) {
 			data := slices.Insert([]byte(object), offset, byte(value))
 			var expected map[string]json.RawMessage
 			isValid := json.Unmarshal(data, &expected) == nil && utf8.Valid(data)
-			members, isAccepted := AppendMembers(nil, data)
+			members, isAccepted := AppendJSONMembers(nil, data)
 			actual := map[string]json.RawMessage{}
 			for _, member := range members {
 				var name string

@@ -1,4 +1,4 @@
-package jsonscan
+package messagetext
 
 import (
 	"bytes"
@@ -19,14 +19,14 @@ func checkAgainstDecoder(t *testing.T, data []byte) {
 	isValid := json.Valid(data) && utf8.Valid(data)
 	end := skipValue(data, skipWhitespace(data, 0), 0)
 	isAccepted := end != rejected && skipWhitespace(data, end) == len(data)
-	if isAccepted && !isValid || isValid && !isAccepted && len(data) <= maxDepth || IsValid(data) != isValid {
+	if isAccepted && !isValid || isValid && !isAccepted && len(data) <= maxDepth || IsValidJSON(data) != isValid {
 		t.Fatalf("%q: accepted is %t; expected %t", data, isAccepted, isValid)
 	}
-	elements, remainder, isCut := CutArray(data, "messages", 100)
+	elements, remainder, isCut := CutJSONArray(data, "messages", 100)
 	if !isCut {
 		return
 	}
-	if isRemainderValid := IsValid(remainder); isRemainderValid != isValid {
+	if isRemainderValid := IsValidJSON(remainder); isRemainderValid != isValid {
 		t.Fatalf("%q: validity of the remainder %q is %t; expected %t", data, remainder, isRemainderValid, isValid)
 	}
 	var members map[string]json.RawMessage
@@ -53,11 +53,11 @@ func TestEveryByteChangeAgreesWithDecoder(t *testing.T) {
 
 func TestLimits(t *testing.T) {
 	deep := strings.Repeat("[", 2*maxDepth) + strings.Repeat("]", 2*maxDepth)
-	if !IsValid([]byte(deep)) {
+	if !IsValidJSON([]byte(deep)) {
 		t.Errorf("a value of depth %d is invalid", 2*maxDepth)
 	}
 	for object, expected := range map[string]bool{`{"a":[1,2]}`: true, `{"a":[1,2,3]}`: false, `{"a":[` + deep + `]}`: false, `{"ab":[]}`: false, `{"b":{"a":[]}}`: false} {
-		if _, _, isCut := CutArray([]byte(object), "a", 2); isCut != expected {
+		if _, _, isCut := CutJSONArray([]byte(object), "a", 2); isCut != expected {
 			t.Errorf("%.30s: isCut is %t; expected %t", object, isCut, expected)
 		}
 	}
@@ -72,7 +72,7 @@ func FuzzAgainstDecoder(f *testing.F) {
 
 func BenchmarkValidation(b *testing.B) {
 	message := []byte(`{"role":"assistant","content":"` + strings.Repeat(`The function returns \"ok\" when both of the replicas have synced the change.\n`, 12) + `","tokens":312}`)
-	for name, isValid := range map[string]func([]byte) bool{"jsonscan": IsValid, "encoding/json": json.Valid} {
+	for name, isValid := range map[string]func([]byte) bool{"messagetext": IsValidJSON, "encoding/json": json.Valid} {
 		b.Run(name, func(b *testing.B) {
 			b.SetBytes(int64(len(message)))
 			for b.Loop() {

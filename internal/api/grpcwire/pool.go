@@ -1,4 +1,4 @@
-package grpccodec
+package grpcwire
 
 import (
 	"math/bits"

@@ -1,5 +1,4 @@
-// Package grpcdial creates the gRPC connections of the SDK and the command line.
-package grpcdial
+package grpcwire
 
 import (
 	"context"
@@ -9,8 +8,6 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/experimental"
-
-	"github.com/qcommit/qcommit/internal/api/grpccodec"
 )
 
 const (
@@ -36,8 +33,8 @@ func Dial(address string, tlsConfig *tls.Config, token string) (*grpc.ClientConn
 		grpc.WithWriteBufferSize(writeBufferSize),
 		grpc.WithDisableRetry(),
 		grpc.WithNoProxy(),
-		experimental.WithBufferPool(grpccodec.BufferPool),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{}), grpc.MaxCallRecvMsgSize(maxResponseSize)),
+		experimental.WithBufferPool(BufferPool),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(Codec{}), grpc.MaxCallRecvMsgSize(maxResponseSize)),
 	}
 	if token != "" {
 		options = append(options, grpc.WithPerRPCCredentials(bearerToken(token)))
