@@ -8,10 +8,15 @@ LINKER_FLAGS = -X github.com/qcommit/qcommit/internal/platform/buildinfo.linkedR
 PROCESS_PACKAGES = ./test/audit ./test/e2e ./test/scale
 UNIT_PACKAGES = $(filter-out $(PROCESS_PACKAGES),$(shell go list -e ./... | sed 's|^github.com/qcommit/qcommit|.|'))
 
-.PHONY: build demo test test-portable race lint generate
+.PHONY: build build-test demo test test-portable race lint generate
 
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags "$(LINKER_FLAGS)" -o bin/qcommit ./cmd/qcommit
+
+# The tag faults adds the node flags that inject faults.
+build-test:
+	CGO_ENABLED=0 go build -trimpath -ldflags "$(LINKER_FLAGS)" -tags faults -o bin/qcommit-faults ./cmd/qcommit
+	CGO_ENABLED=0 go build -trimpath -o bin/qcommit-test ./cmd/qcommit-test
 
 demo: build
 	bin/qcommit demo
@@ -24,13 +29,14 @@ test:
 test-portable:
 	GOOS=darwin go vet ./cmd/... ./client/...
 	go test -tags portablepoller ./internal/network/... ./internal/server/...
-	GOFLAGS="$$GOFLAGS -tags=portablepoller" go test -count 1 -run '^TestDemo' ./test/e2e
+	go build -tags portablepoller -o bin/qcommit-portable ./cmd/qcommit
+	QCOMMIT_TEST_BINARY=$(CURDIR)/bin/qcommit-portable go test -count 1 -run '^TestDemo' ./test/e2e
 
 # The end-to-end tests run nodes that have the detector too, and search their logs for its reports.
 # The model shares no state between goroutines, and the simulation runs on one thread.
 race:
 	go test -race -timeout 40m $(filter-out %/rejoinmodel %/simulation,$(UNIT_PACKAGES))
-	go build -race -o bin/qcommit-race ./cmd/qcommit
+	go build -race -tags faults -o bin/qcommit-race ./cmd/qcommit
 	QCOMMIT_TEST_BINARY=$(CURDIR)/bin/qcommit-race go test -race -timeout 40m -count 1 ./test/e2e
 
 lint: $(TOOLS)/golangci-lint

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/api/messagetext"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -76,5 +77,5 @@ func (f *clientFlags) printMessage(output io.Writer, message proto.Message, prin
 		printText()
 		return nil
 	}
-	return printJSON(output, messagetext.ConvertProtobuf(message))
+	return cli.PrintJSON(output, messagetext.ConvertProtobuf(message))
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 )
 
 // parseCommandLine validates a command line without running the command.
@@ -76,8 +78,8 @@ func TestEveryEmptyFlagAndVariableIsRefused(t *testing.T) {
 		if flag.Value.Type() == "stringSlice" {
 			checkRefusal(t, "is empty", path, "--"+flag.Name+"=a,")
 		}
-		t.Setenv(getVariableName(flag), "")
-		checkRefusal(t, getVariableName(flag)+" is empty", path)
+		t.Setenv(cli.GetVariableName(flag), "")
+		checkRefusal(t, cli.GetVariableName(flag)+" is empty", path)
 	})
 }
 

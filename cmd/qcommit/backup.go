@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/api/statusview"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -80,7 +81,7 @@ func (f *backupFlags) runCopy(command *cobra.Command, copyStore copyFunc) (backu
 		return summary, err
 	}
 	if f.isWorker && f.isJSON {
-		return summary, printJSON(command.OutOrStdout(), map[string]int64{"copied_bytes": progress.CopiedBytes.Load()})
+		return summary, cli.PrintJSON(command.OutOrStdout(), map[string]int64{"copied_bytes": progress.CopiedBytes.Load()})
 	} else if f.isWorker {
 		_, err = fmt.Fprintf(command.OutOrStdout(), "%s; the command without --worker completes the copy\n",
 			describeTransfers())
@@ -93,7 +94,7 @@ func (f *backupFlags) runCopy(command *cobra.Command, copyStore copyFunc) (backu
 		fmt.Fprintf(command.ErrOrStderr(), "repaired %s, which was missing or corrupt in the target\n", key)
 	}
 	if f.isJSON {
-		return summary, printJSON(command.OutOrStdout(), struct {
+		return summary, cli.PrintJSON(command.OutOrStdout(), struct {
 			backup.Summary
 			CopiedBytes int64 `json:"copied_bytes"`
 		}{summary, progress.CopiedBytes.Load()})
@@ -161,7 +162,7 @@ func newBackupListCommand() *cobra.Command {
 				return err
 			}
 			if flags.isJSON {
-				return printJSON(command.OutOrStdout(), summaries)
+				return cli.PrintJSON(command.OutOrStdout(), summaries)
 			}
 			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 			fmt.Fprintln(table, "ID\tDURATION\tPARTITIONS\tSIZE\tPROBLEMS")

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/transfer/backup"
 )
 
@@ -68,7 +69,7 @@ func (f *backupDeleteFlags) run(command *cobra.Command) error {
 		return err
 	}
 	if f.isJSON {
-		return printJSON(command.OutOrStdout(), map[string]bool{"deleted": true})
+		return cli.PrintJSON(command.OutOrStdout(), map[string]bool{"deleted": true})
 	}
 	_, err = fmt.Fprintln(command.OutOrStdout(), "deleted", subject)
 	return err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/api/statusview"
 	"github.com/qcommit/qcommit/internal/transfer/backup"
 )
@@ -62,7 +63,7 @@ func (f *pruneFlags) run(command *cobra.Command) error {
 
 func (f *pruneFlags) printResult(command *cobra.Command, result backup.PruneResult) error {
 	if f.isJSON {
-		return printJSON(command.OutOrStdout(), result)
+		return cli.PrintJSON(command.OutOrStdout(), result)
 	}
 	verb := "deleted"
 	if f.options.IsDryRun {

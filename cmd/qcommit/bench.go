@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/devtools/bench"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/goruntime"
@@ -164,7 +165,7 @@ func (b *benchFlags) runBenchmark(ctx context.Context, output io.Writer) error {
 		err = run.CountMessages(ctx)
 	}
 	report := run.GetReport()
-	return errors.Join(printReport(output, report, report.ViolationCount, b.isJSON), err)
+	return errors.Join(cli.PrintReport(output, report, report.ViolationCount, b.isJSON), err)
 }
 
 func (b *benchFlags) generateLoad(ctx context.Context, run *bench.Run) error {
@@ -206,18 +207,5 @@ func (b *benchFlags) printMergedReports(output io.Writer, reports []*bench.Repor
 	if !isPartial {
 		merged.Measurements = nil
 	}
-	return printReport(output, merged, merged.ViolationCount, b.isJSON)
-}
-
-// printReport prints the report of a verifying command, and returns an error if it has violations.
-func printReport(output io.Writer, report interface{ PrintText(io.Writer) }, violationCount int64, isJSON bool) error {
-	if !isJSON {
-		report.PrintText(output)
-	} else if err := printJSON(output, report); err != nil {
-		return err
-	}
-	if violationCount > 0 {
-		return fmt.Errorf("verification found %d violations", violationCount)
-	}
-	return nil
+	return cli.PrintReport(output, merged, merged.ViolationCount, b.isJSON)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/devtools/bench/summary"
 )
 
@@ -36,7 +37,7 @@ func newBenchSummarizeCommand(isJSON *bool) *cobra.Command {
 					return fmt.Errorf("--plot: %w", err)
 				}
 			}
-			return printReport(command.OutOrStdout(), result, result.ViolationCount, *isJSON)
+			return cli.PrintReport(command.OutOrStdout(), result, result.ViolationCount, *isJSON)
 		},
 	}
 	command.Flags().StringVar(&faultsPath, "faults", "", "file that lists the faults")

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/devtools/bench"
 )
 
@@ -28,7 +29,7 @@ func newBenchWorkersCommand(isJSON *bool) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printReport(command.OutOrStdout(), report, report.ViolationCount, *isJSON)
+			return cli.PrintReport(command.OutOrStdout(), report, report.ViolationCount, *isJSON)
 		},
 	}
 	flags := command.Flags()

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/api/messagetext"
 
 	"github.com/qcommit/qcommit/internal/platform/goruntime"
@@ -30,7 +31,7 @@ func (f *clientFlags) register(command *cobra.Command) {
 // printResult prints value with --json, and otherwise one formatted line.
 func (f *clientFlags) printResult(command *cobra.Command, value any, format string, arguments ...any) error {
 	if f.isJSON {
-		return printJSON(command.OutOrStdout(), value)
+		return cli.PrintJSON(command.OutOrStdout(), value)
 	}
 	_, err := fmt.Fprintf(command.OutOrStdout(), format+"\n", arguments...)
 	return err

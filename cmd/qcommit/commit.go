@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/messagetext"
 )
@@ -37,7 +38,7 @@ func newCommitCommand() *cobra.Command {
 		RunE: flags.run,
 	}
 	flags.register(command)
-	command.Annotations[dataArgumentsAnnotation] = ""
+	command.Annotations[cli.DataArgumentsAnnotation] = ""
 	command.Flags().StringVar(&flags.file, "file", "", "read one message per line from this file; - is standard input")
 	command.Flags().BoolVar(&flags.isEmpty, "empty", false, "commit no messages: only create, truncate or trim the session")
 	command.Flags().Var(&flags.encoding, "encoding", "form of each message (default text for arguments, json for lines)")

@@ -4,10 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 	"time"
@@ -141,11 +139,4 @@ func (f *connectionFlags) dial(address string) (*grpc.ClientConn, error) {
 		return nil, err
 	}
 	return grpcwire.Dial(address, options.TLS, options.Token)
-}
-
-// printJSON writes value as one line.
-func printJSON(output io.Writer, value any) error {
-	encoder := json.NewEncoder(output)
-	encoder.SetEscapeHTML(false)
-	return encoder.Encode(value)
 }

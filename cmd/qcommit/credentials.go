@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/security"
 )
 
@@ -99,7 +100,7 @@ func newListTokensCommand(directory *string) *cobra.Command {
 				return err
 			}
 			if isJSON {
-				return printJSON(command.OutOrStdout(), principals)
+				return cli.PrintJSON(command.OutOrStdout(), principals)
 			}
 			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 			fmt.Fprintln(table, "NAME\tROLE\tPREFIX\tEXPIRY")

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/devtools/demo"
 )
 
@@ -29,7 +30,7 @@ func newDemoCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printReport(command.OutOrStdout(), report, report.ViolationCount, isJSON)
+			return cli.PrintReport(command.OutOrStdout(), report, report.ViolationCount, isJSON)
 		},
 	}
 	command.Flags().Float64Var(&options.Rate, "rate", demo.GetDefaultRate(), "commits per second; the default depends on the core count")

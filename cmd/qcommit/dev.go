@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 )
 
@@ -33,7 +34,7 @@ func newDevCommand() *cobra.Command {
 			"The same DIR resumes the same cluster. A node that dies is not restarted; its command in cluster.json does that.",
 		Example: "  qcommit dev --nodes 5 --dir /tmp/cluster -- --flush-interval 2s",
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if dev.options.NodeArguments, err = getNodeArguments(command, arguments); err != nil {
+			if dev.options.NodeArguments, err = cli.GetNodeArguments(command, arguments); err != nil {
 				return err
 			}
 			if command.Flags().Changed("nodes") && dev.options.NodeCount == 0 {
@@ -56,14 +57,6 @@ func newDevCommand() *cobra.Command {
 	flags.DurationVar(&dev.startTimeout, "start-timeout", 10*time.Minute, "time limit for all nodes to become ready")
 	flags.BoolVar(&dev.isJSON, "json", false, "print the content of cluster.json when the cluster is ready")
 	return command
-}
-
-// getNodeArguments returns the arguments after "--", and refuses any before it.
-func getNodeArguments(command *cobra.Command, arguments []string) ([]string, error) {
-	if len(arguments) > 0 && command.ArgsLenAtDash() != 0 {
-		return nil, fmt.Errorf("unexpected argument %q; node flags follow --", arguments[0])
-	}
-	return arguments, nil
 }
 
 func (d *devFlags) buildOptions() (options devcluster.Options, err error) {

@@ -2,15 +2,12 @@
 package main
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/platform/goruntime"
 )
 
@@ -29,28 +26,24 @@ func newRootCommand() *cobra.Command {
 				goruntime.ApplyPolicy(goruntime.Policy{})
 			}
 			command.SetErr(&serialWriter{output: command.ErrOrStderr()})
-			if err := checkEmptyArguments(command, arguments); err != nil {
-				return err
-			}
-			return applyEnvironment(command.Flags())
+			return cli.ResolveInput(command, arguments)
 		},
 	}
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())
 	}
-	wrapFlagValues(root)
+	groupCommands(root)
+	cli.WrapFlagValues(root)
 	return root
 }
 
 func main() {
 	goruntime.StartHeapTuning()
-	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // A second signal terminates the process.
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "qcommit:", err)
-		if errors.Is(err, errClusterHasProblems) {
-			os.Exit(2)
-		}
+	err := cli.ExecuteCommand(newRootCommand())
+	if errors.Is(err, errClusterHasProblems) {
+		os.Exit(2)
+	}
+	if err != nil {
 		os.Exit(1)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/api/messagetext"
 )
 
@@ -103,7 +104,7 @@ func (f *readFlags) printPage(output io.Writer, page *client.ReadResponse) (err 
 			return newMessageEncodingError(page, offset, err)
 		}
 	}
-	return printJSON(output, map[string]any{
+	return cli.PrintJSON(output, map[string]any{
 		"encoding": encoding, "messages": values, "first_index": page.FirstIndex, "next_index": page.NextIndex,
 		"version": page.Version, "has_more": page.HasMore,
 	})

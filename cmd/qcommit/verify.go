@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/api/statusview"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -49,7 +50,7 @@ func (f *verifyFlags) run(command *cobra.Command) error {
 	}
 	output := command.OutOrStdout()
 	if f.isJSON {
-		err = printJSON(output, report)
+		err = cli.PrintJSON(output, report)
 	} else {
 		for _, problem := range report.Problems {
 			fmt.Fprintln(output, problem)

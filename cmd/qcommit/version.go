@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/platform/buildinfo"
 )
 
@@ -35,7 +36,7 @@ func newVersionCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			version := getBuildVersion()
 			if isJSON {
-				return printJSON(command.OutOrStdout(), version)
+				return cli.PrintJSON(command.OutOrStdout(), version)
 			}
 			_, err := fmt.Fprintln(command.OutOrStdout(), "qcommit", version.Version, version.GoVersion, version.Platform)
 			return err

@@ -47,7 +47,8 @@ func buildAndRun(m *testing.M) int {
 		}
 		defer os.RemoveAll(directory)
 		binaryPath = filepath.Join(directory, "qcommit")
-		if output, err := exec.Command("go", "build", "-o", binaryPath, "../../cmd/qcommit").CombinedOutput(); err != nil {
+		build := exec.Command("go", "build", "-tags=faults", "-o", binaryPath, "../../cmd/qcommit")
+		if output, err := build.CombinedOutput(); err != nil {
 			fmt.Fprintf(os.Stderr, "build qcommit: %v\n%s", err, output)
 			return 1
 		}

@@ -18,7 +18,12 @@ import (
 // runJSONCommand runs a subcommand with --json, requires success and decodes its output.
 func runJSONCommand(t *testing.T, result any, arguments ...string) {
 	t.Helper()
-	command := exec.CommandContext(newTestContext(t), executable, append(arguments, "--json")...)
+	runJSONProgram(t, executable, result, arguments...)
+}
+
+func runJSONProgram(t *testing.T, program string, result any, arguments ...string) {
+	t.Helper()
+	command := exec.CommandContext(newTestContext(t), program, append(arguments, "--json")...)
 	var standardError strings.Builder
 	command.Stderr = &standardError
 	output, err := command.Output()
@@ -92,15 +97,21 @@ func TestDevReportsNodeError(t *testing.T) {
 func TestChaosAndCheck(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
+	testTool := filepath.Join(t.TempDir(), "qcommit-test")
+	if output, err := exec.Command("go", "build", "-o", testTool, "../../cmd/qcommit-test").CombinedOutput(); err != nil {
+		t.Fatalf("build qcommit-test: %v\n%s", err, output)
+	}
 	var report chaos.Report
-	runJSONCommand(t, &report, "chaos", "--duration=25s", "--nodes=4", "--rate=300", "--dir", directory)
+	runJSONProgram(t, testTool, &report,
+		"chaos", "--node-binary", executable, "--duration=25s", "--nodes=4", "--rate=300", "--dir", directory)
 	if len(report.Faults) == 0 || report.ExportCount == 0 || report.ResultCounts["version_conflict"] == 0 {
 		t.Fatalf("faults = %v, exports = %d, results = %v", report.Faults, report.ExportCount, report.ResultCounts)
 	}
 	var checked struct {
 		OperationCount int `json:"operation_count"`
 	}
-	if runJSONCommand(t, &checked, "check", filepath.Join(directory, chaos.HistoryFileName)); checked.OperationCount < report.ResultCounts["ok"] {
+	runJSONProgram(t, testTool, &checked, "check", filepath.Join(directory, chaos.HistoryFileName))
+	if checked.OperationCount < report.ResultCounts["ok"] {
 		t.Fatalf("check read %d operations; expected at least %d", checked.OperationCount, report.ResultCounts["ok"])
 	}
 }

@@ -49,7 +49,8 @@ func buildAndRunTests(m *testing.M) (exitCode int, err error) {
 	}
 	defer os.RemoveAll(directory)
 	executable = filepath.Join(directory, "qcommit")
-	if output, err := exec.Command("go", "build", "-o", executable, "github.com/qcommit/qcommit/cmd/qcommit").CombinedOutput(); err != nil {
+	build := exec.Command("go", "build", "-tags=faults", "-o", executable, "github.com/qcommit/qcommit/cmd/qcommit")
+	if output, err := build.CombinedOutput(); err != nil {
 		return 1, fmt.Errorf("build qcommit: %w\n%s", err, output)
 	}
 	return m.Run(), nil

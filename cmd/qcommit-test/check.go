@@ -8,10 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/devtools/history"
 )
-
-func init() { commandConstructors = append(commandConstructors, newCheckCommand) }
 
 func newCheckCommand() *cobra.Command {
 	var options history.Options
@@ -20,7 +19,7 @@ func newCheckCommand() *cobra.Command {
 		Use:     "check HISTORY.jsonl...",
 		Short:   "Check recorded client histories for linearizability and the seven promises",
 		Long:    "Merges the history files and checks them. The exit status is 1 if there is a violation.",
-		Example: "  qcommit check --clock-uncertainty 5ms client-0.jsonl client-1.jsonl",
+		Example: "  qcommit-test check --clock-uncertainty 5ms client-0.jsonl client-1.jsonl",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			if options.ClockUncertainty < 0 || options.StepLimit < 1 {
@@ -36,7 +35,7 @@ func newCheckCommand() *cobra.Command {
 			}
 			violations := history.Check(operations, options)
 			report := checkReport{len(operations), int64(len(violations)), violations}
-			return printReport(command.OutOrStdout(), report, report.ViolationCount, isJSON)
+			return cli.PrintReport(command.OutOrStdout(), report, report.ViolationCount, isJSON)
 		},
 	}
 	command.Flags().DurationVar(&options.ClockUncertainty, "clock-uncertainty", 0, "bound on the error of any recording machine's clock")

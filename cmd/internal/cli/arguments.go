@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"errors"
@@ -17,8 +17,8 @@ import (
 //  2. No flag, list element, argument or environment variable is empty. A shell expands an unset variable to an
 //     empty value, and the default that would apply instead is often the widest scope.
 
-// dataArgumentsAnnotation marks a command whose arguments after the first are user data, which can be empty.
-const dataArgumentsAnnotation = "data-arguments"
+// DataArgumentsAnnotation marks a command whose arguments after the first are user data, which can be empty.
+const DataArgumentsAnnotation = "data-arguments"
 
 // strictValue applies both rules to a flag.
 type strictValue struct {
@@ -46,8 +46,8 @@ func (v *strictValue) Set(text string) error {
 	return nil
 }
 
-// wrapFlagValues adds the rules to every flag of command and its subcommands, and the units d and w to durations.
-func wrapFlagValues(command *cobra.Command) {
+// WrapFlagValues adds the rules to every flag of command and its subcommands, and the units d and w to durations.
+func WrapFlagValues(command *cobra.Command) {
 	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
 		if flag.Value.Type() == "duration" {
 			flag.Value = durationWithDays{flag.Value}
@@ -59,12 +59,12 @@ func wrapFlagValues(command *cobra.Command) {
 		flag.Value = &strictValue{Value: flag.Value}
 	})
 	for _, subcommand := range command.Commands() {
-		wrapFlagValues(subcommand)
+		WrapFlagValues(subcommand)
 	}
 }
 
 func checkEmptyArguments(command *cobra.Command, arguments []string) error {
-	_, hasDataArguments := command.Annotations[dataArgumentsAnnotation]
+	_, hasDataArguments := command.Annotations[DataArgumentsAnnotation]
 	index := slices.Index(arguments, "")
 	if index < 0 || index > 0 && hasDataArguments {
 		return nil
@@ -72,7 +72,7 @@ func checkEmptyArguments(command *cobra.Command, arguments []string) error {
 	return fmt.Errorf("argument %d is empty; usage: %s", index+1, command.UseLine())
 }
 
-func getVariableName(flag *pflag.Flag) string {
+func GetVariableName(flag *pflag.Flag) string {
 	return "QCOMMIT_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
 }
 
@@ -87,7 +87,7 @@ func applyEnvironment(flags *pflag.FlagSet) (err error) {
 }
 
 func applyVariable(flags *pflag.FlagSet, flag *pflag.Flag) error {
-	name := getVariableName(flag)
+	name := GetVariableName(flag)
 	value, isSet := os.LookupEnv(name)
 	if !isSet {
 		return nil
@@ -99,4 +99,12 @@ func applyVariable(flags *pflag.FlagSet, flag *pflag.Flag) error {
 		return fmt.Errorf("environment variable %s: %w", name, err)
 	}
 	return nil
+}
+
+// GetNodeArguments returns the arguments after "--", and refuses any before it.
+func GetNodeArguments(command *cobra.Command, arguments []string) ([]string, error) {
+	if len(arguments) > 0 && command.ArgsLenAtDash() != 0 {
+		return nil, fmt.Errorf("unexpected argument %q; node flags follow --", arguments[0])
+	}
+	return arguments, nil
 }

@@ -4,15 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/devtools/chaos"
 )
-
-func init() { commandConstructors = append(commandConstructors, newChaosCommand) }
 
 func newChaosCommand() *cobra.Command {
 	var options chaos.Options
@@ -22,13 +23,13 @@ func newChaosCommand() *cobra.Command {
 		Short: "Inject faults into a temporary cluster under load and check every answer",
 		Long: "Starts its own cluster and fake store on loopback. The exit status is 1 after a violation, if a node exits by itself,\n" +
 			"or if the cluster does not recover. The logs and the history are then kept.",
-		Example: "  qcommit chaos --duration 30m --nodes 5 --seed 7",
+		Example: "  qcommit-test chaos --duration 30m --nodes 5 --seed 7",
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if options.NodeArguments, err = getNodeArguments(command, arguments); err != nil {
+			if options.NodeArguments, err = cli.GetNodeArguments(command, arguments); err != nil {
 				return err
 			}
-			if options.Executable, err = os.Executable(); err != nil {
-				return err
+			if options.Executable, err = findExecutable(options.Executable); err != nil {
+				return fmt.Errorf("--node-binary: %w; make build-test builds one", err)
 			}
 			options.Log = command.ErrOrStderr()
 			isTemporary := options.Directory == ""
@@ -39,7 +40,7 @@ func newChaosCommand() *cobra.Command {
 			}
 			report, err := chaos.Run(command.Context(), options)
 			if report != nil {
-				err = errors.Join(err, printReport(command.OutOrStdout(), report, report.ViolationCount, isJSON))
+				err = errors.Join(err, cli.PrintReport(command.OutOrStdout(), report, report.ViolationCount, isJSON))
 			}
 			if isTemporary && (err == nil || report == nil) {
 				return errors.Join(err, os.RemoveAll(options.Directory))
@@ -51,6 +52,7 @@ func newChaosCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
+	flags.StringVar(&options.Executable, "node-binary", "bin/qcommit-faults", "a qcommit that was built with -tags faults")
 	flags.DurationVar(&options.Duration, "duration", 2*time.Minute, "time after which no further fault starts")
 	flags.IntVar(&options.NodeCount, "nodes", 5, "initial node count")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the load and the faults")
@@ -59,4 +61,13 @@ func newChaosCommand() *cobra.Command {
 	flags.StringVar(&options.Directory, "dir", "", "keep data, logs and the history in this empty directory (default: a temporary one)")
 	flags.BoolVar(&isJSON, "json", false, "print JSON")
 	return command
+}
+
+// findExecutable returns the absolute path of the executable name.
+func findExecutable(name string) (string, error) {
+	path, err := exec.LookPath(name)
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(path)
 }
