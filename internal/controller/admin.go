@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -19,8 +20,8 @@ import (
 const (
 	// leaderCallTimeout bounds one attempt to reach the controller leader, and a probe for the status.
 	leaderCallTimeout = time.Second
-	// requestTimeout bounds an operator's request that needs the controller.
-	requestTimeout = 15 * time.Second
+	// splitPollInterval is the period at which Split looks for the halves in the map.
+	splitPollInterval = 50 * time.Millisecond
 	// splitTimeout also covers the flush that precedes a split.
 	splitTimeout = time.Minute
 )
@@ -75,7 +76,7 @@ func (a *Agent) callLeader(ctx context.Context, request *message, timeout time.D
 	runtime := a.options.Runtime
 	for deadline := runtime.Elapsed() + timeout; runtime.Elapsed() < deadline; {
 		if address := a.view.Load().controllerAddress; address != "" {
-			response, err := a.endpoint.call(ctx, address, request, leaderCallTimeout)
+			response, err := a.endpoint.Call(ctx, address, request, leaderCallTimeout)
 			if !errors.Is(err, sched.ErrTimeout) && grpcstatus.Code(err) != codes.Unavailable {
 				return response, err
 			}
@@ -92,7 +93,7 @@ func (a *Agent) queryAllNodes(ctx context.Context, timeout time.Duration) (*clus
 	clusterMap := a.getMap()
 	nodes := slices.DeleteFunc(slices.Clone(clusterMap.Nodes), clustermap.HasLeft)
 	observed := newObservations()
-	for index, report := range a.probeNodes(ctx, nodes, timeout) {
+	for index, report := range a.endpoint.ProbeNodes(ctx, nodes, timeout) {
 		if report != nil {
 			observed.reports[nodes[index].Id] = report
 		}
@@ -100,20 +101,9 @@ func (a *Agent) queryAllNodes(ctx context.Context, timeout time.Duration) (*clus
 	return observed.correctMap(clusterMap), observed
 }
 
-// probeNodes returns the report of each node, or nil for one that is silent.
-func (a *Agent) probeNodes(ctx context.Context, nodes []*clustermap.Node, timeout time.Duration) []*controllerpb.NodeReport {
-	reports := make([]*controllerpb.NodeReport, len(nodes))
-	_ = runConcurrently(a.options.Runtime, 0, len(nodes), func(index int) error {
-		response, _ := a.endpoint.call(ctx, nodes[index].Address, newProbe(nodes[index].Id, ""), timeout) // Silence is a result.
-		reports[index] = response.GetReport()
-		return nil
-	})
-	return reports
-}
-
 // Decommission starts removing a node and returns the progress. Its errors are gRPC statuses.
 func (a *Agent) Decommission(ctx context.Context, request *pb.DecommissionRequest) (*pb.DecommissionResponse, error) {
-	response, err := a.callLeader(ctx, &message{Content: &controllerpb.ControlMessage_Decommission{Decommission: request}}, requestTimeout)
+	response, err := a.callLeader(ctx, &message{Content: &controllerpb.ControlMessage_Decommission{Decommission: request}}, channel.RequestTimeout)
 	return response.GetDecommissionProgress(), err
 }
 
@@ -133,8 +123,8 @@ func (a *Agent) Split(ctx context.Context, request *pb.SplitRequest) (*pb.SplitR
 		return nil, err
 	}
 	// A following call must find the halves in this node's map.
-	for deadline := a.options.Runtime.Elapsed() + requestTimeout; a.getMap().FindPartition(hash).Depth == parent.Depth && a.options.Runtime.Elapsed() < deadline; {
-		if err := sched.Sleep(ctx, a.options.Runtime, joinPollInterval); err != nil {
+	for deadline := a.options.Runtime.Elapsed() + channel.RequestTimeout; a.getMap().FindPartition(hash).Depth == parent.Depth && a.options.Runtime.Elapsed() < deadline; {
+		if err := sched.Sleep(ctx, a.options.Runtime, splitPollInterval); err != nil {
 			return nil, err
 		}
 	}

@@ -5,6 +5,9 @@
 // the targets to the local groups. The groups move and split by themselves, and the map follows
 // their reports. Nothing here is on the path of a commit or a read, and all decisions are made in
 // the agent's task, outside the event loop.
+//
+// The packages channel, ownership and bootstrap have the control messages, the ownership of the store,
+// and init, join and recovery. createParts connects them to the agent.
 package controller
 
 import (
@@ -19,7 +22,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
+	"github.com/qcommit/qcommit/internal/controller/bootstrap"
+	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/controller/ownership"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
@@ -89,7 +95,7 @@ type AgentOptions struct {
 	ApplySettings func(*pb.ClusterSettings)
 	SettingFlags  *controllerpb.SettingFlags
 	// Guard is Store, but fails unless the bucket belongs to the node's cluster.
-	Guard *Guard
+	Guard *ownership.Guard
 	// RefusesConnection reports whether the host of address is up and has no listener on its port.
 	RefusesConnection func(ctx context.Context, address string) bool
 
@@ -99,29 +105,29 @@ type AgentOptions struct {
 
 // Agent is a node's part of the controller. Its exported methods are safe for concurrent use.
 type Agent struct {
-	options  AgentOptions
-	nodeID   uint64
-	metrics  *metrics
-	endpoint *endpoint
+	*bootstrap.Initializer
+	options   AgentOptions
+	nodeID    uint64
+	metrics   *metrics
+	endpoint  *channel.Endpoint
+	ownership *ownership.Monitor
+	joiner    *bootstrap.Joiner
+	recoverer *bootstrap.Recoverer
 	// signal wakes the agent's task, and saveSignal the task that writes the map file.
-	signal, saveSignal, joinSignal sched.Signal
+	signal, saveSignal sched.Signal
 
 	// clusterID is 0 until the node's membership of a cluster is durable.
-	clusterID        atomic.Uint64
-	invitedClusterID atomic.Uint64
-	isInitializing   atomic.Bool
-	isJoining        atomic.Bool
-	hasRunAsMember   atomic.Bool
-	storeProbeCount  atomic.Int32
-	indexReadCount   atomic.Int32
-	oldLogs          atomic.Pointer[OldLogs]
-	machineState     atomic.Pointer[machineState]
-	view             atomic.Pointer[view]
+	clusterID       atomic.Uint64
+	hasRunAsMember  atomic.Bool
+	storeProbeCount atomic.Int32
+	indexReadCount  atomic.Int32
+	machineState    atomic.Pointer[machineState]
+	view            atomic.Pointer[view]
 	// plannedMap passes the initial map from the joining task to the agent's task.
 	plannedMap atomic.Pointer[clustermap.Map]
 
 	erasure           localErasure
-	erasureProbeCount atomic.Int32
+	leaderEnvironment *leaderEnvironment
 
 	// settingsSignal wakes the task that copies the cluster's settings to the bucket.
 	settingsSignal sched.Signal
@@ -145,14 +151,12 @@ func NewAgent(options AgentOptions) (*Agent, error) {
 	runtime := options.Runtime
 	a := &Agent{
 		options: options, nodeID: options.Host.NodeID(), metrics: newMetrics(options.Registerer),
-		signal: runtime.NewSignal(), saveSignal: runtime.NewSignal(), joinSignal: runtime.NewSignal(),
+		signal: runtime.NewSignal(), saveSignal: runtime.NewSignal(),
 		settingsSignal: runtime.NewSignal(),
 	}
-	a.endpoint = newEndpoint(a)
-	a.SetOldLogs(OldLogs{})
+	a.createParts()
 	a.clusterID.Store(options.Host.ClusterID())
 	a.view.Store(&view{clusterMap: a.loadMap()})
-	options.Guard.notifyPeers = a.notifyPeers
 	// Fence notices must arrive before Run.
 	options.Network.SetHandler(transport.Control, a.endpoint)
 	return a, nil
@@ -165,7 +169,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	defer cancel()
 	tasks := sched.NewGroup(a.options.Runtime, 0)
 	for _, task := range []func(context.Context) error{
-		a.runMembership, a.runMapWriter, a.runSettingsUploader, a.runStorePoller, a.verifySharedStore,
+		a.runMembership, a.runMapWriter, a.runSettingsUploader, a.ownership.RunStorePoller, a.ownership.VerifySharedStore,
 	} {
 		tasks.Go(func() error {
 			err := task(ctx)
@@ -211,7 +215,7 @@ func (a *Agent) followMachine() bool {
 	a.leader = nil
 	a.metrics.setLeader(nil)
 	if state.leaderTerm != 0 {
-		a.leader = newLeader(a, state)
+		a.leader = newLeader(a.leaderEnvironment, state)
 	}
 	return true
 }
@@ -238,7 +242,7 @@ func (a *Agent) takeStep(ctx context.Context) {
 }
 
 func (a *Agent) handleInbox(ctx context.Context, tasks *sched.Group) {
-	messages, disconnectedAddresses := a.endpoint.takeInbox()
+	messages, disconnectedAddresses := a.endpoint.TakeInbox()
 	for _, address := range disconnectedAddresses {
 		a.handleDisconnect(address)
 	}
@@ -249,9 +253,8 @@ func (a *Agent) handleInbox(ctx context.Context, tasks *sched.Group) {
 		case *controllerpb.ControlMessage_ReportReply:
 			a.handleReportReply(message.FromAddress, content.ReportReply)
 		case *controllerpb.ControlMessage_Invitation:
-			a.reporter.inviterAddress = message.FromAddress
-			a.invitedClusterID.Store(content.Invitation.GetClusterId())
-			a.joinSignal.Notify()
+			a.reporter.joinRequesterAddress = message.FromAddress
+			a.joiner.HandleJoinRequest(content.Invitation.GetClusterId())
 		case *controllerpb.ControlMessage_Probe:
 			a.handleProbe(ctx, tasks, message)
 		case *controllerpb.ControlMessage_ReadIndexPages:

@@ -153,23 +153,23 @@ func (l *leader) completeDecommission(draft *clustermap.Draft, node *clustermap.
 // respondWithStatus confirms a status without a pending erasure with the reachable nodes, because their
 // last reports may precede an acknowledged removal.
 func (l *leader) respondWithStatus(request, response *message) {
-	a, total := l.agent, response.GetClusterStatus().GetTotal()
+	total := response.GetClusterStatus().GetTotal()
 	if total == nil || total.OldestPendingErasureAgeMs > 0 {
-		a.endpoint.respond(request, response)
+		l.endpoint.Respond(request, response)
 		return
 	}
-	if a.erasureProbeCount.Load() >= maxErasureProbeCount {
+	if l.erasureProbeCount.Load() >= maxErasureProbeCount {
 		return // The sender repeats the request.
 	}
-	a.erasureProbeCount.Add(1)
+	l.erasureProbeCount.Add(1)
 	nodes := slices.DeleteFunc(slices.Clone(l.clusterMap.Nodes), func(node *clustermap.Node) bool {
 		return !clustermap.OccupiesAddress(node) || l.observations.reports[node.Id] == nil
 	})
-	a.options.Runtime.Go(func() {
-		defer a.erasureProbeCount.Add(-1)
-		for _, report := range a.probeNodes(context.Background(), nodes, erasureProbeTimeout) {
+	l.runtime.Go(func() {
+		defer l.erasureProbeCount.Add(-1)
+		for _, report := range l.endpoint.ProbeNodes(context.Background(), nodes, erasureProbeTimeout) {
 			total.OldestPendingErasureAgeMs = max(total.OldestPendingErasureAgeMs, report.GetPendingErasureAgeMs())
 		}
-		a.endpoint.respond(request, response)
+		l.endpoint.Respond(request, response)
 	})
 }

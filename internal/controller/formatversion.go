@@ -24,12 +24,3 @@ func (l *leader) raiseBucketFormat(draft *clustermap.Draft) {
 		draft.EditGroup(draft.GetGroup(GroupID)).BucketFormatVersion = format.EncryptedVersion
 	}
 }
-
-// addBucketFormat gives a new cluster the newest format that all of its nodes read.
-func (i *initialization) addBucketFormat(initialMap *clustermap.Map) {
-	version := uint32(format.EncryptedVersion)
-	for _, node := range i.nodes {
-		version = min(version, node.maxBucketFormatVersion)
-	}
-	initialMap.GetGroup(GroupID).BucketFormatVersion = version
-}

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -31,7 +32,7 @@ func (a *Agent) FetchIndexPages(ctx context.Context, file *formatpb.IndexFile, o
 	result, calls := sched.NewFuture[[]byte](a.options.Runtime), sched.NewGroup(a.options.Runtime, 0)
 	for _, address := range a.findPeerAddresses(format.GetRange(file)) {
 		calls.Go(func() error {
-			response, err := a.endpoint.call(ctx, address, request, indexPagesTimeout)
+			response, err := a.endpoint.Call(ctx, address, request, indexPagesTimeout)
 			if err == nil {
 				result.Set(response.GetIndexPages(), nil)
 				cancel()
@@ -75,9 +76,9 @@ func (a *Agent) handleIndexPagesRequest(tasks *sched.Group, request *message) {
 		pages, err := a.options.ReadIndexPages(content.GetFile(), content.GetOffset())
 		response := &message{Content: &controllerpb.ControlMessage_IndexPages{IndexPages: pages}}
 		if err != nil {
-			response = newErrorResponse(codes.NotFound, "%s: %v", a.options.Address, err)
+			response = channel.NewErrorResponse(codes.NotFound, "%s: %v", a.options.Address, err)
 		}
-		a.endpoint.respond(request, response)
+		a.endpoint.Respond(request, response)
 		return nil
 	})
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/controller"
+	"github.com/qcommit/qcommit/internal/controller/ownership"
 	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -94,7 +94,7 @@ func TestWrongStoreIsRefused(t *testing.T) {
 			c.Fatal(err)
 		}
 		m := c.machines[2]
-		m.expectedRefusal = controller.ErrWrongStore
+		m.expectedRefusal = ownership.ErrWrongStore
 		for _, isEmptied := range []bool{false, true} {
 			for _, test := range []struct {
 				store    *memstore.Store
@@ -107,7 +107,7 @@ func TestWrongStoreIsRefused(t *testing.T) {
 				before, _, _ := test.store.List(c.ctx, "", "")
 				m.start()
 				c.sleep(15 * time.Second)
-				if after, _, _ := test.store.List(c.ctx, "", ""); !errors.Is(m.exitError, controller.ErrWrongStore) || len(after) != len(before) {
+				if after, _, _ := test.store.List(c.ctx, "", ""); !errors.Is(m.exitError, ownership.ErrWrongStore) || len(after) != len(before) {
 					c.Fatalf("got exit error %v and objects %v, expected a refusal before any write", m.exitError, after)
 				}
 				c.expectError(m.exitError, test.expected)
@@ -140,7 +140,7 @@ func TestRestoreYieldsThePublishedState(t *testing.T) {
 		c.commitToSessions()
 		c.checkSessions(2)
 		c.machines[0].kill()
-		c.machines[0].disk, c.machines[0].expectedRefusal = oldDisk, controller.ErrFenced
+		c.machines[0].disk, c.machines[0].expectedRefusal = oldDisk, ownership.ErrFenced
 		c.machines[0].start()
 		c.sleep(time.Second)
 		c.expectError(c.machines[0].exitError, old.ClusterId)

@@ -1,12 +1,18 @@
 package controller
 
 import (
+	"log/slog"
+	"sync/atomic"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/placement"
 	"github.com/qcommit/qcommit/internal/controller/slownodes"
+	"github.com/qcommit/qcommit/internal/controller/status"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 const (
@@ -19,12 +25,40 @@ const (
 	settlingDelay = 3 * time.Second
 )
 
+// leaderEnvironment is all that a leader uses of its node. It outlives the terms.
+type leaderEnvironment struct {
+	runtime         sched.Runtime
+	logger          *slog.Logger
+	metrics         *metrics
+	endpoint        *channel.Endpoint
+	address         string
+	deadNodeTimeout time.Duration
+	// postToLoop runs a callback on the event loop.
+	postToLoop         func(callback func())
+	getClusterID       func() uint64
+	loadBucketSettings func() *bucketSettings
+	agent              leaderAgent
+	// erasureProbeCount counts the running tasks of respondWithStatus.
+	erasureProbeCount atomic.Int32
+}
+
+// leaderAgent is what every node can do, and the leader does too.
+type leaderAgent interface {
+	getReportInterval() time.Duration
+	getUnreachableTimeout() time.Duration
+	getEraseInterval() time.Duration
+	newStatusInput(clusterMap *clustermap.Map, observed *observations) status.Input
+	buildStatus(input status.Input) *pb.ClusterStatus
+	newReportReply(report *controllerpb.NodeReport) *controllerpb.ReportReply
+	sendReportReply(report *controllerpb.NodeReport, reply *controllerpb.ReportReply)
+}
+
 // leader is the controller leader's soft state for one term. It belongs to the agent's task.
 //
 // Each step derives a draft of the next map from the committed map and the latest reports, and
 // proposes it if it differs. No decision is remembered anywhere else.
 type leader struct {
-	agent   *Agent
+	*leaderEnvironment
 	machine *stateMachine
 	term    uint64
 	// clusterMap is the committed map.
@@ -47,26 +81,26 @@ type leader struct {
 
 type versionedHint struct{ nodeID, version uint64 }
 
-func newLeader(agent *Agent, state *machineState) *leader {
-	now := agent.options.Runtime.Elapsed()
-	agent.options.Logger.Info("leading the controller", "term", state.leaderTerm, "map_version", state.clusterMap.Version)
+func newLeader(environment *leaderEnvironment, state *machineState) *leader {
+	now := environment.runtime.Elapsed()
+	environment.logger.Info("leading the controller", "term", state.leaderTerm, "map_version", state.clusterMap.Version)
 	return &leader{
-		agent: agent, machine: state.machine, term: state.leaderTerm, clusterMap: state.clusterMap,
+		leaderEnvironment: environment, machine: state.machine, term: state.leaderTerm, clusterMap: state.clusterMap,
 		observations: newObservations(), liveness: newLiveness(now), erasure: newErasureTracker(),
-		hintEpoch: agent.options.Runtime.Uint64() | 1, hints: map[uint64]versionedHint{},
+		hintEpoch: environment.runtime.Uint64() | 1, hints: map[uint64]versionedHint{},
 		leaderships: newLeaderships(), startTime: now, lastStep: now, nextBalancing: now + balancingDelay,
 	}
 }
 
 // setMap takes a newly committed map and logs how it differs.
 func (l *leader) setMap(next *clustermap.Map) {
-	previous, logger := l.clusterMap, l.agent.options.Logger
+	previous, logger := l.clusterMap, l.logger
 	if next == previous {
 		return
 	}
 	l.clusterMap = next
 	if len(next.Nodes) != len(previous.Nodes) || len(next.Groups) != len(previous.Groups) {
-		l.nextBalancing = max(l.nextBalancing, l.agent.options.Runtime.Elapsed()+settlingDelay)
+		l.nextBalancing = max(l.nextBalancing, l.runtime.Elapsed()+settlingDelay)
 	}
 	changes := next.GetUpdate(next.Epoch, previous.Version)
 	for _, node := range changes.Nodes {
@@ -76,10 +110,10 @@ func (l *leader) setMap(next *clustermap.Map) {
 	for _, group := range changes.Groups {
 		old := previous.GetGroup(group.FirstHash)
 		if old == nil {
-			l.agent.metrics.splits.Inc()
+			l.metrics.splits.Inc()
 			logger.Info("partition split", "new_partition", clustermap.FormatID(group.FirstHash), "depth", group.Depth)
 		} else if targets := describeTargets(next, group); targets != describeTargets(previous, old) {
-			l.agent.metrics.moves.Inc()
+			l.metrics.moves.Inc()
 			logger.Info("target changed", "group", clustermap.FormatGroupID(group.FirstHash), "target", targets)
 		}
 	}
@@ -99,7 +133,7 @@ func describeTargets(clusterMap *clustermap.Map, group *clustermap.Group) (descr
 
 // recordReport notes a node's report and completes the reply.
 func (l *leader) recordReport(report *controllerpb.NodeReport, reply *controllerpb.ReportReply) {
-	l.agent.metrics.reports.Inc()
+	l.metrics.reports.Inc()
 	reply.Challenge = l.recordContact(report)
 	l.addHints(report, reply)
 }
@@ -122,7 +156,7 @@ func (l *leader) addHints(report *controllerpb.NodeReport, reply *controllerpb.R
 }
 
 func (l *leader) takeStep() {
-	now := l.agent.options.Runtime.Elapsed()
+	now := l.runtime.Elapsed()
 	elapsed := now - l.lastStep
 	l.lastStep = now
 	draft := l.clusterMap.NewDraft()
@@ -138,18 +172,18 @@ func (l *leader) takeStep() {
 	l.planMoves(draft, now)
 	l.balanceLeaderships(draft, now, elapsed)
 	l.trackErasures(draft, now)
-	l.agent.metrics.setLeader(l)
+	l.metrics.setLeader(l)
 	if !draft.IsChanged {
 		return
 	}
 	base := l.clusterMap
 	update := draft.GetUpdate(base.Epoch, base.Version)
 	if _, err := base.ApplyUpdate(update); err != nil {
-		l.agent.options.Logger.Error("dropped an invalid cluster map change", "error", err)
+		l.logger.Error("dropped an invalid cluster map change", "error", err)
 		return
 	}
 	data := clustermap.EncodeRecord(update)
-	l.agent.options.Host.Post(func() { l.machine.proposeUpdate(base, data) })
+	l.postToLoop(func() { l.machine.proposeUpdate(base, data) })
 }
 
 // updateHints keeps a former leader as the hint while it is reachable, because it redirects.

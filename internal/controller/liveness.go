@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 )
@@ -50,7 +51,7 @@ func isRegistered(record, reported *clustermap.Node) bool {
 
 // recordContact stores a registered node's report. It returns the challenge for any other node.
 func (l *leader) recordContact(report *controllerpb.NodeReport) (challenge uint64) {
-	node, now := report.Node, l.agent.options.Runtime.Elapsed()
+	node, now := report.Node, l.runtime.Elapsed()
 	record, candidates := l.clusterMap.GetNode(node.Id), l.liveness.candidates
 	if record != nil && clustermap.IsExcluded(record) {
 		l.erasure.isDiskErased[node.Id] = report.IsDiskErased
@@ -66,7 +67,7 @@ func (l *leader) recordContact(report *controllerpb.NodeReport) (challenge uint6
 		return 0
 	}
 	if claim == nil || !proto.Equal(claim.node, node) {
-		claim = &candidate{node: node, challenge: l.agent.options.Runtime.Uint64() | 1}
+		claim = &candidate{node: node, challenge: l.runtime.Uint64() | 1}
 		candidates[node.Address] = claim
 	}
 	claim.lastContact = now
@@ -146,7 +147,7 @@ func (l *leader) detectDeadNodes(draft *clustermap.Draft, now time.Duration) {
 	}
 	wasMassOutage := l.liveness.isMassOutage
 	l.liveness.isMassOutage = len(silentNodes) > max(2, activeCount/4)
-	timeout := l.agent.options.DeadNodeTimeout
+	timeout := l.deadNodeTimeout
 	if l.liveness.isMassOutage {
 		timeout *= massOutageFactor
 	} else if wasMassOutage {
@@ -168,11 +169,7 @@ func (l *leader) inviteSilentAddresses(now time.Duration) {
 	for _, node := range l.clusterMap.Nodes {
 		isExpected := clustermap.OccupiesAddress(node) || node.State == controllerpb.NodeState_LOST
 		if isExpected && l.observations.reports[node.Id] == nil {
-			l.agent.endpoint.send(node.Address, newInvitation(l.agent.clusterID.Load()))
+			l.endpoint.Send(node.Address, channel.NewJoinRequest(l.getClusterID()))
 		}
 	}
-}
-
-func newInvitation(clusterID uint64) *message {
-	return &message{Content: &controllerpb.ControlMessage_Invitation{Invitation: &controllerpb.Invitation{ClusterId: clusterID}}}
 }

@@ -89,7 +89,7 @@ func (a *Agent) QueryLeaderIndexes(ctx context.Context) (map[uint64]uint64, erro
 		return leaders
 	})
 	lastIndexes := map[uint64]uint64{}
-	for _, report := range a.probeNodes(ctx, leaders, leaderCallTimeout) {
+	for _, report := range a.endpoint.ProbeNodes(ctx, leaders, leaderCallTimeout) {
 		for _, replica := range report.GetGroups() {
 			if replica.IsLeading {
 				lastIndexes[replica.FirstHash] = replica.LastIndex

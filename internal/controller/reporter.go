@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/objstore"
@@ -30,9 +31,9 @@ type reporter struct {
 	lastReply time.Duration
 	// redirectAddress is where the next report goes while the leader is unknown.
 	redirectAddress string
-	// inviterAddress is the sender of the last invitation.
-	inviterAddress string
-	searchCount    int
+	// joinRequesterAddress is the sender of the last join request.
+	joinRequesterAddress string
+	searchCount          int
 
 	hintEpoch, hintVersion, challenge uint64
 }
@@ -45,7 +46,7 @@ func (a *Agent) newReportMessage() *message {
 	clusterMap := a.getMap()
 	return &message{Content: &controllerpb.ControlMessage_Report{Report: a.describeErasure(&controllerpb.NodeReport{
 		Node: a.describeNode(), Groups: a.local.groups, BufferFill: a.local.bufferFill, Latency: a.local.latency,
-		MapEpoch: clusterMap.Epoch, MapVersion: clusterMap.Version, AbandonedLogs: a.oldLogs.Load().AbandonedNames,
+		MapEpoch: clusterMap.Epoch, MapVersion: clusterMap.Version, AbandonedLogs: a.joiner.GetOldLogs().AbandonedNames,
 		HintEpoch: a.reporter.hintEpoch, HintVersion: a.reporter.hintVersion, Challenge: a.reporter.challenge,
 		Version: a.options.Version, StoreReadError: a.options.StoreHealth.GetReadError(),
 		SettingFlags: a.options.SettingFlags, Settings: a.options.Settings.GetRecord(), Process: a.describeProcess(),
@@ -75,7 +76,7 @@ func (a *Agent) sendReportIfDue() {
 	}
 	a.reporter.nextReport = now + interval - pollInterval/2
 	if address != "" {
-		a.endpoint.send(address, a.newReportMessage())
+		a.endpoint.Send(address, a.newReportMessage())
 	}
 }
 
@@ -110,7 +111,7 @@ func (a *Agent) chooseSearchAddress() string {
 	if seeds := a.options.Seeds; len(seeds) > 0 {
 		addresses = append(addresses, seeds[a.options.Runtime.Uint64()%uint64(len(seeds))])
 	}
-	if address := a.reporter.inviterAddress; address != "" {
+	if address := a.reporter.joinRequesterAddress; address != "" {
 		addresses = append(addresses, address)
 	}
 	addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == a.options.Address })
@@ -160,7 +161,7 @@ func (a *Agent) newReportReply(report *controllerpb.NodeReport) *controllerpb.Re
 
 func (a *Agent) sendReportReply(report *controllerpb.NodeReport, reply *controllerpb.ReportReply) {
 	content := &controllerpb.ControlMessage_ReportReply{ReportReply: reply}
-	a.endpoint.send(report.Node.Address, &message{ToNodeId: report.Node.Id, Content: content})
+	a.endpoint.Send(report.Node.Address, &message{ToNodeId: report.Node.Id, Content: content})
 }
 
 func (a *Agent) handleReportReply(fromAddress string, reply *controllerpb.ReportReply) {
@@ -194,7 +195,7 @@ func (a *Agent) handleReportReply(fromAddress string, reply *controllerpb.Report
 	}
 	if reply.Challenge != 0 && reply.Challenge != r.challenge {
 		r.challenge = reply.Challenge
-		a.endpoint.send(fromAddress, a.newReportMessage())
+		a.endpoint.Send(fromAddress, a.newReportMessage())
 	}
 }
 
@@ -204,22 +205,22 @@ func (a *Agent) handleProbe(ctx context.Context, tasks *sched.Group, request *me
 		return
 	}
 	response, key := a.newReportMessage(), request.GetProbe().GetStoreKey()
-	response.StoreLocation = a.options.Guard.options.StoreLocation
+	response.StoreLocation = a.options.Guard.GetStoreLocation()
 	if key == "" {
-		a.endpoint.respond(request, response)
+		a.endpoint.Respond(request, response)
 		return
 	}
 	// A takeover must not count a node as stopped that has read the old marker and is about to serve.
-	if a.isJoining.Load() || a.storeProbeCount.Load() >= maxStoreProbeCount {
+	if a.joiner.IsJoining() || a.storeProbeCount.Load() >= maxStoreProbeCount {
 		return
 	}
 	a.storeProbeCount.Add(1)
 	tasks.Go(func() error {
 		defer a.storeProbeCount.Add(-1)
 		if _, err := a.options.Store.Get(ctx, key, 0, objstore.WholeObject); err != nil {
-			response = newErrorResponse(codes.FailedPrecondition, "cannot read %s, which %s has just written; all nodes need the same --store: %v", key, request.FromAddress, err)
+			response = channel.NewErrorResponse(codes.FailedPrecondition, "cannot read %s, which %s has just written; all nodes need the same --store: %v", key, request.FromAddress, err)
 		}
-		a.endpoint.respond(request, response)
+		a.endpoint.Respond(request, response)
 		return nil
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/placement"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
@@ -24,15 +25,15 @@ type pendingRequest struct {
 	expiration time.Duration
 }
 
-func (a *Agent) newNotLeaderResponse() *message {
-	return newErrorResponse(codes.Unavailable, "node %s does not lead the controller", a.options.Address)
+func newNotLeaderResponse(address string) *message {
+	return channel.NewErrorResponse(codes.Unavailable, "node %s does not lead the controller", address)
 }
 
 func (a *Agent) handleLeaderRequest(request *message) {
 	l, now := a.leader, a.options.Runtime.Elapsed()
 	switch {
 	case l == nil:
-		a.endpoint.respond(request, a.newNotLeaderResponse())
+		a.endpoint.Respond(request, newNotLeaderResponse(a.options.Address))
 	case request.GetGetSettings() != nil:
 		l.serveSettings(request)
 	case request.GetGetStatus() != nil:
@@ -57,10 +58,10 @@ func (l *leader) serveRequests(draft *clustermap.Draft, now time.Duration) {
 		case *controllerpb.ControlMessage_RecordLoss:
 			response = l.serveLoss(draft, content.RecordLoss)
 		default:
-			response = newErrorResponse(codes.Unimplemented, "node %s does not support this request", l.agent.options.Address)
+			response = channel.NewErrorResponse(codes.Unimplemented, "node %s does not support this request", l.address)
 		}
 		if response != nil {
-			l.agent.endpoint.respond(request.message, response)
+			l.endpoint.Respond(request.message, response)
 		}
 		return response != nil || now > request.expiration
 	})
@@ -69,7 +70,7 @@ func (l *leader) serveRequests(draft *clustermap.Draft, now time.Duration) {
 func (l *leader) serveStatus(now time.Duration) *message {
 	status := l.agent.buildStatus(l.agent.newStatusInput(l.observations.correctMap(l.clusterMap), l.observations))
 	if !status.IsHealthy && now-l.startTime < l.agent.getUnreachableTimeout() {
-		return newErrorResponse(codes.Unavailable, "the controller leader has not heard from every node yet")
+		return channel.NewErrorResponse(codes.Unavailable, "the controller leader has not heard from every node yet")
 	}
 	return &message{Content: &controllerpb.ControlMessage_ClusterStatus{ClusterStatus: status}}
 }
@@ -78,7 +79,7 @@ func (l *leader) serveDecommission(draft *clustermap.Draft, request *pb.Decommis
 	addressOrID := request.GetNode()
 	node := l.clusterMap.FindNode(addressOrID)
 	if node == nil {
-		return newErrorResponse(codes.NotFound, "no node has the address or ID %q; qcommit status lists the nodes", addressOrID)
+		return channel.NewErrorResponse(codes.NotFound, "no node has the address or ID %q; qcommit status lists the nodes", addressOrID)
 	}
 	if node.HasUnerasedDisk && request.IsDiskDestroyed {
 		forgetDisk(draft, draft.GetNode(node.Id))
@@ -101,7 +102,7 @@ func (l *leader) serveDecommission(draft *clustermap.Draft, request *pb.Decommis
 			draft.EditNode(current).State = controllerpb.NodeState_DECOMMISSIONING
 		}
 	} else if l.lastStep-l.startTime > l.agent.getUnreachableTimeout() {
-		return newErrorResponse(codes.FailedPrecondition, "decommissioning %s would leave %d live nodes, and a cluster needs %d; add a node first",
+		return channel.NewErrorResponse(codes.FailedPrecondition, "decommissioning %s would leave %d live nodes, and a cluster needs %d; add a node first",
 			node.Address, remainingCount, placement.ReplicaCount)
 	}
 	return nil
@@ -115,7 +116,7 @@ func (l *leader) serveSplit(draft *clustermap.Draft, requested *clustermap.Group
 	case committed.Depth > requested.Depth:
 		return &message{}
 	case !clustermap.IsSplittable(committed):
-		return newErrorResponse(codes.FailedPrecondition, "partition %016x-%016x is too narrow to split", committed.FirstHash, committed.LastHash)
+		return channel.NewErrorResponse(codes.FailedPrecondition, "partition %016x-%016x is too narrow to split", committed.FirstHash, committed.LastHash)
 	case current.Depth == requested.Depth && !current.IsSplitRequested:
 		draft.EditGroup(current).IsSplitRequested = true
 	}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
+	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -42,7 +43,7 @@ func (a *Agent) ConfirmSettings(ctx context.Context, values clustersettings.Valu
 	confirmation, now := a.confirmation.Load(), a.options.Runtime.Elapsed()
 	if confirmation == nil || confirmation.values != values || now-confirmation.requestedAt > confirmationLifetime {
 		content := &controllerpb.ControlMessage_GetSettings{GetSettings: &controllerpb.GetSettingsRequest{}}
-		response, err := a.callLeader(ctx, &message{Content: content}, requestTimeout)
+		response, err := a.callLeader(ctx, &message{Content: content}, channel.RequestTimeout)
 		if err != nil {
 			return fmt.Errorf("confirm the cluster settings: %w", err)
 		}
@@ -62,7 +63,7 @@ func (a *Agent) ChangeSettings(ctx context.Context, request *pb.ChangeSettingsRe
 		return nil, grpcstatus.Error(codes.InvalidArgument, err.Error())
 	}
 	content := &controllerpb.ControlMessage_ChangeSettings{ChangeSettings: request}
-	response, err := a.callLeader(ctx, &message{Content: content}, requestTimeout)
+	response, err := a.callLeader(ctx, &message{Content: content}, channel.RequestTimeout)
 	if grpcstatus.Code(err) == codes.Unavailable && proto.Equal(a.getMap().GetSettings(), request.Settings) {
 		return nil, grpcstatus.Errorf(codes.Unavailable,
 			"settings revision %d is in effect, but its copy in the bucket is not confirmed, "+
@@ -73,7 +74,7 @@ func (a *Agent) ChangeSettings(ctx context.Context, request *pb.ChangeSettingsRe
 
 func newSettingsResponse(settings *pb.ClusterSettings) *message {
 	if settings == nil {
-		return newErrorResponse(codes.Unavailable, "the cluster has not adopted its first settings")
+		return channel.NewErrorResponse(codes.Unavailable, "the cluster has not adopted its first settings")
 	}
 	return &message{Content: &controllerpb.ControlMessage_ClusterSettings{ClusterSettings: settings}}
 }
@@ -81,19 +82,19 @@ func newSettingsResponse(settings *pb.ClusterSettings) *message {
 // serveSettings answers only with the newest settings. A recovered controller may lack a revision that is
 // in the bucket, and a deposed leader one that its successor has committed.
 func (l *leader) serveSettings(request *message) {
-	a, machine, inBucket := l.agent, l.machine, l.getBucketSettings()
+	machine, inBucket := l.machine, l.getBucketSettings()
 	if inBucket == nil || inBucket.settings.GetRevision() > l.clusterMap.GetSettings().GetRevision() {
-		refusal := newErrorResponse(codes.Unavailable, "the controller has not read the bucket's settings")
-		a.endpoint.respond(request, refusal)
+		refusal := channel.NewErrorResponse(codes.Unavailable, "the controller has not read the bucket's settings")
+		l.endpoint.Respond(request, refusal)
 		return
 	}
-	a.options.Host.Post(func() {
+	l.postToLoop(func() {
 		machine.group.Barrier(func(isConfirmed bool) {
-			response := a.newNotLeaderResponse()
+			response := newNotLeaderResponse(l.address)
 			if isConfirmed {
 				response = newSettingsResponse(machine.clusterMap.GetSettings())
 			}
-			a.endpoint.respond(request, response)
+			l.endpoint.Respond(request, response)
 		})
 	})
 }
@@ -110,11 +111,11 @@ func (l *leader) serveSettingsChange(draft *clustermap.Draft, request *pb.Change
 			return newSettingsResponse(committed)
 		}
 	case requested.GetRevision() != committed.Revision+1:
-		return newErrorResponse(codes.Aborted,
+		return channel.NewErrorResponse(codes.Aborted,
 			"settings.revision is %d, expected %d; another change came first, and this one had no effect",
 			requested.GetRevision(), committed.Revision+1)
 	case clustersettings.IsRetentionShorter(newRetention, oldRetention) && !request.IsDeletionConfirmed:
-		return newErrorResponse(codes.FailedPrecondition,
+		return channel.NewErrorResponse(codes.FailedPrecondition,
 			"a retention of %s deletes sessions that the cluster now keeps, and is_deletion_confirmed is false",
 			clustersettings.FormatDuration(newRetention))
 	default:
@@ -160,29 +161,4 @@ func (l *leader) chooseInitialSettings(draft *clustermap.Draft) *pb.ClusterSetti
 		}
 	}
 	return clustersettings.ChooseInitial(reported, nodeCount)
-}
-
-// addSettings completes a new cluster's map with the settings of the restored cluster, or else with the
-// nodes' flags.
-func (i *initialization) addSettings(ctx context.Context, initialMap *clustermap.Map) error {
-	inBucket, err := i.agent.readBucketSettings(ctx, i.agent.options.Store)
-	if err != nil {
-		return err
-	}
-	settings := inBucket.settings
-	if settings != nil && !i.request.Restore {
-		return grpcstatus.Errorf(codes.FailedPrecondition,
-			"the store holds %s of another cluster; use another bucket or prefix", getSettingsKey(settings.Revision))
-	}
-	if settings == nil {
-		var reported []clustersettings.Values
-		for _, node := range i.nodes {
-			if node.flagValues != nil {
-				reported = append(reported, clustersettings.FromProto(node.flagValues))
-			}
-		}
-		settings = clustersettings.ChooseInitial(reported, len(i.nodes))
-	}
-	initialMap.GetGroup(GroupID).Settings = settings
-	return nil
 }

@@ -44,7 +44,7 @@ func (b *bucketSettings) getIntactSettings() *pb.ClusterSettings {
 
 // getBucketSettings returns nil until the bucket has been read in this term.
 func (l *leader) getBucketSettings() *bucketSettings {
-	if known := l.agent.bucketSettings.Load(); known != nil && known.leaderTerm == l.term {
+	if known := l.loadBucketSettings(); known != nil && known.leaderTerm == l.term {
 		return known
 	}
 	return nil

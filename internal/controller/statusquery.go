@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -33,7 +34,7 @@ func (a *Agent) GetStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 	if a.clusterID.Load() == 0 {
 		return status.BuildNodeStatus(a.describeNode(), a.options.Version, &pb.Problem{
 			Code: "not_initialized", Message: "Node " + a.options.Address + " does not belong to a cluster.",
-			Action: a.getInitializationAction(),
+			Action: a.joiner.GetInitializationAction(),
 		}), nil
 	}
 	knownAddress := a.view.Load().controllerAddress
@@ -71,7 +72,7 @@ func (a *Agent) requestStatus(ctx context.Context, address string) *pb.ClusterSt
 		return nil
 	}
 	request := &message{Content: &controllerpb.ControlMessage_GetStatus{GetStatus: &pb.GetStatusRequest{}}}
-	response, _ := a.endpoint.call(ctx, address, request, leaderCallTimeout) // Silence is a result.
+	response, _ := a.endpoint.Call(ctx, address, request, leaderCallTimeout) // Silence is a result.
 	result, unreachableCount := response.GetClusterStatus(), 0
 	for _, node := range result.GetNodes() {
 		if node.State == status.NodeUnreachable {
@@ -103,7 +104,7 @@ func (a *Agent) isIsolated(ctx context.Context, clusterMap *clustermap.Map, obse
 		return !clustermap.OccupiesAddress(node) || node.State == controllerpb.NodeState_DEAD
 	})
 	var unknownCount atomic.Int64
-	_ = runConcurrently(a.options.Runtime, 0, len(nodes), func(index int) error {
+	_ = sched.RunConcurrently(a.options.Runtime, 0, len(nodes), func(index int) error {
 		if observed.GetNodeReport(nodes[index].Id) == nil && !a.options.RefusesConnection(ctx, nodes[index].Address) {
 			unknownCount.Add(1)
 		}
@@ -117,4 +118,16 @@ func (a *Agent) describeProcess() *controllerpb.ProcessReport {
 		return nil
 	}
 	return a.options.DescribeProcess()
+}
+
+// addOwnershipProblem reports a store that has lost its content or its bucket while the cluster runs.
+func (a *Agent) addOwnershipProblem(status *pb.ClusterStatus) *pb.ClusterStatus {
+	if refusal := a.options.Guard.GetRefusal(); refusal != nil {
+		status.IsHealthy = false
+		status.Problems = slices.Insert(status.Problems, 0, &pb.Problem{
+			Code: "wrong_store", Message: fmt.Sprintf("Nothing is flushed, because %v.", refusal),
+			Action: "Put the bucket's content back. Commits continue until the buffer is full.",
+		})
+	}
+	return status
 }

@@ -141,3 +141,15 @@ func (a *Agent) runMapWriter(ctx context.Context) error {
 	}
 	return nil
 }
+
+func (a *Agent) isControllerLeader() bool {
+	state := a.machineState.Load()
+	return state != nil && state.leaderTerm != 0
+}
+
+// GetOriginID returns the ID of the cluster that created the data, which every restore keeps. It is 0 before
+// the node has joined. Any task may call it.
+func (a *Agent) GetOriginID() uint64 {
+	clusterID := a.clusterID.Load()
+	return cmp.Or(a.options.Guard.GetOriginID(), clusterID)
+}

@@ -1,9 +1,9 @@
 package node
 
-import "github.com/qcommit/qcommit/internal/controller"
+import "github.com/qcommit/qcommit/internal/controller/ownership"
 
-func (n *Node) openGuard() (_ *controller.Guard, err error) {
-	n.guard, err = controller.NewGuard(controller.GuardOptions{
+func (n *Node) openGuard() (_ *ownership.Guard, err error) {
+	n.guard, err = ownership.NewGuard(ownership.GuardOptions{
 		Runtime: n.config.Runtime, Store: n.config.Store, Log: n.log, Logger: n.config.Logger,
 		GetClusterID: func() uint64 { return n.host.ClusterID() }, StopNode: n.fail,
 		StoreLocation: n.config.StoreLocation,

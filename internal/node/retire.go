@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller"
+	"github.com/qcommit/qcommit/internal/controller/bootstrap"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
@@ -41,7 +42,7 @@ type oldLog struct {
 // retire sets the log aside, which holds the node's identity, and returns ErrRetired.
 func (n *Node) retire(cause error) error {
 	kind, message := retiredLog, "the disk is old or damaged; rejoining as a new node"
-	if abandoned, ok := errors.AsType[*controller.AbandonedError](cause); ok {
+	if abandoned, ok := errors.AsType[*bootstrap.AbandonedError](cause); ok {
 		kind, message = flushedLog, "leaving the cluster to continue from the bucket"
 		if abandoned.HasUnflushedWrites {
 			kind = abandonedLog
@@ -65,7 +66,7 @@ func (n *Node) retire(cause error) error {
 
 // needsRetirement reports whether failure ends the node's identity.
 func needsRetirement(failure error) bool {
-	_, isAbandoned := errors.AsType[*controller.AbandonedError](failure)
+	_, isAbandoned := errors.AsType[*bootstrap.AbandonedError](failure)
 	isUnusable := errors.Is(failure, replication.ErrOldDisk) || errors.Is(failure, logstore.ErrCorrupt)
 	return isAbandoned || isUnusable || errors.Is(failure, replication.ErrDivergedLog) ||
 		errors.Is(failure, controller.ErrDecommissioned)
@@ -74,7 +75,7 @@ func needsRetirement(failure error) bool {
 // loadOldLogs lists the logs that were set aside, and passes them to the agent.
 func (n *Node) loadOldLogs() (logs []oldLog, err error) {
 	names, err := n.config.FS.List(".")
-	var summary controller.OldLogs
+	var summary bootstrap.OldLogs
 	for _, name := range names {
 		kind, suffix, _ := strings.Cut(name, "-wal-")
 		if suffix == "" || !slices.Contains([]string{retiredLog, flushedLog, abandonedLog, divergedLog}, kind) {

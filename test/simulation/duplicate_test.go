@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/controller"
+	"github.com/qcommit/qcommit/internal/controller/ownership"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
 )
@@ -18,14 +18,14 @@ func TestCopiesOfAllDisksAreRefusedBesideRunningCluster(t *testing.T) {
 		var duplicates []*machine
 		for _, original := range []*machine{s.a, s.b, s.c} {
 			duplicate := s.newMachine("copy-" + original.address)
-			duplicate.disk, duplicate.expectedRefusal = original.disk.Clone(), controller.ErrDuplicateNode
+			duplicate.disk, duplicate.expectedRefusal = original.disk.Clone(), ownership.ErrDuplicateNode
 			duplicate.startProcess()
 			duplicates = append(duplicates, duplicate)
 		}
 		s.sleep(10 * time.Second)
 		s.commitToAllSessions()
 		for _, duplicate := range duplicates {
-			if !errors.Is(duplicate.exitError, controller.ErrDuplicateNode) {
+			if !errors.Is(duplicate.exitError, ownership.ErrDuplicateNode) {
 				s.fail("%s has the exit error %v, expected a refusal", duplicate.address, duplicate.exitError)
 			}
 			duplicate.removePermanently()

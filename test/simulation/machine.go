@@ -7,6 +7,8 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/controller"
+	"github.com/qcommit/qcommit/internal/controller/bootstrap"
+	"github.com/qcommit/qcommit/internal/controller/ownership"
 	"github.com/qcommit/qcommit/internal/node"
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
 	"github.com/qcommit/qcommit/internal/platform/simsched"
@@ -128,12 +130,12 @@ func (m *machine) handleExit(err error) {
 	w := m.world
 	w.logger.Info("process exited", "address", m.address, "error", err)
 	m.exitError = err
-	_, isAbandoned := errors.AsType[*controller.AbandonedError](err)
+	_, isAbandoned := errors.AsType[*bootstrap.AbandonedError](err)
 	isRecoveryStep := w.isRecovering && (isAbandoned || errors.Is(err, replication.ErrDivergedLog))
 	switch {
 	case m.expectedRefusal != nil && errors.Is(err, m.expectedRefusal):
 	case errors.Is(err, controller.ErrDecommissioned) && m.isLeaving:
-	case errors.Is(err, controller.ErrFenced) && m.mayBeFenced:
+	case errors.Is(err, ownership.ErrFenced) && m.mayBeFenced:
 		m.fencedExitCount++
 	case errors.Is(err, node.ErrRetired) && (m.mayRetire || isRecoveryStep):
 		w.countEvent("retirement")

@@ -3,6 +3,7 @@ package sched
 import (
 	"context"
 	"sync"
+	"time"
 )
 
 // Group runs tasks and collects their first error.
@@ -65,4 +66,27 @@ func (g *Group) waitForRunningCount(maximum int) {
 		}
 		g.signal.Wait(context.Background(), NoTimeout)
 	}
+}
+
+// RunConcurrently calls task for each index below count, with limit as in NewGroup. It starts no more
+// tasks after an error.
+func RunConcurrently(runtime Runtime, limit, count int, task func(index int) error) error {
+	tasks := NewGroup(runtime, limit)
+	for index := 0; index < count && tasks.Err() == nil; index++ {
+		tasks.Go(func() error { return task(index) })
+	}
+	return tasks.Wait()
+}
+
+// RunWithTimeout cancels the context of call after timeout.
+func RunWithTimeout(
+	ctx context.Context, runtime Runtime, timeout time.Duration, call func(context.Context) error,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	runtime.Go(func() {
+		_ = Sleep(ctx, runtime, timeout) // An error means that ctx is already canceled.
+		cancel()
+	})
+	return call(ctx)
 }

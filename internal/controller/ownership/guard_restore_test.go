@@ -1,10 +1,10 @@
-package controller_test
+package ownership_test
 
 import (
 	"errors"
 	"testing"
 
-	"github.com/qcommit/qcommit/internal/controller"
+	"github.com/qcommit/qcommit/internal/controller/ownership"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
@@ -14,7 +14,7 @@ import (
 )
 
 // openReplacedGuard returns a guard that has stored "object", after which another cluster has taken the store.
-func openReplacedGuard(t *testing.T) (*controller.Guard, objstore.Store) {
+func openReplacedGuard(t *testing.T) (*ownership.Guard, objstore.Store) {
 	ctx, store := t.Context(), memstore.New()
 	runtime := sched.NewSystemRuntime()
 	log, err := logstore.Open(logstore.Options{FS: memdisk.New(memdisk.Options{}).Mount(), Runtime: runtime})
@@ -22,7 +22,7 @@ func openReplacedGuard(t *testing.T) (*controller.Guard, objstore.Store) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = log.Close() })
-	guarded, err := controller.NewGuard(controller.GuardOptions{
+	guarded, err := ownership.NewGuard(ownership.GuardOptions{
 		Runtime: runtime, Store: store, Log: log, GetClusterID: func() uint64 { return 1 }, StopNode: func(error) {},
 	})
 	if err := errors.Join(err,
@@ -38,13 +38,13 @@ func openReplacedGuard(t *testing.T) (*controller.Guard, objstore.Store) {
 func TestReplacedClusterCannotDeleteObjects(t *testing.T) {
 	ctx := t.Context()
 	guarded, store := openReplacedGuard(t)
-	if err := guarded.Delete(ctx, []string{"object"}); !errors.Is(err, controller.ErrWrongStore) {
+	if err := guarded.Delete(ctx, []string{"object"}); !errors.Is(err, ownership.ErrWrongStore) {
 		t.Errorf("Delete returned %v, expected ErrWrongStore", err)
 	}
 	if _, err := store.Get(ctx, "object", 0, objstore.WholeObject); err != nil {
 		t.Errorf("the object is gone: %v", err)
 	}
-	if err := guarded.Put(ctx, "other", nil); !errors.Is(err, controller.ErrWrongStore) {
+	if err := guarded.Put(ctx, "other", nil); !errors.Is(err, ownership.ErrWrongStore) {
 		t.Errorf("a later Put returned %v, expected ErrWrongStore", err)
 	}
 }

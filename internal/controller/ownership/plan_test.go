@@ -1,4 +1,4 @@
-package controller
+package ownership
 
 import (
 	"bytes"
@@ -16,7 +16,7 @@ func (m encodedMessage) MarshalVT() ([]byte, error) { return bytes.Clone(m), nil
 
 func encodeTestPlan() []byte {
 	clusterMap := clustermap.NewInitialMap([]*clustermap.Node{{Id: 1}, {Id: 2}, {Id: 3}}, clustermap.NewEmptyManifests(1, 2))
-	return (&bootstrapPlan{clusterMap: clusterMap, manifests: [][]byte{{1}, {2}}}).encode()
+	return (&Plan{ClusterMap: clusterMap, Manifests: [][]byte{{1}, {2}}}).encode()
 }
 
 func TestPlanDecodesOnlyWhenIntact(t *testing.T) {
@@ -41,8 +41,8 @@ func FuzzDecodePlan(f *testing.F) {
 	data := encodeTestPlan()
 	f.Add(data[:len(data)-4])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if plan, err := decodePlan(clustermap.EncodeRecord(encodedMessage(data))); err == nil && len(plan.manifests) != len(plan.clusterMap.Groups)-1 {
-			t.Fatalf("the plan has %d manifests for %d groups", len(plan.manifests), len(plan.clusterMap.Groups))
+		if plan, err := decodePlan(clustermap.EncodeRecord(encodedMessage(data))); err == nil && len(plan.Manifests) != len(plan.ClusterMap.Groups)-1 {
+			t.Fatalf("the plan has %d manifests for %d groups", len(plan.Manifests), len(plan.ClusterMap.Groups))
 		}
 	})
 }

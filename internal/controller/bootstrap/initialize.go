@@ -1,4 +1,4 @@
-package controller
+package bootstrap
 
 import (
 	"cmp"
@@ -7,13 +7,18 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/qcommit/qcommit/internal/api/clustersettings"
+	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/controller/ownership"
 	"github.com/qcommit/qcommit/internal/controller/placement"
+	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -24,11 +29,30 @@ const (
 	maxInitialNodeCount         = 1000
 	maxInitialPartitionsPerNode = 16
 	defaultInitWait             = 30 * time.Second
-	// initConcurrency bounds the nodes contacted, and the manifests published, at a time.
-	initConcurrency = 128
+	// publishConcurrency bounds the manifests published at a time.
+	publishConcurrency = 32
 	// joinPollInterval is the period at which init asks a node whether it has joined.
 	joinPollInterval = 50 * time.Millisecond
 )
+
+// InitializerOptions configure an Initializer.
+type InitializerOptions struct {
+	LocalNode
+	Ownership *ownership.Monitor
+	// Store bypasses the guard, because it belongs to no cluster of this node yet.
+	Store objstore.Store
+	// ReadSettings returns the newest settings in Store and their key. The settings are nil if there are none.
+	ReadSettings func(context.Context) (settings *pb.ClusterSettings, key string, err error)
+}
+
+// Initializer serves qcommit init, one call at a time.
+type Initializer struct {
+	options        InitializerOptions
+	isInitializing atomic.Bool
+}
+
+// NewInitializer returns an idle initializer.
+func NewInitializer(options InitializerOptions) *Initializer { return &Initializer{options: options} }
 
 // initialNode is a node that answered init's probe.
 type initialNode struct {
@@ -40,7 +64,7 @@ type initialNode struct {
 
 // initialization is one call of Initialize.
 type initialization struct {
-	agent   *Agent
+	InitializerOptions
 	request *pb.InitializeRequest
 	timeout time.Duration
 	// nodes is sorted by address.
@@ -50,17 +74,17 @@ type initialization struct {
 // Initialize forms a cluster from running nodes. Its errors are gRPC statuses.
 //
 // It takes the store over and writes a bootstrap plan. Each node reads the plan and creates its own
-// replicas, so a repetition with the same nodes only has to publish the manifests and invite the
-// nodes again. Any other repetition starts a new generation.
-func (a *Agent) Initialize(ctx context.Context, request *pb.InitializeRequest) (*pb.InitializeResponse, error) {
+// replicas, so a repetition with the same nodes only has to publish the manifests and send the
+// join requests again. Any other repetition starts a new generation.
+func (n *Initializer) Initialize(ctx context.Context, request *pb.InitializeRequest) (*pb.InitializeResponse, error) {
 	if err := validateInitializeRequest(request); err != nil {
 		return nil, grpcstatus.Error(codes.InvalidArgument, err.Error())
 	}
-	if a.isInitializing.Swap(true) {
-		return nil, grpcstatus.Errorf(codes.Aborted, "another init is running on node %s", a.options.Address)
+	if n.isInitializing.Swap(true) {
+		return nil, grpcstatus.Errorf(codes.Aborted, "another init is running on node %s", n.options.Address)
 	}
-	defer a.isInitializing.Store(false)
-	call := &initialization{agent: a, request: request, timeout: cmp.Or(time.Duration(request.WaitMs)*time.Millisecond, defaultInitWait)}
+	defer n.isInitializing.Store(false)
+	call := &initialization{InitializerOptions: n.options, request: request, timeout: cmp.Or(time.Duration(request.WaitMs)*time.Millisecond, defaultInitWait)}
 	response, err := call.run(ctx)
 	if _, isStatus := grpcstatus.FromError(err); !isStatus {
 		return nil, grpcstatus.Errorf(codes.Unavailable, "%v; init can be repeated", err)
@@ -95,65 +119,44 @@ func (i *initialization) run(ctx context.Context) (*pb.InitializeResponse, error
 	if !slices.ContainsFunc(i.nodes, func(node initialNode) bool { return node.clusterID == 0 }) {
 		return nil, grpcstatus.Errorf(codes.AlreadyExists, "cluster %016x is already initialized, and nothing was changed", i.nodes[0].clusterID)
 	}
-	ownership, err := readOwnership(ctx, i.agent.options.Store, 0)
+	records, err := ownership.ReadRecords(ctx, i.Store, 0)
 	if err != nil {
 		return nil, err
 	}
-	marker := ownership.GetOwner()
-	plan, err := i.findInterruptedPlan(ctx, ownership)
+	marker := records.GetOwner()
+	plan, err := i.findInterruptedPlan(ctx, records)
 	if err == nil && plan == nil {
 		if err := i.checkNodesAreUninitialized(); err != nil {
 			return nil, err
 		}
-		plan, marker, err = i.takeOverStore(ctx, ownership)
+		plan, marker, err = i.Ownership.TakeOverStore(ctx, ownership.TakeoverOptions{
+			Request: i.request, Nodes: i.listNodes(), Timeout: i.timeout, CompleteMap: i.completeMap,
+		}, records)
 	}
 	// These steps have completed once if any node has joined.
 	if err == nil && i.checkNodesAreUninitialized() == nil {
 		err = i.publishManifests(ctx, plan, marker)
 	}
 	if err == nil {
-		err = i.inviteNodes(ctx, marker.ClusterID)
+		err = i.sendJoinRequests(ctx, marker.ClusterID)
 	}
 	if err != nil {
 		return nil, err
 	}
-	for _, warning := range plan.warnings {
-		i.agent.options.Logger.Warn("the cluster was initialized with a warning", "warning", warning)
+	for _, warning := range plan.Warnings {
+		i.Logger.Warn("the cluster was initialized with a warning", "warning", warning)
 	}
 	return &pb.InitializeResponse{
 		ClusterId: clustermap.FormatID(marker.ClusterID), Generation: marker.Generation,
-		NodeCount: uint32(len(i.nodes)), PartitionCount: uint32(len(plan.manifests)), Warnings: plan.warnings,
+		NodeCount: uint32(len(i.nodes)), PartitionCount: uint32(len(plan.Manifests)), Warnings: plan.Warnings,
 	}, nil
-}
-
-// runConcurrently calls task for each index below count, and starts no more after an error.
-func runConcurrently(runtime sched.Runtime, limit, count int, task func(index int) error) error {
-	tasks := sched.NewGroup(runtime, limit)
-	for index := 0; index < count && tasks.Err() == nil; index++ {
-		tasks.Go(func() error { return task(index) })
-	}
-	return tasks.Wait()
-}
-
-// callNode sends a request to a node, and names the node in an error.
-func (i *initialization) callNode(ctx context.Context, address string, request *message) (*message, error) {
-	response, err := i.agent.endpoint.call(ctx, address, request, i.timeout)
-	switch {
-	case errors.Is(err, sched.ErrTimeout):
-		return nil, fmt.Errorf("node %s did not answer node %s within %s", address, i.agent.options.Address, i.timeout)
-	case err != nil:
-		return nil, grpcstatus.Errorf(grpcstatus.Code(err), "node %s: %s", address, grpcstatus.Convert(err).Message())
-	case response.GetReport().GetNode().GetId() == 0:
-		return nil, fmt.Errorf("node %s answered without its ID", address)
-	}
-	return response, nil
 }
 
 func (i *initialization) probeNodes(ctx context.Context) error {
 	addresses := i.request.Addresses
 	i.nodes = make([]initialNode, len(addresses))
-	err := runConcurrently(i.agent.options.Runtime, initConcurrency, len(addresses), func(index int) error {
-		response, err := i.callNode(ctx, addresses[index], newProbe(0, ""))
+	err := sched.RunConcurrently(i.Runtime, channel.MaxCallConcurrency, len(addresses), func(index int) error {
+		response, err := i.Endpoint.CallNode(ctx, addresses[index], channel.NewProbe(0, ""), i.timeout)
 		i.nodes[index] = initialNode{Node: response.GetReport().GetNode(), clusterID: response.GetClusterId()}
 		i.nodes[index].flagValues = response.GetReport().GetSettingFlags().GetValues()
 		i.nodes[index].maxBucketFormatVersion = response.GetReport().GetMaxBucketFormatVersion()
@@ -168,29 +171,29 @@ func (i *initialization) probeNodes(ctx context.Context) error {
 			return grpcstatus.Errorf(codes.InvalidArgument, "%s and %s are the same node, advertise the same address or have copies of one data directory", addresses[other], addresses[index])
 		}
 	}
-	if !slices.ContainsFunc(i.nodes, func(node initialNode) bool { return node.Id == i.agent.nodeID }) {
-		return grpcstatus.Errorf(codes.InvalidArgument, "the called node %s is not among the node addresses", i.agent.options.Address)
+	if !slices.ContainsFunc(i.nodes, func(node initialNode) bool { return node.Id == i.ID }) {
+		return grpcstatus.Errorf(codes.InvalidArgument, "the called node %s is not among the node addresses", i.Address)
 	}
 	slices.SortFunc(i.nodes, func(a, b initialNode) int { return cmp.Compare(a.Address, b.Address) })
 	return nil
 }
 
 // findInterruptedPlan returns the plan of the store's owner if it has exactly these nodes, or nil.
-func (i *initialization) findInterruptedPlan(ctx context.Context, ownership bucket.Ownership) (*bootstrapPlan, error) {
-	marker := ownership.GetOwner()
-	if marker.ClusterID == 0 || ownership.HasCompetingClaim(marker) && i.checkNodesAreUninitialized() == nil {
+func (i *initialization) findInterruptedPlan(ctx context.Context, records bucket.Ownership) (*ownership.Plan, error) {
+	marker := records.GetOwner()
+	if marker.ClusterID == 0 || records.HasCompetingClaim(marker) && i.checkNodesAreUninitialized() == nil {
 		return nil, nil
 	}
-	plan, err := loadOptionalPlan(ctx, i.agent.options.Store, marker.ClusterID)
+	plan, err := ownership.LoadOptionalPlan(ctx, i.Store, marker.ClusterID)
 	if errors.Is(err, format.ErrCorrupt) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
 	isDifferent := func(node initialNode) bool {
-		return plan.clusterMap.GetNode(node.Id) == nil || node.clusterID != 0 && node.clusterID != marker.ClusterID
+		return plan.ClusterMap.GetNode(node.Id) == nil || node.clusterID != 0 && node.clusterID != marker.ClusterID
 	}
-	if len(plan.clusterMap.Nodes) != len(i.nodes) || slices.ContainsFunc(i.nodes, isDifferent) {
+	if len(plan.ClusterMap.Nodes) != len(i.nodes) || slices.ContainsFunc(i.nodes, isDifferent) {
 		return nil, nil
 	}
 	return plan, nil
@@ -215,35 +218,73 @@ func (i *initialization) listNodes() (nodes []*clustermap.Node) {
 
 // publishManifests gives every range a manifest, unless another init has claimed the store. One that
 // claims it later finds the plan, and therefore this cluster's nodes.
-func (i *initialization) publishManifests(ctx context.Context, plan *bootstrapPlan, marker bucket.ClusterMarker) error {
-	if ownership, err := bucket.ReadOwnership(ctx, i.agent.options.Store); err != nil {
+func (i *initialization) publishManifests(ctx context.Context, plan *ownership.Plan, marker bucket.ClusterMarker) error {
+	if records, err := bucket.ReadOwnership(ctx, i.Store); err != nil {
 		return err
-	} else if ownership.HasCompetingClaim(marker) {
-		return errCompetingInit
+	} else if records.HasCompetingClaim(marker) {
+		return ownership.ErrCompetingInit
 	}
-	return runConcurrently(i.agent.options.Runtime, initConcurrency/4, len(plan.manifests), func(index int) error {
-		manifest, err := format.DecodeManifest(plan.manifests[index])
+	return sched.RunConcurrently(i.Runtime, publishConcurrency, len(plan.Manifests), func(index int) error {
+		manifest, err := format.DecodeManifest(plan.Manifests[index])
 		if err != nil {
 			return err
 		}
-		return bucket.PublishManifest(ctx, i.agent.options.Store, manifest)
+		return bucket.PublishManifest(ctx, i.Store, manifest)
 	})
 }
 
-// inviteNodes returns when every node has durably joined.
-func (i *initialization) inviteNodes(ctx context.Context, clusterID uint64) error {
-	runtime := i.agent.options.Runtime
-	return runConcurrently(runtime, initConcurrency, len(i.nodes), func(index int) error {
+// sendJoinRequests returns when every node has durably joined.
+func (i *initialization) sendJoinRequests(ctx context.Context, clusterID uint64) error {
+	runtime := i.Runtime
+	return sched.RunConcurrently(runtime, channel.MaxCallConcurrency, len(i.nodes), func(index int) error {
 		node := i.nodes[index]
 		for deadline := runtime.Elapsed() + i.timeout; runtime.Elapsed() < deadline; {
-			i.agent.endpoint.send(node.Address, newInvitation(clusterID))
+			i.Endpoint.Send(node.Address, channel.NewJoinRequest(clusterID))
 			if err := sched.Sleep(ctx, runtime, joinPollInterval); err != nil {
 				return err
 			}
-			if response, err := i.callNode(ctx, node.Address, newProbe(node.Id, "")); err != nil || response.ClusterId == clusterID {
+			if response, err := i.Endpoint.CallNode(ctx, node.Address, channel.NewProbe(node.Id, ""), i.timeout); err != nil || response.ClusterId == clusterID {
 				return err
 			}
 		}
 		return fmt.Errorf("node %s did not join within %s; its log has the cause", node.Address, i.timeout)
 	})
+}
+
+func (i *initialization) completeMap(ctx context.Context, initialMap *clustermap.Map) error {
+	i.addBucketFormat(initialMap)
+	return i.addSettings(ctx, initialMap)
+}
+
+// addBucketFormat gives a new cluster the newest format that all of its nodes read.
+func (i *initialization) addBucketFormat(initialMap *clustermap.Map) {
+	version := uint32(format.EncryptedVersion)
+	for _, node := range i.nodes {
+		version = min(version, node.maxBucketFormatVersion)
+	}
+	initialMap.GetGroup(clustermap.ControllerID).BucketFormatVersion = version
+}
+
+// addSettings completes a new cluster's map with the settings of the restored cluster, or else with the
+// nodes' flags.
+func (i *initialization) addSettings(ctx context.Context, initialMap *clustermap.Map) error {
+	settings, key, err := i.ReadSettings(ctx)
+	if err != nil {
+		return err
+	}
+	if settings != nil && !i.request.Restore {
+		return grpcstatus.Errorf(codes.FailedPrecondition,
+			"the store holds %s of another cluster; use another bucket or prefix", key)
+	}
+	if settings == nil {
+		var reported []clustersettings.Values
+		for _, node := range i.nodes {
+			if node.flagValues != nil {
+				reported = append(reported, clustersettings.FromProto(node.flagValues))
+			}
+		}
+		settings = clustersettings.ChooseInitial(reported, len(i.nodes))
+	}
+	initialMap.GetGroup(clustermap.ControllerID).Settings = settings
+	return nil
 }

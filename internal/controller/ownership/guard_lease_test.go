@@ -1,4 +1,4 @@
-package controller_test
+package ownership_test
 
 import (
 	"errors"
@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/controller"
+	"github.com/qcommit/qcommit/internal/controller/ownership"
 	"github.com/qcommit/qcommit/internal/objstore"
 )
 
@@ -15,7 +15,7 @@ func TestReplacedClusterCannotOverwriteObjectsAfterItsLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		guarded, store := openReplacedGuard(t)
 		time.Sleep(4 * time.Second) // This is how long a takeover waits.
-		if err := guarded.Put(t.Context(), "object", []byte("late")); !errors.Is(err, controller.ErrWrongStore) {
+		if err := guarded.Put(t.Context(), "object", []byte("late")); !errors.Is(err, ownership.ErrWrongStore) {
 			t.Errorf("Put returned %v, expected ErrWrongStore", err)
 		}
 		if data, err := store.Get(t.Context(), "object", 0, objstore.WholeObject); string(data) != "content" {

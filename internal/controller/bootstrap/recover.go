@@ -1,18 +1,17 @@
-package controller
+package bootstrap
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/partition"
-	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -22,11 +21,32 @@ const lossProbeTimeout = 3 * time.Second
 
 const fromBucketAdvice = "nothing was changed; use recover --from-bucket"
 
+// Cluster is what a Recoverer asks of the node's agent.
+type Cluster interface {
+	// GetClusterID returns 0 until the node has joined.
+	GetClusterID() uint64
+	GetMap() *clustermap.Map
+	// RequireMap returns a gRPC status if the map is empty.
+	RequireMap() (*clustermap.Map, error)
+	// QueryAllNodes probes every node, and returns ObserveReports of the answers.
+	QueryAllNodes(ctx context.Context, timeout time.Duration) (*clustermap.Map, clustermap.Observations)
+	// ObserveReports takes reports by node ID, and returns the map with their splits and memberships.
+	ObserveReports(map[uint64]*controllerpb.NodeReport) (*clustermap.Map, clustermap.Observations)
+	// CallLeader repeats an idempotent request to the controller leader.
+	CallLeader(ctx context.Context, request *channel.Message, timeout time.Duration) (*channel.Message, error)
+}
+
+// Recoverer serves qcommit recover.
+type Recoverer struct {
+	LocalNode
+	Cluster Cluster
+}
+
 // recovery is one call of Recover.
 type recovery struct {
 	clusterMap *clustermap.Map
-	observed   *observations
-	endpoint   *endpoint
+	observed   clustermap.Observations
+	endpoint   *channel.Endpoint
 	loss       *controllerpb.LostNodes
 	response   *pb.RecoverResponse
 	// survivors lists the nodes that must force a membership.
@@ -40,21 +60,21 @@ type recovery struct {
 //  1. Nothing changes unless every survivor's log contains its partition's published state.
 //  2. The lost nodes' disks are revoked before any group is forced, so they never form a second quorum.
 //  3. After an interruption, each group has either its old membership and log, or the forced ones.
-func (a *Agent) Recover(ctx context.Context, request *pb.RecoverRequest) (*pb.RecoverResponse, error) {
+func (c *Recoverer) Recover(ctx context.Context, request *pb.RecoverRequest) (*pb.RecoverResponse, error) {
 	if request.AllowMissingData && !request.FromBucket {
 		return nil, grpcstatus.Error(codes.InvalidArgument, "--allow-missing-data requires --from-bucket")
 	}
 	if len(request.LostNodes) == 0 && !request.FromBucket {
 		return nil, grpcstatus.Error(codes.InvalidArgument, "lost_nodes is empty, expected the addresses or IDs of the lost nodes")
 	}
-	if request.FromBucket && a.clusterID.Load() != 0 {
-		return a.abandonCluster(ctx, request)
+	if request.FromBucket && c.Cluster.GetClusterID() != 0 {
+		return c.abandonCluster(ctx, request)
 	}
-	if _, err := a.requireMap(); err != nil {
+	if _, err := c.Cluster.RequireMap(); err != nil {
 		return nil, err
 	}
-	r := &recovery{endpoint: a.endpoint, loss: &controllerpb.LostNodes{}, response: &pb.RecoverResponse{}}
-	r.clusterMap, r.observed = a.queryAllNodes(ctx, lossProbeTimeout)
+	r := &recovery{endpoint: c.Endpoint, loss: &controllerpb.LostNodes{}, response: &pb.RecoverResponse{}}
+	r.clusterMap, r.observed = c.Cluster.QueryAllNodes(ctx, lossProbeTimeout)
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -70,24 +90,24 @@ func (a *Agent) Recover(ctx context.Context, request *pb.RecoverRequest) (*pb.Re
 		return r.response, nil
 	}
 	for _, id := range r.loss.NodeIds {
-		if err := replication.RevokeWitness(ctx, a.options.Guard, id); err != nil {
+		if err := replication.RevokeWitness(ctx, c.Guard, id); err != nil {
 			return nil, grpcstatus.Errorf(codes.Unavailable,
 				"revoke the disk of node %016x: %v; recover can be repeated", id, err)
 		}
 	}
 	for _, node := range r.survivors {
 		loss := r.loss.CloneVT()
-		for _, report := range r.observed.reports[node.Id].Groups {
+		for _, report := range r.observed.GetNodeReport(node.Id).Groups {
 			if group := r.clusterMap.GetGroup(report.FirstHash); group != nil {
 				loss.Groups = append(loss.Groups, group)
 			}
 		}
-		force := &message{ToNodeId: node.Id, Content: &controllerpb.ControlMessage_ForceMembership{ForceMembership: loss}}
-		if _, err := a.endpoint.call(ctx, node.Address, force, requestTimeout); err != nil {
+		force := &channel.Message{ToNodeId: node.Id, Content: &controllerpb.ControlMessage_ForceMembership{ForceMembership: loss}}
+		if _, err := c.Endpoint.Call(ctx, node.Address, force, channel.RequestTimeout); err != nil {
 			return nil, grpcstatus.Errorf(codes.Unavailable, "force the memberships on node %s: %v; recover can be repeated", node.Address, err)
 		}
 	}
-	if _, err := a.callLeader(ctx, &message{Content: &controllerpb.ControlMessage_RecordLoss{RecordLoss: r.loss}}, requestTimeout); err != nil {
+	if _, err := c.Cluster.CallLeader(ctx, &channel.Message{Content: &controllerpb.ControlMessage_RecordLoss{RecordLoss: r.loss}}, channel.RequestTimeout); err != nil {
 		return nil, err
 	}
 	return r.response, nil
@@ -103,7 +123,7 @@ func (r *recovery) resolveLostNodes(names []string) error {
 				continue
 			}
 			isKnown = true
-			if r.observed.reports[node.Id] != nil {
+			if r.observed.GetNodeReport(node.Id) != nil {
 				continue
 			}
 			isResolved = true
@@ -120,7 +140,7 @@ func (r *recovery) resolveLostNodes(names []string) error {
 		}
 	}
 	for _, node := range r.clusterMap.Nodes {
-		r.loss.MapEpoch = max(r.loss.MapEpoch, r.observed.reports[node.Id].GetMapEpoch())
+		r.loss.MapEpoch = max(r.loss.MapEpoch, r.observed.GetNodeReport(node.Id).GetMapEpoch())
 	}
 	return nil
 }
@@ -138,14 +158,14 @@ func (r *recovery) inspectGroup(ctx context.Context, group *clustermap.Group) er
 	if len(survivors) == 0 {
 		return nil
 	}
-	node, report := r.clusterMap.GetNode(survivors[0]), r.observed.reports[survivors[0]]
+	node, report := r.clusterMap.GetNode(survivors[0]), r.observed.GetNodeReport(survivors[0])
 	if report == nil {
 		return grpcstatus.Errorf(codes.FailedPrecondition, "node %016x at %q holds the surviving replica of group %s and does not answer; start it, or name it as lost",
 			survivors[0], node.GetAddress(), recovered.Name)
 	}
 	replica := findReplicaReport(report, group)
 	if replica == nil {
-		return newRefusal("node %s has no replica of group %s; %s", node.Address, recovered.Name, fromBucketAdvice)
+		return channel.NewRefusal("node %s has no replica of group %s; %s", node.Address, recovered.Name, fromBucketAdvice)
 	}
 	if err := r.compareWithBucket(ctx, node, group, replica); err != nil {
 		return err
@@ -170,55 +190,22 @@ func findReplicaReport(report *controllerpb.NodeReport, group *clustermap.Group)
 func (r *recovery) compareWithBucket(
 	ctx context.Context, node *clustermap.Node, group *clustermap.Group, replica *controllerpb.GroupReport,
 ) error {
-	if group.FirstHash == GroupID {
+	if group.FirstHash == clustermap.ControllerID {
 		return nil
 	}
-	err := newRefusal("%v: it lacks a split", partition.ErrLogBehindBucket)
+	err := channel.NewRefusal("%v: it lacks a split", partition.ErrLogBehindBucket)
 	if replica.Depth >= group.Depth {
-		request := &message{ToNodeId: node.Id, Content: &controllerpb.ControlMessage_CompareLog{CompareLog: group}}
-		_, err = r.endpoint.call(ctx, node.Address, request, requestTimeout)
+		request := &channel.Message{ToNodeId: node.Id, Content: &controllerpb.ControlMessage_CompareLog{CompareLog: group}}
+		_, err = r.endpoint.Call(ctx, node.Address, request, channel.RequestTimeout)
 	}
 	switch cause := grpcstatus.Convert(err); cause.Code() {
 	case codes.OK:
 		return nil
 	case codes.FailedPrecondition:
-		return newRefusal("partition %016x on node %s: %s; %s",
+		return channel.NewRefusal("partition %016x on node %s: %s; %s",
 			group.FirstHash, node.Address, cause.Message(), fromBucketAdvice)
 	default:
 		return grpcstatus.Errorf(codes.Unavailable, "compare partition %016x on node %s with the bucket: %s",
 			group.FirstHash, node.Address, cause.Message())
 	}
-}
-
-// handleCompareLog answers from another task. The caller repeats a request that is dropped.
-func (a *Agent) handleCompareLog(ctx context.Context, tasks *sched.Group, request *message) {
-	if a.storeProbeCount.Load() >= maxStoreProbeCount {
-		return
-	}
-	a.storeProbeCount.Add(1)
-	tasks.Go(func() error {
-		defer a.storeProbeCount.Add(-1)
-		response := &message{}
-		err := a.options.Partitions.CompareLogWithBucket(ctx, request.GetCompareLog().GetFirstHash())
-		if errors.Is(err, partition.ErrLogBehindBucket) {
-			response = newErrorResponse(codes.FailedPrecondition, "%v", err)
-		} else if err != nil {
-			response = newErrorResponse(codes.Unavailable, "%v", err)
-		}
-		a.endpoint.respond(request, response)
-		return nil
-	})
-}
-
-// handleForceMembership answers once the forced memberships are durable.
-func (a *Agent) handleForceMembership(request *message) {
-	host, loss := a.options.Host, request.GetForceMembership()
-	host.Post(func() {
-		// A replica that has missed its own removal must not become a second group.
-		for _, group := range loss.GetGroups() {
-			host.ObserveMembership(group.FirstHash, group.Membership)
-		}
-		host.ForceMembership(loss.GetNodeIds())
-		host.AfterSync(func() { a.endpoint.respond(request, &message{}) })
-	})
 }

@@ -1,4 +1,4 @@
-package controller
+package ownership
 
 import (
 	"context"
@@ -7,12 +7,15 @@ import (
 	"strings"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
 const (
-	// surveyTimeout is how long a node of a previous cluster gets to answer one probe.
-	surveyTimeout = 2 * time.Second
+	// probeTimeout is how long a node of a previous cluster gets to answer one probe.
+	probeTimeout = 2 * time.Second
+	// refusalPollInterval separates the connection attempts of waitForRefusal.
+	refusalPollInterval = 50 * time.Millisecond
 	// maxNamedAddressCount bounds the length of an error.
 	maxNamedAddressCount = 5
 )
@@ -32,10 +35,10 @@ const (
 	nodeOnUnknownStore
 )
 
-// survey holds the addresses of a cluster by their state.
-type survey map[nodeState][]string
+// probeResults holds the addresses of a cluster by their state.
+type probeResults map[nodeState][]string
 
-func (s survey) describeAddresses(state nodeState) string {
+func (s probeResults) describeAddresses(state nodeState) string {
 	addresses := s[state]
 	if extraCount := len(addresses) - maxNamedAddressCount; extraCount > 0 {
 		return fmt.Sprintf("%s and %d more", strings.Join(addresses[:maxNamedAddressCount], ", "), extraCount)
@@ -43,15 +46,15 @@ func (s survey) describeAddresses(state nodeState) string {
 	return strings.Join(addresses, ", ")
 }
 
-// surveyCluster probes all addresses of cluster. probeKey exists only in this node's store. Nodes of
+// probeCluster probes all addresses of cluster. probeKey exists only in this node's store. Nodes of
 // every release answer these probes.
-func (a *Agent) surveyCluster(ctx context.Context, cluster *clusterRecord, probeKey string) survey {
+func (m *Monitor) probeCluster(ctx context.Context, cluster *clusterRecord, probeKey string) probeResults {
 	states := make([]nodeState, len(cluster.Addresses))
-	_ = runConcurrently(a.options.Runtime, 0, len(states), func(index int) error {
-		states[index] = a.surveyNode(ctx, cluster.Addresses[index], cluster.ClusterId, probeKey)
+	_ = sched.RunConcurrently(m.runtime, 0, len(states), func(index int) error {
+		states[index] = m.probeNodeState(ctx, cluster.Addresses[index], cluster.ClusterId, probeKey)
 		return nil
 	})
-	result := survey{}
+	result := probeResults{}
 	for index, state := range states {
 		result[state] = append(result[state], cluster.Addresses[index])
 	}
@@ -59,24 +62,24 @@ func (a *Agent) surveyCluster(ctx context.Context, cluster *clusterRecord, probe
 }
 
 // waitForRefusal finds the intervals between the starts of a fenced node that its supervisor restarts.
-func (a *Agent) waitForRefusal(ctx context.Context, address string) bool {
-	runtime := a.options.Runtime
-	for deadline := runtime.Elapsed() + surveyTimeout; !a.options.RefusesConnection(ctx, address); {
-		if runtime.Elapsed() > deadline || sched.Sleep(ctx, runtime, joinPollInterval) != nil {
+func (m *Monitor) waitForRefusal(ctx context.Context, address string) bool {
+	runtime := m.runtime
+	for deadline := runtime.Elapsed() + probeTimeout; !m.options.RefusesConnection(ctx, address); {
+		if runtime.Elapsed() > deadline || sched.Sleep(ctx, runtime, refusalPollInterval) != nil {
 			return false
 		}
 	}
 	return true
 }
 
-func (a *Agent) surveyNode(ctx context.Context, address string, clusterID uint64, probeKey string) nodeState {
-	if a.options.RefusesConnection(ctx, address) {
+func (m *Monitor) probeNodeState(ctx context.Context, address string, clusterID uint64, probeKey string) nodeState {
+	if m.options.RefusesConnection(ctx, address) {
 		return nodeStopped
 	}
-	_, storeError := a.endpoint.call(ctx, address, newProbe(0, probeKey), surveyTimeout)
-	response, err := a.endpoint.call(ctx, address, newProbe(0, ""), surveyTimeout)
+	_, storeError := m.endpoint.Call(ctx, address, channel.NewProbe(0, probeKey), probeTimeout)
+	response, err := m.endpoint.Call(ctx, address, channel.NewProbe(0, ""), probeTimeout)
 	switch {
-	case err != nil && a.waitForRefusal(ctx, address):
+	case err != nil && m.waitForRefusal(ctx, address):
 		return nodeStopped
 	case err != nil:
 		return nodeSilent
@@ -86,7 +89,7 @@ func (a *Agent) surveyNode(ctx context.Context, address string, clusterID uint64
 		return nodeStopped
 	case isProbeKeyMissing(storeError):
 		return nodeOnOtherStore
-	case storeError != nil && response.StoreLocation != a.options.Guard.options.StoreLocation:
+	case storeError != nil && response.StoreLocation != m.guard.options.StoreLocation:
 		return nodeOnUnknownStore
 	}
 	return nodeRunning

@@ -1,4 +1,4 @@
-package controller
+package ownership
 
 import (
 	"context"
@@ -62,9 +62,9 @@ type Guard struct {
 	signal  sched.Signal
 	// startResult is set when the node may start, or must not.
 	startResult *sched.Future[struct{}]
-	// sharedStoreResult is set by Agent.verifySharedStore, or when a publication stops waiting for it.
+	// sharedStoreResult is set by Monitor.VerifySharedStore, or when a publication stops waiting for it.
 	sharedStoreResult *sched.Future[struct{}]
-	// notifyPeers is set by the agent.
+	// notifyPeers is set by NewMonitor.
 	notifyPeers func(*controllerpb.FenceNotice)
 
 	// owner is nil until the store has confirmed the node's cluster.
@@ -144,7 +144,7 @@ func (g *Guard) Run(ctx context.Context) {
 	}
 	for retryDelay := startTimeout / 16; ctx.Err() == nil; retryDelay = min(2*retryDelay, ownershipTimeout) {
 		notice := g.notice.Load()
-		err := runWithTimeout(ctx, g.options.Runtime, ownershipTimeout, g.verifyOwnership)
+		err := sched.RunWithTimeout(ctx, g.options.Runtime, ownershipTimeout, g.verifyOwnership)
 		if ctx.Err() != nil {
 			return
 		}
@@ -226,8 +226,8 @@ func newFencedError(reason string) error {
 		"and then empty the data directory", ErrFenced, reason)
 }
 
-// handleNotice does not block. No notice replaces a binding one that awaits its check.
-func (g *Guard) handleNotice(notice *controllerpb.FenceNotice) {
+// HandleNotice does not block. No notice replaces a binding one that awaits its check.
+func (g *Guard) HandleNotice(notice *controllerpb.FenceNotice) {
 	isRefuted := slices.Contains(g.getState().RefutedClusterIds, notice.SuccessorId)
 	if isRefuted || notice.ClusterId == 0 || notice.ClusterId != g.options.GetClusterID() {
 		return
@@ -236,17 +236,4 @@ func (g *Guard) handleNotice(notice *controllerpb.FenceNotice) {
 		g.notice.CompareAndSwap(pending, notice)
 		g.signal.Notify()
 	}
-}
-
-// runWithTimeout cancels the context of call after timeout.
-func runWithTimeout(
-	ctx context.Context, runtime sched.Runtime, timeout time.Duration, call func(context.Context) error,
-) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	runtime.Go(func() {
-		_ = sched.Sleep(ctx, runtime, timeout) // An error means that ctx is already canceled.
-		cancel()
-	})
-	return call(ctx)
 }

@@ -1,4 +1,4 @@
-package controller
+package ownership
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/objstore"
@@ -23,16 +24,16 @@ const (
 
 var errStoreIsCopy = errors.New("--store differs from that of the other nodes")
 
-// verifySharedStore returns an error if the node has started on a copy of its peers' bucket. A copy has
+// VerifySharedStore returns an error if the node has started on a copy of its peers' bucket. A copy has
 // the cluster's marker, and the cluster would release every commit that the node flushed to it.
-func (a *Agent) verifySharedStore(ctx context.Context) error {
+func (m *Monitor) VerifySharedStore(ctx context.Context) error {
 	for {
-		isShared, err := a.compareStores(ctx, a.findAnsweringPeers(ctx))
+		isShared, err := m.compareStores(ctx, m.findAnsweringPeers(ctx))
 		if errors.Is(err, errStoreIsCopy) || isShared {
-			a.options.Guard.sharedStoreResult.Set(struct{}{}, err)
+			m.guard.sharedStoreResult.Set(struct{}{}, err)
 			return err
 		}
-		if sched.Sleep(ctx, a.options.Runtime, sharedStoreInterval) != nil {
+		if sched.Sleep(ctx, m.runtime, sharedStoreInterval) != nil {
 			return nil
 		}
 	}
@@ -49,11 +50,11 @@ func (g *Guard) waitForSharedStore(ctx context.Context) error {
 }
 
 // findAnsweringPeers probes the other members of this node's groups, until one group has an answer.
-func (a *Agent) findAnsweringPeers(ctx context.Context) (answering []*clustermap.Node) {
-	clusterMap, isProbed := a.getMap(), map[uint64]bool{a.nodeID: true}
+func (m *Monitor) findAnsweringPeers(ctx context.Context) (answering []*clustermap.Node) {
+	clusterMap, isProbed := m.options.GetMap(), map[uint64]bool{m.options.NodeID: true}
 	for _, group := range clusterMap.Groups {
 		members := group.Membership.GetMembers()
-		if !slices.ContainsFunc(members, func(member *rpb.Member) bool { return member.NodeId == a.nodeID }) {
+		if !slices.ContainsFunc(members, func(member *rpb.Member) bool { return member.NodeId == m.options.NodeID }) {
 			continue
 		}
 		var peers []*clustermap.Node
@@ -62,7 +63,7 @@ func (a *Agent) findAnsweringPeers(ctx context.Context) (answering []*clustermap
 				peers, isProbed[peer.Id] = append(peers, peer), true
 			}
 		}
-		for index, report := range a.probeNodes(ctx, peers, resendInterval) {
+		for index, report := range m.endpoint.ProbeNodes(ctx, peers, channel.ResendInterval) {
 			if report.GetNode().GetId() == peers[index].Id {
 				answering = append(answering, peers[index])
 			}
@@ -75,18 +76,18 @@ func (a *Agent) findAnsweringPeers(ctx context.Context) (answering []*clustermap
 }
 
 // compareStores reports whether one of peers can read a new object.
-func (a *Agent) compareStores(ctx context.Context, peers []*clustermap.Node) (isShared bool, err error) {
+func (m *Monitor) compareStores(ctx context.Context, peers []*clustermap.Node) (isShared bool, err error) {
 	if len(peers) == 0 {
 		return false, nil
 	}
-	store, key := a.options.Guard, bucket.InitPrefix+"probe-"+clustermap.FormatID(a.options.Runtime.Uint64())
-	if err := store.Put(ctx, key, []byte(a.options.Address)); err != nil {
+	store, key := m.guard, bucket.InitPrefix+"probe-"+clustermap.FormatID(m.runtime.Uint64())
+	if err := store.Put(ctx, key, []byte(m.options.Address)); err != nil {
 		return false, err
 	}
-	defer a.deleteTemporaryObjects(ctx, key)
+	defer m.deleteTemporaryObjects(ctx, key)
 	var differingAddresses []string
 	for _, peer := range peers {
-		_, err := a.endpoint.call(ctx, peer.Address, newProbe(peer.Id, key), surveyTimeout)
+		_, err := m.endpoint.Call(ctx, peer.Address, channel.NewProbe(peer.Id, key), probeTimeout)
 		if err == nil {
 			return true, nil
 		} else if isProbeKeyMissing(err) {
@@ -100,9 +101,9 @@ func (a *Agent) compareStores(ctx context.Context, peers []*clustermap.Node) (is
 		errStoreIsCopy, strings.Join(differingAddresses, ", "), key)
 }
 
-func (a *Agent) deleteTemporaryObjects(ctx context.Context, keys ...string) {
-	if err := a.options.Guard.Delete(ctx, keys); err != nil {
-		a.options.Logger.Warn("cannot delete temporary objects", "keys", keys, "error", err)
+func (m *Monitor) deleteTemporaryObjects(ctx context.Context, keys ...string) {
+	if err := m.guard.Delete(ctx, keys); err != nil {
+		m.logger.Warn("cannot delete temporary objects", "keys", keys, "error", err)
 	}
 }
 

@@ -1,26 +1,43 @@
-package controller
+package ownership
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // takeoverWait is how long a running cluster gets to notice a takeover request or a new marker.
 const takeoverWait = 2 * storePollInterval
 
-var errCompetingInit = grpcstatus.Error(codes.Aborted,
+// stopPollInterval is the period at which a takeover checks whether the fenced nodes have stopped.
+const stopPollInterval = 250 * time.Millisecond
+
+// TakeoverOptions describe the new cluster of a takeover.
+type TakeoverOptions struct {
+	Request *pb.InitializeRequest
+	Nodes   []*clustermap.Node
+	// Timeout bounds the wait for each new node to answer, and for the old nodes to stop.
+	Timeout time.Duration
+	// CompleteMap adds the settings and the bucket format to the initial map.
+	CompleteMap func(context.Context, *clustermap.Map) error
+}
+
+// ErrCompetingInit is the error of TakeOverStore if another takeover has started on the same store.
+var ErrCompetingInit = grpcstatus.Error(codes.Aborted,
 	"another init has started on this store; if none is running any more, repeat this one")
 
 // takeover gives a store to a new cluster. Its invariants:
@@ -34,14 +51,15 @@ var errCompetingInit = grpcstatus.Error(codes.Aborted,
 //  4. A generation has at most one cluster. Each attempt writes a claim and then lists the claims, so
 //     of two attempts at least one sees the other. No key but the marker is written by both.
 type takeover struct {
-	*initialization
+	TakeoverOptions
+	monitor *Monitor
 	store   objstore.Store
 	runtime sched.Runtime
 	cluster bucket.ClusterMarker
 	// previous is the store's state at the start.
 	previous bucket.Ownership
-	// predecessors are the clusters that may have running nodes on this store.
-	predecessors []*clusterRecord
+	// oldClusters are the clusters that may have running nodes on this store.
+	oldClusters []*clusterRecord
 	// hasAnswer is true if one of them has answered through the store.
 	hasAnswer bool
 	// isChecked holds the manifests whose objects are known to exist.
@@ -51,34 +69,29 @@ type takeover struct {
 	warnings []string
 }
 
-func newRefusal(format string, arguments ...any) error {
-	return grpcstatus.Errorf(codes.FailedPrecondition, format, arguments...)
-}
-
-// takeOverStore returns the stored plan and the marker of a new cluster.
-func (i *initialization) takeOverStore(
-	ctx context.Context, previous bucket.Ownership,
-) (plan *bootstrapPlan, cluster bucket.ClusterMarker, err error) {
-	options := &i.agent.options
+// TakeOverStore returns the stored plan and the marker of a new cluster.
+func (m *Monitor) TakeOverStore(
+	ctx context.Context, options TakeoverOptions, previous bucket.Ownership,
+) (plan *Plan, cluster bucket.ClusterMarker, err error) {
 	t := &takeover{
-		initialization: i, store: options.Store, runtime: options.Runtime, previous: previous,
-		cluster: bucket.ClusterMarker{ClusterID: options.Runtime.Uint64() | 1}, isChecked: map[format.ManifestID]bool{},
-		indexCheck: bucket.NewIndexCheck(options.Runtime, options.Store),
+		TakeoverOptions: options, monitor: m, store: m.store, runtime: m.runtime, previous: previous,
+		cluster: bucket.ClusterMarker{ClusterID: m.runtime.Uint64() | 1}, isChecked: map[format.ManifestID]bool{},
+		indexCheck: bucket.NewIndexCheck(m.runtime, m.store),
 	}
 	// A store on which no cluster has run lacks manifests until qcommit backup restore has finished.
-	t.indexCheck.AllowsLostManifests = t.request.AllowMissingData && len(previous.PlannedClusterIDs) > 0
+	t.indexCheck.AllowsLostManifests = t.Request.AllowMissingData && len(previous.PlannedClusterIDs) > 0
 	if err := t.checkContent(ctx); err != nil {
 		return nil, cluster, err
 	}
 	defer func() {
 		keys := []string{t.getProbeKey(), takeoverRequestKey, getAnswerKey(t.cluster.ClusterID)}
 		if deleteError := t.store.Delete(context.WithoutCancel(ctx), keys); deleteError != nil {
-			options.Logger.Warn("cannot delete the temporary objects of init", "error", deleteError)
+			m.logger.Warn("cannot delete the temporary objects of init", "error", deleteError)
 		}
 	}()
 	for _, step := range []func(context.Context) error{
 		t.checkSharedStore, t.checkStoreIsUnused, t.claimGeneration, t.recordOrigin, t.writeMarker,
-		t.waitUntilPredecessorsStop,
+		t.waitUntilOldClustersStop,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, cluster, err
@@ -99,12 +112,12 @@ func (t *takeover) checkContent(ctx context.Context) error {
 		switch {
 		case err != nil:
 			return fmt.Errorf("list the store: %w", err)
-		case t.request.Restore && len(objects) == 0:
-			return newRefusal("the store has no manifest, so there is nothing to restore; check the nodes' --store")
-		case t.request.Restore:
+		case t.Request.Restore && len(objects) == 0:
+			return channel.NewRefusal("the store has no manifest, so there is nothing to restore; check the nodes' --store")
+		case t.Request.Restore:
 			return nil
 		case len(objects) > 0:
-			return newRefusal("the store already holds a cluster (%s); use another bucket or prefix, "+
+			return channel.NewRefusal("the store already holds a cluster (%s); use another bucket or prefix, "+
 				"or --restore if all disks of that cluster are lost", objects[0].Key)
 		}
 	}
@@ -114,14 +127,15 @@ func (t *takeover) checkContent(ctx context.Context) error {
 // checkSharedStore makes every node read an object written here. Equal URLs would prove nothing,
 // and different URLs can name one bucket.
 func (t *takeover) checkSharedStore(ctx context.Context) error {
-	if err := t.store.Put(ctx, t.getProbeKey(), []byte(t.agent.options.Address)); err != nil {
+	if err := t.store.Put(ctx, t.getProbeKey(), []byte(t.monitor.options.Address)); err != nil {
 		return fmt.Errorf("write to the store: %w", err)
 	}
 	if err := t.store.Delete(ctx, []string{t.getProbeKey() + "-absent"}); err != nil {
 		return fmt.Errorf("delete from the store: %w", err)
 	}
-	return runConcurrently(t.runtime, initConcurrency, len(t.nodes), func(index int) error {
-		_, err := t.callNode(ctx, t.nodes[index].Address, newProbe(t.nodes[index].Id, t.getProbeKey()))
+	return sched.RunConcurrently(t.runtime, channel.MaxCallConcurrency, len(t.Nodes), func(index int) error {
+		probe := channel.NewProbe(t.Nodes[index].Id, t.getProbeKey())
+		_, err := t.monitor.endpoint.CallNode(ctx, t.Nodes[index].Address, probe, t.Timeout)
 		return err
 	})
 }
@@ -129,7 +143,7 @@ func (t *takeover) checkSharedStore(ctx context.Context) error {
 // checkStoreIsUnused searches for a running cluster at the recorded addresses, and through the store
 // for one that is unreachable or whose records were deleted.
 func (t *takeover) checkStoreIsUnused(ctx context.Context) error {
-	if t.request.IsStoreNew && !t.request.Restore && t.previous.GetOwner().ClusterID == 0 {
+	if t.Request.IsStoreNew && !t.Request.Restore && t.previous.GetOwner().ClusterID == 0 {
 		return nil
 	}
 	recorded := []bucket.ClusterMarker{t.previous.GetNewestPlanned(), t.previous.GetOwner()}
@@ -141,11 +155,11 @@ func (t *takeover) checkStoreIsUnused(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		t.predecessors = append(t.predecessors, record)
+		t.oldClusters = append(t.oldClusters, record)
 	}
-	// The check of the objects can take minutes, so a survey both precedes and follows it.
+	// The check of the objects can take minutes, so probes both precede and follow it.
 	for _, step := range []func(context.Context) error{
-		t.surveyPredecessors, t.checkPublishedState, t.requestTakeover, t.surveyPredecessors, t.checkContent,
+		t.probeOldClusters, t.checkPublishedState, t.requestTakeover, t.probeOldClusters, t.checkContent,
 	} {
 		if err := step(ctx); err != nil {
 			return err
@@ -155,44 +169,44 @@ func (t *takeover) checkStoreIsUnused(ctx context.Context) error {
 }
 
 func newRunningClusterError(clusterID uint64, evidence string) error {
-	return newRefusal("cluster %016x is running on this store (%s), and nothing was changed; run qcommit flush on it "+
+	return channel.NewRefusal("cluster %016x is running on this store (%s), and nothing was changed; run qcommit flush on it "+
 		"and stop its nodes, or pass --force to fence it", clusterID, evidence)
 }
 
-func describeUnknownStore(cluster *clusterRecord, found survey) string {
+func describeUnknownStore(cluster *clusterRecord, found probeResults) string {
 	return fmt.Sprintf("the nodes of cluster %016x at %s cannot read their store and do not report this store's URL",
 		cluster.ClusterId, found.describeAddresses(nodeOnUnknownStore))
 }
 
-func (t *takeover) surveyPredecessors(ctx context.Context) error {
+func (t *takeover) probeOldClusters(ctx context.Context) error {
 	var remaining []*clusterRecord
-	for _, cluster := range t.predecessors {
-		found := t.agent.surveyCluster(ctx, cluster, t.getProbeKey())
+	for _, cluster := range t.oldClusters {
+		found := t.monitor.probeCluster(ctx, cluster, t.getProbeKey())
 		switch {
 		case len(found[nodeOnOtherStore]) > 0 && len(found[nodeRunning]) == 0:
 			continue
-		case t.request.Force:
+		case t.Request.Force:
 		case len(found[nodeRunning]) > 0 && cluster.ClusterId == t.previous.GetOwner().ClusterID:
 			return newRunningClusterError(cluster.ClusterId, "at "+found.describeAddresses(nodeRunning))
 		case len(found[nodeOnUnknownStore]) > 0:
-			return newRefusal("%s, and nothing was changed; if this store is a copy of theirs, pass --force, which "+
+			return channel.NewRefusal("%s, and nothing was changed; if this store is a copy of theirs, pass --force, which "+
 				"leaves them running; otherwise stop them", describeUnknownStore(cluster, found))
 		case len(found[nodeSilent]) > 0:
-			return newRefusal("cluster %016x may be running, because %s neither answer nor refuse a connection, "+
+			return channel.NewRefusal("cluster %016x may be running, because %s neither answer nor refuse a connection, "+
 				"and nothing was changed; make sure that these machines are off or destroyed, and then pass --force",
 				cluster.ClusterId, found.describeAddresses(nodeSilent))
 		case len(cluster.Addresses) == 0:
-			return newRefusal("the store does not record the addresses of cluster %016x, and nothing was changed; "+
+			return channel.NewRefusal("the store does not record the addresses of cluster %016x, and nothing was changed; "+
 				"make sure that its nodes are stopped, and then pass --force", cluster.ClusterId)
 		}
 		remaining = append(remaining, cluster)
 	}
-	t.predecessors = remaining
+	t.oldClusters = remaining
 	return ctx.Err()
 }
 
 func (t *takeover) requestTakeover(ctx context.Context) error {
-	request := newClusterRecord(t.cluster, t.listNodes())
+	request := newClusterRecord(t.cluster, t.Nodes)
 	if err := t.store.Put(ctx, takeoverRequestKey, clustermap.EncodeRecord(request)); err != nil {
 		return fmt.Errorf("write %s: %w", takeoverRequestKey, err)
 	}
@@ -205,14 +219,14 @@ func (t *takeover) requestTakeover(ctx context.Context) error {
 	case err != nil:
 		return err
 	case !proto.Equal(request, stored):
-		return errCompetingInit
+		return ErrCompetingInit
 	case answer == nil:
 		return nil
-	case !t.request.Force:
+	case !t.Request.Force:
 		return newRunningClusterError(answer.ClusterId, "it answered through the store")
 	}
 	isAnswerer := func(cluster *clusterRecord) bool { return cluster.ClusterId == answer.ClusterId }
-	t.predecessors, t.hasAnswer = append(slices.DeleteFunc(t.predecessors, isAnswerer), answer), true
+	t.oldClusters, t.hasAnswer = append(slices.DeleteFunc(t.oldClusters, isAnswerer), answer), true
 	return nil
 }
 
@@ -229,7 +243,7 @@ func (t *takeover) claimGeneration(ctx context.Context) error {
 	for _, claim := range t.previous.Claims {
 		highest = max(highest, claim.Generation)
 	}
-	for _, cluster := range t.predecessors {
+	for _, cluster := range t.oldClusters {
 		highest = max(highest, cluster.Generation)
 		// A cluster of release 73c4f65 has no claim, and a repeated takeover must still find it.
 		if err := writeClaim(ctx, t.store, cluster); err != nil {
@@ -237,22 +251,22 @@ func (t *takeover) claimGeneration(ctx context.Context) error {
 		}
 	}
 	t.cluster.Generation = highest + 1
-	if err := writeClaim(ctx, t.store, newClusterRecord(t.cluster, t.listNodes())); err != nil {
+	if err := writeClaim(ctx, t.store, newClusterRecord(t.cluster, t.Nodes)); err != nil {
 		return err
 	}
 	current, err := bucket.ReadOwnership(ctx, t.store)
 	if err != nil {
 		return err
 	}
-	// A cluster whose plan has appeared since the start was not surveyed.
+	// A cluster whose plan has appeared since the start was not probed.
 	if current.HasCompetingClaim(t.cluster) || !slices.Equal(current.PlannedClusterIDs, t.previous.PlannedClusterIDs) {
-		return errCompetingInit
+		return ErrCompetingInit
 	}
 	return bucket.DeleteAbandonedManifests(ctx, t.store, ids)
 }
 
 func (t *takeover) recordOrigin(ctx context.Context) error {
-	if !t.request.Restore {
+	if !t.Request.Restore {
 		return t.previous.DeleteOriginID(ctx, t.store)
 	}
 	return bucket.WriteOriginID(ctx, t.store, t.previous.GetOriginID())
@@ -265,30 +279,30 @@ func (t *takeover) writeMarker(ctx context.Context) error {
 	return nil
 }
 
-// waitUntilPredecessorsStop also covers the nodes that have started since the last survey. A node that
+// waitUntilOldClustersStop also covers the nodes that have started since the last probe. A node that
 // starts later reads the new marker.
-func (t *takeover) waitUntilPredecessorsStop(ctx context.Context) error {
+func (t *takeover) waitUntilOldClustersStop(ctx context.Context) error {
 	startTime := t.runtime.Elapsed()
-	for _, cluster := range t.predecessors {
-		notice := t.agent.options.Guard.newNotice(cluster.ClusterId, t.cluster.ClusterID)
+	for _, cluster := range t.oldClusters {
+		notice := t.monitor.guard.newNotice(cluster.ClusterId, t.cluster.ClusterID)
 		for {
 			for _, address := range cluster.Addresses {
-				t.agent.sendFenceNotice(address, notice)
+				t.monitor.sendFenceNotice(address, notice)
 			}
-			if err := sched.Sleep(ctx, t.runtime, pollInterval); err != nil {
+			if err := sched.Sleep(ctx, t.runtime, stopPollInterval); err != nil {
 				return err
 			}
-			found := t.agent.surveyCluster(ctx, cluster, t.getProbeKey())
-			if !t.request.Force {
+			found := t.monitor.probeCluster(ctx, cluster, t.getProbeKey())
+			if !t.Request.Force {
 				found[nodeRunning] = slices.Concat(found[nodeRunning], found[nodeSilent], found[nodeOnUnknownStore])
 			}
 			if len(found[nodeRunning]) == 0 {
 				t.warnAboutUnknownStore(cluster, found)
 				break
 			}
-			if t.runtime.Elapsed()-startTime > t.timeout {
+			if t.runtime.Elapsed()-startTime > t.Timeout {
 				return fmt.Errorf("cluster %016x is fenced, but %s did not stop within %s; stop these nodes",
-					cluster.ClusterId, found.describeAddresses(nodeRunning), t.timeout)
+					cluster.ClusterId, found.describeAddresses(nodeRunning), t.Timeout)
 			}
 		}
 	}
@@ -299,7 +313,7 @@ func (t *takeover) waitUntilPredecessorsStop(ctx context.Context) error {
 	return sched.Sleep(ctx, t.runtime, max(0, startTime+takeoverWait-t.runtime.Elapsed()))
 }
 
-func (t *takeover) warnAboutUnknownStore(cluster *clusterRecord, found survey) {
+func (t *takeover) warnAboutUnknownStore(cluster *clusterRecord, found probeResults) {
 	if len(found[nodeOnUnknownStore]) > 0 {
 		t.warnings = append(t.warnings, fmt.Sprintf("Some old nodes keep running, because %s. If this is their store, "+
 			"stop them: they acknowledge commits until they can read it.", describeUnknownStore(cluster, found)))

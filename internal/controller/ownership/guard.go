@@ -1,4 +1,4 @@
-package controller
+package ownership
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -36,10 +37,10 @@ func (e *foreignOwnerError) Error() string {
 		ErrWrongStore, e.clusterID, e.owner.ClusterID, e.owner.Generation)
 }
 
-// readOwnership is bucket.ReadOwnership, and also finds the owner of a store without a marker that
+// ReadRecords is bucket.ReadOwnership, and also finds the owner of a store without a marker that
 // only release 73c4f65 has used. That release wrote plans, but no claims. clusterID is preferred
 // among the plans of one generation.
-func readOwnership(ctx context.Context, store objstore.Store, clusterID uint64) (bucket.Ownership, error) {
+func ReadRecords(ctx context.Context, store objstore.Store, clusterID uint64) (bucket.Ownership, error) {
 	ownership, err := bucket.ReadOwnership(ctx, store)
 	if err != nil || ownership.GetOwner().ClusterID != 0 || len(ownership.PlannedClusterIDs) == 0 {
 		return ownership, err
@@ -57,7 +58,7 @@ func readOwnership(ctx context.Context, store objstore.Store, clusterID uint64) 
 		if err != nil {
 			return ownership, err
 		}
-		first, err := format.DecodeManifest(plan.manifests[0])
+		first, err := format.DecodeManifest(plan.Manifests[0])
 		if err != nil {
 			return ownership, err
 		}
@@ -77,7 +78,7 @@ func readOwnership(ctx context.Context, store objstore.Store, clusterID uint64) 
 
 // confirmOwner returns an error unless clusterID owns the store. It repairs the owner's marker.
 func (g *Guard) confirmOwner(ctx context.Context, clusterID uint64) (bucket.ClusterMarker, error) {
-	ownership, err := readOwnership(ctx, g.options.Store, clusterID)
+	ownership, err := ReadRecords(ctx, g.options.Store, clusterID)
 	owner := ownership.GetOwner()
 	switch {
 	case errors.Is(err, objstore.ErrBucketNotFound):
@@ -191,3 +192,45 @@ func (g *Guard) Delete(ctx context.Context, keys []string) error {
 	}
 	return g.options.Store.Delete(ctx, keys)
 }
+
+// JoinCluster confirms that clusterID owns the store, records what its plan says about earlier clusters,
+// and returns that plan. The plan is empty if the store has none.
+func (g *Guard) JoinCluster(ctx context.Context, clusterID uint64) (*Plan, error) {
+	owner, err := g.confirmOwner(ctx, clusterID)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := LoadOptionalPlan(ctx, g.options.Store, clusterID)
+	if err != nil {
+		return nil, err
+	}
+	g.owner.Store(&owner)
+	g.updateState(func(state *controllerpb.FenceState) {
+		state.Predecessors, state.OriginId = plan.oldClusters, plan.originID
+	})
+	return plan, nil
+}
+
+// ReadOwnerAddresses confirms that clusterID owns the store, and returns the node addresses that it has recorded.
+func (g *Guard) ReadOwnerAddresses(ctx context.Context, clusterID uint64) ([]string, error) {
+	owner, err := g.confirmOwner(ctx, clusterID)
+	if err != nil {
+		return nil, err
+	}
+	record, err := loadClusterRecord(ctx, g, owner)
+	return record.GetAddresses(), err
+}
+
+// GetRefusal returns the ErrWrongStore of the last read of the owner, or nil.
+func (g *Guard) GetRefusal() error {
+	if refusal := g.refusal.Load(); refusal != nil {
+		return *refusal
+	}
+	return nil
+}
+
+// GetOriginID returns the ID of the cluster that created the data, or 0 if this cluster is no restore.
+func (g *Guard) GetOriginID() uint64 { return g.getState().OriginId }
+
+// GetStoreLocation returns GuardOptions.StoreLocation.
+func (g *Guard) GetStoreLocation() string { return g.options.StoreLocation }

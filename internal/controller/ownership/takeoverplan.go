@@ -1,4 +1,4 @@
-package controller
+package ownership
 
 import (
 	"cmp"
@@ -8,11 +8,13 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/placement"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 const (
@@ -21,7 +23,7 @@ const (
 )
 
 func (t *takeover) checkPublishedState(ctx context.Context) (err error) {
-	if t.request.Restore {
+	if t.Request.Restore {
 		_, err = t.loadCompleteManifests(ctx)
 	}
 	return err
@@ -32,17 +34,17 @@ func (t *takeover) checkPublishedState(ctx context.Context) (err error) {
 func (t *takeover) loadCompleteManifests(ctx context.Context) ([]*format.Manifest, error) {
 	manifests, err := t.indexCheck.LoadManifests(ctx)
 	if errors.Is(err, objstore.ErrNotFound) || errors.Is(err, format.ErrCorrupt) {
-		return nil, newRefusal("the store is incomplete: %v; %s; if it comes from a backup, repeat qcommit backup "+
+		return nil, channel.NewRefusal("the store is incomplete: %v; %s; if it comes from a backup, repeat qcommit backup "+
 			"restore; otherwise init --restore --allow-missing-data starts that partition empty and "+
 			"restores the others", err, copyAdvice)
 	} else if err != nil {
 		return nil, fmt.Errorf("read the manifests: %w", err)
 	}
-	if t.request.AllowMissingData {
+	if t.Request.AllowMissingData {
 		return manifests, nil
 	}
 	if damage := t.indexCheck.ListDamage(manifests...); len(damage) > 0 {
-		return nil, newRefusal("the store is incomplete: %d index files are missing or damaged (%v); %s",
+		return nil, channel.NewRefusal("the store is incomplete: %d index files are missing or damaged (%v); %s",
 			len(damage), damage[0], missingDataAdvice)
 	}
 	var unchecked []*format.Manifest
@@ -54,7 +56,7 @@ func (t *takeover) loadCompleteManifests(ctx context.Context) ([]*format.Manifes
 	}
 	missing, err := t.describeMissingObjects(ctx, unchecked)
 	if missing != "" {
-		return nil, newRefusal("the store is incomplete: %s; %s", missing, missingDataAdvice)
+		return nil, channel.NewRefusal("the store is incomplete: %s; %s", missing, missingDataAdvice)
 	}
 	return manifests, err
 }
@@ -94,8 +96,8 @@ func (t *takeover) repairManifests(ctx context.Context, manifests []*format.Mani
 }
 
 func (t *takeover) buildManifests(ctx context.Context) ([]*format.Manifest, error) {
-	if !t.request.Restore {
-		partitionCount := cmp.Or(int(t.request.PartitionCount), placement.GetPartitionCount(len(t.nodes)))
+	if !t.Request.Restore {
+		partitionCount := cmp.Or(int(t.Request.PartitionCount), placement.GetPartitionCount(len(t.Nodes)))
 		return clustermap.NewEmptyManifests(t.cluster.Generation, partitionCount), nil
 	}
 	manifests, err := t.loadCompleteManifests(ctx)
@@ -105,15 +107,15 @@ func (t *takeover) buildManifests(ctx context.Context) ([]*format.Manifest, erro
 	return bucket.BuildRestoredManifests(manifests, t.cluster.Generation, t.runtime.Uint64())
 }
 
-// listReplacedClusters returns the predecessors, and the clusters that those were still notifying.
+// listReplacedClusters returns the oldClusters, and the clusters that those were still notifying.
 func (t *takeover) listReplacedClusters(ctx context.Context) (replaced []*clusterRecord, err error) {
 	now := t.runtime.Now()
-	for _, cluster := range t.predecessors {
+	for _, cluster := range t.oldClusters {
 		cluster.ReplacementTime = now.UnixMicro()
 		replaced = append(replaced, cluster)
-		plan, err := loadOptionalPlan(ctx, t.store, cluster.ClusterId)
+		plan, err := LoadOptionalPlan(ctx, t.store, cluster.ClusterId)
 		if err == nil {
-			replaced = append(replaced, plan.predecessors...)
+			replaced = append(replaced, plan.oldClusters...)
 		} else if !errors.Is(err, format.ErrCorrupt) {
 			return nil, err
 		}
@@ -121,37 +123,47 @@ func (t *takeover) listReplacedClusters(ctx context.Context) (replaced []*cluste
 	return slices.DeleteFunc(replaced, func(cluster *clusterRecord) bool { return !needsNotices(cluster, now) }), nil
 }
 
-func (t *takeover) writePlan(ctx context.Context) (*bootstrapPlan, error) {
+func (t *takeover) writePlan(ctx context.Context) (*Plan, error) {
 	manifests, err := t.buildManifests(ctx)
 	if err != nil {
 		return nil, err
 	}
-	plan := &bootstrapPlan{clusterMap: clustermap.NewInitialMap(t.listNodes(), manifests)}
-	if t.request.Restore {
+	plan := &Plan{ClusterMap: clustermap.NewInitialMap(t.Nodes, manifests)}
+	if t.Request.Restore {
 		plan.originID = t.previous.GetOriginID()
 	}
-	t.addBucketFormat(plan.clusterMap)
-	if err := t.addSettings(ctx, plan.clusterMap); err != nil {
+	if err := t.CompleteMap(ctx, plan.ClusterMap); err != nil {
 		return nil, err
 	}
-	if t.request.AllowMissingData {
-		if plan.warnings, err = t.repairManifests(ctx, manifests); err != nil {
+	if t.Request.AllowMissingData {
+		if plan.Warnings, err = t.repairManifests(ctx, manifests); err != nil {
 			return nil, err
 		}
 	}
-	plan.warnings = append(plan.warnings, t.warnings...)
+	plan.Warnings = append(plan.Warnings, t.warnings...)
 	for _, manifest := range manifests {
-		plan.manifests = append(plan.manifests, format.EncodeManifest(manifest))
+		plan.Manifests = append(plan.Manifests, format.EncodeManifest(manifest))
 	}
-	if plan.predecessors, err = t.listReplacedClusters(ctx); err != nil {
+	if plan.oldClusters, err = t.listReplacedClusters(ctx); err != nil {
 		return nil, err
 	}
 	data := plan.encode()
 	if _, err := decodePlan(data); err != nil {
-		return nil, newRefusal("the manifests in the bucket do not form a cluster: %v", err)
+		return nil, channel.NewRefusal("the manifests in the bucket do not form a cluster: %v", err)
 	}
 	if err := t.store.Put(ctx, bucket.GetPlanKey(t.cluster.ClusterID), data); err != nil {
 		return nil, fmt.Errorf("write the bootstrap plan: %w", err)
 	}
 	return plan, nil
+}
+
+// CheckRestore returns the error with which a restore would refuse the content of the node's store.
+func (g *Guard) CheckRestore(ctx context.Context, allowsMissingData bool) error {
+	restore := &takeover{
+		TakeoverOptions: TakeoverOptions{Request: &pb.InitializeRequest{AllowMissingData: allowsMissingData}},
+		store:           g, runtime: g.options.Runtime, isChecked: map[format.ManifestID]bool{},
+		indexCheck: bucket.NewIndexCheck(g.options.Runtime, g),
+	}
+	_, err := restore.loadCompleteManifests(ctx)
+	return err
 }

@@ -1,0 +1,169 @@
+package bootstrap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/controller/channel"
+	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/controller/ownership"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/replication"
+)
+
+const (
+	// joinInterval is the period at which a node without a cluster ID asks its seeds.
+	joinInterval = time.Second
+)
+
+// JoinerOptions configure a Joiner.
+type JoinerOptions struct {
+	LocalNode
+	Host *replication.Host
+	// Seeds are addresses of nodes through which this one joins. They may include its own.
+	Seeds []string
+	// OnJoined receives the initial map, which is empty if the store has no plan.
+	OnJoined func(clusterID uint64, initialMap *clustermap.Map)
+}
+
+// Joiner binds a node without a cluster to one. Its methods are safe for concurrent use.
+type Joiner struct {
+	options JoinerOptions
+	signal  sched.Signal
+	// requestedClusterID is from the last join request, or 0.
+	requestedClusterID atomic.Uint64
+	isJoining          atomic.Bool
+	oldLogs            atomic.Pointer[OldLogs]
+}
+
+// NewJoiner returns a joiner without old logs.
+func NewJoiner(options JoinerOptions) *Joiner {
+	j := &Joiner{options: options, signal: options.Runtime.NewSignal()}
+	j.SetOldLogs(OldLogs{})
+	return j
+}
+
+// HandleJoinRequest makes WaitUntilJoined try clusterID next.
+func (j *Joiner) HandleJoinRequest(clusterID uint64) {
+	j.requestedClusterID.Store(clusterID)
+	j.signal.Notify()
+}
+
+// IsJoining is true from before the node reads a cluster's marker until it has joined or failed to.
+func (j *Joiner) IsJoining() bool { return j.isJoining.Load() }
+
+// WaitUntilJoined returns when the node has durably joined a cluster, or ctx is canceled.
+func (j *Joiner) WaitUntilJoined(ctx context.Context) error {
+	j.options.Logger.Info("waiting for qcommit init or an initialized seed", "seeds", j.options.Seeds)
+	for ctx.Err() == nil {
+		clusterID, seed := j.requestedClusterID.Swap(0), ""
+		if clusterID == 0 {
+			clusterID, seed = j.querySeeds(ctx)
+		}
+		if clusterID != 0 {
+			switch err := j.joinCluster(ctx, clusterID); {
+			case err == nil:
+				return nil
+			case errors.Is(err, ownership.ErrWrongStore) && seed != "":
+				return fmt.Errorf("cannot join through seed %s: %w", seed, err)
+			case ctx.Err() == nil:
+				// A join request may come from an unrelated cluster that once had a node at this address.
+				j.options.Logger.Error("cannot join the cluster", "cluster", clustermap.FormatID(clusterID), "error", err)
+				_ = sched.Sleep(ctx, j.options.Runtime, joinInterval) // The loop condition checks ctx.
+			}
+		}
+		j.signal.Wait(ctx, joinInterval)
+	}
+	return nil
+}
+
+// querySeeds returns the cluster ID of the first initialized seed to answer, or 0.
+func (j *Joiner) querySeeds(ctx context.Context) (clusterID uint64, seed string) {
+	seeds := slices.DeleteFunc(slices.Clone(j.options.Seeds), func(seed string) bool { return seed == j.options.Address })
+	offset := int(j.options.Runtime.Uint64() >> 33)
+	for index := 0; index < min(len(seeds), channel.MaxSeedProbeCount) && j.requestedClusterID.Load() == 0; index++ {
+		seed = seeds[(offset+index)%len(seeds)]
+		if response, err := j.options.Endpoint.Call(ctx, seed, channel.NewProbe(0, ""), channel.ResendInterval); err == nil && response.ClusterId != 0 {
+			return response.ClusterId, seed
+		}
+	}
+	return 0, ""
+}
+
+// joinCluster binds the node to a cluster. If the cluster's bootstrap plan names this node's ID, it
+// creates the planned replicas in the same step, whether init or a seed led it here.
+func (j *Joiner) joinCluster(ctx context.Context, clusterID uint64) error {
+	if slices.Contains(j.oldLogs.Load().AbandonedClusterIDs, clusterID) {
+		return errAbandonedCluster
+	}
+	j.isJoining.Store(true)
+	defer j.isJoining.Store(false)
+	plan, err := j.options.Guard.JoinCluster(ctx, clusterID)
+	if err != nil {
+		return err
+	}
+	host, result := j.options.Host, sched.NewFuture[struct{}](j.options.Runtime)
+	host.Post(func() {
+		host.SetClusterID(clusterID)
+		if err := j.createPlannedGroups(plan); err != nil {
+			host.Fail(err)
+		}
+		host.AfterSync(func() { result.Set(struct{}{}, nil) })
+	})
+	if _, err := result.Wait(ctx, sched.NoTimeout); err != nil {
+		return err
+	}
+	j.options.OnJoined(clusterID, plan.ClusterMap)
+	j.options.Logger.Info("joined the cluster", "cluster", clustermap.FormatID(clusterID), "node", clustermap.FormatID(j.options.ID))
+	return nil
+}
+
+// createPlannedGroups runs on the event loop.
+func (j *Joiner) createPlannedGroups(plan *ownership.Plan) error {
+	for index, group := range plan.ClusterMap.Groups {
+		if !slices.Contains(group.TargetNodeIds, j.options.ID) {
+			continue
+		}
+		var state []byte
+		if group.FirstHash == clustermap.ControllerID {
+			state = plan.ClusterMap.Encode()
+		} else {
+			state = plan.Manifests[index]
+		}
+		if err := j.options.Host.CreateGroup(group.FirstHash, group.Membership.GetMembers(), state); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var errAbandonedCluster = errors.New("this node has left that cluster; repeat qcommit recover --from-bucket")
+
+// OldLogs describes the logs that earlier identities of the node have set aside.
+type OldLogs struct {
+	// HasRetiredLog is true if the node has found its disk old or damaged.
+	HasRetiredLog bool
+	// AbandonedClusterIDs lists the clusters that the node has left for a restore.
+	AbandonedClusterIDs []uint64
+	// AbandonedNames lists the directories that may hold the only copy of commits of an earlier cluster.
+	AbandonedNames []string
+}
+
+// SetOldLogs must be called before WaitUntilJoined, and after each change.
+func (j *Joiner) SetOldLogs(logs OldLogs) { j.oldLogs.Store(&logs) }
+
+// GetOldLogs returns the last value of SetOldLogs.
+func (j *Joiner) GetOldLogs() OldLogs { return *j.oldLogs.Load() }
+
+// GetInitializationAction tells the operator of a node without a cluster what to do.
+func (j *Joiner) GetInitializationAction() string {
+	if logs := j.oldLogs.Load(); logs.HasRetiredLog || len(logs.AbandonedClusterIDs) > 0 {
+		return "The node has set its log aside, because its disk was old or damaged, or for a recovery. " +
+			"If no node has a current disk, run qcommit recover --from-bucket with all nodes in --endpoints."
+	}
+	return "Run qcommit init for a new cluster, or start the node with --join and the address of an initialized node."
+}

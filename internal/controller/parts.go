@@ -1,0 +1,110 @@
+package controller
+
+import (
+	"context"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/controller/bootstrap"
+	"github.com/qcommit/qcommit/internal/controller/channel"
+	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/controller/ownership"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+type message = channel.Message
+
+// createParts connects the agent to the control channel, the packages ownership and bootstrap, and the leader.
+func (a *Agent) createParts() {
+	options := &a.options
+	a.endpoint = channel.NewEndpoint(channel.Options{
+		Runtime: options.Runtime, Network: options.Network, Logger: options.Logger,
+		NodeID: a.nodeID, Address: options.Address, GetClusterID: a.clusterID.Load,
+		InboxSignal: a.signal, OnFenceNotice: options.Guard.HandleNotice,
+		OnForeignRequest: func(address string, clusterID uint64) { a.ownership.NotifyIfReplaced(address, clusterID) },
+	})
+	a.ownership = ownership.NewMonitor(options.Guard, a.endpoint, ownership.MonitorOptions{
+		NodeID: a.nodeID, Address: options.Address, Seeds: options.Seeds, RefusesConnection: options.RefusesConnection,
+		GetClusterID: a.clusterID.Load, GetMap: a.getMap, IsControllerLeader: a.isControllerLeader,
+		HasControllerContact: func() bool { return a.view.Load().controllerAddress != "" },
+	})
+	node := bootstrap.LocalNode{
+		ID: a.nodeID, Address: options.Address, Runtime: options.Runtime, Logger: options.Logger,
+		Endpoint: a.endpoint, Guard: options.Guard,
+	}
+	a.joiner = bootstrap.NewJoiner(bootstrap.JoinerOptions{
+		LocalNode: node, Host: options.Host, Seeds: options.Seeds, OnJoined: a.handleJoin,
+	})
+	a.Initializer = bootstrap.NewInitializer(bootstrap.InitializerOptions{
+		LocalNode: node, Ownership: a.ownership, Store: options.Store, ReadSettings: a.readInitialSettings,
+	})
+	a.recoverer = &bootstrap.Recoverer{LocalNode: node, Cluster: recoveredCluster{a}}
+	a.leaderEnvironment = &leaderEnvironment{
+		runtime: options.Runtime, logger: options.Logger, metrics: a.metrics, endpoint: a.endpoint,
+		address: options.Address, deadNodeTimeout: options.DeadNodeTimeout, postToLoop: options.Host.Post,
+		getClusterID: a.clusterID.Load, loadBucketSettings: a.bucketSettings.Load, agent: a,
+	}
+}
+
+// runMembership joins a cluster if necessary, and then fences the clusters that it has replaced.
+func (a *Agent) runMembership(ctx context.Context) error {
+	if a.clusterID.Load() == 0 {
+		if err := a.joiner.WaitUntilJoined(ctx); err != nil {
+			return err
+		}
+	}
+	a.ownership.NotifyReplacedClusters(ctx)
+	return nil
+}
+
+func (a *Agent) handleJoin(clusterID uint64, initialMap *clustermap.Map) {
+	a.plannedMap.Store(initialMap)
+	a.clusterID.Store(clusterID)
+	a.signal.Notify()
+}
+
+func (a *Agent) readInitialSettings(ctx context.Context) (*pb.ClusterSettings, string, error) {
+	inBucket, err := a.readBucketSettings(ctx, a.options.Store)
+	if err != nil {
+		return nil, "", err
+	}
+	return inBucket.settings, getSettingsKey(inBucket.settings.GetRevision()), nil
+}
+
+// CheckPreviousAddress is ownership.Monitor.CheckPreviousAddress. It precedes Run.
+func (a *Agent) CheckPreviousAddress(ctx context.Context) error {
+	return a.ownership.CheckPreviousAddress(ctx)
+}
+
+// SetOldLogs must be called before Run, and after each change.
+func (a *Agent) SetOldLogs(logs bootstrap.OldLogs) { a.joiner.SetOldLogs(logs) }
+
+// Recover is bootstrap.Recoverer.Recover.
+func (a *Agent) Recover(ctx context.Context, request *pb.RecoverRequest) (*pb.RecoverResponse, error) {
+	return a.recoverer.Recover(ctx, request)
+}
+
+// recoveredCluster implements bootstrap.Cluster.
+type recoveredCluster struct{ agent *Agent }
+
+func (c recoveredCluster) GetClusterID() uint64                 { return c.agent.clusterID.Load() }
+func (c recoveredCluster) GetMap() *clustermap.Map              { return c.agent.getMap() }
+func (c recoveredCluster) RequireMap() (*clustermap.Map, error) { return c.agent.requireMap() }
+
+func (c recoveredCluster) QueryAllNodes(
+	ctx context.Context, timeout time.Duration,
+) (*clustermap.Map, clustermap.Observations) {
+	return c.agent.queryAllNodes(ctx, timeout)
+}
+
+func (c recoveredCluster) ObserveReports(
+	reports map[uint64]*controllerpb.NodeReport,
+) (*clustermap.Map, clustermap.Observations) {
+	observed := newObservations()
+	observed.reports = reports
+	return observed.correctMap(c.agent.getMap()), observed
+}
+
+func (c recoveredCluster) CallLeader(ctx context.Context, request *message, timeout time.Duration) (*message, error) {
+	return c.agent.callLeader(ctx, request, timeout)
+}

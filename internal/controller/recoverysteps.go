@@ -1,0 +1,69 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/qcommit/qcommit/internal/controller/bootstrap"
+	"github.com/qcommit/qcommit/internal/controller/channel"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/partition"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+)
+
+// suspensionTimeout is how long a node refuses writes after each SUSPEND_WRITES.
+const suspensionTimeout = 10 * time.Second
+
+// handleCompareLog answers from another task. The caller repeats a request that is dropped.
+func (a *Agent) handleCompareLog(ctx context.Context, tasks *sched.Group, request *message) {
+	if a.storeProbeCount.Load() >= maxStoreProbeCount {
+		return
+	}
+	a.storeProbeCount.Add(1)
+	tasks.Go(func() error {
+		defer a.storeProbeCount.Add(-1)
+		response := &message{}
+		err := a.options.Partitions.CompareLogWithBucket(ctx, request.GetCompareLog().GetFirstHash())
+		if errors.Is(err, partition.ErrLogBehindBucket) {
+			response = channel.NewErrorResponse(codes.FailedPrecondition, "%v", err)
+		} else if err != nil {
+			response = channel.NewErrorResponse(codes.Unavailable, "%v", err)
+		}
+		a.endpoint.Respond(request, response)
+		return nil
+	})
+}
+
+// handleForceMembership answers once the forced memberships are durable.
+func (a *Agent) handleForceMembership(request *message) {
+	host, loss := a.options.Host, request.GetForceMembership()
+	host.Post(func() {
+		// A replica that has missed its own removal must not become a second group.
+		for _, group := range loss.GetGroups() {
+			host.ObserveMembership(group.FirstHash, group.Membership)
+		}
+		host.ForceMembership(loss.GetNodeIds())
+		host.AfterSync(func() { a.endpoint.Respond(request, &message{}) })
+	})
+}
+
+func (a *Agent) handleAbandonmentStep(ctx context.Context, tasks *sched.Group, request *message) {
+	host, partitions := a.options.Host, a.options.Partitions
+	host.Post(func() { partitions.SuspendWrites(suspensionTimeout) })
+	if a.exchangeWithGroups(ctx) != nil {
+		return
+	}
+	a.endpoint.Respond(request, a.newReportMessage())
+	if request.GetAbandonmentStep() != controllerpb.AbandonmentStep_ABANDON_LOG {
+		return
+	}
+	tasks.Go(func() error {
+		if sched.Sleep(ctx, a.options.Runtime, bootstrap.AbandonmentDelay) == nil {
+			host.Post(func() { host.Fail(&bootstrap.AbandonedError{HasUnflushedWrites: partitions.HasUnflushedWrites()}) })
+		}
+		return nil
+	})
+}
