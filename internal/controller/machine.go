@@ -19,6 +19,7 @@ type machineState struct {
 // stateMachine is a replica of the cluster map. Each log entry is an update that the leader has
 // computed, so applying one makes no decision. It runs on the event loop.
 type stateMachine struct {
+	replication.SmallState
 	agent *Agent
 	group *replication.Group
 

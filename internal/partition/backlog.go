@@ -140,7 +140,7 @@ func (p *partition) releaseBacklog() {
 	p.backlog = partitionBacklog{}
 }
 
-// SkipReplay implements replication.SkippingStateMachine with the tables that the disk has of this log.
+// SkipReplay implements replication.StateMachine with the tables that the disk has of this log.
 func (p *partition) SkipReplay() (appliedIndex uint64, err error) {
 	s := &p.manager.spiller
 	var unclaimed []*backlog.Table

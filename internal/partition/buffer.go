@@ -33,10 +33,10 @@ const (
 // GetBufferFill returns the used fraction of the buffer, whose capacity is also limited by the disk.
 func (m *Manager) GetBufferFill() float64 { return m.bufferFill }
 
-// IsDrained implements replication.BufferingStateMachine.
+// IsDrained implements replication.StateMachine.
 func (p *partition) IsDrained() bool { return p.bufferedBytes == 0 }
 
-// GetBufferLimit implements replication.BufferingStateMachine.
+// GetBufferLimit implements replication.StateMachine.
 func (p *partition) GetBufferLimit() int64 { return p.manager.getResidentLimit() }
 
 // getBufferLimit returns the limit of the cluster's settings, or else that of the node.

@@ -74,10 +74,10 @@ func (p *partition) applyFragment(index uint64, data []byte) {
 	}
 }
 
-// GetEntryVersion implements replication.VersionedStateMachine.
+// GetEntryVersion implements replication.StateMachine.
 func (*partition) GetEntryVersion(data []byte) uint32 { return uint32(data[0]) }
 
-// GetCheckpointVersion implements replication.VersionedStateMachine.
+// GetCheckpointVersion implements replication.StateMachine.
 func (p *partition) GetCheckpointVersion() uint32 {
 	if format.HasSegments(p.published) || p.tree != nil && format.HasSegments(p.tree.Manifest()) {
 		return newestEntryVersion

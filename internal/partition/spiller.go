@@ -204,7 +204,7 @@ func (m *Manager) CloseBacklog() {
 	}
 }
 
-// MayApply implements replication.BufferingStateMachine. A replay can outrun the spills.
+// MayApply implements replication.StateMachine. A replay can outrun the spills.
 func (p *partition) MayApply() bool {
 	m := p.manager
 	return !m.spiller.spill.isRunning || m.getResidentFill() <= maxReplayFill || len(p.memtables) <= 1 ||

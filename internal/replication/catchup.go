@@ -10,7 +10,7 @@ import (
 const (
 	// maxCatchUpTime is when a paced follower has been offered the whole log.
 	maxCatchUpTime = 20 * time.Second
-	// minCatchUpRate, in bytes per second, spares a short log the wait.
+	// minCatchUpRate, in bytes per second, lets a follower with a short lag catch up before maxCatchUpTime.
 	minCatchUpRate = 4 << 20
 	// maxCatchUpFill is MaxFollowerFill for a lagging follower. The difference has room for the last appends
 	// of several leaders, which are far larger than those to a current follower.
@@ -64,9 +64,9 @@ func (c *catchUp) isDue(now time.Duration, appliedIndex uint64) bool {
 	return c.queue[0].GetIndex() <= c.startIndex+newCount+max(newCount, scheduledCount) || float64(c.sentBytes) <= minCatchUpRate*elapsed
 }
 
-// delayAppend reports whether message was queued, or dropped as an empty append behind queued ones.
-func (g *Group) delayAppend(message *raftpb.Message) bool {
-	f := g.leadership.followers[message.GetTo()]
+// throttleAppend reports whether message was queued, or dropped as an empty append behind queued ones.
+func (t *followerTracker) throttleAppend(message *raftpb.Message) bool {
+	f := t.byReplicaID[message.GetTo()]
 	switch {
 	case f == nil:
 		return false
@@ -78,56 +78,55 @@ func (g *Group) delayAppend(message *raftpb.Message) bool {
 	case len(message.GetEntries()) == 0:
 		return len(f.catchUp.queue) > 0
 	}
-	f.catchUp.addMessage(message, g.host.now, g.appliedIndex)
-	g.leadership.hasDelayedAppends = true
+	f.catchUp.addMessage(message, t.host.Now(), t.appliedIndex)
+	t.hasThrottledAppends = true
 	return true
 }
 
-// sendDelayedAppends sends those that are due, and all to a follower that is no longer paced.
-func (g *Group) sendDelayedAppends() {
-	l := &g.leadership
-	if !l.hasDelayedAppends {
+// sendThrottledAppends sends those that are due, and all to a follower that is no longer paced.
+func (t *followerTracker) sendThrottledAppends() {
+	if !t.hasThrottledAppends {
 		return
 	}
-	l.hasDelayedAppends = false
-	for _, member := range g.membership.Members {
-		f := l.followers[member.ReplicaId]
+	t.hasThrottledAppends = false
+	for _, member := range t.membership.Members {
+		f := t.byReplicaID[member.ReplicaId]
 		if f == nil {
 			continue
 		}
 		c := &f.catchUp
-		for len(c.queue) > 0 && (!f.isPaced || c.isDue(g.host.now, g.appliedIndex)) {
+		for len(c.queue) > 0 && (!f.isPaced || c.isDue(t.host.Now(), t.appliedIndex)) {
 			size := 0
 			for _, entry := range c.queue[0].GetEntries() {
 				size += len(entry.GetData())
 			}
-			if f.isPaced && !g.reserveFollowerSpace(g.host.getMemberPeer(member), size) {
+			if f.isPaced && !t.reserveFollowerSpace(t.host.getMemberPeer(member), size) {
 				break
 			}
 			c.sentBytes += size
-			g.send(c.queue[0])
+			t.group.send(c.queue[0])
 			c.queue = slices.Delete(c.queue, 0, 1)
 		}
-		l.hasDelayedAppends = l.hasDelayedAppends || len(c.queue) > 0
+		t.hasThrottledAppends = t.hasThrottledAppends || len(c.queue) > 0
 	}
 }
 
 // reserveFollowerSpace assumes that the buffer of p has the size of this node's.
-func (g *Group) reserveFollowerSpace(p *peer, size int) bool {
-	machine, canBuffer := g.machine.(BufferingStateMachine)
-	if !canBuffer {
+func (t *followerTracker) reserveFollowerSpace(p *peer, size int) bool {
+	bufferLimit := t.buffer.GetBufferLimit()
+	if bufferLimit == 0 {
 		return true
 	}
-	return p.catchUpWindow.reserveSpace(g.host.now, p.bufferFill, float64(size)/float64(machine.GetBufferLimit()))
+	return p.catchUpWindow.reserveSpace(t.host.Now(), p.bufferFill, float64(size)/float64(bufferLimit))
 }
 
 // updatePacedFollowers runs on each tick. hasQuorum says that the current followers suffice.
-func (g *Group) updatePacedFollowers(hasQuorum bool) {
-	for _, member := range g.membership.Members {
-		if f := g.leadership.followers[member.ReplicaId]; f != nil {
+func (t *followerTracker) updatePacedFollowers(hasQuorum bool) {
+	for _, member := range t.membership.Members {
+		if f := t.byReplicaID[member.ReplicaId]; f != nil {
 			f.isPaced = hasQuorum && !f.isCurrent
-			f.catchUp.isStarted = f.catchUp.isStarted && f.isPaced && g.host.getMemberPeer(member).isLive(g.host.now)
+			f.catchUp.isStarted = f.catchUp.isStarted && f.isPaced && t.host.getMemberPeer(member).isLive(t.host.Now())
 		}
 	}
-	g.sendDelayedAppends()
+	t.sendThrottledAppends()
 }

@@ -59,32 +59,11 @@ func (g *Group) recordCommitIndex() {
 	}
 }
 
-// startWait is the state of rule 1 in a closed gate.
+// startWait is the state of rule 1 during a rejoin check.
 type startWait struct {
 	// isCold is true if the first voter to report was not serving either.
 	isCold   bool
 	deadline time.Duration
-}
-
-func (g *Group) updateStartWait(report *rpb.ReplicaReport) {
-	if report.IsReady {
-		// The last voter may have opened that gate, and then its own report is imminent.
-		g.gate.startWait.deadline = min(g.gate.startWait.deadline, g.host.now+silenceTimeout)
-	} else if len(g.gate.reports) == 0 {
-		g.gate.startWait = startWait{isCold: true, deadline: g.host.now + lateVoterTimeout}
-	}
-}
-
-// chooseStartTerm returns the term that the replica enters when its gate has opened.
-func (g *Group) chooseStartTerm() uint64 {
-	view := g.buildRejoinView()
-	for _, voter := range view.OtherVoters {
-		if !voter.HasReported && g.gate.startWait.isCold && !view.IsLearner {
-			g.host.hasColdStart = true
-			return g.gate.AdoptedTerm() + termGap
-		}
-	}
-	return g.gate.AdoptedTerm()
 }
 
 // checkCommittedEntries stops the host, and returns false, if a leader's message contradicts them.
@@ -97,7 +76,7 @@ func (g *Group) checkCommittedEntries(message *raftpb.Message) bool {
 	commitTerm, commitIndex := g.log.GetLastCommitted()
 	for _, entry := range listLeaderEntries(message) {
 		if entry.Index <= commitIndex && entry.Term > commitTerm {
-			return g.check(fmt.Errorf("%w: it has committed index %d in term %d, and the leader has index %d in term %d",
+			return g.failOnError(fmt.Errorf("%w: it has committed index %d in term %d, and the leader has index %d in term %d",
 				ErrDivergedLog, commitIndex, commitTerm, entry.Index, entry.Term))
 		}
 	}
@@ -125,4 +104,24 @@ func (h *Host) classifyFailure(err error) error {
 		return fmt.Errorf("%w: %w", ErrDivergedLog, err)
 	}
 	return err
+}
+
+func (c *rejoinCheck) updateStartWait(report *rpb.ReplicaReport) {
+	if report.IsReady {
+		// The last voter may have completed that replica's check, and then its own report is imminent.
+		c.startWait.deadline = min(c.startWait.deadline, c.host.Now()+silenceTimeout)
+	} else if len(c.reports) == 0 {
+		c.startWait = startWait{isCold: true, deadline: c.host.Now() + lateVoterTimeout}
+	}
+}
+
+// chooseStartTerm returns the term that the replica enters when its check has passed.
+func (c *rejoinCheck) chooseStartTerm() (term uint64, isColdStart bool) {
+	view := c.buildView()
+	for _, voter := range view.OtherVoters {
+		if !voter.HasReported && c.startWait.isCold && !view.IsLearner {
+			return c.AdoptedTerm() + termGap, true
+		}
+	}
+	return c.AdoptedTerm(), false
 }

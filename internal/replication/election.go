@@ -1,15 +1,12 @@
 package replication
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-
-	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 )
 
 const (
@@ -29,6 +26,10 @@ const (
 // election decides when a replica campaigns. Followers never tick raft: its timer draws from an
 // unseeded source and cannot react to a closed connection.
 type election struct {
+	*replicaState
+	host  nodeView
+	group electionGroup
+
 	deadline        time.Duration
 	leaderlessSince time.Duration
 	// expectedEnd is maxElectionDuration after this replica last gave up a leader.
@@ -39,6 +40,17 @@ type election struct {
 	// campaignCount and voteCount count pre-votes and votes since the last contact with a leader.
 	campaignCount, voteCount int
 	contacts                 contacts
+}
+
+// electionGroup is what an election uses of its Group.
+type electionGroup interface {
+	getLogEnd() logEnd
+	mayVote(term uint64, candidate logEnd) bool
+	isReady() bool
+	queryMembers()
+	send(message *raftpb.Message)
+	failOnError(err error) bool
+	Wake()
 }
 
 // contacts maps the newest senders to their nodes, for responses to replicas that the applied
@@ -68,131 +80,123 @@ func (c *contacts) record(replicaID uint64, p *peer) {
 	}
 }
 
-// startElectionTimer schedules the first campaign by this replica's rank among the voters other
+// startTimer schedules the first campaign by this replica's rank among the voters other
 // than failedLeaderID.
-func (g *Group) startElectionTimer(failedLeaderID uint64) {
-	g.election.leaderlessSince, g.election.deadline = g.host.now, g.host.now
-	for _, member := range g.GetSuccession() {
-		if member.ReplicaId == g.replicaID {
+func (e *election) startTimer(failedLeaderID uint64) {
+	e.leaderlessSince, e.deadline = e.host.Now(), e.host.Now()
+	for _, member := range e.GetSuccession() {
+		if member.ReplicaId == e.replicaID {
 			return
 		}
 		if member.ReplicaId != failedLeaderID && !member.IsLearner {
-			g.election.deadline += campaignInterval
+			e.deadline += campaignInterval
 		}
 	}
 }
 
-// GetSuccession returns the members in the order of the target, and then those outside it.
-func (g *Group) GetSuccession() []*rpb.Member {
-	getRank := func(member *rpb.Member) uint {
-		return uint(slices.IndexFunc(g.target.Nodes, func(node TargetNode) bool { return node.ID == member.NodeId }))
-	}
-	compareRanks := func(a, b *rpb.Member) int { return cmp.Compare(getRank(a), getRank(b)) }
-	return slices.SortedStableFunc(slices.Values(g.membership.Members), compareRanks)
-}
-
-func (g *Group) extendElectionDeadline(delay time.Duration) {
-	g.election.deadline = max(g.election.deadline, g.host.now+delay)
+func (e *election) extendDeadline(delay time.Duration) {
+	e.deadline = max(e.deadline, e.host.Now()+delay)
 }
 
 // getBackoff returns a random delay of one to two times base, doubled attemptCount times.
-func (g *Group) getBackoff(base time.Duration, attemptCount int) time.Duration {
-	return g.host.drawDelay(base << min(attemptCount, maxBackoffShift))
+func (e *election) getBackoff(base time.Duration, attemptCount int) time.Duration {
+	return e.host.drawDelay(base << min(attemptCount, maxBackoffShift))
 }
 
-func (g *Group) noteElectionMessage(sender *peer, message *raftpb.Message) {
-	if message.GetTerm() < g.term {
+func (e *election) recordMessage(sender *peer, message *raftpb.Message) {
+	if message.GetTerm() < e.term {
 		return
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		g.election.campaignCount, g.election.voteCount = 0, 0
-		g.election.deadline = g.host.now + getSilenceTimeout(sender.isIdle)
+		e.campaignCount, e.voteCount = 0, 0
+		e.deadline = e.host.Now() + getSilenceTimeout(sender.isIdle)
 	case raftpb.MsgForgetLeader:
-		if g.state != raft.StateLeader {
-			g.startElectionTimer(message.GetFrom())
+		if e.state != raft.StateLeader {
+			e.startTimer(message.GetFrom())
 		}
 	}
 }
 
-func (g *Group) handleRoleChange(previousState raft.StateType) {
+func (e *election) handleRoleChange(previousState raft.StateType, adoptedTerm uint64) {
 	switch {
-	case g.state == raft.StateLeader:
-		g.election.campaignCount, g.election.voteCount = 0, 0
-		g.election.deadline = math.MaxInt64
+	case e.state == raft.StateLeader:
+		e.campaignCount, e.voteCount = 0, 0
+		e.deadline = math.MaxInt64
 	case previousState == raft.StateLeader:
-		g.election.leaderlessSince, g.election.deadline = g.host.now, g.host.now+leaderTimeout
-	case g.leaderID == raft.None && g.state != raft.StatePreCandidate && g.term > g.gate.AdoptedTerm() &&
-		g.node.BasicStatus().GetVote() != raft.None && g.getLogEnd().term < g.term:
+		e.leaderlessSince, e.deadline = e.host.Now(), e.host.Now()+leaderTimeout
+	case e.leaderID == raft.None && e.state != raft.StatePreCandidate && e.term > adoptedTerm &&
+		e.node.BasicStatus().GetVote() != raft.None && e.group.getLogEnd().term < e.term:
 		// This replica has voted in a term that has no leader yet.
-		g.extendElectionDeadline(g.getBackoff(voteTimeout, g.election.voteCount))
-		g.election.voteCount++
+		e.extendDeadline(e.getBackoff(voteTimeout, e.voteCount))
+		e.voteCount++
 	}
 }
 
-// announceResignation spares the followers the timeout after a leader has lost its quorum.
-func (g *Group) announceResignation() {
-	for _, member := range g.membership.Members {
-		if member.ReplicaId != g.replicaID {
-			g.send(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), To: new(member.ReplicaId), From: new(g.replicaID), Term: new(g.term)})
+// broadcastStepDown tells the followers that this leader has lost its quorum, so that they campaign
+// without waiting for leaderTimeout.
+func (e *election) broadcastStepDown() {
+	for _, member := range e.membership.Members {
+		if member.ReplicaId != e.replicaID {
+			e.group.send(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), To: new(member.ReplicaId), From: new(e.replicaID), Term: new(e.term)})
 		}
 	}
 }
 
-func (g *Group) handleDisconnect(nodeID uint64) {
-	member := findMemberByNode(g.knownMembership, nodeID)
+func (e *election) handleDisconnect(nodeID uint64) {
+	member := findMemberByNode(e.knownMembership, nodeID)
 	switch {
 	case member == nil:
-	case g.state == raft.StateLeader:
-		g.node.ReportUnreachable(member.ReplicaId)
-	case member.ReplicaId == g.leaderID:
-		g.forgetLeader()
-		g.election.staleHeartbeatEnd = g.host.now + preVoteLifetime
+	case e.state == raft.StateLeader:
+		e.node.ReportUnreachable(member.ReplicaId)
+	case member.ReplicaId == e.leaderID:
+		e.forgetLeader()
+		e.staleHeartbeatEnd = e.host.Now() + preVoteLifetime
 	}
 }
 
 // isStaleHeartbeat reports whether message may have been in flight when the leader stopped. Each direction has
 // its own connection, so it can arrive after the disconnect, and it would end this replica's campaign.
-func (g *Group) isStaleHeartbeat(message *raftpb.Message) bool {
-	return g.leaderID == raft.None && message.GetTerm() == g.term && g.host.now < g.election.staleHeartbeatEnd
+func (e *election) isStaleHeartbeat(message *raftpb.Message) bool {
+	return e.leaderID == raft.None && message.GetTerm() == e.term && e.host.Now() < e.staleHeartbeatEnd
 }
 
-// forgetLeader lets this replica grant pre-votes. A false alarm is harmless, because the other
+// forgetLeader lets this replica grant pre-votes. A false positive is harmless, because the other
 // follower rejects them while it hears the leader.
-func (g *Group) forgetLeader() {
-	g.check(g.node.ForgetLeader())
-	g.startElectionTimer(g.leaderID)
-	g.election.expectedEnd = g.host.now + maxElectionDuration
-	g.stepEarlyPreVote()
-	g.Wake()
+func (e *election) forgetLeader() {
+	e.group.failOnError(e.node.ForgetLeader())
+	e.startTimer(e.leaderID)
+	e.expectedEnd = e.host.Now() + maxElectionDuration
+	e.stepEarlyPreVote()
+	e.group.Wake()
 }
 
-func (g *Group) handleElectionTimeout() {
-	status := g.node.BasicStatus()
+func (e *election) handleTimeout() {
+	status := e.node.BasicStatus()
 	if status.Lead != raft.None {
-		g.forgetLeader()
+		e.forgetLeader()
 		return
 	}
-	if status.GetCommit() > g.appliedIndex && g.election.leaderlessSince == g.host.now {
+	if status.GetCommit() > e.appliedIndex && e.leaderlessSince == e.host.Now() {
 		// This iteration has yet to apply what the leader's last frame has committed.
-		g.election.deadline = g.host.now + time.Millisecond
+		e.deadline = e.host.Now() + time.Millisecond
 		return
 	}
-	if status.GetCommit() > g.appliedIndex {
+	if status.GetCommit() > e.appliedIndex {
 		// For each campaign, raft would read all unapplied entries in search of a membership change.
 		// After a restart that is the whole buffer, and the replica cannot lead before its replay ends.
-		g.election.deadline = g.host.now + campaignInterval
-		g.queryMembers()
+		e.deadline = e.host.Now() + campaignInterval
+		e.group.queryMembers()
 		return
 	}
-	g.election.deadline = g.host.now + g.getBackoff(campaignInterval, g.election.campaignCount)
-	g.election.campaignCount++
-	// The reports tell a replica that was removed, and let a closed gate open.
-	g.queryMembers()
-	self := findMember(g.membership, g.replicaID)
-	isEligible := g.machine.IsReady() && !g.host.refusesLeadership() || g.host.now-g.election.leaderlessSince > unreadyCampaignDelay
-	if self != nil && !self.IsLearner && isEligible && g.mayVote(g.term+1, g.getLogEnd()) {
-		g.check(g.node.Campaign())
-		g.Wake()
+	e.deadline = e.host.Now() + e.getBackoff(campaignInterval, e.campaignCount)
+	e.campaignCount++
+	// The reports tell a replica that was removed, and let a pending rejoin check pass.
+	e.group.queryMembers()
+	self := findMember(e.membership, e.replicaID)
+	isEligible := e.group.isReady() && !e.host.refusesLeadership() || e.host.Now()-e.leaderlessSince > unreadyCampaignDelay
+	if self != nil && !self.IsLearner && isEligible && e.group.mayVote(e.term+1, e.group.getLogEnd()) {
+		e.group.failOnError(e.node.Campaign())
+		e.group.Wake()
 	}
 }

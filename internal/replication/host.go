@@ -198,7 +198,7 @@ func (h *Host) Run(ctx context.Context, application Application) error {
 	h.now = h.options.Runtime.Elapsed()
 	h.nextTick, h.nextPeerCheck, h.lastActivity = h.now, h.now, h.now
 	for _, log := range h.options.Log.Groups() {
-		h.loadGroup(log).closeGate()
+		h.loadGroup(log).rejoinCheck.start()
 	}
 	h.options.Log.StartReadAhead()
 	h.options.Network.SetHandler(transport.Replication, frameHandler{h})
@@ -235,7 +235,7 @@ func (h *Host) runIteration() {
 	if h.now-h.nextTick > 2*TickInterval {
 		// The loop itself was suspended, so the silence of a leader is no evidence of its failure.
 		for _, group := range h.sortedGroups {
-			group.extendElectionDeadline(2 * TickInterval)
+			group.election.extendDeadline(2 * TickInterval)
 		}
 	}
 	h.inboxMutex.Lock()
@@ -259,7 +259,7 @@ func (h *Host) runIteration() {
 	h.checkPeersIfDue()
 	for _, group := range h.sortedGroups {
 		if h.now >= group.election.deadline {
-			group.handleElectionTimeout()
+			group.election.handleTimeout()
 		}
 	}
 	h.application.StartIteration()

@@ -28,30 +28,12 @@ func findMemberByNode(membership *rpb.Membership, nodeID uint64) *rpb.Member {
 	return nil
 }
 
-// GetVoterCount returns the number of voters in the applied membership.
-func (g *Group) GetVoterCount() int {
-	count := 0
-	for _, member := range g.membership.Members {
-		if !member.IsLearner {
-			count++
-		}
-	}
-	return count
-}
-
 // HasPendingMembership reports whether this leader has proposed a change that is not applied yet.
-func (g *Group) HasPendingMembership() bool { return g.leadership.changeIndex > g.appliedIndex }
+func (g *Group) HasPendingMembership() bool { return g.reconfigurer.hasPendingChange() }
 
 // getMembershipIndex returns the index of the newest membership known to contain this replica.
 func (g *Group) getMembershipIndex() uint64 {
 	return max(g.knownMembership.Index, g.metadata.CreationIndex)
-}
-
-func (g *Group) setMembership(membership *rpb.Membership) {
-	g.membership = membership
-	if membership.Index >= g.knownMembership.Index {
-		g.knownMembership = membership
-	}
 }
 
 // ObserveMembership takes note of a committed membership, and deletes a local replica that it excludes.
@@ -78,7 +60,7 @@ func (g *Group) proposeChange(changeType raftpb.ConfChangeType, member *rpb.Memb
 	change := &raftpb.ConfChange{Type: &changeType, NodeId: new(member.ReplicaId), Context: encode(&rpb.Membership{Members: members})}
 	if g.CanPropose() && g.node.ProposeConfChange(change) == nil {
 		g.proposedIndex++
-		g.leadership.changeIndex = g.proposedIndex
+		g.reconfigurer.changeIndex = g.proposedIndex
 		g.logger.Info("proposed a membership change", "type", changeType.String(), "address", member.Address)
 	}
 }
@@ -88,7 +70,7 @@ func (g *Group) applyMembership(entry *raftpb.Entry) {
 		return
 	}
 	change, membership := &raftpb.ConfChange{}, &rpb.Membership{}
-	if !g.check(proto.Unmarshal(entry.GetData(), change)) || !g.check(membership.UnmarshalVT(change.GetContext())) {
+	if !g.failOnError(proto.Unmarshal(entry.GetData(), change)) || !g.failOnError(membership.UnmarshalVT(change.GetContext())) {
 		return
 	}
 	membership.Index = entry.GetIndex()

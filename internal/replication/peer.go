@@ -193,8 +193,8 @@ func (h *Host) removePeerIfExpired(p *peer) bool {
 	delete(h.peers, p.nodeID)
 	for _, group := range h.sortedGroups {
 		group.election.contacts = slices.DeleteFunc(group.election.contacts, func(entry contact) bool { return entry.peer == p })
-		if group.gate.contact == p {
-			group.gate.contact = nil
+		if group.rejoinCheck.contact == p {
+			group.rejoinCheck.contact = nil
 		}
 	}
 	return true
@@ -223,7 +223,7 @@ func (h *Host) handleDisconnect(address string) {
 		}
 		p.isConnected = false
 		for _, group := range h.sortedGroups {
-			group.handleDisconnect(p.nodeID)
+			group.election.handleDisconnect(p.nodeID)
 		}
 	}
 }

@@ -12,14 +12,14 @@ func TestOnlyPeersWithoutTrafficOrCommonGroupExpire(t *testing.T) {
 	for _, p := range []*peer{member, caller, former} {
 		h.peers[p.nodeID], h.sortedPeers = p, append(h.sortedPeers, p)
 	}
-	group := &Group{host: h, membership: &rpb.Membership{Members: []*rpb.Member{{NodeId: member.nodeID}}}, gate: gate{contact: former}}
+	group := &Group{host: h, replicaState: replicaState{membership: &rpb.Membership{Members: []*rpb.Member{{NodeId: member.nodeID}}}}, rejoinCheck: rejoinCheck{contact: former}}
 	group.election.contacts.record(7, former)
 	h.sortedGroups = []*Group{group}
 	h.tickPeers()
 	if len(h.peers) != 2 || len(h.sortedPeers) != 2 || h.peers[former.nodeID] != nil {
 		t.Errorf("peers are %v, expected nodes 1 and 2", h.peers)
 	}
-	if group.gate.contact != nil || group.election.contacts.find(7) != nil {
+	if group.rejoinCheck.contact != nil || group.election.contacts.find(7) != nil {
 		t.Error("the group still refers to the expired peer")
 	}
 }

@@ -12,11 +12,11 @@ const maxReadyRounds = 2
 
 // process lets the state machine propose, and then carries out raft's output.
 func (g *Group) process() {
-	for round := 0; !g.isClosed && g.host.err == nil; round++ {
+	for round := 0; g.isRunning(); round++ {
 		g.releaseHeldBarriers()
 		g.machine.Process()
 		g.requestReadIndex()
-		if !g.node.HasReady() && !g.canApplyEntries() {
+		if !g.node.HasReady() && !g.logLoader.canApplyEntries() {
 			break
 		}
 		if round == maxReadyRounds {
@@ -33,21 +33,22 @@ func (g *Group) handleReady(ready raft.Ready) {
 	g.updateRole(ready)
 	for _, message := range ready.Messages {
 		switch {
-		case g.isClosed || g.host.err != nil:
+		case !g.isRunning():
 			return
 		case message.GetType() == raftpb.MsgStorageAppend:
 			g.appendToLog(message)
 		case message.GetType() == raftpb.MsgStorageApply:
-			g.logLoads.applies.addMessage(message)
+			g.logLoader.applies.addMessage(message)
 		case message.GetType() == raftpb.MsgReadIndex: // A deposed leader forwards it, but fails its barriers.
-		case !g.leadership.shouldDrop(message) && !g.delayAppend(message):
+		case !g.followers.shouldDrop(message) && !g.followers.throttleAppend(message):
 			g.send(message)
 		}
 	}
-	if g.applyLoadedEntries(); g.isClosed || g.host.err != nil {
+	g.logLoader.applyLoadedEntries()
+	if !g.isRunning() {
 		return
 	}
-	g.sendDelayedAppends()
+	g.followers.sendThrottledAppends()
 	g.barriers.handleReadStates(ready.ReadStates)
 	g.barriers.release(g.appliedIndex)
 }
@@ -68,11 +69,11 @@ func (g *Group) updateRole(ready raft.Ready) {
 		g.election.expectedEnd = g.host.now + maxElectionDuration
 	}
 	g.setLeading(false)
-	g.leadership = leadership{}
+	g.resetLeaderState()
 	if previousState == raft.StateLeader && g.term == previousTerm {
-		g.announceResignation()
+		g.election.broadcastStepDown()
 	}
-	g.handleRoleChange(previousState)
+	g.election.handleRoleChange(previousState, g.rejoinCheck.AdoptedTerm())
 	if g.state == raft.StateLeader {
 		g.host.metrics.electionsWon.Inc()
 	}
@@ -92,7 +93,7 @@ func (g *Group) setLeading(isLeading bool) {
 }
 
 func (g *Group) send(message *raftpb.Message) {
-	if message.GetType() != raftpb.MsgApp || !g.deferAppend(message) {
+	if message.GetType() != raftpb.MsgApp || !g.logLoader.loadEntriesAndSend(message) {
 		g.sendLoaded(message)
 	}
 }
@@ -142,7 +143,7 @@ func (g *Group) appendToLog(message *raftpb.Message) {
 	}
 	responses := message.GetResponses()
 	if last := len(responses) - 1; last >= 0 && responses[last].GetType() == raftpb.MsgStorageAppendResp {
-		g.check(g.node.Step(responses[last]))
+		g.failOnError(g.node.Step(responses[last]))
 		responses = responses[:last]
 	}
 	if len(responses) > 0 {
@@ -154,11 +155,9 @@ func (g *Group) handleSynced(entries []*raftpb.Entry, responses []*raftpb.Messag
 	if g.isClosed {
 		return
 	}
-	if observer, ok := g.machine.(SyncObserver); ok {
-		for _, entry := range entries {
-			if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
-				observer.HandleSynced(entry.GetTerm(), entry.GetIndex(), entry.GetData())
-			}
+	for _, entry := range entries {
+		if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
+			g.machine.HandleSynced(entry.GetTerm(), entry.GetIndex(), entry.GetData())
 		}
 	}
 	for _, response := range responses {
@@ -188,16 +187,16 @@ func (g *Group) applyEntries(message *raftpb.Message) bool {
 				g.appliedIndex--
 				return false
 			}
-			g.check(err)
+			g.failOnError(err)
 		}
-		if g.isClosed || g.host.err != nil {
+		if !g.isRunning() {
 			return true
 		}
 	}
 	g.coldStarts.commitRecordTime = g.host.now + commitRecordDelay
 	g.log.SetApplied(g.appliedIndex, g.state == raft.StateLeader)
 	for _, response := range message.GetResponses() {
-		g.check(g.node.Step(response))
+		g.failOnError(g.node.Step(response))
 	}
 	if g.state == raft.StateLeader && entries[len(entries)-1].GetTerm() == g.term {
 		g.setLeading(true)

@@ -130,7 +130,7 @@ func (h *Host) forgetSilentLeader(p *peer) {
 	for _, group := range h.sortedGroups {
 		if group.Leader().GetNodeId() == p.nodeID && group.node.BasicStatus().Lead == group.leaderID {
 			group.logger.Info("the leader is silent", "leader", p.address, "duration", h.now-p.keepalives.lastReceive)
-			group.forgetLeader()
+			group.election.forgetLeader()
 		}
 	}
 }

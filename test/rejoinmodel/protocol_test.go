@@ -14,7 +14,7 @@ const (
 	// A node with an empty disk takes a new identity.
 	ruleNewIdentity rule = iota + 1
 	// After a start, a replica takes no part in Raft until the other voters have reported.
-	ruleGate
+	ruleRejoinCheck
 	// Without a bucket record, one report is not enough.
 	ruleAllReports
 	// A position that a peer witnessed and the disk lacks retires the node.
@@ -28,15 +28,15 @@ const (
 	// A replica does not vote in the adopted term.
 	ruleAbstain
 	// A replica votes only for a log at least as new as every reported one.
-	ruleFloor
-	// The floor also applies to a replica's vote for itself.
-	ruleFloorForSelf
-	// Only a log that reaches the floor removes it; an append from a current leader does not.
-	ruleKeepFloor
+	ruleVoteBound
+	// The vote bound also applies to a replica's vote for itself.
+	ruleVoteBoundForSelf
+	// Only a log that reaches the vote bound removes it; an append from a current leader does not.
+	ruleKeepVoteBound
 	// A report covers the entries that are not yet synced.
 	ruleReportUnsynced
-	// A replica repeats its query while it is below a voter's floor, and replaces that floor.
-	ruleRefreshFloor
+	// A replica repeats its query while it is below a voter's vote bound, and replaces that vote bound.
+	ruleRefreshVoteBound
 	// A majority suffices only if the bucket record agrees with the disk.
 	ruleBucketWitness
 	// The bucket record of the other node of that majority must agree too.
@@ -145,10 +145,10 @@ func (m *model) receiveAppend(s *state, request message) (response message) {
 		recipient.log = request.log
 		m.recordSync(s, request.to)
 	}
-	if !m.has(ruleKeepFloor) {
+	if !m.has(ruleKeepVoteBound) {
 		clear(recipient.otherVoters[:])
 	}
-	m.releaseFloor(recipient)
+	m.endVoteRestriction(recipient)
 	if request.to != nodeB {
 		return response // only B's log can regress, so other responses affect no invariant
 	}
@@ -213,8 +213,8 @@ func (m *model) restart(s *state, id nodeID) {
 	// The bucket check is a step of its own only where it can fail.
 	restarted.memory = memory{hasCheckedBucket: m.canReadBucket && (id != nodeB || s.phase != afterDiskFault)}
 	restarted.hasReport[id] = true
-	if m.has(ruleGate) {
-		restarted.gate.Close()
+	if m.has(ruleRejoinCheck) {
+		restarted.check.Start()
 	} else {
 		restarted.hasReport = [nodeCount]bool{true, true, true}
 	}

@@ -76,7 +76,7 @@ func (m *model) visitSuccessors(s *state, visit visitor) {
 
 func (m *model) visitLocalSteps(s *state, id nodeID, visit visitor) {
 	current := &s.nodes[id]
-	m.visitGateSteps(s, id, visit)
+	m.visitRejoinSteps(s, id, visit)
 	if current.role < leader && current.term < m.termLimit && m.mayCampaign(current) {
 		next := *s
 		next.writeDisk(id)
@@ -97,7 +97,7 @@ func (m *model) visitLocalSteps(s *state, id nodeID, visit visitor) {
 	}
 }
 
-func (m *model) visitGateSteps(s *state, id nodeID, visit visitor) {
+func (m *model) visitRejoinSteps(s *state, id nodeID, visit visitor) {
 	if m.canReadBucket && !s.nodes[id].hasCheckedBucket {
 		next := *s
 		next.nodes[id].hasCheckedBucket = true
@@ -106,9 +106,9 @@ func (m *model) visitGateSteps(s *state, id nodeID, visit visitor) {
 		}
 		visit(step{action: "reads its bucket record", node: id}, &next)
 	}
-	for silentVoters := voterSet(1); silentVoters <= bothVoters && s.nodes[id].gate.IsClosed(); silentVoters++ {
+	for silentVoters := voterSet(1); silentVoters <= bothVoters && s.nodes[id].check.IsPending(); silentVoters++ {
 		next := *s
-		m.tryOpenGate(&next.nodes[id], silentVoters)
+		m.tryPassRejoinCheck(&next.nodes[id], silentVoters)
 		visit(step{action: "proceeds without a silent voter", node: id}, &next)
 	}
 }

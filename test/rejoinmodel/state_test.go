@@ -82,7 +82,7 @@ type memory struct {
 	// hasReport is true for the nodes whose witnessed positions were compared with the disk.
 	hasReport        [nodeCount]bool
 	hasCheckedBucket bool
-	gate             rejoin.Gate[uint8]
+	check            rejoin.Check[uint8]
 	// otherVoters is indexed by getVoterIndex.
 	otherVoters [nodeCount - 1]rejoin.Voter[uint8]
 }
@@ -92,7 +92,7 @@ type node struct {
 	memory
 }
 
-func (n *node) isActive() bool { return n.role != retired && !n.gate.IsClosed() }
+func (n *node) isActive() bool { return n.role != retired && !n.check.IsPending() }
 
 func (n *node) getSyncedLog() raftLog { return n.log.getPrefix(n.log.getLength() - n.unsyncedCount) }
 

@@ -97,7 +97,7 @@ func TestOldDiskDoesNotVoteWhileOtherHolderIsDown(t *testing.T) {
 	})
 }
 
-// Nothing has witnessed that B is old, so only the vote floor protects the commits.
+// Nothing has witnessed that B is old, so only the vote bound protects the commits.
 func TestOldDiskDoesNotElectShorterLogAfterAllRestart(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
 		s.store.outageCount++

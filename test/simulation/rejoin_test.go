@@ -23,7 +23,7 @@ func (g *groupScenario) backUpWithoutWitness() (rollBack func()) {
 	}
 }
 
-func (g *groupScenario) waitForOpenGate(m *machine) {
+func (g *groupScenario) waitForRejoinCheck(m *machine) {
 	g.waitForState("the rejoin of "+m.address, func() bool {
 		replica := m.getReplica(g.groupID)
 		return replica != nil && replica.GetStatus().WaitReason == ""
@@ -38,7 +38,7 @@ func (g *groupScenario) isCampaignMessage(candidate, from, to *machine, message 
 	return hasType(message, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp)
 }
 
-// B's rollback erases its vote for A, and A loses its only entry of that term, so no floor stops C.
+// B's rollback erases its vote for A, and A loses its only entry of that term, so no vote bound stops C.
 func TestOldDiskDoesNotVoteTwiceInOneTerm(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
 		g := s.selectGroup(0)
@@ -94,7 +94,7 @@ func checkResponseFromEarlierBoot(t *testing.T, isNewBootSilent bool) {
 		proposed, _ := g.proposeCommit(false)
 		g.waitForState("the response to the append", func() bool { return deliverResponse != nil })
 		rollBack()
-		g.waitForOpenGate(s.b)
+		g.waitForRejoinCheck(s.b)
 		if isNewBootSilent {
 			g.isLinkDown = func(from, _ *machine) bool { return from == s.b }
 			s.a.endpoint.handlers[transport.Replication].HandleDisconnect(s.b.address)
@@ -123,12 +123,12 @@ func TestOldDiskDoesNotElectShorterLogInRepeatedSplit(t *testing.T) {
 		rollBack := g.backUpWithoutWitness()
 		g.filter = excludeMachines(s.c)
 		s.a.node.Host().Post(func() { s.a.node.Backend().(*partition.Manager).RequestSplit(0, 0) })
-		g.waitForOpenGate(s.c)
+		g.waitForRejoinCheck(s.c)
 		s.commitToAllSessions()
 		g.filter = excludeMachines(s.a)
 		s.a.holdDown(true)()
 		rollBack()
-		g.waitForOpenGate(s.b)
+		g.waitForRejoinCheck(s.b)
 		if g.getLastIndex(s.b) == 0 {
 			s.fail("B skipped the split through a snapshot, expected that it applies the entry again")
 		}

@@ -31,11 +31,11 @@ type Report[N Number] struct {
 	HasCheckedBucket bool
 }
 
-// Voter is what a replica has heard from another voter since its gate closed. The zero value is nothing.
+// Voter is what a replica has heard from another voter since its check started. The zero value is nothing.
 type Voter[N Number] struct {
 	Report[N]
 	HasReported bool
-	// IsSilent is set by the caller if the last report, or else the closing of the gate, is older than its timeout.
+	// IsSilent is set by the caller if the last report, or else the start of the check, is older than its timeout.
 	IsSilent bool
 }
 
@@ -72,7 +72,7 @@ func (v View[N]) hasVerifiedMajority() bool {
 	return v.Own.HasCheckedBucket && verifiedCount > voterCount/2
 }
 
-func (v View[N]) meetsFloor(candidate LogEnd[N], mayOmitSilentVoters bool) bool {
+func (v View[N]) isLogUpToDate(candidate LogEnd[N], mayOmitSilentVoters bool) bool {
 	for _, voter := range v.OtherVoters {
 		isOmitted := mayOmitSilentVoters && voter.IsSilent
 		if !isOmitted && candidate.IsOlderThan(voter.LogEnd) {
@@ -82,31 +82,31 @@ func (v View[N]) meetsFloor(candidate LogEnd[N], mayOmitSilentVoters bool) bool 
 	return true
 }
 
-// Gate is the progress of one replica's check. The zero value is that of a new group, and permits everything.
-type Gate[N Number] struct {
-	isClosed bool
-	// hasFloor is true while rule 3 applies.
-	hasFloor    bool
-	adoptedTerm N
+// Check is the progress of one replica's check. The zero value is that of a new group, and permits everything.
+type Check[N Number] struct {
+	isPending bool
+	// restrictsVotes is true while rule 3 applies.
+	restrictsVotes bool
+	adoptedTerm    N
 	// highestIndex is the highest last index among the reported logs and the replica's own.
 	highestIndex N
 }
 
-// Close starts the check. The caller discards all earlier reports.
-func (g *Gate[N]) Close() { *g = Gate[N]{isClosed: true, hasFloor: true} }
+// Start begins the check. The caller discards all earlier reports.
+func (c *Check[N]) Start() { *c = Check[N]{isPending: true, restrictsVotes: true} }
 
-// IsClosed reports whether the replica must drop all Raft messages.
-func (g *Gate[N]) IsClosed() bool { return g.isClosed }
+// IsPending reports whether the replica must drop all Raft messages.
+func (c *Check[N]) IsPending() bool { return c.isPending }
 
 // NeedsReports reports whether the replica must keep the reports and repeat its queries.
-func (g *Gate[N]) NeedsReports() bool { return g.hasFloor }
+func (c *Check[N]) NeedsReports() bool { return c.restrictsVotes }
 
-// AdoptedTerm returns the term that the replica must enter when TryOpen returns true.
-func (g *Gate[N]) AdoptedTerm() N { return g.adoptedTerm }
+// AdoptedTerm returns the term that the replica must enter when TryPass returns true.
+func (c *Check[N]) AdoptedTerm() N { return c.adoptedTerm }
 
-// TryOpen applies rule 1, and reports whether this call opened the gate.
-func (g *Gate[N]) TryOpen(view View[N]) bool {
-	if !g.isClosed {
+// TryPass applies rule 1, and reports whether the check has passed in this call.
+func (c *Check[N]) TryPass(view View[N]) bool {
+	if !c.isPending {
 		return false
 	}
 	mayOmitSilentVoters := view.hasVerifiedMajority()
@@ -119,25 +119,25 @@ func (g *Gate[N]) TryOpen(view View[N]) bool {
 		term = max(term, voter.Term)
 		highestIndex = max(highestIndex, voter.LogEnd.Index)
 	}
-	g.isClosed, g.adoptedTerm, g.highestIndex = false, term, highestIndex
+	c.isPending, c.adoptedTerm, c.highestIndex = false, term, highestIndex
 	return true
 }
 
-// TryReleaseFloor ends rule 3 if the replica's own log has reached every reported one. Raft's vote
+// TryEndVoteRestriction ends rule 3 if the replica's own log has reached every reported one. Raft's vote
 // rule then implies it. It reports whether this call ended the rule.
-func (g *Gate[N]) TryReleaseFloor(view View[N]) bool {
-	if g.isClosed || !g.hasFloor || !view.meetsFloor(view.Own.LogEnd, false) {
+func (c *Check[N]) TryEndVoteRestriction(view View[N]) bool {
+	if c.isPending || !c.restrictsVotes || !view.isLogUpToDate(view.Own.LogEnd, false) {
 		return false
 	}
-	g.hasFloor = false
+	c.restrictsVotes = false
 	return true
 }
 
 // MayVote reports whether the replica may vote in term for a candidate, which can be itself.
-func (g *Gate[N]) MayVote(view View[N], term N, candidate LogEnd[N]) bool {
-	return !g.isClosed && term > g.adoptedTerm && view.meetsFloor(candidate, view.hasVerifiedMajority())
+func (c *Check[N]) MayVote(view View[N], term N, candidate LogEnd[N]) bool {
+	return !c.isPending && term > c.adoptedTerm && view.isLogUpToDate(candidate, view.hasVerifiedMajority())
 }
 
 // MayPredateBoot reports whether an earlier boot may have applied the entry at index. A group that
-// such an entry creates may have existed on the lost part of the disk, so its gate must start closed.
-func (g *Gate[N]) MayPredateBoot(index N) bool { return g.isClosed || index <= g.highestIndex }
+// such an entry creates may have existed on the lost part of the disk, so it needs the check too.
+func (c *Check[N]) MayPredateBoot(index N) bool { return c.isPending || index <= c.highestIndex }

@@ -4,7 +4,7 @@ import "testing"
 
 // Package rejoinmodel searches the states of three voters. These tests cover the other memberships.
 
-func TestGateOpensWithoutSilentVotersOnlyForVerifiedMajority(t *testing.T) {
+func TestCheckPassesWithoutSilentVotersOnlyForVerifiedMajority(t *testing.T) {
 	checked := Report[uint64]{HasCheckedBucket: true}
 	kinds := map[rune]Voter[uint64]{
 		'v': {Report: checked, HasReported: true},
@@ -31,10 +31,10 @@ func TestGateOpensWithoutSilentVotersOnlyForVerifiedMajority(t *testing.T) {
 		for _, kind := range test.otherVoters {
 			view.OtherVoters = append(view.OtherVoters, kinds[kind])
 		}
-		var gate Gate[uint64]
-		gate.Close()
-		if gate.TryOpen(view) != test.expected || gate.IsClosed() == test.expected {
-			t.Errorf("%+v: the gate is %+v", test, gate)
+		var check Check[uint64]
+		check.Start()
+		if check.TryPass(view) != test.expected || check.IsPending() == test.expected {
+			t.Errorf("%+v: the check is %+v", test, check)
 		}
 	}
 }
@@ -43,18 +43,18 @@ func TestCheckAppliesReportsWithoutAllocating(t *testing.T) {
 	reported := LogEnd[uint64]{Term: 4, Index: 20}
 	allocationCount := testing.AllocsPerRun(10, func() {
 		var voters [2]Voter[uint64]
-		var gate Gate[uint64]
-		gate.Close()
+		var check Check[uint64]
+		check.Start()
 		voters[0].AddReport(Report[uint64]{Term: 5})
 		voters[1].AddReport(Report[uint64]{Term: 4, LogEnd: reported})
 		view := View[uint64]{OtherVoters: voters[:]}
-		if !gate.MayPredateBoot(21) || !gate.TryOpen(view) || gate.TryReleaseFloor(view) {
-			t.Error("expected an open gate with a floor")
+		if !check.MayPredateBoot(21) || !check.TryPass(view) || check.TryEndVoteRestriction(view) {
+			t.Error("expected a passed check with a vote bound")
 		}
-		if !gate.MayVote(view, 6, reported) || gate.MayVote(view, 5, reported) || gate.MayVote(view, 6, view.Own.LogEnd) {
+		if !check.MayVote(view, 6, reported) || check.MayVote(view, 5, reported) || check.MayVote(view, 6, view.Own.LogEnd) {
 			t.Error("expected a vote only above term 5 and for the reported log")
 		}
-		if !gate.MayPredateBoot(20) || gate.MayPredateBoot(21) {
+		if !check.MayPredateBoot(20) || check.MayPredateBoot(21) {
 			t.Error("expected that only indexes up to 20 may predate the boot")
 		}
 	})

@@ -2,7 +2,7 @@ package rejoinmodel
 
 import "github.com/qcommit/qcommit/internal/replication/rejoin"
 
-// This file drives package rejoin as replication/gate.go does.
+// This file drives package rejoin as replication/rejoincheck.go does.
 
 // voterSet has one bit for each element of node.otherVoters.
 type voterSet uint8
@@ -25,7 +25,7 @@ func (m *model) mayVote(voter node, term uint8, candidate raftLog) bool {
 		term++
 	}
 	for silentVoters := range bothVoters + 1 {
-		if voter.gate.MayVote(m.buildView(&voter, silentVoters), term, candidate.getEnd()) {
+		if voter.check.MayVote(m.buildView(&voter, silentVoters), term, candidate.getEnd()) {
 			return true
 		}
 	}
@@ -33,14 +33,14 @@ func (m *model) mayVote(voter node, term uint8, candidate raftLog) bool {
 }
 
 func (m *model) mayCampaign(n *node) bool {
-	if !m.has(ruleFloorForSelf) {
+	if !m.has(ruleVoteBoundForSelf) {
 		return n.isActive()
 	}
 	return m.mayVote(*n, n.term+1, n.log)
 }
 
 func (m *model) needsReport(n *node, peer nodeID) bool {
-	return !n.hasReport[peer] || n.gate.NeedsReports() && m.has(ruleRefreshFloor)
+	return !n.hasReport[peer] || n.check.NeedsReports() && m.has(ruleRefreshVoteBound)
 }
 
 func (m *model) receiveReport(s *state, response message) {
@@ -56,36 +56,36 @@ func (m *model) addReport(recipient *node, response message) {
 		return
 	}
 	recipient.hasReport[response.from] = true
-	if !recipient.gate.NeedsReports() {
+	if !recipient.check.NeedsReports() {
 		return
 	}
 	received := rejoin.Report[uint8]{HasCheckedBucket: response.hasCheckedBucket}
 	if m.has(ruleAdoptTerm) {
 		received.Term = response.term
 	}
-	if m.has(ruleFloor) {
+	if m.has(ruleVoteBound) {
 		received.LogEnd = response.log.getEnd()
 	}
 	recipient.otherVoters[getVoterIndex(response.to, response.from)].AddReport(received)
-	m.tryOpenGate(recipient, 0)
+	m.tryPassRejoinCheck(recipient, 0)
 }
 
-func (m *model) tryOpenGate(n *node, silentVoters voterSet) {
+func (m *model) tryPassRejoinCheck(n *node, silentVoters voterSet) {
 	input := *n
 	if !m.has(ruleAllReports) {
 		input.otherVoters[0].HasReported, input.otherVoters[1].HasReported = true, true
 	}
-	if n.gate.TryOpen(m.buildView(&input, silentVoters)) && n.gate.AdoptedTerm() > n.term {
-		n.term, n.vote = n.gate.AdoptedTerm(), noVote
+	if n.check.TryPass(m.buildView(&input, silentVoters)) && n.check.AdoptedTerm() > n.term {
+		n.term, n.vote = n.check.AdoptedTerm(), noVote
 	}
-	if !n.gate.IsClosed() {
+	if !n.check.IsPending() {
 		n.otherVoters[0].Term, n.otherVoters[1].Term = 0, 0 // merges equivalent states
 	}
-	m.releaseFloor(n)
+	m.endVoteRestriction(n)
 }
 
-func (m *model) releaseFloor(n *node) {
-	if n.gate.TryReleaseFloor(m.buildView(n, 0)) {
+func (m *model) endVoteRestriction(n *node) {
+	if n.check.TryEndVoteRestriction(m.buildView(n, 0)) {
 		clear(n.otherVoters[:])
 	}
 }
@@ -119,6 +119,6 @@ func (m *model) completeCheck(s *state, id nodeID) node {
 			m.addReport(&checked, message{from: peer, to: id, log: reporter.log, hasCheckedBucket: true})
 		}
 	}
-	m.tryOpenGate(&checked, silentVoters)
+	m.tryPassRejoinCheck(&checked, silentVoters)
 	return checked
 }

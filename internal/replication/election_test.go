@@ -1,0 +1,80 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// newFollowerElection returns the election of a replica that has just heard the leader 1.
+func newFollowerElection(t *testing.T, replicaID uint64) (*fixture, *election) {
+	f := newFixture(t, replicaID)
+	e := &election{replicaState: &f.replicaState, host: f, group: f}
+	heartbeat := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(1)), Term: new(f.term)}
+	if err := f.node.Step(heartbeat); err != nil {
+		t.Fatal(err)
+	}
+	f.leaderID = 1
+	e.recordMessage(f.peers[1], heartbeat)
+	return f, e
+}
+
+func newPreVote(from uint64) *raftpb.Message {
+	return &raftpb.Message{
+		Type: raftpb.MsgPreVote.Enum(), From: &from, Term: new(uint64(6)),
+		LogTerm: new(uint64(5)), Index: new(uint64(10)),
+	}
+}
+
+// takePreVoteGrant consumes raft's output, and reports whether that grants a pre-vote.
+func (f *fixture) takePreVoteGrant() bool {
+	ready := f.node.Ready()
+	defer f.node.Advance(ready)
+	return slices.ContainsFunc(ready.Messages, func(message *raftpb.Message) bool {
+		return message.GetType() == raftpb.MsgPreVoteResp && !message.GetReject()
+	})
+}
+
+func TestFollowersCampaignInTargetOrderAfterADisconnect(t *testing.T) {
+	for replicaID, expectedDelay := range map[uint64]time.Duration{3: 0, 2: campaignInterval} {
+		f, e := newFollowerElection(t, replicaID)
+		f.target.Nodes = []TargetNode{{ID: 1}, {ID: 3}, {ID: 2}}
+		e.handleDisconnect(5 - replicaID)
+		if delay := e.deadline - f.now; delay != leaderTimeout {
+			t.Errorf("the delay after the other follower's disconnect is %v, expected %v", delay, leaderTimeout)
+		}
+		e.handleDisconnect(1)
+		if delay := e.deadline - f.now; delay != expectedDelay {
+			t.Errorf("replica %d campaigns after %v, expected %v", replicaID, delay, expectedDelay)
+		}
+	}
+}
+
+func TestEarlyPreVoteIsGrantedOnceTheLeaderIsLost(t *testing.T) {
+	for age, expected := range map[time.Duration]bool{preVoteLifetime - 1: true, preVoteLifetime: false} {
+		f, e := newFollowerElection(t, 3)
+		e.stepPreVote(newPreVote(2))
+		if f.takePreVoteGrant() {
+			t.Fatal("a replica with a leader granted a pre-vote")
+		}
+		f.now += age
+		e.handleDisconnect(1)
+		if isGranted := f.takePreVoteGrant(); isGranted != expected {
+			t.Errorf("isGranted is %t for a request of age %v", isGranted, age)
+		}
+	}
+}
+
+func TestSimultaneousCampaignsFavorTheLowerReplicaID(t *testing.T) {
+	for replicaID, expected := range map[uint64]bool{2: false, 3: true} {
+		f, e := newFollowerElection(t, replicaID)
+		e.handleDisconnect(1)
+		e.handleTimeout()
+		e.stepPreVote(newPreVote(5 - replicaID))
+		if isGranted := f.takePreVoteGrant(); isGranted != expected {
+			t.Errorf("isGranted is %t on replica %d", isGranted, replicaID)
+		}
+	}
+}

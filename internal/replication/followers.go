@@ -1,0 +1,198 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+)
+
+const (
+	// lagTicks is the age, in ticks, of the commit index that a current follower has reached.
+	lagTicks = 3
+	// MaxFollowerFill is the buffer fill above which a follower gets no entries while the quorum does
+	// not need it. A snapshot later empties its buffer.
+	MaxFollowerFill = 1.03
+)
+
+// followerTracker knows which followers are current, and decides which appends they get, and when.
+type followerTracker struct {
+	*replicaState
+	host   nodeView
+	buffer EntryBuffer
+	group  interface {
+		send(message *raftpb.Message)
+		query(p *peer)
+	}
+
+	byReplicaID map[uint64]*follower
+	// commitHistory holds the applied index at each of the last ticks, oldest first.
+	commitHistory   [lagTicks]uint64
+	tickCount       int
+	hasLaggingVoter bool
+	// hasThrottledAppends is true if any follower has a catchUp queue.
+	hasThrottledAppends bool
+}
+
+type follower struct {
+	isReplicating bool
+	isCurrent     bool
+	isWithheld    bool
+	isPaced       bool
+	isLoading     bool
+	catchUp       catchUp
+	// needsAppend permits one append without entries.
+	needsAppend bool
+	// lastAppendStart is the first index of the last append in this tick, or 0.
+	lastAppendStart uint64
+	// readyAt and missingSince are 0 unless reports say that the replica is ready or does not exist.
+	readyAt, missingSince time.Duration
+}
+
+func (t *followerTracker) getFollower(replicaID uint64) *follower {
+	if t.byReplicaID[replicaID] == nil {
+		if t.byReplicaID == nil {
+			t.byReplicaID = map[uint64]*follower{}
+		}
+		t.byReplicaID[replicaID] = &follower{}
+	}
+	return t.byReplicaID[replicaID]
+}
+
+func (t *followerTracker) handleHeartbeatResponse(message *rpb.RaftMessage) {
+	if f := t.byReplicaID[message.From]; f != nil {
+		f.missingSince = 0
+		// raft detects a lost append by an empty one after a heartbeat.
+		f.needsAppend = f.needsAppend || len(message.Context) == 0 || !f.isCurrent
+	}
+}
+
+// shouldDrop reports whether message is withheld from a full follower, is a duplicate or carries only a commit
+// index. Followers learn that index from the next entry or heartbeat, which halves the messages per entry.
+func (t *followerTracker) shouldDrop(message *raftpb.Message) bool {
+	f := t.byReplicaID[message.GetTo()]
+	if f == nil || message.GetType() != raftpb.MsgApp {
+		return false
+	}
+	if len(message.GetEntries()) > 0 {
+		return f.isWithheld || !f.recordAppend(message.GetIndex())
+	}
+	if !f.isReplicating {
+		return false
+	}
+	isRedundant := !f.needsAppend
+	f.needsAppend = false
+	return isRedundant
+}
+
+// recordAppend returns false if the entries after previousIndex were just sent. raft repeats a probe, with all
+// its entries, for each heartbeat response, and a follower that resumes from a pause sends hundreds of those at once.
+func (f *follower) recordAppend(previousIndex uint64) (isNew bool) {
+	isNew = f.lastAppendStart != previousIndex+1
+	f.lastAppendStart = previousIndex + 1
+	return isNew
+}
+
+func (t *followerTracker) tick() {
+	t.hasLaggingVoter = false
+	var snapshotRecipients []uint64
+	t.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		member := findMember(t.membership, replicaID)
+		if replicaID == t.replicaID || member == nil {
+			return
+		}
+		f := t.getFollower(replicaID)
+		f.lastAppendStart = 0
+		f.isReplicating = progress.State == tracker.StateReplicate
+		f.isCurrent = f.isReplicating && progress.Match >= t.commitHistory[0] && t.host.getMemberPeer(member).isLive(t.host.Now())
+		t.hasLaggingVoter = t.hasLaggingVoter || !f.isCurrent && !member.IsLearner
+		if progress.State == tracker.StateSnapshot {
+			snapshotRecipients = append(snapshotRecipients, replicaID)
+		}
+	})
+	t.updateWithheldFollowers()
+	t.queryUnreadyFollowers()
+	for _, replicaID := range snapshotRecipients {
+		// A snapshot is one small message. If it was lost, the next probe leads to another.
+		t.node.ReportSnapshot(replicaID, raft.SnapshotFinish)
+	}
+	copy(t.commitHistory[:], t.commitHistory[1:])
+	t.commitHistory[lagTicks-1] = t.appliedIndex
+	t.tickCount++
+}
+
+func (t *followerTracker) updateWithheldFollowers() {
+	var fullFollowers []*follower
+	availableCount := 1
+	for _, member := range t.membership.Members {
+		f := t.byReplicaID[member.ReplicaId]
+		if f == nil {
+			continue
+		}
+		f.isWithheld = false
+		fill := t.host.getMemberPeer(member).bufferFill
+		if fill > MaxFollowerFill || fill > maxCatchUpFill && !f.isCurrent {
+			fullFollowers = append(fullFollowers, f)
+		} else if f.isCurrent && !member.IsLearner {
+			availableCount++
+		}
+	}
+	hasQuorum := availableCount > t.GetVoterCount()/2
+	for _, f := range fullFollowers {
+		f.isWithheld = hasQuorum && !t.buffer.IsDrained()
+		if f.isWithheld {
+			f.catchUp = catchUp{}
+		}
+	}
+	t.updatePacedFollowers(hasQuorum)
+}
+
+// queryUnreadyFollowers keeps isLoading up to date. Only a new or lagging replica can start to load.
+func (t *followerTracker) queryUnreadyFollowers() {
+	for _, member := range t.membership.Members {
+		switch f := t.byReplicaID[member.ReplicaId]; {
+		case f == nil:
+		case !f.isCurrent:
+			f.readyAt = 0
+		case f.readyAt == 0:
+			t.group.query(t.host.getMemberPeer(member))
+		}
+	}
+}
+
+// setPeerFill withholds entries as soon as p is full, instead of at the next tick.
+func (h *Host) setPeerFill(p *peer, fill float64) {
+	hasBecomeFull := p.bufferFill <= MaxFollowerFill && fill > MaxFollowerFill ||
+		p.bufferFill <= maxCatchUpFill && fill > maxCatchUpFill
+	p.bufferFill = fill
+	if !hasBecomeFull {
+		return
+	}
+	for _, group := range h.sortedGroups {
+		if group.state == raft.StateLeader {
+			group.followers.updateWithheldFollowers()
+		}
+	}
+}
+
+// GetQuorumFill returns the buffer fill of the fullest follower that this leader's quorum needs.
+func (g *Group) GetQuorumFill() float64 {
+	var buffer [4]float64
+	fills := buffer[:0]
+	for _, member := range g.membership.Members {
+		if member.ReplicaId != g.replicaID && !member.IsLearner {
+			if p := g.host.getMemberPeer(member); p.isLive(g.host.now) {
+				fills = append(fills, p.bufferFill)
+			}
+		}
+	}
+	if len(fills) == 0 {
+		return 0
+	}
+	slices.Sort(fills)
+	return fills[min(len(fills), g.GetVoterCount()/2)-1]
+}

@@ -1,0 +1,53 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// newLeaderTracker returns the tracker of the leader 1, whose followers are current.
+func newLeaderTracker(t *testing.T) (*fixture, *followerTracker) {
+	f := newFixture(t, 1)
+	followers := &followerTracker{replicaState: &f.replicaState, host: f, group: f, buffer: f}
+	*followers.getFollower(2) = follower{isReplicating: true, isCurrent: true}
+	*followers.getFollower(3) = follower{isReplicating: true, isCurrent: true}
+	return f, followers
+}
+
+func newAppend(to, previousIndex uint64, size int) *raftpb.Message {
+	entries := []*raftpb.Entry{{Data: make([]byte, size)}}
+	return &raftpb.Message{Type: raftpb.MsgApp.Enum(), To: &to, Index: &previousIndex, Entries: entries}
+}
+
+func TestFullFollowerGetsEntriesOnlyIfTheQuorumNeedsIt(t *testing.T) {
+	for _, isOtherCurrent := range []bool{true, false} {
+		f, followers := newLeaderTracker(t)
+		followers.getFollower(2).isCurrent = isOtherCurrent
+		f.peers[3].bufferFill = MaxFollowerFill + 0.01
+		followers.updateWithheldFollowers()
+		if isDropped := followers.shouldDrop(newAppend(3, 10, 1)); isDropped != isOtherCurrent {
+			t.Errorf("isDropped is %t while isOtherCurrent is %t", isDropped, isOtherCurrent)
+		}
+	}
+}
+
+func TestLaggingFollowerIsThrottledUntilTheQuorumNeedsIt(t *testing.T) {
+	f, followers := newLeaderTracker(t)
+	followers.getFollower(3).isCurrent = false
+	followers.updateWithheldFollowers()
+	for index := range uint64(4) {
+		if !followers.throttleAppend(newAppend(3, index, minCatchUpRate)) {
+			t.Fatalf("append %d was not queued", index)
+		}
+	}
+	followers.sendThrottledAppends()
+	f.requireCalls(t, "MsgApp to 3")
+	f.now += time.Second
+	followers.sendThrottledAppends()
+	f.requireCalls(t, "MsgApp to 3")
+	followers.getFollower(2).isCurrent = false
+	followers.updateWithheldFollowers()
+	f.requireCalls(t, "MsgApp to 3", "MsgApp to 3")
+}

@@ -1,0 +1,80 @@
+package replication
+
+import (
+	"errors"
+	"math"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+)
+
+// ErrForkPending is returned by Group.PrepareFork. StateMachine.Apply returns it before it changes any
+// state, and later receives the same entry again.
+var ErrForkPending = errors.New("the entries of a fork are being read")
+
+// PrepareFork returns nil once the entries for a Fork with these indexes are in memory, and
+// ErrForkPending until then.
+func (g *Group) PrepareFork(startIndex, index uint64) error {
+	prepared := g.logLoader.forkEntries
+	if index <= g.metadata.ForkIndex || len(prepared) > 0 && prepared[len(prepared)-1].GetIndex() == index {
+		return nil
+	}
+	entries, err := logstore.MemoryStorage{Group: g.log}.Entries(startIndex+1, index+1, math.MaxUint64)
+	if err != nil || !logstore.NeedsLoad(entries) {
+		g.logLoader.forkEntries = entries
+		return err
+	}
+	g.startLoad(&g.logLoader.applies, entries, func(loaded []*raftpb.Entry) { g.logLoader.forkEntries = loaded })
+	return ErrForkPending
+}
+
+// Fork creates the group childID from a copy of this replica's log up to index, the entry being
+// applied. The child has the given members and replays that log from state at startIndex, which are
+// valid arguments for Checkpoint. PrepareFork must have returned nil.
+func (g *Group) Fork(childID, index uint64, members []*rpb.Member, startIndex uint64, state []byte) {
+	membership := &rpb.Membership{Index: index, Members: members}
+	if index <= g.metadata.ForkIndex {
+		return
+	}
+	entries := g.logLoader.forkEntries
+	g.logLoader.forkEntries = nil
+	if findMember(membership, g.replicaID) != nil && g.host.groups[childID] == nil {
+		startTerm, err := g.log.Term(startIndex)
+		if !g.failOnError(err) {
+			return
+		}
+		child := g.host.loadGroup(g.host.options.Log.CreateGroup(childID, logstore.GroupState{
+			Metadata:  encode(&rpb.ReplicaMetadata{ReplicaId: g.replicaID, CreationIndex: index, ForkIndex: index, LastChildId: g.metadata.LastChildId}),
+			Snapshot:  buildSnapshot(startIndex, startTerm, membership, state),
+			HardState: &raftpb.HardState{Term: new(entries[len(entries)-1].GetTerm()), Commit: &index},
+			Entries:   entries,
+		}))
+		// An entry that predates this boot may have forked before, on a disk that was then rolled back.
+		if g.rejoinCheck.MayPredateBoot(index) {
+			child.rejoinCheck.start()
+		}
+		if g.isLeading {
+			child.election.deadline = g.host.now
+		} else {
+			child.election.extendDeadline(leaderTimeout / 2)
+		}
+	}
+	g.metadata.ForkIndex, g.metadata.LastChildId = index, childID
+	g.log.SetMetadata(encode(g.metadata))
+}
+
+// ForkEmpty creates the group childID without a log, for a fork at or after index that a snapshot
+// has skipped. The child's membership may name this replica as a voter. It has never voted or
+// acknowledged there, so it can start empty. Without it, the child would have only two replicas.
+func (g *Group) ForkEmpty(childID, index uint64) {
+	if g.metadata.LastChildId != 0 && childID >= g.metadata.LastChildId {
+		return
+	}
+	if g.host.groups[childID] == nil {
+		g.host.createEmptyReplica(childID, g.replicaID, index)
+	}
+	g.metadata.LastChildId = childID
+	g.log.SetMetadata(encode(g.metadata))
+}

@@ -1,0 +1,30 @@
+package replication
+
+import "testing"
+
+func TestVoterLeavesOnlyAfterItsReplacementVotes(t *testing.T) {
+	f, followers := newLeaderTracker(t)
+	r := &reconfigurer{replicaState: &f.replicaState, host: f, group: f, followers: followers}
+	f.target.Nodes = []TargetNode{{ID: 1}, {ID: 2}, {ID: 4}}
+	r.reconcileMembership()
+	f.requireCalls(t, "ConfChangeAddLearnerNode 4")
+
+	added := f.addMember(4)
+	added.IsLearner = true
+	*followers.getFollower(4) = follower{isCurrent: true, isLoading: true}
+	r.reconcileMembership()
+	f.requireCalls(t)
+	*followers.getFollower(4) = follower{isCurrent: true, readyAt: f.now}
+	r.reconcileMembership()
+	f.requireCalls(t, "ConfChangeAddNode 4")
+
+	// The voter 3 stays while the others would have no current quorum.
+	added.IsLearner = false
+	followers.getFollower(2).isCurrent = false
+	followers.getFollower(4).isCurrent = false
+	r.reconcileMembership()
+	f.requireCalls(t)
+	followers.getFollower(4).isCurrent = true
+	r.reconcileMembership()
+	f.requireCalls(t, "ConfChangeRemoveNode 3")
+}

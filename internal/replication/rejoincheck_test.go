@@ -1,0 +1,35 @@
+package replication
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+)
+
+func TestRejoinWithoutTheLastVoter(t *testing.T) {
+	for _, test := range []struct {
+		isColdStart  bool
+		timeout      time.Duration
+		expectedTerm uint64
+	}{{false, silenceTimeout, 7}, {true, lateVoterTimeout, 7 + termGap}} {
+		f := newFixture(t, 1)
+		f.isWitnessVerified = true
+		c := &rejoinCheck{replicaState: &f.replicaState, host: f, getLogEnd: f.getLogEnd}
+		c.start()
+		report := &rpb.ReplicaReport{ReplicaId: 2, Term: 7, HasCheckedBucket: true, IsReady: !test.isColdStart}
+		c.addReport(report)
+		f.now += test.timeout - 1
+		c.addReport(report)
+		if c.TryPass(c.buildView()) || !strings.Contains(c.describeWait(), "[node-3]") {
+			t.Fatalf("%+v: the check does not wait for node-3: %q", test, c.describeWait())
+		}
+		f.now++
+		hasPassed := c.TryPass(c.buildView())
+		term, isColdStart := c.chooseStartTerm()
+		if !hasPassed || term != test.expectedTerm || isColdStart != test.isColdStart {
+			t.Errorf("%+v: hasPassed is %t, the term %d and isColdStart %t", test, hasPassed, term, isColdStart)
+		}
+	}
+}

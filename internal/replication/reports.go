@@ -1,0 +1,104 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+)
+
+func (g *Group) tickRejoinCheck() {
+	if !g.rejoinCheck.NeedsReports() {
+		return
+	}
+	g.tryPassRejoinCheck()
+	if g.rejoinCheck.TryEndVoteRestriction(g.rejoinCheck.buildView()) {
+		g.rejoinCheck.reports = nil
+	} else {
+		g.queryMembers()
+	}
+}
+
+func (g *Group) tryPassRejoinCheck() {
+	if g.knownMembership.Index < g.metadata.CreationIndex || !g.rejoinCheck.TryPass(g.rejoinCheck.buildView()) {
+		return
+	}
+	g.rejoinCheck.contact = nil
+	term, isColdStart := g.rejoinCheck.chooseStartTerm()
+	g.host.hasColdStart = g.host.hasColdStart || isColdStart
+	g.failOnError(g.node.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term}))
+	g.election.campaignCount = 0
+	g.election.startTimer(0)
+	g.Wake()
+}
+
+// mayVote reports whether the rejoin check permits a vote in term for a candidate with the given log.
+func (g *Group) mayVote(term uint64, candidate logEnd) bool {
+	return g.rejoinCheck.MayVote(g.rejoinCheck.buildView(), term, candidate.toRejoinLogEnd())
+}
+
+func (g *Group) queryMembers() {
+	for _, member := range g.knownMembership.Members {
+		if member.NodeId != g.host.nodeID {
+			g.query(g.host.getMemberPeer(member))
+		}
+	}
+	if g.rejoinCheck.contact != nil {
+		g.query(g.rejoinCheck.contact)
+	}
+}
+
+func (g *Group) query(p *peer) {
+	g.host.noteActivity()
+	frame := g.host.getFrame(p, true)
+	frame.Queries = append(frame.Queries, &rpb.ReplicaQuery{GroupId: g.id})
+}
+
+func (h *Host) sendReport(p *peer, groupID uint64) {
+	report := &rpb.ReplicaReport{GroupId: groupID, WitnessedPositions: slices.Clone(p.positions), HasCheckedBucket: h.witness.isVerified.Load()}
+	if g := h.groups[groupID]; g != nil {
+		end := g.getLogEnd()
+		report.ReplicaId, report.Term = g.replicaID, g.node.BasicStatus().GetTerm()
+		report.LastTerm, report.LastIndex = end.term, end.index
+		report.Membership, report.IsReady = g.knownMembership, !g.rejoinCheck.IsPending() && g.machine.IsReady()
+		report.IsLoading = g.isLoading()
+	}
+	frame := h.getFrame(p, true)
+	frame.Reports = append(frame.Reports, report)
+}
+
+// checkPosition stops the host if its disk lacks a position that source has recorded.
+func (h *Host) checkPosition(position *rpb.Position, source string) bool {
+	if !h.options.Log.ContainsPosition(position.GetBootId(), position.GetSequence()) {
+		h.Fail(fmt.Errorf("%w: %s recorded sequence %d of boot %016x", ErrOldDisk, source, position.GetSequence(), position.GetBootId()))
+	}
+	return h.err == nil
+}
+
+func (h *Host) handleReport(p *peer, report *rpb.ReplicaReport) {
+	for _, position := range report.WitnessedPositions {
+		if !h.checkPosition(position, p.address) {
+			return
+		}
+	}
+	p.isChecked = true
+	if report.Membership != nil {
+		h.ObserveMembership(report.GroupId, report.Membership)
+	}
+	g := h.groups[report.GroupId]
+	if g == nil {
+		return
+	}
+	g.reconfigurer.recordFollowerReport(p, report)
+	if !g.rejoinCheck.NeedsReports() || report.ReplicaId == 0 {
+		return
+	}
+	g.rejoinCheck.addReport(report)
+	g.tryPassRejoinCheck()
+}
+
+func (g *Group) isLoading() bool {
+	return !g.rejoinCheck.IsPending() && g.machine.IsLoading()
+}

@@ -1,0 +1,29 @@
+package replication
+
+// GroupStatus is a replica's view of its group.
+type GroupStatus struct {
+	Term, AppliedIndex, LastIndex uint64
+	// WaitReason explains why the replica does not take part in its group. It is empty if it does.
+	WaitReason string
+	// IsLoading is the result of StateLoader.IsLoading.
+	IsLoading bool
+	// LaggingNodeIDs lists, on the leader, the members that lag, are loading or are out of contact.
+	LaggingNodeIDs []uint64
+	// UnreadyNodeIDs lists, on the leader, the followers to which it would not transfer the leadership for balance.
+	UnreadyNodeIDs []uint64
+}
+
+// GetStatus returns the replica's view of its group.
+func (g *Group) GetStatus() GroupStatus {
+	status := GroupStatus{Term: g.term, AppliedIndex: g.appliedIndex, LastIndex: g.getLogEnd().index, WaitReason: g.rejoinCheck.describeWait()}
+	status.IsLoading = g.isLoading()
+	for _, member := range g.membership.Members {
+		if f := g.followers.byReplicaID[member.ReplicaId]; f != nil && (!f.isCurrent || f.isLoading) {
+			status.LaggingNodeIDs = append(status.LaggingNodeIDs, member.NodeId)
+		}
+		if g.isLeading && member.ReplicaId != g.replicaID && !g.reconfigurer.couldLead(member) {
+			status.UnreadyNodeIDs = append(status.UnreadyNodeIDs, member.NodeId)
+		}
+	}
+	return status
+}
