@@ -14,7 +14,6 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/controller"
-	"github.com/qcommit/qcommit/internal/controller/ownership"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -48,7 +47,7 @@ type Node struct {
 	tasks      *sched.Group
 	settings   *clustersettings.Current
 	log        *logstore.Store
-	guard      *ownership.Guard
+	guard      *controller.Guard
 	cache      *cache.Cache
 	trees      *tree.Store
 	backlog    *backlog.Store
@@ -142,7 +141,7 @@ func (n *Node) open() (err error) {
 }
 
 // openReplicas creates the event loop and what runs on it.
-func (n *Node) openReplicas(store *ownership.Guard, signal sched.Signal) (err error) {
+func (n *Node) openReplicas(store *controller.Guard, signal sched.Signal) (err error) {
 	c := n.config
 	if n.host, err = replication.NewHost(replication.Options{
 		Runtime: c.Runtime, Log: n.log, Network: c.Network, Store: store, Address: c.Address, Logger: c.Logger, Registerer: c.Registerer, Signal: signal,

@@ -125,7 +125,7 @@ func (p *partition) Close() {
 // IsReady implements replication.StateMachine.
 func (p *partition) IsReady() bool { return p.tree != nil && !p.lacksIndex() && p.mayServe() }
 
-// IsLoading implements replication.StateMachine.
+// IsLoading implements replication.LoadingStateMachine.
 func (p *partition) IsLoading() bool { return p.tree != nil && p.lacksIndex() && p.mayServe() }
 
 func (p *partition) lacksIndex() bool {
