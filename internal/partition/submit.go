@@ -21,6 +21,9 @@ func (m *Manager) Submit(submissions ...backend.Submission) {
 			for index := range submission.Writes {
 				m.enqueueWrite(&submission.Writes[index], submission.Sink, arrivedAt)
 			}
+			if submission.OnStart != nil {
+				submission.OnStart()
+			}
 		}
 	})
 }

@@ -20,7 +20,8 @@ type caller struct {
 }
 
 func (s *Server) newCaller(protocol string, principal *security.Principal, tracked *trackedConnection) *caller {
-	c := &caller{protocol: protocol, token: s.metrics.getToken(principal.Name), tracked: tracked, resources: s.unaryResources}
+	token := s.metrics.getToken(principal.Name)
+	c := &caller{protocol: protocol, token: token, tracked: tracked, resources: s.unaryResources}
 	if protocol == protocolStream {
 		c.resources = s.streamResources
 	}

@@ -349,6 +349,10 @@ func (*memoryBackend) GetRoundInterval() time.Duration { return 100 * time.Micro
 
 func runSubmissions(submissions []backend.Submission, write func([]backend.Write, backend.Sink), read backend.ReadFunction) {
 	for _, submission := range submissions {
+		if submission.OnStart != nil {
+			submission.OnStart()
+			continue
+		}
 		if submission.Read != nil {
 			submission.ContinueRead(func(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
 				if backend.IsMemoryOnly(ctx) {

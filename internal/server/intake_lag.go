@@ -34,14 +34,3 @@ func (l *inputLag) getDuration() time.Duration {
 	}
 	return time.Since(clockOrigin) - time.Duration(startTime-l.lastPassDuration.Load())
 }
-
-// yieldToInput blocks a dispatcher until the end of the pass if the intake is behind.
-func (l *inputLag) yieldToInput() {
-	if l.getDuration() < maxInputLag {
-		return
-	}
-	select {
-	case <-l.passEnd:
-	case <-time.After(waiterCheckInterval):
-	}
-}

@@ -13,8 +13,10 @@ import (
 const (
 	// waiterCheckInterval is the period of the checks for expired requests and stalled clients.
 	waiterCheckInterval = 50 * time.Millisecond
-	// maxRoundLength bounds the requests that a limiter dequeues while it holds its mutex.
-	maxRoundLength = 128
+	// maxRoundLength bounds the requests that a limiter dequeues at once.
+	maxRoundLength = 64
+	// A limiter is shared for sharingDuration after requests of two tokens have followed each other.
+	sharingDuration = 2 * time.Second
 	// retryAfterMs is the retry hint of every refusal. A refusal means that the backlog is seconds long, so an
 	// earlier retry would only add load.
 	retryAfterMs = 1000
@@ -35,6 +37,8 @@ type limiter struct {
 	mutex         sync.Mutex // guards the fields below
 	queue         *admission.Queue[resumeFunction]
 	hasDispatcher bool
+	lastToken     string
+	sharedUntil   time.Duration
 }
 
 // grant is capacity of a limiter. The zero value holds nothing.
@@ -58,14 +62,29 @@ func newLimiter(resource string, capacity, maxBacklogSize int) *limiter {
 func (l *limiter) tryAcquire(key admission.Key, cost int) (_ grant, isAdmitted bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.recordTokenLocked(key.Token)
 	admitted, isAdmitted := l.queue.TryAcquire(key, cost)
 	return grant{admitted, l}, isAdmitted
+}
+
+func (l *limiter) recordTokenLocked(token string) {
+	if token != l.lastToken && l.lastToken != "" {
+		l.sharedUntil = time.Since(clockOrigin) + sharingDuration
+	}
+	l.lastToken = token
+}
+
+func (l *limiter) isShared() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return time.Since(clockOrigin) < l.sharedUntil
 }
 
 // enqueue returns nil if the backlog is full. Otherwise the dispatcher calls resume once.
 func (l *limiter) enqueue(request admission.Request, resume resumeFunction) *admission.Waiter[resumeFunction] {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.recordTokenLocked(request.Token)
 	if !l.hasDispatcher {
 		l.hasDispatcher = true
 		go l.runDispatcher()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/admission"
+	"github.com/qcommit/qcommit/internal/api/backend"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -125,19 +126,39 @@ func (s *stream) resumeRequest(data []byte, pending pendingRequest, operation st
 	run.startRequest(&request, pending)
 }
 
-// finishRound submits the requests that the dispatcher of r has resumed.
+// finishRound submits the requests that the dispatcher of r has resumed, and returns when it may admit more.
+//
+// Beside another token, that is once per iteration of the event loop. The backlog then stays in the fair queue, and
+// the other token's requests do not wait behind it in the backend. Unlike a smaller capacity, this lowers no
+// throughput when replication is slow, because the event loop does not wait for replication.
 func (s *Server) finishRound(r *resources) {
 	for _, run := range r.round {
 		run.finish()
+	}
+	isPaced := r.hasAdmitted && r.execution.isShared()
+	started := make(chan struct{})
+	if isPaced {
+		s.intake.addSubmission(backend.Submission{OnStart: func() { close(started) }})
 	}
 	s.intake.submitCollected()
 	for st, run := range r.round {
 		st.waitingCount.Add(-run.resumedCount)
 	}
 	clear(r.round)
-	if r.hasAdmitted {
-		r.hasAdmitted = false
-		s.intake.lag.yieldToInput()
+	if isPaced {
+		pauseDispatcher(started)
+	}
+	if r.hasAdmitted && s.intake.lag.getDuration() >= maxInputLag {
+		pauseDispatcher(s.intake.lag.passEnd)
+	}
+	r.hasAdmitted = false
+}
+
+// pauseDispatcher waits for event, but not beyond the next check for expired requests.
+func pauseDispatcher(event <-chan struct{}) {
+	select {
+	case <-event:
+	case <-time.After(waiterCheckInterval):
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -157,5 +158,34 @@ func TestBacklogOfAMovedPartitionIsRedirectedWithoutExecution(t *testing.T) {
 		if response.Error.GetCode() != pb.ErrorCode_ERROR_CODE_NOT_LEADER {
 			t.Fatalf("commit %d got %v, expected NOT_LEADER", id, response)
 		}
+	}
+}
+
+// busyBackend takes no submission, like a blocked event loop.
+type busyBackend struct {
+	*memoryBackend
+	writeCount atomic.Int64
+}
+
+func (b *busyBackend) Submit(submissions ...backend.Submission) {
+	for _, submission := range submissions {
+		b.writeCount.Add(int64(len(submission.Writes)))
+	}
+}
+
+func TestBacklogBesideAnotherTokenFollowsTheEventLoop(t *testing.T) {
+	const count = 1000
+	busy := &busyBackend{memoryBackend: newMemoryBackend()}
+	f := startFixture(t, Options{Backend: busy})
+	execution := f.server.streamResources.execution
+	held, _ := execution.tryAcquire(admission.Key{Token: "other"}, admission.ExecutionCapacity)
+	sendCommits(t, f.openFramedStream(""), "a", count, 1, longTimeoutMs)
+	waitUntil(t, "all commits wait", func() bool { return execution.countWaiters() == count })
+	execution.tryAcquire(admission.Key{Token: "other"}, 1)
+	startTime := time.Now()
+	held.release()
+	waitUntil(t, "all commits are submitted", func() bool { return busy.writeCount.Load() == count })
+	if elapsed := time.Since(startTime); elapsed < count/maxRoundLength*waiterCheckInterval {
+		t.Errorf("the backlog reached a busy backend within %s, expected one round per %s", elapsed, waiterCheckInterval)
 	}
 }

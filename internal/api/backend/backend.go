@@ -25,8 +25,11 @@ type Backend interface {
 	FlushPartition(ctx context.Context, request *pb.FlushPartitionRequest) (*pb.FlushPartitionResponse, error)
 }
 
-// Submission has either writes or a read.
+// Submission has writes, a read, or only OnStart.
 type Submission struct {
+	// OnStart, if set, runs when the event loop takes the submission, and must not block.
+	OnStart func()
+
 	// Sink receives exactly one Response for each of Writes.
 	Writes []Write
 	Sink   Sink
