@@ -1,55 +1,83 @@
 package compaction
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
-// BenchmarkYear scales a cluster that stores 2.2 TB and 2.74 million sessions a day in three ways.
+// BenchmarkYear scales a cluster that stores 2.2 TB and 2.74 million sessions a day. yearScale has the other factors.
 const (
 	// One session stands for sessionScale sessions.
 	sessionScale      = 40_000
 	dailySessionCount = 68.5
-	// One byte of a data object stands for dataScale bytes. Objects and extents shrink by the same factor,
-	// so the sessions per object, the extents per session and the index entries keep their real values.
-	dataScale = 64
-	// A day, which is also the erase deadline, has dailyFlushCount flushes instead of 8,640.
-	dailyFlushCount = 96
-	dayDuration     = dailyFlushCount * flushInterval
-	// A full run has 4,096 sessions, so that most erasures concern most runs, as in the real cluster.
-	yearFullRunWeight = 1 << 20
+	// The one partition stands for each of realPartitionCount, and so has as many full runs as each of those.
+	realPartitionCount = 6
+	yearFullRunWeight  = tree.DefaultFullRunWeight * realPartitionCount / sessionScale
+	// The retention scan of a partition deletes at most 5,120 sessions per second.
+	maxDailyExpirationCount = 5120 * 86400 * realPartitionCount / sessionScale
 )
 
 const (
-	// A commit fills one extent. The commits and the flushes of a session are log-normal.
-	yearCommitSize     = 900
-	meanCommitCount    = 13.2
-	meanFlushCount     = 4
+	// A session has one commit in each of a log-normal number of consecutive flushes. That commit stands for
+	// requestsPerCommit real ones, and is stored with about commitOverhead further bytes.
+	meanFlushCount     = 190
+	yearCommitSize     = 4480
+	commitOverhead     = 16
+	requestsPerCommit  = 5
 	trimsPerDelete     = 0.1
 	reportIntervalDays = 30
 )
 
+// yearScale says how far a scenario departs from the real cluster to finish in minutes.
+type yearScale struct {
+	dayCount int
+	// One byte of a data object stands for dataScale bytes. Objects and extents shrink by the same factor, so the
+	// extents per session and the index entries keep their real values.
+	dataScale int
+	// A day, which is also the erase deadline, has dailyFlushCount flushes instead of 8,640. With too few, the inputs
+	// of the first two tiers exceed a full run, and their merges end early, which the real ones never do.
+	dailyFlushCount int
+}
+
+var (
+	scaledYear = yearScale{dayCount: 360, dataScale: 64, dailyFlushCount: 768}
+	// A flush earns credit for rewrites with its index too, so only unscaled data gives the real uploads and
+	// cold reads.
+	unscaledMonth = yearScale{dayCount: 30, dataScale: 1, dailyFlushCount: 3072}
+)
+
+func (s yearScale) getDayDuration() time.Duration {
+	return time.Duration(s.dailyFlushCount) * flushInterval
+}
+
 // yearScenario is a workload and a storage design.
 type yearScenario struct {
 	name string
+	yearScale
 	// dailyDeleteShare is the part of the stored sessions, of any age, that is deleted per day.
 	dailyDeleteShare float64
-	// retentionDays and splitDay are 0 for none.
-	retentionDays, splitDay int
-	objectSize              int
-	isUnencrypted           bool
+	// retentionDays and splitDay are 0 for none. The retention applies from retentionStartDay on.
+	retentionDays, retentionStartDay, splitDay int
+	hasOwnCommitIDs                            bool
+	objectSize                                 int
+	isUnencrypted                              bool
 }
 
-// growingSession appends commitsPerFlush commits to each flush.
+// growingSession appends one commit to each flush.
 type growingSession struct {
-	id                                    string
-	commitsPerFlush, remainingCommitCount int
+	id                   string
+	remainingCommitCount int
 }
 
 // yearWorkload writes and removes sessions.
@@ -61,6 +89,9 @@ type yearWorkload struct {
 	// finishedIDs holds the other live sessions, oldest first.
 	finishedIDs  []string
 	removalCount int
+	day          int
+	// requests holds, by session hash, what the next flush remembers of own commit IDs.
+	requests map[uint64]format.SessionRequests
 }
 
 // drawCount rounds mean at random.
@@ -71,19 +102,15 @@ func (w *yearWorkload) drawLogNormal(mean float64) int {
 }
 
 func (w *yearWorkload) appendCommits() {
-	for range w.drawCount(dailySessionCount / dailyFlushCount) {
-		commitCount := w.drawLogNormal(meanCommitCount)
-		w.growing = append(w.growing, growingSession{
-			id:              fmt.Sprintf("session-id-%016x", w.random.Uint64()),
-			commitsPerFlush: 1 + commitCount/w.drawLogNormal(meanFlushCount), remainingCommitCount: commitCount,
-		})
+	for range w.drawCount(dailySessionCount / float64(w.dailyFlushCount)) {
+		id := fmt.Sprintf("session-id-%016x", w.random.Uint64())
+		w.growing = append(w.growing, growingSession{id, w.drawLogNormal(meanFlushCount)})
 	}
 	for index := range w.growing {
 		session := &w.growing[index]
-		for range min(session.commitsPerFlush, session.remainingCommitCount) {
-			w.Append(session.id, w.NewMessages(1, yearCommitSize)...)
-			session.remainingCommitCount--
-		}
+		w.Append(session.id, w.NewMessages(1, yearCommitSize/w.dataScale-commitOverhead)...)
+		w.rememberCommit(session.id)
+		session.remainingCommitCount--
 		if session.remainingCommitCount == 0 {
 			w.finishedIDs = append(w.finishedIDs, session.id)
 		}
@@ -91,43 +118,92 @@ func (w *yearWorkload) appendCommits() {
 	w.growing = slices.DeleteFunc(w.growing, func(s growingSession) bool { return s.remainingCommitCount == 0 })
 }
 
-func (w *yearWorkload) deleteSession(index int) {
-	w.Delete(w.finishedIDs[index])
-	w.finishedIDs = slices.Delete(w.finishedIDs, index, index+1)
-	w.removalCount++
+func (w *yearWorkload) rememberCommit(id string) {
+	if !w.hasOwnCommitIDs {
+		return
+	}
+	session, nextIndex := format.SessionRequests{SessionHash: xxhash.Sum64String(id)}, w.Sessions[id].Head.NextIndex
+	for range requestsPerCommit {
+		messages := format.IndexRange{First: nextIndex - 1, Next: nextIndex}
+		session.AddOlderRequest(format.Request{Digest: w.random.Uint64(), Messages: messages})
+	}
+	w.requests[session.SessionHash] = session
 }
 
-func (w *yearWorkload) removeMessages() {
-	deleteCount := w.dailyDeleteShare * float64(len(w.finishedIDs)) / dailyFlushCount
-	for range w.drawCount(deleteCount * trimsPerDelete) {
-		id := w.finishedIDs[w.random.IntN(len(w.finishedIDs))]
-		head := w.Sessions[id].Head
-		w.Trim(id, (head.FirstIndex+head.NextIndex)/2)
-		w.removalCount++
+func (w *yearWorkload) recordRemoval(id string) {
+	w.removalCount++
+	if !w.hasOwnCommitIDs {
+		return
 	}
-	for range w.drawCount(deleteCount) {
-		w.deleteSession(w.random.IntN(len(w.finishedIDs)))
+	hash, head := xxhash.Sum64String(id), w.Sessions[id].Head
+	kept := format.IndexRange{First: head.FirstIndex, Next: head.NextIndex}
+	session := format.SessionRequests{SessionHash: hash, Removal: format.Removal{Time: head.UpdateTime, Kept: kept}}
+	for _, request := range w.requests[hash].Requests {
+		session.AddOlderRequest(request)
 	}
-	cutoff := w.Runtime.Now().Add(-time.Duration(w.retentionDays) * dayDuration).UnixMicro()
-	for w.retentionDays > 0 && len(w.finishedIDs) > 0 && w.Sessions[w.finishedIDs[0]].Head.UpdateTime < cutoff {
+	w.requests[hash] = session
+}
+
+// addRequests needs a cluster of one partition.
+func (w *yearWorkload) addRequests(input *tree.FlushInput) {
+	for _, hash := range slices.Sorted(maps.Keys(w.requests)) {
+		input.Requests = append(input.Requests, w.requests[hash])
+	}
+	clear(w.requests)
+}
+
+// expireSessions deletes in the order of the IDs, as the retention scan does, so a backlog concerns all runs at once.
+func (w *yearWorkload) expireSessions() {
+	cutoff, expiredCount := w.Runtime.Now().Add(-time.Duration(w.retentionDays)*w.getDayDuration()).UnixMicro(), 0
+	for expiredCount < len(w.finishedIDs) && w.Sessions[w.finishedIDs[expiredCount]].Head.UpdateTime < cutoff {
+		expiredCount++
+	}
+	slices.Sort(w.finishedIDs[:expiredCount])
+	for range min(expiredCount, maxDailyExpirationCount/w.dailyFlushCount) {
 		w.deleteSession(0)
 	}
 }
 
+func (w *yearWorkload) deleteSession(index int) {
+	w.Delete(w.finishedIDs[index])
+	w.recordRemoval(w.finishedIDs[index])
+	w.finishedIDs = slices.Delete(w.finishedIDs, index, index+1)
+}
+
+func (w *yearWorkload) removeMessages() {
+	deleteCount := w.dailyDeleteShare * float64(len(w.finishedIDs)) / float64(w.dailyFlushCount)
+	for range w.drawCount(deleteCount * trimsPerDelete) {
+		id := w.finishedIDs[w.random.IntN(len(w.finishedIDs))]
+		head := w.Sessions[id].Head
+		w.Trim(id, (head.FirstIndex+head.NextIndex)/2)
+		w.recordRemoval(id)
+	}
+	for range w.drawCount(deleteCount) {
+		w.deleteSession(w.random.IntN(len(w.finishedIDs)))
+	}
+	if w.retentionDays > 0 && w.day >= w.retentionStartDay {
+		w.expireSessions()
+	}
+}
+
 func runYear(c *testCluster, scenario yearScenario) (last yearRow) {
+	scale := scenario.dataScale
 	c.Layout = tree.Layout{
-		ObjectSize: scenario.objectSize / dataScale, ExtentSize: 64 << 10 / dataScale, SegmentSize: 1 << 20 / dataScale,
-		FullRunWeight: yearFullRunWeight,
+		ObjectSize: scenario.objectSize / scale, ExtentSize: int64(64 << 10 / scale),
+		SegmentSize: int64(1 << 20 / scale), FullRunWeight: yearFullRunWeight,
 	}
 	c.hasOldNodes, c.ForgetsSegments = scenario.isUnencrypted, true
 	c.runWithoutMaintainers(c.Restart)
 	w := &yearWorkload{testCluster: c, yearScenario: scenario, random: rand.New(rand.NewPCG(1, 2))}
-	meter := newYearMeter(w)
-	for day := 1; day <= *yearDayCount; day++ {
+	w.requests, c.AdjustInput = map[uint64]format.SessionRequests{}, w.addRequests
+	dayCount := cmp.Or(*yearDayCount, w.dayCount)
+	meter := newYearMeter(w, cmp.Or(*yearReportInterval, min(reportIntervalDays, w.dayCount/3)))
+	for day := 1; day <= dayCount; day++ {
+		w.day = day
 		if day == scenario.splitDay {
 			c.runWithoutMaintainers(func() { c.Split(0) })
 		}
-		for range dailyFlushCount {
+		for range w.dailyFlushCount {
 			w.appendCommits()
 			w.removeMessages()
 			c.Flush()
@@ -136,7 +212,7 @@ func runYear(c *testCluster, scenario yearScenario) (last yearRow) {
 		}
 		c.Trees.RemoveUnused()
 		c.RemovedMessages = nil
-		if day%*yearReportInterval == 0 {
+		if day%meter.intervalDays == 0 {
 			last = meter.printRow(day)
 		}
 	}
@@ -147,18 +223,22 @@ func runYear(c *testCluster, scenario yearScenario) (last yearRow) {
 // BenchmarkYear ages the storage code in virtual time, and prints a table in the units of the real
 // cluster. It reports counts, not speed. See docs/storage-performance.md.
 func BenchmarkYear(b *testing.B) {
-	const objectSize = 16 << 20
 	for _, scenario := range []yearScenario{
-		{name: "append", objectSize: objectSize},
-		{name: "split", objectSize: objectSize, splitDay: 340},
-		{name: "retention", objectSize: objectSize, retentionDays: 90},
-		{name: "delete=0.1%", objectSize: objectSize, dailyDeleteShare: 0.001},
-		{name: "delete=1%", objectSize: objectSize, dailyDeleteShare: 0.01},
-		{name: "unencrypted,delete=1%", objectSize: objectSize, dailyDeleteShare: 0.01, isUnencrypted: true},
+		{name: "append"},
+		{name: "split", splitDay: 340},
+		{name: "retention", retentionDays: 90},
+		{name: "late-retention", retentionDays: 30, retentionStartDay: 340},
+		{name: "delete=0.1%", dailyDeleteShare: 0.001},
+		{name: "delete=1%", dailyDeleteShare: 0.01},
+		{name: "unscaled", dailyDeleteShare: 0.001, yearScale: unscaledMonth},
+		{name: "own-ids", dailyDeleteShare: 0.001, yearScale: unscaledMonth, hasOwnCommitIDs: true},
+		{name: "unencrypted,delete=1%", dailyDeleteShare: 0.01, isUnencrypted: true},
 		{name: "small-objects,delete=1%", objectSize: 1 << 20, dailyDeleteShare: 0.01, isUnencrypted: true},
 	} {
+		scenario.yearScale = cmp.Or(scenario.yearScale, scaledYear)
+		scenario.objectSize = cmp.Or(scenario.objectSize, 16<<20)
 		b.Run(scenario.name, func(b *testing.B) {
-			runClusterTest(b, dayDuration, func(c *testCluster) {
+			runClusterTest(b, scenario.getDayDuration(), func(c *testCluster) {
 				last := runYear(c, scenario)
 				b.ReportMetric(last.dataTerabytes+last.indexTerabytes, "uploaded-TB/day")
 				b.ReportMetric(last.localBytesPerSession, "local-B/session")

@@ -11,8 +11,8 @@ import (
 )
 
 var (
-	yearDayCount       = flag.Int("days", 360, "days that BenchmarkYear simulates")
-	yearReportInterval = flag.Int("report-days", reportIntervalDays, "days per row of BenchmarkYear")
+	yearDayCount       = flag.Int("days", 0, "days that BenchmarkYear simulates, instead of the scenario's")
+	yearReportInterval = flag.Int("report-days", 0, "days per row of BenchmarkYear")
 )
 
 const (
@@ -21,6 +21,8 @@ const (
 	dollarsPerTerabyteDay = 0.021 * 1e12 / (1 << 30) / 30
 
 	coldReadCount = 200
+	// A session of 1 MB has megabyteCommitCount commits, and the mean one has 0.8 MB.
+	megabyteCommitCount = meanFlushCount * 5 / 4
 )
 
 // yearRow holds the daily means of one report interval, or the state at its end, without the scaling.
@@ -31,22 +33,25 @@ type yearRow struct {
 // yearMeter counts the work of one report interval.
 type yearMeter struct {
 	*yearWorkload
+	intervalDays          int
 	dataBytes, indexBytes int64
 	maxErasureLag         time.Duration
 }
 
-func newYearMeter(workload *yearWorkload) *yearMeter {
-	m := &yearMeter{yearWorkload: workload}
+func newYearMeter(workload *yearWorkload, intervalDays int) *yearMeter {
+	m := &yearMeter{yearWorkload: workload, intervalDays: intervalDays}
 	m.Store.ObservePut = func(key string, data []byte) {
 		if isDataKey(key) {
-			m.dataBytes += int64(len(data)) * dataScale
+			m.dataBytes += int64(len(data)) * int64(m.dataScale)
 		} else if strings.HasPrefix(key, format.ObjectPrefix) {
 			m.indexBytes += int64(len(data))
 		}
 	}
 	fmt.Printf("\n%s\n", m.name)
-	fmt.Println("     Sessions Removals Data up Index up  PUTs  Live Bucket Local      Cold Erasure Storage  PUTs")
-	fmt.Println(" Day (million)  (M/day) (TB/day)(TB/day)  (/s)  (TB)   (TB) (B/session) GETs lag (h) (USD/day)  Runs")
+	fmt.Println("     Sessions Removals Data up Index up  PUTs  Live Bucket" +
+		" Local      Cold Erasure Storage  PUTs      Manifest")
+	fmt.Println(" Day (million)  (M/day) (TB/day)(TB/day)  (/s)  (TB)   (TB)" +
+		" (B/session) GETs lag (h) (USD/day)  Runs   (KiB)")
 	return m
 }
 
@@ -65,7 +70,7 @@ func (m *yearMeter) observeErasureLag() {
 func (m *yearMeter) measureBucketBytes() (size int64) {
 	for _, object := range m.ListObjects(format.ObjectPrefix) {
 		if isDataKey(object.Key) {
-			object.Size *= dataScale
+			object.Size *= int64(m.dataScale)
 		}
 		size += object.Size
 	}
@@ -84,39 +89,46 @@ func (m *yearMeter) measureLocalBytes() (size int) {
 	return size
 }
 
-func (m *yearMeter) measureColdGets() float64 {
-	getCount := 0
+// measureColdGets returns the mean over sessions of all sizes, and the maximum over those of up to 1 MB.
+func (m *yearMeter) measureColdGets() (mean float64, maxCount int) {
 	for index := range coldReadCount {
-		getCount += m.countColdGets(m.finishedIDs[index*len(m.finishedIDs)/coldReadCount])
+		id := m.finishedIDs[index*len(m.finishedIDs)/coldReadCount]
+		getCount := m.countColdGets(id)
+		mean += float64(getCount) / coldReadCount
+		if len(m.Sessions[id].Messages) <= megabyteCommitCount {
+			maxCount = max(maxCount, getCount)
+		}
 	}
-	return float64(getCount) / coldReadCount
+	return mean, maxCount
 }
 
 // printRow ends a report interval. Its PUTs are those of full objects and index parts. The three per
 // flush depend on the number of partitions, which the scaling does not preserve.
 func (m *yearMeter) printRow(day int) yearRow {
-	days := float64(*yearReportInterval)
+	days := float64(m.intervalDays)
 	row := yearRow{dataTerabytes: toTerabytes(m.dataBytes) / days, indexTerabytes: toTerabytes(m.indexBytes) / days}
 	sessionCount := float64(len(m.finishedIDs) + len(m.growing))
 	var coldGetCount float64
+	var maxColdGetCount int
 	m.runWithoutMaintainers(func() {
-		coldGetCount = m.measureColdGets()
+		coldGetCount, maxColdGetCount = m.measureColdGets()
 		row.localBytesPerSession = float64(m.measureLocalBytes()) / sessionCount
 	})
 	var liveBytes int64
-	runCount := 0
+	var runCount, manifestSize int
 	for _, partition := range m.Partitions {
-		liveBytes += format.GetStoredBytes(partition.GetManifest()) * dataScale
+		liveBytes += format.GetStoredBytes(partition.GetManifest()) * int64(m.dataScale)
 		runCount = max(runCount, len(partition.GetManifest().Runs))
+		manifestSize = max(manifestSize, len(format.EncodeManifest(partition.GetManifest())))
 	}
 	putCount := row.dataTerabytes*1e12/float64(m.objectSize) + row.indexTerabytes*1e12/format.PartSize
 	bucketTerabytes := toTerabytes(m.measureBucketBytes())
-	fmt.Printf("%4d %8.0f %8.2f %7.2f %8.3f %5.1f %5.0f %6.0f %5.0f %9.1f %7.1f %7.0f %5.1f %4d\n",
+	fmt.Printf("%4d %8.0f %8.2f %7.2f %8.3f %5.1f %5.0f %6.0f %5.0f %7.1f,%d %7.1f %7.0f %5.1f %4d %8d\n",
 		day, sessionCount*sessionScale/1e6, float64(m.removalCount)*sessionScale/1e6/days,
 		row.dataTerabytes, row.indexTerabytes, putCount/(24*time.Hour).Seconds(),
-		toTerabytes(liveBytes), bucketTerabytes, row.localBytesPerSession, coldGetCount,
-		24*m.maxErasureLag.Seconds()/dayDuration.Seconds(),
-		bucketTerabytes*dollarsPerTerabyteDay, putCount*dollarsPerPut, runCount)
+		toTerabytes(liveBytes), bucketTerabytes, row.localBytesPerSession, coldGetCount, maxColdGetCount,
+		24*m.maxErasureLag.Seconds()/m.getDayDuration().Seconds(),
+		bucketTerabytes*dollarsPerTerabyteDay, putCount*dollarsPerPut, runCount, manifestSize>>10)
 	m.dataBytes, m.indexBytes, m.removalCount, m.maxErasureLag = 0, 0, 0, 0
 	return row
 }
