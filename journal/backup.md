@@ -68,6 +68,5 @@ skipped objects that should have been erased. Repeated runs found that both halv
 ## Not built
 
 - Original times in `restore-sessions`. The commit request would need a time, and retention a rule for it.
-- Separate credentials for the target.
 - Protection against a prune's DELETE that takes effect very late, after a later backup has adopted that object of an interrupted
   one. The next backup's listing finds the gap.

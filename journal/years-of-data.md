@@ -86,3 +86,29 @@ the object table 3. It can be a further optional section of a full run, so versi
 
 The index rewrite is also the remaining cost that follows the history. Index files whose parts can be replaced singly
 would reduce it only below about one removal per part and round.
+
+## A more faithful benchmark
+
+The figures above come from sessions of 4 flushes and at most 6 full runs. Sessions now span 190 flushes, a full run has its real
+share of a partition, and retention deletes at its real rate in the order of the IDs.
+
+The first attempt kept 96 flushes a day, and reported 10 GETs per cold session, or 54 with own commit IDs. That looked like a defect of the
+merge policy, but was one of the model: a flush held a fifth of a full run's sessions, so merges of 16 ended after 5. With 3,072 flushes a
+day both figures are 2.7. Scaled data has the opposite error. Its index is as large as its commits and earns credit for rewrites, which
+gives 1.2 GETs and 4.7 uploaded bytes per stored byte instead of 2.9. So the year reports structure, and an unscaled month reports reads
+and uploads.
+
+What the old model hid:
+
+- The upload budget leaves part of the second tier unmerged. That costs 2.7 GETs instead of 1.1, and 264 bytes of index per session instead of 155.
+- Own commit IDs take 11 KB per session, and fill a run every 6 to 8 hours in each partition.
+
+## The scrub at that size
+
+A listing recurred every 5 minutes per 10,000 objects, which is 69 hours for a partition of 130 TB (computed). It is now capped at 8 hours.
+
+| Verification of new objects | Result |
+| --- | --- |
+| Only the CRC-32C that the store confirms for each PUT | Misses a store that confirms and then keeps other bytes |
+| Read each object after its PUT | Three reads per stored byte, of which merges already make two, and a longer flush. Not built. |
+| **Read hourly what is new and still referenced** | About one read per stored byte. It reports damage, but often too late for a repair from the cache. |

@@ -62,7 +62,9 @@ func TestStoreContract(t *testing.T) {
 	t.Run("memstore", func(t *testing.T) { checkStore(t, memstore.New()) })
 	for name, startStore := range map[string]func(*testing.T) (storeURL string){
 		"fakestore memory": func(t *testing.T) string { return startFake(t, fakestore.Options{}) },
-		"fakestore disk":   func(t *testing.T) string { return startFake(t, fakestore.Options{Directory: t.TempDir()}) },
+		"fakestore disk": func(t *testing.T) string {
+			return startFake(t, fakestore.Options{Directory: t.TempDir()})
+		},
 		"fakestore faults": func(t *testing.T) string {
 			return startFake(t, fakestore.Options{Faults: fakestore.Faults{
 				FailureRate: 0.02, LostResponseRate: 0.02, TruncatedGetRate: 0.05, DeleteKeyFailureRate: 0.02,

@@ -106,7 +106,8 @@ func (s *Scrubber) readNewObjects(ctx context.Context, current *tree.Tree, r *re
 			return err
 		}
 	}
-	runIndex := slices.IndexFunc(runs, func(run *formatpb.Run) bool { return !r.isFinished[format.GetFileID(run.File)] })
+	isPending := func(run *formatpb.Run) bool { return !r.isFinished[format.GetFileID(run.File)] }
+	runIndex := slices.IndexFunc(runs, isPending)
 	if runIndex < 0 || len(r.objects) == 0 {
 		r.objects, r.nextRoundAt = nil, r.roundStartAt+readBackInterval
 		return nil

@@ -92,7 +92,9 @@ func (s paddedStore) List(ctx context.Context, prefix, startAfter string) ([]obj
 func TestMissingObjectAmongMillionsIsFoundWithinADay(t *testing.T) {
 	runScrubTest(t, func(c *testCluster) {
 		store := paddedStore{c.Store, 3_000_000}
-		c.node = NewNode(Options{Runtime: c.Runtime, Store: store, Trees: c.Trees, Logger: slog.New(slog.DiscardHandler)})
+		c.node = NewNode(Options{
+			Runtime: c.Runtime, Store: store, Trees: c.Trees, Logger: slog.New(slog.DiscardHandler),
+		})
 		c.startLeadership()
 		c.flushOldRun()
 		c.scrubFor(time.Minute)

@@ -48,7 +48,8 @@ func TestDamagedIndexFileOfTheSourceCostsOnlyItsSessions(t *testing.T) {
 			target := memstore.New()
 			_, err := RestoreCluster(f.ctx, f.repository, target, LatestID, RestoreOptions{}, &Progress{})
 			f.requireError(err, "--allow-missing-data")
-			_, err = RestoreCluster(f.ctx, f.repository, target, LatestID, RestoreOptions{AllowsDamage: true}, &Progress{})
+			options := RestoreOptions{AllowsDamage: true}
+			_, err = RestoreCluster(f.ctx, f.repository, target, LatestID, options, &Progress{})
 			f.Check(err)
 			actual, expected := f.listReadableSessions(target), f.listReadableSessions(f.Store)
 			if len(expected) < 900 || !slices.Equal(actual, expected) {

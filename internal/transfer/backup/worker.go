@@ -165,7 +165,9 @@ func (t *transfer) executeDataTask(ctx context.Context, claimed *task) (verified
 	copies.SetLimit(fileTransferCount)
 	for _, object := range objects {
 		isSelected[object.ID] = true
-		copies.Go(func() error { return ignoreDamage(t.copyMissingObject(copyCtx, object.ID.GetDataKey(), object.Size)) })
+		copies.Go(func() error {
+			return ignoreDamage(t.copyMissingObject(copyCtx, object.ID.GetDataKey(), object.Size))
+		})
 	}
 	if err := copies.Wait(); err != nil {
 		return receipt{}, err

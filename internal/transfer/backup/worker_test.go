@@ -88,7 +88,8 @@ func TestWorkersDivideABackupThatOnlyTheMainProcessCompletes(t *testing.T) {
 		}}
 		finished.Go(func() {
 			defer markStarted()
-			if _, progress := f.runBackup(f.Store, repository, workerOptions); progress.CopiedBytes.Load() < smallObjectSize {
+			_, progress := f.runBackup(f.Store, repository, workerOptions)
+			if progress.CopiedBytes.Load() < smallObjectSize {
 				t.Error("a worker has copied no data object")
 			}
 		})
@@ -122,11 +123,13 @@ func TestWorkerThatFailsAtAnyPutCostsOnlyTime(t *testing.T) {
 		target := newTimedStore()
 		failing = &failingStore{Store: target}
 		failing.remainingCount.Store(putCount)
-		_, _ = RestoreCluster(f.ctx, f.repository, failing, LatestID, RestoreOptions{CopyOptions: workerOptions}, &Progress{})
+		options := RestoreOptions{CopyOptions: workerOptions}
+		_, _ = RestoreCluster(f.ctx, f.repository, failing, LatestID, options, &Progress{})
 		if _, err := bucket.LoadManifests(f.ctx, target, format.AllHashes); err == nil {
 			t.Fatalf("after %d PUTs of a worker, the restore looks complete", putCount)
 		}
-		_, err = RestoreCluster(f.ctx, f.repository, target, LatestID, RestoreOptions{CopyOptions: mainOptions}, &Progress{})
+		options.IsWorker = false
+		_, err = RestoreCluster(f.ctx, f.repository, target, LatestID, options, &Progress{})
 		f.Check(err)
 		if !maps.Equal(f.exportSessions(target), expected) {
 			t.Fatalf("after %d PUTs of the workers, the restore differs from the source", putCount)
@@ -275,7 +278,8 @@ func TestIncrementalBackupsReadOldIndexFilesInTurn(t *testing.T) {
 		f.runBackup(f.Store, f.repository, options)
 	}
 	if count := readKeys.GetCallCounts().Put; count != runCount || len(f.readObjects(readKeys)) != runCount {
-		t.Fatalf("%d backups made %d reads of %q; expected one of each index file", runCount, count, f.readObjects(readKeys))
+		t.Fatalf("%d backups made %d reads of %q; expected one of each index file",
+			runCount, count, f.readObjects(readKeys))
 	}
 	f.DamageObject(format.GetFileID(f.Partitions[0].GetManifest().Runs[2].File).GetIndexKey(0), treetest.FlippedBit)
 	for backupIndex := range runCount + 2 {
