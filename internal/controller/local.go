@@ -15,7 +15,7 @@ import (
 )
 
 // MinSampleTime is the shortest period from which a rate is computed.
-const MinSampleTime = 700 * time.Millisecond
+const MinSampleTime = 450 * time.Millisecond
 
 // localState is the agent's record of the node's replicas.
 type localState struct {

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"github.com/qcommit/qcommit/internal/controller/balancer"
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
@@ -73,6 +74,9 @@ func (a *Agent) sendReportIfDue() {
 	address := a.findControllerLeader()
 	if address == "" {
 		address, interval = a.chooseSearchAddress(), min(interval, searchInterval)
+	}
+	if a.local.utilization.value > balancer.BusyUtilization {
+		interval /= 2 // The balancer must see a backlog before its requests time out.
 	}
 	a.reporter.nextReport = now + interval - pollInterval/2
 	if address != "" {

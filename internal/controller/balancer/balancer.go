@@ -18,6 +18,9 @@ const (
 	// A slow node has at least slowPressure, so the others take its leaderships only while they stay below that.
 	// Above it, their additional load costs more latency than a slow leader usually does.
 	slowPressure = 0.6
+	// A surcharge raises a node's load to at most maxSurchargedLoad times the mean. That suffices to relieve it of
+	// everything, but never passes a partition that is too hot for any node from one to the next.
+	maxSurchargedLoad = 4.0 / 3
 	// leaderCost is what leading adds to the cost of a replica, in units of that cost.
 	leaderCost = 3
 	// minGain is the hysteresis, as a fraction of the pressure of a chain's first node.
@@ -33,10 +36,13 @@ type Node struct {
 	IsSlow bool
 	// IsTransferring reports that the node gives or receives a leadership. It takes part in one step at a time.
 	IsTransferring bool
-	// HasBacklog reports that commits wait for the node. It then receives no leadership.
+	// HasBacklog reports that commits wait for the node. It then receives no leadership, and gives
+	// the next one without waiting for the last.
 	HasBacklog bool
 	// Cost is the utilization per unit of load. It is positive; see CostModel.
 	Cost float64
+	// Surcharge is the fraction by which this node appears to be more expensive than that.
+	Surcharge float64
 }
 
 // Partition names nodes by their index.
@@ -78,7 +84,7 @@ func PlanTransfers(nodes []Node, partitions []Partition) []Transfer {
 	slices.SortStableFunc(sources, func(a, b int) int { return cmp.Compare(p.getPressure(b, 0), p.getPressure(a, 0)) })
 	var transfers []Transfer
 	for _, source := range sources {
-		if p.nodes[source].IsTransferring {
+		if p.nodes[source].IsTransferring && !p.nodes[source].HasBacklog {
 			continue
 		}
 		search := chainSearch{planner: p, pressureLimit: (1 - minGain) * p.getPressure(source, 0)}
@@ -96,6 +102,8 @@ type planner struct {
 	nodes      []Node
 	partitions []Partition
 	loads      []float64
+	// meanLoad is that of the live nodes.
+	meanLoad float64
 	// ledPartitions holds the indexes of the partitions that each node leads.
 	ledPartitions [][]int
 }
@@ -108,13 +116,22 @@ func newPlanner(nodes []Node, partitions []Partition) *planner {
 	for index, partition := range partitions {
 		p.ledPartitions[partition.Leader] = append(p.ledPartitions[partition.Leader], index)
 	}
+	liveCount := 0
+	for index, node := range nodes {
+		if node.IsLive {
+			p.meanLoad += p.loads[index]
+			liveCount++
+		}
+	}
+	p.meanLoad /= float64(max(1, liveCount))
 	return p
 }
 
 // getPressure returns the pressure of a node that leads addedWeight more than now.
 func (p *planner) getPressure(index int, addedWeight float64) float64 {
 	node := p.nodes[index]
-	pressure := node.Cost * (p.loads[index] + leaderCost*addedWeight)
+	load := p.loads[index] + leaderCost*addedWeight
+	pressure := node.Cost * max(load, min(load*(1+node.Surcharge), maxSurchargedLoad*p.meanLoad))
 	if node.IsSlow {
 		pressure = max(pressure, slowPressure)
 	}

@@ -133,14 +133,25 @@ func (r *ring) measure(t *testing.T, model *CostModel, duration time.Duration, u
 func TestOnlyABusyNodeWithABacklogLosesLoadAndLaterRegainsIt(t *testing.T) {
 	r, model := newRing(5, 4, 0.85), &CostModel{}
 	r.measure(t, model, time.Minute, 1, 1.5)
+	r.measure(t, model, time.Second, 1, 3)
 	r.measure(t, model, time.Minute, 0.5, 10)
 	r.expectLeaderCounts(t, 4, 4, 4, 4, 4)
-	r.measure(t, model, time.Second, 1, 2.1)
+	r.measure(t, model, time.Second, 1, 9)
 	r.expectLeaderCounts(t, 2)
 	r.measure(t, model, time.Minute, 1, 10)
 	r.expectLeaderCounts(t, 0, 5, 5, 5, 5)
 	r.measure(t, model, time.Minute, 0.85, 1)
 	r.expectLeaderCounts(t, 4, 4, 4, 4, 4)
+}
+
+func TestPartitionThatOverloadsAnyNodeStaysAlone(t *testing.T) {
+	r := newRing(15, 4, 0.85)
+	r.partitions[0].Weight *= 10
+	r.measure(t, &CostModel{}, time.Minute, 1, 50)
+	r.expectLeaderCounts(t, 1)
+	if leader := r.partitions[0].Leader; leader != 0 {
+		t.Errorf("the hot partition moved to node %d", leader)
+	}
 }
 
 func TestMeasurementNoiseMovesNothing(t *testing.T) {
@@ -163,7 +174,7 @@ func TestBalancingEndsAndNeverRaisesTheHighestPressure(t *testing.T) {
 			r.partitions[index].Weight *= rapid.Float64Range(0.1, 5).Draw(t, "weight")
 		}
 		for index := range r.nodes {
-			r.nodes[index].Cost *= rapid.Float64Range(1, 2).Draw(t, "cost")
+			r.nodes[index].Surcharge = rapid.Float64Range(0, 1).Draw(t, "surcharge")
 			r.nodes[index].IsSlow = rapid.Bool().Draw(t, "isSlow")
 		}
 		getHighestPressure := func() (highest float64) {
@@ -175,7 +186,7 @@ func TestBalancingEndsAndNeverRaisesTheHighestPressure(t *testing.T) {
 		}
 		before := getHighestPressure()
 		r.converge(t)
-		if after := getHighestPressure(); after > before {
+		if after := getHighestPressure(); after > before+1e-12 {
 			t.Fatalf("the highest pressure rose from %v to %v", before, after)
 		}
 	})

@@ -12,10 +12,9 @@ const (
 	costTimeConstant = 4 * time.Second
 	// A busy node has a backlog if its commits take backlogFactor times as long as the median node's.
 	backlogFactor = 2
-	// A node's cost is one to two times the common one. At the upper bound it leads next to nothing, and so
-	// burdens the others no more than a lost node. The cost crosses that range in adjustmentTime: upward during a
-	// backlog, or sooner during a long one, and downward while the node is faster than the median. Otherwise it
-	// falls in forgettingTime.
+	// A node's surcharge is 0 to 1. It crosses that range in adjustmentTime: upward while its commits take four
+	// times as long as a backlog requires, and downward while the node is faster than the median. The rise is
+	// logarithmic, so a burst hardly counts and an overload counts at once. Otherwise it falls in forgettingTime.
 	adjustmentTime, forgettingTime = 3 * time.Second, time.Minute
 	// settlingTime after a node has gained a leadership, its backlog may still be that of the election.
 	settlingTime = 2500 * time.Millisecond
@@ -58,7 +57,7 @@ func (n nodeCost) addMeasurement(measured Measurement, medianSeconds float64, el
 	switch {
 	case n.hasBacklog:
 		if n.timeSinceGain >= settlingTime {
-			n.surcharge += step * math.Log2(measured.CommitSeconds/medianSeconds)
+			n.surcharge += step * math.Log2(measured.CommitSeconds/(backlogFactor*medianSeconds)) / 2
 		}
 	case measured.CommitSeconds <= medianSeconds && (measured.CommitSeconds > 0 || !isBusy):
 		n.surcharge -= step
@@ -69,7 +68,8 @@ func (n nodeCost) addMeasurement(measured Measurement, medianSeconds float64, el
 	return n
 }
 
-// UpdateNodes adds one measurement per node as a sample of length elapsed, and sets each Cost and HasBacklog.
+// UpdateNodes adds one measurement per node as a sample of length elapsed, and sets each node's Cost,
+// Surcharge and HasBacklog.
 func (c *CostModel) UpdateNodes(nodes []Node, measurements []Measurement, elapsed time.Duration) {
 	decay := math.Exp(-elapsed.Seconds() / costTimeConstant.Seconds())
 	c.utilization *= decay
@@ -95,7 +95,7 @@ func (c *CostModel) UpdateNodes(nodes []Node, measurements []Measurement, elapse
 	costs := make(map[uint64]nodeCost, len(measurements))
 	for index, measured := range measurements {
 		cost := c.nodes[measured.NodeID].addMeasurement(measured, medianSeconds, elapsed)
-		nodes[index].Cost, nodes[index].HasBacklog = commonCost*(1+cost.surcharge), cost.hasBacklog
+		nodes[index].Cost, nodes[index].Surcharge, nodes[index].HasBacklog = commonCost, cost.surcharge, cost.hasBacklog
 		costs[measured.NodeID] = cost
 	}
 	c.nodes = costs
