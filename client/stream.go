@@ -62,6 +62,8 @@ type stream struct {
 	// watchedHashes holds the first hash of each route that is in unsentWatches, or sent and not yet announced.
 	watchedHashes map[uint64]bool
 	unsentWatches []*pb.Route
+	// lastInputTime is when a sweep last found new input.
+	lastInputTime time.Time
 	// silenceStart is zero, or when a sweep found the stream waiting for input or pinged it.
 	silenceStart      time.Time
 	pingInterval      time.Duration

@@ -70,10 +70,25 @@ func (c *Client) checkSilenceLocked(s *stream, now time.Time) {
 	case now.Sub(s.silenceStart) < interval:
 	case s.isPingOutstanding:
 		failure := newUnavailableError("%s: no answer to a ping or handshake within %v", s.address, interval)
+		if s.connection != nil {
+			c.closeIdleStreamsLocked(s.silenceStart, failure)
+		}
 		c.failStreamLocked(s, failure)
 	default:
 		s.isPingDue, s.isPingOutstanding, s.silenceStart = true, true, now
 		notify(s.hasWork)
+	}
+}
+
+// closeIdleStreamsLocked closes the idle streams without input since pingTime. A firewall that has dropped one
+// connection has often dropped all, and a retry would otherwise wait for an unanswered ping on each in turn.
+func (c *Client) closeIdleStreamsLocked(pingTime time.Time, failure *Error) {
+	for key, s := range c.streams {
+		s.recordNewInput()
+		if s.connection != nil && s.failure == nil && s.inFlightCount == 0 && s.lastInputTime.Before(pingTime) {
+			c.failStreamLocked(s, failure)
+			delete(c.streams, key)
+		}
 	}
 }
 
@@ -84,6 +99,7 @@ func (s *stream) recordNewInput() {
 	hasNewInput := s.connection.hasNewInput.Swap(false)
 	if hasNewInput {
 		s.silenceStart, s.isPingOutstanding = time.Time{}, false
+		s.lastInputTime = time.Now()
 	}
 }
 

@@ -115,7 +115,7 @@ export class ConnectionPool {
   checkLiveness(now: number): void {
     for (const byAddress of Object.values(this.#connections)) {
       for (const [address, connection] of byAddress) {
-        if (connection.redialTime === undefined) connection.checkLiveness(now);
+        if (connection.redialTime === undefined) connection.checkLiveness(now, this.#closeIdleConnections);
         else if (now > connection.redialTime) byAddress.delete(address);
       }
     }
@@ -125,6 +125,15 @@ export class ConnectionPool {
     this.#isClosed = true;
     for (const connection of [...this.#listConnections(), ...this.#loadingConnections]) connection.close(failure);
   }
+
+  /** A firewall that has dropped one connection has often dropped all, and a retry would wait for each in turn. */
+  readonly #closeIdleConnections = (pingTime: number): void => {
+    for (const connection of this.#listConnections()) {
+      if (!connection.isIdleSince(pingTime)) continue;
+      connection.close(createFailure(`no response from ${connection.address}`));
+      this.#connections[connection.trafficClass].delete(connection.address);
+    }
+  };
 
   #listConnections(): Connection[] {
     return Object.values(this.#connections).flatMap((connections) => [...connections.values()]);

@@ -58,6 +58,8 @@ export class Connection implements StreamHandler {
   /** When a sweep found the connection waiting for input, or pinged it. The handshake counts as the first ping. */
   #silenceStart: number | undefined = performance.now();
   #isPingOutstanding = true;
+  /** When a sweep last found new input. */
+  #lastInputTime = 0;
   #pingIntervalMs = maxPingIntervalMs;
 
   /** With `onRoutes`, the Hello requests the partition map. */
@@ -119,8 +121,9 @@ export class Connection implements StreamHandler {
   }
 
   /** Fails attempts only after an unanswered ping, so that a blocked event loop does not count as silence. */
-  checkLiveness(now: number): void {
+  checkLiveness(now: number, onUnansweredPing: (pingTime: number) => void): void {
     if (this.#stream.hasNewInput) {
+      this.#lastInputTime = now;
       this.#stream.hasNewInput = false;
       this.#silenceStart = undefined;
       this.#isPingOutstanding = false;
@@ -130,12 +133,19 @@ export class Connection implements StreamHandler {
     const intervalMs = this.#isReady ? this.#pingIntervalMs : handshakeTimeoutMs;
     if (now - this.#silenceStart < intervalMs) return;
     if (this.#isPingOutstanding) {
+      if (this.#isReady) onUnansweredPing(this.#silenceStart);
       this.close(createFailure(`${this.address}: no answer to a ping or handshake within ${intervalMs} ms`));
       return;
     }
     this.#isPingOutstanding = true;
     this.#silenceStart = now;
     if (this.#isReady) this.#stream.writeBatch([], 0, () => this.#scheduleWrite());
+  }
+
+  /** Returns whether the connection is open, and has no attempts and no input since `startTime`. */
+  isIdleSince(startTime: number): boolean {
+    if (!this.#isReady || this.redialTime !== undefined || this.#attempts.size > 0) return false;
+    return !this.#stream.hasNewInput && this.#lastInputTime < startTime;
   }
 
   /**

@@ -13,6 +13,20 @@
     - drop_connections: 0
     - run: {operation: read, timeout_ms: 5000, messages: [a]}
 
+- name: a read survives the silent loss of all connections
+  steps:
+    - run: {message: a}
+    - set_leader: 1
+    - run: {operation: read, messages: [a]}
+    - set_leader: 2
+    - run: {operation: read, messages: [a]}
+    - set_leader: 0
+    - run: {operation: read, messages: [a]}
+    - drop_connections: 0
+    - drop_connections: 1
+    - drop_connections: 2
+    - run: {operation: read, timeout_ms: 5000, messages: [a]}
+
 - name: a long poll survives a silently dropped connection
   steps:
     - run: {message: a}

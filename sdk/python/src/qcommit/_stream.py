@@ -59,6 +59,8 @@ class Stream:
         self._silence_start: float | None = time.monotonic()
         self._is_ping_outstanding = True
         self._is_ping_due = False
+        # When a sweep last found new input.
+        self._last_input_time = 0.0
         self._connection = Connection(
             pool.loop,
             pool.process,
@@ -105,6 +107,7 @@ class Stream:
         """Close the stream only after an unanswered ping, so that a blocked event loop does not count as silence."""
         if self._connection.has_new_input:
             self._connection.has_new_input, self._silence_start, self._is_ping_outstanding = False, None, False
+            self._last_input_time = now
         if self.failure_time is not None or (self.start_time and not self._attempts):
             return
         if self._silence_start is None:
@@ -113,11 +116,19 @@ class Stream:
         if silence < _MIN_PING_INTERVAL or silence < self._get_ping_interval():
             return
         if self._is_ping_outstanding:
+            if self.start_time:
+                self._pool.close_idle_streams(self._silence_start)
             message = f"{self.address}: no answer to a ping or handshake within {silence:.1f} s"
             self.fail_connection(create_unavailable_error(message))
         else:
             self._is_ping_due, self._is_ping_outstanding, self._silence_start = True, True, now
             self._send_batches()
+
+    def is_idle_since(self, start_time: float) -> bool:
+        """Return whether the stream is open, and has no attempts and no input since `start_time`."""
+        if not self.start_time or self.failure_time is not None or self._attempts:
+            return False
+        return not self._connection.has_new_input and self._last_input_time < start_time
 
     def close_if_abandoned(self) -> None:
         """Close the stream if it is silent and its attempts have moved.
@@ -258,6 +269,12 @@ class StreamPool:
     def check_liveness(self, now: float) -> None:
         for stream in list(self._streams.values()):
             stream.check_liveness(now)
+
+    def close_idle_streams(self, ping_time: float) -> None:
+        """A firewall that has dropped one connection has often dropped all, and a retry would wait for each in turn."""
+        for key, stream in list(self._streams.items()):
+            if stream.is_idle_since(ping_time):
+                self._streams.pop(key).close()
 
     def close(self) -> None:
         for stream in self._streams.values():
