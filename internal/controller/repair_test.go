@@ -247,8 +247,9 @@ func TestRecoverFromOneSurvivorWithoutController(t *testing.T) {
 			c.Fatalf("got %v and error %v, expected 6 partitions and the controller", response, err)
 		}
 		c.sleep(2 * deadNodeTimeout)
-		if cluster := c.getStatus(); cluster.IsHealthy || cluster.UnknownPartitionCount == 0 {
-			c.Fatalf("got problems %v without force, expected partitions without a leader", getProblemCodes(cluster))
+		cluster := c.getStatus()
+		if !slices.Contains(getProblemCodes(cluster), "node_isolated") || cluster.UnknownPartitionCount != 6 {
+			c.Fatalf("got %v without force, expected node_isolated and 6 partitions without a leader", cluster)
 		}
 		request.Force = true
 		if _, err := c.getAgent().Recover(c.ctx, request); err != nil {
