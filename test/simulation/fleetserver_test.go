@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/admission"
@@ -17,7 +19,7 @@ const (
 	// The server's tasks yield the core after this many packets or requests.
 	maxReceivedCount, maxExecutedCount = 32, 8
 	// These have the values of package server.
-	maxBacklogSize, waitingRequestSize = 48 << 20, 512
+	maxBacklogSize, waitingRequestSize = 96 << 20, 512
 	// checkInterval is the period of the checks for expired requests and for watches that can be answered.
 	checkInterval = 10 * time.Millisecond
 )
@@ -31,6 +33,8 @@ type fleetServer struct {
 	machine *machine
 	process *simsched.Process
 	queue   *admission.Queue[*fleetAttempt]
+	// executionTime is the time from admission to response of the last commit.
+	executionTime time.Duration
 
 	// packets holds the handlers of the packets that wait in the sockets.
 	packets                 []func()
@@ -43,11 +47,11 @@ type fleetServer struct {
 
 // fleetAttempt is one transmission of a call, and its backend.Sink.
 type fleetAttempt struct {
-	call     *fleetCall
-	target   *machine
-	server   *fleetServer
-	sendTime time.Duration
-	grant    admission.Grant
+	call                    *fleetCall
+	target                  *machine
+	server                  *fleetServer
+	sendTime, admissionTime time.Duration
+	grant                   admission.Grant
 }
 
 func newFleetServer(f *fleet, m *machine) *fleetServer {
@@ -103,6 +107,8 @@ func (s *fleetServer) admitAttempt(attempt *fleetAttempt) {
 		Key:  admission.Key{Group: route.firstHash, Client: route},
 		Cost: admission.GetExecutionCost(nominalCommitSize), Size: waitingRequestSize + nominalCommitSize,
 		Timeout: attempt.call.startTime + fleetTimeout - attempt.sendTime,
+		// Package server estimates the time in the socket from the length of its passes.
+		ServiceTime: s.executionTime + s.fleet.scheduler.Elapsed() - attempt.sendTime,
 	}
 	if s.queue.Enqueue(s.process.Elapsed(), request, attempt) == nil {
 		s.sendResponse(attempt, errOverloaded)
@@ -112,10 +118,11 @@ func (s *fleetServer) admitAttempt(attempt *fleetAttempt) {
 func (s *fleetServer) dispatchWaiters() {
 	for waiter := s.queue.Dequeue(s.process.Elapsed()); waiter != nil; waiter = s.queue.Dequeue(s.process.Elapsed()) {
 		if !waiter.Grant.IsHeld() {
-			s.sendResponse(waiter.Value, errOverloaded)
+			cause, _ := errors.AsType[*pb.Error](waiter.Cause)
+			s.sendResponse(waiter.Value, cmp.Or(cause, errOverloaded))
 			continue
 		}
-		waiter.Value.grant = waiter.Grant
+		waiter.Value.grant, waiter.Value.admissionTime = waiter.Grant, s.process.Elapsed()
 		s.admitted = append(s.admitted, waiter.Value)
 		s.hasAdmitted.Notify()
 	}
@@ -123,6 +130,12 @@ func (s *fleetServer) dispatchWaiters() {
 
 // Deliver implements backend.Sink.
 func (a *fleetAttempt) Deliver(batch *pb.ResponseBatch) {
+	switch err := batch.Responses[0].Error; {
+	case err == nil:
+		a.server.executionTime = a.server.process.Elapsed() - a.admissionTime
+	case err.Code == pb.ErrorCode_ERROR_CODE_NOT_LEADER:
+		a.server.queue.ExpireGroup(a.grant, err)
+	}
 	a.server.queue.Release(a.grant)
 	a.server.machine.commitDurations.addCommit(a.server.fleet.scheduler.Elapsed() - a.sendTime)
 	a.server.sendResponse(a, batch.Responses[0].Error)
