@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// overloadDuration is the time after an expiry in which Request.ServiceTime counts in full.
+const overloadDuration = time.Second
+
 // Key names the owners of a request, from the widest to the narrowest.
 type Key struct {
 	Token string
@@ -90,6 +93,8 @@ type owner struct {
 	// arrivals holds all waiters of a group, the oldest first.
 	arrivals         list.List
 	isRoundRobinNext bool
+	// overloadEnd is overloadDuration after the last expiry of a token's request.
+	overloadEnd time.Duration
 	// element is in parent.waiting while backlogSize is positive.
 	element *list.Element
 }
@@ -131,8 +136,11 @@ func (q *Queue[T]) Enqueue(now time.Duration, request Request, value T) *Waiter[
 	if hasEqualPart && token.backlogSize >= q.maxBacklogSize {
 		return nil
 	}
-	// The bound keeps an estimate from a past stall from refusing requests that have hardly waited.
-	spareTime := max(request.Timeout-request.ServiceTime, request.Timeout/2)
+	spareTime := max(request.Timeout-request.ServiceTime, 0)
+	if now >= token.overloadEnd {
+		// The estimate may be that of a stall that has ended, so it takes at most half of the timeout.
+		spareTime = max(spareTime, request.Timeout/2)
+	}
 	waiter := &Waiter[T]{Value: value, client: client, cost: request.Cost, size: request.Size, arrivalTime: now}
 	waiter.element = client.waiting.PushBack(waiter)
 	waiter.arrival = group.arrivals.PushBack(waiter)
@@ -157,6 +165,10 @@ func (q *Queue[T]) Enqueue(now time.Duration, request Request, value T) *Waiter[
 func (q *Queue[T]) Dequeue(now time.Duration) *Waiter[T] {
 	if len(q.expiries) > 0 && q.expiries[0].time <= now {
 		waiter := q.expiries[0].waiter
+		// A request that got no time to wait does not count, or a wrong estimate could sustain itself.
+		if q.expiries[0].time > waiter.arrivalTime {
+			waiter.client.parent.parent.overloadEnd = now + overloadDuration
+		}
 		waiter.WaitTime = now - waiter.arrivalTime
 		q.Remove(waiter)
 		return waiter

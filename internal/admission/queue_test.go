@@ -101,6 +101,21 @@ func TestRequestsExpireByTheirOwnTimeout(t *testing.T) {
 	}
 }
 
+func TestServiceTimeRefusesAtOnceOnlyInOverload(t *testing.T) {
+	q := NewQueue[string](1, 100)
+	request := newRequest("a1x")
+	request.ServiceTime = request.Timeout
+	q.Enqueue(0, request, "first")
+	results := dequeueAll(q, 1500*time.Millisecond)
+	for _, now := range []time.Duration{2400 * time.Millisecond, 2500 * time.Millisecond} {
+		q.Enqueue(now, request, now.String())
+		results = append(results, dequeueAll(q, now)...)
+	}
+	if expected := []string{"first expired", "2.4s expired", "2.5s"}; !slices.Equal(results, expected) {
+		t.Errorf("got %v, expected %v", results, expected)
+	}
+}
+
 func TestFullBacklogRefusesOnlyItsCause(t *testing.T) {
 	const maxBacklogSize = 100
 	q := NewQueue[string](1, maxBacklogSize)

@@ -149,7 +149,7 @@ func (f *fleet) sendAttempt(call *fleetCall) {
 
 func (f *fleet) sendPacket(server *fleetServer, handlePacket func()) {
 	f.scheduler.AfterFunc(f.network.drawLatency(), func() {
-		server.packets = append(server.packets, handlePacket)
+		server.packets = append(server.packets, receivedPacket{f.scheduler.Elapsed(), handlePacket})
 		server.hasPackets.Notify()
 	})
 }

@@ -20,6 +20,7 @@ const (
 	maxReceivedCount, maxExecutedCount = 32, 8
 	// These have the values of package server.
 	maxBacklogSize, waitingRequestSize = 96 << 20, 512
+	maxInputLag                        = 100 * time.Millisecond
 	// checkInterval is the period of the checks for expired requests and for watches that can be answered.
 	checkInterval = 10 * time.Millisecond
 )
@@ -37,12 +38,17 @@ type fleetServer struct {
 	executionTime time.Duration
 
 	// packets holds the handlers of the packets that wait in the sockets.
-	packets                 []func()
+	packets                 []receivedPacket
 	admitted                []*fleetAttempt
 	hasPackets, hasAdmitted sched.Signal
 	// watches holds, by first hash, the packets to send once the node leads that partition.
 	watches        map[uint64][]func()
 	nextWatchCheck time.Duration
+}
+
+type receivedPacket struct {
+	arrivalTime time.Duration
+	handle      func()
 }
 
 // fleetAttempt is one transmission of a call, and its backend.Sink.
@@ -68,9 +74,9 @@ func newFleetServer(f *fleet, m *machine) *fleetServer {
 func (s *fleetServer) runReceiver() {
 	for {
 		s.hasPackets.Wait(context.Background(), checkInterval)
-		for _, handlePacket := range takeBatch(&s.packets, maxReceivedCount, s.hasPackets) {
+		for _, packet := range takeBatch(&s.packets, maxReceivedCount, s.hasPackets) {
 			s.machine.cpu.chargePacket(s.process, 0)
-			handlePacket()
+			packet.handle()
 		}
 		s.dispatchWaiters()
 		s.answerWatches()
@@ -80,6 +86,9 @@ func (s *fleetServer) runReceiver() {
 func (s *fleetServer) runExecutor() {
 	for {
 		s.hasAdmitted.Wait(context.Background(), sched.NoTimeout)
+		if len(s.packets) > 0 && s.fleet.scheduler.Elapsed()-s.packets[0].arrivalTime >= maxInputLag {
+			_ = sched.Sleep(context.Background(), s.process, checkInterval) // Reading has priority.
+		}
 		var submissions []backend.Submission
 		for _, attempt := range takeBatch(&s.admitted, maxExecutedCount, s.hasAdmitted) {
 			s.machine.cpu.chargeWork(s.process, requestCost)
