@@ -40,7 +40,8 @@ func newSettingsCommand() *cobra.Command {
 					value := clustersettings.FormatDuration(*definition.GetField(&values))
 					fmt.Fprintf(table, "%s\t%s\t%s\n", definition.Name, value, definition.Description)
 				}
-				fmt.Fprintf(table, "%s\t%v\t%s\n", bufferLimitName, new(byteSize(settings.BufferLimitBytes)), bufferLimitUsage)
+				limit := byteSize(settings.BufferLimitBytes)
+				fmt.Fprintf(table, "%s\t%s\t%s\n", bufferLimitName, limit.String(), bufferLimitUsage)
 				table.Flush()
 			})
 		},

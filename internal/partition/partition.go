@@ -401,10 +401,10 @@ func (p *partition) getHead(sessionID string, key sessionKey, pages tree.Pages) 
 }
 
 // getSessionBytes returns the size of a session's unflushed payloads.
-func (p *partition) getSessionBytes(key sessionKey, sessionHash uint64) int64 {
-	size := p.backlog.sessionBytes[sessionHash]
+func (p *partition) getSessionBytes(write *queuedWrite) int64 {
+	size := p.backlog.sessionBytes[write.SessionHash]
 	for _, table := range p.memtables {
-		if slot := table.sessions.find(key); slot != nil {
+		if slot := table.sessions.find(write.key); slot != nil {
 			size += slot.getPayloadBytes()
 		}
 	}

@@ -200,7 +200,7 @@ func (w *writer) evaluate(write queuedWrite, now int64, quorumFill float64, r *r
 	}
 	if write.isFragmented {
 		r.flags |= isFragmented
-	} else if err := m.admit(write.Write, head, p.getSessionBytes(write.key, write.SessionHash), quorumFill); err != nil {
+	} else if err := m.admit(write.Write, head, p.getSessionBytes(&write), quorumFill); err != nil {
 		return w.refuse(write, err)
 	}
 	if write.HasCommitID {

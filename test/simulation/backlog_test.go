@@ -160,7 +160,8 @@ func TestDamagedTablesOfAllReplicasAreRebuiltWithoutStore(t *testing.T) {
 func TestRestartKeepsManifestEditsOfSpilledEntries(t *testing.T) {
 	runScenario(t, useBacklog, func(s *scenario) {
 		s.store.intercept = func(call storeCall) storeOutcome {
-			return storeOutcome{isFailure: call.address == s.c.address && call.method == "get" && strings.Contains(call.key, ".index")}
+			isIndexRead := call.method == "get" && strings.Contains(call.key, ".index")
+			return storeOutcome{isFailure: isIndexRead && call.address == s.c.address}
 		}
 		s.spillEarlierWrites()
 		s.splitPartition(s.a)

@@ -18,7 +18,7 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-var outageDuration = flag.Duration("outage-duration", 4*time.Minute, "the virtual time of TestLongOutage without a store")
+var outageDuration = flag.Duration("outage-duration", 4*time.Minute, "the virtual outage of TestLongOutage")
 
 // The commit rate, the live sessions and all sizes in the settings are 1/outageScale of those at 30,000 commits/s.
 // The times and the size of a commit are real, and so are therefore the numbers of memtables, tables and archives.
@@ -87,7 +87,8 @@ func (l *outageLoad) verifySessions() {
 		leader := findLeaderOfHash(l.inspectGroups(), backend.HashSessionID(sessionID))
 		for next := 0; next < count; {
 			page, err := callMachine(l.world, leader, time.Minute, func(ctx context.Context) (*pb.ReadResponse, error) {
-				return leader.node.Backend().Read(ctx, &pb.ReadRequest{SessionId: sessionID, FromIndex: new(uint64(next))})
+				request := &pb.ReadRequest{SessionId: sessionID, FromIndex: new(uint64(next))}
+				return leader.node.Backend().Read(ctx, request)
 			})
 			if len(page.GetMessages()) == 0 {
 				l.fail("%s has no message %d: %w", sessionID, next, err)
@@ -159,7 +160,8 @@ func (l *outageLoad) restartAllNodes(t *testing.T) {
 func TestLongOutage(t *testing.T) {
 	_, err := runScriptWithin(timeLimit+2**outageDuration, *firstSeed, getLogOutput(), func(w *world) {
 		s := &w.settings
-		s.Settings, s.nodeCount, s.partitionCount, s.oldBinaryProbability = node.GetDefaultSettings(), replicaCount, 12, 0
+		s.Settings = node.GetDefaultSettings()
+		s.nodeCount, s.partitionCount, s.oldBinaryProbability = replicaCount, 12, 0
 		s.SegmentSize, s.syncLatency = 64<<20, time.Millisecond
 		w.network.latency, w.store.latency = 500*time.Microsecond, 30*time.Millisecond
 		for _, size := range []*int64{
@@ -189,7 +191,8 @@ func TestLongOutage(t *testing.T) {
 		drainTime := w.scheduler.Elapsed() - drainStart
 		t.Logf("drained in %v", drainTime.Round(time.Second))
 		if drainTime > *outageDuration/2 || load.acknowledgedCount != load.sentCount {
-			w.fail("the drain took %v, and %d of %d commits have a response", drainTime, load.acknowledgedCount, load.sentCount)
+			w.fail("the drain took %v, and %d of %d commits have a response",
+				drainTime, load.acknowledgedCount, load.sentCount)
 		}
 		load.verifySessions()
 		w.result.Set(struct{}{}, nil)

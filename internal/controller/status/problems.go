@@ -41,7 +41,7 @@ var problemKinds = []problemKind{
 	{"controller_unavailable", "The controller has no leader, so repair, balancing and joining are suspended; commits and reads continue", recoverAction},
 	{"replica_waiting", "Replicas wait before they rejoin their groups", "Restart the other replicas' nodes, or restore access to the object store."},
 	{"buffer_full", "Commits are limited or refused on nodes whose buffer is filling",
-		"Restore the object store's throughput, lower the load, add nodes, enlarge the disks or raise the buffer limit."},
+		"Restore the store's throughput, lower the load, add nodes, enlarge the disks or raise the buffer limit."},
 	{"store_unreadable", "Nodes cannot read the object store, so reads of uncached messages fail",
 		"Check the store's availability, the credentials and the bucket policy."},
 	{"store_failing", "Uploads to the object store fail", "Check the store's availability, the credentials and the bucket policy. Commits continue until the buffer is full."},

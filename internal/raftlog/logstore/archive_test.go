@@ -17,7 +17,9 @@ import (
 const archivedEntrySize = 3000
 
 func (h *harness) listArchives() []string {
-	return slices.DeleteFunc(h.device.ListFiles(), func(name string) bool { return !strings.Contains(name, archiveSuffix) })
+	return slices.DeleteFunc(h.device.ListFiles(), func(name string) bool {
+		return !strings.Contains(name, archiveSuffix)
+	})
 }
 
 // createArchivableGroups returns two groups whose entries are interleaved in the WAL.
@@ -43,7 +45,8 @@ func TestArchivingBoundsEntryIndexAndWAL(t *testing.T) {
 			}
 			h.runMaintenance(maintainInterval)
 			if length, segmentCount := len(groups[0].entries), len(h.store.segments); length > 60 || segmentCount > 20 {
-				t.Fatalf("%d entries are in memory and %d segments in use, expected at most 60 and 20", length, segmentCount)
+				t.Fatalf("%d entries are in memory and %d segments in use, expected at most 60 and 20",
+					length, segmentCount)
 			}
 		}
 		h.device.Crash()

@@ -100,7 +100,8 @@ func (s *Store) planCopyStep(source *segmentUsage, group *Group, firstIndex uint
 		return nil, nil, s.isOpen
 	}
 	var size int64
-	for index := max(firstIndex, bounds.first, group.image.getBaseIndex()+1); index <= bounds.last && size < copyStepSize; index++ {
+	firstIndex = max(firstIndex, bounds.first, group.image.getBaseIndex()+1)
+	for index := firstIndex; index <= bounds.last && size < copyStepSize; index++ {
 		if entry := group.findEntryLocked(index); entry != nil && entry.segment == source {
 			indexes, locations = append(indexes, index), append(locations, entry.getLocation())
 			size += entry.getLocation().GetSize()

@@ -151,7 +151,8 @@ func (s *Store) Maintain() {
 		s.log.ReleaseSegment(usage.number)
 		return true
 	})
-	needsErasure := now-s.lastRollTime >= s.getEraseDelay()/4 && (s.isErasureDue(active.garbage, now) || s.log.IsRollDue())
+	needsErasure := now-s.lastRollTime >= s.getEraseDelay()/4 &&
+		(s.isErasureDue(active.garbage, now) || s.log.IsRollDue())
 	if needsErasure || s.needsRollForSpaceLocked(now) {
 		s.log.RequestRoll()
 		s.lastRollTime, needsImage = now, true
