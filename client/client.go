@@ -29,12 +29,13 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // The defaults of the Options fields.
 const (
-	DefaultTimeout          = 30 * time.Second
+	DefaultTimeout          = timeouts.ClientCall // 30 seconds
 	DefaultMaxInFlightCount = 1 << 16
 	DefaultMaxInFlightBytes = 256 << 20
 )

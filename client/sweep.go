@@ -3,15 +3,14 @@ package client
 import (
 	"context"
 	"time"
+
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 const (
 	sweepInterval = 25 * time.Millisecond
-	// A stream that expects input is pinged after one ping interval without any, and replaced after another. The
-	// interval is a quarter of a call's timeout, within these bounds, which leaves the call time for a retry.
-	minPingInterval, maxPingInterval = 250 * time.Millisecond, 1500 * time.Millisecond
 	// handshakeTimeout does not depend on a call: a handshake takes several round trips, and serves later calls too.
-	handshakeTimeout = 2 * maxPingInterval
+	handshakeTimeout = 2 * timeouts.MaxPingInterval
 )
 
 // trackLocked adds call to the pending calls. One periodic sweep replaces a timer per call, and
@@ -49,7 +48,7 @@ func (c *Client) getInterruption(call *call, now time.Time) error {
 
 func (call *call) getPingInterval() time.Duration {
 	timeout := call.deadline.Sub(call.startTime) - call.getWaitDuration()
-	return min(max(timeout/4, minPingInterval), maxPingInterval)
+	return min(max(timeout/4, timeouts.MinPingInterval), timeouts.MaxPingInterval)
 }
 
 // checkSilenceLocked closes s only after an unanswered ping, so that a pause of this process does not count as silence.

@@ -10,16 +10,14 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
-	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 const (
-	// leaderCallTimeout bounds one attempt to reach the controller leader, and a probe for the status.
-	leaderCallTimeout = time.Second
 	// splitPollInterval is the period at which Split looks for the halves in the map.
 	splitPollInterval = 50 * time.Millisecond
 	// splitTimeout also covers the flush that precedes a split.
@@ -76,7 +74,7 @@ func (a *Agent) callLeader(ctx context.Context, request *message, timeout time.D
 	runtime := a.options.Runtime
 	for deadline := runtime.Elapsed() + timeout; runtime.Elapsed() < deadline; {
 		if address := a.view.Load().controllerAddress; address != "" {
-			response, err := a.endpoint.Call(ctx, address, request, leaderCallTimeout)
+			response, err := a.endpoint.Call(ctx, address, request, timeouts.ControllerCall)
 			if !errors.Is(err, sched.ErrTimeout) && grpcstatus.Code(err) != codes.Unavailable {
 				return response, err
 			}
@@ -103,7 +101,7 @@ func (a *Agent) queryAllNodes(ctx context.Context, timeout time.Duration) (*clus
 
 // Decommission starts removing a node and returns the progress. Its errors are gRPC statuses.
 func (a *Agent) Decommission(ctx context.Context, request *pb.DecommissionRequest) (*pb.DecommissionResponse, error) {
-	response, err := a.callLeader(ctx, &message{Content: &controllerpb.ControlMessage_Decommission{Decommission: request}}, channel.RequestTimeout)
+	response, err := a.callLeader(ctx, &message{Content: &controllerpb.ControlMessage_Decommission{Decommission: request}}, timeouts.OperatorRequest)
 	return response.GetDecommissionProgress(), err
 }
 
@@ -123,7 +121,7 @@ func (a *Agent) Split(ctx context.Context, request *pb.SplitRequest) (*pb.SplitR
 		return nil, err
 	}
 	// A following call must find the halves in this node's map.
-	for deadline := a.options.Runtime.Elapsed() + channel.RequestTimeout; a.getMap().FindPartition(hash).Depth == parent.Depth && a.options.Runtime.Elapsed() < deadline; {
+	for deadline := a.options.Runtime.Elapsed() + timeouts.OperatorRequest; a.getMap().FindPartition(hash).Depth == parent.Depth && a.options.Runtime.Elapsed() < deadline; {
 		if err := sched.Sleep(ctx, a.options.Runtime, splitPollInterval); err != nil {
 			return nil, err
 		}

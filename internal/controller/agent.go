@@ -33,6 +33,7 @@ import (
 	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/replication"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -40,8 +41,6 @@ import (
 const (
 	// GroupID is the ID of the controller's Raft group.
 	GroupID = clustermap.ControllerID
-	// DefaultDeadNodeTimeout is the default of AgentOptions.DeadNodeTimeout.
-	DefaultDeadNodeTimeout = time.Minute
 
 	// pollInterval is the period at which the agent reads the local groups and the leader takes a step.
 	pollInterval = 250 * time.Millisecond
@@ -146,7 +145,7 @@ func NewAgent(options AgentOptions) (*Agent, error) {
 	if options.DeadNodeTimeout < 0 {
 		return nil, fmt.Errorf("dead node timeout %s must not be negative", options.DeadNodeTimeout)
 	}
-	options.DeadNodeTimeout = cmp.Or(options.DeadNodeTimeout, DefaultDeadNodeTimeout)
+	options.DeadNodeTimeout = cmp.Or(options.DeadNodeTimeout, timeouts.DeadNode)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	runtime := options.Runtime
 	a := &Agent{

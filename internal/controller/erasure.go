@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// erasureProbeTimeout leaves most of leaderCallTimeout to the response.
+	// erasureProbeTimeout leaves most of timeouts.ControllerCall to the response.
 	erasureProbeTimeout = 300 * time.Millisecond
 	// maxErasureProbeCount bounds the status requests that probe the nodes at once.
 	maxErasureProbeCount = 16

@@ -9,6 +9,7 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 const predecessorPollInterval = 2 * time.Second
@@ -32,7 +33,7 @@ func (a *Agent) WaitUntilPredecessorIsReplaced(ctx context.Context, isDiskFull f
 			candidates := slices.DeleteFunc(slices.Clone(clusterMap.Nodes), func(node *clustermap.Node) bool {
 				return hasAnswered[node.Id] || replicaCounts[node.Id] == 0
 			})
-			reports := a.endpoint.ProbeNodes(ctx, candidates, leaderCallTimeout)
+			reports := a.endpoint.ProbeNodes(ctx, candidates, timeouts.ControllerCall)
 			isReplaced := true
 			for index, node := range candidates {
 				hasAnswered[node.Id] = reports[index].GetNode().GetId() == node.Id
@@ -57,7 +58,7 @@ func (a *Agent) isPredecessorRedundant(ctx context.Context, leaderIndexes map[ui
 		return node.Address == a.options.Address || replicaCounts[node.Id] == 0
 	})
 	voters := map[uint64][]*controllerpb.GroupReport{}
-	for index, report := range a.endpoint.ProbeNodes(ctx, others, leaderCallTimeout) {
+	for index, report := range a.endpoint.ProbeNodes(ctx, others, timeouts.ControllerCall) {
 		isVoter := func(member *rpb.Member) bool { return member.NodeId == others[index].Id && !member.IsLearner }
 		for _, group := range report.GetGroups() {
 			if report.Node.GetId() == others[index].Id && slices.ContainsFunc(group.Membership.GetMembers(), isVoter) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/replication"
 )
 
@@ -89,7 +90,7 @@ func (a *Agent) QueryLeaderIndexes(ctx context.Context) (map[uint64]uint64, erro
 		return leaders
 	})
 	lastIndexes := map[uint64]uint64{}
-	for _, report := range a.endpoint.ProbeNodes(ctx, leaders, leaderCallTimeout) {
+	for _, report := range a.endpoint.ProbeNodes(ctx, leaders, timeouts.ControllerCall) {
 		for _, replica := range report.GetGroups() {
 			if replica.IsLeading {
 				lastIndexes[replica.FirstHash] = replica.LastIndex

@@ -10,13 +10,12 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/placement"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 const (
 	maxPendingRequestCount = 256
-	// requestLifetime is how long the leader works on a request that its sender no longer repeats.
-	requestLifetime = 2 * time.Second
 )
 
 // pendingRequest is an operator's request whose effect is not in the committed map yet.
@@ -40,7 +39,7 @@ func (a *Agent) handleLeaderRequest(request *message) {
 		l.respondWithStatus(request, l.serveStatus(now))
 	case len(l.requests) < maxPendingRequestCount:
 		l.requests = slices.DeleteFunc(l.requests, func(other pendingRequest) bool { return other.RequestId == request.RequestId })
-		l.requests = append(l.requests, pendingRequest{message: request, expiration: now + requestLifetime})
+		l.requests = append(l.requests, pendingRequest{message: request, expiration: now + timeouts.ControlRequestLifetime})
 	}
 }
 

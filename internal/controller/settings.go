@@ -13,6 +13,7 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -43,7 +44,7 @@ func (a *Agent) ConfirmSettings(ctx context.Context, values clustersettings.Valu
 	confirmation, now := a.confirmation.Load(), a.options.Runtime.Elapsed()
 	if confirmation == nil || confirmation.values != values || now-confirmation.requestedAt > confirmationLifetime {
 		content := &controllerpb.ControlMessage_GetSettings{GetSettings: &controllerpb.GetSettingsRequest{}}
-		response, err := a.callLeader(ctx, &message{Content: content}, channel.RequestTimeout)
+		response, err := a.callLeader(ctx, &message{Content: content}, timeouts.OperatorRequest)
 		if err != nil {
 			return fmt.Errorf("confirm the cluster settings: %w", err)
 		}
@@ -63,7 +64,7 @@ func (a *Agent) ChangeSettings(ctx context.Context, request *pb.ChangeSettingsRe
 		return nil, grpcstatus.Error(codes.InvalidArgument, err.Error())
 	}
 	content := &controllerpb.ControlMessage_ChangeSettings{ChangeSettings: request}
-	response, err := a.callLeader(ctx, &message{Content: content}, channel.RequestTimeout)
+	response, err := a.callLeader(ctx, &message{Content: content}, timeouts.OperatorRequest)
 	if grpcstatus.Code(err) == codes.Unavailable && proto.Equal(a.getMap().GetSettings(), request.Settings) {
 		return nil, grpcstatus.Errorf(codes.Unavailable,
 			"settings revision %d is in effect, but its copy in the bucket is not confirmed, "+

@@ -10,6 +10,7 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/status"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -17,7 +18,7 @@ import (
 // after each planned change of a leader, so it repeats GetStatus until they have caught up.
 func (a *Agent) GetSettledStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 	runtime := a.options.Runtime
-	deadline := runtime.Elapsed() + 2*leaderCallTimeout
+	deadline := runtime.Elapsed() + 2*timeouts.ControllerCall
 	for {
 		result, err := a.GetStatus(ctx)
 		if err != nil || !status.IsSettling(result) || runtime.Elapsed() >= deadline {
@@ -47,7 +48,7 @@ func (a *Agent) GetStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 			Action: "Ask another node, and check that this one reaches its --join seeds.",
 		}), nil
 	}
-	clusterMap, observed := a.queryAllNodes(ctx, leaderCallTimeout)
+	clusterMap, observed := a.queryAllNodes(ctx, timeouts.ControllerCall)
 	leaderID := observed.GetLeaderReport(clusterMap.GetGroup(GroupID)).GetLeaderNodeId()
 	if address := clusterMap.GetNode(leaderID).GetAddress(); address != knownAddress {
 		if result := a.requestStatus(ctx, address); result != nil {
@@ -72,7 +73,7 @@ func (a *Agent) requestStatus(ctx context.Context, address string) *pb.ClusterSt
 		return nil
 	}
 	request := &message{Content: &controllerpb.ControlMessage_GetStatus{GetStatus: &pb.GetStatusRequest{}}}
-	response, _ := a.endpoint.Call(ctx, address, request, leaderCallTimeout) // Silence is a result.
+	response, _ := a.endpoint.Call(ctx, address, request, timeouts.ControllerCall) // Silence is a result.
 	result, unreachableCount := response.GetClusterStatus(), 0
 	for _, node := range result.GetNodes() {
 		if node.State == status.NodeUnreachable {

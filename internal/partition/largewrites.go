@@ -5,12 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 const (
-	// largeWriteTimeout bounds the wait of a large write for its turn.
-	largeWriteTimeout = 5 * time.Second
 	// delayPerByte orders the waiting large writes: one of 16 MiB lets smaller ones go first for 1 s.
 	delayPerByte = 60 * time.Nanosecond
 )
@@ -131,9 +130,9 @@ func (l *largeWrites) takeNext() *largeWrite {
 // conflict or a refusal. The evaluation that counts is that of the record.
 func (w *writer) admitLargeWrite(write *largeWrite) bool {
 	p := w.partition
-	if p.manager.host.Now()-write.arrivedAt > largeWriteTimeout {
+	if p.manager.host.Now()-write.arrivedAt > timeouts.LargeWrite {
 		return w.refuse(write.queuedWrite, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"partition %016x has replicated other large commits for %s", p.group.ID(), largeWriteTimeout))
+			"partition %016x has replicated other large commits for %s", p.group.ID(), timeouts.LargeWrite))
 	}
 	return w.evaluate(write.queuedWrite, p.group.GetCommitTime().UnixMicro(), p.group.GetQuorumFill(), &record{})
 }

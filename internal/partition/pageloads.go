@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -15,12 +16,10 @@ import (
 const (
 	// maxPageLoadCount bounds the threads of a node that wait for index pages.
 	maxPageLoadCount = 64
-	// pageLoadTimeout bounds the wait of a write for its pages.
-	pageLoadTimeout = 2 * time.Second
 )
 
 var errPageLoadTimeout = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-	"the leader has not read the session's index pages within %s", pageLoadTimeout)
+	"the leader has not read the session's index pages within %s", timeouts.PageLoad)
 
 // pageLoad is a write whose evaluation has missed the page cache.
 type pageLoad struct {
@@ -79,7 +78,7 @@ func (w *writer) handleIndexError(write queuedWrite, err error) bool {
 	}
 	m, source, loads := w.partition.manager, w.partition.tree, &w.pageLoads
 	ctx, cancel := context.WithCancel(m.ctx)
-	load := &pageLoad{writes: []queuedWrite{write}, deadline: m.host.Now() + pageLoadTimeout, cancel: cancel}
+	load := &pageLoad{writes: []queuedWrite{write}, deadline: m.host.Now() + timeouts.PageLoad, cancel: cancel}
 	if loads.sessions == nil {
 		loads.sessions = map[sessionKey]*pageLoad{}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/directack"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -18,11 +19,6 @@ const (
 	targetEntrySize = 256 << 10
 	// maxProposedBytes bounds the entries that are proposed and not yet committed.
 	maxProposedBytes = 4 << 20
-	// queueTimeout bounds the wait of a write for an elected leader to start serving.
-	queueTimeout = time.Second
-	// proposalTimeout is the age of the oldest uncommitted entry at which writes that cannot be
-	// proposed are refused. They would otherwise use up the node's limit for all partitions.
-	proposalTimeout = 2 * time.Second
 	// maxDeleteFill leaves deletes a reserve beyond the buffer limit.
 	maxDeleteFill = 1.02
 )
@@ -94,7 +90,7 @@ func (p *partition) processQueue() {
 	case p.group.ShouldHoldRequest(p.queue[0].arrivedAt):
 	case !p.group.IsElected():
 		p.refuseQueue(p.manager.newNotLeaderError(p.group.ID()))
-	case p.manager.host.Now()-p.queue[0].arrivedAt > queueTimeout:
+	case p.manager.host.Now()-p.queue[0].arrivedAt > timeouts.WriteQueue:
 		p.refuseQueue(p.newUnreadyError())
 	}
 }
@@ -116,7 +112,7 @@ func (w *writer) hasCapacity() bool {
 
 func (w *writer) isBlocked() bool {
 	now := w.partition.manager.host.Now()
-	return !w.hasCapacity() && now-w.proposals[0].proposedAt > proposalTimeout || w.largeWrites.window.getOldestAge(now) > proposalTimeout
+	return !w.hasCapacity() && now-w.proposals[0].proposedAt > timeouts.Proposal || w.largeWrites.window.getOldestAge(now) > timeouts.Proposal
 }
 
 // proposeEntry evaluates a prefix of queue, proposes the accepted writes and returns the prefix's length.

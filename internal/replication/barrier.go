@@ -6,11 +6,9 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-)
 
-// barrierTimeout bounds the time in which no waiting barrier completes. A leader whose quorum has a
-// stalled disk commits nothing, but still hears heartbeat responses and does not step down.
-const barrierTimeout = 2 * time.Second
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
+)
 
 // barrierBatch completes when index is applied.
 type barrierBatch struct {
@@ -32,7 +30,7 @@ type barriers struct {
 
 // Barrier calls callback with true once this replica has confirmed that it led after this call and
 // has applied everything that it had proposed, or with false if it stops leading first or
-// barrierTimeout expires. During an election it first waits for the result.
+// timeouts.Barrier expires. During an election it first waits for the result.
 func (g *Group) Barrier(callback func(isConfirmed bool)) {
 	if !g.isLeading && g.isElectionExpected() {
 		g.holdBarrier(callback)
@@ -92,7 +90,7 @@ func (b *barriers) tick(now time.Duration) {
 	case len(b.waiting) == 0 && len(b.attached) == 0 && b.reading.callbacks == nil:
 	case b.blockedSince == 0:
 		b.blockedSince = now
-	case now-b.blockedSince >= barrierTimeout:
+	case now-b.blockedSince >= timeouts.Barrier:
 		b.fail()
 	}
 }

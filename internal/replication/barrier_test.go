@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 func (f *fixture) addBarrier(b *barriers, name string) {
@@ -26,9 +28,9 @@ func TestOnlyALaterProposalConfirmsABarrier(t *testing.T) {
 	f.requireCalls(t, "first true")
 
 	b.tick(time.Hour)
-	b.tick(time.Hour + barrierTimeout - 1)
+	b.tick(time.Hour + timeouts.Barrier - 1)
 	f.requireCalls(t)
-	b.tick(time.Hour + barrierTimeout)
+	b.tick(time.Hour + timeouts.Barrier)
 	f.requireCalls(t, "second false")
 }
 

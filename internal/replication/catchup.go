@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 	maxCatchUpFill = 1
 )
 
-// catchUpWindow limits the delayed appends of all groups to one node, in each TickInterval, to half of the
+// catchUpWindow limits the delayed appends of all groups to one node, in each timeouts.TickInterval, to half of the
 // free space that the node has reported, as other leaders send too. Its next report would come too late to stop them.
 type catchUpWindow struct {
 	endTime  time.Duration
@@ -28,7 +30,7 @@ type catchUpWindow struct {
 // interval always may, because it can be the one that releases the buffer.
 func (w *catchUpWindow) reserveSpace(now time.Duration, reportedFill, fill float64) bool {
 	if now >= w.endTime {
-		*w = catchUpWindow{endTime: now + TickInterval, freeFill: (maxCatchUpFill - reportedFill) / 2}
+		*w = catchUpWindow{endTime: now + timeouts.TickInterval, freeFill: (maxCatchUpFill - reportedFill) / 2}
 	} else if w.freeFill < fill {
 		return false
 	}

@@ -3,6 +3,8 @@ package replication
 import (
 	"testing"
 	"time"
+
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 func TestCatchUpSendsHalfOfTheFreeSpacePerInterval(t *testing.T) {
@@ -10,7 +12,7 @@ func TestCatchUpSendsHalfOfTheFreeSpacePerInterval(t *testing.T) {
 	var window catchUpWindow
 	var now time.Duration
 	for reportedFill, expectedCount := range map[float64]int{0: 32, 0.75: 8, 0.99: 1, 1.1: 1} {
-		now += TickInterval
+		now += timeouts.TickInterval
 		count := 0
 		for count < 100 && window.reserveSpace(now, reportedFill, appendFill) {
 			count++

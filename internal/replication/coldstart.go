@@ -9,19 +9,19 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 // In a cold start, a quorum of restarted voters continues without having heard from the last voter. No
 // running process has witnessed their disks, so all of them can be snapshots that are newer than the
 // bucket. The absent voter then has the only copy of acknowledged commits. See journal/cold-starts.md.
 //
-//  1. The quorum waits lateVoterTimeout for that voter, whose log then wins the election.
+//  1. The quorum waits timeouts.LateVoter for that voter, whose log then wins the election.
 //  2. Otherwise it skips termGap terms, so that no entry can be mistaken for one of the lost history.
 //  3. A replica never accepts a log or a snapshot that contradicts its committed entries. Its node
 //     keeps the WAL for an operator, as does a node of the quorum whose disk later proves old.
 const (
-	lateVoterTimeout = 10 * time.Second
-	termGap          = 1000
+	termGap = 1000
 	// maxColdStartCount bounds the cold starts that a checkpoint records.
 	maxColdStartCount = 16
 	// commitRecordDelay is the time without a commit after which a replica stores its commit index.
@@ -109,9 +109,9 @@ func (h *Host) classifyFailure(err error) error {
 func (c *rejoinCheck) updateStartWait(report *rpb.ReplicaReport) {
 	if report.IsReady {
 		// The last voter may have completed that replica's check, and then its own report is imminent.
-		c.startWait.deadline = min(c.startWait.deadline, c.host.Now()+silenceTimeout)
+		c.startWait.deadline = min(c.startWait.deadline, c.host.Now()+timeouts.RejoinSilence)
 	} else if len(c.reports) == 0 {
-		c.startWait = startWait{isCold: true, deadline: c.host.Now() + lateVoterTimeout}
+		c.startWait = startWait{isCold: true, deadline: c.host.Now() + timeouts.LateVoter}
 	}
 }
 

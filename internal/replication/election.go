@@ -7,16 +7,11 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 const (
-	// leaderTimeout is the silence after which a follower gives up its leader. A closed connection
-	// has the same effect at once, and missing keepalives have it earlier.
-	leaderTimeout = 450 * time.Millisecond
-	// campaignInterval separates the first campaigns of the voters, and is the first retry delay.
-	campaignInterval = 25 * time.Millisecond
-	// voteTimeout is the least time allowed for the syncs of an election.
-	voteTimeout = 250 * time.Millisecond
 	// maxBackoffShift limits both delays to 16 times their initial value.
 	maxBackoffShift = 4
 	// unreadyCampaignDelay is how long a replica that could not serve leaves elections to the others.
@@ -32,10 +27,10 @@ type election struct {
 
 	deadline        time.Duration
 	leaderlessSince time.Duration
-	// expectedEnd is maxElectionDuration after this replica last gave up a leader.
+	// expectedEnd is timeouts.Election after this replica last gave up a leader.
 	expectedEnd  time.Duration
 	earlyPreVote earlyPreVote
-	// staleHeartbeatEnd is preVoteLifetime after the connection to the leader has closed.
+	// staleHeartbeatEnd is timeouts.PreVoteLifetime after the connection to the leader has closed.
 	staleHeartbeatEnd time.Duration
 	// campaignCount and voteCount count pre-votes and votes since the last contact with a leader.
 	campaignCount, voteCount int
@@ -89,7 +84,7 @@ func (e *election) startTimer(failedLeaderID uint64) {
 			return
 		}
 		if member.ReplicaId != failedLeaderID && !member.IsLearner {
-			e.deadline += campaignInterval
+			e.deadline += timeouts.CampaignInterval
 		}
 	}
 }
@@ -124,17 +119,17 @@ func (e *election) handleRoleChange(previousState raft.StateType, adoptedTerm ui
 		e.campaignCount, e.voteCount = 0, 0
 		e.deadline = math.MaxInt64
 	case previousState == raft.StateLeader:
-		e.leaderlessSince, e.deadline = e.host.Now(), e.host.Now()+leaderTimeout
+		e.leaderlessSince, e.deadline = e.host.Now(), e.host.Now()+timeouts.LeaderSilence
 	case e.leaderID == raft.None && e.state != raft.StatePreCandidate && e.term > adoptedTerm &&
 		e.node.BasicStatus().GetVote() != raft.None && e.group.getLogEnd().term < e.term:
 		// This replica has voted in a term that has no leader yet.
-		e.extendDeadline(e.getBackoff(voteTimeout, e.voteCount))
+		e.extendDeadline(e.getBackoff(timeouts.Vote, e.voteCount))
 		e.voteCount++
 	}
 }
 
 // broadcastStepDown tells the followers that this leader has lost its quorum, so that they campaign
-// without waiting for leaderTimeout.
+// without waiting for timeouts.LeaderSilence.
 func (e *election) broadcastStepDown() {
 	for _, member := range e.membership.Members {
 		if member.ReplicaId != e.replicaID {
@@ -151,7 +146,7 @@ func (e *election) handleDisconnect(nodeID uint64) {
 		e.node.ReportUnreachable(member.ReplicaId)
 	case member.ReplicaId == e.leaderID:
 		e.forgetLeader()
-		e.staleHeartbeatEnd = e.host.Now() + preVoteLifetime
+		e.staleHeartbeatEnd = e.host.Now() + timeouts.PreVoteLifetime
 	}
 }
 
@@ -166,7 +161,7 @@ func (e *election) isStaleHeartbeat(message *raftpb.Message) bool {
 func (e *election) forgetLeader() {
 	e.group.failOnError(e.node.ForgetLeader())
 	e.startTimer(e.leaderID)
-	e.expectedEnd = e.host.Now() + maxElectionDuration
+	e.expectedEnd = e.host.Now() + timeouts.Election
 	e.stepEarlyPreVote()
 	e.group.Wake()
 }
@@ -185,11 +180,11 @@ func (e *election) handleTimeout() {
 	if status.GetCommit() > e.appliedIndex {
 		// For each campaign, raft would read all unapplied entries in search of a membership change.
 		// After a restart that is the whole buffer, and the replica cannot lead before its replay ends.
-		e.deadline = e.host.Now() + campaignInterval
+		e.deadline = e.host.Now() + timeouts.CampaignInterval
 		e.group.queryMembers()
 		return
 	}
-	e.deadline = e.host.Now() + e.getBackoff(campaignInterval, e.campaignCount)
+	e.deadline = e.host.Now() + e.getBackoff(timeouts.CampaignInterval, e.campaignCount)
 	e.campaignCount++
 	// The reports tell a replica that was removed, and let a pending rejoin check pass.
 	e.group.queryMembers()

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 // newFollowerElection returns the election of a replica that has just heard the leader 1.
@@ -38,12 +40,12 @@ func (f *fixture) takePreVoteGrant() bool {
 }
 
 func TestFollowersCampaignInTargetOrderAfterADisconnect(t *testing.T) {
-	for replicaID, expectedDelay := range map[uint64]time.Duration{3: 0, 2: campaignInterval} {
+	for replicaID, expectedDelay := range map[uint64]time.Duration{3: 0, 2: timeouts.CampaignInterval} {
 		f, e := newFollowerElection(t, replicaID)
 		f.target.Nodes = []TargetNode{{ID: 1}, {ID: 3}, {ID: 2}}
 		e.handleDisconnect(5 - replicaID)
-		if delay := e.deadline - f.now; delay != leaderTimeout {
-			t.Errorf("the delay after the other follower's disconnect is %v, expected %v", delay, leaderTimeout)
+		if delay := e.deadline - f.now; delay != timeouts.LeaderSilence {
+			t.Errorf("the delay after the other follower's disconnect is %v, expected %v", delay, timeouts.LeaderSilence)
 		}
 		e.handleDisconnect(1)
 		if delay := e.deadline - f.now; delay != expectedDelay {
@@ -53,7 +55,7 @@ func TestFollowersCampaignInTargetOrderAfterADisconnect(t *testing.T) {
 }
 
 func TestEarlyPreVoteIsGrantedOnceTheLeaderIsLost(t *testing.T) {
-	for age, expected := range map[time.Duration]bool{preVoteLifetime - 1: true, preVoteLifetime: false} {
+	for age, expected := range map[time.Duration]bool{timeouts.PreVoteLifetime - 1: true, timeouts.PreVoteLifetime: false} {
 		f, e := newFollowerElection(t, 3)
 		e.stepPreVote(newPreVote(2))
 		if f.takePreVoteGrant() {

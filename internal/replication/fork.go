@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 )
 
@@ -58,7 +59,7 @@ func (g *Group) Fork(childID, index uint64, members []*rpb.Member, startIndex ui
 		if g.isLeading {
 			child.election.deadline = g.host.now
 		} else {
-			child.election.extendDeadline(leaderTimeout / 2)
+			child.election.extendDeadline(timeouts.LeaderSilence / 2)
 		}
 	}
 	g.metadata.ForkIndex, g.metadata.LastChildId = index, childID

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 )
 
@@ -67,7 +68,7 @@ func (h *Host) CreateGroup(id uint64, members []*rpb.Member, state []byte) error
 	}))
 	// The nodes create the group at different times. The first member should lead without a transfer.
 	if self != members[0] {
-		group.election.extendDeadline(leaderTimeout)
+		group.election.extendDeadline(timeouts.LeaderSilence)
 	}
 	return h.err
 }

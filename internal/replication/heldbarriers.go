@@ -11,8 +11,6 @@ import (
 const (
 	// maxHoldTime bounds the wait of a request for an election, up to the next tick.
 	maxHoldTime = 250 * time.Millisecond
-	// maxElectionDuration is the time without a leader from which barriers fail at once.
-	maxElectionDuration = 2 * time.Second
 )
 
 // heldBarriers wait for the result of an election. A client that has lost its leader sends its requests to

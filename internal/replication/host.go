@@ -24,6 +24,7 @@ import (
 	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 )
 
@@ -31,8 +32,6 @@ const (
 	// formatVersion is the version of Identity, Checkpoint and Witness.
 	formatVersion = 1
 	identityKey   = "identity"
-	// TickInterval is the period of heartbeats and of StateMachine.Process, unless the host is idle.
-	TickInterval = 100 * time.Millisecond
 	// stallTimeout is the age of an unsynced write at which the node gives up its leaderships.
 	stallTimeout = 400 * time.Millisecond
 )
@@ -232,10 +231,10 @@ func (h *Host) runIteration() {
 		return
 	}
 	h.now = h.options.Runtime.Elapsed()
-	if h.now-h.nextTick > 2*TickInterval {
+	if h.now-h.nextTick > 2*timeouts.TickInterval {
 		// The loop itself was suspended, so the silence of a leader is no evidence of its failure.
 		for _, group := range h.sortedGroups {
-			group.election.extendDeadline(2 * TickInterval)
+			group.election.extendDeadline(2 * timeouts.TickInterval)
 		}
 	}
 	h.inboxMutex.Lock()

@@ -4,16 +4,15 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 // A host that has sent nothing but periodic heartbeats for idleDelay is idle, and ticks at
-// idleTickInterval. Each frame says so, and its recipient then allows idleLeaderTimeout of silence.
+// timeouts.IdleTickInterval. Each frame says so, and its recipient then allows timeouts.IdleLeaderSilence of silence.
 // Only the detection of a paused or unreachable idle leader gets slower: a closed connection still
 // starts an election at once. journal/scale.md has the measurements.
 const (
-	idleDelay         = 5 * time.Second
-	idleTickInterval  = 5 * TickInterval
-	idleLeaderTimeout = 3*idleTickInterval + leaderTimeout
+	idleDelay = 5 * time.Second
 )
 
 // IsIdle reports whether the host has sent only heartbeats for some seconds. Any task may call it.
@@ -29,8 +28,8 @@ func (h *Host) noteActivity() {
 		return
 	}
 	h.isIdle.Store(false)
-	h.nextTick = min(h.nextTick, h.now+TickInterval)
-	h.nextPeerCheck = min(h.nextPeerCheck, h.now+peerCheckInterval)
+	h.nextTick = min(h.nextTick, h.now+timeouts.TickInterval)
+	h.nextPeerCheck = min(h.nextPeerCheck, h.now+timeouts.PeerCheckInterval)
 	if h.activitySignal != nil {
 		h.activitySignal.Notify()
 	}
@@ -38,17 +37,17 @@ func (h *Host) noteActivity() {
 
 // scheduleTick runs at the start of a tick, so that the tick's frames announce the interval.
 func (h *Host) scheduleTick() {
-	h.nextTick = h.now + TickInterval
+	h.nextTick = h.now + timeouts.TickInterval
 	if h.now-h.lastActivity > idleDelay {
 		h.isIdle.Store(true)
-		h.nextTick = h.now + idleTickInterval
+		h.nextTick = h.now + timeouts.IdleTickInterval
 	}
 }
 
 // getSilenceTimeout returns the silence that indicates a failure of a node.
 func getSilenceTimeout(isIdle bool) time.Duration {
 	if isIdle {
-		return idleLeaderTimeout
+		return timeouts.IdleLeaderSilence
 	}
-	return leaderTimeout
+	return timeouts.LeaderSilence
 }

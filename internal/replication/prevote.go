@@ -8,12 +8,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 const (
-	// preVoteLifetime is how long a pre-vote request that arrived too early is kept, and how long a replica
-	// leaves the election to a candidate that it supports.
-	preVoteLifetime = 100 * time.Millisecond
 	// tieBreakCampaignCount is the number of campaigns after which a replica supports any equal candidate.
 	tieBreakCampaignCount = 4
 )
@@ -25,14 +23,14 @@ type earlyPreVote struct {
 }
 
 // stepPreVote passes request to raft, and schedules this replica's own campaign so that exactly one
-// replica becomes a candidate. A split vote would cost at least voteTimeout.
+// replica becomes a candidate. A split vote would cost at least timeouts.Vote.
 func (e *election) stepPreVote(request *raftpb.Message) {
 	status := e.node.BasicStatus()
 	own, candidate := e.group.getLogEnd(), logEnd{request.GetLogTerm(), request.GetIndex()}
 	switch {
 	case request.GetTerm() <= status.GetTerm() || e.campaignCount > tieBreakCampaignCount:
 	case status.Lead != raft.None:
-		e.earlyPreVote = earlyPreVote{proto.CloneOf(request), e.host.Now() + preVoteLifetime}
+		e.earlyPreVote = earlyPreVote{proto.CloneOf(request), e.host.Now() + timeouts.PreVoteLifetime}
 	case candidate.term < own.term || candidate.term == own.term && candidate.index < own.index:
 		if e.campaignCount == 0 && e.voteCount == 0 && e.host.Now() < e.expectedEnd {
 			e.deadline = e.host.Now()
@@ -40,7 +38,7 @@ func (e *election) stepPreVote(request *raftpb.Message) {
 	case status.RaftState == raft.StatePreCandidate && candidate == own && e.replicaID < request.GetFrom():
 		return
 	default:
-		e.extendDeadline(preVoteLifetime)
+		e.extendDeadline(timeouts.PreVoteLifetime)
 	}
 	_ = e.node.Step(request) // Only responses cause errors.
 	e.group.Wake()

@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 // maxReadyRounds covers one append and its apply. Further work waits for the next iteration.
@@ -66,7 +68,7 @@ func (g *Group) updateRole(ready raft.Ready) {
 	}
 	if previousLeaderID != raft.None && g.term > previousTerm {
 		// This is a transfer. Requests wait for its end, so that their redirect names the new leader.
-		g.election.expectedEnd = g.host.now + maxElectionDuration
+		g.election.expectedEnd = g.host.now + timeouts.Election
 	}
 	g.setLeading(false)
 	g.resetLeaderState()

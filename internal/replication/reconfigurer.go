@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 const (
@@ -100,7 +101,7 @@ func (r *reconfigurer) isServiceable(member *rpb.Member) bool {
 	if f.isCurrent {
 		r.group.query(r.host.getMemberPeer(member))
 	}
-	return f.isCurrent && f.readyAt != 0 && r.host.Now()-f.readyAt < leaderTimeout
+	return f.isCurrent && f.readyAt != 0 && r.host.Now()-f.readyAt < timeouts.LeaderSilence
 }
 
 func (r *reconfigurer) tryTransferLeadership() bool {

@@ -5,11 +5,9 @@ import (
 	"time"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/replication/rejoin"
 )
-
-// silenceTimeout is how long a restarted replica waits for a voter before it relies on the bucket.
-const silenceTimeout = time.Second
 
 // logEnd identifies the last entry of a log.
 type logEnd struct{ term, index uint64 }
@@ -54,7 +52,7 @@ func (c *rejoinCheck) buildView() rejoin.View[uint64] {
 		} else if !member.IsLearner {
 			report := c.reports[member.ReplicaId]
 			isAwaited := !report.HasReported && c.host.Now() < c.startWait.deadline
-			report.IsSilent = !isAwaited && c.host.Now()-max(c.closedAt, report.receivedAt) >= silenceTimeout
+			report.IsSilent = !isAwaited && c.host.Now()-max(c.closedAt, report.receivedAt) >= timeouts.RejoinSilence
 			view.OtherVoters = append(view.OtherVoters, report.Voter)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 func TestRejoinWithoutTheLastVoter(t *testing.T) {
@@ -13,7 +14,7 @@ func TestRejoinWithoutTheLastVoter(t *testing.T) {
 		isColdStart  bool
 		timeout      time.Duration
 		expectedTerm uint64
-	}{{false, silenceTimeout, 7}, {true, lateVoterTimeout, 7 + termGap}} {
+	}{{false, timeouts.RejoinSilence, 7}, {true, timeouts.LateVoter, 7 + termGap}} {
 		f := newFixture(t, 1)
 		f.isWitnessVerified = true
 		c := &rejoinCheck{replicaState: &f.replicaState, host: f, getLogEnd: f.getLogEnd}

@@ -6,22 +6,18 @@ import (
 	"time"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
-// A node that is not idle sends its followers a frame at least every keepaliveInterval, which costs
-// nothing under load. They give it up after minSilenceTimeout, or later if it or they have recently
+// A node that is not idle sends its followers a frame at least every timeouts.KeepaliveInterval, which costs
+// nothing under load. They give it up after timeouts.NodeSilence, or later if it or they have recently
 // stalled. journal/failure-detection.md has the measurements.
 const (
-	keepaliveInterval = 60 * time.Millisecond
-	minSilenceTimeout = 175 * time.Millisecond
-	// Peer checks are one to two peerCheckInterval apart. The interval is random, because the checks
-	// also sample latencies, and CPU quotas are periodic.
-	peerCheckInterval = 25 * time.Millisecond
-	// A stall raises the timeout for stallRetention, or for falseAlarmRetention if it exceeded
-	// minSilenceTimeout. One above maxStallDuration was a failure, and has no effect.
-	stallRetention      = 10 * time.Second
-	falseAlarmRetention = 5 * time.Minute
-	maxStallDuration    = time.Second
+	// A stall raises the timeout for stallRetention, or for falsePositiveRetention if it exceeded
+	// timeouts.NodeSilence. One above maxStallDuration was a failure, and has no effect.
+	stallRetention         = 10 * time.Second
+	falsePositiveRetention = 5 * time.Minute
+	maxStallDuration       = time.Second
 )
 
 // longestStall is the longest recent interval in which a running node made no progress.
@@ -43,12 +39,12 @@ func (s *longestStall) getDuration(now time.Duration) (longest time.Duration) {
 
 // recordStall ignores a duration that is too short to raise the timeout.
 func (s *longestStall) recordStall(now, duration time.Duration) {
-	if 2*duration <= minSilenceTimeout || duration > maxStallDuration {
+	if 2*duration <= timeouts.NodeSilence || duration > maxStallDuration {
 		return
 	}
 	retention := stallRetention
-	if duration > minSilenceTimeout {
-		retention = falseAlarmRetention
+	if duration > timeouts.NodeSilence {
+		retention = falsePositiveRetention
 	}
 	s.candidates = slices.DeleteFunc(s.candidates, func(candidate recordedStall) bool {
 		return candidate.duration <= duration || candidate.expiry <= now
@@ -92,12 +88,12 @@ func (h *Host) getSilenceDeadline(p *peer) time.Duration {
 		return math.MaxInt64
 	}
 	stall := max(k.stall.getDuration(h.now), h.loopStall.getDuration(h.now))
-	return k.silenceStart + max(minSilenceTimeout, 2*stall)
+	return k.silenceStart + max(timeouts.NodeSilence, 2*stall)
 }
 
 // isKeepaliveOverdue reports whether p has probably failed or stalled.
 func (h *Host) isKeepaliveOverdue(p *peer) bool {
-	return p.keepalives.isReceiving && h.now-p.keepalives.silenceStart > keepaliveInterval+peerCheckInterval
+	return p.keepalives.isReceiving && h.now-p.keepalives.silenceStart > timeouts.KeepaliveInterval+timeouts.PeerCheckInterval
 }
 
 // checkPeersIfDue sends keepalives, gives up silent leaders and requests latency samples.
@@ -112,13 +108,13 @@ func (h *Host) checkPeersIfDue() {
 	}
 	h.loopStall.recordStall(h.now, lateness)
 	h.sampleLatencies(lateness)
-	h.nextPeerCheck = h.now + h.drawDelay(peerCheckInterval)
+	h.nextPeerCheck = h.now + h.drawDelay(timeouts.PeerCheckInterval)
 	for _, p := range h.sortedPeers {
-		if p.keepalives.isSending && p.lastSend+keepaliveInterval < h.nextPeerCheck {
+		if p.keepalives.isSending && p.lastSend+timeouts.KeepaliveInterval < h.nextPeerCheck {
 			h.getFrame(p, true)
 		}
 		p.keepalives.silenceStart = min(h.now, p.keepalives.silenceStart+lateness)
-		if deadline := h.getSilenceDeadline(p); deadline > h.now+min(lateness, peerCheckInterval) {
+		if deadline := h.getSilenceDeadline(p); deadline > h.now+min(lateness, timeouts.PeerCheckInterval) {
 			h.nextPeerCheck = min(h.nextPeerCheck, deadline)
 		} else {
 			h.forgetSilentLeader(p)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -65,7 +66,7 @@ func newOutbox(wakeSender func(isOnEventLoop bool)) *outbox {
 	o.heartbeatTimer = time.AfterFunc(time.Hour, func() {
 		if o.isHeartbeating.Load() {
 			o.addPing()
-			o.heartbeatTimer.Reset(heartbeatInterval)
+			o.heartbeatTimer.Reset(timeouts.StreamHeartbeatInterval)
 		}
 	})
 	o.heartbeatTimer.Stop()
@@ -123,10 +124,10 @@ func (o *outbox) addAnnouncements(routes []*pb.Route) {
 	o.wakeSender(false)
 }
 
-// startHeartbeats sends an empty batch every heartbeatInterval until stopHeartbeats.
+// startHeartbeats sends an empty batch every timeouts.StreamHeartbeatInterval until stopHeartbeats.
 func (o *outbox) startHeartbeats() {
 	o.isHeartbeating.Store(true)
-	o.heartbeatTimer.Reset(heartbeatInterval)
+	o.heartbeatTimer.Reset(timeouts.StreamHeartbeatInterval)
 }
 
 func (o *outbox) stopHeartbeats() {

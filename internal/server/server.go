@@ -28,6 +28,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/framing"
 	"github.com/qcommit/qcommit/internal/network/portshare"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -38,8 +39,7 @@ const (
 	// framedConnectionFactor multiplies the limit for the framed protocol, whose connections are small.
 	framedConnectionFactor = 8
 
-	defaultStallTimeout   = 20 * time.Second
-	defaultRequestTimeout = 10 * time.Second
+	defaultStallTimeout = 20 * time.Second
 
 	// maxRequestSize bounds an HTTP body or a gRPC message. The largest commit takes 21.4 MiB in base64.
 	maxRequestSize = 32 << 20
@@ -110,7 +110,7 @@ func New(options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
 	options.StallTimeout = cmp.Or(options.StallTimeout, defaultStallTimeout)
-	options.RequestTimeout = cmp.Or(options.RequestTimeout, defaultRequestTimeout)
+	options.RequestTimeout = cmp.Or(options.RequestTimeout, timeouts.ServerRequest)
 	options.Leaderships = cmp.Or(options.Leaderships, backend.NewLeaderships())
 	gateway := newGateway(options)
 	gatewaySeed := rand.Uint32() | 1

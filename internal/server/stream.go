@@ -16,9 +16,6 @@ import (
 const (
 	// maxSubmissionCount bounds the writes of one backend.Submission.
 	maxSubmissionCount = 4096
-	// heartbeatInterval separates the empty batches that a stream sends while it is not receiving. A
-	// client's pings queue behind its requests, and it would otherwise take the node for dead.
-	heartbeatInterval = 100 * time.Millisecond
 )
 
 // stream processes the batches of one call of Sessions.Stream, or of one connection of the framed

@@ -12,6 +12,7 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/ownership"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/replication"
 )
 
@@ -87,7 +88,7 @@ func (j *Joiner) querySeeds(ctx context.Context) (clusterID uint64, seed string)
 	offset := int(j.options.Runtime.Uint64() >> 33)
 	for index := 0; index < min(len(seeds), channel.MaxSeedProbeCount) && j.requestedClusterID.Load() == 0; index++ {
 		seed = seeds[(offset+index)%len(seeds)]
-		if response, err := j.options.Endpoint.Call(ctx, seed, channel.NewProbe(0, ""), channel.ResendInterval); err == nil && response.ClusterId != 0 {
+		if response, err := j.options.Endpoint.Call(ctx, seed, channel.NewProbe(0, ""), timeouts.ControlResendInterval); err == nil && response.ClusterId != 0 {
 			return response.ClusterId, seed
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/partition"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/replication"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -103,11 +104,11 @@ func (c *Recoverer) Recover(ctx context.Context, request *pb.RecoverRequest) (*p
 			}
 		}
 		force := &channel.Message{ToNodeId: node.Id, Content: &controllerpb.ControlMessage_ForceMembership{ForceMembership: loss}}
-		if _, err := c.Endpoint.Call(ctx, node.Address, force, channel.RequestTimeout); err != nil {
+		if _, err := c.Endpoint.Call(ctx, node.Address, force, timeouts.OperatorRequest); err != nil {
 			return nil, grpcstatus.Errorf(codes.Unavailable, "force the memberships on node %s: %v; recover can be repeated", node.Address, err)
 		}
 	}
-	if _, err := c.Cluster.CallLeader(ctx, &channel.Message{Content: &controllerpb.ControlMessage_RecordLoss{RecordLoss: r.loss}}, channel.RequestTimeout); err != nil {
+	if _, err := c.Cluster.CallLeader(ctx, &channel.Message{Content: &controllerpb.ControlMessage_RecordLoss{RecordLoss: r.loss}}, timeouts.OperatorRequest); err != nil {
 		return nil, err
 	}
 	return r.response, nil
@@ -196,7 +197,7 @@ func (r *recovery) compareWithBucket(
 	err := channel.NewRefusal("%v: it lacks a split", partition.ErrLogBehindBucket)
 	if replica.Depth >= group.Depth {
 		request := &channel.Message{ToNodeId: node.Id, Content: &controllerpb.ControlMessage_CompareLog{CompareLog: group}}
-		_, err = r.endpoint.Call(ctx, node.Address, request, channel.RequestTimeout)
+		_, err = r.endpoint.Call(ctx, node.Address, request, timeouts.OperatorRequest)
 	}
 	switch cause := grpcstatus.Convert(err); cause.Code() {
 	case codes.OK:

@@ -16,6 +16,7 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 const (
@@ -23,10 +24,6 @@ const (
 	// maxInboxLength and maxInboxSize bound the inbox. Every sender repeats a dropped message.
 	maxInboxLength = 8192
 	maxInboxSize   = 64 << 20
-	// ResendInterval is the period at which a request is repeated until it is answered.
-	ResendInterval = 500 * time.Millisecond
-	// RequestTimeout bounds the calls that serve an operator's request.
-	RequestTimeout = 15 * time.Second
 	// refusalLogInterval limits the log lines about messages from other clusters.
 	refusalLogInterval = 10 * time.Second
 )
@@ -109,7 +106,7 @@ func (e *Endpoint) Call(ctx context.Context, address string, request *Message, t
 	}()
 	for deadline := runtime.Elapsed() + timeout; ; {
 		e.Send(address, &Message{ToNodeId: request.ToNodeId, RequestId: requestID, Content: request.Content})
-		response, err := future.Wait(ctx, max(0, min(ResendInterval, deadline-runtime.Elapsed())))
+		response, err := future.Wait(ctx, max(0, min(timeouts.ControlResendInterval, deadline-runtime.Elapsed())))
 		if failure := response.GetError(); failure != nil {
 			return nil, grpcstatus.Error(max(codes.Code(failure.Code), codes.Unknown), failure.Message)
 		}

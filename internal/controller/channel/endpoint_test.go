@@ -13,6 +13,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 // testNetwork delivers each message at once, after dropping the first dropCount.
@@ -91,7 +92,7 @@ func TestCallRepeatsItsRequestUntilTheTimeout(t *testing.T) {
 					recipient.Respond(request, &Message{})
 				}
 			}()
-			_, err := sender.Call(t.Context(), "recipient", NewProbe(0, ""), 3*ResendInterval)
+			_, err := sender.Call(t.Context(), "recipient", NewProbe(0, ""), 3*timeouts.ControlResendInterval)
 			if !errors.Is(err, expected) {
 				t.Errorf("the error after %d lost requests is %v, expected %v", dropCount, err, expected)
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 )
 
@@ -63,13 +64,13 @@ func (m *Monitor) waitForContact(ctx context.Context, timeout time.Duration) boo
 	for {
 		for _, address := range addresses {
 			runtime.Go(func() {
-				response, _ := m.endpoint.Call(ctx, address, channel.NewProbe(0, ""), channel.ResendInterval) // Silence is a result.
+				response, _ := m.endpoint.Call(ctx, address, channel.NewProbe(0, ""), timeouts.ControlResendInterval) // Silence is a result.
 				if response.GetClusterId() == m.options.GetClusterID() {
 					contact.Set(struct{}{}, nil)
 				}
 			})
 		}
-		if _, err := contact.Wait(ctx, channel.ResendInterval); err == nil || m.endpoint.HasQueuedReport() {
+		if _, err := contact.Wait(ctx, timeouts.ControlResendInterval); err == nil || m.endpoint.HasQueuedReport() {
 			return true
 		}
 		if runtime.Elapsed() >= deadline || ctx.Err() != nil {
@@ -91,7 +92,7 @@ func (m *Monitor) askThroughStore(ctx context.Context) (mayBeRunning bool, err e
 		return false, err
 	}
 	defer m.deleteTemporaryObjects(ctx, takeoverRequestKey, getAnswerKey(requester.ClusterID))
-	for request != nil && !m.waitForContact(ctx, takeoverWait) {
+	for request != nil && !m.waitForContact(ctx, timeouts.Takeover) {
 		answer, err := readClusterRecord(ctx, store, getAnswerKey(request.ClusterId))
 		if answer != nil {
 			m.logger.Error("the cluster runs on this store but is unreachable, so this node waits; "+

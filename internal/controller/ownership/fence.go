@@ -16,6 +16,7 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 )
@@ -24,9 +25,6 @@ const (
 	// fenceFormatVersion is the version of FenceState and ClusterRecord.
 	fenceFormatVersion = 1
 	fenceStateKey      = "fence"
-	// startTimeout is how long a starting node waits for the store or a fence notice. It spans several
-	// noticeIntervals.
-	startTimeout = 2 * time.Second
 	// ownershipTimeout bounds a read of the owner outside the path of a store call.
 	ownershipTimeout = 5 * time.Second
 )
@@ -56,7 +54,7 @@ type GuardOptions struct {
 //  3. A fence notice makes the node read the store, which decides. A notice from a successor also
 //     fences a node that cannot read the store, if both have the same store location. A successor on
 //     a copy of the store therefore stops no node.
-//  4. A starting node waits up to startTimeout for the store or a notice. No commit waits for either.
+//  4. A starting node waits up to timeouts.UnverifiedStart for the store or a notice. No commit waits for either.
 type Guard struct {
 	options GuardOptions
 	signal  sched.Signal
@@ -125,7 +123,7 @@ func (g *Guard) WaitUntilStartIsAllowed(ctx context.Context) error {
 	if g.options.GetClusterID() == 0 {
 		return nil
 	}
-	_, err := g.startResult.Wait(ctx, startTimeout)
+	_, err := g.startResult.Wait(ctx, timeouts.UnverifiedStart)
 	if errors.Is(err, sched.ErrTimeout) && !g.isBinding(g.notice.Load()) && g.getState().FenceReason == "" {
 		g.options.Logger.Warn("starting before the store has confirmed that it belongs to this cluster")
 		return nil
@@ -142,7 +140,7 @@ func (g *Guard) Run(ctx context.Context) {
 		}
 		g.signal.Wait(ctx, sched.NoTimeout)
 	}
-	for retryDelay := startTimeout / 16; ctx.Err() == nil; retryDelay = min(2*retryDelay, ownershipTimeout) {
+	for retryDelay := timeouts.UnverifiedStart / 16; ctx.Err() == nil; retryDelay = min(2*retryDelay, ownershipTimeout) {
 		notice := g.notice.Load()
 		err := sched.RunWithTimeout(ctx, g.options.Runtime, ownershipTimeout, g.verifyOwnership)
 		if ctx.Err() != nil {

@@ -10,13 +10,10 @@ import (
 
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
-
-// ownershipLease is how long after a read of the marker a node starts PUTs. It is shorter than
-// takeoverWait, so the old cluster of an emptied bucket does not overwrite the keys of the next one.
-const ownershipLease = 2 * time.Second
 
 // ErrWrongStore is wrapped by the error of a node, and of a Guard's methods, when the store does not
 // belong to the node's cluster.
@@ -115,7 +112,7 @@ func (g *Guard) verifyOwnership(ctx context.Context) error {
 }
 
 func (g *Guard) renewLease(startTime time.Duration) {
-	g.leaseEnd.Store(int64(startTime + ownershipLease))
+	g.leaseEnd.Store(int64(startTime + timeouts.OwnershipLease))
 	g.refusal.Store(nil)
 }
 

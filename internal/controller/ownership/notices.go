@@ -8,12 +8,12 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 const (
 	// The controller leader notifies up to maxNoticeCount addresses of replaced clusters in each
-	// noticeInterval, until noticeLifetime after the restore.
-	noticeInterval = 500 * time.Millisecond
+	// timeouts.FenceNoticeInterval, until noticeLifetime after the restore.
 	maxNoticeCount = 16
 	noticeLifetime = 30 * 24 * time.Hour
 )
@@ -55,7 +55,7 @@ func (m *Monitor) NotifyReplacedClusters(ctx context.Context) {
 		}
 	}
 	runtime := m.runtime
-	for offset := 0; len(recipients) > 0 && sched.Sleep(ctx, runtime, noticeInterval) == nil; offset += maxNoticeCount {
+	for offset := 0; len(recipients) > 0 && sched.Sleep(ctx, runtime, timeouts.FenceNoticeInterval) == nil; offset += maxNoticeCount {
 		for index := 0; index < min(len(recipients), maxNoticeCount) && m.options.IsControllerLeader(); index++ {
 			next := recipients[(offset+index)%len(recipients)]
 			if needsNotices(next.cluster, runtime.Now()) {

@@ -13,6 +13,7 @@ import (
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 )
 
@@ -63,7 +64,7 @@ func (m *Monitor) findAnsweringPeers(ctx context.Context) (answering []*clusterm
 				peers, isProbed[peer.Id] = append(peers, peer), true
 			}
 		}
-		for index, report := range m.endpoint.ProbeNodes(ctx, peers, channel.ResendInterval) {
+		for index, report := range m.endpoint.ProbeNodes(ctx, peers, timeouts.ControlResendInterval) {
 			if report.GetNode().GetId() == peers[index].Id {
 				answering = append(answering, peers[index])
 			}

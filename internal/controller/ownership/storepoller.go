@@ -3,18 +3,16 @@ package ownership
 import (
 	"context"
 	"errors"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 const (
-	// storePollInterval is the period at which a cluster reads the takeover request and the marker.
-	storePollInterval = 2 * time.Second
-	// maxPollingNodeCount bounds the polls per storePollInterval of a cluster without a controller leader.
+	// maxPollingNodeCount bounds the polls per timeouts.StorePollInterval of a cluster without a controller leader.
 	maxPollingNodeCount = 50
 )
 
@@ -28,7 +26,7 @@ type storePoller struct {
 // RunStorePoller polls on the controller leader, and on the nodes that have no contact with one.
 func (m *Monitor) RunStorePoller(ctx context.Context) error {
 	poller, runtime := &storePoller{monitor: m}, m.runtime
-	for round := m.options.NodeID; sched.Sleep(ctx, runtime, storePollInterval) == nil; round++ {
+	for round := m.options.NodeID; sched.Sleep(ctx, runtime, timeouts.StorePollInterval) == nil; round++ {
 		roundsPerPoll := uint64(1 + len(m.options.GetMap().Nodes)/maxPollingNodeCount)
 		isDue := m.options.IsControllerLeader() || !m.options.HasControllerContact() && round%roundsPerPoll == 0
 		if !isDue || m.options.GetClusterID() == 0 {

@@ -15,13 +15,11 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
-
-// takeoverWait is how long a running cluster gets to notice a takeover request or a new marker.
-const takeoverWait = 2 * storePollInterval
 
 // stopPollInterval is the period at which a takeover checks whether the fenced nodes have stopped.
 const stopPollInterval = 250 * time.Millisecond
@@ -210,7 +208,7 @@ func (t *takeover) requestTakeover(ctx context.Context) error {
 	if err := t.store.Put(ctx, takeoverRequestKey, clustermap.EncodeRecord(request)); err != nil {
 		return fmt.Errorf("write %s: %w", takeoverRequestKey, err)
 	}
-	if err := sched.Sleep(ctx, t.runtime, takeoverWait); err != nil {
+	if err := sched.Sleep(ctx, t.runtime, timeouts.Takeover); err != nil {
 		return err
 	}
 	stored, requestError := readClusterRecord(ctx, t.store, takeoverRequestKey)
@@ -310,7 +308,7 @@ func (t *takeover) waitUntilOldClustersStop(ctx context.Context) error {
 		return nil
 	}
 	// The nodes that only the store reaches stop at their next poll.
-	return sched.Sleep(ctx, t.runtime, max(0, startTime+takeoverWait-t.runtime.Elapsed()))
+	return sched.Sleep(ctx, t.runtime, max(0, startTime+timeouts.Takeover-t.runtime.Elapsed()))
 }
 
 func (t *takeover) warnAboutUnknownStore(cluster *clusterRecord, found probeResults) {
