@@ -91,7 +91,7 @@ func (c *Client) handleBatchLocked(s *stream, batch *pb.ResponseBatch) {
 		}
 	}
 	for _, ack := range batch.ReplicaAcks {
-		statement := ack.GetStatement()
+		statement := directack.GetStatement(ack)
 		for _, response := range ack.Responses {
 			call := c.pending.findAttempt(response.Id)
 			if call != nil && call.attempt.tally.AddStatement(statement) {

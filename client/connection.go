@@ -7,13 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/framing"
 	"github.com/qcommit/qcommit/internal/api/grpcwire"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
-
-// maxResponseSize leaves room for a batch that ends with a read page of the largest commit.
-const maxResponseSize = 128 << 20
 
 // readBufferSizes lets one system call receive a typical response of each class.
 var readBufferSizes = [...]int{smallWrites: 2 << 10, largeWrites: 256, reads: 8 << 10}
@@ -71,7 +69,7 @@ func (c *connection) sendBatch(batch *pb.RequestBatch) error {
 
 // receiveBatch appends to the slices of batch.
 func (c *connection) receiveBatch(batch *pb.ResponseBatch) error {
-	data, err := framing.ReadFrame(c.reader, maxResponseSize)
+	data, err := framing.ReadFrame(c.reader, backend.MaxResponseSize)
 	if err == nil {
 		err = batch.UnmarshalVTUnsafe(data)
 	}

@@ -51,3 +51,6 @@ func getSilenceTimeout(isIdle bool) time.Duration {
 	}
 	return timeouts.LeaderSilence
 }
+
+// TickInterval is timeouts.TickInterval.
+const TickInterval = timeouts.TickInterval

@@ -23,7 +23,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/api/grpcdial"
+	"github.com/qcommit/qcommit/internal/api/grpcwire"
 	"github.com/qcommit/qcommit/internal/api/payload"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -222,7 +222,7 @@ func (f *fixture) getRoutes() *pb.Routes {
 }
 
 func (f *fixture) dial(token string) *grpc.ClientConn {
-	connection, err := grpcdial.Dial(f.grpcAddress, f.tls, token)
+	connection, err := grpcwire.Dial(f.grpcAddress, f.tls, token)
 	requireNoError(f.t, err)
 	f.t.Cleanup(func() { connection.Close() })
 	return connection

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/framing"
 	"github.com/qcommit/qcommit/internal/api/grpcwire"
 	"github.com/qcommit/qcommit/internal/network/poller"
@@ -88,7 +89,7 @@ func (c *framedConnection) ReceiveMessage(source io.Reader) error {
 // receiveFrame reserves memory only after headSize bytes of the frame have arrived.
 func (c *framedConnection) receiveFrame(source io.Reader) (requestBuffer, error) {
 	c.extendReadDeadline()
-	size, err := framing.ReadSize(source, maxRequestSize)
+	size, err := framing.ReadSize(source, backend.MaxRequestSize)
 	if err != nil {
 		return requestBuffer{}, err
 	}

@@ -66,8 +66,8 @@ func (c *grpcCall) receiveHead() (size int, head mem.BufferSlice, err error) {
 	if c.header[0] != 0 {
 		return 0, nil, backend.NewInvalidArgumentError("the gRPC message is compressed; expected grpc-encoding identity")
 	}
-	if size > maxRequestSize {
-		return 0, nil, backend.NewTooLargeError("the gRPC message", size, maxRequestSize, "bytes")
+	if size > backend.MaxRequestSize {
+		return 0, nil, backend.NewTooLargeError("the gRPC message", size, backend.MaxRequestSize, "bytes")
 	}
 	head, err = c.readBytes(min(size, headSize))
 	return size, head, err

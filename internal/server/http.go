@@ -27,7 +27,7 @@ const (
 	jsonContentType = "application/json"
 	statusTimeout   = 5 * time.Second
 	// maxDiscardedSize bounds how much of a refused body is read before the connection is closed.
-	maxDiscardedSize = 8 * maxRequestSize
+	maxDiscardedSize = 8 * backend.MaxRequestSize
 )
 
 // httpAccess selects who may use a route.

@@ -85,15 +85,15 @@ func applyTimeoutHeader(request *http.Request) (context.Context, context.CancelF
 func (s *Server) readBody(
 	writer http.ResponseWriter, request *http.Request, origin *caller,
 ) ([]byte, requestBuffer, error) {
-	if request.ContentLength > maxRequestSize {
-		return nil, requestBuffer{}, backend.NewTooLargeError("the request body", int(request.ContentLength), maxRequestSize, "bytes")
+	if request.ContentLength > backend.MaxRequestSize {
+		return nil, requestBuffer{}, backend.NewTooLargeError("the request body", int(request.ContentLength), backend.MaxRequestSize, "bytes")
 	}
 	if coding := request.Header.Get("Content-Encoding"); coding != "" && coding != "identity" {
 		return nil, requestBuffer{}, backend.NewInvalidArgumentError("Content-Encoding is %.200q; expected identity", coding)
 	}
 	headLimit := headSize
 	if request.ContentLength < 0 {
-		headLimit = smallSizeLimit // Beyond its head, a body of unknown length reserves maxRequestSize.
+		headLimit = smallSizeLimit // Beyond its head, a body of unknown length reserves backend.MaxRequestSize.
 	}
 	head, err := io.ReadAll(io.LimitReader(request.Body, int64(headLimit)))
 	if err != nil {
@@ -102,7 +102,7 @@ func (s *Server) readBody(
 	capacity := len(head)
 	if len(head) == headLimit {
 		if capacity = int(request.ContentLength); capacity < 0 {
-			capacity = maxRequestSize
+			capacity = backend.MaxRequestSize
 		}
 	}
 	buffer, err := origin.acquireRequestBuffer(request.Context(), capacity, headLimit)
@@ -137,12 +137,12 @@ func (s *Server) readBodyRest(writer http.ResponseWriter, body io.Reader, buffer
 			return 0, newBodyError(offset, err)
 		}
 	}
-	if offset < maxRequestSize {
+	if offset < backend.MaxRequestSize {
 		return offset, nil
 	}
 	excess, err := io.CopyN(io.Discard, body, maxDiscardedSize)
 	if excess > 0 {
-		return 0, backend.NewTooLargeError("the request body", offset+int(excess), maxRequestSize, "bytes")
+		return 0, backend.NewTooLargeError("the request body", offset+int(excess), backend.MaxRequestSize, "bytes")
 	} else if !errors.Is(err, io.EOF) {
 		return 0, newBodyError(offset, err)
 	}

@@ -108,12 +108,12 @@ func TestHTTPLimits(t *testing.T) {
 			"messages has 16777217 bytes": {backend.MaxCommitSize, func(size int) string {
 				return `{"session_id":"a","messages":["` + strings.Repeat("a", size-2) + `"]}`
 			}},
-			"body has 33554433 bytes": {maxRequestSize, func(size int) string { return `{"session_id":"a"}` + strings.Repeat(" ", size-18) }},
+			"body has 33554433 bytes": {backend.MaxRequestSize, func(size int) string { return `{"session_id":"a"}` + strings.Repeat(" ", size-18) }},
 		} {
 			expected := []string{"version", fmt.Sprintf("%s; the limit is %d", field, test.limit)}[excess]
 			body := test.format(test.limit + excess)
 			f.post("commit", body).expect(t, status, expected)
-			if test.limit == maxRequestSize { // A MultiReader has no length, so the body is chunked.
+			if test.limit == backend.MaxRequestSize { // A MultiReader has no length, so the body is chunked.
 				f.request("POST", "/v1/commit", io.MultiReader(strings.NewReader(body))).expect(t, status, expected)
 			}
 		}

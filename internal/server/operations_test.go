@@ -18,7 +18,7 @@ func TestUnaryCallsAreForwarded(t *testing.T) {
 	message := newRandomBytes(2 * mediumSizeLimit)
 	_, err := sessions.Commit(ctx, &pb.CommitRequest{SessionId: "a", Messages: [][]byte{message}})
 	requireNoError(t, err)
-	if page, err := sessions.Read(ctx, &pb.ReadRequest{SessionId: "a"}, grpc.MaxCallRecvMsgSize(maxRequestSize)); err != nil || string(page.Messages[0]) != string(message) {
+	if page, err := sessions.Read(ctx, &pb.ReadRequest{SessionId: "a"}, grpc.MaxCallRecvMsgSize(backend.MaxRequestSize)); err != nil || string(page.Messages[0]) != string(message) {
 		t.Errorf("the read returned other content, or the error %v", err)
 	}
 	leader.request("GET", "/metrics", nil).expect(t, 200, `qcommit_request_errors_total{code="too_large"} 0`)

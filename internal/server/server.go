@@ -41,8 +41,6 @@ const (
 
 	defaultStallTimeout = 20 * time.Second
 
-	// maxRequestSize bounds an HTTP body or a gRPC message. The largest commit takes 21.4 MiB in base64.
-	maxRequestSize = 32 << 20
 	// transferChunkSize is the amount that a client must send or receive within the stall timeout.
 	transferChunkSize = 1 << 20
 )

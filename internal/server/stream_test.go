@@ -81,7 +81,7 @@ func TestStreamRefusesSingleRequests(t *testing.T) {
 			t.Errorf("request %d got %v, expected %s", request.Id, response, code.Name())
 		}
 	}
-	_ = stream.Send(&pb.RequestBatch{Requests: []*pb.Request{newCommit(9, "a", make([]byte, maxRequestSize))}})
+	_ = stream.Send(&pb.RequestBatch{Requests: []*pb.Request{newCommit(9, "a", make([]byte, backend.MaxRequestSize))}})
 	expectGRPCError(t, receiveUntilError(stream), tooLarge)
 	f.waitUntilReleased(t)
 }

@@ -127,7 +127,7 @@ func (s *sink) Deliver(batch *pb.ResponseBatch) {
 	for _, ack := range batch.ReplicaAcks {
 		for _, response := range ack.Responses {
 			answered := c.attempts[response.Id]
-			if answered.tally.AddStatement(ack.GetStatement()) {
+			if answered.tally.AddStatement(directack.GetStatement(ack)) {
 				c.countEvent("direct acknowledgment")
 				c.receiveResponse(answered, response)
 			}

@@ -6,21 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/qcommit/qcommit/internal/api/payload"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
-)
-
-// The limits of the public API. Each is inclusive.
-const (
-	MaxSessionIDSize = 1024
-	MaxCommitIDSize  = 128
-	MaxMessageCount  = payload.MaxMessageCount
-	// MaxCommitSize bounds the sum of the uncompressed message sizes of one commit.
-	MaxCommitSize       = payload.MaxSize
-	MaxWaitMilliseconds = 60_000
-	MaxListLimit        = 10_000
-	// MaxPrecedingCommitIDCount bounds Request.preceding_commit_ids.
-	MaxPrecedingCommitIDCount = 16
 )
 
 const (

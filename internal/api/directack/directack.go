@@ -10,6 +10,8 @@
 // has no I/O and does not allocate. The nodes, the Go SDK, the simulation and the model share it.
 package directack
 
+import pb "github.com/qcommit/qcommit/proto/qcommitv1"
+
 // VoterCount is the size of the only configuration that acknowledges directly.
 const VoterCount = 3
 
@@ -76,4 +78,9 @@ func (t *Tally) AddStatement(statement Statement) (isCommitted bool) {
 	isOtherReplica := previous.ReplicaID != 0 && previous.ReplicaID != statement.ReplicaID
 	previous.ReplicaID = statement.ReplicaID
 	return isOtherReplica && previous == statement
+}
+
+// GetStatement returns what a replica states about the entry that holds the responses of ack.
+func GetStatement(ack *pb.ReplicaAck) Statement {
+	return Statement{Partition: ack.Partition, Term: ack.Term, Index: ack.Index, ReplicaID: ack.ReplicaId}
 }

@@ -8,14 +8,14 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/experimental"
+
+	"github.com/qcommit/qcommit/internal/api/backend"
 )
 
 const (
 	// A fixed flow-control window turns off gRPC's bandwidth estimation, which sends a ping and a
 	// window update for almost every batch.
-	windowSize = 16 << 20
-	// maxResponseSize leaves room for a batch that ends with a read page of the largest commit.
-	maxResponseSize = 128 << 20
+	windowSize      = 16 << 20
 	writeBufferSize = 256 << 10
 )
 
@@ -34,7 +34,7 @@ func Dial(address string, tlsConfig *tls.Config, token string) (*grpc.ClientConn
 		grpc.WithDisableRetry(),
 		grpc.WithNoProxy(),
 		experimental.WithBufferPool(BufferPool),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(Codec{}), grpc.MaxCallRecvMsgSize(maxResponseSize)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(Codec{}), grpc.MaxCallRecvMsgSize(backend.MaxResponseSize)),
 	}
 	if token != "" {
 		options = append(options, grpc.WithPerRPCCredentials(bearerToken(token)))

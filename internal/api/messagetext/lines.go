@@ -9,11 +9,13 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/qcommit/qcommit/internal/api/backend"
 )
 
 const (
 	// maxLineSize holds the largest commit in base64.
-	maxLineSize = 32 << 20
+	maxLineSize = backend.MaxRequestSize
 	readSize    = 64 << 10
 )
 

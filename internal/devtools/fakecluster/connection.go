@@ -5,11 +5,10 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/framing"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
-
-const maxRequestSize = 32 << 20
 
 // connection is a node's end of the framed protocol.
 type connection struct {
@@ -37,7 +36,7 @@ func (c *connection) serve() {
 	}
 	for {
 		batch := new(pb.RequestBatch)
-		if framing.ReadMessage(c.socket, maxRequestSize, batch) != nil {
+		if framing.ReadMessage(c.socket, backend.MaxRequestSize, batch) != nil {
 			return
 		}
 		if c.recordBatch(batch) {

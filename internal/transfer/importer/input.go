@@ -10,12 +10,13 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/klauspost/compress/gzip"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/messagetext"
 )
 
 const (
 	// maxRecordSize equals the limit of a line.
-	maxRecordSize  = 32 << 20
+	maxRecordSize  = backend.MaxRequestSize
 	readSize       = 64 << 10
 	jsonWhitespace = " \t\r\n"
 	gzipSignature  = "\x1f\x8b"

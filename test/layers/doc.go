@@ -1,0 +1,2 @@
+// Package layers tests the import order that docs/architecture.md describes.
+package layers
