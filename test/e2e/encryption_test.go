@@ -32,7 +32,7 @@ func (f *fixture) waitForEncryptedData() {
 
 func TestDataOfFirstReleaseMigratesToEncryption(t *testing.T) {
 	t.Parallel()
-	directory, content := extractRelease(t, "testdata/release-ea17c28.tar.zst")
+	directory, content := extractRelease(t, "testdata/release-73c4f65.tar.zst")
 	f := startCluster(t, devcluster.Options{Directory: directory, NodeArguments: []string{"--erase-deadline=8s"}})
 	for index, id := range slices.Sorted(maps.Keys(content.Final)) {
 		if index%3 == 0 {
