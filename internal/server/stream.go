@@ -44,6 +44,8 @@ type stream struct {
 	unsubscribe        func()
 	request            pb.Request
 	routes             *pb.Routes
+	// inputLag bounds the time that the current batch has waited for a goroutine of its connection.
+	inputLag time.Duration
 }
 
 // newStream returns a stream that calls wakeSender when its outbox has changed. ctx must end after it.

@@ -63,8 +63,7 @@ func (s *stream) getQueuedSessionID(request *pb.Request) (sessionID string, isQu
 func (s *stream) enqueueRequest(key admission.Key, data []byte, request *pb.Request, pending pendingRequest) bool {
 	queued := admission.Request{
 		Key: key, Cost: admission.GetExecutionCost(len(data)), Size: waitingRequestSize, Timeout: getTimeout(request),
-		// The request may have spent one pause in the socket, and its response may spend another in the outbox.
-		ServiceTime: time.Duration(s.resources.executionTime.Load()) + 2*s.getPause() + s.server.intake.lag.getDuration(),
+		ServiceTime: s.estimateServiceTime(),
 	}
 	// Without timeout_ms the node cannot tell when a refusal is due, so the stream stops receiving instead.
 	blocksInput := request.TimeoutMs == 0
@@ -90,6 +89,13 @@ func (s *stream) enqueueRequest(key admission.Key, data []byte, request *pb.Requ
 		pending.releaseData()
 	}
 	return waiter != nil
+}
+
+// estimateServiceTime covers the time of a request in the socket, in the backend and in the outbox.
+func (s *stream) estimateServiceTime() time.Duration {
+	pause := s.getPause()
+	socketTime := pause + s.server.intake.lag.getDuration() + s.inputLag
+	return socketTime + time.Duration(s.resources.executionTime.Load()) + pause
 }
 
 func (s *stream) countWaitingRequests(count int64, blocksInput bool) {

@@ -46,6 +46,8 @@ type Conn struct {
 	readError      error
 	// pause is the argument of the last PauseInput.
 	pause time.Duration
+	// emptyTime is when the connection's goroutine last found no input. It is zero while there is no goroutine.
+	emptyTime time.Time
 }
 
 // NewConn takes over the socket of source, and closes source also after an error.
@@ -117,6 +119,15 @@ func (c *Conn) Close() error {
 // connection whose input is large enough for a goroutine.
 func (c *Conn) PauseInput(duration time.Duration) { c.pause = duration }
 
+// GetInputLag, called from ReceiveMessage, returns for how long further input has been waiting after every message.
+// That bounds the age of the current one.
+func (c *Conn) GetInputLag() time.Duration {
+	if c.emptyTime.IsZero() {
+		return 0
+	}
+	return time.Since(c.emptyTime)
+}
+
 func (c *Conn) resumeInput() {
 	if err := c.poller.register(c); err != nil {
 		c.handler.HandleClose(err)
@@ -166,6 +177,7 @@ func (c *Conn) receiveRemainder() {
 // goroutine busy. It then registers c.
 func (c *Conn) receiveWhileBusy(prefix []byte) (err error) {
 	c.socket.waitFile = c.socket.acquireWaitFile()
+	c.emptyTime = time.Now()
 	source := &prefixedReader{prefix: prefix, rest: c}
 	for isBusy := true; isBusy && err == nil; source.size = 0 {
 		err = c.receiveUntil(source, time.Now().Add(busyWindow))
@@ -173,6 +185,7 @@ func (c *Conn) receiveWhileBusy(prefix []byte) (err error) {
 	}
 	releaseWaitFile(c.socket.waitFile)
 	c.socket.waitFile = nil
+	c.emptyTime = time.Time{}
 	if err != nil {
 		return err
 	}
@@ -181,11 +194,14 @@ func (c *Conn) receiveWhileBusy(prefix []byte) (err error) {
 
 func (c *Conn) receiveUntil(source *prefixedReader, deadline time.Time) error {
 	for {
-		if err := c.receiveBuffered(source); err != nil {
+		if err := c.receiveBuffered(source); err != nil || time.Now().After(deadline) {
 			return err
 		}
-		if c.socket.waitUntilReady(unix.POLLIN, deadline) != nil {
-			return nil
+		if !c.socket.hasInput() {
+			if c.socket.waitUntilReady(unix.POLLIN, deadline) != nil {
+				return nil
+			}
+			c.emptyTime = time.Now()
 		}
 		if err := c.handler.ReceiveMessage(source); err != nil {
 			return err

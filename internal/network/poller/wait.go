@@ -70,6 +70,13 @@ func (s *socket) waitUntilReady(event int16, deadline time.Time) error {
 	return waitForEvent(file, event, deadline)
 }
 
+// hasInput does not block. After an error it returns false, and the next wait reports the error.
+func (s *socket) hasInput() bool {
+	check := func(descriptor int, _ []byte) (int, error) { return pollDescriptor(descriptor, unix.POLLIN) }
+	readyCount, _ := s.transfer(check, nil)
+	return readyCount > 0
+}
+
 func (s *socket) checkUntilReady(event int16, deadline time.Time) error {
 	check := func(descriptor int, _ []byte) (int, error) { return pollDescriptor(descriptor, event) }
 	for startTime := time.Now(); deadline.IsZero() || time.Now().Before(deadline); {
