@@ -12,10 +12,12 @@ import (
 )
 
 // A stream's input and responses are left to accumulate for the wait of its requests divided by pauseDivisor, and at
-// most maxPause. An overloaded node then spends its system calls on larger batches.
+// most maxPause. An overloaded node then spends its system calls on larger batches. Beyond pausedBatchLength requests,
+// a larger batch saves nothing.
 const (
-	pauseDivisor = 5
-	maxPause     = 250 * time.Millisecond
+	pauseDivisor      = 5
+	pausedBatchLength = 32
+	maxPause          = 250 * time.Millisecond
 )
 
 // admitRequest adds a decoded request to run if it can execute now, and otherwise leaves it to the dispatcher.
@@ -171,10 +173,12 @@ func pauseDispatcher(event <-chan struct{}) {
 // getPause returns how long the stream's input and responses may accumulate. It is 0 unless requests wait. It
 // follows the request that was admitted last, so a stalled partition does not delay the requests to others.
 func (s *stream) getPause() time.Duration {
-	if s.waitingCount.Load() == 0 {
+	waitingCount := s.waitingCount.Load()
+	if waitingCount == 0 {
 		return 0
 	}
-	return min(time.Duration(s.lastWaitTime.Load())/pauseDivisor, maxPause).Truncate(time.Millisecond)
+	pause := time.Duration(s.lastWaitTime.Load() / max(pauseDivisor, waitingCount/pausedBatchLength))
+	return min(pause, maxPause).Truncate(time.Millisecond)
 }
 
 // getTimeout returns the time for which the sender of request waits.
