@@ -12,22 +12,22 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
-const predecessorPollInterval = 2 * time.Second
+const formerIdentityPollInterval = 2 * time.Second
 
-// WaitUntilPredecessorIsReplaced returns once no group has a replica of the node that used this data
+// WaitUntilFormerIdentityIsReplaced returns once no group has a replica of the node that used this data
 // directory before. That node may have had another address, and a damaged log does not tell its ID.
 // Every node with replicas is therefore a candidate until it has answered a probe.
 //
 // The replacement may need the space of that node's log. While isDiskFull, it is therefore enough that
 // two other voters of each of its groups hold all that it can have acknowledged.
-func (a *Agent) WaitUntilPredecessorIsReplaced(ctx context.Context, isDiskFull func() bool) error {
+func (a *Agent) WaitUntilFormerIdentityIsReplaced(ctx context.Context, isDiskFull func() bool) error {
 	leaderIndexes := map[uint64]uint64{}
 	hasAnswered := map[uint64]bool{a.nodeID: true}
 	for {
-		if isDiskFull() && a.isPredecessorRedundant(ctx, leaderIndexes) {
+		if isDiskFull() && a.isFormerIdentityRedundant(ctx, leaderIndexes) {
 			return nil
 		}
-		if !a.HasPredecessor() {
+		if !a.HasFormerIdentity() {
 			clusterMap := a.getMap()
 			replicaCounts := clusterMap.CountReplicas()
 			candidates := slices.DeleteFunc(slices.Clone(clusterMap.Nodes), func(node *clustermap.Node) bool {
@@ -43,15 +43,15 @@ func (a *Agent) WaitUntilPredecessorIsReplaced(ctx context.Context, isDiskFull f
 				return nil
 			}
 		}
-		if err := sched.Sleep(ctx, a.options.Runtime, predecessorPollInterval); err != nil {
+		if err := sched.Sleep(ctx, a.options.Runtime, formerIdentityPollInterval); err != nil {
 			return err
 		}
 	}
 }
 
-// isPredecessorRedundant reports whether every group has two voters on other nodes that follow one leader
+// isFormerIdentityRedundant reports whether every group has two voters on other nodes that follow one leader
 // and have reached leaderIndexes. It adds the last index of each group's leader when it first sees one.
-func (a *Agent) isPredecessorRedundant(ctx context.Context, leaderIndexes map[uint64]uint64) bool {
+func (a *Agent) isFormerIdentityRedundant(ctx context.Context, leaderIndexes map[uint64]uint64) bool {
 	clusterMap := a.getMap()
 	replicaCounts := clusterMap.CountReplicas()
 	others := slices.DeleteFunc(slices.Clone(clusterMap.Nodes), func(node *clustermap.Node) bool {

@@ -23,10 +23,10 @@ const (
 // liveness is the leader's record of when nodes reported, and of the nodes that have requested to join.
 type liveness struct {
 	// lastContacts holds the time of each node's last report. Silence before observedSince does not count.
-	lastContacts   map[uint64]time.Duration
-	observedSince  time.Duration
-	nextInvitation time.Duration
-	isMassOutage   bool
+	lastContacts    map[uint64]time.Duration
+	observedSince   time.Duration
+	nextJoinRequest time.Duration
+	isMassOutage    bool
 	// candidates holds, by address, the nodes that the map does not have at that address.
 	candidates map[string]*candidate
 }
@@ -101,9 +101,9 @@ func (l *leader) updateNodes(draft *clustermap.Draft, now, sinceLastStep time.Du
 		}
 	}
 	l.detectDeadNodes(draft, now)
-	if now >= l.liveness.nextInvitation {
-		l.liveness.nextInvitation = now + l.agent.getReportInterval()
-		l.inviteSilentAddresses(now)
+	if now >= l.liveness.nextJoinRequest {
+		l.liveness.nextJoinRequest = now + l.agent.getReportInterval()
+		l.sendJoinRequests(now)
 	}
 }
 
@@ -114,7 +114,8 @@ func (l *leader) registerNode(draft *clustermap.Draft, reported *clustermap.Node
 	}
 	// Two known nodes can exchange their addresses, so only a new or returning disk replaces a node.
 	occupant := draft.FindNode(reported.Address)
-	isReplacement := occupant != nil && clustermap.OccupiesAddress(occupant) && (record == nil || !clustermap.OccupiesAddress(record))
+	isReplacement := occupant != nil && clustermap.OccupiesAddress(occupant) &&
+		(record == nil || !clustermap.OccupiesAddress(record))
 	node := draft.EditNode(reported)
 	node.State = controllerpb.NodeState_ACTIVE
 	node.IsJoining = record == nil || record.IsJoining || isReplacement
@@ -160,9 +161,9 @@ func (l *leader) detectDeadNodes(draft *clustermap.Draft, now time.Duration) {
 	}
 }
 
-// inviteSilentAddresses reaches the nodes that were emptied and have no seeds, or that know only
+// sendJoinRequests reaches the nodes that were emptied and have no seeds, or that know only
 // former members of the controller.
-func (l *leader) inviteSilentAddresses(now time.Duration) {
+func (l *leader) sendJoinRequests(now time.Duration) {
 	if now-l.startTime < l.agent.getReportInterval() {
 		return
 	}

@@ -24,8 +24,8 @@ func (a *Agent) CheckMembership() error {
 		return errors.New("the node of this data directory has left the cluster, and a new one is about to join")
 	case clustermap.HasLeft(record):
 		return nil
-	// A controller of a release without the joining state reveals only a predecessor at the same address.
-	case record.IsJoining || a.HasPredecessor():
+	// A controller of a release without the joining state reveals only a former identity at the same address.
+	case record.IsJoining || a.HasFormerIdentity():
 		return errors.New("the node is new, and waits until every partition has three live replicas")
 	}
 	return nil

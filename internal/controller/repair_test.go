@@ -11,7 +11,8 @@ import (
 )
 
 func findNode(cluster *pb.ClusterStatus, address string) *pb.NodeStatus {
-	if index := slices.IndexFunc(cluster.Nodes, func(node *pb.NodeStatus) bool { return node.Address == address }); index >= 0 {
+	index := slices.IndexFunc(cluster.Nodes, func(node *pb.NodeStatus) bool { return node.Address == address })
+	if index >= 0 {
 		return cluster.Nodes[index]
 	}
 	return nil
@@ -29,7 +30,8 @@ func TestDeadControllerLeaderIsRepairedAndReturns(t *testing.T) {
 		}
 		c.waitForStatus("repaired groups", 20*time.Second, func(cluster *pb.ClusterStatus) bool {
 			return slices.Equal(getProblemCodes(cluster), []string{"node_dead"}) &&
-				findNode(cluster, m.address).ReplicaCount == 0 && !slices.Contains(cluster.Controller.Addresses, m.address)
+				findNode(cluster, m.address).ReplicaCount == 0 &&
+				!slices.Contains(cluster.Controller.Addresses, m.address)
 		})
 		c.commitToSessions()
 		m.start()
@@ -41,7 +43,7 @@ func TestDeadControllerLeaderIsRepairedAndReturns(t *testing.T) {
 	})
 }
 
-func TestEmptiedNodeWithoutSeedsReplacesItsPredecessor(t *testing.T) {
+func TestEmptiedNodeWithoutSeedsReplacesItsFormerIdentity(t *testing.T) {
 	runInitializedCluster(t, 3, func(c *testCluster) {
 		m := c.machines[2]
 		oldID := findNode(c.getStatus(), m.address).NodeId
@@ -49,15 +51,15 @@ func TestEmptiedNodeWithoutSeedsReplacesItsPredecessor(t *testing.T) {
 		m.wipe()
 		m.seeds = nil
 		m.start()
-		if !m.node.Agent().HasPredecessor() {
-			c.Error("a node that has not joined reports no predecessor")
+		if !m.node.Agent().HasFormerIdentity() {
+			c.Error("a node that has not joined reports no former identity")
 		}
 		c.waitForStatus("a replaced node", deadNodeTimeout, func(cluster *pb.ClusterStatus) bool {
 			return cluster.IsHealthy && len(cluster.Nodes) == 3 && findNode(cluster, m.address).NodeId != oldID
 		})
 		c.sleep(2 * time.Second)
-		if m.node.Agent().HasPredecessor() {
-			c.Error("the predecessor remains after all its replicas were replaced")
+		if m.node.Agent().HasFormerIdentity() {
+			c.Error("the former identity remains after all its replicas were replaced")
 		}
 		c.machines[0].kill()
 		c.checkSessions(1)
@@ -123,7 +125,8 @@ func TestNodeMovesToAnotherAddress(t *testing.T) {
 		m.address = "moved:1"
 		m.start()
 		c.waitForStatus("the same node at its new address", 20*time.Second, func(cluster *pb.ClusterStatus) bool {
-			return cluster.IsHealthy && findNode(cluster, m.address).GetNodeId() == nodeID && findNode(cluster, m.address).LeaderCount == 2
+			return cluster.IsHealthy && findNode(cluster, m.address).GetNodeId() == nodeID &&
+				findNode(cluster, m.address).LeaderCount == 2
 		})
 		c.checkSessions(1)
 	})
@@ -159,9 +162,12 @@ func TestPartitionsServeAfterRestartWithoutController(t *testing.T) {
 			}
 		}
 		cluster := c.waitForStatus("some leaders", 10*time.Second, func(cluster *pb.ClusterStatus) bool {
-			return slices.ContainsFunc(cluster.Partitions, func(partition *pb.PartitionStatus) bool { return partition.LeaderAddress != "" })
+			return slices.ContainsFunc(cluster.Partitions, func(partition *pb.PartitionStatus) bool {
+				return partition.LeaderAddress != ""
+			})
 		})
-		if !slices.Contains(getProblemCodes(cluster), "controller_unavailable") || findNode(cluster, before.Controller.Addresses[0]).State != status.NodeUnreachable {
+		if !slices.Contains(getProblemCodes(cluster), "controller_unavailable") ||
+			findNode(cluster, before.Controller.Addresses[0]).State != status.NodeUnreachable {
 			c.Errorf("got %v, expected the controller's failure and its cause", cluster)
 		}
 		if routes := c.getAgent().GetRoutes().Routes; len(routes) != len(before.Partitions) {
@@ -176,7 +182,9 @@ func TestGrowthSplitsAndBalancesAndThenStops(t *testing.T) {
 		start := c.main.Elapsed()
 		c.waitForStatus("a leader on each node and even load", 90*time.Second, func(cluster *pb.ClusterStatus) bool {
 			return len(cluster.Nodes) == 12 && len(cluster.Partitions) == 12 &&
-				!slices.ContainsFunc(cluster.Nodes, func(node *pb.NodeStatus) bool { return node.LeaderCount != 1 || node.RelativeLoad > 1.3 })
+				!slices.ContainsFunc(cluster.Nodes, func(node *pb.NodeStatus) bool {
+					return node.LeaderCount != 1 || node.RelativeLoad > 1.3
+				})
 		})
 		c.Logf("balanced after %s", c.main.Elapsed()-start)
 		c.sleep(10 * time.Second)
@@ -271,7 +279,9 @@ func TestRecoverRefusesSurvivorOlderThanBucket(t *testing.T) {
 		c.machines[2].kill()
 		c.machines[0].start()
 		c.sleep(time.Second)
-		_, err := c.getAgent().Recover(c.ctx, &pb.RecoverRequest{LostNodes: []string{"node01:1", "node02:1"}, Force: true})
+		_, err := c.getAgent().Recover(c.ctx, &pb.RecoverRequest{
+			LostNodes: []string{"node01:1", "node02:1"}, Force: true,
+		})
 		c.expectError(err, "older than the bucket")
 	})
 }
@@ -316,7 +326,7 @@ func TestIdleClusterSendsFewFramesAndDetectsPause(t *testing.T) {
 	})
 }
 
-func TestRetiredLogIsKeptUntilPredecessorAtAnotherAddressIsReplaced(t *testing.T) {
+func TestRetiredLogIsKeptUntilFormerIdentityAtAnotherAddressIsReplaced(t *testing.T) {
 	runInitializedCluster(t, 3, func(c *testCluster) {
 		m := c.machines[2]
 		previousAddress := m.address
@@ -331,14 +341,16 @@ func TestRetiredLogIsKeptUntilPredecessorAtAnotherAddressIsReplaced(t *testing.T
 		}
 		m.address = "moved:1"
 		m.start()
-		c.waitForStatus("the replacement of the previous node's replicas", 10*deadNodeTimeout, func(cluster *pb.ClusterStatus) bool {
-			hasReplicas := findNode(cluster, previousAddress).GetReplicaCount() > 0
-			if hasReplicas && !hasRetiredLog() {
-				c.Fatal("the retired log was removed while groups still name its replicas")
-			}
-			return !hasReplicas
-		})
-		if c.sleep(10 * time.Second); hasRetiredLog() {
+		c.waitForStatus("the replacement of the previous node's replicas",
+			10*deadNodeTimeout, func(cluster *pb.ClusterStatus) bool {
+				hasReplicas := findNode(cluster, previousAddress).GetReplicaCount() > 0
+				if hasReplicas && !hasRetiredLog() {
+					c.Fatal("the retired log was removed while groups still name its replicas")
+				}
+				return !hasReplicas
+			})
+		c.sleep(10 * time.Second)
+		if hasRetiredLog() {
 			c.Error("the retired log remains after its replicas were replaced")
 		}
 		c.checkSessions(1)

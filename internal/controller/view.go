@@ -35,7 +35,10 @@ type view struct {
 
 func (a *Agent) updateView(update func(next *view)) {
 	current := a.view.Load()
-	next := &view{clusterMap: current.clusterMap, hints: current.hints, localGroups: current.localGroups, controllerAddress: current.controllerAddress}
+	next := &view{
+		clusterMap: current.clusterMap, hints: current.hints, localGroups: current.localGroups,
+		controllerAddress: current.controllerAddress,
+	}
 	update(next)
 	a.view.Store(next)
 }
@@ -69,13 +72,14 @@ func (a *Agent) FindRoute(hash uint64) *pb.Route {
 	return a.GetRoutes().FindRoute(hash)
 }
 
-// HasPredecessor returns false once the cluster has accepted this node, and no group has a replica
+// HasFormerIdentity returns false once the cluster has accepted this node, and no group has a replica
 // of an earlier node at its address.
-func (a *Agent) HasPredecessor() bool {
+func (a *Agent) HasFormerIdentity() bool {
 	clusterMap := a.getMap()
-	return clusterMap.GetNode(a.nodeID) == nil || slices.ContainsFunc(clusterMap.Nodes, func(node *clustermap.Node) bool {
-		return node.Id != a.nodeID && node.Address == a.options.Address && !clustermap.HasLeft(node)
-	})
+	return clusterMap.GetNode(a.nodeID) == nil ||
+		slices.ContainsFunc(clusterMap.Nodes, func(node *clustermap.Node) bool {
+			return node.Id != a.nodeID && node.Address == a.options.Address && !clustermap.HasLeft(node)
+		})
 }
 
 // HasMap reports whether the node can route requests for every session.
@@ -90,7 +94,9 @@ func (v *view) buildRoutes() *pb.Routes {
 			continue
 		}
 		if v.clusterMap.Version == 0 {
-			group := &clustermap.Group{FirstHash: report.FirstHash, LastHash: report.LastHash, Membership: report.Membership}
+			group := &clustermap.Group{
+				FirstHash: report.FirstHash, LastHash: report.LastHash, Membership: report.Membership,
+			}
 			routes.Routes = append(routes.Routes, draft.GetRoute(group, report.LeaderNodeId))
 		} else if draft.ObserveGroup(report) != nil {
 			localLeaders[report.FirstHash] = report.LeaderNodeId

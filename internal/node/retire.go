@@ -110,7 +110,7 @@ func (n *Node) removeRetiredLogs() error {
 	if err != nil || len(logs) == 0 {
 		return err
 	}
-	if err := n.agent.WaitUntilPredecessorIsReplaced(n.ctx, n.isDiskFull); err != nil {
+	if err := n.agent.WaitUntilFormerIdentityIsReplaced(n.ctx, n.isDiskFull); err != nil {
 		return err
 	}
 	for {

@@ -22,11 +22,11 @@ func selectSpilling(s *settings, seed uint64) {
 }
 
 // scheduleLongOutage stops the store for most of duration, and damages the tables of one machine meanwhile.
-func (w *world) scheduleLongOutage(seed uint64, duration time.Duration) {
+func (sim *simulatedCluster) scheduleLongOutage(seed uint64, duration time.Duration) {
 	if seed%longOutageSeedInterval == 0 {
-		w.scheduler.AfterFunc(duration/10, func() { w.store.outageCount++ })
-		w.scheduler.AfterFunc(duration/2, w.machines[seed%replicaCount].damageBacklogTables)
-		w.scheduler.AfterFunc(duration*8/10, func() { w.store.outageCount-- })
+		sim.scheduler.AfterFunc(duration/10, func() { sim.store.outageCount++ })
+		sim.scheduler.AfterFunc(duration/2, sim.machines[seed%replicaCount].damageBacklogTables)
+		sim.scheduler.AfterFunc(duration*8/10, func() { sim.store.outageCount-- })
 	}
 }
 
@@ -36,7 +36,7 @@ func isBacklogTable(name string) bool { return strings.HasPrefix(name, "backlog/
 func (m *machine) damageBacklogTables() {
 	for _, name := range m.disk.ListFiles() {
 		if isBacklogTable(name) && m.disk.FlipBit(name, 8*20) == nil {
-			m.world.countEvent("damaged backlog table")
+			m.sim.countEvent("damaged backlog table")
 		}
 	}
 }
@@ -44,9 +44,9 @@ func (m *machine) damageBacklogTables() {
 // Rename counts the completed files of a backlog.
 func (f slowReadFS) Rename(oldName, newName string) error {
 	if isBacklogTable(newName) {
-		f.machine.world.countEvent("backlog table")
+		f.machine.sim.countEvent("backlog table")
 	} else if strings.HasSuffix(newName, ".archive") {
-		f.machine.world.countEvent("archive file")
+		f.machine.sim.countEvent("archive file")
 	}
 	return f.FS.Rename(oldName, newName)
 }

@@ -15,10 +15,10 @@ const oversizedEntrySize = 72_000_000
 
 // appendToStoppedLog adds uncommitted entries to the first partition's log on a machine that is down.
 func (m *machine) appendToStoppedLog(contents ...[]byte) error {
-	process := m.world.scheduler.NewProcess("log editor")
+	process := m.sim.scheduler.NewProcess("log editor")
 	defer process.Kill()
 	store, err := logstore.Open(logstore.Options{
-		FS: m.disk.Mount(), Runtime: process, SegmentSize: m.world.settings.SegmentSize,
+		FS: m.disk.Mount(), Runtime: process, SegmentSize: m.sim.settings.SegmentSize,
 	})
 	if err != nil {
 		return err

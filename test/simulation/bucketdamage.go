@@ -28,13 +28,13 @@ func truncateObject(data []byte, offset int) []byte { return data[:offset] }
 func deleteObject([]byte, int) []byte { return nil }
 
 // damageObject damages key at a fraction of its size, and returns its previous content.
-func (w *world) damageObject(key string, damage objectDamage, fraction float64) (original []byte) {
-	ctx, content := context.Background(), w.store.content
-	w.logger.Info("damaging an object", "key", key)
-	w.damagedKeys = append(w.damagedKeys, key)
+func (sim *simulatedCluster) damageObject(key string, damage objectDamage, fraction float64) (original []byte) {
+	ctx, content := context.Background(), sim.store.content
+	sim.logger.Info("damaging an object", "key", key)
+	sim.damagedKeys = append(sim.damagedKeys, key)
 	original, err := content.Get(ctx, key, 0, objstore.WholeObject)
 	if err != nil {
-		w.fail("read the object to damage: %w", err)
+		sim.fail("read the object to damage: %w", err)
 		return nil
 	}
 	// The calls fail only with their context.
@@ -47,20 +47,20 @@ func (w *world) damageObject(key string, damage objectDamage, fraction float64) 
 }
 
 // restoreObject is the operator's copy from a backup. Its erase deadline starts now, as for a late PUT.
-func (w *world) restoreObject(key string, original []byte) {
-	stored, _ := w.store.content.Get(context.Background(), key, 0, objstore.WholeObject) // It may be missing.
+func (sim *simulatedCluster) restoreObject(key string, original []byte) {
+	stored, _ := sim.store.content.Get(context.Background(), key, 0, objstore.WholeObject) // It may be missing.
 	if !bytes.Equal(stored, original) {
-		w.logger.Info("restoring an object", "key", key)
-		w.store.latePuts[key] = max(w.store.latePuts[key], w.scheduler.Elapsed())
-		_ = w.store.content.Put(context.Background(), key, original) // It fails only with its context.
+		sim.logger.Info("restoring an object", "key", key)
+		sim.store.latePuts[key] = max(sim.store.latePuts[key], sim.scheduler.Elapsed())
+		_ = sim.store.content.Put(context.Background(), key, original) // It fails only with its context.
 	}
 }
 
 // damageBucket damages a random object, and later restores it. Nothing may be lost in the end.
-func (w *world) damageBucket(*machine) {
+func (sim *simulatedCluster) damageBucket(*machine) {
 	var keys []string
-	_ = objstore.ListAll(context.Background(), w.store.content, format.ObjectPrefix, func(o objstore.ObjectInfo) error {
-		if !slices.Contains(w.damagedKeys, o.Key) && o.Size > 0 {
+	_ = objstore.ListAll(context.Background(), sim.store.content, format.ObjectPrefix, func(o objstore.ObjectInfo) error {
+		if !slices.Contains(sim.damagedKeys, o.Key) && o.Size > 0 {
 			keys = append(keys, o.Key)
 		}
 		return nil
@@ -68,30 +68,30 @@ func (w *world) damageBucket(*machine) {
 	if len(keys) == 0 {
 		return
 	}
-	key := drawElement(w.random, keys...)
-	damage := drawElement(w.random, flipObjectBit, truncateObject, deleteObject)
-	original := w.damageObject(key, damage, w.random.Float64())
-	w.sleep(w.random.drawDuration(time.Second, 30*time.Second))
-	w.restoreObject(key, original)
+	key := drawElement(sim.random, keys...)
+	damage := drawElement(sim.random, flipObjectBit, truncateObject, deleteObject)
+	original := sim.damageObject(key, damage, sim.random.Float64())
+	sim.sleep(sim.random.drawDuration(time.Second, 30*time.Second))
+	sim.restoreObject(key, original)
 	// An erasure that has already released the damaged object also deletes the restored one.
-	w.main.Go(func() {
-		for ; ; w.sleep(time.Second) {
-			if w.isQuarantined(key) {
-				w.countEvent("restored object in quarantine")
-				w.restoreObject(key, original)
+	sim.main.Go(func() {
+		for ; ; sim.sleep(time.Second) {
+			if sim.isQuarantined(key) {
+				sim.countEvent("restored object in quarantine")
+				sim.restoreObject(key, original)
 			}
 		}
 	})
-	w.waitUntil("the end of the quarantine", func() error {
-		if w.isQuarantined(key) {
+	sim.waitUntil("the end of the quarantine", func() error {
+		if sim.isQuarantined(key) {
 			return fmt.Errorf("%s is quarantined", key)
 		}
 		return nil
 	})
 }
 
-func (w *world) isQuarantined(key string) bool {
-	manifests, _ := bucket.LoadManifests(context.Background(), w.store.content, format.AllHashes) // Exports check it.
+func (sim *simulatedCluster) isQuarantined(key string) bool {
+	manifests, _ := bucket.LoadManifests(context.Background(), sim.store.content, format.AllHashes) // Exports check it.
 	for _, manifest := range manifests {
 		for _, object := range format.GetQuarantinedObjects(manifest.Runs...) {
 			if object.Key == key {
@@ -103,36 +103,36 @@ func (w *world) isQuarantined(key string) bool {
 }
 
 // checkDamageReport requires that err names an object that the simulation has damaged.
-func (w *world) checkDamageReport(sessionID string, err error) {
-	w.countEvent("reported damage")
-	if !slices.ContainsFunc(w.damagedKeys, func(key string) bool { return strings.Contains(err.Error(), key) }) {
-		w.fail("session %q is reported as damaged, but its objects are intact: %w", sessionID, err)
+func (sim *simulatedCluster) checkDamageReport(sessionID string, err error) {
+	sim.countEvent("reported damage")
+	if !slices.ContainsFunc(sim.damagedKeys, func(key string) bool { return strings.Contains(err.Error(), key) }) {
+		sim.fail("session %q is reported as damaged, but its objects are intact: %w", sessionID, err)
 	}
 }
 
 // recordPartialExport adds each session to the history, unless a reported skip explains its absence.
-func (w *world) recordPartialExport(call history.Call, commits []history.ExportedCommit, isSkipped map[string]bool) {
+func (sim *simulatedCluster) recordPartialExport(call history.Call, commits []history.ExportedCommit, isSkipped map[string]bool) {
 	commitsBySession := map[string][]history.ExportedCommit{}
 	for _, commit := range commits {
 		commitsBySession[commit.SessionID] = append(commitsBySession[commit.SessionID], commit)
 	}
-	for _, exported := range w.sessions {
+	for _, exported := range sim.sessions {
 		mayBeAbsent := isSkipped[exported.id] || isSkipped[""]
 		if found := commitsBySession[exported.id]; len(found) > 0 || !mayBeAbsent {
 			operation := history.NewExport(call, "", found)
 			operation.SessionID = exported.id
-			w.operations = append(w.operations, operation)
+			sim.operations = append(sim.operations, operation)
 		}
 	}
 }
 
 // waitForIntactExport waits until an export skips nothing.
-func (w *world) waitForIntactExport() {
-	w.waitUntil("an export without damage", func() error {
+func (sim *simulatedCluster) waitForIntactExport() {
+	sim.waitUntil("an export without damage", func() error {
 		options, discard := bucket.ExportOptions{}, func(string, format.Commit) error { return nil }
-		err := bucket.Export(context.Background(), w.main, w.store.content, options, discard)
+		err := bucket.Export(context.Background(), sim.main, sim.store.content, options, discard)
 		if errors.Is(err, bucket.ErrDamageSkipped) {
-			w.sleep(time.Second) // An export is too slow for each poll.
+			sim.sleep(time.Second) // An export is too slow for each poll.
 			return err
 		}
 		return nil

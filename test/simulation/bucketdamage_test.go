@@ -45,7 +45,7 @@ func (s *scenario) damageLastSession(damage objectDamage) (key string, original 
 func (s *scenario) waitForProblemText(code, text string) {
 	s.waitUntil("the problem "+code, func() error {
 		m := drawElement(s.random, s.machines...)
-		status, err := callMachine(s.world, m, time.Second, func(ctx context.Context) (*pb.ClusterStatus, error) {
+		status, err := callMachine(s.simulatedCluster, m, time.Second, func(ctx context.Context) (*pb.ClusterStatus, error) {
 			return m.node.Agent().GetStatus(ctx)
 		})
 		isExpected := func(problem *pb.Problem) bool {
@@ -108,7 +108,7 @@ func TestKnownDamageStaysInStatusThroughRestarts(t *testing.T) {
 		s.loseAllPower()
 		for end := s.scheduler.Elapsed() + 20*time.Second; s.scheduler.Elapsed() < end; s.sleep(pollInterval) {
 			m := drawElement(s.random, s.machines...)
-			status, _ := callMachine(s.world, m, time.Second, func(ctx context.Context) (*pb.ClusterStatus, error) {
+			status, _ := callMachine(s.simulatedCluster, m, time.Second, func(ctx context.Context) (*pb.ClusterStatus, error) {
 				return m.node.Agent().GetStatus(ctx)
 			})
 			if status.GetIsHealthy() {

@@ -23,30 +23,30 @@ const replicaCount = 3
 
 // checkRecovery stops the workload, and requires that the cluster repairs itself, serves every
 // session, drains its buffers and erases removed messages.
-func (w *world) checkRecovery() {
-	w.isWorkloadRunning = false
-	w.logger.Info("checking the recovery")
-	c := w.newClient()
+func (sim *simulatedCluster) checkRecovery() {
+	sim.isWorkloadRunning = false
+	sim.logger.Info("checking the recovery")
+	c := sim.newClient()
 	c.timeout = 3 * time.Second
 	c.readAllSessions()
-	_ = w.workload.Wait() // the tasks return no errors
-	w.waitUntil("a flush", func() error { return c.flushSessions("", 1) })
-	w.recordExport()
-	for _, checked := range w.sessions {
-		w.waitUntil("a commit to "+checked.id, func() error {
+	_ = sim.workload.Wait() // the tasks return no errors
+	sim.waitUntil("a flush", func() error { return c.flushSessions("", 1) })
+	sim.recordExport()
+	for _, checked := range sim.sessions {
+		sim.waitUntil("a commit to "+checked.id, func() error {
 			_, err := c.writeSession(c.newAppend(checked.id), 1)
 			return err
 		})
 	}
-	w.waitUntil("the repair of all groups", w.checkReplication)
-	w.waitUntil("a healthy status without a backlog", w.checkStatus)
-	w.waitUntil("the readiness of all nodes", w.checkReadiness)
-	w.waitUntil("a list", func() error { return c.listSessions("", "", len(w.sessions)+1, 1) })
-	w.waitUntil("a flush", func() error { return c.flushSessions("", 1) })
-	liveMarkers := w.recordExport()
-	if w.settings.EraseDeadline < timeLimit {
-		w.checkFinalErasure(liveMarkers)
-		w.recordExport()
+	sim.waitUntil("the repair of all groups", sim.checkReplication)
+	sim.waitUntil("a healthy status without a backlog", sim.checkStatus)
+	sim.waitUntil("the readiness of all nodes", sim.checkReadiness)
+	sim.waitUntil("a list", func() error { return c.listSessions("", "", len(sim.sessions)+1, 1) })
+	sim.waitUntil("a flush", func() error { return c.flushSessions("", 1) })
+	liveMarkers := sim.recordExport()
+	if sim.settings.EraseDeadline < timeLimit {
+		sim.checkFinalErasure(liveMarkers)
+		sim.recordExport()
 	}
 }
 
@@ -67,47 +67,51 @@ func isErrorCode(err error, code pb.ErrorCode) bool {
 	return protocolError.GetCode() == code
 }
 
-func (w *world) newAppend(sessionID string) writeRequest {
-	return writeRequest{commit: &pb.CommitRequest{SessionId: sessionID, CommitId: w.generateCommitID(), Messages: w.drawMessages(2)}}
+func (sim *simulatedCluster) newAppend(sessionID string) writeRequest {
+	return writeRequest{
+		commit: &pb.CommitRequest{SessionId: sessionID, CommitId: sim.generateCommitID(), Messages: sim.drawMessages(2)},
+	}
 }
 
 // recordExport adds the bucket's content at this instant to the history, and returns its markers.
-func (w *world) recordExport() map[marker]bool {
-	call := history.Call{CallTime: int64(w.scheduler.Elapsed())}
+func (sim *simulatedCluster) recordExport() map[marker]bool {
+	call := history.Call{CallTime: int64(sim.scheduler.Elapsed())}
 	var commits []history.ExportedCommit
 	markers := map[marker]bool{}
 	isSkipped := map[string]bool{}
 	options := bucket.ExportOptions{OnSkip: func(sessionID string, damage error) {
 		isSkipped[sessionID] = true
-		w.checkDamageReport(sessionID, damage)
+		sim.checkDamageReport(sessionID, damage)
 	}}
-	err := bucket.Export(context.Background(), w.main, w.store.content, options, func(id string, commit format.Commit) error {
-		messages, err := payload.Decode(commit.Payload)
-		messages = messages[:min(len(messages), int(commit.MessageCount))]
-		commits = append(commits, history.ExportedCommit{
-			SessionID: id, Version: commit.Version, FirstIndex: commit.FirstIndex, Messages: history.DigestMessages(messages),
+	err := bucket.Export(context.Background(), sim.main, sim.store.content,
+		options, func(id string, commit format.Commit) error {
+			messages, err := payload.Decode(commit.Payload)
+			messages = messages[:min(len(messages), int(commit.MessageCount))]
+			commits = append(commits, history.ExportedCommit{
+				SessionID: id, Version: commit.Version, FirstIndex: commit.FirstIndex,
+				Messages: history.DigestMessages(messages),
+			})
+			for value := range findMarkers(slices.Concat(messages...)) {
+				markers[value] = true
+			}
+			return err
 		})
-		for value := range findMarkers(slices.Concat(messages...)) {
-			markers[value] = true
-		}
-		return err
-	})
-	call.ReturnTime = int64(w.scheduler.Elapsed())
+	call.ReturnTime = int64(sim.scheduler.Elapsed())
 	if errors.Is(err, bucket.ErrDamageSkipped) {
-		w.recordPartialExport(call, commits, isSkipped)
-		w.waitForIntactExport()
-		return w.recordExport()
+		sim.recordPartialExport(call, commits, isSkipped)
+		sim.waitForIntactExport()
+		return sim.recordExport()
 	} else if err != nil {
-		w.fail("%s: export: %w", history.PropertyBucketContent, err)
+		sim.fail("%s: export: %w", history.PropertyBucketContent, err)
 		return nil
 	}
-	w.operations = append(w.operations, history.NewExport(call, "", commits))
+	sim.operations = append(sim.operations, history.NewExport(call, "", commits))
 	return markers
 }
 
-func (w *world) checkStatus() error {
-	m := drawElement(w.random, w.getMembers()...)
-	status, err := w.getStatus(m)
+func (sim *simulatedCluster) checkStatus() error {
+	m := drawElement(sim.random, sim.getMembers()...)
+	status, err := sim.getStatus(m)
 	if err == nil && (!status.IsHealthy || status.Total.GetBufferedBytes() > 0) {
 		return fmt.Errorf("problems %v, %d buffered bytes", status.Problems, status.Total.GetBufferedBytes())
 	}
@@ -128,15 +132,17 @@ type replicaView struct {
 }
 
 // inspectGroups reads the nodes' state directly, which is safe while their event loops are blocked.
-func (w *world) inspectGroups() []*groupView {
+func (sim *simulatedCluster) inspectGroups() []*groupView {
 	views := map[uint64]*groupView{}
-	for _, m := range w.machines {
+	for _, m := range sim.machines {
 		if m.node == nil {
 			continue
 		}
 		for _, group := range m.node.Host().Groups() {
 			if views[group.ID()] == nil {
-				views[group.ID()] = &groupView{id: group.ID(), membership: group.Membership(), replicas: map[uint64]replicaView{}}
+				views[group.ID()] = &groupView{
+					id: group.ID(), membership: group.Membership(), replicas: map[uint64]replicaView{},
+				}
 			}
 			view := views[group.ID()]
 			view.replicas[group.ReplicaID()] = replicaView{group, m}
@@ -151,7 +157,8 @@ func (w *world) inspectGroups() []*groupView {
 // findLeader returns the zero value if no replica leads.
 func (v *groupView) findLeader() (leader replicaView) {
 	for _, member := range v.membership.Members {
-		if replica, exists := v.replicas[member.ReplicaId]; exists && replica.IsLeading() && (leader.Group == nil || replica.Term() > leader.Term()) {
+		replica, exists := v.replicas[member.ReplicaId]
+		if exists && replica.IsLeading() && (leader.Group == nil || replica.Term() > leader.Term()) {
 			leader = replica
 		}
 	}
@@ -159,18 +166,18 @@ func (v *groupView) findLeader() (leader replicaView) {
 }
 
 // checkMachines returns an error unless every machine that is not removed runs a node of the cluster.
-func (w *world) checkMachines() error {
-	for _, m := range w.machines {
-		if !m.isRemoved && (m.node == nil || m.node.Agent().HasPredecessor()) {
-			return fmt.Errorf("%s is down, has not joined or has not replaced its predecessor", m.address)
+func (sim *simulatedCluster) checkMachines() error {
+	for _, m := range sim.machines {
+		if !m.isRemoved && (m.node == nil || m.node.Agent().HasFormerIdentity()) {
+			return fmt.Errorf("%s is down, has not joined or has not replaced its former identity", m.address)
 		}
 	}
 	return nil
 }
 
 // checkReplication returns an error unless every group has a leader and three current voters.
-func (w *world) checkReplication() error {
-	for _, view := range w.inspectGroups() {
+func (sim *simulatedCluster) checkReplication() error {
+	for _, view := range sim.inspectGroups() {
 		leader := view.findLeader()
 		switch {
 		case leader.Group == nil:
@@ -182,21 +189,23 @@ func (w *world) checkReplication() error {
 		}
 		for _, member := range view.membership.Members {
 			if replica, exists := view.replicas[member.ReplicaId]; !exists || replica.Leader() == nil {
-				return fmt.Errorf("the replica of group %016x on %s does not exist or knows no leader", view.id, member.Address)
+				return fmt.Errorf("the replica of group %016x on %s does not exist or knows no leader",
+					view.id, member.Address)
 			}
 		}
 	}
-	return w.checkMachines()
+	return sim.checkMachines()
 }
 
-func (w *world) describeReplicas() string {
+func (sim *simulatedCluster) describeReplicas() string {
 	var description strings.Builder
-	for _, view := range w.inspectGroups() {
+	for _, view := range sim.inspectGroups() {
 		fmt.Fprintf(&description, "group %016x: %v\n", view.id, view.membership)
 		for _, replicaID := range slices.Sorted(maps.Keys(view.replicas)) {
 			replica := view.replicas[replicaID]
 			fmt.Fprintf(&description, "  %s: replica %d, membership index %d, leading %t, %+v\n",
-				replica.machine.address, replicaID, replica.Membership().Index, replica.IsLeading(), replica.GetStatus())
+				replica.machine.address, replicaID, replica.Membership().Index, replica.IsLeading(),
+				replica.GetStatus())
 		}
 	}
 	return description.String()

@@ -25,7 +25,7 @@ var errUnreachable = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "connectio
 type client struct {
 	// swapsReadPath makes readFromBackend take the path of the other half of the clients.
 	swapsReadPath bool
-	*world
+	*simulatedCluster
 	id      int
 	timeout time.Duration
 	// usesReplicaAcks makes the client request direct acknowledgments.
@@ -35,13 +35,13 @@ type client struct {
 	pinnedMachine *machine
 }
 
-func (w *world) newClient() *client {
+func (sim *simulatedCluster) newClient() *client {
 	c := &client{
-		world: w, id: len(w.clients) + 1, routes: map[uint64]*machine{},
-		timeout: w.random.drawDuration(300*time.Millisecond, 3*time.Second), usesReplicaAcks: w.random.drawChance(0.6),
+		simulatedCluster: sim, id: len(sim.clients) + 1, routes: map[uint64]*machine{},
+		timeout: sim.random.drawDuration(300*time.Millisecond, 3*time.Second), usesReplicaAcks: sim.random.drawChance(0.6),
 	}
-	w.clients = append(w.clients, c)
-	for _, m := range w.machines {
+	sim.clients = append(sim.clients, c)
+	for _, m := range sim.machines {
 		if m.node != nil {
 			c.subscribe(m)
 		}
@@ -98,7 +98,7 @@ func callBackend[T any](c *client, hash uint64, attemptLimit int, timeout time.D
 ) (response T, err error) {
 	for attempt := 1; ; attempt++ {
 		call, target := c.startCall(), c.chooseMachine(hash)
-		response, err = callMachine(c.world, target, timeout, func(ctx context.Context) (T, error) {
+		response, err = callMachine(c.simulatedCluster, target, timeout, func(ctx context.Context) (T, error) {
 			return method(ctx, target.node.Backend())
 		})
 		if record != nil {
@@ -111,18 +111,18 @@ func callBackend[T any](c *client, hash uint64, attemptLimit int, timeout time.D
 }
 
 // callMachine runs method as a task of m's process, with the network's latency in each direction.
-func callMachine[T any](w *world, m *machine, timeout time.Duration, method func(context.Context) (T, error)) (T, error) {
-	result := sched.NewFuture[T](w.main)
+func callMachine[T any](sim *simulatedCluster, m *machine, timeout time.Duration, method func(context.Context) (T, error)) (T, error) {
+	result := sched.NewFuture[T](sim.main)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	w.scheduler.AfterFunc(w.network.drawLatency(), func() {
+	sim.scheduler.AfterFunc(sim.network.drawLatency(), func() {
 		if m.node == nil {
 			result.Set(*new(T), errUnreachable)
 			return
 		}
 		m.process.Go(func() {
 			response, err := method(ctx)
-			w.scheduler.AfterFunc(w.network.drawLatency(), func() { result.Set(response, err) })
+			sim.scheduler.AfterFunc(sim.network.drawLatency(), func() { result.Set(response, err) })
 		})
 	})
 	return result.Wait(context.Background(), timeout)

@@ -17,12 +17,12 @@ import (
 // at a time, and a rollback either is older than the bucket's witness record or meets no silent voter.
 
 // canLoseDisk reports whether every group keeps a majority of existing voters without target.
-func (w *world) canLoseDisk(target *machine) bool {
-	hasSuspectDisk := slices.ContainsFunc(w.machines, func(m *machine) bool { return m.mayRetire })
-	if w.isDiskLossActive || hasSuspectDisk || target.isLeaving || w.checkMachines() != nil {
+func (sim *simulatedCluster) canLoseDisk(target *machine) bool {
+	hasSuspectDisk := slices.ContainsFunc(sim.machines, func(m *machine) bool { return m.mayRetire })
+	if sim.isDiskLossActive || hasSuspectDisk || target.isLeaving || sim.checkMachines() != nil {
 		return false
 	}
-	for _, view := range w.inspectGroups() {
+	for _, view := range sim.inspectGroups() {
 		voterCount, survivorCount := 0, 0
 		for _, member := range view.membership.Members {
 			if member.IsLearner {
@@ -42,33 +42,33 @@ func (w *world) canLoseDisk(target *machine) bool {
 
 // loseDisk runs destroy if the fault model allows it. It sometimes crashes other machines at the
 // same instant, which erases what they have witnessed, and then waits for the repair.
-func (w *world) loseDisk(target *machine, eventName string, destroy func()) {
-	if !w.canLoseDisk(target) {
+func (sim *simulatedCluster) loseDisk(target *machine, eventName string, destroy func()) {
+	if !sim.canLoseDisk(target) {
 		return
 	}
-	w.isDiskLossActive = true
-	w.countEvent(eventName)
-	w.logger.Info(eventName, "address", target.address)
-	for _, other := range w.machines {
-		if other != target && w.random.drawChance(0.4) {
-			w.scheduler.AfterFunc(w.drawFaultDuration(), other.holdDown(w.random.drawChance(0.5)))
+	sim.isDiskLossActive = true
+	sim.countEvent(eventName)
+	sim.logger.Info(eventName, "address", target.address)
+	for _, other := range sim.machines {
+		if other != target && sim.random.drawChance(0.4) {
+			sim.scheduler.AfterFunc(sim.drawFaultDuration(), other.holdDown(sim.random.drawChance(0.5)))
 		}
 	}
 	destroy()
-	w.waitUntil("the repair after the fault on "+target.address, w.checkReplication)
-	w.store.intercept, w.isDiskLossActive = nil, false
+	sim.waitUntil("the repair after the fault on "+target.address, sim.checkReplication)
+	sim.store.intercept, sim.isDiskLossActive = nil, false
 }
 
-func (w *world) emptyDisk(target *machine) {
-	w.loseDisk(target, "disk emptied", func() { w.replaceDiskUntilReady(target) })
+func (sim *simulatedCluster) emptyDisk(target *machine) {
+	sim.loseDisk(target, "disk emptied", func() { sim.replaceDiskUntilReady(target) })
 }
 
-func (w *world) destroyMachine(target *machine) {
-	if len(w.getMembers()) > replicaCount {
-		w.loseDisk(target, "machine destroyed", func() {
+func (sim *simulatedCluster) destroyMachine(target *machine) {
+	if len(sim.getMembers()) > replicaCount {
+		sim.loseDisk(target, "machine destroyed", func() {
 			target.removePermanently()
-			w.waitUntil("the replacement of "+target.address, w.checkReplication)
-			w.waitForDecommission(target)
+			sim.waitUntil("the replacement of "+target.address, sim.checkReplication)
+			sim.waitForDecommission(target)
 		})
 	}
 }
@@ -76,34 +76,34 @@ func (w *world) destroyMachine(target *machine) {
 func (m *machine) getWitnessKey() string { return fmt.Sprintf("witness/%016x", m.node.Host().NodeID()) }
 
 // requireAllVoters hides the witness record of target, so that it cannot proceed with a majority.
-func (w *world) requireAllVoters(target *machine) {
+func (sim *simulatedCluster) requireAllVoters(target *machine) {
 	hiddenKey := target.getWitnessKey()
-	w.store.intercept = func(call storeCall) storeOutcome {
+	sim.store.intercept = func(call storeCall) storeOutcome {
 		return storeOutcome{isFailure: call.key == hiddenKey && call.method == "get"}
 	}
 }
 
 // flipLogBit requires all voters, because damage to the last batch is a rollback of that batch.
-func (w *world) flipLogBit(target *machine) {
-	w.loseDisk(target, "WAL damaged", func() {
-		w.requireAllVoters(target)
+func (sim *simulatedCluster) flipLogBit(target *machine) {
+	sim.loseDisk(target, "WAL damaged", func() {
+		sim.requireAllVoters(target)
 		target.mayRetire = true
 		target.flipBit(isLogFile)
-		w.sleep(w.random.drawDuration(time.Millisecond, 2*time.Second))
-		target.holdDown(w.random.drawChance(0.5))()
+		sim.sleep(sim.random.drawDuration(time.Millisecond, 2*time.Second))
+		target.holdDown(sim.random.drawChance(0.5))()
 	})
 }
 
-func (w *world) rollBackDisk(target *machine) {
+func (sim *simulatedCluster) rollBackDisk(target *machine) {
 	backup, unsyncedMarkers := target.disk.Clone(), target.recorder.copyUnsynced()
-	if target.firstBackup != nil && w.random.drawChance(0.1) {
+	if target.firstBackup != nil && sim.random.drawChance(0.1) {
 		backup, unsyncedMarkers = target.firstBackup.Clone(), nil
 	}
 	backup.SetCapacity(0) // A clone has the capacity of a temporarily full disk.
-	w.sleep(w.drawFaultDuration())
-	process := w.scheduler.NewProcess("backup reader")
+	sim.sleep(sim.drawFaultDuration())
+	process := sim.scheduler.NewProcess("backup reader")
 	defer process.Kill()
-	backupLog, err := logstore.Open(logstore.Options{FS: cloneWithoutLatency(backup), Runtime: process, SegmentSize: w.settings.SegmentSize, EraseInterval: time.Hour})
+	backupLog, err := logstore.Open(logstore.Options{FS: cloneWithoutLatency(backup), Runtime: process, SegmentSize: sim.settings.SegmentSize, EraseInterval: time.Hour})
 	if err != nil {
 		return // The backup has an injected bit flip.
 	}
@@ -111,14 +111,14 @@ func (w *world) rollBackDisk(target *machine) {
 	if identity.UnmarshalVT(backupLog.GetMetadata("identity")) != nil || target.node == nil || identity.NodeId != target.node.Host().NodeID() {
 		return // The backup belongs to an earlier node at this address.
 	}
-	position, eventName := w.readWitness(target), "unwitnessed rollback"
+	position, eventName := sim.readWitness(target), "unwitnessed rollback"
 	isWitnessed := position != nil && !backupLog.ContainsPosition(position.BootId, position.Sequence)
 	if isWitnessed {
 		eventName = "witnessed rollback"
 	}
-	w.loseDisk(target, eventName, func() {
+	sim.loseDisk(target, eventName, func() {
 		if !isWitnessed {
-			w.requireAllVoters(target)
+			sim.requireAllVoters(target)
 		}
 		target.mayRetire = true
 		target.replaceDisk(backup)
@@ -134,12 +134,12 @@ func cloneWithoutLatency(original *memdisk.Disk) *memdisk.Disk {
 }
 
 // readWitness returns nil if the bucket has no record of target, or if a late PUT may still replace it.
-func (w *world) readWitness(target *machine) *rpb.Position {
+func (sim *simulatedCluster) readWitness(target *machine) *rpb.Position {
 	const checksumSize = 8
 	var record rpb.Witness
 	key := target.getWitnessKey()
-	data, err := w.store.content.Get(context.Background(), key, 0, objstore.WholeObject)
-	if err != nil || w.store.pendingCounts[key] > 0 || record.UnmarshalVT(data[:len(data)-checksumSize]) != nil {
+	data, err := sim.store.content.Get(context.Background(), key, 0, objstore.WholeObject)
+	if err != nil || sim.store.pendingCounts[key] > 0 || record.UnmarshalVT(data[:len(data)-checksumSize]) != nil {
 		return nil
 	}
 	return record.Position

@@ -304,7 +304,7 @@ func (s *scenario) restoreCluster() {
 		request.Addresses = append(request.Addresses, m.address)
 	}
 	s.sleep(2 * time.Second)
-	if _, err := callMachine(s.world, s.a, time.Minute, func(ctx context.Context) (*pb.InitializeResponse, error) {
+	if _, err := callMachine(s.simulatedCluster, s.a, time.Minute, func(ctx context.Context) (*pb.InitializeResponse, error) {
 		return s.a.node.Agent().Initialize(ctx, request)
 	}); err != nil {
 		s.fail("%s: restore: %w", history.PropertyBucketContent, err)
@@ -321,7 +321,7 @@ func TestQueriesEndWhileQuorumDisksAreStalled(t *testing.T) {
 		_, _ = s.writeSession(s.newAppend(s.sessions[0].id), 1)
 		runningCount := 0
 		trackQuery := func(query func(context.Context, backend.Backend) error) {
-			_, _ = callMachine(s.world, s.a, s.timeout, func(ctx context.Context) (struct{}, error) {
+			_, _ = callMachine(s.simulatedCluster, s.a, s.timeout, func(ctx context.Context) (struct{}, error) {
 				runningCount++
 				defer func() { runningCount-- }()
 				return struct{}{}, query(ctx, s.a.node.Backend())

@@ -19,25 +19,25 @@ const erasureCheckCount = 20
 // findRemovedBytes returns an error if an object or a member's file has a message or a session ID that
 // was removed by cutoff. It skips an object for one deadline after its late arrival, because nothing
 // can delete it earlier.
-func (w *world) findRemovedBytes(removed removals, cutoff time.Duration) error {
+func (sim *simulatedCluster) findRemovedBytes(removed removals, cutoff time.Duration) error {
 	ctx := context.Background()
 	var contents []storedContent
 	checkContent := func(location string, data []byte) error {
 		contents = append(contents, storedContent{location, data})
 		return removed.checkContent(location, data, cutoff)
 	}
-	err := objstore.ListAll(ctx, w.store.content, "", func(object objstore.ObjectInfo) error {
-		arrival, isLate := w.store.latePuts[object.Key]
-		if isLate && w.scheduler.Elapsed()-arrival < w.settings.EraseDeadline {
+	err := objstore.ListAll(ctx, sim.store.content, "", func(object objstore.ObjectInfo) error {
+		arrival, isLate := sim.store.latePuts[object.Key]
+		if isLate && sim.scheduler.Elapsed()-arrival < sim.settings.EraseDeadline {
 			return nil
 		}
-		data, err := w.store.content.Get(ctx, object.Key, 0, objstore.WholeObject)
+		data, err := sim.store.content.Get(ctx, object.Key, 0, objstore.WholeObject)
 		if err != nil {
 			return err
 		}
 		return checkContent("object "+object.Key, data)
 	})
-	for _, m := range w.getMembers() {
+	for _, m := range sim.getMembers() {
 		if err == nil {
 			err = m.visitFiles(checkContent)
 		}
@@ -45,7 +45,7 @@ func (w *world) findRemovedBytes(removed removals, cutoff time.Duration) error {
 	if err != nil {
 		return err
 	}
-	return w.findDecryptableMessage(contents, removed, cutoff)
+	return sim.findDecryptableMessage(contents, removed, cutoff)
 }
 
 func (m *machine) visitFiles(visit func(location string, data []byte) error) error {
@@ -62,79 +62,79 @@ func (m *machine) visitFiles(visit func(location string, data []byte) error) err
 }
 
 // checkEraseDeadline requires that nothing remains of the removals that are one erase deadline old.
-func (w *world) checkEraseDeadline(removed removals) {
-	if err := w.findRemovedBytes(removed, w.scheduler.Elapsed()-w.settings.EraseDeadline); err != nil {
-		w.fail("erasure: %w, after the erase deadline of %v", err, w.settings.EraseDeadline)
+func (sim *simulatedCluster) checkEraseDeadline(removed removals) {
+	if err := sim.findRemovedBytes(removed, sim.scheduler.Elapsed()-sim.settings.EraseDeadline); err != nil {
+		sim.fail("erasure: %w, after the erase deadline of %v", err, sim.settings.EraseDeadline)
 	}
 }
 
 // checkErasure is checkEraseDeadline, and counts every acknowledged message except liveMarkers as due.
-func (w *world) checkErasure(liveMarkers map[marker]bool) {
-	w.checkEraseDeadline(w.collectAllRemovals(liveMarkers))
+func (sim *simulatedCluster) checkErasure(liveMarkers map[marker]bool) {
+	sim.checkEraseDeadline(sim.collectAllRemovals(liveMarkers))
 }
 
 // checkErasureUnderLoad runs the workload for duration, and holds each removal to its own deadline. The
 // cluster must be available. The deadline of an earlier removal starts with the call.
-func (w *world) checkErasureUnderLoad(duration time.Duration) {
-	w.startWorkload()
-	w.startTransientSessions()
-	end := w.scheduler.Elapsed() + duration
-	w.sleep(w.settings.EraseDeadline)
-	for ; w.scheduler.Elapsed() < end; w.sleep(w.settings.EraseDeadline / erasureCheckCount) {
-		w.checkEraseDeadline(w.collectRemovals())
-		w.countEvent("erasure check under load")
+func (sim *simulatedCluster) checkErasureUnderLoad(duration time.Duration) {
+	sim.startWorkload()
+	sim.startTransientSessions()
+	end := sim.scheduler.Elapsed() + duration
+	sim.sleep(sim.settings.EraseDeadline)
+	for ; sim.scheduler.Elapsed() < end; sim.sleep(sim.settings.EraseDeadline / erasureCheckCount) {
+		sim.checkEraseDeadline(sim.collectRemovals())
+		sim.countEvent("erasure check under load")
 	}
 }
 
 // checkErasureAfterFaults continues one in three simulations that have a short erase deadline.
-func (w *world) checkErasureAfterFaults() {
-	if w.settings.EraseDeadline < timeLimit && w.random.drawChance(1.0/3) {
-		_ = w.workload.Wait() // the tasks return no errors
-		w.waitUntil("the repair of all groups", w.checkReplication)
-		w.checkErasureUnderLoad(2 * w.settings.EraseDeadline)
+func (sim *simulatedCluster) checkErasureAfterFaults() {
+	if sim.settings.EraseDeadline < timeLimit && sim.random.drawChance(1.0/3) {
+		_ = sim.workload.Wait() // the tasks return no errors
+		sim.waitUntil("the repair of all groups", sim.checkReplication)
+		sim.checkErasureUnderLoad(2 * sim.settings.EraseDeadline)
 	}
 }
 
 // checkFinalErasure requires, of an idle cluster, that everything except liveMarkers is erased within
 // the deadline, and that the status reports a pending erasure until then and none in the end.
-func (w *world) checkFinalErasure(liveMarkers map[marker]bool) {
-	removed := w.collectAllRemovals(liveMarkers)
+func (sim *simulatedCluster) checkFinalErasure(liveMarkers map[marker]bool) {
+	removed := sim.collectAllRemovals(liveMarkers)
 	isDue := false
-	w.main.Go(func() {
-		for ; !isDue; w.sleep(w.settings.EraseDeadline / erasureCheckCount) {
-			isDue = w.checkErasureStatus(removed) == nil || isDue
+	sim.main.Go(func() {
+		for ; !isDue; sim.sleep(sim.settings.EraseDeadline / erasureCheckCount) {
+			isDue = sim.checkErasureStatus(removed) == nil || isDue
 		}
 	})
-	w.sleep(w.settings.EraseDeadline)
+	sim.sleep(sim.settings.EraseDeadline)
 	isDue = true
-	w.checkErasure(liveMarkers)
-	for _, arrival := range slices.Sorted(maps.Values(w.store.latePuts)) {
-		if remaining := arrival + w.settings.EraseDeadline - w.scheduler.Elapsed(); remaining > 0 {
-			w.sleep(remaining)
-			w.checkErasure(liveMarkers)
+	sim.checkErasure(liveMarkers)
+	for _, arrival := range slices.Sorted(maps.Values(sim.store.latePuts)) {
+		if remaining := arrival + sim.settings.EraseDeadline - sim.scheduler.Elapsed(); remaining > 0 {
+			sim.sleep(remaining)
+			sim.checkErasure(liveMarkers)
 		}
 	}
-	w.waitUntil("a status without a pending erasure", func() error { return w.checkErasureStatus(removed) })
+	sim.waitUntil("a status without a pending erasure", func() error { return sim.checkErasureStatus(removed) })
 }
 
 // checkErasureStatus returns an error while the status has a pending erasure. It fails the simulation
 // if the status has none although bytes of removed remain.
-func (w *world) checkErasureStatus(removed removals) error {
-	status, err := w.getStatus(drawElement(w.random, w.getMembers()...))
+func (sim *simulatedCluster) checkErasureStatus(removed removals) error {
+	status, err := sim.getStatus(drawElement(sim.random, sim.getMembers()...))
 	if err != nil {
 		return err
 	}
 	if status.Total.OldestPendingErasureAgeMs > 0 || len(status.Partitions) == 0 {
 		return fmt.Errorf("the status is %v", status)
 	}
-	if err := w.findRemovedBytes(removed, w.scheduler.Elapsed()); err != nil {
-		w.fail("erasure: the status has no pending erasure, but %w", err)
+	if err := sim.findRemovedBytes(removed, sim.scheduler.Elapsed()); err != nil {
+		sim.fail("erasure: the status has no pending erasure, but %w", err)
 	}
 	return nil
 }
 
-func (w *world) getStatus(m *machine) (*pb.ClusterStatus, error) {
-	return callMachine(w, m, 5*time.Second, func(ctx context.Context) (*pb.ClusterStatus, error) {
+func (sim *simulatedCluster) getStatus(m *machine) (*pb.ClusterStatus, error) {
+	return callMachine(sim, m, 5*time.Second, func(ctx context.Context) (*pb.ClusterStatus, error) {
 		return m.node.Agent().GetStatus(ctx)
 	})
 }
@@ -148,7 +148,7 @@ func (m *machine) checkDiskErasure() {
 		}
 		return nil
 	}); err != nil {
-		m.world.fail("erasure: the decommissioning is complete, but %w", err)
+		m.sim.fail("erasure: the decommissioning is complete, but %w", err)
 	}
-	m.world.countEvent("erased disk of a decommissioned node")
+	m.sim.countEvent("erased disk of a decommissioned node")
 }

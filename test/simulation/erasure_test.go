@@ -61,7 +61,8 @@ func TestIdlePartitionErasesSessionIDAndReportsItAtOnce(t *testing.T) {
 	runScenario(t, useShortErasure, func(s *scenario) {
 		s.requireWrite(s.createTransientSession())
 		removed, deadline := s.collectRemovals(), s.scheduler.Elapsed()+s.settings.EraseDeadline
-		if clear(removed.messages); s.findRemovedBytes(removed, deadline) == nil {
+		clear(removed.messages)
+		if s.findRemovedBytes(removed, deadline) == nil {
 			s.fail("the search does not find the session ID before its erasure")
 		}
 		s.main.Go(s.waitForErasure)
@@ -96,7 +97,7 @@ func TestErasureIsPendingWhileDecommissionedDiskIsUnerased(t *testing.T) {
 				s.addMachine()
 				s.c.isLeaving = true
 				s.waitUntil("the decommissioning", func() error {
-					response, err := callMachine(s.world, s.a, time.Second,
+					response, err := callMachine(s.simulatedCluster, s.a, time.Second,
 						func(ctx context.Context) (*pb.DecommissionResponse, error) {
 							return s.a.node.Agent().Decommission(ctx, &pb.DecommissionRequest{Node: s.c.address})
 						})
@@ -108,7 +109,8 @@ func TestErasureIsPendingWhileDecommissionedDiskIsUnerased(t *testing.T) {
 				s.requireWrite(deletion)
 				s.requireOverdueErasure("disk_erasure_overdue")
 				resolve(s, release)
-				if s.waitForErasure(); s.c.node != nil {
+				s.waitForErasure()
+				if s.c.node != nil {
 					s.c.checkDiskErasure()
 				}
 				s.c.removePermanently()
@@ -160,7 +162,7 @@ func TestErasureIsPendingWhileDiskHasFormerLog(t *testing.T) {
 		s.waitForErasure()
 		s.c.mayRetire = true
 		s.c.replaceDisk(backup)
-		for s.c.mayRetire || s.c.node == nil || s.c.node.Agent().HasPredecessor() {
+		for s.c.mayRetire || s.c.node == nil || s.c.node.Agent().HasFormerIdentity() {
 			s.sleep(time.Millisecond)
 		}
 		s.waitForErasure()

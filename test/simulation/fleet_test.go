@@ -28,7 +28,7 @@ const (
 // fleet is open-loop load from many clients, whose packets and requests cost the nodes CPU time. The clients
 // follow the SDKs' rules for finding a leader, and their callers do not retry.
 type fleet struct {
-	*world
+	*simulatedCluster
 	// rate is in commits per second; 0 ends the load.
 	rate      float64
 	startTime time.Duration
@@ -75,9 +75,9 @@ type fleetCall struct {
 	lastTarget   *machine
 }
 
-func (w *world) startFleet() *fleet {
-	f := &fleet{world: w, rate: fleetRate, startTime: w.scheduler.Elapsed(), servers: map[*simsched.Process]*fleetServer{}}
-	for _, m := range w.machines {
+func (sim *simulatedCluster) startFleet() *fleet {
+	f := &fleet{simulatedCluster: sim, rate: fleetRate, startTime: sim.scheduler.Elapsed(), servers: map[*simsched.Process]*fleetServer{}}
+	for _, m := range sim.machines {
 		m.cpu.costFactor = fleetScale
 	}
 	for index := range fleetSessionCount {

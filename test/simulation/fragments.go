@@ -28,8 +28,8 @@ func findUncutMarkers(markers []marker, payload []byte, fragmentSize int) (uncut
 // emulateEntryVersion makes the starting process behave like a binary that has only version 1 of the
 // log entries, if the machine is not upgraded. It also checks and counts the entries that it sends.
 func (m *machine) emulateEntryVersion(config *node.Config) {
-	w := m.world
-	if m.hasOldBinary && w.random.drawChance(w.settings.upgradeProbability) {
+	sim := m.sim
+	if m.hasOldBinary && sim.random.drawChance(sim.settings.upgradeProbability) {
 		m.hasOldBinary = false
 	}
 	if m.hasOldBinary {
@@ -46,7 +46,7 @@ type versionedNetwork struct {
 
 // Send implements transport.Network.
 func (n *versionedNetwork) Send(channel transport.Channel, address string, message transport.Message) {
-	if n.isOld && len(n.machine.world.segments) > 0 {
+	if n.isOld && len(n.machine.sim.segments) > 0 {
 		// All members were upgraded at some time, after which an older binary cannot serve.
 		n.isOld = false
 		clear(n.machine.oldTokens)
@@ -61,17 +61,17 @@ func (n *versionedNetwork) Send(channel transport.Channel, address string, messa
 }
 
 func (n *versionedNetwork) inspectEntries(address string, frame *rpb.Frame) {
-	w := n.machine.world
+	sim := n.machine.sim
 	for _, message := range frame.Messages {
 		for _, entry := range message.Entries {
 			if bytes.HasPrefix(entry.Data, fragmentedWritesHeader) {
-				w.countEvent("replication of a fragmented commit")
+				sim.countEvent("replication of a fragmented commit")
 			} else if !bytes.HasPrefix(entry.Data, fragmentHeader) {
 				continue
 			}
 			// A process discards the content of a frame without one of its own tokens.
-			if recipient := w.findMachine(address); recipient != nil && recipient.oldTokens[frame.EchoedToken] {
-				w.fail("%s sent an entry of version 2 to %s, which cannot decode it", n.machine.address, address)
+			if recipient := sim.findMachine(address); recipient != nil && recipient.oldTokens[frame.EchoedToken] {
+				sim.fail("%s sent an entry of version 2 to %s, which cannot decode it", n.machine.address, address)
 			}
 		}
 	}

@@ -12,11 +12,11 @@ import (
 // pageCache holds what a client with a cache remembers: the last page of each existing session.
 type pageCache map[string]*pb.ReadResponse
 
-func (w *world) readPageCache() pageCache {
-	cache, c := pageCache{}, w.newClient()
+func (sim *simulatedCluster) readPageCache() pageCache {
+	cache, c := pageCache{}, sim.newClient()
 	c.timeout = 3 * time.Second
-	for _, cached := range w.sessions {
-		w.waitUntil("a read of "+cached.id, func() error {
+	for _, cached := range sim.sessions {
+		sim.waitUntil("a read of "+cached.id, func() error {
 			page, err := c.readSession(&pb.ReadRequest{SessionId: cached.id, LastCount: new(uint64(1))}, 1)
 			if err == nil {
 				cache[cached.id] = page
@@ -30,16 +30,16 @@ func (w *world) readPageCache() pageCache {
 }
 
 // checkNewHistory requires that no page of cache, which precedes a restore or a recovery, can be continued.
-func (w *world) checkNewHistory(cache pageCache) {
-	current := w.readPageCache()
-	for _, checked := range w.sessions {
+func (sim *simulatedCluster) checkNewHistory(cache pageCache) {
+	current := sim.readPageCache()
+	for _, checked := range sim.sessions {
 		old, page := cache[checked.id], current[checked.id]
 		if old == nil || page == nil {
 			continue
 		}
-		w.countEvent("invalidated page")
+		sim.countEvent("invalidated page")
 		if page.RewriteVersion == old.RewriteVersion {
-			w.fail("history: session %q has kept rewrite_version %d of a replaced history",
+			sim.fail("history: session %q has kept rewrite_version %d of a replaced history",
 				checked.id, old.RewriteVersion)
 		}
 	}

@@ -36,9 +36,9 @@ func selectLayout(seed uint64) tree.Layout {
 }
 
 // generateKey implements tree.KeyFunc.
-func (w *world) generateKey(plaintext []byte, offset int64) (key format.SegmentKey) {
+func (sim *simulatedCluster) generateKey(plaintext []byte, offset int64) (key format.SegmentKey) {
 	copy(key[:], keyPrefix)
-	binary.BigEndian.PutUint64(key[len(keyPrefix):], marker(len(w.segments)+1).encode())
+	binary.BigEndian.PutUint64(key[len(keyPrefix):], marker(len(sim.segments)+1).encode())
 	ciphertext := make([]byte, len(plaintext))
 	key.ApplyKeyStream(ciphertext, plaintext, offset)
 	var markers []encryptedMarker
@@ -46,19 +46,19 @@ func (w *world) generateKey(plaintext []byte, offset int64) (key format.SegmentK
 		encoded := appendMarker(nil, value)
 		markers = append(markers, encryptedMarker{value, ciphertext[bytes.Index(plaintext, encoded):][:len(encoded)]})
 	}
-	w.segments[key] = markers
-	w.countEvent("encrypted segment")
+	sim.segments[key] = markers
+	sim.countEvent("encrypted segment")
 	return key
 }
 
 // findDecryptableMessage returns an error if contents hold both the ciphertext and the key of a message
 // that was removed by cutoff.
-func (w *world) findDecryptableMessage(contents []storedContent, removed removals, cutoff time.Duration) error {
+func (sim *simulatedCluster) findDecryptableMessage(contents []storedContent, removed removals, cutoff time.Duration) error {
 	for _, keyHolder := range contents {
 		for _, suffix := range bytes.Split(keyHolder.data, keyPrefix)[1:] {
 			var key format.SegmentKey
 			copy(key[copy(key[:], keyPrefix):], suffix)
-			for _, encrypted := range w.segments[key] {
+			for _, encrypted := range sim.segments[key] {
 				if removedAt, ok := removed.messages[encrypted.value]; !ok || removedAt > cutoff {
 					continue
 				}

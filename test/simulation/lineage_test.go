@@ -40,7 +40,7 @@ func (s *scenario) expectUnchangedData() (check func()) {
 
 func (s *scenario) waitForProblemCode(code string) {
 	s.waitUntil("the problem "+code, func() error {
-		status, err := callMachine(s.world, s.a, 5*time.Second, func(ctx context.Context) (*pb.ClusterStatus, error) {
+		status, err := callMachine(s.simulatedCluster, s.a, 5*time.Second, func(ctx context.Context) (*pb.ClusterStatus, error) {
 			return s.a.node.Agent().GetStatus(ctx)
 		})
 		if !slices.ContainsFunc(status.GetProblems(), func(problem *pb.Problem) bool { return problem.Code == code }) {

@@ -86,7 +86,7 @@ func (l *outageLoad) verifySessions() {
 		sessionID := fmt.Sprint("load/", index)
 		leader := findLeaderOfHash(l.inspectGroups(), backend.HashSessionID(sessionID))
 		for next := 0; next < count; {
-			page, err := callMachine(l.world, leader, time.Minute, func(ctx context.Context) (*pb.ReadResponse, error) {
+			page, err := callMachine(l.simulatedCluster, leader, time.Minute, func(ctx context.Context) (*pb.ReadResponse, error) {
 				request := &pb.ReadRequest{SessionId: sessionID, FromIndex: new(uint64(next))}
 				return leader.node.Backend().Read(ctx, request)
 			})
@@ -158,44 +158,44 @@ func (l *outageLoad) restartAllNodes(t *testing.T) {
 }
 
 func TestLongOutage(t *testing.T) {
-	_, err := runScriptWithin(timeLimit+2**outageDuration, *firstSeed, getLogOutput(), func(w *world) {
-		s := &w.settings
+	_, err := runScriptWithin(timeLimit+2**outageDuration, *firstSeed, getLogOutput(), func(sim *simulatedCluster) {
+		s := &sim.settings
 		s.Settings = node.GetDefaultSettings()
 		s.nodeCount, s.partitionCount, s.oldBinaryProbability = replicaCount, 12, 0
 		s.SegmentSize, s.syncLatency = 64<<20, time.Millisecond
-		w.network.latency, w.store.latency = 500*time.Microsecond, 30*time.Millisecond
+		sim.network.latency, sim.store.latency = 500*time.Microsecond, 30*time.Millisecond
 		for _, size := range []*int64{
 			&s.BufferLimit, &s.ResidentLimit, &s.MemtableSize, &s.SegmentSize, &s.MemoryCacheSize, &s.DiskCacheSize,
 		} {
 			*size /= outageScale
 		}
-		w.startCluster()
-		for _, m := range w.machines {
+		sim.startCluster()
+		for _, m := range sim.machines {
 			m.disk.SetCapacity(outageDiskSize)
 		}
-		w.sleep(20 * time.Second)
-		load := &outageLoad{client: w.newClient()}
-		w.store.outageCount++
+		sim.sleep(20 * time.Second)
+		load := &outageLoad{client: sim.newClient()}
+		sim.store.outageCount++
 		for range 4 {
 			load.runFor(*outageDuration / 4)
 			load.checkResources(t)
 		}
 		load.restartAllNodes(t)
 		load.verifySessions()
-		w.store.outageCount--
-		drainStart := w.scheduler.Elapsed()
+		sim.store.outageCount--
+		drainStart := sim.scheduler.Elapsed()
 		for isDrained := false; !isDrained; load.runSecond() {
-			status, err := w.getStatus(w.machines[0])
+			status, err := sim.getStatus(sim.machines[0])
 			isDrained = err == nil && status.Total.OldestUnflushedAgeMs < 20000
 		}
-		drainTime := w.scheduler.Elapsed() - drainStart
+		drainTime := sim.scheduler.Elapsed() - drainStart
 		t.Logf("drained in %v", drainTime.Round(time.Second))
 		if drainTime > *outageDuration/2 || load.acknowledgedCount != load.sentCount {
-			w.fail("the drain took %v, and %d of %d commits have a response",
+			sim.fail("the drain took %v, and %d of %d commits have a response",
 				drainTime, load.acknowledgedCount, load.sentCount)
 		}
 		load.verifySessions()
-		w.result.Set(struct{}{}, nil)
+		sim.result.Set(struct{}{}, nil)
 	})
 	if err != nil {
 		t.Fatal(err)

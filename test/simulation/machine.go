@@ -17,7 +17,7 @@ import (
 
 // machine is an address with a disk, and a supervisor that restarts its process.
 type machine struct {
-	world    *world
+	sim      *simulatedCluster
 	address  string
 	disk     *memdisk.Disk
 	recorder *syncRecorder
@@ -30,7 +30,7 @@ type machine struct {
 	readLatency time.Duration
 	// isLogSyncStalled blocks the syncs of the WAL, but no other disk operation.
 	isLogSyncStalled bool
-	// copiedStore, unless nil, replaces the world's store.
+	// copiedStore, unless nil, replaces the simulated cluster's store.
 	copiedStore *objectStore
 	// flags, unless nil, replaces the values with which the cluster was initialized.
 	flags *clustersettings.Values
@@ -49,7 +49,7 @@ type machine struct {
 	hasDiskFault, hasSeenDiskFault bool
 	// mayRetire is true from a rollback or a bit flip in the WAL until the node retires.
 	mayRetire bool
-	// isSpare is true while the machine awaits a restore, and must not join the world's cluster.
+	// isSpare is true while the machine awaits a restore, and must not join the simulated cluster's cluster.
 	isSpare bool
 	// mayBeFenced is true from the start of a restore that replaces the machine's cluster.
 	mayBeFenced     bool
@@ -61,24 +61,24 @@ type machine struct {
 	oldTokens    map[uint64]bool
 }
 
-func (w *world) newMachine(address string) *machine {
+func (sim *simulatedCluster) newMachine(address string) *machine {
 	return &machine{
-		world: w, address: address, disk: w.newDisk(),
+		sim: sim, address: address, disk: sim.newDisk(),
 		recorder:     &syncRecorder{unsynced: map[string][]marker{}, synced: map[marker]bool{}},
-		hasOldBinary: w.random.drawChance(w.settings.oldBinaryProbability), oldTokens: map[uint64]bool{},
+		hasOldBinary: sim.random.drawChance(sim.settings.oldBinaryProbability), oldTokens: map[uint64]bool{},
 	}
 }
 
-func (w *world) addMachine() *machine {
-	m := w.newMachine(fmt.Sprintf("node%d:7400", len(w.machines)))
-	w.machines = append(w.machines, m)
+func (sim *simulatedCluster) addMachine() *machine {
+	m := sim.newMachine(fmt.Sprintf("node%d:7400", len(sim.machines)))
+	sim.machines = append(sim.machines, m)
 	m.startProcess()
 	return m
 }
 
-func (w *world) newDisk() *memdisk.Disk {
-	latency := w.random.drawDuration(w.settings.syncLatency/3, w.settings.syncLatency*2)
-	return memdisk.New(memdisk.Options{Seed: w.random.Uint64(), Runtime: w.main, WriteLatency: latency / 8, SyncLatency: latency})
+func (sim *simulatedCluster) newDisk() *memdisk.Disk {
+	latency := sim.random.drawDuration(sim.settings.syncLatency/3, sim.settings.syncLatency*2)
+	return memdisk.New(memdisk.Options{Seed: sim.random.Uint64(), Runtime: sim.main, WriteLatency: latency / 8, SyncLatency: latency})
 }
 
 // startProcess does nothing if the machine is running, held down or removed.
@@ -86,15 +86,15 @@ func (m *machine) startProcess() {
 	if m.process != nil || m.holdCount > 0 || m.isRemoved {
 		return
 	}
-	w := m.world
-	m.process, m.hasSeenDiskFault = w.scheduler.NewProcess(m.address), m.hasDiskFault
+	sim := m.sim
+	m.process, m.hasSeenDiskFault = sim.scheduler.NewProcess(m.address), m.hasDiskFault
 	m.process.JumpClock(m.clockOffset)
-	m.endpoint = w.network.openEndpoint(m.process, m.address, &m.cpu)
+	m.endpoint = sim.network.openEndpoint(m.process, m.address, &m.cpu)
 	config := node.Config{
 		Runtime: m.process, FS: recordingFS{slowReadFS{m.disk.Mount(), m}, m.recorder}, Network: m.endpoint,
-		Store: &storeClient{w.store, m.process, m.address}, Logger: w.newLogger(m.address),
-		Address: m.address, HTTPAddress: m.address + "1", Settings: w.settings.Settings,
-		RefusesConnection: m.isConnectionRefused, GenerateKey: w.generateKey, MeasureCPU: newCPUMeter(m.process),
+		Store: &storeClient{sim.store, m.process, m.address}, Logger: sim.newLogger(m.address),
+		Address: m.address, HTTPAddress: m.address + "1", Settings: sim.settings.Settings,
+		RefusesConnection: m.isConnectionRefused, GenerateKey: sim.generateKey, MeasureCPU: newCPUMeter(m.process),
 		DescribeProcess: m.commitDurations.describeProcess,
 	}
 	if m.copiedStore != nil {
@@ -104,7 +104,7 @@ func (m *machine) startProcess() {
 		config.Values = *m.flags
 	}
 	m.emulateEntryVersion(&config)
-	for _, seed := range w.getMembers() {
+	for _, seed := range sim.getMembers() {
 		config.Seeds = append(config.Seeds, seed.address)
 	}
 	if m.isSpare {
@@ -119,7 +119,7 @@ func (m *machine) runNode(config node.Config) error {
 		return err
 	}
 	m.node = started
-	for _, c := range m.world.clients {
+	for _, c := range m.sim.clients {
 		c.subscribe(m)
 	}
 	return started.Wait()
@@ -127,25 +127,25 @@ func (m *machine) runNode(config node.Config) error {
 
 // handleExit runs in the exiting process and does not return.
 func (m *machine) handleExit(err error) {
-	w := m.world
-	w.logger.Info("process exited", "address", m.address, "error", err)
+	sim := m.sim
+	sim.logger.Info("process exited", "address", m.address, "error", err)
 	m.exitError = err
 	_, isAbandoned := errors.AsType[*bootstrap.AbandonedError](err)
-	isRecoveryStep := w.isRecovering && (isAbandoned || errors.Is(err, replication.ErrDivergedLog))
+	isRecoveryStep := sim.isRecovering && (isAbandoned || errors.Is(err, replication.ErrDivergedLog))
 	switch {
 	case m.expectedRefusal != nil && errors.Is(err, m.expectedRefusal):
 	case errors.Is(err, controller.ErrDecommissioned) && m.isLeaving:
 	case errors.Is(err, ownership.ErrFenced) && m.mayBeFenced:
 		m.fencedExitCount++
 	case errors.Is(err, node.ErrRetired) && (m.mayRetire || isRecoveryStep):
-		w.countEvent("retirement")
+		sim.countEvent("retirement")
 		m.mayRetire = false
 	case errors.Is(err, node.ErrRetired):
-		w.fail("%s retired although its disk is neither old nor damaged: %w", m.address, err)
+		sim.fail("%s retired although its disk is neither old nor damaged: %w", m.address, err)
 	case err != nil && !m.hasSeenDiskFault:
-		w.fail("%s stopped without a disk fault: %w", m.address, err)
+		sim.fail("%s stopped without a disk fault: %w", m.address, err)
 	}
-	w.scheduler.AfterFunc(w.random.drawDuration(20*time.Millisecond, time.Second), m.startProcess)
+	sim.scheduler.AfterFunc(sim.random.drawDuration(20*time.Millisecond, time.Second), m.startProcess)
 	m.stopProcess(false)
 }
 
@@ -175,7 +175,7 @@ func (m *machine) holdDown(isPowerLoss bool) (release func()) {
 
 // replaceDisk restarts the machine with another disk.
 func (m *machine) replaceDisk(replacement *memdisk.Disk) {
-	m.stopProcess(m.world.random.drawChance(0.5))
+	m.stopProcess(m.sim.random.drawChance(0.5))
 	m.disk = replacement
 	clear(m.recorder.unsynced)
 	m.startProcess()

@@ -95,35 +95,35 @@ func (f *fleet) checkSessions() {
 // check receives the period of the disturbance, after all calls are complete.
 func runAtPeakLoad(t *testing.T, disturb func(*fleet), check func(f *fleet, start, end time.Duration)) {
 	t.Parallel()
-	_, err := runScript(*firstSeed, getLogOutput(), func(w *world) {
-		w.settings = settings{Settings: node.GetDefaultSettings(), nodeCount: 5, syncLatency: time.Millisecond}
-		w.settings.SegmentSize, w.settings.DiskCacheSize = 1<<20, 16<<20
-		w.network.latency, w.store.latency = 500*time.Microsecond, 30*time.Millisecond
-		w.startCluster()
-		for _, m := range w.machines {
+	_, err := runScript(*firstSeed, getLogOutput(), func(sim *simulatedCluster) {
+		sim.settings = settings{Settings: node.GetDefaultSettings(), nodeCount: 5, syncLatency: time.Millisecond}
+		sim.settings.SegmentSize, sim.settings.DiskCacheSize = 1<<20, 16<<20
+		sim.network.latency, sim.store.latency = 500*time.Microsecond, 30*time.Millisecond
+		sim.startCluster()
+		for _, m := range sim.machines {
 			m.delaySyncs(0)
 		}
-		w.sleep(3 * time.Second) // The leaderships move to their targets.
-		f := w.startFleet()
-		w.sleep(warmupDuration + sampleDuration)
-		start := w.scheduler.Elapsed()
+		sim.sleep(3 * time.Second) // The leaderships move to their targets.
+		f := sim.startFleet()
+		sim.sleep(warmupDuration + sampleDuration)
+		start := sim.scheduler.Elapsed()
 		disturb(f)
-		end := w.scheduler.Elapsed()
-		w.sleep(settleDuration + sampleDuration)
+		end := sim.scheduler.Elapsed()
+		sim.sleep(settleDuration + sampleDuration)
 		f.rate = 0
-		w.sleep(fleetTimeout + time.Second)
+		sim.sleep(fleetTimeout + time.Second)
 		t.Logf("the disturbance lasted from %v to %v\n%s", start-f.startTime, end-f.startTime, f.describeSeconds())
 		check(f, start, end)
 		before := f.computeFigures(start-sampleDuration, start)
 		after := f.computeFigures(end+settleDuration, end+settleDuration+sampleDuration)
 		if after.countFailures() > 0 || after.p99 > before.p99*3/2 {
-			w.fail("%v after the disturbance, p99 is %v and %d calls fail; expected at most 1.5 times %v and none",
+			sim.fail("%v after the disturbance, p99 is %v and %d calls fail; expected at most 1.5 times %v and none",
 				settleDuration, after.p99, after.countFailures(), before.p99)
 		}
 		f.checkSessions()
 		// The other final checks need a history of every call, which would be too long to search.
-		w.result.Set(struct{}{}, nil)
-		w.sleep(time.Second)
+		sim.result.Set(struct{}{}, nil)
+		sim.sleep(time.Second)
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -13,8 +13,8 @@ func (m *machine) checkReadiness() error {
 }
 
 // checkReadiness returns an error unless every member is ready.
-func (w *world) checkReadiness() error {
-	for _, m := range w.getMembers() {
+func (sim *simulatedCluster) checkReadiness() error {
+	for _, m := range sim.getMembers() {
 		if err := m.checkReadiness(); err != nil {
 			return err
 		}
@@ -24,25 +24,25 @@ func (w *world) checkReadiness() error {
 
 // waitForReplacement waits until replacement is ready or leaves, and requires that no group then has a
 // voter on the lost node.
-func (w *world) waitForReplacement(replacement *machine, lostNodeID uint64) {
-	w.waitUntil("the readiness of "+replacement.address, func() error {
+func (sim *simulatedCluster) waitForReplacement(replacement *machine, lostNodeID uint64) {
+	sim.waitUntil("the readiness of "+replacement.address, func() error {
 		if replacement.isLeaving {
 			return nil
 		}
 		return replacement.checkReadiness()
 	})
-	for _, view := range w.inspectGroups() {
+	for _, view := range sim.inspectGroups() {
 		for _, member := range view.membership.Members {
 			if member.NodeId == lostNodeID && !member.IsLearner && !replacement.isLeaving {
-				w.fail("%s is ready, but the lost disk is still a voter of group %016x", replacement.address, view.id)
+				sim.fail("%s is ready, but the lost disk is still a voter of group %016x", replacement.address, view.id)
 			}
 		}
 	}
 }
 
 // replaceDiskUntilReady empties the disk of target, and waits only for its readiness.
-func (w *world) replaceDiskUntilReady(target *machine) {
+func (sim *simulatedCluster) replaceDiskUntilReady(target *machine) {
 	lostNodeID := target.node.Host().NodeID()
-	target.replaceDisk(w.newDisk())
-	w.waitForReplacement(target, lostNodeID)
+	target.replaceDisk(sim.newDisk())
+	sim.waitForReplacement(target, lostNodeID)
 }

@@ -23,19 +23,19 @@ type removals struct {
 }
 
 // generateTransientID has a checksum, for the same reason as a marker.
-func (w *world) generateTransientID() string {
-	w.lastMarker++
-	return fmt.Sprintf("%s%016x", transientPrefix, w.lastMarker.encode())
+func (sim *simulatedCluster) generateTransientID() string {
+	sim.lastMarker++
+	return fmt.Sprintf("%s%016x", transientPrefix, sim.lastMarker.encode())
 }
 
 // startTransientSessions adds a client that creates and deletes sessions with its own commit IDs, and
 // later replays both requests.
-func (w *world) startTransientSessions() {
-	c := w.newClient()
-	w.startWorkloadTask(func() {
-		for w.isWorkloadRunning {
-			w.startWorkloadTask(c.runTransientSession)
-			w.sleep(w.random.drawDuration(500*time.Millisecond, 3*time.Second))
+func (sim *simulatedCluster) startTransientSessions() {
+	c := sim.newClient()
+	sim.startWorkloadTask(func() {
+		for sim.isWorkloadRunning {
+			sim.startWorkloadTask(c.runTransientSession)
+			sim.sleep(sim.random.drawDuration(500*time.Millisecond, 3*time.Second))
 		}
 	})
 }
@@ -64,17 +64,17 @@ func (c *client) runTransientSession() {
 }
 
 // collectRemovals derives the removals from the acknowledged writes.
-func (w *world) collectRemovals() removals {
+func (sim *simulatedCluster) collectRemovals() removals {
 	type requestID struct{ sessionID, commitID string }
 	removed := removals{map[marker]time.Duration{}, map[string]time.Duration{}}
 	firstCallTimes := map[requestID]int64{}
 	commits := map[string][]*attempt{}
-	for _, submitted := range w.attempts {
+	for _, submitted := range sim.attempts {
 		if write := &submitted.operation; write.Error == "" && write.Kind == history.KindCommit {
 			commits[write.SessionID] = append(commits[write.SessionID], submitted)
 		}
 	}
-	for _, submitted := range w.attempts {
+	for _, submitted := range sim.attempts {
 		write := submitted.operation
 		id := requestID{write.SessionID, write.Request.CommitID}
 		if callTime, isRetry := firstCallTimes[id]; isRetry && id.commitID != "" {
@@ -96,10 +96,10 @@ func (w *world) collectRemovals() removals {
 }
 
 // collectAllRemovals counts every acknowledged message except liveMarkers as removed from the start.
-func (w *world) collectAllRemovals(liveMarkers map[marker]bool) removals {
-	removed := w.collectRemovals()
+func (sim *simulatedCluster) collectAllRemovals(liveMarkers map[marker]bool) removals {
+	removed := sim.collectRemovals()
 	clear(removed.messages)
-	for _, submitted := range w.attempts {
+	for _, submitted := range sim.attempts {
 		for _, value := range submitted.markers {
 			if submitted.outcome.GetCommit() != nil && !liveMarkers[value] {
 				removed.messages[value] = 0

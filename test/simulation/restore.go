@@ -13,10 +13,10 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// restoration replaces the cluster of world.machines, which is the old one, by one on spare machines.
+// restoration replaces the cluster of simulatedCluster.machines, which is the old one, by one on spare machines.
 // Clients know only the old cluster until finishRestore.
 type restoration struct {
-	*world
+	*simulatedCluster
 	// spares holds every machine that an attempt has used, and candidates those of the next attempt.
 	spares, candidates []*machine
 	// joinTime is when the first spare machine had joined a cluster, or 0.
@@ -33,22 +33,22 @@ type restoration struct {
 	oldPages pageCache
 }
 
-func (w *world) startRestoration() *restoration {
-	r := &restoration{world: w}
-	for _, m := range w.machines {
+func (sim *simulatedCluster) startRestoration() *restoration {
+	r := &restoration{simulatedCluster: sim}
+	for _, m := range sim.machines {
 		m.mayBeFenced = true
 		if m.node != nil {
 			r.originID = max(r.originID, m.node.Agent().GetOriginID())
 		}
 	}
-	w.store.intercept = r.interceptCall
+	sim.store.intercept = r.interceptCall
 	r.replaceCandidates()
-	w.main.Go(func() {
+	sim.main.Go(func() {
 		hasJoined := func(m *machine) bool { return m.node != nil && m.node.Host().ClusterID() != 0 }
 		for len(r.spares) > 0 && !slices.ContainsFunc(r.spares, hasJoined) {
-			w.sleep(20 * time.Millisecond)
+			sim.sleep(20 * time.Millisecond)
 		}
-		r.joinTime = w.scheduler.Elapsed()
+		r.joinTime = sim.scheduler.Elapsed()
 	})
 	return r
 }
@@ -83,12 +83,12 @@ func (r *restoration) interceptCall(call storeCall) storeOutcome {
 }
 
 // callInitialize returns when the first of machines answers or its process ends.
-func (w *world) callInitialize(machines []*machine, request *pb.InitializeRequest) error {
+func (sim *simulatedCluster) callInitialize(machines []*machine, request *pb.InitializeRequest) error {
 	for _, m := range machines {
 		request.Addresses = append(request.Addresses, m.address)
 	}
 	request.WaitMs = 10_000
-	caller, result := machines[0], sched.NewFuture[*pb.InitializeResponse](w.main)
+	caller, result := machines[0], sched.NewFuture[*pb.InitializeResponse](sim.main)
 	running := caller.node
 	if running == nil {
 		return errUnreachable
@@ -96,11 +96,11 @@ func (w *world) callInitialize(machines []*machine, request *pb.InitializeReques
 	caller.process.Go(func() { result.Set(running.Agent().Initialize(context.Background(), request)) })
 	for caller.node == running {
 		if _, err := result.Wait(context.Background(), pollInterval); result.IsSet() {
-			w.logger.Info("init returned", "error", err)
+			sim.logger.Info("init returned", "error", err)
 			return err
 		}
 	}
-	w.sleep(time.Second) // The process restarts.
+	sim.sleep(time.Second) // The process restarts.
 	return errUnreachable
 }
 
@@ -192,47 +192,47 @@ func (r *restoration) waitUntilOldClusterIsFenced() {
 }
 
 // restoreRandomly replaces a cluster under load, and then injects faults into its successor.
-func (w *world) restoreRandomly() {
-	oldPages := w.readPageCache()
-	w.startWorkload()
-	w.sleep(w.drawFaultDuration())
-	r := w.startRestoration()
+func (sim *simulatedCluster) restoreRandomly() {
+	oldPages := sim.readPageCache()
+	sim.startWorkload()
+	sim.sleep(sim.drawFaultDuration())
+	r := sim.startRestoration()
 	r.oldPages = oldPages
-	endFault := drawElement(w.random,
+	endFault := drawElement(sim.random,
 		func() func() { return func() {} },
-		func() func() { return r.holdOldMachinesDown(w.random.drawChance(0.5)) },
+		func() func() { return r.holdOldMachinesDown(sim.random.drawChance(0.5)) },
 		r.separateNetworks,
 		func() func() {
 			r.isOldStoreDown = true
 			return func() { r.isOldStoreDown = false }
 		},
 	)()
-	for range w.random.IntN(3) {
-		if isForced := w.random.drawChance(0.7); w.random.drawChance(0.3) {
-			_, _ = r.restoreTwiceAtOnce(isForced, w.drawFaultDuration()) // The checks apply to every outcome.
+	for range sim.random.IntN(3) {
+		if isForced := sim.random.drawChance(0.7); sim.random.drawChance(0.3) {
+			_, _ = r.restoreTwiceAtOnce(isForced, sim.drawFaultDuration()) // The checks apply to every outcome.
 		} else {
-			r.interruptRestore(isForced, 1+w.random.IntN(50))
+			r.interruptRestore(isForced, 1+sim.random.IntN(50))
 		}
-		if w.random.drawChance(0.3) {
+		if sim.random.drawChance(0.3) {
 			endFault()
-			w.sleep(w.drawFaultDuration())
+			sim.sleep(sim.drawFaultDuration())
 		}
-		if w.random.drawChance(0.5) {
+		if sim.random.drawChance(0.5) {
 			r.replaceCandidates()
 		}
 	}
 	r.completeRestore(true)
-	w.sleep(3 * time.Second) // The new controller elects a leader, which sends the notices.
+	sim.sleep(3 * time.Second) // The new controller elects a leader, which sends the notices.
 	endFault()
-	r.isOldStoreDown = w.random.drawChance(0.5)
+	r.isOldStoreDown = sim.random.drawChance(0.5)
 	r.finishRestore()
-	w.startWorkload()
-	w.injectRandomFaults(w.random.drawDuration(5*time.Second, 15*time.Second))
+	sim.startWorkload()
+	sim.injectRandomFaults(sim.random.drawDuration(5*time.Second, 15*time.Second))
 }
 
 // isConnectionRefused reports whether m would receive a TCP reset from address.
 func (m *machine) isConnectionRefused(_ context.Context, address string) bool {
-	n := m.world.network
+	n := m.sim.network
 	isBlocked := n.blockCounts[link{m.address, address}]+n.blockCounts[link{address, m.address}] > 0
 	return !isBlocked && n.endpoints[address].isClosed && !n.endpoints[address].isSilent
 }

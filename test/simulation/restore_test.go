@@ -22,28 +22,28 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-func (w *world) requireErrorText(err error, text string) {
+func (sim *simulatedCluster) requireErrorText(err error, text string) {
 	if err == nil || !strings.Contains(err.Error(), text) {
-		w.fail("the error is %v, expected one with %q", err, text)
+		sim.fail("the error is %v, expected one with %q", err, text)
 	}
 }
 
-func (w *world) requireSuccess(err error) {
+func (sim *simulatedCluster) requireSuccess(err error) {
 	if err != nil {
-		w.fail("unexpected error: %w", err)
+		sim.fail("unexpected error: %w", err)
 	}
 }
 
-func (w *world) readMarker() bucket.ClusterMarker {
-	marker, err := bucket.ReadClusterMarker(context.Background(), w.store.content)
-	w.requireSuccess(err)
+func (sim *simulatedCluster) readMarker() bucket.ClusterMarker {
+	marker, err := bucket.ReadClusterMarker(context.Background(), sim.store.content)
+	sim.requireSuccess(err)
 	return marker
 }
 
 // removeObjects deletes the keys that contain text, until putBack is called.
-func (w *world) removeObjects(text string) (putBack func()) {
-	ctx, content, removed := context.Background(), w.store.content, map[string][]byte{}
-	w.requireSuccess(objstore.ListAll(ctx, content, "", func(object objstore.ObjectInfo) (err error) {
+func (sim *simulatedCluster) removeObjects(text string) (putBack func()) {
+	ctx, content, removed := context.Background(), sim.store.content, map[string][]byte{}
+	sim.requireSuccess(objstore.ListAll(ctx, content, "", func(object objstore.ObjectInfo) (err error) {
 		if !strings.Contains(object.Key, text) {
 			return nil
 		}
@@ -52,7 +52,7 @@ func (w *world) removeObjects(text string) (putBack func()) {
 	}))
 	return func() {
 		for key, data := range removed {
-			w.requireSuccess(content.Put(ctx, key, data))
+			sim.requireSuccess(content.Put(ctx, key, data))
 		}
 	}
 }

@@ -47,11 +47,11 @@ func (s storedSessions) applyExtraction(session *partition.ExtractedSession) err
 	return session.ReadCommits(func(commit format.Commit) error { return s.addCommit(session.ID, commit) })
 }
 
-func (w *world) readBucket() storedSessions {
+func (sim *simulatedCluster) readBucket() storedSessions {
 	sessions := storedSessions{}
-	err := bucket.Export(context.Background(), w.main, w.store.content, bucket.ExportOptions{}, sessions.addCommit)
+	err := bucket.Export(context.Background(), sim.main, sim.store.content, bucket.ExportOptions{}, sessions.addCommit)
 	if err != nil {
-		w.fail("%s: export: %w", history.PropertyBucketContent, err)
+		sim.fail("%s: export: %w", history.PropertyBucketContent, err)
 	}
 	return sessions
 }
@@ -68,7 +68,7 @@ func (r *restoration) checkSingleSpareCluster() {
 	}
 }
 
-// finishRestore checks the old cluster, and makes the candidates the world's cluster. It requires that:
+// finishRestore checks the old cluster, and makes the candidates the simulated cluster's cluster. It requires that:
 //
 //  1. Every old node is fenced, and has served no request that began after a new node had joined.
 //  2. The bucket and the extraction from the old disks together hold every acknowledged write.
@@ -127,13 +127,13 @@ func (r *restoration) checkExtraction() {
 	}
 }
 
-func (w *world) extractSessions(machines []*machine, sessions storedSessions) error {
-	process := w.scheduler.NewProcess("extraction")
+func (sim *simulatedCluster) extractSessions(machines []*machine, sessions storedSessions) error {
+	process := sim.scheduler.NewProcess("extraction")
 	defer process.Kill()
 	var logs []*logstore.Store
 	for _, m := range machines {
 		log, err := logstore.Open(logstore.Options{
-			FS: cloneWithoutLatency(m.disk), Runtime: process, SegmentSize: w.settings.SegmentSize,
+			FS: cloneWithoutLatency(m.disk), Runtime: process, SegmentSize: sim.settings.SegmentSize,
 		})
 		if err != nil {
 			return err
@@ -145,7 +145,7 @@ func (w *world) extractSessions(machines []*machine, sessions storedSessions) er
 		extracted, extractionError := stored.ExtractSessions()
 		err = errors.Join(err, extractionError)
 		for _, session := range extracted {
-			w.countEvent("extracted session")
+			sim.countEvent("extracted session")
 			err = errors.Join(err, sessions.applyExtraction(session))
 		}
 	}

@@ -25,17 +25,17 @@ type scenario struct {
 func runScenario(t *testing.T, configure func(*settings), script func(*scenario)) {
 	t.Parallel()
 	for offset := range max(1, *seedCount/20) {
-		if _, err := runScript(*firstSeed+offset, getLogOutput(), func(w *world) {
-			w.settings.nodeCount, w.settings.partitionCount, w.settings.sessionCount = replicaCount, 1, 4
-			w.settings.BufferLimit, w.settings.MemtableSize, w.settings.largeMessageProbability = 64<<20, 1<<20, 0
-			w.settings.FlushInterval, w.settings.EraseDeadline = time.Minute, 24*time.Hour
-			w.settings.DedupWindow, w.settings.DeadNodeTimeout = time.Hour, time.Hour
+		if _, err := runScript(*firstSeed+offset, getLogOutput(), func(sim *simulatedCluster) {
+			sim.settings.nodeCount, sim.settings.partitionCount, sim.settings.sessionCount = replicaCount, 1, 4
+			sim.settings.BufferLimit, sim.settings.MemtableSize, sim.settings.largeMessageProbability = 64<<20, 1<<20, 0
+			sim.settings.FlushInterval, sim.settings.EraseDeadline = time.Minute, 24*time.Hour
+			sim.settings.DedupWindow, sim.settings.DeadNodeTimeout = time.Hour, time.Hour
 			if configure != nil {
-				configure(&w.settings)
+				configure(&sim.settings)
 			}
-			w.startCluster()
-			w.sleep(3 * time.Second) // The leadership moves to its target.
-			s := &scenario{client: w.newClient()}
+			sim.startCluster()
+			sim.sleep(3 * time.Second) // The leadership moves to its target.
+			s := &scenario{client: sim.newClient()}
 			s.timeout = time.Second
 			s.assignRoles()
 			script(s)

@@ -14,8 +14,8 @@ var harmfulFlags = clustersettings.Values{
 }
 
 // changeSettings is qcommit settings set, with confirmation, through target.
-func (w *world) changeSettings(target *machine, change func(*clustersettings.Values)) error {
-	_, err := callMachine(w, target, 20*time.Second, func(ctx context.Context) (*pb.ClusterSettings, error) {
+func (sim *simulatedCluster) changeSettings(target *machine, change func(*clustersettings.Values)) error {
+	_, err := callMachine(sim, target, 20*time.Second, func(ctx context.Context) (*pb.ClusterSettings, error) {
 		agent := target.node.Agent()
 		status, err := agent.GetStatus(ctx)
 		if err != nil {
@@ -31,17 +31,17 @@ func (w *world) changeSettings(target *machine, change func(*clustersettings.Val
 }
 
 // changeRetention restarts all compactions and collections. No session is old enough to expire.
-func (w *world) changeRetention(target *machine) {
+func (sim *simulatedCluster) changeRetention(target *machine) {
 	const year = 365 * 24 * time.Hour
-	retention := time.Duration(1+w.random.IntN(50)) * year
+	retention := time.Duration(1+sim.random.IntN(50)) * year
 	// Other faults may prevent the change.
-	if w.changeSettings(target, func(values *clustersettings.Values) { values.Retention = retention }) == nil {
-		w.countEvent("settings changed")
+	if sim.changeSettings(target, func(values *clustersettings.Values) { values.Retention = retention }) == nil {
+		sim.countEvent("settings changed")
 	}
 }
 
 // restartWithHarmfulFlags keeps the flags for all later processes of target.
-func (w *world) restartWithHarmfulFlags(target *machine) {
+func (sim *simulatedCluster) restartWithHarmfulFlags(target *machine) {
 	target.flags = &harmfulFlags
-	w.crashMachines(false, target)
+	sim.crashMachines(false, target)
 }

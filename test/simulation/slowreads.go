@@ -33,19 +33,19 @@ func (f slowReadFS) Open(name string, flags disk.OpenFlags) (disk.File, error) {
 }
 
 func (f slowReadFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	m, w := f.machine, f.machine.world
+	m, sim := f.machine, f.machine.sim
 	if isOnEventLoop() {
-		w.fail("the event loop of %s read %s:\n%s", m.address, f.name, debug.Stack())
+		sim.fail("the event loop of %s read %s:\n%s", m.address, f.name, debug.Stack())
 	}
 	if m.readLatency > 0 {
-		w.sleep(w.random.drawDuration(m.readLatency/2, m.readLatency*3/2))
+		sim.sleep(sim.random.drawDuration(m.readLatency/2, m.readLatency*3/2))
 	}
 	return f.File.ReadAt(buffer, offset)
 }
 
 func (f slowReadFile) Sync() error {
 	for f.machine.isLogSyncStalled && isLogFile(f.name) {
-		f.machine.world.sleep(pollInterval)
+		f.machine.sim.sleep(pollInterval)
 	}
 	return f.File.Sync()
 }
@@ -57,12 +57,12 @@ func isOnEventLoop() bool {
 	})
 }
 
-func (w *world) delayDiskReads(target *machine) {
-	targets := drawElement(w.random, []*machine{target}, w.machines)
+func (sim *simulatedCluster) delayDiskReads(target *machine) {
+	targets := drawElement(sim.random, []*machine{target}, sim.machines)
 	for _, m := range targets {
-		m.readLatency = drawElement[time.Duration](w.random, 1, 20, 300, 2000) * time.Millisecond
+		m.readLatency = drawElement[time.Duration](sim.random, 1, 20, 300, 2000) * time.Millisecond
 	}
-	w.sleep(2 * w.drawFaultDuration())
+	sim.sleep(2 * sim.drawFaultDuration())
 	for _, m := range targets {
 		m.readLatency = 0
 	}

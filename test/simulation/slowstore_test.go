@@ -27,7 +27,7 @@ const (
 
 // steadyLoad commits at a constant rate, outside the history and without retries.
 type steadyLoad struct {
-	*world
+	*simulatedCluster
 	payloads          *rand.ChaCha8
 	acknowledgedCount int
 	highestFills      [replicaCount]float64
@@ -81,23 +81,23 @@ func (l *steadyLoad) runSecond() int {
 func runSteadyLoad(t *testing.T, bufferLimit int64, script func(*steadyLoad)) {
 	t.Parallel()
 	for offset := range max(1, *seedCount/60) {
-		_, err := runScriptWithin(timeLimit+*slowStoreDuration, *firstSeed+offset, getLogOutput(), func(w *world) {
-			s := &w.settings
+		_, err := runScriptWithin(timeLimit+*slowStoreDuration, *firstSeed+offset, getLogOutput(), func(sim *simulatedCluster) {
+			s := &sim.settings
 			s.nodeCount, s.partitionCount, s.oldBinaryProbability = replicaCount, 6, 0
 			s.BufferLimit, s.MemtableSize, s.SegmentSize = bufferLimit/loadScale, 64<<20/loadScale, 1<<20
 			s.FlushInterval, s.EraseDeadline, s.DeadNodeTimeout = 10*time.Second, 24*time.Hour, 24*time.Hour
 			s.MaxProposalCount, s.FragmentSize, s.DiskCacheSize = 16, 128<<10, 0
-			w.startCluster()
-			load := &steadyLoad{world: w, payloads: rand.NewChaCha8([32]byte{})}
+			sim.startCluster()
+			load := &steadyLoad{simulatedCluster: sim, payloads: rand.NewChaCha8([32]byte{})}
 			for range 20 {
 				load.runSecond()
 			}
 			script(load)
 			highestFill := slices.Max(load.highestFills[:])
 			if t.Logf("highest fill %.3f", highestFill); highestFill > 1.05 {
-				w.fail("a buffer reached %.3f of its limit, expected at most 1.05", highestFill)
+				sim.fail("a buffer reached %.3f of its limit, expected at most 1.05", highestFill)
 			}
-			w.result.Set(struct{}{}, nil)
+			sim.result.Set(struct{}{}, nil)
 		})
 		if err != nil {
 			t.Error(err)

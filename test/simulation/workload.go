@@ -23,9 +23,9 @@ type session struct {
 }
 
 // chooseSession favors the first sessions, so that the last ones stay idle across flushes.
-func (w *world) chooseSession() *session {
-	fraction := w.random.Float64()
-	return w.sessions[int(fraction*fraction*fraction*float64(len(w.sessions)))]
+func (sim *simulatedCluster) chooseSession() *session {
+	fraction := sim.random.Float64()
+	return sim.sessions[int(fraction*fraction*fraction*float64(len(sim.sessions)))]
 }
 
 // runWorkload issues random operations until the workload is stopped.
@@ -100,59 +100,59 @@ func (c *client) runPipelinedWrites(chosen *session) {
 	}
 }
 
-func (w *world) generateCommitID() string {
-	w.lastCommitNumber++
-	return fmt.Sprintf("qc1-%014x-%d", w.main.Now().UnixMicro(), w.lastCommitNumber)
+func (sim *simulatedCluster) generateCommitID() string {
+	sim.lastCommitNumber++
+	return fmt.Sprintf("qc1-%014x-%d", sim.main.Now().UnixMicro(), sim.lastCommitNumber)
 }
 
-func (w *world) drawCommitID() string {
-	switch percentile := w.random.IntN(100); {
+func (sim *simulatedCluster) drawCommitID() string {
+	switch percentile := sim.random.IntN(100); {
 	case percentile < 5:
 		return ""
-	case percentile < 30 && w.settings.DedupWindow > timeLimit:
-		return "opaque-" + w.generateCommitID()
+	case percentile < 30 && sim.settings.DedupWindow > timeLimit:
+		return "opaque-" + sim.generateCommitID()
 	}
-	return w.generateCommitID()
+	return sim.generateCommitID()
 }
 
-func (w *world) drawWriteRequest(chosen *session) writeRequest {
+func (sim *simulatedCluster) drawWriteRequest(chosen *session) writeRequest {
 	var expectedVersion *uint64
-	if w.random.drawChance(0.2) {
+	if sim.random.drawChance(0.2) {
 		expectedVersion = new(chosen.version)
 	}
-	if w.random.drawChance(w.settings.removalProbability) {
-		return writeRequest{delete: &pb.DeleteRequest{SessionId: chosen.id, CommitId: w.drawCommitID(), ExpectedVersion: expectedVersion}}
+	if sim.random.drawChance(sim.settings.removalProbability) {
+		return writeRequest{delete: &pb.DeleteRequest{SessionId: chosen.id, CommitId: sim.drawCommitID(), ExpectedVersion: expectedVersion}}
 	}
 	request := &pb.CommitRequest{
-		SessionId: chosen.id, CommitId: w.drawCommitID(), ExpectedVersion: expectedVersion,
-		Messages: w.drawMessages(drawElement(w.random, 0, 1, 1, 1, 1, 2, 2, 2, 3, 3, 4, 7)),
+		SessionId: chosen.id, CommitId: sim.drawCommitID(), ExpectedVersion: expectedVersion,
+		Messages: sim.drawMessages(drawElement(sim.random, 0, 1, 1, 1, 1, 2, 2, 2, 3, 3, 4, 7)),
 	}
-	if w.random.drawChance(w.settings.removalProbability) {
-		request.TruncateFrom = new(w.drawIndex(chosen))
+	if sim.random.drawChance(sim.settings.removalProbability) {
+		request.TruncateFrom = new(sim.drawIndex(chosen))
 	}
-	if w.random.drawChance(w.settings.removalProbability) {
-		request.TrimBefore = new(w.drawIndex(chosen))
+	if sim.random.drawChance(sim.settings.removalProbability) {
+		request.TrimBefore = new(sim.drawIndex(chosen))
 	}
 	return writeRequest{commit: request}
 }
 
-func (w *world) drawIndex(chosen *session) uint64 {
-	nearEnd := chosen.nextIndex - min(chosen.nextIndex, w.random.Uint64N(4))
-	return drawElement(w.random, nearEnd, chosen.firstIndex+w.random.Uint64N(3), w.random.Uint64N(chosen.nextIndex+2))
+func (sim *simulatedCluster) drawIndex(chosen *session) uint64 {
+	nearEnd := chosen.nextIndex - min(chosen.nextIndex, sim.random.Uint64N(4))
+	return drawElement(sim.random, nearEnd, chosen.firstIndex+sim.random.Uint64N(3), sim.random.Uint64N(chosen.nextIndex+2))
 }
 
-func (w *world) drawMessages(count int) (messages [][]byte) {
+func (sim *simulatedCluster) drawMessages(count int) (messages [][]byte) {
 	for range count {
-		w.lastMarker++
-		message := appendMarker(nil, w.lastMarker)
-		wordCount := w.random.IntN(16)
-		if w.random.drawChance(w.settings.largeMessageProbability) {
-			wordCount = w.random.IntN(2500)
+		sim.lastMarker++
+		message := appendMarker(nil, sim.lastMarker)
+		wordCount := sim.random.IntN(16)
+		if sim.random.drawChance(sim.settings.largeMessageProbability) {
+			wordCount = sim.random.IntN(2500)
 		}
 		for range wordCount {
-			message = binary.LittleEndian.AppendUint64(message, w.random.Uint64())
+			message = binary.LittleEndian.AppendUint64(message, sim.random.Uint64())
 		}
-		if w.random.drawChance(0.03) {
+		if sim.random.drawChance(0.03) {
 			message = append(message, bytes.Repeat([]byte("compressible "), 100)...)
 		}
 		messages = append(messages, message)
@@ -160,19 +160,19 @@ func (w *world) drawMessages(count int) (messages [][]byte) {
 	return messages
 }
 
-func (w *world) drawReadRequest(chosen *session) *pb.ReadRequest {
-	request := &pb.ReadRequest{SessionId: chosen.id, AcceptsPayloads: w.random.drawChance(0.5)}
-	switch w.random.IntN(4) {
+func (sim *simulatedCluster) drawReadRequest(chosen *session) *pb.ReadRequest {
+	request := &pb.ReadRequest{SessionId: chosen.id, AcceptsPayloads: sim.random.drawChance(0.5)}
+	switch sim.random.IntN(4) {
 	case 0:
-		request.FromIndex = new(w.drawIndex(chosen))
+		request.FromIndex = new(sim.drawIndex(chosen))
 	case 1:
-		request.LastCount = new(1 + w.random.Uint64N(10))
+		request.LastCount = new(1 + sim.random.Uint64N(10))
 	}
-	if w.random.drawChance(0.3) {
-		request.Limit = 1 + w.random.Uint64N(10)
+	if sim.random.drawChance(0.3) {
+		request.Limit = 1 + sim.random.Uint64N(10)
 	}
-	if w.random.drawChance(0.1) {
-		request.AfterVersion, request.WaitMs = new(chosen.version), 1+w.random.Uint32N(1000)
+	if sim.random.drawChance(0.1) {
+		request.AfterVersion, request.WaitMs = new(chosen.version), 1+sim.random.Uint32N(1000)
 	}
 	return request
 }

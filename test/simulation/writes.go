@@ -164,16 +164,16 @@ func (c *client) receiveResponse(answered *attempt, response *pb.Response) {
 	})
 }
 
-func (w *world) checkSyncedCopies(acknowledged *attempt) {
+func (sim *simulatedCluster) checkSyncedCopies(acknowledged *attempt) {
 	for _, value := range acknowledged.uncutMarkers {
 		copyCount := 0
-		for _, m := range w.machines {
+		for _, m := range sim.machines {
 			if m.recorder.synced[value] {
 				copyCount++
 			}
 		}
 		if copyCount < 2 {
-			w.fail("%s: a commit to %q was acknowledged while %d disks had synced it", history.PropertyDurability, acknowledged.request.getSessionID(), copyCount)
+			sim.fail("%s: a commit to %q was acknowledged while %d disks had synced it", history.PropertyDurability, acknowledged.request.getSessionID(), copyCount)
 		}
 	}
 }

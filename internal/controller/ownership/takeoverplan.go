@@ -34,9 +34,10 @@ func (t *takeover) checkPublishedState(ctx context.Context) (err error) {
 func (t *takeover) loadCompleteManifests(ctx context.Context) ([]*format.Manifest, error) {
 	manifests, err := t.indexCheck.LoadManifests(ctx)
 	if errors.Is(err, objstore.ErrNotFound) || errors.Is(err, format.ErrCorrupt) {
-		return nil, channel.NewRefusal("the store is incomplete: %v; %s; if it comes from a backup, repeat qcommit backup "+
-			"restore; otherwise init --restore --allow-missing-data starts that partition empty and "+
-			"restores the others", err, copyAdvice)
+		return nil, channel.NewRefusal(
+			"the store is incomplete: %v; %s; if it comes from a backup, repeat qcommit backup "+
+				"restore; otherwise init --restore --allow-missing-data starts that partition empty and "+
+				"restores the others", err, copyAdvice)
 	} else if err != nil {
 		return nil, fmt.Errorf("read the manifests: %w", err)
 	}
@@ -107,7 +108,7 @@ func (t *takeover) buildManifests(ctx context.Context) ([]*format.Manifest, erro
 	return bucket.BuildRestoredManifests(manifests, t.cluster.Generation, t.runtime.Uint64())
 }
 
-// listReplacedClusters returns the oldClusters, and the clusters that those were still notifying.
+// listReplacedClusters returns the old clusters, and the clusters that those were still notifying.
 func (t *takeover) listReplacedClusters(ctx context.Context) (replaced []*clusterRecord, err error) {
 	now := t.runtime.Now()
 	for _, cluster := range t.oldClusters {

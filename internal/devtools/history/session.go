@@ -17,7 +17,8 @@ type event struct {
 	// isObserved marks a write with an unknown outcome whose messages somebody saw. ReturnTime is
 	// then the end of the first such observation.
 	isObserved bool
-	// observedFirstIndex is where that observation shows the commit. It spares the search every other order.
+	// observedFirstIndex is where that observation shows the commit. The search skips every order that would place it
+	// elsewhere.
 	observedFirstIndex uint64
 	// isCommitIDShared marks a write whose commit ID another event also has.
 	isCommitIDShared bool
@@ -108,7 +109,9 @@ func distributeOperation(operation Operation, sessions map[string]*sessionHistor
 	}
 	for id, session := range sessions {
 		if operation.coversSession(id) {
-			session.addOperation(Operation{Kind: operation.Kind, Call: operation.Call, SessionID: id, Result: results[id]})
+			session.addOperation(Operation{
+				Kind: operation.Kind, Call: operation.Call, SessionID: id, Result: results[id],
+			})
 		}
 	}
 }
@@ -123,7 +126,8 @@ func (s *sessionHistory) addOperation(operation Operation) {
 	if operation.Error == "" && (operation.Kind == KindFlush || operation.Result.IsFlushed) {
 		s.publications = append(s.publications, operation.Call)
 	}
-	if operation.Kind == KindFlush || (!operation.isWrite() && operation.Error != "" && operation.Error != errorNotFound) {
+	if operation.Kind == KindFlush ||
+		(!operation.isWrite() && operation.Error != "" && operation.Error != errorNotFound) {
 		return
 	}
 	added := &event{Operation: operation}
@@ -177,8 +181,10 @@ func (s *sessionHistory) mergeAttempt(first, attempt *event) {
 		return
 	}
 	a, b := first.Result, attempt.Result
-	if a.Version != b.Version || a.FirstIndex != b.FirstIndex || a.NextIndex != b.NextIndex || a.CommitTime != b.CommitTime || a.IsDeleted != b.IsDeleted {
-		s.reportViolation(PropertyDeduplication, []*event{first, attempt}, "commit ID %q has two different results", first.Request.CommitID)
+	if a.Version != b.Version || a.FirstIndex != b.FirstIndex || a.NextIndex != b.NextIndex ||
+		a.CommitTime != b.CommitTime || a.IsDeleted != b.IsDeleted {
+		s.reportViolation(PropertyDeduplication, []*event{first, attempt}, "commit ID %q has two different results",
+			first.Request.CommitID)
 	}
 	first.ReturnTime = min(first.ReturnTime, attempt.ReturnTime)
 }
@@ -199,7 +205,8 @@ func (s *sessionHistory) indexMessages() {
 	for _, observer := range s.events {
 		for _, message := range observer.getObservedMessages() {
 			commit := s.sources[message.digest].commit
-			if commit != nil && commit.Error == errorUnknown && (!commit.isObserved || observer.ReturnTime < commit.ReturnTime) {
+			if commit != nil && commit.Error == errorUnknown &&
+				(!commit.isObserved || observer.ReturnTime < commit.ReturnTime) {
 				commit.isObserved, commit.ReturnTime = true, max(commit.CallTime, observer.ReturnTime)
 				commit.observedFirstIndex = message.index - uint64(s.sources[message.digest].offset)
 			}

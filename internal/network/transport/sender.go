@@ -24,7 +24,8 @@ const (
 	progressTimeout = 2 * time.Second
 	minDialBackoff  = 5 * time.Millisecond
 	maxDialBackoff  = 80 * time.Millisecond
-	// idleTickCount is the number of idle checks per IdleTimeout. A ticker spares each write a timer reset.
+	// idleTickCount is the number of idle checks per IdleTimeout. They use a ticker, because a timer would need a reset
+	// on each write.
 	idleTickCount = 4
 )
 
@@ -84,7 +85,8 @@ func (s *sender) writeInlineLocked(queued queuedMessage) (err error) {
 		return err
 	}
 	s.selectLink()
-	if s.isIdle = s.current.connection.TryWrite(s.buffer); !s.isIdle {
+	s.isIdle = s.current.connection.TryWrite(s.buffer)
+	if !s.isIdle {
 		s.wake()
 	}
 	s.network.metrics.countWrite(1, len(s.buffer))
@@ -168,7 +170,8 @@ func (s *sender) run() {
 			s.dropQueue()
 		}
 		if backoff == minDialBackoff { // One line per outage.
-			s.network.options.Logger.Info("peer connection failed", "address", s.address, "channel", s.channel, "error", err)
+			s.network.options.Logger.Info("peer connection failed",
+				"address", s.address, "channel", s.channel, "error", err)
 		}
 		s.network.metrics.disconnects.Inc()
 		if handler := s.network.getHandler(s.channel); handler != nil {
@@ -227,7 +230,8 @@ func (s *sender) runConnection() (wasEstablished bool, err error) {
 			if s.hasSent.Swap(false) {
 				idleTicks = 0
 			}
-			if idleTicks++; idleTicks > idleTickCount && s.network.removeIdleSender(s) {
+			idleTicks++
+			if idleTicks > idleTickCount && s.network.removeIdleSender(s) {
 				return true, errIdle
 			}
 		case <-ctx.Done():

@@ -128,7 +128,8 @@ func (l *Log) writeToFullDisk(
 
 func getFittingRecords(records []Record, freeBytes int64) []Record {
 	for index := range records {
-		if freeBytes -= records[index].Location.GetSize(); freeBytes < 0 {
+		freeBytes -= records[index].Location.GetSize()
+		if freeBytes < 0 {
 			return records[:index]
 		}
 	}
@@ -150,7 +151,7 @@ func (l *Log) activateReserve(full *segment, writtenSize, neededSize int64) *seg
 	pool := &l.pool
 	full.offset += writtenSize
 	spare := findSpare(pool.spares, neededSize)
-	pool.isUnparkingRequested = spare == nil
+	pool.isReactivationRequested = spare == nil
 	if spare == nil {
 		l.maintenanceSignal.Notify()
 		return nil
@@ -170,7 +171,7 @@ func (l *Log) waitForSpace(current *batch, cause error) error {
 	l.mutex.Lock()
 	expectsSpare := false
 	for _, spare := range l.pool.spares {
-		expectsSpare = expectsSpare || spare.isErasing || spare.isParked
+		expectsSpare = expectsSpare || spare.isErasing || spare.isInactive
 	}
 	stopError := l.getStopErrorLocked()
 	mayWait := expectsSpare || !l.isBootingLocked() && !l.isClosing

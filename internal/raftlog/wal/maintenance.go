@@ -51,21 +51,22 @@ type maintainer struct {
 	minimumSurplusBytes int64 // since shrinkTime
 	removableBytes      int64
 
-	startTime, parkTime  time.Duration
-	minimumUnparkedBytes int64 // since parkTime
-	unneededBytes        int64 // the minimum of the previous parkInterval, less what was parked since
+	startTime, deactivationTime time.Duration
+	minimumUsableBytes          int64 // since deactivationTime
+	unneededBytes               int64 // the minimum of the previous deactivationInterval, less what was inactive since
 }
 
 func (l *Log) runMaintenance() error {
 	now := l.options.Runtime.Elapsed()
-	m := &maintainer{Log: l, sampleTime: now, shrinkTime: now, startTime: now, parkTime: now}
+	m := &maintainer{Log: l, sampleTime: now, shrinkTime: now, startTime: now, deactivationTime: now}
 	for !l.isStopped() {
 		madeProgress, err := m.runStep()
 		if err != nil && !errors.Is(err, syscall.ENOSPC) {
 			return fmt.Errorf("maintain WAL segments: %w", err)
 		}
 		if err != nil || !madeProgress {
-			l.maintenanceSignal.Wait(context.Background(), min(maintenanceInterval, max(l.getEraseDelay()/2, zeroStepInterval)))
+			l.maintenanceSignal.Wait(context.Background(),
+				min(maintenanceInterval, max(l.getEraseDelay()/2, zeroStepInterval)))
 		}
 	}
 	return nil
@@ -79,7 +80,7 @@ func (m *maintainer) runStep() (madeProgress bool, err error) {
 		return false, err
 	}
 	// After ENOSPC, the removal of a spare below can make room.
-	if isRenamed, err := m.updateParking(); isRenamed || err != nil && !errors.Is(err, syscall.ENOSPC) {
+	if isRenamed, err := m.renameSpare(); isRenamed || err != nil && !errors.Is(err, syscall.ENOSPC) {
 		return isRenamed, err
 	}
 	erased, err := m.eraseStaleBytes()
@@ -141,7 +142,8 @@ func (m *maintainer) planPoolChange() (newSegmentSize int64, removed *segment) {
 		m.removableBytes = m.minimumSurplusBytes - 2*targetBytes - 2*int64(m.bytesPerSecond)
 		m.shrinkTime, m.minimumSurplusBytes = now, surplusBytes
 	}
-	if m.isReplenishing = 2*surplusBytes < targetBytes || m.isReplenishing && surplusBytes < targetBytes; !m.isReplenishing {
+	m.isReplenishing = 2*surplusBytes < targetBytes || m.isReplenishing && surplusBytes < targetBytes
+	if !m.isReplenishing {
 		return 0, m.takeRemovableSpareLocked()
 	}
 	m.removableBytes = 0
@@ -205,7 +207,8 @@ func (m *maintainer) eraseStaleBytes() (erased bool, err error) {
 	m.mutex.Lock()
 	var oldest *segment
 	for _, candidate := range m.pool.segments {
-		if candidate != m.pool.active && m.isErasureDueLocked(candidate) && (oldest == nil || candidate.staleTime < oldest.staleTime) {
+		if candidate != m.pool.active && m.isErasureDueLocked(candidate) &&
+			(oldest == nil || candidate.staleTime < oldest.staleTime) {
 			oldest = candidate
 		}
 	}

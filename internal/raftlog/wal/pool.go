@@ -22,10 +22,10 @@ type segment struct {
 	offset int64  // the end of the batches
 
 	// The bytes in [offset, staleEnd) are left from earlier uses, and are garbage since staleTime.
-	staleEnd  int64
-	staleTime time.Duration
-	isErasing bool // the maintenance task is writing to it, so it cannot become active
-	isParked  bool // recovery may skip its file, so it cannot become active
+	staleEnd   int64
+	staleTime  time.Duration
+	isErasing  bool // the maintenance task is writing to it, so it cannot take records
+	isInactive bool // recovery may skip its file, so it cannot take records
 }
 
 func (s *segment) hasStaleBytes() bool { return s.offset < s.staleEnd }
@@ -51,8 +51,8 @@ type segmentPool struct {
 	isHeadroomLow   bool
 	allocatedBytes  int64 // cumulative size of the batches
 	isRollRequested bool
-	// isUnparkingRequested is true while a batch on a full disk waits for a parked spare.
-	isUnparkingRequested bool
+	// isReactivationRequested is true while a batch on a full disk waits for an inactive spare.
+	isReactivationRequested bool
 }
 
 func newSegmentPool(segmentSize int64) segmentPool {
@@ -87,7 +87,7 @@ func (p *segmentPool) getSurplusSpares() []*segment {
 // findSpare returns the first of candidates with at least size bytes, or nil.
 func findSpare(candidates []*segment, size int64) *segment {
 	for _, candidate := range candidates {
-		if candidate.size >= size && !candidate.isErasing && !candidate.isParked {
+		if candidate.size >= size && !candidate.isErasing && !candidate.isInactive {
 			return candidate
 		}
 	}

@@ -51,7 +51,8 @@ func (l *Log) recoverState() (*Recovery, error) {
 			continue
 		}
 		if scanned.number == pool.lastNumber {
-			return nil, fmt.Errorf("%w: %s and %s both hold segment %d", ErrCorrupt, pool.active.path, scanned.path, scanned.number)
+			return nil, fmt.Errorf("%w: %s and %s both hold segment %d",
+				ErrCorrupt, pool.active.path, scanned.path, scanned.number)
 		}
 		pool.numbered[scanned.number], pool.active, pool.lastNumber = scanned, scanned, scanned.number
 		recovery.Segments = append(recovery.Segments, SegmentInfo{Number: scanned.number, UsedBytes: scanned.offset})
@@ -64,7 +65,8 @@ func (l *Log) recoverState() (*Recovery, error) {
 	l.epoch++
 	recovery.HasExternalFiles = l.control.state.version == externalFilesVersion
 	if discardedCount := recovery.discardTornTail(syncedSequence); discardedCount > 0 {
-		l.options.Logger.Info("discarded the unsynced tail of the WAL", "record_count", discardedCount, "last_sequence", recovery.LastSequence)
+		l.options.Logger.Info("discarded the unsynced tail of the WAL",
+			"record_count", discardedCount, "last_sequence", recovery.LastSequence)
 	}
 	return recovery, l.measureFreeDiskBytes()
 }
@@ -87,16 +89,16 @@ func (l *Log) openFiles() error {
 		path := directoryName + "/" + name
 		hasControlFile = hasControlFile || path == controlPath
 		prefix, isSegment := strings.CutSuffix(name, segmentSuffix)
-		prefix, isParked := strings.CutSuffix(prefix, parkedSuffix)
+		prefix, isInactive := strings.CutSuffix(prefix, inactiveSuffix)
 		fileID, err := strconv.ParseUint(prefix, 10, 64)
-		if isSegment == isParked || err != nil {
+		if isSegment == isInactive || err != nil {
 			continue
 		}
 		file, err := filesystem.Open(path, disk.Direct)
 		if err != nil {
 			return err
 		}
-		l.pool.segments = append(l.pool.segments, &segment{path: path, file: file, isParked: isParked})
+		l.pool.segments = append(l.pool.segments, &segment{path: path, file: file, isInactive: isInactive})
 		l.pool.lastFileID = max(l.pool.lastFileID, fileID)
 	}
 	if !hasControlFile && len(l.pool.segments) == 0 {
@@ -129,7 +131,8 @@ func (l *Log) scanSegments() (map[*segment][]Header, error) {
 				if scanned.size, err = scanned.file.GetSize(); err != nil {
 					return err
 				}
-				if scanned.size = disk.AlignUp(scanned.size); scanned.isParked {
+				scanned.size = disk.AlignUp(scanned.size)
+				if scanned.isInactive {
 					scanned.staleEnd = scanned.size
 					continue
 				}

@@ -44,7 +44,8 @@ func newLogImage(t *testing.T) *logImage {
 func (i *logImage) recoverContent(t *testing.T, content []byte, syncedSequence uint64, check func(*Log, *Recovery)) {
 	runSimulation(t, func(runtime sched.Runtime, device *memdisk.Disk) {
 		control := controlState{version: formatVersion, salt: i.salt, syncedSequence: syncedSequence}
-		err := errors.Join(device.MakeDirectory(directoryName), disk.WriteFileAtomically(device, controlPath, control.encode()),
+		err := errors.Join(device.MakeDirectory(directoryName),
+			disk.WriteFileAtomically(device, controlPath, control.encode()),
 			disk.WriteFileAtomically(device, "wal/00000001.segment", content))
 		if err != nil {
 			t.Fatal(err)
@@ -64,7 +65,8 @@ func (i *logImage) countIntactRecords(t *testing.T, log *Log, recovery *Recovery
 		if header.IsDamaged != errors.Is(err, ErrCorrupt) {
 			t.Fatalf("record %d: IsDamaged is %v, but Read returned %v", header.Sequence, header.IsDamaged, err)
 		}
-		if expected := i.records[header.Sequence-1]; header.Label != expected.Label || err == nil && !bytes.Equal(data[0], expected.Data) {
+		expected := i.records[header.Sequence-1]
+		if header.Label != expected.Label || err == nil && !bytes.Equal(data[0], expected.Data) {
 			t.Fatalf("record %d differs from what was written", header.Sequence)
 		}
 		if err == nil {
@@ -78,13 +80,16 @@ func TestDamagedLastBatchIsTornOnlyAboveSyncedSequence(t *testing.T) {
 	image := newLogImage(t)
 	checkDamage := func(name string, offset int64, content []byte, expectedCount int) {
 		image.recoverContent(t, content, 0, func(log *Log, recovery *Recovery) {
-			if count := image.countIntactRecords(t, log, recovery); count != expectedCount || len(recovery.Headers) != count || recovery.LastSequence != uint64(count) {
-				t.Fatalf("%s at %d: %d intact records and last sequence %d, expected %d", name, offset, count, recovery.LastSequence, expectedCount)
+			count := image.countIntactRecords(t, log, recovery)
+			if count != expectedCount || len(recovery.Headers) != count || recovery.LastSequence != uint64(count) {
+				t.Fatalf("%s at %d: %d intact records and last sequence %d, expected %d",
+					name, offset, count, recovery.LastSequence, expectedCount)
 			}
 		})
 		image.recoverContent(t, content, 4, func(log *Log, recovery *Recovery) {
 			if count := image.countIntactRecords(t, log, recovery); count == 4 || recovery.LastSequence != 4 {
-				t.Fatalf("%s at %d after the sync: %d intact records and last sequence %d, expected a loss up to 4", name, offset, count, recovery.LastSequence)
+				t.Fatalf("%s at %d after the sync: %d intact records and last sequence %d, expected a loss up to 4",
+					name, offset, count, recovery.LastSequence)
 			}
 		})
 	}
@@ -94,7 +99,8 @@ func TestDamagedLastBatchIsTornOnlyAboveSyncedSequence(t *testing.T) {
 			expectedCount = 2 // records 3 and 4 are one append
 		}
 		checkDamage("truncation", offset, image.content[:offset], expectedCount)
-		checkDamage("zeros", offset, append(image.content[:offset:offset], make([]byte, disk.BlockSize)...), expectedCount)
+		checkDamage("zeros", offset, append(image.content[:offset:offset], make([]byte, disk.BlockSize)...),
+			expectedCount)
 	}
 	secondBlockOnly := bytes.Clone(image.content)
 	clear(secondBlockOnly[lastBatchOffset:][:disk.BlockSize])
@@ -114,7 +120,10 @@ func TestLaterRecordProvesCorruption(t *testing.T) {
 func TestHeaderInsideDataIsIgnored(t *testing.T) {
 	image := newLogImage(t)
 	const offset = 2 * disk.BlockSize
-	forged := Header{Sequence: 2, Location: Location{SegmentNumber: 1, Offset: offset}, endsAppend: true, epoch: 1, syncedSequence: 1}
+	forged := Header{
+		Sequence: 2, Location: Location{SegmentNumber: 1, Offset: offset}, endsAppend: true, epoch: 1,
+		syncedSequence: 1,
+	}
 	copied := forged
 	copied.Location.Offset = 0
 	for _, test := range []struct {
@@ -158,7 +167,9 @@ func TestControlFileDamage(t *testing.T) {
 	}{
 		{"first slot", "", func(device *memdisk.Disk) error { return flipSlot(device, 0) }},
 		{"second slot", "", func(device *memdisk.Disk) error { return flipSlot(device, 1) }},
-		{"both slots", ErrCorrupt.Error(), func(device *memdisk.Disk) error { return errors.Join(flipSlot(device, 0), flipSlot(device, 1)) }},
+		{"both slots", ErrCorrupt.Error(), func(device *memdisk.Disk) error {
+			return errors.Join(flipSlot(device, 0), flipSlot(device, 1))
+		}},
 		{"missing", ErrCorrupt.Error(), func(device *memdisk.Disk) error { return device.Remove(controlPath) }},
 		{"newer version", "format version 3, expected 1 or 2", func(device *memdisk.Disk) error {
 			return disk.WriteFileAtomically(device, controlPath, controlState{version: 3}.encode())
@@ -171,7 +182,8 @@ func TestControlFileDamage(t *testing.T) {
 				t.Fatal(err)
 			}
 			_, recovery, err := Open(log.options)
-			if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) || err == nil && recovery.LastSequence != 1 {
+			if (err == nil) != (test.expectedError == "") || err != nil &&
+				!strings.Contains(err.Error(), test.expectedError) || err == nil && recovery.LastSequence != 1 {
 				t.Errorf("%s: Open returned %v, expected %q", test.name, err, test.expectedError)
 			}
 		})
@@ -193,7 +205,9 @@ func TestHugeDataLengthIsDamage(t *testing.T) {
 func checkOverwrite(t *testing.T, offset uint16, data []byte) {
 	image := newLogImage(t)
 	copy(image.content[int(offset)%len(image.content):], data)
-	image.recoverContent(t, image.content, 4, func(log *Log, recovery *Recovery) { image.countIntactRecords(t, log, recovery) })
+	image.recoverContent(t, image.content, 4, func(log *Log, recovery *Recovery) {
+		image.countIntactRecords(t, log, recovery)
+	})
 }
 
 func FuzzRecovery(f *testing.F) {
@@ -211,7 +225,10 @@ func TestArbitraryDamageNeverGivesWrongData(t *testing.T) {
 func TestAppendsOfTwoEpochsAreNotCombined(t *testing.T) {
 	image := newLogImage(t)
 	// Epoch 1 lost record 4, and epoch 2 lost its own record 3.
-	header := Header{Sequence: 4, Location: Location{SegmentNumber: 1, Offset: 2 * disk.BlockSize}, endsAppend: true, epoch: 2, syncedSequence: 2}
+	header := Header{
+		Sequence: 4, Location: Location{SegmentNumber: 1, Offset: 2 * disk.BlockSize}, endsAppend: true, epoch: 2,
+		syncedSequence: 2,
+	}
 	encoded := header.encode(image.salt)
 	copy(image.content[header.Location.Offset:], encoded[:])
 	image.recoverContent(t, image.content, 0, func(_ *Log, recovery *Recovery) {
@@ -230,7 +247,7 @@ func fillAndRelease(t *testing.T, log *Log, value byte, segmentCount int) {
 	for number := range log.pool.lastNumber {
 		log.ReleaseSegment(number)
 	}
-	advanceTime(log.options.Runtime, 2*(parkInterval+maintenanceInterval))
+	advanceTime(log.options.Runtime, 2*(deactivationInterval+maintenanceInterval))
 }
 
 func TestRecoveryDoesNotScanExcessSpares(t *testing.T) {
@@ -244,15 +261,16 @@ func TestRecoveryDoesNotScanExcessSpares(t *testing.T) {
 			}
 			return nil
 		})
-		const limit = 1 + 1 + reserveSegmentCount + maximumUnparkedCount // with the control file and the active segment
+		const limit = 1 + 1 + reserveSegmentCount + maximumUsableCount // with the control file and the active segment
 		if recovery := reopenLog(t, log); recovery.LastSequence != 200 || len(isRead) > limit {
-			t.Fatalf("recovery read %d files up to sequence %d, expected at most %d up to 200", len(isRead), recovery.LastSequence, limit)
+			t.Fatalf("recovery read %d files up to sequence %d, expected at most %d up to 200",
+				len(isRead), recovery.LastSequence, limit)
 		}
 	})
 }
 
-// The disk is full, so every batch needs a parked file.
-func TestRecordsInFormerlyParkedFilesAreRecovered(t *testing.T) {
+// The disk is full, so every batch needs an inactive file.
+func TestRecordsInFormerlyInactiveFilesAreRecovered(t *testing.T) {
 	runSimulation(t, func(runtime sched.Runtime, device *memdisk.Disk) {
 		log := openLog(t, Options{FS: device.Mount(), Runtime: runtime})
 		fillAndRelease(t, log, 1, 60)
@@ -265,7 +283,9 @@ func TestRecordsInFormerlyParkedFilesAreRecovered(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			headers := slices.DeleteFunc(recovery.Headers, func(header Header) bool { return header.Label[0] != 2 || header.IsDamaged })
+			headers := slices.DeleteFunc(recovery.Headers, func(header Header) bool {
+				return header.Label[0] != 2 || header.IsDamaged
+			})
 			if err := recovered.Close(); len(headers) != count || err != nil {
 				t.Fatalf("recovery found %d of %d records, and Close returned %v", len(headers), count, err)
 			}
@@ -276,23 +296,26 @@ func TestRecordsInFormerlyParkedFilesAreRecovered(t *testing.T) {
 			t.Fatal(err)
 		}
 		if last := recovery.Headers[len(recovery.Headers)-50:]; last[0].Sequence != 61 || last[49].Sequence != 110 {
-			t.Fatalf("the last 50 records after a power loss span sequences [%d, %d], expected [61, 110]", last[0].Sequence, last[49].Sequence)
+			t.Fatalf("the last 50 records after a power loss span sequences [%d, %d], expected [61, 110]",
+				last[0].Sequence, last[49].Sequence)
 		}
 	})
 }
 
-func TestParkedFilesAreErasedAfterRestart(t *testing.T) {
+func TestInactiveFilesAreErasedAfterRestart(t *testing.T) {
 	runSimulation(t, func(runtime sched.Runtime, device *memdisk.Disk) {
 		log := openLog(t, Options{FS: device, Runtime: runtime})
 		fillAndRelease(t, log, 1, 40)
 		log.options.EraseDelay = time.Second
 		reopenLog(t, log)
 		advanceTime(runtime, 5*time.Second)
-		parkedNames := slices.DeleteFunc(device.ListFiles(), func(name string) bool { return !strings.HasSuffix(name, parkedSuffix) })
-		if len(parkedNames) == 0 {
-			t.Fatal("no file is parked")
+		inactiveNames := slices.DeleteFunc(device.ListFiles(), func(name string) bool {
+			return !strings.HasSuffix(name, inactiveSuffix)
+		})
+		if len(inactiveNames) == 0 {
+			t.Fatal("no file is inactive")
 		}
-		for _, name := range parkedNames {
+		for _, name := range inactiveNames {
 			if bytes.Contains(readFile(t, device, name), bytes.Repeat([]byte{1}, 64)) {
 				t.Fatalf("%s holds released data after the erase delay", name)
 			}

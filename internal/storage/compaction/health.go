@@ -28,7 +28,7 @@ type Health struct {
 
 // task is the state of one repeated step of a Maintainer.
 type task struct {
-	// isDue, unless nil, spares an idle event loop the requests for a tree.
+	// isDue, unless nil, is checked first, because each request for a tree wakes an idle event loop.
 	isDue        func() bool
 	failureCount int
 	// skipsPause is set by a step whose successor is due at once.

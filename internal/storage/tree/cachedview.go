@@ -68,7 +68,7 @@ func (v *CachedView) GetTree(source *Tree, pages Pages) *Tree {
 }
 
 // LoadPages adds the page of miss, which a view of t returned, to pages. It also adds the pages of the
-// lookups that prefetch makes, which spares the request further misses.
+// lookups that prefetch makes, so that the request does not miss the cache again.
 func (t *Tree) LoadPages(miss *PageMissError, pages Pages, prefetch func(*Tree)) (Pages, error) {
 	if pages == nil {
 		pages = Pages{}

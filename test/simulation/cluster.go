@@ -80,8 +80,8 @@ func drawSettings(random generator) settings {
 	return drawn
 }
 
-// world is the state of one simulation. Its tasks belong to the process main, which never fails.
-type world struct {
+// simulatedCluster is the state of one simulation. Its tasks belong to the process main, which never fails.
+type simulatedCluster struct {
 	scheduler *simsched.Scheduler
 	main      *simsched.Process
 	random    generator
@@ -122,34 +122,34 @@ type world struct {
 // RunSeed runs a random workload under random faults, ends the faults, and returns an error if the
 // cluster broke a promise or did not recover. logOutput, unless nil, receives all logs.
 func RunSeed(seed uint64, logOutput io.Writer) (Report, error) {
-	return runScript(seed, logOutput, func(w *world) {
-		w.settings.Layout = selectLayout(seed)
-		selectSpilling(&w.settings, seed)
-		w.startCluster()
-		w.startWorkload()
-		w.startTransientSessions()
-		duration := w.random.drawDuration(10*time.Second, 40*time.Second)
-		saved := w.scheduleSnapshots(duration)
-		w.scheduleLongOutage(seed, duration)
-		w.injectRandomFaults(duration)
-		w.checkErasureAfterFaults()
-		w.recoverRandomly(saved)
+	return runScript(seed, logOutput, func(sim *simulatedCluster) {
+		sim.settings.Layout = selectLayout(seed)
+		selectSpilling(&sim.settings, seed)
+		sim.startCluster()
+		sim.startWorkload()
+		sim.startTransientSessions()
+		duration := sim.random.drawDuration(10*time.Second, 40*time.Second)
+		saved := sim.scheduleSnapshots(duration)
+		sim.scheduleLongOutage(seed, duration)
+		sim.injectRandomFaults(duration)
+		sim.checkErasureAfterFaults()
+		sim.recoverRandomly(saved)
 		// The choice draws no random number, so that the recovery is checked as in every other run.
 		if seed%restoreSeedInterval == 0 {
-			w.checkRecovery()
-			w.restoreRandomly()
+			sim.checkRecovery()
+			sim.restoreRandomly()
 		}
 	})
 }
 
-// runScript runs script in a new world, and then all final checks.
-func runScript(seed uint64, logOutput io.Writer, script func(*world)) (Report, error) {
+// runScript runs script in a new simulatedCluster, and then all final checks.
+func runScript(seed uint64, logOutput io.Writer, script func(*simulatedCluster)) (Report, error) {
 	return runScriptWithin(timeLimit, seed, logOutput, script)
 }
 
-func runScriptWithin(limit time.Duration, seed uint64, logOutput io.Writer, script func(*world)) (Report, error) {
+func runScriptWithin(limit time.Duration, seed uint64, logOutput io.Writer, script func(*simulatedCluster)) (Report, error) {
 	scheduler, random := simsched.New(seed), generator{rand.New(rand.NewPCG(seed, 1<<63))}
-	w := &world{
+	sim := &simulatedCluster{
 		scheduler: scheduler, random: random, settings: drawSettings(random), logOutput: logOutput, eventCounts: map[string]int{},
 		segments: map[format.SegmentKey][]encryptedMarker{},
 		network: &network{
@@ -162,64 +162,64 @@ func runScriptWithin(limit time.Duration, seed uint64, logOutput io.Writer, scri
 			latency: random.drawDuration(2*time.Millisecond, 60*time.Millisecond),
 		},
 	}
-	w.logger = w.newLogger("simulation")
+	sim.logger = sim.newLogger("simulation")
 	var violation error
 	err := scheduler.Run(limit, func(main *simsched.Process) {
-		w.main, w.result, w.workload = main, sched.NewFuture[struct{}](main), sched.NewGroup(main, 0)
+		sim.main, sim.result, sim.workload = main, sched.NewFuture[struct{}](main), sched.NewGroup(main, 0)
 		main.Go(func() {
-			script(w)
-			w.checkRecovery()
-			w.result.Set(struct{}{}, nil)
+			script(sim)
+			sim.checkRecovery()
+			sim.result.Set(struct{}{}, nil)
 		})
-		_, violation = w.result.Wait(context.Background(), sched.NoTimeout)
+		_, violation = sim.result.Wait(context.Background(), sched.NoTimeout)
 	})
 	// A wrong answer often explains a later failure, so the history is checked in every case.
-	violation = errors.Join(violation, w.checkHistory())
+	violation = errors.Join(violation, sim.checkHistory())
 	if violation != nil {
 		err = errors.Join(err, fmt.Errorf("seed %d at virtual time %v: %w", seed, scheduler.Elapsed(), violation))
 	}
-	return Report{scheduler.TraceHash(), scheduler.StepCount(), scheduler.Elapsed(), w.operations, w.eventCounts}, err
+	return Report{scheduler.TraceHash(), scheduler.StepCount(), scheduler.Elapsed(), sim.operations, sim.eventCounts}, err
 }
 
-func (w *world) checkHistory() (violation error) {
-	options := history.Options{StepLimit: 60 * history.DefaultStepLimit, DedupWindow: w.settings.DedupWindow}
-	for _, found := range history.Check(w.operations, options) {
+func (sim *simulatedCluster) checkHistory() (violation error) {
+	options := history.Options{StepLimit: 60 * history.DefaultStepLimit, DedupWindow: sim.settings.DedupWindow}
+	for _, found := range history.Check(sim.operations, options) {
 		violation = errors.Join(violation, errors.New(found.String()))
 	}
 	return violation
 }
 
 // fail ends the simulation with a violation. It returns to its caller.
-func (w *world) fail(format string, arguments ...any) {
-	w.result.Set(struct{}{}, fmt.Errorf(format, arguments...))
+func (sim *simulatedCluster) fail(format string, arguments ...any) {
+	sim.result.Set(struct{}{}, fmt.Errorf(format, arguments...))
 }
 
-func (w *world) countEvent(name string) { w.eventCounts[name]++ }
+func (sim *simulatedCluster) countEvent(name string) { sim.eventCounts[name]++ }
 
-func (w *world) sleep(duration time.Duration) {
-	_ = sched.Sleep(context.Background(), w.main, duration) // the context is never canceled
+func (sim *simulatedCluster) sleep(duration time.Duration) {
+	_ = sched.Sleep(context.Background(), sim.main, duration) // the context is never canceled
 }
 
 // waitUntil polls until check returns nil, and fails with its last error after recoveryTimeout.
-func (w *world) waitUntil(description string, check func() error) {
-	deadline := w.scheduler.Elapsed() + recoveryTimeout
+func (sim *simulatedCluster) waitUntil(description string, check func() error) {
+	deadline := sim.scheduler.Elapsed() + recoveryTimeout
 	for err := check(); err != nil; err = check() {
-		if w.scheduler.Elapsed() > deadline {
-			w.fail("liveness: %s did not happen within %v: %w\n%s", description, recoveryTimeout, err, w.describeReplicas())
+		if sim.scheduler.Elapsed() > deadline {
+			sim.fail("liveness: %s did not happen within %v: %w\n%s", description, recoveryTimeout, err, sim.describeReplicas())
 		}
-		w.sleep(pollInterval)
+		sim.sleep(pollInterval)
 	}
 }
 
-func (w *world) newLogger(name string) *slog.Logger {
-	if w.logOutput == nil {
+func (sim *simulatedCluster) newLogger(name string) *slog.Logger {
+	if sim.logOutput == nil {
 		return slog.New(slog.DiscardHandler)
 	}
-	return slog.New(slog.NewTextHandler(w.logOutput, &slog.HandlerOptions{
+	return slog.New(slog.NewTextHandler(sim.logOutput, &slog.HandlerOptions{
 		Level: slog.LevelDebug,
 		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 			if attribute.Key == slog.TimeKey {
-				attribute.Value = slog.StringValue(fmt.Sprintf("%.6f", w.scheduler.Elapsed().Seconds()))
+				attribute.Value = slog.StringValue(fmt.Sprintf("%.6f", sim.scheduler.Elapsed().Seconds()))
 			}
 			return attribute
 		},
@@ -227,57 +227,57 @@ func (w *world) newLogger(name string) *slog.Logger {
 }
 
 // startCluster starts and initializes the nodes, and waits until every group is complete.
-func (w *world) startCluster() {
-	w.logger.Info("starting", "settings", fmt.Sprintf("%+v", w.settings))
-	request := &pb.InitializeRequest{PartitionCount: uint32(w.settings.partitionCount)}
-	for range w.settings.nodeCount {
-		request.Addresses = append(request.Addresses, w.addMachine().address)
+func (sim *simulatedCluster) startCluster() {
+	sim.logger.Info("starting", "settings", fmt.Sprintf("%+v", sim.settings))
+	request := &pb.InitializeRequest{PartitionCount: uint32(sim.settings.partitionCount)}
+	for range sim.settings.nodeCount {
+		request.Addresses = append(request.Addresses, sim.addMachine().address)
 	}
-	w.sleep(time.Second)
-	for _, m := range w.machines {
+	sim.sleep(time.Second)
+	for _, m := range sim.machines {
 		m.firstBackup = m.disk.Clone()
 	}
-	first := w.machines[0]
-	if _, err := callMachine(w, first, time.Minute, func(ctx context.Context) (*pb.InitializeResponse, error) {
+	first := sim.machines[0]
+	if _, err := callMachine(sim, first, time.Minute, func(ctx context.Context) (*pb.InitializeResponse, error) {
 		return first.node.Agent().Initialize(ctx, request)
 	}); err != nil {
-		w.fail("initialize the cluster: %w", err)
+		sim.fail("initialize the cluster: %w", err)
 	}
-	w.waitUntil("the first elections", w.checkReplication)
-	for index := range w.settings.sessionCount {
-		w.sessions = append(w.sessions, &session{id: fmt.Sprintf("%c/%d", 'a'+index%3, index)})
+	sim.waitUntil("the first elections", sim.checkReplication)
+	for index := range sim.settings.sessionCount {
+		sim.sessions = append(sim.sessions, &session{id: fmt.Sprintf("%c/%d", 'a'+index%3, index)})
 	}
 }
 
 // startWorkload starts the clients, and a reader that has only the bucket.
-func (w *world) startWorkload() {
-	w.isWorkloadRunning = true
-	for range w.settings.clientCount {
-		w.startWorkloadTask(w.newClient().runWorkload)
+func (sim *simulatedCluster) startWorkload() {
+	sim.isWorkloadRunning = true
+	for range sim.settings.clientCount {
+		sim.startWorkloadTask(sim.newClient().runWorkload)
 	}
-	w.startWorkloadTask(func() {
-		for w.isWorkloadRunning {
-			w.recordExport()
-			w.sleep(w.random.drawDuration(300*time.Millisecond, 5*time.Second))
+	sim.startWorkloadTask(func() {
+		for sim.isWorkloadRunning {
+			sim.recordExport()
+			sim.sleep(sim.random.drawDuration(300*time.Millisecond, 5*time.Second))
 		}
 	})
 }
 
-func (w *world) startWorkloadTask(task func()) {
-	w.workload.Go(func() error {
+func (sim *simulatedCluster) startWorkloadTask(task func()) {
+	sim.workload.Go(func() error {
 		task()
 		return nil
 	})
 }
 
-func (w *world) findMachine(address string) *machine {
-	if index := slices.IndexFunc(w.machines, func(m *machine) bool { return m.address == address }); index >= 0 {
-		return w.machines[index]
+func (sim *simulatedCluster) findMachine(address string) *machine {
+	if index := slices.IndexFunc(sim.machines, func(m *machine) bool { return m.address == address }); index >= 0 {
+		return sim.machines[index]
 	}
 	return nil
 }
 
 // getMembers returns the machines that are not removed or about to be.
-func (w *world) getMembers() []*machine {
-	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.isLeaving })
+func (sim *simulatedCluster) getMembers() []*machine {
+	return slices.DeleteFunc(slices.Clone(sim.machines), func(m *machine) bool { return m.isLeaving })
 }
