@@ -130,8 +130,9 @@ func (c *Client) acquireCapacity(ctx context.Context, call *call) error {
 	ctx, cancel := context.WithDeadline(ctx, call.deadline)
 	defer cancel()
 	if err := c.capacity.Acquire(ctx, call.weight); err != nil {
-		return call.newInterruptionError(err, newUnavailableError("the client is at MaxInFlightCount (%d) or MaxInFlightBytes (%d)",
-			c.options.MaxInFlightCount, c.options.MaxInFlightBytes))
+		return call.newInterruptionError(
+			err, newUnavailableError("the client is at MaxInFlightCount (%d) or MaxInFlightBytes (%d)",
+				c.options.MaxInFlightCount, c.options.MaxInFlightBytes))
 	}
 	return nil
 }

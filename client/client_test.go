@@ -86,7 +86,10 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 }
 
 // interceptCommits passes each commit, with its number from 1, to intercept.
-func interceptCommits(cluster *fakecluster.Cluster, intercept func(number int64, request *pb.Request, execute func() *pb.Response) *pb.Response) *atomic.Int64 {
+func interceptCommits(
+	cluster *fakecluster.Cluster,
+	intercept func(number int64, request *pb.Request, execute func() *pb.Response) *pb.Response,
+) *atomic.Int64 {
 	count := new(atomic.Int64)
 	cluster.SetInterceptor(func(_ int, request *pb.Request, execute func() *pb.Response) *pb.Response {
 		if request.Commit == nil {
@@ -103,14 +106,20 @@ func TestOperations(t *testing.T) {
 	_, c := startClient(t, 4, Options{})
 	ctx := t.Context()
 	first := mustCommit(t, c, newCommit("s", "a", "", "c"))
-	if head, err := c.Stat(ctx, &StatRequest{SessionId: "s"}); err != nil || head.Version != first.Version || head.NextIndex != 3 {
+	if head, err := c.Stat(ctx, &StatRequest{SessionId: "s"}); err != nil || head.Version != first.Version ||
+		head.NextIndex != 3 {
 		t.Fatalf("Stat = %v, %v", head, err)
 	}
 	_, err := c.Commit(ctx, &CommitRequest{SessionId: "s", ExpectedVersion: new(uint64(0))})
-	if details, _ := errors.AsType[*Error](err); !errors.Is(err, ErrVersionConflict) || errors.Is(err, ErrNotFound) || details.GetCurrentVersion() != first.Version {
+	details, _ := errors.AsType[*Error](err)
+	if !errors.Is(err, ErrVersionConflict) || errors.Is(err, ErrNotFound) ||
+		details.GetCurrentVersion() != first.Version {
 		t.Fatalf("error = %v, expected a conflict with version %d", err, first.Version)
 	}
-	request := &CommitRequest{SessionId: "s", CommitId: "id", Messages: [][]byte{[]byte("d")}, TruncateFrom: new(uint64(2)), TrimBefore: new(uint64(1))}
+	request := &CommitRequest{
+		SessionId: "s", CommitId: "id", Messages: [][]byte{[]byte("d")}, TruncateFrom: new(uint64(2)),
+		TrimBefore: new(uint64(1)),
+	}
 	if second, repeated := mustCommit(t, c, request), mustCommit(t, c, request); second.Version != repeated.Version {
 		t.Fatalf("a repeated commit_id gave versions %d and %d", second.Version, repeated.Version)
 	}
@@ -126,7 +135,10 @@ func TestOperations(t *testing.T) {
 }
 
 func TestInvalidInput(t *testing.T) {
-	for _, options := range []Options{{}, {Endpoints: []string{"localhost"}}, {Endpoints: []string{"http://localhost:1"}}, {Endpoints: []string{"localhost:1"}, Timeout: -1}} {
+	for _, options := range []Options{
+		{}, {Endpoints: []string{"localhost"}}, {Endpoints: []string{"http://localhost:1"}},
+		{Endpoints: []string{"localhost:1"}, Timeout: -1},
+	} {
 		if _, err := New(options); err == nil {
 			t.Errorf("New(%+v) succeeded", options)
 		}
@@ -194,11 +206,13 @@ func TestInterruption(t *testing.T) {
 
 	shortContext, cancelShort := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancelShort()
-	if _, err := c.Commit(shortContext, newCommit("c")); !errors.Is(err, ErrUnavailable) || !errors.Is(err, context.DeadlineExceeded) || count.Load() != 2 {
+	if _, err := c.Commit(shortContext, newCommit("c")); !errors.Is(err, ErrUnavailable) ||
+		!errors.Is(err, context.DeadlineExceeded) || count.Load() != 2 {
 		t.Errorf("commit beyond MaxInFlightCount: error = %v, %d commits arrived", err, count.Load())
 	}
 	cancel()
-	if err := <-results; !errors.Is(err, ErrOutcomeUnknown) || !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), "qc1-") {
+	if err := <-results; !errors.Is(err, ErrOutcomeUnknown) || !errors.Is(err, context.Canceled) ||
+		!strings.Contains(err.Error(), "qc1-") {
 		t.Errorf("canceled commit: error = %v", err)
 	}
 	c.Close()
@@ -258,12 +272,13 @@ func TestLargeCommitAndReadDoNotBlockSmallCommit(t *testing.T) {
 func TestCommitIsSentBehindManyUnansweredOnes(t *testing.T) {
 	const unansweredCount = 500
 	cluster, c := startClient(t, 1, Options{Timeout: time.Hour})
-	receivedCount := interceptCommits(cluster, func(number int64, _ *pb.Request, execute func() *pb.Response) *pb.Response {
-		if number <= unansweredCount {
-			return nil
-		}
-		return execute()
-	})
+	receivedCount := interceptCommits(
+		cluster, func(number int64, _ *pb.Request, execute func() *pb.Response) *pb.Response {
+			if number <= unansweredCount {
+				return nil
+			}
+			return execute()
+		})
 	for _, sessionID := range generateNumbers(unansweredCount) {
 		c.CommitAsync(t.Context(), newCommit(sessionID, "x"), func(*CommitResponse, error) {})
 	}

@@ -23,7 +23,9 @@ type hashRange struct{ first, last uint64 }
 
 // visitPartitions calls visit concurrently until the calls have covered every hash once. visit
 // covers a prefix of its range, less than all of it after a split, and returns the last hash covered.
-func (c *Client) visitPartitions(ctx context.Context, visit func(context.Context, hashRange) (lastHash uint64, err error)) error {
+func (c *Client) visitPartitions(
+	ctx context.Context, visit func(context.Context, hashRange) (lastHash uint64, err error),
+) error {
 	for remaining := []hashRange{{0, math.MaxUint64}}; len(remaining) > 0; {
 		ranges := c.divideRanges(remaining)
 		lastHashes := make([]uint64, len(ranges))
@@ -100,7 +102,8 @@ func (c *Client) List(ctx context.Context, request *ListRequest) (*ListResponse,
 		return nil, newRequestError(err)
 	}
 	if request.Cursor != "" && backend.ValidateSessionID(request.Cursor) != nil {
-		return nil, newRequestError(backend.NewInvalidArgumentError("cursor %.100q is invalid; expected the cursor of a list response", request.Cursor))
+		return nil, newRequestError(backend.NewInvalidArgumentError(
+			"cursor %.100q is invalid; expected the cursor of a list response", request.Cursor))
 	}
 	limit := int(cmp.Or(request.Limit, backend.DefaultListLimit))
 	response := &ListResponse{Cursor: request.Cursor}

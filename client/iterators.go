@@ -121,9 +121,11 @@ func (r *pageReader) readPage(ctx context.Context) (*ReadResponse, error) {
 	case err != nil:
 		return nil, err
 	case r.hasPage && page.RewriteVersion != r.rewriteVersion:
-		return nil, fmt.Errorf("%w: session %q was truncated or recreated at version %d", ErrHistoryChanged, request.SessionId, page.RewriteVersion)
+		return nil, fmt.Errorf("%w: session %q was truncated or recreated at version %d",
+			ErrHistoryChanged, request.SessionId, page.RewriteVersion)
 	case r.hasPage && request.FromIndex != nil && page.FirstIndex > *request.FromIndex:
-		return nil, fmt.Errorf("%w: messages %d to %d of session %q were trimmed", ErrHistoryChanged, *request.FromIndex, page.FirstIndex-1, request.SessionId)
+		return nil, fmt.Errorf("%w: messages %d to %d of session %q were trimmed",
+			ErrHistoryChanged, *request.FromIndex, page.FirstIndex-1, request.SessionId)
 	}
 	r.hasPage, r.rewriteVersion = true, page.RewriteVersion
 	r.request = &ReadRequest{SessionId: request.SessionId, FromIndex: new(max(page.NextIndex, request.GetFromIndex()))}
@@ -151,7 +153,8 @@ func (c *Client) ListAll(ctx context.Context, prefix string) iter.Seq2[*SessionS
 					return
 				}
 			}
-			if request.Cursor = page.Cursor; page.Cursor == "" {
+			request.Cursor = page.Cursor
+			if page.Cursor == "" {
 				return
 			}
 		}

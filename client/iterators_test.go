@@ -41,7 +41,9 @@ func TestReadPagesDecodesAndPrefetchesPayloads(t *testing.T) {
 	cluster.SetInterceptor(func(_ int, request *pb.Request, execute func() *pb.Response) *pb.Response {
 		response := execute()
 		if page := response.GetRead(); page != nil && request.Read.AcceptsPayloads {
-			page.Payloads, page.Messages = [][]byte{payload.Append(nil, page.Messages[:1]), payload.Append(nil, page.Messages[1:])}, nil
+			page.Payloads, page.Messages = [][]byte{
+				payload.Append(nil, page.Messages[:1]), payload.Append(nil, page.Messages[1:]),
+			}, nil
 			requestedIndexes <- request.Read.GetFromIndex()
 		}
 		return response
@@ -55,7 +57,8 @@ func TestReadPagesDecodesAndPrefetchesPayloads(t *testing.T) {
 		}
 		break
 	}
-	if messages := readMessages(t, c, &ReadRequest{SessionId: "s", FromIndex: new(uint64(30)), Limit: 250}); !slices.Equal(messages, all[30:280]) {
+	messages := readMessages(t, c, &ReadRequest{SessionId: "s", FromIndex: new(uint64(30)), Limit: 250})
+	if !slices.Equal(messages, all[30:280]) {
 		t.Errorf("read %d messages, expected the 250 from index 30", len(messages))
 	}
 }
@@ -88,9 +91,15 @@ func checkChangesBetweenPages(t *testing.T, isPrefetched bool) {
 		expected error
 	}{
 		{"append", func(id string) { mustCommit(t, c, newCommit(id, "x")) }, nil},
-		{"trim read", func(id string) { mustCommit(t, c, &CommitRequest{SessionId: id, TrimBefore: new(uint64(100))}) }, nil},
-		{"trim unread", func(id string) { mustCommit(t, c, &CommitRequest{SessionId: id, TrimBefore: new(uint64(101))}) }, ErrHistoryChanged},
-		{"truncate", func(id string) { mustCommit(t, c, &CommitRequest{SessionId: id, TruncateFrom: new(uint64(50))}) }, ErrHistoryChanged},
+		{"trim read", func(id string) {
+			mustCommit(t, c, &CommitRequest{SessionId: id, TrimBefore: new(uint64(100))})
+		}, nil},
+		{"trim unread", func(id string) {
+			mustCommit(t, c, &CommitRequest{SessionId: id, TrimBefore: new(uint64(101))})
+		}, ErrHistoryChanged},
+		{"truncate", func(id string) {
+			mustCommit(t, c, &CommitRequest{SessionId: id, TruncateFrom: new(uint64(50))})
+		}, ErrHistoryChanged},
 		{"delete", remove, ErrHistoryChanged},
 		{"recreate", func(id string) { remove(id); mustCommit(t, c, newCommit(id, all...)) }, ErrHistoryChanged},
 	} {
@@ -165,7 +174,8 @@ func TestListAcrossPartitionChanges(t *testing.T) {
 		for _, session := range page.Sessions {
 			listed = append(listed, session.SessionId)
 		}
-		if request.Cursor = page.Cursor; page.Cursor == "" {
+		request.Cursor = page.Cursor
+		if page.Cursor == "" {
 			break
 		}
 	}

@@ -99,7 +99,8 @@ func validateCommit(request *CommitRequest) *Error {
 		return backend.NewTooLargeError("payload", len(request.Payload), maxPayloadSize, "bytes")
 	}
 	if len(request.Payload) > 0 && len(request.Messages) > 0 {
-		return backend.NewInvalidArgumentError("payload (%d bytes) and messages (%d) are mutually exclusive", len(request.Payload), len(request.Messages))
+		return backend.NewInvalidArgumentError("payload (%d bytes) and messages (%d) are mutually exclusive",
+			len(request.Payload), len(request.Messages))
 	}
 	if err := validateWrite(request.SessionId, request.CommitId); err != nil {
 		return err
@@ -123,7 +124,8 @@ func clonePointer(value *uint64) *uint64 {
 
 // selectCommitID returns the caller's commitID, or a new one if that is empty.
 func (call *call) selectCommitID(commitID string) string {
-	if call.hasCallerCommitID = commitID != ""; call.hasCallerCommitID {
+	call.hasCallerCommitID = commitID != ""
+	if call.hasCallerCommitID {
 		return commitID
 	}
 	return NewCommitID()
@@ -205,7 +207,8 @@ func decodePage(sessionID string, page *ReadResponse) (_ *ReadResponse, err erro
 		return page, nil
 	}
 	if page.Messages, err = payload.DecodeAll(page.Payloads); err != nil {
-		return nil, newRequestError(pb.NewError(pb.ErrorCode_ERROR_CODE_STORE_UNAVAILABLE, "decode a page of session %q: %v", sessionID, err))
+		return nil, newRequestError(pb.NewError(pb.ErrorCode_ERROR_CODE_STORE_UNAVAILABLE,
+			"decode a page of session %q: %v", sessionID, err))
 	}
 	page.Payloads = nil
 	return page, nil

@@ -113,7 +113,9 @@ func (c *Client) handleRefreshFailureLocked(failure *Error) {
 		}
 	}
 	if isAccessError(failure) {
-		for _, call := range c.pending.filter(func(call *call) bool { return len(c.findPartitionLocked(call.hash).addresses) == 0 }) {
+		for _, call := range c.pending.filter(func(call *call) bool {
+			return len(c.findPartitionLocked(call.hash).addresses) == 0
+		}) {
 			c.failLocked(call, newRequestError(failure))
 		}
 	}
@@ -173,7 +175,8 @@ func (c *Client) fetchRoutes(ctx context.Context, discovered []string) (*pb.Rout
 		return restoredRoutes, nil
 	}
 	const maxMessageCount = 5
-	return nil, newUnavailableError("no endpoint returned the partition map: %s", strings.Join(messages[:min(len(messages), maxMessageCount)], "; "))
+	return nil, newUnavailableError("no endpoint returned the partition map: %s",
+		strings.Join(messages[:min(len(messages), maxMessageCount)], "; "))
 }
 
 func (c *Client) requestRoutes(ctx context.Context, address string) (*pb.Routes, *Error) {
@@ -186,7 +189,8 @@ func (c *Client) requestRoutes(ctx context.Context, address string) (*pb.Routes,
 
 func checkRoutes(source string, routes *pb.Routes) (*pb.Routes, *Error) {
 	if len(routes.GetRoutes()) == 0 {
-		return nil, newUnavailableError("%s has no partitions: the node is starting, or `qcommit init` has not run", source)
+		return nil, newUnavailableError("%s has no partitions: the node is starting, or `qcommit init` has not run",
+			source)
 	}
 	return routes, nil
 }

@@ -29,7 +29,8 @@ func TestResumedWatchDetectsReplacement(t *testing.T) {
 	replacement := newCommit("s", "x", "y")
 	replacement.TruncateFrom = new(uint64(0))
 	mustCommit(t, c, replacement)
-	if _, err = getFirstPage(c.ResumeWatch(t.Context(), request, last.RewriteVersion)); !errors.Is(err, ErrHistoryChanged) {
+	_, err = getFirstPage(c.ResumeWatch(t.Context(), request, last.RewriteVersion))
+	if !errors.Is(err, ErrHistoryChanged) {
 		t.Errorf("ResumeWatch: error %v; expected ErrHistoryChanged", err)
 	}
 	if _, err = getFirstPage(c.Watch(t.Context(), request)); !errors.Is(err, ErrInvalidArgument) {

@@ -36,9 +36,13 @@ func TestFailoverAppliesOnceInOrder(t *testing.T) {
 			})
 			results := make(chan error, len(expected))
 			for _, message := range expected {
-				c.CommitAsync(t.Context(), newCommit("s", message), func(_ *CommitResponse, err error) { results <- err })
+				c.CommitAsync(t.Context(), newCommit("s", message), func(_ *CommitResponse, err error) {
+					results <- err
+				})
 			}
-			waitUntil(t, "all commits have arrived", func() bool { return oldLeaderCount.Load() >= int64(len(expected)) })
+			waitUntil(t, "all commits have arrived", func() bool {
+				return oldLeaderCount.Load() >= int64(len(expected))
+			})
 			fail(cluster, 0)
 			cluster.SetLeader(2)
 			for range expected {
@@ -79,11 +83,15 @@ func TestDirectAck(t *testing.T) {
 	})
 	versions := make(chan uint64, 2)
 	for range 2 {
-		c.CommitAsync(t.Context(), newCommit("s"), func(response *CommitResponse, _ error) { versions <- response.GetVersion() })
+		c.CommitAsync(t.Context(), newCommit("s"), func(response *CommitResponse, _ error) {
+			versions <- response.GetVersion()
+		})
 	}
 	first, second := <-responses, <-responses
 	sendAck := func(nodeIndex int, replicaID, term uint64, response *pb.Response) {
-		ack := &pb.ReplicaAck{Term: term, Index: response.Commit.Version, ReplicaId: replicaID, Responses: []*pb.Response{response}}
+		ack := &pb.ReplicaAck{
+			Term: term, Index: response.Commit.Version, ReplicaId: replicaID, Responses: []*pb.Response{response},
+		}
 		waitUntil(t, "the client has subscribed", func() bool { return cluster.SendAck(nodeIndex, ack) })
 	}
 	// The second commit is proven, but must wait for the first, whose acks do not match.
@@ -98,7 +106,8 @@ func TestDirectAck(t *testing.T) {
 	case <-time.After(200 * time.Millisecond):
 	}
 	sendAck(1, 12, 7, first)
-	if completed := []uint64{<-versions, <-versions}; !slices.Equal(completed, []uint64{first.Commit.Version, second.Commit.Version}) {
+	completed := []uint64{<-versions, <-versions}
+	if !slices.Equal(completed, []uint64{first.Commit.Version, second.Commit.Version}) {
 		t.Fatalf("completed versions = %v", completed)
 	}
 }

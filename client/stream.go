@@ -202,7 +202,8 @@ func (c *Client) fillBatchLocked(s *stream, batch *pb.RequestBatch) bool {
 		}
 		call.fillRequest(*request, now)
 	}
-	if s.unsentIDs = slices.Delete(s.unsentIDs, 0, takenCount); len(s.unsentIDs) > 0 {
+	s.unsentIDs = slices.Delete(s.unsentIDs, 0, takenCount)
+	if len(s.unsentIDs) > 0 {
 		notify(s.hasWork)
 	}
 	batch.Requests = requests
@@ -218,7 +219,9 @@ func (c *Client) failStreamLocked(s *stream, failure *Error) {
 	s.failure, s.unsentIDs, s.redialTime = failure, nil, time.Now().Add(redialDelay)
 	// A node checks the token before it reads a request, and a retry would not change the answer.
 	isRefused := isAccessError(failure) && !s.hasReceived
-	for _, call := range c.pending.filter(func(call *call) bool { return call.state == callInFlight && call.attempt.stream == s }) {
+	for _, call := range c.pending.filter(func(call *call) bool {
+		return call.state == callInFlight && call.attempt.stream == s
+	}) {
 		switch {
 		case call.state != callInFlight || call.attempt.stream != s:
 			// The processing of an earlier call has ended this attempt.

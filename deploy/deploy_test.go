@@ -40,10 +40,12 @@ func newShell(t *testing.T) *shell {
 		t.Skip("the documented commands require curl")
 	}
 	binaryDirectory := t.TempDir()
-	if output, err := exec.Command("go", "build", "-o", binaryDirectory, "../cmd/qcommit").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-o", binaryDirectory, "../cmd/qcommit").CombinedOutput(); err !=
+		nil {
 		t.Fatalf("build qcommit: %v\n%s", err, output)
 	}
-	environment := append([]string{"PATH=" + binaryDirectory + string(filepath.ListSeparator) + os.Getenv("PATH")}, devcluster.FakeStoreEnvironment...)
+	environment := append([]string{"PATH=" + binaryDirectory + string(filepath.ListSeparator) + os.Getenv("PATH")},
+		devcluster.FakeStoreEnvironment...)
 	environment = append(environment, "QCOMMIT_ALLOW_TMPFS=true")
 	return &shell{t: t, directory: t.TempDir(), environment: environment, addresses: map[string]string{}}
 }
@@ -113,7 +115,8 @@ const (
 func TestSecuredClusterFromDocumentation(t *testing.T) {
 	s := newShell(t)
 	var script strings.Builder
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readFile(t, "../docs/security.md"), -1) {
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(
+		readFile(t, "../docs/security.md"), -1) {
 		script.WriteString(block[1])
 	}
 	s.expectSuccess(script.String(), `{"text": "hello"}`)
@@ -124,10 +127,12 @@ func TestSecuredClusterFromDocumentation(t *testing.T) {
 	}
 	s.expectFailure(curl+`https://127.0.0.1:7401/v1/read -d '{"session_id":"tenant-a/chat-1"}'`, "unauthenticated")
 	s.expectFailure("qcommit read tenant-a/chat-1"+clientFlags, "unauthenticated")
-	s.expectFailure(tenantCurl+`https://127.0.0.1:7401/v1/commit -d '{"session_id":"tenant-b/chat-1"}'`, "permission_denied")
+	s.expectFailure(tenantCurl+`https://127.0.0.1:7401/v1/commit -d '{"session_id":"tenant-b/chat-1"}'`,
+		"permission_denied")
 	s.expectFailure("qcommit list --token-file tenant-a.token"+clientFlags, "permission_denied")
 	s.expectFailure("qcommit status --token-file tenant-a.token"+clientFlags, "permission_denied")
-	s.expectSuccess("qcommit list --tls-cert credentials/node.crt --tls-key credentials/node.key"+clientFlags, "tenant-a/2")
+	s.expectSuccess("qcommit list --tls-cert credentials/node.crt --tls-key credentials/node.key"+clientFlags,
+		"tenant-a/2")
 	s.expectFailure(nodeCommand+" --data-dir open --listen 0.0.0.0:0", "--insecure")
 
 	checkForeignNodesAreRefused(t, s)
@@ -163,12 +168,17 @@ grep export dev.log > environment.sh; qcommit credentials --credentials-dir fore
 func checkForeignNodesAreRefused(t *testing.T, s *shell) {
 	// The first foreign node trusts the cluster, so the refusal is the cluster's.
 	s.expectSuccess(`qcommit credentials --credentials-dir foreign; cat credentials/ca.crt >> foreign/ca.crt
-`+nodeCommand+` --data-dir node-3 --listen 127.0.0.1:7430 --http-listen 127.0.0.1:7431 --credentials-dir foreign 2> node-3.log &
+`+nodeCommand+
+		` --data-dir node-3 --listen 127.0.0.1:7430 --http-listen 127.0.0.1:7431`+
+		` --credentials-dir foreign 2> node-3.log &
 `+nodeCommand+` --data-dir node-4 --listen 127.0.0.1:7440 --http-listen 127.0.0.1:7441 2> node-4.log &
 sleep 1
-`+nodeCommand+` --data-dir node-5 --listen 127.0.0.1:7450 --http-listen 127.0.0.1:7451 --credentials-dir credentials 2> node-5.log &
+`+nodeCommand+
+		` --data-dir node-5 --listen 127.0.0.1:7450 --http-listen 127.0.0.1:7451`+
+		` --credentials-dir credentials 2> node-5.log &
 until qcommit status`+adminFlags+` | grep 127.0.0.1:7450; do sleep 0.1; done`, "")
-	s.expectFailure("curl -sS --fail-with-body --cacert foreign/ca.crt https://127.0.0.1:7431/readyz", "does not belong to a cluster")
+	s.expectFailure("curl -sS --fail-with-body --cacert foreign/ca.crt https://127.0.0.1:7431/readyz",
+		"does not belong to a cluster")
 	s.expectFailure(curl+"http://127.0.0.1:7441/readyz", "does not belong to a cluster")
 	status := s.expectSuccess("qcommit status --json"+adminFlags+" || true", s.addresses["127.0.0.1:7450"])
 	for _, address := range []string{"127.0.0.1:7430", "127.0.0.1:7440"} {

@@ -36,7 +36,10 @@ type benchmarkCase struct {
 func getCases() []benchmarkCase {
 	concurrent := []string{"go", "http", "asyncio", "blocking", "typescript"} // A CLI process sends one request.
 	small := func(name, operation string, workerCount int) benchmarkCase {
-		c := benchmarkCase{name: name, operation: operation, messageCount: 5, messageSize: 310, expectedCount: 5, workerCount: workerCount}
+		c := benchmarkCase{
+			name: name, operation: operation, messageCount: 5, messageSize: 310, expectedCount: 5,
+			workerCount: workerCount,
+		}
 		if workerCount > 1 {
 			c.interfaces = concurrent
 		}
@@ -54,22 +57,47 @@ func getCases() []benchmarkCase {
 		hot,
 		many,
 		small("connect and commit", "connect", 1),
-		{name: "commit 10,000 x 20 B", operation: "commit", messageCount: 10_000, messageSize: 20, expectedCount: 10_000},
+		{
+			name: "commit 10,000 x 20 B", operation: "commit", messageCount: 10_000, messageSize: 20,
+			expectedCount: 10_000,
+		},
 		{name: "commit 16 x 1 MiB", operation: "commit", messageCount: 16, messageSize: 1 << 20, expectedCount: 16},
 		small("commit and delete", "delete", 1),
 		small("commit and flush", "flush", 1),
 		{name: "stat", operation: "stat", sessionID: "short", expectedCount: 100, prepare: prepareShort},
-		{name: "read last 10 x 1 KiB", operation: "tail", sessionID: "short", expectedCount: tailCount, prepare: prepareShort},
 		{
-			name: "read last 10 x 1 KiB, 256 readers", operation: "tail", sessionID: "short", expectedCount: tailCount, prepare: prepareShort,
+			name: "read last 10 x 1 KiB", operation: "tail", sessionID: "short", expectedCount: tailCount,
+			prepare: prepareShort,
+		},
+		{
+			name: "read last 10 x 1 KiB, 256 readers", operation: "tail", sessionID: "short", expectedCount: tailCount,
+			prepare:     prepareShort,
 			workerCount: 256, interfaces: concurrent,
 		},
-		{name: "read last 10 of 100,000 x 20 B", operation: "tail", sessionID: "tiny", expectedCount: tailCount, prepare: prepareTiny},
-		{name: "read 100,000 x 20 B", operation: "read", sessionID: "tiny", expectedCount: 100_000, prepare: prepareTiny},
-		{name: "read 100,000 x 20 B, not flushed", operation: "read", sessionID: "buffered", expectedCount: 100_000, prepare: prepareBuffered},
-		{name: "read 1,024 x 64 KiB", operation: "read", sessionID: "large", expectedCount: 1024, prepare: prepareLarge},
-		{name: "list 10", operation: "list", sessionID: listedPrefix + "0000001", expectedCount: 10, prepare: prepareListed},
-		{name: "list all", operation: "list", sessionID: listedPrefix, expectedCount: *listedCount, prepare: prepareListed},
+		{
+			name: "read last 10 of 100,000 x 20 B", operation: "tail", sessionID: "tiny", expectedCount: tailCount,
+			prepare: prepareTiny,
+		},
+		{
+			name: "read 100,000 x 20 B", operation: "read", sessionID: "tiny", expectedCount: 100_000,
+			prepare: prepareTiny,
+		},
+		{
+			name: "read 100,000 x 20 B, not flushed", operation: "read", sessionID: "buffered", expectedCount: 100_000,
+			prepare: prepareBuffered,
+		},
+		{
+			name: "read 1,024 x 64 KiB", operation: "read", sessionID: "large", expectedCount: 1024,
+			prepare: prepareLarge,
+		},
+		{
+			name: "list 10", operation: "list", sessionID: listedPrefix + "0000001", expectedCount: 10,
+			prepare: prepareListed,
+		},
+		{
+			name: "list all", operation: "list", sessionID: listedPrefix, expectedCount: *listedCount,
+			prepare: prepareListed,
+		},
 	}
 }
 
@@ -116,12 +144,16 @@ func runConcurrently(ctx context.Context, count int, run func(ctx context.Contex
 }
 
 // prepareCommits makes commitCount commits of one message and flushes them, unless the last session exists.
-func (b *benchmark) prepareCommits(ctx context.Context, commitCount, messageSize int, getSessionID func(index int) string) error {
+func (b *benchmark) prepareCommits(
+	ctx context.Context, commitCount, messageSize int, getSessionID func(index int) string,
+) error {
 	if _, err := b.client.Stat(ctx, &client.StatRequest{SessionId: getSessionID(commitCount - 1)}); err == nil {
 		return nil
 	}
 	err := runConcurrently(ctx, commitCount, func(ctx context.Context, index int) error {
-		_, err := b.client.Commit(ctx, &client.CommitRequest{SessionId: getSessionID(index), Messages: [][]byte{generateMessage(messageSize)}})
+		_, err := b.client.Commit(ctx, &client.CommitRequest{
+			SessionId: getSessionID(index), Messages: [][]byte{generateMessage(messageSize)},
+		})
 		return err
 	})
 	if err == nil {
@@ -142,13 +174,17 @@ func prepareBuffered(ctx context.Context, b *benchmark) error {
 		return err
 	}
 	return runConcurrently(ctx, 100_000, func(ctx context.Context, _ int) error {
-		_, err := b.client.Commit(ctx, &client.CommitRequest{SessionId: "buffered", Messages: [][]byte{generateMessage(20)}})
+		_, err := b.client.Commit(ctx, &client.CommitRequest{
+			SessionId: "buffered", Messages: [][]byte{generateMessage(20)},
+		})
 		return err
 	})
 }
 
 func prepareListed(ctx context.Context, b *benchmark) error {
-	return b.prepareCommits(ctx, *listedCount, 310, func(index int) string { return fmt.Sprintf("%s%08d", listedPrefix, index) })
+	return b.prepareCommits(ctx, *listedCount, 310, func(index int) string {
+		return fmt.Sprintf("%s%08d", listedPrefix, index)
+	})
 }
 
 // deleteSessions also waits for the flush, so that the next case starts without a backlog.

@@ -29,11 +29,13 @@ import (
 var (
 	clusterDirectory = flag.String("cluster", "", "directory of a running `qcommit dev`")
 	qcommitPath      = flag.String("qcommit", "bin/qcommit", "the qcommit binary")
-	pythonPath       = flag.String("python", "sdk/python/.venv/bin/python", "a Python interpreter with the SDK's dependencies")
-	casePattern      = flag.String("cases", "", "regular expression that selects cases by name")
-	interfaceList    = flag.String("interfaces", "go,http,cli,asyncio,blocking,typescript", "interfaces to time")
-	caseDuration     = flag.Duration("duration", 2*time.Second, "measured time of each case, after a warm-up of a quarter of it")
-	listedCount      = flag.Int("sessions", 1_000_000, "sessions to list, export and import")
+	pythonPath       = flag.String("python", "sdk/python/.venv/bin/python",
+		"a Python interpreter with the SDK's dependencies")
+	casePattern   = flag.String("cases", "", "regular expression that selects cases by name")
+	interfaceList = flag.String("interfaces", "go,http,cli,asyncio,blocking,typescript", "interfaces to time")
+	caseDuration  = flag.Duration("duration", 2*time.Second,
+		"measured time of each case, after a warm-up of a quarter of it")
+	listedCount = flag.Int("sessions", 1_000_000, "sessions to list, export and import")
 )
 
 // job is one case for one interface. The workers receive it on standard input.
@@ -193,7 +195,8 @@ func runBenchmark(ctx context.Context) error {
 	}
 	defer b.client.Close()
 	interfaceNames := strings.Split(*interfaceList, ",")
-	fmt.Printf("| Case | %s |\n| --- |%s\n", strings.Join(interfaceNames, " | "), strings.Repeat(" --: |", len(interfaceNames)))
+	fmt.Printf("| Case | %s |\n| --- |%s\n",
+		strings.Join(interfaceNames, " | "), strings.Repeat(" --: |", len(interfaceNames)))
 	for _, c := range getCases() {
 		if selection.MatchString(c.name) {
 			if err := b.runCase(ctx, c, interfaceNames); err != nil {

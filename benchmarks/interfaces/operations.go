@@ -141,7 +141,8 @@ func (b *benchmark) newHTTPOperation(j job) (run operation, closeConnections fun
 			return response.NextIndex, err
 		case "list":
 			for hasMore := true; hasMore && err == nil; hasMore = response.Cursor != "" {
-				response, err = worker.post(ctx, "list", fmt.Sprintf(`{"prefix":%q,"cursor":%q,"limit":10000}`, j.SessionIDs[workerIndex], response.Cursor))
+				response, err = worker.post(ctx, "list", fmt.Sprintf(`{"prefix":%q,"cursor":%q,"limit":10000}`,
+					j.SessionIDs[workerIndex], response.Cursor))
 				count += bytes.Count(worker.response.Bytes(), []byte(`"session_id"`))
 			}
 			return count, err

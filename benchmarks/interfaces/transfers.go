@@ -27,7 +27,9 @@ func (b *benchmark) runTransfers(ctx context.Context, selection *regexp.Regexp) 
 		{"transfer 100,000 x 20 B", "tiny", 100_000, prepareSession("tiny", 100_000, 20)},
 		{"transfer 16,384 x 64 KiB", "huge", 16_384, prepareSession("huge", 16_384, 64<<10)},
 		{"transfer 1,000 sessions of 500 x 1 KiB", "chats/", 500_000, func(ctx context.Context, b *benchmark) error {
-			return b.prepareCommits(ctx, 500_000, 1<<10, func(index int) string { return fmt.Sprintf("chats/%d", index/500) })
+			return b.prepareCommits(ctx, 500_000, 1<<10, func(index int) string {
+				return fmt.Sprintf("chats/%d", index/500)
+			})
 		}},
 		{"transfer all sessions", listedPrefix, *listedCount, prepareListed},
 	}
@@ -84,8 +86,10 @@ func (b *benchmark) runTransfer(ctx context.Context, c transferCase) (cells []st
 		}
 		cells = append(cells, fmt.Sprintf("%.2f", time.Since(startTime).Seconds()))
 		var counts map[string]int
-		if step.countName != "" && (json.Unmarshal(output.head, &counts) != nil || counts[step.countName] != c.messageCount) {
-			return nil, fmt.Errorf("qcommit import printed %s; expected %s %d", output.head, step.countName, c.messageCount)
+		if step.countName != "" &&
+			(json.Unmarshal(output.head, &counts) != nil || counts[step.countName] != c.messageCount) {
+			return nil, fmt.Errorf("qcommit import printed %s; expected %s %d",
+				output.head, step.countName, c.messageCount)
 		}
 		if _, err := b.runCLI(ctx, nil, "flush", "--request-timeout", "5m"); err != nil {
 			return nil, err

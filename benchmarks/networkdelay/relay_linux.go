@@ -41,7 +41,8 @@ func startRelays(cpus []int, delay time.Duration) error {
 			log.Fatalf("relay on CPU %d: %v", cpu, err)
 		}()
 	}
-	output, err := exec.Command("sh", "-ec", routingScript, "sh", deviceName, fmt.Sprint(maxPacketSize)).CombinedOutput()
+	output, err := exec.Command("sh", "-ec", routingScript, "sh", deviceName,
+		fmt.Sprint(maxPacketSize)).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("route the loopback traffic: %w: %s", err, bytes.TrimSpace(output))
 	}

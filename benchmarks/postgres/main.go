@@ -78,7 +78,8 @@ func (s *scheduler) complete(commits []commit) {
 		if completed.scheduledAt.After(s.measureFrom) {
 			s.latencies = append(s.latencies, now.Sub(completed.scheduledAt))
 		}
-		if s.backlogs[completed.session] = s.backlogs[completed.session][1:]; len(s.backlogs[completed.session]) > 0 {
+		s.backlogs[completed.session] = s.backlogs[completed.session][1:]
+		if len(s.backlogs[completed.session]) > 0 {
 			s.releaseCommit(completed.session)
 		}
 		s.outstanding.Done()
@@ -144,7 +145,8 @@ func runBenchmark(ctx context.Context, url string, rate float64, duration, batch
 		return err
 	}
 	defer control.Close(ctx)
-	if _, err := control.Exec(ctx, "CREATE TABLE commits (session int, position int, messages bytea, PRIMARY KEY (session, position))"); err != nil {
+	if _, err := control.Exec(ctx, "CREATE TABLE commits (session int, position int, messages bytea, "+
+		"PRIMARY KEY (session, position))"); err != nil {
 		return err
 	}
 	// PostgreSQL does not compress rows of this size, so their content does not matter.
@@ -185,7 +187,8 @@ func runBenchmark(ctx context.Context, url string, rate float64, duration, batch
 	}
 	return json.NewEncoder(os.Stdout).Encode(map[string]float64{
 		"commits_per_s": float64(len(s.latencies)) / duration.Seconds(),
-		"commit_p50_ms": getMilliseconds(0.5), "commit_p99_ms": getMilliseconds(0.99), "commit_p999_ms": getMilliseconds(0.999),
+		"commit_p50_ms": getMilliseconds(0.5), "commit_p99_ms": getMilliseconds(0.99),
+		"commit_p999_ms": getMilliseconds(0.999),
 	})
 }
 
@@ -195,7 +198,8 @@ func main() {
 	duration := flag.Duration("duration", 20*time.Second, "measured time, after 3 s of warm-up")
 	clientCount := flag.Int("clients", 1, "independent clients, which share no transaction")
 	connectionCount := flag.Int("connections", 16, "concurrent transactions of each client")
-	batchInterval := flag.Duration("batch-interval", 300*time.Microsecond, "minimum time between the starts of two transactions")
+	batchInterval := flag.Duration("batch-interval", 300*time.Microsecond,
+		"minimum time between the starts of two transactions")
 	flag.Parse()
 	debug.SetGCPercent(400)
 	if *rate < 1 || *duration < time.Second || *clientCount < 1 || *connectionCount < 1 {

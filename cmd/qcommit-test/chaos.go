@@ -21,7 +21,8 @@ func newChaosCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "chaos [flags] [-- node flags]",
 		Short: "Inject faults into a temporary cluster under load and check every answer",
-		Long: "Starts its own cluster and fake store on loopback. The exit status is 1 after a violation, if a node exits by itself,\n" +
+		Long: "Starts its own cluster and fake store on loopback. The exit status is 1 after a violation, " +
+			"if a node exits by itself,\n" +
 			"or if the cluster does not recover. The logs and the history are then kept.",
 		Example: "  qcommit-test chaos --duration 30m --nodes 5 --seed 7",
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
@@ -52,13 +53,16 @@ func newChaosCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.Executable, "node-binary", "bin/qcommit-faults", "a qcommit that was built with -tags faults")
+	flags.StringVar(&options.Executable, "node-binary", "bin/qcommit-faults",
+		"a qcommit that was built with -tags faults")
 	flags.DurationVar(&options.Duration, "duration", 2*time.Minute, "time after which no further fault starts")
 	flags.IntVar(&options.NodeCount, "nodes", 5, "initial node count")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the load and the faults")
 	flags.Float64Var(&options.Rate, "rate", 1000, "commits per second of the remnant workload")
-	flags.StringSliceVar(&options.FaultNames, "faults", nil, "some of "+strings.Join(chaos.GetFaultNames(), ", ")+" (default: all)")
-	flags.StringVar(&options.Directory, "dir", "", "keep data, logs and the history in this empty directory (default: a temporary one)")
+	flags.StringSliceVar(&options.FaultNames, "faults", nil,
+		"some of "+strings.Join(chaos.GetFaultNames(), ", ")+" (default: all)")
+	flags.StringVar(&options.Directory, "dir", "",
+		"keep data, logs and the history in this empty directory (default: a temporary one)")
 	flags.BoolVar(&isJSON, "json", false, "print JSON")
 	return command
 }

@@ -23,7 +23,8 @@ func newCheckCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			if options.ClockUncertainty < 0 || options.StepLimit < 1 {
-				return fmt.Errorf("--clock-uncertainty is %v and --step-limit is %d; expected at least 0 and 1", options.ClockUncertainty, options.StepLimit)
+				return fmt.Errorf("--clock-uncertainty is %v and --step-limit is %d; expected at least 0 and 1",
+					options.ClockUncertainty, options.StepLimit)
 			}
 			var operations []history.Operation
 			for _, path := range paths {
@@ -38,10 +39,12 @@ func newCheckCommand() *cobra.Command {
 			return cli.PrintReport(command.OutOrStdout(), report, report.ViolationCount, isJSON)
 		},
 	}
-	command.Flags().DurationVar(&options.ClockUncertainty, "clock-uncertainty", 0, "bound on the error of any recording machine's clock")
+	command.Flags().DurationVar(&options.ClockUncertainty, "clock-uncertainty", 0,
+		"bound on the error of any recording machine's clock")
 	command.Flags().DurationVar(&options.DedupWindow, "dedup-window", 5*time.Minute,
 		"deduplication window of the recorded cluster")
-	command.Flags().IntVar(&options.StepLimit, "step-limit", history.DefaultStepLimit, "model steps per search, after which a session counts as undecided")
+	command.Flags().IntVar(&options.StepLimit, "step-limit", history.DefaultStepLimit,
+		"model steps per search, after which a session counts as undecided")
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	return command
 }

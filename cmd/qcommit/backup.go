@@ -81,7 +81,8 @@ func (f *backupFlags) runCopy(command *cobra.Command, copyStore copyFunc) (backu
 		return summary, err
 	}
 	if f.isWorker && f.isJSON {
-		return summary, cli.PrintJSON(command.OutOrStdout(), map[string]int64{"copied_bytes": progress.CopiedBytes.Load()})
+		return summary, cli.PrintJSON(command.OutOrStdout(),
+			map[string]int64{"copied_bytes": progress.CopiedBytes.Load()})
 	} else if f.isWorker {
 		_, err = fmt.Fprintf(command.OutOrStdout(), "%s; the command without --worker completes the copy\n",
 			describeTransfers())
@@ -130,7 +131,8 @@ interrupted backup. Run "qcommit flush" first to include the newest commits.`,
 				return fmt.Errorf("the backup is stored with %d damaged objects; qcommit verify names the sessions",
 					len(summary.Problems))
 			case len(summary.OtherProblems) > 0:
-				return fmt.Errorf("the backup is complete, but %d objects of the source or an earlier backup are damaged",
+				return fmt.Errorf(
+					"the backup is complete, but %d objects of the source or an earlier backup are damaged",
 					len(summary.OtherProblems))
 			}
 			return nil

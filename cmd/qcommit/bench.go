@@ -39,7 +39,8 @@ func newBenchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Run open-loop load and verify every answer",
-		Long: "Latency starts at each request's scheduled time, and a failed request counts as infinitely slow (1e9 ms in JSON).\n" +
+		Long: "Latency starts at each request's scheduled time, and a failed request counts as infinitely slow (1e9 " +
+			"ms in JSON).\n" +
 			"The exit status is 1 if verification finds a violation. See docs/testing.md for the workloads.",
 		Example: "  qcommit bench --endpoints 127.0.0.1:7400 --workload remnant --rate 30000 --duration 1m",
 		Args:    cobra.NoArgs,
@@ -53,26 +54,34 @@ func newBenchCommand() *cobra.Command {
 	b.connection.register(command)
 	flags, options := command.Flags(), &b.options
 	flags.StringVar(&options.Workload, "workload", "remnant", "one of "+strings.Join(bench.GetWorkloadNames(), ", "))
-	flags.Float64Var(&options.Rate, "rate", 0, "commits per second of all processes together (default: the workload's, or 0 with --burst)")
+	flags.Float64Var(&options.Rate, "rate", 0,
+		"commits per second of all processes together (default: the workload's, or 0 with --burst)")
 	flags.IntVar(&options.BurstSize, "burst", 0, "send this many commits at one instant, once a second")
 	flags.DurationVar(&options.Duration, "duration", 30*time.Second, "timed duration")
 	flags.DurationVar(&options.Warmup, "warmup", 3*time.Second, "untimed load before the timed duration")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the schedule and the sizes")
 	flags.StringVar(&options.Payload, "payload", bench.PayloadText, "text (JSON messages) or random")
-	flags.IntVar(&options.SessionCount, "sessions", 0, "live sessions, or stored sessions for resume (default: the workload's)")
+	flags.IntVar(&options.SessionCount, "sessions", 0,
+		"live sessions, or stored sessions for resume (default: the workload's)")
 	flags.IntVar(&options.ClientCount, "clients", 0,
 		"SDK clients in each process (default: 1,000 in all for fleet, otherwise one per 50,000 commits/s)")
 	flags.IntVar(&b.childCount, "processes", 1, "processes on this machine that share its load")
 	flags.BoolVar(&options.Client.DisableGateways, "no-gateways", false, "connect to every leader in any cluster")
-	flags.BoolVar(&options.Client.DisableDirectAck, "no-direct-ack", false, "wait for the leader's response instead of two replicas'")
-	flags.BoolVar(&options.Client.FailOnBufferFull, "fail-on-buffer-full", false, "count buffer_full as an error instead of retrying")
+	flags.BoolVar(&options.Client.DisableDirectAck, "no-direct-ack", false,
+		"wait for the leader's response instead of two replicas'")
+	flags.BoolVar(&options.Client.FailOnBufferFull, "fail-on-buffer-full", false,
+		"count buffer_full as an error instead of retrying")
 	flags.IntVar(&options.ProcessIndex, "client-index", 0, "index of this process among --client-count")
-	flags.IntVar(&options.ProcessCount, "client-count", 1, "processes that share the load; combine their --json reports with 'bench merge'")
-	flags.StringVar(&b.startTime, "start-time", "", "start of the warmup, as RFC 3339 or Unix seconds; equal for all processes")
-	flags.BoolVar(&b.isPreloadOnly, "preload", false, "only write the stored sessions of resume, which it otherwise does if they are missing")
+	flags.IntVar(&options.ProcessCount, "client-count", 1,
+		"processes that share the load; combine their --json reports with 'bench merge'")
+	flags.StringVar(&b.startTime, "start-time", "",
+		"start of the warmup, as RFC 3339 or Unix seconds; equal for all processes")
+	flags.BoolVar(&b.isPreloadOnly, "preload", false,
+		"only write the stored sessions of resume, which it otherwise does if they are missing")
 	flags.IntVar(&options.StoredCommitCount, "stored-commits", 1, "commits in each stored session of resume")
 	flags.IntVar(&options.StoredCommitSize, "stored-commit-size", 400, "bytes in each of those commits")
-	flags.Float64Var(&b.verifyShare, "verify-share", 1, "share of the sessions that the final verification reads in full")
+	flags.Float64Var(&b.verifyShare, "verify-share", 1,
+		"share of the sessions that the final verification reads in full")
 	flags.BoolVar(&b.countsMessages, "verify-counts", false,
 		"also list all sessions and compare their message counts with the acknowledgments of all processes")
 	flags.StringVar(&b.storeURL, "store", "", "also flush and verify every commit from this store URL")
@@ -98,7 +107,8 @@ func (b *benchFlags) buildOptions() (options bench.Options, err error) {
 		return options, err
 	}
 	options.Client.DisableGateways = b.options.Client.DisableGateways
-	options.Client.DisableDirectAck, options.Client.FailOnBufferFull = b.options.Client.DisableDirectAck, b.options.Client.FailOnBufferFull
+	options.Client.DisableDirectAck = b.options.Client.DisableDirectAck
+	options.Client.FailOnBufferFull = b.options.Client.FailOnBufferFull
 	if !(b.verifyShare >= 0 && b.verifyShare <= 1) {
 		return options, fmt.Errorf("--verify-share is %v; expected 0 to 1", b.verifyShare)
 	}

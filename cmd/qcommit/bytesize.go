@@ -31,7 +31,8 @@ func (s *byteSize) Set(text string) error {
 	value, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
 	value *= float64(unitSize)
 	if isInRange := value >= 0 && value < math.MaxInt64; err != nil || !isInRange {
-		return fmt.Errorf("%q is not a size: expected a non-negative number and a unit, such as 512MiB, 4GiB or 90MB", text)
+		return fmt.Errorf("%q is not a size: expected a non-negative number and a unit, such as 512MiB, 4GiB or 90MB",
+			text)
 	}
 	*s = byteSize(math.Round(value))
 	return nil

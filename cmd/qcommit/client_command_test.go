@@ -15,7 +15,10 @@ func TestClientCommands(t *testing.T) {
 	const epoch = "1970-01-01T00:00:00.000000Z"
 	for _, step := range []struct{ arguments, input, expected, expectedError string }{
 		{arguments: "commit a/1 héllo <b>", expected: "committed version 1: first_index 0, next_index 2\n"},
-		{arguments: "commit a/2 --json", input: "{\"a\": 1}\r\n\n2", expected: `{"commit_time":"` + epoch + `","first_index":0,"next_index":2,"version":2}` + "\n"},
+		{
+			arguments: "commit a/2 --json", input: "{\"a\": 1}\r\n\n2",
+			expected: `{"commit_time":"` + epoch + `","first_index":0,"next_index":2,"version":2}` + "\n",
+		},
 		{arguments: "commit a/2", input: "1\nnot JSON", expectedError: "stdin:2: invalid JSON"},
 		{arguments: "commit a/2 --truncate-from 0", expectedError: "no messages"},
 		{arguments: "commit a/2 x --expected-version 0", expectedError: "version_conflict"},
@@ -24,13 +27,28 @@ func TestClientCommands(t *testing.T) {
 		{arguments: "read a/1", expected: "héllo\n<b>\n"},
 		{arguments: "read a/1 --follow --last-count 1 --limit 1", expected: "<b>\n"},
 		{arguments: "read a/1 --encoding json", expectedError: "message 0: invalid JSON"},
-		{arguments: "read a/1 --json", expected: `{"encoding":"text","first_index":0,"has_more":false,"messages":["héllo","<b>"],"next_index":2,"version":1}` + "\n"},
-		{arguments: "read a/2 --json --limit 1", expected: `{"encoding":"json","first_index":0,"has_more":true,"messages":[{"a":1}],"next_index":1,"version":2}` + "\n"},
+		{
+			arguments: "read a/1 --json",
+			expected: `{"encoding":"text","first_index":0,"has_more":false,"messages":["héllo","<b>"],` +
+				`"next_index":2,"version":1}` + "\n",
+		},
+		{
+			arguments: "read a/2 --json --limit 1",
+			expected: `{"encoding":"json","first_index":0,"has_more":true,"messages":[{"a":1}],"next_index":1,` +
+				`"version":2}` + "\n",
+		},
 		{arguments: "read b --encoding base64", expected: "/w==\n"},
 		{arguments: "commit b --empty --trim-before 1", expected: "committed version 4: first_index 1, next_index 1\n"},
-		{arguments: "stat b --json", expected: `{"first_index":1,"flushed":false,"next_index":1,"update_time":"` + epoch + `","version":4}` + "\n"},
+		{
+			arguments: "stat b --json", expected: `{"first_index":1,"flushed":false,"next_index":1,"update_time":"` +
+				epoch + `","version":4}` + "\n",
+		},
 		{arguments: "list", expected: "a/1\t1\t" + epoch + "\na/2\t2\t" + epoch + "\n"},
-		{arguments: "list --json --limit 1", expected: `{"sessions":[{"session_id":"a/1","version":1,"update_time":"` + epoch + `"}],"cursor":"a/1"}` + "\n"},
+		{
+			arguments: "list --json --limit 1",
+			expected: `{"sessions":[{"session_id":"a/1","version":1,"update_time":"` + epoch + `"}],"cursor":"a/1"}` +
+				"\n",
+		},
 		{
 			arguments: "import - --session 3", input: "1\n2\n",
 			expected: "1 of 1 files, 0.0 MB read: 2 messages imported, 0 already stored, 1 sessions created\n",

@@ -30,7 +30,8 @@ func newCommitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "commit SESSION [MESSAGE...]",
 		Short: "Append messages to a session, atomically",
-		Long:  "Append messages to a session, atomically. Each argument is one message. Without any, each line of --file or of standard input is one.",
+		Long: "Append messages to a session, atomically. Each argument is one message. Without any, " +
+			"each line of --file or of standard input is one.",
 		Example: `  qcommit commit chat/1 '{"role":"user","content":"Hello"}'
   qcommit commit chat/1 --truncate-from 0 --expected-version 7 < summary.jsonl
   qcommit commit chat/1 --empty --trim-before 100`,
@@ -40,10 +41,14 @@ func newCommitCommand() *cobra.Command {
 	flags.register(command)
 	command.Annotations[cli.DataArgumentsAnnotation] = ""
 	command.Flags().StringVar(&flags.file, "file", "", "read one message per line from this file; - is standard input")
-	command.Flags().BoolVar(&flags.isEmpty, "empty", false, "commit no messages: only create, truncate or trim the session")
-	command.Flags().Var(&flags.encoding, "encoding", "form of each message (default text for arguments, json for lines)")
-	command.Flags().StringVar(&flags.commitID, "commit-id", "", "ID that makes a repetition return the first result (default generated)")
-	command.Flags().Uint64("expected-version", 0, "fail unless the session has this version; 0 means that it does not exist")
+	command.Flags().BoolVar(&flags.isEmpty, "empty", false,
+		"commit no messages: only create, truncate or trim the session")
+	command.Flags().Var(&flags.encoding, "encoding",
+		"form of each message (default text for arguments, json for lines)")
+	command.Flags().StringVar(&flags.commitID, "commit-id", "",
+		"ID that makes a repetition return the first result (default generated)")
+	command.Flags().Uint64("expected-version", 0,
+		"fail unless the session has this version; 0 means that it does not exist")
 	command.Flags().Uint64("truncate-from", 0, "first remove the messages from this index on")
 	command.Flags().Uint64("trim-before", 0, "also remove the messages before this index")
 	return command
@@ -67,7 +72,8 @@ func (f *commitFlags) run(command *cobra.Command, arguments []string) error {
 		return f.printResult(command, map[string]any{
 			"version": response.Version, "first_index": response.FirstIndex, "next_index": response.NextIndex,
 			"commit_time": formatUnixMicroseconds(response.CommitTime),
-		}, "committed version %d: first_index %d, next_index %d", response.Version, response.FirstIndex, response.NextIndex)
+		}, "committed version %d: first_index %d, next_index %d",
+			response.Version, response.FirstIndex, response.NextIndex)
 	})
 }
 
@@ -107,7 +113,8 @@ func (f *commitFlags) readMessages(command *cobra.Command) (messages [][]byte, e
 		if err != nil {
 			return fmt.Errorf("%w; --encoding is %s, and --encoding text accepts any line", err, encoding)
 		}
-		if messages, size = append(messages, bytes.Clone(message)), size+len(message); len(messages) > backend.MaxMessageCount || size > backend.MaxCommitSize {
+		messages, size = append(messages, bytes.Clone(message)), size+len(message)
+		if len(messages) > backend.MaxMessageCount || size > backend.MaxCommitSize {
 			return fmt.Errorf("%w; `qcommit import` loads a file of any size", backend.ValidateMessages(messages))
 		}
 		return nil

@@ -32,15 +32,20 @@ type connectionFlags struct {
 
 func (f *connectionFlags) register(command *cobra.Command) {
 	flags := command.Flags()
-	flags.StringSliceVar(&f.endpoints, "endpoints", []string{"127.0.0.1:7400"}, "gRPC addresses (host:port) of one or more nodes")
-	flags.StringVar(&f.token, "token", "", "bearer token; other users can see arguments, so prefer --token-file or QCOMMIT_TOKEN")
+	flags.StringSliceVar(&f.endpoints, "endpoints", []string{"127.0.0.1:7400"},
+		"gRPC addresses (host:port) of one or more nodes")
+	flags.StringVar(&f.token, "token", "",
+		"bearer token; other users can see arguments, so prefer --token-file or QCOMMIT_TOKEN")
 	flags.StringVar(&f.tokenFile, "token-file", "", "file that holds the bearer token")
 	flags.BoolVar(&f.useTLS, "tls", false, "use TLS with the system's certificate authorities")
 	flags.StringVar(&f.tlsCAFile, "tls-ca", "", "use TLS with the certificate authority in this PEM file")
-	flags.StringVar(&f.tlsCertFile, "tls-cert", "", "client certificate (PEM file), with --tls-key; a node's certificate has admin rights")
+	flags.StringVar(&f.tlsCertFile, "tls-cert", "",
+		"client certificate (PEM file), with --tls-key; a node's certificate has admin rights")
 	flags.StringVar(&f.tlsKeyFile, "tls-key", "", "private key (PEM file) of --tls-cert")
-	flags.StringVar(&f.tlsServerName, "tls-server-name", "", "name to verify in the nodes' certificates instead of their host")
-	flags.DurationVar(&f.requestTimeout, "request-timeout", client.DefaultTimeout, "timeout of each request, with its retries")
+	flags.StringVar(&f.tlsServerName, "tls-server-name", "",
+		"name to verify in the nodes' certificates instead of their host")
+	flags.DurationVar(&f.requestTimeout, "request-timeout", client.DefaultTimeout,
+		"timeout of each request, with its retries")
 }
 
 // loadOptions reads the token and certificate files.

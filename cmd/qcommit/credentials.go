@@ -44,8 +44,10 @@ func newCredentialsCommand() *cobra.Command {
 }
 
 func registerCertificateFlags(command *cobra.Command, options *security.NodeCertificateOptions) {
-	command.Flags().StringSliceVar(&options.Hosts, "hosts", nil, "DNS names (wildcards allowed) and IP addresses at which clients reach the nodes")
-	command.Flags().DurationVar(&options.Validity, "validity", security.DefaultNodeValidity, "lifetime of the node certificate")
+	command.Flags().StringSliceVar(&options.Hosts, "hosts", nil,
+		"DNS names (wildcards allowed) and IP addresses at which clients reach the nodes")
+	command.Flags().DurationVar(&options.Validity, "validity", security.DefaultNodeValidity,
+		"lifetime of the node certificate")
 }
 
 func newAddTokenCommand(directory *string) *cobra.Command {
@@ -73,7 +75,8 @@ func newAddTokenCommand(directory *string) *cobra.Command {
 	command.Flags().TextVar(&principal.Role, "role", security.RoleReadOnly,
 		"`role`: metrics, read-only, read-write or admin")
 	command.Flags().DurationVar(&lifetime, "expires-in", 0, "lifetime of the token, such as 90d; unlimited if omitted")
-	command.Flags().StringVar(&principal.Prefix, "prefix", "", "limit the token to the session IDs that start with this")
+	command.Flags().StringVar(&principal.Prefix, "prefix", "",
+		"limit the token to the session IDs that start with this")
 	return command
 }
 
@@ -136,7 +139,8 @@ func newRenewCommand(directory *string) *cobra.Command {
 			if err := security.RenewNodeCertificate(*directory, options); err != nil {
 				return err
 			}
-			_, err := fmt.Fprintf(command.OutOrStdout(), "Wrote %s; copy it to every node.\n", filepath.Join(*directory, security.NodeCertificateFileName))
+			_, err := fmt.Fprintf(command.OutOrStdout(), "Wrote %s; copy it to every node.\n",
+				filepath.Join(*directory, security.NodeCertificateFileName))
 			return err
 		},
 	}

@@ -15,15 +15,17 @@ func newDecommissionCommand() *cobra.Command {
 	var flags clientFlags
 	var returnsEarly, isDiskDestroyed bool
 	command := &cobra.Command{
-		Use:     "decommission NODE",
-		Short:   "Move all replicas off a node and remove it from the cluster",
-		Long:    "Move all replicas off a node, named by its address or ID, and remove it from the cluster.\nThe cluster continues if this command is interrupted; repeat it to follow the progress.",
+		Use:   "decommission NODE",
+		Short: "Move all replicas off a node and remove it from the cluster",
+		Long: "Move all replicas off a node, named by its address or ID, and remove it from the cluster.\nThe " +
+			"cluster continues if this command is interrupted; repeat it to follow the progress.",
 		Example: "  qcommit decommission 10.0.0.4:7400",
 		Args:    withUsageHint(cobra.ExactArgs(1)),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request, lastLine := &pb.DecommissionRequest{Node: arguments[0], IsDiskDestroyed: isDiskDestroyed}, ""
 			for {
-				progress, err := callAdmin(command.Context(), &flags.connectionFlags, pb.AdminClient.Decommission, request)
+				progress, err := callAdmin(command.Context(), &flags.connectionFlags, pb.AdminClient.Decommission,
+					request)
 				if err != nil {
 					return err
 				}
@@ -37,7 +39,9 @@ func newDecommissionCommand() *cobra.Command {
 						"then repeat this command with --disk-destroyed\n"
 				}
 				if progress.IsComplete || returnsEarly {
-					return flags.printMessage(command.OutOrStdout(), progress, func() { fmt.Fprint(command.OutOrStdout(), line) })
+					return flags.printMessage(command.OutOrStdout(), progress, func() {
+						fmt.Fprint(command.OutOrStdout(), line)
+					})
 				}
 				if line != lastLine {
 					fmt.Fprint(command.ErrOrStderr(), line)

@@ -44,7 +44,8 @@ func newDeleteCommand() *cobra.Command {
 	flags.register(command)
 	command.Flags().StringVar(&flags.prefix, "prefix", "", "delete every session whose ID starts with this; not atomic")
 	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "with --prefix, print the sessions and delete nothing")
-	command.Flags().StringVar(&flags.commitID, "commit-id", "", "ID that makes a repetition return the first result (default generated)")
+	command.Flags().StringVar(&flags.commitID, "commit-id", "",
+		"ID that makes a repetition return the first result (default generated)")
 	command.Flags().Uint64("expected-version", 0, "fail unless the session has this version")
 	return command
 }
@@ -88,7 +89,8 @@ func (f *deleteFlags) deletePrefix(command *cobra.Command, cluster *client.Clien
 		listError    error
 	)
 	for session, err := range cluster.ListAll(ctx, f.prefix) {
-		if listError = cmp.Or(err, ctx.Err()); listError != nil {
+		listError = cmp.Or(err, ctx.Err())
+		if listError != nil {
 			break
 		}
 		matchedCount++

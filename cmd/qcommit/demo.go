@@ -23,7 +23,8 @@ func newDemoCommand() *cobra.Command {
 			if options.Executable, err = os.Executable(); err != nil {
 				return err
 			}
-			if options.Progress = command.OutOrStdout(); isJSON {
+			options.Progress = command.OutOrStdout()
+			if isJSON {
 				options.Progress = io.Discard
 			}
 			report, err := demo.Run(command.Context(), options)
@@ -33,7 +34,8 @@ func newDemoCommand() *cobra.Command {
 			return cli.PrintReport(command.OutOrStdout(), report, report.ViolationCount, isJSON)
 		},
 	}
-	command.Flags().Float64Var(&options.Rate, "rate", demo.GetDefaultRate(), "commits per second; the default depends on the core count")
+	command.Flags().Float64Var(&options.Rate, "rate", demo.GetDefaultRate(),
+		"commits per second; the default depends on the core count")
 	command.Flags().DurationVar(&options.Duration, "duration", demo.DefaultDuration, "duration of the load")
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	return command

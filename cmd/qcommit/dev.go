@@ -30,8 +30,10 @@ func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev [flags] [-- node flags]",
 		Short: "Run a local cluster and a fake store until interrupted",
-		Long: "Starts each node as its own process, on free loopback ports, and writes DIR/cluster.json when all are ready.\n" +
-			"The same DIR resumes the same cluster. A node that dies is not restarted; its command in cluster.json does that.",
+		Long: "Starts each node as its own process, on free loopback ports, and writes DIR/cluster.json when all " +
+			"are ready.\n" +
+			"The same DIR resumes the same cluster. A node that dies is not restarted; " +
+			"its command in cluster.json does that.",
 		Example: "  qcommit dev --nodes 5 --dir /tmp/cluster -- --flush-interval 2s",
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			if dev.options.NodeArguments, err = cli.GetNodeArguments(command, arguments); err != nil {
@@ -44,15 +46,19 @@ func newDevCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.IntVar(&dev.options.NodeCount, "nodes", 0, "node count (default 3, or the size of the cluster in --dir); a larger count adds nodes")
+	flags.IntVar(&dev.options.NodeCount, "nodes", 0,
+		"node count (default 3, or the size of the cluster in --dir); a larger count adds nodes")
 	flags.StringVar(&dev.options.Directory, "dir", "qcommit-dev", "directory for data, logs and cluster.json")
 	flags.IntVar(&dev.options.ZoneCount, "zones", 0, "spread the nodes over this many zones")
 	flags.StringVar(&dev.options.StoreURL, "store", "", "use this store URL instead of a fake store")
 	flags.BoolVar(&dev.shouldRestore, "restore", false, "initialize a new cluster from the data in --store")
-	flags.BoolVar(&dev.options.IsStoreInMemory, "store-in-memory", false, "keep the fake store in memory; the cluster cannot resume")
-	flags.BoolVar(&dev.options.IsSecure, "secure", false, "require TLS and tokens, with credentials generated in DIR/credentials")
+	flags.BoolVar(&dev.options.IsStoreInMemory, "store-in-memory", false,
+		"keep the fake store in memory; the cluster cannot resume")
+	flags.BoolVar(&dev.options.IsSecure, "secure", false,
+		"require TLS and tokens, with credentials generated in DIR/credentials")
 	flags.StringVar(&dev.storeFlags, "store-flags", "", "space-separated flags for qcommit fakestore")
-	flags.StringVar(&dev.nodeCPUs, "node-cpus", "", `pin the nodes to these CPU lists in rotation, such as "0-3 4-7 8-11"`)
+	flags.StringVar(&dev.nodeCPUs, "node-cpus", "",
+		`pin the nodes to these CPU lists in rotation, such as "0-3 4-7 8-11"`)
 	flags.StringVar(&dev.storeCPUs, "store-cpus", "", "pin the fake store to this CPU list")
 	flags.DurationVar(&dev.startTimeout, "start-timeout", 10*time.Minute, "time limit for all nodes to become ready")
 	flags.BoolVar(&dev.isJSON, "json", false, "print the content of cluster.json when the cluster is ready")
@@ -84,7 +90,8 @@ func (d *devFlags) runCluster(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	startContext, cancel := context.WithTimeoutCause(ctx, d.startTimeout, fmt.Errorf("--start-timeout of %v expired", d.startTimeout))
+	startContext, cancel := context.WithTimeoutCause(ctx, d.startTimeout, fmt.Errorf("--start-timeout of %v expired",
+		d.startTimeout))
 	defer cancel()
 	startTime := time.Now()
 	cluster, err := devcluster.Start(startContext, options)
@@ -102,7 +109,8 @@ func (d *devFlags) runCluster(ctx context.Context, output io.Writer) error {
 	} else {
 		fmt.Fprintf(output, "%d nodes are ready after %v. Details are in %s. Press Ctrl-C to stop.\n\n",
 			len(cluster.Nodes), time.Since(startTime).Round(10*time.Millisecond), descriptionPath)
-		fmt.Fprintf(output, "  export QCOMMIT_ENDPOINTS=%s\n", strings.Join(cluster.GetEndpoints()[:devcluster.MinNodeCount], ","))
+		fmt.Fprintf(output, "  export QCOMMIT_ENDPOINTS=%s\n",
+			strings.Join(cluster.GetEndpoints()[:devcluster.MinNodeCount], ","))
 		for _, variable := range cluster.GetCredentialVariables() {
 			fmt.Fprintf(output, "  export %s\n", variable)
 		}

@@ -26,20 +26,24 @@ func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "export --store URL",
 		Short: "Print every published commit as a JSON line, from the bucket alone",
-		Long: `Print one JSON line for each published commit with live messages. No node is needed, and a cluster may be running.
+		Long: `Print one JSON line for each published commit with live messages.
+No node is needed, and a cluster may be running.
 
 The lines of a session are consecutive and in order. A commit uses base64 if any of its messages is not
 single-line JSON. Run "qcommit flush" first to include the newest commits. Progress goes to standard error.
 
 A damaged session is skipped and named on standard error. All others are exported, and the exit status is 1.`,
-		Example: "  qcommit export --store s3://bucket/qcommit > sessions.jsonl\n  qcommit export --store s3://bucket/qcommit --prefix tenant-7/ --output-dir sessions",
-		Args:    withUsageHint(cobra.NoArgs),
-		RunE:    func(command *cobra.Command, _ []string) error { return flags.run(command) },
+		Example: "  qcommit export --store s3://bucket/qcommit > sessions.jsonl\n  qcommit export --store " +
+			"s3://bucket/qcommit --prefix tenant-7/ --output-dir sessions",
+		Args: withUsageHint(cobra.NoArgs),
+		RunE: func(command *cobra.Command, _ []string) error { return flags.run(command) },
 	}
 	flags.register(command)
 	command.Flags().StringVar(&flags.prefix, "prefix", "", "export only the sessions whose ID starts with this")
-	command.Flags().StringVar(&flags.encoding, "encoding", string(messagetext.JSON), "json where possible, or base64 for every commit")
-	command.Flags().StringVar(&flags.outputDirectory, "output-dir", "", "write one file per session to this new or empty directory")
+	command.Flags().StringVar(&flags.encoding, "encoding", string(messagetext.JSON),
+		"json where possible, or base64 for every commit")
+	command.Flags().StringVar(&flags.outputDirectory, "output-dir", "",
+		"write one file per session to this new or empty directory")
 	command.Flags().StringVar(&flags.resumeToken, "resume", "", "continue with the token of an interrupted export")
 	command.Flags().Func("shard", "export one of COUNT disjoint parts of the sessions: `INDEX/COUNT`, from 0/COUNT on",
 		func(text string) (err error) {

@@ -24,7 +24,8 @@ func TestExportAndVerifyCommands(t *testing.T) {
 	defer server.Close()
 	// The store with the prefix "damaged" lacks the data objects.
 	for _, prefix := range []string{"complete", "damaged"} {
-		store, err := objstore.Open(t.Context(), "s3://qcommit/"+prefix+"?endpoint="+server.Endpoint(), objstore.Options{})
+		store, err := objstore.Open(t.Context(), "s3://qcommit/"+prefix+"?endpoint="+server.Endpoint(),
+			objstore.Options{})
 		cluster.Check(err)
 		for _, object := range cluster.ListObjects("") {
 			if _, isData, _ := format.ParseObjectKey(object.Key); !isData || prefix == "complete" {
@@ -57,8 +58,10 @@ func TestExportAndVerifyCommands(t *testing.T) {
 		command.SetOut(&output)
 		command.SetErr(&bytes.Buffer{})
 		err := command.ExecuteContext(t.Context())
-		if !strings.Contains(output.String(), step.expected) || (err == nil) != (step.expectedError == "") || err != nil && !strings.Contains(err.Error(), step.expectedError) {
-			t.Errorf("%q printed %q with error %v, expected %q and error %q", arguments, &output, err, step.expected, step.expectedError)
+		if !strings.Contains(output.String(), step.expected) || (err == nil) != (step.expectedError == "") ||
+			err != nil && !strings.Contains(err.Error(), step.expectedError) {
+			t.Errorf("%q printed %q with error %v, expected %q and error %q",
+				arguments, &output, err, step.expected, step.expectedError)
 		}
 	}
 }

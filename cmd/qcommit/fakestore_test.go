@@ -14,7 +14,9 @@ func TestFakeStorePrintsItsEndpointAndAppliesFlags(t *testing.T) {
 	defer cancel()
 	reader, writer := io.Pipe()
 	command := newRootCommand()
-	command.SetArgs([]string{"fakestore", "--listen", "127.0.0.1:0", "--total-bandwidth", "5MB", "--faults", `{"down": true}`})
+	command.SetArgs([]string{
+		"fakestore", "--listen", "127.0.0.1:0", "--total-bandwidth", "5MB", "--faults", `{"down": true}`,
+	})
 	command.SetOut(writer)
 	go func() { writer.CloseWithError(command.ExecuteContext(ctx)) }()
 	var output struct{ Endpoint string }

@@ -157,12 +157,13 @@ func TestImportGroupsRows(t *testing.T) {
 func TestImportRefusesAmbiguousInput(t *testing.T) {
 	tests := map[string]importTest{}
 	for content, expected := range (textByName{
-		`[{"role":"","session_id":1},{"role":"","session_id":2}]`: `changes from 1 to 2; pass --session-field "session_id"`,
-		`[{"type":1},{"type":1,"CHAT_ID":"a"},{"CHAT_ID":"b"}]`:   "a.jsonl: record 3: the file is ambiguous",
-		question + "\n" + conversation:                            `field "messages" is a list of messages`,
-		`{"chosen":` + exchangeList + "}":                         `--messages-field "chosen"`,
-		`{"prompt":"a","completion":"b"}`:                         "the record is no message",
-		event:                                                     "no record so far is a message",
+		`[{"role":"","session_id":1},{"role":"","session_id":2}]`: `changes from 1 to 2; ` +
+			`pass --session-field "session_id"`,
+		`[{"type":1},{"type":1,"CHAT_ID":"a"},{"CHAT_ID":"b"}]`: "a.jsonl: record 3: the file is ambiguous",
+		question + "\n" + conversation:                          `field "messages" is a list of messages`,
+		`{"chosen":` + exchangeList + "}":                       `--messages-field "chosen"`,
+		`{"prompt":"a","completion":"b"}`:                       "the record is no message",
+		event:                                                   "no record so far is a message",
 		fmt.Sprintf(`[%[1]s1},%[1]s2},%[1]s1}]`, `{"role":"","text":"","sid":`): `field "sid" groups the messages`,
 		strconv.Quote(question):                               "the record is JSON text",
 		`{"a":[{"role":1}],"b":[{"role":1}]}`:                 "are both lists of messages",
@@ -254,7 +255,8 @@ func TestImportOfRowsNeverSucceedsWithAlteredConversations(t *testing.T) {
 			files: textByName{"f.jsonl": row}, flags: flags + " --keep-fields", expectedOutput: "between the messages",
 		},
 		"skipped rows": {
-			files: textByName{"f.jsonl": row + `{"s":"a","m":"{\"ro"}` + "\n" + `{"m":1}`}, flags: flags + " --skip-damaged",
+			files:            textByName{"f.jsonl": row + `{"s":"a","m":"{\"ro"}` + "\n" + `{"m":1}`},
+			flags:            flags + " --skip-damaged",
 			expectedSessions: textByName{"a": answer}, expectedOutput: "lack the 2 skipped records",
 		},
 		"content without its role": {

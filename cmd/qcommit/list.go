@@ -33,7 +33,8 @@ func newListCommand() *cobra.Command {
 	}
 	flags.register(command)
 	command.Flags().StringVar(&flags.prefix, "prefix", "", "list only the sessions whose ID starts with this")
-	command.Flags().StringVar(&flags.cursor, "cursor", "", "continue after an earlier listing, from the cursor in its JSON")
+	command.Flags().StringVar(&flags.cursor, "cursor", "",
+		"continue after an earlier listing, from the cursor in its JSON")
 	command.Flags().Uint64Var(&flags.limit, "limit", 0, "print at most this many sessions (default all)")
 	return command
 }
@@ -56,7 +57,8 @@ func (f *listFlags) run(command *cobra.Command, cluster *client.Client) error {
 		for _, session := range page.Sessions {
 			updateTime := formatUnixMicroseconds(session.UpdateTime)
 			if f.isJSON {
-				fmt.Fprintf(writer, `%s{"session_id":%s,"version":%d,"update_time":%q}`, separator, quoteJSON(session.SessionId), session.Version, updateTime)
+				fmt.Fprintf(writer, `%s{"session_id":%s,"version":%d,"update_time":%q}`,
+					separator, quoteJSON(session.SessionId), session.Version, updateTime)
 				separator = ","
 			} else {
 				fmt.Fprintf(writer, "%s\t%d\t%s\n", session.SessionId, session.Version, updateTime)
@@ -66,7 +68,8 @@ func (f *listFlags) run(command *cobra.Command, cluster *client.Client) error {
 			return err
 		}
 		remainingCount -= uint64(len(page.Sessions))
-		if request.Cursor = page.Cursor; page.Cursor == "" {
+		request.Cursor = page.Cursor
+		if page.Cursor == "" {
 			break
 		}
 	}

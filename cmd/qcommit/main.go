@@ -16,9 +16,10 @@ var commandConstructors []func() *cobra.Command
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "qcommit",
-		Short:         "Durable millisecond commits in front of an object store",
-		Long:          "Durable millisecond commits in front of an object store.\n\nEvery flag can also be set by a variable: --data-dir by QCOMMIT_DATA_DIR.",
+		Use:   "qcommit",
+		Short: "Durable millisecond commits in front of an object store",
+		Long: "Durable millisecond commits in front of an object store.\n\nEvery flag can also be set by a " +
+			"variable: --data-dir by QCOMMIT_DATA_DIR.",
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(command *cobra.Command, arguments []string) error {

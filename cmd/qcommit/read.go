@@ -30,7 +30,9 @@ func newReadCommand() *cobra.Command {
 		Example: "  qcommit read chat/1\n  qcommit read chat/1 --last-count 10 --follow",
 		Args:    withUsageHint(cobra.ExactArgs(1)),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return flags.withClient(func(cluster *client.Client) error { return flags.run(command, cluster, arguments[0]) })
+			return flags.withClient(func(cluster *client.Client) error {
+				return flags.run(command, cluster, arguments[0])
+			})
 		},
 	}
 	flags.register(command)
@@ -38,7 +40,8 @@ func newReadCommand() *cobra.Command {
 	command.Flags().Uint64("last-count", 0, "start this many messages before the end")
 	command.Flags().Uint64Var(&flags.limit, "limit", 0, "print at most this many messages (default all)")
 	command.Flags().BoolVarP(&flags.isFollowing, "follow", "f", false, "keep printing new messages")
-	command.Flags().Var(&flags.encoding, "encoding", "form of each message (default text; with --json, the first of json, text and base64 that fits)")
+	command.Flags().Var(&flags.encoding, "encoding",
+		"form of each message (default text; with --json, the first of json, text and base64 that fits)")
 	return command
 }
 

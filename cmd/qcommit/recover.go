@@ -13,8 +13,8 @@ import (
 
 func init() { commandConstructors = append(commandConstructors, newRecoverCommand) }
 
-const recoverWarning = `Acknowledged commits and deletes that only the lost nodes had are gone, and unacknowledged ones on a
-survivor take effect. A lost node that starts again rejoins as a new one.`
+const recoverWarning = `Acknowledged commits and deletes that only the lost nodes had are gone, and
+unacknowledged ones on a survivor take effect. A lost node that starts again rejoins as a new one.`
 
 var errRecoveryNotForced = errors.New("nothing was changed; add --force to recover")
 
@@ -24,7 +24,8 @@ func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover {NODE... | --from-bucket [NODE...]}",
 		Short: "Resume partitions that have lost two replicas, or whose disks are older than the bucket",
-		Long: "Declare the disks of the named nodes (addresses or IDs) permanently lost, and resume each group that has no\n" +
+		Long: "Declare the disks of the named nodes (addresses or IDs) permanently lost, " +
+			"and resume each group that has no\n" +
 			"quorum without them from its surviving replica. Without --force, only report what would happen.\n\n" +
 			recoverWarning + "\n\nWith --from-bucket: suspend writes, flush, and restart all nodes except the\n" +
 			"named ones as a new cluster with the content of the bucket.\n\n" + fromBucketWarning,
@@ -44,7 +45,9 @@ func newRecoverCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := flags.printMessage(command.OutOrStdout(), response, func() { printRecovery(command.OutOrStdout(), response) }); err != nil {
+			if err := flags.printMessage(command.OutOrStdout(), response, func() {
+				printRecovery(command.OutOrStdout(), response)
+			}); err != nil {
 				return err
 			}
 			if !request.Force {
@@ -63,12 +66,15 @@ func newRecoverCommand() *cobra.Command {
 }
 
 func printRecovery(output io.Writer, response *pb.RecoverResponse) {
-	fmt.Fprintf(output, "Lost nodes: %s\nGroups without a quorum: %d\n", strings.Join(response.LostNodeIds, ", "), len(response.Groups))
+	fmt.Fprintf(output, "Lost nodes: %s\nGroups without a quorum: %d\n",
+		strings.Join(response.LostNodeIds, ", "), len(response.Groups))
 	for _, group := range response.Groups {
 		if group.SurvivorAddress == "" {
-			fmt.Fprintf(output, "  %s has no surviving replica; only recover --from-bucket brings it back\n", group.Name)
+			fmt.Fprintf(output, "  %s has no surviving replica; only recover --from-bucket brings it back\n",
+				group.Name)
 		} else {
-			fmt.Fprintf(output, "  %s continues from log index %d on %s\n", group.Name, group.LastIndex, group.SurvivorAddress)
+			fmt.Fprintf(output, "  %s continues from log index %d on %s\n",
+				group.Name, group.LastIndex, group.SurvivorAddress)
 		}
 	}
 	if len(response.Groups) > 0 {

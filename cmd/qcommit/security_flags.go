@@ -16,7 +16,8 @@ type securityFlags struct {
 }
 
 func (f *securityFlags) register(command *cobra.Command) {
-	command.Flags().StringVar(&f.directory, "credentials-dir", "", "`directory` made by \"qcommit credentials\"; enables TLS and tokens")
+	command.Flags().StringVar(&f.directory, "credentials-dir", "",
+		"`directory` made by \"qcommit credentials\"; enables TLS and tokens")
 	command.Flags().BoolVar(&f.isInsecure, "insecure", false, "allow listening beyond loopback without TLS and tokens")
 }
 

@@ -53,7 +53,8 @@ func (f *settingsSetFlags) readCommandLine(command *cobra.Command, _ []string) (
 		f.explicitNames = append(f.explicitNames, bufferLimitName)
 	}
 	if len(f.explicitNames) == 0 {
-		return errors.New("expected --retention, --erase-deadline, --dedup-window or --buffer-limit on the command line")
+		return errors.New(
+			"expected --retention, --erase-deadline, --dedup-window or --buffer-limit on the command line")
 	}
 	f.isConfirmed, err = command.Flags().GetBool("yes")
 	return err

@@ -17,9 +17,10 @@ func newSplitCommand() *cobra.Command {
 	var flags clientFlags
 	var sessionID string
 	command := &cobra.Command{
-		Use:     "split (PARTITION | --session ID)",
-		Short:   "Divide a partition into two halves",
-		Long:    "Divide a partition into two halves. PARTITION is any hash in its range, such as the one that status prints.\nPartitions never merge, and each active one adds store calls.",
+		Use:   "split (PARTITION | --session ID)",
+		Short: "Divide a partition into two halves",
+		Long: "Divide a partition into two halves. PARTITION is any hash in its range, " +
+			"such as the one that status prints.\nPartitions never merge, and each active one adds store calls.",
 		Example: "  qcommit split 8000000000000001\n  qcommit split --session chat/42",
 		Args:    withUsageHint(cobra.MaximumNArgs(1)),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -29,12 +30,14 @@ func newSplitCommand() *cobra.Command {
 			if len(arguments) != 1 {
 				return errors.New("expected either PARTITION or --session; usage: " + command.UseLine())
 			}
-			response, err := callAdmin(command.Context(), &flags.connectionFlags, pb.AdminClient.Split, &pb.SplitRequest{Hash: arguments[0]})
+			response, err := callAdmin(command.Context(), &flags.connectionFlags, pb.AdminClient.Split,
+				&pb.SplitRequest{Hash: arguments[0]})
 			if err != nil {
 				return err
 			}
 			return flags.printMessage(command.OutOrStdout(), response, func() {
-				fmt.Fprintf(command.OutOrStdout(), "split into partitions %s and %s\n", response.LeftFirstHash, response.RightFirstHash)
+				fmt.Fprintf(command.OutOrStdout(), "split into partitions %s and %s\n",
+					response.LeftFirstHash, response.RightFirstHash)
 			})
 		},
 	}

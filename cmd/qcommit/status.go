@@ -53,7 +53,8 @@ func newStatusCommand() *cobra.Command {
 		},
 	}
 	flags.register(command)
-	command.Flags().BoolVar(&showsAll, "all", false, fmt.Sprintf("print every node and partition, instead of the %d that need the most attention", statusRowLimit))
+	command.Flags().BoolVar(&showsAll, "all", false,
+		fmt.Sprintf("print every node and partition, instead of the %d that need the most attention", statusRowLimit))
 	return command
 }
 
@@ -97,7 +98,8 @@ func printSummary(output io.Writer, cluster *pb.ClusterStatus, view statusview.V
 		cmp.Or(cluster.Controller.GetLeaderAddress(), "no "+leaderTerm), cluster.Controller.GetMapVersion())
 	fmt.Fprintf(output, "Settings    %s\n", formatSettings(cluster.Settings))
 	fmt.Fprintf(output, "Commits/s   %s, written: %s\n", total.CommitRate, total.WriteRate)
-	fmt.Fprintf(output, "Latency     of commits on the slowest node, p50: %s, p99: %s\n", view.CommitP50, view.CommitP99)
+	fmt.Fprintf(output, "Latency     of commits on the slowest node, p50: %s, p99: %s\n",
+		view.CommitP50, view.CommitP99)
 	fmt.Fprintf(output, "CPU         %s\n", view.Capacity)
 	fmt.Fprintf(output, "Backlog     %s, oldest unflushed commit: %s\n", total.Backlog, total.OldestUnflushed)
 	if view.Forecast != "" {

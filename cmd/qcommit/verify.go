@@ -22,9 +22,10 @@ type verifyFlags struct {
 func newVerifyCommand() *cobra.Command {
 	var flags verifyFlags
 	command := &cobra.Command{
-		Use:     "verify --store URL",
-		Short:   "Check every checksum and reference in the bucket",
-		Long:    "Read all published data and check every checksum and reference. No node is needed, and a cluster may be running.\nThe exit status is 1 if anything is damaged or missing.",
+		Use:   "verify --store URL",
+		Short: "Check every checksum and reference in the bucket",
+		Long: "Read all published data and check every checksum and reference. No node is needed, " +
+			"and a cluster may be running.\nThe exit status is 1 if anything is damaged or missing.",
 		Example: "  qcommit verify --store s3://bucket/qcommit",
 		Args:    withUsageHint(cobra.NoArgs),
 		RunE:    func(command *cobra.Command, _ []string) error { return flags.run(command) },
@@ -43,7 +44,9 @@ func (f *verifyFlags) run(command *cobra.Command) error {
 	stopProgress := startProgress(command.ErrOrStderr(), func() string {
 		return statusview.FormatBytes(float64(verifiedBytes.Load())) + " verified"
 	})
-	report, err := bucket.Verify(command.Context(), sched.NewSystemRuntime(), store, func(partial bucket.VerifyReport) { verifiedBytes.Store(partial.VerifiedBytes) })
+	report, err := bucket.Verify(command.Context(), sched.NewSystemRuntime(), store, func(partial bucket.VerifyReport) {
+		verifiedBytes.Store(partial.VerifiedBytes)
+	})
 	stopProgress()
 	if err != nil {
 		return fmt.Errorf("the check is incomplete: %w", err)

@@ -38,7 +38,8 @@ func newVersionCommand() *cobra.Command {
 			if isJSON {
 				return cli.PrintJSON(command.OutOrStdout(), version)
 			}
-			_, err := fmt.Fprintln(command.OutOrStdout(), "qcommit", version.Version, version.GoVersion, version.Platform)
+			_, err := fmt.Fprintln(command.OutOrStdout(), "qcommit", version.Version, version.GoVersion,
+				version.Platform)
 			return err
 		},
 	}

@@ -136,7 +136,9 @@ func (c *Controller) getMaxFill(now time.Duration) float64 {
 //
 // The decision does not depend on size, except for the session's share, so a large commit is not
 // starved by small ones. The buffer can exceed its limit by one commit.
-func (c *Controller) Admit(now time.Duration, size, sessionBytes int64, clientKey uint64, quorumFill float64) (retryAfter time.Duration, ok bool) {
+func (c *Controller) Admit(
+	now time.Duration, size, sessionBytes int64, clientKey uint64, quorumFill float64,
+) (retryAfter time.Duration, ok bool) {
 	c.peak.addFill(max(c.fill, quorumFill))
 	rate := c.refillTokens(now)
 	fill, clientBytes := max(c.fill, quorumFill), c.clients.getBytes(clientKey)
@@ -180,7 +182,8 @@ func (c *Controller) updateRate(now time.Duration) float64 {
 	if !c.isThrottling {
 		c.throttleTime = now
 	}
-	if c.isThrottling = peak > throttleFill || c.isThrottling && peak >= unthrottleFill; !c.isThrottling {
+	c.isThrottling = peak > throttleFill || c.isThrottling && peak >= unthrottleFill
+	if !c.isThrottling {
 		return math.Inf(1)
 	}
 	headroomRate := max(0, 1-c.fill) * c.limit / headroomSeconds

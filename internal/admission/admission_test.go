@@ -137,7 +137,8 @@ func TestAdmittedRateFollowsDrainRate(t *testing.T) {
 					s.runUntilThrottled(1 + 10*seed)
 					for range 600 {
 						ratio := s.runSecond(1+10*seed) / s.drainRate
-						lowest, highest, highestFill = min(lowest, ratio), max(highest, ratio), max(highestFill, s.getFill())
+						lowest, highest, highestFill = min(lowest, ratio), max(highest, ratio), max(highestFill,
+							s.getFill())
 					}
 				}
 				t.Logf("admitted/drain in [%.2f, %.2f], highest fill %.2f", lowest, highest, highestFill)
@@ -182,13 +183,15 @@ func TestOutageFillsBufferAndRecovers(t *testing.T) {
 		for drainedBytes := s.drainedBytes; s.drainedBytes == drainedBytes; {
 			s.advanceStep()
 		}
-		if s.advanceStep(); !s.offerCommit(commitSize, 1) {
+		s.advanceStep()
+		if !s.offerCommit(commitSize, 1) {
 			t.Fatal("a commit was refused 1 ms after the first release")
 		}
 		s.runSecond(64) // the first objects are small, and the space they release limits this second
 		for second := range 60 {
 			if admitted := s.runSecond(64); admitted < 0.9*inflowRate {
-				t.Fatalf("admitted %.0f bytes in second %d after the first release, expected the inflow", admitted, second)
+				t.Fatalf("admitted %.0f bytes in second %d after the first release, expected the inflow",
+					admitted, second)
 			}
 		}
 	}
@@ -209,7 +212,8 @@ func TestLightClientIsServedBeforeHeavyClient(t *testing.T) {
 	s := newSimulation(1024*mebibyte, 2, 0.6*inflowRate, 1)
 	s.runUntilThrottled(1)
 	for second := range 30 {
-		if s.runSecond(1); !s.offerCommit(commitSize, 99) {
+		s.runSecond(1)
+		if !s.offerCommit(commitSize, 99) {
 			t.Fatalf("the light client was refused in second %d", second)
 		}
 	}
@@ -236,7 +240,8 @@ func TestSessionAndQuorumLimits(t *testing.T) {
 		{"follower almost full", 100, 0, 0.9, true},
 		{"follower full", 100, 0, 1, false},
 	} {
-		if _, ok := NewController(4000).Admit(0, test.size, test.sessionBytes, 1, test.quorumFill); ok != test.expected {
+		_, ok := NewController(4000).Admit(0, test.size, test.sessionBytes, 1, test.quorumFill)
+		if ok != test.expected {
 			t.Errorf("%s: ok = %v, expected %v", test.name, ok, test.expected)
 		}
 	}

@@ -31,7 +31,8 @@ func (u *clientUsage) releaseBytes(releasedBytes, bufferedBytes float64) {
 	factor := remainingBytes / u.totalBytes
 	u.totalBytes, u.activeCount = remainingBytes, 0
 	for index := range u.slots {
-		if u.slots[index] *= factor; u.slots[index] >= 1 {
+		u.slots[index] *= factor
+		if u.slots[index] >= 1 {
 			u.activeCount++
 		}
 	}

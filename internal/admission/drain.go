@@ -112,7 +112,9 @@ func (e *drainEstimator) endUpload(now time.Duration, upload Upload, isStored bo
 	}
 	serviceTime := max(e.serviceTime-upload.startServiceTime, time.Millisecond)
 	isStoreActive := now-e.releaseTime < duration/2
-	e.samples = append(e.samples, drainSample{now, duration, float64(upload.size), serviceTime.Seconds(), isStoreActive})
+	e.samples = append(e.samples, drainSample{
+		now, duration, float64(upload.size), serviceTime.Seconds(), isStoreActive,
+	})
 	for len(e.samples) > minimumWindowSamples && now-e.samples[0].endTime > drainWindow {
 		e.samples = slices.Delete(e.samples, 0, 1)
 	}
@@ -129,7 +131,9 @@ func (e *drainEstimator) updateRate(now time.Duration) {
 	}
 	e.total, e.stallTime = total, now+e.getStallTimeout()
 	slowest := slices.MinFunc(e.samples, func(a, b drainSample) int { return cmp.Compare(a.getRate(), b.getRate()) })
-	others := drainSample{size: total.size - slowest.size, serviceSeconds: total.serviceSeconds - slowest.serviceSeconds}
+	others := drainSample{
+		size: total.size - slowest.size, serviceSeconds: total.serviceSeconds - slowest.serviceSeconds,
+	}
 	if len(e.samples) > 1 && !slowest.isStoreActive && others.getRate() > outlierFactor*slowest.getRate() {
 		e.total = others
 	}

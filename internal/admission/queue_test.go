@@ -141,7 +141,8 @@ func TestGroupBlocksOnlyOtherGroups(t *testing.T) {
 		t.Errorf("got %v, expected none while each group waits for itself", groups)
 	}
 	q.Enqueue(0, newRequest("a3x"), "")
-	if groups := q.GetBlockingGroups(); !slices.Contains(groups, any(byte('1'))) || slices.Contains(groups, any(byte('2'))) {
+	if groups := q.GetBlockingGroups(); !slices.Contains(groups, any(byte('1'))) ||
+		slices.Contains(groups, any(byte('2'))) {
 		t.Errorf("got %c, expected group 1 and not group 2", groups)
 	}
 }

@@ -40,7 +40,9 @@ func (s *adminServer) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*p
 	return s.agent.GetSettledStatus(ctx)
 }
 
-func (s *adminServer) Decommission(ctx context.Context, request *pb.DecommissionRequest) (*pb.DecommissionResponse, error) {
+func (s *adminServer) Decommission(
+	ctx context.Context, request *pb.DecommissionRequest,
+) (*pb.DecommissionResponse, error) {
 	return s.agent.Decommission(ctx, request)
 }
 
@@ -61,7 +63,8 @@ func (s *adminServer) Recover(ctx context.Context, request *pb.RecoverRequest) (
 // requireMap returns the node's map, or an error if it has none.
 func (a *Agent) requireMap() (*clustermap.Map, error) {
 	if !a.HasMap() {
-		return nil, grpcstatus.Errorf(codes.FailedPrecondition, "node %s has not joined a cluster or has no cluster map yet", a.options.Address)
+		return nil, grpcstatus.Errorf(codes.FailedPrecondition,
+			"node %s has not joined a cluster or has no cluster map yet", a.options.Address)
 	}
 	return a.getMap(), nil
 }
@@ -83,7 +86,8 @@ func (a *Agent) callLeader(ctx context.Context, request *message, timeout time.D
 			return nil, err
 		}
 	}
-	return nil, grpcstatus.Errorf(codes.Unavailable, "the controller did not complete the request within %s; qcommit status names the cause, and the request can be repeated", timeout)
+	return nil, grpcstatus.Errorf(codes.Unavailable, "the controller did not complete the request within %s; "+
+		"qcommit status names the cause, and the request can be repeated", timeout)
 }
 
 // queryAllNodes probes every node of the local map, and returns that map corrected by their reports.
@@ -101,7 +105,9 @@ func (a *Agent) queryAllNodes(ctx context.Context, timeout time.Duration) (*clus
 
 // Decommission starts removing a node and returns the progress. Its errors are gRPC statuses.
 func (a *Agent) Decommission(ctx context.Context, request *pb.DecommissionRequest) (*pb.DecommissionResponse, error) {
-	response, err := a.callLeader(ctx, &message{Content: &controllerpb.ControlMessage_Decommission{Decommission: request}}, timeouts.OperatorRequest)
+	response, err := a.callLeader(ctx, &message{
+		Content: &controllerpb.ControlMessage_Decommission{Decommission: request},
+	}, timeouts.OperatorRequest)
 	return response.GetDecommissionProgress(), err
 }
 
@@ -109,7 +115,8 @@ func (a *Agent) Decommission(ctx context.Context, request *pb.DecommissionReques
 func (a *Agent) Split(ctx context.Context, request *pb.SplitRequest) (*pb.SplitResponse, error) {
 	hash, err := strconv.ParseUint(request.Hash, 16, 64)
 	if err != nil {
-		return nil, grpcstatus.Errorf(codes.InvalidArgument, "hash is %q, expected up to 16 hexadecimal digits", request.Hash)
+		return nil, grpcstatus.Errorf(codes.InvalidArgument, "hash is %q, expected up to 16 hexadecimal digits",
+			request.Hash)
 	}
 	clusterMap, err := a.requireMap()
 	if err != nil {
@@ -121,10 +128,14 @@ func (a *Agent) Split(ctx context.Context, request *pb.SplitRequest) (*pb.SplitR
 		return nil, err
 	}
 	// A following call must find the halves in this node's map.
-	for deadline := a.options.Runtime.Elapsed() + timeouts.OperatorRequest; a.getMap().FindPartition(hash).Depth == parent.Depth && a.options.Runtime.Elapsed() < deadline; {
+	for deadline := a.options.Runtime.Elapsed() + timeouts.OperatorRequest; a.getMap().FindPartition(
+		hash).Depth == parent.Depth && a.options.Runtime.Elapsed() < deadline; {
 		if err := sched.Sleep(ctx, a.options.Runtime, splitPollInterval); err != nil {
 			return nil, err
 		}
 	}
-	return &pb.SplitResponse{LeftFirstHash: clustermap.FormatID(parent.FirstHash), RightFirstHash: clustermap.FormatID(clustermap.GetLeftLastHash(parent) + 1)}, nil
+	return &pb.SplitResponse{
+		LeftFirstHash:  clustermap.FormatID(parent.FirstHash),
+		RightFirstHash: clustermap.FormatID(clustermap.GetLeftLastHash(parent) + 1),
+	}, nil
 }

@@ -168,7 +168,8 @@ func (a *Agent) Run(ctx context.Context) error {
 	defer cancel()
 	tasks := sched.NewGroup(a.options.Runtime, 0)
 	for _, task := range []func(context.Context) error{
-		a.runMembership, a.runMapWriter, a.runSettingsUploader, a.ownership.RunStorePoller, a.ownership.VerifySharedStore,
+		a.runMembership, a.runMapWriter, a.runSettingsUploader, a.ownership.RunStorePoller,
+		a.ownership.VerifySharedStore,
 	} {
 		tasks.Go(func() error {
 			err := task(ctx)

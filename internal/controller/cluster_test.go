@@ -84,7 +84,10 @@ func runInitializedCluster(t *testing.T, nodeCount int, test func(c *testCluster
 
 func (c *testCluster) addMachines(count int) {
 	for range count {
-		m := &machine{cluster: c, address: fmt.Sprintf("node%02d:1", len(c.machines)), store: c.store, seeds: []string{"node00:1", "node01:1", "node02:1"}}
+		m := &machine{
+			cluster: c, address: fmt.Sprintf("node%02d:1", len(c.machines)), store: c.store,
+			seeds: []string{"node00:1", "node01:1", "node02:1"},
+		}
 		c.machines = append(c.machines, m)
 		m.wipe()
 		m.start()
@@ -97,20 +100,25 @@ func (m *machine) start() {
 	c, process := m.cluster, m.cluster.main.Scheduler().NewProcess(m.address)
 	logger := slog.New(slog.DiscardHandler)
 	if os.Getenv("QCOMMIT_TEST_LOG") != "" {
-		logger = slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
-			if attribute.Key == slog.TimeKey {
-				attribute.Value = slog.DurationValue(c.main.Elapsed())
-			}
-			return attribute
-		}})).With("self", m.address)
+		logger = slog.New(slog.NewTextHandler(
+			c.Output(), &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+				if attribute.Key == slog.TimeKey {
+					attribute.Value = slog.DurationValue(c.main.Elapsed())
+				}
+				return attribute
+			}})).With("self", m.address)
 	}
 	settings := node.GetDefaultSettings()
-	settings.DeadNodeTimeout, settings.SegmentSize, settings.MemoryCacheSize, settings.DiskCacheSize = deadNodeTimeout, 256<<10, 16<<20, 0
+	settings.DeadNodeTimeout = deadNodeTimeout
+	settings.SegmentSize = 256 << 10
+	settings.MemoryCacheSize = 16 << 20
+	settings.DiskCacheSize = 0
 	if m.retentionFlag != 0 {
 		settings.Retention, settings.ExplicitFlagNames = m.retentionFlag, []string{"retention"}
 	}
 	started, err := node.Start(node.Config{
-		Runtime: process, FS: m.disk.Mount(), Store: m.store, Network: m, Logger: logger, Address: m.address, Seeds: m.seeds, Settings: settings,
+		Runtime: process, FS: m.disk.Mount(), Store: m.store, Network: m, Logger: logger, Address: m.address,
+		Seeds: m.seeds, Settings: settings,
 		RefusesConnection: func(_ context.Context, address string) bool {
 			target := c.findMachine(address)
 			return target != nil && target.node == nil
@@ -190,7 +198,9 @@ func (c *testCluster) getStatus() *pb.ClusterStatus {
 	return status
 }
 
-func (c *testCluster) waitForStatus(description string, timeout time.Duration, isExpected func(*pb.ClusterStatus) bool) *pb.ClusterStatus {
+func (c *testCluster) waitForStatus(
+	description string, timeout time.Duration, isExpected func(*pb.ClusterStatus) bool,
+) *pb.ClusterStatus {
 	c.Helper()
 	for deadline := c.main.Elapsed() + timeout; ; c.sleep(500 * time.Millisecond) {
 		status := c.getStatus()
@@ -209,9 +219,11 @@ func (c *testCluster) waitForStatus(description string, timeout time.Duration, i
 // waitUntilSettled waits for a healthy cluster of nodeCount nodes in which nothing moves.
 func (c *testCluster) waitUntilSettled(nodeCount int) *pb.ClusterStatus {
 	c.Helper()
-	return c.waitForStatus(fmt.Sprintf("%d healthy nodes", nodeCount), time.Minute, func(status *pb.ClusterStatus) bool {
-		return status.IsHealthy && len(status.Nodes) == nodeCount && !slices.ContainsFunc(status.Partitions, (*pb.PartitionStatus).GetIsMoving)
-	})
+	return c.waitForStatus(fmt.Sprintf("%d healthy nodes", nodeCount),
+		time.Minute, func(status *pb.ClusterStatus) bool {
+			return status.IsHealthy && len(status.Nodes) == nodeCount &&
+				!slices.ContainsFunc(status.Partitions, (*pb.PartitionStatus).GetIsMoving)
+		})
 }
 
 // describeReplicas returns everything in the cluster map except the leaders.
@@ -222,7 +234,8 @@ func describeReplicas(status *pb.ClusterStatus) string {
 		description += fmt.Sprintln(node.NodeId, node.Address, isActive, node.ReplicaCount)
 	}
 	for _, partition := range status.Partitions {
-		description += fmt.Sprintln(partition.FirstHash, partition.Addresses, partition.LearnerAddresses, partition.IsMoving)
+		description += fmt.Sprintln(partition.FirstHash, partition.Addresses, partition.LearnerAddresses,
+			partition.IsMoving)
 	}
 	return description
 }
@@ -270,7 +283,9 @@ func (c *testCluster) commitToSessions() {
 	c.Helper()
 	commitID := fmt.Sprint(c.main.Uint64())
 	c.callLeaders(func(leader backend.Backend, sessionID string) error {
-		write, _ := backend.PrepareCommit(&pb.CommitRequest{SessionId: sessionID, CommitId: commitID, Messages: [][]byte{[]byte(sessionID)}})
+		write, _ := backend.PrepareCommit(&pb.CommitRequest{
+			SessionId: sessionID, CommitId: commitID, Messages: [][]byte{[]byte(sessionID)},
+		})
 		sink := &futureSink{sched.NewFuture[*pb.Response](c.main)}
 		leader.Submit(backend.Submission{Writes: []backend.Write{write}, Sink: sink})
 		response, err := sink.Wait(c.ctx, 5*time.Second)

@@ -28,7 +28,8 @@ func TestInitializedClusterIsSteadyAndRefusesSecondInit(t *testing.T) {
 			}
 		}
 		if status.Controller.MapVersion != 1 || status.Total.BufferedBytes != 0 || status.Total.StoredBytes == 0 {
-			c.Errorf("got controller %v and total %v, expected map version 1 and flushed commits", status.Controller, status.Total)
+			c.Errorf("got controller %v and total %v, expected map version 1 and flushed commits",
+				status.Controller, status.Total)
 		}
 		objectCount := c.countObjects()
 		for _, restore := range []bool{false, true} {
@@ -48,14 +49,18 @@ func TestInitRefusesInvalidNodesAndChangesNothing(t *testing.T) {
 		c.machines[3].store = memstore.New()
 		c.machines[3].start()
 		for _, test := range []struct{ third, expected string }{
-			{"node01:1", "the same node"}, {"absent:1", "absent:1 did not answer"}, {"node03:1", "the same --store"}, {"node02", "not host:port"},
+			{"node01:1", "the same node"}, {"absent:1", "absent:1 did not answer"}, {"node03:1", "the same --store"},
+			{"node02", "not host:port"},
 		} {
-			_, err := c.getAgent().Initialize(c.ctx, &pb.InitializeRequest{Addresses: []string{"node00:1", "node01:1", test.third}, WaitMs: 1000})
+			_, err := c.getAgent().Initialize(c.ctx, &pb.InitializeRequest{
+				Addresses: []string{"node00:1", "node01:1", test.third}, WaitMs: 1000,
+			})
 			c.expectError(err, test.expected)
 		}
 		_, err := c.initialize(true)
 		c.expectError(err, "nothing to restore")
-		if codes := getProblemCodes(c.getStatus()); c.countObjects() != 0 || !slices.Equal(codes, []string{"not_initialized"}) {
+		codes := getProblemCodes(c.getStatus())
+		if c.countObjects() != 0 || !slices.Equal(codes, []string{"not_initialized"}) {
 			c.Errorf("got %d objects and problems %v after refused calls", c.countObjects(), codes)
 		}
 	})
@@ -90,7 +95,8 @@ func TestInterruptedInitCanBeRepeated(t *testing.T) {
 func TestWrongStoreIsRefused(t *testing.T) {
 	runInitializedCluster(t, 3, func(c *testCluster) {
 		foreignStore := memstore.New()
-		if err := bucket.WriteClusterMarker(c.ctx, foreignStore, bucket.ClusterMarker{ClusterID: 0xabc, Generation: 1}); err != nil {
+		err := bucket.WriteClusterMarker(c.ctx, foreignStore, bucket.ClusterMarker{ClusterID: 0xabc, Generation: 1})
+		if err != nil {
 			c.Fatal(err)
 		}
 		m := c.machines[2]
@@ -101,14 +107,17 @@ func TestWrongStoreIsRefused(t *testing.T) {
 				expected string
 			}{{memstore.New(), "no cluster marker"}, {foreignStore, "0000000000000abc"}} {
 				m.kill()
-				if m.store = test.store; isEmptied {
+				m.store = test.store
+				if isEmptied {
 					m.wipe()
 				}
 				before, _, _ := test.store.List(c.ctx, "", "")
 				m.start()
 				c.sleep(15 * time.Second)
-				if after, _, _ := test.store.List(c.ctx, "", ""); !errors.Is(m.exitError, ownership.ErrWrongStore) || len(after) != len(before) {
-					c.Fatalf("got exit error %v and objects %v, expected a refusal before any write", m.exitError, after)
+				after, _, _ := test.store.List(c.ctx, "", "")
+				if !errors.Is(m.exitError, ownership.ErrWrongStore) || len(after) != len(before) {
+					c.Fatalf("got exit error %v and objects %v, expected a refusal before any write",
+						m.exitError, after)
 				}
 				c.expectError(m.exitError, test.expected)
 				c.expectError(m.exitError, c.getStatus().ClusterId)
@@ -122,7 +131,9 @@ func TestRestoreYieldsThePublishedState(t *testing.T) {
 		if _, err := c.getAgent().Split(c.ctx, &pb.SplitRequest{Hash: "0"}); err != nil {
 			c.Fatal(err)
 		}
-		old := c.waitForStatus("no backlog", time.Minute, func(status *pb.ClusterStatus) bool { return status.IsHealthy && status.Total.BufferedBytes == 0 })
+		old := c.waitForStatus("no backlog", time.Minute, func(status *pb.ClusterStatus) bool {
+			return status.IsHealthy && status.Total.BufferedBytes == 0
+		})
 		oldDisk := c.machines[0].disk
 		for _, m := range c.machines {
 			m.kill()
@@ -134,7 +145,8 @@ func TestRestoreYieldsThePublishedState(t *testing.T) {
 		_, err := c.initialize(false)
 		c.expectError(err, "--restore")
 		response, err := c.initialize(true)
-		if err != nil || response.ClusterId == old.ClusterId || response.Generation != 2 || response.PartitionCount != 7 {
+		if err != nil || response.ClusterId == old.ClusterId || response.Generation != 2 ||
+			response.PartitionCount != 7 {
 			c.Fatalf("got %v and error %v, expected a new cluster of generation 2 with 7 partitions", response, err)
 		}
 		c.commitToSessions()

@@ -50,7 +50,8 @@ func (l *leader) balanceLeaderships(draft *clustermap.Draft, now, elapsed time.D
 func (l *leader) followElections(draft *clustermap.Draft, now time.Duration) {
 	for _, group := range draft.GetPartitions() {
 		report := l.observations.GetLeaderReport(group)
-		if !slices.Contains(group.TargetNodeIds, report.GetLeaderNodeId()) || report.LeaderNodeId == group.TargetLeaderId {
+		if !slices.Contains(group.TargetNodeIds, report.GetLeaderNodeId()) ||
+			report.LeaderNodeId == group.TargetLeaderId {
 			continue
 		}
 		isExpired := now >= l.leaderships.transferDeadlines[group.FirstHash]

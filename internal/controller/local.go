@@ -115,8 +115,10 @@ func haveEqualRoutes(a, b *controllerpb.GroupReport) bool {
 
 func (a *Agent) logOwnState(previousMap, clusterMap *clustermap.Map) {
 	state := clusterMap.GetNode(a.nodeID).GetState()
-	if state == controllerpb.NodeState_DECOMMISSIONED && (previousMap == nil || previousMap.GetNode(a.nodeID).GetState() != state) {
-		a.options.Logger.Warn("this node is decommissioned and can be stopped; at its next start it joins as a new node")
+	if state == controllerpb.NodeState_DECOMMISSIONED &&
+		(previousMap == nil || previousMap.GetNode(a.nodeID).GetState() != state) {
+		a.options.Logger.Warn("this node is decommissioned and can be stopped; " +
+			"at its next start it joins as a new node")
 	}
 }
 
@@ -174,7 +176,9 @@ func (a *Agent) readReplicas() (snapshots []replicaSnapshot) {
 			IsLoading: status.IsLoading, UnreadyNodeIds: status.UnreadyNodeIDs,
 		}})
 	}
-	slices.SortStableFunc(snapshots, func(a, b replicaSnapshot) int { return cmp.Compare(a.report.FirstHash, b.report.FirstHash) })
+	slices.SortStableFunc(snapshots, func(a, b replicaSnapshot) int {
+		return cmp.Compare(a.report.FirstHash, b.report.FirstHash)
+	})
 	return snapshots
 }
 
@@ -198,7 +202,8 @@ func (a *Agent) completeReports(snapshots []replicaSnapshot) (reports []*control
 			StoredBytes: source.StoredBytes, OldestUnflushedAgeMs: source.OldestUnflushedAge.Milliseconds(),
 		}
 		if source.OldestPendingErasure != 0 {
-			report.Usage.OldestPendingErasureAgeMs = max(1, a.options.Runtime.Now().Sub(time.UnixMicro(source.OldestPendingErasure)).Milliseconds())
+			report.Usage.OldestPendingErasureAgeMs = max(1,
+				a.options.Runtime.Now().Sub(time.UnixMicro(source.OldestPendingErasure)).Milliseconds())
 		}
 		report.Divergence, report.BucketGap = source.Divergence, source.BucketGap
 		report.HasAncestorObjects = source.HasAncestorObjects
@@ -213,14 +218,16 @@ func (a *Agent) completeReports(snapshots []replicaSnapshot) (reports []*control
 
 // advance returns next with its rates since s, or s if too little time has passed.
 func (s rateSample) advance(next rateSample) rateSample {
-	if s.term != next.term || s.depth != next.depth || next.commitCount < s.commitCount || next.writtenBytes < s.writtenBytes {
+	if s.term != next.term || s.depth != next.depth || next.commitCount < s.commitCount ||
+		next.writtenBytes < s.writtenBytes {
 		return next
 	}
 	if next.time-s.time < MinSampleTime {
 		return s
 	}
 	next.seconds = (next.time - s.time).Seconds()
-	next.commitRate, next.byteRate = (next.commitCount-s.commitCount)/next.seconds, (next.writtenBytes-s.writtenBytes)/next.seconds
+	next.commitRate = (next.commitCount - s.commitCount) / next.seconds
+	next.byteRate = (next.writtenBytes - s.writtenBytes) / next.seconds
 	next.readRate = (next.readCount - s.readCount) / next.seconds
 	return next
 }

@@ -38,7 +38,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		utilization: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "qcommit_node_utilization",
-			Help: "The used fraction of the CPU time that is available to the node, or of its event loop if that is more.",
+			Help: "The used fraction of the CPU time that is available to the node, " +
+				"or of its event loop if that is more.",
 		}),
 		latencies: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "qcommit_node_latency_seconds",
@@ -50,13 +51,16 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}, []string{"unit"}),
 		underreplicatedGroups: newGauge("underreplicated_groups",
 			"Raft groups with fewer than 3 voters on live nodes. 0 except on the controller leader."),
-		mapVersion:            newGauge("map_version", "Version of this node's cluster map."),
-		isLeader:              newGauge("is_leader", "1 on the controller leader."),
-		unreachableNodes:      newGauge("unreachable_nodes", "Nodes that do not report. 0 except on the controller leader."),
-		unavailablePartitions: newGauge("unavailable_partitions", "Partitions without a reporting leader. 0 except on the controller leader."),
-		reports:               newCounter("reports_total", "Node reports received as controller leader."),
-		moves:                 newCounter("moves_total", "Changes of a group's target nodes or leader committed as controller leader."),
-		splits:                newCounter("splits_total", "Splits recorded as controller leader."),
+		mapVersion: newGauge("map_version", "Version of this node's cluster map."),
+		isLeader:   newGauge("is_leader", "1 on the controller leader."),
+		unreachableNodes: newGauge("unreachable_nodes",
+			"Nodes that do not report. 0 except on the controller leader."),
+		unavailablePartitions: newGauge("unavailable_partitions",
+			"Partitions without a reporting leader. 0 except on the controller leader."),
+		reports: newCounter("reports_total", "Node reports received as controller leader."),
+		moves: newCounter("moves_total",
+			"Changes of a group's target nodes or leader committed as controller leader."),
+		splits: newCounter("splits_total", "Splits recorded as controller leader."),
 	}
 }
 

@@ -69,7 +69,8 @@ func (o *observations) followReports(draft *clustermap.Draft) {
 			if draft.ObserveGroup(report) == nil || !report.IsLeading {
 				continue
 			}
-			if known := o.leaders[report.FirstHash]; known == nil || report.Depth > known.Depth || report.Term > known.Term {
+			known := o.leaders[report.FirstHash]
+			if known == nil || report.Depth > known.Depth || report.Term > known.Term {
 				o.leaders[report.FirstHash] = report
 			}
 		}

@@ -62,7 +62,9 @@ func (a *Agent) handleAbandonmentStep(ctx context.Context, tasks *sched.Group, r
 	}
 	tasks.Go(func() error {
 		if sched.Sleep(ctx, a.options.Runtime, bootstrap.AbandonmentDelay) == nil {
-			host.Post(func() { host.Fail(&bootstrap.AbandonedError{HasUnflushedWrites: partitions.HasUnflushedWrites()}) })
+			host.Post(func() {
+				host.Fail(&bootstrap.AbandonedError{HasUnflushedWrites: partitions.HasUnflushedWrites()})
+			})
 		}
 		return nil
 	})

@@ -40,7 +40,9 @@ type reporter struct {
 }
 
 func (a *Agent) describeNode() *clustermap.Node {
-	return &clustermap.Node{Id: a.nodeID, Address: a.options.Address, HttpAddress: a.options.HTTPAddress, Zone: a.options.Zone}
+	return &clustermap.Node{
+		Id: a.nodeID, Address: a.options.Address, HttpAddress: a.options.HTTPAddress, Zone: a.options.Zone,
+	}
 }
 
 func (a *Agent) newReportMessage() *message {
@@ -93,7 +95,8 @@ func (a *Agent) findControllerLeader() string {
 			return a.options.Address
 		}
 		if replica.LeaderNodeId != 0 {
-			return a.getMap().GetRoute(&clustermap.Group{Membership: replica.Membership}, replica.LeaderNodeId).LeaderAddress
+			return a.getMap().GetRoute(&clustermap.Group{Membership: replica.Membership},
+				replica.LeaderNodeId).LeaderAddress
 		}
 	}
 	return a.view.Load().controllerAddress
@@ -110,7 +113,8 @@ func (a *Agent) chooseSearchAddress() string {
 	var addresses []string
 	if group := clusterMap.GetGroup(GroupID); group != nil {
 		addresses = clusterMap.GetRoute(group, 0).Addresses
-		addresses = append(addresses, clusterMap.Nodes[a.options.Runtime.Uint64()%uint64(len(clusterMap.Nodes))].Address)
+		addresses = append(addresses,
+			clusterMap.Nodes[a.options.Runtime.Uint64()%uint64(len(clusterMap.Nodes))].Address)
 	}
 	if seeds := a.options.Seeds; len(seeds) > 0 {
 		addresses = append(addresses, seeds[a.options.Runtime.Uint64()%uint64(len(seeds))])
@@ -142,7 +146,8 @@ func (a *Agent) handleReport(report *controllerpb.NodeReport) {
 	if report.Node.GetId() == 0 || report.Node.Address == "" {
 		return
 	}
-	if known := a.getMap().GetNode(report.Node.Id); known != nil && known.Address != report.Node.Address && a.leader == nil {
+	known := a.getMap().GetNode(report.Node.Id)
+	if known != nil && known.Address != report.Node.Address && a.leader == nil {
 		// If all controller members have moved, they reach each other only through their seeds.
 		a.options.Host.Post(func() { a.options.Host.TryAddress(report.Node.Id, report.Node.Address) })
 	}
@@ -181,7 +186,8 @@ func (a *Agent) handleReportReply(fromAddress string, reply *controllerpb.Report
 		if fromAddress == a.view.Load().controllerAddress {
 			a.setControllerAddress("")
 		}
-		if r.redirectAddress = reply.RedirectAddress; r.redirectAddress != "" {
+		r.redirectAddress = reply.RedirectAddress
+		if r.redirectAddress != "" {
 			r.nextReport = 0
 		}
 		return
@@ -222,7 +228,9 @@ func (a *Agent) handleProbe(ctx context.Context, tasks *sched.Group, request *me
 	tasks.Go(func() error {
 		defer a.storeProbeCount.Add(-1)
 		if _, err := a.options.Store.Get(ctx, key, 0, objstore.WholeObject); err != nil {
-			response = channel.NewErrorResponse(codes.FailedPrecondition, "cannot read %s, which %s has just written; all nodes need the same --store: %v", key, request.FromAddress, err)
+			response = channel.NewErrorResponse(codes.FailedPrecondition,
+				"cannot read %s, which %s has just written; all nodes need the same --store: %v",
+				key, request.FromAddress, err)
 		}
 		a.endpoint.Respond(request, response)
 		return nil

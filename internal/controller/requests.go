@@ -38,8 +38,12 @@ func (a *Agent) handleLeaderRequest(request *message) {
 	case request.GetGetStatus() != nil:
 		l.respondWithStatus(request, l.serveStatus(now))
 	case len(l.requests) < maxPendingRequestCount:
-		l.requests = slices.DeleteFunc(l.requests, func(other pendingRequest) bool { return other.RequestId == request.RequestId })
-		l.requests = append(l.requests, pendingRequest{message: request, expiration: now + timeouts.ControlRequestLifetime})
+		l.requests = slices.DeleteFunc(l.requests, func(other pendingRequest) bool {
+			return other.RequestId == request.RequestId
+		})
+		l.requests = append(l.requests, pendingRequest{
+			message: request, expiration: now + timeouts.ControlRequestLifetime,
+		})
 	}
 }
 
@@ -78,21 +82,25 @@ func (l *leader) serveDecommission(draft *clustermap.Draft, request *pb.Decommis
 	addressOrID := request.GetNode()
 	node := l.clusterMap.FindNode(addressOrID)
 	if node == nil {
-		return channel.NewErrorResponse(codes.NotFound, "no node has the address or ID %q; qcommit status lists the nodes", addressOrID)
+		return channel.NewErrorResponse(codes.NotFound,
+			"no node has the address or ID %q; qcommit status lists the nodes", addressOrID)
 	}
 	if node.HasUnerasedDisk && request.IsDiskDestroyed {
 		forgetDisk(draft, draft.GetNode(node.Id))
 		return nil
 	}
 	if !clustermap.OccupiesAddress(node) || node.State == controllerpb.NodeState_DECOMMISSIONING {
-		return &message{Content: &controllerpb.ControlMessage_DecommissionProgress{DecommissionProgress: &pb.DecommissionResponse{
+		progress := &pb.DecommissionResponse{
 			NodeId: clustermap.FormatID(node.Id), Address: node.Address, HasUnerasedDisk: node.HasUnerasedDisk,
 			RemainingReplicaCount: uint32(l.clusterMap.CountReplicas()[node.Id]), IsComplete: clustermap.HasLeft(node),
-		}}}
+		}
+		content := &controllerpb.ControlMessage_DecommissionProgress{DecommissionProgress: progress}
+		return &message{Content: content}
 	}
 	remainingCount := 0
 	for _, other := range draft.Nodes {
-		if other.Id != node.Id && other.State == controllerpb.NodeState_ACTIVE && l.observations.reports[other.Id] != nil {
+		if other.Id != node.Id && other.State == controllerpb.NodeState_ACTIVE &&
+			l.observations.reports[other.Id] != nil {
 			remainingCount++
 		}
 	}
@@ -101,7 +109,8 @@ func (l *leader) serveDecommission(draft *clustermap.Draft, request *pb.Decommis
 			draft.EditNode(current).State = controllerpb.NodeState_DECOMMISSIONING
 		}
 	} else if l.lastStep-l.startTime > l.agent.getUnreachableTimeout() {
-		return channel.NewErrorResponse(codes.FailedPrecondition, "decommissioning %s would leave %d live nodes, and a cluster needs %d; add a node first",
+		return channel.NewErrorResponse(codes.FailedPrecondition,
+			"decommissioning %s would leave %d live nodes, and a cluster needs %d; add a node first",
 			node.Address, remainingCount, placement.ReplicaCount)
 	}
 	return nil
@@ -115,7 +124,8 @@ func (l *leader) serveSplit(draft *clustermap.Draft, requested *clustermap.Group
 	case committed.Depth > requested.Depth:
 		return &message{}
 	case !clustermap.IsSplittable(committed):
-		return channel.NewErrorResponse(codes.FailedPrecondition, "partition %016x-%016x is too narrow to split", committed.FirstHash, committed.LastHash)
+		return channel.NewErrorResponse(codes.FailedPrecondition, "partition %016x-%016x is too narrow to split",
+			committed.FirstHash, committed.LastHash)
 	case current.Depth == requested.Depth && !current.IsSplitRequested:
 		draft.EditGroup(current).IsSplitRequested = true
 	}
@@ -132,7 +142,8 @@ func (l *leader) serveLoss(draft *clustermap.Draft, loss *controllerpb.LostNodes
 	for _, id := range loss.GetNodeIds() {
 		if node := l.clusterMap.GetNode(id); node == nil || !clustermap.IsExcluded(node) {
 			isRecorded = false
-			if node = draft.GetNode(id); node == nil {
+			node = draft.GetNode(id)
+			if node == nil {
 				node = &clustermap.Node{Id: id}
 			}
 			draft.EditNode(node).State = controllerpb.NodeState_LOST

@@ -23,7 +23,8 @@ func TestNodeOnCopyOfTheBucketExits(t *testing.T) {
 		}
 		for _, isEmptied := range []bool{false, true} {
 			m.kill()
-			if m.store = duplicate; isEmptied {
+			m.store = duplicate
+			if isEmptied {
 				m.wipe()
 			}
 			m.start()

@@ -158,7 +158,8 @@ func (l *link) runAttempt(ctx context.Context, timeoutCount, uploadSize int, req
 	startTime := time.Now()
 	current := &attempt{
 		cancel: cancel, link: l, timeoutCount: timeoutCount, uploadSize: uploadSize, startTime: startTime,
-		stallLimit: 1 + float64(min(uploadSize, socketBufferSize))/bufferedBytesPerTimeout, wasLinkFast: l.isFast.Load(),
+		stallLimit:  1 + float64(min(uploadSize, socketBufferSize))/bufferedBytesPerTimeout,
+		wasLinkFast: l.isFast.Load(),
 	}
 	current.ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: current.setConnection})
 	current.mutex.Lock()

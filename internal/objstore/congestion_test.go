@@ -25,10 +25,12 @@ func TestSlowTransfersLimitUploadsUntilAFastOneSucceeds(t *testing.T) {
 	if _, err := l.acquireSlot(canceled, minLargeSize-1); err != nil || l.slots.TryAcquire(1) {
 		t.Fatalf("a small upload got error %v; expected it to pass, and no free slot for a large one", err)
 	}
-	if l.recordSuccess(expectedRate, 2); l.getTimeoutScale() > 4 {
+	l.recordSuccess(expectedRate, 2)
+	if l.getTimeoutScale() > 4 {
 		t.Fatalf("the scale is %v after a transfer at half of expectedRate, expected at most 4", l.getTimeoutScale())
 	}
-	if l.recordSuccess(minLargeSize, 0.1); l.getTimeoutScale() != 1 {
+	l.recordSuccess(minLargeSize, 0.1)
+	if l.getTimeoutScale() != 1 {
 		t.Fatalf("the scale is %v after a fast transfer, expected 1", l.getTimeoutScale())
 	}
 }

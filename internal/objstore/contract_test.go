@@ -120,14 +120,17 @@ func checkPutAndGet(t *testing.T, store objstore.Store) {
 		buffer := slices.Clone(expected)
 		requireSuccess(t, store.Put(t.Context(), key, buffer))
 		clear(buffer)
-		for _, bounds := range [][2]int64{{0, -1}, {0, size}, {size / 3, size / 2}, {size / 2, -1}, {size, 0}, {size - min(size, 1), min(size, 1)}} {
+		for _, bounds := range [][2]int64{
+			{0, -1}, {0, size}, {size / 3, size / 2}, {size / 2, -1}, {size, 0}, {size - min(size, 1), min(size, 1)},
+		} {
 			offset, length := bounds[0], bounds[1]
 			actual, err := store.Get(t.Context(), key, offset, length)
 			if length == objstore.WholeObject {
 				length = size - offset
 			}
 			if err != nil || !bytes.Equal(actual, expected[offset:offset+length]) {
-				t.Fatalf("size %d, range %v: got %d bytes and error %v, expected the stored bytes", size, bounds, len(actual), err)
+				t.Fatalf("size %d, range %v: got %d bytes and error %v, expected the stored bytes",
+					size, bounds, len(actual), err)
 			}
 		}
 		objects, hasMore, err := store.List(t.Context(), "data/", "")

@@ -32,7 +32,9 @@ const checksumHeader = "X-Amz-Checksum-Crc32c"
 
 // openMockStore returns a store whose request number n, from 1, is served by handle. The response
 // already has the headers of S3.
-func openMockStore(t *testing.T, options objstore.Options, handle func(int64, http.ResponseWriter, *http.Request)) (objstore.Store, *atomic.Int64) {
+func openMockStore(
+	t *testing.T, options objstore.Options, handle func(int64, http.ResponseWriter, *http.Request),
+) (objstore.Store, *atomic.Int64) {
 	s3test.SetCredentials(t)
 	requestCount := new(atomic.Int64)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -76,7 +78,9 @@ func TestMissingBucketIsNoMissingKey(t *testing.T) {
 	store := openStore(t, "s3://other?endpoint="+server.Endpoint(), objstore.Options{})
 	_, getError := store.Get(t.Context(), "key", 0, 1)
 	_, _, listError := store.List(t.Context(), "", "")
-	for _, err := range []error{getError, listError, store.Put(t.Context(), "key", nil), store.Delete(t.Context(), []string{"key"})} {
+	for _, err := range []error{
+		getError, listError, store.Put(t.Context(), "key", nil), store.Delete(t.Context(), []string{"key"}),
+	} {
 		if !errors.Is(err, objstore.ErrBucketNotFound) || errors.Is(err, objstore.ErrNotFound) {
 			t.Errorf("error is %v, expected only ErrBucketNotFound", err)
 		}
@@ -175,18 +179,20 @@ func TestSlowTransferWithProgressIsNotRetried(t *testing.T) {
 
 func TestUploadHasOnlyACRC32CAndRetriesSlowDown(t *testing.T) {
 	registry := prometheus.NewRegistry()
-	store, _ := openMockStore(t, objstore.Options{Registerer: registry}, func(number int64, writer http.ResponseWriter, request *http.Request) {
-		body, _ := io.ReadAll(request.Body)
-		header := request.Header
-		if string(body) != "123456789" || header.Get("X-Amz-Content-Sha256") != "UNSIGNED-PAYLOAD" ||
-			header.Get("X-Amz-Checksum-Crc32c") != "4waSgw==" || header.Get("Content-MD5") != "" ||
-			!strings.Contains(header.Get("Authorization"), "x-amz-checksum-crc32c") || !strings.Contains(header.Get("Authorization"), "/us-east-1/") {
-			t.Errorf("unexpected body %q or header %v", body, header)
-		}
-		if number < 3 {
-			http.Error(writer, "<Error><Code>SlowDown</Code></Error>", http.StatusServiceUnavailable)
-		}
-	})
+	store, _ := openMockStore(t,
+		objstore.Options{Registerer: registry}, func(number int64, writer http.ResponseWriter, request *http.Request) {
+			body, _ := io.ReadAll(request.Body)
+			header := request.Header
+			if string(body) != "123456789" || header.Get("X-Amz-Content-Sha256") != "UNSIGNED-PAYLOAD" ||
+				header.Get("X-Amz-Checksum-Crc32c") != "4waSgw==" || header.Get("Content-MD5") != "" ||
+				!strings.Contains(header.Get("Authorization"), "x-amz-checksum-crc32c") ||
+				!strings.Contains(header.Get("Authorization"), "/us-east-1/") {
+				t.Errorf("unexpected body %q or header %v", body, header)
+			}
+			if number < 3 {
+				http.Error(writer, "<Error><Code>SlowDown</Code></Error>", http.StatusServiceUnavailable)
+			}
+		})
 	requireSuccess(t, store.Put(t.Context(), "key", []byte("123456789")))
 	families, err := registry.Gather()
 	requireSuccess(t, err)
@@ -196,40 +202,49 @@ func TestUploadHasOnlyACRC32CAndRetriesSlowDown(t *testing.T) {
 			counters[family.GetName()] += series.GetCounter().GetValue()
 		}
 	}
-	if counters["qcommit_store_calls_total"] != 3 || counters["qcommit_store_errors_total"] != 2 || counters["qcommit_store_bytes_total"] != 9 {
+	if counters["qcommit_store_calls_total"] != 3 || counters["qcommit_store_errors_total"] != 2 ||
+		counters["qcommit_store_bytes_total"] != 9 {
 		t.Errorf("counters are %v, expected 3 calls, 2 errors and 9 bytes", counters)
 	}
 }
 
 func TestWrongGetResponseIsAPermanentError(t *testing.T) {
-	for expected, status := range map[string]int{"Content-Range": http.StatusOK, "404": http.StatusNotFound, "403": http.StatusForbidden} {
-		store, requestCount := openMockStore(t, objstore.Options{}, func(_ int64, writer http.ResponseWriter, _ *http.Request) {
-			writer.WriteHeader(status)
-			fmt.Fprint(writer, "<a/>")
-		})
+	for expected, status := range map[string]int{
+		"Content-Range": http.StatusOK, "404": http.StatusNotFound, "403": http.StatusForbidden,
+	} {
+		store, requestCount := openMockStore(t,
+			objstore.Options{}, func(_ int64, writer http.ResponseWriter, _ *http.Request) {
+				writer.WriteHeader(status)
+				fmt.Fprint(writer, "<a/>")
+			})
 		_, err := store.Get(t.Context(), "key", 2, 4)
 		requireErrorText(t, err, expected)
 		if errors.Is(err, objstore.ErrNotFound) || requestCount.Load() != 1 {
-			t.Errorf("status %d: error %v after %d requests, expected one request and no ErrNotFound", status, err, requestCount.Load())
+			t.Errorf("status %d: error %v after %d requests, expected one request and no ErrNotFound",
+				status, err, requestCount.Load())
 		}
 	}
 }
 
 func TestListHandlesIrregularPages(t *testing.T) {
-	const lastPage = "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>a</Key></Contents><Contents><Key>%s</Key></Contents></ListBucketResult>"
+	const lastPage = "<ListBucketResult><IsTruncated>false</IsTruncated>" +
+		"<Contents><Key>a</Key></Contents><Contents><Key>%s</Key></Contents></ListBucketResult>"
 	pages := []string{
 		"",
-		"<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>a</Key></Contents>",
-		"<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken></ListBucketResult>",
+		"<ListBucketResult><IsTruncated>false</IsTruncated>" +
+			"<Contents><Key>a</Key></Contents>",
+		"<ListBucketResult><IsTruncated>true</IsTruncated>" +
+			"<NextContinuationToken>next</NextContinuationToken></ListBucketResult>",
 		fmt.Sprintf(lastPage, "b"),
 		fmt.Sprintf(lastPage, "A"),
 	}
-	store, _ := openMockStore(t, objstore.Options{}, func(number int64, writer http.ResponseWriter, request *http.Request) {
-		if token := request.URL.Query().Get("continuation-token"); (token == "next") != (number == 4) {
-			t.Errorf("request %d has the continuation token %q", number, token)
-		}
-		fmt.Fprint(writer, pages[number-1])
-	})
+	store, _ := openMockStore(t,
+		objstore.Options{}, func(number int64, writer http.ResponseWriter, request *http.Request) {
+			if token := request.URL.Query().Get("continuation-token"); (token == "next") != (number == 4) {
+				t.Errorf("request %d has the continuation token %q", number, token)
+			}
+			fmt.Fprint(writer, pages[number-1])
+		})
 	if keys := listKeys(t, store, ""); !slices.Equal(keys, []string{"a", "b"}) {
 		t.Fatalf("keys are %v, expected a and b", keys)
 	}
@@ -269,7 +284,8 @@ func TestCongestedLinkCarriesMostlyUsefulBytes(t *testing.T) {
 	}
 	requireSuccess(t, uploads.Wait())
 	if stats := server.GetStats(); stats.UploadedBytes > 2*stats.StoredBytes {
-		t.Fatalf("uploaded %d bytes to store %d, expected at most twice as many", stats.UploadedBytes, stats.StoredBytes)
+		t.Fatalf("uploaded %d bytes to store %d, expected at most twice as many",
+			stats.UploadedBytes, stats.StoredBytes)
 	}
 }
 

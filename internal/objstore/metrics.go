@@ -14,9 +14,11 @@ type metrics struct {
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory, labels := promauto.With(registerer), []string{"operation"}
 	newCounter := func(name, help string) *prometheus.CounterVec {
-		counter := factory.NewCounterVec(prometheus.CounterOpts{Name: "qcommit_store_" + name + "_total", Help: help}, labels)
+		counter := factory.NewCounterVec(prometheus.CounterOpts{Name: "qcommit_store_" + name + "_total", Help: help},
+			labels)
 		for _, operation := range []string{"put", "get", "list", "delete"} {
-			counter.WithLabelValues(operation) // rate() misses the first increments of a series that does not start at 0.
+			// rate() misses the first increments of a series that does not start at 0.
+			counter.WithLabelValues(operation)
 		}
 		return counter
 	}

@@ -78,7 +78,9 @@ func Open(ctx context.Context, url string, options Options) (Store, error) {
 		clientOptions.UsePathStyle = clientOptions.BaseEndpoint != nil
 	})
 	stallTimeout := cmp.Or(options.StallTimeout, defaultStallTimeout)
-	store := &s3Store{location: parsed, client: client, credentials: credentials, metrics: newMetrics(options.Registerer)}
+	store := &s3Store{
+		location: parsed, client: client, credentials: credentials, metrics: newMetrics(options.Registerer),
+	}
 	store.health = cmp.Or(options.Health, new(Health))
 	store.health.registerMetrics(options.Registerer)
 	outages := &outageDetector{stallTimeout: stallTimeout, sendProbe: store.sendProbe}

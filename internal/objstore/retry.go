@@ -27,7 +27,9 @@ func (e permanentError) Unwrap() error { return e.error }
 
 // runWithRetries calls request until it succeeds, fails permanently or has used its attempts, and
 // returns the last error. The SDK's retryer is off: its shared quota stops all retries in an outage.
-func (s *s3Store) runWithRetries(ctx context.Context, operation, key string, uploadSize int, request func(*attempt) error) error {
+func (s *s3Store) runWithRetries(
+	ctx context.Context, operation, key string, uploadSize int, request func(*attempt) error,
+) error {
 	backoff, timeoutCount := minBackoff, 0
 	hasRefreshedCredentials := false
 	direction := s.uploads
@@ -113,6 +115,7 @@ func isRetryable(err error) bool {
 		return true
 	}
 	status := getStatusCode(err) // 2xx for a damaged body
-	return status < http.StatusMultipleChoices || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests ||
+	return status < http.StatusMultipleChoices || status == http.StatusRequestTimeout ||
+		status == http.StatusTooManyRequests ||
 		(status >= http.StatusInternalServerError && status != http.StatusNotImplemented)
 }

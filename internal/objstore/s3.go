@@ -44,7 +44,9 @@ func (s *s3Store) Get(ctx context.Context, key string, offset, length int64) ([]
 	}
 	data := getBuffer(ctx, length)
 	err := s.runWithRetries(ctx, "get", key, 0, func(current *attempt) error {
-		output, err := s.client.GetObject(current.ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: new(s.prefix + key), Range: byteRange})
+		output, err := s.client.GetObject(current.ctx, &s3.GetObjectInput{
+			Bucket: &s.bucket, Key: new(s.prefix + key), Range: byteRange,
+		})
 		if err != nil {
 			return err
 		}
@@ -81,7 +83,8 @@ func getResponseSize(output *s3.GetObjectOutput, offset, length int64) (int, err
 	case (offset > 0 || contentRange != "") && !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", offset)):
 		return 0, fmt.Errorf("the response has Content-Range %q, expected offset %d", contentRange, offset)
 	case length != WholeObject && size != length:
-		return 0, fmt.Errorf("the response has %d bytes at offset %d, expected %d: %w", size, offset, length, ErrInvalidRange)
+		return 0, fmt.Errorf("the response has %d bytes at offset %d, expected %d: %w",
+			size, offset, length, ErrInvalidRange)
 	}
 	return int(size), nil
 }
@@ -95,7 +98,8 @@ func (s *s3Store) List(ctx context.Context, prefix, startAfter string) ([]Object
 		var output *s3.ListObjectsV2Output
 		err := s.runWithRetries(ctx, "list", prefix, 0, func(current *attempt) (err error) {
 			if output, err = s.client.ListObjectsV2(current.ctx, input); err == nil && output.IsTruncated == nil {
-				return errors.New("the listing has no IsTruncated element") // The SDK decodes an empty body as an empty listing.
+				// The SDK decodes an empty body as an empty listing.
+				return errors.New("the listing has no IsTruncated element")
 			}
 			return err
 		})
@@ -124,7 +128,8 @@ func (s *s3Store) convertListing(contents []types.Object, prefix, previousKey st
 			continue // The S3 console creates an object with the name of a directory.
 		}
 		if !hasPrefix || !strings.HasPrefix(key, prefix) || key <= previousKey {
-			return nil, fmt.Errorf("list %q: key %q follows %q, expected keys with the prefix in ascending order", prefix, key, previousKey)
+			return nil, fmt.Errorf("list %q: key %q follows %q, expected keys with the prefix in ascending order",
+				prefix, key, previousKey)
 		}
 		objects = append(objects, ObjectInfo{
 			Key: key, Size: aws.ToInt64(content.Size), ModifiedTime: aws.ToTime(content.LastModified),
@@ -141,10 +146,11 @@ func (s *s3Store) Delete(ctx context.Context, keys []string) error {
 			pending = append(pending, types.ObjectIdentifier{Key: new(s.prefix + key)})
 		}
 		// The store works on the keys before it responds, so each counts like uploaded bytes.
-		err := s.runWithRetries(ctx, "delete", batch[0], len(batch)*socketBufferSize/maxKeysPerDelete, func(current *attempt) (err error) {
-			pending, err = s.deleteObjects(current.ctx, pending)
-			return err
-		})
+		err := s.runWithRetries(ctx, "delete", batch[0],
+			len(batch)*socketBufferSize/maxKeysPerDelete, func(current *attempt) (err error) {
+				pending, err = s.deleteObjects(current.ctx, pending)
+				return err
+			})
 		if err != nil {
 			return err
 		}
@@ -154,7 +160,9 @@ func (s *s3Store) Delete(ctx context.Context, keys []string) error {
 
 // deleteObjects returns the objects that the response does not name as deleted. S3 reports their errors
 // in a 200 response. The request is not quiet, because any empty document would then be a success.
-func (s *s3Store) deleteObjects(ctx context.Context, objects []types.ObjectIdentifier) ([]types.ObjectIdentifier, error) {
+func (s *s3Store) deleteObjects(
+	ctx context.Context, objects []types.ObjectIdentifier,
+) ([]types.ObjectIdentifier, error) {
 	input := &s3.DeleteObjectsInput{Bucket: &s.bucket, Delete: &types.Delete{Objects: objects}}
 	output, err := s.client.DeleteObjects(ctx, input, useContentMD5)
 	if err != nil {

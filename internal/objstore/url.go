@@ -34,11 +34,13 @@ func parseURL(text string) (location, error) {
 	case parsed.Scheme != "s3":
 		return location{}, fmt.Errorf("scheme is %q, expected \"s3\"", parsed.Scheme)
 	case parsed.User != nil:
-		return location{}, errors.New("credentials are not allowed in the URL: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+		return location{}, errors.New(
+			"credentials are not allowed in the URL: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	case parsed.Fragment != "":
 		return location{}, errors.New("a fragment (#) is not allowed")
 	case !bucketPattern.MatchString(parsed.Host):
-		return location{}, fmt.Errorf("bucket %q is not a name of 3 or more lowercase letters, digits, dots and hyphens", parsed.Host)
+		return location{}, fmt.Errorf(
+			"bucket %q is not a name of 3 or more lowercase letters, digits, dots and hyphens", parsed.Host)
 	}
 	result := location{bucket: parsed.Host}
 	if path := strings.TrimSuffix(strings.TrimPrefix(parsed.Path, "/"), "/"); path != "" {
@@ -84,7 +86,8 @@ func validateEndpoint(text string) error {
 		return errors.New("credentials are not allowed in the endpoint")
 	}
 	parsed, err := url.Parse(text)
-	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Hostname() == "" || parsed.RawQuery != "" {
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Hostname() == "" ||
+		parsed.RawQuery != "" {
 		return fmt.Errorf("endpoint %q is not a URL such as http://127.0.0.1:9000", text)
 	}
 	return nil

@@ -54,7 +54,10 @@ type catchUp struct {
 
 func (c *catchUp) addMessage(message *raftpb.Message, now time.Duration, appliedIndex uint64) {
 	if !c.isStarted || message.GetIndex() < c.startIndex {
-		*c = catchUp{queue: c.queue, isStarted: true, startTime: now, startIndex: min(message.GetIndex(), appliedIndex), startAppliedIndex: appliedIndex}
+		*c = catchUp{
+			queue: c.queue, isStarted: true, startTime: now, startIndex: min(message.GetIndex(), appliedIndex),
+			startAppliedIndex: appliedIndex,
+		}
 	}
 	c.queue = append(c.queue, message)
 }
@@ -63,7 +66,8 @@ func (c *catchUp) addMessage(message *raftpb.Message, now time.Duration, applied
 func (c *catchUp) isDue(now time.Duration, appliedIndex uint64) bool {
 	elapsed, newCount := (now - c.startTime).Seconds(), appliedIndex-c.startAppliedIndex
 	scheduledCount := uint64(float64(c.startAppliedIndex-c.startIndex) * elapsed / maxCatchUpTime.Seconds())
-	return c.queue[0].GetIndex() <= c.startIndex+newCount+max(newCount, scheduledCount) || float64(c.sentBytes) <= minCatchUpRate*elapsed
+	return c.queue[0].GetIndex() <= c.startIndex+newCount+max(newCount, scheduledCount) ||
+		float64(c.sentBytes) <= minCatchUpRate*elapsed
 }
 
 // throttleAppend reports whether message was queued, or dropped as an empty append behind queued ones.

@@ -76,7 +76,8 @@ func (g *Group) checkCommittedEntries(message *raftpb.Message) bool {
 	commitTerm, commitIndex := g.log.GetLastCommitted()
 	for _, entry := range listLeaderEntries(message) {
 		if entry.Index <= commitIndex && entry.Term > commitTerm {
-			return g.failOnError(fmt.Errorf("%w: it has committed index %d in term %d, and the leader has index %d in term %d",
+			return g.failOnError(fmt.Errorf(
+				"%w: it has committed index %d in term %d, and the leader has index %d in term %d",
 				ErrDivergedLog, commitIndex, commitTerm, entry.Index, entry.Term))
 		}
 	}

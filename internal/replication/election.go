@@ -133,7 +133,10 @@ func (e *election) handleRoleChange(previousState raft.StateType, adoptedTerm ui
 func (e *election) broadcastStepDown() {
 	for _, member := range e.membership.Members {
 		if member.ReplicaId != e.replicaID {
-			e.group.send(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), To: new(member.ReplicaId), From: new(e.replicaID), Term: new(e.term)})
+			e.group.send(&raftpb.Message{
+				Type: raftpb.MsgForgetLeader.Enum(), To: new(member.ReplicaId), From: new(e.replicaID),
+				Term: new(e.term),
+			})
 		}
 	}
 }
@@ -189,7 +192,8 @@ func (e *election) handleTimeout() {
 	// The reports tell a replica that was removed, and let a pending rejoin check pass.
 	e.group.queryMembers()
 	self := findMember(e.membership, e.replicaID)
-	isEligible := e.group.isReady() && !e.host.refusesLeadership() || e.host.Now()-e.leaderlessSince > unreadyCampaignDelay
+	isEligible := e.group.isReady() && !e.host.refusesLeadership() ||
+		e.host.Now()-e.leaderlessSince > unreadyCampaignDelay
 	if self != nil && !self.IsLearner && isEligible && e.group.mayVote(e.term+1, e.group.getLogEnd()) {
 		e.group.failOnError(e.node.Campaign())
 		e.group.Wake()

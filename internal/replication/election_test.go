@@ -45,7 +45,8 @@ func TestFollowersCampaignInTargetOrderAfterADisconnect(t *testing.T) {
 		f.target.Nodes = []TargetNode{{ID: 1}, {ID: 3}, {ID: 2}}
 		e.handleDisconnect(5 - replicaID)
 		if delay := e.deadline - f.now; delay != timeouts.LeaderSilence {
-			t.Errorf("the delay after the other follower's disconnect is %v, expected %v", delay, timeouts.LeaderSilence)
+			t.Errorf("the delay after the other follower's disconnect is %v, expected %v",
+				delay, timeouts.LeaderSilence)
 		}
 		e.handleDisconnect(1)
 		if delay := e.deadline - f.now; delay != expectedDelay {
@@ -55,7 +56,9 @@ func TestFollowersCampaignInTargetOrderAfterADisconnect(t *testing.T) {
 }
 
 func TestEarlyPreVoteIsGrantedOnceTheLeaderIsLost(t *testing.T) {
-	for age, expected := range map[time.Duration]bool{timeouts.PreVoteLifetime - 1: true, timeouts.PreVoteLifetime: false} {
+	for age, expected := range map[time.Duration]bool{
+		timeouts.PreVoteLifetime - 1: true, timeouts.PreVoteLifetime: false,
+	} {
 		f, e := newFollowerElection(t, 3)
 		e.stepPreVote(newPreVote(2))
 		if f.takePreVoteGrant() {

@@ -29,6 +29,7 @@ func (g *Group) canDecode(p *peer, message *raftpb.Message) bool {
 		return g.machine.GetCheckpointVersion() <= max(1, p.maxEntryVersion)
 	}
 	return !slices.ContainsFunc(message.GetEntries(), func(entry *raftpb.Entry) bool {
-		return entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 && g.machine.GetEntryVersion(entry.GetData()) > max(1, p.maxEntryVersion)
+		return entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 &&
+			g.machine.GetEntryVersion(entry.GetData()) > max(1, p.maxEntryVersion)
 	})
 }

@@ -108,7 +108,8 @@ func (t *followerTracker) tick() {
 		f := t.getFollower(replicaID)
 		f.lastAppendStart = 0
 		f.isReplicating = progress.State == tracker.StateReplicate
-		f.isCurrent = f.isReplicating && progress.Match >= t.commitHistory[0] && t.host.getMemberPeer(member).isLive(t.host.Now())
+		f.isCurrent = f.isReplicating && progress.Match >= t.commitHistory[0] &&
+			t.host.getMemberPeer(member).isLive(t.host.Now())
 		t.hasLaggingVoter = t.hasLaggingVoter || !f.isCurrent && !member.IsLearner
 		if progress.State == tracker.StateSnapshot {
 			snapshotRecipients = append(snapshotRecipients, replicaID)

@@ -47,7 +47,9 @@ func (g *Group) Fork(childID, index uint64, members []*rpb.Member, startIndex ui
 			return
 		}
 		child := g.host.loadGroup(g.host.options.Log.CreateGroup(childID, logstore.GroupState{
-			Metadata:  encode(&rpb.ReplicaMetadata{ReplicaId: g.replicaID, CreationIndex: index, ForkIndex: index, LastChildId: g.metadata.LastChildId}),
+			Metadata: encode(&rpb.ReplicaMetadata{
+				ReplicaId: g.replicaID, CreationIndex: index, ForkIndex: index, LastChildId: g.metadata.LastChildId,
+			}),
 			Snapshot:  buildSnapshot(startIndex, startTerm, membership, state),
 			HardState: &raftpb.HardState{Term: new(entries[len(entries)-1].GetTerm()), Commit: &index},
 			Entries:   entries,

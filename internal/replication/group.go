@@ -102,7 +102,8 @@ func (h *Host) loadGroup(log *logstore.Group) *Group {
 		g.skipReplay()
 	}
 	g.node, err = raft.NewRawNode(&raft.Config{
-		ID: g.replicaID, Storage: logstore.MemoryStorage{Group: log}, Applied: g.appliedIndex, Logger: raftLogger{g.logger},
+		ID: g.replicaID, Storage: logstore.MemoryStorage{Group: log}, Applied: g.appliedIndex,
+		Logger:       raftLogger{g.logger},
 		ElectionTick: quorumCheckTicks, HeartbeatTick: 1, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: maxAppendSize, MaxCommittedSizePerReady: maxApplySize,
@@ -253,7 +254,8 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 		// Entries that raft has not handed to the log yet are committed by a later message.
 		wire.Commit = min(wire.Commit, g.getLogEnd().index)
 	case raftpb.MsgAppResp:
-		// A follower answers an append below its commit index with that index. Only old disks elect a leader without it.
+		// A follower answers an append below its commit index with that index. Only old disks elect a leader without
+		// it.
 		if g.IsElected() && wire.Term == g.term && !wire.Reject && wire.Index > g.getLogEnd().index {
 			g.failOnError(fmt.Errorf("%w: a follower has committed index %d", ErrOldDisk, wire.Index))
 			return

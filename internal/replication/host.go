@@ -125,7 +125,8 @@ func NewHost(options Options) (*Host, error) {
 		return nil, fmt.Errorf("decode node identity: %w", err)
 	}
 	if identity.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("node identity has format version %d, expected %d", identity.FormatVersion, formatVersion)
+		return nil, fmt.Errorf("node identity has format version %d, expected %d",
+			identity.FormatVersion, formatVersion)
 	}
 	h.nodeID = identity.NodeId
 	h.clusterID.Store(identity.ClusterId)
@@ -144,7 +145,8 @@ func (h *Host) ClusterID() uint64 { return h.clusterID.Load() }
 // SetClusterID binds the data directory to a cluster.
 func (h *Host) SetClusterID(clusterID uint64) {
 	h.clusterID.Store(clusterID)
-	h.options.Log.SetMetadata(identityKey, encode(&rpb.Identity{FormatVersion: formatVersion, NodeId: h.nodeID, ClusterId: clusterID}))
+	h.options.Log.SetMetadata(identityKey,
+		encode(&rpb.Identity{FormatVersion: formatVersion, NodeId: h.nodeID, ClusterId: clusterID}))
 	h.witness.signal.Notify()
 }
 

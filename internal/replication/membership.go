@@ -51,13 +51,18 @@ func (h *Host) ObserveMembership(groupID uint64, membership *rpb.Membership) {
 // proposeChange changes one member. The entry carries the whole resulting membership, so that a
 // checkpoint can hold a membership newer than its index and replay can skip older changes.
 func (g *Group) proposeChange(changeType raftpb.ConfChangeType, member *rpb.Member) {
-	members := slices.DeleteFunc(slices.Clone(g.membership.Members), func(other *rpb.Member) bool { return other.ReplicaId == member.ReplicaId })
+	members := slices.DeleteFunc(slices.Clone(g.membership.Members), func(other *rpb.Member) bool {
+		return other.ReplicaId == member.ReplicaId
+	})
 	if changeType != raftpb.ConfChangeRemoveNode {
 		members = append(members, &rpb.Member{
-			ReplicaId: member.ReplicaId, NodeId: member.NodeId, Address: member.Address, IsLearner: changeType == raftpb.ConfChangeAddLearnerNode,
+			ReplicaId: member.ReplicaId, NodeId: member.NodeId, Address: member.Address,
+			IsLearner: changeType == raftpb.ConfChangeAddLearnerNode,
 		})
 	}
-	change := &raftpb.ConfChange{Type: &changeType, NodeId: new(member.ReplicaId), Context: encode(&rpb.Membership{Members: members})}
+	change := &raftpb.ConfChange{
+		Type: &changeType, NodeId: new(member.ReplicaId), Context: encode(&rpb.Membership{Members: members}),
+	}
 	if g.CanPropose() && g.node.ProposeConfChange(change) == nil {
 		g.proposedIndex++
 		g.reconfigurer.changeIndex = g.proposedIndex
@@ -70,7 +75,8 @@ func (g *Group) applyMembership(entry *raftpb.Entry) {
 		return
 	}
 	change, membership := &raftpb.ConfChange{}, &rpb.Membership{}
-	if !g.failOnError(proto.Unmarshal(entry.GetData(), change)) || !g.failOnError(membership.UnmarshalVT(change.GetContext())) {
+	if !g.failOnError(proto.Unmarshal(entry.GetData(), change)) ||
+		!g.failOnError(membership.UnmarshalVT(change.GetContext())) {
 		return
 	}
 	membership.Index = entry.GetIndex()

@@ -192,7 +192,9 @@ func (h *Host) removePeerIfExpired(p *peer) bool {
 	}
 	delete(h.peers, p.nodeID)
 	for _, group := range h.sortedGroups {
-		group.election.contacts = slices.DeleteFunc(group.election.contacts, func(entry contact) bool { return entry.peer == p })
+		group.election.contacts = slices.DeleteFunc(group.election.contacts, func(entry contact) bool {
+			return entry.peer == p
+		})
 		if group.rejoinCheck.contact == p {
 			group.rejoinCheck.contact = nil
 		}

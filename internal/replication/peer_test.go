@@ -12,7 +12,9 @@ func TestOnlyPeersWithoutTrafficOrCommonGroupExpire(t *testing.T) {
 	for _, p := range []*peer{member, caller, former} {
 		h.peers[p.nodeID], h.sortedPeers = p, append(h.sortedPeers, p)
 	}
-	group := &Group{host: h, replicaState: replicaState{membership: &rpb.Membership{Members: []*rpb.Member{{NodeId: member.nodeID}}}}, rejoinCheck: rejoinCheck{contact: former}}
+	group := &Group{host: h, replicaState: replicaState{
+		membership: &rpb.Membership{Members: []*rpb.Member{{NodeId: member.nodeID}}},
+	}, rejoinCheck: rejoinCheck{contact: former}}
 	group.election.contacts.record(7, former)
 	h.sortedGroups = []*Group{group}
 	h.tickPeers()

@@ -58,6 +58,9 @@ func (e *election) stepEarlyPreVote() {
 // only electable replica could otherwise ask forever for the term that the others have adopted.
 func (e *election) rejectStalePreVote(request *rpb.RaftMessage) {
 	if raftpb.MessageType(request.Type) == raftpb.MsgPreVote && request.Term <= e.term {
-		e.group.send(&raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), To: &request.From, From: new(e.replicaID), Term: new(e.term), Reject: new(true)})
+		e.group.send(&raftpb.Message{
+			Type: raftpb.MsgPreVoteResp.Enum(), To: &request.From, From: new(e.replicaID), Term: new(e.term),
+			Reject: new(true),
+		})
 	}
 }

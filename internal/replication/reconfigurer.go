@@ -149,7 +149,8 @@ func (r *reconfigurer) reconcileMembership() {
 	for _, node := range r.target.Nodes {
 		member := findMemberByNode(r.membership, node.ID)
 		if member == nil {
-			r.group.proposeChange(raftpb.ConfChangeAddLearnerNode, &rpb.Member{ReplicaId: r.host.generateID(), NodeId: node.ID, Address: node.Address})
+			r.group.proposeChange(raftpb.ConfChangeAddLearnerNode,
+				&rpb.Member{ReplicaId: r.host.generateID(), NodeId: node.ID, Address: node.Address})
 			return
 		}
 		if member.IsLearner && r.GetVoterCount() <= len(r.target.Nodes) && r.isPromotable(member) {

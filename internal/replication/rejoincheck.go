@@ -82,7 +82,8 @@ func (c *rejoinCheck) describeWait() string {
 		}
 	}
 	if !c.host.HasVerifiedWitness() {
-		return fmt.Sprintf("after its start the replica needs an answer from %v, or from the object store and a majority", silent)
+		return fmt.Sprintf(
+			"after its start the replica needs an answer from %v, or from the object store and a majority", silent)
 	}
 	return fmt.Sprintf("after its start the replica needs answers from a majority; no answer from %v", silent)
 }

@@ -97,5 +97,6 @@ func (s *replicaState) GetSuccession() []*rpb.Member {
 }
 
 func (s *replicaState) isInTarget(nodeID uint64) bool {
-	return len(s.target.Nodes) == 0 || slices.ContainsFunc(s.target.Nodes, func(node TargetNode) bool { return node.ID == nodeID })
+	return len(s.target.Nodes) == 0 ||
+		slices.ContainsFunc(s.target.Nodes, func(node TargetNode) bool { return node.ID == nodeID })
 }

@@ -57,7 +57,9 @@ func (g *Group) query(p *peer) {
 }
 
 func (h *Host) sendReport(p *peer, groupID uint64) {
-	report := &rpb.ReplicaReport{GroupId: groupID, WitnessedPositions: slices.Clone(p.positions), HasCheckedBucket: h.witness.isVerified.Load()}
+	report := &rpb.ReplicaReport{
+		GroupId: groupID, WitnessedPositions: slices.Clone(p.positions), HasCheckedBucket: h.witness.isVerified.Load(),
+	}
 	if g := h.groups[groupID]; g != nil {
 		end := g.getLogEnd()
 		report.ReplicaId, report.Term = g.replicaID, g.node.BasicStatus().GetTerm()
@@ -72,7 +74,8 @@ func (h *Host) sendReport(p *peer, groupID uint64) {
 // checkPosition stops the host if its disk lacks a position that source has recorded.
 func (h *Host) checkPosition(position *rpb.Position, source string) bool {
 	if !h.options.Log.ContainsPosition(position.GetBootId(), position.GetSequence()) {
-		h.Fail(fmt.Errorf("%w: %s recorded sequence %d of boot %016x", ErrOldDisk, source, position.GetSequence(), position.GetBootId()))
+		h.Fail(fmt.Errorf("%w: %s recorded sequence %d of boot %016x",
+			ErrOldDisk, source, position.GetSequence(), position.GetBootId()))
 	}
 	return h.err == nil
 }

@@ -93,7 +93,8 @@ func (h *Host) getSilenceDeadline(p *peer) time.Duration {
 
 // isKeepaliveOverdue reports whether p has probably failed or stalled.
 func (h *Host) isKeepaliveOverdue(p *peer) bool {
-	return p.keepalives.isReceiving && h.now-p.keepalives.silenceStart > timeouts.KeepaliveInterval+timeouts.PeerCheckInterval
+	return p.keepalives.isReceiving &&
+		h.now-p.keepalives.silenceStart > timeouts.KeepaliveInterval+timeouts.PeerCheckInterval
 }
 
 // checkPeersIfDue sends keepalives, gives up silent leaders and requests latency samples.

@@ -15,7 +15,10 @@ type GroupStatus struct {
 
 // GetStatus returns the replica's view of its group.
 func (g *Group) GetStatus() GroupStatus {
-	status := GroupStatus{Term: g.term, AppliedIndex: g.appliedIndex, LastIndex: g.getLogEnd().index, WaitReason: g.rejoinCheck.describeWait()}
+	status := GroupStatus{
+		Term: g.term, AppliedIndex: g.appliedIndex, LastIndex: g.getLogEnd().index,
+		WaitReason: g.rejoinCheck.describeWait(),
+	}
 	status.IsLoading = g.isLoading()
 	for _, member := range g.membership.Members {
 		if f := g.followers.byReplicaID[member.ReplicaId]; f != nil && (!f.isCurrent || f.isLoading) {

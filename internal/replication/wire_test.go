@@ -14,12 +14,14 @@ func TestAppendSurvivesTheWire(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		drawNumber := func(label string) *uint64 { return new(rapid.Uint64Range(0, 1<<60).Draw(t, label)) }
 		expected := &raftpb.Message{
-			Type: raftpb.MsgApp.Enum(), To: drawNumber("to"), From: drawNumber("from"), Term: drawNumber("term"), LogTerm: drawNumber("logTerm"),
-			Index: drawNumber("index"), Commit: drawNumber("commit"), Reject: new(false), RejectHint: new(uint64(0)),
+			Type: raftpb.MsgApp.Enum(), To: drawNumber("to"), From: drawNumber("from"), Term: drawNumber("term"),
+			LogTerm: drawNumber("logTerm"),
+			Index:   drawNumber("index"), Commit: drawNumber("commit"), Reject: new(false), RejectHint: new(uint64(0)),
 		}
 		for offset := range rapid.Uint64Range(0, 4).Draw(t, "entryCount") {
 			expected.Entries = append(expected.Entries, &raftpb.Entry{
-				Term: drawNumber("entryTerm"), Index: new(*expected.Index + 1 + offset), Type: raftpb.EntryNormal.Enum(),
+				Term: drawNumber("entryTerm"), Index: new(*expected.Index + 1 + offset),
+				Type: raftpb.EntryNormal.Enum(),
 				Data: rapid.SliceOfN(rapid.Byte(), 1, 20).Draw(t, "data"),
 			})
 		}
@@ -50,7 +52,11 @@ func TestEveryBitFlipInAWitnessRecordIsDetected(t *testing.T) {
 
 func FuzzDecoders(f *testing.F) {
 	snapshot := buildSnapshot(1, 1, &rpb.Membership{Members: []*rpb.Member{{ReplicaId: 1}}}, []byte("state"))
-	f.Add(encode(&rpb.Frame{Messages: []*rpb.RaftMessage{encodeRaftMessage(1, &raftpb.Message{Type: raftpb.MsgSnap.Enum(), Snapshot: snapshot})}}))
+	f.Add(encode(&rpb.Frame{
+		Messages: []*rpb.RaftMessage{
+			encodeRaftMessage(1, &raftpb.Message{Type: raftpb.MsgSnap.Enum(), Snapshot: snapshot}),
+		},
+	}))
 	f.Add(snapshot.Data)
 	f.Add(encodeWitness(&rpb.Position{BootId: 1}))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -112,9 +112,11 @@ func (c *Config) reloadCertificate() error {
 	}
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
 		if _, err := pair.Leaf.Verify(x509.VerifyOptions{
-			DNSName: nodeServerName, Roots: c.authorities, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage},
+			DNSName: nodeServerName, Roots: c.authorities, Intermediates: intermediates,
+			KeyUsages: []x509.ExtKeyUsage{usage},
 		}); err != nil {
-			return fmt.Errorf("verify %s against %s: %w", filepath.Join(c.directory, NodeCertificateFileName), AuthorityFileName, err)
+			return fmt.Errorf("verify %s against %s: %w", filepath.Join(c.directory, NodeCertificateFileName),
+				AuthorityFileName, err)
 		}
 	}
 	c.certificate.Store(pair)
@@ -200,10 +202,12 @@ func (c *Config) NewPeerClientTLS() *tls.Config {
 		return nil
 	}
 	return &tls.Config{
-		MinVersion:           tls.VersionTLS13,
-		RootCAs:              c.authorities,
-		ServerName:           nodeServerName,
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil },
+		MinVersion: tls.VersionTLS13,
+		RootCAs:    c.authorities,
+		ServerName: nodeServerName,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return c.certificate.Load(), nil
+		},
 	}
 }
 
@@ -240,7 +244,8 @@ func (c *Config) Authenticate(credential Credential) (*Principal, *pb.Error) {
 		return unrestrictedPrincipal, nil
 	}
 	if credential.tokenDigest == "" {
-		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, `the request has no token; expected the header "Authorization: Bearer <token>"`)
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
+			`the request has no token; expected the header "Authorization: Bearer <token>"`)
 	}
 	principal := (*c.principals.Load())[credential.tokenDigest]
 	if principal == nil {

@@ -65,7 +65,8 @@ func Generate(directory string, options NodeCertificateOptions) error {
 	if entries, err := os.ReadDir(directory); err != nil {
 		return err
 	} else if len(entries) > 0 {
-		return fmt.Errorf("directory %s is not empty (it has %s); existing credentials are never overwritten", directory, entries[0].Name())
+		return fmt.Errorf("directory %s is not empty (it has %s); existing credentials are never overwritten",
+			directory, entries[0].Name())
 	}
 	authorityKey, err := generateKey(directory, AuthorityKeyFileName)
 	if err != nil {
@@ -73,7 +74,8 @@ func Generate(directory string, options NodeCertificateOptions) error {
 	}
 	authority := newTemplate("qcommit authority "+rand.Text()[:8], authorityValidity)
 	authority.IsCA, authority.MaxPathLenZero, authority.KeyUsage = true, true, x509.KeyUsageCertSign
-	if err := writeCertificate(directory, AuthorityFileName, authority, authority, authorityKey.Public(), authorityKey); err != nil {
+	if err := writeCertificate(directory, AuthorityFileName, authority, authority, authorityKey.Public(),
+		authorityKey); err != nil {
 		return err
 	}
 	nodeKey, err := generateKey(directory, NodeKeyFileName)
@@ -150,7 +152,8 @@ func issueNodeCertificate(directory string, template *x509.Certificate, publicKe
 	if err != nil {
 		return err
 	}
-	return writeCertificate(directory, NodeCertificateFileName, template, authority.Leaf, publicKey, authority.PrivateKey)
+	return writeCertificate(directory, NodeCertificateFileName, template, authority.Leaf, publicKey,
+		authority.PrivateKey)
 }
 
 func loadKeyPair(directory, certificateName, keyName string) (*tls.Certificate, error) {
@@ -170,15 +173,19 @@ func generateKey(directory, name string) (*ecdsa.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return key, writeFile(directory, name, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), privateFileMode)
+	return key, writeFile(directory, name, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}),
+		privateFileMode)
 }
 
-func writeCertificate(directory, name string, template, issuer *x509.Certificate, publicKey crypto.PublicKey, issuerKey crypto.PrivateKey) error {
+func writeCertificate(
+	directory, name string, template, issuer *x509.Certificate, publicKey crypto.PublicKey, issuerKey crypto.PrivateKey,
+) error {
 	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer, publicKey, issuerKey)
 	if err != nil {
 		return fmt.Errorf("create %s: %w", name, err)
 	}
-	return writeFile(directory, name, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), publicFileMode)
+	return writeFile(directory, name, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}),
+		publicFileMode)
 }
 
 // writeFile replaces a file atomically and durably. A replaced file keeps its mode and, where

@@ -26,7 +26,8 @@ func requireNoError(t testing.TB, err error) {
 
 func generateConfig(t *testing.T) *Config {
 	directory := t.TempDir()
-	requireNoError(t, Generate(directory, NodeCertificateOptions{Hosts: []string{"*.nodes.example"}, Validity: time.Hour}))
+	requireNoError(t,
+		Generate(directory, NodeCertificateOptions{Hosts: []string{"*.nodes.example"}, Validity: time.Hour}))
 	config, err := Load(directory)
 	requireNoError(t, err)
 	return config
@@ -57,7 +58,8 @@ func TestOnlyNodesOfTheAuthorityArePeers(t *testing.T) {
 	template := newTemplate("other", time.Hour)
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	requireNoError(t, issueNodeCertificate(own.directory, template, other.certificate.Load().Leaf.PublicKey))
-	requireNoError(t, os.Rename(filepath.Join(own.directory, NodeCertificateFileName), filepath.Join(other.directory, NodeCertificateFileName)))
+	requireNoError(t, os.Rename(filepath.Join(own.directory, NodeCertificateFileName),
+		filepath.Join(other.directory, NodeCertificateFileName)))
 	unnamed, err := loadKeyPair(other.directory, NodeCertificateFileName, NodeKeyFileName)
 	requireNoError(t, err)
 
@@ -65,7 +67,9 @@ func TestOnlyNodesOfTheAuthorityArePeers(t *testing.T) {
 		"own": own.certificate.Load(), "foreign": foreign.certificate.Load(), "unnamed": unnamed, "none": {},
 	} {
 		client := own.NewPeerClientTLS()
-		client.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate, nil }
+		client.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return certificate, nil
+		}
 		if _, err := runHandshake(t, own.NewPeerServerTLS(), client); (err == nil) != (name == "own") {
 			t.Errorf("certificate %s: the peer handshake returned %v", name, err)
 		}
@@ -81,9 +85,12 @@ func TestOnlyNodesOfTheAuthorityArePeers(t *testing.T) {
 
 func TestRenewalAddsHosts(t *testing.T) {
 	config := generateConfig(t)
-	requireNoError(t, RenewNodeCertificate(config.directory, NodeCertificateOptions{Hosts: []string{"192.0.2.1"}, Validity: time.Hour}))
+	requireNoError(t, RenewNodeCertificate(config.directory,
+		NodeCertificateOptions{Hosts: []string{"192.0.2.1"}, Validity: time.Hour}))
 	requireNoError(t, config.Reload())
-	for host, isValid := range map[string]bool{"192.0.2.1": true, "a.nodes.example": true, "localhost": true, "192.0.2.2": false} {
+	for host, isValid := range map[string]bool{
+		"192.0.2.1": true, "a.nodes.example": true, "localhost": true, "192.0.2.2": false,
+	} {
 		if err := config.certificate.Load().Leaf.VerifyHostname(host); (err == nil) != isValid {
 			t.Errorf("host %s: %v", host, err)
 		}
@@ -97,7 +104,8 @@ func TestGenerateProtectsSecrets(t *testing.T) {
 			t.Errorf("%s has %v, %v; expected mode 0600", name, info, err)
 		}
 	}
-	if data, _ := os.ReadFile(filepath.Join(config.directory, TokensFileName)); bytes.Contains(data, []byte(tokenPrefix)) {
+	data, _ := os.ReadFile(filepath.Join(config.directory, TokensFileName))
+	if bytes.Contains(data, []byte(tokenPrefix)) {
 		t.Error("the token file has a plain token")
 	}
 	if Generate(config.directory, NodeCertificateOptions{Validity: time.Hour}) == nil {
@@ -118,14 +126,17 @@ func TestTokenUpdates(t *testing.T) {
 		})
 	}
 	commands.Wait()
-	for _, principal := range []Principal{{Name: "1", Role: RoleReadOnly}, {Name: "a", Role: RoleAdmin, Prefix: "p"}, {Name: "b"}} {
+	for _, principal := range []Principal{
+		{Name: "1", Role: RoleReadOnly}, {Name: "a", Role: RoleAdmin, Prefix: "p"}, {Name: "b"},
+	} {
 		if _, err := AddToken(config.directory, principal); err == nil {
 			t.Errorf("AddToken accepted %+v", principal)
 		}
 	}
 	requireNoError(t, RevokeToken(config.directory, "0"))
 	requireNoError(t, config.Reload())
-	requireNoError(t, os.WriteFile(filepath.Join(config.directory, TokensFileName), []byte(`{"version":1,"tok`), privateFileMode))
+	requireNoError(t, os.WriteFile(filepath.Join(config.directory, TokensFileName), []byte(`{"version":1,"tok`),
+		privateFileMode))
 	if config.Reload() == nil {
 		t.Error("Reload accepted a truncated file")
 	}
@@ -139,7 +150,8 @@ func TestTokenUpdates(t *testing.T) {
 func TestIsLoopback(t *testing.T) {
 	for address, expected := range map[string]bool{
 		"127.0.0.1:1": true, "127.8.0.1": true, "[::1]:1": true, "[::1]": true, "localhost:1": true,
-		":1": false, "0.0.0.0:1": false, "[::]:1": false, "": false, "localhost.example:1": false, "127.0.0.1.example": false,
+		":1": false, "0.0.0.0:1": false, "[::]:1": false, "": false, "localhost.example:1": false,
+		"127.0.0.1.example": false,
 	} {
 		if IsLoopback(address) != expected {
 			t.Errorf("IsLoopback(%q) is %t", address, !expected)
@@ -147,7 +159,8 @@ func TestIsLoopback(t *testing.T) {
 	}
 }
 
-var exampleTokenFile = `{"version":1,"tokens":[{"name":"a","role":"read-write","prefix":"p/","sha256":"` + hashToken("a") + `"}]}`
+var exampleTokenFile = `{"version":1,"tokens":[{"name":"a","role":"read-write","prefix":"p/","sha256":"` +
+	hashToken("a") + `"}]}`
 
 func FuzzTokenFile(f *testing.F) {
 	f.Add([]byte(exampleTokenFile))

@@ -48,7 +48,8 @@ type checker struct{ violations []string }
 
 func (c *checker) reportViolation(statement string, o operation, format string, arguments ...any) {
 	o.Request.Messages = nil
-	c.violations = append(c.violations, fmt.Sprintf("%s: %s: %.900s", statement, fmt.Sprintf(format, arguments...), encodeJSON(o)))
+	c.violations = append(c.violations,
+		fmt.Sprintf("%s: %s: %.900s", statement, fmt.Sprintf(format, arguments...), encodeJSON(o)))
 }
 
 // checkRecord returns the violations in a record. Each starts with the ID of its statement.
@@ -60,9 +61,13 @@ func checkRecord(operations []operation) []string {
 		switch code := o.Result.Error.Code; {
 		case code == codeOutcomeUnknown && (o.Kind == "commit" || o.Kind == "delete"):
 			c.reportViolation("S9", o, "retries did not resolve the outcome")
-		case slices.Contains([]string{codeOutcomeUnknown, codeUnavailable, "store_unavailable", "buffer_full", codeHistoryChanged}, code):
+		case slices.Contains([]string{
+			codeOutcomeUnknown, codeUnavailable, "store_unavailable", "buffer_full", codeHistoryChanged,
+		}, code):
 		case o.Kind == "callbacks":
-			if !slices.IsSortedFunc(o.Result.Sessions, func(a, b result) int { return cmp.Compare(a.Version, b.Version) }) {
+			if !slices.IsSortedFunc(o.Result.Sessions, func(a, b result) int {
+				return cmp.Compare(a.Version, b.Version)
+			}) {
 				c.reportViolation("S17", o, "the callbacks of one client are not in version order")
 			}
 		case code != "" && code != codeConflict && (code != codeNotFound || o.Kind == "commit"):
@@ -85,7 +90,9 @@ func checkRecord(operations []operation) []string {
 
 // distributeScan gives each session its part of a list, an export or a flush of all sessions.
 func (c *checker) distributeScan(scan operation, sessionIDs []string, bySession map[string][]operation) {
-	if scan.Kind == "list" && !slices.IsSortedFunc(scan.Result.Sessions, func(a, b result) int { return cmp.Compare(a.SessionID, b.SessionID) }) {
+	if scan.Kind == "list" && !slices.IsSortedFunc(scan.Result.Sessions, func(a, b result) int {
+		return cmp.Compare(a.SessionID, b.SessionID)
+	}) {
 		c.reportViolation("S11", scan, "the sessions are not sorted")
 	}
 	parts := map[string][]result{}
@@ -125,7 +132,8 @@ func orderWrites(operations []operation) (writes []operation) {
 		commit, deletion := commits[0], deletes[0]
 		exists := len(writes) > 0 && writes[len(writes)-1].Kind == "commit"
 		isRecreation := exists && commit.Result.FirstIndex == 0 && commit.Request.TruncateFrom == nil
-		if deletion.ReturnTime < commit.CallTime || deletion.CallTime <= commit.ReturnTime && (isRecreation || !deletion.Result.Deleted) {
+		if deletion.ReturnTime < commit.CallTime ||
+			deletion.CallTime <= commit.ReturnTime && (isRecreation || !deletion.Result.Deleted) {
 			writes, deletes = append(writes, deletion), deletes[1:]
 		} else {
 			writes, commits = append(writes, commit), commits[1:]
@@ -169,7 +177,8 @@ func (c *checker) applyCommit(s sessionState, write operation) sessionState {
 		s.firstIndex = min(s.firstIndex, *q.TruncateFrom)
 		s.messages = slices.Clip(s.messages[:*q.TruncateFrom-s.firstIndex])
 	}
-	if write.Result.FirstIndex != s.getNextIndex() || write.Result.NextIndex != s.getNextIndex()+uint64(len(q.Messages)) {
+	if write.Result.FirstIndex != s.getNextIndex() ||
+		write.Result.NextIndex != s.getNextIndex()+uint64(len(q.Messages)) {
 		c.reportViolation("S5", write, "expected %d messages from index %d", len(q.Messages), s.getNextIndex())
 	}
 	s.version, s.write = write.Result.Version, write
@@ -225,7 +234,8 @@ func (c *checker) findState(staleStatement string, states []sessionState, oldest
 	if staleIndex < 0 {
 		c.reportViolation("S3", o, "matches no sequence of whole acknowledged writes")
 	} else {
-		c.reportViolation(staleStatement, o, "shows the state after %d writes, expected at least %d (version %d)", staleIndex, oldestIndex, states[oldestIndex].version)
+		c.reportViolation(staleStatement, o, "shows the state after %d writes, expected at least %d (version %d)",
+			staleIndex, oldestIndex, states[oldestIndex].version)
 	}
 	return 0
 }
@@ -253,7 +263,8 @@ func matchesExport(s sessionState, commits []result) bool {
 	remaining := s.messages
 	for _, commit := range commits {
 		for offset, text := range commit.Messages {
-			if len(remaining) == 0 || remaining[0] != (storedMessage{commit.FirstIndex + uint64(offset), commit.Version, text}) {
+			if len(remaining) == 0 ||
+				remaining[0] != (storedMessage{commit.FirstIndex + uint64(offset), commit.Version, text}) {
 				return false
 			}
 			remaining = remaining[1:]

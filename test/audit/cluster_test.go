@@ -23,13 +23,16 @@ import (
 )
 
 var (
-	roundCount       = flag.Int("rounds", 0, "times that each fault is injected in each configuration; 0 divides one round between them")
+	roundCount = flag.Int("rounds", 0,
+		"times that each fault is injected in each configuration; 0 divides one round between them")
 	writerCount      = flag.Int("writers", 8, "concurrent writers")
 	largeWriterCount = flag.Int("large-writers", 1, "concurrent writers of commits from 100 KiB to 16 MiB")
-	backgroundRate   = flag.Int("background-rate", 0, "commits per second that \"qcommit bench\" adds during the local faults")
-	runsSlow         = flag.Bool("slow", false, "also wait for the server's timeouts, and enforce the exact erase deadline")
-	clientRouting    = flag.String("client-routing", "auto", "the nodes' --client-routing")
-	binaryPath       = os.Getenv("QCOMMIT_TEST_BINARY")
+	backgroundRate   = flag.Int("background-rate", 0,
+		"commits per second that \"qcommit bench\" adds during the local faults")
+	runsSlow = flag.Bool("slow", false,
+		"also wait for the server's timeouts, and enforce the exact erase deadline")
+	clientRouting = flag.String("client-routing", "auto", "the nodes' --client-routing")
+	binaryPath    = os.Getenv("QCOMMIT_TEST_BINARY")
 )
 
 func TestMain(m *testing.M) {
@@ -37,7 +40,9 @@ func TestMain(m *testing.M) {
 }
 
 func buildAndRun(m *testing.M) int {
-	for name, value := range map[string]string{"AWS_ACCESS_KEY_ID": "fake", "AWS_SECRET_ACCESS_KEY": "fake", "AWS_EC2_METADATA_DISABLED": "true"} {
+	for name, value := range map[string]string{
+		"AWS_ACCESS_KEY_ID": "fake", "AWS_SECRET_ACCESS_KEY": "fake", "AWS_EC2_METADATA_DISABLED": "true",
+	} {
 		_ = os.Setenv(name, value)
 	}
 	if binaryPath == "" {
@@ -118,7 +123,9 @@ func startCluster(t *testing.T, nodeCount int, nodeFlags ...string) *cluster {
 		}
 	})
 	c := &cluster{t: t, directory: directory}
-	arguments := []string{binaryPath, "dev", "--nodes", strconv.Itoa(nodeCount), "--dir", directory, "--", "--test-faults"}
+	arguments := []string{
+		binaryPath, "dev", "--nodes", strconv.Itoa(nodeCount), "--dir", directory, "--", "--test-faults",
+	}
 	arguments = append(arguments, "--client-routing", *clientRouting)
 	startProcess(t, filepath.Join(directory, "dev.log"), syscall.SIGTERM, append(arguments, nodeFlags...)...)
 	waitUntil(t, time.Minute, func() error {
@@ -212,7 +219,9 @@ func sendHTTP(ctx context.Context, method, url, body string) (*http.Response, []
 	return response, content, err
 }
 
-var httpClient = &http.Client{Timeout: 2 * time.Minute, Transport: &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 5 * time.Second}}
+var httpClient = &http.Client{
+	Timeout: 2 * time.Minute, Transport: &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 5 * time.Second},
+}
 
 func (c *cluster) setFaults(method, url, settings string) {
 	response, content, err := sendHTTP(context.Background(), method, url, settings)
@@ -227,7 +236,8 @@ func (c *cluster) setStoreFaults(settings string) {
 }
 
 func (c *cluster) setBlockedPeers(n *node, addresses ...string) {
-	c.setFaults(http.MethodPost, "http://"+n.HTTPAddress+"/debug/faults", encodeJSON(map[string]any{"blocked_addresses": addresses}))
+	c.setFaults(http.MethodPost, "http://"+n.HTTPAddress+"/debug/faults",
+		encodeJSON(map[string]any{"blocked_addresses": addresses}))
 }
 
 func encodeJSON(value any) string {
@@ -262,7 +272,8 @@ func (c *cluster) waitUntilHealthy() {
 	c.t.Helper()
 	waitUntil(c.t, 2*time.Minute, func() error {
 		for _, n := range c.Nodes {
-			response, content, err := sendHTTP(context.Background(), http.MethodGet, "http://"+n.HTTPAddress+"/readyz", "")
+			response, content, err := sendHTTP(context.Background(), http.MethodGet, "http://"+n.HTTPAddress+"/readyz",
+				"")
 			if err != nil || response.StatusCode != http.StatusOK {
 				return fmt.Errorf("%s is not ready: %s (%w)", n.HTTPAddress, content, err)
 			}

@@ -26,7 +26,9 @@ func TestKeysOfRemovedMessagesAreErased(t *testing.T) {
 	for index := range 200 {
 		message := make([]byte, 500)
 		_, _ = cryptorand.Read(message)
-		_, err := sdk.Commit(t.Context(), &client.CommitRequest{SessionId: fmt.Sprint(index), Messages: [][]byte{message}})
+		_, err := sdk.Commit(t.Context(), &client.CommitRequest{
+			SessionId: fmt.Sprint(index), Messages: [][]byte{message},
+		})
 		requireNoError(t, err)
 	}
 	for index, sessionID := range sessionIDs {

@@ -40,7 +40,8 @@ var faults = []struct {
 	{"old disk", restoreOldDisk},
 	{"empty disk", func(c *cluster, n *node) { replaceDisk(c, syscall.SIGKILL, n) }},
 	{"store errors", func(c *cluster, _ *node) {
-		const settings = `{"failure_rate":%[1]v,"lost_response_rate":%[1]v,"late_put_rate":%[1]v,"truncated_get_rate":%[1]v,"late_put_delay_ms":1500}`
+		const settings = `{"failure_rate":%[1]v,"lost_response_rate":%[1]v,"late_put_rate":%[1]v,` +
+			`"truncated_get_rate":%[1]v,"late_put_delay_ms":1500}`
 		c.setStoreFaults(fmt.Sprintf(settings, 0.15))
 		time.Sleep(faultDuration)
 		c.setStoreFaults(fmt.Sprintf(settings, 0.01))
@@ -156,7 +157,8 @@ func waitUntilErased(c *cluster, markers [][]byte) {
 func injectFaults(c *cluster, parity int, beforeFault func()) {
 	if *backgroundRate > 0 {
 		startProcess(c.t, filepath.Join(c.directory, "bench.log"), syscall.SIGKILL, binaryPath, "bench",
-			"--endpoints", strings.Join(c.getEndpoints(), ","), "--rate", strconv.Itoa(*backgroundRate), "--duration", "1h")
+			"--endpoints", strings.Join(c.getEndpoints(), ","), "--rate", strconv.Itoa(*backgroundRate), "--duration",
+			"1h")
 	}
 	for range max(1, *roundCount) {
 		for _, index := range rand.Perm(len(faults)) {
@@ -256,7 +258,8 @@ var loadOperationKinds = []string{"commit", "delete", "read", "read_pages", "sta
 func (r *recorder) recordFinalState() {
 	r.stopWorkers()
 	requireSuccess := func(kind string, q request) {
-		if response := r.recordCall(kind, q, time.Minute); response.Error.Code != "" && response.Error.Code != codeNotFound {
+		response := r.recordCall(kind, q, time.Minute)
+		if response.Error.Code != "" && response.Error.Code != codeNotFound {
 			r.cluster.t.Errorf("final %s of %q: %v", kind, q.SessionID, response.Error)
 		}
 	}

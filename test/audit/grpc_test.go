@@ -31,7 +31,8 @@ func checkMalformedGRPCRequests(t *testing.T, c *cluster) {
 		batch.Requests = append(batch.Requests, &pb.Request{Id: uint64(index + 2), Commit: commit})
 	}
 	for _, address := range c.getEndpoints() {
-		connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+		connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithNoProxy())
 		requireNoError(t, err)
 		defer connection.Close()
 		sessions := pb.NewSessionsClient(connection)
@@ -47,7 +48,8 @@ func checkMalformedGRPCRequests(t *testing.T, c *cluster) {
 			received, err := stream.Recv()
 			requireNoError(t, err)
 			for _, response := range received.Responses {
-				if responseCount++; response.Error == nil {
+				responseCount++
+				if response.Error == nil {
 					t.Errorf("%s accepted the malformed stream request %d", address, response.Id)
 				}
 			}

@@ -20,16 +20,19 @@ import (
 // requireResponse calls an operation over HTTP. In expectedPattern, "*" matches any text.
 func (c *cluster) requireResponse(t *testing.T, kind, body string, expectedStatus int, expectedPattern string) string {
 	t.Helper()
-	response, content, err := sendHTTP(context.Background(), http.MethodPost, "http://"+c.Nodes[0].HTTPAddress+"/v1/"+kind, body)
+	response, content, err := sendHTTP(context.Background(), http.MethodPost,
+		"http://"+c.Nodes[0].HTTPAddress+"/v1/"+kind, body)
 	requireNoError(t, err)
 	if response.StatusCode != expectedStatus || !matchesPattern(expectedPattern, content) {
-		t.Errorf("%s %.200s: %d %.400s, expected %d %s", kind, body, response.StatusCode, content, expectedStatus, expectedPattern)
+		t.Errorf("%s %.200s: %d %.400s, expected %d %s", kind, body, response.StatusCode, content, expectedStatus,
+			expectedPattern)
 	}
 	return string(content)
 }
 
 func matchesPattern(pattern string, content []byte) bool {
-	return regexp.MustCompile(`(?s)^` + strings.ReplaceAll(regexp.QuoteMeta(pattern), `\*`, `.*`) + `\n?$`).Match(content)
+	return regexp.MustCompile(`(?s)^` + strings.ReplaceAll(regexp.QuoteMeta(pattern), `\*`, `.*`) + `\n?$`).Match(
+		content)
 }
 
 func TestInterface(t *testing.T) {
@@ -46,17 +49,24 @@ func TestInterface(t *testing.T) {
 
 func checkOperations(t *testing.T, c *cluster) {
 	const session, commit = `{"session_id":"a/../ b"`, `,"commit_id":"1","messages":[{"a" : 1.0},"\u00e9<"]}`
-	first := c.requireResponse(t, "commit", session+commit, 200, `{"version":*,"first_index":0,"next_index":2,"commit_time":"*Z"}`)
-	c.requireResponse(t, "read", session+`}`, 200, `{"messages":[{"a" : 1.0},"\u00e9<"],"first_index":0,"next_index":2,"version":*,"has_more":false*`)
+	first := c.requireResponse(t, "commit", session+commit, 200,
+		`{"version":*,"first_index":0,"next_index":2,"commit_time":"*Z"}`)
+	c.requireResponse(t, "read", session+`}`, 200,
+		`{"messages":[{"a" : 1.0},"\u00e9<"],"first_index":0,"next_index":2,"version":*,"has_more":false*`)
 	c.requireResponse(t, "commit", session+`,"commit_id":"1"}`, 409, `{"error":{"code":"commit_id_reused"*`)
-	c.requireResponse(t, "commit", session+`,"expected_version":0}`, 409, `{"error":{"code":"version_conflict"*"current_version":*`)
-	c.requireResponse(t, "commit", session+`,"trim_before":1,"encoding":"base64","messages":["","/w=="]}`, 200, `*"first_index":2,"next_index":4*`)
+	c.requireResponse(t, "commit", session+`,"expected_version":0}`, 409,
+		`{"error":{"code":"version_conflict"*"current_version":*`)
+	c.requireResponse(t, "commit", session+`,"trim_before":1,"encoding":"base64","messages":["","/w=="]}`, 200,
+		`*"first_index":2,"next_index":4*`)
 	c.requireResponse(t, "read", session+`}`, 400, `*index 2*base64*`)
-	c.requireResponse(t, "read", session+`,"encoding":"base64","last_count":2,"limit":1}`, 200, `{"messages":[""],"first_index":2,"next_index":3*"has_more":true*`)
+	c.requireResponse(t, "read", session+`,"encoding":"base64","last_count":2,"limit":1}`, 200,
+		`{"messages":[""],"first_index":2,"next_index":3*"has_more":true*`)
 	c.requireResponse(t, "flush", session+`}`, 200, `{}`)
-	c.requireResponse(t, "stat", session+`}`, 200, `{"version":*,"first_index":1,"next_index":4,"update_time":"*Z","flushed":true}`)
+	c.requireResponse(t, "stat", session+`}`, 200,
+		`{"version":*,"first_index":1,"next_index":4,"update_time":"*Z","flushed":true}`)
 	output, err := c.runCommand("export", "--store", c.Store.URL, "--prefix", "a/")
-	const expectedExport = session + `,"version":*,"first_index":1,"commit_time":"*Z","encoding":"json","messages":["\u00e9<"]}` + "\n" +
+	const expectedExport = session +
+		`,"version":*,"first_index":1,"commit_time":"*Z","encoding":"json","messages":["\u00e9<"]}` + "\n" +
 		session + `,"version":*,"first_index":2,"commit_time":"*Z","encoding":"base64","messages":["","/w=="]}`
 	if err != nil || !matchesPattern(expectedExport, output) {
 		t.Errorf("export: %s (%v), expected %s", output, err, expectedExport)
@@ -75,7 +85,8 @@ func checkLongPoll(t *testing.T, c *cluster) {
 		t.Errorf("a long poll with wait_ms 200 returned after %v", elapsed)
 	}
 	sdk := c.newClient(client.Options{})
-	sdk.CommitAsync(t.Context(), &client.CommitRequest{SessionId: "poll", Messages: [][]byte{[]byte("1")}}, func(*client.CommitResponse, error) {})
+	sdk.CommitAsync(t.Context(), &client.CommitRequest{SessionId: "poll", Messages: [][]byte{[]byte("1")}},
+		func(*client.CommitResponse, error) {})
 	c.requireResponse(t, "read", `{"session_id":"poll","after_version":0,"wait_ms":60000}`, 200, `{"messages":[1]*`)
 }
 
@@ -93,13 +104,16 @@ func checkList(t *testing.T, c *cluster) {
 			Sessions []result
 			Cursor   string
 		}
-		requireNoError(t, json.Unmarshal([]byte(c.requireResponse(t, "list", encodeJSON(query), 200, `{"sessions":[{"session_id":*,"version":*,"update_time":*`)), &page))
+		requireNoError(t,
+			json.Unmarshal([]byte(c.requireResponse(t, "list", encodeJSON(query), 200,
+				`{"sessions":[{"session_id":*,"version":*,"update_time":*`)), &page))
 		for _, session := range page.Sessions {
 			listedIDs = append(listedIDs, session.SessionID)
 		}
 		query["cursor"] = page.Cursor
 	}
-	if slices.Sort(expectedIDs); !slices.Equal(listedIDs, expectedIDs) {
+	slices.Sort(expectedIDs)
+	if !slices.Equal(listedIDs, expectedIDs) {
 		t.Errorf("listed %q, expected %q", listedIDs, expectedIDs)
 	}
 }
@@ -107,16 +121,20 @@ func checkList(t *testing.T, c *cluster) {
 func checkPaging(t *testing.T, c *cluster) {
 	sdk, message := c.newClient(client.Options{}), make([]byte, 1<<20)
 	for range 4 {
-		_, err := sdk.Commit(t.Context(), &client.CommitRequest{SessionId: "paging", Messages: [][]byte{message, message, message}})
+		_, err := sdk.Commit(t.Context(), &client.CommitRequest{
+			SessionId: "paging", Messages: [][]byte{message, message, message},
+		})
 		requireNoError(t, err)
 	}
 	var lastError error
 	for page, err := range sdk.ReadPages(t.Context(), &client.ReadRequest{SessionId: "paging"}) {
-		if lastError = err; err != nil {
+		lastError = err
+		if err != nil {
 			break
 		}
 		if page.NextIndex%3 != 0 || !page.HasMore {
-			t.Errorf("next_index = %d and has_more = %v, expected a commit boundary and true", page.NextIndex, page.HasMore)
+			t.Errorf("next_index = %d and has_more = %v, expected a commit boundary and true",
+				page.NextIndex, page.HasMore)
 		}
 		_, err := sdk.Commit(t.Context(), &client.CommitRequest{SessionId: "paging", TruncateFrom: new(uint64(11))})
 		requireNoError(t, err)
@@ -127,14 +145,18 @@ func checkPaging(t *testing.T, c *cluster) {
 }
 
 func checkMalformedRequests(t *testing.T, c *cluster) {
-	for _, body := range []string{``, `[]`, `{`, `{}x`, `{"session_id":1}`, `{"session_id":"\u0085"}`, `{"session_id":"\ud800"}`, "{\"session_id\":\"\xff\"}"} {
+	for _, body := range []string{
+		``, `[]`, `{`, `{}x`, `{"session_id":1}`, `{"session_id":"\u0085"}`, `{"session_id":"\ud800"}`,
+		"{\"session_id\":\"\xff\"}",
+	} {
 		c.requireResponse(t, "commit", body, 400, `{"error":{"code":"invalid_argument"*`)
 	}
 	for field, value := range map[string]string{
 		"unknown": `1`, "session_id": `"again"`, "messages": `{}`, "encoding": `"hex"`, "expected_version": `-1`,
 		"truncate_from": `18446744073709551615`, "trim_before": `1`, "commit_id": `"qc1-ffffffffffffff-a"`,
 	} {
-		c.requireResponse(t, "commit", fmt.Sprintf(`{"session_id":"malformed",%q:%s}`, field, value), 400, `*invalid_argument*`+field+`*`)
+		c.requireResponse(t, "commit", fmt.Sprintf(`{"session_id":"malformed",%q:%s}`, field, value), 400,
+			`*invalid_argument*`+field+`*`)
 	}
 	c.requireResponse(t, "stat", `{"session_id":"malformed"}`, 404, `*`)
 }
@@ -147,10 +169,15 @@ func checkLimits(t *testing.T, c *cluster) {
 		buildBody     func(size int) string
 	}{
 		{"commit", 1024, 413, func(n int) string { return encodeJSON(request{SessionID: repeat("l", n)}) }},
-		{"commit", 128, 413, func(n int) string { return encodeJSON(request{SessionID: "limit", CommitID: repeat("c", n)}) }},
-		{"commit", 10000, 413, func(n int) string { return encodeJSON(request{SessionID: "limit", Messages: make([]string, n)}) }},
+		{"commit", 128, 413, func(n int) string {
+			return encodeJSON(request{SessionID: "limit", CommitID: repeat("c", n)})
+		}},
+		{"commit", 10000, 413, func(n int) string {
+			return encodeJSON(request{SessionID: "limit", Messages: make([]string, n)})
+		}},
 		{"commit", 16 << 20, 413, func(n int) string {
-			return `{"session_id":"limit","encoding":"base64","messages":["` + base64.StdEncoding.EncodeToString(make([]byte, n)) + `"]}`
+			return `{"session_id":"limit","encoding":"base64","messages":["` +
+				base64.StdEncoding.EncodeToString(make([]byte, n)) + `"]}`
 		}},
 		{"list", 32 << 20, 413, func(n int) string { return "{}" + repeat(" ", n-2) }},
 		{"list", 1024, 413, func(n int) string { return encodeJSON(request{Prefix: repeat("p", n)}) }},
@@ -160,7 +187,8 @@ func checkLimits(t *testing.T, c *cluster) {
 		}},
 	} {
 		c.requireResponse(t, test.kind, test.buildBody(test.limit), 200, `{*`)
-		c.requireResponse(t, test.kind, test.buildBody(test.limit+1), test.status, fmt.Sprintf(`*%d*limit is %d*`, test.limit+1, test.limit))
+		c.requireResponse(t, test.kind, test.buildBody(test.limit+1), test.status,
+			fmt.Sprintf(`*%d*limit is %d*`, test.limit+1, test.limit))
 	}
 	sdk := c.newClient(client.Options{})
 	for _, test := range []struct {
@@ -170,7 +198,8 @@ func checkLimits(t *testing.T, c *cluster) {
 		{make([][]byte, 10000), nil}, {make([][]byte, 10001), client.ErrTooLarge},
 		{[][]byte{make([]byte, 16<<20)}, nil}, {[][]byte{make([]byte, 16<<20), {0}}, client.ErrTooLarge},
 	} {
-		if _, err := sdk.Commit(t.Context(), &client.CommitRequest{SessionId: "limit", Messages: test.messages}); !errors.Is(err, test.expectedError) {
+		_, err := sdk.Commit(t.Context(), &client.CommitRequest{SessionId: "limit", Messages: test.messages})
+		if !errors.Is(err, test.expectedError) {
 			t.Errorf("SDK commit of %d messages: %v, expected %v", len(test.messages), err, test.expectedError)
 		}
 	}

@@ -85,7 +85,10 @@ func (w *burstWriter) writeBurst() {
 	hasDelete := rand.IntN(4) == 0
 	requests := make([]request, 6)
 	for index := range requests {
-		requests[index] = request{SessionID: sessionID, CommitID: client.NewCommitID(), Messages: append(generateMessages(), cryptorand.Text())}
+		requests[index] = request{
+			SessionID: sessionID, CommitID: client.NewCommitID(),
+			Messages: append(generateMessages(), cryptorand.Text()),
+		}
 		if index == 1 || rand.IntN(8) == 0 {
 			requests[index].Messages = generateLargeMessages()
 		}
@@ -129,7 +132,9 @@ func (r *recorder) recordPipeline(requests []request) {
 			completions <- o
 		})
 	}
-	order := operation{Kind: "callbacks", CallTime: time.Since(r.startTime), Request: request{SessionID: requests[0].SessionID}}
+	order := operation{
+		Kind: "callbacks", CallTime: time.Since(r.startTime), Request: request{SessionID: requests[0].SessionID},
+	}
 	for range requests {
 		o := <-completions
 		if o.Result.Error.Code == "" {
@@ -156,6 +161,9 @@ func (r *recorder) readLargeSession() {
 	case 1, 2, 3:
 		r.recordCall("read_pages", request{SessionID: sessionID}, largeRequestTimeout)
 	default:
-		r.recordCall("read", request{SessionID: sessionID, FromIndex: new(rand.Uint64N(1 << rand.IntN(11))), Limit: rand.Uint64N(2) * rand.Uint64N(40)}, largeRequestTimeout)
+		r.recordCall("read", request{
+			SessionID: sessionID, FromIndex: new(rand.Uint64N(1 << rand.IntN(11))),
+			Limit: rand.Uint64N(2) * rand.Uint64N(40),
+		}, largeRequestTimeout)
 	}
 }

@@ -13,12 +13,26 @@ func newValidRecord() []operation {
 	first := request{SessionID: mutatedSessionID, CommitID: "1", Messages: []string{"a", "b"}}
 	record := []operation{
 		0: {Kind: "commit", Request: first, Result: result{Version: 1, NextIndex: 2}},
-		1: {Kind: "commit", Request: request{SessionID: mutatedSessionID, CommitID: "2", Messages: []string{"c", "d"}, ExpectedVersion: new(uint64(1))}, Result: result{Version: 4, FirstIndex: 2, NextIndex: 4}},
-		2: {Kind: "commit", Request: request{SessionID: mutatedSessionID, CommitID: "3", Messages: []string{"refused"}}},
-		3: {Kind: "read", Request: request{SessionID: mutatedSessionID}, Result: result{Version: 4, NextIndex: 4, Messages: []string{"a", "b", "c", "d"}}},
+		1: {Kind: "commit", Request: request{
+			SessionID: mutatedSessionID, CommitID: "2", Messages: []string{"c", "d"}, ExpectedVersion: new(uint64(1)),
+		}, Result: result{Version: 4, FirstIndex: 2, NextIndex: 4}},
+		2: {
+			Kind: "commit", Request: request{SessionID: mutatedSessionID, CommitID: "3", Messages: []string{"refused"}},
+		},
+		3: {Kind: "read", Request: request{SessionID: mutatedSessionID}, Result: result{
+			Version: 4, NextIndex: 4, Messages: []string{"a", "b", "c", "d"},
+		}},
 		4: {Kind: "flush"},
-		5: {Kind: "export", Result: result{Sessions: []result{{SessionID: mutatedSessionID, Version: 1, Messages: []string{"a", "b"}}, {SessionID: mutatedSessionID, Version: 4, FirstIndex: 2, Messages: []string{"c", "d"}}}}},
-		6: {Kind: "delete", Request: request{SessionID: mutatedSessionID, CommitID: "4"}, Result: result{Deleted: true}},
+		5: {
+			Kind: "export", Result: result{
+				Sessions: []result{{
+					SessionID: mutatedSessionID, Version: 1, Messages: []string{"a", "b"},
+				}, {SessionID: mutatedSessionID, Version: 4, FirstIndex: 2, Messages: []string{"c", "d"}}},
+			},
+		},
+		6: {
+			Kind: "delete", Request: request{SessionID: mutatedSessionID, CommitID: "4"}, Result: result{Deleted: true},
+		},
 		7: {Kind: "replay", Request: first, Result: result{Version: 1, NextIndex: 2}},
 		8: {Kind: "list"},
 		9: {Kind: "commit", Request: request{SessionID: mutatedSessionID, CommitID: "5"}, Result: result{Version: 9}},
@@ -38,16 +52,28 @@ func TestCheckerReportsEachMutation(t *testing.T) {
 		name, statement string
 		mutate          func(record []operation)
 	}{
-		{"export lacks a flushed commit", "S2", func(r []operation) { r[5].Result.Sessions = r[5].Result.Sessions[:1] }},
+		{"export lacks a flushed commit", "S2", func(r []operation) {
+			r[5].Result.Sessions = r[5].Result.Sessions[:1]
+		}},
 		{"export has other bytes", "S3", func(r []operation) { r[5].Result.Sessions[1].Messages[0] = "x" }},
-		{"partial commit", "S3", func(r []operation) { r[3].Result.Messages, r[3].Result.NextIndex = []string{"a", "b", "c"}, 3 }},
+		{"partial commit", "S3", func(r []operation) {
+			r[3].Result.Messages, r[3].Result.NextIndex = []string{"a", "b", "c"}, 3
+		}},
 		{"refused commit is visible", "S3", func(r []operation) { r[3].Result.Messages[3] = "refused" }},
-		{"stale read", "S4", func(r []operation) { r[3].Result = result{Version: 1, NextIndex: 2, Messages: []string{"a", "b"}} }},
+		{"stale read", "S4", func(r []operation) {
+			r[3].Result = result{Version: 1, NextIndex: 2, Messages: []string{"a", "b"}}
+		}},
 		{"lost session", "S4", func(r []operation) { r[3].Result.Error.Code = codeNotFound }},
-		{"deleted session reappears", "S4", func(r []operation) { r[8].Result.Sessions = []result{{SessionID: mutatedSessionID, Version: 4}} }},
+		{"deleted session reappears", "S4", func(r []operation) {
+			r[8].Result.Sessions = []result{{SessionID: mutatedSessionID, Version: 4}}
+		}},
 		{"index gap", "S5", func(r []operation) { r[1].Result.FirstIndex = 3 }},
-		{"versions against acknowledgment order", "S5", func(r []operation) { r[6].Kind, r[9].Result.Version = "flush", 2 }},
-		{"unknown session", "S6", func(r []operation) { r[8].Result.Sessions = []result{{SessionID: "t", Version: 1}} }},
+		{"versions against acknowledgment order", "S5", func(r []operation) {
+			r[6].Kind, r[9].Result.Version = "flush", 2
+		}},
+		{"unknown session", "S6", func(r []operation) {
+			r[8].Result.Sessions = []result{{SessionID: "t", Version: 1}}
+		}},
 		{"delete misses the session", "S7", func(r []operation) { r[6].Result.Deleted = false }},
 		{"reused version", "S8", func(r []operation) { r[9].Result.Version = 4 }},
 		{"replay is applied again", "S9", func(r []operation) { r[7].Result.Version = 8 }},

@@ -75,7 +75,9 @@ func TestRefusedCommitsHaveNoEffect(t *testing.T) {
 	c.requireResponse(t, "stat", `{"session_id":"s"}`, 200, `*"flushed":false}`)
 	if *runsSlow {
 		waitUntil(t, time.Minute, func() error {
-			response, content, err := sendHTTP(t.Context(), http.MethodPost, "http://"+c.Nodes[0].HTTPAddress+"/v1/commit", encodeJSON(map[string]any{"session_id": "s", "encoding": "base64", "messages": [][]byte{message}}))
+			response, content, err := sendHTTP(t.Context(), http.MethodPost,
+				"http://"+c.Nodes[0].HTTPAddress+"/v1/commit",
+				encodeJSON(map[string]any{"session_id": "s", "encoding": "base64", "messages": [][]byte{message}}))
 			requireNoError(t, err)
 			if response.StatusCode == http.StatusOK {
 				acknowledgedCount++
@@ -87,7 +89,8 @@ func TestRefusedCommitsHaveNoEffect(t *testing.T) {
 		})
 	}
 	c.stopNodes(syscall.SIGKILL, c.Nodes[1:]...)
-	code := (&recorder{transports: []transport{newSDKTransport(c.newClient(client.Options{}))}}).callOnce("commit", request{SessionID: "minority"}, time.Second).Error.Code
+	code := (&recorder{transports: []transport{newSDKTransport(c.newClient(client.Options{}))}}).callOnce("commit",
+		request{SessionID: "minority"}, time.Second).Error.Code
 	if code != codeUnavailable && code != codeOutcomeUnknown && code != "buffer_full" {
 		t.Errorf("a commit with one of three nodes got the code %q", code)
 	}
@@ -95,7 +98,8 @@ func TestRefusedCommitsHaveNoEffect(t *testing.T) {
 	c.startNode(c.Nodes[2])
 	c.setStoreFaults(`{"down":false}`)
 	c.requireResponse(t, "flush", `{}`, 200, `{}`)
-	c.requireResponse(t, "stat", `{"session_id":"s"}`, 200, fmt.Sprintf(`*"next_index":%d,*"flushed":true}`, acknowledgedCount))
+	c.requireResponse(t, "stat", `{"session_id":"s"}`, 200, fmt.Sprintf(`*"next_index":%d,*"flushed":true}`,
+		acknowledgedCount))
 	if code != codeOutcomeUnknown {
 		c.requireResponse(t, "stat", `{"session_id":"minority"}`, 404, `*`)
 	}

@@ -46,7 +46,11 @@ func checkMutatedPayloads(t *testing.T, c *cluster) {
 	sdk := c.newClient(client.Options{})
 	var payloads [][]byte
 	for _, size := range []int{20 << 10, 100 << 10, 400 << 10} {
-		q := request{SessionID: fmt.Sprint("payload-source/", size), Messages: []string{fmt.Sprintf("*a*%d*", size), "", fmt.Sprintf("*b*%d*", size)}}
+		q := request{
+			SessionID: fmt.Sprint("payload-source/", size), Messages: []string{
+				fmt.Sprintf("*a*%d*", size), "", fmt.Sprintf("*b*%d*", size),
+			},
+		}
 		_, err := sdk.Commit(t.Context(), newCommitRequest(q))
 		requireNoError(t, err)
 		// A node may ignore accepts_payloads, so ask each.
@@ -65,14 +69,18 @@ func checkMutatedPayloads(t *testing.T, c *cluster) {
 	}
 	for index := range mutationCount {
 		sessionID, sessions := fmt.Sprint("payload/", index), nodeClients[rand.IntN(len(nodeClients))]
-		if _, err := sessions.Commit(t.Context(), &pb.CommitRequest{SessionId: sessionID, Payload: mutatePayload(payloads[index%len(payloads)])}); err != nil {
+		_, err := sessions.Commit(t.Context(), &pb.CommitRequest{
+			SessionId: sessionID, Payload: mutatePayload(payloads[index%len(payloads)]),
+		})
+		if err != nil {
 			c.requireResponse(t, "stat", encodeJSON(request{SessionID: sessionID}), 404, `*`)
 			continue
 		}
 		nodePage, nodeError := sessions.Read(t.Context(), &pb.ReadRequest{SessionId: sessionID})
 		sdkPage, sdkError := sdk.Read(t.Context(), &client.ReadRequest{SessionId: sessionID})
 		if nodeError != nil || sdkError != nil || !slices.EqualFunc(nodePage.Messages, sdkPage.Messages, bytes.Equal) {
-			t.Fatalf("the reads of the accepted payload %s fail or differ: gRPC: %v, SDK: %v", sessionID, nodeError, sdkError)
+			t.Fatalf("the reads of the accepted payload %s fail or differ: gRPC: %v, SDK: %v",
+				sessionID, nodeError, sdkError)
 		}
 		accepted[sessionID] = nodePage.Messages
 	}
@@ -83,7 +91,8 @@ func checkMutatedPayloads(t *testing.T, c *cluster) {
 			SessionID string `json:"session_id"`
 			Messages  [][]byte
 		}
-		if err := json.Unmarshal(line, &commit); err != nil || !slices.EqualFunc(commit.Messages, accepted[commit.SessionID], bytes.Equal) {
+		err := json.Unmarshal(line, &commit)
+		if err != nil || !slices.EqualFunc(commit.Messages, accepted[commit.SessionID], bytes.Equal) {
 			t.Errorf("the export of %s differs from its read (%v)", commit.SessionID, err)
 		}
 		delete(accepted, commit.SessionID)

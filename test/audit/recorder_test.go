@@ -227,7 +227,8 @@ func generateMessages() (messages []string) {
 func (w *writer) writeOnce() {
 	if w.sessionID == "" || rand.IntN(writesPerSession) == 0 {
 		w.mutex.Lock()
-		w.sessionID, w.head = fmt.Sprint(w.prefix, len(w.sessionIDs)/sessionsPerDirectory, "/", len(w.sessionIDs)), result{}
+		w.sessionID = fmt.Sprint(w.prefix, len(w.sessionIDs)/sessionsPerDirectory, "/", len(w.sessionIDs))
+		w.head = result{}
 		w.sessionIDs = append(w.sessionIDs, w.sessionID)
 		w.mutex.Unlock()
 	}

@@ -9,11 +9,13 @@ import (
 )
 
 var (
-	grpcAddresses   = flag.String("endpoints", "", "gRPC addresses of all nodes of a running cluster; enables TestRunningCluster")
+	grpcAddresses = flag.String("endpoints", "",
+		"gRPC addresses of all nodes of a running cluster; enables TestRunningCluster")
 	httpAddresses   = flag.String("http-endpoints", "", "HTTP addresses of the same nodes")
 	storeURL        = flag.String("store", "", "store URL of that cluster")
 	loadDuration    = flag.Duration("duration", time.Minute, "duration of the load on that cluster")
-	outputDirectory = flag.String("output-directory", ".", "directory for record.json after a violation on that cluster")
+	outputDirectory = flag.String("output-directory", ".",
+		"directory for record.json after a violation on that cluster")
 )
 
 // TestRunningCluster records and checks a cluster that others start and disturb. It must have no
@@ -26,7 +28,8 @@ func TestRunningCluster(t *testing.T) {
 	c.Store.URL = *storeURL
 	grpcList, httpList := strings.Split(*grpcAddresses, ","), strings.Split(*httpAddresses, ",")
 	if *httpAddresses == "" || len(httpList) != len(grpcList) || *storeURL == "" {
-		t.Fatalf("-endpoints has %d addresses, and requires as many in -http-endpoints (%q) and -store (%q)", len(grpcList), *httpAddresses, *storeURL)
+		t.Fatalf("-endpoints has %d addresses, and requires as many in -http-endpoints (%q) and -store (%q)",
+			len(grpcList), *httpAddresses, *storeURL)
 	}
 	for index, address := range grpcList {
 		c.Nodes = append(c.Nodes, &node{GRPCAddress: address, HTTPAddress: httpList[index]})
@@ -47,7 +50,8 @@ func TestRunningCluster(t *testing.T) {
 				errorCounts[code]++
 			}
 		}
-		fmt.Printf("%s operations %d, slowest write %v, errors %v\n", time.Now().Format(time.TimeOnly), len(operations), slowestWrite.Round(time.Millisecond), errorCounts)
+		fmt.Printf("%s operations %d, slowest write %v, errors %v\n", time.Now().Format(time.TimeOnly), len(operations),
+			slowestWrite.Round(time.Millisecond), errorCounts)
 	}
 	r.recordFinalState()
 	if err := r.recordExport(sessionPrefix); err != nil {

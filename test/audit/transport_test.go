@@ -116,7 +116,10 @@ func convertSDKResult(r result, err error) result {
 }
 
 func newCommitRequest(q request) *client.CommitRequest {
-	commit := &client.CommitRequest{SessionId: q.SessionID, CommitId: q.CommitID, ExpectedVersion: q.ExpectedVersion, TruncateFrom: q.TruncateFrom, TrimBefore: q.TrimBefore}
+	commit := &client.CommitRequest{
+		SessionId: q.SessionID, CommitId: q.CommitID, ExpectedVersion: q.ExpectedVersion, TruncateFrom: q.TruncateFrom,
+		TrimBefore: q.TrimBefore,
+	}
 	for _, text := range q.Messages {
 		commit.Messages = append(commit.Messages, expandMessage(text))
 	}
@@ -124,7 +127,9 @@ func newCommitRequest(q request) *client.CommitRequest {
 }
 
 func newCommitResult(response *client.CommitResponse) result {
-	return result{Version: response.GetVersion(), FirstIndex: response.GetFirstIndex(), NextIndex: response.GetNextIndex()}
+	return result{
+		Version: response.GetVersion(), FirstIndex: response.GetFirstIndex(), NextIndex: response.GetNextIndex(),
+	}
 }
 
 // appendPage extends r by the page that follows it.
@@ -156,11 +161,16 @@ func callSDK(ctx context.Context, sdk *client.Client, kind string, q request) (r
 		response, err := sdk.Delete(ctx, &client.DeleteRequest{SessionId: q.SessionID, CommitId: q.CommitID})
 		return result{Deleted: response.GetDeleted()}, err
 	case "read":
-		page, err := sdk.Read(ctx, &client.ReadRequest{SessionId: q.SessionID, FromIndex: q.FromIndex, LastCount: q.LastCount, Limit: q.Limit})
+		page, err := sdk.Read(ctx, &client.ReadRequest{
+			SessionId: q.SessionID, FromIndex: q.FromIndex, LastCount: q.LastCount, Limit: q.Limit,
+		})
 		return appendPage(r, page), err
 	case "stat":
 		head, err := sdk.Stat(ctx, &client.StatRequest{SessionId: q.SessionID})
-		return result{Version: head.GetVersion(), FirstIndex: head.GetFirstIndex(), NextIndex: head.GetNextIndex(), Flushed: head.GetFlushed()}, err
+		return result{
+			Version: head.GetVersion(), FirstIndex: head.GetFirstIndex(), NextIndex: head.GetNextIndex(),
+			Flushed: head.GetFlushed(),
+		}, err
 	case "list":
 		page, err := sdk.List(ctx, &client.ListRequest{Prefix: q.Prefix, Limit: uint32(q.Limit)})
 		for _, session := range page.GetSessions() {

@@ -29,7 +29,9 @@ func TestClusterStartsFromABackupThatLacksAnIndexFile(t *testing.T) {
 	lostKey := objects[slices.IndexFunc(objects, isIndexPart)].Key
 	requireNoError(t, repository.Delete(f.ctx, []string{lostKey}))
 
-	arguments := []string{"backup", "restore", "--from", repositoryURL, "--backup=latest", "--to", restoredURL, "--drill"}
+	arguments := []string{
+		"backup", "restore", "--from", repositoryURL, "--backup=latest", "--to", restoredURL, "--drill",
+	}
 	_, err = f.RunCommand(f.ctx, arguments...)
 	requireErrorText(t, err, lostKey)
 	f.runCommand(append(arguments, "--allow-missing-data")...)

@@ -64,9 +64,11 @@ func TestDevResumesAndBenchVerifies(t *testing.T) {
 			rateFlag = "--rate=2" // Each commit has 16 MiB.
 		}
 		var report bench.Report
-		runJSONCommand(t, &report, "bench", "--endpoints", description.Nodes[len(description.Nodes)-1].GRPCAddress, "--store", description.Store.URL,
+		runJSONCommand(t, &report, "bench", "--endpoints", description.Nodes[len(description.Nodes)-1].GRPCAddress,
+			"--store", description.Store.URL,
 			"--workload", workload, rateFlag, "--sessions=500", "--warmup=0s", "--duration=2s")
-		if report.ErrorCount != 0 || report.CommitsPerSecond == 0 || len(report.Seconds) != 2 || report.ExportVerification.MessageCount == 0 {
+		if report.ErrorCount != 0 || report.CommitsPerSecond == 0 || len(report.Seconds) != 2 ||
+			report.ExportVerification.MessageCount == 0 {
 			t.Fatalf("%s: figures = %+v, findings = %+v", workload, report.CommitFigures, report.Findings)
 		}
 	}
@@ -74,7 +76,8 @@ func TestDevResumesAndBenchVerifies(t *testing.T) {
 	for _, workload := range bench.GetWorkloadNames() {
 		runBench(first, workload)
 	}
-	if output, err := exec.Command(executable, "dev", "--dir", directory).CombinedOutput(); err == nil || !strings.Contains(string(output), "still running") {
+	output, err := exec.Command(executable, "dev", "--dir", directory).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "still running") {
 		t.Fatalf("second dev on one directory: %v: %s", err, output)
 	}
 	stop()
@@ -88,7 +91,8 @@ func TestDevResumesAndBenchVerifies(t *testing.T) {
 
 func TestDevReportsNodeError(t *testing.T) {
 	t.Parallel()
-	output, err := exec.CommandContext(newTestContext(t), executable, "dev", "--dir", t.TempDir(), "--", "--no-such-flag").CombinedOutput()
+	output, err := exec.CommandContext(newTestContext(t), executable, "dev", "--dir", t.TempDir(), "--",
+		"--no-such-flag").CombinedOutput()
 	if err == nil || !strings.Contains(string(output), "--no-such-flag") {
 		t.Fatalf("dev with a bad node flag: %v: %s", err, output)
 	}
@@ -98,7 +102,8 @@ func TestChaosAndCheck(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	testTool := filepath.Join(t.TempDir(), "qcommit-test")
-	if output, err := exec.Command("go", "build", "-o", testTool, "../../cmd/qcommit-test").CombinedOutput(); err != nil {
+	output, err := exec.Command("go", "build", "-o", testTool, "../../cmd/qcommit-test").CombinedOutput()
+	if err != nil {
 		t.Fatalf("build qcommit-test: %v\n%s", err, output)
 	}
 	var report chaos.Report
@@ -120,7 +125,8 @@ func TestDemo(t *testing.T) {
 	t.Parallel()
 	var report demo.Report
 	runJSONCommand(t, &report, "demo", "--duration=4s", "--rate=500")
-	if report.ErrorCount != 0 || report.StoreCalls["PutObject"] == 0 || report.ExportVerification.MessageCount != report.ReadVerification.MessageCount {
+	if report.ErrorCount != 0 || report.StoreCalls["PutObject"] == 0 ||
+		report.ExportVerification.MessageCount != report.ReadVerification.MessageCount {
 		t.Fatalf("findings = %+v, store calls = %v", report.Findings, report.StoreCalls)
 	}
 }

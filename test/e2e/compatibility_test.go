@@ -68,14 +68,16 @@ func (f *fixture) requireSessions(expected map[string]storedSession) {
 		f.requireMessages(id, texts...)
 		stat, err := f.client.Stat(f.ctx, &client.StatRequest{SessionId: id})
 		if err != nil || stat.Version != session.Version || stat.FirstIndex != session.FirstIndex {
-			f.t.Fatalf("stat of %q = %v, %v; expected version %d and first index %d", id, stat, err, session.Version, session.FirstIndex)
+			f.t.Fatalf("stat of %q = %v, %v; expected version %d and first index %d",
+				id, stat, err, session.Version, session.FirstIndex)
 		}
 	}
 	for summary, err := range f.client.ListAll(f.ctx, "") {
 		requireNoError(f.t, err)
 		listedIDs = append(listedIDs, summary.SessionId)
 	}
-	if slices.Sort(listedIDs); !slices.Equal(listedIDs, liveIDs) {
+	slices.Sort(listedIDs)
+	if !slices.Equal(listedIDs, liveIDs) {
 		f.t.Fatalf("list = %q; expected %q", listedIDs, liveIDs)
 	}
 
@@ -91,7 +93,8 @@ func (f *fixture) requireSessions(expected map[string]storedSession) {
 	}))
 	for id, session := range expected {
 		if !slices.EqualFunc(exported[id], session.Messages, bytes.Equal) {
-			f.t.Fatalf("the bucket has %d messages of %q, which differ from the expected %d", len(exported[id]), id, len(session.Messages))
+			f.t.Fatalf("the bucket has %d messages of %q, which differ from the expected %d",
+				len(exported[id]), id, len(session.Messages))
 		}
 	}
 }
@@ -102,7 +105,9 @@ func (f *fixture) requireRetries(content releaseContent, sessions map[string]sto
 		if commit.Version > sessions[commit.SessionID].Version {
 			continue
 		}
-		response := f.commitRequest(&client.CommitRequest{SessionId: commit.SessionID, CommitId: commit.CommitID, Messages: commit.Messages})
+		response := f.commitRequest(&client.CommitRequest{
+			SessionId: commit.SessionID, CommitId: commit.CommitID, Messages: commit.Messages,
+		})
 		if response.Version != commit.Version {
 			f.t.Fatalf("the retry of %q has version %d; expected %d", commit.CommitID, response.Version, commit.Version)
 		}
@@ -137,7 +142,8 @@ func TestDataOfReleasesOpens(t *testing.T) {
 				requireNoError(t, os.RemoveAll(filepath.Join(directory, name)))
 			}
 			f := startCluster(t, devcluster.Options{Directory: directory, InitArguments: []string{"--restore"}})
-			if export := f.runCommand("export", "--store", f.StoreURL); !slices.Equal(sortLines(export), sortLines(content.Export)) {
+			export := f.runCommand("export", "--store", f.StoreURL)
+			if !slices.Equal(sortLines(export), sortLines(content.Export)) {
 				t.Fatalf("the export has %d bytes and differs from the release's %d", len(export), len(content.Export))
 			}
 			f.requireRetries(content, content.Flushed)
@@ -156,11 +162,14 @@ func TestBackupsOfReleasesRestore(t *testing.T) {
 			t.Run(filepath.Base(archivePath)+"/"+id, func(t *testing.T) {
 				t.Parallel()
 				directory, _ := extractRelease(t, archivePath)
-				server, err := fakestore.Start(fakestore.Options{Directory: filepath.Join(directory, "store"), Bucket: "qcommit"})
+				server, err := fakestore.Start(fakestore.Options{
+					Directory: filepath.Join(directory, "store"), Bucket: "qcommit",
+				})
 				requireNoError(t, err)
 				t.Cleanup(func() { server.Close() })
 				storeURL := "s3://qcommit/dev?endpoint=" + server.Endpoint()
-				repositoryURL, restoredURL := getSiblingStoreURL(storeURL, "backups"), getSiblingStoreURL(storeURL, "restored")
+				repositoryURL := getSiblingStoreURL(storeURL, "backups")
+				restoredURL := getSiblingStoreURL(storeURL, "restored")
 				runBinary(t, "verify", "--store", repositoryURL, "--backup", id)
 				runBinary(t, "backup", "restore", "--from", repositoryURL, "--backup", id, "--to", restoredURL)
 				f := startCluster(t, devcluster.Options{StoreURL: restoredURL, InitArguments: []string{"--restore"}})
@@ -168,7 +177,8 @@ func TestBackupsOfReleasesRestore(t *testing.T) {
 				f.runCommand("backup", "prune", "--from", repositoryURL, "--keep-last=1")
 				export := f.runCommand("export", "--store", repositoryURL, "--backup=latest")
 				if !slices.Equal(sortLines(export), sortLines(content.Export)) {
-					t.Fatalf("the backup that prune has kept exports %d bytes; expected %d", len(export), len(content.Export))
+					t.Fatalf("the backup that prune has kept exports %d bytes; expected %d",
+						len(export), len(content.Export))
 				}
 			})
 		}
@@ -236,13 +246,17 @@ func repeatInBackground(t *testing.T, step func(round int) error) (finish func()
 // exchangeLargeCommit writes with the current SDK, and reads with it and with the old binary.
 func (f *fixture) exchangeLargeCommit(ctx context.Context, oldBinary string, round int) error {
 	id, text := fmt.Sprint("large-", round), fmt.Sprintf("%x", newRandomText(100<<(10+round%6)))
-	if _, err := f.client.Commit(ctx, &client.CommitRequest{SessionId: id, Messages: convertMessages(text)}); err != nil {
+	if _, err := f.client.Commit(ctx, &client.CommitRequest{
+		SessionId: id, Messages: convertMessages(text),
+	}); err != nil {
 		return err
 	}
-	if page, err := f.client.Read(ctx, &client.ReadRequest{SessionId: id}); err != nil || len(page.Messages) != 1 || string(page.Messages[0]) != text {
+	if page, err := f.client.Read(ctx, &client.ReadRequest{SessionId: id}); err != nil || len(page.Messages) != 1 ||
+		string(page.Messages[0]) != text {
 		return fmt.Errorf("the read of %s differs from its commit; error: %w", id, err)
 	}
-	output, err := exec.CommandContext(ctx, oldBinary, "read", "--endpoints", strings.Join(f.GetEndpoints(), ","), id).CombinedOutput()
+	output, err := exec.CommandContext(ctx, oldBinary, "read", "--endpoints", strings.Join(f.GetEndpoints(), ","),
+		id).CombinedOutput()
 	if err != nil || !bytes.Contains(output, []byte(text)) {
 		return fmt.Errorf("the old binary read %.200q from %s; error: %w", output, id, err)
 	}
@@ -258,18 +272,24 @@ func TestRollingUpgrade(t *testing.T) {
 	link := filepath.Join(t.TempDir(), "qcommit")
 	selectBinary := func(path string) { requireNoError(t, os.RemoveAll(link), os.Symlink(path, link)) }
 	selectBinary(oldBinary)
-	f := startCluster(t, devcluster.Options{Executable: link, NodeArguments: []string{"--flush-interval=2s", "--erase-deadline=40s"}})
+	f := startCluster(t, devcluster.Options{
+		Executable: link, NodeArguments: []string{"--flush-interval=2s", "--erase-deadline=40s"},
+	})
 	load := f.startLoad(bench.Options{})
-	finishLargeCommits := repeatInBackground(t, func(round int) error { return f.exchangeLargeCommit(f.ctx, oldBinary, round) })
+	finishLargeCommits := repeatInBackground(t, func(round int) error {
+		return f.exchangeLargeCommit(f.ctx, oldBinary, round)
+	})
 	var oldRunCount atomic.Int64
 	// The old binary cannot read the bucket once every node is upgraded.
 	var oldStoreURL atomic.Pointer[string]
 	oldStoreURL.Store(&f.StoreURL)
 	finishOldClients := repeatInBackground(t, func(round int) error {
 		defer oldRunCount.Add(1)
-		output, err := exec.CommandContext(f.ctx, oldBinary, "bench", "--endpoints", strings.Join(f.GetEndpoints(), ","),
+		output, err := exec.CommandContext(f.ctx, oldBinary, "bench", "--endpoints",
+			strings.Join(f.GetEndpoints(), ","),
 			"--store", *oldStoreURL.Load(),
-			"--workload=agent", "--rate=300", "--sessions=200", "--warmup=0s", "--duration=4s", fmt.Sprint("--seed=", round+1), "--json").Output()
+			"--workload=agent", "--rate=300", "--sessions=200", "--warmup=0s", "--duration=4s",
+			fmt.Sprint("--seed=", round+1), "--json").Output()
 		var report bench.Report
 		if err = errors.Join(err, json.Unmarshal(output, &report)); err != nil || report.ErrorCount > 0 {
 			return fmt.Errorf("the old load generator found %+v; error: %w", report.Findings, err)

@@ -104,7 +104,8 @@ func (f *fixture) requireDataLossInEveryInterface(sessionID string) {
 		connection, err := grpcwire.Dial(node.GRPCAddress, nil, "")
 		requireNoError(f.t, err)
 		_, err = pb.NewSessionsClient(connection).Read(f.ctx, &pb.ReadRequest{SessionId: sessionID})
-		if requireNoError(f.t, connection.Close()); status.Code(err) != codes.DataLoss {
+		requireNoError(f.t, connection.Close())
+		if status.Code(err) != codes.DataLoss {
 			f.t.Fatalf("the gRPC error is %v; expected DATA_LOSS", err)
 		}
 	}

@@ -17,23 +17,25 @@ import (
 // findFiles returns the files of the nodes and the store that contain one of markers.
 func (f *fixture) findFiles(markers ...string) (paths []string) {
 	f.t.Helper()
-	requireNoError(f.t, filepath.WalkDir(filepath.Dir(f.Store.Directory), func(path string, entry fs.DirEntry, err error) error {
-		var content []byte
-		if err == nil && entry.Type().IsRegular() {
-			content, err = os.ReadFile(path)
-		}
-		for _, marker := range markers {
-			// A part of the marker, because a record may be split at a block boundary.
-			size := min(32, len(marker))
-			if bytes.Contains(content, []byte(marker[:size])) || bytes.Contains(content, []byte(marker[len(marker)-size:])) {
-				paths = append(paths, path)
+	requireNoError(
+		f.t, filepath.WalkDir(filepath.Dir(f.Store.Directory), func(path string, entry fs.DirEntry, err error) error {
+			var content []byte
+			if err == nil && entry.Type().IsRegular() {
+				content, err = os.ReadFile(path)
 			}
-		}
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		return err
-	}))
+			for _, marker := range markers {
+				// A part of the marker, because a record may be split at a block boundary.
+				size := min(32, len(marker))
+				if bytes.Contains(content, []byte(marker[:size])) ||
+					bytes.Contains(content, []byte(marker[len(marker)-size:])) {
+					paths = append(paths, path)
+				}
+			}
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil
+			}
+			return err
+		}))
 	return paths
 }
 
@@ -45,7 +47,8 @@ func (f *fixture) findKey(sessionID, message string) string {
 func (f *fixture) commitAndMerge(sessionID string, messages ...string) (key string) {
 	f.commitMessages(sessionID, messages...)
 	waitUntil(f.ctx, f.t, func() error {
-		if key = f.findKey(sessionID, messages[0]); key != "" {
+		key = f.findKey(sessionID, messages[0])
+		if key != "" {
 			return nil
 		}
 		for index := range 20 {
@@ -60,7 +63,11 @@ func (f *fixture) commitAndMerge(sessionID string, messages ...string) (key stri
 func TestRemovedBytesAreErasedWithinDeadline(t *testing.T) {
 	const deadline = 20 * time.Second
 	f := startFixture(t, "--erase-deadline="+deadline.String(), "--flush-interval=1s")
-	deleted, trimmed, truncated, unflushed, kept := newRandomText(500), newRandomText(500), newRandomText(500), newRandomText(500), newRandomText(500)
+	deleted := newRandomText(500)
+	trimmed := newRandomText(500)
+	truncated := newRandomText(500)
+	unflushed := newRandomText(500)
+	kept := newRandomText(500)
 	encrypted := newRandomText(500)
 	deletedKey := f.commitAndMerge("encrypted/whole", encrypted)
 	trimmedKey := f.commitAndMerge("encrypted/part", encrypted, kept)
@@ -78,7 +85,9 @@ func TestRemovedBytesAreErasedWithinDeadline(t *testing.T) {
 	}
 	f.commitMessages("deleted", unflushed)
 	f.deleteSession("deleted")
-	f.commitRequest(&client.CommitRequest{SessionId: "edited", TrimBefore: new(uint64(1)), TruncateFrom: new(uint64(2))})
+	f.commitRequest(&client.CommitRequest{
+		SessionId: "edited", TrimBefore: new(uint64(1)), TruncateFrom: new(uint64(2)),
+	})
 	f.deleteSession("encrypted/whole")
 	f.commitRequest(&client.CommitRequest{SessionId: "encrypted/part", TrimBefore: new(uint64(1))})
 	time.Sleep(deadline)
@@ -105,7 +114,8 @@ func TestRetentionDeletesOnlyIdleSessions(t *testing.T) {
 	f.commitMessages("idle", "a")
 	waitUntil(f.ctx, t, func() error {
 		f.commitMessages("active", "next")
-		if state, err := f.client.Stat(f.ctx, &client.StatRequest{SessionId: "idle"}); !errors.Is(err, client.ErrNotFound) {
+		state, err := f.client.Stat(f.ctx, &client.StatRequest{SessionId: "idle"})
+		if !errors.Is(err, client.ErrNotFound) {
 			return errors.Join(fmt.Errorf("the idle session has state %v", state), err)
 		}
 		return nil

@@ -81,12 +81,14 @@ func TestRolledBackDiskDoesNotFormQuorum(t *testing.T) {
 	f.commitMessages("s", "a")
 	rolledBack, holder, lagging := f.Nodes[0], f.Nodes[1], f.Nodes[2]
 	oldDirectory := rolledBack.DataDirectory + ".old"
-	requireNoError(t, rolledBack.Stop(), os.CopyFS(oldDirectory, os.DirFS(rolledBack.DataDirectory)), rolledBack.Start(), f.WaitUntilReady(f.ctx))
+	requireNoError(t, rolledBack.Stop(), os.CopyFS(oldDirectory, os.DirFS(rolledBack.DataDirectory)),
+		rolledBack.Start(), f.WaitUntilReady(f.ctx))
 	lagging.Kill()
 	f.commitMessages("s", "b")
 	requireNoError(t, rolledBack.Stop())
 	holder.Kill()
-	requireNoError(t, rolledBack.Wipe(), os.Rename(oldDirectory, rolledBack.DataDirectory), rolledBack.Start(), lagging.Start())
+	requireNoError(t, rolledBack.Wipe(), os.Rename(oldDirectory, rolledBack.DataDirectory), rolledBack.Start(),
+		lagging.Start())
 	f.requireUnavailable("s")
 	requireNoError(t, holder.Start(), devcluster.WaitUntilRepaired(f.ctx, f.Nodes))
 	holder.Kill()

@@ -64,7 +64,9 @@ func TestGatewayForwardsPrecedingCommitIDs(t *testing.T) {
 		socket, _, err := framing.Dial(f.ctx, node.GRPCAddress, nil, &pb.Hello{GatewaySeed: 1})
 		requireNoError(t, err)
 		t.Cleanup(func() { socket.Close() })
-		expectedCodes := map[string]pb.ErrorCode{acceptedID: 0, client.NewCommitID(): pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER}
+		expectedCodes := map[string]pb.ErrorCode{
+			acceptedID: 0, client.NewCommitID(): pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER,
+		}
 		for commitID, expected := range expectedCodes {
 			request := &pb.Request{Commit: &pb.CommitRequest{SessionId: "s"}, PrecedingCommitIds: []string{commitID}}
 			_, err := socket.Write(framing.AppendFrame(nil, &pb.RequestBatch{Requests: []*pb.Request{request}}))

@@ -78,7 +78,8 @@ func startFixture(t *testing.T, nodeArguments ...string) *fixture {
 
 func startCluster(t *testing.T, options devcluster.Options) *fixture {
 	t.Helper()
-	options.Executable, options.Directory = cmp.Or(options.Executable, executable), cmp.Or(options.Directory, t.TempDir())
+	options.Executable, options.Directory = cmp.Or(options.Executable, executable), cmp.Or(options.Directory,
+		t.TempDir())
 	f := &fixture{t: t, ctx: newTestContext(t)}
 	var err error
 	f.Cluster, err = devcluster.Start(f.ctx, options)
@@ -95,7 +96,9 @@ func (f *fixture) stopCluster() {
 	f.Kill()
 	for _, node := range f.Nodes {
 		content, _ := os.ReadFile(node.LogPath())
-		if log := string(content); strings.Contains(log, "panic: ") || strings.Contains(log, "DATA RACE") || strings.Contains(log, "fatal error: ") {
+		log := string(content)
+		if strings.Contains(log, "panic: ") || strings.Contains(log, "DATA RACE") ||
+			strings.Contains(log, "fatal error: ") {
 			f.t.Errorf("%s reports a crash or a data race", node.LogPath())
 		}
 		if f.t.Failed() {
@@ -207,7 +210,11 @@ type load struct {
 
 func (f *fixture) startLoad(options bench.Options) *load {
 	f.t.Helper()
-	options.Client.Endpoints, options.Workload, options.Rate, options.SessionCount, options.Duration = f.GetEndpoints(), "remnant", 500, 200, testTimeout
+	options.Client.Endpoints = f.GetEndpoints()
+	options.Workload = "remnant"
+	options.Rate = 500
+	options.SessionCount = 200
+	options.Duration = testTimeout
 	run, err := bench.New(f.ctx, options)
 	requireNoError(f.t, err)
 	f.t.Cleanup(run.Close)

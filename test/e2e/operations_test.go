@@ -46,7 +46,8 @@ func TestEditsSurviveFlushAndRestart(t *testing.T) {
 		f.requireMissing("deleted")
 	}
 	state, err := f.client.Stat(f.ctx, &client.StatRequest{SessionId: id})
-	if err != nil || state.Version != edited.Version || state.FirstIndex != 1 || state.NextIndex != 5 || !state.Flushed {
+	if err != nil || state.Version != edited.Version || state.FirstIndex != 1 || state.NextIndex != 5 ||
+		!state.Flushed {
 		t.Fatalf("stat = %v, %v", state, err)
 	}
 	f.deleteSession(id)
@@ -57,7 +58,9 @@ func TestEditsSurviveFlushAndRestart(t *testing.T) {
 
 func TestRejectedCommitsChangeNothing(t *testing.T) {
 	f := startFixture(t)
-	version := f.commitRequest(&client.CommitRequest{SessionId: "s", Messages: convertMessages("a"), CommitId: "1"}).Version
+	version := f.commitRequest(&client.CommitRequest{
+		SessionId: "s", Messages: convertMessages("a"), CommitId: "1",
+	}).Version
 	for expected, request := range map[error]*client.CommitRequest{
 		client.ErrVersionConflict: {ExpectedVersion: new(uint64(0))},
 		client.ErrCommitIDReused:  {CommitId: "1"},
@@ -66,7 +69,8 @@ func TestRejectedCommitsChangeNothing(t *testing.T) {
 		request.SessionId, request.Messages = "s", convertMessages("b")
 		_, err := f.client.Commit(f.ctx, request)
 		requireError(t, err, expected)
-		if details, _ := errors.AsType[*client.Error](err); errors.Is(err, client.ErrVersionConflict) && details.CurrentVersion != version {
+		details, _ := errors.AsType[*client.Error](err)
+		if errors.Is(err, client.ErrVersionConflict) && details.CurrentVersion != version {
 			t.Errorf("current version = %d; expected %d", details.CurrentVersion, version)
 		}
 	}
@@ -95,7 +99,8 @@ func TestListAndLongPoll(t *testing.T) {
 	var expected, actual []string
 	for index := range 30 {
 		expected = append(expected, fmt.Sprintf("list/%02d", index))
-		if f.commitMessages(expected[index], "m"); index == 15 {
+		f.commitMessages(expected[index], "m")
+		if index == 15 {
 			f.flushAll()
 		}
 	}
@@ -107,15 +112,19 @@ func TestListAndLongPoll(t *testing.T) {
 		for _, session := range page.Sessions {
 			actual = append(actual, session.SessionId)
 		}
-		if request.Cursor = page.Cursor; page.Cursor == "" {
+		request.Cursor = page.Cursor
+		if page.Cursor == "" {
 			break
 		}
 	}
 	if !slices.Equal(actual, expected[1:]) {
 		t.Fatalf("listed %v; expected %v", actual, expected[1:])
 	}
-	f.client.CommitAsync(f.ctx, &client.CommitRequest{SessionId: "other", Messages: convertMessages("b")}, func(*client.CommitResponse, error) {})
-	f.requireRead(&client.ReadRequest{SessionId: "other", FromIndex: new(uint64(1)), AfterVersion: &version, WaitMs: 60_000}, "b")
+	f.client.CommitAsync(f.ctx, &client.CommitRequest{SessionId: "other", Messages: convertMessages("b")},
+		func(*client.CommitResponse, error) {})
+	f.requireRead(&client.ReadRequest{
+		SessionId: "other", FromIndex: new(uint64(1)), AfterVersion: &version, WaitMs: 60_000,
+	}, "b")
 }
 
 func requireHTTP(t *testing.T, node *devcluster.Node, operation, body string, expectedStatus int, expectedText string) {
@@ -125,14 +134,16 @@ func requireHTTP(t *testing.T, node *devcluster.Node, operation, body string, ex
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
 	if err != nil || response.StatusCode != expectedStatus || !strings.Contains(string(content), expectedText) {
-		t.Fatalf("%s %s = %d %s, %v; expected %d with %s", operation, body, response.StatusCode, content, err, expectedStatus, expectedText)
+		t.Fatalf("%s %s = %d %s, %v; expected %d with %s", operation, body, response.StatusCode, content, err,
+			expectedStatus, expectedText)
 	}
 }
 
 func TestEveryNodeServesHTTPAndExportMatches(t *testing.T) {
 	f := startFixture(t)
 	for index, node := range f.Nodes {
-		requireHTTP(t, node, "commit", `{"session_id":"s","messages":[{"a": 1}]}`, 200, fmt.Sprintf(`"next_index":%d`, index+1))
+		requireHTTP(t, node, "commit", `{"session_id":"s","messages":[{"a": 1}]}`, 200,
+			fmt.Sprintf(`"next_index":%d`, index+1))
 		requireHTTP(t, node, "read", `{"session_id":"s","last_count":1}`, 200, `[{"a": 1}]`)
 		requireHTTP(t, node, "list", `{}`, 200, `"session_id":"s"`)
 		requireHTTP(t, node, "flush", `{}`, 200, `{`)
@@ -150,7 +161,8 @@ func TestEveryNodeServesHTTPAndExportMatches(t *testing.T) {
 			Messages   []json.RawMessage
 		}
 		err := json.Unmarshal([]byte(line), &commit)
-		if err != nil || len(lines) != len(f.Nodes) || commit.SessionID != "s" || commit.FirstIndex != index || len(commit.Messages) != 1 || string(commit.Messages[0]) != `{"a": 1}` {
+		if err != nil || len(lines) != len(f.Nodes) || commit.SessionID != "s" || commit.FirstIndex != index ||
+			len(commit.Messages) != 1 || string(commit.Messages[0]) != `{"a": 1}` {
 			t.Fatalf("export = %s, %v; expected the 3 commits with their exact bytes", output, err)
 		}
 	}

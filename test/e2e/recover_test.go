@@ -110,7 +110,8 @@ func TestRecoverAfterLossOfTwoDisks(t *testing.T) {
 				requireNoError(t, survivor.Start(), survivor.WaitUntilReady(f.ctx))
 			}
 			f.KillNodes()
-			requireNoError(t, f.Nodes[1].Wipe(), f.Nodes[2].Wipe(), survivor.Start(), f.Nodes[1].Start(), f.Nodes[2].Start())
+			requireNoError(t, f.Nodes[1].Wipe(), f.Nodes[2].Wipe(), survivor.Start(), f.Nodes[1].Start(),
+				f.Nodes[2].Start())
 			f.waitForAdvice("qcommit recover")
 			err := f.runRecover("--force", f.Nodes[1].GRPCAddress, f.Nodes[2].GRPCAddress)
 			if !isSurvivorCurrent {
@@ -148,7 +149,9 @@ func TestCommitOnOldDisksCanBeExtracted(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(filepath.Dir(f.Nodes[0].DataDirectory), "*", "*-wal-*"))
 	requireNoError(t, err)
 	// A node is deleting its flushed-wal-* in the background, and the runbook names only the other kinds.
-	paths = slices.DeleteFunc(paths, func(path string) bool { return strings.HasPrefix(filepath.Base(path), "flushed-") })
+	paths = slices.DeleteFunc(paths, func(path string) bool {
+		return strings.HasPrefix(filepath.Base(path), "flushed-")
+	})
 	output, err := f.RunCommand(f.ctx, append([]string{"extract"}, paths...)...)
 	if err != nil || !strings.Contains(string(output), "during the outage") {
 		t.Fatalf("extract = %s, %v; expected the commit of the outage", output, err)

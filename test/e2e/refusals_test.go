@@ -17,7 +17,8 @@ func (f *fixture) requireRefusal(expectedText string, arguments ...string) {
 	defer cancel()
 	_, err := f.RunCommand(ctx, devcluster.OverrideFlags(f.Describe().Nodes[0].Command[1:], arguments...)...)
 	if err == nil || ctx.Err() != nil || !strings.Contains(err.Error(), expectedText) {
-		f.t.Fatalf("node with %v: error = %v, timeout = %v; expected an exit that mentions %q", arguments, err, ctx.Err(), expectedText)
+		f.t.Fatalf("node with %v: error = %v, timeout = %v; expected an exit that mentions %q",
+			arguments, err, ctx.Err(), expectedText)
 	}
 }
 

@@ -77,7 +77,8 @@ func (w *releaseWriter) generateText(alphabet string, size int) []byte {
 // generateMessages returns the messages of a commit that the payload codec with number codec encodes.
 func (w *releaseWriter) generateMessages(codec byte) (messages [][]byte) {
 	for index := range 3 {
-		text := fmt.Sprintf(`{"role":"user","content":"message %d, which says that the weather is fine today"}`, w.random.Uint32())
+		text := fmt.Sprintf(`{"role":"user","content":"message %d, which says that the weather is fine today"}`,
+			w.random.Uint32())
 		switch codec {
 		case 1:
 			messages = append(messages, w.generateText("\x00\xff\nabc", 20*index))
@@ -102,7 +103,8 @@ func (w *releaseWriter) applyCommit(request *client.CommitRequest) {
 	}
 	session.Messages = slices.Concat(session.Messages, request.Messages)
 	if request.TrimBefore != nil {
-		session.Messages, session.FirstIndex = session.Messages[*request.TrimBefore-session.FirstIndex:], *request.TrimBefore
+		session.Messages, session.FirstIndex = session.Messages[*request.TrimBefore-
+			session.FirstIndex:], *request.TrimBefore
 	}
 	session.Version, session.IsDeleted = w.commitRequest(request).Version, false
 	w.sessions[request.SessionId] = session
@@ -111,7 +113,10 @@ func (w *releaseWriter) applyCommit(request *client.CommitRequest) {
 // writeRound appends to 24 sessions with every codec, and removes messages of a different few in each round.
 func (w *releaseWriter) writeRound(round int) {
 	for index := range 24 {
-		request := &client.CommitRequest{SessionId: fmt.Sprintf("tenant-%d/é %d", index%3, index), Messages: w.generateMessages(byte(1 + (index+round)%4))}
+		request := &client.CommitRequest{
+			SessionId: fmt.Sprintf("tenant-%d/é %d", index%3, index),
+			Messages:  w.generateMessages(byte(1 + (index+round)%4)),
+		}
 		session := w.sessions[request.SessionId]
 		switch removal := (index + 5*round) % 12; {
 		case len(session.Messages) == 0:
@@ -128,11 +133,19 @@ func (w *releaseWriter) writeRound(round int) {
 		}
 		w.applyCommit(request)
 	}
-	large := &client.CommitRequest{SessionId: fmt.Sprint("large-", round%2), Messages: [][]byte{bytes.Repeat(w.generateText("abcdefgh", 500), 600)}}
+	large := &client.CommitRequest{
+		SessionId: fmt.Sprint("large-", round%2), Messages: [][]byte{
+			bytes.Repeat(w.generateText("abcdefgh", 500), 600),
+		},
+	}
 	w.applyCommit(large)
-	retried := &client.CommitRequest{SessionId: "retried", CommitId: fmt.Sprint("round-", round), Messages: w.generateMessages(1)}
+	retried := &client.CommitRequest{
+		SessionId: "retried", CommitId: fmt.Sprint("round-", round), Messages: w.generateMessages(1),
+	}
 	w.applyCommit(retried)
-	w.retries = append(w.retries, storedCommit{retried.SessionId, retried.CommitId, retried.Messages, w.sessions[retried.SessionId].Version})
+	w.retries = append(w.retries, storedCommit{
+		retried.SessionId, retried.CommitId, retried.Messages, w.sessions[retried.SessionId].Version,
+	})
 }
 
 // waitForRun waits until a manifest in the bucket has a run that matches.
@@ -220,7 +233,9 @@ func TestWriteReleaseFixture(t *testing.T) {
 	w.writeRound(5)
 	w.writeRound(6)
 	w.KillNodes()
-	content.Final, content.Retries, content.Export = w.sessions, w.retries, w.runCommand("export", "--store", w.StoreURL)
+	content.Final = w.sessions
+	content.Retries = w.retries
+	content.Export = w.runCommand("export", "--store", w.StoreURL)
 	w.Kill()
 
 	directory := filepath.Dir(w.Nodes[0].DataDirectory)

@@ -136,7 +136,9 @@ func TestStatusIsHealthyRightAfterInit(t *testing.T) {
 		for _, node := range f.Nodes {
 			requireNoError(t, node.Wipe(), node.Start("--store", f.formatStoreURL(fmt.Sprint("qcommit/round-", round))))
 			// Slow syncs make the first elections outlast the start of the next command.
-			waitUntil(f.ctx, t, func() error { return node.SetFaults(f.ctx, devcluster.Faults{SyncDelayMilliseconds: 50}) })
+			waitUntil(f.ctx, t, func() error {
+				return node.SetFaults(f.ctx, devcluster.Faults{SyncDelayMilliseconds: 50})
+			})
 		}
 		f.runCommand("init", "--endpoints", strings.Join(f.GetEndpoints(), ","))
 		output := f.runCommand("status", "--endpoints", f.Nodes[round].GRPCAddress)

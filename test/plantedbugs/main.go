@@ -151,7 +151,8 @@ func requireDetection(planted bug) error {
 			}
 			_, report, _ = strings.Cut(report, "\n")
 			log.Printf("%s: caught by %s in %v\n    %.240s",
-				planted.name, named.name, time.Since(start).Round(time.Second), strings.Join(strings.Fields(report), " "))
+				planted.name, named.name, time.Since(start).Round(time.Second),
+				strings.Join(strings.Fields(report), " "))
 		}
 		return nil
 	})

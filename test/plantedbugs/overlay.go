@@ -65,7 +65,9 @@ func runGo(overlayPath string, arguments ...string) (string, error) {
 }
 
 func runTest(overlayPath string, named test) (string, error) {
-	arguments := []string{"test", "./" + named.directory, "-vet=off", "-count=1", "-failfast", "-run=^" + named.name + "$"}
+	arguments := []string{
+		"test", "./" + named.directory, "-vet=off", "-count=1", "-failfast", "-run=^" + named.name + "$",
+	}
 	flags := strings.Fields(cmp.Or(named.flags, defaultFlags[named.directory]))
 	return runGo(overlayPath, append(arguments, flags...)...)
 }

@@ -86,11 +86,18 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		{"vote bound for self", ruleVoteBoundForSelf, allVotersAnswer, minimalBounds, lostEntry},
 		{"keep vote bound", ruleKeepVoteBound, allVotersAnswer, minimalBounds, lostEntry},
 		{"report unsynced", ruleReportUnsynced, allVotersAnswer, minimalBounds, lostEntry},
-		{"refresh vote bound", ruleRefreshVoteBound, allVotersAnswer, bounds{termLimit: 1, logLengthLimit: 1, restartLimit: 2}, noElectableNode},
+		{
+			"refresh vote bound", ruleRefreshVoteBound, allVotersAnswer, bounds{
+				termLimit: 1, logLengthLimit: 1, restartLimit: 2,
+			}, noElectableNode,
+		},
 		{"bucket witness", ruleBucketWitness, voterIsSilent, minimalBounds, lostEntry},
 		{"reporter bucket witness", ruleReporterBucketWitness, voterIsSilent, restartBounds, lostEntry},
 		{"check before write", ruleCheckBeforeWrite, voterIsSilent, minimalBounds, lostEntry},
-		{"acknowledge in term", ruleAcknowledgeInTerm, diskIsEmptied, bounds{termLimit: 3, logLengthLimit: 1}, lostEntry},
+		{
+			"acknowledge in term", ruleAcknowledgeInTerm, diskIsEmptied, bounds{termLimit: 3, logLengthLimit: 1},
+			lostEntry,
+		},
 	} {
 		test.model.omittedRule = test.rule
 		t.Run(test.name, func(t *testing.T) { checkModel(t, test.model, test.bounds, test.expected) })

@@ -84,7 +84,8 @@ func (m *model) receiveFrame(s *state, frame message) {
 		s.nodes[frame.to].hasWitnessedB = true
 	}
 	delayed := s.delayed
-	if m.has(ruleDropEarlierBoots) && delayed.isFromEarlierBoot && delayed.from == frame.from && delayed.to == frame.to {
+	if m.has(ruleDropEarlierBoots) && delayed.isFromEarlierBoot && delayed.from == frame.from &&
+		delayed.to == frame.to {
 		s.delayed = message{}
 	}
 }
@@ -97,7 +98,8 @@ func (m *model) deliver(s *state, request message) (response message) {
 		m.receiveReport(s, request)
 		return response
 	}
-	if !recipient.isActive() || request.term < recipient.term || m.has(ruleSenderReport) && !recipient.hasReport[request.from] {
+	if !recipient.isActive() || request.term < recipient.term ||
+		m.has(ruleSenderReport) && !recipient.hasReport[request.from] {
 		return response
 	}
 	if request.kind == voteRequest && !m.mayVote(*recipient, request.term, request.log) {
@@ -239,7 +241,8 @@ func (m *model) findViolation(s *state) violation {
 	}
 	for _, current := range s.nodes {
 		for index, term := range s.acknowledgedTerm {
-			if current.role == leader && term != 0 && current.term >= term && current.log[index] != s.acknowledged[index] {
+			if current.role == leader && term != 0 && current.term >= term &&
+				current.log[index] != s.acknowledged[index] {
 				return lostEntry
 			}
 		}

@@ -48,7 +48,8 @@ func (l raftLog) getPrefix(length uint8) (prefix raftLog) {
 func (l raftLog) hasPrefix(prefix raftLog) bool { return l.getPrefix(prefix.getLength()) == prefix }
 
 func (l raftLog) getEnd() (end rejoin.LogEnd[uint8]) {
-	if end.Index = l.getLength(); end.Index > 0 {
+	end.Index = l.getLength()
+	if end.Index > 0 {
 		end.Term = l[end.Index-1]
 	}
 	return end

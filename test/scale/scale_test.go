@@ -77,7 +77,8 @@ func startCluster(t *testing.T, nodeCount int) *scaleTest {
 	t.Setenv("GOMAXPROCS", "2") // Each process stands for a machine with two cores.
 	start := time.Now()
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
-		Executable: executable, Directory: cmp.Or(os.Getenv("QCOMMIT_SCALE_DIRECTORY"), filepath.Join(directory, "cluster")),
+		Executable: executable, Directory: cmp.Or(os.Getenv("QCOMMIT_SCALE_DIRECTORY"),
+			filepath.Join(directory, "cluster")),
 		NodeCount: nodeCount, ZoneCount: 3, IsStoreInMemory: true,
 		NodeArguments: []string{"--dead-node-timeout", "10s", "--client-routing", "gateway"},
 	})
@@ -111,11 +112,13 @@ func (s *scaleTest) waitForStatus(description string, isExpected func(*pb.Cluste
 			s.Fatal(err)
 		}
 		if isExpected(status) {
-			s.Logf("%s after %s, map version %d", description, time.Since(start).Round(time.Millisecond), status.Controller.MapVersion)
+			s.Logf("%s after %s, map version %d", description, time.Since(start).Round(time.Millisecond),
+				status.Controller.MapVersion)
 			return status
 		}
 		if time.Since(start) > statusTimeout {
-			s.Fatalf("expected %s within %s, got %d nodes and problems %v", description, statusTimeout, len(status.Nodes), status.Problems)
+			s.Fatalf("expected %s within %s, got %d nodes and problems %v",
+				description, statusTimeout, len(status.Nodes), status.Problems)
 		}
 	}
 }
@@ -123,20 +126,28 @@ func (s *scaleTest) waitForStatus(description string, isExpected func(*pb.Cluste
 func (s *scaleTest) waitUntilSettled(nodeCount int) *pb.ClusterStatus {
 	s.Helper()
 	return s.waitForStatus("a healthy cluster without moves", func(status *pb.ClusterStatus) bool {
-		return status.IsHealthy && len(status.Nodes) == nodeCount && !slices.ContainsFunc(status.Partitions, (*pb.PartitionStatus).GetIsMoving)
+		return status.IsHealthy && len(status.Nodes) == nodeCount &&
+			!slices.ContainsFunc(status.Partitions, (*pb.PartitionStatus).GetIsMoving)
 	})
 }
 
 func (s *scaleTest) checkBalance(status *pb.ClusterStatus) {
 	s.Helper()
 	getHighestLoad := func(status *pb.ClusterStatus) float64 {
-		return slices.MaxFunc(status.Nodes, func(a, b *pb.NodeStatus) int { return cmp.Compare(a.RelativeLoad, b.RelativeLoad) }).RelativeLoad
+		return slices.MaxFunc(status.Nodes, func(a, b *pb.NodeStatus) int {
+			return cmp.Compare(a.RelativeLoad, b.RelativeLoad)
+		}).RelativeLoad
 	}
 	if getHighestLoad(status) > maxRelativeLoad {
-		status = s.waitForStatus("even load", func(status *pb.ClusterStatus) bool { return getHighestLoad(status) <= maxRelativeLoad })
+		status = s.waitForStatus("even load", func(status *pb.ClusterStatus) bool {
+			return getHighestLoad(status) <= maxRelativeLoad
+		})
 	}
-	peerCount := slices.MaxFunc(status.Nodes, func(a, b *pb.NodeStatus) int { return cmp.Compare(a.PeerCount, b.PeerCount) }).PeerCount
-	s.Logf("%d partitions, highest load %.2f of the mean, at most %d peers", len(status.Partitions), getHighestLoad(status), peerCount)
+	peerCount := slices.MaxFunc(status.Nodes, func(a, b *pb.NodeStatus) int {
+		return cmp.Compare(a.PeerCount, b.PeerCount)
+	}).PeerCount
+	s.Logf("%d partitions, highest load %.2f of the mean, at most %d peers",
+		len(status.Partitions), getHighestLoad(status), peerCount)
 }
 
 // checkClientConnections uses every partition from one client.
@@ -149,7 +160,8 @@ func (s *scaleTest) checkClientConnections() {
 	defer c.Close()
 	nodeCount := len(s.cluster.Nodes)
 	for index := range 5 * nodeCount {
-		if _, err := c.Commit(s.Context(), &client.CommitRequest{SessionId: "sockets/" + strconv.Itoa(index)}); err != nil {
+		_, err := c.Commit(s.Context(), &client.CommitRequest{SessionId: "sockets/" + strconv.Itoa(index)})
+		if err != nil {
 			s.Fatal(err)
 		}
 	}
@@ -171,8 +183,10 @@ func (s *scaleTest) runUnderLoad(name string, duration time.Duration, action fun
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		output, err = s.cluster.RunCommand(s.Context(), "bench", "--json", "--endpoints", s.endpoint, "--workload", "append",
-			"--rate", cmp.Or(os.Getenv("QCOMMIT_SCALE_RATE"), "2000"), "--sessions", strconv.Itoa(20*len(s.cluster.Nodes)), "--warmup", "1s", "--duration", duration.String())
+		output, err = s.cluster.RunCommand(s.Context(), "bench", "--json", "--endpoints", s.endpoint, "--workload",
+			"append",
+			"--rate", cmp.Or(os.Getenv("QCOMMIT_SCALE_RATE"), "2000"), "--sessions",
+			strconv.Itoa(20*len(s.cluster.Nodes)), "--warmup", "1s", "--duration", duration.String())
 		done <- err
 	}()
 	time.Sleep(3 * time.Second)
@@ -181,7 +195,8 @@ func (s *scaleTest) runUnderLoad(name string, duration time.Duration, action fun
 	if err := cmp.Or(<-done, json.Unmarshal(output, &report)); err != nil {
 		s.Fatalf("%s: %v; violations: %s", name, err, strings.Join(report.Violations, "; "))
 	}
-	s.Logf("%s: %d acknowledged, %d messages verified, errors %v, %+v", name, report.AcknowledgedCount, report.ReadVerification.MessageCount, report.ErrorCounts, report.CommitFigures)
+	s.Logf("%s: %d acknowledged, %d messages verified, errors %v, %+v",
+		name, report.AcknowledgedCount, report.ReadVerification.MessageCount, report.ErrorCounts, report.CommitFigures)
 	if report.AcknowledgedCount == 0 || report.ReadVerification.MessageCount == 0 {
 		s.Fatalf("%s: the benchmark verified nothing", name)
 	}
@@ -190,7 +205,9 @@ func (s *scaleTest) runUnderLoad(name string, duration time.Duration, action fun
 // injectSingleFaults kills the controller leader, and empties and decommissions two other nodes. All
 // three are in one zone, so no group loses two replicas.
 func (s *scaleTest) injectSingleFaults(status *pb.ClusterStatus) {
-	leaderIndex := slices.IndexFunc(s.cluster.Nodes, func(node *devcluster.Node) bool { return node.GRPCAddress == status.Controller.LeaderAddress })
+	leaderIndex := slices.IndexFunc(s.cluster.Nodes, func(node *devcluster.Node) bool {
+		return node.GRPCAddress == status.Controller.LeaderAddress
+	})
 	var sameZone []*devcluster.Node
 	for index := leaderIndex % 3; index < len(s.cluster.Nodes); index += 3 {
 		if index != leaderIndex {
@@ -212,7 +229,9 @@ func (s *scaleTest) injectSingleFaults(status *pb.ClusterStatus) {
 }
 
 func (s *scaleTest) restartRunningNodes() {
-	running := slices.DeleteFunc(slices.Clone(s.cluster.Nodes), func(node *devcluster.Node) bool { return node.GetExitError() != nil })
+	running := slices.DeleteFunc(slices.Clone(s.cluster.Nodes), func(node *devcluster.Node) bool {
+		return node.GetExitError() != nil
+	})
 	s.cluster.KillNodes()
 	start := time.Now()
 	for _, node := range running {

@@ -36,7 +36,8 @@ func readProcessUsage(pid int) (usage processUsage) {
 	usage.privateMiB = usage.residentMiB - readFields("statm", 2)*pageMiB
 	descriptors, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid))
 	for _, descriptor := range descriptors {
-		if target, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%s", pid, descriptor.Name())); strings.HasPrefix(target, "socket:") {
+		target, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%s", pid, descriptor.Name()))
+		if strings.HasPrefix(target, "socket:") {
 			usage.socketCount++
 		}
 	}
@@ -57,7 +58,10 @@ func (s *scaleTest) logResourceUsage(name, controllerAddress string) {
 	var controller []float64
 	for index, node := range nodes {
 		usage := readProcessUsage(node.PID())
-		row := []float64{100 * (usage.cpuSeconds - before[index].cpuSeconds) / time.Since(startTimes[index]).Seconds(), usage.residentMiB, usage.privateMiB, usage.socketCount}
+		row := []float64{
+			100 * (usage.cpuSeconds - before[index].cpuSeconds) / time.Since(startTimes[index]).Seconds(),
+			usage.residentMiB, usage.privateMiB, usage.socketCount,
+		}
 		if node.GRPCAddress == controllerAddress {
 			controller = row
 			continue
@@ -71,6 +75,7 @@ func (s *scaleTest) logResourceUsage(name, controllerAddress string) {
 		for _, value := range values {
 			sum += value
 		}
-		s.Logf("%s, %s: mean %.2f, maximum %.1f, controller leader %.1f", name, labels[column], sum/float64(len(values)), slices.Max(values), controller[column])
+		s.Logf("%s, %s: mean %.2f, maximum %.1f, controller leader %.1f",
+			name, labels[column], sum/float64(len(values)), slices.Max(values), controller[column])
 	}
 }

@@ -57,7 +57,8 @@ func TestOversizedProposalIsRefused(t *testing.T) {
 		s.a.node.Host().Post(func() {
 			leader := s.a.getReplica(0)
 			if _, isAccepted := leader.Propose(make([]byte, oversizedEntrySize)); isAccepted || !leader.CanPropose() {
-				s.fail("isAccepted is %t and CanPropose %t, expected a leader's refusal", isAccepted, leader.CanPropose())
+				s.fail("isAccepted is %t and CanPropose %t, expected a leader's refusal",
+					isAccepted, leader.CanPropose())
 			}
 		})
 		s.commitToAllSessions()

@@ -59,12 +59,13 @@ func (sim *simulatedCluster) restoreObject(key string, original []byte) {
 // damageBucket damages a random object, and later restores it. Nothing may be lost in the end.
 func (sim *simulatedCluster) damageBucket(*machine) {
 	var keys []string
-	_ = objstore.ListAll(context.Background(), sim.store.content, format.ObjectPrefix, func(o objstore.ObjectInfo) error {
-		if !slices.Contains(sim.damagedKeys, o.Key) && o.Size > 0 {
-			keys = append(keys, o.Key)
-		}
-		return nil
-	})
+	_ = objstore.ListAll(context.Background(), sim.store.content,
+		format.ObjectPrefix, func(o objstore.ObjectInfo) error {
+			if !slices.Contains(sim.damagedKeys, o.Key) && o.Size > 0 {
+				keys = append(keys, o.Key)
+			}
+			return nil
+		})
 	if len(keys) == 0 {
 		return
 	}
@@ -111,7 +112,9 @@ func (sim *simulatedCluster) checkDamageReport(sessionID string, err error) {
 }
 
 // recordPartialExport adds each session to the history, unless a reported skip explains its absence.
-func (sim *simulatedCluster) recordPartialExport(call history.Call, commits []history.ExportedCommit, isSkipped map[string]bool) {
+func (sim *simulatedCluster) recordPartialExport(
+	call history.Call, commits []history.ExportedCommit, isSkipped map[string]bool,
+) {
 	commitsBySession := map[string][]history.ExportedCommit{}
 	for _, commit := range commits {
 		commitsBySession[commit.SessionID] = append(commitsBySession[commit.SessionID], commit)

@@ -45,9 +45,10 @@ func (s *scenario) damageLastSession(damage objectDamage) (key string, original 
 func (s *scenario) waitForProblemText(code, text string) {
 	s.waitUntil("the problem "+code, func() error {
 		m := drawElement(s.random, s.machines...)
-		status, err := callMachine(s.simulatedCluster, m, time.Second, func(ctx context.Context) (*pb.ClusterStatus, error) {
-			return m.node.Agent().GetStatus(ctx)
-		})
+		status, err := callMachine(s.simulatedCluster, m,
+			time.Second, func(ctx context.Context) (*pb.ClusterStatus, error) {
+				return m.node.Agent().GetStatus(ctx)
+			})
 		isExpected := func(problem *pb.Problem) bool {
 			return problem.Code == code && strings.Contains(problem.Message, text)
 		}
@@ -108,9 +109,10 @@ func TestKnownDamageStaysInStatusThroughRestarts(t *testing.T) {
 		s.loseAllPower()
 		for end := s.scheduler.Elapsed() + 20*time.Second; s.scheduler.Elapsed() < end; s.sleep(pollInterval) {
 			m := drawElement(s.random, s.machines...)
-			status, _ := callMachine(s.simulatedCluster, m, time.Second, func(ctx context.Context) (*pb.ClusterStatus, error) {
-				return m.node.Agent().GetStatus(ctx)
-			})
+			status, _ := callMachine(s.simulatedCluster, m,
+				time.Second, func(ctx context.Context) (*pb.ClusterStatus, error) {
+					return m.node.Agent().GetStatus(ctx)
+				})
 			if status.GetIsHealthy() {
 				s.fail("%s reports no problem, although %s is still damaged", m.address, key)
 			}

@@ -69,7 +69,9 @@ func isErrorCode(err error, code pb.ErrorCode) bool {
 
 func (sim *simulatedCluster) newAppend(sessionID string) writeRequest {
 	return writeRequest{
-		commit: &pb.CommitRequest{SessionId: sessionID, CommitId: sim.generateCommitID(), Messages: sim.drawMessages(2)},
+		commit: &pb.CommitRequest{
+			SessionId: sessionID, CommitId: sim.generateCommitID(), Messages: sim.drawMessages(2),
+		},
 	}
 }
 

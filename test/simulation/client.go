@@ -38,7 +38,8 @@ type client struct {
 func (sim *simulatedCluster) newClient() *client {
 	c := &client{
 		simulatedCluster: sim, id: len(sim.clients) + 1, routes: map[uint64]*machine{},
-		timeout: sim.random.drawDuration(300*time.Millisecond, 3*time.Second), usesReplicaAcks: sim.random.drawChance(0.6),
+		timeout:         sim.random.drawDuration(300*time.Millisecond, 3*time.Second),
+		usesReplicaAcks: sim.random.drawChance(0.6),
 	}
 	sim.clients = append(sim.clients, c)
 	for _, m := range sim.machines {
@@ -68,7 +69,8 @@ func (c *client) prepareRetry(hash uint64, err error) bool {
 	switch protocolError.GetCode() {
 	case pb.ErrorCode_ERROR_CODE_NOT_LEADER:
 		c.routes[hash] = c.findMachine(protocolError.GetRoute().GetLeaderAddress())
-	case pb.ErrorCode_ERROR_CODE_UNSPECIFIED, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:
+	case pb.ErrorCode_ERROR_CODE_UNSPECIFIED, pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:
 		if c.random.drawChance(0.6) {
 			c.routes[hash] = nil
 		}
@@ -111,7 +113,9 @@ func callBackend[T any](c *client, hash uint64, attemptLimit int, timeout time.D
 }
 
 // callMachine runs method as a task of m's process, with the network's latency in each direction.
-func callMachine[T any](sim *simulatedCluster, m *machine, timeout time.Duration, method func(context.Context) (T, error)) (T, error) {
+func callMachine[T any](
+	sim *simulatedCluster, m *machine, timeout time.Duration, method func(context.Context) (T, error),
+) (T, error) {
 	result := sched.NewFuture[T](sim.main)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
@@ -129,7 +133,8 @@ func callMachine[T any](sim *simulatedCluster, m *machine, timeout time.Duration
 }
 
 func (c *client) readSession(request *pb.ReadRequest, attemptLimit int) (*pb.ReadResponse, error) {
-	return callBackend(c, backend.HashSessionID(request.SessionId), attemptLimit, c.timeout+time.Duration(request.WaitMs)*time.Millisecond,
+	return callBackend(c, backend.HashSessionID(request.SessionId), attemptLimit,
+		c.timeout+time.Duration(request.WaitMs)*time.Millisecond,
 		func(ctx context.Context, b backend.Backend) (*pb.ReadResponse, error) {
 			response, err := c.readFromBackend(ctx, b, request)
 			if isErrorCode(err, pb.ErrorCode_ERROR_CODE_DATA_LOSS) {
@@ -143,8 +148,10 @@ func (c *client) readSession(request *pb.ReadRequest, attemptLimit int) (*pb.Rea
 		},
 		func(call history.Call, response *pb.ReadResponse, err error) history.Operation {
 			waited := time.Duration(call.ReturnTime - call.CallTime)
-			if err == nil && request.AfterVersion != nil && response.Version == *request.AfterVersion && waited.Milliseconds() < int64(request.WaitMs) {
-				c.fail("a long poll of %q returned the unchanged version %d after %v; wait_ms is %d", request.SessionId, response.Version, waited, request.WaitMs)
+			if err == nil && request.AfterVersion != nil && response.Version == *request.AfterVersion &&
+				waited.Milliseconds() < int64(request.WaitMs) {
+				c.fail("a long poll of %q returned the unchanged version %d after %v; wait_ms is %d",
+					request.SessionId, response.Version, waited, request.WaitMs)
 			}
 			return history.NewRead(call, request, response, err)
 		})
@@ -175,7 +182,9 @@ func (c *client) listSessions(prefix, afterID string, limit, attemptLimit int) e
 	call, hasMore := c.startCall(), false
 	var sessions []*pb.SessionSummary
 	err := visitPartitions(func(firstHash uint64) (uint64, error) {
-		request := &pb.ListPartitionRequest{FirstHash: firstHash, Prefix: prefix, AfterSessionId: afterID, Limit: uint32(limit)}
+		request := &pb.ListPartitionRequest{
+			FirstHash: firstHash, Prefix: prefix, AfterSessionId: afterID, Limit: uint32(limit),
+		}
 		response, err := callBackend(c, firstHash, attemptLimit, c.timeout,
 			func(ctx context.Context, b backend.Backend) (*pb.ListPartitionResponse, error) {
 				return b.ListPartition(ctx, request)
@@ -185,7 +194,8 @@ func (c *client) listSessions(prefix, afterID string, limit, attemptLimit int) e
 	})
 	slices.SortFunc(sessions, func(a, b *pb.SessionSummary) int { return strings.Compare(a.SessionId, b.SessionId) })
 	hasMore = hasMore || len(sessions) > limit
-	c.operations = append(c.operations, history.NewList(c.finishCall(call), prefix, afterID, sessions[:min(limit, len(sessions))], hasMore, err))
+	c.operations = append(c.operations,
+		history.NewList(c.finishCall(call), prefix, afterID, sessions[:min(limit, len(sessions))], hasMore, err))
 	return err
 }
 

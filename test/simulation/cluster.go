@@ -62,7 +62,8 @@ func drawSettings(random generator) settings {
 		clientCount: 3 + random.IntN(4), sessionCount: drawElement(random, 5, 12, 40),
 		thinkTime:          random.drawDuration(100*time.Millisecond, 500*time.Millisecond),
 		syncLatency:        random.drawDuration(100*time.Microsecond, 10*time.Millisecond),
-		removalProbability: drawElement(random, 0.01, 0.05, 0.15), largeMessageProbability: drawElement(random, 0, 0.01, 0.1),
+		removalProbability: drawElement(random, 0.01, 0.05, 0.15), largeMessageProbability: drawElement(random, 0, 0.01,
+			0.1),
 		clientsFlush: random.drawChance(0.7),
 	}
 	drawn.BufferLimit = drawElement[int64](random, 128<<10, 1<<20, 64<<20)
@@ -147,19 +148,23 @@ func runScript(seed uint64, logOutput io.Writer, script func(*simulatedCluster))
 	return runScriptWithin(timeLimit, seed, logOutput, script)
 }
 
-func runScriptWithin(limit time.Duration, seed uint64, logOutput io.Writer, script func(*simulatedCluster)) (Report, error) {
+func runScriptWithin(
+	limit time.Duration, seed uint64, logOutput io.Writer, script func(*simulatedCluster),
+) (Report, error) {
 	scheduler, random := simsched.New(seed), generator{rand.New(rand.NewPCG(seed, 1<<63))}
 	sim := &simulatedCluster{
-		scheduler: scheduler, random: random, settings: drawSettings(random), logOutput: logOutput, eventCounts: map[string]int{},
-		segments: map[format.SegmentKey][]encryptedMarker{},
+		scheduler: scheduler, random: random, settings: drawSettings(random), logOutput: logOutput,
+		eventCounts: map[string]int{},
+		segments:    map[format.SegmentKey][]encryptedMarker{},
 		network: &network{
 			scheduler: scheduler, random: random, endpoints: map[string]*endpoint{}, blockCounts: map[link]int{},
 			latency:    random.drawDuration(100*time.Microsecond, 5*time.Millisecond),
 			sendDelays: map[string]time.Duration{},
 		},
 		store: &objectStore{
-			scheduler: scheduler, random: random, content: memstore.New(), pendingCounts: map[string]int{}, latePuts: map[string]time.Duration{},
-			latency: random.drawDuration(2*time.Millisecond, 60*time.Millisecond),
+			scheduler: scheduler, random: random, content: memstore.New(), pendingCounts: map[string]int{},
+			latePuts: map[string]time.Duration{},
+			latency:  random.drawDuration(2*time.Millisecond, 60*time.Millisecond),
 		},
 	}
 	sim.logger = sim.newLogger("simulation")
@@ -178,7 +183,9 @@ func runScriptWithin(limit time.Duration, seed uint64, logOutput io.Writer, scri
 	if violation != nil {
 		err = errors.Join(err, fmt.Errorf("seed %d at virtual time %v: %w", seed, scheduler.Elapsed(), violation))
 	}
-	return Report{scheduler.TraceHash(), scheduler.StepCount(), scheduler.Elapsed(), sim.operations, sim.eventCounts}, err
+	return Report{
+		scheduler.TraceHash(), scheduler.StepCount(), scheduler.Elapsed(), sim.operations, sim.eventCounts,
+	}, err
 }
 
 func (sim *simulatedCluster) checkHistory() (violation error) {
@@ -205,7 +212,8 @@ func (sim *simulatedCluster) waitUntil(description string, check func() error) {
 	deadline := sim.scheduler.Elapsed() + recoveryTimeout
 	for err := check(); err != nil; err = check() {
 		if sim.scheduler.Elapsed() > deadline {
-			sim.fail("liveness: %s did not happen within %v: %w\n%s", description, recoveryTimeout, err, sim.describeReplicas())
+			sim.fail("liveness: %s did not happen within %v: %w\n%s",
+				description, recoveryTimeout, err, sim.describeReplicas())
 		}
 		sim.sleep(pollInterval)
 	}

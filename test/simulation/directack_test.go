@@ -154,9 +154,10 @@ func TestSingleVoterAcceptsNoWrite(t *testing.T) {
 		g := s.selectGroup(0)
 		releaseB, releaseC := s.b.holdDown(true), s.c.holdDown(true)
 		request := &pb.RecoverRequest{LostNodes: []string{s.b.address, s.c.address}, Force: true}
-		if _, err := callMachine(s.simulatedCluster, s.a, time.Minute, func(ctx context.Context) (*pb.RecoverResponse, error) {
-			return s.a.node.Agent().Recover(ctx, request)
-		}); err != nil {
+		if _, err := callMachine(s.simulatedCluster, s.a,
+			time.Minute, func(ctx context.Context) (*pb.RecoverResponse, error) {
+				return s.a.node.Agent().Recover(ctx, request)
+			}); err != nil {
 			s.fail("recover: %w", err)
 		}
 		s.pinnedMachine, s.timeout = s.a, 5*time.Second

@@ -103,12 +103,16 @@ func (sim *simulatedCluster) rollBackDisk(target *machine) {
 	sim.sleep(sim.drawFaultDuration())
 	process := sim.scheduler.NewProcess("backup reader")
 	defer process.Kill()
-	backupLog, err := logstore.Open(logstore.Options{FS: cloneWithoutLatency(backup), Runtime: process, SegmentSize: sim.settings.SegmentSize, EraseInterval: time.Hour})
+	backupLog, err := logstore.Open(logstore.Options{
+		FS: cloneWithoutLatency(backup), Runtime: process, SegmentSize: sim.settings.SegmentSize,
+		EraseInterval: time.Hour,
+	})
 	if err != nil {
 		return // The backup has an injected bit flip.
 	}
 	var identity rpb.Identity
-	if identity.UnmarshalVT(backupLog.GetMetadata("identity")) != nil || target.node == nil || identity.NodeId != target.node.Host().NodeID() {
+	if identity.UnmarshalVT(backupLog.GetMetadata("identity")) != nil || target.node == nil ||
+		identity.NodeId != target.node.Host().NodeID() {
 		return // The backup belongs to an earlier node at this address.
 	}
 	position, eventName := sim.readWitness(target), "unwitnessed rollback"

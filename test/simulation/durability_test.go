@@ -224,7 +224,9 @@ func TestRetryIsDeduplicatedAcrossFlushSplitDeleteAndRestart(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
 		request := s.newAppend(s.sessions[0].id)
 		for _, change := range []func(){
-			s.commitToAllSessions, s.requireFlush, func() { s.splitPartition(s.a) }, func() { s.deleteSession(0) }, s.requireFlush, s.loseAllPower,
+			s.commitToAllSessions, s.requireFlush, func() {
+				s.splitPartition(s.a)
+			}, func() { s.deleteSession(0) }, s.requireFlush, s.loseAllPower,
 		} {
 			s.requireWrite(request)
 			change()
@@ -243,7 +245,8 @@ func TestReplacementIsAtomicAndConditional(t *testing.T) {
 		for range 5 {
 			staleVersion := s.requireWrite(s.newAppend(s.sessions[0].id)).GetCommit().GetVersion()
 			version := s.requireWrite(s.newAppend(s.sessions[0].id)).GetCommit().GetVersion()
-			if _, err := s.writeSession(newReplacement(staleVersion), 100); !isErrorCode(err, pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT) {
+			_, err := s.writeSession(newReplacement(staleVersion), 100)
+			if !isErrorCode(err, pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT) {
 				s.fail("a replacement with a stale expected_version returned the error %w", err)
 			}
 			s.submitWrites(s.a, 0, newReplacement(version))
@@ -304,9 +307,10 @@ func (s *scenario) restoreCluster() {
 		request.Addresses = append(request.Addresses, m.address)
 	}
 	s.sleep(2 * time.Second)
-	if _, err := callMachine(s.simulatedCluster, s.a, time.Minute, func(ctx context.Context) (*pb.InitializeResponse, error) {
-		return s.a.node.Agent().Initialize(ctx, request)
-	}); err != nil {
+	if _, err := callMachine(s.simulatedCluster, s.a,
+		time.Minute, func(ctx context.Context) (*pb.InitializeResponse, error) {
+			return s.a.node.Agent().Initialize(ctx, request)
+		}); err != nil {
 		s.fail("%s: restore: %w", history.PropertyBucketContent, err)
 	}
 }

@@ -16,14 +16,16 @@ func TestEncryptionRequiresEveryNodeToBeUpgraded(t *testing.T) {
 			s.waitForErasure()
 		}
 		for _, upgraded := range s.machines {
-			if eraseSession(); len(s.segments) > 0 {
+			eraseSession()
+			if len(s.segments) > 0 {
 				s.fail("a merge has encrypted although %s is not upgraded", upgraded.address)
 			}
 			s.restartWithBinary(upgraded, false)
 			s.sleep(2 * time.Second)
 			s.assignRoles()
 		}
-		if eraseSession(); len(s.segments) == 0 {
+		eraseSession()
+		if len(s.segments) == 0 {
 			s.fail("no merge has encrypted although every node is upgraded")
 		}
 	})

@@ -138,7 +138,8 @@ func (sim *simulatedCluster) jumpClock(target *machine) {
 }
 
 func (m *machine) jumpClock(offset time.Duration) {
-	if m.clockOffset += offset; m.process != nil {
+	m.clockOffset += offset
+	if m.process != nil {
 		m.process.JumpClock(offset)
 	}
 }
@@ -217,7 +218,8 @@ func (m *machine) runDiskFault(inject func(*memdisk.Disk)) {
 
 func (sim *simulatedCluster) failDiskOperations(target *machine) {
 	target.runDiskFault(func(device *memdisk.Disk) {
-		probability, prefix := drawElement(sim.random, 0.002, 0.02, 0.3), drawElement(sim.random, "", "", "index", "cache")
+		probability := drawElement(sim.random, 0.002, 0.02, 0.3)
+		prefix := drawElement(sim.random, "", "", "index", "cache")
 		device.SetFaultInjector(func(_ memdisk.Operation, name string) error {
 			if strings.HasPrefix(name, prefix) && sim.random.drawChance(probability) {
 				return syscall.EIO
@@ -295,10 +297,11 @@ func (sim *simulatedCluster) waitForDecommission(target *machine) {
 	isDiskDestroyed := false
 	sim.waitUntil("the decommissioning of "+target.address, func() error {
 		caller := drawElement(sim.random, sim.getMembers()...)
-		response, err := callMachine(sim, caller, 2*time.Second, func(ctx context.Context) (*pb.DecommissionResponse, error) {
-			request := &pb.DecommissionRequest{Node: target.address, IsDiskDestroyed: isDiskDestroyed}
-			return caller.node.Agent().Decommission(ctx, request)
-		})
+		response, err := callMachine(sim, caller,
+			2*time.Second, func(ctx context.Context) (*pb.DecommissionResponse, error) {
+				request := &pb.DecommissionRequest{Node: target.address, IsDiskDestroyed: isDiskDestroyed}
+				return caller.node.Agent().Decommission(ctx, request)
+			})
 		if err == nil && !response.IsComplete {
 			return fmt.Errorf("%d replicas remain", response.RemainingReplicaCount)
 		}

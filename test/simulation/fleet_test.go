@@ -76,7 +76,10 @@ type fleetCall struct {
 }
 
 func (sim *simulatedCluster) startFleet() *fleet {
-	f := &fleet{simulatedCluster: sim, rate: fleetRate, startTime: sim.scheduler.Elapsed(), servers: map[*simsched.Process]*fleetServer{}}
+	f := &fleet{
+		simulatedCluster: sim, rate: fleetRate, startTime: sim.scheduler.Elapsed(),
+		servers: map[*simsched.Process]*fleetServer{},
+	}
 	for _, m := range sim.machines {
 		m.cpu.costFactor = fleetScale
 	}
@@ -92,7 +95,9 @@ func (sim *simulatedCluster) startFleet() *fleet {
 
 func (f *fleet) fetchRoutes() (routes []*clientRoute) {
 	for _, fetched := range f.machines[0].node.Agent().GetRoutes().Routes {
-		route := &clientRoute{firstHash: fetched.FirstHash, lastHash: fetched.LastHash, isWatched: map[*fleetServer]bool{}}
+		route := &clientRoute{
+			firstHash: fetched.FirstHash, lastHash: fetched.LastHash, isWatched: map[*fleetServer]bool{},
+		}
 		for _, address := range fetched.Addresses {
 			route.replicas = append(route.replicas, f.findMachine(address))
 		}
@@ -222,7 +227,9 @@ func (f *fleet) watchRoute(route *clientRoute, excluded *machine) {
 		}
 		route.isWatched[server] = true
 		announce := func() { f.handleAnnouncement(route, server) }
-		f.sendPacket(server, func() { server.watches[route.firstHash] = append(server.watches[route.firstHash], announce) })
+		f.sendPacket(server, func() {
+			server.watches[route.firstHash] = append(server.watches[route.firstHash], announce)
+		})
 	}
 }
 

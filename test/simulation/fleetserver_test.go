@@ -92,7 +92,9 @@ func (s *fleetServer) runExecutor() {
 		var submissions []backend.Submission
 		for _, attempt := range takeBatch(&s.admitted, maxExecutedCount, s.hasAdmitted) {
 			s.machine.cpu.chargeWork(s.process, requestCost)
-			submissions = append(submissions, backend.Submission{Writes: []backend.Write{attempt.call.write}, Sink: attempt})
+			submissions = append(submissions, backend.Submission{
+				Writes: []backend.Write{attempt.call.write}, Sink: attempt,
+			})
 		}
 		if len(submissions) > 0 {
 			s.machine.node.Backend().Submit(submissions...)

@@ -59,7 +59,9 @@ func TestLatePutOfDeposedLeaderIsIgnoredAndCollected(t *testing.T) {
 
 func TestBufferIsKeptUntilManifestIsPublished(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
-		s.store.intercept = func(call storeCall) storeOutcome { return storeOutcome{isFailure: call.isPut(format.ManifestPrefix)} }
+		s.store.intercept = func(call storeCall) storeOutcome {
+			return storeOutcome{isFailure: call.isPut(format.ManifestPrefix)}
+		}
 		s.commitToAllSessions()
 		// The first failed PUT ends the first flush, so only a later one can see a false publication.
 		for range 3 {
@@ -232,7 +234,8 @@ func TestPartitionOpensAfterCollectionOfAncestorsIndexFile(t *testing.T) {
 			if !call.isPut(format.ManifestPrefix + "8000000000000000-") {
 				return storeOutcome{}
 			}
-			if splitManifestKey = cmp.Or(splitManifestKey, call.key); call.key == splitManifestKey {
+			splitManifestKey = cmp.Or(splitManifestKey, call.key)
+			if call.key == splitManifestKey {
 				return storeOutcome{}
 			}
 			return storeOutcome{effectDelay: time.Millisecond, isFailure: true}

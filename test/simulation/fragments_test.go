@@ -54,9 +54,13 @@ func TestOnlyOtherSessionsOvertakeLargeCommit(t *testing.T) {
 		first, second := s.sessions[0].id, s.sessions[1].id
 		attempts := s.submitToLeader(s.newLargeAppend(first), s.newAppend(first), s.newLargeAppend(first),
 			writeRequest{commit: &pb.CommitRequest{SessionId: second}})
-		large, successor, secondLarge, other := s.requireVersion(attempts[0]), s.requireVersion(attempts[1]), s.requireVersion(attempts[2]), s.requireVersion(attempts[3])
+		large := s.requireVersion(attempts[0])
+		successor := s.requireVersion(attempts[1])
+		secondLarge := s.requireVersion(attempts[2])
+		other := s.requireVersion(attempts[3])
 		if other >= large || large >= successor || successor >= secondLarge {
-			s.fail("the versions are %d, %d, %d and, in another session, %d; expected the last to be the lowest and the others to ascend", large, successor, secondLarge, other)
+			s.fail("the versions are %d, %d, %d and, in another session, %d; expected the last to be the lowest and "+
+				"the others to ascend", large, successor, secondLarge, other)
 		}
 		s.probeEveryNode()
 	})

@@ -12,9 +12,10 @@ import (
 func TestMinorityWithControllerQuorumReportsItsIsolation(t *testing.T) {
 	runScenario(t, func(s *settings) { s.nodeCount, s.partitionCount = 5, 10 }, func(s *scenario) {
 		fetchStatus := func(m *machine) *pb.ClusterStatus {
-			status, err := callMachine(s.simulatedCluster, m, 5*time.Second, func(ctx context.Context) (*pb.ClusterStatus, error) {
-				return m.node.Agent().GetSettledStatus(ctx)
-			})
+			status, err := callMachine(s.simulatedCluster, m,
+				5*time.Second, func(ctx context.Context) (*pb.ClusterStatus, error) {
+					return m.node.Agent().GetSettledStatus(ctx)
+				})
 			if err != nil {
 				s.fail("status of %s: %w", m.address, err)
 			}

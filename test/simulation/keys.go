@@ -53,7 +53,9 @@ func (sim *simulatedCluster) generateKey(plaintext []byte, offset int64) (key fo
 
 // findDecryptableMessage returns an error if contents hold both the ciphertext and the key of a message
 // that was removed by cutoff.
-func (sim *simulatedCluster) findDecryptableMessage(contents []storedContent, removed removals, cutoff time.Duration) error {
+func (sim *simulatedCluster) findDecryptableMessage(
+	contents []storedContent, removed removals, cutoff time.Duration,
+) error {
 	for _, keyHolder := range contents {
 		for _, suffix := range bytes.Split(keyHolder.data, keyPrefix)[1:] {
 			var key format.SegmentKey

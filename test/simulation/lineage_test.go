@@ -33,16 +33,18 @@ func (s *scenario) expectUnchangedData() (check func()) {
 	expected := s.readObjects(format.ManifestPrefix, format.ObjectPrefix)
 	return func() {
 		if actual := s.readObjects(format.ManifestPrefix, format.ObjectPrefix); !maps.Equal(actual, expected) {
-			s.fail("the bucket changed from %v to %v", slices.Sorted(maps.Keys(expected)), slices.Sorted(maps.Keys(actual)))
+			s.fail("the bucket changed from %v to %v",
+				slices.Sorted(maps.Keys(expected)), slices.Sorted(maps.Keys(actual)))
 		}
 	}
 }
 
 func (s *scenario) waitForProblemCode(code string) {
 	s.waitUntil("the problem "+code, func() error {
-		status, err := callMachine(s.simulatedCluster, s.a, 5*time.Second, func(ctx context.Context) (*pb.ClusterStatus, error) {
-			return s.a.node.Agent().GetStatus(ctx)
-		})
+		status, err := callMachine(s.simulatedCluster, s.a,
+			5*time.Second, func(ctx context.Context) (*pb.ClusterStatus, error) {
+				return s.a.node.Agent().GetStatus(ctx)
+			})
 		if !slices.ContainsFunc(status.GetProblems(), func(problem *pb.Problem) bool { return problem.Code == code }) {
 			return fmt.Errorf("the status has the problems %v and the error %w", status.GetProblems(), err)
 		}

@@ -86,10 +86,11 @@ func (l *outageLoad) verifySessions() {
 		sessionID := fmt.Sprint("load/", index)
 		leader := findLeaderOfHash(l.inspectGroups(), backend.HashSessionID(sessionID))
 		for next := 0; next < count; {
-			page, err := callMachine(l.simulatedCluster, leader, time.Minute, func(ctx context.Context) (*pb.ReadResponse, error) {
-				request := &pb.ReadRequest{SessionId: sessionID, FromIndex: new(uint64(next))}
-				return leader.node.Backend().Read(ctx, request)
-			})
+			page, err := callMachine(l.simulatedCluster, leader,
+				time.Minute, func(ctx context.Context) (*pb.ReadResponse, error) {
+					request := &pb.ReadRequest{SessionId: sessionID, FromIndex: new(uint64(next))}
+					return leader.node.Backend().Read(ctx, request)
+				})
 			if len(page.GetMessages()) == 0 {
 				l.fail("%s has no message %d: %w", sessionID, next, err)
 				return

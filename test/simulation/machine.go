@@ -78,7 +78,9 @@ func (sim *simulatedCluster) addMachine() *machine {
 
 func (sim *simulatedCluster) newDisk() *memdisk.Disk {
 	latency := sim.random.drawDuration(sim.settings.syncLatency/3, sim.settings.syncLatency*2)
-	return memdisk.New(memdisk.Options{Seed: sim.random.Uint64(), Runtime: sim.main, WriteLatency: latency / 8, SyncLatency: latency})
+	return memdisk.New(memdisk.Options{
+		Seed: sim.random.Uint64(), Runtime: sim.main, WriteLatency: latency / 8, SyncLatency: latency,
+	})
 }
 
 // startProcess does nothing if the machine is running, held down or removed.

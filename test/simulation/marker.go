@@ -30,7 +30,8 @@ func findMarkers(data []byte) iter.Seq[marker] {
 			if len(data) < 8 {
 				return
 			}
-			if value := marker(binary.BigEndian.Uint32(data)); value.encode() == binary.BigEndian.Uint64(data) && !yield(value) {
+			value := marker(binary.BigEndian.Uint32(data))
+			if value.encode() == binary.BigEndian.Uint64(data) && !yield(value) {
 				return
 			}
 		}
@@ -84,6 +85,8 @@ func (f *recordingFile) Sync() error {
 	for _, value := range covered {
 		f.recorder.synced[value] = true
 	}
-	f.recorder.unsynced[f.name] = slices.DeleteFunc(f.recorder.unsynced[f.name], func(value marker) bool { return f.recorder.synced[value] })
+	f.recorder.unsynced[f.name] = slices.DeleteFunc(f.recorder.unsynced[f.name], func(value marker) bool {
+		return f.recorder.synced[value]
+	})
 	return nil
 }

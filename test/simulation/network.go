@@ -142,7 +142,8 @@ func (e *endpoint) getConnection(channel transport.Channel, address string) *con
 	case receiver != nil && receiver.isSilent:
 		e.network.scheduler.AfterFunc(time.Second, created.breakConnection)
 	default:
-		e.network.scheduler.AfterFunc(e.network.random.drawDuration(time.Millisecond, 100*time.Millisecond), created.breakConnection)
+		e.network.scheduler.AfterFunc(e.network.random.drawDuration(time.Millisecond, 100*time.Millisecond),
+			created.breakConnection)
 	}
 	return created
 }
@@ -157,7 +158,8 @@ func (c *connection) runReceiver() {
 			if n.random.drawChance(0.05) {
 				c.breakConnection()
 			}
-			_ = sched.Sleep(context.Background(), c.receiver.process, retransmitInterval) // the context is never canceled
+			// the context is never canceled
+			_ = sched.Sleep(context.Background(), c.receiver.process, retransmitInterval)
 		default:
 			data := c.packets[0].data
 			c.packets = c.packets[1:]

@@ -31,7 +31,8 @@ func TestRebuiltReplicaVotesWhileItFetchesItsIndex(t *testing.T) {
 			}
 			return nil
 		})
-		if s.sleep(time.Second); s.checkReplication() == nil {
+		s.sleep(time.Second)
+		if s.checkReplication() == nil {
 			s.fail("the rebuild counts as complete before the new replica has its index")
 		}
 		s.waitForProblemText("partition_underreplicated", "fetching its index")

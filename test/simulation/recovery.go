@@ -175,7 +175,9 @@ func (sim *simulatedCluster) recoverFromBucket() {
 		for _, m := range members {
 			if m.node == nil || m.node.Host().ClusterID() != 0 {
 				sim.interruptSometimes(m)
-				_, err = sim.callRecover(m, &pb.RecoverRequest{LostNodes: listAddresses(removed), FromBucket: true, Force: true})
+				_, err = sim.callRecover(m, &pb.RecoverRequest{
+					LostNodes: listAddresses(removed), FromBucket: true, Force: true,
+				})
 				sim.sleep(2 * time.Second)
 				return errors.Join(fmt.Errorf("%s was a member", m.address), err)
 			}
@@ -184,9 +186,10 @@ func (sim *simulatedCluster) recoverFromBucket() {
 	})
 	sim.waitUntil("the restore", func() error {
 		request := &pb.InitializeRequest{Addresses: listAddresses(members), Restore: true, Force: len(removed) > 0}
-		_, err := callMachine(sim, members[0], 30*time.Second, func(ctx context.Context) (*pb.InitializeResponse, error) {
-			return members[0].node.Agent().Initialize(ctx, request)
-		})
+		_, err := callMachine(sim, members[0],
+			30*time.Second, func(ctx context.Context) (*pb.InitializeResponse, error) {
+				return members[0].node.Agent().Initialize(ctx, request)
+			})
 		if err != nil && sim.checkMachines() != nil {
 			return err
 		}

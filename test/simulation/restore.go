@@ -72,7 +72,8 @@ func (r *restoration) interceptCall(call storeCall) storeOutcome {
 	if r.interruptedCall == 0 || call.address != r.caller.address || strings.HasPrefix(call.key, format.ObjectPrefix) {
 		return storeOutcome{isFailure: r.isOldStoreDown && r.findMachine(call.address) != nil}
 	}
-	if r.interruptedCall--; r.interruptedCall > 0 {
+	r.interruptedCall--
+	if r.interruptedCall > 0 {
 		return storeOutcome{}
 	}
 	r.logger.Info("interrupting the restore", "method", call.method, "key", call.key)

@@ -78,7 +78,8 @@ func TestRestoreBesideRunningClusterIsRefusedOrFencesIt(t *testing.T) {
 				marker, r := s.readMarker(), s.startRestoration()
 				isolate(r)
 				s.requireErrorText(r.attemptRestore(false), "running")
-				if s.commitToAllSessions(); s.readMarker() != marker {
+				s.commitToAllSessions()
+				if s.readMarker() != marker {
 					s.fail("a refused restore replaced the marker")
 				}
 				s.startWorkload()
@@ -125,7 +126,8 @@ func TestOldClusterThatStartsDuringStoreOutageIsFenced(t *testing.T) {
 		s.scheduler.AfterFunc(1200*time.Millisecond, r.separateNetworks())
 		s.startWorkload()
 		release()
-		if s.sleep(time.Second); s.a.node != nil {
+		s.sleep(time.Second)
+		if s.a.node != nil {
 			s.fail("fencing: %s started its replicas before a notice could arrive", s.a.address)
 		}
 		s.requireNoService(10 * time.Second)
@@ -325,7 +327,8 @@ func TestDeletedMarkerIsRewritten(t *testing.T) {
 			s.removeObjects("cluster.json")
 			change()
 			s.sleep(5 * time.Second)
-			if s.commitToAllSessions(); s.readMarker() != marker {
+			s.commitToAllSessions()
+			if s.readMarker() != marker {
 				s.fail("the marker is %v, expected %v", s.readMarker(), marker)
 			}
 		}
@@ -361,7 +364,8 @@ func TestIdleClusterOnlyPollsTheStore(t *testing.T) {
 			}
 			return storeOutcome{}
 		}
-		if s.sleep(time.Minute); pollCount == 0 || pollCount > 60 {
+		s.sleep(time.Minute)
+		if pollCount == 0 || pollCount > 60 {
 			s.fail("an idle cluster made %d calls for its ownership in a minute, expected 1 to 60", pollCount)
 		}
 		s.store.intercept = nil
@@ -430,7 +434,9 @@ func TestRestoreOfCopyStopsNoNodeOfOriginal(t *testing.T) {
 func TestRestoreWithLostManifestSavesOtherPartitions(t *testing.T) {
 	for _, damage := range []treetest.Damage{treetest.FlippedBit, treetest.Deletion} {
 		t.Run(string(damage), func(t *testing.T) {
-			runScenario(t, func(s *settings) { s.sessionCount, s.EraseDeadline = 12, 4*time.Minute }, func(s *scenario) {
+			runScenario(t, func(s *settings) {
+				s.sessionCount, s.EraseDeadline = 12, 4*time.Minute
+			}, func(s *scenario) {
 				s.waitForInitialSplits()
 				s.commitToAllSessions()
 				s.requireFlush()

@@ -62,7 +62,8 @@ func (r *restoration) checkSingleSpareCluster() {
 		if m.node == nil || m.node.Host().ClusterID() == 0 {
 			continue
 		}
-		if firstID = cmp.Or(firstID, m.node.Host().ClusterID()); firstID != m.node.Host().ClusterID() {
+		firstID = cmp.Or(firstID, m.node.Host().ClusterID())
+		if firstID != m.node.Host().ClusterID() {
 			r.fail("fencing: the restored clusters %016x and %016x both run", firstID, m.node.Host().ClusterID())
 		}
 	}

@@ -80,7 +80,9 @@ func (s *scenario) commitToAllSessions() {
 }
 
 func (s *scenario) deleteSession(index int) {
-	s.requireWrite(writeRequest{delete: &pb.DeleteRequest{SessionId: s.sessions[index].id, CommitId: s.generateCommitID()}})
+	s.requireWrite(writeRequest{
+		delete: &pb.DeleteRequest{SessionId: s.sessions[index].id, CommitId: s.generateCommitID()},
+	})
 }
 
 func (s *scenario) requireFlush() {
@@ -111,7 +113,8 @@ func (s *scenario) requireNoService(duration time.Duration) {
 
 func (s *scenario) requireAbsence(key string) {
 	s.waitUntil("the deletion of "+key, func() error {
-		if _, err := s.store.content.Get(context.Background(), key, 0, objstore.WholeObject); !errors.Is(err, objstore.ErrNotFound) {
+		_, err := s.store.content.Get(context.Background(), key, 0, objstore.WholeObject)
+		if !errors.Is(err, objstore.ErrNotFound) {
 			return fmt.Errorf("get returned the error %w", err)
 		}
 		return nil

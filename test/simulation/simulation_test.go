@@ -25,7 +25,8 @@ var (
 
 // getDefaultSeedCount allows for the race detector, which is slow and finds nothing on one thread.
 func getDefaultSeedCount() uint64 {
-	if build, ok := debug.ReadBuildInfo(); ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	build, ok := debug.ReadBuildInfo()
+	if ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		return 2
 	}
 	return 60
@@ -63,7 +64,8 @@ func (s *summary) addReport(report Report, err error) bool {
 }
 
 func (s *summary) String() string {
-	text := fmt.Sprintf("%d seeds, %d failures, %d operations, %v of virtual time", s.seedCount, s.failureCount, s.operationCount, s.virtualTime.Round(time.Second))
+	text := fmt.Sprintf("%d seeds, %d failures, %d operations, %v of virtual time",
+		s.seedCount, s.failureCount, s.operationCount, s.virtualTime.Round(time.Second))
 	for _, name := range slices.Sorted(maps.Keys(s.eventCounts)) {
 		text += fmt.Sprintf("\n%9d %s", s.eventCounts[name], name)
 	}
@@ -80,7 +82,8 @@ func TestRandomFaults(t *testing.T) {
 			for offset := startedCount.Add(1) - 1; offset < *seedCount; offset = startedCount.Add(1) - 1 {
 				report, err := RunSeed(*firstSeed+offset, getLogOutput())
 				if err != nil {
-					t.Errorf("%v\nreplay: go test ./test/simulation -run RandomFaults -seed %d -seeds 1 -logs -v", err, *firstSeed+offset)
+					t.Errorf("%v\nreplay: go test ./test/simulation -run RandomFaults -seed %d -seeds 1 -logs -v",
+						err, *firstSeed+offset)
 				}
 				if !total.addReport(report, err) {
 					return
@@ -101,7 +104,8 @@ func TestSeedReplaysIdentically(t *testing.T) {
 			second, _ := RunSeed(seed, io.Discard)
 			if len(first.Operations) == 0 || !reflect.DeepEqual(first, second) {
 				t.Errorf("two runs differ: %d and %d steps, %d and %d operations, trace hashes %x and %x",
-					first.StepCount, second.StepCount, len(first.Operations), len(second.Operations), first.TraceHash, second.TraceHash)
+					first.StepCount, second.StepCount, len(first.Operations), len(second.Operations), first.TraceHash,
+					second.TraceHash)
 			}
 		})
 	}

@@ -81,24 +81,26 @@ func (l *steadyLoad) runSecond() int {
 func runSteadyLoad(t *testing.T, bufferLimit int64, script func(*steadyLoad)) {
 	t.Parallel()
 	for offset := range max(1, *seedCount/60) {
-		_, err := runScriptWithin(timeLimit+*slowStoreDuration, *firstSeed+offset, getLogOutput(), func(sim *simulatedCluster) {
-			s := &sim.settings
-			s.nodeCount, s.partitionCount, s.oldBinaryProbability = replicaCount, 6, 0
-			s.BufferLimit, s.MemtableSize, s.SegmentSize = bufferLimit/loadScale, 64<<20/loadScale, 1<<20
-			s.FlushInterval, s.EraseDeadline, s.DeadNodeTimeout = 10*time.Second, 24*time.Hour, 24*time.Hour
-			s.MaxProposalCount, s.FragmentSize, s.DiskCacheSize = 16, 128<<10, 0
-			sim.startCluster()
-			load := &steadyLoad{simulatedCluster: sim, payloads: rand.NewChaCha8([32]byte{})}
-			for range 20 {
-				load.runSecond()
-			}
-			script(load)
-			highestFill := slices.Max(load.highestFills[:])
-			if t.Logf("highest fill %.3f", highestFill); highestFill > 1.05 {
-				sim.fail("a buffer reached %.3f of its limit, expected at most 1.05", highestFill)
-			}
-			sim.result.Set(struct{}{}, nil)
-		})
+		_, err := runScriptWithin(timeLimit+*slowStoreDuration, *firstSeed+offset,
+			getLogOutput(), func(sim *simulatedCluster) {
+				s := &sim.settings
+				s.nodeCount, s.partitionCount, s.oldBinaryProbability = replicaCount, 6, 0
+				s.BufferLimit, s.MemtableSize, s.SegmentSize = bufferLimit/loadScale, 64<<20/loadScale, 1<<20
+				s.FlushInterval, s.EraseDeadline, s.DeadNodeTimeout = 10*time.Second, 24*time.Hour, 24*time.Hour
+				s.MaxProposalCount, s.FragmentSize, s.DiskCacheSize = 16, 128<<10, 0
+				sim.startCluster()
+				load := &steadyLoad{simulatedCluster: sim, payloads: rand.NewChaCha8([32]byte{})}
+				for range 20 {
+					load.runSecond()
+				}
+				script(load)
+				highestFill := slices.Max(load.highestFills[:])
+				t.Logf("highest fill %.3f", highestFill)
+				if highestFill > 1.05 {
+					sim.fail("a buffer reached %.3f of its limit, expected at most 1.05", highestFill)
+				}
+				sim.result.Set(struct{}{}, nil)
+			})
 		if err != nil {
 			t.Error(err)
 		}
@@ -143,7 +145,8 @@ func (l *steadyLoad) requireEvenRate(t *testing.T) {
 	}
 	mean := float64(sum) / float64(len(counts))
 	lowest, highest := float64(slices.Min(counts))/mean, float64(slices.Max(counts))/mean
-	t.Logf("the mean is %.2f of the store's bandwidth, and seconds are %.2f to %.2f of it", mean/drainRate, lowest, highest)
+	t.Logf("the mean is %.2f of the store's bandwidth, and seconds are %.2f to %.2f of it",
+		mean/drainRate, lowest, highest)
 	if lowest < 0.8 || highest > 1.2 || mean < 0.8*drainRate {
 		l.fail("the rate is uneven or low: %v", counts)
 	}

@@ -20,9 +20,10 @@ func TestErasureMeetsDeadlineDuringRepeatedSplits(t *testing.T) {
 			for range 5 {
 				s.sleep(s.random.drawDuration(time.Second, 3*time.Second))
 				// The controller may be splitting the partition already.
-				_, _ = callMachine(s.simulatedCluster, s.a, 10*time.Second, func(ctx context.Context) (*pb.SplitResponse, error) {
-					return s.a.node.Agent().Split(ctx, &pb.SplitRequest{Hash: "0"})
-				})
+				_, _ = callMachine(s.simulatedCluster, s.a,
+					10*time.Second, func(ctx context.Context) (*pb.SplitResponse, error) {
+						return s.a.node.Agent().Split(ctx, &pb.SplitRequest{Hash: "0"})
+					})
 			}
 		})
 		s.checkErasureUnderLoad(3 * s.settings.EraseDeadline)
@@ -59,9 +60,10 @@ func TestErasureOnTimeIsNotReportedOverdueDuringSplits(t *testing.T) {
 				s.main.Go(func() {
 					for range 8 {
 						s.sleep(7 * time.Second)
-						_, _ = callMachine(s.simulatedCluster, s.a, time.Minute, func(ctx context.Context) (*pb.SplitResponse, error) {
-							return s.a.node.Agent().Split(ctx, &pb.SplitRequest{Hash: hash})
-						})
+						_, _ = callMachine(s.simulatedCluster, s.a,
+							time.Minute, func(ctx context.Context) (*pb.SplitResponse, error) {
+								return s.a.node.Agent().Split(ctx, &pb.SplitRequest{Hash: hash})
+							})
 					}
 				})
 				s.requireTimelyErasure(2 * s.settings.EraseDeadline)

@@ -158,7 +158,9 @@ func (c *storeClient) Delete(ctx context.Context, keys []string) error {
 	calls := sched.NewGroup(c.runtime, 0)
 	for batch := range slices.Chunk(slices.Clone(keys), len(keys)/2+1) {
 		calls.Go(func() error {
-			return c.runCall(ctx, "delete", batch[0], func(ctx context.Context) error { return c.content.Delete(ctx, batch) })
+			return c.runCall(ctx, "delete", batch[0], func(ctx context.Context) error {
+				return c.content.Delete(ctx, batch)
+			})
 		})
 	}
 	return calls.Wait()

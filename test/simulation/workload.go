@@ -48,10 +48,13 @@ func (c *client) runRandomOperation() {
 		_, _ = c.readSession(c.drawReadRequest(chosen), workloadAttemptLimit)
 	case percentile < 94:
 		if response, err := c.statSession(chosen.id, workloadAttemptLimit); err == nil {
-			chosen.version, chosen.firstIndex, chosen.nextIndex = response.Version, response.FirstIndex, response.NextIndex
+			chosen.version = response.Version
+			chosen.firstIndex = response.FirstIndex
+			chosen.nextIndex = response.NextIndex
 		}
 	case percentile < 98:
-		_ = c.listSessions(drawElement(c.random, "", "", chosen.id[:2]), drawElement(c.random, "", "", chosen.id), 1+c.random.IntN(40), workloadAttemptLimit)
+		_ = c.listSessions(drawElement(c.random, "", "", chosen.id[:2]), drawElement(c.random, "", "", chosen.id),
+			1+c.random.IntN(40), workloadAttemptLimit)
 	case c.settings.clientsFlush:
 		c.startWorkloadTask(func() {
 			if c.flushSessions(drawElement(c.random, "", chosen.id), 3) == nil {
@@ -94,7 +97,8 @@ func (c *client) runPipelinedWrites(chosen *session) {
 	}
 	attempts := c.submitWrites(c.chooseMachine(backend.HashSessionID(chosen.id)), c.network.drawLatency(), requests...)
 	for _, submitted := range attempts {
-		if _, err := submitted.result.Wait(context.Background(), c.timeout/4); err != nil && submitted.request.hasCommitID() {
+		_, err := submitted.result.Wait(context.Background(), c.timeout/4)
+		if err != nil && submitted.request.hasCommitID() {
 			_, _ = c.writeSession(submitted.request, workloadAttemptLimit)
 		}
 	}
@@ -121,7 +125,11 @@ func (sim *simulatedCluster) drawWriteRequest(chosen *session) writeRequest {
 		expectedVersion = new(chosen.version)
 	}
 	if sim.random.drawChance(sim.settings.removalProbability) {
-		return writeRequest{delete: &pb.DeleteRequest{SessionId: chosen.id, CommitId: sim.drawCommitID(), ExpectedVersion: expectedVersion}}
+		return writeRequest{
+			delete: &pb.DeleteRequest{
+				SessionId: chosen.id, CommitId: sim.drawCommitID(), ExpectedVersion: expectedVersion,
+			},
+		}
 	}
 	request := &pb.CommitRequest{
 		SessionId: chosen.id, CommitId: sim.drawCommitID(), ExpectedVersion: expectedVersion,
@@ -138,7 +146,8 @@ func (sim *simulatedCluster) drawWriteRequest(chosen *session) writeRequest {
 
 func (sim *simulatedCluster) drawIndex(chosen *session) uint64 {
 	nearEnd := chosen.nextIndex - min(chosen.nextIndex, sim.random.Uint64N(4))
-	return drawElement(sim.random, nearEnd, chosen.firstIndex+sim.random.Uint64N(3), sim.random.Uint64N(chosen.nextIndex+2))
+	return drawElement(sim.random, nearEnd, chosen.firstIndex+sim.random.Uint64N(3),
+		sim.random.Uint64N(chosen.nextIndex+2))
 }
 
 func (sim *simulatedCluster) drawMessages(count int) (messages [][]byte) {

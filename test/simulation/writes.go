@@ -83,7 +83,8 @@ func (c *client) submitWrites(target *machine, delay time.Duration, requests ...
 		if err != nil {
 			panic(err)
 		}
-		if write.RequestID = uint64(len(c.attempts)); c.usesReplicaAcks {
+		write.RequestID = uint64(len(c.attempts))
+		if c.usesReplicaAcks {
 			write.ClientID = uint64(c.id)
 		}
 		created := &attempt{
@@ -173,7 +174,8 @@ func (sim *simulatedCluster) checkSyncedCopies(acknowledged *attempt) {
 			}
 		}
 		if copyCount < 2 {
-			sim.fail("%s: a commit to %q was acknowledged while %d disks had synced it", history.PropertyDurability, acknowledged.request.getSessionID(), copyCount)
+			sim.fail("%s: a commit to %q was acknowledged while %d disks had synced it",
+				history.PropertyDurability, acknowledged.request.getSessionID(), copyCount)
 		}
 	}
 }

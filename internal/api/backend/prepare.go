@@ -52,7 +52,8 @@ func summarizeContent(request *pb.CommitRequest) (payload.Summary, *pb.Error) {
 		return payload.Summarize(request.Messages), ValidateMessages(request.Messages)
 	}
 	if len(request.Messages) > 0 {
-		return payload.Summary{}, NewInvalidArgumentError("messages (%d elements) and payload (%d bytes) are mutually exclusive",
+		return payload.Summary{}, NewInvalidArgumentError(
+			"messages (%d elements) and payload (%d bytes) are mutually exclusive",
 			len(request.Messages), len(request.Payload))
 	}
 	summary, err := payload.Inspect(request.Payload)

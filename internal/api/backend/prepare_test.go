@@ -56,7 +56,8 @@ func TestFingerprintDistinguishesOperations(t *testing.T) {
 // The key is stored in the bucket. The expected value is the start of `printf 's\0c' | sha256sum`.
 func TestDedupKeyIsStable(t *testing.T) {
 	const expected = "9fd330ab872e9c2671f8d2e24d694405"
-	if actual := fmt.Sprintf("%x", prepareValidCommit(t, &pb.CommitRequest{SessionId: "s", CommitId: "c"}).DedupKey); actual != expected {
+	actual := fmt.Sprintf("%x", prepareValidCommit(t, &pb.CommitRequest{SessionId: "s", CommitId: "c"}).DedupKey)
+	if actual != expected {
 		t.Errorf("the key is %s, expected %s", actual, expected)
 	}
 }
@@ -66,7 +67,8 @@ func TestCommitIDTime(t *testing.T) {
 		NewCommitID(time.UnixMicro(1234567)): 1234567, "qc1-000000000000ff-x": 255,
 		"qc1-000000000000FF-x": 0, "qc1-000000000000ff": 0, "qc1-+00000000000ff-x": 0, "qc2-000000000000ff-x": 0, "": 0,
 	} {
-		if actual := prepareValidCommit(t, &pb.CommitRequest{SessionId: "s", CommitId: id}).CommitIDTime; actual != expected {
+		actual := prepareValidCommit(t, &pb.CommitRequest{SessionId: "s", CommitId: id}).CommitIDTime
+		if actual != expected {
 			t.Errorf("commit_id %q has the time %d, expected %d", id, actual, expected)
 		}
 	}
@@ -74,7 +76,8 @@ func TestCommitIDTime(t *testing.T) {
 
 func TestPayloadIsBoundedByItsDecodedSize(t *testing.T) {
 	encoded := payload.Append(nil, [][]byte{make([]byte, MaxCommitSize+1)})
-	if _, err := PrepareCommit(&pb.CommitRequest{SessionId: "s", Payload: encoded}); err.GetCode() != pb.ErrorCode_ERROR_CODE_TOO_LARGE {
+	_, err := PrepareCommit(&pb.CommitRequest{SessionId: "s", Payload: encoded})
+	if err.GetCode() != pb.ErrorCode_ERROR_CODE_TOO_LARGE {
 		t.Errorf("got %v, expected too_large", err)
 	}
 }

@@ -52,7 +52,8 @@ func validateIdentifier(field, value string, sizeLimit int) *pb.Error {
 			return NewInvalidArgumentError("%s %q has invalid UTF-8 at byte %d", field, value, offset)
 		}
 		if unicode.IsControl(character) {
-			return NewInvalidArgumentError("%s %q has the control character %U at byte %d", field, value, character, offset)
+			return NewInvalidArgumentError("%s %q has the control character %U at byte %d",
+				field, value, character, offset)
 		}
 	}
 	return nil
@@ -65,11 +66,13 @@ func ValidateRead(request *pb.ReadRequest) *pb.Error {
 	}
 	switch {
 	case request.FromIndex != nil && request.LastCount != nil:
-		return NewInvalidArgumentError("from_index (%d) and last_count (%d) are mutually exclusive", *request.FromIndex, *request.LastCount)
+		return NewInvalidArgumentError("from_index (%d) and last_count (%d) are mutually exclusive",
+			*request.FromIndex, *request.LastCount)
 	case request.WaitMs > MaxWaitMilliseconds:
 		return NewInvalidArgumentError("wait_ms is %d; the limit is %d", request.WaitMs, MaxWaitMilliseconds)
 	case request.WaitMs > 0 && request.AfterVersion == nil:
-		return NewInvalidArgumentError("wait_ms is %d but after_version is missing; a long poll requires both", request.WaitMs)
+		return NewInvalidArgumentError("wait_ms is %d but after_version is missing; a long poll requires both",
+			request.WaitMs)
 	}
 	return nil
 }

@@ -59,7 +59,8 @@ func ReadSize(source io.Reader, sizeLimit int) (int, error) {
 	}
 	size := binary.LittleEndian.Uint32(header[:])
 	if size > uint32(sizeLimit) {
-		return 0, pb.NewError(pb.ErrorCode_ERROR_CODE_TOO_LARGE, "the frame has %d bytes; the limit is %d", size, sizeLimit)
+		return 0, pb.NewError(pb.ErrorCode_ERROR_CODE_TOO_LARGE, "the frame has %d bytes; the limit is %d",
+			size, sizeLimit)
 	}
 	return int(size), nil
 }
@@ -109,7 +110,8 @@ func Dial(
 	connection, welcome := socket, new(pb.ResponseBatch)
 	request := AppendFrame([]byte(Magic), hello)
 	if tlsConfig != nil {
-		if tlsConfig = tlsConfig.Clone(); tlsConfig.ServerName == "" {
+		tlsConfig = tlsConfig.Clone()
+		if tlsConfig.ServerName == "" {
 			tlsConfig.ServerName, _, _ = net.SplitHostPort(address) // The dial has validated address.
 		}
 		_, _ = io.WriteString(socket, Magic) // The next write fails too.

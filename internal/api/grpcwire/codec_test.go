@@ -34,7 +34,9 @@ func TestRoundTrip(t *testing.T) {
 	checkRoundTrip(t, &grpc_health_v1.HealthCheckRequest{Service: "s"}, &grpc_health_v1.HealthCheckRequest{})
 	rapid.Check(t, func(t *rapid.T) {
 		payload := bytes.Repeat([]byte{rapid.Byte().Draw(t, "value")}, rapid.IntRange(0, 100_000).Draw(t, "size"))
-		checkRoundTrip(t, &pb.RequestBatch{Requests: []*pb.Request{{Id: 1, Commit: &pb.CommitRequest{Payload: payload}}}}, &pb.RequestBatch{})
+		checkRoundTrip(t, &pb.RequestBatch{
+			Requests: []*pb.Request{{Id: 1, Commit: &pb.CommitRequest{Payload: payload}}},
+		}, &pb.RequestBatch{})
 	})
 }
 

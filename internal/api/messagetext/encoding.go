@@ -83,7 +83,8 @@ func (e Encoding) AppendLine(destination, message []byte, isTerminal bool) ([]by
 	}
 	for len(message) > 0 {
 		character, size := utf8.DecodeRune(message)
-		if character == utf8.RuneError && size == 1 || unicode.IsControl(character) && character != '\n' && character != '\t' {
+		if character == utf8.RuneError && size == 1 ||
+			unicode.IsControl(character) && character != '\n' && character != '\t' {
 			quoted := strconv.Quote(string(message[:size]))
 			destination = append(destination, quoted[1:len(quoted)-1]...)
 		} else {

@@ -18,7 +18,8 @@ func TestAppendLine(t *testing.T) {
 		{JSON, false, "{\r\n \"a\": 1\n}", "{ \"a\": 1}\n"},
 		{Base64, true, "\xff", "/w==\n"},
 	} {
-		if line, err := test.encoding.AppendLine(nil, []byte(test.message), test.isTerminal); err != nil || string(line) != test.expected {
+		line, err := test.encoding.AppendLine(nil, []byte(test.message), test.isTerminal)
+		if err != nil || string(line) != test.expected {
 			t.Errorf("%+v: line = %q, error %v", test, line, err)
 		}
 	}

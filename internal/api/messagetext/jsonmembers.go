@@ -35,7 +35,8 @@ func AppendJSONMembers(members []JSONMember, data []byte) (_ []JSONMember, isAcc
 		member.Value = data[valueStart:end:end]
 		members = append(members, member)
 		offset = skipWhitespace(data, end)
-		if hasMore = getByte(data, offset) == ','; hasMore {
+		hasMore = getByte(data, offset) == ','
+		if hasMore {
 			offset = skipWhitespace(data, offset+1)
 		}
 	}

@@ -23,10 +23,12 @@ func hasLoneSurrogate(data []byte) bool {
 			return false
 		}
 		var first, second rune
-		if first, data = cutUnicodeEscape(data[offset:]); first == rejected {
+		first, data = cutUnicodeEscape(data[offset:])
+		if first == rejected {
 			data = data[len(`\n`):]
 		} else if utf16.IsSurrogate(first) {
-			if second, data = cutUnicodeEscape(data); utf16.DecodeRune(first, second) == unicode.ReplacementChar {
+			second, data = cutUnicodeEscape(data)
+			if utf16.DecodeRune(first, second) == unicode.ReplacementChar {
 				return true
 			}
 		}

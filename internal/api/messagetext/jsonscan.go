@@ -47,7 +47,8 @@ func CutJSONArray(object []byte, name string, maxCount int) (elements [][]byte, 
 		}
 		elements = append(elements, object[offset:end:end])
 		offset = skipWhitespace(object, end)
-		if hasMore = getByte(object, offset) == ','; hasMore {
+		hasMore = getByte(object, offset) == ','
+		if hasMore {
 			offset = skipWhitespace(object, offset+1)
 		}
 	}
@@ -66,10 +67,12 @@ func findMember(object []byte, name string) int {
 		if valueStart == rejected {
 			break
 		}
-		if nameEnd := nameStart + 1 + len(name); nameEnd < valueStart && object[nameEnd] == '"' && string(object[nameStart+1:nameEnd]) == name {
+		nameEnd := nameStart + 1 + len(name)
+		if nameEnd < valueStart && object[nameEnd] == '"' && string(object[nameStart+1:nameEnd]) == name {
 			return valueStart
 		}
-		if offset = skipValue(object, valueStart, 0); offset == rejected {
+		offset = skipValue(object, valueStart, 0)
+		if offset == rejected {
 			break
 		}
 		offset = skipWhitespace(object, offset)
@@ -86,7 +89,8 @@ func getByte(data []byte, offset int) byte {
 }
 
 func skipWhitespace(data []byte, offset int) int {
-	for offset < len(data) && data[offset] <= ' ' && (data[offset] == ' ' || data[offset] == '\n' || data[offset] == '\t' || data[offset] == '\r') {
+	for offset < len(data) && data[offset] <= ' ' &&
+		(data[offset] == ' ' || data[offset] == '\n' || data[offset] == '\t' || data[offset] == '\r') {
 		offset++
 	}
 	return offset
@@ -113,14 +117,16 @@ func skipValue(data []byte, offset, depth int) int {
 }
 
 func skipContainer(data []byte, offset, depth int, closer byte) int {
-	if offset = skipWhitespace(data, offset); getByte(data, offset) == closer {
+	offset = skipWhitespace(data, offset)
+	if getByte(data, offset) == closer {
 		return offset + 1
 	}
 	for depth <= maxDepth {
 		if closer == '}' {
 			offset = skipName(data, offset) // skipValue rejects a rejected offset.
 		}
-		if offset = skipValue(data, offset, depth); offset == rejected {
+		offset = skipValue(data, offset, depth)
+		if offset == rejected {
 			break
 		}
 		offset = skipWhitespace(data, offset)
@@ -139,10 +145,12 @@ func skipName(data []byte, offset int) int {
 	if getByte(data, offset) != '"' {
 		return rejected
 	}
-	if offset = skipString(data, offset+1); offset == rejected {
+	offset = skipString(data, offset+1)
+	if offset == rejected {
 		return rejected
 	}
-	if offset = skipWhitespace(data, offset); getByte(data, offset) != ':' {
+	offset = skipWhitespace(data, offset)
+	if getByte(data, offset) != ':' {
 		return rejected
 	}
 	return skipWhitespace(data, offset+1)
@@ -168,7 +176,8 @@ func skipNumber(data []byte, offset int) int {
 		offset = skipDigits(data, offset+1)
 	}
 	if getByte(data, offset)|0x20 == 'e' {
-		if offset++; getByte(data, offset) == '+' || getByte(data, offset) == '-' {
+		offset++
+		if getByte(data, offset) == '+' || getByte(data, offset) == '-' {
 			offset++
 		}
 		offset = skipDigits(data, offset)
@@ -211,7 +220,8 @@ func skipString(data []byte, start int) int {
 			offset += 8
 		}
 		character := getByte(data, offset)
-		switch seenBits |= uint64(character); {
+		seenBits |= uint64(character)
+		switch {
 		case character == '"':
 			if seenBits&highBits != 0 && !utf8.Valid(data[start:offset]) {
 				return rejected

@@ -10,8 +10,10 @@ import (
 )
 
 var samples = []string{
-	`{"a": [1, -0.5e+10, 0, 12E3, true, false, null, {}, []], "messages": [ "héllo \"wörld\" \\ \u00e9\uD800\n 0123456789", {"b":{"c":[]}} ] }`,
-	`{"messages":[],"z":1}`, `{"messages":[1],"messages":[2]}`, ` "a long string with a ! and a # and a ] in it" `, `-12.5`,
+	`{"a": [1, -0.5e+10, 0, 12E3, true, false, null, {}, []], "messages": [ "héllo \"wörld\" \\ \u00e9\uD800\n ` +
+		`0123456789", {"b":{"c":[]}} ] }`,
+	`{"messages":[],"z":1}`, `{"messages":[1],"messages":[2]}`, ` "a long string with a ! and a # and a ] in it" `,
+	`-12.5`,
 }
 
 // checkAgainstDecoder compares the fast path with encoding/json.
@@ -30,11 +32,15 @@ func checkAgainstDecoder(t *testing.T, data []byte) {
 		t.Fatalf("%q: validity of the remainder %q is %t; expected %t", data, remainder, isRemainderValid, isValid)
 	}
 	var members map[string]json.RawMessage
-	if json.Unmarshal(data, &members) != nil || bytes.Count(data, []byte("messages")) > 1 || bytes.Contains(data, []byte(`\u006`)) || bytes.Contains(data, []byte(`\u007`)) {
+	if json.Unmarshal(data, &members) != nil || bytes.Count(data, []byte("messages")) > 1 ||
+		bytes.Contains(data, []byte(`\u006`)) || bytes.Contains(data, []byte(`\u007`)) {
 		return // The decoder prefers the last of two equal names.
 	}
 	var expected []json.RawMessage
-	if err := json.Unmarshal(members["messages"], &expected); err != nil || !slices.EqualFunc(elements, expected, func(a []byte, b json.RawMessage) bool { return bytes.Equal(a, b) }) {
+	err := json.Unmarshal(members["messages"], &expected)
+	if err != nil || !slices.EqualFunc(elements, expected, func(a []byte, b json.RawMessage) bool {
+		return bytes.Equal(a, b)
+	}) {
 		t.Fatalf("%q: elements are %q; expected %q (error %v)", data, elements, expected, err)
 	}
 }
@@ -56,7 +62,10 @@ func TestLimits(t *testing.T) {
 	if !IsValidJSON([]byte(deep)) {
 		t.Errorf("a value of depth %d is invalid", 2*maxDepth)
 	}
-	for object, expected := range map[string]bool{`{"a":[1,2]}`: true, `{"a":[1,2,3]}`: false, `{"a":[` + deep + `]}`: false, `{"ab":[]}`: false, `{"b":{"a":[]}}`: false} {
+	for object, expected := range map[string]bool{
+		`{"a":[1,2]}`: true, `{"a":[1,2,3]}`: false, `{"a":[` + deep + `]}`: false, `{"ab":[]}`: false,
+		`{"b":{"a":[]}}`: false,
+	} {
 		if _, _, isCut := CutJSONArray([]byte(object), "a", 2); isCut != expected {
 			t.Errorf("%.30s: isCut is %t; expected %t", object, isCut, expected)
 		}
@@ -71,7 +80,8 @@ func FuzzAgainstDecoder(f *testing.F) {
 }
 
 func BenchmarkValidation(b *testing.B) {
-	message := []byte(`{"role":"assistant","content":"` + strings.Repeat(`The function returns \"ok\" when both of the replicas have synced the change.\n`, 12) + `","tokens":312}`)
+	message := []byte(`{"role":"assistant","content":"` + strings.Repeat(
+		`The function returns \"ok\" when both of the replicas have synced the change.\n`, 12) + `","tokens":312}`)
 	for name, isValid := range map[string]func([]byte) bool{"messagetext": IsValidJSON, "encoding/json": json.Valid} {
 		b.Run(name, func(b *testing.B) {
 			b.SetBytes(int64(len(message)))

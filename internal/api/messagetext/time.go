@@ -8,7 +8,8 @@ func AppendTime(destination []byte, microseconds int64) []byte {
 	value := time.UnixMicro(microseconds).UTC()
 	destination = value.AppendFormat(destination, time.RFC3339)
 	destination = append(destination[:len(destination)-1], ".000000Z"...)
-	for index, fraction := len(destination)-2, value.Nanosecond()/1000; fraction > 0; index, fraction = index-1, fraction/10 {
+	for index, fraction := len(destination)-2, value.Nanosecond()/1000; fraction > 0; index, fraction = index-
+		1, fraction/10 {
 		destination[index] = '0' + byte(fraction%10)
 	}
 	return destination

@@ -20,7 +20,8 @@ import (
 // random bytes, or JSON chat messages around excerpts of a file in the Go distribution.
 func generateCommits(b *testing.B, kind string, size int) (commits [][][]byte) {
 	text := generateBytes(1, 1<<20, 256)
-	if path := map[string]string{"prose": "src/testdata/Isaac.Newton-Opticks.txt", "code": "src/net/http/server.go"}[kind]; path != "" {
+	path := map[string]string{"prose": "src/testdata/Isaac.Newton-Opticks.txt", "code": "src/net/http/server.go"}[kind]
+	if path != "" {
 		var err error
 		if text, err = os.ReadFile(filepath.Join(build.Default.GOROOT, path)); err != nil {
 			b.Skip(err)
@@ -33,7 +34,8 @@ func generateCommits(b *testing.B, kind string, size int) (commits [][][]byte) {
 			message := text[random.IntN(len(text)-size/5):][:size/5]
 			if kind != "random" {
 				content, _ := json.Marshal(string(message[:len(message)-70]))
-				message = fmt.Appendf(nil, `{"id":"msg_%016x","role":%q,"content":%s}`, random.Uint64(), []string{"user", "assistant"}[index%2], content)
+				message = fmt.Appendf(nil, `{"id":"msg_%016x","role":%q,"content":%s}`,
+					random.Uint64(), []string{"user", "assistant"}[index%2], content)
 			}
 			messages = append(messages, message)
 		}
@@ -49,7 +51,8 @@ type candidate struct {
 }
 
 func newZstandardCandidate(name string, dictionary []byte, options ...zstd.EOption) candidate {
-	options = append(options, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithAllLitEntropyCompression(true))
+	options = append(options, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithAllLitEntropyCompression(true))
 	if dictionary != nil {
 		options = append(options, zstd.WithEncoderDictRaw(1, dictionary))
 	}
@@ -106,7 +109,8 @@ func BenchmarkCandidates(b *testing.B) {
 			size, compressedSize := 0, 0
 			for _, content := range contents {
 				compressed = append(compressed, bytes.Clone(codec.compress(buffer, content)))
-				size, compressedSize = size+len(content), compressedSize+cmp.Or(len(compressed[len(compressed)-1]), len(content))
+				size, compressedSize = size+len(content), compressedSize+cmp.Or(len(compressed[len(compressed)-1]),
+					len(content))
 			}
 			b.Run(codec.name+"/compress", func(b *testing.B) {
 				for index := 0; b.Loop(); index++ {

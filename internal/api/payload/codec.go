@@ -78,8 +78,10 @@ func (s *scratch) compress(content []byte) (codec byte, body []byte) {
 func (s *scratch) getZstandardEncoder() *zstd.Encoder {
 	if s.zstandardEncoder == nil {
 		// The options are constant and valid, so there is no error.
-		s.zstandardEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true))
+		s.zstandardEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest),
+			zstd.WithEncoderConcurrency(1),
+			zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20),
+			zstd.WithLowerEncoderMem(true))
 	}
 	return s.zstandardEncoder
 }
@@ -109,7 +111,8 @@ func isRandom(content []byte) bool {
 // decompress returns the content of a compressed payload, in buffer if it has the capacity.
 func (s *scratch) decompress(buffer []byte, parsed header) (content []byte, err error) {
 	if parsed.codec != codecZstandard && parsed.size > huff0.BlockSizeMax {
-		return nil, fmt.Errorf("payload with codec %d has size %d; the limit is %d", parsed.codec, parsed.size, huff0.BlockSizeMax)
+		return nil, fmt.Errorf("payload with codec %d has size %d; the limit is %d",
+			parsed.codec, parsed.size, huff0.BlockSizeMax)
 	}
 	buffer = slices.Grow(buffer[:0], parsed.size)
 	switch parsed.codec {
@@ -120,7 +123,8 @@ func (s *scratch) decompress(buffer []byte, parsed header) (content []byte, err 
 	default:
 		if s.zstandardDecoder == nil {
 			// The options are constant and valid, so there is no error.
-			s.zstandardDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(MaxSize))
+			s.zstandardDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1),
+				zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(MaxSize))
 		}
 		content, err = s.zstandardDecoder.DecodeAll(parsed.body, buffer[:0:parsed.size])
 	}

@@ -60,7 +60,8 @@ func appendFrames(destination []byte, messages [][]byte) []byte {
 		scratch := acquireScratch()
 		defer scratch.release()
 		buffer := frameBufferPool.Get().(*[]byte)
-		*buffer = scratch.getZstandardEncoder().EncodeAll(scratch.getFrameContent(messages, index*frameSize), (*buffer)[:0])
+		*buffer = scratch.getZstandardEncoder().EncodeAll(scratch.getFrameContent(messages, index*frameSize),
+			(*buffer)[:0])
 		frames[index], buffers[index] = *buffer, buffer
 	})
 	if getTotalSize(frames) > size-size/16 {
@@ -84,7 +85,8 @@ func (s *scratch) getFrameContent(messages [][]byte, offset int) []byte {
 	}
 	s.content = append(slices.Grow(s.content[:0], frameSize), messages[0][offset:]...)
 	for _, message := range messages[1:] {
-		if s.content = append(s.content, message[:min(len(message), frameSize-len(s.content))]...); len(s.content) == frameSize {
+		s.content = append(s.content, message[:min(len(message), frameSize-len(s.content))]...)
+		if len(s.content) == frameSize {
 			break
 		}
 	}
@@ -97,7 +99,8 @@ func splitFrames(parsed header) (frames [][]byte) {
 	frameCount := (parsed.size + frameSize - 1) / frameSize
 	for body := parsed.body; len(body) > 0; {
 		var frameHeader zstd.Header
-		if len(frames) == frameCount || frameHeader.Decode(body) != nil || frameHeader.Skippable || frameHeader.HasCheckSum {
+		if len(frames) == frameCount || frameHeader.Decode(body) != nil || frameHeader.Skippable ||
+			frameHeader.HasCheckSum {
 			return nil
 		}
 		end := frameHeader.HeaderSize
@@ -130,7 +133,9 @@ func decompressFrames(content []byte, frames [][]byte) bool {
 		scratch := acquireScratch()
 		defer scratch.release()
 		start, end := index*frameSize, min(len(content), (index+1)*frameSize)
-		if _, err := scratch.decompress(content[start:start:end], header{codec: codecZstandard, size: end - start, body: frames[index]}); err != nil {
+		_, err := scratch.decompress(content[start:start:end],
+			header{codec: codecZstandard, size: end - start, body: frames[index]})
+		if err != nil {
 			hasFailed.Store(true)
 		}
 	})
@@ -141,7 +146,8 @@ func decompressFrames(content []byte, frames [][]byte) bool {
 // divided as by appendFrames is decompressed in one step.
 func decompressLarge(parsed header) (content []byte, err error) {
 	content = make([]byte, parsed.size)
-	if frames := splitFrames(parsed); parsed.codec == codecZstandard && frames != nil && decompressFrames(content, frames) {
+	frames := splitFrames(parsed)
+	if parsed.codec == codecZstandard && frames != nil && decompressFrames(content, frames) {
 		return content, nil
 	}
 	bulk.RunSteps(1, func(int) {

@@ -14,7 +14,8 @@ import (
 func drawLargeMessages(t *rapid.T) (messages [][]byte) {
 	sizes := rapid.SampledFrom([]int{0, 1, 1000, frameSize - 1, frameSize, frameSize + 1, hashedFrameCount * frameSize})
 	for _, size := range append(rapid.SliceOfN(sizes, 0, 3).Draw(t, "sizes"), frameSize+1) {
-		messages = append(messages, generateBytes(uint64(size), size, rapid.SampledFrom([]int{1, 20, 256}).Draw(t, "symbolCount")))
+		messages = append(messages,
+			generateBytes(uint64(size), size, rapid.SampledFrom([]int{1, 20, 256}).Draw(t, "symbolCount")))
 	}
 	return rapid.Permutation(messages).Draw(t, "order")
 }
@@ -22,7 +23,8 @@ func drawLargeMessages(t *rapid.T) (messages [][]byte) {
 func requireMessages(t rapid.TB, encoded []byte, expected [][]byte) {
 	messages, err := Decode(encoded)
 	if err != nil || !slices.EqualFunc(messages, expected, bytes.Equal) {
-		t.Fatalf("Decode returned %d messages and the error %v, expected the %d encoded ones", len(messages), err, len(expected))
+		t.Fatalf("Decode returned %d messages and the error %v, expected the %d encoded ones",
+			len(messages), err, len(expected))
 	}
 	if summary, err := Inspect(encoded); err != nil || summary != Summarize(expected) {
 		t.Fatalf("Inspect = %+v, %v; expected %+v", summary, err, Summarize(expected))

@@ -183,7 +183,8 @@ func parseHeader(payload []byte) (header, error) {
 		return header{}, errors.New("payload has a malformed message count")
 	}
 	if messageCount > MaxMessageCount {
-		return header{}, fmt.Errorf("%w: message count %d exceeds the limit of %d", ErrTooLarge, messageCount, MaxMessageCount)
+		return header{}, fmt.Errorf("%w: message count %d exceeds the limit of %d",
+			ErrTooLarge, messageCount, MaxMessageCount)
 	}
 	lengths := payload[1+width:]
 	body, size := lengths, uint64(0)
@@ -193,7 +194,8 @@ func parseHeader(payload []byte) (header, error) {
 			return header{}, fmt.Errorf("payload has a malformed length for message %d", index)
 		}
 		if length > MaxSize-size {
-			return header{}, fmt.Errorf("%w: message %d of %d bytes exceeds the total limit of %d bytes", ErrTooLarge, index, length, MaxSize)
+			return header{}, fmt.Errorf("%w: message %d of %d bytes exceeds the total limit of %d bytes",
+				ErrTooLarge, index, length, MaxSize)
 		}
 		body, size = body[width:], size+length
 	}

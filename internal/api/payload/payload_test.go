@@ -82,7 +82,8 @@ func TestCorruptInput(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		encoded := Append(nil, drawMessages(t))
 		index := rapid.IntRange(0, len(encoded)-1).Draw(t, "index")
-		if _, err := Decode(encoded[:index]); err == nil && encoded[0] != codecHuffman && encoded[0] != codecStaticHuffman {
+		_, err := Decode(encoded[:index])
+		if err == nil && encoded[0] != codecHuffman && encoded[0] != codecStaticHuffman {
 			t.Fatalf("a payload truncated to %d of %d bytes was accepted", index, len(encoded))
 		}
 		checkConsistency(t, encoded[:index])
@@ -109,9 +110,15 @@ func TestCodecSelection(t *testing.T) {
 
 // TestStaticTableIsUnchanged decodes a stored payload.
 func TestStaticTableIsUnchanged(t *testing.T) {
-	stored, _ := hex.DecodeString("040194022a002c002900edb35721e8167e95e2abcad7d7d7571f40d9a6a99ad7d934a2b130ab577bd9ad67499dd5c22c8d2c974afafaea0328db3455f33a9b46341666f56a2fbbf52ca9b35a98a591e5525959962975397c09f5f5756a7b6803bddacb6e3d4beaac16666964b9545696654a5d0e5f427d7d9dda1edaf6d9ab10740bbf4af155e5eb072bcb32a52e872fa1bebe4e6d0f6dfbec5508ba855fa5f8aaf2f5f5f5d50750b669aae675368d682ccc0a")
+	stored, _ := hex.DecodeString(
+		"040194022a002c002900edb35721e8167e95e2abcad7d7d7571f40d9a6a99ad7d934a2b130ab577b" +
+			"d9ad67499dd5c22c8d2c974afafaea0328db3455f33a9b46341666f56a2fbbf52ca9b35a98a591e5" +
+			"525959962975397c09f5f5756a7b6803bddacb6e3d4beaac16666964b9545696654a5d0e5f427d7d" +
+			"9dda1edaf6d9ab10740bbf4af155e5eb072bcb32a52e872fa1bebe4e6d0f6dfbec5508ba855fa5f8" +
+			"aaf2f5f5f5d50750b669aae675368d682ccc0a")
 	expected := []byte(strings.Repeat(sampleText, 3))
-	if messages, err := Decode(stored); err != nil || stored[0] != codecStaticHuffman || !bytes.Equal(messages[0], expected) {
+	messages, err := Decode(stored)
+	if err != nil || stored[0] != codecStaticHuffman || !bytes.Equal(messages[0], expected) {
 		t.Fatalf("messages = %q, error %v; the current encoding is %x", messages, err, Append(nil, [][]byte{expected}))
 	}
 }

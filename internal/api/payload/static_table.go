@@ -10,7 +10,8 @@ import (
 // staticTableDescription is the Huffman table of codec 4 (RFC 8878, 4.2.1), in hexadecimal. It has a
 // code for every byte value, from the byte frequencies of English text and source code in JSON chat
 // messages. It is part of the stored format and must never change.
-const staticTableDescription = "3710c0d28400cff33ccff33c0f50626493f2fb74bff7bf6f4afffb9fa42bac452c9c3336d6585b69285b376a222244e4471b2548d71b9801"
+const staticTableDescription = "3710c0d28400cff33ccff33c0f50626493f2fb74bff7bf6f4afffb9fa42bac452c9c3336d6585b69" +
+	"285b376a222244e4471b2548d71b9801"
 
 // getStaticTable returns the shared table, which callers only read.
 var getStaticTable = sync.OnceValue(func() *huff0.Scratch {

@@ -11,7 +11,8 @@ func formatCapacity(capacity *pb.Capacity) string {
 	if capacity == nil {
 		return "unknown"
 	}
-	text := fmt.Sprintf("%.0f%% used, %s", 100*capacity.Utilization, formatLoss("node", capacity.UtilizationAfterNodeLoss))
+	text := fmt.Sprintf("%.0f%% used, %s",
+		100*capacity.Utilization, formatLoss("node", capacity.UtilizationAfterNodeLoss))
 	if capacity.UtilizationAfterZoneLoss > 0 {
 		text += ", " + formatLoss("zone", capacity.UtilizationAfterZoneLoss)
 	}

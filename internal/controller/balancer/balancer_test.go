@@ -34,7 +34,9 @@ func (r *ring) failNode(failed int) {
 	r.nodes[failed].IsLive = false
 	for index, partition := range r.partitions {
 		if partition.Leader == failed {
-			survivors := slices.DeleteFunc(slices.Clone(partition.Replicas), func(node int) bool { return node == failed })
+			survivors := slices.DeleteFunc(slices.Clone(partition.Replicas), func(node int) bool {
+				return node == failed
+			})
 			r.partitions[index].Leader = survivors[index%2]
 		}
 	}

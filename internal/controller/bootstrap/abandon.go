@@ -80,7 +80,8 @@ func (b *abandonment) findNodes(ctx context.Context) error {
 			return name == address || b.Cluster.GetMap().FindNode(name).GetAddress() == address
 		})
 		if response == nil && !isLost {
-			return channel.NewRefusal("node %s does not answer, and nothing was changed; start it, or name it as lost", address)
+			return channel.NewRefusal("node %s does not answer, and nothing was changed; start it, or name it as lost",
+				address)
 		}
 		if response != nil {
 			b.response.Addresses = append(b.response.Addresses, address)
@@ -90,8 +91,9 @@ func (b *abandonment) findNodes(ctx context.Context) error {
 		}
 	}
 	if count := len(b.response.Addresses); count < placement.ReplicaCount {
-		return channel.NewRefusal("%d nodes answer, expected at least %d, and nothing was changed; start empty nodes at the "+
-			"addresses of the lost ones", count, placement.ReplicaCount)
+		return channel.NewRefusal(
+			"%d nodes answer, expected at least %d, and nothing was changed; start empty nodes at the "+
+				"addresses of the lost ones", count, placement.ReplicaCount)
 	}
 	return nil
 }

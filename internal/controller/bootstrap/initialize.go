@@ -84,7 +84,10 @@ func (n *Initializer) Initialize(ctx context.Context, request *pb.InitializeRequ
 		return nil, grpcstatus.Errorf(codes.Aborted, "another init is running on node %s", n.options.Address)
 	}
 	defer n.isInitializing.Store(false)
-	call := &initialization{InitializerOptions: n.options, request: request, timeout: cmp.Or(time.Duration(request.WaitMs)*time.Millisecond, defaultInitWait)}
+	call := &initialization{
+		InitializerOptions: n.options, request: request, timeout: cmp.Or(time.Duration(request.WaitMs)*time.Millisecond,
+			defaultInitWait),
+	}
 	response, err := call.run(ctx)
 	if _, isStatus := grpcstatus.FromError(err); !isStatus {
 		return nil, grpcstatus.Errorf(codes.Unavailable, "%v; init can be repeated", err)
@@ -96,13 +99,16 @@ func validateInitializeRequest(request *pb.InitializeRequest) error {
 	nodeCount := len(request.Addresses)
 	switch {
 	case nodeCount < placement.ReplicaCount || nodeCount > maxInitialNodeCount:
-		return fmt.Errorf("init has %d node addresses, expected %d to %d", nodeCount, placement.ReplicaCount, maxInitialNodeCount)
+		return fmt.Errorf("init has %d node addresses, expected %d to %d",
+			nodeCount, placement.ReplicaCount, maxInitialNodeCount)
 	case int(request.PartitionCount) > maxInitialPartitionsPerNode*nodeCount:
-		return fmt.Errorf("partition count is %d, expected at most %d for %d nodes", request.PartitionCount, maxInitialPartitionsPerNode*nodeCount, nodeCount)
+		return fmt.Errorf("partition count is %d, expected at most %d for %d nodes",
+			request.PartitionCount, maxInitialPartitionsPerNode*nodeCount, nodeCount)
 	case request.AllowMissingData && !request.Restore:
 		return errors.New("--allow-missing-data requires --restore")
 	case request.Restore && request.PartitionCount != 0:
-		return fmt.Errorf("partition count is %d, but a restore keeps the partitions of the bucket", request.PartitionCount)
+		return fmt.Errorf("partition count is %d, but a restore keeps the partitions of the bucket",
+			request.PartitionCount)
 	}
 	for _, address := range request.Addresses {
 		if _, _, err := net.SplitHostPort(address); err != nil {
@@ -117,7 +123,8 @@ func (i *initialization) run(ctx context.Context) (*pb.InitializeResponse, error
 		return nil, err
 	}
 	if !slices.ContainsFunc(i.nodes, func(node initialNode) bool { return node.clusterID == 0 }) {
-		return nil, grpcstatus.Errorf(codes.AlreadyExists, "cluster %016x is already initialized, and nothing was changed", i.nodes[0].clusterID)
+		return nil, grpcstatus.Errorf(codes.AlreadyExists,
+			"cluster %016x is already initialized, and nothing was changed", i.nodes[0].clusterID)
 	}
 	records, err := ownership.ReadRecords(ctx, i.Store, 0)
 	if err != nil {
@@ -166,9 +173,13 @@ func (i *initialization) probeNodes(ctx context.Context) error {
 		return err
 	}
 	for index, node := range i.nodes {
-		other := slices.IndexFunc(i.nodes[:index], func(other initialNode) bool { return other.Id == node.Id || other.Address == node.Address })
+		other := slices.IndexFunc(i.nodes[:index], func(other initialNode) bool {
+			return other.Id == node.Id || other.Address == node.Address
+		})
 		if other >= 0 {
-			return grpcstatus.Errorf(codes.InvalidArgument, "%s and %s are the same node, advertise the same address or have copies of one data directory", addresses[other], addresses[index])
+			return grpcstatus.Errorf(codes.InvalidArgument,
+				"%s and %s are the same node, advertise the same address or have copies of one data directory",
+				addresses[other], addresses[index])
 		}
 	}
 	if !slices.ContainsFunc(i.nodes, func(node initialNode) bool { return node.Id == i.ID }) {
@@ -202,8 +213,9 @@ func (i *initialization) findInterruptedPlan(ctx context.Context, records bucket
 func (i *initialization) checkNodesAreUninitialized() error {
 	for _, node := range i.nodes {
 		if node.clusterID != 0 {
-			return grpcstatus.Errorf(codes.AlreadyExists, "node %s is already initialized in cluster %016x, and nothing "+
-				"was changed; a new node joins with --join", node.Address, node.clusterID)
+			return grpcstatus.Errorf(codes.AlreadyExists,
+				"node %s is already initialized in cluster %016x, and nothing "+
+					"was changed; a new node joins with --join", node.Address, node.clusterID)
 		}
 	}
 	return nil
@@ -218,7 +230,9 @@ func (i *initialization) listNodes() (nodes []*clustermap.Node) {
 
 // publishManifests gives every range a manifest, unless another init has claimed the store. One that
 // claims it later finds the plan, and therefore this cluster's nodes.
-func (i *initialization) publishManifests(ctx context.Context, plan *ownership.Plan, marker bucket.ClusterMarker) error {
+func (i *initialization) publishManifests(
+	ctx context.Context, plan *ownership.Plan, marker bucket.ClusterMarker,
+) error {
 	if records, err := bucket.ReadOwnership(ctx, i.Store); err != nil {
 		return err
 	} else if records.HasCompetingClaim(marker) {
@@ -243,7 +257,8 @@ func (i *initialization) sendJoinRequests(ctx context.Context, clusterID uint64)
 			if err := sched.Sleep(ctx, runtime, joinPollInterval); err != nil {
 				return err
 			}
-			if response, err := i.Endpoint.CallNode(ctx, node.Address, channel.NewProbe(node.Id, ""), i.timeout); err != nil || response.ClusterId == clusterID {
+			if response, err := i.Endpoint.CallNode(ctx, node.Address, channel.NewProbe(node.Id, ""),
+				i.timeout); err != nil || response.ClusterId == clusterID {
 				return err
 			}
 		}

@@ -73,7 +73,8 @@ func (j *Joiner) WaitUntilJoined(ctx context.Context) error {
 				return fmt.Errorf("cannot join through seed %s: %w", seed, err)
 			case ctx.Err() == nil:
 				// A join request may come from an unrelated cluster that once had a node at this address.
-				j.options.Logger.Error("cannot join the cluster", "cluster", clustermap.FormatID(clusterID), "error", err)
+				j.options.Logger.Error("cannot join the cluster",
+					"cluster", clustermap.FormatID(clusterID), "error", err)
 				_ = sched.Sleep(ctx, j.options.Runtime, joinInterval) // The loop condition checks ctx.
 			}
 		}
@@ -84,11 +85,14 @@ func (j *Joiner) WaitUntilJoined(ctx context.Context) error {
 
 // querySeeds returns the cluster ID of the first initialized seed to answer, or 0.
 func (j *Joiner) querySeeds(ctx context.Context) (clusterID uint64, seed string) {
-	seeds := slices.DeleteFunc(slices.Clone(j.options.Seeds), func(seed string) bool { return seed == j.options.Address })
+	seeds := slices.DeleteFunc(slices.Clone(j.options.Seeds), func(seed string) bool {
+		return seed == j.options.Address
+	})
 	offset := int(j.options.Runtime.Uint64() >> 33)
 	for index := 0; index < min(len(seeds), channel.MaxSeedProbeCount) && j.requestedClusterID.Load() == 0; index++ {
 		seed = seeds[(offset+index)%len(seeds)]
-		if response, err := j.options.Endpoint.Call(ctx, seed, channel.NewProbe(0, ""), timeouts.ControlResendInterval); err == nil && response.ClusterId != 0 {
+		response, err := j.options.Endpoint.Call(ctx, seed, channel.NewProbe(0, ""), timeouts.ControlResendInterval)
+		if err == nil && response.ClusterId != 0 {
 			return response.ClusterId, seed
 		}
 	}
@@ -119,7 +123,8 @@ func (j *Joiner) joinCluster(ctx context.Context, clusterID uint64) error {
 		return err
 	}
 	j.options.OnJoined(clusterID, plan.ClusterMap)
-	j.options.Logger.Info("joined the cluster", "cluster", clustermap.FormatID(clusterID), "node", clustermap.FormatID(j.options.ID))
+	j.options.Logger.Info("joined the cluster",
+		"cluster", clustermap.FormatID(clusterID), "node", clustermap.FormatID(j.options.ID))
 	return nil
 }
 

@@ -66,7 +66,8 @@ func (c *Recoverer) Recover(ctx context.Context, request *pb.RecoverRequest) (*p
 		return nil, grpcstatus.Error(codes.InvalidArgument, "--allow-missing-data requires --from-bucket")
 	}
 	if len(request.LostNodes) == 0 && !request.FromBucket {
-		return nil, grpcstatus.Error(codes.InvalidArgument, "lost_nodes is empty, expected the addresses or IDs of the lost nodes")
+		return nil, grpcstatus.Error(codes.InvalidArgument,
+			"lost_nodes is empty, expected the addresses or IDs of the lost nodes")
 	}
 	if request.FromBucket && c.Cluster.GetClusterID() != 0 {
 		return c.abandonCluster(ctx, request)
@@ -103,12 +104,17 @@ func (c *Recoverer) Recover(ctx context.Context, request *pb.RecoverRequest) (*p
 				loss.Groups = append(loss.Groups, group)
 			}
 		}
-		force := &channel.Message{ToNodeId: node.Id, Content: &controllerpb.ControlMessage_ForceMembership{ForceMembership: loss}}
+		force := &channel.Message{
+			ToNodeId: node.Id, Content: &controllerpb.ControlMessage_ForceMembership{ForceMembership: loss},
+		}
 		if _, err := c.Endpoint.Call(ctx, node.Address, force, timeouts.OperatorRequest); err != nil {
-			return nil, grpcstatus.Errorf(codes.Unavailable, "force the memberships on node %s: %v; recover can be repeated", node.Address, err)
+			return nil, grpcstatus.Errorf(codes.Unavailable,
+				"force the memberships on node %s: %v; recover can be repeated", node.Address, err)
 		}
 	}
-	if _, err := c.Cluster.CallLeader(ctx, &channel.Message{Content: &controllerpb.ControlMessage_RecordLoss{RecordLoss: r.loss}}, timeouts.OperatorRequest); err != nil {
+	if _, err := c.Cluster.CallLeader(ctx, &channel.Message{
+		Content: &controllerpb.ControlMessage_RecordLoss{RecordLoss: r.loss},
+	}, timeouts.OperatorRequest); err != nil {
 		return nil, err
 	}
 	return r.response, nil
@@ -135,9 +141,11 @@ func (r *recovery) resolveLostNodes(names []string) error {
 		}
 		switch {
 		case !isKnown:
-			return grpcstatus.Errorf(codes.NotFound, "no node of the cluster has the address or ID %q; qcommit status lists the nodes", name)
+			return grpcstatus.Errorf(codes.NotFound,
+				"no node of the cluster has the address or ID %q; qcommit status lists the nodes", name)
 		case !isResolved:
-			return grpcstatus.Errorf(codes.FailedPrecondition, "node %s answers, so it is not lost; nothing was changed", name)
+			return grpcstatus.Errorf(codes.FailedPrecondition,
+				"node %s answers, so it is not lost; nothing was changed", name)
 		}
 	}
 	for _, node := range r.clusterMap.Nodes {
@@ -150,7 +158,9 @@ func (r *recovery) resolveLostNodes(names []string) error {
 // chooses the survivor as replication.Host.ForceMembership does.
 func (r *recovery) inspectGroup(ctx context.Context, group *clustermap.Group) error {
 	voters := clustermap.GetVoterNodeIDs(group.Membership)
-	survivors := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return slices.Contains(r.loss.NodeIds, id) })
+	survivors := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool {
+		return slices.Contains(r.loss.NodeIds, id)
+	})
 	if len(survivors) > len(voters)/2 {
 		return nil
 	}
@@ -161,12 +171,15 @@ func (r *recovery) inspectGroup(ctx context.Context, group *clustermap.Group) er
 	}
 	node, report := r.clusterMap.GetNode(survivors[0]), r.observed.GetNodeReport(survivors[0])
 	if report == nil {
-		return grpcstatus.Errorf(codes.FailedPrecondition, "node %016x at %q holds the surviving replica of group %s and does not answer; start it, or name it as lost",
+		return grpcstatus.Errorf(codes.FailedPrecondition,
+			"node %016x at %q holds the surviving replica of group %s and does not answer; start it, "+
+				"or name it as lost",
 			survivors[0], node.GetAddress(), recovered.Name)
 	}
 	replica := findReplicaReport(report, group)
 	if replica == nil {
-		return channel.NewRefusal("node %s has no replica of group %s; %s", node.Address, recovered.Name, fromBucketAdvice)
+		return channel.NewRefusal("node %s has no replica of group %s; %s",
+			node.Address, recovered.Name, fromBucketAdvice)
 	}
 	if err := r.compareWithBucket(ctx, node, group, replica); err != nil {
 		return err
@@ -196,7 +209,9 @@ func (r *recovery) compareWithBucket(
 	}
 	err := channel.NewRefusal("%v: it lacks a split", partition.ErrLogBehindBucket)
 	if replica.Depth >= group.Depth {
-		request := &channel.Message{ToNodeId: node.Id, Content: &controllerpb.ControlMessage_CompareLog{CompareLog: group}}
+		request := &channel.Message{
+			ToNodeId: node.Id, Content: &controllerpb.ControlMessage_CompareLog{CompareLog: group},
+		}
 		_, err = r.endpoint.Call(ctx, node.Address, request, timeouts.OperatorRequest)
 	}
 	switch cause := grpcstatus.Convert(err); cause.Code() {

@@ -88,12 +88,16 @@ func (e *Endpoint) Respond(request, response *Message) {
 
 // NewErrorResponse returns a response that Call turns into a gRPC status.
 func NewErrorResponse(code codes.Code, format string, arguments ...any) *Message {
-	return &Message{Content: &controllerpb.ControlMessage_Error{Error: &controllerpb.ControlError{Code: uint32(code), Message: fmt.Sprintf(format, arguments...)}}}
+	return &Message{Content: &controllerpb.ControlMessage_Error{
+		Error: &controllerpb.ControlError{Code: uint32(code), Message: fmt.Sprintf(format, arguments...)},
+	}}
 }
 
 // Call repeats an idempotent request until it is answered. It returns sched.ErrTimeout, the
 // context's error, or the recipient's error as a gRPC status.
-func (e *Endpoint) Call(ctx context.Context, address string, request *Message, timeout time.Duration) (*Message, error) {
+func (e *Endpoint) Call(
+	ctx context.Context, address string, request *Message, timeout time.Duration,
+) (*Message, error) {
 	runtime := e.options.Runtime
 	requestID, future := runtime.Uint64()|1, sched.NewFuture[*Message](runtime)
 	e.mutex.Lock()
@@ -138,7 +142,8 @@ func (e *Endpoint) HandleDisconnect(address string) {
 
 func (e *Endpoint) receive(incoming *Message, size int) {
 	if incoming.ProtocolVersion != protocolVersion {
-		e.logRefusal(incoming, fmt.Sprintf("protocol version %d, expected %d", incoming.ProtocolVersion, protocolVersion))
+		e.logRefusal(incoming, fmt.Sprintf("protocol version %d, expected %d",
+			incoming.ProtocolVersion, protocolVersion))
 		return
 	}
 	if notice := incoming.GetFenceNotice(); notice != nil {

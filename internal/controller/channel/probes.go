@@ -22,16 +22,24 @@ const (
 
 // NewProbe returns a probe for the node with nodeID, or for any node if that is 0.
 func NewProbe(nodeID uint64, storeKey string) *Message {
-	return &Message{ToNodeId: nodeID, Content: &controllerpb.ControlMessage_Probe{Probe: &controllerpb.ProbeRequest{StoreKey: storeKey}}}
+	return &Message{
+		ToNodeId: nodeID, Content: &controllerpb.ControlMessage_Probe{
+			Probe: &controllerpb.ProbeRequest{StoreKey: storeKey},
+		},
+	}
 }
 
 // NewJoinRequest returns a message that asks a node without a cluster to join clusterID.
 func NewJoinRequest(clusterID uint64) *Message {
-	return &Message{Content: &controllerpb.ControlMessage_Invitation{Invitation: &controllerpb.Invitation{ClusterId: clusterID}}}
+	return &Message{
+		Content: &controllerpb.ControlMessage_Invitation{Invitation: &controllerpb.Invitation{ClusterId: clusterID}},
+	}
 }
 
 // ProbeNodes returns the report of each node, or nil for one that is silent.
-func (e *Endpoint) ProbeNodes(ctx context.Context, nodes []*clustermap.Node, timeout time.Duration) []*controllerpb.NodeReport {
+func (e *Endpoint) ProbeNodes(
+	ctx context.Context, nodes []*clustermap.Node, timeout time.Duration,
+) []*controllerpb.NodeReport {
 	reports := make([]*controllerpb.NodeReport, len(nodes))
 	_ = sched.RunConcurrently(e.options.Runtime, 0, len(nodes), func(index int) error {
 		response, _ := e.Call(ctx, nodes[index].Address, NewProbe(nodes[index].Id, ""), timeout) // Silence is a result.
@@ -42,7 +50,9 @@ func (e *Endpoint) ProbeNodes(ctx context.Context, nodes []*clustermap.Node, tim
 }
 
 // CallNode is Call for a request that a report answers. Its errors name the node.
-func (e *Endpoint) CallNode(ctx context.Context, address string, request *Message, timeout time.Duration) (*Message, error) {
+func (e *Endpoint) CallNode(
+	ctx context.Context, address string, request *Message, timeout time.Duration,
+) (*Message, error) {
 	response, err := e.Call(ctx, address, request, timeout)
 	switch {
 	case errors.Is(err, sched.ErrTimeout):

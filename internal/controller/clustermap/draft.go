@@ -16,7 +16,9 @@ type Draft struct {
 
 // NewDraft returns a modifiable copy of m with the next version.
 func (m *Map) NewDraft() *Draft {
-	return &Draft{Map: Map{Epoch: m.Epoch, Version: m.Version + 1, Nodes: slices.Clone(m.Nodes), Groups: slices.Clone(m.Groups)}}
+	return &Draft{
+		Map: Map{Epoch: m.Epoch, Version: m.Version + 1, Nodes: slices.Clone(m.Nodes), Groups: slices.Clone(m.Groups)},
+	}
 }
 
 // EditNode adds or replaces a node with a copy of node, which the caller can modify except for its ID.
@@ -41,7 +43,8 @@ func (d *Draft) EditGroup(group *Group) *Group {
 func (d *Draft) ObserveGroup(report *controllerpb.GroupReport) *Group {
 	group := d.GetGroup(ControllerID)
 	if report.FirstHash != ControllerID {
-		for group = d.FindPartition(report.FirstHash); group != nil && group.Depth < report.Depth && group.FirstHash < group.LastHash; {
+		for group = d.FindPartition(report.FirstHash); group != nil && group.Depth < report.Depth &&
+			group.FirstHash < group.LastHash; {
 			d.splitPartition(group)
 			group = d.FindPartition(report.FirstHash)
 		}

@@ -32,7 +32,10 @@ func NewInitialMap(nodes []*Node, manifests []*format.Manifest) *Map {
 	}
 	var weights []float64
 	for _, manifest := range manifests {
-		weights = append(weights, GetWidth(draft.EditGroup(&Group{FirstHash: manifest.FirstHash, LastHash: manifest.LastHash, Depth: manifest.Depth})))
+		weights = append(weights,
+			GetWidth(draft.EditGroup(&Group{
+				FirstHash: manifest.FirstHash, LastHash: manifest.LastHash, Depth: manifest.Depth,
+			})))
 	}
 	draft.EditGroup(&Group{FirstHash: ControllerID, LastHash: ControllerID})
 	assignments := placement.AssignPartitions(placementNodes, weights)
@@ -45,7 +48,8 @@ func NewInitialMap(nodes []*Node, manifests []*format.Manifest) *Map {
 		for _, replica := range slices.Concat(assignment.Replicas[position:], assignment.Replicas[:position]) {
 			node := nodes[replica]
 			group.TargetNodeIds = append(group.TargetNodeIds, node.Id)
-			group.Membership.Members = append(group.Membership.Members, &replicationpb.Member{ReplicaId: node.Id, NodeId: node.Id, Address: node.Address})
+			group.Membership.Members = append(group.Membership.Members,
+				&replicationpb.Member{ReplicaId: node.Id, NodeId: node.Id, Address: node.Address})
 		}
 	}
 	return &draft.Map

@@ -49,7 +49,8 @@ func (m *Map) GetRanges(observations Observations) []placement.Range {
 		ranges = append(ranges, placement.Range{
 			Width: GetWidth(group), RequestsPerSecond: requestRate, BytesPerSecond: byteRate,
 			IsLoadIndivisible: report.GetIsLoadIndivisible(),
-			IsSplitting:       group.IsSplitRequested, CanSplit: report != nil && !IsMoving(group) && IsSplittable(group),
+			IsSplitting:       group.IsSplitRequested, CanSplit: report != nil && !IsMoving(group) &&
+				IsSplittable(group),
 		})
 	}
 	return ranges
@@ -155,7 +156,9 @@ func (m *Map) GetMemberAddress(member *replicationpb.Member) string {
 
 // GetRoute returns the route to a group whose leader is on the node with ID leaderID, or is unknown if that is 0.
 func (m *Map) GetRoute(group *Group, leaderID uint64) *pb.Route {
-	route := &pb.Route{FirstHash: group.FirstHash, LastHash: group.LastHash, LeaderAddress: m.GetNode(leaderID).GetAddress()}
+	route := &pb.Route{
+		FirstHash: group.FirstHash, LastHash: group.LastHash, LeaderAddress: m.GetNode(leaderID).GetAddress(),
+	}
 	for _, member := range group.Membership.GetMembers() {
 		address := m.GetMemberAddress(member)
 		if member.NodeId == leaderID {

@@ -84,7 +84,9 @@ func (m *Map) searchNode(id uint64) (int, bool) {
 }
 
 func (m *Map) searchGroup(id uint64) (int, bool) {
-	return slices.BinarySearchFunc(m.Groups, id, func(group *Group, id uint64) int { return cmp.Compare(group.FirstHash, id) })
+	return slices.BinarySearchFunc(m.Groups, id, func(group *Group, id uint64) int {
+		return cmp.Compare(group.FirstHash, id)
+	})
 }
 
 // GetNode returns the node with this ID, or nil.
@@ -123,7 +125,8 @@ func (m *Map) GetPartitions() []*Group { return m.Groups[:max(0, len(m.Groups)-1
 // FindPartition returns the partition that holds hash, or nil if the map is empty.
 func (m *Map) FindPartition(hash uint64) *Group {
 	partitions := m.GetPartitions()
-	if index := sort.Search(len(partitions), func(index int) bool { return partitions[index].LastHash >= hash }); index < len(partitions) {
+	index := sort.Search(len(partitions), func(index int) bool { return partitions[index].LastHash >= hash })
+	if index < len(partitions) {
 		return partitions[index]
 	}
 	return nil
@@ -156,7 +159,9 @@ func (m *Map) GetUpdate(epoch, version uint64) *controllerpb.MapUpdate {
 	if epoch != m.Epoch {
 		version = 0
 	}
-	update := &controllerpb.MapUpdate{FormatVersion: FormatVersion, Epoch: m.Epoch, BaseVersion: version, Version: m.Version}
+	update := &controllerpb.MapUpdate{
+		FormatVersion: FormatVersion, Epoch: m.Epoch, BaseVersion: version, Version: m.Version,
+	}
 	for _, node := range m.Nodes {
 		if node.Version > version {
 			update.Nodes = append(update.Nodes, node)
@@ -174,7 +179,8 @@ func (m *Map) GetUpdate(epoch, version uint64) *controllerpb.MapUpdate {
 // version that m lacks, and an error if the result would violate an invariant.
 func (m *Map) ApplyUpdate(update *controllerpb.MapUpdate) (*Map, error) {
 	if update.GetFormatVersion() != FormatVersion {
-		return nil, fmt.Errorf("cluster map has format version %d, expected %d", update.GetFormatVersion(), FormatVersion)
+		return nil, fmt.Errorf("cluster map has format version %d, expected %d",
+			update.GetFormatVersion(), FormatVersion)
 	}
 	next := &Map{Epoch: update.Epoch, Version: update.Version}
 	if !next.IsNewerThan(m.Epoch, m.Version) {
@@ -220,7 +226,8 @@ func (m *Map) validateGroups() error {
 	}
 	var nextHash uint64
 	for index, group := range m.GetPartitions() {
-		if group.FirstHash != nextHash || group.LastHash < group.FirstHash || (group.LastHash == math.MaxUint64) != (index == len(m.Groups)-2) {
+		if group.FirstHash != nextHash || group.LastHash < group.FirstHash ||
+			(group.LastHash == math.MaxUint64) != (index == len(m.Groups)-2) {
 			return fmt.Errorf("partition %016x-%016x leaves a gap or an overlap", group.FirstHash, group.LastHash)
 		}
 		nextHash = group.LastHash + 1
@@ -232,7 +239,8 @@ func (m *Map) validateGroups() error {
 			isValid = isValid && m.GetNode(id) != nil && !slices.Contains(targets[:position], id)
 		}
 		if !isValid {
-			return fmt.Errorf("group %s has invalid targets %x with leader %x", FormatGroupID(group.FirstHash), targets, group.TargetLeaderId)
+			return fmt.Errorf("group %s has invalid targets %x with leader %x",
+				FormatGroupID(group.FirstHash), targets, group.TargetLeaderId)
 		}
 	}
 	return nil

@@ -27,7 +27,8 @@ func TestInitialMapIsValid(t *testing.T) {
 		if err != nil || len(decoded.GetPartitions()) != partitionCount {
 			t.Fatalf("%d partitions: %v", partitionCount, err)
 		}
-		if group := decoded.FindPartition(math.MaxUint64); group != decoded.Groups[partitionCount-1] || IsMoving(group) {
+		group := decoded.FindPartition(math.MaxUint64)
+		if group != decoded.Groups[partitionCount-1] || IsMoving(group) {
 			t.Errorf("the highest hash is in %v, expected the last partition, at its target", group)
 		}
 	}
@@ -37,7 +38,9 @@ func TestObserveGroupRepeatsSplitsAndIgnoresOldReports(t *testing.T) {
 	draft := newTestMap(3, 1).NewDraft()
 	membership := &replicationpb.Membership{Index: 9}
 	const quarter = 1 << 62
-	if group := draft.ObserveGroup(&controllerpb.GroupReport{FirstHash: 3 * quarter, Depth: 2, Membership: membership}); group.GetMembership() != membership {
+	if group := draft.ObserveGroup(&controllerpb.GroupReport{
+		FirstHash: 3 * quarter, Depth: 2, Membership: membership,
+	}); group.GetMembership() != membership {
 		t.Fatalf("got record %v, expected the reported membership", group)
 	}
 	var firstHashes []uint64
@@ -49,7 +52,9 @@ func TestObserveGroupRepeatsSplitsAndIgnoresOldReports(t *testing.T) {
 	}
 	next := draft.NewDraft()
 	next.ObserveGroup(&controllerpb.GroupReport{FirstHash: 0, Depth: 0, Membership: membership})
-	next.ObserveGroup(&controllerpb.GroupReport{FirstHash: 3 * quarter, Depth: 2, Membership: &replicationpb.Membership{Index: 8}})
+	next.ObserveGroup(&controllerpb.GroupReport{
+		FirstHash: 3 * quarter, Depth: 2, Membership: &replicationpb.Membership{Index: 8},
+	})
 	if next.IsChanged {
 		t.Error("a report from before a split or a membership change altered the map")
 	}
@@ -129,7 +134,8 @@ func FuzzApplyUpdate(f *testing.F) {
 			return
 		}
 		if decoded, err := (&Map{}).ApplyUpdate(update); err == nil && len(decoded.Groups) > 0 {
-			if route := decoded.GetRoute(decoded.FindPartition(1<<63), 0); route.FirstHash > 1<<63 || route.LastHash < 1<<63 {
+			route := decoded.GetRoute(decoded.FindPartition(1<<63), 0)
+			if route.FirstHash > 1<<63 || route.LastHash < 1<<63 {
 				t.Fatalf("route %v does not hold its hash", route)
 			}
 		}

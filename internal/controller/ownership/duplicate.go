@@ -64,7 +64,8 @@ func (m *Monitor) waitForContact(ctx context.Context, timeout time.Duration) boo
 	for {
 		for _, address := range addresses {
 			runtime.Go(func() {
-				response, _ := m.endpoint.Call(ctx, address, channel.NewProbe(0, ""), timeouts.ControlResendInterval) // Silence is a result.
+				// Silence is a result.
+				response, _ := m.endpoint.Call(ctx, address, channel.NewProbe(0, ""), timeouts.ControlResendInterval)
 				if response.GetClusterId() == m.options.GetClusterID() {
 					contact.Set(struct{}{}, nil)
 				}

@@ -140,7 +140,8 @@ func (g *Guard) Run(ctx context.Context) {
 		}
 		g.signal.Wait(ctx, sched.NoTimeout)
 	}
-	for retryDelay := timeouts.UnverifiedStart / 16; ctx.Err() == nil; retryDelay = min(2*retryDelay, ownershipTimeout) {
+	for retryDelay := timeouts.UnverifiedStart / 16; ctx.Err() == nil; retryDelay = min(2*retryDelay,
+		ownershipTimeout) {
 		notice := g.notice.Load()
 		err := sched.RunWithTimeout(ctx, g.options.Runtime, ownershipTimeout, g.verifyOwnership)
 		if ctx.Err() != nil {

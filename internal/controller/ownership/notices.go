@@ -20,7 +20,9 @@ const (
 
 func (m *Monitor) sendFenceNotice(address string, notice *controllerpb.FenceNotice) {
 	if address != m.options.Address {
-		m.endpoint.Send(address, &channel.Message{Content: &controllerpb.ControlMessage_FenceNotice{FenceNotice: notice}})
+		m.endpoint.Send(address, &channel.Message{
+			Content: &controllerpb.ControlMessage_FenceNotice{FenceNotice: notice},
+		})
 	}
 }
 
@@ -55,7 +57,8 @@ func (m *Monitor) NotifyReplacedClusters(ctx context.Context) {
 		}
 	}
 	runtime := m.runtime
-	for offset := 0; len(recipients) > 0 && sched.Sleep(ctx, runtime, timeouts.FenceNoticeInterval) == nil; offset += maxNoticeCount {
+	for offset := 0; len(recipients) > 0 &&
+		sched.Sleep(ctx, runtime, timeouts.FenceNoticeInterval) == nil; offset += maxNoticeCount {
 		for index := 0; index < min(len(recipients), maxNoticeCount) && m.options.IsControllerLeader(); index++ {
 			next := recipients[(offset+index)%len(recipients)]
 			if needsNotices(next.cluster, runtime.Now()) {

@@ -15,7 +15,8 @@ type encodedMessage []byte
 func (m encodedMessage) MarshalVT() ([]byte, error) { return bytes.Clone(m), nil }
 
 func encodeTestPlan() []byte {
-	clusterMap := clustermap.NewInitialMap([]*clustermap.Node{{Id: 1}, {Id: 2}, {Id: 3}}, clustermap.NewEmptyManifests(1, 2))
+	clusterMap := clustermap.NewInitialMap([]*clustermap.Node{{Id: 1}, {Id: 2}, {Id: 3}},
+		clustermap.NewEmptyManifests(1, 2))
 	return (&Plan{ClusterMap: clusterMap, Manifests: [][]byte{{1}, {2}}}).encode()
 }
 
@@ -41,7 +42,8 @@ func FuzzDecodePlan(f *testing.F) {
 	data := encodeTestPlan()
 	f.Add(data[:len(data)-4])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if plan, err := decodePlan(clustermap.EncodeRecord(encodedMessage(data))); err == nil && len(plan.Manifests) != len(plan.ClusterMap.Groups)-1 {
+		plan, err := decodePlan(clustermap.EncodeRecord(encodedMessage(data)))
+		if err == nil && len(plan.Manifests) != len(plan.ClusterMap.Groups)-1 {
 			t.Fatalf("the plan has %d manifests for %d groups", len(plan.Manifests), len(plan.ClusterMap.Groups))
 		}
 	})

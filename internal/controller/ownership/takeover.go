@@ -111,7 +111,8 @@ func (t *takeover) checkContent(ctx context.Context) error {
 		case err != nil:
 			return fmt.Errorf("list the store: %w", err)
 		case t.Request.Restore && len(objects) == 0:
-			return channel.NewRefusal("the store has no manifest, so there is nothing to restore; check the nodes' --store")
+			return channel.NewRefusal(
+				"the store has no manifest, so there is nothing to restore; check the nodes' --store")
 		case t.Request.Restore:
 			return nil
 		case len(objects) > 0:
@@ -167,8 +168,9 @@ func (t *takeover) checkStoreIsUnused(ctx context.Context) error {
 }
 
 func newRunningClusterError(clusterID uint64, evidence string) error {
-	return channel.NewRefusal("cluster %016x is running on this store (%s), and nothing was changed; run qcommit flush on it "+
-		"and stop its nodes, or pass --force to fence it", clusterID, evidence)
+	return channel.NewRefusal(
+		"cluster %016x is running on this store (%s), and nothing was changed; run qcommit flush on it "+
+			"and stop its nodes, or pass --force to fence it", clusterID, evidence)
 }
 
 func describeUnknownStore(cluster *clusterRecord, found probeResults) string {
@@ -187,15 +189,19 @@ func (t *takeover) probeOldClusters(ctx context.Context) error {
 		case len(found[nodeRunning]) > 0 && cluster.ClusterId == t.previous.GetOwner().ClusterID:
 			return newRunningClusterError(cluster.ClusterId, "at "+found.describeAddresses(nodeRunning))
 		case len(found[nodeOnUnknownStore]) > 0:
-			return channel.NewRefusal("%s, and nothing was changed; if this store is a copy of theirs, pass --force, which "+
-				"leaves them running; otherwise stop them", describeUnknownStore(cluster, found))
+			return channel.NewRefusal(
+				"%s, and nothing was changed; if this store is a copy of theirs, pass --force, which "+
+					"leaves them running; otherwise stop them", describeUnknownStore(cluster, found))
 		case len(found[nodeSilent]) > 0:
-			return channel.NewRefusal("cluster %016x may be running, because %s neither answer nor refuse a connection, "+
-				"and nothing was changed; make sure that these machines are off or destroyed, and then pass --force",
+			return channel.NewRefusal(
+				"cluster %016x may be running, because %s neither answer nor refuse a connection, "+
+					"and nothing was changed; make sure that these machines are off or destroyed, "+
+					"and then pass --force",
 				cluster.ClusterId, found.describeAddresses(nodeSilent))
 		case len(cluster.Addresses) == 0:
-			return channel.NewRefusal("the store does not record the addresses of cluster %016x, and nothing was changed; "+
-				"make sure that its nodes are stopped, and then pass --force", cluster.ClusterId)
+			return channel.NewRefusal(
+				"the store does not record the addresses of cluster %016x, and nothing was changed; "+
+					"make sure that its nodes are stopped, and then pass --force", cluster.ClusterId)
 		}
 		remaining = append(remaining, cluster)
 	}

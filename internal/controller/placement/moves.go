@@ -21,7 +21,9 @@ func (l *Layout) PlanRepairs() []Move {
 	var moves []Move
 	for index := range l.partitions {
 		partition := &l.partitions[index]
-		position := slices.IndexFunc(partition.Replicas[:], func(node int) bool { return l.nodes[node].State == Leaving })
+		position := slices.IndexFunc(partition.Replicas[:], func(node int) bool {
+			return l.nodes[node].State == Leaving
+		})
 		if position < 0 || partition.IsLeaderless {
 			continue
 		}
@@ -127,7 +129,8 @@ func (l *Layout) planZoneMoves() []Move {
 		redundant := -1 // The position of the most loaded replica that shares its zone.
 		for position, node := range partition.Replicas {
 			others := slices.Delete(slices.Clone(partition.Replicas[:]), position, position+1)
-			if l.countZones(others) == zoneCount && (redundant < 0 || l.usage[node].Load > l.usage[partition.Replicas[redundant]].Load) {
+			if l.countZones(others) == zoneCount &&
+				(redundant < 0 || l.usage[node].Load > l.usage[partition.Replicas[redundant]].Load) {
 				redundant = position
 			}
 		}
@@ -165,7 +168,9 @@ func (s *moveSearch) searchMovesFrom(source int) {
 	for _, index := range s.layout.usage[source].partitions {
 		s.searchPartition(index, func(current Assignment) {
 			if current.Leader == source {
-				s.evaluateAssignment(Assignment{Replicas: current.Replicas, Leader: s.layout.chooseLeader(current.Replicas)}, 0)
+				s.evaluateAssignment(Assignment{
+					Replicas: current.Replicas, Leader: s.layout.chooseLeader(current.Replicas),
+				}, 0)
 			}
 			position := slices.Index(current.Replicas[:], source)
 			for _, destination := range s.layout.liveNodes {
@@ -202,7 +207,8 @@ func (s *moveSearch) searchPartition(index int, considerMoves func(current Assig
 // evaluateCopy evaluates replacing the replica at position by one on destination.
 func (s *moveSearch) evaluateCopy(current Assignment, position, destination int) {
 	layout := s.layout
-	if !layout.canStartCopy() || layout.usage[destination].incomingCount >= MaxIncomingCount || slices.Contains(current.Replicas[:], destination) {
+	if !layout.canStartCopy() || layout.usage[destination].incomingCount >= MaxIncomingCount ||
+		slices.Contains(current.Replicas[:], destination) {
 		return
 	}
 	if layout.nodes[destination].IsFull {

@@ -158,7 +158,8 @@ func (l *Layout) updateUsage(partition *Partition, sign int) {
 			if peer == node {
 				continue
 			}
-			if usage.peers[peer] += sign; usage.peers[peer] == 0 {
+			usage.peers[peer] += sign
+			if usage.peers[peer] == 0 {
 				delete(usage.peers, peer)
 			}
 		}
@@ -170,7 +171,9 @@ func (l *Layout) applyMove(move Move) {
 	partition := &l.partitions[move.Partition]
 	l.updateUsage(partition, -1)
 	for _, node := range partition.Replicas {
-		l.usage[node].partitions = slices.DeleteFunc(l.usage[node].partitions, func(index int) bool { return index == move.Partition })
+		l.usage[node].partitions = slices.DeleteFunc(l.usage[node].partitions, func(index int) bool {
+			return index == move.Partition
+		})
 	}
 	for _, node := range move.Replicas {
 		if !slices.Contains(partition.Replicas[:], node) {
@@ -209,7 +212,9 @@ func (l *Layout) getLeaderCost(node int) float64 {
 func (l *Layout) countZones(replicas []int) int {
 	count := 0
 	for position, node := range replicas {
-		if !slices.ContainsFunc(replicas[:position], func(other int) bool { return l.nodes[other].Zone == l.nodes[node].Zone }) {
+		if !slices.ContainsFunc(replicas[:position], func(other int) bool {
+			return l.nodes[other].Zone == l.nodes[node].Zone
+		}) {
 			count++
 		}
 	}

@@ -64,9 +64,11 @@ func (m *model) checkLimits(t *testing.T, maxLoad float64, maxPeerCount, zoneCou
 	t.Helper()
 	layout, highestLoad, highestPeerCount := m.getLayout(), 0.0, 0
 	for node := range m.nodes {
-		highestLoad, highestPeerCount = max(highestLoad, layout.GetRelativeLoad(node)), max(highestPeerCount, layout.GetUsage(node).GetPeerCount())
+		highestLoad, highestPeerCount = max(highestLoad, layout.GetRelativeLoad(node)), max(highestPeerCount,
+			layout.GetUsage(node).GetPeerCount())
 	}
-	t.Logf("%d nodes, %d partitions: highest load %.2f of the mean, at most %d peers", len(m.nodes), len(m.partitions), highestLoad, highestPeerCount)
+	t.Logf("%d nodes, %d partitions: highest load %.2f of the mean, at most %d peers",
+		len(m.nodes), len(m.partitions), highestLoad, highestPeerCount)
 	if highestLoad > maxLoad+epsilon || highestPeerCount > maxPeerCount {
 		t.Errorf("expected at most load %.2f and %d peers", maxLoad, maxPeerCount)
 	}
@@ -135,7 +137,8 @@ func TestRepairMovesOnlyTheLostReplicas(t *testing.T) {
 		t.Fatalf("got %d repairs, expected the node's 3 replicas", len(moves))
 	}
 	for _, move := range moves {
-		if !slices.Contains(before[move.Partition].Replicas[:], 7) || slices.Contains(move.Replicas[:], 7) || slices.Contains(move.Replicas[:], 20) {
+		if !slices.Contains(before[move.Partition].Replicas[:], 7) || slices.Contains(move.Replicas[:], 7) ||
+			slices.Contains(move.Replicas[:], 20) {
 			t.Errorf("move %+v does not replace node 7 by a live node", move)
 		}
 	}
@@ -188,7 +191,8 @@ func TestSkewedLoadIsBalanced(t *testing.T) {
 func TestBalancingTerminatesAndEmptiesLeavingNodes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		zoneCount := rapid.IntRange(1, 4).Draw(t, "zoneCount")
-		m := newModel(rapid.IntRange(3, 12).Draw(t, "nodeCount"), zoneCount, rapid.SliceOfN(rapid.Float64Range(0, 1), 1, 40).Draw(t, "weights"))
+		m := newModel(rapid.IntRange(3, 12).Draw(t, "nodeCount"), zoneCount,
+			rapid.SliceOfN(rapid.Float64Range(0, 1), 1, 40).Draw(t, "weights"))
 		m.addNodes(rapid.IntRange(1, 12).Draw(t, "addedCount"), zoneCount)
 		leaving := rapid.IntRange(0, len(m.nodes)-1).Draw(t, "leaving")
 		m.nodes[leaving].State = Leaving
@@ -229,7 +233,8 @@ func TestEvenLoadSplitsOnlyUpToTheIntendedCount(t *testing.T) {
 		load                     float64
 	}{{3, 6, 300000}, {5, 20, 30000}, {100, 400, 130000}, {1000, 1000, 3000000}, {5, 5, 100}} {
 		share := 1 / float64(test.nodeCount)
-		ranges := slices.Repeat([]Range{{Width: share, RequestsPerSecond: share * test.load, CanSplit: true}}, test.nodeCount)
+		ranges := slices.Repeat([]Range{{Width: share, RequestsPerSecond: share * test.load, CanSplit: true}},
+			test.nodeCount)
 		for splits := []int{}; splits != nil; splits = PlanSplits(ranges, test.nodeCount) {
 			for _, index := range splits {
 				ranges[index].Width /= 2
@@ -250,7 +255,8 @@ func TestLeaderOfSeveralPartitionsHasTwoFollowers(t *testing.T) {
 		replicas := map[int][ReplicaCount]int{}
 		for _, partition := range m.partitions {
 			if known, isKnown := replicas[partition.Leader]; isKnown && known != partition.Replicas {
-				t.Errorf("node %d of %d leads on nodes %v and %v", partition.Leader, nodeCount, known, partition.Replicas)
+				t.Errorf("node %d of %d leads on nodes %v and %v",
+					partition.Leader, nodeCount, known, partition.Replicas)
 			}
 			replicas[partition.Leader] = partition.Replicas
 		}

@@ -21,7 +21,8 @@ const (
 	// flushAllowance is how long an upload may take before the backlog is a problem.
 	flushAllowance = 30 * time.Second
 
-	recoverAction = "Restart the stopped nodes with their disks. If two of the three disks are permanently lost, run qcommit recover."
+	recoverAction = "Restart the stopped nodes with their disks. If two of the three disks are permanently lost, " +
+		"run qcommit recover."
 )
 
 // problemKind describes one problem. All nodes or partitions that have it share one entry in the status.
@@ -38,19 +39,40 @@ var problemKinds = []problemKind{
 		"Correct --store, or copy the missing objects into the bucket. Commits continue until the buffer is full."},
 	{"partition_unavailable", "Partitions without a leader refuse commits and reads", recoverAction},
 	{"data_damaged", "Objects in the bucket are damaged or missing, so reads fail with data_loss", damageAction},
-	{"controller_unavailable", "The controller has no leader, so repair, balancing and joining are suspended; commits and reads continue", recoverAction},
-	{"replica_waiting", "Replicas wait before they rejoin their groups", "Restart the other replicas' nodes, or restore access to the object store."},
+	{
+		"controller_unavailable", "The controller has no leader, so repair, balancing and joining are suspended; " +
+			"commits and reads continue", recoverAction,
+	},
+	{
+		"replica_waiting", "Replicas wait before they rejoin their groups",
+		"Restart the other replicas' nodes, or restore access to the object store.",
+	},
 	{"buffer_full", "Commits are limited or refused on nodes whose buffer is filling",
 		"Restore the store's throughput, lower the load, add nodes, enlarge the disks or raise the buffer limit."},
 	{"store_unreadable", "Nodes cannot read the object store, so reads of uncached messages fail",
 		"Check the store's availability, the credentials and the bucket policy."},
-	{"store_failing", "Uploads to the object store fail", "Check the store's availability, the credentials and the bucket policy. Commits continue until the buffer is full."},
-	{"flush_delayed", "Acknowledged commits are late in reaching the bucket", "Check the object store's latency and throttling, and the leaders' logs."},
+	{
+		"store_failing", "Uploads to the object store fail", "Check the store's availability, " +
+			"the credentials and the bucket policy. Commits continue until the buffer is full.",
+	},
+	{
+		"flush_delayed", "Acknowledged commits are late in reaching the bucket",
+		"Check the object store's latency and throttling, and the leaders' logs.",
+	},
 	{"index_large", "The index fills its share of the disk; at 100%, new sessions and own commit IDs are refused",
 		"Enlarge the disks, add nodes, or delete sessions with a retention."},
-	{"node_dead", "Nodes are dead", "Restart each node, start an empty one at its address, or remove it with qcommit decommission."},
-	{"node_unreachable", "Nodes do not report", "Restart each node or repair its network. Its replicas move after --dead-node-timeout."},
-	{"partition_underreplicated", "Groups with fewer than 3 live voters stop at the next failure", "Restart the missing nodes or wait for the repair. Add a node if fewer than 3 are live."},
+	{
+		"node_dead", "Nodes are dead",
+		"Restart each node, start an empty one at its address, or remove it with qcommit decommission.",
+	},
+	{
+		"node_unreachable", "Nodes do not report",
+		"Restart each node or repair its network. Its replicas move after --dead-node-timeout.",
+	},
+	{
+		"partition_underreplicated", "Groups with fewer than 3 live voters stop at the next failure",
+		"Restart the missing nodes or wait for the repair. Add a node if fewer than 3 are live.",
+	},
 	{"tokens_differ", "The nodes accept different tokens, so a revoked token may still work, or a new one fail",
 		"Copy the current tokens.json to every node. qcommit credentials list-tokens shows what a node's file has."},
 	{"credentials_invalid", "Nodes cannot load their changed credentials, and keep the previous tokens or certificate",
@@ -61,7 +83,10 @@ var problemKinds = []problemKind{
 		"Check that the credentials and the bucket policy permit s3:ListBucket and s3:DeleteObject."},
 	{"scrub_failing", "The bucket cannot be checked or repaired",
 		"Check that the object store accepts LIST, GET and PUT, and run qcommit verify."},
-	{"erasure_overdue", "Removed messages are still in the bucket after the erase deadline", "Check that the object store accepts PUT and DELETE, and the leaders' logs."},
+	{
+		"erasure_overdue", "Removed messages are still in the bucket after the erase deadline",
+		"Check that the object store accepts PUT and DELETE, and the leaders' logs.",
+	},
 	{"bucket_versioned", "The bucket has versioning, so erased messages remain in noncurrent versions. Reported by",
 		"Add a lifecycle rule that expires noncurrent versions, and start the nodes with --allow-versioned-bucket."},
 	{"disk_erasure_overdue", "Disks may still hold removed messages after the erase deadline",

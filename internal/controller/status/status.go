@@ -43,7 +43,9 @@ func BuildStatus(input Input) *pb.ClusterStatus {
 	for _, group := range input.Map.Groups {
 		partition := buildPartition(input, group)
 		if group.FirstHash == clustermap.ControllerID {
-			status.Controller = &pb.ControllerStatus{LeaderAddress: partition.LeaderAddress, Addresses: partition.Addresses, MapVersion: input.Map.Version}
+			status.Controller = &pb.ControllerStatus{
+				LeaderAddress: partition.LeaderAddress, Addresses: partition.Addresses, MapVersion: input.Map.Version,
+			}
 			continue
 		}
 		status.Partitions = append(status.Partitions, partition)
@@ -162,7 +164,10 @@ func buildNodes(input Input) (nodes []*pb.NodeStatus) {
 }
 
 func newNodeStatus(record *clustermap.Node, isReachable bool) *pb.NodeStatus {
-	node := &pb.NodeStatus{NodeId: clustermap.FormatID(record.Id), Address: record.Address, HttpAddress: record.HttpAddress, Zone: record.Zone}
+	node := &pb.NodeStatus{
+		NodeId: clustermap.FormatID(record.Id), Address: record.Address, HttpAddress: record.HttpAddress,
+		Zone: record.Zone,
+	}
 	switch {
 	case record.State == controllerpb.NodeState_DECOMMISSIONING:
 		node.State = NodeDecommissioning

@@ -25,7 +25,9 @@ func (o *fakeObservations) GetLeaderReport(group *clustermap.Group) *controllerp
 func (o *fakeObservations) GetSmoothedRates(*clustermap.Group) (_, _ float64) { return 0, 0 }
 
 func buildTestStatus(nodeCount int, injectFault func(*fakeObservations)) *pb.ClusterStatus {
-	observed := &fakeObservations{nodes: map[uint64]*controllerpb.NodeReport{}, leaders: map[uint64]*controllerpb.GroupReport{}}
+	observed := &fakeObservations{
+		nodes: map[uint64]*controllerpb.NodeReport{}, leaders: map[uint64]*controllerpb.GroupReport{},
+	}
 	var nodes []*clustermap.Node
 	for id := uint64(1); id <= uint64(nodeCount); id++ {
 		nodes = append(nodes, &clustermap.Node{Id: id, Address: fmt.Sprintf("node%d:1", id)})
@@ -34,16 +36,22 @@ func buildTestStatus(nodeCount int, injectFault func(*fakeObservations)) *pb.Clu
 	clusterMap := clustermap.NewInitialMap(nodes, clustermap.NewEmptyManifests(1, nodeCount))
 	for _, group := range clusterMap.Groups {
 		observed.leaders[group.FirstHash] = &controllerpb.GroupReport{
-			LeaderNodeId: group.TargetLeaderId, Usage: &pb.PartitionUsage{BufferedBytes: 10, OldestUnflushedAgeMs: 9000},
+			LeaderNodeId: group.TargetLeaderId, Usage: &pb.PartitionUsage{
+				BufferedBytes: 10, OldestUnflushedAgeMs: 9000,
+			},
 		}
 	}
 	injectFault(observed)
-	return BuildStatus(Input{ClusterID: 1, Map: clusterMap, Observations: observed, FlushInterval: 10 * time.Second, EraseDeadline: time.Hour})
+	return BuildStatus(Input{
+		ClusterID: 1, Map: clusterMap, Observations: observed, FlushInterval: 10 * time.Second,
+		EraseDeadline: time.Hour,
+	})
 }
 
 func TestHealthyClusterHasTotalsAndNoProblem(t *testing.T) {
 	status := buildTestStatus(3, func(*fakeObservations) {})
-	if !status.IsHealthy || status.Total.BufferedBytes != 30 || status.Total.OldestUnflushedAgeMs != 9000 || status.Nodes[2].LeaderCount != 1 {
+	if !status.IsHealthy || status.Total.BufferedBytes != 30 || status.Total.OldestUnflushedAgeMs != 9000 ||
+		status.Nodes[2].LeaderCount != 1 {
 		t.Errorf("got %v", status)
 	}
 }
@@ -54,14 +62,20 @@ func TestEachFaultIsNamedWithItsSubject(t *testing.T) {
 		injectFault   func(*fakeObservations)
 	}{
 		{"partition_unavailable", "0000000000000000", func(o *fakeObservations) { delete(o.leaders, 0) }},
-		{"controller_unavailable", "controller", func(o *fakeObservations) { delete(o.leaders, clustermap.ControllerID) }},
+		{"controller_unavailable", "controller", func(o *fakeObservations) {
+			delete(o.leaders, clustermap.ControllerID)
+		}},
 		{"node_unreachable", "node2:1", func(o *fakeObservations) { delete(o.nodes, 2) }},
 		{"partition_underreplicated", "no report from node2:1", func(o *fakeObservations) { delete(o.nodes, 2) }},
-		{"replica_waiting", "node2:1 (no answer)", func(o *fakeObservations) { o.nodes[2].Groups = []*controllerpb.GroupReport{{WaitReason: "no answer"}} }},
+		{"replica_waiting", "node2:1 (no answer)", func(o *fakeObservations) {
+			o.nodes[2].Groups = []*controllerpb.GroupReport{{WaitReason: "no answer"}}
+		}},
 		{"buffer_full", "node3:1 (90%)", func(o *fakeObservations) { o.nodes[3].BufferFill = 0.9 }},
 		{"store_failing", "access denied", func(o *fakeObservations) { o.leaders[0].StoreError = "access denied" }},
 		{"flush_delayed", "1m0s", func(o *fakeObservations) { o.leaders[0].Usage.OldestUnflushedAgeMs = 60000 }},
-		{"erasure_overdue", "2h0m0s", func(o *fakeObservations) { o.leaders[0].Usage.OldestPendingErasureAgeMs = 7200000 }},
+		{"erasure_overdue", "2h0m0s", func(o *fakeObservations) {
+			o.leaders[0].Usage.OldestPendingErasureAgeMs = 7200000
+		}},
 	} {
 		status := buildTestStatus(3, test.injectFault)
 		if status.IsHealthy || !slices.ContainsFunc(status.Problems, func(problem *pb.Problem) bool {
@@ -74,7 +88,8 @@ func TestEachFaultIsNamedWithItsSubject(t *testing.T) {
 
 func TestOutageOfLargeClusterGivesShortProblems(t *testing.T) {
 	status := buildTestStatus(1000, func(o *fakeObservations) { clear(o.nodes); clear(o.leaders) })
-	if len(status.Problems) != 3 || !strings.HasSuffix(status.Problems[0].Message, "and 995 more.") || len(status.Problems[0].Message) > 500 {
+	if len(status.Problems) != 3 || !strings.HasSuffix(status.Problems[0].Message, "and 995 more.") ||
+		len(status.Problems[0].Message) > 500 {
 		t.Errorf("got problems %v", status.Problems)
 	}
 }
@@ -140,10 +155,13 @@ func TestCapacityDividesTheWorkAmongTheSurvivors(t *testing.T) {
 		}
 	})
 	capacity := status.Capacity
-	if capacity.Utilization != 0.75 || capacity.UtilizationAfterNodeLoss != 0.9 || capacity.UtilizationAfterZoneLoss != 1.125 {
+	if capacity.Utilization != 0.75 || capacity.UtilizationAfterNodeLoss != 0.9 ||
+		capacity.UtilizationAfterZoneLoss != 1.125 {
 		t.Errorf("got capacity %v, expected the work of 4.5 nodes on 6, 5 and 4", capacity)
 	}
-	if status := buildTestStatus(3, func(o *fakeObservations) { o.nodes[1].Utilization = 0.5 }); status.Capacity != nil {
+	if status := buildTestStatus(3, func(o *fakeObservations) {
+		o.nodes[1].Utilization = 0.5
+	}); status.Capacity != nil {
 		t.Errorf("got capacity %v, although two nodes report no utilization", status.Capacity)
 	}
 }

@@ -35,7 +35,8 @@ func (c *historyChecker) addMessages(firstIndex, version uint64, messages [][]by
 		c.exists, c.firstIndex, c.nextIndex = true, firstIndex, firstIndex
 	}
 	if c.violation == nil && (firstIndex != c.nextIndex || version < c.version) {
-		c.violation = fmt.Errorf("index %d at version %d follows a part that ended at index %d at version %d", firstIndex, version, c.nextIndex, c.version)
+		c.violation = fmt.Errorf("index %d at version %d follows a part that ended at index %d at version %d",
+			firstIndex, version, c.nextIndex, c.version)
 	}
 	c.version = version
 	for _, message := range messages {
@@ -97,7 +98,8 @@ func (c *historyChecker) finishCheck(tailLength uint64) error {
 	case c.violation != nil:
 		return c.violation
 	case !c.exists && floor.nextIndex > 0 && (!wasRewritten || !session.hasEnded || !c.run.workload.hasRemovals):
-		return fmt.Errorf("the session is missing; expected version %d with %d messages", floor.version, floor.nextIndex)
+		return fmt.Errorf("the session is missing; expected version %d with %d messages",
+			floor.version, floor.nextIndex)
 	case !c.exists:
 		return nil
 	case c.isFinal && session.isDeleted:
@@ -109,7 +111,8 @@ func (c *historyChecker) finishCheck(tailLength uint64) error {
 	case wasRewritten:
 		return nil
 	case c.nextIndex < floor.nextIndex || (c.version == floor.version && c.nextIndex != floor.nextIndex):
-		return fmt.Errorf("version %d ends at index %d; version %d was acknowledged with next_index %d", c.version, c.nextIndex, floor.version, floor.nextIndex)
+		return fmt.Errorf("version %d ends at index %d; version %d was acknowledged with next_index %d",
+			c.version, c.nextIndex, floor.version, floor.nextIndex)
 	case floor.version != 0 && c.floorKey != nil && *c.floorKey != floor.commitKey:
 		return fmt.Errorf("message %d is not the one that version %d acknowledged", floor.nextIndex-1, floor.version)
 	case tailLength > 0 && c.nextIndex-c.firstIndex != min(tailLength, c.nextIndex):
@@ -134,10 +137,12 @@ func (c *historyChecker) finishFinalCheck(hasVersions bool) (Verification, error
 	for block := int(c.firstIndex / blockLength); block < max(len(c.sums), len(c.session.sums)); block++ {
 		actual, expected := c.sums.getSum(block), c.session.sums.getSum(block)
 		if actual.content != expected.content {
-			return counts, fmt.Errorf("messages %d to %d differ from the acknowledged commits", block*blockLength, (block+1)*blockLength-1)
+			return counts, fmt.Errorf("messages %d to %d differ from the acknowledged commits",
+				block*blockLength, (block+1)*blockLength-1)
 		}
 		if hasVersions && actual.versions != expected.versions {
-			return counts, fmt.Errorf("the versions of messages %d to %d differ from the acknowledged ones", block*blockLength, (block+1)*blockLength-1)
+			return counts, fmt.Errorf("the versions of messages %d to %d differ from the acknowledged ones",
+				block*blockLength, (block+1)*blockLength-1)
 		}
 	}
 	return counts, nil

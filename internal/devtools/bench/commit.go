@@ -48,7 +48,8 @@ func newPendingCommit(run *Run) *pendingCommit {
 func (c *pendingCommit) submitAndUnlock() {
 	session := c.session
 	c.run.requests.Add(1)
-	if session.incompleteCount++; session.incompleteCount > 1 && c.run.workload.isSerial {
+	session.incompleteCount++
+	if session.incompleteCount > 1 && c.run.workload.isSerial {
 		if session.queueHead == nil {
 			session.queueHead = c
 		} else {
@@ -142,7 +143,8 @@ func (c *pendingCommit) applyResultLocked(response *client.CommitResponse, err e
 	default:
 		violation = checkWriteError(err)
 	}
-	if c.session.incompleteCount--; c.isReplacement {
+	c.session.incompleteCount--
+	if c.isReplacement {
 		c.session.rewriteCount++
 	}
 	return violation
@@ -150,7 +152,8 @@ func (c *pendingCommit) applyResultLocked(response *client.CommitResponse, err e
 
 // checkWriteError returns a violation if err contradicts the acknowledgments on which a write relied.
 func checkWriteError(err error) error {
-	if errors.Is(err, client.ErrVersionConflict) || errors.Is(err, client.ErrCommitIDReused) || errors.Is(err, client.ErrInvalidArgument) {
+	if errors.Is(err, client.ErrVersionConflict) || errors.Is(err, client.ErrCommitIDReused) ||
+		errors.Is(err, client.ErrInvalidArgument) {
 		return fmt.Errorf("a valid request was rejected: %w", err)
 	}
 	return nil
@@ -160,7 +163,8 @@ func checkWriteError(err error) error {
 func (r *Run) startDeleteLocked(connection *client.Client, session *session) {
 	session.isDeletedAtEnd = false
 	session.rewriteCount++
-	request, scheduledTime := &client.DeleteRequest{SessionId: session.id, ExpectedVersion: new(session.version)}, r.getOffset()
+	request := &client.DeleteRequest{SessionId: session.id, ExpectedVersion: new(session.version)}
+	scheduledTime := r.getOffset()
 	r.requests.Go(func() {
 		response, err := connection.Delete(context.Background(), request)
 		r.recorder.recordRequest(deleteRequest, scheduledTime, r.getOffset(), err)

@@ -12,15 +12,19 @@ import (
 )
 
 // ExportMessages calls visit with the live messages of each commit in the bucket whose session has prefix.
-func ExportMessages(ctx context.Context, store objstore.Store, prefix string, visit func(sessionID string, version, firstIndex uint64, messages [][]byte)) error {
-	return bucket.Export(ctx, sched.NewSystemRuntime(), store, bucket.ExportOptions{Prefix: prefix}, func(sessionID string, commit format.Commit) error {
-		messages, err := payload.Decode(commit.Payload)
-		if err != nil {
-			return fmt.Errorf("session %q, version %d: %w", sessionID, commit.Version, err)
-		}
-		visit(sessionID, commit.Version, commit.FirstIndex, messages[:commit.MessageCount])
-		return nil
-	})
+func ExportMessages(
+	ctx context.Context, store objstore.Store, prefix string,
+	visit func(sessionID string, version, firstIndex uint64, messages [][]byte),
+) error {
+	return bucket.Export(ctx, sched.NewSystemRuntime(), store,
+		bucket.ExportOptions{Prefix: prefix}, func(sessionID string, commit format.Commit) error {
+			messages, err := payload.Decode(commit.Payload)
+			if err != nil {
+				return fmt.Errorf("session %q, version %d: %w", sessionID, commit.Version, err)
+			}
+			visit(sessionID, commit.Version, commit.FirstIndex, messages[:commit.MessageCount])
+			return nil
+		})
 }
 
 // VerifyExport flushes the cluster and compares the bucket alone with the acknowledgments. It leaves
@@ -35,13 +39,15 @@ func (r *Run) VerifyExport(ctx context.Context, store objstore.Store) error {
 			checkers[session.id] = r.newHistoryChecker(session, true)
 		}
 	}
-	err := ExportMessages(ctx, store, r.table.prefix, func(sessionID string, version, firstIndex uint64, messages [][]byte) {
-		if checker := checkers[sessionID]; checker != nil {
-			checker.addMessages(firstIndex, version, messages)
-		} else if r.options.ProcessCount == 1 && r.options.UnverifiedShare == 0 {
-			r.reportViolation(&session{id: sessionID}, "export", fmt.Errorf("version %d belongs to a session that was never written", version))
-		}
-	})
+	err := ExportMessages(ctx, store,
+		r.table.prefix, func(sessionID string, version, firstIndex uint64, messages [][]byte) {
+			if checker := checkers[sessionID]; checker != nil {
+				checker.addMessages(firstIndex, version, messages)
+			} else if r.options.ProcessCount == 1 && r.options.UnverifiedShare == 0 {
+				r.reportViolation(&session{id: sessionID}, "export",
+					fmt.Errorf("version %d belongs to a session that was never written", version))
+			}
+		})
 	if err != nil {
 		return fmt.Errorf("export: %w", err)
 	}

@@ -36,7 +36,8 @@ func newGenerator(run *Run, index, count int) *generator {
 	w := &run.workload
 	return &generator{
 		run: run, index: index, count: count, nextSequence: uint64(index),
-		random:            rand.New(rand.NewPCG(run.options.Seed, uint64(run.options.ProcessIndex)<<32|uint64(index+1))),
+		random: rand.New(
+			rand.NewPCG(run.options.Seed, uint64(run.options.ProcessIndex)<<32|uint64(index+1))),
 		requestsPerCommit: 1 + w.getTurnReadShare() + w.tailReadShare + w.fullReadShare + w.coldReadShare + w.listShare,
 	}
 }
@@ -87,7 +88,8 @@ func (g *generator) drawNextTime(previous time.Duration) time.Duration {
 // sendBurst uses distinct sessions, because commits to one session of append wait for each other.
 func (g *generator) sendBurst(scheduledTime time.Duration) {
 	options := &g.run.options
-	for index := options.ProcessIndex*g.count + g.index; index < options.BurstSize; index += options.ProcessCount * g.count {
+	for index := options.ProcessIndex*g.count +
+		g.index; index < options.BurstSize; index += options.ProcessCount * g.count {
 		g.run.recorder.recordLatency(schedulingLag, scheduledTime, g.run.getOffset(), nil)
 		g.sendCommit(scheduledTime, index%g.run.table.slotCount, g.drawClient(), true)
 	}

@@ -72,7 +72,8 @@ type Latency struct {
 // findRank returns the latency that the fastest rank requests do not exceed.
 func (h *Histogram) findRank(rank float64) float64 {
 	for index, remaining := 0, int64(math.Ceil(rank)); remaining > 0; index++ {
-		if remaining -= h.counts[index].Load(); remaining <= 0 || index == failureBucket {
+		remaining -= h.counts[index].Load()
+		if remaining <= 0 || index == failureBucket {
 			return getBucketLimit(index)
 		}
 	}
@@ -86,7 +87,10 @@ func (h *Histogram) summarizeLatency() Latency {
 	}
 	findQuantile := func(quantile float64) float64 { return h.findRank(quantile * float64(latency.Count)) }
 	latency.AcknowledgedP99 = h.findRank(0.99 * float64(latency.Count-latency.ErrorCount))
-	latency.P50, latency.P99, latency.P999, latency.Max = findQuantile(0.5), findQuantile(0.99), findQuantile(0.999), findQuantile(1)
+	latency.P50 = findQuantile(0.5)
+	latency.P99 = findQuantile(0.99)
+	latency.P999 = findQuantile(0.999)
+	latency.Max = findQuantile(1)
 	return latency
 }
 

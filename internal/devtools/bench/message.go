@@ -110,7 +110,9 @@ func mixHash(a, b uint64) uint64 {
 }
 
 // appendHeader appends the bytes before the content, and returns the content and the bytes after it.
-func (c *messageCodec) appendHeader(destination []byte, sessionHash uint64, tag messageTag, size int) (header, content []byte, suffix string) {
+func (c *messageCodec) appendHeader(
+	destination []byte, sessionHash uint64, tag messageTag, size int,
+) (header, content []byte, suffix string) {
 	var encodedTag [tagSize]byte
 	binary.LittleEndian.PutUint64(encodedTag[:], tag.commitKey*keyMultiplier)
 	encodedTag[8], encodedTag[9] = tag.position, tag.count
@@ -171,7 +173,8 @@ func (b *commitBuilder) buildMessages(codec *messageCodec, sessionHash, commitKe
 		b.prefetchSum += content[0] + content[size/4] + content[size/2] + content[size*3/4]
 	}
 	for position, size := range sizes {
-		b.buffer = codec.appendMessage(b.buffer, sessionHash, messageTag{commitKey, uint8(position), uint8(len(sizes))}, size)
+		b.buffer = codec.appendMessage(b.buffer, sessionHash, messageTag{commitKey, uint8(position), uint8(len(sizes))},
+			size)
 		b.messages = append(b.messages, b.buffer[len(b.buffer)-size:])
 	}
 	return b.messages

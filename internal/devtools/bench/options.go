@@ -98,7 +98,8 @@ func (o *Options) validateValues() error {
 	case o.Warmup < 0 || o.Warmup > maxDuration:
 		return fmt.Errorf("warmup is %v; expected 0 to %v", o.Warmup, maxDuration)
 	case o.ProcessIndex < 0 || o.ProcessIndex >= o.ProcessCount:
-		return fmt.Errorf("client index is %d; expected at least 0 and less than the client count %d", o.ProcessIndex, o.ProcessCount)
+		return fmt.Errorf("client index is %d; expected at least 0 and less than the client count %d",
+			o.ProcessIndex, o.ProcessCount)
 	case o.ProcessCount > 1 && o.StartTime.IsZero():
 		return fmt.Errorf("client count is %d, which requires a common start time", o.ProcessCount)
 	case o.SessionCount < 1 || o.SessionCount > maxSessionCount:
@@ -108,7 +109,8 @@ func (o *Options) validateValues() error {
 	case o.StoredCommitCount < 1:
 		return fmt.Errorf("stored commit count is %d; expected at least 1", o.StoredCommitCount)
 	case o.StoredCommitSize < minStoredSize || o.StoredCommitSize > maxStoredSize:
-		return fmt.Errorf("stored commit size is %d; expected %d to %d", o.StoredCommitSize, minStoredSize, maxStoredSize)
+		return fmt.Errorf("stored commit size is %d; expected %d to %d",
+			o.StoredCommitSize, minStoredSize, maxStoredSize)
 	}
 	return nil
 }

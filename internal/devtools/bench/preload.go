@@ -41,7 +41,8 @@ func (r *Run) Preload(ctx context.Context) error {
 		return nil
 	}
 	if r.options.ProcessCount > 1 {
-		return fmt.Errorf("session %q is missing; preload from a single process first", r.options.formatStoredID(lastIndex))
+		return fmt.Errorf("session %q is missing; preload from a single process first",
+			r.options.formatStoredID(lastIndex))
 	}
 	if err := r.preloadRange(ctx, 0, lastIndex); err != nil {
 		return err
@@ -69,7 +70,8 @@ func (r *Run) preloadRange(ctx context.Context, firstIndex, endIndex int) error 
 			workers.Go(func() {
 				window := make(chan struct{}, min(preloadWindowCount, preloadWindowBytes/r.options.StoredCommitSize))
 				callback := func(_ *client.CommitResponse, err error) {
-					if <-window; err != nil {
+					<-window
+					if err != nil {
 						cancel(fmt.Errorf("preload: %w", err))
 					}
 				}

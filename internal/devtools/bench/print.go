@@ -19,19 +19,24 @@ func FormatMilliseconds(milliseconds float64) string {
 // PrintText writes the report for a terminal.
 func (r *Report) PrintText(output io.Writer) {
 	format := FormatMilliseconds
-	fmt.Fprintf(output, "%s, %s payloads, %d sessions, %.0f s, seed %d, run %s\n", r.Workload, r.Payload, r.SessionCount, r.DurationSeconds, r.Seed, r.RunID)
-	fmt.Fprintf(output, "%.0f commits/s (%.1f MB/s): p50 %s, p99 %s, p99.9 %s; worst %d s window p99 %s; longest stall %s\n\n",
-		r.CommitsPerSecond, r.CommittedBytesPerSecond/1e6, format(r.P50), format(r.P99), format(r.P999), windowSeconds, format(r.WorstWindowP99), format(r.LongestStall))
+	fmt.Fprintf(output, "%s, %s payloads, %d sessions, %.0f s, seed %d, run %s\n",
+		r.Workload, r.Payload, r.SessionCount, r.DurationSeconds, r.Seed, r.RunID)
+	fmt.Fprintf(output,
+		"%.0f commits/s (%.1f MB/s): p50 %s, p99 %s, p99.9 %s; worst %d s window p99 %s; longest stall %s\n\n",
+		r.CommitsPerSecond, r.CommittedBytesPerSecond/1e6, format(r.P50), format(r.P99), format(r.P999), windowSeconds,
+		format(r.WorstWindowP99), format(r.LongestStall))
 	table := tabwriter.NewWriter(output, 0, 0, 3, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "\tcount\terrors\tp50\tp99\tp99.9\tmax\t")
 	for _, name := range latencyKindNames {
 		if l, exists := r.Latencies[name]; exists {
-			fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%s\t%s\t\n", name, l.Count, l.ErrorCount, format(l.P50), format(l.P99), format(l.P999), format(l.Max))
+			fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%s\t%s\t\n",
+				name, l.Count, l.ErrorCount, format(l.P50), format(l.P99), format(l.P999), format(l.Max))
 		}
 	}
 	fmt.Fprintln(table, "\t\t\t\t\t\t\t\nwindow from\tcommits/s\terrors\tp50\tp99\tp99.9\tlongest stall\t")
 	for _, w := range r.Windows {
-		fmt.Fprintf(table, "%d s\t%.0f\t%d\t%s\t%s\t%s\t%s\t\n", w.StartSecond, w.CommitsPerSecond, w.ErrorCount, format(w.P50), format(w.P99), format(w.P999), format(w.LongestStall))
+		fmt.Fprintf(table, "%d s\t%.0f\t%d\t%s\t%s\t%s\t%s\t\n", w.StartSecond, w.CommitsPerSecond, w.ErrorCount,
+			format(w.P50), format(w.P99), format(w.P999), format(w.LongestStall))
 	}
 	table.Flush()
 	fmt.Fprintln(output)
@@ -53,7 +58,8 @@ func (r *Report) PrintFindings(output io.Writer) {
 	for _, violation := range r.Violations {
 		fmt.Fprintln(output, "VIOLATION:", violation)
 	}
-	fmt.Fprintf(output, "%d commits acknowledged, %d errors, %d violations\n", r.AcknowledgedCount, r.ErrorCount, r.ViolationCount)
+	fmt.Fprintf(output, "%d commits acknowledged, %d errors, %d violations\n",
+		r.AcknowledgedCount, r.ErrorCount, r.ViolationCount)
 }
 
 func (v Verification) printCounts(output io.Writer, source string) {

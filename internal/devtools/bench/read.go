@@ -46,7 +46,9 @@ func (r *Run) startRead(kind latencyKind, connection *client.Client, session *se
 
 // readHistory passes the pages of request to a new checker. It starts again if messages are removed
 // between two pages.
-func (r *Run) readHistory(ctx context.Context, connection *client.Client, session *session, request *client.ReadRequest, isFinal bool) (checker *historyChecker, err error) {
+func (r *Run) readHistory(
+	ctx context.Context, connection *client.Client, session *session, request *client.ReadRequest, isFinal bool,
+) (checker *historyChecker, err error) {
 	const maxAttemptCount = 10
 	for range maxAttemptCount {
 		checker = r.newHistoryChecker(session, isFinal)
@@ -68,7 +70,8 @@ func (c *historyChecker) readPages(ctx context.Context, connection *client.Clien
 		}
 		c.addMessages(page.FirstIndex, page.Version, page.Messages)
 		if c.violation == nil && page.NextIndex != c.nextIndex {
-			c.violation = fmt.Errorf("a page of %d messages has first_index %d and next_index %d", len(page.Messages), page.FirstIndex, page.NextIndex)
+			c.violation = fmt.Errorf("a page of %d messages has first_index %d and next_index %d",
+				len(page.Messages), page.FirstIndex, page.NextIndex)
 		}
 	}
 	return nil
@@ -82,16 +85,18 @@ func listSessions(connection *client.Client, session *session) (violation, err e
 		if err != nil {
 			return nil, err
 		}
-		if !strings.HasPrefix(summary.SessionId, prefix) || (len(listed) > 0 && summary.SessionId <= listed[len(listed)-1].SessionId) {
+		if !strings.HasPrefix(summary.SessionId, prefix) ||
+			(len(listed) > 0 && summary.SessionId <= listed[len(listed)-1].SessionId) {
 			return fmt.Errorf("session %q is out of order or lacks the prefix %q", summary.SessionId, prefix), nil
 		}
 		listed = append(listed, summary)
 	}
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
-	if !session.wasRewrittenSinceLocked(floor) && !slices.ContainsFunc(listed, func(summary *client.SessionSummary) bool {
-		return summary.SessionId == session.id && summary.Version >= floor.version
-	}) {
+	if !session.wasRewrittenSinceLocked(floor) &&
+		!slices.ContainsFunc(listed, func(summary *client.SessionSummary) bool {
+			return summary.SessionId == session.id && summary.Version >= floor.version
+		}) {
 		return fmt.Errorf("the session is not listed with version %d or later", floor.version), nil
 	}
 	return nil, nil

@@ -30,7 +30,8 @@ const (
 )
 
 var latencyKindNames = [latencyKindCount]string{
-	"small_commit", "large_commit", "first_commit", "burst_commit", "tail_read", "full_read", "cold_read", "list", "delete", "scheduling_lag",
+	"small_commit", "large_commit", "first_commit", "burst_commit", "tail_read", "full_read", "cold_read", "list",
+	"delete", "scheduling_lag",
 }
 
 // maxViolationMessages bounds the violations that a report describes. All are counted.
@@ -102,7 +103,8 @@ func (r *recorder) recordRequest(kind latencyKind, scheduledTime, now time.Durat
 	code := getErrorCode(err)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.errorCounts[code]++; r.errorCounts[code] == 1 {
+	r.errorCounts[code]++
+	if r.errorCounts[code] == 1 {
 		r.errorExamples[code] = err.Error()
 	}
 	if r.isMeasured(scheduledTime) {
@@ -151,7 +153,8 @@ func (r *recorder) recordViolation(now time.Duration, description string) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.violationCount++; len(r.violations) < maxViolationMessages {
+	r.violationCount++
+	if len(r.violations) < maxViolationMessages {
 		r.violations = append(r.violations, description)
 	}
 }
@@ -187,7 +190,8 @@ func (r *recorder) copyFindings() Findings {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return Findings{
-		AcknowledgedCount: r.acknowledgedCount.Load(), ErrorCounts: maps.Clone(r.errorCounts), ErrorExamples: maps.Clone(r.errorExamples),
+		AcknowledgedCount: r.acknowledgedCount.Load(), ErrorCounts: maps.Clone(r.errorCounts),
+		ErrorExamples:  maps.Clone(r.errorExamples),
 		ViolationCount: r.violationCount, Violations: slices.Clone(r.violations),
 	}
 }

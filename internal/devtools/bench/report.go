@@ -142,7 +142,8 @@ func computeRate(count int64, duration time.Duration) float64 {
 func (s SecondMeasurements) computeFigures(duration time.Duration) CommitFigures {
 	latency := s.Commits.summarizeLatency()
 	return CommitFigures{
-		CommitsPerSecond: computeRate(s.AcknowledgedCount, duration), P50: latency.P50, P99: latency.P99, P999: latency.P999,
+		CommitsPerSecond: computeRate(s.AcknowledgedCount, duration), P50: latency.P50, P99: latency.P99,
+		P999:         latency.P999,
 		LongestStall: float64(s.LongestWait.Microseconds()) / 1000, ErrorCount: latency.ErrorCount,
 		AcknowledgedP99: latency.AcknowledgedP99,
 	}
@@ -174,9 +175,12 @@ func newReport(settings Settings, measurements *Measurements, findings Findings)
 	total.AcknowledgedCount = latency.Count - latency.ErrorCount
 	elapsed := max(measurements.Duration, measurements.LastAcknowledgmentTime)
 	report := &Report{
-		Settings: settings, CommitFigures: total.computeFigures(elapsed), Findings: findings, Measurements: measurements,
-		DurationSeconds: measurements.Duration.Seconds(), CommittedBytesPerSecond: computeRate(measurements.CommittedBytes, elapsed),
-		Latencies: map[string]Latency{}, Windows: measurements.computeIntervals(windowSeconds), Seconds: measurements.computeIntervals(1),
+		Settings: settings, CommitFigures: total.computeFigures(elapsed), Findings: findings,
+		Measurements:            measurements,
+		DurationSeconds:         measurements.Duration.Seconds(),
+		CommittedBytesPerSecond: computeRate(measurements.CommittedBytes, elapsed),
+		Latencies:               map[string]Latency{}, Windows: measurements.computeIntervals(windowSeconds),
+		Seconds: measurements.computeIntervals(1),
 	}
 	report.ErrorCount = 0
 	for _, count := range findings.ErrorCounts {
@@ -206,14 +210,17 @@ func MergeReports(reports []*Report) (*Report, error) {
 			return nil, fmt.Errorf("report %d has no measurements; only a run with a start time includes them", index)
 		}
 		if version := report.Measurements.Version; version != measurementsVersion {
-			return nil, fmt.Errorf("report %d has measurements of version %d; expected %d", index, version, measurementsVersion)
+			return nil, fmt.Errorf("report %d has measurements of version %d; expected %d",
+				index, version, measurementsVersion)
 		}
 		if report.Settings != reports[0].Settings {
-			return nil, fmt.Errorf("report %d has settings %+v; expected %+v", index, report.Settings, reports[0].Settings)
+			return nil, fmt.Errorf("report %d has settings %+v; expected %+v",
+				index, report.Settings, reports[0].Settings)
 		}
 		measurements.StartTime = reports[0].Measurements.StartTime
 		if startTime := report.Measurements.StartTime; !startTime.Equal(measurements.StartTime) {
-			return nil, fmt.Errorf("the warmup of report %d ended at %v; expected %v", index, startTime, measurements.StartTime)
+			return nil, fmt.Errorf("the warmup of report %d ended at %v; expected %v",
+				index, startTime, measurements.StartTime)
 		}
 		nodes = append(nodes, report.Nodes...)
 		measurements.addMeasurements(report.Measurements)

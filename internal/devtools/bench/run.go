@@ -72,7 +72,10 @@ func New(ctx context.Context, options Options) (*Run, error) {
 
 func newRun(options Options) *Run {
 	const tagCount = 1<<(64-sequenceBits) - 1
-	run := &Run{options: options, workload: workloads[options.Workload], codec: codecGetters[options.Payload](), recorder: newRecorder(options.Duration)}
+	run := &Run{
+		options: options, workload: workloads[options.Workload], codec: codecGetters[options.Payload](),
+		recorder: newRecorder(options.Duration),
+	}
 	run.table = newSessionTable(&run.options, &run.workload)
 	run.slotDistribution = run.workload.buildSlotDistribution(run.table.slotCount, max(1, options.Rate), options.Seed)
 	run.messageCounts = run.workload.messageCount.buildTable(maxMessageCount)
@@ -92,7 +95,8 @@ func (r *Run) Generate(ctx context.Context) error {
 	if !r.options.StartTime.IsZero() {
 		delay := r.options.StartTime.Sub(startTime)
 		if delay < -r.options.Warmup {
-			return fmt.Errorf("the start time %s and the warmup passed %v ago", r.options.StartTime.Format(time.RFC3339), -delay-r.options.Warmup)
+			return fmt.Errorf("the start time %s and the warmup passed %v ago",
+				r.options.StartTime.Format(time.RFC3339), -delay-r.options.Warmup)
 		}
 		startTime = startTime.Add(delay) // This keeps the monotonic reading.
 	}
@@ -100,7 +104,9 @@ func (r *Run) Generate(ctx context.Context) error {
 	generatorErrors := make([]error, r.options.getGeneratorCount())
 	var generators sync.WaitGroup
 	for index := range generatorErrors {
-		generators.Go(func() { generatorErrors[index] = newGenerator(r, index, len(generatorErrors)).generateLoad(ctx) })
+		generators.Go(func() {
+			generatorErrors[index] = newGenerator(r, index, len(generatorErrors)).generateLoad(ctx)
+		})
 	}
 	backgroundContext, stopBackground := context.WithCancel(ctx)
 	var background errgroup.Group
@@ -116,7 +122,8 @@ func (r *Run) Generate(ctx context.Context) error {
 	generators.Wait()
 	stopBackground()
 	generatorErrors = append(generatorErrors, background.Wait())
-	if r.duration = r.options.Duration; ctx.Err() != nil {
+	r.duration = r.options.Duration
+	if ctx.Err() != nil {
 		r.duration = max(0, min(r.duration, r.getOffset()))
 	}
 	r.requests.Wait()
@@ -148,7 +155,8 @@ func (r *Run) GetReport() *Report {
 		startTime = o.StartTime.Add(o.Warmup) // MergeReports requires the same nanosecond from all processes.
 	}
 	measurements := r.recorder.copyResults(startTime, r.duration)
-	report := newReport(Settings{o.Workload, o.Payload, o.Rate, o.SessionCount, o.Seed, o.RunID}, measurements, findings)
+	report := newReport(Settings{o.Workload, o.Payload, o.Rate, o.SessionCount, o.Seed, o.RunID}, measurements,
+		findings)
 	report.Nodes = r.nodeSamples
 	if o.StartTime.IsZero() {
 		report.Measurements = nil

@@ -15,7 +15,10 @@ import (
 
 // runLoad runs a short load in which sessions end quickly, and verifies it.
 func runLoad(t *testing.T, cluster *fakecluster.Cluster, options Options, finishLoad ...func()) *Report {
-	options.Client.Endpoints, options.Rate, options.Duration, options.ClientCount = cluster.Addresses, 1000, time.Second, 2
+	options.Client.Endpoints = cluster.Addresses
+	options.Rate = 1000
+	options.Duration = time.Second
+	options.ClientCount = 2
 	run, err := New(t.Context(), options)
 	if err != nil {
 		t.Error(err)
@@ -54,13 +57,17 @@ func requireClean(t *testing.T, report *Report, latencyNames ...string) {
 
 func TestWorkloadsPassOnCorrectCluster(t *testing.T) {
 	cluster := fakecluster.Start(t, 4)
-	requireClean(t, runLoad(t, cluster, Options{Workload: "remnant", SessionCount: 20}), "small_commit", "tail_read", "delete")
-	requireClean(t, runLoad(t, cluster, Options{Workload: "remnant", SessionCount: 1, Payload: PayloadRandom}), "tail_read")
+	requireClean(t, runLoad(t, cluster, Options{Workload: "remnant", SessionCount: 20}), "small_commit", "tail_read",
+		"delete")
+	requireClean(t, runLoad(t, cluster, Options{Workload: "remnant", SessionCount: 1, Payload: PayloadRandom}),
+		"tail_read")
 	requireClean(t, runLoad(t, cluster, Options{Workload: "append", SessionCount: 5, BurstSize: 100}), "burst_commit")
 	requireClean(t, runLoad(t, cluster, Options{Workload: "agent", SessionCount: 20}), "large_commit", "full_read")
-	requireClean(t, runLoad(t, cluster, Options{Workload: "turns", SessionCount: 20}), "small_commit", "tail_read", "delete")
+	requireClean(t, runLoad(t, cluster, Options{Workload: "turns", SessionCount: 20}), "small_commit", "tail_read",
+		"delete")
 	for range 2 {
-		requireClean(t, runLoad(t, cluster, Options{Workload: "resume", SessionCount: 300, StoredCommitCount: 2}), "first_commit", "cold_read")
+		requireClean(t, runLoad(t, cluster, Options{Workload: "resume", SessionCount: 300, StoredCommitCount: 2}),
+			"first_commit", "cold_read")
 	}
 }
 
@@ -72,7 +79,10 @@ func TestProcessesShareSessionsAndMerge(t *testing.T) {
 	loads.Add(len(reports))
 	for index := range reports {
 		processes.Go(func() {
-			options := Options{Workload: "remnant", SessionCount: 5, ProcessIndex: index, ProcessCount: 2, StartTime: startTime, Warmup: time.Second}
+			options := Options{
+				Workload: "remnant", SessionCount: 5, ProcessIndex: index, ProcessCount: 2, StartTime: startTime,
+				Warmup: time.Second,
+			}
 			content, _ := json.Marshal(runLoad(t, cluster, options, loads.Done, loads.Wait))
 			if err := json.Unmarshal(content, reports[index]); err != nil {
 				t.Error(err)
@@ -89,7 +99,8 @@ func TestProcessesShareSessionsAndMerge(t *testing.T) {
 		t.Errorf("count verification = %+v; expected one only in the merged report", merged.CountVerification)
 	}
 	count := merged.Latencies["small_commit"].Count
-	if expected := reports[0].Latencies["small_commit"].Count + reports[1].Latencies["small_commit"].Count; count != expected {
+	expected := reports[0].Latencies["small_commit"].Count + reports[1].Latencies["small_commit"].Count
+	if count != expected {
 		t.Errorf("merged count = %d; expected %d", count, expected)
 	}
 	requireNear(t, "commit count", float64(count), 1000, 0.35)
@@ -104,21 +115,29 @@ var plantedBugs = []struct {
 	{"acknowledged commit is lost", "version", false, func(*pb.Request, func() *pb.Response) *pb.Response {
 		return &pb.Response{Commit: &pb.CommitResponse{Version: 1 << 40, NextIndex: 1}}
 	}},
-	{"refused commit is applied", "differ from the acknowledged", false, func(_ *pb.Request, execute func() *pb.Response) *pb.Response {
+	{"refused commit is applied", "differ from the acknowledged", false, func(
+		_ *pb.Request, execute func() *pb.Response,
+	) *pb.Response {
 		execute()
 		return &pb.Response{Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_TOO_LARGE}}
 	}},
-	{"commit is applied twice", "differ from the acknowledged", false, func(request *pb.Request, execute func() *pb.Response) *pb.Response {
+	{"commit is applied twice", "differ from the acknowledged", false, func(
+		request *pb.Request, execute func() *pb.Response,
+	) *pb.Response {
 		execute()
 		request.Commit.CommitId += "x"
 		return execute()
 	}},
-	{"duplicate is counted", "the listed sessions", false, func(request *pb.Request, execute func() *pb.Response) *pb.Response {
+	{"duplicate is counted", "the listed sessions", false, func(
+		request *pb.Request, execute func() *pb.Response,
+	) *pb.Response {
 		execute()
 		request.Commit.CommitId += "x"
 		return execute()
 	}},
-	{"message is changed", "not a message that was written", true, func(_ *pb.Request, execute func() *pb.Response) *pb.Response {
+	{"message is changed", "not a message that was written", true, func(
+		_ *pb.Request, execute func() *pb.Response,
+	) *pb.Response {
 		response := execute().CloneVT()
 		response.Read.Messages[0][65]++
 		return response
@@ -152,7 +171,9 @@ func TestPlantedBugsAreViolations(t *testing.T) {
 				return execute()
 			})
 			report := runLoad(t, cluster, Options{Workload: "remnant", SessionCount: 1})
-			if !slices.ContainsFunc(report.Violations, func(violation string) bool { return strings.Contains(violation, bug.expected) }) {
+			if !slices.ContainsFunc(report.Violations, func(violation string) bool {
+				return strings.Contains(violation, bug.expected)
+			}) {
 				t.Fatalf("violations = %q; expected %q", report.Violations, bug.expected)
 			}
 		})
@@ -168,7 +189,8 @@ func TestStallCountsFromScheduledTime(t *testing.T) {
 		}
 		return execute()
 	})
-	if report := runLoad(t, cluster, Options{Workload: "append", SessionCount: 1}); report.LongestStall < 200 || report.P99 < 150 {
+	report := runLoad(t, cluster, Options{Workload: "append", SessionCount: 1})
+	if report.LongestStall < 200 || report.P99 < 150 {
 		t.Fatalf("figures = %+v; expected that the queued commits include the stall", report.CommitFigures)
 	}
 }

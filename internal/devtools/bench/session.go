@@ -108,17 +108,22 @@ func (s *session) addUnknownLocked(commit *pendingCommit) {
 // addAcknowledgmentLocked records the response to commit, and returns the violation in it, if any.
 func (s *session) addAcknowledgmentLocked(commit *pendingCommit, response *client.CommitResponse) error {
 	if violation := s.checkAcknowledgmentLocked(commit, response); violation != nil {
-		return fmt.Errorf("version %d with indexes %d to %d: %w", response.Version, response.FirstIndex, response.NextIndex, violation)
+		return fmt.Errorf("version %d with indexes %d to %d: %w",
+			response.Version, response.FirstIndex, response.NextIndex, violation)
 	}
 	if commit.isReplacement {
 		s.sums = s.sums[:0]
 	}
 	for position := range commit.messageCount {
-		s.sums.addMessage(response.FirstIndex+uint64(position), messageTag{commitKey: commit.key, position: uint8(position)}, response.Version)
+		s.sums.addMessage(response.FirstIndex+uint64(position),
+			messageTag{commitKey: commit.key, position: uint8(position)}, response.Version)
 	}
 	s.firstIndex = max(s.firstIndex, commit.trimIndex)
 	if response.Version > s.version {
-		s.version, s.nextIndex, s.commitKey, s.lastClient = response.Version, response.NextIndex, commit.key, commit.client
+		s.version = response.Version
+		s.nextIndex = response.NextIndex
+		s.commitKey = commit.key
+		s.lastClient = commit.client
 	}
 	return nil
 }
@@ -132,7 +137,8 @@ func (s *session) checkAcknowledgmentLocked(commit *pendingCommit, response *cli
 	case response.NextIndex-response.FirstIndex != uint64(commit.messageCount) || response.FirstIndex > maxIndex:
 		return fmt.Errorf("the commit has %d messages", commit.messageCount)
 	case response.Version <= commit.floorVersion || response.Version == s.version:
-		return fmt.Errorf("version %d was acknowledged before the call and %d before the response", commit.floorVersion, s.version)
+		return fmt.Errorf("version %d was acknowledged before the call and %d before the response",
+			commit.floorVersion, s.version)
 	case !isNewest && commit.client == s.lastClient:
 		return fmt.Errorf("the same client completed version %d earlier", s.version)
 	case commit.isReplacement && response.FirstIndex != 0:
@@ -153,7 +159,8 @@ func (s *session) checkFirstIndexLocked(floor sessionFloor, firstIndex, nextInde
 		limit = nextIndex - trimKeepCount
 	}
 	if firstIndex < floor.firstIndex || firstIndex > limit || firstIndex%blockLength != 0 {
-		return fmt.Errorf("the history starts at index %d; expected a multiple of %d from %d to %d", firstIndex, blockLength, floor.firstIndex, limit)
+		return fmt.Errorf("the history starts at index %d; expected a multiple of %d from %d to %d",
+			firstIndex, blockLength, floor.firstIndex, limit)
 	}
 	return nil
 }

@@ -48,7 +48,8 @@ type sessionTable struct {
 func newSessionTable(options *Options, workload *workload) *sessionTable {
 	table := &sessionTable{
 		options: options, workload: workload, prefix: "bench/" + options.RunID + "/", slotCount: options.SessionCount,
-		storedSessions: map[int]*session{}, storedCursor: xxhash.Sum64String(options.RunID) % uint64(options.SessionCount),
+		storedSessions: map[int]*session{},
+		storedCursor:   xxhash.Sum64String(options.RunID) % uint64(options.SessionCount),
 	}
 	if workload.storedCommitShare > 0 {
 		table.slotCount = shortSessionSlotCount
@@ -94,13 +95,15 @@ func (t *sessionTable) lockSession(slotIndex int, offset time.Duration) (current
 		return slot.current, nil
 	}
 	if previous := slot.current; previous != nil {
-		if previous.hasEnded = true; previous.isDeletableLocked() {
+		previous.hasEnded = true
+		if previous.isDeletableLocked() {
 			deletable = previous
 		}
 	}
 	current = newSession(fmt.Sprintf("%s%07d-%d", t.prefix, slotIndex, generation), &slot.mutex)
 	current.isShared = !isPrivate && t.options.ProcessCount > 1
-	current.isTrimmed = t.workload.hasRemovals && mixHash(uint64(slotIndex), uint64(generation)+1)%trimmedSessionDivisor == 0
+	current.isTrimmed = t.workload.hasRemovals &&
+		mixHash(uint64(slotIndex), uint64(generation)+1)%trimmedSessionDivisor == 0
 	current.isDeletedAtEnd = t.workload.hasRemovals && slotIndex >= t.firstDeletedSlot
 	slot.current, slot.generation = current, generation
 	if isInSample(current.hash, 1-t.options.UnverifiedShare) {

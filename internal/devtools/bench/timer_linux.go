@@ -24,7 +24,8 @@ func newPreciseTimer() (*preciseTimer, error) {
 
 // Sleep blocks for a positive duration.
 func (t *preciseTimer) Sleep(duration time.Duration) error {
-	if err := unix.TimerfdSettime(t.descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(duration))}, nil); err != nil {
+	if err := unix.TimerfdSettime(t.descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(duration))},
+		nil); err != nil {
 		return os.NewSyscallError("timerfd_settime", err)
 	}
 	var expirationCount [8]byte

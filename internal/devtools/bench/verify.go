@@ -55,7 +55,9 @@ func (r *Run) VerifyReads(ctx context.Context, share float64) error {
 	return ctx.Err()
 }
 
-func (r *Run) readFinalHistory(ctx context.Context, connection *client.Client, session *session) (checker *historyChecker, err error) {
+func (r *Run) readFinalHistory(
+	ctx context.Context, connection *client.Client, session *session,
+) (checker *historyChecker, err error) {
 	for range verificationAttemptCount {
 		checker, err = r.readHistory(ctx, connection, session, &client.ReadRequest{SessionId: session.id}, true)
 		if !errors.Is(err, client.ErrStoreUnavailable) {

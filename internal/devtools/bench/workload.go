@@ -128,7 +128,8 @@ func (d logNormal) buildTable(maximum float64) *quantileTable {
 	table := new(quantileTable)
 	for index := range table {
 		deviation := math.Sqrt2 * math.Erfinv((2*float64(index)+1)/float64(len(table))-1)
-		table[index] = int32(min(maximum, math.Round(d.minimum+(d.mean-d.minimum)*math.Exp(d.sigma*deviation-d.sigma*d.sigma/2))))
+		table[index] = int32(
+			min(maximum, math.Round(d.minimum+(d.mean-d.minimum)*math.Exp(d.sigma*deviation-d.sigma*d.sigma/2))))
 	}
 	return table
 }
@@ -152,7 +153,8 @@ func (w *workload) buildSlotDistribution(slotCount int, totalRate float64, seed 
 		baseRate := rates[slot] / baseWeight * totalRate * (1 - w.hotShare)
 		weight := math.Pow(float64(slot+1), -zipfExponent)
 		hotRate := max(0, min(w.hotRateLimit-baseRate, remainingHotRate*weight/zipfWeight))
-		remainingHotRate, zipfWeight, cumulativeRate = remainingHotRate-hotRate, zipfWeight-weight, cumulativeRate+baseRate+hotRate
+		remainingHotRate, zipfWeight, cumulativeRate = remainingHotRate-hotRate, zipfWeight-weight, cumulativeRate+
+			baseRate+hotRate
 		rates[slot] = cumulativeRate
 	}
 	return rates

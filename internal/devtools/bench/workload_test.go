@@ -17,14 +17,17 @@ func TestMessagesVerifyOnlyUnchanged(t *testing.T) {
 		t.Run(name, rapid.MakeCheck(func(t *rapid.T) {
 			tag := messageTag{commitKey: rapid.Uint64().Draw(t, "key"), position: 2, count: 3}
 			message := codec.appendMessage(nil, 7, tag, rapid.IntRange(minMessageSize, 2000).Draw(t, "size"))
-			if actual, isValid := codec.verifyMessage(7, message); !isValid || actual != tag || (codec.isText && !json.Valid(message)) {
-				t.Fatalf("message %q has tag %+v and validity %t; expected valid with tag %+v", message, actual, isValid, tag)
+			if actual, isValid := codec.verifyMessage(7, message); !isValid || actual != tag ||
+				(codec.isText && !json.Valid(message)) {
+				t.Fatalf("message %q has tag %+v and validity %t; expected valid with tag %+v",
+					message, actual, isValid, tag)
 			}
 			_, isValidInOtherSession := codec.verifyMessage(8, message)
 			_, isValidShortened := codec.verifyMessage(7, message[:len(message)-1])
 			message[rapid.IntRange(0, len(message)-1).Draw(t, "position")] ^= rapid.ByteMin(1).Draw(t, "mask")
 			if _, isValid := codec.verifyMessage(7, message); isValid || isValidInOtherSession || isValidShortened {
-				t.Fatalf("accepted: changed %t, other session %t, shortened %t", isValid, isValidInOtherSession, isValidShortened)
+				t.Fatalf("accepted: changed %t, other session %t, shortened %t",
+					isValid, isValidInOtherSession, isValidShortened)
 			}
 		}))
 	}
@@ -41,10 +44,13 @@ func TestPayloadsCompressNoBetterThanSpecified(t *testing.T) {
 		compressedSize := 0
 		for key := range uint64(300) {
 			builder.buildMessages(codecGetters[name](), 1, key, []int{310, 310, 310, 310, 310})
-			all, compressedSize = append(all, builder.buffer...), compressedSize+len(encoder.EncodeAll(builder.buffer, nil))
+			all, compressedSize = append(all, builder.buffer...), compressedSize+
+				len(encoder.EncodeAll(builder.buffer, nil))
 		}
-		commitRatio, bulkRatio := float64(len(all))/float64(compressedSize), float64(len(all))/float64(len(encoder.EncodeAll(all, nil)))
-		if t.Logf("%s: %.2f per commit, %.2f in bulk", name, commitRatio, bulkRatio); max(commitRatio, bulkRatio) > limit {
+		commitRatio := float64(len(all)) / float64(compressedSize)
+		bulkRatio := float64(len(all)) / float64(len(encoder.EncodeAll(all, nil)))
+		t.Logf("%s: %.2f per commit, %.2f in bulk", name, commitRatio, bulkRatio)
+		if max(commitRatio, bulkRatio) > limit {
 			t.Errorf("%s compresses better than %v:1", name, limit)
 		}
 	}

@@ -95,13 +95,17 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	defer cluster.Kill()
-	t := &test{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), cluster: cluster, nodes: slices.Clone(cluster.Nodes)}
+	t := &test{
+		options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), cluster: cluster,
+		nodes: slices.Clone(cluster.Nodes),
+	}
 	if t.store, err = cluster.OpenStore(ctx); err != nil {
 		return nil, err
 	}
 	t.load, err = bench.New(ctx, bench.Options{
 		Client: client.Options{Endpoints: cluster.GetEndpoints()}, Workload: "remnant", Rate: options.Rate,
-		Duration: options.Duration + 2*recoveryTimeout, Seed: options.Seed, SessionCount: loadSessionCount, ClientCount: 2,
+		Duration: options.Duration + 2*recoveryTimeout, Seed: options.Seed, SessionCount: loadSessionCount,
+		ClientCount: 2,
 	})
 	if err != nil {
 		return nil, err
@@ -155,10 +159,12 @@ func (t *test) injectFaults(ctx context.Context) error {
 				return err
 			}
 			current := episode{faultName: t.options.FaultNames[index], startTime: time.Now()}
-			fmt.Fprintf(t.options.Log, "%s %5.0f s  %s\n", current.startTime.Format(time.TimeOnly+".000"), time.Since(startTime).Seconds(), current.faultName)
+			fmt.Fprintf(t.options.Log, "%s %5.0f s  %s\n", current.startTime.Format(time.TimeOnly+".000"),
+				time.Since(startTime).Seconds(), current.faultName)
 			err := t.runEpisode(ctx, faults[current.faultName])
 			current.endTime = time.Now()
-			if t.episodes = append(t.episodes, current); err != nil {
+			t.episodes = append(t.episodes, current)
+			if err != nil {
 				return fmt.Errorf("fault %s: %w", current.faultName, err)
 			}
 		}
@@ -166,7 +172,8 @@ func (t *test) injectFaults(ctx context.Context) error {
 }
 
 func (t *test) runEpisode(ctx context.Context, inject fault) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, recoveryTimeout, fmt.Errorf("the cluster did not recover within %v", recoveryTimeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, recoveryTimeout, fmt.Errorf("the cluster did not recover within %v",
+		recoveryTimeout))
 	defer cancel()
 	if err := inject(t, ctx); err != nil {
 		return err

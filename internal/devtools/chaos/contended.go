@@ -51,7 +51,9 @@ func newContendedLoad(endpoints []string, store objstore.Store, seed uint64) (*c
 			load.closeClients()
 			return nil, err
 		}
-		load.workers = append(load.workers, &worker{load: load, index: index, client: connection, random: rand.New(rand.NewPCG(seed, uint64(index)+1))})
+		load.workers = append(load.workers, &worker{
+			load: load, index: index, client: connection, random: rand.New(rand.NewPCG(seed, uint64(index)+1)),
+		})
 	}
 	return load, nil
 }
@@ -113,7 +115,8 @@ func (l *contendedLoad) generateLoad(ctx context.Context) error {
 
 func (l *contendedLoad) runExports(ctx context.Context, random *rand.Rand) error {
 	for sleepFor(ctx, time.Duration(random.ExpFloat64()*float64(meanExportInterval))) == nil {
-		if err := l.recordExport(ctx, l.drawPrefix(random)); errors.Is(err, objstore.ErrNotFound) || errors.Is(err, format.ErrCorrupt) {
+		err := l.recordExport(ctx, l.drawPrefix(random))
+		if errors.Is(err, objstore.ErrNotFound) || errors.Is(err, format.ErrCorrupt) {
 			return fmt.Errorf("export during the load: %w", err)
 		}
 	}
@@ -123,9 +126,13 @@ func (l *contendedLoad) runExports(ctx context.Context, random *rand.Rand) error
 func (l *contendedLoad) recordExport(ctx context.Context, prefix string) error {
 	var commits []history.ExportedCommit
 	endCall := l.beginCall(exportClient)
-	err := bench.ExportMessages(ctx, l.store, prefix, func(sessionID string, version, firstIndex uint64, messages [][]byte) {
-		commits = append(commits, history.ExportedCommit{SessionID: sessionID, Version: version, FirstIndex: firstIndex, Messages: history.DigestMessages(messages)})
-	})
+	err := bench.ExportMessages(ctx, l.store,
+		prefix, func(sessionID string, version, firstIndex uint64, messages [][]byte) {
+			commits = append(commits, history.ExportedCommit{
+				SessionID: sessionID, Version: version, FirstIndex: firstIndex,
+				Messages: history.DigestMessages(messages),
+			})
+		})
 	if err == nil {
 		l.exportCount.Add(1)
 		l.recordOperation(history.NewExport(endCall(), prefix, commits))

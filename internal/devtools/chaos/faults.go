@@ -28,15 +28,19 @@ const (
 )
 
 var faults = map[string]fault{
-	"kill-one":              (*test).killNode,
-	"kill-two":              (*test).killTwoNodes,
-	"kill-all":              (*test).killAllNodes,
-	"restart":               (*test).restartNode,
-	"pause":                 (*test).pauseNode,
-	"partition":             func(t *test, ctx context.Context) error { return t.partitionNode(ctx, true, true) },
-	"partition-one-way":     (*test).partitionNodeOneWay,
-	"slow-disk":             func(t *test, ctx context.Context) error { return t.delaySyncs(ctx, 5+t.random.Int64N(100)) },
-	"stalled-disk":          func(t *test, ctx context.Context) error { return t.delaySyncs(ctx, recoveryTimeout.Milliseconds()) },
+	"kill-one":          (*test).killNode,
+	"kill-two":          (*test).killTwoNodes,
+	"kill-all":          (*test).killAllNodes,
+	"restart":           (*test).restartNode,
+	"pause":             (*test).pauseNode,
+	"partition":         func(t *test, ctx context.Context) error { return t.partitionNode(ctx, true, true) },
+	"partition-one-way": (*test).partitionNodeOneWay,
+	"slow-disk": func(t *test, ctx context.Context) error {
+		return t.delaySyncs(ctx, 5+t.random.Int64N(100))
+	},
+	"stalled-disk": func(t *test, ctx context.Context) error {
+		return t.delaySyncs(ctx, recoveryTimeout.Milliseconds())
+	},
 	"clock-jump":            (*test).jumpClock,
 	"empty-disk":            (*test).emptyDisk,
 	"rolled-back-disk":      (*test).rollBackDisk,
@@ -118,7 +122,9 @@ func (t *test) partitionNode(ctx context.Context, blocksOutgoing, blocksIncoming
 	isolated, faults := t.drawNode(), map[*devcluster.Node]devcluster.Faults{}
 	for _, peer := range t.nodes {
 		if peer != isolated && blocksOutgoing {
-			faults[isolated] = devcluster.Faults{BlockedAddresses: append(faults[isolated].BlockedAddresses, peer.GRPCAddress)}
+			faults[isolated] = devcluster.Faults{
+				BlockedAddresses: append(faults[isolated].BlockedAddresses, peer.GRPCAddress),
+			}
 		}
 		if peer != isolated && blocksIncoming {
 			faults[peer] = devcluster.Faults{BlockedAddresses: []string{isolated.GRPCAddress}}
@@ -133,13 +139,17 @@ func (t *test) partitionNodeOneWay(ctx context.Context) error {
 }
 
 func (t *test) delaySyncs(ctx context.Context, milliseconds int64) error {
-	return t.holdNodeFaults(ctx, map[*devcluster.Node]devcluster.Faults{t.drawNode(): {SyncDelayMilliseconds: milliseconds}})
+	return t.holdNodeFaults(ctx, map[*devcluster.Node]devcluster.Faults{
+		t.drawNode(): {SyncDelayMilliseconds: milliseconds},
+	})
 }
 
 func (t *test) jumpClock(ctx context.Context) error {
 	offsets := []time.Duration{10 * time.Second, time.Hour, 48 * time.Hour}
 	offset := offsets[t.random.IntN(len(offsets))] * time.Duration(2*t.random.IntN(2)-1)
-	return t.holdNodeFaults(ctx, map[*devcluster.Node]devcluster.Faults{t.drawNode(): {ClockOffsetMilliseconds: offset.Milliseconds()}})
+	return t.holdNodeFaults(ctx, map[*devcluster.Node]devcluster.Faults{
+		t.drawNode(): {ClockOffsetMilliseconds: offset.Milliseconds()},
+	})
 }
 
 // emptyDisk and rollBackDisk start from a repaired cluster and end with one, because the promises
@@ -164,7 +174,8 @@ func (t *test) rollBackDisk(ctx context.Context) error {
 	if err := copyWhilePaused(node, copyDirectory); err != nil {
 		return err
 	}
-	if err := errors.Join(t.holdFault(ctx), node.Wipe(), os.Rename(copyDirectory, node.DataDirectory), node.Start()); err != nil {
+	if err := errors.Join(t.holdFault(ctx), node.Wipe(), os.Rename(copyDirectory, node.DataDirectory),
+		node.Start()); err != nil {
 		return err
 	}
 	return t.waitForRepair(ctx)
@@ -175,7 +186,8 @@ func copyWhilePaused(node *devcluster.Node, destination string) (err error) {
 	node.Pause()
 	defer node.Resume()
 	for range 10 {
-		if err = errors.Join(os.RemoveAll(destination), os.CopyFS(destination, os.DirFS(node.DataDirectory))); !errors.Is(err, fs.ErrNotExist) {
+		err = errors.Join(os.RemoveAll(destination), os.CopyFS(destination, os.DirFS(node.DataDirectory)))
+		if !errors.Is(err, fs.ErrNotExist) {
 			break
 		}
 	}
@@ -201,12 +213,14 @@ func setStoreErrors(faults *fakestore.Faults) {
 // injectNodeFaults changes leaders in the middle of a store fault, while their uploads are incomplete.
 func (t *test) injectNodeFaults(ctx context.Context) error {
 	choices := []fault{(*test).killNode, (*test).killAllNodes, (*test).pauseNode, (*test).partitionNodeOneWay}
-	return errors.Join(sleepFor(ctx, minFaultDuration), choices[t.random.IntN(len(choices))](t, ctx), sleepFor(ctx, minFaultDuration))
+	return errors.Join(sleepFor(ctx, minFaultDuration), choices[t.random.IntN(len(choices))](t, ctx),
+		sleepFor(ctx, minFaultDuration))
 }
 
 // runAdminCommand runs a subcommand against the nodes that are never decommissioned.
 func (t *test) runAdminCommand(ctx context.Context, arguments ...string) error {
-	_, err := t.cluster.RunCommand(ctx, append(arguments, "--endpoints", t.nodes[t.random.IntN(permanentNodeCount)].GRPCAddress)...)
+	_, err := t.cluster.RunCommand(ctx,
+		append(arguments, "--endpoints", t.nodes[t.random.IntN(permanentNodeCount)].GRPCAddress)...)
 	return err
 }
 

@@ -40,8 +40,9 @@ type FaultSummary struct {
 
 func (t *test) buildReport() *Report {
 	report := &Report{
-		Seed: t.options.Seed, Faults: map[string]FaultSummary{}, Load: t.load.GetReport(), ResultCounts: map[string]int{},
-		ExportCount: t.contended.exportCount.Load(), ExportErrorCount: t.contended.exportErrorCount.Load(),
+		Seed: t.options.Seed, Faults: map[string]FaultSummary{}, Load: t.load.GetReport(),
+		ResultCounts: map[string]int{},
+		ExportCount:  t.contended.exportCount.Load(), ExportErrorCount: t.contended.exportErrorCount.Load(),
 		Violations: history.Check(t.contended.operations, history.Options{DedupWindow: dedupWindow}),
 	}
 	report.ViolationCount = report.Load.ViolationCount + int64(len(report.Violations))
@@ -56,8 +57,10 @@ func (t *test) buildReport() *Report {
 	for _, episode := range t.episodes {
 		summary := report.Faults[episode.faultName]
 		summary.Count++
-		summary.LongestEpisode = max(summary.LongestEpisode, episode.endTime.Sub(episode.startTime).Round(time.Millisecond).Seconds())
-		for index := getSecond(episode.startTime); index <= getSecond(episode.endTime) && index < len(report.Load.Seconds); index++ {
+		summary.LongestEpisode = max(summary.LongestEpisode,
+			episode.endTime.Sub(episode.startTime).Round(time.Millisecond).Seconds())
+		for index := getSecond(episode.startTime); index <= getSecond(episode.endTime) &&
+			index < len(report.Load.Seconds); index++ {
 			summary.LongestStall = max(summary.LongestStall, report.Load.Seconds[index].LongestStall)
 			summary.ErrorCount += report.Load.Seconds[index].ErrorCount
 		}
@@ -72,7 +75,8 @@ func (r *Report) PrintText(output io.Writer) {
 	fmt.Fprintln(table, "\nfault\tcount\tlongest commit stall\tfailed commits\tlongest with recovery\t")
 	for _, name := range slices.Sorted(maps.Keys(r.Faults)) {
 		summary := r.Faults[name]
-		fmt.Fprintf(table, "%s\t%d\t%.0f ms\t%d\t%.1f s\t\n", name, summary.Count, summary.LongestStall, summary.ErrorCount, summary.LongestEpisode)
+		fmt.Fprintf(table, "%s\t%d\t%.0f ms\t%d\t%.1f s\t\n",
+			name, summary.Count, summary.LongestStall, summary.ErrorCount, summary.LongestEpisode)
 	}
 	table.Flush()
 	fmt.Fprintf(output, "\nLoad of %.0f commits/s for %.0f s:\n", r.Load.CommitsPerSecond, r.Load.DurationSeconds)

@@ -110,7 +110,8 @@ func (w *worker) sendWrite(ctx context.Context, commitID *string, send func(cont
 
 func (w *worker) commitMessages(ctx context.Context, request *client.CommitRequest) {
 	for range w.random.IntN(5) {
-		request.Messages = append(request.Messages, []byte(w.formatUniqueName()+strings.Repeat(" ", w.random.IntN(300))))
+		request.Messages = append(request.Messages,
+			[]byte(w.formatUniqueName()+strings.Repeat(" ", w.random.IntN(300))))
 	}
 	if w.random.IntN(largeCommitInterval) == 0 {
 		request.Messages = append(request.Messages, w.generateLargeMessage())
@@ -164,7 +165,9 @@ func (w *worker) readSession(ctx context.Context, request *client.ReadRequest) e
 
 func (w *worker) listSessions(ctx context.Context, prefix string) {
 	endCall := w.load.beginCall(w.index)
-	page, err := w.client.List(ctx, &client.ListRequest{Prefix: prefix, Limit: 1 + w.random.Uint32N(2*sessionsPerEpoch)})
+	page, err := w.client.List(ctx, &client.ListRequest{
+		Prefix: prefix, Limit: 1 + w.random.Uint32N(2*sessionsPerEpoch),
+	})
 	w.load.recordOperation(history.NewList(endCall(), prefix, "", page.GetSessions(), page.GetCursor() != "", err))
 }
 

@@ -56,10 +56,13 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(directory)
-	fmt.Fprintln(options.Progress, "1. Starting 3 nodes and a fake S3 store that takes 30 ms per call and fails 1% of calls.")
+	fmt.Fprintln(options.Progress,
+		"1. Starting 3 nodes and a fake S3 store that takes 30 ms per call and fails 1% of calls.")
 	startContext, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	cluster, err := devcluster.Start(startContext, devcluster.Options{Executable: options.Executable, Directory: directory})
+	cluster, err := devcluster.Start(startContext, devcluster.Options{
+		Executable: options.Executable, Directory: directory,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +76,8 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	defer load.Close()
 	report := &Report{KillSecond: int(options.Duration.Seconds()) * 2 / 3}
-	fmt.Fprintf(options.Progress, "2. Sending %.0f commits/s for %v, with reads. Each commit is synced on 2 of 3 disks.\n", options.Rate, options.Duration)
+	fmt.Fprintf(options.Progress, "2. Sending %.0f commits/s for %v, with reads. "+
+		"Each commit is synced on 2 of 3 disks.\n", options.Rate, options.Duration)
 	if err := runLoad(ctx, load, cluster.Nodes[1], report.KillSecond, options.Progress); err != nil {
 		return nil, err
 	}
@@ -90,7 +94,8 @@ func runLoad(ctx context.Context, load *bench.Run, node *devcluster.Node, killSe
 	timer := time.AfterFunc(warmupDuration+time.Duration(killSecond)*time.Second+time.Second/2, func() {
 		defer close(killed)
 		node.Kill()
-		fmt.Fprintf(progress, "3. Killed a node with SIGKILL after %d commits. The load continues.\n", load.GetProgress().AcknowledgedCount)
+		fmt.Fprintf(progress, "3. Killed a node with SIGKILL after %d commits. The load continues.\n",
+			load.GetProgress().AcknowledgedCount)
 	})
 	err := load.Generate(ctx)
 	if !timer.Stop() {
@@ -123,17 +128,20 @@ func (r *Report) PrintText(output io.Writer) {
 	format := bench.FormatMilliseconds
 	fmt.Fprintf(output, "\n%6s %10s %11s %11s %11s\n", "second", "commits/s", "p50", "p99", "slowest")
 	for _, second := range r.Seconds {
-		fmt.Fprintf(output, "%6d %10.0f %11s %11s %11s", second.StartSecond, second.CommitsPerSecond, format(second.P50), format(second.P99), format(second.LongestStall))
+		fmt.Fprintf(output, "%6d %10.0f %11s %11s %11s", second.StartSecond, second.CommitsPerSecond,
+			format(second.P50), format(second.P99), format(second.LongestStall))
 		if second.StartSecond == r.KillSecond {
 			fmt.Fprint(output, "   <- node killed")
 		}
 		fmt.Fprintln(output)
 	}
-	fmt.Fprintf(output, "%6s %10.0f %11s %11s %11s\n\n", "all", r.CommitsPerSecond, format(r.P50), format(r.P99), format(r.LongestStall))
+	fmt.Fprintf(output, "%6s %10.0f %11s %11s %11s\n\n", "all", r.CommitsPerSecond, format(r.P50), format(r.P99),
+		format(r.LongestStall))
 	var callCount int64
 	for _, count := range r.StoreCalls {
 		callCount += count
 	}
-	fmt.Fprintf(output, "Store: %d calls (%d PUTs) for %d commits, %.1f MB stored\n", callCount, r.StoreCalls["PutObject"], r.AcknowledgedCount, float64(r.StoredBytes)/1e6)
+	fmt.Fprintf(output, "Store: %d calls (%d PUTs) for %d commits, %.1f MB stored\n",
+		callCount, r.StoreCalls["PutObject"], r.AcknowledgedCount, float64(r.StoredBytes)/1e6)
 	r.PrintFindings(output)
 }

@@ -29,7 +29,8 @@ type access struct {
 // prepareCredentials generates the credentials in directory unless it exists, and returns admin access.
 func prepareCredentials(directory string) (access, error) {
 	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
-		if err := security.Generate(directory, security.NodeCertificateOptions{Validity: security.DefaultNodeValidity}); err != nil {
+		err := security.Generate(directory, security.NodeCertificateOptions{Validity: security.DefaultNodeValidity})
+		if err != nil {
 			return access{}, err
 		}
 	}
@@ -64,7 +65,9 @@ func (a access) callHTTP(ctx context.Context, method, url string, requestBody an
 		request.Header.Set("Authorization", "Bearer "+a.adminToken)
 	}
 	// The client ignores proxy settings and keeps no connection to any of up to 1,000 nodes.
-	client := http.Client{Timeout: callTimeout, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: a.tls}}
+	client := http.Client{
+		Timeout: callTimeout, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: a.tls},
+	}
 	response, err := client.Do(request)
 	if err != nil {
 		return err

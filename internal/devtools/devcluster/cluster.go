@@ -129,13 +129,15 @@ func (c *Cluster) validateOptions() error {
 	case options.NodeCount < MinNodeCount || options.NodeCount > MaxNodeCount:
 		return fmt.Errorf("node count is %d; expected %d to %d", options.NodeCount, MinNodeCount, MaxNodeCount)
 	case options.NodeCount < len(c.layout.Nodes):
-		return fmt.Errorf("node count is %d, but the cluster in %s has %d nodes", options.NodeCount, options.Directory, len(c.layout.Nodes))
+		return fmt.Errorf("node count is %d, but the cluster in %s has %d nodes",
+			options.NodeCount, options.Directory, len(c.layout.Nodes))
 	case options.ZoneCount < 0:
 		return fmt.Errorf("zone count is %d; expected 0 or more", options.ZoneCount)
 	case options.StoreURL != "" && (options.IsStoreInMemory || len(options.StoreArguments) > 0):
 		return errors.New("options of the fake store cannot be combined with a store URL")
 	case c.layout.IsInitialized && c.layout.IsStoreInMemory:
-		return fmt.Errorf("the cluster in %s cannot resume, because its store was in memory; use a new directory", options.Directory)
+		return fmt.Errorf("the cluster in %s cannot resume, because its store was in memory; use a new directory",
+			options.Directory)
 	case c.layout.IsInitialized && options.IsStoreInMemory:
 		return fmt.Errorf("the cluster in %s already has a store, so its store cannot be in memory", options.Directory)
 	}
@@ -242,7 +244,8 @@ func (c *Cluster) newNode(index int) *Node {
 	}
 	if c.options.Network != nil {
 		// The addresses are not loopback addresses, but only this process and its children can reach them.
-		command = slices.Concat([]string{"ip", "netns", "exec", formatNamespaceName(index)}, command, []string{"--insecure"})
+		command = slices.Concat([]string{"ip", "netns", "exec", formatNamespaceName(index)}, command,
+			[]string{"--insecure"})
 	}
 	node.Process = Process{
 		access:      c.access,
@@ -261,7 +264,8 @@ func (c *Cluster) initializeOnce(ctx context.Context) error {
 	if c.layout.IsInitialized {
 		return nil
 	}
-	arguments := slices.Concat([]string{"init", "--endpoints", strings.Join(c.GetEndpoints(), ",")}, c.options.InitArguments)
+	arguments := slices.Concat([]string{"init", "--endpoints", strings.Join(c.GetEndpoints(), ",")},
+		c.options.InitArguments)
 	// An earlier release ignores the variable, but would refuse the flag.
 	environment := append(slices.Clone(c.environment), fmt.Sprint("QCOMMIT_NEW_STORE=", c.Store != nil))
 	if _, err := c.runBinary(ctx, environment, arguments); err != nil {
@@ -358,7 +362,8 @@ func (c *Cluster) Describe() Description {
 	}
 	for _, node := range c.Nodes {
 		description.Nodes = append(description.Nodes, NodeDescription{
-			NodeAddresses: node.NodeAddresses, PID: node.PID(), DataDirectory: node.DataDirectory, Command: node.command,
+			NodeAddresses: node.NodeAddresses, PID: node.PID(), DataDirectory: node.DataDirectory,
+			Command: node.command,
 		})
 	}
 	return description

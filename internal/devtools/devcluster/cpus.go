@@ -22,7 +22,8 @@ func ParseCPUList(list string) ([]int, error) {
 		first, firstError := strconv.Atoi(firstText)
 		last, lastError := strconv.Atoi(lastText)
 		if firstError != nil || lastError != nil || first > last || last > maxCPUIndex {
-			return nil, fmt.Errorf("CPU list %q: expected indexes or ranges from 0 to %d, such as 0-3,8", list, maxCPUIndex)
+			return nil, fmt.Errorf("CPU list %q: expected indexes or ranges from 0 to %d, such as 0-3,8",
+				list, maxCPUIndex)
 		}
 		for cpu := first; cpu <= last; cpu++ {
 			cpus = append(cpus, cpu)

@@ -127,7 +127,8 @@ func (p *Process) GetExitError() error {
 	if cause == nil {
 		cause = errors.New("exit status 0")
 	}
-	return fmt.Errorf("%s exited (%w); the end of %s:\n%s", p.name, cause, p.logPath, readLogTail(p.logPath, current.logOffset))
+	return fmt.Errorf("%s exited (%w); the end of %s:\n%s",
+		p.name, cause, p.logPath, readLogTail(p.logPath, current.logOffset))
 }
 
 func readLogTail(path string, offset int64) string {

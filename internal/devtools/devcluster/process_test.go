@@ -35,12 +35,16 @@ func TestReservedAddressIsRefusedUntilReleased(t *testing.T) {
 }
 
 func TestProcessReportsExitAndRestarts(t *testing.T) {
-	process := &Process{name: "shell", logPath: filepath.Join(t.TempDir(), "log"), command: []string{"sh", "-c", "echo the cause; exit 3"}}
+	process := &Process{
+		name: "shell", logPath: filepath.Join(t.TempDir(), "log"),
+		command: []string{"sh", "-c", "echo the cause; exit 3"},
+	}
 	if err := process.Start(); err != nil {
 		t.Fatal(err)
 	}
 	<-process.getExecution().exited
-	if err := process.GetExitError(); err == nil || !strings.Contains(err.Error(), "exit status 3") || !strings.Contains(err.Error(), "the cause") {
+	if err := process.GetExitError(); err == nil || !strings.Contains(err.Error(), "exit status 3") ||
+		!strings.Contains(err.Error(), "the cause") {
 		t.Fatalf("exit error = %v; expected the status and the output", err)
 	}
 	process.command = []string{"sleep", "60"}

@@ -65,7 +65,10 @@ func (c *Cluster) SetPartitionCount(count int) {
 	width := math.MaxUint64/uint64(count) + 1
 	for index := range count {
 		first := uint64(index) * width
-		c.routes = append(c.routes, &pb.Route{FirstHash: first, LastHash: first + width - 1, Addresses: c.Addresses, LeaderAddress: c.Addresses[index%NodeCount]})
+		c.routes = append(c.routes, &pb.Route{
+			FirstHash: first, LastHash: first + width - 1, Addresses: c.Addresses,
+			LeaderAddress: c.Addresses[index%NodeCount],
+		})
 	}
 	c.routes[count-1].LastHash = math.MaxUint64
 }
@@ -76,7 +79,8 @@ func (c *Cluster) SetLeader(nodeIndex int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, route := range c.routes {
-		if route.LeaderAddress = ""; nodeIndex >= 0 {
+		route.LeaderAddress = ""
+		if nodeIndex >= 0 {
 			route.LeaderAddress = c.Addresses[nodeIndex]
 		}
 	}

@@ -43,11 +43,17 @@ func (s *state) execute(request *pb.Request, sessionID string, route *pb.Route) 
 	case request.FlushPartition != nil:
 		return &pb.Response{FlushPartition: &pb.FlushPartitionResponse{LastHash: route.LastHash}}
 	case current == nil:
-		return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "session %q does not exist", sessionID)}
+		return &pb.Response{
+			Error: pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "session %q does not exist", sessionID),
+		}
 	case request.Read != nil:
 		return &pb.Response{Read: current.readPage(request.Read)}
 	default:
-		return &pb.Response{Stat: &pb.StatResponse{Version: current.version, FirstIndex: current.firstIndex, NextIndex: uint64(len(current.messages))}}
+		return &pb.Response{
+			Stat: &pb.StatResponse{
+				Version: current.version, FirstIndex: current.firstIndex, NextIndex: uint64(len(current.messages)),
+			},
+		}
 	}
 }
 
@@ -71,7 +77,9 @@ func (s *state) executeWrite(write backend.Write, err *pb.Error) *pb.Response {
 		current = &session{}
 	}
 	if write.ExpectedVersion != nil && *write.ExpectedVersion != current.version {
-		return &pb.Response{Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT, CurrentVersion: current.version}}
+		return &pb.Response{
+			Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT, CurrentVersion: current.version},
+		}
 	}
 	response := &pb.Response{}
 	if write.IsDelete {
@@ -91,7 +99,8 @@ func (s *session) applyCommit(write backend.Write, version uint64) *pb.CommitRes
 		s.rewriteVersion = version
 	}
 	if write.TruncateFrom != nil {
-		s.messages, s.firstIndex = slices.Clone(s.messages[:*write.TruncateFrom]), min(s.firstIndex, *write.TruncateFrom)
+		s.messages, s.firstIndex = slices.Clone(s.messages[:*write.TruncateFrom]), min(s.firstIndex,
+			*write.TruncateFrom)
 	}
 	if write.TrimBefore != nil {
 		s.firstIndex = max(s.firstIndex, *write.TrimBefore)
@@ -113,7 +122,10 @@ func (s *session) readPage(request *pb.ReadRequest) *pb.ReadResponse {
 	if request.Limit > 0 {
 		next = min(next, first+request.Limit)
 	}
-	return &pb.ReadResponse{Messages: s.messages[first:next], FirstIndex: first, NextIndex: next, Version: s.version, RewriteVersion: s.rewriteVersion, HasMore: next < end}
+	return &pb.ReadResponse{
+		Messages: s.messages[first:next], FirstIndex: first, NextIndex: next, Version: s.version,
+		RewriteVersion: s.rewriteVersion, HasMore: next < end,
+	}
 }
 
 func (s *state) listSessions(request *pb.ListPartitionRequest, route *pb.Route) *pb.ListPartitionResponse {
@@ -130,7 +142,9 @@ func (s *state) listSessions(request *pb.ListPartitionRequest, route *pb.Route) 
 	slices.Sort(ids)
 	response.HasMore = len(ids) > int(request.Limit)
 	for _, id := range ids[:min(len(ids), int(request.Limit))] {
-		response.Sessions = append(response.Sessions, &pb.SessionSummary{SessionId: id, Version: s.sessions[id].version})
+		response.Sessions = append(response.Sessions, &pb.SessionSummary{
+			SessionId: id, Version: s.sessions[id].version,
+		})
 	}
 	return response
 }

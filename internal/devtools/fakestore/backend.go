@@ -23,7 +23,9 @@ type backend struct {
 
 // openBackend loads directory, or uses memory if it is empty, and creates bucket if necessary.
 func openBackend(directory, bucket string, drawDeleteKeyFailure func() bool) (*backend, error) {
-	b := &backend{storage: &memoryStorage{}, drawDeleteKeyFailure: drawDeleteKeyFailure, buckets: map[string][]*object{}}
+	b := &backend{
+		storage: &memoryStorage{}, drawDeleteKeyFailure: drawDeleteKeyFailure, buckets: map[string][]*object{},
+	}
 	if directory != "" {
 		files, buckets, err := openFileStorage(directory)
 		if err != nil {
@@ -66,7 +68,9 @@ func (b *backend) ListBuckets() (buckets []gofakes3.BucketInfo, err error) {
 	b.mutex.RLock()
 	defer b.mutex.RUnlock()
 	for _, name := range slices.Sorted(maps.Keys(b.buckets)) {
-		buckets = append(buckets, gofakes3.BucketInfo{Name: name, CreationDate: gofakes3.NewContentTime(time.Unix(0, 0).UTC())})
+		buckets = append(buckets, gofakes3.BucketInfo{
+			Name: name, CreationDate: gofakes3.NewContentTime(time.Unix(0, 0).UTC()),
+		})
 	}
 	return buckets, nil
 }
@@ -106,7 +110,9 @@ func (b *backend) DeleteBucket(name string) error {
 // ForceDeleteBucket is a MinIO extension that S3 lacks.
 func (b *backend) ForceDeleteBucket(string) error { return gofakes3.ErrNotImplemented }
 
-func (b *backend) ListBucket(name string, prefix *gofakes3.Prefix, page gofakes3.ListBucketPage) (*gofakes3.ObjectList, error) {
+func (b *backend) ListBucket(
+	name string, prefix *gofakes3.Prefix, page gofakes3.ListBucketPage,
+) (*gofakes3.ObjectList, error) {
 	b.mutex.RLock()
 	defer b.mutex.RUnlock()
 	start, _, err := b.findObjectLocked(name, max(prefix.Prefix, page.Marker))
@@ -133,7 +139,8 @@ func (b *backend) ListBucket(name string, prefix *gofakes3.Prefix, page gofakes3
 			list.AddPrefix(entryName)
 		default:
 			list.Add(&gofakes3.Content{
-				Key: listed.Key, Size: listed.Size, ETag: gofakes3.FormatETag(listed.Hash), LastModified: gofakes3.NewContentTime(listed.Modified),
+				Key: listed.Key, Size: listed.Size, ETag: gofakes3.FormatETag(listed.Hash),
+				LastModified: gofakes3.NewContentTime(listed.Modified),
 			})
 		}
 		lastName = entryName

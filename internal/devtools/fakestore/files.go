@@ -15,7 +15,8 @@ import (
 
 // Each object is one file with a random name, buckets/<bucket>/<name>:
 //
-//	| data, padded to a block | description: JSON, padded with spaces | version: 4 | size of description: 4 | checksum: 4 |
+//	| data, padded to a block | description: JSON, padded with spaces |
+//	| version: 4 | size of description: 4 | checksum: 4 |
 //
 // The checksum is the CRC-32C of everything after the data. A file without a valid trailer is an
 // incomplete upload. Files use direct I/O, so that no page cache writeback delays the WAL syncs of
@@ -190,7 +191,8 @@ func decodeTrailer(tail []byte, fileSize int64) (*object, error) {
 		return nil, fmt.Errorf("object file version is %d, expected %d", version, fileVersion)
 	}
 	var description object
-	if json.Unmarshal(tail[start:end], &description) != nil || roundUpToBlock(description.Size) != fileSize-int64(len(tail)-start) {
+	if json.Unmarshal(tail[start:end], &description) != nil ||
+		roundUpToBlock(description.Size) != fileSize-int64(len(tail)-start) {
 		return nil, errInvalidTrailer
 	}
 	return &description, nil

@@ -14,7 +14,8 @@ func TestTrailerRoundTripAndCorruption(t *testing.T) {
 			t.Fatal(err)
 		}
 		fileSize := roundUpToBlock(expected.Size) + int64(len(trailer))
-		if actual, err := decodeTrailer(trailer, fileSize); err != nil || actual.Key != expected.Key || actual.Size != expected.Size {
+		if actual, err := decodeTrailer(trailer, fileSize); err != nil || actual.Key != expected.Key ||
+			actual.Size != expected.Size {
 			t.Fatalf("decoded %+v, %v, expected %+v", actual, err, expected)
 		}
 		trailer[len(trailer)-rapid.IntRange(1, len(trailer)).Draw(t, "distance")] ^= rapid.ByteMin(1).Draw(t, "mask")

@@ -46,8 +46,12 @@ func getOperation(request *http.Request) string {
 }
 
 var (
-	bucketOperations = map[string]string{"GET": "ListObjects", "HEAD": "HeadBucket", "PUT": "CreateBucket", "DELETE": "DeleteBucket"}
-	objectOperations = map[string]string{"GET": "GetObject", "HEAD": "HeadObject", "PUT": "PutObject", "DELETE": "DeleteObject"}
+	bucketOperations = map[string]string{
+		"GET": "ListObjects", "HEAD": "HeadBucket", "PUT": "CreateBucket", "DELETE": "DeleteBucket",
+	}
+	objectOperations = map[string]string{
+		"GET": "GetObject", "HEAD": "HeadObject", "PUT": "PutObject", "DELETE": "DeleteObject",
+	}
 )
 
 // abortConnection ends the handler and closes the connection without completing the response.
@@ -123,7 +127,8 @@ func (s *Server) serveWithFaults(writer http.ResponseWriter, request *http.Reque
 		abortConnection()
 	default:
 		isTruncated := operation == "GetObject" && s.drawFault("truncated_get", current.TruncatedGetRate)
-		s.serveOperation(&limitedResponse{ResponseWriter: writer, transfer: limits, isTruncated: isTruncated}, request, operation)
+		s.serveOperation(&limitedResponse{ResponseWriter: writer, transfer: limits, isTruncated: isTruncated}, request,
+			operation)
 	}
 }
 
@@ -153,5 +158,6 @@ func writeError(writer http.ResponseWriter, err error) {
 	}
 	writer.Header().Set("Content-Type", "application/xml")
 	writer.WriteHeader(status)
-	_ = xml.NewEncoder(writer).Encode(gofakes3.ErrorResponse{Code: code, Message: err.Error()}) // The only failure is a closed connection.
+	// The only failure is a closed connection.
+	_ = xml.NewEncoder(writer).Encode(gofakes3.ErrorResponse{Code: code, Message: err.Error()})
 }

@@ -26,7 +26,9 @@ type object struct {
 }
 
 // stageObject stores body without making it visible. commitObject or discardObject must follow.
-func (b *backend) stageObject(bucket, key string, headers map[string]string, body io.Reader, size int64, digest hash.Hash) (*object, error) {
+func (b *backend) stageObject(
+	bucket, key string, headers map[string]string, body io.Reader, size int64, digest hash.Hash,
+) (*object, error) {
 	if exists, _ := b.BucketExists(bucket); !exists {
 		return nil, gofakes3.BucketNotFound(bucket)
 	}
@@ -102,7 +104,9 @@ func (b *backend) findObjectLocked(bucket, key string) (int, *object, error) {
 	if !exists {
 		return 0, nil, gofakes3.BucketNotFound(bucket)
 	}
-	index, isFound := slices.BinarySearchFunc(objects, key, func(o *object, key string) int { return strings.Compare(o.Key, key) })
+	index, isFound := slices.BinarySearchFunc(objects, key, func(o *object, key string) int {
+		return strings.Compare(o.Key, key)
+	})
 	if !isFound {
 		return index, nil, nil
 	}
@@ -139,7 +143,8 @@ func (b *backend) GetObject(bucket, key string, requested *gofakes3.ObjectRangeR
 		return nil, err
 	}
 	return &gofakes3.Object{
-		Name: key, Metadata: maps.Clone(found.Headers), Size: found.Size, Hash: found.Hash, Range: byteRange, Contents: body,
+		Name: key, Metadata: maps.Clone(found.Headers), Size: found.Size, Hash: found.Hash, Range: byteRange,
+		Contents: body,
 	}, nil
 }
 
@@ -147,7 +152,9 @@ func (b *backend) HeadObject(bucket, key string) (*gofakes3.Object, error) {
 	return b.GetObject(bucket, key, nil)
 }
 
-func (b *backend) CopyObject(sourceBucket, sourceKey, bucket, key string, headers map[string]string) (gofakes3.CopyObjectResult, error) {
+func (b *backend) CopyObject(
+	sourceBucket, sourceKey, bucket, key string, headers map[string]string,
+) (gofakes3.CopyObjectResult, error) {
 	return gofakes3.CopyObject(b, sourceBucket, sourceKey, bucket, key, headers)
 }
 
@@ -169,7 +176,9 @@ func (b *backend) DeleteMulti(bucket string, keys ...string) (result gofakes3.Mu
 	}
 	for _, key := range keys {
 		if b.drawDeleteKeyFailure() {
-			result.Error = append(result.Error, gofakes3.ErrorResult{Key: key, Code: gofakes3.ErrInternal, Message: "injected failure"})
+			result.Error = append(result.Error, gofakes3.ErrorResult{
+				Key: key, Code: gofakes3.ErrInternal, Message: "injected failure",
+			})
 			continue
 		}
 		if _, err := b.DeleteObject(bucket, key); err != nil {

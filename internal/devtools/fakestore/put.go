@@ -30,7 +30,8 @@ func (s *Server) putObject(writer http.ResponseWriter, request *http.Request) er
 	for name := range request.Header {
 		headers[name] = request.Header.Get(name)
 	}
-	staged, err := s.backend.stageObject(bucket, key, headers, request.Body, request.ContentLength, crc32.New(castagnoliTable))
+	staged, err := s.backend.stageObject(bucket, key, headers, request.Body, request.ContentLength,
+		crc32.New(castagnoliTable))
 	if err != nil {
 		return err
 	}

@@ -75,7 +75,9 @@ type Server struct {
 
 // Start listens and serves until Close.
 func Start(options Options) (*Server, error) {
-	s := &Server{bucket: cmp.Or(options.Bucket, DefaultBucket), calls: map[string]int64{}, injectedFaults: map[string]int64{}}
+	s := &Server{
+		bucket: cmp.Or(options.Bucket, DefaultBucket), calls: map[string]int64{}, injectedFaults: map[string]int64{},
+	}
 	if err := gofakes3.ValidateBucketName(s.bucket); err != nil {
 		return nil, fmt.Errorf("bucket %q: %w", s.bucket, err)
 	}

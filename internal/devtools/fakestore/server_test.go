@@ -53,9 +53,12 @@ func sendRequest(server *Server, method, path, body string, headers ...string) (
 	return response.StatusCode, string(data)
 }
 
-func requireResponse(t *testing.T, server *Server, expectedStatus int, expectedText, method, path, body string, headers ...string) {
+func requireResponse(
+	t *testing.T, server *Server, expectedStatus int, expectedText, method, path, body string, headers ...string,
+) {
 	t.Helper()
-	if status, text := sendRequest(server, method, path, body, headers...); status != expectedStatus || !strings.Contains(text, expectedText) {
+	status, text := sendRequest(server, method, path, body, headers...)
+	if status != expectedStatus || !strings.Contains(text, expectedText) {
 		t.Fatalf("%s %s = %d %.600q, expected %d with %.100q", method, path, status, text, expectedStatus, expectedText)
 	}
 }
@@ -85,7 +88,8 @@ func TestProtocol(t *testing.T) {
 	requireResponse(t, server, 204, "", "DELETE", "/second", "")
 	requireResponse(t, server, 204, "", "DELETE", "/qcommit/a", "")
 	stats, err := NewClient(server.Endpoint()).GetStats(t.Context())
-	if err != nil || stats.StoredBytes != 14 || stats.ObjectCount != 4 || stats.Calls["PutObject"] != 7 || stats.UploadedBytes != 14 {
+	if err != nil || stats.StoredBytes != 14 || stats.ObjectCount != 4 || stats.Calls["PutObject"] != 7 ||
+		stats.UploadedBytes != 14 {
 		t.Fatalf("GetStats = %+v, %v", stats, err)
 	}
 }
@@ -93,12 +97,15 @@ func TestProtocol(t *testing.T) {
 func TestFaultUpdatesArePartialAndValidated(t *testing.T) {
 	server := startServer(t, Options{Faults: DefaultFaults()})
 	for body, expected := range map[string]string{
-		`{"down": true, "hang_rate": 2}`: "hang_rate is 2", `{"latency_ms": -1}`: "latency_ms is -1", `{"other": 1}`: "other", `{} x`: "follow",
+		`{"down": true, "hang_rate": 2}`: "hang_rate is 2", `{"latency_ms": -1}`: "latency_ms is -1",
+		`{"other": 1}`: "other", `{} x`: "follow",
 	} {
 		requireResponse(t, server, 400, expected, "PUT", faultsPath, body)
 	}
 	requireResponse(t, server, 200, `"latency_ms":30`, "PUT", faultsPath, `{"hang_rate": 0.5}`)
-	requireSuccess(t, NewClient(server.Endpoint()).UpdateFaults(t.Context(), func(faults *Faults) { faults.TotalBytesPerS = 30_000_000 }))
+	requireSuccess(t, NewClient(server.Endpoint()).UpdateFaults(t.Context(), func(faults *Faults) {
+		faults.TotalBytesPerS = 30_000_000
+	}))
 	expected := DefaultFaults()
 	expected.HangRate, expected.TotalBytesPerS = 0.5, 30_000_000
 	if actual := server.GetFaults(); actual != expected {
@@ -129,7 +136,8 @@ func TestEffectOfFailedPut(t *testing.T) {
 func TestLatePutTakesEffect(t *testing.T) {
 	server := startServer(t, Options{Faults: Faults{LatePutRate: 1, LatePutDelayMs: 50}})
 	requireResponse(t, server, 500, "", "PUT", "/qcommit/a", "late", checksumHeader, computeChecksum("late"))
-	for deadline := time.Now().Add(20 * time.Second); server.GetStats().ObjectCount == 0 && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(20 * time.Second); server.GetStats().ObjectCount == 0 &&
+		time.Now().Before(deadline); {
 		time.Sleep(5 * time.Millisecond)
 	}
 	requireResponse(t, server, 200, "late", "GET", "/qcommit/a", "")
@@ -152,8 +160,10 @@ func TestLimitsDelayCalls(t *testing.T) {
 			uploads.Go(func() { sendRequest(server, "PUT", "/qcommit/a", body) })
 		}
 		uploads.Wait()
-		if elapsed, stats := time.Since(startTime), server.GetStats(); elapsed < 300*time.Millisecond || stats.UploadedBytes != 4_000_000 {
-			t.Errorf("%+v: uploaded %d bytes in %v, expected 4 MB in 300 ms or more", faults, stats.UploadedBytes, elapsed)
+		elapsed, stats := time.Since(startTime), server.GetStats()
+		if elapsed < 300*time.Millisecond || stats.UploadedBytes != 4_000_000 {
+			t.Errorf("%+v: uploaded %d bytes in %v, expected 4 MB in 300 ms or more",
+				faults, stats.UploadedBytes, elapsed)
 		}
 	}
 }
@@ -162,7 +172,9 @@ func TestDirectorySurvivesRestart(t *testing.T) {
 	options := Options{Directory: t.TempDir()}
 	server := startServer(t, options)
 	large := strings.Repeat("0123456", 100_000)
-	for _, request := range [][3]string{{"PUT", "a", "old"}, {"PUT", "a", large}, {"PUT", "b", "b"}, {"DELETE", "b"}, {"PUT", "empty"}} {
+	for _, request := range [][3]string{
+		{"PUT", "a", "old"}, {"PUT", "a", large}, {"PUT", "b", "b"}, {"DELETE", "b"}, {"PUT", "empty"},
+	} {
 		sendRequest(server, request[0], "/qcommit/"+request[1], request[2])
 	}
 	if _, err := Start(options); err == nil {

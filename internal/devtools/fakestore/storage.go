@@ -88,7 +88,8 @@ func (r *contentReader) WriteTo(writer io.Writer) (int64, error) {
 			abortConnection() // gofakes3 would append an error document to the object's bytes.
 		}
 		size, err := writer.Write(data)
-		if r.offset += int64(size); err != nil {
+		r.offset += int64(size)
+		if err != nil {
 			abortConnection()
 		}
 	}

@@ -59,7 +59,8 @@ func (r *limitedResponse) Write(data []byte) (writtenSize int, err error) {
 		r.waitForBandwidth(r.server.policy.Load().downloads, len(step))
 		r.server.downloadedBytes.Add(int64(len(step)))
 		size, err := r.ResponseWriter.Write(step)
-		if writtenSize += size; err != nil {
+		writtenSize += size
+		if err != nil {
 			return writtenSize, err
 		}
 	}

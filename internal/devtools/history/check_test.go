@@ -14,7 +14,10 @@ type builder struct{ operations []Operation }
 
 func (b *builder) add(kind Kind, request Request, errorCode string, result Result) *Operation {
 	callTime := int64(len(b.operations)) * 10
-	operation := Operation{Kind: kind, Call: Call{CallTime: callTime, ReturnTime: callTime + 5}, Request: request, Error: errorCode, Result: result}
+	operation := Operation{
+		Kind: kind, Call: Call{CallTime: callTime, ReturnTime: callTime + 5}, Request: request, Error: errorCode,
+		Result: result,
+	}
 	if kind != KindExport && kind != KindList {
 		operation.SessionID = "s"
 	}
@@ -23,7 +26,8 @@ func (b *builder) add(kind Kind, request Request, errorCode string, result Resul
 }
 
 func (b *builder) addCommit(version, firstIndex uint64, messages ...uint64) *Operation {
-	return b.add(KindCommit, Request{Messages: messages}, "", Result{Version: version, FirstIndex: firstIndex, NextIndex: firstIndex + uint64(len(messages))})
+	return b.add(KindCommit, Request{Messages: messages}, "",
+		Result{Version: version, FirstIndex: firstIndex, NextIndex: firstIndex + uint64(len(messages))})
 }
 
 func (b *builder) addFailedCommit(errorCode string, messages ...uint64) *Operation {
@@ -31,7 +35,9 @@ func (b *builder) addFailedCommit(errorCode string, messages ...uint64) *Operati
 }
 
 func (b *builder) addRead(version, firstIndex uint64, messages ...uint64) *Operation {
-	return b.add(KindRead, Request{}, "", Result{Version: version, FirstIndex: firstIndex, NextIndex: firstIndex + uint64(len(messages)), Messages: messages})
+	return b.add(KindRead, Request{}, "", Result{
+		Version: version, FirstIndex: firstIndex, NextIndex: firstIndex + uint64(len(messages)), Messages: messages,
+	})
 }
 
 func (b *builder) addDelete() { b.add(KindDelete, Request{}, "", Result{IsDeleted: true}) }
@@ -57,7 +63,10 @@ var checkCases = []struct {
 		b.addRead(10, 0, 1, 2)
 		b.addCommit(30, 3, 4)
 	}},
-	{"unknown commit never applied", "", func(b *builder) { b.addFailedCommit(errorUnknown, 3); b.addCommit(30, 2, 4) }},
+	{"unknown commit never applied", "", func(b *builder) {
+		b.addFailedCommit(errorUnknown, 3)
+		b.addCommit(30, 2, 4)
+	}},
 	{"retry after delete", "", func(b *builder) {
 		b.addDelete()
 		b.addCommit(10, 0, 1, 2).Request.CommitID = "first"
@@ -71,10 +80,19 @@ var checkCases = []struct {
 		b.add(KindStat, Request{}, "", Result{Version: 10, NextIndex: 2, IsFlushed: true})
 		b.addExport()
 	}},
-	{"export has other content", PropertyBucketContent, func(b *builder) { b.addExport(newExported(10, 0, 1, 2), newExported(11, 2, 9)) }},
+	{"export has other content", PropertyBucketContent, func(b *builder) {
+		b.addExport(newExported(10, 0, 1, 2), newExported(11, 2, 9))
+	}},
 	{"export has other version", PropertyBucketContent, func(b *builder) { b.addExport(newExported(11, 0, 1, 2)) }},
-	{"export is no prefix", PropertyBucketContent, func(b *builder) { b.addCommit(11, 2, 3); b.addExport(newExported(11, 2, 3)) }},
-	{"export has deleted session", PropertyBucketContent, func(b *builder) { b.addDelete(); b.addFlush(); b.addExport(newExported(10, 2)) }},
+	{"export is no prefix", PropertyBucketContent, func(b *builder) {
+		b.addCommit(11, 2, 3)
+		b.addExport(newExported(11, 2, 3))
+	}},
+	{"export has deleted session", PropertyBucketContent, func(b *builder) {
+		b.addDelete()
+		b.addFlush()
+		b.addExport(newExported(10, 2))
+	}},
 	{"export goes back", PropertyBucketContent, func(b *builder) {
 		b.addCommit(11, 2, 3)
 		b.addExport(newExported(10, 0, 1, 2), newExported(11, 2, 3))
@@ -82,7 +100,11 @@ var checkCases = []struct {
 	}},
 	{"partial commit in read", PropertyAtomicity, func(b *builder) { b.addRead(10, 0, 1) }},
 	{"partial commit in export", PropertyAtomicity, func(b *builder) { b.addExport(newExported(10, 0, 1)) }},
-	{"stale read", PropertyReadAfterCommit, func(b *builder) { b.addCommit(11, 2, 3); b.addRead(10, 0, 1, 2); b.addRead(11, 0, 1, 2, 3) }},
+	{"stale read", PropertyReadAfterCommit, func(b *builder) {
+		b.addCommit(11, 2, 3)
+		b.addRead(10, 0, 1, 2)
+		b.addRead(11, 0, 1, 2, 3)
+	}},
 	{"gap between commits", PropertyOrder, func(b *builder) { b.addCommit(11, 3, 3) }},
 	{"gap in export", PropertyOrder, func(b *builder) {
 		b.addCommit(11, 2, 3)
@@ -91,13 +113,29 @@ var checkCases = []struct {
 	}},
 	{"version decreases", PropertyOrder, func(b *builder) { b.addCommit(9, 2, 3) }},
 	{"version reused after delete", PropertyOrder, func(b *builder) { b.addDelete(); b.addCommit(10, 0, 3) }},
-	{"refused commit visible", PropertyExplicitRefusal, func(b *builder) { b.addFailedCommit("buffer_full", 3); b.addRead(11, 0, 1, 2, 3) }},
+	{"refused commit visible", PropertyExplicitRefusal, func(b *builder) {
+		b.addFailedCommit("buffer_full", 3)
+		b.addRead(11, 0, 1, 2, 3)
+	}},
 	{"deleted data in read", PropertyDeletion, func(b *builder) { b.addDelete(); b.addRead(10, 0, 1, 2) }},
-	{"deleted data in export", PropertyDeletion, func(b *builder) { b.addDelete(); b.addFlush(); b.addExport(newExported(10, 0, 1, 2)) }},
-	{"trimmed data in read", PropertyDeletion, func(b *builder) { b.addCommit(11, 2).Request.TrimBefore = new(uint64(1)); b.addRead(11, 0, 1, 2) }},
-	{"retry applied twice", PropertyDeduplication, func(b *builder) { b.addCommit(11, 2, 1, 2).Request.CommitID = "first" }},
-	{"commit ID reused without error", PropertyLinearizability, func(b *builder) { b.addCommit(11, 2, 3).Request.CommitID = "first" }},
-	{"condition ignored", PropertyLinearizability, func(b *builder) { b.addCommit(11, 2, 3).Request.ExpectedVersion = new(uint64(7)) }},
+	{"deleted data in export", PropertyDeletion, func(b *builder) {
+		b.addDelete()
+		b.addFlush()
+		b.addExport(newExported(10, 0, 1, 2))
+	}},
+	{"trimmed data in read", PropertyDeletion, func(b *builder) {
+		b.addCommit(11, 2).Request.TrimBefore = new(uint64(1))
+		b.addRead(11, 0, 1, 2)
+	}},
+	{"retry applied twice", PropertyDeduplication, func(b *builder) {
+		b.addCommit(11, 2, 1, 2).Request.CommitID = "first"
+	}},
+	{"commit ID reused without error", PropertyLinearizability, func(b *builder) {
+		b.addCommit(11, 2, 3).Request.CommitID = "first"
+	}},
+	{"condition ignored", PropertyLinearizability, func(b *builder) {
+		b.addCommit(11, 2, 3).Request.ExpectedVersion = new(uint64(7))
+	}},
 	{"retry of applied commit conflicts", PropertyLinearizability, func(b *builder) {
 		request := Request{CommitID: "second", Messages: []uint64{3}, ExpectedVersion: new(uint64(10))}
 		b.add(KindCommit, request, errorUnknown, Result{})
@@ -149,7 +187,8 @@ func TestClockUncertaintyMakesOperationsConcurrent(t *testing.T) {
 func TestStepLimitIsReported(t *testing.T) {
 	b := newBuilder()
 	b.addRead(10, 0, 1, 2)
-	if violations := Check(b.operations, Options{StepLimit: 1}); len(violations) != 1 || violations[0].Property != PropertyUndecided {
+	violations := Check(b.operations, Options{StepLimit: 1})
+	if len(violations) != 1 || violations[0].Property != PropertyUndecided {
 		t.Fatalf("violations = %v; expected %q", violations, PropertyUndecided)
 	}
 }
@@ -169,7 +208,8 @@ func TestFileRoundTrip(t *testing.T) {
 	if err != nil || !reflect.DeepEqual(decoded, operations) {
 		t.Fatalf("decoded history differs; error: %v", err)
 	}
-	if _, err := Read(bytes.NewReader(append(file, `{"kind":"merge"}`...))); err == nil || !strings.Contains(err.Error(), "line 202") {
+	if _, err := Read(bytes.NewReader(append(file, `{"kind":"merge"}`...))); err == nil ||
+		!strings.Contains(err.Error(), "line 202") {
 		t.Fatalf("error = %v; expected line 202", err)
 	}
 }

@@ -38,7 +38,8 @@ func Read(source io.Reader) ([]Operation, error) {
 	decoder.DisallowUnknownFields()
 	var fileHeader header
 	if err := decoder.Decode(&fileHeader); err != nil || fileHeader != currentHeader {
-		return nil, fmt.Errorf(`line 1: expected {"format":%q,"version":%d}`, currentHeader.Format, currentHeader.Version)
+		return nil, fmt.Errorf(`line 1: expected {"format":%q,"version":%d}`,
+			currentHeader.Format, currentHeader.Version)
 	}
 	var operations []Operation
 	for {

@@ -116,7 +116,8 @@ func (s *sessionState) applyWrite(write *event) bool {
 	case errorReused, errorReplayed:
 		return false
 	case errorConflict:
-		return expectedVersion != nil && *expectedVersion != write.Result.Version && s.observeVersion(write.Result.Version)
+		return expectedVersion != nil && *expectedVersion != write.Result.Version &&
+			s.observeVersion(write.Result.Version)
 	case errorInvalid:
 		return !s.isInRange(&write.Request)
 	}
@@ -144,7 +145,8 @@ func (s *sessionState) isInRange(request *Request) bool {
 	if request.TruncateFrom != nil {
 		startIndex = *request.TruncateFrom
 	}
-	return startIndex <= s.nextIndex && (request.TrimBefore == nil || *request.TrimBefore <= startIndex+uint64(len(request.Messages)))
+	return startIndex <= s.nextIndex &&
+		(request.TrimBefore == nil || *request.TrimBefore <= startIndex+uint64(len(request.Messages)))
 }
 
 func (s *sessionState) applyCommit(commit *event) bool {
@@ -226,7 +228,8 @@ func (s *sessionState) matchesRead(request *Request, result *Result) bool {
 // matchesExport reports whether commits are exactly the live messages, grouped as they were committed.
 // A last commit without messages gives the session's version.
 func (s *sessionState) matchesExport(commits []ExportedCommit) bool {
-	if last := len(commits) - 1; last >= 0 && len(commits[last].Messages) == 0 && !s.observeVersion(commits[last].Version) {
+	last := len(commits) - 1
+	if last >= 0 && len(commits[last].Messages) == 0 && !s.observeVersion(commits[last].Version) {
 		return false
 	}
 	index, node := s.nextIndex, s.lastMessage
@@ -234,12 +237,14 @@ func (s *sessionState) matchesExport(commits []ExportedCommit) bool {
 		if len(commit.Messages) == 0 {
 			continue
 		}
-		if commit.FirstIndex < s.firstIndex || commit.FirstIndex > index || index-commit.FirstIndex != uint64(len(commit.Messages)) {
+		if commit.FirstIndex < s.firstIndex || commit.FirstIndex > index ||
+			index-commit.FirstIndex != uint64(len(commit.Messages)) {
 			return false
 		}
 		for offset, digest := range slices.Backward(commit.Messages) {
 			index--
-			if node.digest != digest || !node.version.allowsVersion(commit.Version) || (node.isCommitStart != (offset == 0) && index > s.firstIndex) {
+			if node.digest != digest || !node.version.allowsVersion(commit.Version) ||
+				(node.isCommitStart != (offset == 0) && index > s.firstIndex) {
 				return false
 			}
 			node = node.previous

@@ -141,8 +141,9 @@ func clonePointer(value *uint64) *uint64 {
 // NewCommit describes a commit whose messages are in request.Messages.
 func NewCommit(call Call, request *pb.CommitRequest, response *pb.CommitResponse, err error) Operation {
 	return newOperation(KindCommit, call, request.SessionId, Request{
-		CommitID: request.CommitId, Messages: DigestMessages(request.Messages), ExpectedVersion: clonePointer(request.ExpectedVersion),
-		TruncateFrom: clonePointer(request.TruncateFrom), TrimBefore: clonePointer(request.TrimBefore),
+		CommitID: request.CommitId, Messages: DigestMessages(request.Messages),
+		ExpectedVersion: clonePointer(request.ExpectedVersion),
+		TruncateFrom:    clonePointer(request.TruncateFrom), TrimBefore: clonePointer(request.TrimBefore),
 	}, Result{
 		Version: response.GetVersion(), FirstIndex: response.GetFirstIndex(), NextIndex: response.GetNextIndex(),
 		CommitTime: response.GetCommitTime(),
@@ -175,7 +176,9 @@ func NewStat(call Call, sessionID string, response *pb.StatResponse, err error) 
 }
 
 // NewList describes a page that lists the sessions of all partitions with prefix and after afterSessionID.
-func NewList(call Call, prefix, afterSessionID string, sessions []*pb.SessionSummary, hasMore bool, err error) Operation {
+func NewList(
+	call Call, prefix, afterSessionID string, sessions []*pb.SessionSummary, hasMore bool, err error,
+) Operation {
 	result := Result{HasMore: hasMore}
 	for _, session := range sessions {
 		result.Sessions = append(result.Sessions, ListedSession{SessionID: session.SessionId, Version: session.Version})
@@ -199,6 +202,7 @@ func (o *Operation) isWrite() bool { return o.Kind == KindCommit || o.Kind == Ki
 func (o *Operation) hasSameContent(other *Operation) bool {
 	isEqual := func(a, b *uint64) bool { return (a == nil) == (b == nil) && (a == nil || *a == *b) }
 	a, b := &o.Request, &other.Request
-	return o.Kind == other.Kind && slices.Equal(a.Messages, b.Messages) && isEqual(a.ExpectedVersion, b.ExpectedVersion) &&
+	return o.Kind == other.Kind && slices.Equal(a.Messages, b.Messages) &&
+		isEqual(a.ExpectedVersion, b.ExpectedVersion) &&
 		isEqual(a.TruncateFrom, b.TruncateFrom) && isEqual(a.TrimBefore, b.TrimBefore)
 }

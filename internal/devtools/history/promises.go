@@ -53,17 +53,23 @@ func (s *sessionHistory) checkCommitOrder(commits, deletes []*event) {
 	for index, commit := range commits {
 		result := commit.Result
 		if result.NextIndex-result.FirstIndex != uint64(len(commit.Request.Messages)) {
-			s.reportViolation(PropertyOrder, []*event{commit}, "%d messages got indexes %d to %d", len(commit.Request.Messages), result.FirstIndex, result.NextIndex)
+			s.reportViolation(PropertyOrder, []*event{commit}, "%d messages got indexes %d to %d",
+				len(commit.Request.Messages), result.FirstIndex, result.NextIndex)
 		}
 		if index > 0 {
 			previous := commits[index-1]
 			switch {
 			case previous.Result.Version == result.Version:
-				s.reportViolation(PropertyOrder, []*event{previous, commit}, "two commits have version %d", result.Version)
+				s.reportViolation(PropertyOrder, []*event{previous, commit}, "two commits have version %d",
+					result.Version)
 			case commit.ReturnTime < latestCalled.CallTime:
-				s.reportViolation(PropertyOrder, []*event{commit, latestCalled}, "version %d was assigned after version %d was acknowledged", latestCalled.Result.Version, result.Version)
-			case commit.Request.TruncateFrom == nil && previous.Result.NextIndex != result.FirstIndex && !canIntervene(unexplained, previous, commit):
-				s.reportViolation(PropertyOrder, []*event{previous, commit}, "first_index is %d; expected %d", result.FirstIndex, previous.Result.NextIndex)
+				s.reportViolation(PropertyOrder, []*event{commit, latestCalled},
+					"version %d was assigned after version %d was acknowledged",
+					latestCalled.Result.Version, result.Version)
+			case commit.Request.TruncateFrom == nil && previous.Result.NextIndex != result.FirstIndex &&
+				!canIntervene(unexplained, previous, commit):
+				s.reportViolation(PropertyOrder, []*event{previous, commit}, "first_index is %d; expected %d",
+					result.FirstIndex, previous.Result.NextIndex)
 			}
 		}
 		if index == 0 || commit.CallTime > latestCalled.CallTime {
@@ -94,7 +100,8 @@ func (s *sessionHistory) checkVisibility(observer *event, commits, deletes []*ev
 		}) {
 			property = PropertyReadAfterCommit
 		}
-		s.reportViolation(property, []*event{commit, observer}, "%s saw version %d after version %d was acknowledged", observer.Kind, observer.Result.Version, commit.Result.Version)
+		s.reportViolation(property, []*event{commit, observer}, "%s saw version %d after version %d was acknowledged",
+			observer.Kind, observer.Result.Version, commit.Result.Version)
 		return
 	}
 }
@@ -102,18 +109,22 @@ func (s *sessionHistory) checkVisibility(observer *event, commits, deletes []*ev
 func (s *sessionHistory) checkContent(observer *event, messages []observedMessage) {
 	for position, message := range messages {
 		if position > 0 && message.index != messages[position-1].index+1 {
-			s.reportViolation(PropertyOrder, []*event{observer}, "index %d follows index %d", message.index, messages[position-1].index)
+			s.reportViolation(PropertyOrder, []*event{observer}, "index %d follows index %d",
+				message.index, messages[position-1].index)
 		}
 		source, exists := s.sources[message.digest]
 		commit := source.commit
 		switch {
 		case !exists:
-			s.reportViolation(PropertyBucketContent, []*event{observer}, "nobody wrote the message at index %d", message.index)
+			s.reportViolation(PropertyBucketContent, []*event{observer}, "nobody wrote the message at index %d",
+				message.index)
 		case commit == nil || commit.Error == errorUnknown:
 		case commit.Error != "":
-			s.reportViolation(PropertyExplicitRefusal, []*event{commit, observer}, "the message at index %d was refused with %s", message.index, commit.Error)
+			s.reportViolation(PropertyExplicitRefusal, []*event{commit, observer},
+				"the message at index %d was refused with %s", message.index, commit.Error)
 		case message.index != commit.Result.FirstIndex+uint64(source.offset):
-			s.reportViolation(PropertyOrder, []*event{commit, observer}, "the message at index %d was acknowledged at another index", message.index)
+			s.reportViolation(PropertyOrder, []*event{commit, observer},
+				"the message at index %d was acknowledged at another index", message.index)
 		}
 	}
 }
@@ -128,21 +139,25 @@ func (s *sessionHistory) checkAtomicity(observer *event, messages []observedMess
 		digests := source.commit.Request.Messages
 		isLast := position == len(messages)-1
 		lacksStart := position > 0 && source.offset > 0 && messages[position-1].digest != digests[source.offset-1]
-		lacksEnd := source.offset+1 < len(digests) && (isLast || messages[position+1].digest != digests[source.offset+1])
+		lacksEnd := source.offset+1 < len(digests) &&
+			(isLast || messages[position+1].digest != digests[source.offset+1])
 		if lacksEnd && isLast && uint64(len(messages)) == observer.Request.Limit {
 			lacksEnd = false
 		}
 		if lacksStart || (lacksEnd && !slices.ContainsFunc(removals, func(removal *event) bool {
 			return removal.Request.TruncateFrom != nil && *removal.Request.TruncateFrom == message.index+1
 		})) {
-			s.reportViolation(PropertyAtomicity, []*event{source.commit, observer}, "only part of a commit is visible at index %d", message.index)
+			s.reportViolation(PropertyAtomicity, []*event{source.commit, observer},
+				"only part of a commit is visible at index %d", message.index)
 		}
 	}
 }
 
 // checkRemovals requires that observer saw no message whose removal was acknowledged before its call.
 // removers caches findRemover by digest.
-func (s *sessionHistory) checkRemovals(observer *event, messages []observedMessage, removals []*event, removers map[uint64]*event) {
+func (s *sessionHistory) checkRemovals(
+	observer *event, messages []observedMessage, removals []*event, removers map[uint64]*event,
+) {
 	for _, message := range messages {
 		commit := s.sources[message.digest].commit
 		if commit == nil || !commit.isApplied() {
@@ -154,7 +169,8 @@ func (s *sessionHistory) checkRemovals(observer *event, messages []observedMessa
 			removers[message.digest] = remover
 		}
 		if remover != nil && remover.ReturnTime < observer.CallTime {
-			s.reportViolation(PropertyDeletion, []*event{commit, remover, observer}, "the message at index %d was removed earlier", message.index)
+			s.reportViolation(PropertyDeletion, []*event{commit, remover, observer},
+				"the message at index %d was removed earlier", message.index)
 		}
 	}
 }
@@ -166,7 +182,8 @@ func findRemover(commit *event, index uint64, removals []*event) (remover *event
 		request := removal.Request
 		isCovered := removal.Kind == KindDelete || (request.TruncateFrom != nil && index >= *request.TruncateFrom) ||
 			(request.TrimBefore != nil && index < *request.TrimBefore)
-		if isCovered && removal.Error == "" && removal.CallTime > commit.ReturnTime && removal.ReturnTime < earliestReturnTime {
+		if isCovered && removal.Error == "" && removal.CallTime > commit.ReturnTime &&
+			removal.ReturnTime < earliestReturnTime {
 			remover, earliestReturnTime = removal, removal.ReturnTime
 		}
 	}

@@ -34,7 +34,8 @@ func (s *sessionHistory) checkModel(stepLimit int) {
 	if isValid {
 		return
 	}
-	property, message := PropertyBucketContent, "an export is no prefix of the history, or is older than a flush or an earlier export"
+	property := PropertyBucketContent
+	message := "an export is no prefix of the history, or is older than a flush or an earlier export"
 	clientEvents := slices.DeleteFunc(slices.Clone(events), func(e *event) bool { return e.Kind == KindExport })
 	if isClientValid, isClientDecided := findOrder(clientEvents, stepLimit); !isClientValid {
 		events, isDecided = clientEvents, isClientDecided
@@ -43,7 +44,8 @@ func (s *sessionHistory) checkModel(stepLimit int) {
 	if !isDecided {
 		property, message = PropertyUndecided, "the search reached its step limit; possibly "+message
 	}
-	s.reportViolation(property, findEvidence(events, stepLimit), "%s; the end of the longest valid order and the next operations follow", message)
+	s.reportViolation(property, findEvidence(events, stepLimit),
+		"%s; the end of the longest valid order and the next operations follow", message)
 }
 
 // constrainsState is false for a write that was refused regardless of the session's state.
@@ -59,10 +61,12 @@ func (e *event) constrainsState() bool {
 // finding an order in the next. Each order that they find is valid for the unmodified operations.
 func findOrder(events []*event, stepLimit int) (isValid, isDecided bool) {
 	operations := buildOperations(events)
-	if isValid, isDecided = searchOperations(events, operations, stepLimit/shortSearchDivisor); isDecided {
+	isValid, isDecided = searchOperations(events, operations, stepLimit/shortSearchDivisor)
+	if isDecided {
 		return isValid, true
 	}
-	if isValid, _ = searchOperations(events, delayRefusals(events, operations), stepLimit/shortSearchDivisor); isValid {
+	isValid, _ = searchOperations(events, delayRefusals(events, operations), stepLimit/shortSearchDivisor)
+	if isValid {
 		return true, true
 	}
 	return searchOperations(events, operations, stepLimit)
@@ -134,7 +138,8 @@ func (s *search) stepState(previous, input, _ any) (bool, any) {
 	if !isEvent || state.hasEnded {
 		return true, &sessionState{stateKey: stateKey{hasEnded: true}}
 	}
-	if s.remainingSteps--; s.remainingSteps <= 0 {
+	s.remainingSteps--
+	if s.remainingSteps <= 0 {
 		return false, nil
 	}
 	if e.isUncertain() {
@@ -161,7 +166,8 @@ func findEvidence(events []*event, stepLimit int) []*event {
 	var ordered, remaining []*event
 	isOrdered := make([]bool, len(events)+1)
 	for _, index := range longest {
-		if isOrdered[index] = true; index < len(events) {
+		isOrdered[index] = true
+		if index < len(events) {
 			ordered = append(ordered, events[index])
 		}
 	}

@@ -65,7 +65,9 @@ func simulateHistory(seed uint64, operationCount int, unknownShare float64) []Op
 	for index := range operations {
 		operation := &operations[index]
 		operation.SessionID = "s"
-		operation.Call = Call{CallTime: int64(index*10 - random.IntN(30)), ReturnTime: int64(index*10 + random.IntN(30))}
+		operation.Call = Call{
+			CallTime: int64(index*10 - random.IntN(30)), ReturnTime: int64(index*10 + random.IntN(30)),
+		}
 		isUnknown := random.Float64() < unknownShare
 		isApplied := !isUnknown || random.IntN(2) == 0
 		switch choice := random.IntN(100); {
@@ -83,7 +85,9 @@ func simulateHistory(seed uint64, operationCount int, unknownShare float64) []Op
 			operation.Kind, operation.Error = KindRead, errorNotFound
 		default:
 			operation.Kind = KindRead
-			operation.Result = Result{Version: session.version, FirstIndex: session.firstIndex, NextIndex: uint64(len(session.digests))}
+			operation.Result = Result{
+				Version: session.version, FirstIndex: session.firstIndex, NextIndex: uint64(len(session.digests)),
+			}
 			operation.Result.Messages = append(operation.Result.Messages, session.digests[session.firstIndex:]...)
 		}
 		if isUnknown {

@@ -169,7 +169,8 @@ func (p *Poller) Wait(ctx context.Context, timeout time.Duration) bool {
 			p.runTasks()
 			return true
 		}
-		if now = time.Now(); timeout >= 0 && !now.Before(deadline) {
+		now = time.Now()
+		if timeout >= 0 && !now.Before(deadline) {
 			break
 		}
 	}

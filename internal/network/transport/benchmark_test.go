@@ -52,5 +52,6 @@ func measureRoundTrips(b *testing.B, send func(rawMessage), replies <-chan []byt
 func BenchmarkTCP(b *testing.B) {
 	source, destination := startNode(b, TCPOptions{}), startNode(b, TCPOptions{})
 	destination.SetHandler(Replication, echoHandler{destination, source.address})
-	measureRoundTrips(b, func(message rawMessage) { source.Send(Replication, destination.address, message) }, source.messages)
+	measureRoundTrips(b, func(message rawMessage) { source.Send(Replication, destination.address, message) },
+		source.messages)
 }

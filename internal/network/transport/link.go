@@ -70,7 +70,8 @@ func (t *TCP) acceptLink(socket net.Conn) {
 
 func (t *TCP) logIncomingFailure(socket net.Conn, err error) {
 	if !errors.Is(err, io.EOF) && t.ctx.Err() == nil {
-		t.options.Logger.Info("incoming peer connection failed", "remote_address", socket.RemoteAddr().String(), "error", err)
+		t.options.Logger.Info("incoming peer connection failed",
+			"remote_address", socket.RemoteAddr().String(), "error", err)
 	}
 }
 

@@ -16,7 +16,8 @@ func configureSocket(socket net.Conn) error {
 	}
 	var optionError error
 	err = rawSocket.Control(func(descriptor uintptr) {
-		optionError = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(progressTimeout.Milliseconds()))
+		optionError = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT,
+			int(progressTimeout.Milliseconds()))
 	})
 	return cmp.Or(err, optionError)
 }

@@ -111,7 +111,8 @@ func (t *TCP) SetBlockedAddresses(outgoing []string) {
 func (t *TCP) Send(channel Channel, address string, message Message) {
 	queued := queuedMessage{message, message.SizeVT()}
 	if queued.size > MaxMessageSize {
-		t.options.Logger.Error("dropped an oversized peer message", "address", address, "size", queued.size, "limit", MaxMessageSize)
+		t.options.Logger.Error("dropped an oversized peer message",
+			"address", address, "size", queued.size, "limit", MaxMessageSize)
 		t.metrics.droppedMessages.Inc()
 		return
 	}

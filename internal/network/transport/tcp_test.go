@@ -90,7 +90,10 @@ func newTLSOptions(t *testing.T) TCPOptions {
 	requireSuccess(t, err)
 	pool := x509.NewCertPool()
 	pool.AddCert(certificate)
-	config := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: privateKey}}, RootCAs: pool, ClientCAs: pool}
+	config := &tls.Config{
+		Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: privateKey}}, RootCAs: pool,
+		ClientCAs: pool,
+	}
 	return TCPOptions{ServerTLS: config, ClientTLS: config}
 }
 
@@ -108,7 +111,8 @@ func TestMessagesArriveInOrderOnTheirChannel(t *testing.T) {
 			source.Send(Replication, destination.address, rawMessage(bytes.Repeat([]byte{byte(index)}, size)))
 		}
 		for index, size := range sizes {
-			if actual := receiveValue(t, destination.messages); len(actual) != size || bytes.Count(actual, []byte{byte(index)}) != size {
+			actual := receiveValue(t, destination.messages)
+			if len(actual) != size || bytes.Count(actual, []byte{byte(index)}) != size {
 				t.Fatalf("message %d has %d bytes or wrong content, expected %d bytes", index, len(actual), size)
 			}
 		}
@@ -210,7 +214,9 @@ func TestClientsShareThePort(t *testing.T) {
 
 func TestInvalidInputClosesTheConnection(t *testing.T) {
 	node := startNode(t, TCPOptions{})
-	for _, input := range []string{"\xc7XXX", peerMagic + "\x03\x00", peerMagic + "\x01\x09", peerMagic + "\x01\x00\x01\x00\x00\x00crc!x"} {
+	for _, input := range []string{
+		"\xc7XXX", peerMagic + "\x03\x00", peerMagic + "\x01\x09", peerMagic + "\x01\x00\x01\x00\x00\x00crc!x",
+	} {
 		socket, err := net.Dial("tcp", node.address)
 		requireSuccess(t, err)
 		_, err = io.WriteString(socket, input)

@@ -75,7 +75,8 @@ func (o Options) validate() error {
 		return fmt.Errorf("%s: %w", flag, err)
 	}
 	if host == "" || net.ParseIP(host).IsUnspecified() {
-		return fmt.Errorf("%s is %q, at which others cannot reach this node; set --advertise to its host name and port", flag, address)
+		return fmt.Errorf("%s is %q, at which others cannot reach this node; set --advertise to its host name and port",
+			flag, address)
 	}
 	if o.ShutdownDelay < 0 {
 		return fmt.Errorf("--shutdown-delay is %v, but the minimum is 0", o.ShutdownDelay)
@@ -101,7 +102,8 @@ func Run(ctx context.Context, options Options) error {
 // runNode runs one identity of the node.
 func runNode(ctx context.Context, options Options, coreCount int) error {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	promauto.With(registry).NewGauge(prometheus.GaugeOpts{
 		Name: "qcommit_build_info", Help: "1, with the version of the binary.",
 		ConstLabels: prometheus.Labels{"version": buildinfo.GetVersion()},
@@ -121,8 +123,9 @@ func runNode(ctx context.Context, options Options, coreCount int) error {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	network, err := transport.NewTCP(transport.TCPOptions{
-		Listener: listener, ServerTLS: options.Security.NewPeerServerTLS(), ClientTLS: options.Security.NewPeerClientTLS(),
-		Logger: options.Logger, Registerer: registry, ReplicationPoller: loopPoller,
+		Listener: listener, ServerTLS: options.Security.NewPeerServerTLS(),
+		ClientTLS: options.Security.NewPeerClientTLS(),
+		Logger:    options.Logger, Registerer: registry, ReplicationPoller: loopPoller,
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())
@@ -148,13 +151,19 @@ func runNode(ctx context.Context, options Options, coreCount int) error {
 
 	config := node.Config{
 		Version: buildinfo.GetVersion(), StoreHealth: storeHealth,
-		Runtime: sched.NewSystemRuntime(), FS: directory, Store: store, Network: network, Logger: options.Logger, Registerer: registry,
-		Address: cmp.Or(options.AdvertiseAddress, listener.Addr().String()), HTTPAddress: httpListener.Addr().String(),
-		Zone: options.Zone, Seeds: options.Seeds, Settings: options.Settings, RefusesConnection: refusesConnection,
-		StoreLocation: objstore.GetLocation(store),
-		LoopSignal:    loopPoller, MeasureCPU: cpuusage.NewMeter(coreCount).MeasureUtilization,
+		Runtime: sched.NewSystemRuntime(), FS: directory, Store: store, Network: network, Logger: options.Logger,
+		Registerer:  registry,
+		Address:     cmp.Or(options.AdvertiseAddress, listener.Addr().String()),
+		HTTPAddress: httpListener.Addr().String(),
+		Zone:        options.Zone, Seeds: options.Seeds, Settings: options.Settings,
+		RefusesConnection: refusesConnection,
+		StoreLocation:     objstore.GetLocation(store),
+		LoopSignal:        loopPoller, MeasureCPU: cpuusage.NewMeter(coreCount).MeasureUtilization,
 	}
-	serverOptions := server.Options{CoreCount: coreCount, Security: options.Security, Registerer: registry, Gatherer: registry, Logger: options.Logger}
+	serverOptions := server.Options{
+		CoreCount: coreCount, Security: options.Security, Registerer: registry, Gatherer: registry,
+		Logger: options.Logger,
+	}
 	serverOptions.ClientRouting = options.ClientRouting
 	reporter := &processReporter{options: options, storeHealth: storeHealth}
 	config.DescribeProcess = reporter.describeProcess

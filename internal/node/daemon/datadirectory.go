@@ -22,7 +22,8 @@ func checkDataDirectory(path string) error {
 	}
 	for _, name := range []string{"cache", "index"} {
 		if files, _ := os.ReadDir(filepath.Join(path, name)); len(files) > 0 {
-			return fmt.Errorf("%q is not a node's data directory, and a node would delete %q; use a new or empty directory",
+			return fmt.Errorf(
+				"%q is not a node's data directory, and a node would delete %q; use a new or empty directory",
 				path, filepath.Join(path, name, files[0].Name()))
 		}
 	}

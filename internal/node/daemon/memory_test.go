@@ -16,7 +16,8 @@ func TestNodeFitsIntoItsCgroup(t *testing.T) {
 			policy := options.planMemory(cgroupLimit)
 			heapLimit := policy.GetHeapLimit(cgroupLimit)
 			heapCacheSize := options.MemoryCacheSize - options.GetObjectCacheSize()
-			if heapLimit+policy.OffHeapSize >= cgroupLimit || heapLimit < heapCacheSize+min(heapCacheSize, workingMemory) {
+			if heapLimit+policy.OffHeapSize >= cgroupLimit ||
+				heapLimit < heapCacheSize+min(heapCacheSize, workingMemory) {
 				t.Errorf("a cgroup of %d bytes gives a heap of %d with caches of %d, and %d bytes outside it",
 					cgroupLimit, heapLimit, heapCacheSize, policy.OffHeapSize)
 			}

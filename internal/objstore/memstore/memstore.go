@@ -67,7 +67,8 @@ func (s *Store) Get(ctx context.Context, key string, offset, length int64) ([]by
 		length = size - offset
 	}
 	if offset < 0 || offset >= max(size, 1) || length < 0 || length > size-offset {
-		return nil, fmt.Errorf("get %q offset %d length %d of %d bytes: %w", key, offset, length, size, objstore.ErrInvalidRange)
+		return nil, fmt.Errorf("get %q offset %d length %d of %d bytes: %w",
+			key, offset, length, size, objstore.ErrInvalidRange)
 	}
 	return slices.Clone(data[offset : offset+length]), nil
 }

@@ -36,7 +36,9 @@ func TestCallersShareParallelism(t *testing.T) {
 func TestAppendMatchesBuiltIn(t *testing.T) {
 	for _, size := range []int{0, 1, copyStepSize, 3*copyStepSize + 1} {
 		source := bytes.Repeat([]byte("abcdefg"), size)[:size]
-		if expected := slices.Concat(source, source); !bytes.Equal(Append(slices.Clone(source), source), expected) || !bytes.Equal(Concat([][]byte{source, source}), expected) {
+		expected := slices.Concat(source, source)
+		if !bytes.Equal(Append(slices.Clone(source), source), expected) ||
+			!bytes.Equal(Concat([][]byte{source, source}), expected) {
 			t.Errorf("two copies of %d bytes differ from their concatenation", size)
 		}
 	}

@@ -19,7 +19,8 @@ func readSample() (sample, error) {
 	statistics, err := filesystem.Stat()
 	err = errors.Join(err, unix.Getrusage(unix.RUSAGE_SELF, &usage), unix.SchedGetaffinity(os.Getpid(), &allowed))
 	current := sample{
-		time: time.Now(), used: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(), idle: map[int64]float64{},
+		time: time.Now(), used: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
+		idle: map[int64]float64{},
 	}
 	for processor, times := range statistics.CPU {
 		if allowed.IsSet(int(processor)) {

@@ -37,7 +37,8 @@ func TestContract(t *testing.T) {
 
 func checkNamespace(t *testing.T, filesystem disk.FS) {
 	requireSuccess(t, filesystem.MakeDirectory("a/b"), filesystem.MakeDirectory("a"),
-		disk.WriteFileAtomically(filesystem, "a/old", []byte("long content")), disk.WriteFileAtomically(filesystem, "a/old", []byte("short")),
+		disk.WriteFileAtomically(filesystem, "a/old", []byte("long content")), disk.WriteFileAtomically(filesystem,
+			"a/old", []byte("short")),
 		filesystem.Rename("a/old", "a/new"), filesystem.SyncDirectory("."))
 	names, listErr := filesystem.List("a")
 	content, readErr := disk.ReadFile(filesystem, "a/new")
@@ -63,7 +64,8 @@ func checkDirectFile(t *testing.T, filesystem disk.FS) {
 	_, err = file.WriteAt(written, disk.BlockSize)
 	requireSuccess(t, err, file.Sync(), filesystem.Remove("direct"))
 	count, err := file.ReadAt(read, 0)
-	if expected := append(make([]byte, disk.BlockSize), written...); !errors.Is(err, io.EOF) || !bytes.Equal(read[:count], expected) {
+	expected := append(make([]byte, disk.BlockSize), written...)
+	if !errors.Is(err, io.EOF) || !bytes.Equal(read[:count], expected) {
 		t.Fatalf("read %d bytes with error %v, expected a block of zeros, the written block and io.EOF", count, err)
 	}
 }
@@ -93,7 +95,8 @@ func TestAtomicWriteSurvivesCrashAtEveryOperation(t *testing.T) {
 			isComplete = disk.WriteFileAtomically(device.Mount(), "file", []byte("newer")) == nil
 			device.CrashAtOperation(0)
 			device.Crash()
-			if content, err := disk.ReadFile(device, "file"); string(content) != "newer" && (isComplete || string(content) != "old") {
+			content, err := disk.ReadFile(device, "file")
+			if string(content) != "newer" && (isComplete || string(content) != "old") {
 				t.Fatalf("seed %d, operation %d: content %q and error %v", seed, n, content, err)
 			}
 		}

@@ -35,7 +35,9 @@ func adviseRegion() *region {
 	memory := allocateUntouched(int(min(maxRegionSize, system.Totalram/4)))
 	// Without the advice, the process is only slower.
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
-	return &region{address: uintptr(unsafe.Pointer(&memory[0])), size: uintptr(len(memory)), precedingSize: uintptr(precedingSize)}
+	return &region{
+		address: uintptr(unsafe.Pointer(&memory[0])), size: uintptr(len(memory)), precedingSize: uintptr(precedingSize),
+	}
 }
 
 // allocateUntouched returns heap memory that is not cleared. make clears all of an allocation whose first
@@ -54,9 +56,11 @@ func (r *region) prefault(heapSize uint64, bytesPerSecond float64) {
 	interval := time.Duration(pageSize / bytesPerSecond * float64(time.Second))
 	// Each page is mapped once, so those that the runtime releases stay released. Short calls keep the
 	// address space lock free for the runtime. They do not change the content.
-	for ; r.mappedSize+pageSize <= r.size && r.precedingSize+r.mappedSize < uintptr(heapSize); r.mappedSize += pageSize {
+	for ; r.mappedSize+pageSize <= r.size &&
+		r.precedingSize+r.mappedSize < uintptr(heapSize); r.mappedSize += pageSize {
 		startTime := time.Now()
-		if _, _, errno := unix.Syscall(unix.SYS_MADVISE, r.address+r.mappedSize, pageSize, unix.MADV_POPULATE_WRITE); errno != 0 {
+		_, _, errno := unix.Syscall(unix.SYS_MADVISE, r.address+r.mappedSize, pageSize, unix.MADV_POPULATE_WRITE)
+		if errno != 0 {
 			return
 		}
 		// A quick call found a page that the runtime had already reached.

@@ -11,7 +11,8 @@ import (
 
 func isResident(t *testing.T, page *byte) bool {
 	var residency byte
-	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(page)), 1, uintptr(unsafe.Pointer(&residency))); errno != 0 {
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(page)), 1, uintptr(unsafe.Pointer(&residency)))
+	if errno != 0 {
 		t.Fatal(errno)
 	}
 	return residency&1 != 0

@@ -17,7 +17,10 @@ const (
 func ReleaseIdleMemory(ctx context.Context, interval time.Duration, isIdle func() bool) {
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"},
+	}
 	for {
 		select {
 		case <-ctx.Done():

@@ -55,7 +55,8 @@ func TestCrashDropsTearsAndReordersOnlyUnsyncedChanges(t *testing.T) {
 	for seed := range uint64(200) {
 		counts, fileCount := crashAfterOverwrite(t, seed)
 		if repeated, _ := crashAfterOverwrite(t, seed); repeated != counts || counts[0] != 0 {
-			t.Fatalf("seed %d: new bytes per block %v and then %v, expected equal counts and none in block 0", seed, counts, repeated)
+			t.Fatalf("seed %d: new bytes per block %v and then %v, expected equal counts and none in block 0",
+				seed, counts, repeated)
 		}
 		outcomes[fmt.Sprint(counts[1:])], outcomes[fmt.Sprint(fileCount, " files")] = true, true
 		outcomes["torn"] = outcomes["torn"] || counts[1]%512 != 0
@@ -71,7 +72,8 @@ func TestCrashInvalidatesFilesAndMounts(t *testing.T) {
 	device := New(Options{})
 	file, mounted := createFile(t, device, nil), device.Mount()
 	device.Crash()
-	if syncErr, removeErr := file.Sync(), mounted.Remove("file"); !errors.Is(syncErr, ErrCrashed) || !errors.Is(removeErr, ErrCrashed) {
+	syncErr, removeErr := file.Sync(), mounted.Remove("file")
+	if !errors.Is(syncErr, ErrCrashed) || !errors.Is(removeErr, ErrCrashed) {
 		t.Fatalf("errors %v and %v, expected ErrCrashed", syncErr, removeErr)
 	}
 }
@@ -98,7 +100,8 @@ func TestCloneIsIndependentOfBitFlip(t *testing.T) {
 		t.Fatal(err)
 	}
 	device.Crash()
-	if flipped, cloned := readContent(t, device), readContent(t, clone); !bytes.Equal(flipped, []byte{0, 2}) || !bytes.Equal(cloned, []byte{0, 0}) {
+	flipped, cloned := readContent(t, device), readContent(t, clone)
+	if !bytes.Equal(flipped, []byte{0, 2}) || !bytes.Equal(cloned, []byte{0, 0}) {
 		t.Fatalf("contents %v and %v, expected [0 2] and [0 0]", flipped, cloned)
 	}
 }
@@ -106,7 +109,8 @@ func TestCloneIsIndependentOfBitFlip(t *testing.T) {
 func TestFullDiskAllowsOverwritesOnly(t *testing.T) {
 	device := New(Options{Capacity: 2 * disk.BlockSize})
 	file := createFile(t, device, nil)
-	if count, err := file.WriteAt(make([]byte, 3*disk.BlockSize), 0); count != 2*disk.BlockSize || !errors.Is(err, syscall.ENOSPC) {
+	if count, err := file.WriteAt(make([]byte, 3*disk.BlockSize), 0); count != 2*disk.BlockSize ||
+		!errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("wrote %d bytes with error %v, expected two blocks and ENOSPC", count, err)
 	}
 	if _, err := file.WriteAt([]byte("overwrite"), 10); err != nil {

@@ -128,7 +128,8 @@ func (m *mount) MakeDirectory(name string) error {
 				parent.updateChildren(change{addedName: element, child: newDirectoryInode()})
 				parent.persistChanges(parent.getChangeCount())
 			}
-			if parent = parent.children[element]; parent.children == nil {
+			parent = parent.children[element]
+			if parent.children == nil {
 				return syscall.ENOTDIR
 			}
 		}
@@ -228,7 +229,8 @@ func (f *file) ReadAt(buffer []byte, offset int64) (count int, err error) {
 		length := int(min(int64(len(buffer)), f.node.current.size-offset))
 		for count < length {
 			position := offset + int64(count)
-			count += copy(buffer[count:length], f.node.current.getPage(int(position / disk.BlockSize))[position%disk.BlockSize:])
+			count += copy(buffer[count:length],
+				f.node.current.getPage(int(position / disk.BlockSize))[position%disk.BlockSize:])
 		}
 		return nil
 	})

@@ -78,7 +78,8 @@ func (p *Pacer) CountBytes(size int) time.Duration {
 	if p == nil {
 		return 0
 	}
-	if p.pendingSize += int64(size); p.pendingSize < StepSize {
+	p.pendingSize += int64(size)
+	if p.pendingSize < StepSize {
 		return 0
 	}
 	return p.finishStep()

@@ -92,7 +92,9 @@ func (s *Store) copySegment(source *segmentUsage) bool {
 	return true
 }
 
-func (s *Store) planCopyStep(source *segmentUsage, group *Group, firstIndex uint64) (indexes []uint64, locations []wal.Location, isOpen bool) {
+func (s *Store) planCopyStep(
+	source *segmentUsage, group *Group, firstIndex uint64,
+) (indexes []uint64, locations []wal.Location, isOpen bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	bounds := source.indexRanges[group]
@@ -112,7 +114,9 @@ func (s *Store) planCopyStep(source *segmentUsage, group *Group, firstIndex uint
 
 // appendCopies skips the entries that were discarded during the read, and reports whether none was.
 // data is nil if the read failed.
-func (s *Store) appendCopies(group *Group, indexes []uint64, locations []wal.Location, data [][]byte) (areAllLive bool) {
+func (s *Store) appendCopies(
+	group *Group, indexes []uint64, locations []wal.Location, data [][]byte,
+) (areAllLive bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	areAllLive = true
@@ -121,7 +125,9 @@ func (s *Store) appendCopies(group *Group, indexes []uint64, locations []wal.Loc
 		if entry == nil || entry.segment == nil || entry.getLocation() != locations[offset] {
 			areAllLive = false
 		} else if data != nil {
-			record := label{kind: kindEntryCopy, entryType: entry.entryType, index: index, term: group.image.getTerm(index)}
+			record := label{
+				kind: kindEntryCopy, entryType: entry.entryType, index: index, term: group.image.getTerm(index),
+			}
 			entry.sequence = s.stageRecordLocked(group.completeLabel(record), data[offset])
 			s.copiedBytes.Add(float64(entry.dataLength))
 		}

@@ -44,10 +44,12 @@ func (m modelState) describe() string {
 	for _, id := range slices.Sorted(maps.Keys(m.groups)) {
 		group := m.groups[id]
 		metadata := group.snapshot.GetMetadata()
-		fmt.Fprintf(&text, "group %d %q term %d vote %d snapshot %d/%d %v %q:", id, group.metadata, group.term, group.vote,
+		fmt.Fprintf(&text, "group %d %q term %d vote %d snapshot %d/%d %v %q:",
+			id, group.metadata, group.term, group.vote,
 			metadata.GetIndex(), metadata.GetTerm(), metadata.GetConfState().GetVoters(), group.snapshot.GetData())
 		for _, entry := range group.entries {
-			fmt.Fprintf(&text, " %d/%d/%d/%08x", entry.GetIndex(), entry.GetTerm(), entry.GetType(), crc32.ChecksumIEEE(entry.Data))
+			fmt.Fprintf(&text, " %d/%d/%d/%08x", entry.GetIndex(), entry.GetTerm(), entry.GetType(),
+				crc32.ChecksumIEEE(entry.Data))
 		}
 		text.WriteByte('\n')
 	}
@@ -66,7 +68,8 @@ func readState(store *Store) (modelState, error) {
 			return state, err
 		}
 		state.groups[group.ID()] = modelGroup{
-			metadata: string(group.Metadata()), term: hardState.GetTerm(), vote: hardState.GetVote(), snapshot: snapshot, entries: entries,
+			metadata: string(group.Metadata()), term: hardState.GetTerm(), vote: hardState.GetVote(),
+			snapshot: snapshot, entries: entries,
 		}
 	}
 	return state, nil
@@ -84,7 +87,9 @@ type workload struct {
 
 func newWorkload(h *harness, seed uint64) *workload {
 	h.options.EraseInterval, h.options.CacheSize = time.Second, 16<<10
-	return &workload{harness: h, random: rand.New(rand.NewPCG(seed, 1)), history: []modelState{{groups: map[uint64]modelGroup{}}}}
+	return &workload{
+		harness: h, random: rand.New(rand.NewPCG(seed, 1)), history: []modelState{{groups: map[uint64]modelGroup{}}},
+	}
 }
 
 func (w *workload) runSteps(count int) {
@@ -103,7 +108,8 @@ func (w *workload) runSteps(count int) {
 			w.advanceTime(time.Duration(w.random.IntN(2)) * maintainInterval)
 		}
 		if w.random.IntN(16) == 0 {
-			if actual, err := readState(w.store); w.failure == nil && (err != nil || actual.describe() != state.describe()) {
+			actual, err := readState(w.store)
+			if w.failure == nil && (err != nil || actual.describe() != state.describe()) {
 				w.Fatalf("live state (error %v):\n%sexpected:\n%s", err, actual.describe(), state.describe())
 			}
 		}
@@ -117,10 +123,13 @@ func (w *workload) mutateState(state *modelState) {
 	switch snapshotIndex := expected.snapshot.GetMetadata().GetIndex(); {
 	case !exists || choice < 2:
 		w.lastTerm++
-		expected = modelGroup{metadata: text, term: w.lastTerm, snapshot: newSnapshot(w.random.Uint64N(5), w.lastTerm, text)}
+		expected = modelGroup{
+			metadata: text, term: w.lastTerm, snapshot: newSnapshot(w.random.Uint64N(5), w.lastTerm, text),
+		}
 		expected.entries = w.generateEntries(id, expected)
 		w.store.CreateGroup(id, GroupState{
-			Metadata: []byte(text), Snapshot: expected.snapshot, HardState: &raftpb.HardState{Term: new(expected.term)}, Entries: expected.entries,
+			Metadata: []byte(text), Snapshot: expected.snapshot, HardState: &raftpb.HardState{Term: new(expected.term)},
+			Entries: expected.entries,
 		})
 	case choice < 4:
 		group.Delete()
@@ -134,12 +143,15 @@ func (w *workload) mutateState(state *modelState) {
 		group.SetMetadata([]byte(text))
 	case choice < 14:
 		w.lastTerm++
-		expected.term, expected.entries, expected.snapshot = w.lastTerm, nil, newSnapshot(snapshotIndex+w.random.Uint64N(9), w.lastTerm, text)
+		expected.term = w.lastTerm
+		expected.entries = nil
+		expected.snapshot = newSnapshot(snapshotIndex+w.random.Uint64N(9), w.lastTerm, text)
 		group.InstallSnapshot(expected.snapshot, &raftpb.HardState{Term: new(expected.term), Vote: new(expected.vote)})
 	case choice < 24 && id > 0: // group 0 is stuck, so its entries are copied forward
 		count := w.random.IntN(len(expected.entries) + 1)
 		term, _ := group.Term(snapshotIndex + uint64(count))
-		expected.snapshot, expected.entries = newSnapshot(snapshotIndex+uint64(count), term, text), expected.entries[count:]
+		expected.snapshot, expected.entries = newSnapshot(snapshotIndex+uint64(count), term,
+			text), expected.entries[count:]
 		group.Checkpoint(expected.snapshot)
 	default:
 		if choice < 34 {
@@ -187,7 +199,8 @@ func (w *workload) recoverStore() error {
 	}
 	description := actual.describe()
 	if !slices.ContainsFunc(w.history, func(state modelState) bool { return state.describe() == description }) {
-		w.Fatalf("recovered state:\n%sexpected this or one of %d later states:\n%s", description, len(w.history)-1, w.history[0].describe())
+		w.Fatalf("recovered state:\n%sexpected this or one of %d later states:\n%s",
+			description, len(w.history)-1, w.history[0].describe())
 	}
 	w.history = []modelState{actual}
 	return nil
@@ -212,11 +225,13 @@ func TestFaultAtEveryOperation(t *testing.T) {
 					w := newWorkload(h, 1)
 					injectFault(w, n)
 					for boot := 0; boot < 2 && w.recoverStore() == nil; boot++ {
-						if w.runSteps(40); w.failure != nil {
+						w.runSteps(40)
+						if w.failure != nil {
 							break
 						}
 					}
-					if isReached = w.device.GetOperationCount() >= n; !isReached {
+					isReached = w.device.GetOperationCount() >= n
+					if !isReached {
 						t.Logf("%d operations", n)
 						return
 					}
@@ -289,7 +304,8 @@ func TestBitFlipNeverGivesWrongState(t *testing.T) {
 			for range 60 {
 				w.device = original.Clone()
 				blockBits := uint64([]int{96 * 8, 4096 * 8}[w.random.IntN(2)]) // half of the flips aim at a header
-				if err := w.device.FlipBit(names[w.random.IntN(len(names))], w.random.Uint64N(64)*4096*8+w.random.Uint64N(blockBits)); err != nil {
+				if err := w.device.FlipBit(names[w.random.IntN(len(names))],
+					w.random.Uint64N(64)*4096*8+w.random.Uint64N(blockBits)); err != nil {
 					t.Fatal(err)
 				}
 				if err := w.tryOpen(); errors.Is(err, ErrCorrupt) {

@@ -196,17 +196,22 @@ func (g *Group) appendEntriesLocked(entries []*raftpb.Entry) {
 		if index <= g.image.SnapshotIndex {
 			continue
 		}
-		sequence := g.applyRecordLocked(label{kind: kindEntry, entryType: entryType, index: index, term: entry.GetTerm()}, data)
+		sequence := g.applyRecordLocked(label{
+			kind: kindEntry, entryType: entryType, index: index, term: entry.GetTerm(),
+		}, data)
 		keptCount := index - g.image.getBaseIndex() - 1
 		g.store.discardEntriesLocked(g.entries[keptCount:])
-		g.entries = append(g.entries[:keptCount], storedEntry{data: data, dataLength: uint32(len(data)), entryType: entryType, sequence: sequence})
+		g.entries = append(g.entries[:keptCount], storedEntry{
+			data: data, dataLength: uint32(len(data)), entryType: entryType, sequence: sequence,
+		})
 		g.lastCachedIndex = min(g.lastCachedIndex, index-1)
 	}
 }
 
 func (g *Group) setSnapshotLocked(kind recordKind, snapshot *raftpb.Snapshot) {
 	metadata := snapshot.GetMetadata()
-	g.applyRecordLocked(label{kind: kind, index: metadata.GetIndex(), term: metadata.GetTerm()}, encodeMessage(snapshot))
+	g.applyRecordLocked(label{kind: kind, index: metadata.GetIndex(), term: metadata.GetTerm()},
+		encodeMessage(snapshot))
 	g.discardOldEntriesLocked()
 	g.discardOldArchivesLocked()
 }
@@ -215,7 +220,8 @@ func (g *Group) setSnapshotLocked(kind recordKind, snapshot *raftpb.Snapshot) {
 func (g *Group) discardOldEntriesLocked() {
 	discardedCount := len(g.entries) - int(g.image.LastIndex-g.image.getBaseIndex())
 	g.store.discardEntriesLocked(g.entries[:discardedCount])
-	if g.entries = g.entries[discardedCount:]; len(g.entries) < discardedCount {
+	g.entries = g.entries[discardedCount:]
+	if len(g.entries) < discardedCount {
 		g.entries = slices.Clone(g.entries) // frees the array
 	}
 }

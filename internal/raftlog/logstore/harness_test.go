@@ -34,7 +34,9 @@ type harness struct {
 func runSimulation(t *testing.T, seed uint64, body func(h *harness)) {
 	t.Helper()
 	err := simsched.New(seed).Run(24*time.Hour, func(main *simsched.Process) {
-		device := memdisk.New(memdisk.Options{Seed: seed, Runtime: main, WriteLatency: 200 * time.Microsecond, SyncLatency: 2 * time.Millisecond})
+		device := memdisk.New(memdisk.Options{
+			Seed: seed, Runtime: main, WriteLatency: 200 * time.Microsecond, SyncLatency: 2 * time.Millisecond,
+		})
 		body(&harness{T: t, runtime: main, device: device, options: Options{SegmentSize: testSegmentSize}})
 	})
 	if err != nil {
@@ -143,5 +145,7 @@ func newEntry(groupID, index, term uint64, size int) *raftpb.Entry {
 
 func newSnapshot(index, term uint64, data string) *raftpb.Snapshot {
 	confState := &raftpb.ConfState{Voters: []uint64{1, 2, index + 3}}
-	return &raftpb.Snapshot{Data: []byte(data), Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term, ConfState: confState}}
+	return &raftpb.Snapshot{
+		Data: []byte(data), Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term, ConfState: confState},
+	}
 }

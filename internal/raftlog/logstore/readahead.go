@@ -72,7 +72,8 @@ func (e *chunkEntry) isNeededLocked() bool {
 func (s *Store) advanceReadAheadLocked() {
 	r := &s.readAhead
 	r.chunks = slices.DeleteFunc(r.chunks, func(chunk *readChunk) bool {
-		return chunk.isRead && !slices.ContainsFunc(chunk.lastIndexes, func(last chunkEntry) bool { return last.isNeededLocked() })
+		return chunk.isRead &&
+			!slices.ContainsFunc(chunk.lastIndexes, func(last chunkEntry) bool { return last.isNeededLocked() })
 	})
 	for s.isOpen && len(r.cursors) > 0 && len(r.chunks) < readAheadChunkCount {
 		if chunk := r.planChunkLocked(min(maximumChunkSize, s.cache.capacity/4/readAheadChunkCount)); chunk != nil {
@@ -111,7 +112,8 @@ func (r *readAhead) planChunkLocked(size int64) *readChunk {
 	chunk := &readChunk{}
 	for _, cursor := range r.cursors {
 		previousCount := len(chunk.entries)
-		for entry := cursor.findNextLocked(); entry != nil && entry.segment == oldest.segment && entry.offset <= oldest.offset+size; entry = cursor.findNextLocked() {
+		for entry := cursor.findNextLocked(); entry != nil && entry.segment == oldest.segment &&
+			entry.offset <= oldest.offset+size; entry = cursor.findNextLocked() {
 			chunk.entries = append(chunk.entries,
 				chunkEntry{cursor.group, cursor.nextIndex, entry.sequence, entry.getLocation(), entry.entryType})
 			cursor.nextIndex++
@@ -154,7 +156,8 @@ func (s *Store) loadChunk(chunk *readChunk) {
 	defer s.mutex.Unlock()
 	for index, data := range stored {
 		loaded := &chunk.entries[index]
-		if entry := loaded.group.findEntryLocked(loaded.index); loaded.isNeededLocked() && entry != nil && entry.sequence == loaded.sequence {
+		entry := loaded.group.findEntryLocked(loaded.index)
+		if loaded.isNeededLocked() && entry != nil && entry.sequence == loaded.sequence {
 			entry.data = data
 		}
 	}

@@ -48,7 +48,8 @@ func TestReplayReadsInterleavedGroupsOnceInBoundedMemory(t *testing.T) {
 			for _, group := range h.store.Groups() {
 				for range group.ID() {
 					index := group.image.LastIndex + 1
-					group.Append(&raftpb.HardState{Term: new(uint64(1)), Commit: &index}, []*raftpb.Entry{newEntry(group.ID(), index, 1, entrySize)})
+					group.Append(&raftpb.HardState{Term: new(uint64(1)), Commit: &index},
+						[]*raftpb.Entry{newEntry(group.ID(), index, 1, entrySize)})
 				}
 			}
 			h.syncStore()
@@ -72,7 +73,8 @@ func TestReplayReadsInterleavedGroupsOnceInBoundedMemory(t *testing.T) {
 				}
 			}
 			if size := getLoadedBytes(store); size > cacheSize/2 || isDone && size > 0 {
-				t.Fatalf("%d bytes of entries are in memory, expected at most %d, and none at the end", size, cacheSize/2)
+				t.Fatalf("%d bytes of entries are in memory, expected at most %d, and none at the end",
+					size, cacheSize/2)
 			}
 		}
 		if entryBytes := roundCount * groupCount * (groupCount + 1) / 2 * entrySize; readBytes > entryBytes*3/2 {

@@ -27,7 +27,9 @@ func (g *Group) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	g.store.mutex.Lock()
 	defer g.store.mutex.Unlock()
 	commit := min(max(g.image.Commit, g.image.SnapshotIndex), g.image.LastIndex)
-	return &raftpb.HardState{Term: new(g.image.Term), Vote: new(g.image.Vote), Commit: &commit}, snapshot.Metadata.ConfState, nil
+	return &raftpb.HardState{
+		Term: new(g.image.Term), Vote: new(g.image.Vote), Commit: &commit,
+	}, snapshot.Metadata.ConfState, nil
 }
 
 // Snapshot implements raft.Storage. The caller owns the result.
@@ -156,7 +158,8 @@ func (g *Group) ReadEntryData(index uint64, offset, length int) ([]byte, error) 
 		}
 	}
 	if offset < 0 || length < 0 || length > len(data)-offset {
-		return nil, fmt.Errorf("offset %d and length %d exceed the %d bytes of entry %d of group %d", offset, length, len(data), index, g.ID())
+		return nil, fmt.Errorf("offset %d and length %d exceed the %d bytes of entry %d of group %d",
+			offset, length, len(data), index, g.ID())
 	}
 	return data[offset : offset+length : offset+length], nil
 }
@@ -203,7 +206,8 @@ func (g *Group) readData(low, high, sizeLimit uint64, observeLocked func(count i
 			return nil, readErr
 		}
 		var stored [][]byte
-		if stored, readErr = g.store.log.Read(locations); readErr != nil {
+		stored, readErr = g.store.log.Read(locations)
+		if readErr != nil {
 			failedLocations = locations
 			continue
 		}
@@ -233,7 +237,8 @@ func (g *Group) planReadLocked(low, high, sizeLimit uint64) (data [][]byte, loca
 	var size uint64
 	for index := low; index < high; index++ {
 		entry := g.findEntryLocked(index)
-		if size += uint64(entry.dataLength) + maximumEntryOverhead; size > sizeLimit && index > low {
+		size += uint64(entry.dataLength) + maximumEntryOverhead
+		if size > sizeLimit && index > low {
 			break
 		}
 		switch {

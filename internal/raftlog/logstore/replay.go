@@ -16,7 +16,8 @@ func (s *Store) replay(recovery *wal.Recovery) error {
 	s.lastSequence = recovery.LastSequence
 	headers := recovery.Headers
 	imageIndex := len(headers) - 1
-	for imageIndex >= 0 && (decodeLabel(&headers[imageIndex].Label).kind != kindStoreImage || headers[imageIndex].IsDamaged) {
+	for imageIndex >= 0 &&
+		(decodeLabel(&headers[imageIndex].Label).kind != kindStoreImage || headers[imageIndex].IsDamaged) {
 		imageIndex--
 	}
 	if recovery.LastSequence > 0 {
@@ -49,7 +50,8 @@ func (s *Store) releaseFormerSpares(imageSegmentNumber uint64) {
 
 func (s *Store) replayRecords(headers []wal.Header, lastSequence uint64) error {
 	if missingCount := lastSequence - headers[0].Sequence + 1 - uint64(len(headers)); missingCount > 0 {
-		return fmt.Errorf("%w: %d synced records in sequences [%d, %d] are missing", ErrCorrupt, missingCount, headers[0].Sequence, lastSequence)
+		return fmt.Errorf("%w: %d synced records in sequences [%d, %d] are missing",
+			ErrCorrupt, missingCount, headers[0].Sequence, lastSequence)
 	}
 	// The records are read in groups, because a node can have written thousands of small ones.
 	for chunk := range slices.Chunk(headers, 1024) {
@@ -165,13 +167,17 @@ func (s *Store) locateEntries(recovery *wal.Recovery) error {
 		if !record.holdsEntry() || header.IsDamaged || group == nil {
 			continue
 		}
-		if entry := group.findEntryLocked(record.index); entry != nil && entry.segment == nil && group.image.getTerm(record.index) == record.term {
-			*entry = storedEntry{sequence: header.Sequence, dataLength: header.Location.DataLength, entryType: record.entryType}
+		entry := group.findEntryLocked(record.index)
+		if entry != nil && entry.segment == nil && group.image.getTerm(record.index) == record.term {
+			*entry = storedEntry{
+				sequence: header.Sequence, dataLength: header.Location.DataLength, entryType: record.entryType,
+			}
 			usages[header.Location.SegmentNumber].addEntry(group, record.index, entry, header.Location.Offset)
 		}
 	}
 	for _, group := range groups {
-		if offset := slices.IndexFunc(group.entries, func(entry storedEntry) bool { return entry.segment == nil }); offset >= 0 {
+		offset := slices.IndexFunc(group.entries, func(entry storedEntry) bool { return entry.segment == nil })
+		if offset >= 0 {
 			return fmt.Errorf("%w: entry %d of group %d is damaged or missing",
 				ErrCorrupt, group.image.getBaseIndex()+1+uint64(offset), group.ID())
 		}

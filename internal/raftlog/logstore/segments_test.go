@@ -106,7 +106,8 @@ func TestDiscardedEntriesAreErased(t *testing.T) {
 				h.verifyEntries(h.store.Groups()[1], 1, 2, 100)
 				h.runMaintenance(5 * time.Minute)
 				operationCount := h.device.GetOperationCount()
-				if h.runMaintenance(5 * time.Minute); h.device.GetOperationCount() != operationCount {
+				h.runMaintenance(5 * time.Minute)
+				if h.device.GetOperationCount() != operationCount {
 					t.Fatalf("%s, %d entries: an idle store keeps accessing the disk", name, entryCount)
 				}
 			})
@@ -140,8 +141,10 @@ func TestFullDiskRestartsAndDrains(t *testing.T) {
 		h.runMaintenance(5 * time.Second)
 		// At least three quarters of what was accepted fit again.
 		freeBytes, _ := h.device.GetFreeBytes()
-		if writableBytes := h.store.GetWritableBytes(); writableBytes < int64(lastIndex)*3072 || freeBytes < 2*testSegmentSize || h.failure != nil {
-			t.Fatalf("after the checkpoint %d bytes are writable, %d are free, and the failure is %v", writableBytes, freeBytes, h.failure)
+		writableBytes := h.store.GetWritableBytes()
+		if writableBytes < int64(lastIndex)*3072 || freeBytes < 2*testSegmentSize || h.failure != nil {
+			t.Fatalf("after the checkpoint %d bytes are writable, %d are free, and the failure is %v",
+				writableBytes, freeBytes, h.failure)
 		}
 	})
 }
@@ -160,9 +163,15 @@ func TestDamageIsCorruptionOnlyIfNeeded(t *testing.T) {
 		isRestarted, isCorrupt bool
 	}{
 		{name: "data of a discarded entry", index: 20, damageFile: flipBitBefore(0)},
-		{name: "header of a discarded entry before an image", index: 20, damageFile: flipBitBefore(wal.HeaderSize), isRestarted: true},
+		{
+			name: "header of a discarded entry before an image", index: 20, damageFile: flipBitBefore(wal.HeaderSize),
+			isRestarted: true,
+		},
 		{name: "segment of discarded entries before an image", index: 12, damageFile: removeFile, isRestarted: true},
-		{name: "header of a discarded entry after the image", index: 20, damageFile: flipBitBefore(wal.HeaderSize), isCorrupt: true},
+		{
+			name: "header of a discarded entry after the image", index: 20, damageFile: flipBitBefore(wal.HeaderSize),
+			isCorrupt: true,
+		},
 		{name: "data of a live entry", index: 45, damageFile: flipBitBefore(0), isCorrupt: true},
 		{name: "data of the last entry", index: 60, damageFile: flipBitBefore(0), isCorrupt: true},
 		{name: "segment of live entries", index: 45, damageFile: removeFile, isRestarted: true, isCorrupt: true},
@@ -247,11 +256,13 @@ func TestReleaseWaitsForDurability(t *testing.T) {
 			segment := h.store.segments[0]
 			prepareRelease(h, group)
 			h.device.SetStalled(true)
-			if h.runMaintenance(time.Second); h.store.segments[0] != segment {
+			h.runMaintenance(time.Second)
+			if h.store.segments[0] != segment {
 				t.Fatalf("%s: the segment was released", name)
 			}
 			h.device.SetStalled(false)
-			if h.runMaintenance(5 * time.Second); h.store.segments[0] == segment {
+			h.runMaintenance(5 * time.Second)
+			if h.store.segments[0] == segment {
 				t.Fatalf("%s: the segment was not released after the sync", name)
 			}
 		})

@@ -113,7 +113,8 @@ func Open(options Options) (*Store, error) {
 		metadata: map[string][]byte{},
 		cache:    entryCache{capacity: cmp.Or(options.CacheSize, defaultCacheSize)},
 		copiedBytes: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
-			Name: "qcommit_wal_copied_bytes_total", Help: "Bytes of entries copied forward so that their segments can be released.",
+			Name: "qcommit_wal_copied_bytes_total",
+			Help: "Bytes of entries copied forward so that their segments can be released.",
 		}),
 		archivedBytes: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "qcommit_wal_archived_bytes_total", Help: "Bytes of unflushed entries moved to archive files.",

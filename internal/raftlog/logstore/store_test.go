@@ -36,7 +36,8 @@ func TestStorageBounds(t *testing.T) {
 			{11, 16, 2500, 2, nil},
 			{11, 16, 0, 1, nil},
 		} {
-			if entries, err := group.Entries(test.low, test.high, test.maxSize); len(entries) != test.expectedCount || !errors.Is(err, test.expectedErr) {
+			entries, err := group.Entries(test.low, test.high, test.maxSize)
+			if len(entries) != test.expectedCount || !errors.Is(err, test.expectedErr) {
 				t.Errorf("%+v: %d entries and error %v", test, len(entries), err)
 			}
 		}
@@ -85,7 +86,8 @@ func TestRollbackIsNotInBootHistory(t *testing.T) {
 		h.device = backup
 		h.openStore()
 		h.appendEntries(h.store.Groups()[0], 10, 10)
-		if !h.store.ContainsPosition(bootID, backupSequence) || h.store.ContainsPosition(bootID, backupSequence+1) || h.store.ContainsPosition(laterBootID, 0) {
+		if !h.store.ContainsPosition(bootID, backupSequence) || h.store.ContainsPosition(bootID, backupSequence+1) ||
+			h.store.ContainsPosition(laterBootID, 0) {
 			t.Fatal("the restored disk must contain exactly the positions up to its backup")
 		}
 	})
@@ -102,8 +104,10 @@ func TestStalledDiskDoesNotBlockMutations(t *testing.T) {
 		sequence := h.store.Submit()
 		h.runMaintenance(time.Second)
 		h.verifyEntries(group, 1, 2, 1000)
-		if age, size := h.store.GetSyncAge(), h.store.GetUnsyncedBytes(); age != time.Second || size != 1000+wal.HeaderSize || h.store.SyncedSequence() >= sequence {
-			t.Fatalf("during the stall: sync age %v, %d unsynced bytes, synced sequence %d", age, size, h.store.SyncedSequence())
+		if age, size := h.store.GetSyncAge(), h.store.GetUnsyncedBytes(); age != time.Second ||
+			size != 1000+wal.HeaderSize || h.store.SyncedSequence() >= sequence {
+			t.Fatalf("during the stall: sync age %v, %d unsynced bytes, synced sequence %d",
+				age, size, h.store.SyncedSequence())
 		}
 		h.device.SetStalled(false)
 		h.syncStore()
@@ -130,10 +134,12 @@ func TestCacheKeepsNewestRetainedEntries(t *testing.T) {
 			}
 			return nil
 		})
-		if h.verifyEntries(group, 21, 36, 1000); readCount != 0 {
+		h.verifyEntries(group, 21, 36, 1000)
+		if readCount != 0 {
 			t.Fatalf("%d disk reads for cached and unapplied entries, expected 0", readCount)
 		}
-		if h.verifyEntries(group, 1, 21, 1000); readCount != 1 {
+		h.verifyEntries(group, 1, 21, 1000)
+		if readCount != 1 {
 			t.Fatalf("%d disk reads for 20 adjacent evicted entries, expected 1", readCount)
 		}
 	})
@@ -147,8 +153,9 @@ func TestConcurrentReadsOnSystemDisk(t *testing.T) {
 	}
 	defer directory.Close()
 	options := Options{
-		FS: directory, Runtime: sched.NewSystemRuntime(), SegmentSize: testSegmentSize, CacheSize: 1, EraseInterval: 20 * time.Millisecond,
-		OnFailure: func(err error) { t.Error(err) },
+		FS: directory, Runtime: sched.NewSystemRuntime(), SegmentSize: testSegmentSize, CacheSize: 1,
+		EraseInterval: 20 * time.Millisecond,
+		OnFailure:     func(err error) { t.Error(err) },
 	}
 	h := &harness{T: t}
 	if h.store, err = Open(options); err != nil {
@@ -163,7 +170,8 @@ func TestConcurrentReadsOnSystemDisk(t *testing.T) {
 			for !isDone.Load() {
 				index, _ := group.FirstIndex()
 				data, err := group.ReadEntryData(index, 5, 2000)
-				if !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) && !bytes.Equal(data, newEntry(group.ID(), index, 1, 3000).Data[5:2005]) {
+				if !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) &&
+					!bytes.Equal(data, newEntry(group.ID(), index, 1, 3000).Data[5:2005]) {
 					t.Errorf("entry %d of group %d: wrong data, error %v", index, group.ID(), err)
 					return
 				}
@@ -208,7 +216,8 @@ func checkReplayOfRecord(t *testing.T, record label, data []byte) {
 func FuzzReplayRecord(f *testing.F) {
 	hugeGroup := &logstorepb.GroupImage{LastIndex: 1 << 60}
 	f.Add(byte(kindCreateGroup), uint64(0), encodeMessage(hugeGroup))
-	f.Add(byte(kindStoreImage), uint64(0), encodeMessage(&logstorepb.StoreImage{Groups: []*logstorepb.GroupImage{hugeGroup}}))
+	f.Add(byte(kindStoreImage), uint64(0),
+		encodeMessage(&logstorepb.StoreImage{Groups: []*logstorepb.GroupImage{hugeGroup}}))
 	f.Add(byte(kindCheckpoint), uint64(math.MaxUint64), []byte("not a snapshot"))
 	f.Fuzz(func(t *testing.T, kind byte, index uint64, data []byte) {
 		checkReplayOfRecord(t, label{kind: recordKind(kind), index: index, term: 1}, data)
@@ -217,7 +226,10 @@ func FuzzReplayRecord(f *testing.F) {
 
 func TestReplayOfArbitraryRecordNeverPanics(t *testing.T) {
 	rapid.Check(t, func(generator *rapid.T) {
-		record := label{kind: recordKind(rapid.ByteMax(11).Draw(generator, "kind")), index: rapid.Uint64().Draw(generator, "index"), term: 1}
+		record := label{
+			kind: recordKind(rapid.ByteMax(11).Draw(generator, "kind")), index: rapid.Uint64().Draw(generator, "index"),
+			term: 1,
+		}
 		checkReplayOfRecord(t, record, rapid.SliceOf(rapid.Byte()).Draw(generator, "data"))
 	})
 }

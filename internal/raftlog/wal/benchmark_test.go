@@ -67,7 +67,8 @@ func runOpenLoop(b *testing.B, syncDelay time.Duration, megabytesPerSecond int) 
 		for uint64(len(segmentEndTimes)) < records[0].Location.SegmentNumber-1 {
 			segmentEndTimes = append(segmentEndTimes, now)
 		}
-		for ; releasedCount < len(segmentEndTimes) && now-segmentEndTimes[releasedCount] > *retentionTime; releasedCount++ {
+		for ; releasedCount < len(segmentEndTimes) &&
+			now-segmentEndTimes[releasedCount] > *retentionTime; releasedCount++ {
 			log.ReleaseSegment(uint64(releasedCount + 1))
 		}
 	}})
@@ -117,7 +118,8 @@ func BenchmarkReplay(b *testing.B) {
 		}
 		b.StartTimer()
 		var recovery *Recovery
-		if log, recovery = openOnDisk(b, path, Options{}); len(recovery.Headers) != recordCount {
+		log, recovery = openOnDisk(b, path, Options{})
+		if len(recovery.Headers) != recordCount {
 			b.Fatalf("recovered %d records, expected %d", len(recovery.Headers), recordCount)
 		}
 	}

@@ -42,7 +42,8 @@ func (s controlState) encode() []byte {
 }
 
 func decodeControlState(block []byte) (controlState, bool) {
-	if string(block[:4]) != controlMagic || binary.LittleEndian.Uint32(block[24:]) != crc32.Checksum(block[:24], castagnoliTable) {
+	if string(block[:4]) != controlMagic ||
+		binary.LittleEndian.Uint32(block[24:]) != crc32.Checksum(block[:24], castagnoliTable) {
 		return controlState{}, false
 	}
 	return controlState{

@@ -43,7 +43,8 @@ func TestDividedAppendIsAtomicAtEveryCrashPoint(t *testing.T) {
 			device.CrashAtOperation(operationNumber)
 			log.Append(newRecords(25)...)
 			err := log.WaitUntilSynced()
-			if isSynced = err == nil; !isSynced && !errors.Is(err, memdisk.ErrCrashed) {
+			isSynced = err == nil
+			if !isSynced && !errors.Is(err, memdisk.ErrCrashed) {
 				t.Fatal(err)
 			}
 			device.CrashAtOperation(0)

@@ -102,7 +102,9 @@ func Open(options Options) (*Log, *Recovery, error) {
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open the write-ahead log: %w", err), l.closeFiles())
 	}
-	l.lastSequence, l.submittedSequence, l.startedSequence = recovery.LastSequence, recovery.LastSequence, recovery.LastSequence
+	l.lastSequence = recovery.LastSequence
+	l.submittedSequence = recovery.LastSequence
+	l.startedSequence = recovery.LastSequence
 	l.syncedSequence.Store(recovery.LastSequence)
 	for range maximumInFlightBatches {
 		l.startTask(l.runWriter)

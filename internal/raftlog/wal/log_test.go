@@ -17,7 +17,9 @@ import (
 
 func runSimulation(t *testing.T, body func(runtime sched.Runtime, device *memdisk.Disk)) {
 	t.Helper()
-	err := simsched.New(1).Run(time.Hour, func(main *simsched.Process) { body(main, memdisk.New(memdisk.Options{Runtime: main})) })
+	err := simsched.New(1).Run(time.Hour, func(main *simsched.Process) {
+		body(main, memdisk.New(memdisk.Options{Runtime: main}))
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -71,7 +73,9 @@ func advanceTime(runtime sched.Runtime, duration time.Duration) {
 func TestWaitingRecordsShareOneSync(t *testing.T) {
 	runSimulation(t, func(runtime sched.Runtime, device *memdisk.Disk) {
 		batchCount := 0
-		log := openLog(t, Options{FS: device, Runtime: runtime, SyncDelay: 2 * time.Millisecond, OnSynced: func() { batchCount++ }})
+		log := openLog(t, Options{
+			FS: device, Runtime: runtime, SyncDelay: 2 * time.Millisecond, OnSynced: func() { batchCount++ },
+		})
 		appendAndSync(t, log, newRecord(1, 10))
 		startTime := runtime.Elapsed()
 		for range 5000 {
@@ -80,13 +84,16 @@ func TestWaitingRecordsShareOneSync(t *testing.T) {
 		}
 		appendAndSync(t, log)
 		if elapsed := runtime.Elapsed() - startTime; batchCount != 2 || elapsed != 2*time.Millisecond {
-			t.Fatalf("%d batches in %v of simulated time, expected one more batch and one sync delay", batchCount, elapsed)
+			t.Fatalf("%d batches in %v of simulated time, expected one more batch and one sync delay",
+				batchCount, elapsed)
 		}
 	})
 }
 
 func TestSlowSyncsOverlapAndCompleteInOrder(t *testing.T) {
-	for syncLatency, expectedOverlap := range map[time.Duration]int{200 * time.Microsecond: 1, 4 * time.Millisecond: maximumInFlightBatches} {
+	for syncLatency, expectedOverlap := range map[time.Duration]int{
+		200 * time.Microsecond: 1, 4 * time.Millisecond: maximumInFlightBatches,
+	} {
 		runSimulation(t, func(runtime sched.Runtime, device *memdisk.Disk) {
 			var sequences []uint64
 			log := openLog(t, Options{FS: device, Runtime: runtime, OnWritten: func(records []Record) {
@@ -105,7 +112,8 @@ func TestSlowSyncsOverlapAndCompleteInOrder(t *testing.T) {
 			}
 			appendAndSync(t, log)
 			if overlap != expectedOverlap || len(sequences) != 40 || !slices.IsSorted(sequences) {
-				t.Fatalf("syncs of %v: %d in flight, expected %d; reported sequences %v", syncLatency, overlap, expectedOverlap, sequences)
+				t.Fatalf("syncs of %v: %d in flight, expected %d; reported sequences %v",
+					syncLatency, overlap, expectedOverlap, sequences)
 			}
 		})
 	}
@@ -114,7 +122,9 @@ func TestSlowSyncsOverlapAndCompleteInOrder(t *testing.T) {
 func TestFailedSyncIsFatal(t *testing.T) {
 	runSimulation(t, func(runtime sched.Runtime, device *memdisk.Disk) {
 		var failures []error
-		log := openLog(t, Options{FS: device, Runtime: runtime, OnFailure: func(err error) { failures = append(failures, err) }})
+		log := openLog(t, Options{
+			FS: device, Runtime: runtime, OnFailure: func(err error) { failures = append(failures, err) },
+		})
 		appendAndSync(t, log, newRecord(1, 10))
 		advanceTime(runtime, 5*time.Second)
 		device.FailOperation(2, syscall.EIO) // the write succeeds
@@ -126,7 +136,8 @@ func TestFailedSyncIsFatal(t *testing.T) {
 			advanceTime(runtime, time.Second)
 		}
 		if len(failures) != 1 || log.SyncedSequence() != 1 || !errors.Is(log.Close(), syscall.EIO) {
-			t.Fatalf("failures %v and synced sequence %d, expected one failure and sequence 1", failures, log.SyncedSequence())
+			t.Fatalf("failures %v and synced sequence %d, expected one failure and sequence 1",
+				failures, log.SyncedSequence())
 		}
 	})
 }
@@ -134,7 +145,9 @@ func TestFailedSyncIsFatal(t *testing.T) {
 func TestRecycledContentIsNotRecovered(t *testing.T) {
 	runSimulation(t, func(runtime sched.Runtime, device *memdisk.Disk) {
 		var last Location
-		log := openLog(t, Options{FS: device, Runtime: runtime, OnWritten: func(records []Record) { last = records[0].Location }})
+		log := openLog(t, Options{
+			FS: device, Runtime: runtime, OnWritten: func(records []Record) { last = records[0].Location },
+		})
 		advanceTime(runtime, time.Second)
 		appendAndSync(t, log, newRecord(1, 100))
 		firstFile, firstLocation := log.pool.active, last
@@ -146,8 +159,10 @@ func TestRecycledContentIsNotRecovered(t *testing.T) {
 			t.Fatal("a record of a recycled segment was read")
 		}
 		recovery := reopenLog(t, log)
-		if header := recovery.Headers[len(recovery.Headers)-1]; header.Location != last || recovery.Headers[0].Location.SegmentNumber == 1 {
-			t.Fatalf("recovered records from %+v to %+v, expected none of segment 1 and the last at %+v", recovery.Headers[0].Location, header.Location, last)
+		header := recovery.Headers[len(recovery.Headers)-1]
+		if header.Location != last || recovery.Headers[0].Location.SegmentNumber == 1 {
+			t.Fatalf("recovered records from %+v to %+v, expected none of segment 1 and the last at %+v",
+				recovery.Headers[0].Location, header.Location, last)
 		}
 	})
 }
@@ -171,7 +186,8 @@ func TestIdleLogIsSmall(t *testing.T) {
 			t.Fatal(err)
 		}
 		appendAndSync(t, log, newRecord(1, 10))
-		if advanceTime(runtime, time.Minute); device.GetUsedBytes() > 4<<20 {
+		advanceTime(runtime, time.Minute)
+		if device.GetUsedBytes() > 4<<20 {
 			t.Fatalf("the log uses %d bytes, expected at most 4 MiB", device.GetUsedBytes())
 		}
 	})
@@ -181,7 +197,8 @@ func TestEncodingDoesNotAllocatePerRecord(t *testing.T) {
 	log, buffer := &Log{}, &writeBuffer{}
 	current := &batch{records: slices.Repeat([]Record{newRecord(1, 1550)}, 1000), size: 1000 * (1550 + HeaderSize)}
 	target := &segment{file: discardingFile{}}
-	if count := testing.AllocsPerRun(10, func() { _ = log.writeRecords(current, current.records, buffer, target, 0) }); count != 0 {
+	count := testing.AllocsPerRun(10, func() { _ = log.writeRecords(current, current.records, buffer, target, 0) })
+	if count != 0 {
 		t.Fatalf("%v allocations per batch, expected 0", count)
 	}
 }
@@ -201,7 +218,8 @@ func TestSyncAgeIncludesBacklogOfSlowDisk(t *testing.T) {
 			log.Submit()
 			advanceTime(runtime, interval)
 			if backlog := time.Duration(log.GetUnsyncedBytes()/recordSize) * interval; log.GetSyncAge() < backlog {
-				t.Fatalf("the sync age is %v, expected at least the %v of writes that are unsynced", log.GetSyncAge(), backlog)
+				t.Fatalf("the sync age is %v, expected at least the %v of writes that are unsynced",
+					log.GetSyncAge(), backlog)
 			}
 		}
 		if age := log.GetSyncAge(); age < 2*log.options.SyncDelay {

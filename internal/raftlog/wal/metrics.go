@@ -21,9 +21,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "qcommit_wal_sync_seconds", Help: "Time to write and sync one batch.",
 			Buckets: prometheus.ExponentialBuckets(50e-6, 2, 16),
 		}),
-		writtenBytes:  newCounter("qcommit_wal_written_bytes_total", "Bytes of batches, with headers and padding."),
-		extendedBytes: newCounter("qcommit_wal_extended_bytes_total", "Bytes of batches written beyond the end of a file."),
-		zeroedBytes:   newCounter("qcommit_wal_zeroed_bytes_total", "Bytes written to prepare or erase segments."),
+		writtenBytes: newCounter("qcommit_wal_written_bytes_total", "Bytes of batches, with headers and padding."),
+		extendedBytes: newCounter("qcommit_wal_extended_bytes_total",
+			"Bytes of batches written beyond the end of a file."),
+		zeroedBytes: newCounter("qcommit_wal_zeroed_bytes_total", "Bytes written to prepare or erase segments."),
 		fileBytes: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "qcommit_wal_file_bytes", Help: "Size of all segment files, spare ones included.",
 		}),

@@ -24,7 +24,8 @@ func (l *Log) Read(locations []Location) ([][]byte, error) {
 		count := countAdjacentLocations(locations)
 		var err error
 		if results, err = l.appendRecordData(results, locations[:count]); err != nil {
-			return nil, fmt.Errorf("read WAL segment %d at offset %d: %w", locations[0].SegmentNumber, locations[0].Offset, err)
+			return nil, fmt.Errorf("read WAL segment %d at offset %d: %w",
+				locations[0].SegmentNumber, locations[0].Offset, err)
 		}
 		locations = locations[count:]
 	}
@@ -35,7 +36,8 @@ func countAdjacentLocations(locations []Location) int {
 	first := locations[0]
 	for index, next := range locations[1:] {
 		gap := next.Offset - locations[index].GetEndOffset()
-		if next.SegmentNumber != first.SegmentNumber || gap < 0 || gap > maximumReadGap || next.GetEndOffset()-first.Offset > maximumReadSize {
+		if next.SegmentNumber != first.SegmentNumber || gap < 0 || gap > maximumReadGap ||
+			next.GetEndOffset()-first.Offset > maximumReadSize {
 			return index + 1
 		}
 	}

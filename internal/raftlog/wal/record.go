@@ -97,7 +97,8 @@ func (h *Header) encode(salt uint64) (encoded [HeaderSize]byte) {
 
 // decodeHeader decodes the start of data, which was read at offset, and reports whether it is valid.
 func decodeHeader(data []byte, salt uint64, offset int64) (Header, bool) {
-	if len(data) < HeaderSize || binary.LittleEndian.Uint64(data) != computeHeaderChecksum([HeaderSize]byte(data), salt, offset) {
+	if len(data) < HeaderSize ||
+		binary.LittleEndian.Uint64(data) != computeHeaderChecksum([HeaderSize]byte(data), salt, offset) {
 		return Header{}, false
 	}
 	return Header{

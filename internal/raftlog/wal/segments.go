@@ -23,7 +23,8 @@ func (l *Log) chooseSegment(size int64) (*segment, error) {
 	active := pool.active
 	needsFile := active == nil || pool.freeDiskBytes >= size &&
 		(pool.isRollRequested || active.offset+size > active.size && active.offset >= l.options.SegmentSize)
-	if spare := findSpare(pool.spares, size); pool.isRollRequested && !needsFile && spare != nil && len(pool.spares) > 1 {
+	if spare := findSpare(pool.spares, size); pool.isRollRequested && !needsFile && spare != nil &&
+		len(pool.spares) > 1 {
 		pool.activateSegment(spare) // erasure continues on a full disk, and returns a segment to the reserve
 		active = spare
 	}

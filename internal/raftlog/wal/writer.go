@@ -65,7 +65,8 @@ func (l *Log) canStartBatchLocked(now time.Duration) bool {
 	if !l.hasSubmittedRecordsLocked() || l.isPlacing || len(l.inFlight) >= maximumInFlightBatches {
 		return false
 	}
-	return len(l.inFlight) == 0 || now-l.lastStartTime >= max(minimumOverlapInterval, l.syncLatency/maximumInFlightBatches)
+	return len(l.inFlight) == 0 ||
+		now-l.lastStartTime >= max(minimumOverlapInterval, l.syncLatency/maximumInFlightBatches)
 }
 
 func (l *Log) wakeWriterLocked(now time.Duration) {
@@ -154,7 +155,8 @@ func (l *Log) writeRecords(current *batch, records []Record, buffer *writeBuffer
 		offset = record.Location.GetEndOffset()
 		header := Header{
 			Label: record.Label, Sequence: record.Sequence, Location: record.Location, endsAppend: record.endsAppend,
-			dataChecksum: crc32.Checksum(record.Data, castagnoliTable), epoch: l.epoch, syncedSequence: current.syncedSequence,
+			dataChecksum: crc32.Checksum(record.Data, castagnoliTable), epoch: l.epoch,
+			syncedSequence: current.syncedSequence,
 		}
 		encoded := header.encode(l.salt)
 		buffer.appendBytes(encoded[:])

@@ -51,7 +51,8 @@ func TestCheckAppliesReportsWithoutAllocating(t *testing.T) {
 		if !check.MayPredateBoot(21) || !check.TryPass(view) || check.TryEndVoteRestriction(view) {
 			t.Error("expected a passed check with a vote bound")
 		}
-		if !check.MayVote(view, 6, reported) || check.MayVote(view, 5, reported) || check.MayVote(view, 6, view.Own.LogEnd) {
+		if !check.MayVote(view, 6, reported) || check.MayVote(view, 5, reported) ||
+			check.MayVote(view, 6, view.Own.LogEnd) {
 			t.Error("expected a vote only above term 5 and for the reported log")
 		}
 		if !check.MayPredateBoot(20) || check.MayPredateBoot(21) {

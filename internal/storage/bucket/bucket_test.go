@@ -34,7 +34,8 @@ func TestUnpublishedHalfIsDerivedFromItsParent(t *testing.T) {
 			isSameRange := func(m *format.Manifest, p *treetest.Partition) bool {
 				return format.GetRange(m) == format.GetRange(p.GetManifest())
 			}
-			if err != nil || !slices.EqualFunc(state.Manifests, c.Partitions, isSameRange) || state.HasDerivedManifest != (publishedIndex != 2) {
+			if err != nil || !slices.EqualFunc(state.Manifests, c.Partitions, isSameRange) ||
+				state.HasDerivedManifest != (publishedIndex != 2) {
 				t.Fatalf("after partition %d has published, the state is %v, error %v", publishedIndex, state, err)
 			}
 			c.CheckBucket()
@@ -82,7 +83,8 @@ func TestVerifyAndExportDetectDamageToEveryObject(t *testing.T) {
 	treetest.Run(t, 1, func(c *treetest.Cluster) {
 		flushSessions(c)
 		flushSessions(c)
-		ctx, keys := context.Background(), []string{"cluster.json", format.GetManifestID(c.Partitions[0].GetManifest()).GetKey()}
+		ctx := context.Background()
+		keys := []string{"cluster.json", format.GetManifestID(c.Partitions[0].GetManifest()).GetKey()}
 		for _, object := range c.ListObjects(format.ObjectPrefix) {
 			keys = append(keys, object.Key)
 		}
@@ -91,7 +93,8 @@ func TestVerifyAndExportDetectDamageToEveryObject(t *testing.T) {
 			if err != nil || len(report.Problems) == 0 || !strings.Contains(report.Problems[0], key) {
 				t.Fatalf("%s of %s: Verify reports %q, error %v", damage, key, report.Problems, err)
 			}
-			if affectsExport && bucket.Export(ctx, c.Runtime, c.Store, bucket.ExportOptions{}, func(string, format.Commit) error { return nil }) == nil {
+			if affectsExport && bucket.Export(ctx, c.Runtime, c.Store, bucket.ExportOptions{},
+				func(string, format.Commit) error { return nil }) == nil {
 				t.Fatalf("%s of %s: the export succeeded", damage, key)
 			}
 		}
@@ -102,7 +105,8 @@ func TestVerifyAndExportDetectDamageToEveryObject(t *testing.T) {
 				damaged := slices.Clone(data)
 				damaged[offset] ^= 1
 				c.Check(c.Store.Put(ctx, key, damaged))
-				checkDamage(key, fmt.Sprint("a bit flip in byte ", offset), key != keys[0] && offset >= format.HeaderSize)
+				checkDamage(key, fmt.Sprint("a bit flip in byte ", offset),
+					key != keys[0] && offset >= format.HeaderSize)
 			}
 			if strings.HasPrefix(key, format.ObjectPrefix) {
 				c.Check(c.Store.Delete(ctx, []string{key}))
@@ -123,14 +127,17 @@ func TestVerifyDetectsAMissingRun(t *testing.T) {
 		manifest := c.Partitions[0].GetManifest().CloneVT()
 		manifest.Runs = manifest.Runs[1:]
 		c.Check(bucket.PublishManifest(context.Background(), c.Store, manifest))
-		if report, err := bucket.Verify(context.Background(), c.Runtime, c.Store, nil); err != nil || !strings.Contains(fmt.Sprint(report.Problems), "no extent for messages 0 to 2") {
+		report, err := bucket.Verify(context.Background(), c.Runtime, c.Store, nil)
+		if err != nil || !strings.Contains(fmt.Sprint(report.Problems), "no extent for messages 0 to 2") {
 			t.Fatalf("Verify reports %q, error %v", report.Problems, err)
 		}
 	})
 }
 
 func FuzzClusterMarker(f *testing.F) {
-	ctx, store, expected := context.Background(), memstore.New(), bucket.ClusterMarker{ClusterID: 1 << 63, Generation: 3}
+	ctx := context.Background()
+	store := memstore.New()
+	expected := bucket.ClusterMarker{ClusterID: 1 << 63, Generation: 3}
 	if err := bucket.WriteClusterMarker(ctx, store, expected); err != nil {
 		f.Fatal(err)
 	}
@@ -138,7 +145,8 @@ func FuzzClusterMarker(f *testing.F) {
 	f.Add(valid)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_ = store.Put(ctx, "cluster.json", data)
-		if marker, err := bucket.ReadClusterMarker(ctx, store); err == nil && marker != expected || err != nil && slices.Equal(data, valid) {
+		marker, err := bucket.ReadClusterMarker(ctx, store)
+		if err == nil && marker != expected || err != nil && slices.Equal(data, valid) {
 			t.Fatalf("%q was read as %+v, error %v", data, marker, err)
 		}
 	})

@@ -55,7 +55,10 @@ type exporter struct {
 // ends with an empty commit. Each session comes from one manifest. If a running cluster collects an
 // object meanwhile, the export continues with the next session in the newest manifest. A damaged
 // session is skipped entirely.
-func Export(ctx context.Context, runtime sched.Runtime, store objstore.Store, options ExportOptions, emit func(sessionID string, commit format.Commit) error) error {
+func Export(
+	ctx context.Context, runtime sched.Runtime, store objstore.Store, options ExportOptions,
+	emit func(sessionID string, commit format.Commit) error,
+) error {
 	e := &exporter{runtime: runtime, store: store, options: options, emit: emit}
 	cursor := options.Cursor
 	if cursor == nil {
@@ -115,7 +118,9 @@ func (e *exporter) exportRanges(ctx context.Context, ranges []remainingRange) er
 }
 
 // exportRange exports the sessions after afterID. failureCount counts the attempts since the last progress.
-func (e *exporter) exportRange(ctx context.Context, hashRange format.HashRange, afterID string, failureCount int) error {
+func (e *exporter) exportRange(
+	ctx context.Context, hashRange format.HashRange, afterID string, failureCount int,
+) error {
 	shardRange := e.options.Shard.getRange()
 	if !shardRange.OverlapsRange(hashRange) {
 		return nil
@@ -201,7 +206,8 @@ func (e *exporter) emitSession(spool *sessionSpool, sessionID string, hash uint6
 			}
 			lastVersion = commit.Version
 		}
-		if e.exportedBytes += extent.Length; e.options.OnProgress != nil {
+		e.exportedBytes += extent.Length
+		if e.options.OnProgress != nil {
 			e.options.OnProgress(min(1, float64(e.exportedBytes)/float64(max(1, e.storedBytes))))
 		}
 		return nil
@@ -209,5 +215,8 @@ func (e *exporter) emitSession(spool *sessionSpool, sessionID string, hash uint6
 	if err != nil || lastVersion == head.Version {
 		return err
 	}
-	return e.emit(sessionID, format.Commit{Version: head.Version, FirstIndex: head.NextIndex, CommitTime: head.UpdateTime, Payload: payload.Append(nil, nil)})
+	return e.emit(sessionID, format.Commit{
+		Version: head.Version, FirstIndex: head.NextIndex, CommitTime: head.UpdateTime,
+		Payload: payload.Append(nil, nil),
+	})
 }

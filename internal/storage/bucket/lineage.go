@@ -32,7 +32,8 @@ func ListRangeKeys(
 	for {
 		objects, hasMore, err := store.List(ctx, prefix, startAfter)
 		for index := 0; index < len(objects) && err == nil; index++ {
-			if startAfter = objects[index].Key; startAfter > endKey {
+			startAfter = objects[index].Key
+			if startAfter > endKey {
 				return nil
 			}
 			err = visit(startAfter)

@@ -36,7 +36,8 @@ func TestLineageFindsForeignManifests(t *testing.T) {
 		stored := []StoredManifest{{format.GetManifestID(test.stored), test.stored}}
 		_, isForeign := lineage.FindForeignManifest(stored)
 		if isStored := lineage.IsStored(stored); isForeign != test.isForeign || isStored != test.isStored {
-			t.Errorf("%s: foreign = %t, stored = %t; expected %t, %t", name, isForeign, isStored, test.isForeign, test.isStored)
+			t.Errorf("%s: foreign = %t, stored = %t; expected %t, %t",
+				name, isForeign, isStored, test.isForeign, test.isStored)
 		}
 	}
 }

@@ -46,7 +46,9 @@ type RangeState struct {
 }
 
 // LoadRangeState is LoadManifests with the origin of the manifests.
-func LoadRangeState(ctx context.Context, store objstore.Store, hashRange format.HashRange) (state RangeState, err error) {
+func LoadRangeState(
+	ctx context.Context, store objstore.Store, hashRange format.HashRange,
+) (state RangeState, err error) {
 	for range maxLoadAttempts {
 		if state, err = loadRangeStateOnce(ctx, store, hashRange); !errors.Is(err, objstore.ErrNotFound) {
 			break
@@ -55,13 +57,16 @@ func LoadRangeState(ctx context.Context, store objstore.Store, hashRange format.
 	return state, err
 }
 
-func loadRangeStateOnce(ctx context.Context, store objstore.Store, hashRange format.HashRange) (state RangeState, err error) {
+func loadRangeStateOnce(
+	ctx context.Context, store objstore.Store, hashRange format.HashRange,
+) (state RangeState, err error) {
 	ids, err := ListManifests(ctx, store, "")
 	if err != nil {
 		return RangeState{}, err
 	}
 	if len(ids) == 0 {
-		return RangeState{}, errors.New("the store holds no qcommit cluster; check the bucket and the prefix of the store URL")
+		return RangeState{}, errors.New(
+			"the store holds no qcommit cluster; check the bucket and the prefix of the store URL")
 	}
 	generation, err := FindCurrentGeneration(ctx, store, ids)
 	if err != nil {
@@ -79,19 +84,24 @@ func loadRangeStateOnce(ctx context.Context, store objstore.Store, hashRange for
 			return RangeState{}, err
 		}
 		overlapsManifest := func(id format.ManifestID) bool { return id.Range.OverlapsRange(format.GetRange(manifest)) }
-		for manifest.FirstHash < hash || manifest.LastHash > hashRange.Last || slices.ContainsFunc(ids[:index], overlapsManifest) {
+		for manifest.FirstHash < hash || manifest.LastHash > hashRange.Last ||
+			slices.ContainsFunc(ids[:index], overlapsManifest) {
 			left, right := format.SplitManifest(manifest, manifest.LogIndex)
-			if manifest, state.HasDerivedManifest = left, true; hash > left.LastHash {
+			manifest, state.HasDerivedManifest = left, true
+			if hash > left.LastHash {
 				manifest = right
 			}
 		}
-		if state.Manifests, hash = append(state.Manifests, manifest), manifest.LastHash; hash >= hashRange.Last {
+		state.Manifests, hash = append(state.Manifests, manifest), manifest.LastHash
+		if hash >= hashRange.Last {
 			return state, nil
 		}
 	}
 }
 
-func readManifest(ctx context.Context, store objstore.Store, id format.ManifestID) (manifest *format.Manifest, err error) {
+func readManifest(
+	ctx context.Context, store objstore.Store, id format.ManifestID,
+) (manifest *format.Manifest, err error) {
 	data, err := store.Get(ctx, id.GetKey(), 0, objstore.WholeObject)
 	if err == nil {
 		manifest, err = format.DecodeManifest(data)

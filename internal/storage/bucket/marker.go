@@ -45,8 +45,10 @@ func ReadClusterMarker(ctx context.Context, store objstore.Store) (ClusterMarker
 		return ClusterMarker{}, fmt.Errorf("read %s: %w", markerKey, err)
 	}
 	var stored storedMarker
-	if err := json.Unmarshal(data, &stored); err != nil || stored.FormatVersion != format.PlainVersion || stored.Checksum != stored.computeChecksum() {
-		return ClusterMarker{}, fmt.Errorf("%w: %s is not a cluster marker of format version %d", format.ErrCorrupt, markerKey, format.PlainVersion)
+	if err := json.Unmarshal(data, &stored); err != nil || stored.FormatVersion != format.PlainVersion ||
+		stored.Checksum != stored.computeChecksum() {
+		return ClusterMarker{}, fmt.Errorf("%w: %s is not a cluster marker of format version %d",
+			format.ErrCorrupt, markerKey, format.PlainVersion)
 	}
 	return stored.ClusterMarker, nil
 }

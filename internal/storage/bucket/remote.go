@@ -51,7 +51,9 @@ func fetchIndexRange(
 	return data, nil
 }
 
-func newRemoteReader(ctx context.Context, runtime sched.Runtime, store objstore.Store, file *formatpb.IndexFile) format.ContentReader {
+func newRemoteReader(
+	ctx context.Context, runtime sched.Runtime, store objstore.Store, file *formatpb.IndexFile,
+) format.ContentReader {
 	const chunkSize, partChunkCount = remoteChunkSize, format.PartPageCount / remoteChunkPageCount
 	fileSize := format.GetFileStoredSize(file)
 	reader := &readAheadReader{runtime: runtime, chunkCount: (fileSize + chunkSize - 1) / chunkSize}
@@ -59,9 +61,10 @@ func newRemoteReader(ctx context.Context, runtime sched.Runtime, store objstore.
 		partIndex, offset := int(chunkIndex/partChunkCount), chunkIndex%partChunkCount*chunkSize
 		return fetchIndexRange(ctx, store, file, partIndex, offset, min(chunkSize, fileSize-chunkIndex*chunkSize))
 	}
-	return format.NewChunkReader(file, remoteChunkPageCount, func(partIndex int, offset, _ int64, _ []byte) ([]byte, error) {
-		return reader.readChunk(ctx, int64(partIndex)*partChunkCount+offset/chunkSize)
-	})
+	return format.NewChunkReader(file,
+		remoteChunkPageCount, func(partIndex int, offset, _ int64, _ []byte) ([]byte, error) {
+			return reader.readChunk(ctx, int64(partIndex)*partChunkCount+offset/chunkSize)
+		})
 }
 
 func (r *readAheadReader) readChunk(ctx context.Context, chunkIndex int64) ([]byte, error) {
@@ -87,7 +90,8 @@ func (r *readAheadReader) readChunk(ctx context.Context, chunkIndex int64) ([]by
 
 // takePending removes the chunk from pending, and returns nil if it is not there.
 func (r *readAheadReader) takePending(chunkIndex int64) (data *sched.Future[[]byte]) {
-	if position := slices.IndexFunc(r.pending, func(chunk pendingChunk) bool { return chunk.index == chunkIndex }); position >= 0 {
+	position := slices.IndexFunc(r.pending, func(chunk pendingChunk) bool { return chunk.index == chunkIndex })
+	if position >= 0 {
 		data = r.pending[position].data
 		r.pending = slices.Delete(r.pending, position, position+1)
 	}

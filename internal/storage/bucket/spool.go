@@ -34,7 +34,8 @@ func (s *sessionSpool) addExtent(key string, extent format.Extent, data []byte) 
 	if s.memorySize+extent.Length <= maxSpoolMemorySize {
 		s.memorySize += extent.Length
 	} else if err = s.appendToFile(data); err != nil {
-		return fmt.Errorf("buffer a session of more than %d bytes in a temporary file (see TMPDIR): %w", maxSpoolMemorySize, err)
+		return fmt.Errorf("buffer a session of more than %d bytes in a temporary file (see TMPDIR): %w",
+			maxSpoolMemorySize, err)
 	} else {
 		spooled.data = nil
 	}

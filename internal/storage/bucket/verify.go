@@ -65,8 +65,13 @@ type verifier struct {
 
 // Verify checks every checksum and reference of the newest manifests. It can run beside a cluster.
 // Damage is in the report; an error means that the check is incomplete. onProgress can be nil.
-func Verify(ctx context.Context, runtime sched.Runtime, store objstore.Store, onProgress func(VerifyReport)) (VerifyReport, error) {
-	v := &verifier{runtime: runtime, store: store, onProgress: onProgress, report: VerifyReport{Problems: []string{}}, isVerified: map[verifiedFile]bool{}}
+func Verify(
+	ctx context.Context, runtime sched.Runtime, store objstore.Store, onProgress func(VerifyReport),
+) (VerifyReport, error) {
+	v := &verifier{
+		runtime: runtime, store: store, onProgress: onProgress, report: VerifyReport{Problems: []string{}},
+		isVerified: map[verifiedFile]bool{},
+	}
 	v.report.DamagedSessions = []DamagedSession{}
 	v.damagedKeys = map[verifiedFile]map[string]error{}
 	if err := v.verifyRange(ctx, format.AllHashes); err != nil {
@@ -249,7 +254,10 @@ func (v *verifier) verifyDedupSections(ctx context.Context, manifest *format.Man
 	return nil
 }
 
-func (v *verifier) verifyTable(content format.ContentReader, file *formatpb.IndexFile, table *formatpb.IndexTable, verifyEntry func(key, value []byte) (uint64, error)) error {
+func (v *verifier) verifyTable(
+	content format.ContentReader, file *formatpb.IndexFile, table *formatpb.IndexTable,
+	verifyEntry func(key, value []byte) (uint64, error),
+) error {
 	err := format.VerifyFile(content, file)
 	if err == nil {
 		err = format.VerifyTable(content, file, table, verifyEntry)
@@ -264,20 +272,23 @@ func (v *verifier) verifyTable(content format.ContentReader, file *formatpb.Inde
 func (v *verifier) addVerifiedBytes(size int64) {
 	v.progressMutex.Lock()
 	defer v.progressMutex.Unlock()
-	if v.report.VerifiedBytes += size; v.onProgress != nil {
+	v.report.VerifiedBytes += size
+	if v.onProgress != nil {
 		v.onProgress(v.report)
 	}
 }
 
 func (v *verifier) verifyDedupSection(ctx context.Context, section *formatpb.DedupSection) error {
-	return v.verifyTable(newRemoteReader(ctx, v.runtime, v.store, section.File), section.File, section.Records, func(key, value []byte) (uint64, error) {
-		var record format.DedupRecord
-		if len(key) != len(record.Key) {
-			return 0, fmt.Errorf("%w: deduplication key has %d bytes, expected %d", format.ErrCorrupt, len(key), len(record.Key))
-		}
-		record, err := format.DecodeDedupValue([16]byte(key), value)
-		return format.GetDedupHash(&record.Key), err
-	})
+	return v.verifyTable(newRemoteReader(ctx, v.runtime, v.store, section.File), section.File,
+		section.Records, func(key, value []byte) (uint64, error) {
+			var record format.DedupRecord
+			if len(key) != len(record.Key) {
+				return 0, fmt.Errorf("%w: deduplication key has %d bytes, expected %d",
+					format.ErrCorrupt, len(key), len(record.Key))
+			}
+			record, err := format.DecodeDedupValue([16]byte(key), value)
+			return format.GetDedupHash(&record.Key), err
+		})
 }
 
 // verifyRun also reads the extents that newer runs have replaced, because a compaction may copy them.
@@ -290,7 +301,9 @@ func (v *verifier) verifyRun(
 	readers := []tree.RunReader{openRemoteRun(ctx, v.runtime, v.store, run)}
 	objects, err := tree.ReadObjectTables(readers)
 	if err == nil {
-		err = v.verifyTable(readers[0].Content, run.File, run.Sessions, func(key, _ []byte) (uint64, error) { return xxhash.Sum64(key), nil })
+		err = v.verifyTable(readers[0].Content, run.File, run.Sessions, func(key, _ []byte) (uint64, error) {
+			return xxhash.Sum64(key), nil
+		})
 	}
 	if err == nil {
 		err = format.VerifyHashTables(readers[0].Content, run)
@@ -363,8 +376,10 @@ func (v *verifier) verifyObjects(
 func (v *verifier) verifyExtent(data []byte, extent format.Extent, hash uint64) error {
 	commits, err := format.DecodeExtent(nil, data, extent, hash, extent.FirstIndex)
 	for _, commit := range commits {
-		if summary, err := payload.Inspect(commit.Payload); err != nil || summary.MessageCount < int(commit.MessageCount) {
-			return errors.Join(fmt.Errorf("%w: version %d lacks its %d messages", format.ErrCorrupt, commit.Version, commit.MessageCount), err)
+		summary, err := payload.Inspect(commit.Payload)
+		if err != nil || summary.MessageCount < int(commit.MessageCount) {
+			return errors.Join(fmt.Errorf("%w: version %d lacks its %d messages",
+				format.ErrCorrupt, commit.Version, commit.MessageCount), err)
 		}
 	}
 	v.addVerifiedBytes(extent.Length)
@@ -382,7 +397,8 @@ func (v *verifier) verifyCoverage(ctx context.Context, manifest *format.Manifest
 	for sessions.Next() {
 		switch head := sessions.Head; {
 		case head.Version > manifest.LastVersion:
-			return fmt.Errorf("%w: session %q has version %d, above the partition's last version %d", format.ErrCorrupt, sessions.ID, head.Version, manifest.LastVersion)
+			return fmt.Errorf("%w: session %q has version %d, above the partition's last version %d",
+				format.ErrCorrupt, sessions.ID, head.Version, manifest.LastVersion)
 		case head.IsDeleted:
 		case !sessions.IsCovered():
 			return sessions.NewCoverageError()
@@ -391,7 +407,8 @@ func (v *verifier) verifyCoverage(ctx context.Context, manifest *format.Manifest
 		}
 	}
 	if sessions.Err == nil {
-		v.report.SessionCount, v.report.MessageCount = v.report.SessionCount+sessionCount, v.report.MessageCount+messageCount
+		v.report.SessionCount, v.report.MessageCount = v.report.SessionCount+sessionCount, v.report.MessageCount+
+			messageCount
 	}
 	return sessions.Err
 }

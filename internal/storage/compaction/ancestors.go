@@ -45,7 +45,8 @@ type manifestCache struct {
 
 // Get is called only for whole manifests.
 func (c *manifestCache) Get(ctx context.Context, key string, offset, length int64) (content []byte, err error) {
-	if content = c.contents[key]; content == nil {
+	content = c.contents[key]
+	if content == nil {
 		if content, err = c.Store.Get(ctx, key, offset, length); err == nil {
 			c.contents[key] = content
 		}
@@ -227,7 +228,8 @@ func (s *supersededRanges) confirmReplacements(
 		}
 		id := format.GetManifestID(manifest)
 		if _, isChecked := s.isComplete[id]; !isChecked {
-			missing, err := bucket.FindMissingObjects(ctx, s.options.Runtime, s.options.Store, []*format.Manifest{manifest})
+			missing, err := bucket.FindMissingObjects(ctx, s.options.Runtime, s.options.Store,
+				[]*format.Manifest{manifest})
 			if err != nil {
 				return false, err
 			}

@@ -33,7 +33,10 @@ type testCluster struct {
 
 func runSeededTest(t treetest.T, seed uint64, eraseDeadline time.Duration, test func(*testCluster)) {
 	treetest.Run(t, seed, func(cluster *treetest.Cluster) {
-		c := &testCluster{Cluster: cluster, eraseDeadline: eraseDeadline, history: NewHistory(), maintainers: sched.NewGroup(cluster.Runtime, 0)}
+		c := &testCluster{
+			Cluster: cluster, eraseDeadline: eraseDeadline, history: NewHistory(),
+			maintainers: sched.NewGroup(cluster.Runtime, 0),
+		}
 		c.startMaintainers()
 		test(c)
 	})
@@ -46,7 +49,8 @@ func runClusterTest(t treetest.T, eraseDeadline time.Duration, test func(*testCl
 func (c *testCluster) getOptions() Options {
 	return Options{
 		Runtime: c.Runtime, Trees: c.Trees, Store: c.Store, EraseDeadline: c.eraseDeadline, DedupWindow: dedupWindow,
-		Limiter: NewLimiter(c.Runtime), History: c.history, Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
+		Limiter: NewLimiter(c.Runtime), History: c.history, Logger: slog.New(slog.DiscardHandler),
+		Metrics: NewMetrics(nil),
 		Scrub: scrub.NewNode(scrub.Options{
 			Runtime: c.Runtime, Store: c.Store, Trees: c.Trees, Logger: slog.New(slog.DiscardHandler),
 		}),
@@ -123,7 +127,8 @@ func (c *testCluster) countWrites() int {
 func (c *testCluster) checkNoWrites(duration time.Duration) {
 	c.Helper()
 	writeCount := c.countWrites()
-	if c.AdvanceTime(duration); c.countWrites() != writeCount {
+	c.AdvanceTime(duration)
+	if c.countWrites() != writeCount {
 		c.Fatalf("an idle cluster made %d store writes in %v", c.countWrites()-writeCount, duration)
 	}
 }

@@ -138,7 +138,8 @@ func TestPurgedRunRemembersRequestsUntilTheReplayWindowEnds(t *testing.T) {
 				c.Delete(getFullRunSessionID(0, index))
 			}
 			if expected := []bool{true, kept.Next > 0}; !slices.Equal(results, expected) {
-				t.Fatalf("with kept %v, isReplay is %v before and after the window, expected %v", kept, results, expected)
+				t.Fatalf("with kept %v, isReplay is %v before and after the window, expected %v",
+					kept, results, expected)
 			}
 		})
 	}
@@ -180,7 +181,9 @@ func TestSplitAfterAPurgeHasEmptiedTheOldestRun(t *testing.T) {
 func TestInheritedRunsAreNotJoinedDuringAPurge(t *testing.T) {
 	manifest, parentFile := format.NewManifest(1, 0, 1), &formatpb.IndexFile{LastHash: 3}
 	marked := &formatpb.Run{File: parentFile, OldestRemovalTime: 1}
-	manifest.Runs = []*formatpb.Run{{File: parentFile}, {File: parentFile}, {File: parentFile, ObjectCount: 100}, marked}
+	manifest.Runs = []*formatpb.Run{
+		{File: parentFile}, {File: parentFile}, {File: parentFile, ObjectCount: 100}, marked,
+	}
 	policy := planner{fullRunWeight: testFullRunWeight, eraseDeadline: defaultEraseDeadline}
 	for isPurging, expectedEnd := range map[bool]int{false: 2, true: 1} {
 		marked.IsErasureIncomplete = isPurging

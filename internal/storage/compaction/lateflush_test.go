@@ -19,7 +19,8 @@ func TestMergesDuringLateFlushesRewriteOnlyIndexes(t *testing.T) {
 		}
 		runCount, uploadedBytes := len(c.Partitions[0].GetManifest().Runs), c.Store.PutBytes.Load()
 		if runCount > flushCount/3 || uploadedBytes > flushedBytes*6/5 {
-			t.Fatalf("%d runs remain, and %d bytes were uploaded for flushes of %d", runCount, uploadedBytes, flushedBytes)
+			t.Fatalf("%d runs remain, and %d bytes were uploaded for flushes of %d",
+				runCount, uploadedBytes, flushedBytes)
 		}
 	})
 }

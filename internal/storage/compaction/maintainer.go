@@ -67,8 +67,12 @@ type Metrics struct{ compactions, deletedObjects prometheus.Counter }
 func NewMetrics(registerer prometheus.Registerer) *Metrics {
 	factory := promauto.With(registerer)
 	return &Metrics{
-		compactions:    factory.NewCounter(prometheus.CounterOpts{Name: "qcommit_compactions_total", Help: "Finished compactions and erasure jobs."}),
-		deletedObjects: factory.NewCounter(prometheus.CounterOpts{Name: "qcommit_collected_objects_total", Help: "Objects deleted from the bucket."}),
+		compactions: factory.NewCounter(prometheus.CounterOpts{
+			Name: "qcommit_compactions_total", Help: "Finished compactions and erasure jobs.",
+		}),
+		deletedObjects: factory.NewCounter(prometheus.CounterOpts{
+			Name: "qcommit_collected_objects_total", Help: "Objects deleted from the bucket.",
+		}),
 	}
 }
 

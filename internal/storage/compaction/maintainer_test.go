@@ -60,8 +60,10 @@ func TestSplitParentIsKeptUntilBothHalvesHaveRewrittenIt(t *testing.T) {
 		// The right half has no maintainer: first without a manifest, then with one that needs the parent.
 		for range 2 {
 			c.AdvanceTime(5 * shortEraseDeadline)
-			if remaining := c.ListObjects(format.ObjectPrefix + format.AllHashes.String()); !slices.Equal(remaining, parentObjects) {
-				t.Fatalf("the parent has objects %v before the right half is rewritten, expected %v", remaining, parentObjects)
+			remaining := c.ListObjects(format.ObjectPrefix + format.AllHashes.String())
+			if !slices.Equal(remaining, parentObjects) {
+				t.Fatalf("the parent has objects %v before the right half is rewritten, expected %v",
+					remaining, parentObjects)
 			}
 			c.CheckBucket()
 			c.Check(right.Publish())
@@ -104,7 +106,8 @@ func TestAbandonedEditIsRejectedOnceItsObjectsAreOrphans(t *testing.T) {
 		writeRun := func(flushedIndex uint64) (*tree.Job, *formatpb.Edit) {
 			job := partition.GetKeyAllocator().BeginJob()
 			changes := []tree.SessionChange{{ID: "session", Head: format.Head{Version: flushedIndex}}}
-			edit, err := c.Trees.WriteRun(context.Background(), job, tree.FlushInput{FlushedIndex: flushedIndex, Sessions: slices.Values(changes)})
+			edit, err := c.Trees.WriteRun(context.Background(), job,
+				tree.FlushInput{FlushedIndex: flushedIndex, Sessions: slices.Values(changes)})
 			c.Check(err)
 			return job, edit
 		}
@@ -116,7 +119,8 @@ func TestAbandonedEditIsRejectedOnceItsObjectsAreOrphans(t *testing.T) {
 			t.Fatalf("the abandoned edit returned %v, expected a rejection", err)
 		}
 		c.Check(partition.CommitEdit(context.Background(), unfinishedEdit))
-		if objects := c.ListObjects(format.ObjectPrefix); len(objects) != 1 || objects[0].Key != format.GetFileID(unfinishedEdit.Flush.Run.File).GetIndexKey(0) {
+		objects := c.ListObjects(format.ObjectPrefix)
+		if len(objects) != 1 || objects[0].Key != format.GetFileID(unfinishedEdit.Flush.Run.File).GetIndexKey(0) {
 			t.Fatalf("the bucket has %v, expected only the unfinished job's index", objects)
 		}
 	})
@@ -173,7 +177,8 @@ func TestReadOfACollectedObjectFailsInsteadOfSkippingMessages(t *testing.T) {
 		c.Truncate("session-0", 5)
 		c.Flush()
 		c.AdvanceTime(shortEraseDeadline)
-		if messages, err := treetest.ReadMessages(old, "session-0", 0, 6, 1<<20); !errors.Is(err, objstore.ErrNotFound) {
+		messages, err := treetest.ReadMessages(old, "session-0", 0, 6, 1<<20)
+		if !errors.Is(err, objstore.ErrNotFound) {
 			t.Fatalf("the old tree returned %d messages and error %v, expected ErrNotFound", len(messages), err)
 		}
 		c.CheckTrees()
@@ -194,7 +199,8 @@ func TestExportResumesAfterASplitAndACollection(t *testing.T) {
 				hasCollected = len(c.ListObjects(format.ObjectPrefix+format.AllHashes.String())) == 0
 			}
 		})
-		if c.CheckBucket(); !hasCollected {
+		c.CheckBucket()
+		if !hasCollected {
 			t.Fatal("the parent's objects were not collected during the export")
 		}
 	})
@@ -248,7 +254,8 @@ func TestDedupSectionsOutliveTheirRunsAndExpireAfterTheWindow(t *testing.T) {
 			c.appendToSessions(1, 100)
 			c.Flush()
 		}
-		if watermark := c.Partitions[0].GetManifest().DedupWatermark; isFound(normal) || !isFound(fromTheFuture) || watermark != normal.CommitTime {
+		watermark := c.Partitions[0].GetManifest().DedupWatermark
+		if isFound(normal) || !isFound(fromTheFuture) || watermark != normal.CommitTime {
 			t.Fatalf("the watermark is %d, expected %d and only the future record", watermark, normal.CommitTime)
 		}
 	})
@@ -286,7 +293,8 @@ func TestErasureContinuesBeyondTheObjectLimitOfOneJob(t *testing.T) {
 		c.AdjustRun = func(run *formatpb.Run) { run.RewriteCredit = 0 }
 		for round := range maxErasedObjectCount + 10 {
 			c.appendToSessions(2, 40)
-			if c.Flush(); round%dataFanIn == 0 {
+			c.Flush()
+			if round%dataFanIn == 0 {
 				c.AdvanceTime(time.Second)
 			}
 		}
@@ -309,7 +317,8 @@ func TestClockJumpsNeitherDelayErasureNorExpireRecords(t *testing.T) {
 			c.Runtime.(*simsched.Process).JumpClock(offset)
 			c.AdvanceTime(shortEraseDeadline)
 			c.checkErased()
-			if manifest := c.Partitions[0].GetManifest(); len(manifest.DedupSections) != 1 || manifest.DedupWatermark != 0 {
+			manifest := c.Partitions[0].GetManifest()
+			if len(manifest.DedupSections) != 1 || manifest.DedupWatermark != 0 {
 				t.Fatalf("after a jump by %v, the deduplication section has expired", offset)
 			}
 		})
@@ -328,7 +337,8 @@ func TestMergeYieldsToLateFlushesForABoundedTime(t *testing.T) {
 			if runCount := len(c.Partitions[0].GetManifest().Runs); runCount < minIdleRunCount {
 				t.Fatalf("%d runs remain while a flush is late, expected no merge", runCount)
 			}
-			if c.isFlushLate = isLateThroughout; isLateThroughout {
+			c.isFlushLate = isLateThroughout
+			if isLateThroughout {
 				c.AdvanceTime(idleTimeout)
 			}
 			c.AdvanceTime(5 * time.Second)

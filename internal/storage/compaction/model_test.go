@@ -39,11 +39,16 @@ func drawOutage(t *rapid.T, c *testCluster) {
 
 func drawAction(t *rapid.T, c *testCluster) {
 	partitionIndex := rapid.IntRange(0, len(c.Partitions)-1).Draw(t, "partition")
-	switch action := rapid.SampledFrom([]string{"flush", "flush", "flush", "sleep", "sleep", "outage", "late PUT", "split", "publish", "restart", "restore"}).Draw(t, "action"); action {
+	action := rapid.SampledFrom([]string{
+		"flush", "flush", "flush", "sleep", "sleep", "outage", "late PUT", "split", "publish", "restart", "restore",
+	}).Draw(t, "action")
+	switch action {
 	case "flush":
 		drawFlushes(t, c)
 	case "sleep":
-		c.AdvanceTime(rapid.SampledFrom([]time.Duration{600 * time.Millisecond, 2 * time.Second, 6 * time.Second, 30 * time.Second}).Draw(t, "duration"))
+		c.AdvanceTime(rapid.SampledFrom([]time.Duration{
+			600 * time.Millisecond, 2 * time.Second, 6 * time.Second, 30 * time.Second,
+		}).Draw(t, "duration"))
 	case "outage":
 		drawOutage(t, c)
 	case "late PUT":
@@ -75,7 +80,8 @@ func drawLayout(t *rapid.T) tree.Layout {
 
 func TestRandomHistoryMatchesTheModelAndLeavesNoGarbage(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		eraseDeadline := rapid.SampledFrom([]time.Duration{shortEraseDeadline, 4 * time.Minute}).Draw(t, "erase deadline")
+		eraseDeadline := rapid.SampledFrom([]time.Duration{shortEraseDeadline, 4 * time.Minute}).Draw(t,
+			"erase deadline")
 		runSeededTest(t, rapid.Uint64().Draw(t, "seed"), eraseDeadline, func(c *testCluster) {
 			c.setLayout(drawLayout(t))
 			upgradeIndex := rapid.SampledFrom([]int{0, 0, 0, 8, 100}).Draw(t, "actions before the upgrade")

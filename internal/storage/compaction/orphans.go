@@ -29,7 +29,8 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	if !isScheduled && (c.isSearchFailing || now < history.limitDueTime(manifest, orphanSearch, c.nextOrphanSearchAt)) {
 		return nil
 	}
-	if c.isSearchFailing = true; isScheduled {
+	c.isSearchFailing = true
+	if isScheduled {
 		c.nextOrphanSearchAt = now + min(collectionInterval, c.options.schedule.JobDuration) // applies after a failure
 	}
 	fence := c.partition.GetKeyAllocator().GetFence()
@@ -71,7 +72,8 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	if others.hasNeededKeys || own.isFull() || len(keys) >= maxOrphanCount {
 		interval = min(ancestorInterval, c.options.schedule.CheckInterval)
 	}
-	if c.isSearchFailing = false; isScheduled {
+	c.isSearchFailing = false
+	if isScheduled {
 		c.nextOrphanSearchAt = c.options.Runtime.Elapsed() + interval
 	}
 	history.clearDueTime(manifest, orphanSearch)

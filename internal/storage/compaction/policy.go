@@ -80,7 +80,8 @@ func planMerge(runs []*formatpb.Run, isIdle bool) (plan, bool) {
 		}
 		end = start
 	}
-	isIdleMerge := isIdle && len(runs) >= minIdleRunCount && !slices.ContainsFunc(runs, func(run *formatpb.Run) bool { return getTier(run) > 0 })
+	isIdleMerge := isIdle && len(runs) >= minIdleRunCount &&
+		!slices.ContainsFunc(runs, func(run *formatpb.Run) bool { return getTier(run) > 0 })
 	return plan{end: len(runs)}, isIdleMerge
 }
 

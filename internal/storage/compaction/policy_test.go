@@ -57,10 +57,13 @@ func runSessionLoad(c *testCluster, flushCount int, meanLifetime float64) (finis
 		for index := range sessions {
 			session := &sessions[index]
 			if session.remainingFlushCount == 0 {
-				*session = loadSession{fmt.Sprintf("%016x", random.Uint64()), drawLogNormal(5000), drawLogNormal(meanLifetime)}
+				*session = loadSession{
+					fmt.Sprintf("%016x", random.Uint64()), drawLogNormal(5000), drawLogNormal(meanLifetime),
+				}
 			}
 			c.Append(session.id, c.NewMessages(1, session.size)...)
-			if session.remainingFlushCount--; session.remainingFlushCount == 0 {
+			session.remainingFlushCount--
+			if session.remainingFlushCount == 0 {
 				finishedIDs = append(finishedIDs, session.id)
 			}
 		}
@@ -74,7 +77,8 @@ func runSessionLoad(c *testCluster, flushCount int, meanLifetime float64) (finis
 // measureColdGets returns the sorted GET counts of the sessions with a size in [minSize, maxSize).
 func measureColdGets(c *testCluster, ids []string, minSize, maxSize int) (getCounts []int) {
 	for _, id := range ids {
-		if messages := c.Sessions[id].Messages; minSize <= len(messages)*len(messages[0].Data) && len(messages)*len(messages[0].Data) < maxSize {
+		messages := c.Sessions[id].Messages
+		if minSize <= len(messages)*len(messages[0].Data) && len(messages)*len(messages[0].Data) < maxSize {
 			getCounts = append(getCounts, c.countColdGets(id))
 		}
 	}
@@ -121,7 +125,8 @@ func BenchmarkPolicy(b *testing.B) {
 					b.ReportMetric(float64(maxRunCount), "max-runs")
 					c.AdvanceTime(3 * collectionInterval)
 					b.ReportMetric(float64(c.Store.PutBytes.Load())/float64(c.getStoredBytes()), "uploaded/stored")
-					all, large := measureColdGets(c, finishedIDs, 0, math.MaxInt), measureColdGets(c, finishedIDs, 500_000, 2_000_000)
+					all := measureColdGets(c, finishedIDs, 0, math.MaxInt)
+					large := measureColdGets(c, finishedIDs, 500_000, 2_000_000)
 					b.ReportMetric(float64(all[len(all)/2]), "gets-p50")
 					b.ReportMetric(float64(all[len(all)*99/100]), "gets-p99")
 					b.ReportMetric(float64(large[len(large)/2]), "1MB-gets-p50")

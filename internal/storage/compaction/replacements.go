@@ -69,7 +69,8 @@ func (c *collector) confirmReplacements(ctx context.Context, current *tree.Tree,
 	for _, object := range replacements {
 		reads.Go(func() error {
 			if _, err := c.options.Store.Get(ctx, object.key, object.size-1, 1); err != nil {
-				return fmt.Errorf("replaced objects are kept until their replacement %s is readable: %w", object.key, err)
+				return fmt.Errorf("replaced objects are kept until their replacement %s is readable: %w",
+					object.key, err)
 			}
 			return nil
 		})
@@ -88,7 +89,9 @@ func listReplacements(current *tree.Tree, written *formatpb.Replacements) (repla
 	for _, file := range format.GetIndexFiles(manifest) {
 		if id := format.GetFileID(file); isWritten(id) {
 			for partIndex := range format.GetPartCount(file) {
-				replacements = append(replacements, replacement{id.GetIndexKey(partIndex), format.GetPartSize(file, partIndex)})
+				replacements = append(replacements, replacement{
+					id.GetIndexKey(partIndex), format.GetPartSize(file, partIndex),
+				})
 			}
 		}
 	}
@@ -106,7 +109,8 @@ func listReplacements(current *tree.Tree, written *formatpb.Replacements) (repla
 
 // precedesJob reports whether file was started before the job that wrote written, and so lists none of it.
 func precedesJob(manifest *format.Manifest, file format.ObjectID, written *formatpb.Replacements) bool {
-	if len(written.Sequences) == 0 || file.Generation != manifest.Generation || file.Range != format.GetRange(manifest) {
+	if len(written.Sequences) == 0 || file.Generation != manifest.Generation ||
+		file.Range != format.GetRange(manifest) {
 		return true
 	}
 	start := &formatpb.KeyPosition{Term: written.Term, Sequence: written.Sequences[0]}

@@ -40,7 +40,8 @@ func TestIdlePartitionsExpireSectionsThatHoldDeletedSessionID(t *testing.T) {
 	for _, splits := range []bool{false, true} {
 		runClusterTest(t, time.Hour, func(c *testCluster) {
 			c.deleteAfterSharedFlush(func() {
-				if c.AdvanceTime(time.Minute); splits {
+				c.AdvanceTime(time.Minute)
+				if splits {
 					c.runWithoutMaintainers(func() { c.Split(0) })
 				}
 			})

@@ -87,7 +87,8 @@ func selectRewrittenObjects(
 	slices.SortStableFunc(flushed, compareSizes)
 	slices.SortStableFunc(merged, compareSizes)
 	for _, object := range slices.Concat(flushed, merged) {
-		if credit -= object.Size; credit >= 0 {
+		credit -= object.Size
+		if credit >= 0 {
 			objects = append(objects, object)
 		}
 	}

@@ -6,7 +6,8 @@ import "github.com/qcommit/qcommit/internal/api/payload"
 func (c Commit) DecodeMessages() ([][]byte, error) {
 	messages, err := payload.Decode(c.Payload)
 	if err != nil || len(messages) < int(c.MessageCount) {
-		return nil, newCorruptionError("version %d has %d messages, expected %d: %v", c.Version, len(messages), c.MessageCount, err)
+		return nil, newCorruptionError("version %d has %d messages, expected %d: %v",
+			c.Version, len(messages), c.MessageCount, err)
 	}
 	return messages[:c.MessageCount], nil
 }

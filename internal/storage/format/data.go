@@ -24,7 +24,8 @@ func AppendDataHeader(destination []byte, version byte) []byte {
 
 // AppendCommit appends one commit of an extent.
 func AppendCommit(destination []byte, commit Commit) []byte {
-	destination = appendUvarints(destination, commit.Version, commit.FirstIndex, uint64(commit.MessageCount), uint64(commit.CommitTime))
+	destination = appendUvarints(destination, commit.Version, commit.FirstIndex, uint64(commit.MessageCount),
+		uint64(commit.CommitTime))
 	return bulk.Append(binary.AppendUvarint(destination, uint64(len(commit.Payload))), commit.Payload)
 }
 
@@ -43,7 +44,8 @@ func DecodeExtent(commits []Commit, data []byte, extent Extent, sessionHash, low
 		data = plaintext
 	}
 	size := len(data) - crc32.Size
-	if size < 0 || crc32.Update(uint32(sessionHash), castagnoliTable, data[:size]) != binary.LittleEndian.Uint32(data[size:]) {
+	if size < 0 ||
+		crc32.Update(uint32(sessionHash), castagnoliTable, data[:size]) != binary.LittleEndian.Uint32(data[size:]) {
 		return nil, fmt.Errorf("%w at offset %d: the checksum differs", ErrCorruptExtent, extent.Offset)
 	}
 	d := decoder{data: data[:size]}
@@ -56,7 +58,8 @@ func DecodeExtent(commits []Commit, data []byte, extent Extent, sessionHash, low
 			return nil, fmt.Errorf("%w at offset %d: it lacks message %d", ErrCorruptExtent, extent.Offset, nextIndex)
 		}
 		commit.MessageCount = uint32(min(uint64(commit.MessageCount), extent.NextIndex-nextIndex))
-		if nextIndex = commit.GetNextIndex(); nextIndex > low {
+		nextIndex = commit.GetNextIndex()
+		if nextIndex > low {
 			if len(commits) == cap(commits) {
 				commits = slices.Grow(commits, len(commits)) // append grows a large slice by only a quarter.
 			}

@@ -75,7 +75,8 @@ func validateEdit(manifest *Manifest, edit *formatpb.Edit, logIndex uint64) erro
 func applyFlush(manifest *Manifest, flush *formatpb.FlushEdit) error {
 	hasContent := flush.Run != nil || flush.DedupSection != nil
 	if flush.FlushedIndex < manifest.FlushedIndex || (hasContent && flush.FlushedIndex == manifest.FlushedIndex) {
-		return fmt.Errorf("flushed_index %d does not exceed the manifest's %d", flush.FlushedIndex, manifest.FlushedIndex)
+		return fmt.Errorf("flushed_index %d does not exceed the manifest's %d",
+			flush.FlushedIndex, manifest.FlushedIndex)
 	}
 	manifest.FlushedIndex = flush.FlushedIndex
 	manifest.LastVersion = max(manifest.LastVersion, flush.LastVersion)
@@ -92,10 +93,15 @@ func applyCompaction(manifest *Manifest, compaction *formatpb.CompactionEdit, ba
 	if len(compaction.Inputs) == 0 {
 		return errors.New("the compaction has no inputs")
 	}
-	isRunOfFile := func(run *formatpb.Run, file *formatpb.IndexFile) bool { return GetFileID(run.File) == GetFileID(file) }
-	start := slices.IndexFunc(manifest.Runs, func(run *formatpb.Run) bool { return isRunOfFile(run, compaction.Inputs[0]) })
+	isRunOfFile := func(run *formatpb.Run, file *formatpb.IndexFile) bool {
+		return GetFileID(run.File) == GetFileID(file)
+	}
+	start := slices.IndexFunc(manifest.Runs, func(run *formatpb.Run) bool {
+		return isRunOfFile(run, compaction.Inputs[0])
+	})
 	end := start + len(compaction.Inputs)
-	if start < 0 || end > len(manifest.Runs) || !slices.EqualFunc(manifest.Runs[start:end], compaction.Inputs, isRunOfFile) {
+	if start < 0 || end > len(manifest.Runs) ||
+		!slices.EqualFunc(manifest.Runs[start:end], compaction.Inputs, isRunOfFile) {
 		return fmt.Errorf("one of the %d compaction inputs has left the manifest", len(compaction.Inputs))
 	}
 	batch.Keys = append(batch.Keys, compaction.ReplacedKeys...)

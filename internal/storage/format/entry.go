@@ -100,7 +100,8 @@ func DecodeSessionEntry(value []byte, objectCount int64, extents []Extent) (Head
 
 // AppendDedupValue appends the value of a record in a deduplication table, whose key is record.Key.
 func AppendDedupValue(destination []byte, record DedupRecord) []byte {
-	return appendUvarints(destination, record.Fingerprint, record.Version, record.FirstIndex, record.NextIndex-record.FirstIndex, uint64(record.CommitTime))
+	return appendUvarints(destination, record.Fingerprint, record.Version, record.FirstIndex,
+		record.NextIndex-record.FirstIndex, uint64(record.CommitTime))
 }
 
 // DecodeDedupValue is the inverse of AppendDedupValue.

@@ -21,8 +21,10 @@ func TestEntriesRoundTrip(t *testing.T) {
 		extents := rapid.SliceOf(rapid.Custom(func(t *rapid.T) Extent {
 			firstIndex, sizes := rapid.Uint64Max(1<<53).Draw(t, "first index"), rapid.Int64Range(0, maxObjectSize)
 			return Extent{
-				ObjectIndex: rapid.Int64Range(0, 9).Draw(t, "object"), Offset: sizes.Draw(t, "offset"), Length: sizes.Draw(t, "length"), DecodedSize: sizes.Draw(t, "size"),
-				FirstIndex: firstIndex, NextIndex: firstIndex + rapid.Uint64Max(1<<20).Draw(t, "count"), HasRemovedMessages: rapid.Bool().Draw(t, "has removed"),
+				ObjectIndex: rapid.Int64Range(0, 9).Draw(t, "object"), Offset: sizes.Draw(t, "offset"),
+				Length: sizes.Draw(t, "length"), DecodedSize: sizes.Draw(t, "size"),
+				FirstIndex: firstIndex, NextIndex: firstIndex + rapid.Uint64Max(1<<20).Draw(t, "count"),
+				HasRemovedMessages: rapid.Bool().Draw(t, "has removed"),
 			}
 		})).Draw(t, "extents")
 		actualHead, actualExtents, err := DecodeSessionEntry(AppendSessionEntry(nil, head, extents), 10, nil)
@@ -47,7 +49,10 @@ func TestEntriesRoundTrip(t *testing.T) {
 func encodeTestExtent(messages [][]byte) (data []byte) {
 	commit := Commit{FirstIndex: 10}
 	for batch := range slices.Chunk(messages, 3) {
-		commit = Commit{Version: commit.Version + 1, FirstIndex: commit.GetNextIndex(), MessageCount: uint32(len(batch)), Payload: payload.Append(nil, batch)}
+		commit = Commit{
+			Version: commit.Version + 1, FirstIndex: commit.GetNextIndex(), MessageCount: uint32(len(batch)),
+			Payload: payload.Append(nil, batch),
+		}
 		data = AppendCommit(data, commit)
 	}
 	return FinishExtent(data, 0, testSessionHash)
@@ -64,7 +69,8 @@ func TestLiveCommitsHoldExactlyTheLiveMessages(t *testing.T) {
 		var actual [][]byte
 		for _, commit := range commits {
 			decoded, decodeError := payload.Decode(commit.Payload)
-			if err = errors.Join(err, decodeError); commit.FirstIndex != uint64(10+low+len(actual)) || int(commit.MessageCount) != len(decoded) {
+			err = errors.Join(err, decodeError)
+			if commit.FirstIndex != uint64(10+low+len(actual)) || int(commit.MessageCount) != len(decoded) {
 				t.Fatalf("commit %+v has %d messages after %d", commit, len(decoded), len(actual))
 			}
 			actual = append(actual, decoded...)
@@ -89,7 +95,8 @@ func FuzzExtent(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte, trimmedCount, liveCount uint8) {
 		low := 10 + uint64(trimmedCount)
 		extent := Extent{FirstIndex: 10, NextIndex: low + uint64(liveCount) + 1, HasRemovedMessages: true}
-		commits, err := DecodeLiveCommits(nil, FinishExtent(slices.Clone(body), 0, testSessionHash), extent, testSessionHash, low)
+		commits, err := DecodeLiveCommits(nil, FinishExtent(slices.Clone(body), 0, testSessionHash), extent,
+			testSessionHash, low)
 		if err == nil && (commits[0].FirstIndex != low || commits[len(commits)-1].GetNextIndex() != extent.NextIndex) {
 			t.Fatalf("commits %+v do not cover [%d, %d)", commits, low, extent.NextIndex)
 		}
@@ -101,7 +108,8 @@ func FuzzEntries(f *testing.F) {
 	f.Add(AppendSessionEntry(nil, Head{Version: 2, NextIndex: 1}, []Extent{{Length: 10, NextIndex: 1}}))
 	f.Add(AppendDedupValue(nil, DedupRecord{Version: 2, NextIndex: 1}))
 	f.Fuzz(func(t *testing.T, value []byte) {
-		if record, err := DecodeDedupValue([16]byte{}, value); err == nil && len(AppendDedupValue(nil, record)) > len(value) {
+		if record, err := DecodeDedupValue([16]byte{}, value); err == nil &&
+			len(AppendDedupValue(nil, record)) > len(value) {
 			t.Fatalf("record %+v was decoded from only %d bytes", record, len(value))
 		}
 		head, extents, err := DecodeSessionEntry(value, 3, nil)

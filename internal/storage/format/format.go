@@ -79,7 +79,8 @@ func validateHeader(data []byte, magic string) error {
 		return newCorruptionError("expected magic %q", magic)
 	}
 	if version := data[len(magic)]; version != PlainVersion && version != EncryptedVersion {
-		return fmt.Errorf("%s format version %d is not supported, expected at most %d", magic, version, EncryptedVersion)
+		return fmt.Errorf("%s format version %d is not supported, expected at most %d",
+			magic, version, EncryptedVersion)
 	}
 	return nil
 }

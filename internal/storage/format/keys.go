@@ -97,13 +97,15 @@ func (id ObjectID) GetPosition() *formatpb.KeyPosition {
 
 // ComparePositions orders two positions. nil is the lowest.
 func ComparePositions(first, second *formatpb.KeyPosition) int {
-	return cmp.Or(cmp.Compare(first.GetTerm(), second.GetTerm()), cmp.Compare(first.GetSequence(), second.GetSequence()))
+	return cmp.Or(cmp.Compare(first.GetTerm(), second.GetTerm()),
+		cmp.Compare(first.GetSequence(), second.GetSequence()))
 }
 
 // ParseObjectKey is the inverse of GetDataKey and GetIndexKey. ok is false for any other key.
 func ParseObjectKey(key string) (id ObjectID, isData, ok bool) {
 	var suffix string
-	_, err := fmt.Sscanf(key, objectKeyLayout, &id.Range.First, &id.Range.Last, &id.Generation, &id.Term, &id.Sequence, &suffix)
+	_, err := fmt.Sscanf(key, objectKeyLayout, &id.Range.First, &id.Range.Last, &id.Generation, &id.Term, &id.Sequence,
+		&suffix)
 	if err != nil || id.Range.First > id.Range.Last {
 		return ObjectID{}, false, false
 	}
@@ -135,11 +137,13 @@ func (id ManifestID) GetKey() string {
 
 // Compare orders manifests with overlapping ranges from oldest to newest.
 func (id ManifestID) Compare(other ManifestID) int {
-	return cmp.Or(cmp.Compare(id.Generation, other.Generation), cmp.Compare(id.Depth, other.Depth), cmp.Compare(id.LogIndex, other.LogIndex))
+	return cmp.Or(cmp.Compare(id.Generation, other.Generation), cmp.Compare(id.Depth, other.Depth),
+		cmp.Compare(id.LogIndex, other.LogIndex))
 }
 
 // ParseManifestKey is the inverse of ManifestID.GetKey. ok is false for any other key.
 func ParseManifestKey(key string) (id ManifestID, ok bool) {
-	_, err := fmt.Sscanf(key, manifestKeyLayout, &id.Range.First, &id.Range.Last, &id.Generation, &id.Depth, &id.LogIndex)
+	_, err := fmt.Sscanf(key, manifestKeyLayout, &id.Range.First, &id.Range.Last, &id.Generation, &id.Depth,
+		&id.LogIndex)
 	return id, err == nil && id.Range.First <= id.Range.Last && key == id.GetKey()
 }

@@ -64,7 +64,8 @@ func validateManifest(manifest *Manifest) error {
 			}
 		}
 		if !isSectionValid(run.File, run.ObjectTableOffset, run.ObjectCount, objectRecordSize) {
-			return newCorruptionError("object table with offset %d and %d objects exceeds its file of %d bytes", run.ObjectTableOffset, run.ObjectCount, run.File.Size)
+			return newCorruptionError("object table with offset %d and %d objects exceeds its file of %d bytes",
+				run.ObjectTableOffset, run.ObjectCount, run.File.Size)
 		}
 	}
 	for _, section := range manifest.DedupSections {
@@ -77,7 +78,8 @@ func validateManifest(manifest *Manifest) error {
 
 func validateTable(file *formatpb.IndexFile, table *formatpb.IndexTable) error {
 	if file == nil || table == nil || file.Size < HeaderSize || file.Size > maxFileSize ||
-		table.Height > maxTableHeight || table.FilterBlockCount < 1 || table.EntryCount < 0 || table.EntryCount > file.Size ||
+		table.Height > maxTableHeight || table.FilterBlockCount < 1 || table.EntryCount < 0 ||
+		table.EntryCount > file.Size ||
 		!isSectionValid(file, table.RootOffset, table.RootLength, 1) ||
 		!isSectionValid(file, table.FilterOffset, table.FilterBlockCount, filterBlockSize) {
 		return newCorruptionError("table {%v} is invalid in file {%v}", table, file)
@@ -171,7 +173,9 @@ func GetRunIndexSize(run *formatpb.Run) int64 {
 
 // ContainsWriter reports whether writers, the DataRanges or EncryptedRanges of a run, has hashRange.
 func ContainsWriter(writers []*formatpb.PartitionRange, hashRange HashRange) bool {
-	return slices.ContainsFunc(writers, func(other *formatpb.PartitionRange) bool { return GetRange(other) == hashRange })
+	return slices.ContainsFunc(writers, func(other *formatpb.PartitionRange) bool {
+		return GetRange(other) == hashRange
+	})
 }
 
 // GetWriterList returns the field of run that must name the writer of object.

@@ -14,11 +14,16 @@ import (
 )
 
 func newTestFile(manifest *Manifest, sequence uint64) *formatpb.IndexFile {
-	return &formatpb.IndexFile{FirstHash: manifest.FirstHash, LastHash: manifest.LastHash, Generation: manifest.Generation, Term: 1, Sequence: sequence, Size: 100}
+	return &formatpb.IndexFile{
+		FirstHash: manifest.FirstHash, LastHash: manifest.LastHash, Generation: manifest.Generation, Term: 1,
+		Sequence: sequence, Size: 100,
+	}
 }
 
 func newTestRun(manifest *Manifest, sequence uint64) *formatpb.Run {
-	return &formatpb.Run{File: newTestFile(manifest, sequence), Sessions: &formatpb.IndexTable{FilterBlockCount: 1}, LiveBytes: 1000}
+	return &formatpb.Run{
+		File: newTestFile(manifest, sequence), Sessions: &formatpb.IndexTable{FilterBlockCount: 1}, LiveBytes: 1000,
+	}
 }
 
 // newFlushEdit returns a flush whose run and deduplication section share a file.
@@ -26,14 +31,17 @@ func newFlushEdit(manifest *Manifest, sequence uint64) *formatpb.Edit {
 	edit, run := NewEdit(manifest), newTestRun(manifest, sequence)
 	edit.Job = &formatpb.KeyPosition{Term: 1, Sequence: sequence}
 	edit.Flush = &formatpb.FlushEdit{
-		FlushedIndex: sequence, Run: run, DedupSection: &formatpb.DedupSection{File: run.File, Records: run.Sessions, MaxCommitIdTime: int64(10 * sequence)},
+		FlushedIndex: sequence, Run: run, DedupSection: &formatpb.DedupSection{
+			File: run.File, Records: run.Sessions, MaxCommitIdTime: int64(10 * sequence),
+		},
 	}
 	return edit
 }
 
 func newCompactionEdit(manifest *Manifest, inputs ...*formatpb.Run) *formatpb.Edit {
 	edit := NewEdit(manifest)
-	edit.Job, edit.Compaction = &formatpb.KeyPosition{Term: 1, Sequence: 50}, &formatpb.CompactionEdit{Output: newTestRun(manifest, 50)}
+	edit.Job = &formatpb.KeyPosition{Term: 1, Sequence: 50}
+	edit.Compaction = &formatpb.CompactionEdit{Output: newTestRun(manifest, 50)}
 	for _, run := range inputs {
 		edit.Compaction.Inputs = append(edit.Compaction.Inputs, run.File)
 	}
@@ -65,26 +73,33 @@ func TestIndexFileIsListedForDeletionWithItsLastReference(t *testing.T) {
 		t.Fatalf("after the compaction, the manifest is %v", manifest)
 	}
 	expiry := NewEdit(manifest)
-	expiry.ExpiredDedupFiles = []*formatpb.IndexFile{original.Runs[1].File, original.Runs[2].File, newTestFile(manifest, 77)}
+	expiry.ExpiredDedupFiles = []*formatpb.IndexFile{
+		original.Runs[1].File, original.Runs[2].File, newTestFile(manifest, 77),
+	}
 	manifest = applyEdits(t, manifest, expiry)
-	if expected := []string{GetFileID(original.Runs[1].File).GetIndexKey(0)}; !slices.Equal(manifest.DeleteList[0].Keys, expected) || manifest.DedupWatermark != 30 {
-		t.Fatalf("the delete list is %v and the watermark %d, expected %q and 30", manifest.DeleteList, manifest.DedupWatermark, expected)
+	expected := []string{GetFileID(original.Runs[1].File).GetIndexKey(0)}
+	if !slices.Equal(manifest.DeleteList[0].Keys, expected) || manifest.DedupWatermark != 30 {
+		t.Fatalf("the delete list is %v and the watermark %d, expected %q and 30",
+			manifest.DeleteList, manifest.DedupWatermark, expected)
 	}
 	deletion := NewEdit(manifest)
 	deletion.DeletedLogIndex = manifest.LogIndex
-	if manifest = applyEdits(t, manifest, deletion); len(manifest.DeleteList) != 0 {
+	manifest = applyEdits(t, manifest, deletion)
+	if len(manifest.DeleteList) != 0 {
 		t.Fatalf("the executed delete list remains: %v", manifest.DeleteList)
 	}
 }
 
 func TestHalfNeverListsAnInheritedFile(t *testing.T) {
 	left, right := SplitManifest(newTestManifest(t), 10)
-	if GetRange(left) != (HashRange{0, 49}) || GetRange(right) != (HashRange{50, 99}) || right.Depth != 1 || GetStoredBytes(left) != 1500 {
+	if GetRange(left) != (HashRange{0, 49}) || GetRange(right) != (HashRange{50, 99}) || right.Depth != 1 ||
+		GetStoredBytes(left) != 1500 {
 		t.Fatalf("the halves are %v and %v", left, right)
 	}
 	edit := newCompactionEdit(left, left.Runs...)
 	edit.ExpiredDedupFiles = edit.Compaction.Inputs
-	if left = applyEdits(t, left, edit); len(left.DeleteList) != 0 || len(GetIndexFiles(left)) != 1 {
+	left = applyEdits(t, left, edit)
+	if len(left.DeleteList) != 0 || len(GetIndexFiles(left)) != 1 {
 		t.Fatalf("after dropping all inherited files, the manifest is %v", left)
 	}
 }
@@ -132,8 +147,13 @@ func TestKeysRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		first := rapid.Uint64().Draw(t, "first hash")
 		hashRange := HashRange{first, rapid.Uint64Min(first).Draw(t, "last hash")}
-		object := ObjectID{hashRange, rapid.Uint64().Draw(t, "generation"), rapid.Uint64().Draw(t, "term"), rapid.Uint64().Draw(t, "sequence")}
-		for key, expectsData := range map[string]bool{object.GetDataKey(): true, object.GetIndexKey(rapid.IntMin(0).Draw(t, "part")): false} {
+		object := ObjectID{
+			hashRange, rapid.Uint64().Draw(t, "generation"), rapid.Uint64().Draw(t, "term"),
+			rapid.Uint64().Draw(t, "sequence"),
+		}
+		for key, expectsData := range map[string]bool{
+			object.GetDataKey(): true, object.GetIndexKey(rapid.IntMin(0).Draw(t, "part")): false,
+		} {
 			if id, isData, ok := ParseObjectKey(key); !ok || id != object || isData != expectsData {
 				t.Fatalf("%s was parsed as %+v, %v, %v", key, id, isData, ok)
 			}

@@ -42,7 +42,9 @@ func GetPartSize(file *formatpb.IndexFile, partIndex int) int64 {
 
 func computePageChecksum(id ObjectID, pageIndex int64, content []byte) uint32 {
 	var seed uint64
-	for _, field := range [...]uint64{id.Range.First, id.Range.Last, id.Generation, id.Term, id.Sequence, uint64(pageIndex)} {
+	for _, field := range [...]uint64{
+		id.Range.First, id.Range.Last, id.Generation, id.Term, id.Sequence, uint64(pageIndex),
+	} {
 		seed = mixBits(seed + field + 1)
 	}
 	return crc32.Update(uint32(seed), castagnoliTable, content)
@@ -54,7 +56,8 @@ func VerifyPages(id ObjectID, firstPageIndex int64, pages []byte) error {
 		page := pages[:min(PageSize, len(pages))]
 		size := len(page) - crc32.Size
 		if size <= 0 || computePageChecksum(id, pageIndex, page[:size]) != binary.LittleEndian.Uint32(page[size:]) {
-			return newCorruptionError("page %d of %s has an invalid checksum", pageIndex%PartPageCount, id.GetIndexKey(int(pageIndex/PartPageCount)))
+			return newCorruptionError("page %d of %s has an invalid checksum",
+				pageIndex%PartPageCount, id.GetIndexKey(int(pageIndex/PartPageCount)))
 		}
 		if pageIndex == 0 {
 			if err := validateHeader(page, indexMagic); err != nil {
@@ -187,7 +190,8 @@ func (r *ChunkReader) loadChunk(chunkIndex int64) ([]byte, error) {
 		r.chunks[slot].pages = nil
 		firstPageIndex := chunkIndex * r.chunkPageCount
 		length := min(r.chunkPageCount*PageSize, GetFileStoredSize(r.file)-firstPageIndex*PageSize)
-		pages, err := r.readPart(int(firstPageIndex/PartPageCount), firstPageIndex%PartPageCount*PageSize, length, selected.pages)
+		pages, err := r.readPart(int(firstPageIndex/PartPageCount), firstPageIndex%PartPageCount*PageSize, length,
+			selected.pages)
 		if err == nil {
 			err = VerifyPages(GetFileID(r.file), firstPageIndex, pages)
 		}

@@ -35,7 +35,8 @@ const (
 )
 
 func (e *Extent) continuesSegment(previous *Extent) bool {
-	return e.ObjectIndex == previous.ObjectIndex && e.Key == previous.Key && e.HasExposedKey == previous.HasExposedKey &&
+	return e.ObjectIndex == previous.ObjectIndex && e.Key == previous.Key &&
+		e.HasExposedKey == previous.HasExposedKey &&
 		e.Offset == previous.Offset+previous.Length && e.FirstIndex == previous.NextIndex
 }
 

@@ -58,7 +58,8 @@ func (w *TableWriter) addToLevel(level int, key, value []byte) {
 	block := w.levels[level]
 	// Two entries per block keep the height logarithmic with the longest keys. A long session gets a
 	// leaf of its own, so that a lookup of its neighbors does not copy its extents.
-	if level == 0 && block.entryCount > 0 && len(block.data)+len(value) > targetBlockSize || block.entryCount > 1 && len(block.data) >= targetBlockSize {
+	if level == 0 && block.entryCount > 0 && len(block.data)+len(value) > targetBlockSize ||
+		block.entryCount > 1 && len(block.data) >= targetBlockSize {
 		w.finishBlock(level)
 	}
 	block.data, block.lastKey = appendBytes(appendBytes(block.data, key), value), append(block.lastKey[:0], key...)
@@ -68,7 +69,8 @@ func (w *TableWriter) addToLevel(level int, key, value []byte) {
 func (w *TableWriter) finishBlock(level int) {
 	block := w.levels[level]
 	var location [20]byte
-	w.addToLevel(level+1, block.lastKey, appendUvarints(location[:0], uint64(w.file.write(block.data)), uint64(len(block.data))))
+	w.addToLevel(level+1, block.lastKey,
+		appendUvarints(location[:0], uint64(w.file.write(block.data)), uint64(len(block.data))))
 	block.data, block.entryCount = block.data[:0], 0
 }
 
@@ -79,7 +81,8 @@ func (w *TableWriter) Finish() *formatpb.IndexTable {
 	}
 	root, filter := w.levels[len(w.levels)-1].data, w.filter.finishFilter()
 	table := &formatpb.IndexTable{
-		RootLength: int64(len(root)), Height: uint32(len(w.levels) - 1), EntryCount: w.entryCount, FilterBlockCount: int64(len(filter) / filterBlockSize),
+		RootLength: int64(len(root)), Height: uint32(len(w.levels) - 1), EntryCount: w.entryCount,
+		FilterBlockCount: int64(len(filter) / filterBlockSize),
 	}
 	table.RootOffset = w.file.write(root)
 	table.FilterOffset = w.file.write(filter)
@@ -118,7 +121,8 @@ func (c *Cursor) Find(key []byte, hash uint64) bool {
 // TestFilter reports whether the table may have a key with hash.
 func (c *Cursor) TestFilter(hash uint64) bool {
 	offset, selectors := locateFilterBits(hash, c.table.FilterBlockCount)
-	if c.Err = c.reader.ReadContent(c.filter[:], c.table.FilterOffset+offset); c.Err != nil {
+	c.Err = c.reader.ReadContent(c.filter[:], c.table.FilterOffset+offset)
+	if c.Err != nil {
 		return false
 	}
 	return testFilterBits(c.filter[:], selectors)
@@ -146,7 +150,8 @@ func (c *Cursor) descend(level int, key []byte) bool {
 	for len(c.levels[level].rest.data) > 0 {
 		rest := &c.levels[level].rest
 		c.Key, c.Value = rest.readBytes(), rest.readBytes()
-		if c.Err = rest.err; c.Err != nil {
+		c.Err = rest.err
+		if c.Err != nil {
 			return false
 		}
 		if bytes.Compare(c.Key, key) < 0 {
@@ -158,19 +163,22 @@ func (c *Cursor) descend(level int, key []byte) bool {
 		location := decoder{data: c.Value}
 		offset, length := location.readBounded(maxFileSize), location.readBounded(maxFileSize)
 		level--
-		if c.Err = location.err; c.Err != nil || !c.loadBlock(level, offset, length) {
+		c.Err = location.err
+		if c.Err != nil || !c.loadBlock(level, offset, length) {
 			return false
 		}
 	}
 	if level < int(c.table.Height) {
-		c.Err = newCorruptionError("a block of %s lacks the key that its parent names", GetFileID(c.file).GetIndexKey(0))
+		c.Err = newCorruptionError("a block of %s lacks the key that its parent names",
+			GetFileID(c.file).GetIndexKey(0))
 	}
 	return false
 }
 
 func (c *Cursor) loadBlock(level int, offset, length int64) bool {
 	if length > maxBlockSize || !isSectionValid(c.file, offset, length, 1) {
-		c.Err = newCorruptionError("block with offset %d and length %d exceeds its file of %d bytes", offset, length, c.file.Size)
+		c.Err = newCorruptionError("block with offset %d and length %d exceeds its file of %d bytes",
+			offset, length, c.file.Size)
 		return false
 	}
 	block := &c.levels[level]

@@ -52,11 +52,14 @@ func hashEntryKey(key, _ []byte) (uint64, error) { return xxhash.Sum64(key), nil
 
 func TestFilesOfAnySizeRoundTrip(t *testing.T) {
 	const partContentSize = PartPageCount * PageContentSize
-	for _, size := range []int{HeaderSize, PageContentSize - 1, PageContentSize, PageContentSize + 1, partContentSize, partContentSize + 1} {
+	for _, size := range []int{
+		HeaderSize, PageContentSize - 1, PageContentSize, PageContentSize + 1, partContentSize, partContentSize + 1,
+	} {
 		content := bytes.Repeat([]byte("0123456789a"), size/11+1)[:size-HeaderSize]
 		file := writeTestFile(func(writer *FileWriter) { writer.write(content) })
 		if len(file.parts) != GetPartCount(file.description) {
-			t.Fatalf("size %d: %d parts were written, expected %d", size, len(file.parts), GetPartCount(file.description))
+			t.Fatalf("size %d: %d parts were written, expected %d",
+				size, len(file.parts), GetPartCount(file.description))
 		}
 		for partIndex, part := range file.parts {
 			if expected := GetPartSize(file.description, partIndex); int64(len(part)) != expected {
@@ -73,7 +76,8 @@ func TestFilesOfAnySizeRoundTrip(t *testing.T) {
 func TestValidPageInAnotherPositionIsRejected(t *testing.T) {
 	file := writeTestFile(func(writer *FileWriter) { writer.write(make([]byte, 4*PageSize)) })
 	id, page := GetFileID(file.description), file.parts[0][PageSize:2*PageSize]
-	if VerifyPages(id, 1, page) != nil || VerifyPages(id, 2, page) == nil || VerifyPages(ObjectID{Sequence: 8}, 1, page) == nil {
+	if VerifyPages(id, 1, page) != nil || VerifyPages(id, 2, page) == nil ||
+		VerifyPages(ObjectID{Sequence: 8}, 1, page) == nil {
 		t.Fatal("a page is not bound to its file and index")
 	}
 }
@@ -81,7 +85,8 @@ func TestValidPageInAnotherPositionIsRejected(t *testing.T) {
 func drawEntries(t *rapid.T) map[string]string {
 	padding := strings.Repeat("k", rapid.SampledFrom([]int{0, 30, 1018}).Draw(t, "key padding"))
 	entries := map[string]string{}
-	for number, size := range rapid.MapOfN(rapid.IntRange(0, 999), rapid.SampledFrom([]int{0, 20, 20, 5000}), rapid.IntRange(0, 200).Draw(t, "minimum count"), 400).Draw(t, "entries") {
+	for number, size := range rapid.MapOfN(rapid.IntRange(0, 999), rapid.SampledFrom([]int{0, 20, 20, 5000}),
+		rapid.IntRange(0, 200).Draw(t, "minimum count"), 400).Draw(t, "entries") {
 		entries[fmt.Sprint(padding, number)] = strings.Repeat(string(rune('a'+number%26)), size)
 	}
 	return entries
@@ -91,7 +96,9 @@ func TestTableMatchesASortedMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		entries := drawEntries(t)
 		file, table := writeTestTable(entries, 0)
-		if err := errors.Join(validateTable(file.description, table), VerifyTable(file.newReader(), file.description, table, hashEntryKey)); err != nil {
+		err := errors.Join(validateTable(file.description, table),
+			VerifyTable(file.newReader(), file.description, table, hashEntryKey))
+		if err != nil {
 			t.Fatal(err)
 		}
 		var cursor Cursor
@@ -101,10 +108,12 @@ func TestTableMatchesASortedMap(t *testing.T) {
 			if !cursor.Find([]byte(key), xxhash.Sum64String(key)) || string(cursor.Value) != entries[key] {
 				t.Fatalf("key %q was not found with its value, error %v", key, cursor.Err)
 			}
-			if hasNext := cursor.Next(); hasNext != (index+1 < len(keys)) || hasNext && string(cursor.Key) != keys[index+1] {
+			if hasNext := cursor.Next(); hasNext != (index+1 < len(keys)) ||
+				hasNext && string(cursor.Key) != keys[index+1] {
 				t.Fatalf("the key after %q is %q", key, cursor.Key)
 			}
-			if hasNext := cursor.Seek([]byte(key + "!")); hasNext != (index+1 < len(keys)) || hasNext && string(cursor.Key) != keys[index+1] {
+			if hasNext := cursor.Seek([]byte(key + "!")); hasNext != (index+1 < len(keys)) ||
+				hasNext && string(cursor.Key) != keys[index+1] {
 				t.Fatalf("a seek between %q and its successor gave %q", key, cursor.Key)
 			}
 			if cursor.Find([]byte(key+"!"), xxhash.Sum64String(key)) || cursor.Err != nil {
@@ -125,7 +134,8 @@ func TestDamagedTableGivesAnErrorOrTheRightValue(t *testing.T) {
 		var cursor Cursor
 		cursor.Reset(file.newReader(), file.description, table)
 		for key, value := range entries {
-			if isFound := cursor.Find([]byte(key), xxhash.Sum64String(key)); isFound && string(cursor.Value) != value || !isFound && cursor.Err == nil {
+			isFound := cursor.Find([]byte(key), xxhash.Sum64String(key))
+			if isFound && string(cursor.Value) != value || !isFound && cursor.Err == nil {
 				t.Fatalf("key %q is missing or has a wrong value, without an error", key)
 			}
 		}
@@ -157,14 +167,18 @@ func TestFilterHasFewFalsePositivesInANarrowHashRange(t *testing.T) {
 // FuzzTable writes the input with valid page checksums, so that it reaches the decoders.
 func FuzzTable(f *testing.F) {
 	value := string(AppendSessionEntry(nil, Head{Version: 2, NextIndex: 1}, []Extent{{Length: 10, NextIndex: 1}}))
-	file, table := writeTestTable(map[string]string{"a": value, "b": strings.Repeat("x", targetBlockSize), "c": value}, 0)
+	file, table := writeTestTable(map[string]string{"a": value, "b": strings.Repeat("x", targetBlockSize), "c": value},
+		0)
 	f.Add(file.parts[0][HeaderSize:file.description.Size], table.RootOffset, table.RootLength, table.Height)
 	f.Fuzz(func(t *testing.T, content []byte, rootOffset, rootLength int64, height uint32) {
 		file := writeTestFile(func(writer *FileWriter) {
 			writer.write(content)
 			writer.write(bytes.Repeat([]byte{0xff}, filterBlockSize))
 		})
-		table := &formatpb.IndexTable{RootOffset: rootOffset, RootLength: rootLength, Height: height, EntryCount: 3, FilterOffset: int64(HeaderSize + len(content)), FilterBlockCount: 1}
+		table := &formatpb.IndexTable{
+			RootOffset: rootOffset, RootLength: rootLength, Height: height, EntryCount: 3,
+			FilterOffset: int64(HeaderSize + len(content)), FilterBlockCount: 1,
+		}
 		if validateTable(file.description, table) != nil {
 			return
 		}

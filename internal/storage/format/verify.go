@@ -26,7 +26,10 @@ func ReadFilter(reader ContentReader, table *formatpb.IndexTable) ([]byte, error
 
 // VerifyTable checks the order and the count of a table's keys, and that its filter has each of them.
 // verifyEntry checks one entry and returns its hash in the filter.
-func VerifyTable(reader ContentReader, file *formatpb.IndexFile, table *formatpb.IndexTable, verifyEntry func(key, value []byte) (uint64, error)) error {
+func VerifyTable(
+	reader ContentReader, file *formatpb.IndexFile, table *formatpb.IndexTable,
+	verifyEntry func(key, value []byte) (uint64, error),
+) error {
 	filter, err := ReadFilter(reader, table)
 	if err != nil {
 		return err
@@ -43,10 +46,12 @@ func VerifyTable(reader ContentReader, file *formatpb.IndexFile, table *formatpb
 		if bytes.Compare(cursor.Key, previousKey) < 0 {
 			return newCorruptionError("key %q does not sort after %q", cursor.Key, previousKey)
 		}
-		if offset, selectors := locateFilterBits(hash, table.FilterBlockCount); !testFilterBits(filter[offset:], selectors) {
+		offset, selectors := locateFilterBits(hash, table.FilterBlockCount)
+		if !testFilterBits(filter[offset:], selectors) {
 			return newCorruptionError("the filter lacks key %q", cursor.Key)
 		}
-		if previousKey, entryCount = append(previousKey[:0], cursor.Key...), entryCount+1; entryCount > table.EntryCount {
+		previousKey, entryCount = append(previousKey[:0], cursor.Key...), entryCount+1
+		if entryCount > table.EntryCount {
 			break
 		}
 	}

@@ -101,7 +101,8 @@ func validateChange(change SessionChange, previousID []byte) error {
 	}
 	nextIndex := change.Head.NextIndex
 	for _, commit := range slices.Backward(change.Commits) {
-		if commit.GetNextIndex() != nextIndex || commit.FirstIndex < change.Head.FirstIndex || commit.MessageCount == 0 {
+		if commit.GetNextIndex() != nextIndex || commit.FirstIndex < change.Head.FirstIndex ||
+			commit.MessageCount == 0 {
 			return fmt.Errorf("session %q: version %d has the messages [%d, %d), expected a suffix of [%d, %d)",
 				change.ID, commit.Version, commit.FirstIndex, commit.GetNextIndex(), change.Head.FirstIndex, nextIndex)
 		}

@@ -30,7 +30,8 @@ func TestIdleScanSkipsRecentRunsButSeesTheirUpdates(t *testing.T) {
 			actual[id] = isIdle
 			return true
 		}))
-		if expected := map[string]bool{"deleted": false, "idle": true, "updated": false}; !maps.Equal(actual, expected) {
+		expected := map[string]bool{"deleted": false, "idle": true, "updated": false}
+		if !maps.Equal(actual, expected) {
 			t.Fatalf("the scan found %v, expected %v", actual, expected)
 		}
 	})

@@ -59,7 +59,8 @@ func (r *extentResolver) addEntry(runIndex int, run *formatpb.Run, value []byte)
 			continue
 		}
 		if extent.NextIndex < r.high {
-			return fmt.Errorf("%w: %s lacks the messages %d to %d of a session", format.ErrCorrupt, format.GetFileID(run.File).GetIndexKey(0), extent.NextIndex, r.high)
+			return fmt.Errorf("%w: %s lacks the messages %d to %d of a session",
+				format.ErrCorrupt, format.GetFileID(run.File).GetIndexKey(0), extent.NextIndex, r.high)
 		}
 		extent.HasRemovedMessages = extent.HasRemovedMessages || extent.NextIndex > r.high || extent.FirstIndex < r.low
 		extent.NextIndex, r.high = r.high, extent.FirstIndex
@@ -160,5 +161,6 @@ func (s *SessionIterator) IsCovered() bool { return s.resolver.high <= s.resolve
 
 // NewCoverageError describes a session that is not covered although the runs start with the oldest.
 func (s *SessionIterator) NewCoverageError() error {
-	return fmt.Errorf("%w: session %q has no extent for messages %d to %d", format.ErrCorrupt, s.ID, s.resolver.low, s.resolver.high)
+	return fmt.Errorf("%w: session %q has no extent for messages %d to %d",
+		format.ErrCorrupt, s.ID, s.resolver.low, s.resolver.high)
 }

@@ -30,7 +30,9 @@ type Job struct {
 
 // NewKeyAllocator returns the allocator of the range and generation of manifest.
 func NewKeyAllocator(manifest *format.Manifest, term uint64) *KeyAllocator {
-	return &KeyAllocator{manifest: format.NewManifest(manifest.Generation, manifest.FirstHash, manifest.LastHash), term: term}
+	return &KeyAllocator{
+		manifest: format.NewManifest(manifest.Generation, manifest.FirstHash, manifest.LastHash), term: term,
+	}
 }
 
 // StartAt must precede the first job, and makes the sequences start at the Unix microseconds of now.
@@ -70,7 +72,10 @@ func (j *Job) allocateID() format.ObjectID {
 	defer a.mutex.Unlock()
 	j.sequences = append(j.sequences, a.nextSequence)
 	a.nextSequence++
-	return format.ObjectID{Range: format.GetRange(a.manifest), Generation: a.manifest.Generation, Term: a.term, Sequence: a.nextSequence - 1}
+	return format.ObjectID{
+		Range: format.GetRange(a.manifest), Generation: a.manifest.Generation, Term: a.term,
+		Sequence: a.nextSequence - 1,
+	}
 }
 
 // GetReplacements names the objects that the job has written.

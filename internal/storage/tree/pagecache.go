@@ -155,12 +155,13 @@ type scanReader struct {
 
 func newScanReader(source cachedReader) scanReader {
 	const chunkPageCount = 16
-	return scanReader{source, format.NewChunkReader(source.description, chunkPageCount, func(partIndex int, offset, length int64, buffer []byte) ([]byte, error) {
-		if int64(cap(buffer)) < length {
-			buffer = make([]byte, length)
-		}
-		return buffer[:length], source.file.readStored(buffer[:length], int64(partIndex)*format.PartSize+offset)
-	})}
+	return scanReader{source, format.NewChunkReader(source.description,
+		chunkPageCount, func(partIndex int, offset, length int64, buffer []byte) ([]byte, error) {
+			if int64(cap(buffer)) < length {
+				buffer = make([]byte, length)
+			}
+			return buffer[:length], source.file.readStored(buffer[:length], int64(partIndex)*format.PartSize+offset)
+		})}
 }
 
 func (r scanReader) ReadContent(destination []byte, offset int64) error {

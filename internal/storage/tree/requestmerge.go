@@ -28,7 +28,8 @@ func addRemovalValue(session *format.SessionRequests, value []byte) error {
 
 // recordMove takes the result of a movement of the cursor.
 func (c *hashCursor) recordMove(isValid bool) (err error) {
-	if c.isExhausted = !isValid; c.isExhausted {
+	c.isExhausted = !isValid
+	if c.isExhausted {
 		return c.cursor.Err
 	}
 	c.sessionHash, err = format.DecodeSessionHash(c.cursor.Key)
@@ -80,7 +81,8 @@ func (m *merger) mergeRequests() error {
 	isFinished := func(c *hashCursor) bool { return c.isExhausted || c.sessionHash > m.Manifest.LastHash }
 	var session format.SessionRequests
 	for err == nil {
-		if cursors = slices.DeleteFunc(cursors, isFinished); len(cursors) == 0 {
+		cursors = slices.DeleteFunc(cursors, isFinished)
+		if len(cursors) == 0 {
 			break
 		}
 		lowest := slices.MinFunc(cursors, func(a, b *hashCursor) int {

@@ -145,19 +145,22 @@ func (s *SalvageIterator) resolveSession() (damage error) {
 	for runIndex, cursor := range slices.Backward(s.salvageCursors) {
 		if !cursor.isAt(s.ID) {
 			var isHidden bool
-			if isHidden, s.Err = cursor.mayHide(s.ID, s.Hash); isHidden || s.Err != nil {
+			isHidden, s.Err = cursor.mayHide(s.ID, s.Hash)
+			if isHidden || s.Err != nil {
 				return cursor.gapCause
 			}
 			continue
 		}
 		if !hasHead {
-			if s.Head, damage = format.DecodeHead(cursor.Value); damage != nil {
+			s.Head, damage = format.DecodeHead(cursor.Value)
+			if damage != nil {
 				return damage
 			}
 			hasHead = true
 			s.resolver = extentResolver{low: s.Head.FirstIndex, high: s.Head.NextIndex}
 		}
-		if damage = s.resolver.addEntry(runIndex, cursor.reader.Run, cursor.Value); damage != nil || s.IsCovered() {
+		damage = s.resolver.addEntry(runIndex, cursor.reader.Run, cursor.Value)
+		if damage != nil || s.IsCovered() {
 			break
 		}
 	}

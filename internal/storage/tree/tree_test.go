@@ -60,9 +60,12 @@ func TestAnyMergeKeepsEveryRangeOfEverySession(t *testing.T) {
 					c.DrawChange(t, 3)
 				}
 				c.Flush()
-				if runCount := len(c.Partitions[0].GetManifest().Runs); runCount > 0 && rapid.IntRange(0, 2).Draw(t, "merge") == 0 {
+				runCount := len(c.Partitions[0].GetManifest().Runs)
+				if runCount > 0 && rapid.IntRange(0, 2).Draw(t, "merge") == 0 {
 					start := rapid.IntRange(0, runCount-1).Draw(t, "start")
-					mergeRuns(c, start, rapid.IntRange(start+1, runCount).Draw(t, "end"), func() bool { return rapid.Bool().Draw(t, "rewrite") })
+					mergeRuns(c, start, rapid.IntRange(start+1, runCount).Draw(t, "end"), func() bool {
+						return rapid.Bool().Draw(t, "rewrite")
+					})
 				}
 				c.CheckTrees()
 				id := treetest.GetSessionID(rapid.IntRange(0, 2).Draw(t, "read session"))
@@ -117,7 +120,10 @@ func TestScanHeadsHonorsPrefixAndCursor(t *testing.T) {
 		}
 		c.Delete("b/2")
 		c.Flush()
-		for _, test := range [][3]string{{"b/", "", "b/1 b/3 b/4"}, {"b", "b", "b/1 b/3 b/4"}, {"b/", "b/3", "b/4"}, {"b/", "c", ""}, {"", "", "a b b/1"}} {
+		for _, test := range [][3]string{
+			{"b/", "", "b/1 b/3 b/4"}, {"b", "b", "b/1 b/3 b/4"}, {"b/", "b/3", "b/4"}, {"b/", "c", ""},
+			{"", "", "a b b/1"},
+		} {
 			var ids []string
 			c.Check(acquireTree(c).ScanHeads(test[0], test[1], func(id string, head format.Head) bool {
 				if !head.IsDeleted {
@@ -136,14 +142,17 @@ func TestDedupLookupSkipsSectionsThatCannotMatch(t *testing.T) {
 	treetest.Run(t, 1, func(c *treetest.Cluster) {
 		var records []format.DedupRecord
 		for index, key := range c.NewMessages(3000, 16) {
-			records = append(records, format.DedupRecord{Key: [16]byte(key), Fingerprint: uint64(index), NextIndex: 4, CommitTime: int64(index / 1000 * index)})
+			records = append(records, format.DedupRecord{
+				Key: [16]byte(key), Fingerprint: uint64(index), NextIndex: 4, CommitTime: int64(index / 1000 * index),
+			})
 		}
 		for section := range slices.Chunk(records, 1000) {
 			c.Dedup = slices.Clone(section)
 			c.Flush()
 		}
 		current, operationCount := acquireTree(c), c.Disk.GetOperationCount()
-		if _, isFound, err := current.FindDedup(records[0].Key, 6000); isFound || err != nil || c.Disk.GetOperationCount() != operationCount {
+		if _, isFound, err := current.FindDedup(records[0].Key, 6000); isFound || err != nil ||
+			c.Disk.GetOperationCount() != operationCount {
 			t.Fatalf("a new commit ID was found (%v), failed (%v) or read the disk", isFound, err)
 		}
 		for _, record := range records {
@@ -203,7 +212,8 @@ func TestRemoveUnusedKeepsTheFilesOfRetainedTrees(t *testing.T) {
 		mergeRuns(c, 0, 2, func() bool { return false })
 		for _, expectedCount := range []int{3, 1} {
 			c.AdvanceTime(2 * time.Minute)
-			if c.Trees.RemoveUnused(); len(c.Disk.ListFiles()) != expectedCount {
+			c.Trees.RemoveUnused()
+			if len(c.Disk.ListFiles()) != expectedCount {
 				t.Fatalf("the files are %q, expected %d", c.Disk.ListFiles(), expectedCount)
 			}
 			if expectedCount == 3 {
@@ -218,7 +228,8 @@ func TestOpenReportsAMissingOrDamagedIndex(t *testing.T) {
 	treetest.Run(t, 1, func(c *treetest.Cluster) {
 		flushSessions(c, 10, "")
 		manifest := c.Partitions[0].GetManifest().CloneVT()
-		data, err := c.Store.Get(context.Background(), format.GetFileID(manifest.Runs[0].File).GetIndexKey(0), 0, objstore.WholeObject)
+		data, err := c.Store.Get(context.Background(), format.GetFileID(manifest.Runs[0].File).GetIndexKey(0), 0,
+			objstore.WholeObject)
 		c.Check(err)
 		manifest.Runs[0].File.Sequence += 100
 		for _, expected := range []error{objstore.ErrNotFound, format.ErrCorrupt} {
@@ -234,13 +245,16 @@ func TestWriteRunRefusesInconsistentInput(t *testing.T) {
 	commit := format.Commit{FirstIndex: 1, MessageCount: 1, Payload: payload.Append(nil, [][]byte{nil})}
 	treetest.Run(t, 1, func(c *treetest.Cluster) {
 		for name, changes := range map[string][]tree.SessionChange{
-			"unsorted":        {{ID: "b"}, {ID: "a"}},
-			"repeated":        {{ID: "a"}, {ID: "a"}},
-			"gap":             {{ID: "a", Head: format.Head{NextIndex: 3}, Commits: []format.Commit{commit}}},
-			"trimmed message": {{ID: "a", Head: format.Head{FirstIndex: 2, NextIndex: 2}, Commits: []format.Commit{commit}}},
+			"unsorted": {{ID: "b"}, {ID: "a"}},
+			"repeated": {{ID: "a"}, {ID: "a"}},
+			"gap":      {{ID: "a", Head: format.Head{NextIndex: 3}, Commits: []format.Commit{commit}}},
+			"trimmed message": {
+				{ID: "a", Head: format.Head{FirstIndex: 2, NextIndex: 2}, Commits: []format.Commit{commit}},
+			},
 		} {
 			job := c.Partitions[0].GetKeyAllocator().BeginJob()
-			if _, err := c.Trees.WriteRun(context.Background(), job, tree.FlushInput{Sessions: slices.Values(changes)}); err == nil {
+			_, err := c.Trees.WriteRun(context.Background(), job, tree.FlushInput{Sessions: slices.Values(changes)})
+			if err == nil {
 				t.Errorf("%s: the input was accepted", name)
 			}
 		}

@@ -15,7 +15,9 @@ import (
 )
 
 func areMessagesEqual(first, second []Message) bool {
-	return slices.EqualFunc(first, second, func(a, b Message) bool { return a.Version == b.Version && bytes.Equal(a.Data, b.Data) })
+	return slices.EqualFunc(first, second, func(a, b Message) bool {
+		return a.Version == b.Version && bytes.Equal(a.Data, b.Data)
+	})
 }
 
 // ReadMessages returns the messages [low, high) of a session in pages of about pageSize bytes.
@@ -31,7 +33,8 @@ func ReadMessages(current *tree.Tree, id string, low, high uint64, pageSize int)
 		for _, commit := range commits {
 			decoded, err := commit.DecodeMessages()
 			if err != nil || commit.FirstIndex > low || commit.GetNextIndex() <= low {
-				return nil, fmt.Errorf("commit [%d, %d) does not hold message %d: %w", commit.FirstIndex, commit.GetNextIndex(), low, err)
+				return nil, fmt.Errorf("commit [%d, %d) does not hold message %d: %w",
+					commit.FirstIndex, commit.GetNextIndex(), low, err)
 			}
 			for ; low < min(high, commit.GetNextIndex()); low++ {
 				messages = append(messages, Message{decoded[low-commit.FirstIndex], commit.Version})
@@ -55,7 +58,9 @@ func (c *Cluster) CheckRange(id string, low, high uint64) {
 }
 
 func (c *Cluster) listLiveIDs() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.Sessions)), func(id string) bool { return c.Sessions[id].Head.IsDeleted })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.Sessions)), func(id string) bool {
+		return c.Sessions[id].Head.IsDeleted
+	})
 }
 
 // CheckTrees compares the heads, the messages and the listing with the model, which must be flushed.
@@ -82,7 +87,8 @@ func (c *Cluster) CheckTrees() {
 		}))
 		current.Release()
 	}
-	if slices.Sort(listedIDs); !slices.Equal(listedIDs, c.listLiveIDs()) {
+	slices.Sort(listedIDs)
+	if !slices.Equal(listedIDs, c.listLiveIDs()) {
 		c.Fatalf("ScanHeads lists %q, expected %q", listedIDs, c.listLiveIDs())
 	}
 }
@@ -92,21 +98,25 @@ func (c *Cluster) CheckTrees() {
 func (c *Cluster) Export(prefix string) map[string]*Session {
 	c.Helper()
 	sessions, lastID := map[string]*Session{}, ""
-	c.Check(bucket.Export(context.Background(), c.Runtime, c.Store, bucket.ExportOptions{Prefix: prefix}, func(id string, commit format.Commit) error {
-		if sessions[id] == nil {
-			sessions[id], lastID = &Session{Head: format.Head{FirstIndex: commit.FirstIndex, NextIndex: commit.FirstIndex}}, id
-		}
-		session := sessions[id]
-		messages, err := payload.Decode(commit.Payload)
-		if id != lastID || commit.FirstIndex != session.Head.NextIndex || commit.Version <= session.Head.Version || len(messages) != int(commit.MessageCount) {
-			return fmt.Errorf("session %q: version %d with %d messages at index %d does not continue %+v", id, commit.Version, len(messages), commit.FirstIndex, session.Head)
-		}
-		for _, data := range messages {
-			session.Messages = append(session.Messages, Message{data, commit.Version})
-		}
-		session.Head.Version, session.Head.NextIndex = commit.Version, commit.GetNextIndex()
-		return err
-	}))
+	c.Check(bucket.Export(context.Background(), c.Runtime, c.Store,
+		bucket.ExportOptions{Prefix: prefix}, func(id string, commit format.Commit) error {
+			if sessions[id] == nil {
+				sessions[id] = &Session{Head: format.Head{FirstIndex: commit.FirstIndex, NextIndex: commit.FirstIndex}}
+				lastID = id
+			}
+			session := sessions[id]
+			messages, err := payload.Decode(commit.Payload)
+			if id != lastID || commit.FirstIndex != session.Head.NextIndex || commit.Version <= session.Head.Version ||
+				len(messages) != int(commit.MessageCount) {
+				return fmt.Errorf("session %q: version %d with %d messages at index %d does not continue %+v",
+					id, commit.Version, len(messages), commit.FirstIndex, session.Head)
+			}
+			for _, data := range messages {
+				session.Messages = append(session.Messages, Message{data, commit.Version})
+			}
+			session.Head.Version, session.Head.NextIndex = commit.Version, commit.GetNextIndex()
+			return err
+		}))
 	return sessions
 }
 
@@ -119,7 +129,8 @@ func (c *Cluster) CheckBucket() {
 	}
 	for id, session := range exported {
 		expected := c.Sessions[id]
-		if session.Head.Version != expected.Head.Version || session.Head.NextIndex != expected.Head.NextIndex || !areMessagesEqual(session.Messages, expected.Messages) {
+		if session.Head.Version != expected.Head.Version || session.Head.NextIndex != expected.Head.NextIndex ||
+			!areMessagesEqual(session.Messages, expected.Messages) {
 			c.Fatalf("session %q is exported as %+v, expected %+v and equal messages", id, session.Head, expected.Head)
 		}
 	}

@@ -18,7 +18,8 @@ func (c *Cluster) DrawChange(t *rapid.T, sessionCount int) {
 	session, operation := c.Sessions[id], rapid.IntRange(0, 9).Draw(t, "operation")
 	switch {
 	case session == nil || session.Head.IsDeleted || operation < 6:
-		c.Append(id, c.NewMessages(rapid.IntRange(0, 4).Draw(t, "message count"), rapid.SampledFrom([]int{16, 16, 40, 20_000}).Draw(t, "size"))...)
+		c.Append(id, c.NewMessages(rapid.IntRange(0, 4).Draw(t, "message count"),
+			rapid.SampledFrom([]int{16, 16, 40, 20_000}).Draw(t, "size"))...)
 	case operation == 6:
 		c.Delete(id)
 	case operation == 7:

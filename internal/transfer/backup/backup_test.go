@@ -349,10 +349,14 @@ func TestBackupRepairsEveryDamagedObjectOfTheRepository(t *testing.T) {
 		for _, damage := range treetest.Damages {
 			_, err := treetest.ApplyDamage(f.ctx, f.repository, object.Key, damage)
 			f.Check(err)
-			options := CreateOptions{VerifiesAll: damage == treetest.FlippedBit && strings.HasSuffix(object.Key, ".data")}
+			options := CreateOptions{
+				VerifiesAll: damage == treetest.FlippedBit && strings.HasSuffix(object.Key, ".data"),
+			}
 			summary, err := CreateBackup(f.ctx, f.Store, f.repository, options, &Progress{})
-			if err != nil || !slices.Equal(summary.RepairedKeys, []string{object.Key}) || len(summary.OtherProblems) > 0 {
-				t.Fatalf("%s of %s: backup = %+v, %v; expected a report of the repair", damage, object.Key, summary, err)
+			if err != nil || !slices.Equal(summary.RepairedKeys, []string{object.Key}) ||
+				len(summary.OtherProblems) > 0 {
+				t.Fatalf("%s of %s: backup = %+v, %v; expected a report of the repair",
+					damage, object.Key, summary, err)
 			}
 			f.requireRestore(first.ID, f.exportSessions(f.Store))
 		}

@@ -186,7 +186,9 @@ func (c *partitionCopier) copyManifest(ctx context.Context, manifest *format.Man
 			return err
 		}
 		confirmLoss := func() error { return c.confirmLoss(ctx, manifest, file) }
-		err := runUnlessFinished(&c.copiedFiles, func() error { return c.copyIndexFile(ctx, file, confirmLoss, damage) })
+		err := runUnlessFinished(&c.copiedFiles, func() error {
+			return c.copyIndexFile(ctx, file, confirmLoss, damage)
+		})
 		if err != nil || runs[id] == nil {
 			return err
 		}

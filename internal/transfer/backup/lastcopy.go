@@ -35,7 +35,9 @@ func (p *pruner) keepLastIntactCopies(ctx context.Context, entries []*catalogEnt
 		}
 		wasDamaged := getDamagedKeys(candidate.Problems)
 		isNewDamage := func(key string) bool { return remainingKeys[key] && !wasDamaged[key] }
-		hasNewDamage := func() bool { return slices.ContainsFunc(slices.Collect(maps.Keys(remainingKeys)), isNewDamage) }
+		hasNewDamage := func() bool {
+			return slices.ContainsFunc(slices.Collect(maps.Keys(remainingKeys)), isNewDamage)
+		}
 		if hasNewDamage() {
 			// The candidate can share an object that was lost after it had been verified.
 			if wasDamaged, err = p.findDamagedKeys(ctx, candidate); err != nil {

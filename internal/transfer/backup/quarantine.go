@@ -27,7 +27,8 @@ func (c *collector) eraseQuarantinedObjects(ctx context.Context) error {
 		if len(run.QuarantinedObjects) == 0 || c.unreadableRuns[run] != nil {
 			continue
 		}
-		extents, err := bucket.FindExtents(ctx, sched.NewSystemRuntime(), c.repository, format.AllHashes, run, isSelected)
+		extents, err := bucket.FindExtents(ctx, sched.NewSystemRuntime(), c.repository, format.AllHashes, run,
+			isSelected)
 		if tree.IsDamage(err) {
 			c.unreadableRuns[run] = err
 		} else if err != nil {

@@ -144,7 +144,9 @@ func ListBackups(ctx context.Context, repository objstore.Store) ([]Summary, err
 	for _, entry := range entries {
 		stored, err := readRecord(ctx, repository, entry.id)
 		if tree.IsDamage(err) {
-			stored = &record{Summary: Summary{ID: entry.id, StartTime: entry.startTime, Problems: []string{err.Error()}}}
+			stored = &record{
+				Summary: Summary{ID: entry.id, StartTime: entry.startTime, Problems: []string{err.Error()}},
+			}
 		} else if err != nil {
 			return nil, err
 		}

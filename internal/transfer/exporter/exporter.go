@@ -89,7 +89,8 @@ func Export(ctx context.Context, store objstore.Store, output Output, options Op
 		}
 	}
 	emit := func(sessionID string, commit format.Commit) error {
-		if current.addCommit(sessionID, commit); current.size < chunkSize {
+		current.addCommit(sessionID, commit)
+		if current.size < chunkSize {
 			return nil
 		}
 		return submitChunk()
@@ -156,7 +157,9 @@ func (c *chunk) encodeLines(forcesBase64 bool) error {
 // appendLine does not use encoding/json for messages, because that would reformat them.
 func appendLine(line, quotedID []byte, commit format.Commit, messages [][]byte, forcesBase64 bool) []byte {
 	encoding := messagetext.JSON
-	if forcesBase64 || slices.ContainsFunc(messages, func(message []byte) bool { return !messagetext.IsEmbeddableJSON(message) }) {
+	if forcesBase64 || slices.ContainsFunc(messages, func(message []byte) bool {
+		return !messagetext.IsEmbeddableJSON(message)
+	}) {
 		encoding = messagetext.Base64
 	}
 	line = append(append(line, `{"session_id":`...), quotedID...)

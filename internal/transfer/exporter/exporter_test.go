@@ -45,7 +45,9 @@ func TestJSONIsEmbeddedOnlyIfItSurvivesUnchanged(t *testing.T) {
 	var expected string
 	for index, message := range messages {
 		c.Append(`a"\`, []byte("1"), []byte(message[0]))
-		expected += fmt.Sprintf(`{"session_id":"a\"\\","version":%d,"first_index":%d,"commit_time":"1970-01-01T00:00:00.00000%[1]dZ","encoding":%[3]s}`+"\n", index+1, 2*index, message[1])
+		expected += fmt.Sprintf(
+			`{"session_id":"a\"\\","version":%d,"first_index":%d,"commit_time":"1970-01-01T00:00:00.00000%[1]dZ",`+
+				`"encoding":%[3]s}`+"\n", index+1, 2*index, message[1])
 	}
 	c.Flush()
 	if actual := exportText(t, c, Options{}); actual != expected {
@@ -64,7 +66,8 @@ func TestSessionEndsWithItsNewestVersion(t *testing.T) {
 	c.Truncate("a", 2)
 	c.Flush()
 	lines := strings.Split(exportText(t, c, Options{}), "\n")
-	if len(lines) != 3 || !strings.Contains(lines[0], `"version":1,"first_index":1,`) || !strings.HasSuffix(lines[0], `:[2]}`) ||
+	if len(lines) != 3 || !strings.Contains(lines[0], `"version":1,"first_index":1,`) ||
+		!strings.HasSuffix(lines[0], `:[2]}`) ||
 		!strings.Contains(lines[1], `"version":3,"first_index":2,`) || !strings.HasSuffix(lines[1], `"messages":[]}`) {
 		t.Errorf("the lines are %q", lines)
 	}
@@ -72,7 +75,9 @@ func TestSessionEndsWithItsNewestVersion(t *testing.T) {
 
 func TestDirectoryHasTheLinesOfEachSession(t *testing.T) {
 	c, directory := newCluster(t), filepath.Join(t.TempDir(), "new")
-	ids := []string{"..", "../escape", "/", "A", "a", "%41", "-rf", strings.Repeat("é", 511) + "1", strings.Repeat("é", 511) + "2"}
+	ids := []string{
+		"..", "../escape", "/", "A", "a", "%41", "-rf", strings.Repeat("é", 511) + "1", strings.Repeat("é", 511) + "2",
+	}
 	for range 30 {
 		for _, id := range ids {
 			c.Append(id+".", c.NewMessages(1, 20_000)...)
@@ -86,7 +91,8 @@ func TestDirectoryHasTheLinesOfEachSession(t *testing.T) {
 		t.Fatalf("the directory has %d files, expected %d, error %v", len(entries), len(ids), err)
 	}
 	for _, id := range ids {
-		if content, err := os.ReadFile(filepath.Join(directory, GetFileName(id+"."))); string(content) != exportText(t, c, Options{Prefix: id + "."}) {
+		content, err := os.ReadFile(filepath.Join(directory, GetFileName(id+".")))
+		if string(content) != exportText(t, c, Options{Prefix: id + "."}) {
 			t.Errorf("the file of %q differs from its lines, error %v", id, err)
 		}
 	}
@@ -102,7 +108,8 @@ func TestFileNamesAreLocalAndDistinct(t *testing.T) {
 		isUsed := map[string]bool{}
 		for _, id := range ids {
 			name := GetFileName(prefix + id)
-			if isUsed[strings.ToLower(name)] || len(name) > 255 || strings.ContainsAny(name, `/\`) || strings.ContainsAny(name[:1], ".-") {
+			if isUsed[strings.ToLower(name)] || len(name) > 255 || strings.ContainsAny(name, `/\`) ||
+				strings.ContainsAny(name[:1], ".-") {
 				t.Fatalf("session %q has the name %q", id, name)
 			}
 			isUsed[strings.ToLower(name)] = true
@@ -120,7 +127,8 @@ func TestOutputErrorEndsTheExport(t *testing.T) {
 		c.Append("a", c.NewMessages(1, chunkSize)...)
 	}
 	c.Flush()
-	if err := Export(t.Context(), c.Store, failingOutput{}, Options{Progress: &Progress{}}); !errors.Is(err, os.ErrClosed) {
+	err := Export(t.Context(), c.Store, failingOutput{}, Options{Progress: &Progress{}})
+	if !errors.Is(err, os.ErrClosed) {
 		t.Errorf("Export returned %v, expected the output's error", err)
 	}
 }

@@ -70,7 +70,9 @@ func (o *DirectoryOutput) WriteLines(sessionID string, lines []byte) (err error)
 			return err
 		}
 		o.sessionID = sessionID
-		if o.file, err = os.OpenFile(filepath.Join(o.directory, GetFileName(sessionID)), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+		o.file, err = os.OpenFile(filepath.Join(o.directory, GetFileName(sessionID)), os.O_WRONLY|os.O_CREATE|os.O_EXCL,
+			0o600)
+		if err != nil {
 			return err
 		}
 	}
@@ -92,7 +94,8 @@ func (o *DirectoryOutput) Close() (err error) {
 func GetFileName(sessionID string) string {
 	var name []byte
 	for index, character := range []byte(sessionID) {
-		if 'a' <= character && character <= 'z' || '0' <= character && character <= '9' || character == '_' || character == '-' && index > 0 {
+		if 'a' <= character && character <= 'z' || '0' <= character && character <= '9' || character == '_' ||
+			character == '-' && index > 0 {
 			name = append(name, character)
 		} else {
 			name = fmt.Appendf(name, "%%%02X", character)

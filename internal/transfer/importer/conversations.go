@@ -38,7 +38,8 @@ func (p *parser) parseConversation() error {
 	}
 	if p.options.Format == FormatAuto {
 		if err := checkSingleConversation(messagesField, messages); err != nil {
-			return fmt.Errorf("the file is ambiguous: %w, or pass --format conversations to store it as one session", err)
+			return fmt.Errorf("the file is ambiguous: %w, or pass --format conversations to store it as one session",
+				err)
 		}
 	}
 	next := &conversation{id: id, messages: p.addOtherFields(messages, messagesField, idField), location: p.location}
@@ -114,8 +115,9 @@ func (p *parser) findIDField() (string, error) {
 	}
 	name, _ := p.record.findField(recordIDFields, isID)
 	if name == "" && len(fields) > 0 && p.options.Format == FormatAuto {
-		return "", fmt.Errorf("the file is ambiguous: field %.80q may be the session ID; pass --session-field %.80[1]q, "+
-			"or pass --format conversations to number the sessions", fields[0].path)
+		return "", fmt.Errorf(
+			"the file is ambiguous: field %.80q may be the session ID; pass --session-field %.80[1]q, "+
+				"or pass --format conversations to number the sessions", fields[0].path)
 	}
 	return name, nil
 }

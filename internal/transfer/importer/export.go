@@ -78,7 +78,8 @@ func decodeExportLine(line []byte) (decoded exportLine, err error) {
 	if isCut {
 		line = remainder
 	}
-	if decoded = matchExportLayout(line); decoded.SessionID == nil {
+	decoded = matchExportLayout(line)
+	if decoded.SessionID == nil {
 		if err := json.Unmarshal(line, &decoded); err != nil {
 			return decoded, fmt.Errorf("invalid export line: %w", err)
 		}

@@ -28,7 +28,9 @@ func startClient(t *testing.T) *client.Client {
 }
 
 func newSource(sessionID, content string) Source {
-	return Source{Name: sessionID + ".jsonl", SessionID: sessionID, Open: func() (io.ReadCloser, error) { return io.NopCloser(strings.NewReader(content)), nil }}
+	return Source{Name: sessionID + ".jsonl", SessionID: sessionID, Open: func() (io.ReadCloser, error) {
+		return io.NopCloser(strings.NewReader(content)), nil
+	}}
 }
 
 // newSessionSource is a source of which the user has said that it is one session.
@@ -41,7 +43,9 @@ func newSessionSource(sessionID, content string) Source {
 // runImport returns the counters and all errors.
 func runImport(t *testing.T, cluster Cluster, sources ...Source) (*Progress, error) {
 	var reported error
-	options := Options{Format: FormatAuto, Parallelism: 4, Progress: new(Progress), ReportError: func(err error) { reported = errors.Join(reported, err) }}
+	options := Options{Format: FormatAuto, Parallelism: 4, Progress: new(Progress), ReportError: func(err error) {
+		reported = errors.Join(reported, err)
+	}}
 	err := Import(t.Context(), cluster, sources, options)
 	return options.Progress, errors.Join(err, reported)
 }
@@ -76,16 +80,20 @@ func TestLineEndingsAndByteOrderMarks(t *testing.T) {
 }
 
 func formatExportLine(sessionID string, firstIndex int, encoding, messages string) string {
-	return fmt.Sprintf(`{"session_id":%q,"version":9,"first_index":%d,"commit_time":"2027-01-01T00:00:00Z","encoding":%q,"messages":%s}`+"\n", sessionID, firstIndex, encoding, messages)
+	return fmt.Sprintf(`{"session_id":%q,"version":9,"first_index":%d,"commit_time":"2027-01-01T00:00:00Z",`+
+		`"encoding":%q,"messages":%s}`+"\n", sessionID, firstIndex, encoding, messages)
 }
 
 func TestExport(t *testing.T) {
 	cluster := startClient(t)
-	content := formatExportLine("a", 0, "json", `[{"b": [1, 2]},null]`) + formatExportLine("trimmed", 25_000, "json", `["x"]`) +
+	content := formatExportLine("a", 0, "json", `[{"b": [1, 2]},null]`) + formatExportLine("trimmed", 25_000, "json",
+		`["x"]`) +
 		formatExportLine("a", 2, "base64", `["/w==",""]`) + formatExportLine("empty", 0, "json", `[]`)
 	for _, expectedCount := range []int64{5, 0} {
-		if progress, err := runImport(t, cluster, newSource("export", content)); err != nil || progress.ImportedMessageCount.Load() != expectedCount {
-			t.Fatalf("imported %d messages, expected %d; error %v", progress.ImportedMessageCount.Load(), expectedCount, err)
+		progress, err := runImport(t, cluster, newSource("export", content))
+		if err != nil || progress.ImportedMessageCount.Load() != expectedCount {
+			t.Fatalf("imported %d messages, expected %d; error %v", progress.ImportedMessageCount.Load(), expectedCount,
+				err)
 		}
 		checkSession(t, cluster, "a", 0, `{"b": [1, 2]}`, "null", "\xff", "")
 		checkSession(t, cluster, "trimmed", 25_000, `"x"`)
@@ -115,7 +123,8 @@ func TestResume(t *testing.T) {
 	}
 	progress, err := runImport(t, cluster, source)
 	if err != nil || progress.ExistingMessageCount.Load() != 10_000 || progress.ImportedMessageCount.Load() != 15_000 {
-		t.Fatalf("%d existing and %d imported messages, error %v", progress.ExistingMessageCount.Load(), progress.ImportedMessageCount.Load(), err)
+		t.Fatalf("%d existing and %d imported messages, error %v",
+			progress.ExistingMessageCount.Load(), progress.ImportedMessageCount.Load(), err)
 	}
 	checkSession(t, cluster, "s", 0, lines...)
 }
@@ -177,7 +186,8 @@ func TestBadInput(t *testing.T) {
 		{newSource("s", formatExportLine("e", 0, "base64", "[[1]]")), "expected a base64 string"},
 		{newSource("s", formatExportLine("e", 1<<50, "json", "[1]")), "the limit is"},
 	} {
-		if _, err := runImport(t, cluster, test.source, newSessionSource("good", "1")); err == nil || !strings.Contains(err.Error(), test.expected) {
+		_, err := runImport(t, cluster, test.source, newSessionSource("good", "1"))
+		if err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("error = %v, expected %q", err, test.expected)
 		}
 	}
@@ -226,7 +236,8 @@ func TestParsePreservesMessages(t *testing.T) {
 			expected = append(expected, string(line))
 		}
 		separator := rapid.SampledFrom([]string{"\n", "\r\n", " \n\n"}).Draw(t, "separator")
-		if messages, err := parseContent(newSessionSource("s", ""), strings.Join(expected, separator)); err != nil || !slices.Equal(messages, expected) {
+		messages, err := parseContent(newSessionSource("s", ""), strings.Join(expected, separator))
+		if err != nil || !slices.Equal(messages, expected) {
 			t.Fatalf("messages = %q, error %v", messages, err)
 		}
 	})
@@ -238,7 +249,8 @@ func FuzzParse(f *testing.F) {
 	f.Add(`[{"id":1,"messages":[{"role":"user"}],"tools":[]},[{}]]`)
 	f.Add(`{"meta":{"thread":{"id":1}},"messages":"[\"{\\\"role\\\":1}\"]","m":" \"{}\""}`)
 	f.Fuzz(func(t *testing.T, content string) {
-		if _, err := parseContent(newSource("s", ""), content); err != nil && !strings.HasPrefix(err.Error(), "s.jsonl:") {
+		_, err := parseContent(newSource("s", ""), content)
+		if err != nil && !strings.HasPrefix(err.Error(), "s.jsonl:") {
 			t.Fatalf("error %q does not name the file", err)
 		}
 	})

@@ -147,8 +147,9 @@ func (r *record) checkSingleMessage(content *recordContent) error {
 	case r.hasField("mapping") && r.hasField("current_node"):
 		return errors.New(`field "mapping" is a tree of messages, as in a ChatGPT export; convert it to an array`)
 	case len(content.listPaths) > 1:
-		return fmt.Errorf("fields %.80q and %.80q are both lists of messages; convert the file to one list per record, "+
-			"pass %s to store only the first",
+		return fmt.Errorf(
+			"fields %.80q and %.80q are both lists of messages; convert the file to one list per record, "+
+				"pass %s to store only the first",
 			content.listPaths[0], content.listPaths[1], content.describeFlags(content.listPaths[0]))
 	case len(content.listPaths) == 1:
 		return fmt.Errorf("field %.80q is a list of messages; pass %s for one session per record",

@@ -19,7 +19,8 @@ type record struct {
 func (r *record) decode(text []byte) error {
 	r.text = bytes.Trim(text, jsonWhitespace)
 	var isAccepted bool
-	if r.members, isAccepted = messagetext.AppendJSONMembers(r.members[:0], r.text); isAccepted {
+	r.members, isAccepted = messagetext.AppendJSONMembers(r.members[:0], r.text)
+	if isAccepted {
 		return nil
 	}
 	r.members = r.members[:0]
@@ -45,7 +46,8 @@ func (r *record) decodeDeeplyNested() {
 		if r.isObject() {
 			member.QuotedName = readValue()
 		}
-		if member.Value = readValue(); member.Value == nil {
+		member.Value = readValue()
+		if member.Value == nil {
 			return
 		}
 		r.members = append(r.members, member)

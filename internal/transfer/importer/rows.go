@@ -35,7 +35,8 @@ func (p *parser) parseRow() error {
 		content := p.record.inspectContent()
 		content.sessionFields = []sessionField{{path: p.options.SessionField}}
 		if err := p.record.checkSingleMessage(&content); err != nil {
-			return fmt.Errorf("the file is ambiguous: %w, or pass --format rows to store each record as one message", err)
+			return fmt.Errorf("the file is ambiguous: %w, or pass --format rows to store each record as one message",
+				err)
 		}
 	}
 	session, err := p.openRowSession(id)

@@ -78,8 +78,9 @@ func (w *writer) appendMissing(ctx context.Context, c *chunk) error {
 	case w.hasInputHistory():
 		err = w.commit(ctx, &client.CommitRequest{Messages: missing})
 	default:
-		err = fmt.Errorf("%w: they have no message in common before index %d, so their histories may differ; delete the "+
-			"session or use another prefix (the output of extract needs import --continue-sessions)",
+		err = fmt.Errorf(
+			"%w: they have no message in common before index %d, so their histories may differ; delete the "+
+				"session or use another prefix (the output of extract needs import --continue-sessions)",
 			errMismatch, w.nextIndex)
 	}
 	if err != nil {
@@ -125,7 +126,9 @@ func (w *writer) commitAfterPadding(ctx context.Context, c *chunk) error {
 // compareExisting checks the stored messages of the chunk below endIndex, except trimmed ones.
 func (w *writer) compareExisting(ctx context.Context, c *chunk, endIndex uint64) error {
 	for index := max(c.firstIndex, w.firstIndex); index < endIndex; {
-		page, err := w.cluster.Read(ctx, &client.ReadRequest{SessionId: c.sessionID, FromIndex: &index, Limit: endIndex - index})
+		page, err := w.cluster.Read(ctx, &client.ReadRequest{
+			SessionId: c.sessionID, FromIndex: &index, Limit: endIndex - index,
+		})
 		if err != nil && !errors.Is(err, client.ErrNotFound) {
 			return err
 		}

@@ -38,7 +38,8 @@ func (stores router) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	var response *httptest.ResponseRecorder
 	for _, store := range stores {
 		request.Body, response = io.NopCloser(bytes.NewReader(body)), httptest.NewRecorder()
-		if store.ServeHTTP(response, request); response.Code != http.StatusOK {
+		store.ServeHTTP(response, request)
+		if response.Code != http.StatusOK {
 			break
 		}
 	}
@@ -53,7 +54,9 @@ func main() {
 	var stores router
 	for _, address := range os.Args[2:] {
 		stores = append(stores, &httputil.ReverseProxy{
-			Rewrite:   func(request *httputil.ProxyRequest) { request.Out.URL.Scheme, request.Out.URL.Host = "http", address },
+			Rewrite: func(request *httputil.ProxyRequest) {
+				request.Out.URL.Scheme, request.Out.URL.Host = "http", address
+			},
 			Transport: &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: 15 * time.Second},
 		})
 	}
