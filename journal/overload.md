@@ -1,5 +1,7 @@
 # Overload and isolation
 
+The concurrency limit described here has been replaced; see [fair-queue.md](fair-queue.md).
+
 ## Problem
 
 Above its capacity a cluster queued for seconds, in the SDK, the sockets, the inbox and the partition queues, and a refused

@@ -81,6 +81,10 @@ func TestUnaryRequestWaitsUntilItsCallersDeadline(t *testing.T) {
 	time.AfterFunc(300*time.Millisecond, f.backend.resume)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	clients.Go(func() { f.post("commit", `{"session_id":"b"}`, "Qcommit-Timeout-Ms", "60000").expect(t, 200, "") })
+	f.post("commit", `{"session_id":"b"}`, "Qcommit-Timeout-Ms", "2s").expect(t, 400, `Qcommit-Timeout-Ms is "2s"`)
 	_, err := pb.NewSessionsClient(f.dial("")).Commit(ctx, &pb.CommitRequest{SessionId: "a"})
 	requireNoError(t, err)
 }

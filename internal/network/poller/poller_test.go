@@ -26,6 +26,7 @@ const (
 )
 
 // sequenceHandler requires messages that start with consecutive numbers, and calls that never overlap.
+// It pauses its connection after half of the inputs.
 type sequenceHandler struct {
 	t                        *testing.T
 	connection               *Conn
@@ -49,6 +50,7 @@ func (h *sequenceHandler) checkMessage(message []byte) {
 
 func (h *sequenceHandler) HandleInput(input []byte) int {
 	defer h.startCall()()
+	h.connection.PauseInput(rand.N[time.Duration](2) * time.Millisecond)
 	size := len(input) - len(input)%messageSize
 	for message := range slices.Chunk(input[:size], messageSize) {
 		h.checkMessage(message)

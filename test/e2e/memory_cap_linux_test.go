@@ -24,18 +24,18 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-var completesReads = flag.Bool("complete-reads", false, "wait for every read of TestConcurrentLargeReads")
+var completesRequests = flag.Bool("complete-requests", false, "wait for every request of the memory cap tests")
 
 const nodeMemoryCap = 1536 << 20
 
-// readFunction reads one page of a session. index selects the node or the client.
-type readFunction func(ctx context.Context, index int, sessionID string) error
+// requestFunction sends one request to a session. index selects the node or the client.
+type requestFunction func(ctx context.Context, index int, sessionID string) error
 
 func TestConcurrentLargeReadsStayWithinTheMemoryCap(t *testing.T) {
 	for _, c := range []struct {
 		name, routing string
 		factor        int
-		connect       func(*fixture) readFunction
+		connect       func(*fixture) requestFunction
 	}{
 		{"SDK", "direct", 10, connectSDKReaders},
 		{"gateway", "gateway", 1, connectSDKReaders},
@@ -52,23 +52,31 @@ func TestConcurrentLargeReadsStayWithinTheMemoryCap(t *testing.T) {
 			f.flushAll()
 			read := c.connect(f)
 			f.commitMessages("large", string(content))
-			f.readConcurrently(read, "large", 1000*c.factor)
-			f.readConcurrently(read, "flushed", 3000*c.factor)
+			f.sendConcurrently(read, "large", 1000*c.factor)
+			f.sendConcurrently(read, "flushed", 3000*c.factor)
 		})
 	}
 }
 
-// readConcurrently cancels the reads once 50 have succeeded, because all of them would transfer up to 160 GB.
-func (f *fixture) readConcurrently(read readFunction, sessionID string, count int) {
+func TestConcurrentLargeCommitsStayWithinTheMemoryCap(t *testing.T) {
+	f := startCluster(t, devcluster.Options{})
+	body := `{"session_id":"large","messages":["` + strings.Repeat("a", 16_000_000) + `"]}`
+	f.sendConcurrently(func(ctx context.Context, index int, _ string) error {
+		return f.postWithTimeout(ctx, index, "commit", body)
+	}, "large", 1000)
+}
+
+// sendConcurrently cancels the requests once 50 have succeeded, because all of them would transfer up to 160 GB.
+func (f *fixture) sendConcurrently(send requestFunction, sessionID string, count int) {
 	ctx, cancel := context.WithCancel(f.ctx)
-	var readers sync.WaitGroup
-	defer readers.Wait()
+	var senders sync.WaitGroup
+	defer senders.Wait()
 	defer cancel()
 	var successCount atomic.Int64
 	var failure atomic.Pointer[error]
 	for index := range count {
-		readers.Go(func() {
-			if err := read(ctx, index, sessionID); err != nil {
+		senders.Go(func() {
+			if err := send(ctx, index, sessionID); err != nil {
 				failure.Store(&err)
 				return
 			}
@@ -76,7 +84,7 @@ func (f *fixture) readConcurrently(read readFunction, sessionID string, count in
 		})
 	}
 	expectedCount := 50
-	if *completesReads {
+	if *completesRequests {
 		expectedCount = count
 	}
 	var peakSize uint64
@@ -84,18 +92,18 @@ func (f *fixture) readConcurrently(read readFunction, sessionID string, count in
 		peakSize = f.getPeakNodeMemory()
 		if peakSize > nodeMemoryCap {
 			f.KillNodes()
-			f.t.Fatalf("a node has %d MiB during %d reads of %q, expected at most %d", peakSize>>20, count, sessionID,
+			f.t.Fatalf("a node has %d MiB during %d requests to %q, expected at most %d", peakSize>>20, count, sessionID,
 				nodeMemoryCap>>20)
 		}
 		if err := failure.Load(); err != nil {
 			f.t.Fatal(*err)
 		}
 		if actualCount := successCount.Load(); actualCount < int64(expectedCount) {
-			return fmt.Errorf("%d reads have succeeded, expected %d", actualCount, expectedCount)
+			return fmt.Errorf("%d requests have succeeded, expected %d", actualCount, expectedCount)
 		}
 		return nil
 	})
-	f.t.Logf("%d reads of %q: at most %d MiB per node", count, sessionID, peakSize>>20)
+	f.t.Logf("%d requests to %q: at most %d MiB per node", count, sessionID, peakSize>>20)
 }
 
 func (f *fixture) getPeakNodeMemory() (size uint64) {
@@ -109,7 +117,7 @@ func (f *fixture) getPeakNodeMemory() (size uint64) {
 	return size
 }
 
-func connectSDKReaders(f *fixture) readFunction {
+func connectSDKReaders(f *fixture) requestFunction {
 	var clients []*client.Client
 	for range 10 {
 		connected, err := client.New(client.Options{Endpoints: f.GetEndpoints()})
@@ -123,7 +131,7 @@ func connectSDKReaders(f *fixture) readFunction {
 	}
 }
 
-func connectGRPCReaders(f *fixture) readFunction {
+func connectGRPCReaders(f *fixture) requestFunction {
 	var clients []pb.SessionsClient
 	for _, address := range f.GetEndpoints() {
 		connection, err := grpcwire.Dial(address, nil, "")
@@ -137,26 +145,29 @@ func connectGRPCReaders(f *fixture) readFunction {
 	}
 }
 
-func connectHTTPReaders(f *fixture) readFunction {
+func connectHTTPReaders(f *fixture) requestFunction {
 	return func(ctx context.Context, index int, sessionID string) error {
-		url := "http://" + f.Nodes[index%len(f.Nodes)].HTTPAddress + "/v1/read"
-		body := strings.NewReader(fmt.Sprintf(`{"session_id":%q,"encoding":"base64"}`, sessionID))
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, body)
-		if err != nil {
-			return err
-		}
-		request.Header.Set("Content-Type", "application/json")
-		request.Header.Set("Qcommit-Timeout-Ms", fmt.Sprint(testTimeout.Milliseconds()))
-		response, err := http.DefaultClient.Do(request)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		if response.StatusCode != http.StatusOK {
-			message, _ := io.ReadAll(response.Body)
-			return fmt.Errorf("%s: %s", response.Status, message)
-		}
-		_, err = io.Copy(io.Discard, response.Body)
+		return f.postWithTimeout(ctx, index, "read", fmt.Sprintf(`{"session_id":%q,"encoding":"base64"}`, sessionID))
+	}
+}
+
+func (f *fixture) postWithTimeout(ctx context.Context, index int, operation, body string) error {
+	url := "http://" + f.Nodes[index%len(f.Nodes)].HTTPAddress + "/v1/" + operation
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
+	if err != nil {
 		return err
 	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Qcommit-Timeout-Ms", fmt.Sprint(testTimeout.Milliseconds()))
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		message, _ := io.ReadAll(response.Body)
+		return fmt.Errorf("%s: %s", response.Status, message)
+	}
+	_, err = io.Copy(io.Discard, response.Body)
+	return err
 }
