@@ -101,20 +101,30 @@ func estimateWork(batch []byte) int {
 	const requestCharge = 256
 	work := len(batch) + requestCharge
 	for request := range iterateFields(batch) {
-		work += requestCharge
-		for operation := range iterateFields(request.value) {
-			if operation.number != requestCommitField {
-				continue
-			}
-			for field := range iterateFields(operation.value) {
-				if field.number == commitPayloadField {
-					size, _ := payload.GetDecodedSize(field.value) // An invalid header ends the validation too.
-					work += size
-				}
-			}
-		}
+		work += requestCharge + getRequestDecodedSize(request.value)
 	}
 	return work
+}
+
+// getRequestDecodedSize returns the decoded size of the payloads in an encoded Request. Each level of the message
+// has its own function, because the compiler puts the closures of nested iterators on the heap.
+func getRequestDecodedSize(request []byte) (size int) {
+	for operation := range iterateFields(request) {
+		if operation.number == requestCommitField {
+			size += getCommitDecodedSize(operation.value)
+		}
+	}
+	return size
+}
+
+func getCommitDecodedSize(commit []byte) (size int) {
+	for field := range iterateFields(commit) {
+		if field.number == commitPayloadField {
+			payloadSize, _ := payload.GetDecodedSize(field.value) // An invalid header ends the validation too.
+			size += payloadSize
+		}
+	}
+	return size
 }
 
 // decodeRequest decodes a Request that aliases data. After an error only request.Id is meaningful.

@@ -1,0 +1,18 @@
+package server
+
+import (
+	"testing"
+
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+func TestEstimateWorkDoesNotAllocate(t *testing.T) {
+	request := &pb.Request{Commit: &pb.CommitRequest{SessionId: "s", Payload: []byte("payload")}}
+	batch, err := (&pb.RequestBatch{Requests: []*pb.Request{request}}).MarshalVT()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if count := testing.AllocsPerRun(1000, func() { estimateWork(batch) }); count != 0 {
+		t.Errorf("estimateWork made %v allocations, expected 0", count)
+	}
+}
