@@ -43,10 +43,9 @@ func decodeRaftMessage(wire *rpb.RaftMessage) (*raftpb.Message, error) {
 	}
 	switch messageType {
 	case raftpb.MsgApp:
+		message.Entries = make([]*raftpb.Entry, len(wire.Entries))
 		for offset, entry := range wire.Entries {
-			message.Entries = append(message.Entries, &raftpb.Entry{
-				Term: new(entry.Term), Index: new(wire.Index + 1 + uint64(offset)), Type: new(raftpb.EntryType(entry.Type)), Data: entry.Data,
-			})
+			message.Entries[offset] = decodeEntry(entry, wire.Index+1+uint64(offset))
 		}
 	case raftpb.MsgSnap:
 		message.Snapshot = &raftpb.Snapshot{}
@@ -59,6 +58,17 @@ func decodeRaftMessage(wire *rpb.RaftMessage) (*raftpb.Message, error) {
 		return nil, fmt.Errorf("peers do not send Raft message type %d", wire.Type)
 	}
 	return message, nil
+}
+
+// decodeEntry makes one allocation for the entry and the values that its fields point to.
+func decodeEntry(wire *rpb.Entry, index uint64) *raftpb.Entry {
+	decoded := &struct {
+		entry       raftpb.Entry
+		term, index uint64
+		entryType   raftpb.EntryType
+	}{term: wire.Term, index: index, entryType: raftpb.EntryType(wire.Type)}
+	decoded.entry = raftpb.Entry{Term: &decoded.term, Index: &decoded.index, Type: &decoded.entryType, Data: wire.Data}
+	return &decoded.entry
 }
 
 func buildSnapshot(
