@@ -16,6 +16,9 @@ import (
 // A selector is busy if its last windowWaitCount waits took at most maxBusyWindow.
 const windowWaitCount, maxBusyWindow = 32, 200 * time.Millisecond
 
+// yieldInterval is below the 10 ms after which the Go runtime preempts a goroutine.
+const yieldInterval = 6 * time.Millisecond
+
 // selector waits for input with level-triggered epoll.
 type selector struct {
 	epollDescriptor, wakeDescriptor int
@@ -25,6 +28,7 @@ type selector struct {
 	waitCount   int
 	windowStart time.Time
 	isBusy      bool
+	yieldTime   time.Time
 }
 
 func newSelector() (*selector, error) {
@@ -65,6 +69,7 @@ func (s *selector) consumeWake() {
 // waitForInput returns the descriptors that have input. It returns early after wake or a signal.
 func (s *selector) waitForInput(timeout time.Duration) []int {
 	s.countWait()
+	s.yieldIfDue()
 	// After a blocking system call the runtime's monitor thread wakes about 50 times, which would double the
 	// CPU time of an idle node. So only a busy selector sleeps in the kernel instead of in the runtime.
 	if !s.isBusy && timeout > 0 {
@@ -90,6 +95,16 @@ func (s *selector) countWait() {
 	if s.waitCount == windowWaitCount {
 		s.isBusy = time.Since(s.windowStart) <= maxBusyWindow
 		s.waitCount, s.windowStart = 0, time.Now()
+	}
+}
+
+// yieldIfDue passes through the Go scheduler, to which a goroutine that sleeps only in the kernel appears to run
+// without pause. The runtime's monitor thread would take away its processor every 10 ms, and wake about 50 times
+// after each of those, which is a quarter of a busy node's context switches.
+func (s *selector) yieldIfDue() {
+	if s.isBusy && time.Since(s.yieldTime) >= yieldInterval {
+		runtime.Gosched()
+		s.yieldTime = time.Now()
 	}
 }
 
