@@ -3,11 +3,12 @@ package server
 import (
 	"testing"
 
+	"github.com/qcommit/qcommit/internal/api/payload"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 func TestEstimateWorkDoesNotAllocate(t *testing.T) {
-	request := &pb.Request{Commit: &pb.CommitRequest{SessionId: "s", Payload: []byte("payload")}}
+	request := &pb.Request{Commit: &pb.CommitRequest{SessionId: "s", Payload: payload.Append(nil, [][]byte{{1}})}}
 	batch, err := (&pb.RequestBatch{Requests: []*pb.Request{request}}).MarshalVT()
 	if err != nil {
 		t.Fatal(err)
