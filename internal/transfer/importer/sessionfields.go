@@ -23,7 +23,7 @@ var (
 	// attributeNouns name what varies between the messages of one conversation.
 	attributeNouns = slices.Concat(turnNouns, speakerFields, contentFields, []string{
 		"type", "kind", "time", "date", "created", "token", "status", "reason", "weight", "score", "rating", "cost",
-		"latency", "duration", "step", "refusal", "recipient",
+		"latency", "duration", "step", "refusal", "recipient", "phase",
 	})
 )
 
