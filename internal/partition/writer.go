@@ -181,7 +181,7 @@ func (w *writer) evaluate(write queuedWrite, now int64, quorumFill float64, r *r
 	if !w.hasAcceptedPredecessors(write) {
 		return w.refuse(write, errOutOfOrder)
 	}
-	if write.HasCommitID && !w.checkCommitID(write) {
+	if !w.checkCommitIDTime(write, now) || write.HasCommitID && !w.checkCommitID(write) {
 		return false
 	}
 	head, isProposed := w.heads[write.key]

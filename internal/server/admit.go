@@ -2,16 +2,11 @@ package server
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
-
-// maxClockSkew bounds how far an SDK-generated commit ID may be dated in the future. Such an ID delays
-// the expiry of deduplication records.
-const maxClockSkew = 10 * time.Minute
 
 func authorizeWrite(principal *security.Principal, commit *pb.CommitRequest, deletion *pb.DeleteRequest) *pb.Error {
 	sessionID := commit.GetSessionId()
@@ -22,7 +17,9 @@ func authorizeWrite(principal *security.Principal, commit *pb.CommitRequest, del
 }
 
 // prepareWrite authorizes and validates commit or, if that is nil, deletion.
-func prepareWrite(principal *security.Principal, commit *pb.CommitRequest, deletion *pb.DeleteRequest, now time.Time) (backend.Write, *pb.Error) {
+func prepareWrite(
+	principal *security.Principal, commit *pb.CommitRequest, deletion *pb.DeleteRequest,
+) (backend.Write, *pb.Error) {
 	var write backend.Write
 	err := authorizeWrite(principal, commit, deletion)
 	switch {
@@ -31,10 +28,6 @@ func prepareWrite(principal *security.Principal, commit *pb.CommitRequest, delet
 		write, err = backend.PrepareCommit(commit)
 	default:
 		write, err = backend.PrepareDelete(deletion)
-	}
-	if err == nil && write.CommitIDTime > now.UnixMicro()+maxClockSkew.Microseconds() {
-		err = backend.NewInvalidArgumentError("commit_id is dated %s, more than %s after the node's time %s; correct the client's clock",
-			formatTime(write.CommitIDTime), maxClockSkew, formatTime(now.UnixMicro()))
 	}
 	return write, err
 }

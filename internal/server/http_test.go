@@ -59,7 +59,6 @@ func TestHTTPInvalidRequests(t *testing.T) {
 		{"commit", "{\"session_id\":\"a\xff\"}", `valid UTF-8`},
 		{"commit", `{"session_id":"a\u0085"}`, `control character U+0085`},
 		{"commit", `{"session_id":"a","commit_id":"\udc00"}`, `commit_id is`},
-		{"commit", `{"session_id":"a","commit_id":"qc1-0fffffffffffff-a"}`, `correct the client's clock`},
 		{"commit", `{"session_id":"a","messages":{}}`, `messages is {}; expected an array`},
 		{"commit", "{\"session_id\":\"a\",\"messages\":[1,\"\xff\"]}", `messages[1] has invalid UTF-8`},
 		{"commit", `{"session_id":"a","messages":[1],"encoding":"base64"}`, `messages[0] is 1; expected a base64 string`},

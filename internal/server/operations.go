@@ -202,7 +202,7 @@ func (s *Server) executeCommit(ctx context.Context, principal *security.Principa
 	if request.CommitId == "" {
 		request.CommitId = backend.NewCommitID(time.Now())
 	}
-	write, err := prepareWrite(principal, request, nil, time.Now())
+	write, err := prepareWrite(principal, request, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -216,7 +216,7 @@ func (s *Server) executeDelete(ctx context.Context, principal *security.Principa
 	if request.CommitId == "" {
 		request.CommitId = backend.NewCommitID(time.Now())
 	}
-	write, err := prepareWrite(principal, nil, request, time.Now())
+	write, err := prepareWrite(principal, nil, request)
 	if err != nil {
 		return nil, err
 	}

@@ -93,7 +93,7 @@ func (r *requestRun) startRequest(request *pb.Request, pending pendingRequest) {
 
 func (r *requestRun) addWrite(request *pb.Request, pending pendingRequest) *pb.Error {
 	batch := pending.batch
-	write, err := prepareWrite(batch.principal, request.Commit, request.Delete, batch.startTime)
+	write, err := prepareWrite(batch.principal, request.Commit, request.Delete)
 	if err == nil {
 		err = write.SetPredecessors(request.PrecedingCommitIds)
 	}

@@ -56,6 +56,24 @@ func TestFastClockOfLeaderDoesNotExpireLaterCommitIDs(t *testing.T) {
 	})
 }
 
+func TestSlowClockOfLeaderRefusesOnlyCommitIDsFromTheFuture(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		s.waitForInitialSplits()
+		s.assignRoles()
+		s.a.jumpClock(-48 * time.Hour)
+		defer s.a.jumpClock(48 * time.Hour)
+		request := s.newAppend(s.sessions[0].id)
+		request.commit.CommitId = fmt.Sprintf("qc1-%014x-x", s.b.process.Now().UnixMicro())
+		s.requireWrite(request)
+		operationCount := len(s.operations)
+		request = s.newAppend(s.sessions[0].id)
+		request.commit.CommitId = fmt.Sprintf("qc1-%014x-x", s.b.process.Now().Add(11*time.Minute).UnixMicro())
+		_, err := s.writeSession(request, 3)
+		s.requireErrorText(err, "correct the client's clock")
+		s.operations = s.operations[:operationCount] // The history's model has no clock.
+	})
+}
+
 func TestFrequentElectionsDoNotPostponeRetention(t *testing.T) {
 	runScenario(t, func(s *settings) { s.Retention = 2 * time.Minute }, func(s *scenario) {
 		// The history has no record of a retention delete, so the session is not part of it.
