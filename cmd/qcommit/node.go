@@ -55,7 +55,8 @@ func newNodeCommand() *cobra.Command {
 	flags.Var((*byteSize)(&options.BufferLimit), "buffer-limit",
 		"unflushed bytes on this node at which commits are refused; with 0, only the disk limits them")
 	flags.Var((*byteSize)(&options.MemoryCacheSize), "memory-cache", "memory for cached log entries, commits and index pages")
-	flags.Var((*byteSize)(&options.DiskCacheSize), "disk-cache", "disk space for cached commits")
+	flags.Var((*byteSize)(&options.DiskCacheSize), "disk-cache",
+		"most disk space for cached commits, which also take at most a quarter of the unused space")
 	flags.DurationVar(&options.FlushInterval, "flush-interval", options.FlushInterval, "age of the oldest commit at which a partition flushes")
 	registerSettingFlags(flags, &options.Values, "initial value only (see qcommit settings): ")
 	flags.DurationVar(&options.ShutdownDelay, "shutdown-delay", 2*time.Second,

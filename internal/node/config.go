@@ -72,7 +72,8 @@ type Settings struct {
 
 	// MemoryCacheSize is divided among unflushed entries, flushed commits and index pages.
 	MemoryCacheSize int64
-	DiskCacheSize   int64
+	// DiskCacheSize is an upper bound. The cache takes at most a quarter of the space that nothing else uses.
+	DiskCacheSize int64
 	// SegmentSize is the size of WAL segments, or 0 for the log's default.
 	SegmentSize int64
 	// MaxProposalCount bounds a partition's entries in flight.
@@ -92,7 +93,7 @@ func GetDefaultSettings() Settings {
 	return Settings{
 		ResidentLimit: 4 << 30, SpillDelay: 15 * time.Second, MemtableSize: 64 << 20, FlushInterval: 10 * time.Second,
 		Values: clustersettings.GetDefaults(), DeadNodeTimeout: time.Minute,
-		MemoryCacheSize: 448 << 20, DiskCacheSize: 4 << 30, MaxProposalCount: 16, FragmentSize: 128 << 10,
+		MemoryCacheSize: 448 << 20, DiskCacheSize: 64 << 30, MaxProposalCount: 16, FragmentSize: 128 << 10,
 	}
 }
 

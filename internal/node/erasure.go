@@ -34,6 +34,7 @@ func (n *Node) updateEraseInterval() {
 	}
 	n.log.SetEraseInterval(interval)
 	n.cache.SetMaxAge(interval)
+	n.diskCache.SetMaxAge(interval)
 	n.trees.SetEraseInterval(interval)
 }
 
@@ -88,7 +89,7 @@ func (n *Node) eraseDisk() error {
 	}
 	return n.waitUntil(func() bool {
 		n.trees.RemoveUnused()
-		return n.trees.IsEmpty() && n.backlog.IsEmpty() && n.cache.IsEmpty()
+		return n.trees.IsEmpty() && n.backlog.IsEmpty() && n.cache.IsEmpty() && n.diskCache.IsEmpty()
 	})
 }
 

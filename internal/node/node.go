@@ -15,18 +15,17 @@ import (
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/controller"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/cache"
+	"github.com/qcommit/qcommit/internal/storage/commitcache"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
-
-// busyWriteRate is the WAL's bytes per second from which the cache leaves the disk to it.
-const busyWriteRate = 100_000_000
 
 const (
 	// drainTimeout bounds the handover of leaderships before a shutdown.
@@ -49,6 +48,7 @@ type Node struct {
 	log        *logstore.Store
 	guard      *controller.Guard
 	cache      *cache.Cache
+	diskCache  *commitcache.Cache
 	trees      *tree.Store
 	backlog    *backlog.Store
 	host       *replication.Host
@@ -120,34 +120,30 @@ func (n *Node) open() (err error) {
 	if err != nil {
 		return err
 	}
-	if n.cache, err = cache.New(cache.Options{
-		Runtime: c.Runtime, FS: c.FS, Store: store, Logger: c.Logger, Registerer: c.Registerer,
-		MemorySize: c.GetObjectCacheSize(), DiskSize: c.DiskCacheSize, MaxAge: n.getEraseInterval(),
-		IsDiskBusy: func() bool { return n.log.GetWriteRate() > busyWriteRate },
+	if n.host, err = replication.NewHost(replication.Options{
+		Runtime: c.Runtime, Log: n.log, Network: c.Network, Store: store, Address: c.Address, Logger: c.Logger, Registerer: c.Registerer, Signal: signal,
 	}); err != nil {
+		return err
+	}
+	if err := n.openCaches(store); err != nil {
 		return err
 	}
 	if n.trees, err = tree.NewStore(tree.Options{
 		ReadFromPeers: func(ctx context.Context, file *formatpb.IndexFile, offset int64) ([]byte, error) {
 			return n.agent.FetchIndexPages(ctx, file, offset)
 		},
-		Layout: c.Layout, GenerateKey: c.GenerateKey,
+		Layout: c.Layout, GenerateKey: c.GenerateKey, DiskCache: n.diskCache,
 		Runtime: c.Runtime, FS: c.FS, Store: store, Cache: n.cache, IndexCacheSize: c.MemoryCacheSize / 7, Logger: c.Logger, Registerer: c.Registerer,
 	}); err != nil {
 		return err
 	}
 	n.trees.SetEraseInterval(n.getEraseInterval())
-	return n.openReplicas(store, signal)
+	return n.openReplicas(store)
 }
 
-// openReplicas creates the event loop and what runs on it.
-func (n *Node) openReplicas(store *controller.Guard, signal sched.Signal) (err error) {
+// openReplicas creates what runs on the event loop.
+func (n *Node) openReplicas(store *controller.Guard) (err error) {
 	c := n.config
-	if n.host, err = replication.NewHost(replication.Options{
-		Runtime: c.Runtime, Log: n.log, Network: c.Network, Store: store, Address: c.Address, Logger: c.Logger, Registerer: c.Registerer, Signal: signal,
-	}); err != nil {
-		return err
-	}
 	var backlogTables []*backlog.Table
 	n.backlog, backlogTables, err = backlog.Open(backlog.Options{
 		Runtime: c.Runtime, FS: c.FS, Trees: n.trees, Logger: c.Logger, Registerer: c.Registerer,
@@ -163,7 +159,7 @@ func (n *Node) openReplicas(store *controller.Guard, signal sched.Signal) (err e
 		ConfirmSettings: func(ctx context.Context, values clustersettings.Values) error {
 			return n.agent.ConfirmSettings(ctx, values)
 		},
-		Settings: n.settings, MaxProposalCount: c.MaxProposalCount,
+		Settings: n.settings, MaxProposalCount: c.MaxProposalCount, DiskCache: n.diskCache,
 		FragmentSize:        c.FragmentSize,
 		IsEncryptionEnabled: func() bool { return n.agent.IsEncryptionEnabled() },
 	})
@@ -174,9 +170,25 @@ func (n *Node) openReplicas(store *controller.Guard, signal sched.Signal) (err e
 		Version: c.Version, StoreHealth: c.StoreHealth, DescribeProcess: c.DescribeProcess,
 		FlushInterval: c.FlushInterval, Guard: store, RefusesConnection: c.RefusesConnection,
 		Settings: n.settings, SettingFlags: c.describeFlags(), ApplySettings: n.applySettings,
-		MaxBucketFormatVersion: c.MaxBucketFormatVersion, GetCacheErasedUntil: n.cache.GetErasedUntil,
+		MaxBucketFormatVersion: c.MaxBucketFormatVersion, GetCacheErasedUntil: n.diskCache.GetErasedUntil,
 	})
 	return err
+}
+
+func (n *Node) openCaches(store objstore.Store) (err error) {
+	c := n.config
+	n.cache, err = cache.New(cache.Options{
+		Runtime: c.Runtime, Store: store, Registerer: c.Registerer,
+		MemorySize: c.GetObjectCacheSize(), MaxAge: n.getEraseInterval(),
+	})
+	if err != nil {
+		return err
+	}
+	n.diskCache = commitcache.Open(commitcache.Options{
+		Runtime: c.Runtime, FS: c.FS, Logger: c.Logger, Registerer: c.Registerer,
+		NodeID: n.host.NodeID(), MaxSize: c.DiskCacheSize, MaxAge: n.getEraseInterval(),
+	})
+	return nil
 }
 
 // application gives the controller's group to the agent, and everything else to the partitions.
@@ -233,6 +245,7 @@ func (n *Node) closeStorage() error {
 	}
 	if n.cache != nil {
 		n.cache.Close()
+		n.diskCache.Close()
 	}
 	if n.log != nil {
 		return n.log.Close()

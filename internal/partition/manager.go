@@ -20,6 +20,7 @@ import (
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
+	"github.com/qcommit/qcommit/internal/storage/commitcache"
 	"github.com/qcommit/qcommit/internal/storage/compaction"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/scrub"
@@ -35,6 +36,7 @@ type Options struct {
 	Store      objstore.Store
 	Trees      *tree.Store
 	Backlog    *backlog.Store
+	DiskCache  *commitcache.Cache
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	// Tasks receives the background tasks, which end when the manager's context is canceled.
@@ -77,7 +79,9 @@ type Manager struct {
 	uploadWeight      atomic.Int64
 	pageLoadSlots     *sched.Semaphore
 	isFlushLate       *atomic.Bool
-	leaderships       *backend.Leaderships
+	// cacheFillLock admits one memtable at a time to the disk cache, which bounds the log entries in memory.
+	cacheFillLock *sched.Semaphore
+	leaderships   *backend.Leaderships
 	// startTime and startedAt are the wall time and the monotonic time of NewManager.
 	startTime time.Time
 	startedAt time.Duration
@@ -130,6 +134,7 @@ func NewManager(ctx context.Context, options Options) *Manager {
 		},
 		uploadMemory:  sched.NewSemaphore(options.Runtime, 2*options.MemtableSize),
 		uploadSlots:   sched.NewSemaphore(options.Runtime, uploadSlotCapacity),
+		cacheFillLock: sched.NewSemaphore(options.Runtime, 1),
 		pageLoadSlots: sched.NewSemaphore(options.Runtime, maxPageLoadCount),
 		leaderships:   backend.NewLeaderships(),
 		subscribers:   map[uint64]backend.Sink{}, outgoingBatches: map[backend.Sink]*pb.ResponseBatch{},

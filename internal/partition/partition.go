@@ -313,11 +313,15 @@ func (p *partition) openPublishedTree() {
 	if p.tree == nil || p.tree.IsDownloading() {
 		open = m.options.Trees.OpenInBackground
 	}
+	fill := p.newCacheFill(manifest)
 	m.startTask(func() {
 		opened, err := open(ctx, manifest)
-		if err != nil {
+		if err == nil {
+			fill.copyMemtables(ctx)
+		} else {
 			_ = sched.Sleep(ctx, m.options.Runtime, storeRetryDelay)
 		}
+		fill.release()
 		m.host.Post(func() {
 			if ctx.Err() != nil {
 				if opened != nil {

@@ -112,7 +112,7 @@ func (f *fixture) requireDataLossInEveryInterface(sessionID string) {
 }
 
 func TestFlippedBitAffectsOneSessionUntilItsObjectIsRestored(t *testing.T) {
-	f := startFixture(t)
+	f := startFixture(t, "--disk-cache=0") // The disk cache would serve the intact commit.
 	store, err := f.OpenStore(f.ctx)
 	requireNoError(t, err)
 	text := newRandomText(500)

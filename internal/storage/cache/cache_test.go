@@ -9,15 +9,12 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
-	"github.com/qcommit/qcommit/internal/platform/disk"
-	"github.com/qcommit/qcommit/internal/platform/memdisk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
@@ -51,16 +48,14 @@ func (s *slowStore) Get(ctx context.Context, key string, offset, length int64) (
 type fixture struct {
 	*Cache
 	t       *testing.T
-	disk    *memdisk.Disk
 	store   *slowStore
 	content map[string][]byte
 }
 
 func runWithCache(t *testing.T, options Options, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		device := memdisk.New(memdisk.Options{Runtime: sched.NewSystemRuntime()})
-		f := &fixture{t: t, disk: device, store: &slowStore{Store: memstore.New()}, content: map[string][]byte{}}
-		options.Runtime, options.FS, options.Store = sched.NewSystemRuntime(), f.disk, f.store
+		f := &fixture{t: t, store: &slowStore{Store: memstore.New()}, content: map[string][]byte{}}
+		options.Runtime, options.Store = sched.NewSystemRuntime(), f.store
 		options.MemorySize = cmp.Or(options.MemorySize, testMemorySize)
 		var err error
 		if f.Cache, err = New(options); err != nil {
@@ -81,12 +76,12 @@ func (f *fixture) putObject(key string, size int) {
 	}
 }
 
-// insertObjects inserts count objects at a rate that the disk tier sustains.
+// insertObjects inserts count objects, 10 ms apart.
 func (f *fixture) insertObjects(prefix string, count int) (keys []string) {
 	for index := range count {
 		key := fmt.Sprint(prefix, index)
 		f.putObject(key, objectSize)
-		f.Insert(context.Background(), key, f.content[key], HighPriority)
+		f.Insert(context.Background(), key, f.content[key])
 		keys = append(keys, key)
 		time.Sleep(10 * time.Millisecond)
 	}
@@ -119,117 +114,39 @@ func (f *fixture) isCached(key string) bool {
 	return isCached
 }
 
-// isOnDisk reports whether any file holds one of several samples of the object.
-func (f *fixture) isOnDisk(key string) bool {
-	for _, name := range f.disk.ListFiles() {
-		data, _ := disk.ReadFile(f.disk, name)
-		for offset := 0; offset < objectSize; offset += 1000 {
-			if bytes.Contains(data, f.content[key][offset:offset+16]) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-func TestInsertedObjectsAreServedFromBothTiers(t *testing.T) {
-	runWithCache(t, Options{DiskSize: 2 << 20}, func(f *fixture) {
-		keys := f.insertObjects("a", 2)
-		if files := f.disk.ListFiles(); len(files) > 0 {
-			f.t.Errorf("files %v exist although memory is less than half full", files)
-		}
-		for _, key := range append(keys, f.insertObjects("b", 40)...) {
+func TestNewestInsertedObjectsAreServed(t *testing.T) {
+	runWithCache(t, Options{}, func(f *fixture) {
+		keys := f.insertObjects("a", 20)
+		for _, key := range keys[15:] {
 			f.checkRead(Range{key, 0, objectSize}, Range{key, 4095, 20_001}, Range{key, objectSize, 0})
 		}
 		f.checkGetCount(0)
-		f.insertObjects("c", 100)
-		if used := f.disk.GetUsedBytes(); used > 2<<20 || f.isCached("a0") || !f.isCached("c60") {
-			f.t.Errorf("%d bytes on disk, expected the newest 2 MiB", used)
-		}
-		f.Close()
-		if files := f.disk.ListFiles(); len(files) > 0 {
-			f.t.Errorf("files %v remain after Close", files)
+		if f.isCached(keys[12]) {
+			f.t.Errorf("%s is cached, although the newer objects exceed %d bytes", keys[12], testMemorySize)
 		}
 	})
 }
 
-func TestDiskWritesArePaced(t *testing.T) {
-	runWithCache(t, Options{DiskSize: 1 << 30}, func(f *fixture) {
-		for index := range 1000 { // 200 MB/s for 0.1 s
-			f.Insert(context.Background(), fmt.Sprint(index), make([]byte, 20_000), HighPriority)
-			time.Sleep(100 * time.Microsecond)
+func TestEvictRemovesOnlyItsObjects(t *testing.T) {
+	runWithCache(t, Options{}, func(f *fixture) {
+		keys := f.insertObjects("a", 3)
+		f.Evict(keys[1:2])
+		if f.isCached(keys[1]) {
+			f.t.Errorf("%s remains after Evict", keys[1])
 		}
-		if used := f.disk.GetUsedBytes(); used < 12_000_000 || used > 15_100_000 {
-			f.t.Errorf("%d bytes were written in 0.1 s, expected about 15 MB", used)
-		}
+		f.checkRead(Range{keys[0], 0, objectSize}, Range{keys[2], 0, objectSize})
+		f.checkGetCount(0)
 	})
 }
 
-func TestBusyDiskGetsNoCopies(t *testing.T) {
-	var isBusy atomic.Bool
-	isBusy.Store(true)
-	runWithCache(t, Options{DiskSize: 1 << 30, IsDiskBusy: isBusy.Load}, func(f *fixture) {
-		f.insertObjects("busy", 100)
-		if used := f.disk.GetUsedBytes(); used != 0 {
-			f.t.Errorf("%d bytes were written to the busy disk, expected 0", used)
-		}
-		isBusy.Store(false)
-		if keys := f.insertObjects("free", 100); !f.isOnDisk(keys[0]) {
-			f.t.Errorf("%s is not on the disk, which is no longer busy", keys[0])
-		}
-	})
-}
-
-func TestDiskKeepsEveryObjectAtTheRateOfCompaction(t *testing.T) {
-	runWithCache(t, Options{DiskSize: 1 << 30}, func(f *fixture) {
-		const objectCount, objectSize = 1000, 8000
-		for index := range objectCount { // 80 MB/s for 0.1 s
-			f.Insert(context.Background(), fmt.Sprint(index), make([]byte, objectSize), HighPriority)
-			time.Sleep(100 * time.Microsecond)
-		}
-		for index := range objectCount {
-			if _, isCached := f.ReadCached(Range{Key: fmt.Sprint(index), Length: objectSize}); !isCached {
-				f.t.Fatalf("object %d of %d is not cached", index, objectCount)
-			}
-		}
-	})
-}
-
-func TestEvictErasesTheDisk(t *testing.T) {
-	runWithCache(t, Options{DiskSize: 4 << 20}, func(f *fixture) {
-		keys := f.insertObjects("a", 30)
-		evicted := []string{"a3", "a25", "a29"} // on disk, in both tiers, in memory
-		if !f.isOnDisk("a3") || !f.isOnDisk("a25") {
-			f.t.Fatal("the objects did not reach the disk")
-		}
-		f.Evict(evicted)
-		keys = append(keys, f.insertObjects("b", 5)...)
-		f.Evict([]string{"a10"})
-		time.Sleep(maxEraseDelay + time.Second)
-		for _, key := range append(evicted, "a10") {
-			if f.isCached(key) || f.isOnDisk(key) {
-				f.t.Errorf("%s remains after Evict", key)
-			}
-		}
-		if !f.isCached("a15") || !f.isCached("a28") {
-			f.t.Error("Evict removed unrelated objects")
-		}
-		f.Evict(keys)
-		time.Sleep(maxEraseDelay + time.Second)
-		if files := f.disk.ListFiles(); len(files) > 0 {
-			f.t.Errorf("files %v remain in an empty cache", files)
-		}
-	})
-}
-
-func TestMaxAgeErasesBothTiers(t *testing.T) {
-	runWithCache(t, Options{DiskSize: 4 << 20, MaxAge: time.Minute}, func(f *fixture) {
-		oldKeys := f.insertObjects("a", 20)
+func TestMaxAgeErasesOldObjects(t *testing.T) {
+	runWithCache(t, Options{MaxAge: time.Minute}, func(f *fixture) {
+		oldKeys := f.insertObjects("a", 3)
 		time.Sleep(30 * time.Second)
-		f.insertObjects("b", 20)
+		f.insertObjects("b", 3)
 		time.Sleep(29 * time.Second)
 		for _, key := range oldKeys {
-			if f.isCached(key) || f.isOnDisk(key) {
+			if f.isCached(key) {
 				f.t.Errorf("%s remains at MaxAge", key)
 			}
 		}
@@ -239,45 +156,10 @@ func TestMaxAgeErasesBothTiers(t *testing.T) {
 		time.Sleep(31 * time.Second)
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		if len(f.objects) > 0 || len(f.segments) > 0 || len(f.disk.ListFiles()) > 0 {
-			f.t.Errorf("%d objects, %d segments and files %v remain", len(f.objects), len(f.segments), f.disk.ListFiles())
+		if len(f.objects) > 0 || len(f.segments) > 0 {
+			f.t.Errorf("%d objects and %d segments remain", len(f.objects), len(f.segments))
 		}
 	})
-}
-
-func TestDamagedDiskContentIsFetchedAgain(t *testing.T) {
-	runWithCache(t, Options{DiskSize: 1 << 20}, func(f *fixture) {
-		f.insertObjects("a", 20)
-		if err := f.disk.FlipBit(f.disk.ListFiles()[0], 8*5000); err != nil {
-			f.t.Fatal(err)
-		}
-		f.checkRead(Range{"a0", 0, objectSize})
-		f.checkRead(Range{"a0", 0, objectSize})
-		f.checkGetCount(1)
-	})
-}
-
-func TestDiskFaultOnlySuspendsTheDiskTier(t *testing.T) {
-	for _, injectFault := range []func(*memdisk.Disk){
-		func(device *memdisk.Disk) { device.SetCapacity(2 << 20) },
-		func(device *memdisk.Disk) { device.FailOperation(1, syscall.ENOSPC) },
-	} {
-		runWithCache(t, Options{DiskSize: 4 << 20}, func(f *fixture) {
-			f.insertObjects("a", 20)
-			injectFault(f.disk)
-			f.insertObjects("b", 20)
-			time.Sleep(2 * freeSpaceInterval)
-			if used := f.disk.GetUsedBytes(); used > 0 || !f.isCached("b19") {
-				f.t.Errorf("%d bytes on disk, expected only the memory tier", used)
-			}
-			f.checkRead(Range{"a0", 0, objectSize})
-			f.disk.SetCapacity(1 << 30)
-			time.Sleep(diskSuspension)
-			if f.insertObjects("c", 20); !f.isCached("c0") {
-				f.t.Error("the disk tier did not resume")
-			}
-		})
-	}
 }
 
 func TestReadCoalescesAndSharesFetches(t *testing.T) {
@@ -392,7 +274,7 @@ func TestReadErrors(t *testing.T) {
 
 func TestConcurrentOperationsReturnTheStoredBytes(t *testing.T) {
 	const keyCount, size = 12, 100_000
-	runWithCache(t, Options{DiskSize: 400 << 10, MaxAge: time.Second}, func(f *fixture) {
+	runWithCache(t, Options{MaxAge: time.Second}, func(f *fixture) {
 		for index := range keyCount {
 			f.putObject(fmt.Sprint(index), size)
 		}
@@ -404,7 +286,7 @@ func TestConcurrentOperationsReturnTheStoredBytes(t *testing.T) {
 					key, offset := fmt.Sprint(random.IntN(keyCount)), random.Int64N(size)
 					switch random.IntN(10) {
 					case 0:
-						f.Insert(context.Background(), key, f.content[key], HighPriority)
+						f.Insert(context.Background(), key, f.content[key])
 					case 1:
 						f.Evict([]string{key})
 					default:
@@ -416,8 +298,8 @@ func TestConcurrentOperationsReturnTheStoredBytes(t *testing.T) {
 		}
 		workers.Wait()
 		time.Sleep(time.Second)
-		if files := f.disk.ListFiles(); len(files) > 0 {
-			f.t.Errorf("files %v remain after MaxAge", files)
+		if !f.IsEmpty() {
+			f.t.Error("segments remain after MaxAge")
 		}
 	})
 }

@@ -17,9 +17,8 @@ const (
 	maxGapSize       = 128 << 10
 	maxCoalescedSize = 4 << 20
 	// A fetch counts as at least minFetchWeight of maxFetchBytes, so at most 256 run at once.
-	maxFetchBytes       = 64 << 20
-	minFetchWeight      = 256 << 10
-	diskReadConcurrency = 8
+	maxFetchBytes  = 64 << 20
+	minFetchWeight = 256 << 10
 	// maxPrefetchBytes leaves the rest of maxFetchBytes to the reads that a caller waits for.
 	maxPrefetchBytes = maxFetchBytes / 2
 )
@@ -47,7 +46,10 @@ func (c *Cache) Read(ctx context.Context, ranges []Range) ([][]byte, error) {
 			return nil, fmt.Errorf("read %q offset %d length %d: %w", requested.Key, requested.Offset, requested.Length, objstore.ErrInvalidRange)
 		}
 	}
-	results := c.readCachedRanges(ranges)
+	results := make([][]byte, len(ranges))
+	for index, requested := range ranges {
+		results[index], _ = c.ReadCached(requested)
+	}
 	spans := c.coalesceMissingRanges(ranges, results)
 	defer c.leaveFetches(spans)
 	for _, missing := range spans {
@@ -79,35 +81,7 @@ func (r Range) getPart(data []byte, part Range) []byte {
 	return data[part.Offset-r.Offset:][:part.Length:part.Length]
 }
 
-// readCachedRanges returns the bytes of each range, or nil for a range that is not cached.
-func (c *Cache) readCachedRanges(ranges []Range) [][]byte {
-	results := make([][]byte, len(ranges))
-	var readers *sched.Group
-	for index, requested := range ranges {
-		data, diskReads, _ := c.readMemory(requested)
-		if len(diskReads) == 0 || index == len(ranges)-1 {
-			if c.readDisk(diskReads) {
-				results[index] = data
-			}
-			continue
-		}
-		if readers == nil {
-			readers = sched.NewGroup(c.options.Runtime, diskReadConcurrency)
-		}
-		readers.Go(func() error {
-			if c.readDisk(diskReads) {
-				results[index] = data
-			}
-			return nil
-		})
-	}
-	if readers != nil {
-		_ = readers.Wait() // No task returns an error.
-	}
-	return results
-}
-
-// Prefetch starts to cache ranges in the background, as far as maxPrefetchBytes and the memory tier allow.
+// Prefetch starts to cache ranges in the background, as far as maxPrefetchBytes and the memory size allow.
 func (c *Cache) Prefetch(ranges []Range) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -117,7 +91,7 @@ func (c *Cache) Prefetch(ranges []Range) {
 			missing = append(missing, requested)
 		}
 	}
-	limit := min(maxPrefetchBytes, int64(c.maxMemorySegments*c.segmentSize)/4)
+	limit := min(maxPrefetchBytes, int64(c.maxSegmentCount*c.segmentSize)/4)
 	for covering, covered := range CoalesceRanges(missing, func(requested Range) Range { return requested }, maxCoalescedSize) {
 		weight := max(covering.Length, minFetchWeight)
 		if c.ctx.Err() != nil || c.prefetchBytes+weight > limit {
@@ -259,7 +233,7 @@ func (c *Cache) runFetch(ctx context.Context, running *fetch, target *object, pa
 	data, err := c.getHedged(ctx, running.Range)
 	if err == nil {
 		for _, part := range parts {
-			c.insertRange(target, part.Offset, running.getPart(data, part), HighPriority)
+			c.insertRange(target, part.Offset, running.getPart(data, part))
 		}
 	} else if c.ctx.Err() != nil {
 		err = ErrClosed

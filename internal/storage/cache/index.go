@@ -38,13 +38,10 @@ func (o *object) findExtent(offset int64) int {
 
 type segment struct {
 	id           uint64
-	priority     Priority
 	creationTime time.Duration
-	buffer       *mempool.Buffer // nil if the segment is only on disk
+	buffer       *mempool.Buffer
 	usedSize     int
 	owners       []*object // one element per extent
-	eraseCount   int       // a change invalidates a disk write that is in progress
-	slot         *slot     // nil if the segment is only in memory
 }
 
 func (c *Cache) acquireObjectLocked(key string) *object {
@@ -73,20 +70,18 @@ func findSegmentIndex(segments []*segment, id uint64) int {
 	return index
 }
 
-func deleteSegment(segments []*segment, target *segment) []*segment {
-	index := findSegmentIndex(segments, target.id)
-	return slices.Delete(segments, index, index+1)
-}
-
 func (c *Cache) getSegmentLocked(id uint64) *segment {
 	return c.segments[findSegmentIndex(c.segments, id)]
 }
 
 // appendLocked caches a prefix of data, or skips a prefix that is cached, and returns its size.
-func (c *Cache) appendLocked(target *object, offset int64, data []byte, priority Priority) int {
-	active := c.activeSegments[priority]
+func (c *Cache) appendLocked(target *object, offset int64, data []byte) int {
+	var active *segment
+	if len(c.segments) > 0 {
+		active = c.segments[len(c.segments)-1]
+	}
 	if active == nil || active.usedSize == c.segmentSize || len(active.owners) == maxExtentsPerSegment {
-		active = c.addSegmentLocked(priority)
+		active = c.addSegmentLocked()
 	}
 	index := target.findExtent(offset)
 	if index < len(target.extents) {
@@ -111,123 +106,75 @@ func (c *Cache) appendLocked(target *object, offset int64, data []byte, priority
 	return size
 }
 
-func (c *Cache) addSegmentLocked(priority Priority) *segment {
-	if len(c.memorySegments) == c.maxMemorySegments {
-		oldest := c.memorySegments[0]
-		if oldest.slot == nil {
-			c.removeSegmentLocked(oldest)
-		} else {
-			c.releaseBufferLocked(oldest)
-		}
+func (c *Cache) addSegmentLocked() *segment {
+	if len(c.segments) == c.maxSegmentCount {
+		c.removeSegmentLocked(c.segments[0])
 	}
 	c.lastSegmentID++
-	added := &segment{id: c.lastSegmentID, priority: priority, creationTime: c.options.Runtime.Elapsed()}
-	added.buffer = c.buffers.Acquire()
+	added := &segment{id: c.lastSegmentID, creationTime: c.options.Runtime.Elapsed(), buffer: c.buffers.Acquire()}
 	c.segments = append(c.segments, added)
-	c.memorySegments = append(c.memorySegments, added)
-	c.activeSegments[priority] = added
 	c.metrics.memoryBytes.Add(float64(c.segmentSize))
-	c.maintenanceSignal.Notify()
+	if len(c.segments) == 1 {
+		c.expirySignal.Notify()
+	}
 	return added
 }
 
-func (c *Cache) releaseBufferLocked(target *segment) {
+// removeSegmentLocked erases target and removes its extents from the index.
+func (c *Cache) removeSegmentLocked(target *segment) {
 	clear(target.buffer.Data[:target.usedSize])
 	c.buffers.Release(target.buffer)
-	target.buffer = nil
-	c.memorySegments = deleteSegment(c.memorySegments, target)
 	c.metrics.memoryBytes.Sub(float64(c.segmentSize))
-	c.deactivateSegmentLocked(target)
-}
-
-// deactivateSegmentLocked ends the appends to target.
-func (c *Cache) deactivateSegmentLocked(target *segment) {
-	if c.activeSegments[target.priority] == target {
-		c.activeSegments[target.priority] = nil
-	}
-}
-
-func (c *Cache) releaseSlotLocked(target *segment) {
-	c.slots.release(target.slot, c.options.Runtime.Elapsed())
-	target.slot = nil
-	c.metrics.diskBytes.Sub(float64(c.segmentSize))
-	c.maintenanceSignal.Notify()
-}
-
-// removeDiskCopyLocked removes target from disk, and from the index unless it is in memory.
-func (c *Cache) removeDiskCopyLocked(target *segment) {
-	if target.buffer == nil {
-		c.removeSegmentLocked(target)
-	} else if target.slot != nil {
-		c.releaseSlotLocked(target)
-	}
-}
-
-// removeSegmentLocked removes target from both tiers and from the index.
-func (c *Cache) removeSegmentLocked(target *segment) {
-	if target.buffer != nil {
-		c.releaseBufferLocked(target)
-	}
-	if target.slot != nil {
-		c.releaseSlotLocked(target)
-	}
 	for _, owner := range slices.Compact(target.owners) {
 		owner.extents = slices.DeleteFunc(owner.extents, func(e extent) bool { return e.segmentID == target.id })
 		c.removeEmptyObjectLocked(owner)
 	}
-	target.owners = nil
-	target.eraseCount++
-	c.segments = deleteSegment(c.segments, target)
+	index := findSegmentIndex(c.segments, target.id)
+	c.segments = slices.Delete(c.segments, index, index+1)
 }
 
-// eraseLastExtentLocked removes the last extent of target, with the disk copy of its segment.
+// eraseLastExtentLocked removes the last extent of target.
 func (c *Cache) eraseLastExtentLocked(target *object) {
 	last := target.extents[len(target.extents)-1]
 	target.extents = target.extents[:len(target.extents)-1]
 	container := c.getSegmentLocked(last.segmentID)
 	ownerIndex := slices.Index(container.owners, target)
 	container.owners = slices.Delete(container.owners, ownerIndex, ownerIndex+1)
-	container.eraseCount++
 	if len(container.owners) == 0 {
 		c.removeSegmentLocked(container)
 		return
 	}
-	if container.buffer != nil {
-		clear(container.buffer.Data[last.segmentOffset:][:last.length])
-	}
-	c.removeDiskCopyLocked(container)
+	clear(container.buffer.Data[last.segmentOffset:][:last.length])
 }
 
-// readMemory reports whether all of requested is cached. If so, it returns a buffer with the bytes
-// that are in memory, and the disk reads that fill the rest.
-func (c *Cache) readMemory(requested Range) (data []byte, diskReads []diskRead, isCached bool) {
+// IsCached reports whether all of requested is cached.
+func (c *Cache) IsCached(requested Range) bool {
 	c.mutex.Lock()
-	_, isCached = c.findCoveringExtentsLocked(requested)
-	c.mutex.Unlock()
-	if !isCached {
-		return nil, nil, false
+	defer c.mutex.Unlock()
+	_, isCached := c.findCoveringExtentsLocked(requested)
+	return isCached
+}
+
+// ReadCached returns a copy of the range if all of it is cached. It never calls the store.
+func (c *Cache) ReadCached(requested Range) ([]byte, bool) {
+	if !c.IsCached(requested) {
+		return nil, false
 	}
-	data = make([]byte, requested.Length) // An allocation can wait for the garbage collector, so it holds no lock.
+	data := make([]byte, requested.Length) // An allocation can wait for the garbage collector, so it holds no lock.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	extents, isCached := c.findCoveringExtentsLocked(requested)
 	if !isCached {
-		return nil, nil, false
+		return nil, false
 	}
 	for _, source := range extents {
 		start, end := max(source.objectOffset, requested.Offset), min(source.getEnd(), requested.getEnd())
 		destination := data[start-requested.Offset : end-requested.Offset]
 		segmentOffset := int(source.segmentOffset) + int(start-source.objectOffset)
-		if container := c.getSegmentLocked(source.segmentID); container.buffer != nil {
-			copy(destination, container.buffer.Data[segmentOffset:])
-		} else {
-			diskReads = append(diskReads, diskRead{container, container.slot, segmentOffset, destination})
-		}
+		copy(destination, c.getSegmentLocked(source.segmentID).buffer.Data[segmentOffset:])
 	}
-	if len(diskReads) == 0 {
-		c.metrics.memoryReads.Inc()
-	}
-	return data, diskReads, true
+	c.metrics.memoryReads.Inc()
+	return data, true
 }
 
 func (c *Cache) findCoveringExtentsLocked(requested Range) ([]extent, bool) {

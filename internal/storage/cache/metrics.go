@@ -6,10 +6,9 @@ import (
 )
 
 type metrics struct {
-	memoryReads, diskReads, storeReads           prometheus.Counter
+	memoryReads, storeReads                      prometheus.Counter
 	primaryFetches, hedgedFetches, sharedFetches prometheus.Counter
-	diskErrors, diskWrittenBytes                 prometheus.Counter
-	memoryBytes, diskBytes                       prometheus.Gauge
+	memoryBytes                                  prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -22,16 +21,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Name: "qcommit_cache_bytes", Help: "Size of the cached segments."}, []string{"tier"})
 	return &metrics{
 		memoryReads:    reads.WithLabelValues("memory"),
-		diskReads:      reads.WithLabelValues("disk"),
 		storeReads:     reads.WithLabelValues("store"),
 		primaryFetches: fetches.WithLabelValues("primary"),
 		hedgedFetches:  fetches.WithLabelValues("hedged"),
 		sharedFetches:  fetches.WithLabelValues("shared"),
 		memoryBytes:    sizes.WithLabelValues("memory"),
-		diskBytes:      sizes.WithLabelValues("disk"),
-		diskErrors: factory.NewCounter(prometheus.CounterOpts{
-			Name: "qcommit_cache_disk_errors_total", Help: "Failed reads, writes and checksums of the disk tier."}),
-		diskWrittenBytes: factory.NewCounter(prometheus.CounterOpts{
-			Name: "qcommit_cache_disk_written_bytes_total", Help: "Bytes written to the disk tier, erasure included."}),
 	}
 }

@@ -40,3 +40,12 @@ func GetOldestCertainVersion(manifest *Manifest, head Head) uint64 {
 	}
 	return 0
 }
+
+// GetCacheVersion returns a version at which each message index of a session has only one content, or 0. A head that
+// precedes the history of manifest has none: a truncation that is still unflushed would not raise it.
+func GetCacheVersion(manifest *Manifest, head Head) uint64 {
+	if head.Version <= manifest.HistoryVersion {
+		return 0
+	}
+	return max(head.RewriteVersion, manifest.HistoryVersion)
+}

@@ -25,3 +25,18 @@ func TestHistoryVersionsRiseAndStayExactInJavaScript(t *testing.T) {
 		t.Errorf("a chain ends after %d restores, expected at least 850", restoreCount)
 	}
 }
+
+// A recovery's edit precedes the flushes of older memtables, whose truncations have versions below its own.
+func TestCacheVersionDiffersAcrossTruncationBeforeRecovery(t *testing.T) {
+	manifest := &Manifest{HistoryVersion: 1000}
+	for head, expected := range map[Head]uint64{
+		{Version: 5, RewriteVersion: 1}:       0,
+		{Version: 6, RewriteVersion: 6}:       0,
+		{Version: 1001, RewriteVersion: 6}:    1000,
+		{Version: 1002, RewriteVersion: 1002}: 1002,
+	} {
+		if actual := GetCacheVersion(manifest, head); actual != expected {
+			t.Errorf("the cache version of %+v is %d, expected %d", head, actual, expected)
+		}
+	}
+}

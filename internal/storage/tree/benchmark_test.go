@@ -34,7 +34,7 @@ func newBenchmarkStore(b *testing.B) *Store {
 	directory, err := disk.OpenDirectory(b.TempDir())
 	requireNoError(b, err)
 	options := Options{Runtime: sched.NewSystemRuntime(), FS: directory, Store: discardStore{}, IndexCacheSize: 64 << 20, Logger: slog.Default()}
-	options.Cache, err = cache.New(cache.Options{Runtime: options.Runtime, Store: options.Store, MemorySize: 32 << 20, Logger: options.Logger})
+	options.Cache, err = cache.New(cache.Options{Runtime: options.Runtime, Store: options.Store, MemorySize: 32 << 20})
 	requireNoError(b, err)
 	store, err := NewStore(options)
 	requireNoError(b, err)

@@ -1,10 +1,9 @@
 package tree
 
 import (
-	"context"
 	"errors"
 
-	"github.com/qcommit/qcommit/internal/storage/cache"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // MaxMemoryReadSize bounds the decoded bytes of one ReadCommits of a memory view.
@@ -24,26 +23,22 @@ func (t *Tree) GetMemoryView() *Tree {
 	return view
 }
 
-// readRanges returns the content of ranges, which locate a prefix of extents.
-func (t *Tree) readRanges(
-	ctx context.Context, ranges []cache.Range, extents []RunExtent, sizeLimit int,
-) ([][]byte, error) {
-	objects := t.store.options.Cache
-	if !t.isMemoryView {
-		following, err := t.getRanges(extents[len(ranges):], prefetchedPageCount*sizeLimit)
-		if err == nil && len(following) > 0 {
-			objects.Prefetch(following)
-		}
-		return objects.Read(ctx, ranges)
-	}
+// readFromMemory returns the commits of page, a prefix of extents, if extents are small and page is in memory.
+func (r *sessionReader) readFromMemory(page, extents []RunExtent) ([]format.Commit, error) {
 	var decodedSize int64
 	for _, extent := range extents {
 		decodedSize += extent.DecodedSize
 	}
-	if decodedSize <= MaxMemoryReadSize {
-		if contents, isInMemory := objects.ReadFromMemory(ranges); isInMemory {
-			return contents, nil
-		}
+	if decodedSize > MaxMemoryReadSize {
+		return nil, errNotInMemory
 	}
-	return nil, errNotInMemory
+	ranges, err := r.tree.getRanges(page)
+	if err != nil {
+		return nil, err
+	}
+	contents, isInMemory := r.tree.store.options.Cache.ReadFromMemory(ranges)
+	if !isInMemory {
+		return nil, errNotInMemory
+	}
+	return r.decodeExtents(nil, page, ranges, contents)
 }

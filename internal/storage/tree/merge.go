@@ -129,7 +129,7 @@ func (s *Store) MergeRuns(ctx context.Context, job *Job, input MergeInput) (*for
 	}
 	m.writer = s.newRunWriter(ctx, job, options)
 	defer m.writer.close()
-	m.writer.cachePriority = cache.LowPriority
+	m.writer.bypassesMemoryCache = m.writer.store.options.DiskCache.IsEnabled()
 	sessions := NewSessionIterator(input.Runs, format.GetRange(input.Manifest), "")
 	sessions.newer = NewSessionIterator(input.NewerRuns, format.GetRange(input.Manifest), "")
 	for sessions.Next() {

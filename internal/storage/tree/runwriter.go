@@ -12,7 +12,6 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/mempool"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
-	"github.com/qcommit/qcommit/internal/storage/cache"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -66,8 +65,9 @@ type runWriter struct {
 	// omitsDigestFilter is true for a run of more than maxDigestFilterFlushCount flushes.
 	omitsDigestFilter bool
 
-	cachePriority cache.Priority
-	objects       []format.Object
+	// bypassesMemoryCache keeps commits that the disk cache already has from displacing the newest flushes.
+	bypassesMemoryCache bool
+	objects             []format.Object
 	// object is the content of objects[objectIndex], or nil.
 	object      []byte
 	objectIndex int64
@@ -222,8 +222,8 @@ func (w *runWriter) finishObject() {
 	key, buffer := object.ID.GetDataKey(), w.objectBuffer
 	w.objectBuffer = nil
 	w.upload(key, data, func(isStored bool) {
-		if isStored {
-			w.store.options.Cache.Insert(w.ctx, key, data, w.cachePriority)
+		if isStored && !w.bypassesMemoryCache {
+			w.store.options.Cache.Insert(w.ctx, key, data)
 		}
 		objectBuffers.Release(buffer)
 	})

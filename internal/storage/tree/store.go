@@ -19,6 +19,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/cache"
+	"github.com/qcommit/qcommit/internal/storage/commitcache"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -40,6 +41,8 @@ type Options struct {
 	FS      disk.FS
 	Store   objstore.Store
 	Cache   *cache.Cache
+	// DiskCache may be nil.
+	DiskCache *commitcache.Cache
 	// IndexCacheSize bounds the index pages in memory.
 	IndexCacheSize int64
 	Logger         *slog.Logger

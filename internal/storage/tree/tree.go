@@ -1,8 +1,6 @@
 package tree
 
 import (
-	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -10,16 +8,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/storage/cache"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
-
-// maxPageExtentCount bounds the ranges that one ReadCommits fetches.
-const maxPageExtentCount = 4096
-
-// prefetchedPageCount is the number of following pages that a read of a longer range starts to fetch.
-const prefetchedPageCount = 8
 
 // Tree is an immutable view of one manifest. It is safe for concurrent use.
 type Tree struct {
@@ -117,63 +107,6 @@ func (t *Tree) FindDedup(key [16]byte, commitIDTime int64) (format.DedupRecord, 
 		}
 	}
 	return format.DedupRecord{}, false, nil
-}
-
-// ReadCommits returns the commits that hold the messages [low, high), or a prefix of them with about
-// sizeLimit decoded bytes. The first and the last commit may reach beyond that range. It calls
-// backend.ReserveLoadMemory before it loads them.
-func (t *Tree) ReadCommits(ctx context.Context, sessionID string, low, high uint64, sizeLimit int) ([]format.Commit, error) {
-	resolver := extentResolver{low: low, high: high}
-	err := t.visitEntries(sessionID, func(runIndex int, value []byte) (bool, error) {
-		err := resolver.addEntry(runIndex, t.runs[runIndex].Run, value)
-		return resolver.high > low, err
-	})
-	if err != nil {
-		return nil, err
-	}
-	if resolver.high > low {
-		return nil, fmt.Errorf("%w: the index has no extent for messages %d to %d", format.ErrCorrupt, low, resolver.high)
-	}
-	extents := resolver.finish()
-	ranges, err := t.getRanges(extents, sizeLimit)
-	if err != nil {
-		return nil, err
-	}
-	var size int64
-	for _, extent := range extents[:len(ranges)] {
-		size += max(extent.Length, extent.DecodedSize)
-	}
-	if err := backend.ReserveLoadMemory(ctx, int(size)); err != nil {
-		return nil, err
-	}
-	contents, err := t.readRanges(ctx, ranges, extents, sizeLimit)
-	if err != nil {
-		return nil, err
-	}
-	var commits []format.Commit
-	for index, content := range contents {
-		if commits, err = format.DecodeExtent(commits, content, extents[index].Extent, xxhash.Sum64String(sessionID), low); err != nil {
-			t.store.options.Cache.Evict([]string{ranges[index].Key})
-			return nil, fmt.Errorf("object %s: %w", ranges[index].Key, err)
-		}
-	}
-	return commits, nil
-}
-
-// getRanges locates the first extents, up to the one that reaches a decoded size of sizeLimit.
-func (t *Tree) getRanges(extents []RunExtent, sizeLimit int) (ranges []cache.Range, err error) {
-	var decodedSize int64
-	for _, extent := range extents {
-		object, err := t.runs[extent.RunIndex].ReadObject(extent.ObjectIndex)
-		if err != nil {
-			return nil, err
-		}
-		ranges = append(ranges, cache.Range{Key: object.ID.GetDataKey(), Offset: extent.Offset, Length: extent.Length})
-		if decodedSize += extent.DecodedSize; decodedSize >= int64(sizeLimit) || len(ranges) == maxPageExtentCount {
-			break
-		}
-	}
-	return ranges, nil
 }
 
 // ScanHeads visits the partition's sessions and tombstones with prefix after afterID, in order, until visit returns

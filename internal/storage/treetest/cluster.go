@@ -108,7 +108,7 @@ func NewCluster(t T, runtime sched.Runtime) *Cluster {
 func (c *Cluster) start(manifests []*format.Manifest) {
 	logger := slog.New(slog.DiscardHandler)
 	var err error
-	c.Cache, err = cache.New(cache.Options{Runtime: c.Runtime, Store: c.Store, MemorySize: 8 << 20, Logger: logger})
+	c.Cache, err = cache.New(cache.Options{Runtime: c.Runtime, Store: c.Store, MemorySize: 8 << 20})
 	c.Check(err)
 	c.Trees, err = tree.NewStore(tree.Options{
 		Runtime: c.Runtime, FS: c.Disk, Store: c.Store, Cache: c.Cache, IndexCacheSize: 256 << 10, Logger: logger,

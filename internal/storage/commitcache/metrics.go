@@ -1,0 +1,25 @@
+package commitcache
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	reads, errors, writtenBytes prometheus.Counter
+	size                        prometheus.Gauge
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	return &metrics{
+		reads: factory.NewCounter(prometheus.CounterOpts{
+			Name: "qcommit_cache_disk_reads_total", Help: "Records read from the disk cache."}),
+		errors: factory.NewCounter(prometheus.CounterOpts{
+			Name: "qcommit_cache_disk_errors_total", Help: "Failed reads, writes and checksums of the disk cache."}),
+		writtenBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "qcommit_cache_disk_written_bytes_total", Help: "Bytes of the batches written to the disk cache."}),
+		size: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "qcommit_cache_disk_bytes", Help: "Disk space that the disk cache uses or has reserved."}),
+	}
+}

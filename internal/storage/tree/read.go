@@ -1,0 +1,157 @@
+package tree
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/storage/cache"
+	"github.com/qcommit/qcommit/internal/storage/commitcache"
+	"github.com/qcommit/qcommit/internal/storage/format"
+)
+
+// maxPageExtentCount bounds the ranges that one ReadCommits fetches.
+const maxPageExtentCount = 4096
+
+// prefetchedPageCount is the number of following pages that a read of a longer range starts to fetch.
+const prefetchedPageCount = 8
+
+// sessionReader reads extents of one session, without the commits that end before the message index low.
+type sessionReader struct {
+	tree        *Tree
+	sessionHash uint64
+	low         uint64
+	onDisk      commitcache.Session
+}
+
+// ReadCommits returns the commits that hold the messages [low, high), or a prefix of them with about
+// sizeLimit decoded bytes. The first and the last commit may reach beyond that range. It calls
+// backend.ReserveLoadMemory before it loads them.
+//
+// Each extent comes from the first of these that has it: the memory cache, the disk cache and the store.
+func (t *Tree) ReadCommits(
+	ctx context.Context, sessionID string, low, high uint64, sizeLimit int,
+) ([]format.Commit, error) {
+	head, extents, err := t.findExtents(sessionID, low, high)
+	if err != nil {
+		return nil, err
+	}
+	reader := sessionReader{tree: t, sessionHash: backend.HashSessionID(sessionID), low: low}
+	page := selectPage(extents, sizeLimit)
+	var size int64
+	for _, extent := range page {
+		size += max(extent.Length, extent.DecodedSize)
+	}
+	if err := backend.ReserveLoadMemory(ctx, int(size)); err != nil {
+		return nil, err
+	}
+	if t.isMemoryView {
+		return reader.readFromMemory(page, extents)
+	}
+	reader.onDisk = t.store.options.DiskCache.FindSession(ctx, sessionID, format.GetCacheVersion(t.manifest, head))
+	reader.prefetchExtents(selectPage(extents[len(page):], prefetchedPageCount*sizeLimit))
+	return reader.readExtents(ctx, page)
+}
+
+// findExtents returns the session's head and the extents of its messages [low, high), ascending.
+func (t *Tree) findExtents(sessionID string, low, high uint64) (head format.Head, extents []RunExtent, err error) {
+	resolver := extentResolver{low: low, high: high}
+	err = t.visitEntries(sessionID, func(runIndex int, value []byte) (needsMore bool, err error) {
+		if head.Version == 0 {
+			head, err = format.DecodeHead(value)
+		}
+		err = cmp.Or(err, resolver.addEntry(runIndex, t.runs[runIndex].Run, value))
+		return resolver.high > low, err
+	})
+	if err == nil && resolver.high > low {
+		err = fmt.Errorf("%w: the index has no extent for messages %d to %d", format.ErrCorrupt, low, resolver.high)
+	}
+	return head, resolver.finish(), err
+}
+
+// selectPage returns the first extents, up to the one that reaches a decoded size of sizeLimit.
+func selectPage(extents []RunExtent, sizeLimit int) []RunExtent {
+	var decodedSize int64
+	for index, extent := range extents {
+		decodedSize += extent.DecodedSize
+		if decodedSize >= int64(sizeLimit) || index+1 == maxPageExtentCount {
+			return extents[:index+1]
+		}
+	}
+	return extents
+}
+
+// getRanges locates extents in their objects.
+func (t *Tree) getRanges(extents []RunExtent) ([]cache.Range, error) {
+	ranges := make([]cache.Range, len(extents))
+	for index, extent := range extents {
+		object, err := t.runs[extent.RunIndex].ReadObject(extent.ObjectIndex)
+		if err != nil {
+			return nil, err
+		}
+		ranges[index] = cache.Range{Key: object.ID.GetDataKey(), Offset: extent.Offset, Length: extent.Length}
+	}
+	return ranges, nil
+}
+
+func (r *sessionReader) isOnDisk(extent RunExtent) bool {
+	return r.onDisk.ContainsMessages(max(r.low, extent.FirstIndex), extent.NextIndex)
+}
+
+// prefetchExtents starts to fetch those of extents that need the store. It modifies extents.
+func (r *sessionReader) prefetchExtents(extents []RunExtent) {
+	ranges, err := r.tree.getRanges(slices.DeleteFunc(extents, r.isOnDisk))
+	if err == nil && len(ranges) > 0 {
+		r.tree.store.options.Cache.Prefetch(ranges)
+	}
+}
+
+// readExtents returns the commits of contiguous extents. It modifies extents.
+func (r *sessionReader) readExtents(ctx context.Context, extents []RunExtent) ([]format.Commit, error) {
+	memoryCache := r.tree.store.options.Cache
+	ranges, err := r.tree.getRanges(extents)
+	if err != nil {
+		return nil, err
+	}
+	var commits []format.Commit
+	remainingExtents, remainingRanges := extents[:0], ranges[:0]
+	for start, end := 0, 0; start < len(extents); start = end {
+		for end < len(extents) && r.isOnDisk(extents[end]) && !memoryCache.IsCached(ranges[end]) {
+			end++
+		}
+		var cached []format.Commit
+		if end > start {
+			cached = r.onDisk.ReadCommits(max(r.low, extents[start].FirstIndex), extents[end-1].NextIndex)
+		}
+		end = max(end, start+1)
+		if cached == nil {
+			remainingExtents = append(remainingExtents, extents[start:end]...)
+			remainingRanges = append(remainingRanges, ranges[start:end]...)
+		}
+		commits = append(commits, cached...)
+	}
+	contents, err := memoryCache.Read(ctx, remainingRanges)
+	if err != nil {
+		return nil, err
+	}
+	commits, err = r.decodeExtents(commits, remainingExtents, remainingRanges, contents)
+	slices.SortFunc(commits, func(a, b format.Commit) int { return cmp.Compare(a.FirstIndex, b.FirstIndex) })
+	return commits, err
+}
+
+// decodeExtents appends the commits of extents, whose bytes are contents.
+func (r *sessionReader) decodeExtents(
+	commits []format.Commit, extents []RunExtent, ranges []cache.Range, contents [][]byte,
+) ([]format.Commit, error) {
+	for index, content := range contents {
+		var err error
+		commits, err = format.DecodeExtent(commits, content, extents[index].Extent, r.sessionHash, r.low)
+		if err != nil {
+			r.tree.store.options.Cache.Evict([]string{ranges[index].Key})
+			return nil, fmt.Errorf("object %s: %w", ranges[index].Key, err)
+		}
+	}
+	return commits, nil
+}

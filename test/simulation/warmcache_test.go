@@ -1,0 +1,105 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// flushToAllReplicas returns when no replica has a commit in its log.
+func (s *scenario) flushToAllReplicas() {
+	s.requireFlush()
+	s.sleep(2 * time.Second)
+}
+
+// writeFlushedHistories gives each session commits in several flushes, and replaces the last message of the first.
+func (s *scenario) writeFlushedHistories() {
+	for range 4 {
+		s.commitToAllSessions()
+		last := s.requireWrite(s.newAppend(s.sessions[0].id))
+		s.requireFlush()
+		replacement := s.newAppend(s.sessions[0].id)
+		replacement.commit.TruncateFrom = new(last.Commit.NextIndex - 1)
+		s.requireWrite(replacement)
+	}
+	s.flushToAllReplicas()
+}
+
+// requireWholeSessions reads all messages. The history check judges them.
+func (s *scenario) requireWholeSessions() {
+	for _, read := range s.sessions {
+		s.waitUntil("a read of "+read.id, func() error {
+			_, err := s.readSession(&pb.ReadRequest{SessionId: read.id}, 1)
+			return err
+		})
+	}
+}
+
+func failDataReads(call storeCall) storeOutcome {
+	return storeOutcome{isFailure: call.method == "get" && strings.HasSuffix(call.key, ".data")}
+}
+
+func TestSuccessorReadsMergedSessionsWithoutStore(t *testing.T) {
+	configure := func(s *settings) {
+		useDiskCache(s)
+		s.partitionCount = replicaCount // The halves of a split would keep its objects for long.
+	}
+	runScenario(t, configure, func(s *scenario) {
+		var firstKey string
+		s.store.intercept = func(call storeCall) storeOutcome {
+			if firstKey == "" && call.method == "put" && strings.HasSuffix(call.key, ".data") {
+				firstKey = call.key
+			}
+			return storeOutcome{}
+		}
+		s.writeFlushedHistories()
+		s.sleep(2 * time.Minute)
+		s.requireAbsence(firstKey)
+		s.assignRoles()
+		s.store.intercept = failDataReads
+		restart := s.a.holdDown(true)
+		s.requireWholeSessions()
+		s.store.intercept = nil
+		restart()
+	})
+}
+
+func TestSessionsStayReadableThroughOutageAndRollingRestart(t *testing.T) {
+	runScenario(t, useDiskCache, func(s *scenario) {
+		s.writeFlushedHistories()
+		s.store.outageCount++
+		for _, m := range s.machines {
+			restart := m.holdDown(s.random.drawChance(0.5))
+			s.requireWholeSessions()
+			restart()
+			s.commitToAllSessions()
+			s.sleep(3 * time.Second)
+		}
+		s.requireWholeSessions()
+		s.store.outageCount--
+	})
+}
+
+func TestDrainedBacklogIsReadableInNextOutage(t *testing.T) {
+	configure := func(s *settings) {
+		useDiskCache(s)
+		s.FlushInterval, s.SpillDelay = 300*time.Millisecond, 100*time.Millisecond
+	}
+	runScenario(t, configure, func(s *scenario) {
+		s.store.outageCount++
+		for range 3 {
+			s.commitToAllSessions()
+			s.sleep(2 * time.Second)
+		}
+		s.store.outageCount--
+		s.flushToAllReplicas()
+		s.assignRoles()
+		s.store.outageCount++
+		restart := s.a.holdDown(true)
+		s.requireWholeSessions()
+		s.store.outageCount--
+		restart()
+	})
+}
