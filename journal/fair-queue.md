@@ -50,3 +50,6 @@ gateway, the leader at first loaded each page only to announce its size: the tes
 
 An idle TLS connection holds 8.8 KB of live heap, of which 6.4 belong to `crypto/tls`. That was left as it is. 2,000 clients with one idle
 watch each cost three nodes 0.66 cores with the release and 0.29 now (busy); one client with 2,000 watches costs 0.05.
+
+A fixed stall timeout of 0.5 s under contention closed healthy clients, and a peer's forwarding connection, when three nodes and
+3,000 HTTP readers shared two cores. It now follows the waiting requests' timeouts, up to 2 s.

@@ -228,6 +228,14 @@ func (q *Queue[T]) Remove(waiter *Waiter[T]) bool {
 // CountWaiters returns the number of waiting requests.
 func (q *Queue[T]) CountWaiters() int { return len(q.expiries) }
 
+// GetNextExpiry returns the time at which the first waiting request expires, or 0 if none waits.
+func (q *Queue[T]) GetNextExpiry() time.Duration {
+	if len(q.expiries) == 0 {
+		return 0
+	}
+	return q.expiries[0].time
+}
+
 // GetHeldCost returns the capacity that all admitted requests hold.
 func (q *Queue[T]) GetHeldCost() int { return q.root.heldCost }
 

@@ -13,6 +13,9 @@ import (
 const (
 	// waiterCheckInterval is the period of the checks for expired requests and stalled clients.
 	waiterCheckInterval = 50 * time.Millisecond
+	// These bound the timeout that replaces Options.StallTimeout while others wait for a client's memory.
+	minContendedStallTimeout = 500 * time.Millisecond
+	maxContendedStallTimeout = 2 * time.Second
 	// maxRoundLength bounds the requests that a limiter dequeues at once.
 	maxRoundLength = 64
 	// A limiter is shared for sharingDuration after requests of two tokens have followed each other.
@@ -197,12 +200,15 @@ func (l *limiter) dequeueRound() (round []*admission.Waiter[resumeFunction], isF
 }
 
 // closeStalledConnections reclaims everything that a stalled client holds while another client waits for it.
+// A busy client also pauses, so it gets half of the time that the most urgent waiting request has left.
 func (l *limiter) closeStalledConnections() {
 	l.mutex.Lock()
 	groups := l.queue.GetBlockingGroups()
+	remainingTime := l.queue.GetNextExpiry() - time.Since(clockOrigin)
 	l.mutex.Unlock()
+	timeout := min(max(remainingTime/2, minContendedStallTimeout), maxContendedStallTimeout)
 	for _, group := range groups {
-		if connection, isConnection := group.(*trackedConnection); isConnection && connection.isStalled() {
+		if connection, isConnection := group.(*trackedConnection); isConnection && connection.isStalled(timeout) {
 			connection.closeStalled()
 		}
 	}

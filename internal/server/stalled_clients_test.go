@@ -34,18 +34,24 @@ func (f securedFixture) requireSuccess(t *testing.T, request *pb.Request) {
 
 func TestPausedClientsWithLongPollsDoNotBlockReads(t *testing.T) {
 	const clientCount, pollCount = 100, 400
-	pages := &pageBackend{memoryBackend: newMemoryBackend(), page: &pb.ReadResponse{Messages: [][]byte{make([]byte, 100<<10)}}}
+	pages := &pageBackend{
+		memoryBackend: newMemoryBackend(), page: &pb.ReadResponse{Messages: [][]byte{make([]byte, 100<<10)}},
+	}
 	pages.sessions["t/a"] = pages.page
 	f := startSecuredFixtureWith(t, Options{Backend: pages, StallTimeout: time.Hour})
 	var polls []*pb.Request
 	for id := range uint64(pollCount) {
-		polls = append(polls, &pb.Request{Id: id, Read: &pb.ReadRequest{SessionId: "t/a", AfterVersion: new(uint64), WaitMs: 1}})
+		polls = append(polls, &pb.Request{
+			Id: id, Read: &pb.ReadRequest{SessionId: "t/a", AfterVersion: new(uint64), WaitMs: 1},
+		})
 	}
 	for range clientCount {
 		sendRequests(t, f.openFramedStream(f.tokens["writer"]), polls...)
 	}
-	waitUntil(t, "the results exceed the memory", func() bool { return pages.readCount.Load() >= clientCount*pollCount/2 })
-	for startTime := time.Now(); time.Since(startTime) < 4*contendedStallTimeout; time.Sleep(100 * time.Millisecond) {
+	waitUntil(t, "the results exceed the memory", func() bool {
+		return pages.readCount.Load() >= clientCount*pollCount/2
+	})
+	for startTime := time.Now(); time.Since(startTime) < maxContendedStallTimeout; time.Sleep(100 * time.Millisecond) {
 		f.requireSuccess(t, &pb.Request{Read: &pb.ReadRequest{SessionId: "t/a"}})
 	}
 }

@@ -128,7 +128,8 @@ func (s *stream) resumeRequest(data []byte, pending pendingRequest, operation st
 	}
 	var request pb.Request
 	_ = decodeRequest(data, &request) // The receiver has decoded the same data without an error.
-	if request.TimeoutMs > 0 {        // Other clients expect an answer to a ping within timeouts.StreamHeartbeatInterval.
+	// Other clients expect an answer to a ping within timeouts.StreamHeartbeatInterval.
+	if request.TimeoutMs > 0 {
 		s.lastWaitTime.Store(int64(pending.waitTime))
 	}
 	run.startRequest(&request, pending)

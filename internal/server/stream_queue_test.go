@@ -122,7 +122,8 @@ func TestFullBacklogOfOnePartitionDelaysNoOtherPartition(t *testing.T) {
 		refusalCount += len(responses)
 	}
 	if other.Error != nil || refusalCount < maxBacklogSize/size/2 {
-		t.Errorf("another partition answered %v after %d refusals; expected success after the excess", other, refusalCount)
+		t.Errorf("another partition answered %v after %d refusals; expected success after the excess",
+			other, refusalCount)
 	}
 }
 
@@ -190,6 +191,7 @@ func TestBacklogBesideAnotherTokenFollowsTheEventLoop(t *testing.T) {
 	held.release()
 	waitUntil(t, "all commits are submitted", func() bool { return busy.writeCount.Load() == count })
 	if elapsed := time.Since(startTime); elapsed < count/maxRoundLength*waiterCheckInterval {
-		t.Errorf("the backlog reached a busy backend within %s, expected one round per %s", elapsed, waiterCheckInterval)
+		t.Errorf("the backlog reached a busy backend within %s, expected one round per %s",
+			elapsed, waiterCheckInterval)
 	}
 }

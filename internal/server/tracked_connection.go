@@ -11,10 +11,8 @@ import (
 const (
 	// progressChunkSize is the most that a connection writes between two records of its progress.
 	progressChunkSize = 256 << 10
-	// A client is stalled once the node has waited contendedStallTimeout for it to transfer minProgressSize. That
-	// replaces Options.StallTimeout while other clients wait for memory that it holds.
-	contendedStallTimeout = 500 * time.Millisecond
-	minProgressSize       = 64 << 10
+	// minProgressSize is what a client must transfer to make progress.
+	minProgressSize = 64 << 10
 )
 
 // clockOrigin is the zero of the monotonic times in this package.
@@ -56,11 +54,13 @@ func (p *progress) addBytes(size int) {
 	}
 }
 
-func (p *progress) isStalled() bool {
-	return p.transferCount.Load() > 0 && time.Since(clockOrigin)-time.Duration(p.lastTime.Load()) >= contendedStallTimeout
+func (p *progress) isStalled(timeout time.Duration) bool {
+	return p.transferCount.Load() > 0 && time.Since(clockOrigin)-time.Duration(p.lastTime.Load()) >= timeout
 }
 
-func (c *trackedConnection) isStalled() bool { return c.input.isStalled() || c.output.isStalled() }
+func (c *trackedConnection) isStalled(timeout time.Duration) bool {
+	return c.input.isStalled(timeout) || c.output.isStalled(timeout)
+}
 
 // connectionKey is the context key of the connection of an HTTP request.
 type connectionKey struct{}
@@ -106,7 +106,8 @@ func (c *trackedConnection) Write(data []byte) (int, error) {
 	writtenSize := 0
 	for chunk := range slices.Chunk(data, progressChunkSize) {
 		size, err := c.Conn.Write(chunk)
-		if writtenSize += size; err != nil {
+		writtenSize += size
+		if err != nil {
 			return writtenSize, err
 		}
 		c.recordActivity()

@@ -93,7 +93,8 @@ func (f *fixture) sendConcurrently(send requestFunction, sessionID string, count
 		peakSize = f.getPeakNodeMemory()
 		if peakSize > nodeMemoryCap {
 			f.KillNodes()
-			f.t.Fatalf("a node has %d MiB during %d requests to %q, expected at most %d", peakSize>>20, count, sessionID,
+			f.t.Fatalf("a node has %d MiB during %d requests to %q, expected at most %d",
+				peakSize>>20, count, sessionID,
 				nodeMemoryCap>>20)
 		}
 		if err := failure.Load(); err != nil {
