@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// maxInlineWork bounds the estimateWork that one connection takes from one pass of its intake.
+	// maxInlineWork bounds the estimateWork that one connection takes from one pass of its request poller.
 	maxInlineWork = 256 << 10
 	// A frame with more bytes or more estimateWork is worth a goroutine, which validates it beside the passes.
 	maxInlineFrameSize = 32 << 10
@@ -70,7 +70,8 @@ func (c *framedConnection) HandleInput(input []byte) int {
 			break
 		}
 		copy(*buffer.data, batch)
-		if c.inputError = c.processBatch(buffer, c.server.intake.addSubmission); c.inputError != nil {
+		c.inputError = c.processBatch(buffer, c.server.requestPoller.addSubmission)
+		if c.inputError != nil {
 			break
 		}
 		rest = rest[framing.HeaderSize+len(batch):]
@@ -144,14 +145,14 @@ func (c *framedConnection) close(err error) {
 	c.release()
 }
 
-// wakeSender sends on the calling goroutine, except that a busy event loop leaves that to the intake.
+// wakeSender sends on the calling goroutine, except that a busy event loop leaves that to the request poller.
 func (c *framedConnection) wakeSender(isOnEventLoop bool) {
 	switch {
 	case c.wakeCount.Add(1) > 1:
 	case isOnEventLoop && c.getPause() > 0:
-		time.AfterFunc(c.getPause(), func() { c.server.intake.queueSend(c) })
-	case isOnEventLoop && c.server.intake.isBusy.Load():
-		c.server.intake.queueSend(c)
+		time.AfterFunc(c.getPause(), func() { c.server.requestPoller.queueSend(c) })
+	case isOnEventLoop && c.server.requestPoller.isBusy.Load():
+		c.server.requestPoller.queueSend(c)
 	default:
 		c.sendWithoutBlocking()
 	}

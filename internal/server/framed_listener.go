@@ -12,7 +12,7 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// acceptFramedConnection performs the handshake, and passes the connection to the intake.
+// acceptFramedConnection performs the handshake, and passes the connection to the request poller.
 func (s *Server) acceptFramedConnection(socket net.Conn) {
 	connection, err := poller.NewConn(socket)
 	if err != nil {
@@ -38,7 +38,7 @@ func (s *Server) acceptFramedConnection(socket net.Conn) {
 	c.openStream(s, s.newCaller(protocolStream, principal, tracked), credential)
 	c.handshakeTime = handshakeTime
 	c.applyHello(&hello, principal)
-	if err := s.intake.poller.Add(connection, c); err != nil {
+	if err := s.requestPoller.poller.Add(connection, c); err != nil {
 		c.HandleClose(err)
 	}
 }

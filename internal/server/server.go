@@ -95,8 +95,8 @@ type Server struct {
 
 	grpcConnections, httpConnections, framedConnections *connectionSet
 
-	framedTLS *tls.Config
-	intake    *intake
+	framedTLS     *tls.Config
+	requestPoller *requestPoller
 
 	// draining is canceled when Shutdown starts.
 	draining      context.Context
@@ -139,7 +139,7 @@ func New(options Options) (*Server, error) {
 	s.framedConnections = pool.addSet(framedLimit, options.Logger, s.metrics, protocolStream)
 	s.draining, s.startDraining = context.WithCancel(context.Background())
 	s.framedTLS = options.Security.NewGRPCServerTLS()
-	if s.intake, err = startIntake(options.Backend, options.CoreCount); err != nil {
+	if s.requestPoller, err = startRequestPoller(options.Backend, options.CoreCount); err != nil {
 		return nil, errors.Join(err, forwarder.Close())
 	}
 	s.slowLog = startRequestLog("slow", options.Logger, s.metrics)
@@ -191,7 +191,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	defer s.auditLog.close(ctx)
 	defer s.forwarder.Close()
 	defer s.gateway.close()
-	defer s.intake.stop()
+	defer s.requestPoller.stop()
 	defer context.AfterFunc(ctx, func() {
 		s.grpcConnections.closeAll()
 		s.httpConnections.closeAll()

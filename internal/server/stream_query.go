@@ -58,7 +58,7 @@ func (q *streamQuery) continueRead(read backend.ReadFunction) {
 	q.confirmationTime = time.Since(q.batch.startTime) - q.waitTime
 	// From here on the read may wait for the object store, whose outage must not delay other requests.
 	q.execution.release()
-	if !q.stream.server.intake.reads.tryAdd(q) {
+	if !q.stream.server.requestPoller.reads.tryAdd(q) {
 		go q.run()
 	}
 }

@@ -96,7 +96,7 @@ func (s *stream) enqueueRequest(key admission.Key, data []byte, request *pb.Requ
 // estimateServiceTime covers the time of a request in the socket, in the backend and in the outbox.
 func (s *stream) estimateServiceTime() time.Duration {
 	pause := s.getPause()
-	socketTime := pause + s.server.intake.lag.getDuration() + s.inputLag
+	socketTime := pause + s.server.requestPoller.lag.getDuration() + s.inputLag
 	return socketTime + time.Duration(s.resources.executionTime.Load()) + pause
 }
 
@@ -109,7 +109,7 @@ func (s *stream) countWaitingRequests(count int64, blocksInput bool) {
 func (s *stream) resumeRequest(data []byte, pending pendingRequest, operation string, err *pb.Error) {
 	run := s.resources.round[s]
 	if run == nil {
-		run = &requestRun{stream: s, submit: s.server.intake.addSubmission}
+		run = &requestRun{stream: s, submit: s.server.requestPoller.addSubmission}
 		s.resources.round[s] = run
 	}
 	run.resumedCount++
@@ -147,9 +147,9 @@ func (s *Server) finishRound(r *resources) {
 	isPaced := r.hasAdmitted && r.execution.isShared()
 	started := make(chan struct{})
 	if isPaced {
-		s.intake.addSubmission(backend.Submission{OnStart: func() { close(started) }})
+		s.requestPoller.addSubmission(backend.Submission{OnStart: func() { close(started) }})
 	}
-	s.intake.submitCollected()
+	s.requestPoller.submitCollected()
 	for st, run := range r.round {
 		st.waitingCount.Add(-run.resumedCount)
 	}
@@ -157,8 +157,8 @@ func (s *Server) finishRound(r *resources) {
 	if isPaced {
 		pauseDispatcher(started)
 	}
-	if r.hasAdmitted && s.intake.lag.getDuration() >= maxInputLag {
-		pauseDispatcher(s.intake.lag.passEnd)
+	if r.hasAdmitted && s.requestPoller.lag.getDuration() >= maxInputLag {
+		pauseDispatcher(s.requestPoller.lag.passEnd)
 	}
 	r.hasAdmitted = false
 }

@@ -4,7 +4,7 @@ import (
 	"runtime"
 )
 
-// sleepingProcessorCount is the number of Go processors beyond the cores. The event loop, the intake
+// sleepingProcessorCount is the number of Go processors beyond the cores. The event loop, the request poller
 // and the WAL's writers keep theirs while they sleep briefly in the kernel.
 const sleepingProcessorCount = 4
 

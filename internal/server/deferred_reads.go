@@ -15,7 +15,7 @@ const (
 	maxReadDeferral = time.Millisecond
 )
 
-// deferredReads holds confirmed reads until the intake's next pass, for which its goroutine wakes anyway.
+// deferredReads holds confirmed reads until the request poller's next pass, for which its goroutine wakes anyway.
 // Waking another thread would cost more than a short read from memory. See journal/capacity.md.
 type deferredReads struct {
 	mutex sync.Mutex // guards the fields below

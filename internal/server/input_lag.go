@@ -8,7 +8,7 @@ import (
 // maxInputLag is the length of a pass from which waiting requests are admitted only between passes.
 const maxInputLag = 100 * time.Millisecond
 
-// inputLag measures how long input stays unread. On busy processors the intake is one thread among many. If it
+// inputLag measures how long input stays unread. On busy processors the request poller is one thread among many. If it
 // fell behind, requests would use up their timeouts in the sockets, and be executed after their callers have left.
 // So reading has priority over execution.
 type inputLag struct {
