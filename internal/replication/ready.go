@@ -108,10 +108,10 @@ func (g *Group) sendLoaded(message *raftpb.Message) {
 		if member.IsLearner {
 			wire.LearnerMembershipIndex = g.membership.Index
 		}
-	} else if p = g.election.contacts.find(wire.To); p == nil {
-		return
+	} else {
+		p = g.election.contacts.find(wire.To)
 	}
-	if !g.canDecode(p, message) {
+	if p == nil || !g.canDecode(p, message) {
 		return
 	}
 	isResponse := message.GetType() == raftpb.MsgHeartbeatResp

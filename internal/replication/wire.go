@@ -26,7 +26,9 @@ func encodeRaftMessage(groupID uint64, message *raftpb.Message) *rpb.RaftMessage
 		Reject: message.GetReject(), RejectHint: message.GetRejectHint(), Context: message.GetContext(),
 	}
 	for _, entry := range message.GetEntries() {
-		wire.Entries = append(wire.Entries, &rpb.Entry{Term: entry.GetTerm(), Type: uint32(entry.GetType()), Data: entry.GetData()})
+		wire.Entries = append(wire.Entries, &rpb.Entry{
+			Term: entry.GetTerm(), Type: uint32(entry.GetType()), Data: entry.GetData(),
+		})
 	}
 	if message.GetSnapshot() != nil {
 		wire.Snapshot = encode(message.GetSnapshot())
@@ -38,7 +40,8 @@ func encodeRaftMessage(groupID uint64, message *raftpb.Message) *rpb.RaftMessage
 func decodeRaftMessage(wire *rpb.RaftMessage) (*raftpb.Message, error) {
 	messageType := raftpb.MessageType(wire.Type)
 	message := &raftpb.Message{
-		Type: &messageType, To: &wire.To, From: &wire.From, Term: &wire.Term, LogTerm: &wire.LogTerm, Index: &wire.Index,
+		Type: &messageType, To: &wire.To, From: &wire.From, Term: &wire.Term, LogTerm: &wire.LogTerm,
+		Index:  &wire.Index,
 		Commit: &wire.Commit, Reject: &wire.Reject, RejectHint: &wire.RejectHint, Context: wire.Context,
 	}
 	switch messageType {

@@ -79,14 +79,16 @@ func (m *activityMeter) measure(gatherer prometheus.Gatherer, now time.Time) (ac
 					continue
 				}
 				result.Latencies = append(result.Latencies, activityRow{
-					Name: name, Total: histogram.GetSampleCount(), Rate: float64(histogram.GetSampleCount()-previous.GetSampleCount()) / seconds,
-					P50: formatQuantile(histogram, previous, 0.5), P99: formatQuantile(histogram, previous, 0.99),
+					Name: name, Total: histogram.GetSampleCount(),
+					Rate: float64(histogram.GetSampleCount()-previous.GetSampleCount()) / seconds,
+					P50:  formatQuantile(histogram, previous, 0.5), P99: formatQuantile(histogram, previous, 0.99),
 				})
 			} else if title := counterTitles[family.GetName()]; title != "" && metric.Counter.GetValue() > 0 {
 				name, total := getRowName(title, metric), metric.Counter.GetValue()
 				current.metrics[name] = metric
 				result.Counters = append(result.Counters, activityRow{
-					Name: name, Total: uint64(total), Rate: (total - m.older.metrics[name].GetCounter().GetValue()) / seconds,
+					Name: name, Total: uint64(total),
+					Rate: (total - m.older.metrics[name].GetCounter().GetValue()) / seconds,
 				})
 			}
 		}

@@ -36,13 +36,16 @@ func prepareWrite(
 func admitQuery(principal *security.Principal, request any) *pb.Error {
 	switch request := request.(type) {
 	case *pb.ReadRequest:
-		return cmp.Or(principal.AuthorizeSessions(security.RoleReadOnly, "session_id", request.SessionId), backend.ValidateRead(request))
+		return cmp.Or(principal.AuthorizeSessions(security.RoleReadOnly, "session_id", request.SessionId),
+			backend.ValidateRead(request))
 	case *pb.StatRequest:
 		return admitSession(principal, security.RoleReadOnly, request.SessionId)
 	case *pb.ListRequest:
-		return cmp.Or(principal.AuthorizeSessions(security.RoleReadOnly, "prefix", request.Prefix), backend.ValidateList(request.Prefix, request.Limit))
+		return cmp.Or(principal.AuthorizeSessions(security.RoleReadOnly, "prefix", request.Prefix),
+			backend.ValidateList(request.Prefix, request.Limit))
 	case *pb.ListPartitionRequest:
-		return cmp.Or(principal.AuthorizeSessions(security.RoleReadOnly, "prefix", request.Prefix), backend.ValidateListPartition(request))
+		return cmp.Or(principal.AuthorizeSessions(security.RoleReadOnly, "prefix", request.Prefix),
+			backend.ValidateListPartition(request))
 	case *pb.FlushRequest:
 		if request.SessionId == "" {
 			return principal.AuthorizeCluster(security.RoleReadWrite)

@@ -48,7 +48,10 @@ func BenchmarkStreamCommit(b *testing.B) {
 	for _, batchSize := range []int{1, 10, 100} {
 		b.Run(fmt.Sprint("batch=", batchSize), func(b *testing.B) {
 			stream := startFixture(b, Options{Backend: discardingBackend{}}).openStream("")
-			commit := &pb.CommitRequest{SessionId: "tenant/session-12345", CommitId: backend.NewCommitID(time.Now()), Payload: payload.Append(nil, generateMessages(5, 310))}
+			commit := &pb.CommitRequest{
+				SessionId: "tenant/session-12345", CommitId: backend.NewCommitID(time.Now()),
+				Payload: payload.Append(nil, generateMessages(5, 310)),
+			}
 			batch := new(pb.RequestBatch)
 			for id := range uint64(batchSize) {
 				batch.Requests = append(batch.Requests, &pb.Request{Id: id, Commit: commit})
@@ -78,7 +81,9 @@ func BenchmarkLargeJSON(b *testing.B) {
 			})
 		}
 		run("decode", func() error { _, _, err := requestDecoders["commit"](body); return err })
-		run("decode-standard-library", func() error { return json.Unmarshal(body, new(struct{ Messages []json.RawMessage })) })
+		run("decode-standard-library", func() error {
+			return json.Unmarshal(body, new(struct{ Messages []json.RawMessage }))
+		})
 		buffer := make([]byte, 0, len(body))
 		run("encode", func() error { _, err := appendMessages(buffer, page, encoding); return err })
 	}

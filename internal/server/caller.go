@@ -45,7 +45,9 @@ func (c *caller) getPartitionKey(routes *pb.Routes, sessionID string) admission.
 
 // acquireList waits until the caller may run a list.
 func (c *caller) acquireList(ctx context.Context) (grant, error) {
-	return c.resources.lists.acquire(ctx, admission.Request{Key: c.getConnectionKey(), Cost: 1, Size: waitingRequestSize})
+	return c.resources.lists.acquire(ctx, admission.Request{
+		Key: c.getConnectionKey(), Cost: 1, Size: waitingRequestSize,
+	})
 }
 
 // acquireCall admits a request that takes a goroutine. It does not wait, because waiting would take one too.

@@ -74,10 +74,13 @@ func (s *connectionSet) add(connection *trackedConnection) (dropped *trackedConn
 	if len(s.connections) >= s.limit {
 		fullSet = s
 	} else if p.count >= p.limit {
-		fullSet = slices.MaxFunc(p.sets, func(a, b *connectionSet) int { return len(a.connections) - len(b.connections) })
+		fullSet = slices.MaxFunc(p.sets, func(a, b *connectionSet) int {
+			return len(a.connections) - len(b.connections)
+		})
 	}
 	if fullSet != nil {
-		if dropped = fullSet.findIdleLocked(); dropped == nil {
+		dropped = fullSet.findIdleLocked()
+		if dropped == nil {
 			return connection
 		}
 		fullSet.removeLocked(dropped)
@@ -98,7 +101,8 @@ func (s *connectionSet) findIdleLocked() (idlest *trackedConnection) {
 		if idleTime := connection.getIdleTime(); idleTime >= longestIdleTime {
 			idlest, longestIdleTime = connection, idleTime
 		}
-		if sampledCount++; sampledCount == evictionSampleSize {
+		sampledCount++
+		if sampledCount == evictionSampleSize {
 			break
 		}
 	}

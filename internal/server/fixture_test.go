@@ -46,7 +46,10 @@ type memoryBackend struct {
 }
 
 func newMemoryBackend() *memoryBackend {
-	return &memoryBackend{sessions: map[string]*pb.ReadResponse{}, results: map[[16]byte]*pb.CommitResponse{}, subscribers: map[uint64]backend.Sink{}}
+	return &memoryBackend{
+		sessions: map[string]*pb.ReadResponse{}, results: map[[16]byte]*pb.CommitResponse{},
+		subscribers: map[uint64]backend.Sink{},
+	}
 }
 
 func (b *memoryBackend) update(change func()) {
@@ -102,14 +105,21 @@ func (b *memoryBackend) applyLocked(write backend.Write) *pb.Response {
 	case b.results[write.DedupKey] != nil:
 		return &pb.Response{Commit: b.results[write.DedupKey]}
 	case write.ExpectedVersion != nil && *write.ExpectedVersion != session.GetVersion():
-		return &pb.Response{Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT, CurrentVersion: session.GetVersion()}}
+		return &pb.Response{
+			Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT, CurrentVersion: session.GetVersion()},
+		}
 	case write.IsDelete:
 		delete(b.sessions, write.SessionID)
 		return &pb.Response{Delete: &pb.DeleteResponse{Deleted: session != nil}}
 	}
 	messages, _ := payload.Decode(bytes.Clone(write.Payload))
-	result := &pb.CommitResponse{Version: session.GetVersion() + 1, FirstIndex: session.GetNextIndex(), NextIndex: session.GetNextIndex() + uint64(len(messages))}
-	b.sessions[write.SessionID] = &pb.ReadResponse{Messages: append(session.GetMessages(), messages...), Version: result.Version, NextIndex: result.NextIndex}
+	result := &pb.CommitResponse{
+		Version: session.GetVersion() + 1, FirstIndex: session.GetNextIndex(),
+		NextIndex: session.GetNextIndex() + uint64(len(messages)),
+	}
+	b.sessions[write.SessionID] = &pb.ReadResponse{
+		Messages: append(session.GetMessages(), messages...), Version: result.Version, NextIndex: result.NextIndex,
+	}
 	if write.HasCommitID {
 		b.results[write.DedupKey] = result
 	}
@@ -132,7 +142,8 @@ func (b *memoryBackend) Read(ctx context.Context, request *pb.ReadRequest) (resp
 		}
 	}
 	b.update(func() {
-		if response = b.sessions[request.SessionId]; b.refusal != nil {
+		response = b.sessions[request.SessionId]
+		if b.refusal != nil {
 			response, err = nil, b.refusal
 		} else if response == nil {
 			err = pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "no session")
@@ -146,7 +157,9 @@ func (b *memoryBackend) Stat(ctx context.Context, request *pb.StatRequest) (*pb.
 	return &pb.StatResponse{Version: session.GetVersion(), NextIndex: session.GetNextIndex()}, err
 }
 
-func (b *memoryBackend) ListPartition(ctx context.Context, request *pb.ListPartitionRequest) (*pb.ListPartitionResponse, error) {
+func (b *memoryBackend) ListPartition(
+	ctx context.Context, request *pb.ListPartitionRequest,
+) (*pb.ListPartitionResponse, error) {
 	if err := backend.AcquireScan(ctx); err != nil {
 		return nil, err
 	}
@@ -154,11 +167,14 @@ func (b *memoryBackend) ListPartition(ctx context.Context, request *pb.ListParti
 	b.update(func() {
 		for id, session := range b.sessions {
 			if strings.HasPrefix(id, request.Prefix) && id > request.AfterSessionId {
-				response.Sessions = append(response.Sessions, &pb.SessionSummary{SessionId: id, Version: session.Version})
+				response.Sessions = append(response.Sessions,
+					&pb.SessionSummary{SessionId: id, Version: session.Version})
 			}
 		}
 	})
-	slices.SortFunc(response.Sessions, func(a, b *pb.SessionSummary) int { return strings.Compare(a.SessionId, b.SessionId) })
+	slices.SortFunc(response.Sessions, func(a, b *pb.SessionSummary) int {
+		return strings.Compare(a.SessionId, b.SessionId)
+	})
 	return response, nil
 }
 
@@ -185,8 +201,12 @@ func listenOnLoopback(t testing.TB) net.Listener {
 // test defaults.
 func startFixture(t testing.TB, options Options) *fixture {
 	grpcListener, httpListener := listenOnLoopback(t), listenOnLoopback(t)
-	f := &fixture{t: t, backend: newMemoryBackend(), grpcAddress: grpcListener.Addr().String(), httpURL: "http://" + httpListener.Addr().String()}
-	if f.tls = options.Security.NewPeerClientTLS(); f.tls != nil {
+	f := &fixture{
+		t: t, backend: newMemoryBackend(), grpcAddress: grpcListener.Addr().String(),
+		httpURL: "http://" + httpListener.Addr().String(),
+	}
+	f.tls = options.Security.NewPeerClientTLS()
+	if f.tls != nil {
 		f.tls.GetClientCertificate, f.tls.ServerName, f.httpURL = nil, "", "https://"+httpListener.Addr().String()
 	}
 	f.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: f.tls}}
@@ -197,7 +217,9 @@ func startFixture(t testing.TB, options Options) *fixture {
 		options.GetRoutes = f.getRoutes
 	}
 	if options.GetStatus == nil {
-		options.GetStatus = func(context.Context) (proto.Message, error) { return &pb.ClusterStatus{IsHealthy: true}, nil }
+		options.GetStatus = func(context.Context) (proto.Message, error) {
+			return &pb.ClusterStatus{IsHealthy: true}, nil
+		}
 	}
 	registry := prometheus.NewRegistry()
 	options.Registerer, options.Gatherer = registry, registry
@@ -218,7 +240,11 @@ func startFixture(t testing.TB, options Options) *fixture {
 }
 
 func (f *fixture) getRoutes() *pb.Routes {
-	return &pb.Routes{Routes: []*pb.Route{{LastHash: math.MaxUint64, Addresses: []string{f.grpcAddress}, LeaderAddress: f.grpcAddress}}}
+	return &pb.Routes{
+		Routes: []*pb.Route{
+			{LastHash: math.MaxUint64, Addresses: []string{f.grpcAddress}, LeaderAddress: f.grpcAddress},
+		},
+	}
 }
 
 func (f *fixture) dial(token string) *grpc.ClientConn {
@@ -347,7 +373,9 @@ func (b *memoryBackend) Submit(submissions ...backend.Submission) {
 
 func (*memoryBackend) GetRoundInterval() time.Duration { return 100 * time.Microsecond }
 
-func runSubmissions(submissions []backend.Submission, write func([]backend.Write, backend.Sink), read backend.ReadFunction) {
+func runSubmissions(
+	submissions []backend.Submission, write func([]backend.Write, backend.Sink), read backend.ReadFunction,
+) {
 	for _, submission := range submissions {
 		if submission.OnStart != nil {
 			submission.OnStart()

@@ -10,7 +10,9 @@ import (
 // outageBackend completes no flush, like a node without its store.
 type outageBackend struct{ *memoryBackend }
 
-func (outageBackend) FlushPartition(ctx context.Context, _ *pb.FlushPartitionRequest) (*pb.FlushPartitionResponse, error) {
+func (outageBackend) FlushPartition(
+	ctx context.Context, _ *pb.FlushPartitionRequest,
+) (*pb.FlushPartitionResponse, error) {
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
@@ -33,7 +35,8 @@ func TestWaitingFlushesDoNotStopOtherRequests(t *testing.T) {
 				}
 			}
 			sendRequests(t, stream, &pb.Request{Stat: &pb.StatRequest{SessionId: "a"}})
-			if response := receiveResponses(t, stream, 1)[0]; response.Error.GetCode() != pb.ErrorCode_ERROR_CODE_NOT_FOUND {
+			if response := receiveResponses(t, stream, 1)[0]; response.Error.GetCode() !=
+				pb.ErrorCode_ERROR_CODE_NOT_FOUND {
 				t.Errorf("a stat got %v, expected not_found", response)
 			}
 		})

@@ -68,14 +68,18 @@ func TestFramedProtocol(t *testing.T) {
 
 func TestFramesKeepOrderHoweverTheyAreDivided(t *testing.T) {
 	secured := startSecuredFixture(t)
-	for token, f := range map[string]*fixture{"": startFixture(t, Options{}), secured.tokens["writer"]: secured.fixture} {
+	for token, f := range map[string]*fixture{
+		"": startFixture(t, Options{}), secured.tokens["writer"]: secured.fixture,
+	} {
 		const count = 600
 		stream := f.openFramedStream(token)
 		var input []byte
 		var messages [][]byte
 		for id := range uint64(count) {
 			messages = append(messages, newRandomBytes(rand.N(1<<rand.N(19))))
-			input = framing.AppendFrame(input, &pb.RequestBatch{Requests: []*pb.Request{newCommit(id, "a", messages[id])}})
+			input = framing.AppendFrame(input, &pb.RequestBatch{
+				Requests: []*pb.Request{newCommit(id, "a", messages[id])},
+			})
 		}
 		for len(input) > 0 {
 			size := min(len(input), 1+rand.N(1<<rand.N(20)))
@@ -109,7 +113,8 @@ func TestFramedProtocolChecksTokens(t *testing.T) {
 	for _, name := range []string{"reader", "tenant"} {
 		stream := f.openFramedStream(f.tokens[name])
 		sendRequests(t, stream, newCommit(0, "a"))
-		if response := receiveResponses(t, stream, 1)[0]; response.Error.GetCode() != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
+		response := receiveResponses(t, stream, 1)[0]
+		if response.Error.GetCode() != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
 			t.Errorf("the commit of %s got %v", name, response)
 		}
 	}

@@ -63,7 +63,8 @@ func (g *gateway) getForwarder(tokenName string) *client.Forwarder {
 		tokenName = ""
 	}
 	if g.forwarders[tokenName] == nil {
-		g.forwarders[tokenName] = client.NewForwarder(g.options.GetRoutes, g.options.Security.NewPeerClientTLS(), tokenName)
+		g.forwarders[tokenName] = client.NewForwarder(g.options.GetRoutes, g.options.Security.NewPeerClientTLS(),
+			tokenName)
 	}
 	return g.forwarders[tokenName]
 }

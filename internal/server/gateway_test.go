@@ -52,8 +52,10 @@ func TestGatewayRoutesBoundConnectionsAndSpreadClients(t *testing.T) {
 	clientCounts := map[string]int{}
 	for seed := range uint32(2000) {
 		partitionCounts := map[string]int{}
-		for index, route := range newGatewayRoutes(&gatewayLayout{routes: routes, sectorCount: sectorCount}, seed).Routes {
-			if original := routes.Routes[index]; route.FirstHash != original.FirstHash || route.LastHash != original.LastHash {
+		for index, route := range newGatewayRoutes(&gatewayLayout{routes: routes, sectorCount: sectorCount},
+			seed).Routes {
+			original := routes.Routes[index]
+			if route.FirstHash != original.FirstHash || route.LastHash != original.LastHash {
 				t.Fatalf("route = %v; expected the bounds of %v", route, original)
 			}
 			partitionCounts[route.LeaderAddress]++
@@ -94,7 +96,9 @@ func requireResponseCode(t *testing.T, response *pb.Response, expected pb.ErrorC
 }
 
 func newGatewayCommit(sessionID string, size int) *pb.Request {
-	return &pb.Request{Commit: &pb.CommitRequest{SessionId: sessionID, Messages: [][]byte{bytes.Repeat([]byte("m"), size)}}}
+	return &pb.Request{
+		Commit: &pb.CommitRequest{SessionId: sessionID, Messages: [][]byte{bytes.Repeat([]byte("m"), size)}},
+	}
 }
 
 func TestGatewayChecksTokens(t *testing.T) {
@@ -113,11 +117,14 @@ func TestGatewayChecksTokens(t *testing.T) {
 		requireResponseCode(t, executeRequest(t, tenant, request), pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
 	}
 	reader := gateway.openFramedStream(leader.tokens["reader"])
-	requireResponseCode(t, executeRequest(t, reader, newGatewayCommit("t/a", 1)), pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
+	requireResponseCode(t, executeRequest(t, reader, newGatewayCommit("t/a", 1)),
+		pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
 
 	origin := leader.server.newCaller(protocolStream, &security.Principal{Name: "reader"}, nil)
-	direct := leader.server.newStream(t.Context(), origin, security.ParseCredential("Bearer "+leader.tokens["reader"], nil), nil)
-	if direct.applyHello(&pb.Hello{TokenName: "tenant"}, nil); direct.token.name != "reader" {
+	direct := leader.server.newStream(t.Context(), origin,
+		security.ParseCredential("Bearer "+leader.tokens["reader"], nil), nil)
+	direct.applyHello(&pb.Hello{TokenName: "tenant"}, nil)
+	if direct.token.name != "reader" {
 		t.Error("a token selected the capacity of another")
 	}
 }
@@ -129,8 +136,12 @@ func TestGatewayPassesOnRefusalsWithoutRoutes(t *testing.T) {
 	for _, refusal := range []*pb.Error{
 		{Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE, RetryAfterMs: 10},
 		{Code: pb.ErrorCode_ERROR_CODE_BUFFER_FULL, RetryAfterMs: 40},
-		{Code: pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER}, {Code: pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT, CurrentVersion: 3},
-		{Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, IsExpired: true}, {Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN},
+		{Code: pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER}, {
+			Code: pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT, CurrentVersion: 3,
+		},
+		{
+			Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, IsExpired: true,
+		}, {Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN},
 	} {
 		leader.backend.update(func() { leader.backend.refusal = refusal })
 		if actual := executeRequest(t, stream, newGatewayCommit("s", 1)).Error; actual.String() != refusal.String() {

@@ -47,15 +47,18 @@ func (s *Server) newGRPCServer() *grpc.Server {
 		grpc.MaxHeaderListSize(maxHeaderSize),
 		grpc.MaxConcurrentStreams(maxConnectionStreams),
 		grpc.ConnectionTimeout(s.options.StallTimeout / 2),
-		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: time.Minute, Timeout: defaultStallTimeout}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{
+			MaxConnectionIdle: idleTimeout, Time: time.Minute, Timeout: defaultStallTimeout,
+		}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.UnaryInterceptor(s.interceptUnaryCall),
-		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-			if _, err := s.authorizeMethod(stream.Context(), info.FullMethod); err != nil {
-				return err
-			}
-			return handler(service, stream)
-		}),
+		grpc.StreamInterceptor(
+			func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+				if _, err := s.authorizeMethod(stream.Context(), info.FullMethod); err != nil {
+					return err
+				}
+				return handler(service, stream)
+			}),
 	}
 	if config := s.options.Security.NewGRPCServerTLS(); config != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(config)))
@@ -118,7 +121,8 @@ func (s *Server) interceptUnaryCall(
 		return nil, err
 	}
 	response, err := handler(ctx, request)
-	if strings.HasPrefix(info.FullMethod, "/qcommit.v1.Admin/") && info.FullMethod != pb.Admin_GetStatus_FullMethodName {
+	if strings.HasPrefix(info.FullMethod, "/qcommit.v1.Admin/") &&
+		info.FullMethod != pb.Admin_GetStatus_FullMethodName {
 		s.reportAdminCall(describeGRPCCall(ctx, principal), request.(proto.Message), err)
 	}
 	return response, err
@@ -149,7 +153,8 @@ func (s *Server) newCallHandler(serve func(*grpcCall, *security.Principal) error
 	return func(_ any, stream grpc.ServerStream) error {
 		call, err := newGRPCCall(stream, s.options.StallTimeout)
 		if err == nil {
-			if principal, authenticationError := s.options.Security.Authenticate(call.credential); authenticationError != nil {
+			principal, authenticationError := s.options.Security.Authenticate(call.credential)
+			if authenticationError != nil {
 				err = authenticationError
 			} else {
 				err = serve(call, principal)
@@ -179,7 +184,9 @@ func newUnaryHandler[T any, P interface {
 	})
 }
 
-func (s *Server) executeUnary(call *grpcCall, principal *security.Principal, request message, memory *reservation) (message, error) {
+func (s *Server) executeUnary(
+	call *grpcCall, principal *security.Principal, request message, memory *reservation,
+) (message, error) {
 	buffer, err := call.receiveOnly(memory.caller)
 	if err != nil {
 		return nil, err

@@ -64,7 +64,8 @@ func (c *grpcCall) receiveHead() (size int, head mem.BufferSlice, err error) {
 	}
 	size = int(binary.BigEndian.Uint32(c.header[1:]))
 	if c.header[0] != 0 {
-		return 0, nil, backend.NewInvalidArgumentError("the gRPC message is compressed; expected grpc-encoding identity")
+		return 0, nil, backend.NewInvalidArgumentError(
+			"the gRPC message is compressed; expected grpc-encoding identity")
 	}
 	if size > backend.MaxRequestSize {
 		return 0, nil, backend.NewTooLargeError("the gRPC message", size, backend.MaxRequestSize, "bytes")

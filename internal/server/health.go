@@ -31,7 +31,9 @@ func (h *healthServer) getStatus(service string) health.HealthCheckResponse_Serv
 }
 
 // Check implements health.HealthServer.
-func (h *healthServer) Check(_ context.Context, request *health.HealthCheckRequest) (*health.HealthCheckResponse, error) {
+func (h *healthServer) Check(
+	_ context.Context, request *health.HealthCheckRequest,
+) (*health.HealthCheckResponse, error) {
 	current := h.getStatus(request.Service)
 	if current == health.HealthCheckResponse_SERVICE_UNKNOWN {
 		return nil, status.Errorf(codes.NotFound, "service %.200q is unknown", request.Service)

@@ -198,11 +198,13 @@ func (s *Server) writeError(writer http.ResponseWriter, request *http.Request, e
 	// Many clients read the response only after they have sent the whole body, and would see a reset
 	// connection instead of the error.
 	controller := http.NewResponseController(writer)
-	isLarge := (request.ContentLength < 0 || request.ContentLength > smallSizeLimit) && controller.EnableFullDuplex() == nil
+	isLarge := (request.ContentLength < 0 || request.ContentLength > smallSizeLimit) &&
+		controller.EnableFullDuplex() == nil
 	if isLarge {
 		writer.Header().Set("Connection", "close")
 	}
-	s.writeBody(writer, cmp.Or(httpStatus, errorStatuses[err.Code].http, http.StatusInternalServerError), jsonContentType, encodeError(err))
+	s.writeBody(writer, cmp.Or(httpStatus, errorStatuses[err.Code].http, http.StatusInternalServerError),
+		jsonContentType, encodeError(err))
 	if isLarge && controller.Flush() == nil {
 		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedSize)
 	}

@@ -42,7 +42,8 @@ func (s *Server) authorizeHTTP(request *http.Request, access httpAccess) (*secur
 	case access == accessStatus:
 		err = principal.AuthorizeCluster(security.RoleReadOnly)
 	case access == accessDebug && s.options.Security == nil && request.Context().Value(loopbackListenerKey{}) != true:
-		err = newPermissionError("%.200q requires an admin token or a loopback listen address; the node runs with --insecure", request.URL.Path)
+		err = newPermissionError("%.200q requires an admin token or a loopback listen address; "+
+			"the node runs with --insecure", request.URL.Path)
 	case access == accessDebug:
 		err = principal.AuthorizeCluster(security.RoleAdmin)
 	}
@@ -54,10 +55,13 @@ func (s *Server) refuseWebPages(request *http.Request) *pb.Error {
 	// After DNS rebinding a page is same-origin with the node, but its Host is the page's own name.
 	// With TLS the handshake fails instead.
 	localAddress, _ := request.Context().Value(http.LocalAddrContextKey).(net.Addr)
-	if s.options.Security == nil && localAddress != nil && security.IsLoopback(localAddress.String()) && !security.IsLoopback(request.Host) {
-		return newPermissionError("Host is %.200q; on loopback without credentials it must be localhost or a loopback IP address", request.Host)
+	if s.options.Security == nil && localAddress != nil && security.IsLoopback(localAddress.String()) &&
+		!security.IsLoopback(request.Host) {
+		return newPermissionError("Host is %.200q; on loopback without credentials it must be localhost or a "+
+			"loopback IP address", request.Host)
 	}
-	if origin := request.Header.Get("Origin"); origin != "" && origin != "http://"+request.Host && origin != "https://"+request.Host {
+	origin := request.Header.Get("Origin")
+	if origin != "" && origin != "http://"+request.Host && origin != "https://"+request.Host {
 		return newPermissionError("Origin is %.200q; cross-origin requests are refused", origin)
 	}
 	site := request.Header.Get("Sec-Fetch-Site")

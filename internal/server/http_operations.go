@@ -74,7 +74,8 @@ func applyTimeoutHeader(request *http.Request) (context.Context, context.CancelF
 	}
 	timeoutMs, err := strconv.ParseUint(value, 10, 32)
 	if err != nil || timeoutMs == 0 {
-		return nil, nil, backend.NewInvalidArgumentError("%s is %.200q; expected a positive 32-bit integer", name, value)
+		return nil, nil, backend.NewInvalidArgumentError("%s is %.200q; expected a positive 32-bit integer",
+			name, value)
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(timeoutMs)*time.Millisecond)
 	return ctx, cancel, nil
@@ -86,10 +87,12 @@ func (s *Server) readBody(
 	writer http.ResponseWriter, request *http.Request, origin *caller,
 ) ([]byte, requestBuffer, error) {
 	if request.ContentLength > backend.MaxRequestSize {
-		return nil, requestBuffer{}, backend.NewTooLargeError("the request body", int(request.ContentLength), backend.MaxRequestSize, "bytes")
+		return nil, requestBuffer{}, backend.NewTooLargeError("the request body", int(request.ContentLength),
+			backend.MaxRequestSize, "bytes")
 	}
 	if coding := request.Header.Get("Content-Encoding"); coding != "" && coding != "identity" {
-		return nil, requestBuffer{}, backend.NewInvalidArgumentError("Content-Encoding is %.200q; expected identity", coding)
+		return nil, requestBuffer{}, backend.NewInvalidArgumentError("Content-Encoding is %.200q; expected identity",
+			coding)
 	}
 	headLimit := headSize
 	if request.ContentLength < 0 {
@@ -101,7 +104,8 @@ func (s *Server) readBody(
 	}
 	capacity := len(head)
 	if len(head) == headLimit {
-		if capacity = int(request.ContentLength); capacity < 0 {
+		capacity = int(request.ContentLength)
+		if capacity < 0 {
 			capacity = backend.MaxRequestSize
 		}
 	}

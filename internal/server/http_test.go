@@ -22,9 +22,18 @@ func TestHTTPOperations(t *testing.T) {
 	const messages = `{"b": 1.50e+3,  "b":"\u00e9<\ud800"},null,12345678901234567890123,[ ]`
 	const epoch = `"1970-01-01T00:00:00.000000Z"`
 	for _, step := range []struct{ operation, request, expected string }{
-		{"commit", `{"session_id":"a/../é","messages":[ ` + messages + ` ],"commit_id":null}`, `{"version":1,"first_index":0,"next_index":4,"commit_time":` + epoch + `}`},
-		{"read", `{"session_id":"a\/../\u00e9"}`, `{"messages":[` + messages + `],"first_index":0,"next_index":4,"version":1,"has_more":false,"rewrite_version":0}`},
-		{"stat", `{"session_id":"a/../é"}`, `{"version":1,"first_index":0,"next_index":4,"update_time":` + epoch + `,"flushed":false}`},
+		{
+			"commit", `{"session_id":"a/../é","messages":[ ` + messages + ` ],"commit_id":null}`,
+			`{"version":1,"first_index":0,"next_index":4,"commit_time":` + epoch + `}`,
+		},
+		{
+			"read", `{"session_id":"a\/../\u00e9"}`, `{"messages":[` + messages +
+				`],"first_index":0,"next_index":4,"version":1,"has_more":false,"rewrite_version":0}`,
+		},
+		{
+			"stat", `{"session_id":"a/../é"}`,
+			`{"version":1,"first_index":0,"next_index":4,"update_time":` + epoch + `,"flushed":false}`,
+		},
 		{"commit", `{"messages":["MQ==","","\/\/8="],"encoding":"base64","session_id":"b"}`, `"next_index":3`},
 		{"read", `{"session_id":"b","encoding":"base64"}`, `{"messages":["MQ==","","//8="],`},
 		{"list", `{"prefix":"b"}`, `{"sessions":[{"session_id":"b","version":1,"update_time":` + epoch + `}]}`},
@@ -37,8 +46,11 @@ func TestHTTPOperations(t *testing.T) {
 	}
 	f.post("read", `{"session_id":"b"}`).expect(t, 400, `index 1 is not JSON; read it with "encoding": "base64"`)
 	f.post("read", `{"session_id":"missing"}`).expect(t, 404, `"code":"not_found"`)
-	f.post("commit", `{"session_id":"b","expected_version":0}`).expect(t, 409, `"retry_after_ms":0,"current_version":1}`)
-	f.backend.update(func() { f.backend.refusal = &pb.Error{Code: pb.ErrorCode_ERROR_CODE_BUFFER_FULL, RetryAfterMs: 1001} })
+	f.post("commit", `{"session_id":"b","expected_version":0}`).expect(t, 409,
+		`"retry_after_ms":0,"current_version":1}`)
+	f.backend.update(func() {
+		f.backend.refusal = &pb.Error{Code: pb.ErrorCode_ERROR_CODE_BUFFER_FULL, RetryAfterMs: 1001}
+	})
 	result := f.post("commit", `{"session_id":"b"}`)
 	result.expect(t, 429, `"retry_after_ms":1001`)
 	if actual := result.header.Get("Retry-After"); actual != "2" {
@@ -61,10 +73,16 @@ func TestHTTPInvalidRequests(t *testing.T) {
 		{"commit", `{"session_id":"a","commit_id":"\udc00"}`, `commit_id is`},
 		{"commit", `{"session_id":"a","messages":{}}`, `messages is {}; expected an array`},
 		{"commit", "{\"session_id\":\"a\",\"messages\":[1,\"\xff\"]}", `messages[1] has invalid UTF-8`},
-		{"commit", `{"session_id":"a","messages":[1],"encoding":"base64"}`, `messages[0] is 1; expected a base64 string`},
+		{
+			"commit", `{"session_id":"a","messages":[1],"encoding":"base64"}`,
+			`messages[0] is 1; expected a base64 string`,
+		},
 		{"commit", `{"session_id":"a","messages":["A"],"encoding":"base64"}`, `messages[0] is not standard base64`},
 		{"commit", `{"session_id":"a","encoding":"hex"}`, `encoding is "hex"`},
-		{"commit", `{"session_id":"a","expected_version":-1}`, `expected_version is -1; expected a non-negative integer`},
+		{
+			"commit", `{"session_id":"a","expected_version":-1}`,
+			`expected_version is -1; expected a non-negative integer`,
+		},
 		{"commit", `{"session_id":"a","trim_before":1.5}`, `trim_before is 1.5;`},
 		{"commit", `{"session_id":"a","truncate_from":"1"}`, `truncate_from is "1";`},
 		{"commit", `{"session_id":"a","trim_before":18446744073709551616}`, `at most 18446744073709551615`},
@@ -97,7 +115,9 @@ func TestHTTPLimits(t *testing.T) {
 			limit  int
 			format func(size int) string
 		}{
-			"session_id has 1025 bytes": {backend.MaxSessionIDSize, func(size int) string { return `{"session_id":"` + strings.Repeat("a", size) + `"}` }},
+			"session_id has 1025 bytes": {backend.MaxSessionIDSize, func(size int) string {
+				return `{"session_id":"` + strings.Repeat("a", size) + `"}`
+			}},
 			"commit_id has 129 bytes": {backend.MaxCommitIDSize, func(size int) string {
 				return `{"session_id":"a","commit_id":"` + strings.Repeat("a", size) + `"}`
 			}},
@@ -107,7 +127,9 @@ func TestHTTPLimits(t *testing.T) {
 			"messages has 16777217 bytes": {backend.MaxCommitSize, func(size int) string {
 				return `{"session_id":"a","messages":["` + strings.Repeat("a", size-2) + `"]}`
 			}},
-			"body has 33554433 bytes": {backend.MaxRequestSize, func(size int) string { return `{"session_id":"a"}` + strings.Repeat(" ", size-18) }},
+			"body has 33554433 bytes": {backend.MaxRequestSize, func(size int) string {
+				return `{"session_id":"a"}` + strings.Repeat(" ", size-18)
+			}},
 		} {
 			expected := []string{"version", fmt.Sprintf("%s; the limit is %d", field, test.limit)}[excess]
 			body := test.format(test.limit + excess)
@@ -129,15 +151,18 @@ func TestHTTPRefusesWebPages(t *testing.T) {
 	f.post("commit", body, "Origin", "null").expect(t, 403, "Origin")
 	f.request("GET", "/debug/pprof/", nil, "Sec-Fetch-Site", "cross-site").expect(t, 403, "Sec-Fetch-Site")
 	f.request("OPTIONS", "/v1/commit", nil).expect(t, 405, "POST")
-	f.post("stat", body, "Host", "localhost:1", "Content-Type", "application/json; charset=utf-8").expect(t, 404, "not_found")
+	f.post("stat", body, "Host", "localhost:1", "Content-Type", "application/json; charset=utf-8").expect(t, 404,
+		"not_found")
 	f.request("GET", "/debug/pprof/", nil).expect(t, 200, "goroutine")
 }
 
 func TestHTTPRefusesDebugOnInsecureListener(t *testing.T) {
 	f := startFixture(t, Options{})
-	request, err := http.NewRequestWithContext(context.WithValue(t.Context(), loopbackListenerKey{}, false), http.MethodGet, "/debug/pprof/", nil)
+	request, err := http.NewRequestWithContext(context.WithValue(t.Context(), loopbackListenerKey{}, false),
+		http.MethodGet, "/debug/pprof/", nil)
 	requireNoError(t, err)
-	if _, err := f.server.authorizeHTTP(request, accessDebug); err.GetCode() != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
+	if _, err := f.server.authorizeHTTP(request,
+		accessDebug); err.GetCode() != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
 		t.Errorf("got %v, expected permission_denied", err)
 	}
 }
@@ -148,7 +173,9 @@ func TestHTTPStatusEndpoints(t *testing.T) {
 		GetStatus: func(context.Context) (proto.Message, error) {
 			return &pb.ClusterStatus{
 				Problems: []*pb.Problem{{Message: "<script>"}}, Total: &pb.PartitionUsage{BufferedBytes: 1536},
-				Nodes: []*pb.NodeStatus{{State: "dead"}}, Partitions: []*pb.PartitionStatus{{}, {LeaderAddress: "a", Addresses: []string{"b"}}},
+				Nodes: []*pb.NodeStatus{{State: "dead"}}, Partitions: []*pb.PartitionStatus{
+					{}, {LeaderAddress: "a", Addresses: []string{"b"}},
+				},
 			}, nil
 		},
 	})
@@ -158,7 +185,10 @@ func TestHTTPStatusEndpoints(t *testing.T) {
 	f.request("GET", "/v1/status", nil).expect(t, 200, `"is_healthy"`)
 	f.request("GET", "/metrics", nil).expect(t, 200, `qcommit_request_errors_total{code="not_found"} 1`)
 	page := f.request("GET", "/", nil)
-	for _, fragment := range []string{"has problems", "&lt;script&gt;", "1.5 KiB", "request: stat, http", "request errors: not_found", "no leader", "replica down"} {
+	for _, fragment := range []string{
+		"has problems", "&lt;script&gt;", "1.5 KiB", "request: stat, http", "request errors: not_found", "no leader",
+		"replica down",
+	} {
 		page.expect(t, 200, fragment)
 	}
 }
@@ -175,7 +205,8 @@ func dialRaw(t *testing.T, address, data string) net.Conn {
 
 func TestStalledConnectionsAreClosed(t *testing.T) {
 	f := startFixture(t, Options{StallTimeout: 400 * time.Millisecond})
-	const header = "POST /v1/commit HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 30000000\r\n\r\n"
+	const header = "POST /v1/commit HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: " +
+		"30000000\r\n\r\n"
 	for _, connection := range []net.Conn{
 		dialRaw(t, f.grpcAddress, "PRI"), dialRaw(t, f.httpURL, header[:30]), dialRaw(t, f.httpURL, header),
 		dialRaw(t, f.httpURL, header+strings.Repeat(" ", 2*smallSizeLimit)),

@@ -86,7 +86,9 @@ func TestStalledTransfersYieldTheirMemory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startFixture(t, Options{StallTimeout: time.Hour})
-			f.backend.update(func() { f.backend.sessions["a"] = &pb.ReadResponse{Messages: [][]byte{make([]byte, 16<<20)}} })
+			f.backend.update(func() {
+				f.backend.sessions["a"] = &pb.ReadResponse{Messages: [][]byte{make([]byte, 16<<20)}}
+			})
 			large := startStalledTransfer(t, f)[2]
 			waitUntil(t, "the transfer holds memory", func() bool { return large.getHeldCost() > 0 })
 			rest, _ := large.tryAcquire(admission.Key{Token: "other"}, 128<<20-1)

@@ -36,7 +36,8 @@ var requestDecoders = map[string]requestDecoder{
 	"read": func(body []byte) (message, messageEncoding, error) {
 		request, encoding := new(pb.ReadRequest), encodingJSON
 		err := decodeObject(body, jsonField{"session_id", &request.SessionId}, jsonField{"encoding", &encoding},
-			jsonField{"from_index", &request.FromIndex}, jsonField{"last_count", &request.LastCount}, jsonField{"limit", &request.Limit},
+			jsonField{"from_index", &request.FromIndex}, jsonField{"last_count", &request.LastCount},
+			jsonField{"limit", &request.Limit},
 			jsonField{"after_version", &request.AfterVersion}, jsonField{"wait_ms", &request.WaitMs})
 		return request, encoding, err
 	},
@@ -73,12 +74,14 @@ func decodeCommit(body []byte) (message, messageEncoding, error) {
 	var encoding messageEncoding
 	decodeFields := func(object []byte) error {
 		request, encoding = new(pb.CommitRequest), encodingJSON
-		return decodeObject(object, jsonField{"session_id", &request.SessionId}, jsonField{"messages", &request.Messages},
+		return decodeObject(object, jsonField{"session_id", &request.SessionId},
+			jsonField{"messages", &request.Messages},
 			jsonField{"encoding", &encoding}, jsonField{"commit_id", &request.CommitId},
 			jsonField{"expected_version", &request.ExpectedVersion},
 			jsonField{"truncate_from", &request.TruncateFrom}, jsonField{"trim_before", &request.TrimBefore})
 	}
-	if messages, remainder, isCut := messagetext.CutJSONArray(body, "messages", backend.MaxMessageCount); isCut && decodeFields(remainder) == nil {
+	messages, remainder, isCut := messagetext.CutJSONArray(body, "messages", backend.MaxMessageCount)
+	if isCut && decodeFields(remainder) == nil {
 		request.Messages = messages
 	} else if err := decodeFields(body); err != nil {
 		return nil, encoding, err
@@ -149,12 +152,14 @@ func newUnknownFieldError(name string, fields []jsonField) error {
 	for index, field := range fields {
 		names[index] = field.name
 	}
-	return backend.NewInvalidArgumentError("field %.200q is unknown; expected one of %s", name, strings.Join(names, ", "))
+	return backend.NewInvalidArgumentError("field %.200q is unknown; expected one of %s",
+		name, strings.Join(names, ", "))
 }
 
 func newSyntaxError(err error) error {
 	if syntaxError, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-		return backend.NewInvalidArgumentError("the request body is not valid JSON at byte %d: %v", syntaxError.ByteOffset, syntaxError.Err)
+		return backend.NewInvalidArgumentError("the request body is not valid JSON at byte %d: %v",
+			syntaxError.ByteOffset, syntaxError.Err)
 	}
 	return backend.NewInvalidArgumentError("the request body is not valid JSON: %v", io.ErrUnexpectedEOF)
 }
@@ -208,7 +213,8 @@ func (d objectDecoder) readField(field jsonField) (err error) {
 	case *messageEncoding:
 		var name string
 		name, err = d.readString(field.name)
-		if *target = messageEncoding(name); err == nil && *target != encodingJSON && *target != encodingBase64 {
+		*target = messageEncoding(name)
+		if err == nil && *target != encodingJSON && *target != encodingBase64 {
 			err = backend.NewInvalidArgumentError(`encoding is %.60q; expected "json" or "base64"`, name)
 		}
 	}
@@ -258,7 +264,8 @@ func (d objectDecoder) readMessages() ([][]byte, error) {
 			return nil, err
 		}
 		if !utf8.Valid(source) {
-			return nil, backend.NewInvalidArgumentError(`messages[%d] has invalid UTF-8; use "encoding": "base64" for binary data`, count)
+			return nil, backend.NewInvalidArgumentError(
+				`messages[%d] has invalid UTF-8; use "encoding": "base64" for binary data`, count)
 		}
 		if count < backend.MaxMessageCount {
 			messages = append(messages, source)

@@ -23,7 +23,8 @@ func quoteJSON(value string) []byte {
 }
 
 func encodeError(err *pb.Error) []byte {
-	body := fmt.Appendf(nil, `{"error":{"code":"%s","message":%s,"retry_after_ms":%d`, err.Code.Name(), quoteJSON(err.Message), err.RetryAfterMs)
+	body := fmt.Appendf(nil, `{"error":{"code":"%s","message":%s,"retry_after_ms":%d`,
+		err.Code.Name(), quoteJSON(err.Message), err.RetryAfterMs)
 	if err.Code == pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT {
 		body = fmt.Appendf(body, `,"current_version":%d`, err.CurrentVersion)
 	}
@@ -41,7 +42,8 @@ func appendResponse(body []byte, response message, encoding messageEncoding) ([]
 		body = fmt.Appendf(body, `"deleted":%t`, response.Deleted)
 	case *pb.StatResponse:
 		body = fmt.Appendf(body, `"version":%d,"first_index":%d,"next_index":%d,"update_time":"%s","flushed":%t`,
-			response.Version, response.FirstIndex, response.NextIndex, formatTime(response.UpdateTime), response.Flushed)
+			response.Version, response.FirstIndex, response.NextIndex, formatTime(response.UpdateTime),
+			response.Flushed)
 	case *pb.ListResponse:
 		body = appendSessions(body, response)
 	case *pb.ReadResponse:
@@ -84,7 +86,8 @@ func appendMessages(body []byte, response *pb.ReadResponse, encoding messageEnco
 		case messagetext.IsValidJSON(data):
 			body = append(body, data...)
 		default:
-			return nil, backend.NewInvalidArgumentError(`the message at index %d is not JSON; read it with "encoding": "base64"`,
+			return nil, backend.NewInvalidArgumentError(
+				`the message at index %d is not JSON; read it with "encoding": "base64"`,
 				response.FirstIndex+uint64(index))
 		}
 	}

@@ -33,7 +33,9 @@ const (
 
 const requestDurationMetric = "qcommit_request_duration_seconds"
 
-var durationBuckets = []float64{.00025, .0005, .001, .0015, .002, .003, .005, .0075, .01, .015, .025, .05, .1, .25, .5, 1, 2.5, 10}
+var durationBuckets = []float64{
+	.00025, .0005, .001, .0015, .002, .003, .005, .0075, .01, .015, .025, .05, .1, .25, .5, 1, 2.5, 10,
+}
 
 type metrics struct {
 	durations *prometheus.HistogramVec
@@ -75,7 +77,8 @@ func newMetrics(registerer prometheus.Registerer, credentials *security.Config) 
 			Name: "qcommit_client_connections", Help: "Open client connections.",
 		}, []string{"protocol"}),
 		droppedConnections: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "qcommit_client_connections_dropped_total", Help: "Client connections closed at the connection limit or after a stall.",
+			Name: "qcommit_client_connections_dropped_total",
+			Help: "Client connections closed at the connection limit or after a stall.",
 		}, []string{"protocol", "reason"}),
 	}
 	newTokenCounter := func(name, help string) *prometheus.CounterVec {

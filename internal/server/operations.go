@@ -31,7 +31,9 @@ func (s *Server) execute(
 	ctx context.Context, principal *security.Principal, request message, memory *reservation,
 ) (message, error) {
 	startTime := time.Now()
-	report := requestReport{operation: getOperationLabel(request), sessionID: getSessionID(request), size: request.SizeVT()}
+	report := requestReport{
+		operation: getOperationLabel(request), sessionID: getSessionID(request), size: request.SizeVT(),
+	}
 	_, report.isDelete = request.(*pb.DeleteRequest)
 	response, err := s.executeOperation(ctx, &report, principal, request, memory)
 	if report.operation == operationLongPoll {
@@ -103,7 +105,8 @@ func (s *Server) newRequestContext(ctx context.Context, request message) (contex
 	timeout, endsAtShutdown := s.options.RequestTimeout, false
 	switch request := request.(type) {
 	case *pb.ReadRequest:
-		timeout, endsAtShutdown = readTimeoutFactor*timeout+time.Duration(request.WaitMs)*time.Millisecond, request.WaitMs > 0
+		timeout, endsAtShutdown = readTimeoutFactor*timeout+
+			time.Duration(request.WaitMs)*time.Millisecond, request.WaitMs > 0
 	case *pb.FlushRequest:
 		timeout, endsAtShutdown = flushTimeoutFactor*timeout, true
 	}
@@ -124,7 +127,8 @@ func (s *Server) newRequestContext(ctx context.Context, request message) (contex
 func (s *Server) executeQuery(ctx context.Context, request message, memory *reservation) (message, error) {
 	switch request := request.(type) {
 	case *pb.ReadRequest:
-		return queryLeader(ctx, s, request, deductWaitTime(s.options.Backend.Read), reserveBeforeTransfer(deductWaitTime(s.forwarder.Read), memory))
+		return queryLeader(ctx, s, request, deductWaitTime(s.options.Backend.Read),
+			reserveBeforeTransfer(deductWaitTime(s.forwarder.Read), memory))
 	case *pb.StatRequest:
 		return queryLeader(ctx, s, request, s.options.Backend.Stat, s.forwarder.Stat)
 	case *pb.ListRequest:
@@ -170,15 +174,20 @@ func reserveBeforeTransfer(read backend.ReadFunction, memory *reservation) backe
 }
 
 // queryLeader calls runLocally, and runRemotely if this node cannot answer.
-func queryLeader[Q, R message](ctx context.Context, s *Server, request Q, runLocally, runRemotely func(context.Context, Q) (R, error)) (message, error) {
+func queryLeader[Q, R message](
+	ctx context.Context, s *Server, request Q, runLocally, runRemotely func(context.Context, Q) (R, error),
+) (message, error) {
 	response, err := runLocally(ctx, request)
-	if err == nil || errors.Is(err, errResponseMemoryExhausted) || ctx.Err() != nil || !isForwardable(convertError(err)) {
+	if err == nil || errors.Is(err, errResponseMemoryExhausted) || ctx.Err() != nil ||
+		!isForwardable(convertError(err)) {
 		return response, err
 	}
 	return forward(ctx, s, request, runRemotely)
 }
 
-func forward[Q, R message](ctx context.Context, s *Server, request Q, runRemotely func(context.Context, Q) (R, error)) (message, error) {
+func forward[Q, R message](
+	ctx context.Context, s *Server, request Q, runRemotely func(context.Context, Q) (R, error),
+) (message, error) {
 	if len(s.options.GetRoutes().GetRoutes()) == 0 {
 		return nil, errUninitialized
 	}
@@ -198,7 +207,9 @@ func isForwardable(err *pb.Error) bool {
 	}
 }
 
-func (s *Server) executeCommit(ctx context.Context, principal *security.Principal, request *pb.CommitRequest) (message, error) {
+func (s *Server) executeCommit(
+	ctx context.Context, principal *security.Principal, request *pb.CommitRequest,
+) (message, error) {
 	if request.CommitId == "" {
 		request.CommitId = backend.NewCommitID(time.Now())
 	}
@@ -212,7 +223,9 @@ func (s *Server) executeCommit(ctx context.Context, principal *security.Principa
 	})
 }
 
-func (s *Server) executeDelete(ctx context.Context, principal *security.Principal, request *pb.DeleteRequest) (message, error) {
+func (s *Server) executeDelete(
+	ctx context.Context, principal *security.Principal, request *pb.DeleteRequest,
+) (message, error) {
 	if request.CommitId == "" {
 		request.CommitId = backend.NewCommitID(time.Now())
 	}
@@ -249,7 +262,8 @@ func (s *Server) executeWrite(
 	}
 	// The retry's error says nothing about the local attempt.
 	return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-		"the change may have taken effect; retry with commit_id %q: %s; a retry failed with %v", commitID, response.Error.Message, err)
+		"the change may have taken effect; retry with commit_id %q: %s; a retry failed with %v",
+		commitID, response.Error.Message, err)
 }
 
 // responseSink receives the response to one write.

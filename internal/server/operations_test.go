@@ -18,7 +18,8 @@ func TestUnaryCallsAreForwarded(t *testing.T) {
 	message := newRandomBytes(2 * mediumSizeLimit)
 	_, err := sessions.Commit(ctx, &pb.CommitRequest{SessionId: "a", Messages: [][]byte{message}})
 	requireNoError(t, err)
-	if page, err := sessions.Read(ctx, &pb.ReadRequest{SessionId: "a"}, grpc.MaxCallRecvMsgSize(backend.MaxRequestSize)); err != nil || string(page.Messages[0]) != string(message) {
+	if page, err := sessions.Read(ctx, &pb.ReadRequest{SessionId: "a"},
+		grpc.MaxCallRecvMsgSize(backend.MaxRequestSize)); err != nil || string(page.Messages[0]) != string(message) {
 		t.Errorf("the read returned other content, or the error %v", err)
 	}
 	leader.request("GET", "/metrics", nil).expect(t, 200, `qcommit_request_errors_total{code="too_large"} 0`)
@@ -31,7 +32,9 @@ func TestUnaryCallsAreForwarded(t *testing.T) {
 	requireNoError(t, err)
 	_, err = sessions.Commit(ctx, &pb.CommitRequest{SessionId: "a", ExpectedVersion: new(uint64)})
 	expectGRPCError(t, err, pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT)
-	_, err = sessions.Commit(ctx, &pb.CommitRequest{SessionId: "a", Messages: make([][]byte, backend.MaxMessageCount+1)})
+	_, err = sessions.Commit(ctx, &pb.CommitRequest{
+		SessionId: "a", Messages: make([][]byte, backend.MaxMessageCount+1),
+	})
 	expectGRPCError(t, err, pb.ErrorCode_ERROR_CODE_TOO_LARGE)
 	follower.post("delete", `{"session_id":"a"}`).expect(t, 200, `"deleted":true`)
 	_, err = sessions.Stat(ctx, &pb.StatRequest{SessionId: "a"})
@@ -46,7 +49,9 @@ type deposedBackend struct {
 
 func (b deposedBackend) SubmitWrites(writes []backend.Write, sink backend.Sink) {
 	b.update(func() { b.applyLocked(writes[0]) })
-	sink.Deliver(&pb.ResponseBatch{Responses: []*pb.Response{{Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN}}}})
+	sink.Deliver(&pb.ResponseBatch{
+		Responses: []*pb.Response{{Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN}}},
+	})
 }
 
 func TestUnknownOutcomeIsRetriedWithOneCommitID(t *testing.T) {
@@ -60,7 +65,9 @@ func TestUnknownOutcomeIsRetriedWithOneCommitID(t *testing.T) {
 }
 
 func TestRequestsWithoutLeaderAreUnavailable(t *testing.T) {
-	for expected, getRoutes := range map[string]func() *pb.Routes{"qcommit init": func() *pb.Routes { return nil }, "unavailable": nil} {
+	for expected, getRoutes := range map[string]func() *pb.Routes{
+		"qcommit init": func() *pb.Routes { return nil }, "unavailable": nil,
+	} {
 		f := startFixture(t, Options{GetRoutes: getRoutes, RequestTimeout: 200 * time.Millisecond})
 		f.backend.update(func() { f.backend.refusal = &pb.Error{Code: pb.ErrorCode_ERROR_CODE_NOT_LEADER} })
 		f.post("stat", `{"session_id":"a"}`).expect(t, 503, expected)

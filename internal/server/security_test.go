@@ -78,8 +78,10 @@ func TestHTTPAuthorization(t *testing.T) {
 			if token := f.tokens[name]; token != "" {
 				headers = []string{"Authorization", "Bearer " + token}
 			}
-			if result := f.request(test.method, test.path, strings.NewReader(test.body), headers...); result.status != test.expected[index] {
-				t.Errorf("%s %s with token %s: got %d %.200s, expected %d", test.path, test.body, name, result.status, result.body, test.expected[index])
+			result := f.request(test.method, test.path, strings.NewReader(test.body), headers...)
+			if result.status != test.expected[index] {
+				t.Errorf("%s %s with token %s: got %d %.200s, expected %d",
+					test.path, test.body, name, result.status, result.body, test.expected[index])
 			}
 		}
 	}
@@ -104,8 +106,11 @@ func TestGRPCAuthorization(t *testing.T) {
 	requireNoError(t, err)
 
 	stream := f.openStream(f.tokens["tenant"])
-	sendRequests(t, stream, newCommit(0, "t/a"), newCommit(1, "u"), &pb.Request{Id: 2, Delete: &pb.DeleteRequest{SessionId: "u"}},
-		&pb.Request{Id: 3, Read: &pb.ReadRequest{SessionId: "u"}}, &pb.Request{Id: 4, Stat: &pb.StatRequest{SessionId: "u"}},
+	sendRequests(t, stream, newCommit(0, "t/a"), newCommit(1, "u"),
+		&pb.Request{Id: 2, Delete: &pb.DeleteRequest{SessionId: "u"}},
+		&pb.Request{
+			Id: 3, Read: &pb.ReadRequest{SessionId: "u"},
+		}, &pb.Request{Id: 4, Stat: &pb.StatRequest{SessionId: "u"}},
 		&pb.Request{Id: 5, ListPartition: &pb.ListPartitionRequest{Prefix: "t"}})
 	for id, response := range receiveResponses(t, stream, 6) {
 		if isDenied := response.Error.GetCode() == denied; isDenied != (id > 0) {

@@ -48,7 +48,8 @@ func TestStreamKeepsOrderAndContent(t *testing.T) {
 	responses := receiveResponses(t, stream, count+1)
 	for id := range uint64(count) {
 		if responses[id].Commit.GetFirstIndex() != id || string(responses[count].Read.Messages[id]) != fmt.Sprint(id) {
-			t.Fatalf("request %d has the response %v and the message %q", id, responses[id], responses[count].Read.Messages[id])
+			t.Fatalf("request %d has the response %v and the message %q",
+				id, responses[id], responses[count].Read.Messages[id])
 		}
 	}
 	for {
@@ -101,7 +102,9 @@ func TestStreamPingAndSubscription(t *testing.T) {
 	if batch, err := stream.Recv(); err != nil || batch.SizeVT() != 0 {
 		t.Fatalf("the ping got %v, %v", batch, err)
 	}
-	f.backend.update(func() { f.backend.subscribers[7].Deliver(&pb.ResponseBatch{ReplicaAcks: []*pb.ReplicaAck{{Index: 3}}}) })
+	f.backend.update(func() {
+		f.backend.subscribers[7].Deliver(&pb.ResponseBatch{ReplicaAcks: []*pb.ReplicaAck{{Index: 3}}})
+	})
 	for isReceived := false; !isReceived; {
 		batch, err := stream.Recv()
 		requireNoError(t, err)
@@ -150,7 +153,9 @@ func TestLargeCommitsAreBoundedAndDoNotBlockSmallOnes(t *testing.T) {
 		return f.backend.queuedCount == admittedCount && class.countWaiters() == streamCount-admittedCount
 	})
 	sendRequests(t, f.openStream(""), newCommit(1, "small"))
-	f.backend.waitUntil(t, "the small commit is submitted", func() bool { return f.backend.queuedCount == admittedCount+1 })
+	f.backend.waitUntil(t, "the small commit is submitted", func() bool {
+		return f.backend.queuedCount == admittedCount+1
+	})
 	f.backend.resume()
 	clients.Wait()
 	f.waitUntilReleased(t)
@@ -190,15 +195,20 @@ func TestShutdownAnswersWritesAndEndsLongPolls(t *testing.T) {
 	f := startFixture(t, Options{})
 	f.backend.update(func() { f.backend.isPaused = true })
 	stream := f.openStream("")
-	sendRequests(t, stream, newCommit(1, "a"), &pb.Request{Id: 2, Read: &pb.ReadRequest{SessionId: "a", AfterVersion: new(uint64), WaitMs: 60000}})
+	sendRequests(t, stream, newCommit(1, "a"), &pb.Request{
+		Id: 2, Read: &pb.ReadRequest{SessionId: "a", AfterVersion: new(uint64), WaitMs: 60000},
+	})
 	var pending sync.WaitGroup
 	pending.Go(func() {
 		f.post("read", `{"session_id":"a","after_version":0,"wait_ms":60000}`).expect(t, 503, "unavailable")
 	})
 	pending.Go(func() { f.post("commit", `{"session_id":"b"}`).expect(t, 200, "version") })
-	f.backend.waitUntil(t, "all requests arrive", func() bool { return f.backend.queuedCount == 2 && f.backend.pollCount == 2 })
+	f.backend.waitUntil(t, "all requests arrive", func() bool {
+		return f.backend.queuedCount == 2 && f.backend.pollCount == 2
+	})
 	pending.Go(func() { requireNoError(t, f.server.Shutdown(context.Background())) })
-	if response := receiveResponses(t, stream, 1)[2]; response.GetError().GetCode() != pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
+	if response := receiveResponses(t, stream, 1)[2]; response.GetError().GetCode() !=
+		pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
 		t.Errorf("the long poll got %v, expected unavailable", response)
 	}
 	f.backend.resume()
@@ -218,7 +228,9 @@ func TestHealthAndReflection(t *testing.T) {
 	reflection, err := grpc_reflection_v1.NewServerReflectionClient(connection).ServerReflectionInfo(t.Context())
 	requireNoError(t, err)
 	requireNoError(t, reflection.Send(&grpc_reflection_v1.ServerReflectionRequest{
-		MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: "qcommit.v1.Sessions"},
+		MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_FileContainingSymbol{
+			FileContainingSymbol: "qcommit.v1.Sessions",
+		},
 	}))
 	if response, err := reflection.Recv(); response.GetFileDescriptorResponse() == nil {
 		t.Errorf("reflection returned %v, %v", response, err)

@@ -172,7 +172,8 @@ func copyQuery(request *pb.Request) message {
 	case request.Read != nil:
 		read := request.Read
 		return &pb.ReadRequest{SessionId: strings.Clone(read.SessionId), FromIndex: read.FromIndex,
-			LastCount: read.LastCount, Limit: read.Limit, AfterVersion: read.AfterVersion, WaitMs: read.WaitMs, SizeLimit: read.SizeLimit,
+			LastCount: read.LastCount, Limit: read.Limit, AfterVersion: read.AfterVersion, WaitMs: read.WaitMs,
+			SizeLimit:       read.SizeLimit,
 			AcceptsPayloads: read.AcceptsPayloads}
 	case request.Stat != nil:
 		return &pb.StatRequest{SessionId: strings.Clone(request.Stat.SessionId)}

@@ -173,7 +173,9 @@ func TestEveryMessageArrivesInOrder(t *testing.T) {
 			go writeInRandomParts(peer, encodeMessages(messageCount))
 		}
 		for _, handler := range handlers {
-			waitUntil(t, "all messages have arrived", func() bool { return handler.messageCount.Load() == messageCount })
+			waitUntil(t, "all messages have arrived", func() bool {
+				return handler.messageCount.Load() == messageCount
+			})
 		}
 	})
 }

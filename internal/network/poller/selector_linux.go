@@ -49,7 +49,8 @@ func newSelector() (*selector, error) {
 
 func (s *selector) add(added *socket) error {
 	event := &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(added.descriptor)}
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.epollDescriptor, unix.EPOLL_CTL_ADD, added.descriptor, event))
+	return os.NewSyscallError("epoll_ctl",
+		unix.EpollCtl(s.epollDescriptor, unix.EPOLL_CTL_ADD, added.descriptor, event))
 }
 
 func (s *selector) remove(removed *socket) {
@@ -58,7 +59,8 @@ func (s *selector) remove(removed *socket) {
 }
 
 func (s *selector) wake() {
-	_, _ = callNonblocking(unix.SYS_WRITE, s.wakeDescriptor, []byte{1, 0, 0, 0, 0, 0, 0, 0}) // A full counter wakes too.
+	// A full counter wakes too.
+	_, _ = callNonblocking(unix.SYS_WRITE, s.wakeDescriptor, []byte{1, 0, 0, 0, 0, 0, 0, 0})
 	runtime.KeepAlive(s)
 }
 

@@ -121,7 +121,10 @@ func (h *History) recordJob(manifest *format.Manifest, objectCount int, isInterr
 	partition := h.getPartitionLocked(manifest)
 	if isInterrupted {
 		partition.objectLimit = max(minObjectLimit, objectCount/2)
-	} else if partition.objectLimit *= 2; partition.objectLimit > maxErasedObjectCount {
+		return
+	}
+	partition.objectLimit *= 2
+	if partition.objectLimit > maxErasedObjectCount {
 		partition.objectLimit = 0
 	}
 }

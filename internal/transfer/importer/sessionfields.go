@@ -117,7 +117,8 @@ func (d groupDetector) checkFields(fields []sessionField) error {
 			d.valueCounts[field.path]++
 		}
 		if d.hasRepetition[field.path] && d.valueCounts[field.path] > 1 {
-			return fmt.Errorf("field %.80q groups the messages; pass --session-field %.80[1]q for one session per value",
+			return fmt.Errorf(
+				"field %.80q groups the messages; pass --session-field %.80[1]q for one session per value",
 				field.path)
 		}
 	}
