@@ -14,6 +14,6 @@ func (p *partition) startHistoryAfterRecovery() {
 	}
 	edit := format.NewEdit(p.manifest)
 	edit.HistoryVersion = format.DrawHistoryVersion(p.writer.lastVersion, p.manager.options.Runtime.Uint64())
-	p.flusher.proposeMessage(editEntry, edit)
+	p.flusher.proposeEdit(edit)
 	p.writer.lastVersion = edit.HistoryVersion
 }

@@ -286,7 +286,7 @@ func (m *Manager) GetReports() []Report {
 			ReadCount:            p.readCount,
 			OldestUnflushedAge:   p.getReportedUnflushedAge(),
 			OldestPendingErasure: format.GetOldestPendingErasure(p.published), LastStoreError: p.lastStoreError,
-			IsLoadIndivisible: p.flusher == nil || !p.flusher.isLoadDivisible,
+			IsLoadIndivisible: p.flusher == nil || !p.flusher.uploader.isLoadDivisible,
 			Maintenance:       p.getMaintenanceHealth(),
 		}
 		report.HasAncestorObjects = format.HasAncestorObjects(p.manifest) || format.HasAncestorObjects(p.published)
@@ -315,9 +315,9 @@ func (m *Manager) GetReports() []Report {
 // RequestSplit halves a partition that this node leads, after its next flush, if it still has depth.
 func (m *Manager) RequestSplit(firstHash uint64, depth uint32) {
 	p := m.findPartition(firstHash)
-	if p != nil && p.flusher != nil && p.flusher.splitRequestedAt == 0 &&
+	if p != nil && p.flusher != nil && p.flusher.splitter.requestedAt == 0 &&
 		p.manifest.FirstHash == firstHash && p.manifest.LastHash > firstHash && p.manifest.Depth == depth {
-		p.flusher.splitRequestedAt = m.host.Now()
+		p.flusher.splitter.requestedAt = m.host.Now()
 		p.group.Wake()
 	}
 }

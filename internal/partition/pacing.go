@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"math"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/pacing"
@@ -31,24 +30,12 @@ func (m *Manager) needsFullSpeed() bool { return m.backlogFill > maxPacedFill &&
 
 // expediteUrgentUploads ends the pacing of uploads that someone waits for, or that are behind.
 func (f *flusher) expediteUrgentUploads() {
-	isBehind := len(f.uploads) > 1 || f.partition.manager.needsFullSpeed()
-	if isBehind || len(f.waiters) > 0 || f.splitRequestedAt != 0 {
-		for _, running := range f.uploads {
+	isBehind := len(f.uploader.uploads) > 1 || f.partition.manager.needsFullSpeed()
+	if isBehind || len(f.waiters) > 0 || f.splitter.requestedAt != 0 {
+		for _, running := range f.uploader.uploads {
 			running.schedule.RemoveLimit()
 		}
 	}
-}
-
-// getSealSize makes the first memtable of a term smaller by the partition's position in the hash space.
-// Partitions with equal loads would otherwise always flush at the same time.
-func (f *flusher) getSealSize() int64 {
-	const maxReduction = 0.9
-	size := f.partition.manager.getMemtableSize()
-	if f.sealIndex != 0 {
-		return size
-	}
-	position := float64(f.partition.group.ID()) / math.MaxUint64
-	return int64(float64(size) * (1 - maxReduction*position))
 }
 
 // newDownloadSchedule paces the download of index files only if the replica is ready and not behind.

@@ -19,9 +19,9 @@ func TestFlushIsPacedUnlessUrgent(t *testing.T) {
 		"slow inflow":    {time.Hour, 2400 * time.Millisecond, func(*flusher) {}},
 		"retry":          {time.Second, 0, func(*flusher) { time.Sleep(time.Second) }},
 		"waiter":         {time.Second, 0, func(f *flusher) { f.waiters = []flushWaiter{{}} }},
-		"split":          {time.Second, 0, func(f *flusher) { f.splitRequestedAt = 1 }},
+		"split":          {time.Second, 0, func(f *flusher) { f.splitter.requestedAt = 1 }},
 		"filling buffer": {time.Second, 0, func(f *flusher) { f.partition.manager.backlogFill = 0.3 }},
-		"backlog":        {time.Second, 0, func(f *flusher) { f.uploads = append(f.uploads, f.uploads[0]) }},
+		"backlog":        {time.Second, 0, func(f *flusher) { f.uploader.uploads = append(f.uploader.uploads, f.uploader.uploads[0]) }},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			manager := &Manager{options: Options{
@@ -31,7 +31,8 @@ func TestFlushIsPacedUnlessUrgent(t *testing.T) {
 			time.Sleep(test.fillTime)
 			table := &memtable{size: 64 << 20, sealedAt: test.fillTime}
 			schedule := manager.newFlushSchedule(table)
-			f := &flusher{partition: &partition{manager: manager}, uploads: []*upload{{schedule: schedule}}}
+			f := &flusher{flushTerm: flushTerm{partition: &partition{manager: manager}}}
+			f.uploader.uploads = []*upload{{schedule: schedule}}
 			test.prepare(f)
 			f.expediteUrgentUploads()
 			pause := pacing.NewPacer(pacing.WithSchedule(t.Context(), schedule)).CountBytes(int(table.size))

@@ -29,18 +29,18 @@ func getUploadWeight(fill float64, isThrottling bool) int64 {
 	return uploadSlotCapacity / min(max(1, uploadCount), maxThrottledUploadCount)
 }
 
-// acquireUploadSlot returns the weight to release after one attempt. predecessor is nil, or set when the
+// acquireUploadSlot returns the weight to release after one attempt. previousStored is nil, or set when the
 // partition's previous memtable is stored. Waiting for it gives the slots to uploads that release space.
 //
 // A node retries one upload at a time. Each attempt holds a memtable's payloads and its objects in
 // memory, and an outage is when the memtables' indexes need that memory.
-func (f *flusher) acquireUploadSlot(predecessor *sched.Future[struct{}], isRetry bool) (int64, error) {
-	m := f.partition.manager
+func (u *uploader) acquireUploadSlot(previousStored *sched.Future[struct{}], isRetry bool) (int64, error) {
+	m := u.partition.manager
 	if !isRetry && m.uploadWeight.Load() == 0 {
 		return 0, nil
 	}
-	if predecessor != nil {
-		if _, err := predecessor.Wait(f.ctx, sched.NoTimeout); err != nil {
+	if previousStored != nil {
+		if _, err := previousStored.Wait(u.ctx, sched.NoTimeout); err != nil {
 			return 0, err
 		}
 	}
@@ -48,7 +48,7 @@ func (f *flusher) acquireUploadSlot(predecessor *sched.Future[struct{}], isRetry
 	if isRetry {
 		weight = uploadSlotCapacity
 	}
-	return weight, m.uploadSlots.Acquire(f.ctx, weight)
+	return weight, m.uploadSlots.Acquire(u.ctx, weight)
 }
 
 // measureUpload runs attempt, which uploads size bytes of the buffer, and reports it to the admission.

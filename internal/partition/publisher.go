@@ -1,0 +1,51 @@
+package partition
+
+import (
+	"encoding/binary"
+
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
+)
+
+// publisher stores manifests in the bucket, one at a time, and proposes the entries that record it.
+type publisher struct {
+	flushTerm
+	isPublishing bool
+	// storedIndex and announcedIndex are the log indexes of the last manifest that it has stored, and of the
+	// last that it has proposed as published.
+	storedIndex, announcedIndex uint64
+}
+
+func (b *publisher) hasUnstoredManifest() bool {
+	return b.partition.manifest.LogIndex > max(b.partition.published.LogIndex, b.storedIndex)
+}
+
+// startPublication stores the partition's manifest. onStored runs on the event loop if that succeeds.
+func (b *publisher) startPublication(onStored func()) {
+	p, m := b.partition, b.partition.manager
+	manifest := p.manifest
+	b.isPublishing = true
+	m.startTask(func() {
+		err := bucket.PublishManifest(b.ctx, m.options.Store, manifest)
+		if err != nil {
+			_ = sched.Sleep(b.ctx, m.options.Runtime, storeRetryDelay) // post checks the context.
+		}
+		b.post(func() {
+			b.isPublishing = false
+			p.recordStoreResult("publish the manifest", err)
+			if err == nil {
+				b.storedIndex = manifest.LogIndex
+				onStored()
+			}
+		})
+	})
+}
+
+func (b *publisher) hasProposal() bool { return b.storedIndex > b.announcedIndex }
+
+func (b *publisher) proposePublished() {
+	if b.hasProposal() {
+		b.announcedIndex = b.storedIndex
+		b.partition.propose(binary.AppendUvarint(appendEntryHeader(nil, publishedEntry), b.storedIndex))
+	}
+}

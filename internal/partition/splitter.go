@@ -1,0 +1,85 @@
+package partition
+
+import (
+	"cmp"
+	"time"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/storage/format"
+)
+
+// maxSplitDelay bounds the wait of a requested split for an erasure.
+const maxSplitDelay = time.Minute
+
+// A split flushes again, up to maxSplitRetryCount times, while it would copy more than maxSplitCopySize.
+// Each flush is shorter than the one before.
+const (
+	maxSplitCopySize   = 2 << 20
+	maxSplitRetryCount = 2
+)
+
+// splitter chooses the time of a requested split, and proposes it.
+type splitter struct {
+	flushTerm
+	startedAt time.Duration
+	// hasCollectedAncestors reports whether the maintenance has deleted the unused objects of earlier ranges.
+	hasCollectedAncestors func() bool
+	// requestedAt is 0 unless a split is requested. firstRequestAt is its value before any retry.
+	requestedAt, firstRequestAt time.Duration
+	retryCount                  int
+	// awaitedRemovalTime belongs to awaitsErasureRound.
+	awaitedRemovalTime int64
+	isProposed         bool
+}
+
+// proposeSplit waits for the end of a flush, because every replica copies the unflushed log.
+func (s *splitter) proposeSplit(hasPendingSeal bool) {
+	p := s.partition
+	active := p.getActiveMemtable()
+	if s.requestedAt == 0 || p.getMemtableCount() > 1 || len(p.unpublished) > 0 ||
+		hasPendingSeal || active.size > 0 && active.firstWriteAt < s.requestedAt {
+		return
+	}
+	membership := p.group.Membership()
+	if len(membership.Members) != p.group.GetVoterCount() || p.group.HasPendingMembership() || len(p.group.GetStatus().LaggingNodeIDs) > 0 {
+		return
+	}
+	s.firstRequestAt = cmp.Or(s.firstRequestAt, s.requestedAt)
+	if s.shouldDelaySplit() {
+		return
+	}
+	if active.size > maxSplitCopySize && s.retryCount < maxSplitRetryCount {
+		s.requestedAt = p.manager.host.Now()
+		s.retryCount++
+		return
+	}
+	s.isProposed = true
+	s.proposeMessage(splitEntry, &rpb.Membership{Members: membership.Members})
+	left, _ := format.SplitManifest(p.manifest, p.manifest.LogIndex)
+	p.writer.lastHash = left.LastHash
+}
+
+// shouldDelaySplit reports whether a split, which restarts all maintenance, could make an erasure miss
+// its deadline. That may also be an erasure of another partition, in the objects of a common ancestor.
+func (s *splitter) shouldDelaySplit() bool {
+	p, m := s.partition, s.partition.manager
+	schedule, now := m.options.Settings.Get().GetEraseSchedule(), m.host.Now()
+	if delay := now - s.firstRequestAt; delay >= min(maxSplitDelay, schedule.GetCollectionStart()) {
+		return delay < min(maxSplitDelay, schedule.Deadline) && s.awaitsErasureRound(schedule.BatchStage)
+	}
+	removalTime := format.GetOldestPendingErasure(p.manifest)
+	if removalTime != 0 && m.options.Runtime.Now().Sub(time.UnixMicro(removalTime)) > schedule.BatchStage {
+		return true
+	}
+	hasAncestorKeys := format.HasAncestorObjects(p.manifest) || !s.hasCollectedAncestors()
+	return hasAncestorKeys && now-s.startedAt > schedule.CheckInterval
+}
+
+// awaitsErasureRound reports whether any removal that was due at its first call is pending. Continuous
+// removals keep an erasure due, so later ones do not count.
+func (s *splitter) awaitsErasureRound(dueAge time.Duration) bool {
+	cutoff := s.partition.manager.options.Runtime.Now().Add(-dueAge).UnixMicro()
+	s.awaitedRemovalTime = cmp.Or(s.awaitedRemovalTime, cutoff)
+	removalTime := format.GetOldestPendingErasure(s.partition.manifest)
+	return removalTime != 0 && removalTime < s.awaitedRemovalTime
+}

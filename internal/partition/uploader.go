@@ -1,0 +1,158 @@
+package partition
+
+import (
+	"slices"
+
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/tree"
+)
+
+// maxUploadCount bounds one partition's memtables that are uploading or waiting for an earlier one.
+const maxUploadCount = 3
+
+// upload is the flush of one sealed memtable.
+type upload struct {
+	sealIndex uint64
+	schedule  *pacing.Schedule
+	job       *tree.Job
+	// stored is set when an attempt has succeeded.
+	stored *sched.Future[struct{}]
+	// edit is set once the objects are stored, and editIndex once it is proposed.
+	edit      *formatpb.Edit
+	editIndex uint64
+}
+
+// uploader stores sealed memtables in parallel, and proposes their manifest edits in log order.
+type uploader struct {
+	flushTerm
+	// uploads is in log order. An upload leaves it when its edit is applied.
+	uploads      []*upload
+	manifestSize manifestSizeCheck
+	// isLoadDivisible is true if the last sealed memtable had no dominant session.
+	isLoadDivisible bool
+}
+
+func (u *uploader) startUploads() {
+	p := u.partition
+	startedIndex := p.manifest.FlushedIndex
+	if len(u.uploads) > 0 {
+		startedIndex = u.uploads[len(u.uploads)-1].sealIndex
+	}
+	for len(u.uploads) < maxUploadCount {
+		table := p.findSealedMemtable(startedIndex)
+		if table == nil || !u.checkManifestSize() {
+			return
+		}
+		startedIndex = table.sealIndex
+		started := &upload{sealIndex: table.sealIndex, schedule: p.manager.newFlushSchedule(table)}
+		started.stored = sched.NewFuture[struct{}](p.manager.options.Runtime)
+		var previousStored *sched.Future[struct{}]
+		if len(u.uploads) > 0 {
+			previousStored = u.uploads[len(u.uploads)-1].stored
+		}
+		u.uploads = append(u.uploads, started)
+		manifest := p.manifest
+		p.manager.startTask(func() { u.runUpload(started, previousStored, table, manifest) })
+	}
+}
+
+// checkManifestSize reports whether a flush may start. Otherwise the status shows the reason as a store error.
+func (u *uploader) checkManifestSize() bool {
+	p := u.partition
+	err := u.manifestSize.validateSize(p.manifest, p.manager.options.Trees.GetLayout().ManifestSizeLimit)
+	if err != nil && p.lastStoreError == "" {
+		p.recordStoreResult("flush", err)
+	}
+	return err == nil
+}
+
+// runUpload retries until it succeeds or the flusher stops. It runs as its own task.
+func (u *uploader) runUpload(
+	target *upload, previousStored *sched.Future[struct{}], table *memtable, manifest *formatpb.Manifest,
+) {
+	m := u.partition.manager
+	if !table.isSpilled {
+		isLoadDivisible := !hasDominantSession(table, pacing.NewPacer(pacing.WithSchedule(u.ctx, target.schedule)))
+		u.post(func() { u.isLoadDivisible = isLoadDivisible })
+	}
+	for isRetry := false; ; isRetry = true {
+		weight, err := u.acquireUploadSlot(previousStored, isRetry)
+		if err != nil {
+			return
+		}
+		schedule := target.schedule
+		if isRetry || table.isSpilled || m.options.Runtime.Elapsed() > table.sealedAt+maxPacedFlushTime {
+			schedule = m.drain.waitForStart(u.ctx, m.options.Runtime, table.size)
+		}
+		err = m.measureUpload(table.size, func() error { return u.attemptUpload(target, schedule, table, manifest) })
+		m.uploadSlots.Release(weight)
+		if err == nil {
+			target.stored.Set(struct{}{}, nil)
+			return
+		}
+		if sched.Sleep(u.ctx, m.options.Runtime, storeRetryDelay) != nil {
+			return
+		}
+	}
+}
+
+func (u *uploader) attemptUpload(
+	target *upload, schedule *pacing.Schedule, table *memtable, manifest *formatpb.Manifest,
+) error {
+	p := u.partition
+	job := u.keys.BeginJob()
+	edit, err := p.manager.writeRun(pacing.WithSchedule(u.ctx, schedule), job, p.group.Log(), table, manifest)
+	u.post(func() {
+		p.recordStoreResult("upload", err)
+		if err == nil {
+			target.job, target.edit = job, edit
+		}
+	})
+	if err != nil {
+		job.End()
+	}
+	return err
+}
+
+// proposeEdits stops at the first unfinished upload, because a later edit would publish a history with a gap.
+func (u *uploader) proposeEdits(propose func(*formatpb.Edit) (index uint64)) {
+	for _, finished := range u.uploads {
+		if finished.edit == nil {
+			break
+		}
+		if finished.editIndex == 0 {
+			finished.editIndex = propose(finished.edit)
+		}
+	}
+}
+
+func (u *uploader) handleAppliedEdit(index uint64, rejection error) {
+	if len(u.uploads) == 0 || u.uploads[0].editIndex != index {
+		return
+	}
+	if rejection != nil {
+		// Later uploads are already proposed, and would publish a history with a gap.
+		u.partition.manager.host.Fail(rejection)
+		return
+	}
+	u.uploads[0].job.End()
+	u.uploads = slices.Delete(u.uploads, 0, 1)
+	u.partition.manager.metrics.flushes.Inc()
+}
+
+// hasDominantSession reports whether one session has more than half of the load of a sealed memtable.
+func hasDominantSession(table *memtable, pacer *pacing.Pacer) bool {
+	const bytesPerCommit = 2048 // as in the controller's load
+	var totalLoad, highestLoad int64
+	for _, last := range table.lastRecords {
+		var load int64
+		for index := last; index != noRecord; index = table.records.getElement(index).previous {
+			load += bytesPerCommit + int64(table.records.getElement(index).payloadSize)
+			pacer.CountBytes(recordCost)
+		}
+		totalLoad, highestLoad = totalLoad+load, max(highestLoad, load)
+	}
+	return 2*highestLoad > totalLoad
+}
