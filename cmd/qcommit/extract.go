@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/qcommit/qcommit/internal/partition"
+	"github.com/qcommit/qcommit/internal/partition/extract"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
@@ -117,7 +117,7 @@ func (e *extraction) extractDirectories(ctx context.Context, paths []string) err
 		}
 		logs = append(logs, log)
 	}
-	ranges, err := partition.FindStoredRanges(logs)
+	ranges, err := extract.FindStoredRanges(logs)
 	if err != nil {
 		return err
 	}
@@ -140,7 +140,7 @@ func (e *extraction) extractDirectories(ctx context.Context, paths []string) err
 	return nil
 }
 
-func (e *extraction) extractRange(ctx context.Context, stored partition.StoredRange) error {
+func (e *extraction) extractRange(ctx context.Context, stored extract.StoredRange) error {
 	sessions, err := stored.ExtractSessions()
 	if err != nil {
 		return err
@@ -158,7 +158,7 @@ func (e *extraction) extractRange(ctx context.Context, stored partition.StoredRa
 	return nil
 }
 
-func (e *extraction) reportRemoval(session *partition.ExtractedSession) error {
+func (e *extraction) reportRemoval(session *extract.Session) error {
 	if !session.HasRemoval {
 		return nil
 	}

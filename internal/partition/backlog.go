@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/qcommit/qcommit/internal/gen/backlogpb"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
@@ -230,12 +231,12 @@ func (m *memtable) addEntry(entry *raftpb.Entry, batch *recordBatch) error {
 	if entry.GetType() != raftpb.EntryNormal || len(entry.Data) == 0 {
 		return nil
 	}
-	if kind, err := decodeEntryKind(entry.Data); kind != writesEntry {
+	if kind, err := logentry.DecodeKind(entry.Data); kind != logentry.Writes {
 		return err
 	}
-	reader := newRecordReader(entry.Data)
+	reader := logentry.NewRecordReader(entry.Data)
 	for batch.readRecords(&reader) {
 		m.addRecords(entry.GetIndex(), batch)
 	}
-	return reader.err
+	return reader.Err
 }

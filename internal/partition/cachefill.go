@@ -110,7 +110,7 @@ func (f *cacheFill) findPreviousHead(index int, sessionID string) (format.Head, 
 			return format.Head{}, false
 		}
 		if records, isFound := f.memtables[index].findChain(getSessionKey(sessionID)); isFound {
-			return records.getLast().head, true
+			return records.getLast().Head, true
 		}
 	}
 	head, isFound, err := f.previous.GetHead(sessionID)

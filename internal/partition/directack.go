@@ -3,6 +3,7 @@ package partition
 import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/directack"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -30,32 +31,32 @@ func (m *Manager) Subscribe(clientID uint64, sink backend.Sink) (unsubscribe fun
 // that it holds their writes, which saves the hop from the follower back to the leader.
 func (p *partition) HandleSynced(term, index uint64, data []byte) {
 	m := p.manager
-	if kind, err := decodeEntryKind(data); err != nil || kind != writesEntry || len(m.subscribers) == 0 {
+	if kind, err := logentry.DecodeKind(data); err != nil || kind != logentry.Writes || len(m.subscribers) == 0 {
 		return
 	}
 	// A leader that has applied the entry has already sent its responses.
 	if p.writer != nil && index <= p.group.AppliedIndex() {
 		return
 	}
-	reader := newRecordReader(data)
-	if !reader.header.voterIDs.MayAcknowledge(p.group.ReplicaID(), p.group.Term(), term) {
+	reader := logentry.NewRecordReader(data)
+	if !reader.Header.VoterIDs.MayAcknowledge(p.group.ReplicaID(), p.group.Term(), term) {
 		return
 	}
-	var r record
+	var r logentry.Record
 	var storage []responseStorage
 	var ack *pb.ReplicaAck
 	var clientID uint64
-	for reader.readRecord(&r) {
-		if r.clientID != clientID {
-			clientID, ack = r.clientID, p.getReplicaAck(r.clientID, term, index)
+	for reader.ReadRecord(&r) {
+		if r.ClientID != clientID {
+			clientID, ack = r.ClientID, p.getReplicaAck(r.ClientID, term, index)
 		}
 		if ack == nil {
 			continue
 		}
 		if len(storage) == 0 {
-			storage = make([]responseStorage, min(64, 1+(len(data)-reader.offset)/(len(r.payload)+len(r.sessionID)+64)))
+			storage = make([]responseStorage, min(64, 1+(len(data)-reader.Offset)/(len(r.Payload)+len(r.SessionID)+64)))
 		}
-		ack.Responses = append(ack.Responses, storage[0].fill(r.requestID, r.head.IsDeleted, r.getDedupRecord()))
+		ack.Responses = append(ack.Responses, storage[0].fill(r.RequestID, r.Head.IsDeleted, r.GetDedupRecord()))
 		storage = storage[1:]
 	}
 }

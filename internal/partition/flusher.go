@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/compaction"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
@@ -34,20 +35,22 @@ func (t *flushTerm) post(callback func()) {
 	})
 }
 
-func (t *flushTerm) proposeMessage(kind entryKind, message interface{ MarshalVT() ([]byte, error) }) uint64 {
+func (t *flushTerm) proposeMessage(kind logentry.Kind, message interface{ MarshalVT() ([]byte, error) }) uint64 {
 	body, err := message.MarshalVT()
 	if err != nil {
 		t.partition.manager.host.Fail(err)
 	}
-	data := append(appendEntryHeader(nil, kind), body...)
+	data := append(logentry.AppendHeader(nil, kind), body...)
 	edit, _ := message.(*formatpb.Edit)
 	if len(edit.GetRelocations()) > 0 || edit.GetCompaction().GetOutput().GetHasSegments() {
-		data[0] = newestEntryVersion
+		data[0] = logentry.NewestVersion
 	}
 	return t.partition.propose(data)
 }
 
-func (t *flushTerm) proposeEdit(edit *formatpb.Edit) uint64 { return t.proposeMessage(editEntry, edit) }
+func (t *flushTerm) proposeEdit(edit *formatpb.Edit) uint64 {
+	return t.proposeMessage(logentry.Edit, edit)
+}
 
 // flusher moves a leader's buffer to the bucket, for one term and one range:
 //
@@ -137,7 +140,7 @@ func (f *flusher) advance() {
 		return
 	}
 	if needsSeal {
-		f.sealer.sealIndex = p.propose(appendEntryHeader(nil, sealEntry))
+		f.sealer.sealIndex = p.propose(logentry.AppendHeader(nil, logentry.Seal))
 	}
 	if f.mayWriteBucket() {
 		f.uploader.proposeEdits(f.proposeEdit)

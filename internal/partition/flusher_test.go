@@ -9,6 +9,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
 )
@@ -20,9 +21,9 @@ func TestDominantSessionCountsCommitsAndBytes(t *testing.T) {
 	}{{9, 0, false}, {11, 0, true}, {1, 1 << 20, true}} {
 		table := newMemtable(0, nil)
 		addCommit := func(sessionID string, payloadSize int) {
-			r := record{sessionID: []byte(sessionID), payload: make([]byte, payloadSize)}
-			r.head.Version = table.lastVersion + 1
-			table.size += table.addRecord(1, &r, getSessionKeyOfBytes(r.sessionID))
+			r := logentry.Record{SessionID: []byte(sessionID), Payload: make([]byte, payloadSize)}
+			r.Head.Version = table.lastVersion + 1
+			table.size += table.addRecord(1, &r, getSessionKeyOfBytes(r.SessionID))
 		}
 		for index := range 10 {
 			addCommit(fmt.Sprint("cold-", index), 0)

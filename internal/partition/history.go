@@ -13,7 +13,7 @@ func (p *partition) startHistoryAfterRecovery() {
 		return
 	}
 	edit := format.NewEdit(p.manifest)
-	edit.HistoryVersion = format.DrawHistoryVersion(p.writer.lastVersion, p.manager.options.Runtime.Uint64())
+	edit.HistoryVersion = format.DrawHistoryVersion(p.writer.overlay.lastVersion, p.manager.options.Runtime.Uint64())
 	p.flusher.proposeEdit(edit)
-	p.writer.lastVersion = edit.HistoryVersion
+	p.writer.overlay.lastVersion = edit.HistoryVersion
 }

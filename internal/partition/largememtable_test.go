@@ -8,11 +8,12 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 func addTestRecord(table *memtable, sessionID string, head format.Head) {
-	table.addRecord(head.Version, &record{sessionID: []byte(sessionID), result: result{head: head}}, getSessionKey(sessionID))
+	table.addRecord(head.Version, &logentry.Record{SessionID: []byte(sessionID), Result: logentry.Result{Head: head}}, getSessionKey(sessionID))
 }
 
 // countLargeAllocations returns the number of allocations above the allocator's size classes.
@@ -39,7 +40,7 @@ func TestMemtableGrowsWithoutLargeAllocations(t *testing.T) {
 	}
 	for version := uint64(sessionCount + 1); version <= 2*sessionCount; version++ {
 		records, isFound := table.findChain(getSessionKey(fmt.Sprint("session-", version%sessionCount)))
-		if !isFound || records.getLast().head.Version != version {
+		if !isFound || records.getLast().Head.Version != version {
 			t.Fatalf("version %d is not the head of its session", version)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -20,7 +21,7 @@ type largeWrite struct {
 	// successors holds the later writes to its session, which must be evaluated after it.
 	successors []queuedWrite
 	// fragments describes the proposed prefix of the payload.
-	fragments fragmentList
+	fragments logentry.FragmentList
 }
 
 // largeWrites proposes one large write at a time, as paced fragments between the entries of other
@@ -49,7 +50,7 @@ func (w *writer) deferWrite(write queuedWrite) bool {
 		predecessor.successors = append(predecessor.successors, write)
 		return true
 	}
-	if len(write.Payload) <= p.manager.options.FragmentSize || !p.group.SupportsEntryVersion(fragmentEntryVersion) {
+	if len(write.Payload) <= p.manager.options.FragmentSize || !p.group.SupportsEntryVersion(logentry.FragmentVersion) {
 		return false
 	}
 	if l.sessions == nil {
@@ -107,7 +108,7 @@ func (p *partition) advanceLargeWrites() bool {
 	}
 	final := current.queuedWrite
 	final.Write = new(*current.Write)
-	final.Payload = current.fragments.encode()
+	final.Payload = current.fragments.Encode()
 	final.isFragmented = true
 	w.proposeEntry([]queuedWrite{final})
 	if w.isLoadingPages(current.key) {
@@ -134,21 +135,21 @@ func (w *writer) admitLargeWrite(write *largeWrite) bool {
 		return w.refuse(write.queuedWrite, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"partition %016x has replicated other large commits for %s", p.group.ID(), timeouts.LargeWrite))
 	}
-	return w.evaluate(write.queuedWrite, p.group.GetCommitTime().UnixMicro(), p.group.GetQuorumFill(), &record{})
+	return w.evaluate(write.queuedWrite, p.group.GetCommitTime().UnixMicro(), p.group.GetQuorumFill(), &logentry.Record{})
 }
 
 // proposeFragments fills the window, and returns true once the whole payload is proposed.
 func (w *writer) proposeFragments(write *largeWrite) bool {
 	p, m, window := w.partition, w.partition.manager, &w.largeWrites.window
-	for list := &write.fragments; list.payloadSize < len(write.Payload); {
+	for list := &write.fragments; list.PayloadSize < len(write.Payload); {
 		if !window.hasCapacity() {
 			return false
 		}
-		fragment := write.Payload[list.payloadSize:min(len(write.Payload), list.payloadSize+m.options.FragmentSize)]
-		m.entryBuffer = append(append(m.entryBuffer[:0], fragmentEntryVersion, byte(fragmentEntry)), fragment...)
+		fragment := write.Payload[list.PayloadSize:min(len(write.Payload), list.PayloadSize+m.options.FragmentSize)]
+		m.entryBuffer = append(append(m.entryBuffer[:0], logentry.FragmentVersion, byte(logentry.Fragment)), fragment...)
 		index := p.propose(m.entryBuffer)
 		window.addFragment(index, m.host.Now())
-		list.payloadSize, list.indexes = list.payloadSize+len(fragment), append(list.indexes, index)
+		list.PayloadSize, list.Indexes = list.PayloadSize+len(fragment), append(list.Indexes, index)
 		m.metrics.fragments.Inc()
 	}
 	return true

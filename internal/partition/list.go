@@ -132,7 +132,7 @@ func (s *listScan) addMemtables(tables []memtable) {
 				s.isAfterLastID(sessionID) || s.heads[sessionID] != nil {
 				continue
 			}
-			head := &table.records.getElement(table.lastRecords[index]).head
+			head := &table.records.getElement(table.lastRecords[index]).Head
 			s.heads[sessionID] = head
 			if s.isListed(sessionID, head) {
 				liveIDs = append(liveIDs, sessionID)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/compaction"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -60,7 +61,7 @@ func (f *flusher) AcquireTree(context.Context) (*tree.Tree, error) {
 			return
 		}
 		f.confirmedTime.Store(f.partition.group.GetConfirmedTime().UnixMicro())
-		f.supportsRelocations.Store(f.partition.group.SupportsEntryVersion(newestEntryVersion))
+		f.supportsRelocations.Store(f.partition.group.SupportsEntryVersion(logentry.NewestVersion))
 		f.partition.tree.Retain()
 		result.Set(f.partition.tree, nil)
 	})

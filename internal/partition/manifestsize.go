@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -37,7 +38,7 @@ func (c *manifestSizeCheck) validateSize(manifest *format.Manifest, limit int) e
 
 // validateEditSize refuses an edit before it is encoded, so that only its job fails.
 func validateEditSize(edit *formatpb.Edit) error {
-	if size := entryHeaderSize + edit.SizeVT(); size > replication.MaxEntrySize {
+	if size := logentry.HeaderSize + edit.SizeVT(); size > replication.MaxEntrySize {
 		return fmt.Errorf("the manifest edit of %d bytes exceeds the limit of %d", size, replication.MaxEntrySize)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -35,7 +36,7 @@ func (v *sessionView) isNearEnd(messageIndex uint64) bool {
 	for _, c := range v.chains {
 		for index := c.last; index != noRecord; index = c.records.getElement(index).previous {
 			r := c.records.getElement(index)
-			if r.messageCount > 0 && r.head.NextIndex-uint64(r.messageCount) <= messageIndex {
+			if r.MessageCount > 0 && r.Head.NextIndex-uint64(r.MessageCount) <= messageIndex {
 				return true
 			}
 			if recordCount++; recordCount > maxMemoryReadCount {
@@ -48,7 +49,7 @@ func (v *sessionView) isNearEnd(messageIndex uint64) bool {
 
 func (v *sessionView) readPayloadFromMemory(r *indexedRecord) ([]byte, error) {
 	data := v.log.GetDataInMemory(r.entryIndex)
-	if data == nil || r.flags&isFragmented != 0 {
+	if data == nil || r.Flags&logentry.IsFragmented != 0 {
 		return nil, backend.ErrWouldBlock
 	}
 	return data[r.payloadOffset:][:r.payloadSize:r.payloadSize], nil

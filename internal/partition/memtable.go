@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/qcommit/qcommit/internal/gen/backlogpb"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -22,7 +23,7 @@ const noRecord, noSession = -1, -1
 
 // indexedRecord is a result and the location of its payload in the log. It holds no pointer.
 type indexedRecord struct {
-	result
+	logentry.Result
 	entryIndex                 uint64
 	payloadOffset, payloadSize uint32
 	// previous is the session's previous record in this memtable, or noRecord.
@@ -31,10 +32,10 @@ type indexedRecord struct {
 	maxCommitIDTime int64
 }
 
-func newIndexedRecord(entryIndex uint64, r *record) indexedRecord {
+func newIndexedRecord(entryIndex uint64, r *logentry.Record) indexedRecord {
 	return indexedRecord{
-		result: r.result, entryIndex: entryIndex, previous: noRecord,
-		payloadOffset: uint32(r.payloadOffset), payloadSize: uint32(len(r.payload)),
+		Result: r.Result, entryIndex: entryIndex, previous: noRecord,
+		payloadOffset: uint32(r.PayloadOffset), payloadSize: uint32(len(r.Payload)),
 	}
 }
 
@@ -99,19 +100,19 @@ func (m *memtable) addRecords(entryIndex uint64, batch *recordBatch) (size int64
 	return size
 }
 
-func (m *memtable) addRecord(entryIndex uint64, r *record, key sessionKey) (size int64) {
+func (m *memtable) addRecord(entryIndex uint64, r *logentry.Record, key sessionKey) (size int64) {
 	recordIndex := m.records.count
 	indexed := newIndexedRecord(entryIndex, r)
 	size = recordOverhead
-	if r.flags&hasCommitID != 0 {
-		m.maxCommitIDTime = max(m.maxCommitIDTime, r.commitIDTime)
-		m.hasOpaqueCommitIDs = m.hasOpaqueCommitIDs || r.commitIDTime == 0
+	if r.Flags&logentry.HasCommitID != 0 {
+		m.maxCommitIDTime = max(m.maxCommitIDTime, r.CommitIDTime)
+		m.hasOpaqueCommitIDs = m.hasOpaqueCommitIDs || r.CommitIDTime == 0
 	}
-	if r.flags&hasRemoval != 0 {
-		m.oldestRemovalTime = format.GetOlderTime(m.oldestRemovalTime, r.head.UpdateTime)
+	if r.Flags&logentry.HasRemoval != 0 {
+		m.oldestRemovalTime = format.GetOlderTime(m.oldestRemovalTime, r.Head.UpdateTime)
 	}
-	if r.flags&hasRemoval != 0 && r.head.IsDeleted {
-		m.oldestDeleteTime = format.GetOlderTime(m.oldestDeleteTime, r.head.UpdateTime)
+	if r.Flags&logentry.HasRemoval != 0 && r.Head.IsDeleted {
+		m.oldestDeleteTime = format.GetOlderTime(m.oldestDeleteTime, r.Head.UpdateTime)
 	}
 	// Every record has a slot, also one that changed nothing, so that the slot bounds its commit ID time.
 	slot := m.sessions.find(key)
@@ -119,26 +120,26 @@ func (m *memtable) addRecord(entryIndex uint64, r *record, key sessionKey) (size
 		slot = m.sessions.insert(key)
 		slot.sessionIndex = noSession
 	}
-	slot.maxCommitIDTime, slot.payloadBytes = max(slot.maxCommitIDTime, r.commitIDTime), slot.payloadBytes+r.getPayloadSize()
+	slot.maxCommitIDTime, slot.payloadBytes = max(slot.maxCommitIDTime, r.CommitIDTime), slot.payloadBytes+r.GetPayloadSize()
 	indexed.maxCommitIDTime = slot.maxCommitIDTime
-	if r.head.Version != 0 {
+	if r.Head.Version != 0 {
 		if slot.sessionIndex == noSession {
-			m.firstCommitTime = cmp.Or(m.firstCommitTime, r.head.UpdateTime)
+			m.firstCommitTime = cmp.Or(m.firstCommitTime, r.Head.UpdateTime)
 			slot.sessionIndex = int32(m.sessionIDs.getCount())
-			m.sessionIDs.addID(r.sessionID)
+			m.sessionIDs.addID(r.SessionID)
 			m.lastRecords = append(m.lastRecords, noRecord)
 			m.hasRemoval = append(m.hasRemoval, false)
-			size += sessionOverhead + int64(2*len(r.sessionID))
+			size += sessionOverhead + int64(2*len(r.SessionID))
 		}
-		m.lastVersion = r.head.Version
+		m.lastVersion = r.Head.Version
 		indexed.previous, m.lastRecords[slot.sessionIndex] = m.lastRecords[slot.sessionIndex], recordIndex
-		if r.flags&hasRemoval != 0 {
+		if r.Flags&logentry.HasRemoval != 0 {
 			m.hasRemoval[slot.sessionIndex] = true
 		}
 	} else {
 		slot.payloadBytes |= unchainedFlag
-		if r.hasOpaqueCommitID() {
-			m.unchainedDeletes = append(m.unchainedDeletes, unchainedDelete{xxhash.Sum64(r.sessionID), recordIndex})
+		if r.HasOpaqueCommitID() {
+			m.unchainedDeletes = append(m.unchainedDeletes, unchainedDelete{xxhash.Sum64(r.SessionID), recordIndex})
 		}
 	}
 	m.records.addElement(indexed)
@@ -171,17 +172,17 @@ func (m *memtable) findDedupRecord(key sessionKey, dedupKey [16]byte, commitIDTi
 			if index == noRecord || m.records.getElement(index).maxCommitIDTime < commitIDTime {
 				return format.DedupRecord{}, false
 			}
-			if m.records.getElement(index).dedupKey == dedupKey {
-				return m.records.getElement(index).getDedupRecord(), true
+			if m.records.getElement(index).DedupKey == dedupKey {
+				return m.records.getElement(index).GetDedupRecord(), true
 			}
 			index = m.records.getElement(index).previous
 		}
 	}
 	for ; m.dedupIndexedCount < m.records.count; m.dedupIndexedCount++ {
-		m.dedupIndex[m.records.getElement(m.dedupIndexedCount).dedupKey] = m.dedupIndexedCount
+		m.dedupIndex[m.records.getElement(m.dedupIndexedCount).DedupKey] = m.dedupIndexedCount
 	}
 	if index, ok := m.dedupIndex[dedupKey]; ok {
-		return m.records.getElement(index).getDedupRecord(), true
+		return m.records.getElement(index).GetDedupRecord(), true
 	}
 	return format.DedupRecord{}, false
 }
@@ -202,7 +203,7 @@ type liveCommit struct {
 
 func (c liveCommit) withPayload(payload []byte) format.Commit {
 	return format.Commit{
-		Version: c.head.Version, FirstIndex: c.firstIndex, MessageCount: uint32(c.nextIndex - c.firstIndex), CommitTime: c.head.UpdateTime, Payload: payload,
+		Version: c.Head.Version, FirstIndex: c.firstIndex, MessageCount: uint32(c.nextIndex - c.firstIndex), CommitTime: c.Head.UpdateTime, Payload: payload,
 	}
 }
 
@@ -212,8 +213,8 @@ func (c liveCommit) withPayload(payload []byte) format.Commit {
 func (c chain) appendLiveCommits(commits []liveCommit, low, high uint64) ([]liveCommit, uint64) {
 	for index := c.last; index != noRecord && high > low; index = c.records.getElement(index).previous {
 		r := c.records.getElement(index)
-		if firstIndex := r.head.NextIndex - uint64(r.messageCount); firstIndex < high && r.messageCount > 0 {
-			commits = append(commits, liveCommit{r, firstIndex, min(high, r.head.NextIndex)})
+		if firstIndex := r.Head.NextIndex - uint64(r.MessageCount); firstIndex < high && r.MessageCount > 0 {
+			commits = append(commits, liveCommit{r, firstIndex, min(high, r.Head.NextIndex)})
 			high = firstIndex
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -37,12 +38,12 @@ func TestMemtablesResolveEachIndexToItsNewestWrite(t *testing.T) {
 			if version > 1 && !head.IsDeleted && rapid.IntRange(0, 9).Draw(t, "delete") == 0 {
 				write, model = backend.Write{IsDelete: true}, map[uint64]uint64{}
 			}
-			r := record{sessionID: []byte("session")}
-			if err := computeResult(&write, head, version, 0, &r.result); err != nil {
+			r := logentry.Record{SessionID: []byte("session")}
+			if err := computeResult(&write, head, version, 0, &r.Result); err != nil {
 				t.Fatal(err)
 			}
-			head = r.head
-			tables[len(tables)-1].addRecord(version, &r, getSessionKeyOfBytes(r.sessionID))
+			head = r.Head
+			tables[len(tables)-1].addRecord(version, &r, getSessionKeyOfBytes(r.SessionID))
 			if rapid.IntRange(0, 5).Draw(t, "seal") == 0 {
 				tables = append(tables, newMemtable(version, nil))
 			}
@@ -57,7 +58,7 @@ func TestMemtablesResolveEachIndexToItsNewestWrite(t *testing.T) {
 		actual := map[uint64]uint64{}
 		for _, commit := range commits {
 			for index := max(commit.firstIndex, head.FirstIndex); index < commit.nextIndex; index++ {
-				actual[index] = commit.head.Version
+				actual[index] = commit.Head.Version
 			}
 		}
 		if !maps.Equal(actual, model) || head.NextIndex-head.FirstIndex != uint64(len(model)) {
@@ -80,7 +81,7 @@ func TestComputeResultRefusesFailedConditions(t *testing.T) {
 		"trim after the end":     {backend.Write{TrimBefore: new(uint64(5)), MessageCount: 1}, live, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT},
 		"trim the new messages":  {backend.Write{TrimBefore: new(uint64(4)), MessageCount: 1}, live, pb.ErrorCode_ERROR_CODE_UNSPECIFIED},
 	} {
-		if actual := computeResult(&test.write, test.head, 6, 0, &result{}).GetCode(); actual != test.expected {
+		if actual := computeResult(&test.write, test.head, 6, 0, &logentry.Result{}).GetCode(); actual != test.expected {
 			t.Errorf("%s: code is %v, expected %v", name, actual, test.expected)
 		}
 	}
@@ -89,20 +90,20 @@ func TestComputeResultRefusesFailedConditions(t *testing.T) {
 func TestFindDedupRecordFindsExactlyTheAddedIDs(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		table, sessionCount := newMemtable(0, nil), rapid.IntRange(1, 40).Draw(t, "sessionCount")
-		var added []record
+		var added []logentry.Record
 		for index := range rapid.IntRange(1, 300).Draw(t, "recordCount") {
-			r := record{sessionID: []byte{byte(rapid.IntRange(1, sessionCount).Draw(t, "session"))}, commitIDTime: rapid.Int64Range(0, 20).Draw(t, "time")}
-			r.flags, r.dedupKey, r.fingerprint = hasCommitID, [16]byte{1, byte(index), byte(index >> 8)}, uint64(index)
-			r.head.Version = rapid.Uint64Range(0, 50).Draw(t, "version")
-			if _, isFound := table.findDedupRecord(getSessionKeyOfBytes(r.sessionID), r.dedupKey, r.commitIDTime); isFound {
+			r := logentry.Record{SessionID: []byte{byte(rapid.IntRange(1, sessionCount).Draw(t, "session"))}, CommitIDTime: rapid.Int64Range(0, 20).Draw(t, "time")}
+			r.Flags, r.DedupKey, r.Fingerprint = logentry.HasCommitID, [16]byte{1, byte(index), byte(index >> 8)}, uint64(index)
+			r.Head.Version = rapid.Uint64Range(0, 50).Draw(t, "version")
+			if _, isFound := table.findDedupRecord(getSessionKeyOfBytes(r.SessionID), r.DedupKey, r.CommitIDTime); isFound {
 				t.Fatalf("found record %d before it was added", index)
 			}
-			table.size += table.addRecord(1, &r, getSessionKeyOfBytes(r.sessionID))
+			table.size += table.addRecord(1, &r, getSessionKeyOfBytes(r.SessionID))
 			added = append(added, r)
 		}
 		for _, r := range added {
-			if actual, _ := table.findDedupRecord(getSessionKey(string(r.sessionID)), r.dedupKey, r.commitIDTime); actual != r.getDedupRecord() {
-				t.Fatalf("found %+v, expected %+v", actual, r.getDedupRecord())
+			if actual, _ := table.findDedupRecord(getSessionKey(string(r.SessionID)), r.DedupKey, r.CommitIDTime); actual != r.GetDedupRecord() {
+				t.Fatalf("found %+v, expected %+v", actual, r.GetDedupRecord())
 			}
 		}
 	})

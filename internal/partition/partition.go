@@ -17,6 +17,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
@@ -157,27 +158,27 @@ func (p *partition) Process() {
 
 // Apply implements replication.StateMachine.
 func (p *partition) Apply(index uint64, data []byte) error {
-	kind, err := decodeEntryKind(data)
+	kind, err := logentry.DecodeKind(data)
 	if err != nil {
 		return fmt.Errorf("apply index %d: %w", index, err)
 	}
-	body := data[entryHeaderSize:]
+	body := data[logentry.HeaderSize:]
 	switch kind {
-	case writesEntry:
+	case logentry.Writes:
 		err = p.applyWrites(index, data)
-	case fragmentEntry:
+	case logentry.Fragment:
 		p.applyFragment(index, data)
-	case sealEntry:
+	case logentry.Seal:
 		sealed := p.getActiveMemtable()
 		sealed.sealIndex = index
 		sealed.sealedAt = p.manager.host.Now()
 		p.memtables = append(p.memtables, newMemtable(index, sealed))
-	case editEntry:
+	case logentry.Edit:
 		err = p.applyEdit(index, body)
-	case publishedEntry:
+	case logentry.Published:
 		manifestIndex, _ := binary.Uvarint(body)
 		p.applyPublished(manifestIndex)
-	case splitEntry:
+	case logentry.Split:
 		err = p.applySplit(index, body)
 	default:
 		err = fmt.Errorf("unknown entry kind %d", kind)
@@ -185,7 +186,7 @@ func (p *partition) Apply(index uint64, data []byte) error {
 	if err != nil {
 		return fmt.Errorf("apply index %d: %w", index, err)
 	}
-	if kind == editEntry || kind == publishedEntry || kind == splitEntry {
+	if kind == logentry.Edit || kind == logentry.Published || kind == logentry.Split {
 		p.recordManifestEntry(index, data)
 	}
 	return nil
@@ -198,12 +199,12 @@ func (p *partition) applyWrites(index uint64, data []byte) error {
 		active.firstWriteAt = p.manager.host.Now()
 	}
 	active.size += entryOverhead + int64(len(data))
-	reader := newRecordReader(data)
+	reader := logentry.NewRecordReader(data)
 	for batch := &p.manager.appliedRecords; batch.readRecords(&reader); {
 		active.size += active.addRecords(index, batch)
 		p.commitCount += uint64(batch.count)
 		for offset := 0; offset < batch.count && len(p.watches) > 0; offset++ {
-			p.wakeWatches(string(batch.records[offset].sessionID))
+			p.wakeWatches(string(batch.records[offset].SessionID))
 		}
 	}
 	p.lastVersion = max(p.lastVersion, active.lastVersion)
@@ -212,7 +213,7 @@ func (p *partition) applyWrites(index uint64, data []byte) error {
 	if p.writer != nil {
 		p.writer.completeProposal(index, active.size-previousSize)
 	}
-	return reader.err
+	return reader.Err
 }
 
 func (p *partition) setManifest(manifest *format.Manifest) {
@@ -388,7 +389,7 @@ func (p *partition) recordStoreResult(operation string, err error) {
 func (p *partition) getHead(sessionID string, key sessionKey, pages tree.Pages) (format.Head, error) {
 	for _, table := range slices.Backward(p.memtables) {
 		if chain, ok := table.findChain(key); ok {
-			return chain.getLast().head, nil
+			return chain.getLast().Head, nil
 		}
 	}
 	flushed := p.getCachedTree(pages)
@@ -397,7 +398,7 @@ func (p *partition) getHead(sessionID string, key sessionKey, pages tree.Pages) 
 	}
 	if p.lastReleased != nil {
 		if chain, ok := p.lastReleased.findChain(key); ok {
-			return chain.getLast().head, nil
+			return chain.getLast().Head, nil
 		}
 	}
 	head, _, err := flushed.GetHead(sessionID)

@@ -20,7 +20,7 @@ func (w *writer) hasAcceptedPredecessors(write queuedWrite) bool {
 }
 
 func (w *writer) hasUnflushedWrite(key sessionKey, write backend.Predecessor) bool {
-	if _, isProposed := w.dedupRecords[write.DedupKey]; isProposed {
+	if _, isProposed := w.overlay.dedupRecords[write.DedupKey]; isProposed {
 		return true
 	}
 	for _, table := range slices.Backward(w.partition.memtables) {

@@ -1,5 +1,7 @@
 package partition
 
+import "github.com/qcommit/qcommit/internal/partition/logentry"
+
 // The index of a busy node is far larger than the processor's cache, and one lookup is a chain of three
 // cache misses. Loading one level for many sessions in a tight loop lets the processor overlap their misses.
 
@@ -27,7 +29,7 @@ func (m *memtable) prefetchSessions(keys []sessionKey, includesHeads bool) (sum 
 	}
 	if includesHeads {
 		for _, recordIndex := range indexes {
-			head := &m.records.getElement(recordIndex).head
+			head := &m.records.getElement(recordIndex).Head
 			sum += head.Version + uint64(head.UpdateTime)
 		}
 	}
@@ -53,17 +55,17 @@ func (p *partition) prefetchWrites(writes []queuedWrite) {
 
 // recordBatch holds consecutive records of one entry, and the keys of their sessions.
 type recordBatch struct {
-	records [prefetchCount]record
+	records [prefetchCount]logentry.Record
 	keys    [prefetchCount]sessionKey
 	count   int
 }
 
 // readRecords replaces the batch with the next records. It returns false if there are none, and the batch
 // then holds no reference to the entry.
-func (b *recordBatch) readRecords(reader *recordReader) bool {
+func (b *recordBatch) readRecords(reader *logentry.RecordReader) bool {
 	clear(b.records[:b.count])
-	for b.count = 0; b.count < prefetchCount && reader.readRecord(&b.records[b.count]); b.count++ {
-		b.keys[b.count] = getSessionKeyOfBytes(b.records[b.count].sessionID)
+	for b.count = 0; b.count < prefetchCount && reader.ReadRecord(&b.records[b.count]); b.count++ {
+		b.keys[b.count] = getSessionKeyOfBytes(b.records[b.count].SessionID)
 	}
 	return b.count > 0
 }

@@ -3,6 +3,7 @@ package partition
 import (
 	"encoding/binary"
 
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 )
@@ -46,6 +47,6 @@ func (b *publisher) hasProposal() bool { return b.storedIndex > b.announcedIndex
 func (b *publisher) proposePublished() {
 	if b.hasProposal() {
 		b.announcedIndex = b.storedIndex
-		b.partition.propose(binary.AppendUvarint(appendEntryHeader(nil, publishedEntry), b.storedIndex))
+		b.partition.propose(binary.AppendUvarint(logentry.AppendHeader(nil, logentry.Published), b.storedIndex))
 	}
 }

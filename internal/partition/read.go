@@ -260,7 +260,7 @@ func (v *sessionView) reservePayloads(ctx context.Context, size int, buffered []
 		if err != nil {
 			return err
 		}
-		size += payloadSize + messageOverhead*int(commit.messageCount)
+		size += payloadSize + messageOverhead*int(commit.MessageCount)
 	}
 	return backend.ReserveLoadMemory(ctx, size)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -52,7 +53,7 @@ func isHarmfulReplay(
 
 // hasRecentRemoval covers the proposed writes and the memtables that are not spilled.
 func (w *writer) hasRecentRemoval(key sessionKey) bool {
-	return w.hasProposedRemoval[key] || slices.ContainsFunc(w.partition.memtables, func(table *memtable) bool {
+	return w.overlay.hasRemoval[key] || slices.ContainsFunc(w.partition.memtables, func(table *memtable) bool {
 		slot := table.sessions.find(key)
 		return slot != nil && slot.sessionIndex != noSession && table.hasRemoval[slot.sessionIndex]
 	})
@@ -64,32 +65,15 @@ type unchainedDelete struct {
 	recordIndex int32
 }
 
-func (r *result) hasOpaqueCommitID() bool {
-	return r.flags&(hasCommitID|hasCommitIDTime) == hasCommitID
-}
-
-func (r *result) getRequest() format.Request {
-	request := format.Request{Digest: format.GetRequestDigest(&r.dedupKey, r.fingerprint)}
-	switch {
-	case r.flags&isDelete != 0:
-		request.RemovalTime = r.head.UpdateTime
-	case r.messageCount == 0:
-		request.Messages = format.AllIndexes // Its replay could still recreate the session.
-	default:
-		request.Messages = format.IndexRange{First: r.head.NextIndex - uint64(r.messageCount), Next: r.head.NextIndex}
-	}
-	return request
-}
-
 func (c chain) collectRequests() (session format.SessionRequests) {
 	for index := c.last; index != noRecord; index = c.records.getElement(index).previous {
 		r := c.records.getElement(index)
-		if r.hasOpaqueCommitID() {
-			session.AddOlderRequest(r.getRequest())
+		if r.HasOpaqueCommitID() {
+			session.AddOlderRequest(r.GetRequest())
 		}
-		if r.flags&hasRemoval != 0 {
-			kept := format.IndexRange{First: r.head.FirstIndex, Next: r.head.NextIndex - uint64(r.messageCount)}
-			session.AddOlderRemoval(format.Removal{Time: r.head.UpdateTime, Kept: kept})
+		if r.Flags&logentry.HasRemoval != 0 {
+			kept := format.IndexRange{First: r.Head.FirstIndex, Next: r.Head.NextIndex - uint64(r.MessageCount)}
+			session.AddOlderRemoval(format.Removal{Time: r.Head.UpdateTime, Kept: kept})
 		}
 	}
 	return session
@@ -105,7 +89,7 @@ func (m *memtable) collectRequests() (sessions []format.SessionRequests) {
 		}
 	}
 	for _, unchained := range m.unchainedDeletes {
-		requests := []format.Request{m.records.getElement(unchained.recordIndex).getRequest()}
+		requests := []format.Request{m.records.getElement(unchained.recordIndex).GetRequest()}
 		sessions = append(sessions, format.SessionRequests{SessionHash: unchained.sessionHash, Requests: requests})
 	}
 	return combineEqualHashes(sessions)

@@ -2,13 +2,14 @@ package partition
 
 import (
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // computeResult applies write to the head current, which may be zero or a tombstone, and stores the
 // new head with the given version in r. It returns the error of a failed condition.
-func computeResult(write *backend.Write, current format.Head, version uint64, now int64, r *result) *pb.Error {
+func computeResult(write *backend.Write, current format.Head, version uint64, now int64, r *logentry.Result) *pb.Error {
 	currentVersion := getLiveVersion(current)
 	if write.ExpectedVersion != nil && *write.ExpectedVersion != currentVersion {
 		conflict := pb.NewError(pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT,
@@ -18,11 +19,11 @@ func computeResult(write *backend.Write, current format.Head, version uint64, no
 	}
 	head := format.Head{Version: version, RewriteVersion: version, UpdateTime: max(now, current.UpdateTime)}
 	if write.IsDelete {
-		r.flags, head.IsDeleted = isDelete|hasRemoval, true
+		r.Flags, head.IsDeleted = logentry.IsDelete|logentry.HasRemoval, true
 		if currentVersion == 0 {
-			r.flags, head.Version, head.RewriteVersion = isDelete, 0, 0
+			r.Flags, head.Version, head.RewriteVersion = logentry.IsDelete, 0, 0
 		}
-		r.head = head
+		r.Head = head
 		return nil
 	}
 	if currentVersion != 0 {
@@ -35,7 +36,7 @@ func computeResult(write *backend.Write, current format.Head, version uint64, no
 		}
 		if *write.TruncateFrom < head.NextIndex {
 			head.FirstIndex, head.NextIndex, head.RewriteVersion = min(head.FirstIndex, *write.TruncateFrom), *write.TruncateFrom, version
-			r.flags |= hasRemoval
+			r.Flags |= logentry.HasRemoval
 		}
 	}
 	head.NextIndex += uint64(write.MessageCount)
@@ -46,10 +47,10 @@ func computeResult(write *backend.Write, current format.Head, version uint64, no
 		}
 		if *write.TrimBefore > head.FirstIndex {
 			head.FirstIndex = *write.TrimBefore
-			r.flags |= hasRemoval
+			r.Flags |= logentry.HasRemoval
 		}
 	}
-	r.head, r.messageCount = head, write.MessageCount
+	r.Head, r.MessageCount = head, write.MessageCount
 	return nil
 }
 

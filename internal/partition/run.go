@@ -11,6 +11,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/mempool"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
@@ -113,8 +114,8 @@ func (s *runSource) readEntries(log *logstore.Group) (err error) {
 func (s *runSource) collectDedupRecords() []format.DedupRecord {
 	records := slices.Grow(s.scratch.dedupRecords[:0], int(s.table.records.count))
 	for index := range s.table.records.count {
-		if r := s.table.records.getElement(index); r.flags&hasCommitID != 0 {
-			records = append(records, r.getDedupRecord())
+		if r := s.table.records.getElement(index); r.Flags&logentry.HasCommitID != 0 {
+			records = append(records, r.GetDedupRecord())
 		}
 		s.pacer.CountBytes(recordCost)
 	}
@@ -151,7 +152,7 @@ func (s *runSource) yieldChanges(yield func(tree.SessionChange) bool) {
 	var commits []format.Commit
 	for _, session := range s.sortSessions() {
 		records := chain{s.table.records, s.table.lastRecords[session.index]}
-		change := tree.SessionChange{ID: s.table.sessionIDs.getID(session.index), Head: records.getLast().head}
+		change := tree.SessionChange{ID: s.table.sessionIDs.getID(session.index), Head: records.getLast().Head}
 		live, _ = records.appendLiveCommits(live[:0], change.Head.FirstIndex, change.Head.NextIndex)
 		commits = commits[:0]
 		for _, commit := range slices.Backward(live) {
@@ -167,7 +168,7 @@ func (s *runSource) yieldChanges(yield func(tree.SessionChange) bool) {
 // getCommit returns commit without its replaced messages and those before trimIndex.
 func (s *runSource) getCommit(commit liveCommit, trimIndex uint64) format.Commit {
 	stored := commit.withPayload(s.getPayload(commit.indexedRecord))
-	if s.err == nil && (stored.MessageCount != commit.messageCount || stored.FirstIndex < trimIndex) {
+	if s.err == nil && (stored.MessageCount != commit.MessageCount || stored.FirstIndex < trimIndex) {
 		stored, s.err = format.CutCommit(stored, trimIndex)
 	}
 	return stored

@@ -6,6 +6,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/gen/backlogpb"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
@@ -30,18 +31,18 @@ func (m *memtable) findLargeSessions() (sessions []*backlogpb.BacklogSession) {
 
 func (c liveCommit) toBacklogCommit() backlog.Commit {
 	return backlog.Commit{
-		Version: c.head.Version, FirstIndex: c.firstIndex, NextIndex: c.nextIndex, CommitTime: c.head.UpdateTime,
+		Version: c.Head.Version, FirstIndex: c.firstIndex, NextIndex: c.nextIndex, CommitTime: c.Head.UpdateTime,
 		EntryIndex: c.entryIndex, PayloadOffset: c.payloadOffset, PayloadSize: c.payloadSize,
-		IsFragmented: c.flags&isFragmented != 0,
+		IsFragmented: c.Flags&logentry.IsFragmented != 0,
 	}
 }
 
 // newLiveCommit returns a commit whose record has only the fields that a read needs.
 func newLiveCommit(c backlog.Commit) liveCommit {
 	r := &indexedRecord{entryIndex: c.EntryIndex, payloadOffset: c.PayloadOffset, payloadSize: c.PayloadSize}
-	r.head, r.messageCount = format.Head{Version: c.Version, UpdateTime: c.CommitTime}, uint32(c.NextIndex-c.FirstIndex)
+	r.Head, r.MessageCount = format.Head{Version: c.Version, UpdateTime: c.CommitTime}, uint32(c.NextIndex-c.FirstIndex)
 	if c.IsFragmented {
-		r.flags = isFragmented
+		r.Flags = logentry.IsFragmented
 	}
 	return liveCommit{r, c.FirstIndex, c.NextIndex}
 }
@@ -64,12 +65,12 @@ func (m *Manager) writeTable(
 	for _, session := range sessions {
 		records := chain{sealed.records, sealed.lastRecords[session.index]}
 		last := records.getLast()
-		live, _ = records.appendLiveCommits(live[:0], last.head.FirstIndex, last.head.NextIndex)
+		live, _ = records.appendLiveCommits(live[:0], last.Head.FirstIndex, last.Head.NextIndex)
 		for _, commit := range slices.Backward(live) {
 			writer.AddCommit(commit.toBacklogCommit())
 		}
 		writer.AddSession(sealed.sessionIDs.getID(session.index),
-			backlog.Session{Head: last.head, EntryIndex: last.entryIndex, HasRemoval: sealed.hasRemoval[session.index]})
+			backlog.Session{Head: last.Head, EntryIndex: last.entryIndex, HasRemoval: sealed.hasRemoval[session.index]})
 	}
 	for _, record := range dedupRecords {
 		writer.AddDedupRecord(record)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -54,7 +55,7 @@ func (s *splitter) proposeSplit(hasPendingSeal bool) {
 		return
 	}
 	s.isProposed = true
-	s.proposeMessage(splitEntry, &rpb.Membership{Members: membership.Members})
+	s.proposeMessage(logentry.Split, &rpb.Membership{Members: membership.Members})
 	left, _ := format.SplitManifest(p.manifest, p.manifest.LogIndex)
 	p.writer.lastHash = left.LastHash
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -78,18 +79,18 @@ func (u *unappliedLog) replayEntry(entry *raftpb.Entry) error {
 	if entry.GetType() != raftpb.EntryNormal || len(data) == 0 || entry.GetIndex() <= manifest.LogIndex {
 		return nil
 	}
-	switch kind, err := decodeEntryKind(data); {
+	switch kind, err := logentry.DecodeKind(data); {
 	case err != nil:
 		return err
-	case kind == editEntry:
+	case kind == logentry.Edit:
 		edit := &formatpb.Edit{}
-		if err := edit.UnmarshalVT(data[entryHeaderSize:]); err != nil {
+		if err := edit.UnmarshalVT(data[logentry.HeaderSize:]); err != nil {
 			return err
 		}
 		if edited, rejection := format.ApplyEdit(manifest, edit, entry.GetIndex()); rejection == nil {
 			u.lineage = append(u.lineage, edited)
 		}
-	case kind == splitEntry:
+	case kind == logentry.Split:
 		half, right := format.SplitManifest(manifest, entry.GetIndex())
 		if u.log.ID() >= right.FirstHash {
 			half = right

@@ -8,6 +8,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/directack"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -53,11 +54,7 @@ type proposal struct {
 type writer struct {
 	partition *partition
 
-	heads        map[sessionKey]format.Head
-	dedupRecords map[[16]byte]format.DedupRecord
-	lastVersion  uint64
-	// hasProposedRemoval holds the sessions of heads that a write has deleted, trimmed or truncated.
-	hasProposedRemoval map[sessionKey]bool
+	overlay overlay
 	// lastHash shrinks when a split is proposed.
 	lastHash uint64
 
@@ -69,9 +66,8 @@ type writer struct {
 
 func newWriter(p *partition) *writer {
 	return &writer{
-		partition: p, heads: map[sessionKey]format.Head{}, dedupRecords: map[[16]byte]format.DedupRecord{},
-		lastVersion: max(p.lastVersion, p.manifest.HistoryVersion), lastHash: p.manifest.LastHash,
-		hasProposedRemoval: map[sessionKey]bool{},
+		partition: p, lastHash: p.manifest.LastHash,
+		overlay: newOverlay(max(p.lastVersion, p.manifest.HistoryVersion)),
 	}
 }
 
@@ -118,8 +114,8 @@ func (w *writer) isBlocked() bool {
 // proposeEntry evaluates a prefix of queue, proposes the accepted writes and returns the prefix's length.
 func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 	p, m := w.partition, w.partition.manager
-	header := writesHeader{baseTime: p.group.GetCommitTime().UnixMicro(), voterIDs: p.getDirectAckVoters()}
-	buffer := appendWritesHeader(m.entryBuffer[:0], header)
+	header := logentry.WritesHeader{BaseTime: p.group.GetCommitTime().UnixMicro(), VoterIDs: p.getDirectAckVoters()}
+	buffer := logentry.AppendWritesHeader(m.entryBuffer[:0], header)
 	accepted := make([]acceptedWrite, 0, min(len(queue), 256))
 	quorumFill := p.group.GetQuorumFill()
 	for offset, write := range queue {
@@ -134,25 +130,16 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 			break
 		}
 		consumedCount++
-		var r record
-		if !w.evaluate(write, header.baseTime, quorumFill, &r) {
+		var r logentry.Record
+		if !w.evaluate(write, header.BaseTime, quorumFill, &r) {
 			continue
 		}
 		if write.isFragmented {
-			buffer[0] = fragmentEntryVersion
+			buffer[0] = logentry.FragmentVersion
 		}
-		buffer = appendRecord(buffer, header.baseTime, &r, write.SessionID, write.Payload)
-		outcome := r.getDedupRecord()
-		if write.HasCommitID {
-			w.dedupRecords[write.DedupKey] = outcome
-		}
-		if r.head.Version != 0 {
-			w.heads[write.key], w.lastVersion = r.head, r.head.Version
-		}
-		if r.flags&hasRemoval != 0 {
-			w.hasProposedRemoval[write.key] = true
-		}
-		accepted = append(accepted, acceptedWrite{write, outcome})
+		buffer = logentry.AppendRecord(buffer, header.BaseTime, &r, write.SessionID, write.Payload)
+		accepted = append(accepted, acceptedWrite{write, r.GetDedupRecord()})
+		w.overlay.addWrite(&accepted[len(accepted)-1], &r.Result)
 	}
 	m.entryBuffer = buffer
 	if len(accepted) > 0 {
@@ -172,115 +159,6 @@ func (p *partition) propose(data []byte) uint64 {
 	return index
 }
 
-// evaluate fills r and returns true, or answers write without a change.
-func (w *writer) evaluate(write queuedWrite, now int64, quorumFill float64, r *record) bool {
-	p, m := w.partition, w.partition.manager
-	if write.SessionHash > w.lastHash {
-		return w.refuse(write, m.newNotLeaderError(write.SessionHash))
-	}
-	if !w.hasAcceptedPredecessors(write) {
-		return w.refuse(write, errOutOfOrder)
-	}
-	if !w.checkCommitIDTime(write, now) || write.HasCommitID && !w.checkCommitID(write) {
-		return false
-	}
-	head, isProposed := w.heads[write.key]
-	if !isProposed {
-		var err error
-		if head, err = p.getHead(write.SessionID, write.key, write.pages); err != nil {
-			return w.handleIndexError(write, err)
-		}
-	}
-	if err := computeResult(write.Write, head, w.lastVersion+1, now, &r.result); err != nil {
-		return w.respondAfterBarrier(write, &pb.Response{Id: write.RequestID, Error: err})
-	}
-	if write.isFragmented {
-		r.flags |= isFragmented
-	} else if err := m.admit(write.Write, head, p.getSessionBytes(&write), quorumFill); err != nil {
-		return w.refuse(write, err)
-	}
-	if write.HasCommitID {
-		r.flags |= hasCommitID
-		r.dedupKey, r.fingerprint = write.DedupKey, write.Fingerprint
-	}
-	if write.CommitIDTime != 0 {
-		r.flags |= hasCommitIDTime
-		r.commitIDTime = write.CommitIDTime
-	}
-	// The status reports a pending erasure once the leader has applied the removal, so only its response counts.
-	if write.ClientID != 0 && r.flags&hasRemoval == 0 {
-		r.flags |= hasClient
-		r.clientID, r.requestID = write.ClientID, write.RequestID
-	}
-	return true
-}
-
-// checkCommitID answers a retry and returns false, or returns true for a new commit ID.
-func (w *writer) checkCommitID(write queuedWrite) bool {
-	earlier, isFound, err := w.findDedupRecord(write)
-	switch {
-	case err != nil:
-		return w.handleIndexError(write, err)
-	case isFound && earlier.Fingerprint == write.Fingerprint:
-		response := &responseStorage{}
-		return w.respondAfterBarrier(write, response.fill(write.RequestID, write.IsDelete, earlier))
-	case isFound:
-		return w.respondAfterBarrier(write, &pb.Response{Id: write.RequestID, Error: pb.NewError(pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED,
-			"commit_id was already used for a different request to session %q", write.SessionID)})
-	case write.CommitIDTime == 0:
-		// The age comes first, because the refusal of a replay says that this call had no effect.
-		return w.checkWriteAge(write) && w.checkReplay(write)
-	case write.CommitIDTime <= w.partition.tree.Manifest().DedupWatermark:
-		expiration := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-			"commit_id was created at %s, before the deduplication window; if the request is new, correct the client's clock",
-			time.UnixMicro(write.CommitIDTime).UTC().Format(time.RFC3339))
-		expiration.IsExpired = true
-		return w.refuse(write, expiration)
-	}
-	return true
-}
-
-func (w *writer) findDedupRecord(write queuedWrite) (format.DedupRecord, bool, error) {
-	if earlier, ok := w.dedupRecords[write.DedupKey]; ok {
-		return earlier, true, nil
-	}
-	for _, table := range w.partition.memtables {
-		if earlier, ok := table.findDedupRecord(write.key, write.DedupKey, write.CommitIDTime); ok {
-			return earlier, true, nil
-		}
-	}
-	flushed := w.partition.getCachedTree(write.pages)
-	spilled := w.partition.backlog.index
-	earlier, isFound, err := spilled.FindDedup(flushed, write.SessionHash, write.DedupKey, write.CommitIDTime)
-	if isFound || err != nil {
-		return earlier, isFound, err
-	}
-	return flushed.FindDedup(write.DedupKey, write.CommitIDTime)
-}
-
-func newIndexError(err error) *pb.Error {
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "cannot read an index file: %v", err)
-}
-
-// refuse answers with an error that says nothing about session state. It returns false.
-func (w *writer) refuse(write queuedWrite, err *pb.Error) bool {
-	w.partition.manager.respond(write.sink, &pb.Response{Id: write.RequestID, Error: err})
-	return false
-}
-
-// respondAfterBarrier delays a response that was derived from session state until that state is
-// committed and known to be current. It returns false.
-func (w *writer) respondAfterBarrier(write queuedWrite, response *pb.Response) bool {
-	p := w.partition
-	p.group.Barrier(func(isConfirmed bool) {
-		if !isConfirmed {
-			response = &pb.Response{Id: write.RequestID, Error: p.newBarrierError(write.SessionHash)}
-		}
-		p.manager.respond(write.sink, response)
-	})
-	return false
-}
-
 // completeProposal acknowledges the writes of a committed entry, and removes them from the overlay.
 // bufferedSize is what the entry takes in the buffer.
 func (w *writer) completeProposal(index uint64, bufferedSize int64) {
@@ -293,11 +171,7 @@ func (w *writer) completeProposal(index uint64, bufferedSize int64) {
 	w.proposedBytes -= completed.size
 	responses := make([]responseStorage, len(completed.writes))
 	for offset, write := range completed.writes {
-		if w.heads[write.key].Version == write.outcome.Version {
-			delete(w.heads, write.key)
-			delete(w.hasProposedRemoval, write.key)
-		}
-		delete(w.dedupRecords, write.DedupKey)
+		w.overlay.removeWrite(&write)
 		bufferedSize -= getAdmissionSize(write.Write)
 		m.respond(write.sink, responses[offset].fill(write.RequestID, write.IsDelete, write.outcome))
 	}

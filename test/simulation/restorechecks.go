@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/devtools/history"
-	"github.com/qcommit/qcommit/internal/partition"
+	"github.com/qcommit/qcommit/internal/partition/extract"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -33,7 +33,7 @@ func (s storedSessions) addCommit(sessionID string, commit format.Commit) error 
 }
 
 // applyExtraction does what an operator does with the output of qcommit extract.
-func (s storedSessions) applyExtraction(session *partition.ExtractedSession) error {
+func (s storedSessions) applyExtraction(session *extract.Session) error {
 	var kept []storedCommit
 	for _, commit := range s[session.ID] {
 		firstIndex := max(commit.firstIndex, session.Head.FirstIndex)
@@ -141,7 +141,7 @@ func (sim *simulatedCluster) extractSessions(machines []*machine, sessions store
 		}
 		logs = append(logs, log)
 	}
-	ranges, err := partition.FindStoredRanges(logs)
+	ranges, err := extract.FindStoredRanges(logs)
 	for _, stored := range ranges {
 		extracted, extractionError := stored.ExtractSessions()
 		err = errors.Join(err, extractionError)

@@ -1,4 +1,5 @@
-package partition
+// Package extract reads the unflushed commits from the logs of stopped nodes, for qcommit extract.
+package extract
 
 import (
 	"cmp"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/payload"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
@@ -116,8 +118,8 @@ func inspectStoredReplica(log *logstore.Group) (StoredRange, error) {
 	return replica, err
 }
 
-// ExtractedSession is the combined effect of a session's writes after the checkpoint.
-type ExtractedSession struct {
+// Session is the combined effect of a session's writes after the checkpoint.
+type Session struct {
 	ID   string
 	Head format.Head
 	// HasRemoval is true if a write deleted the session or removed messages.
@@ -132,8 +134,8 @@ type ExtractedSession struct {
 
 // ExtractSessions returns the sessions that the log has writes of, sorted by ID. It includes the entries
 // after the commit index, because a direct acknowledgment precedes that. It keeps no payload in memory.
-func (r StoredRange) ExtractSessions() ([]*ExtractedSession, error) {
-	sessions := map[string]*ExtractedSession{}
+func (r StoredRange) ExtractSessions() ([]*Session, error) {
+	sessions := map[string]*Session{}
 	for index := r.checkpointIndex + 1; index <= r.lastIndex; {
 		entries, err := r.log.Entries(index, r.lastIndex+1, extractionBatchSize)
 		if err != nil {
@@ -146,38 +148,38 @@ func (r StoredRange) ExtractSessions() ([]*ExtractedSession, error) {
 			index++
 		}
 	}
-	compareIDs := func(a, b *ExtractedSession) int { return cmp.Compare(a.ID, b.ID) }
+	compareIDs := func(a, b *Session) int { return cmp.Compare(a.ID, b.ID) }
 	return slices.SortedFunc(maps.Values(sessions), compareIDs), nil
 }
 
-func (r StoredRange) extractEntry(sessions map[string]*ExtractedSession, entry *raftpb.Entry) error {
+func (r StoredRange) extractEntry(sessions map[string]*Session, entry *raftpb.Entry) error {
 	if entry.GetType() != raftpb.EntryNormal || len(entry.GetData()) == 0 {
 		return nil
 	}
-	if kind, err := decodeEntryKind(entry.GetData()); kind != writesEntry {
+	if kind, err := logentry.DecodeKind(entry.GetData()); kind != logentry.Writes {
 		return err
 	}
-	reader := newRecordReader(entry.GetData())
-	var next record
-	for reader.readRecord(&next) {
-		if next.head.Version == 0 || !r.ContainsHash(xxhash.Sum64(next.sessionID)) {
+	reader := logentry.NewRecordReader(entry.GetData())
+	var next logentry.Record
+	for reader.ReadRecord(&next) {
+		if next.Head.Version == 0 || !r.ContainsHash(xxhash.Sum64(next.SessionID)) {
 			continue
 		}
-		session := sessions[string(next.sessionID)]
+		session := sessions[string(next.SessionID)]
 		if session == nil {
-			session = &ExtractedSession{ID: string(next.sessionID), KeptEndIndex: next.head.NextIndex, log: r.log}
+			session = &Session{ID: string(next.SessionID), KeptEndIndex: next.Head.NextIndex, log: r.log}
 			sessions[session.ID] = session
 		}
 		session.addRecord(entry.GetIndex(), &next)
 	}
-	return reader.err
+	return reader.Err
 }
 
 // addRecord treats a delete, whose head has no messages, as a truncation from index 0.
-func (s *ExtractedSession) addRecord(entryIndex uint64, r *record) {
-	firstIndex := r.head.NextIndex - uint64(r.messageCount)
-	s.Head, s.KeptEndIndex = r.head, min(s.KeptEndIndex, firstIndex)
-	s.HasRemoval = s.HasRemoval || r.flags&hasRemoval != 0
+func (s *Session) addRecord(entryIndex uint64, r *logentry.Record) {
+	firstIndex := r.Head.NextIndex - uint64(r.MessageCount)
+	s.Head, s.KeptEndIndex = r.Head, min(s.KeptEndIndex, firstIndex)
+	s.HasRemoval = s.HasRemoval || r.Flags&logentry.HasRemoval != 0
 	for len(s.commits) > 0 && s.commits[len(s.commits)-1].NextIndex > firstIndex {
 		if last := &s.commits[len(s.commits)-1]; last.FirstIndex < firstIndex {
 			last.NextIndex = firstIndex
@@ -185,26 +187,32 @@ func (s *ExtractedSession) addRecord(entryIndex uint64, r *record) {
 			s.commits = s.commits[:len(s.commits)-1]
 		}
 	}
-	if r.messageCount == 0 {
+	if r.MessageCount == 0 {
 		return
 	}
-	indexed := newIndexedRecord(entryIndex, r)
-	s.commits = append(s.commits, liveCommit{&indexed, firstIndex, r.head.NextIndex}.toBacklogCommit())
+	s.commits = append(s.commits, backlog.Commit{
+		Version: r.Head.Version, FirstIndex: firstIndex, NextIndex: r.Head.NextIndex, CommitTime: r.Head.UpdateTime,
+		EntryIndex: entryIndex, PayloadOffset: uint32(r.PayloadOffset), PayloadSize: uint32(len(r.Payload)),
+		IsFragmented: r.Flags&logentry.IsFragmented != 0,
+	})
 }
 
 // ReadCommits passes the live messages to emit, as bucket.Export does.
-func (s *ExtractedSession) ReadCommits(emit func(format.Commit) error) error {
-	view, lastVersion := sessionView{log: s.log}, uint64(0)
+func (s *Session) ReadCommits(emit func(format.Commit) error) error {
+	var lastVersion uint64
 	for _, located := range s.commits {
 		if located.NextIndex <= s.Head.FirstIndex {
 			continue
 		}
-		live := newLiveCommit(located)
-		data, err := view.readPayload(live.indexedRecord)
+		data, err := logentry.ReadPayload(s.log,
+			located.EntryIndex, located.PayloadOffset, located.PayloadSize, located.IsFragmented)
 		if err != nil {
 			return err
 		}
-		commit := live.withPayload(data)
+		commit := format.Commit{
+			Version: located.Version, FirstIndex: located.FirstIndex, CommitTime: located.CommitTime,
+			MessageCount: uint32(located.NextIndex - located.FirstIndex), Payload: data,
+		}
 		if commit.FirstIndex < s.Head.FirstIndex {
 			messages, err := commit.DecodeMessages()
 			if err != nil {

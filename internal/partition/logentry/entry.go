@@ -1,0 +1,235 @@
+// Package logentry encodes and decodes the entries of a partition's Raft log. docs/architecture.md has the format.
+package logentry
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/qcommit/qcommit/internal/api/directack"
+	"github.com/qcommit/qcommit/internal/storage/format"
+)
+
+// A log entry is a format version byte, a kind byte and a body.
+const (
+	entryVersion = 1
+	HeaderSize   = 2
+	// FragmentVersion is the version of a Fragment, and of a Writes entry with an IsFragmented record.
+	FragmentVersion = 2
+	// NewestVersion is the version of an Edit entry with relocations.
+	NewestVersion = 3
+)
+
+// Kind selects the body of an entry.
+type Kind byte
+
+const (
+	// Writes has the body of WritesHeader followed by records.
+	Writes Kind = iota + 1
+	// Seal has no body. It ends the active memtable, and is the only kind of checkpoint index.
+	Seal
+	// Edit has a formatpb.Edit.
+	Edit
+	// Published has the log index of a manifest that is in the bucket, as a uvarint.
+	Published
+	// Split has the replicationpb.Membership of the new right half.
+	Split
+	// Fragment has a part of a large payload.
+	Fragment
+)
+
+var errTruncatedEntry = errors.New("log entry is truncated")
+
+// AppendHeader starts an entry of version 1.
+func AppendHeader(buffer []byte, kind Kind) []byte {
+	return append(buffer, entryVersion, byte(kind))
+}
+
+// DecodeKind also validates the version of the entry.
+func DecodeKind(data []byte) (Kind, error) {
+	if len(data) < HeaderSize {
+		return 0, errTruncatedEntry
+	}
+	if data[0] < entryVersion || data[0] > NewestVersion {
+		return 0, fmt.Errorf("log entry has format version %d, expected %d to %d", data[0], entryVersion, NewestVersion)
+	}
+	return Kind(data[1]), nil
+}
+
+// WritesHeader is an 8-byte time, a flag byte and, if the flag is 1, three 8-byte voter IDs.
+type WritesHeader struct {
+	// BaseTime is the leader's clock. Records hold their times as differences from it.
+	BaseTime int64
+	// VoterIDs are the replicas that acknowledge directly to clients, or all 0.
+	VoterIDs directack.Voters
+}
+
+func AppendWritesHeader(buffer []byte, header WritesHeader) []byte {
+	buffer = binary.LittleEndian.AppendUint64(AppendHeader(buffer, Writes), uint64(header.BaseTime))
+	if header.VoterIDs.IsEmpty() {
+		return append(buffer, 0)
+	}
+	buffer = append(buffer, 1)
+	for _, id := range header.VoterIDs {
+		buffer = binary.LittleEndian.AppendUint64(buffer, id)
+	}
+	return buffer
+}
+
+// Flags describe a record and name its optional fields.
+type Flags byte
+
+const (
+	IsDelete Flags = 1 << iota
+	// HasRemoval marks a record that removed messages or a session.
+	HasRemoval
+	HasCommitID
+	HasCommitIDTime
+	HasClient
+	// IsFragmented marks a record whose payload is a FragmentList.
+	IsFragmented
+)
+
+// Result is the outcome of one write, as decided by the leader. Its head has version 0 for the delete
+// of a missing session, which changes nothing but must be remembered for retries.
+type Result struct {
+	Head         format.Head
+	DedupKey     [16]byte
+	Fingerprint  uint64
+	MessageCount uint32
+	Flags        Flags
+}
+
+func (r *Result) GetDedupRecord() format.DedupRecord {
+	return format.DedupRecord{
+		Key: r.DedupKey, Fingerprint: r.Fingerprint, Version: r.Head.Version,
+		FirstIndex: r.Head.NextIndex - uint64(r.MessageCount), NextIndex: r.Head.NextIndex, CommitTime: r.Head.UpdateTime,
+	}
+}
+
+// Record is one write in a Writes entry: the flags, six varints of the result, the optional fields in
+// the order of their flags, and the length-prefixed session ID and payload.
+type Record struct {
+	Result
+	CommitIDTime        int64
+	ClientID, RequestID uint64
+	// SessionID and Payload are set by RecordReader, and point into the entry.
+	SessionID, Payload []byte
+	PayloadOffset      int
+}
+
+// AppendRecord adds a record to a Writes entry. It ignores r.SessionID and r.Payload.
+func AppendRecord(buffer []byte, baseTime int64, r *Record, sessionID string, payload []byte) []byte {
+	buffer = append(buffer, byte(r.Flags))
+	for _, value := range [...]uint64{r.Head.Version, r.Head.Version - r.Head.RewriteVersion, r.Head.FirstIndex, r.Head.NextIndex, uint64(r.MessageCount)} {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(r.Head.UpdateTime-baseTime))
+	if r.Flags&HasCommitID != 0 {
+		buffer = binary.LittleEndian.AppendUint64(append(buffer, r.DedupKey[:]...), r.Fingerprint)
+	}
+	if r.Flags&HasCommitIDTime != 0 {
+		buffer = binary.AppendUvarint(buffer, encodeZigzag(r.CommitIDTime-baseTime))
+	}
+	if r.Flags&HasClient != 0 {
+		buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, r.ClientID), r.RequestID)
+	}
+	buffer = append(binary.AppendUvarint(buffer, uint64(len(sessionID))), sessionID...)
+	return append(binary.AppendUvarint(buffer, uint64(len(payload))), payload...)
+}
+
+func encodeZigzag(value int64) uint64 { return uint64(value<<1) ^ uint64(value>>63) }
+func decodeZigzag(value uint64) int64 { return int64(value>>1) ^ -int64(value&1) }
+
+// RecordReader decodes a Writes entry without allocating.
+type RecordReader struct {
+	Header WritesHeader
+	data   []byte
+	Offset int
+	Err    error
+}
+
+func NewRecordReader(data []byte) RecordReader {
+	reader := RecordReader{data: data, Offset: HeaderSize}
+	reader.Header.BaseTime = int64(reader.readFixed64())
+	if reader.readUvarint() != 0 {
+		for index := range reader.Header.VoterIDs {
+			reader.Header.VoterIDs[index] = reader.readFixed64()
+		}
+	}
+	return reader
+}
+
+func (r *RecordReader) readBytes(size uint64) []byte {
+	if size > uint64(len(r.data)-r.Offset) {
+		r.Err = errTruncatedEntry
+		return nil
+	}
+	r.Offset += int(size)
+	return r.data[r.Offset-int(size) : r.Offset]
+}
+
+func (r *RecordReader) readFixed64() uint64 {
+	if data := r.readBytes(8); data != nil {
+		return binary.LittleEndian.Uint64(data)
+	}
+	return 0
+}
+
+func (r *RecordReader) readUvarint() uint64 {
+	value, size := binary.Uvarint(r.data[r.Offset:])
+	if size <= 0 {
+		r.Err = errTruncatedEntry
+		return 0
+	}
+	r.Offset += size
+	return value
+}
+
+// ReadRecord returns false at the end of the entry or after an error, which is then in r.Err.
+func (r *RecordReader) ReadRecord(next *Record) bool {
+	if r.Err != nil || r.Offset == len(r.data) {
+		return false
+	}
+	*next = Record{}
+	next.Flags = Flags(r.readBytes(1)[0])
+	next.Head.IsDeleted = next.Flags&IsDelete != 0
+	next.Head.Version = r.readUvarint()
+	next.Head.RewriteVersion = next.Head.Version - r.readUvarint()
+	next.Head.FirstIndex = r.readUvarint()
+	next.Head.NextIndex = r.readUvarint()
+	next.MessageCount = uint32(r.readUvarint())
+	next.Head.UpdateTime = r.Header.BaseTime + int64(r.readUvarint())
+	if next.Flags&HasCommitID != 0 {
+		copy(next.DedupKey[:], r.readBytes(uint64(len(next.DedupKey))))
+		next.Fingerprint = r.readFixed64()
+	}
+	if next.Flags&HasCommitIDTime != 0 {
+		next.CommitIDTime = r.Header.BaseTime + decodeZigzag(r.readUvarint())
+	}
+	if next.Flags&HasClient != 0 {
+		next.ClientID = r.readFixed64()
+		next.RequestID = r.readUvarint()
+	}
+	next.SessionID = r.readBytes(r.readUvarint())
+	next.Payload = r.readBytes(r.readUvarint())
+	next.PayloadOffset = r.Offset - len(next.Payload)
+	return r.Err == nil
+}
+
+func (r *Result) HasOpaqueCommitID() bool {
+	return r.Flags&(HasCommitID|HasCommitIDTime) == HasCommitID
+}
+
+func (r *Result) GetRequest() format.Request {
+	request := format.Request{Digest: format.GetRequestDigest(&r.DedupKey, r.Fingerprint)}
+	switch {
+	case r.Flags&IsDelete != 0:
+		request.RemovalTime = r.Head.UpdateTime
+	case r.MessageCount == 0:
+		request.Messages = format.AllIndexes // Its replay could still recreate the session.
+	default:
+		request.Messages = format.IndexRange{First: r.Head.NextIndex - uint64(r.MessageCount), Next: r.Head.NextIndex}
+	}
+	return request
+}

@@ -1,0 +1,45 @@
+package partition
+
+import (
+	"github.com/qcommit/qcommit/internal/partition/logentry"
+	"github.com/qcommit/qcommit/internal/storage/format"
+)
+
+// overlay holds the effects of the writes that are proposed and not yet applied. A write is evaluated against
+// the overlay first, and then against the committed state.
+type overlay struct {
+	heads        map[sessionKey]format.Head
+	dedupRecords map[[16]byte]format.DedupRecord
+	// hasRemoval holds the sessions of heads that a write has deleted, trimmed or truncated.
+	hasRemoval  map[sessionKey]bool
+	lastVersion uint64
+}
+
+func newOverlay(lastVersion uint64) overlay {
+	return overlay{
+		heads: map[sessionKey]format.Head{}, dedupRecords: map[[16]byte]format.DedupRecord{},
+		hasRemoval: map[sessionKey]bool{}, lastVersion: lastVersion,
+	}
+}
+
+func (o *overlay) addWrite(write *acceptedWrite, r *logentry.Result) {
+	if write.HasCommitID {
+		o.dedupRecords[write.DedupKey] = write.outcome
+	}
+	if r.Head.Version != 0 {
+		o.heads[write.key] = r.Head
+		o.lastVersion = r.Head.Version
+	}
+	if r.Flags&logentry.HasRemoval != 0 {
+		o.hasRemoval[write.key] = true
+	}
+}
+
+// removeWrite takes an applied write. It keeps the head that a later write to the session has proposed.
+func (o *overlay) removeWrite(write *acceptedWrite) {
+	if o.heads[write.key].Version == write.outcome.Version {
+		delete(o.heads, write.key)
+		delete(o.hasRemoval, write.key)
+	}
+	delete(o.dedupRecords, write.DedupKey)
+}

@@ -1,0 +1,31 @@
+package partition
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
+)
+
+func TestOverlayKeepsAHeadUntilItsLastWriteIsApplied(t *testing.T) {
+	o, key := newOverlay(4), getSessionKey("session")
+	var writes []*acceptedWrite
+	for index, request := range []*backend.Write{{MessageCount: 1}, {IsDelete: true}} {
+		request.HasCommitID, request.DedupKey[0] = true, byte(index)
+		var r logentry.Result
+		if err := computeResult(request, o.heads[key], o.lastVersion+1, 0, &r); err != nil {
+			t.Fatal(err)
+		}
+		writes = append(writes, &acceptedWrite{queuedWrite{Write: request, key: key}, r.GetDedupRecord()})
+		o.addWrite(writes[index], &r)
+	}
+	o.removeWrite(writes[0])
+	if head := o.heads[key]; head.Version != 6 || !head.IsDeleted || !o.hasRemoval[key] || len(o.dedupRecords) != 1 {
+		t.Errorf("the overlay is %+v, expected only the delete with version 6", o)
+	}
+	o.removeWrite(writes[1])
+	if !reflect.DeepEqual(o, newOverlay(6)) {
+		t.Errorf("the overlay is %+v, expected an empty one with version 6", o)
+	}
+}
