@@ -273,9 +273,7 @@ func (a *Agent) handleInbox(ctx context.Context, tasks *sched.Group) {
 
 // runOnLoop returns the result of callback, which runs on the event loop.
 func runOnLoop[T any](ctx context.Context, a *Agent, callback func() T) (T, error) {
-	result := sched.NewFuture[T](a.options.Runtime)
-	a.options.Host.Post(func() { result.Set(callback(), nil) })
-	return result.Wait(ctx, sched.NoTimeout)
+	return replication.RunOnLoop(ctx, a.options.Host, sched.NoTimeout, func() (T, error) { return callback(), nil })
 }
 
 // getReportInterval keeps the controller leader's work at 500 reports per second with 1,000 nodes.

@@ -108,6 +108,3 @@ func (c recoveredCluster) ObserveReports(
 func (c recoveredCluster) CallLeader(ctx context.Context, request *message, timeout time.Duration) (*message, error) {
 	return c.agent.callLeader(ctx, request, timeout)
 }
-
-// Guard is the store of a node.
-type Guard = ownership.Guard

@@ -16,6 +16,7 @@ import (
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
@@ -92,7 +93,7 @@ type Settings struct {
 func GetDefaultSettings() Settings {
 	return Settings{
 		ResidentLimit: 4 << 30, SpillDelay: 15 * time.Second, MemtableSize: 64 << 20, FlushInterval: 10 * time.Second,
-		Values: clustersettings.GetDefaults(), DeadNodeTimeout: time.Minute,
+		Values: clustersettings.GetDefaults(), DeadNodeTimeout: timeouts.DeadNode,
 		MemoryCacheSize: 448 << 20, DiskCacheSize: 64 << 30, MaxProposalCount: 16, FragmentSize: 128 << 10,
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/controller"
+	"github.com/qcommit/qcommit/internal/controller/ownership"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/partition"
@@ -46,7 +47,7 @@ type Node struct {
 	tasks      *sched.Group
 	settings   *clustersettings.Current
 	log        *logstore.Store
-	guard      *controller.Guard
+	guard      *ownership.Guard
 	cache      *cache.Cache
 	diskCache  *commitcache.Cache
 	trees      *tree.Store
@@ -142,7 +143,7 @@ func (n *Node) open() (err error) {
 }
 
 // openReplicas creates what runs on the event loop.
-func (n *Node) openReplicas(store *controller.Guard) (err error) {
+func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 	c := n.config
 	var backlogTables []*backlog.Table
 	n.backlog, backlogTables, err = backlog.Open(backlog.Options{
@@ -282,9 +283,7 @@ func (n *Node) Stop() error {
 
 // queryLoop returns the result of query, which runs on the event loop.
 func (n *Node) queryLoop(query func() error) error {
-	result := sched.NewFuture[struct{}](n.config.Runtime)
-	n.host.Post(func() { result.Set(struct{}{}, query()) })
-	_, err := result.Wait(n.ctx, loopTimeout)
+	_, err := replication.RunOnLoop(n.ctx, n.host, loopTimeout, func() (any, error) { return nil, query() })
 	if errors.Is(err, sched.ErrTimeout) {
 		return errUnresponsive
 	}

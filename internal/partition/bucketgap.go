@@ -9,7 +9,7 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
-// describeBucketGap returns "" if manifest can be published in a bucket that has lost its predecessor.
+// describeBucketGap returns "" if manifest can be published in a bucket that has lost the previous one.
 // It cannot if objects are missing while an older manifest exists: the bucket is then an older copy,
 // whose complete state the publication would supersede and the collector would delete.
 func (m *Manager) describeBucketGap(ctx context.Context, manifest *format.Manifest) (string, error) {

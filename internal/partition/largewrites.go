@@ -127,8 +127,8 @@ func (l *largeWrites) takeNext() *largeWrite {
 	return next
 }
 
-// admitLargeWrite returns true or answers write. It spares the log the fragments of a duplicate, a
-// conflict or a refusal. The evaluation that counts is that of the record.
+// admitLargeWrite returns true or answers write. It runs before the first fragment, so that a duplicate, a
+// conflict or a refusal adds nothing to the log. The evaluation that counts is that of the record.
 func (w *writer) admitLargeWrite(write *largeWrite) bool {
 	p := w.partition
 	if p.manager.host.Now()-write.arrivedAt > timeouts.LargeWrite {

@@ -115,7 +115,7 @@ func (f *flusher) ConfirmPublication(ctx context.Context) error {
 	return err
 }
 
-// inheritLineage spares the right half of a split the wait for its first check.
+// inheritLineage lets the right half of a split serve without waiting for its own first check.
 func (p *partition) inheritLineage(parent *partition) {
 	from := &parent.lineage
 	p.lineage = lineageState{

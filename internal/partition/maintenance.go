@@ -7,6 +7,7 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/compaction"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
@@ -54,19 +55,16 @@ func (f *flusher) SupportsRelocations() bool { return f.supportsRelocations.Load
 // AcquireTree implements compaction.Partition.
 func (f *flusher) AcquireTree(context.Context) (*tree.Tree, error) {
 	m := f.partition.manager
-	result := sched.NewFuture[*tree.Tree](m.options.Runtime)
-	m.host.Post(func() {
+	// Leaving before the loop has answered would leak the reference, so only the end of the node ends the wait.
+	return replication.RunOnLoop(m.ctx, m.host, sched.NoTimeout, func() (*tree.Tree, error) {
 		if f.ctx.Err() != nil {
-			result.Set(nil, errFlusherStopped)
-			return
+			return nil, errFlusherStopped
 		}
 		f.confirmedTime.Store(f.partition.group.GetConfirmedTime().UnixMicro())
 		f.supportsRelocations.Store(f.partition.group.SupportsEntryVersion(logentry.NewestVersion))
 		f.partition.tree.Retain()
-		result.Set(f.partition.tree, nil)
+		return f.partition.tree, nil
 	})
-	// Leaving before the loop has answered would leak the reference.
-	return result.Wait(m.ctx, sched.NoTimeout)
 }
 
 // CommitEdit implements compaction.Partition.

@@ -17,6 +17,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
@@ -217,7 +218,7 @@ func (m *Manager) StartIteration() {
 	if m.host.Now() < m.nextUpdate {
 		return
 	}
-	m.nextUpdate = m.host.Now() + replication.TickInterval/2
+	m.nextUpdate = m.host.Now() + timeouts.TickInterval/2
 	m.writableBytes = m.options.Log.GetWritableBytes()
 	m.updateAdmission()
 	m.advanceSpiller()

@@ -54,7 +54,8 @@ type partition struct {
 	backlog    partitionBacklog
 	// memtables holds those that are not spilled. It is oldest first and ends with the active one.
 	memtables []*memtable
-	// lastReleased is nil or the newest flushed memtable. It spares most head lookups in the tree.
+	// lastReleased is nil or the newest flushed memtable. It has the heads of most active sessions, which
+	// would otherwise need a lookup in the tree.
 	lastReleased  *memtable
 	bufferedBytes int64
 	lastVersion   uint64

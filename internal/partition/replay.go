@@ -35,7 +35,7 @@ func (w *writer) checkReplay(write queuedWrite) bool {
 	return w.respondAfterBarrier(write, &pb.Response{Id: write.RequestID, Error: refusal})
 }
 
-// isHarmfulReplay spares the common case, an append to a session without removals, the request tables.
+// isHarmfulReplay reads no request table in the common case, an append to a session without removals.
 func isHarmfulReplay(
 	flushed *tree.Tree, spilled backlog.Index, write *backend.Write, hasRecentRemoval bool,
 ) (bool, error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -33,17 +34,14 @@ type unappliedLog struct {
 // log, as the survivor of a recovery does. The length of the log does not decide that: a deposed leader
 // has entries of its own term at the indexes of its successor's edits. Any task may call it.
 func (m *Manager) CompareLogWithBucket(ctx context.Context, firstHash uint64) error {
-	result := sched.NewFuture[*unappliedLog](m.options.Runtime)
-	m.host.Post(func() {
+	unapplied, err := replication.RunOnLoop(ctx, m.host, sched.NoTimeout, func() (*unappliedLog, error) {
 		p := m.findPartition(firstHash)
 		if p == nil || p.group.ID() != firstHash {
-			result.Set(nil, fmt.Errorf("%w: it has no state", ErrLogBehindBucket))
-			return
+			return nil, fmt.Errorf("%w: it has no state", ErrLogBehindBucket)
 		}
 		status := p.group.GetStatus()
-		result.Set(&unappliedLog{p.group.Log(), status.AppliedIndex + 1, status.LastIndex, p.getLineage()}, nil)
+		return &unappliedLog{p.group.Log(), status.AppliedIndex + 1, status.LastIndex, p.getLineage()}, nil
 	})
-	unapplied, err := result.Wait(ctx, sched.NoTimeout)
 	if err != nil {
 		return err
 	}

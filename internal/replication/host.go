@@ -158,6 +158,14 @@ func (h *Host) Post(callback func()) {
 	h.options.Signal.Notify()
 }
 
+// RunOnLoop returns the result of call, which runs on the event loop of h. Any other task may use it. If ctx
+// or timeout ends the wait, call can still run later.
+func RunOnLoop[T any](ctx context.Context, h *Host, timeout time.Duration, call func() (T, error)) (T, error) {
+	result := sched.NewFuture[T](h.options.Runtime)
+	h.Post(func() { result.Set(call()) })
+	return result.Wait(ctx, timeout)
+}
+
 // AfterSync runs callback on the event loop once every earlier change to the log is durable.
 func (h *Host) AfterSync(callback func()) {
 	h.syncWaiters = append(h.syncWaiters, syncWaiter{callback: callback})

@@ -51,6 +51,3 @@ func getSilenceTimeout(isIdle bool) time.Duration {
 	}
 	return timeouts.LeaderSilence
 }
-
-// TickInterval is timeouts.TickInterval.
-const TickInterval = timeouts.TickInterval
