@@ -36,7 +36,7 @@ grep -oP '^\t\K\S+ v\S+' "$root/go.mod" | while read -r module version; do
   grep -qF "$module v" go.mod || go mod edit -require "$module@$version"
 done
 sort -u -o go.sum go.sum "$root/go.sum"
-go build -trimpath -o "$output_directory/qcommit" ./cmd/qcommit
+go build -trimpath -tags faults -o "$output_directory/qcommit" ./cmd/qcommit
 
 if [[ ! -x $output_directory/conda/bin/python ]]; then
   micromamba create --yes --quiet --override-channels --channel conda-forge --prefix "$output_directory/conda" \

@@ -68,8 +68,7 @@ func newNodeCommand() *cobra.Command {
 	flags.BoolVar(&options.AllowsVersionedBucket, "allow-versioned-bucket", false,
 		"confirm that a lifecycle rule expires the bucket's noncurrent versions, so that status reports no problem")
 	flags.BoolVar(&options.AllowsTmpfs, "allow-tmpfs", false, "for tests: accept a --data-dir in memory")
-	flags.DurationVar(&options.SyncDelay, "test-sync-delay", 0, "for tests: latency added to each sync")
-	flags.BoolVar(&options.HasTestFaults, "test-faults", false, "for tests: serve POST /debug/faults to administrators")
+	registerFaultFlags(flags, &options.Faults)
 	security.register(command)
 	return command
 }

@@ -85,8 +85,6 @@ type Settings struct {
 	MaxBucketFormatVersion uint32
 	// Layout divides the flushed data.
 	Layout tree.Layout
-	// SyncDelay is added to each sync of the WAL, for tests and benchmarks.
-	SyncDelay time.Duration
 }
 
 // GetDefaultSettings returns the settings for production.
@@ -109,7 +107,6 @@ func (s Settings) Validate() error {
 		checkMinimum("--disk-cache", s.DiskCacheSize, 0),
 		checkMinimum("--flush-interval", s.FlushInterval, 10*time.Millisecond),
 		checkMinimum("--dead-node-timeout", s.DeadNodeTimeout, time.Second),
-		checkMinimum("--test-sync-delay", s.SyncDelay, 0),
 		s.Values.Validate(),
 	)
 }

@@ -106,7 +106,7 @@ func (n *Node) open() (err error) {
 	n.settings = clustersettings.NewCurrent(c.Values)
 	logOptions := logstore.Options{
 		FS: c.FS, Runtime: c.Runtime, Logger: c.Logger, Registerer: c.Registerer, SegmentSize: c.SegmentSize, CacheSize: c.MemoryCacheSize / 7 * 3,
-		SyncDelay: c.SyncDelay, EraseInterval: n.getEraseInterval(), OnSynced: signal.Notify, OnFailure: n.fail,
+		EraseInterval: n.getEraseInterval(), OnSynced: signal.Notify, OnFailure: n.fail,
 		ArchiveDelay: 2 * c.SpillDelay,
 	}
 	if n.log, err = openLog(logOptions); errors.Is(err, logstore.ErrCorrupt) {

@@ -52,10 +52,10 @@ type Options struct {
 	// AllowsVersionedBucket is the operator's confirmation that noncurrent versions expire.
 	AllowsVersionedBucket bool
 	// Security is nil for a node without TLS and tokens.
-	Security      *security.Config
-	HasTestFaults bool
-	AllowsTmpfs   bool
-	Logger        *slog.Logger
+	Security    *security.Config
+	Faults      FaultOptions
+	AllowsTmpfs bool
+	Logger      *slog.Logger
 
 	node.Settings
 }
@@ -167,8 +167,8 @@ func runNode(ctx context.Context, options Options, coreCount int) error {
 	serverOptions.ClientRouting = options.ClientRouting
 	reporter := &processReporter{options: options, storeHealth: storeHealth}
 	config.DescribeProcess = reporter.describeProcess
-	if options.HasTestFaults {
-		serverOptions.FaultHandler = installFaults(&config, network)
+	if serverOptions.FaultHandler, err = options.Faults.installFaults(&config, network); err != nil {
+		return err
 	}
 	running, err := node.Start(config)
 	if err != nil {

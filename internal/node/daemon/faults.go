@@ -1,15 +1,18 @@
+//go:build faults
+
 package daemon
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/node"
-	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/slowdisk"
 )
 
 const maxFaultRequestSize = 1 << 20
@@ -20,11 +23,30 @@ type faults struct {
 	syncDelay, clockOffset atomic.Int64
 }
 
-// installFaults wraps the clock and the disk of config, and returns the handler that controls them.
-func installFaults(config *node.Config, network *transport.TCP) http.Handler {
+// FaultOptions select the faults that a test injects.
+type FaultOptions struct {
+	// SyncDelay is added to each sync of a file.
+	SyncDelay time.Duration
+	// ServesFaults enables POST /debug/faults.
+	ServesFaults bool
+}
+
+// installFaults wraps the clock and the disk of config. It returns the handler that controls them, or nil.
+func (o FaultOptions) installFaults(config *node.Config, network *transport.TCP) (http.Handler, error) {
+	if o.SyncDelay < 0 {
+		return nil, fmt.Errorf("--test-sync-delay is %v, but the minimum is 0", o.SyncDelay)
+	}
+	if o == (FaultOptions{}) {
+		return nil, nil
+	}
 	f := &faults{network: network}
-	config.Runtime, config.FS = offsetRuntime{config.Runtime, f}, slowFS{config.FS, f}
-	return f
+	getSyncDelay := func() time.Duration { return o.SyncDelay + time.Duration(f.syncDelay.Load()) }
+	config.FS = slowdisk.FS{FS: config.FS, Runtime: config.Runtime, GetSyncDelay: getSyncDelay}
+	if !o.ServesFaults {
+		return nil, nil
+	}
+	config.Runtime = offsetRuntime{config.Runtime, f}
+	return f, nil
 }
 
 // ServeHTTP replaces all faults by those of the request.
@@ -52,30 +74,4 @@ type offsetRuntime struct {
 
 func (r offsetRuntime) Now() time.Time {
 	return r.Runtime.Now().Add(time.Duration(r.faults.clockOffset.Load()))
-}
-
-type slowFS struct {
-	disk.FS
-	faults *faults
-}
-
-func (s slowFS) Open(name string, flags disk.OpenFlags) (disk.File, error) {
-	file, err := s.FS.Open(name, flags)
-	if err != nil {
-		return nil, err
-	}
-	return slowFile{file, s.faults}, nil
-}
-
-type slowFile struct {
-	disk.File
-	faults *faults
-}
-
-// Sync polls the delay, so that removing a long stall ends the syncs that are already waiting.
-func (s slowFile) Sync() error {
-	for start := time.Now(); time.Since(start) < time.Duration(s.faults.syncDelay.Load()); {
-		time.Sleep(time.Millisecond)
-	}
-	return s.File.Sync()
 }

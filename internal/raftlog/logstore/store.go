@@ -56,8 +56,6 @@ type Options struct {
 	// SegmentSize is the size of new segments at high write rates. CacheSize bounds the data that
 	// stays in memory for entries that are synced and applied.
 	SegmentSize, CacheSize int64
-	// SyncDelay is added to each sync, for tests and benchmarks.
-	SyncDelay time.Duration
 	// EraseInterval bounds how long the bytes of a discarded entry stay on disk. It restarts at Open.
 	EraseInterval time.Duration
 	// ArchiveDelay is the age from which applied entries may move from the WAL to archive files.
@@ -123,7 +121,7 @@ func Open(options Options) (*Store, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	log, recovery, err := wal.Open(wal.Options{
 		FS: options.FS, Runtime: options.Runtime, Logger: options.Logger, Registerer: options.Registerer,
-		SegmentSize: options.SegmentSize, SyncDelay: options.SyncDelay, EraseDelay: s.getEraseDelay(),
+		SegmentSize: options.SegmentSize, EraseDelay: s.getEraseDelay(),
 		OnWritten: s.recordLocations, OnSynced: options.OnSynced, OnFailure: s.reportFailure,
 	})
 	if err != nil {

@@ -19,13 +19,14 @@ var (
 	retentionTime = flag.Duration("retention", time.Second, "age at which BenchmarkOpenLoop releases a segment")
 )
 
-func openOnDisk(b *testing.B, path string, options Options) (*Log, *Recovery) {
+func openOnDisk(b *testing.B, path string, syncDelay time.Duration, options Options) (*Log, *Recovery) {
 	directory, err := disk.OpenDirectory(path)
 	if err != nil {
 		b.Fatal(err)
 	}
 	defer directory.Close()
-	options.FS, options.Runtime, options.EraseDelay = directory, sched.NewSystemRuntime(), time.Hour
+	options.Runtime, options.EraseDelay = sched.NewSystemRuntime(), time.Hour
+	options.FS = delaySyncs(directory, options.Runtime, syncDelay)
 	log, recovery, err := Open(options)
 	if err != nil {
 		b.Fatal(err)
@@ -59,7 +60,7 @@ func runOpenLoop(b *testing.B, syncDelay time.Duration, megabytesPerSecond int) 
 	var log *Log
 	var startTime time.Time
 	segmentEndTimes, releasedCount := []time.Duration{}, 0
-	log, _ = openOnDisk(b, b.TempDir(), Options{SyncDelay: syncDelay, OnWritten: func(records []Record) {
+	log, _ = openOnDisk(b, b.TempDir(), syncDelay, Options{OnWritten: func(records []Record) {
 		now := time.Since(startTime)
 		for _, record := range records {
 			latencies[record.Sequence-1] = now - time.Duration(record.Sequence-1)*interval
@@ -106,7 +107,7 @@ func reportPercentiles(b *testing.B, phase string, latencies []time.Duration) {
 // BenchmarkReplay opens a log of 1 GiB.
 func BenchmarkReplay(b *testing.B) {
 	path, data := b.TempDir(), generateRandomBytes(1550)
-	log, _ := openOnDisk(b, path, Options{})
+	log, _ := openOnDisk(b, path, 0, Options{})
 	recordCount := 1 << 30 / (len(data) + HeaderSize)
 	for range recordCount {
 		log.Append(Record{Data: data})
@@ -118,7 +119,7 @@ func BenchmarkReplay(b *testing.B) {
 		}
 		b.StartTimer()
 		var recovery *Recovery
-		log, recovery = openOnDisk(b, path, Options{})
+		log, recovery = openOnDisk(b, path, 0, Options{})
 		if len(recovery.Headers) != recordCount {
 			b.Fatalf("recovered %d records, expected %d", len(recovery.Headers), recordCount)
 		}

@@ -32,8 +32,6 @@ type Options struct {
 	Registerer prometheus.Registerer
 	// SegmentSize is the size of new segments at high write rates. Zero means 64 MiB.
 	SegmentSize int64
-	// SyncDelay is added to each sync of records, for tests and benchmarks.
-	SyncDelay time.Duration
 	// EraseDelay is how long the bytes of a released segment may wait for reuse before they are
 	// overwritten with zeros.
 	EraseDelay time.Duration

@@ -13,6 +13,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/simsched"
+	"github.com/qcommit/qcommit/internal/platform/slowdisk"
 )
 
 func runSimulation(t *testing.T, body func(runtime sched.Runtime, device *memdisk.Disk)) {
@@ -74,7 +75,7 @@ func TestWaitingRecordsShareOneSync(t *testing.T) {
 	runSimulation(t, func(runtime sched.Runtime, device *memdisk.Disk) {
 		batchCount := 0
 		log := openLog(t, Options{
-			FS: device, Runtime: runtime, SyncDelay: 2 * time.Millisecond, OnSynced: func() { batchCount++ },
+			FS: delaySyncs(device, runtime, 2*time.Millisecond), Runtime: runtime, OnSynced: func() { batchCount++ },
 		})
 		appendAndSync(t, log, newRecord(1, 10))
 		startTime := runtime.Elapsed()
@@ -211,7 +212,8 @@ func (discardingFile) WriteAt(data []byte, _ int64) (int, error) { return len(da
 func TestSyncAgeIncludesBacklogOfSlowDisk(t *testing.T) {
 	runSimulation(t, func(runtime sched.Runtime, device *memdisk.Disk) {
 		const recordSize, interval = maximumBatchSize, 10 * time.Millisecond
-		log := openLog(t, Options{FS: device, Runtime: runtime, SyncDelay: 10 * interval})
+		const syncDelay = 10 * interval
+		log := openLog(t, Options{FS: delaySyncs(device, runtime, syncDelay), Runtime: runtime})
 		record := newRecord(1, recordSize)
 		for range 40 {
 			log.Append(record)
@@ -222,8 +224,12 @@ func TestSyncAgeIncludesBacklogOfSlowDisk(t *testing.T) {
 					log.GetSyncAge(), backlog)
 			}
 		}
-		if age := log.GetSyncAge(); age < 2*log.options.SyncDelay {
+		if age := log.GetSyncAge(); age < 2*syncDelay {
 			t.Fatalf("the sync age is %v, expected a backlog of at least two syncs", age)
 		}
 	})
+}
+
+func delaySyncs(filesystem disk.FS, runtime sched.Runtime, delay time.Duration) disk.FS {
+	return slowdisk.FS{FS: filesystem, Runtime: runtime, GetSyncDelay: func() time.Duration { return delay }}
 }

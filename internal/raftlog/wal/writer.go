@@ -56,7 +56,6 @@ func (l *Log) runWriter() error {
 		if err != nil {
 			return fmt.Errorf("write %d bytes at WAL sequence %d: %w", current.size, current.records[0].Sequence, err)
 		}
-		sched.SleepPrecisely(l.options.Runtime, l.options.SyncDelay)
 		l.finishBatch(current)
 	}
 }
