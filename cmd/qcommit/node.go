@@ -49,19 +49,24 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&options.StoreURL, "store", "", "object store `URL`, s3://bucket/prefix?endpoint=... (required)")
 	flags.StringSliceVar(&options.Seeds, "join", nil, "`addresses` of nodes through which a new node joins the cluster")
 	flags.StringVar(&options.ListenAddress, "listen", "127.0.0.1:7400", "`address` for gRPC clients and other nodes")
-	flags.StringVar(&options.HTTPListenAddress, "http-listen", "127.0.0.1:7401", "`address` for the HTTP API, metrics and the status page")
-	flags.StringVar(&options.AdvertiseAddress, "advertise", "", "`address` at which others reach --listen (default: --listen)")
+	flags.StringVar(&options.HTTPListenAddress, "http-listen", "127.0.0.1:7401",
+		"`address` for the HTTP API, metrics and the status page")
+	flags.StringVar(&options.AdvertiseAddress, "advertise", "",
+		"`address` at which others reach --listen (default: --listen)")
 	flags.StringVar(&options.Zone, "zone", "", "failure domain; a partition's replicas are spread over zones")
 	flags.Var((*byteSize)(&options.BufferLimit), "buffer-limit",
 		"unflushed bytes on this node at which commits are refused; with 0, only the disk limits them")
-	flags.Var((*byteSize)(&options.MemoryCacheSize), "memory-cache", "memory for cached log entries, commits and index pages")
+	flags.Var((*byteSize)(&options.MemoryCacheSize), "memory-cache",
+		"memory for cached log entries, commits and index pages")
 	flags.Var((*byteSize)(&options.DiskCacheSize), "disk-cache",
 		"most disk space for cached commits, which also take at most a quarter of the unused space")
-	flags.DurationVar(&options.FlushInterval, "flush-interval", options.FlushInterval, "age of the oldest commit at which a partition flushes")
+	flags.DurationVar(&options.FlushInterval, "flush-interval", options.FlushInterval,
+		"age of the oldest commit at which a partition flushes")
 	registerSettingFlags(flags, &options.Values, "initial value only (see qcommit settings): ")
 	flags.DurationVar(&options.ShutdownDelay, "shutdown-delay", 2*time.Second,
 		"time for which a stopping node still serves while /readyz fails")
-	flags.DurationVar(&options.DeadNodeTimeout, "dead-node-timeout", options.DeadNodeTimeout, "silence after which a node's replicas are rebuilt elsewhere")
+	flags.DurationVar(&options.DeadNodeTimeout, "dead-node-timeout", options.DeadNodeTimeout,
+		"silence after which a node's replicas are rebuilt elsewhere")
 	flags.Var(&options.ClientRouting, "client-routing",
 		"how the SDKs reach leaders: direct, gateway, or auto for gateways above 128 nodes")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")

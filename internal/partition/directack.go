@@ -70,7 +70,8 @@ func (p *partition) getReplicaAck(clientID, term, index uint64) *pb.ReplicaAck {
 	}
 	batch := p.manager.getOutgoingBatch(sink)
 	if count := len(batch.ReplicaAcks); count > 0 {
-		if last := batch.ReplicaAcks[count-1]; last.Partition == p.group.ID() && last.Term == term && last.Index == index {
+		last := batch.ReplicaAcks[count-1]
+		if last.Partition == p.group.ID() && last.Term == term && last.Index == index {
 			return last
 		}
 	}

@@ -61,14 +61,16 @@ func (w *writer) checkCommitID(write queuedWrite) bool {
 		response := &responseStorage{}
 		return w.respondAfterBarrier(write, response.fill(write.RequestID, write.IsDelete, earlier))
 	case isFound:
-		return w.respondAfterBarrier(write, &pb.Response{Id: write.RequestID, Error: pb.NewError(pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED,
-			"commit_id was already used for a different request to session %q", write.SessionID)})
+		return w.respondAfterBarrier(
+			write, &pb.Response{Id: write.RequestID, Error: pb.NewError(pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED,
+				"commit_id was already used for a different request to session %q", write.SessionID)})
 	case write.CommitIDTime == 0:
 		// The age comes first, because the refusal of a replay says that this call had no effect.
 		return w.checkWriteAge(write) && w.checkReplay(write)
 	case write.CommitIDTime <= w.partition.tree.Manifest().DedupWatermark:
 		expiration := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-			"commit_id was created at %s, before the deduplication window; if the request is new, correct the client's clock",
+			"commit_id was created at %s, before the deduplication window; if the request is new, "+
+				"correct the client's clock",
 			time.UnixMicro(write.CommitIDTime).UTC().Format(time.RFC3339))
 		expiration.IsExpired = true
 		return w.refuse(write, expiration)

@@ -13,7 +13,8 @@ import (
 )
 
 func addTestRecord(table *memtable, sessionID string, head format.Head) {
-	table.addRecord(head.Version, &logentry.Record{SessionID: []byte(sessionID), Result: logentry.Result{Head: head}}, getSessionKey(sessionID))
+	table.addRecord(head.Version, &logentry.Record{SessionID: []byte(sessionID), Result: logentry.Result{Head: head}},
+		getSessionKey(sessionID))
 }
 
 // countLargeAllocations returns the number of allocations above the allocator's size classes.
@@ -57,7 +58,8 @@ func TestFlushSortsSessionsByID(t *testing.T) {
 		for _, session := range source.sortSessions() {
 			actual = append(actual, source.table.sessionIDs.getID(session.index))
 		}
-		if slices.Sort(ids); !slices.Equal(actual, ids) {
+		slices.Sort(ids)
+		if !slices.Equal(actual, ids) {
 			t.Fatalf("the order is %q, expected %q", actual, ids)
 		}
 	})

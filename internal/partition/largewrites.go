@@ -135,7 +135,8 @@ func (w *writer) admitLargeWrite(write *largeWrite) bool {
 		return w.refuse(write.queuedWrite, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"partition %016x has replicated other large commits for %s", p.group.ID(), timeouts.LargeWrite))
 	}
-	return w.evaluate(write.queuedWrite, p.group.GetCommitTime().UnixMicro(), p.group.GetQuorumFill(), &logentry.Record{})
+	return w.evaluate(write.queuedWrite, p.group.GetCommitTime().UnixMicro(), p.group.GetQuorumFill(),
+		&logentry.Record{})
 }
 
 // proposeFragments fills the window, and returns true once the whole payload is proposed.
@@ -146,7 +147,8 @@ func (w *writer) proposeFragments(write *largeWrite) bool {
 			return false
 		}
 		fragment := write.Payload[list.PayloadSize:min(len(write.Payload), list.PayloadSize+m.options.FragmentSize)]
-		m.entryBuffer = append(append(m.entryBuffer[:0], logentry.FragmentVersion, byte(logentry.Fragment)), fragment...)
+		m.entryBuffer = append(append(m.entryBuffer[:0], logentry.FragmentVersion, byte(logentry.Fragment)),
+			fragment...)
 		index := p.propose(m.entryBuffer)
 		window.addFragment(index, m.host.Now())
 		list.PayloadSize, list.Indexes = list.PayloadSize+len(fragment), append(list.Indexes, index)

@@ -119,7 +119,8 @@ func (f *flusher) ConfirmPublication(ctx context.Context) error {
 func (p *partition) inheritLineage(parent *partition) {
 	from := &parent.lineage
 	p.lineage = lineageState{
-		lastNumber: from.lastNumber, firstCheckAt: from.firstCheckAt, hasAnswer: from.hasAnswer, unmatched: from.unmatched,
+		lastNumber: from.lastNumber, firstCheckAt: from.firstCheckAt, hasAnswer: from.hasAnswer,
+		unmatched: from.unmatched,
 	}
 }
 
@@ -241,7 +242,8 @@ func (f *flusher) reportCheck(result checkResult) {
 
 func (f *flusher) reportDivergence(isLeadershipConfirmed bool) {
 	p := f.partition
-	if divergence := describeDivergence(p.getLineage(), p.lineage.unmatched); isLeadershipConfirmed && divergence != "" {
+	divergence := describeDivergence(p.getLineage(), p.lineage.unmatched)
+	if isLeadershipConfirmed && divergence != "" {
 		f.lineage.divergence = divergence
 		p.logger.Error("the log does not contain the bucket's state, so the partition has stopped; "+
 			"run qcommit recover --from-bucket", "cause", divergence, "unflushed_bytes", p.bufferedBytes)

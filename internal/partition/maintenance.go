@@ -70,7 +70,9 @@ func (f *flusher) AcquireTree(context.Context) (*tree.Tree, error) {
 // CommitEdit implements compaction.Partition.
 func (f *flusher) CommitEdit(ctx context.Context, edit *formatpb.Edit) error {
 	m := f.partition.manager
-	pending := &pendingEdit{edit: edit, submittedAt: m.options.Runtime.Elapsed(), result: sched.NewFuture[struct{}](m.options.Runtime)}
+	pending := &pendingEdit{
+		edit: edit, submittedAt: m.options.Runtime.Elapsed(), result: sched.NewFuture[struct{}](m.options.Runtime),
+	}
 	f.post(func() { f.edits = append(f.edits, pending) })
 	_, err := pending.result.Wait(ctx, sched.NoTimeout)
 	return err

@@ -39,7 +39,8 @@ func (v *sessionView) isNearEnd(messageIndex uint64) bool {
 			if r.MessageCount > 0 && r.Head.NextIndex-uint64(r.MessageCount) <= messageIndex {
 				return true
 			}
-			if recordCount++; recordCount > maxMemoryReadCount {
+			recordCount++
+			if recordCount > maxMemoryReadCount {
 				return false
 			}
 		}

@@ -120,7 +120,8 @@ func (m *memtable) addRecord(entryIndex uint64, r *logentry.Record, key sessionK
 		slot = m.sessions.insert(key)
 		slot.sessionIndex = noSession
 	}
-	slot.maxCommitIDTime, slot.payloadBytes = max(slot.maxCommitIDTime, r.CommitIDTime), slot.payloadBytes+r.GetPayloadSize()
+	slot.maxCommitIDTime, slot.payloadBytes = max(slot.maxCommitIDTime, r.CommitIDTime), slot.payloadBytes+
+		r.GetPayloadSize()
 	indexed.maxCommitIDTime = slot.maxCommitIDTime
 	if r.Head.Version != 0 {
 		if slot.sessionIndex == noSession {
@@ -203,7 +204,8 @@ type liveCommit struct {
 
 func (c liveCommit) withPayload(payload []byte) format.Commit {
 	return format.Commit{
-		Version: c.Head.Version, FirstIndex: c.firstIndex, MessageCount: uint32(c.nextIndex - c.firstIndex), CommitTime: c.Head.UpdateTime, Payload: payload,
+		Version: c.Head.Version, FirstIndex: c.firstIndex, MessageCount: uint32(c.nextIndex - c.firstIndex),
+		CommitTime: c.Head.UpdateTime, Payload: payload,
 	}
 }
 

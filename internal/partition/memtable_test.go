@@ -32,7 +32,8 @@ func TestMemtablesResolveEachIndexToItsNewestWrite(t *testing.T) {
 				model[firstIndex+offset] = version
 			}
 			if rapid.IntRange(0, 3).Draw(t, "trim") == 0 {
-				write.TrimBefore = new(rapid.Uint64Range(0, firstIndex+uint64(write.MessageCount)).Draw(t, "trimBefore"))
+				write.TrimBefore = new(rapid.Uint64Range(0, firstIndex+uint64(write.MessageCount)).Draw(t,
+					"trimBefore"))
 				maps.DeleteFunc(model, func(index, _ uint64) bool { return index < *write.TrimBefore })
 			}
 			if version > 1 && !head.IsDeleted && rapid.IntRange(0, 9).Draw(t, "delete") == 0 {
@@ -74,14 +75,27 @@ func TestComputeResultRefusesFailedConditions(t *testing.T) {
 		head     format.Head
 		expected pb.ErrorCode
 	}{
-		"stale version":          {backend.Write{ExpectedVersion: new(uint64(4))}, live, pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT},
-		"version of a tombstone": {backend.Write{ExpectedVersion: new(uint64(5))}, tombstone, pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT},
-		"creation after delete":  {backend.Write{ExpectedVersion: new(uint64(0))}, tombstone, pb.ErrorCode_ERROR_CODE_UNSPECIFIED},
-		"truncate after the end": {backend.Write{TruncateFrom: new(uint64(4))}, live, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT},
-		"trim after the end":     {backend.Write{TrimBefore: new(uint64(5)), MessageCount: 1}, live, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT},
-		"trim the new messages":  {backend.Write{TrimBefore: new(uint64(4)), MessageCount: 1}, live, pb.ErrorCode_ERROR_CODE_UNSPECIFIED},
+		"stale version": {
+			backend.Write{ExpectedVersion: new(uint64(4))}, live, pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT,
+		},
+		"version of a tombstone": {
+			backend.Write{ExpectedVersion: new(uint64(5))}, tombstone, pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT,
+		},
+		"creation after delete": {
+			backend.Write{ExpectedVersion: new(uint64(0))}, tombstone, pb.ErrorCode_ERROR_CODE_UNSPECIFIED,
+		},
+		"truncate after the end": {
+			backend.Write{TruncateFrom: new(uint64(4))}, live, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+		},
+		"trim after the end": {
+			backend.Write{TrimBefore: new(uint64(5)), MessageCount: 1}, live, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+		},
+		"trim the new messages": {
+			backend.Write{TrimBefore: new(uint64(4)), MessageCount: 1}, live, pb.ErrorCode_ERROR_CODE_UNSPECIFIED,
+		},
 	} {
-		if actual := computeResult(&test.write, test.head, 6, 0, &logentry.Result{}).GetCode(); actual != test.expected {
+		actual := computeResult(&test.write, test.head, 6, 0, &logentry.Result{}).GetCode()
+		if actual != test.expected {
 			t.Errorf("%s: code is %v, expected %v", name, actual, test.expected)
 		}
 	}
@@ -92,17 +106,24 @@ func TestFindDedupRecordFindsExactlyTheAddedIDs(t *testing.T) {
 		table, sessionCount := newMemtable(0, nil), rapid.IntRange(1, 40).Draw(t, "sessionCount")
 		var added []logentry.Record
 		for index := range rapid.IntRange(1, 300).Draw(t, "recordCount") {
-			r := logentry.Record{SessionID: []byte{byte(rapid.IntRange(1, sessionCount).Draw(t, "session"))}, CommitIDTime: rapid.Int64Range(0, 20).Draw(t, "time")}
-			r.Flags, r.DedupKey, r.Fingerprint = logentry.HasCommitID, [16]byte{1, byte(index), byte(index >> 8)}, uint64(index)
+			r := logentry.Record{
+				SessionID:    []byte{byte(rapid.IntRange(1, sessionCount).Draw(t, "session"))},
+				CommitIDTime: rapid.Int64Range(0, 20).Draw(t, "time"),
+			}
+			r.Flags = logentry.HasCommitID
+			r.DedupKey = [16]byte{1, byte(index), byte(index >> 8)}
+			r.Fingerprint = uint64(index)
 			r.Head.Version = rapid.Uint64Range(0, 50).Draw(t, "version")
-			if _, isFound := table.findDedupRecord(getSessionKeyOfBytes(r.SessionID), r.DedupKey, r.CommitIDTime); isFound {
+			_, isFound := table.findDedupRecord(getSessionKeyOfBytes(r.SessionID), r.DedupKey, r.CommitIDTime)
+			if isFound {
 				t.Fatalf("found record %d before it was added", index)
 			}
 			table.size += table.addRecord(1, &r, getSessionKeyOfBytes(r.SessionID))
 			added = append(added, r)
 		}
 		for _, r := range added {
-			if actual, _ := table.findDedupRecord(getSessionKey(string(r.SessionID)), r.DedupKey, r.CommitIDTime); actual != r.GetDedupRecord() {
+			actual, _ := table.findDedupRecord(getSessionKey(string(r.SessionID)), r.DedupKey, r.CommitIDTime)
+			if actual != r.GetDedupRecord() {
 				t.Fatalf("found %+v, expected %+v", actual, r.GetDedupRecord())
 			}
 		}

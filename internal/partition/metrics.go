@@ -27,7 +27,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
 	}
 	stages := factory.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "qcommit_entry_stage_seconds", Help: "Time of a log entry on its leader: queue (arrival to proposal) and replication (proposal to commit).",
+		Name: "qcommit_entry_stage_seconds", Help: "Time of a log entry on its leader: " +
+			"queue (arrival to proposal) and replication (proposal to commit).",
 		Buckets: prometheus.ExponentialBuckets(25e-6, 2, 16),
 	}, []string{"stage"})
 	return &metrics{
@@ -42,14 +43,17 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			"Time until a growing backlog fills the buffer, or +Inf."),
 		secondsUntilDrained: newGauge("qcommit_buffer_time_until_drained_seconds",
 			"Time until a shrinking backlog has drained, or 0."),
-		writes:          newCounter("qcommit_writes_total", "Commits and deletes that this node committed as leader."),
-		refusals:        newCounter("qcommit_buffer_full_total", "Writes refused with buffer_full."),
-		flushes:         newCounter("qcommit_flushes_total", "Memtables that this node flushed as leader."),
-		fragments:       newCounter("qcommit_fragments_total", "Fragments of large commits that this node proposed as leader."),
-		expirations:     newCounter("qcommit_expired_sessions_total", "Sessions deleted by the retention."),
-		bufferedBytes:   newGauge("qcommit_buffered_bytes", "Unflushed bytes of all local replicas, with their index overhead."),
-		bufferFill:      newGauge("qcommit_buffer_fill_ratio", "Used fraction of the buffer."),
-		oldestUnflushed: newGauge("qcommit_oldest_unflushed_seconds", "Age of the oldest local write that is not published."),
+		writes:   newCounter("qcommit_writes_total", "Commits and deletes that this node committed as leader."),
+		refusals: newCounter("qcommit_buffer_full_total", "Writes refused with buffer_full."),
+		flushes:  newCounter("qcommit_flushes_total", "Memtables that this node flushed as leader."),
+		fragments: newCounter("qcommit_fragments_total",
+			"Fragments of large commits that this node proposed as leader."),
+		expirations: newCounter("qcommit_expired_sessions_total", "Sessions deleted by the retention."),
+		bufferedBytes: newGauge("qcommit_buffered_bytes",
+			"Unflushed bytes of all local replicas, with their index overhead."),
+		bufferFill: newGauge("qcommit_buffer_fill_ratio", "Used fraction of the buffer."),
+		oldestUnflushed: newGauge("qcommit_oldest_unflushed_seconds",
+			"Age of the oldest local write that is not published."),
 		damagedObjects:  newGauge("qcommit_damaged_objects", "Damaged data objects of the led partitions."),
 		damagedSessions: newGauge("qcommit_damaged_sessions", "Unreadable sessions of the led partitions."),
 		failingPartitions: newGauge("qcommit_maintenance_failing_partitions",

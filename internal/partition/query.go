@@ -139,7 +139,9 @@ func (m *Manager) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatRe
 }
 
 // FlushPartition implements backend.Backend.
-func (m *Manager) FlushPartition(ctx context.Context, request *pb.FlushPartitionRequest) (*pb.FlushPartitionResponse, error) {
+func (m *Manager) FlushPartition(
+	ctx context.Context, request *pb.FlushPartitionRequest,
+) (*pb.FlushPartitionResponse, error) {
 	for {
 		response := &pb.FlushPartitionResponse{}
 		publication, err := queryLeader(m, request.FirstHash, func(p *partition) (*sched.Future[struct{}], error) {

@@ -51,7 +51,9 @@ func (m *Manager) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRe
 }
 
 // readFromView uses view for its first attempt, unless that is the zero value, and releases it.
-func (m *Manager) readFromView(ctx context.Context, request *pb.ReadRequest, view sessionView) (*pb.ReadResponse, error) {
+func (m *Manager) readFromView(
+	ctx context.Context, request *pb.ReadRequest, view sessionView,
+) (*pb.ReadResponse, error) {
 	runtime := m.options.Runtime
 	deadline := runtime.Elapsed() + time.Duration(request.WaitMs)*time.Millisecond
 	// damagedManifest is that of the previous attempt, if it could not read an object.
@@ -60,9 +62,10 @@ func (m *Manager) readFromView(ctx context.Context, request *pb.ReadRequest, vie
 		if view.tree == nil {
 			mayWait := request.AfterVersion != nil && runtime.Elapsed() < deadline
 			var err error
-			view, err = querySession(ctx, m, request.SessionId, func(p *partition, head format.Head) (sessionView, error) {
-				return p.getSessionView(request, head, mayWait)
-			})
+			view, err = querySession(ctx, m,
+				request.SessionId, func(p *partition, head format.Head) (sessionView, error) {
+					return p.getSessionView(request, head, mayWait)
+				})
 			if err != nil {
 				return nil, err
 			}
@@ -84,13 +87,15 @@ func (m *Manager) readFromView(ctx context.Context, request *pb.ReadRequest, vie
 			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_DATA_LOSS,
 				"messages of session %q are damaged or missing in the bucket: %v", request.SessionId, err)
 		case (isSnapshotReleased(err) || tree.IsObjectDamage(err)) && attemptCount < maxReadAttempts:
-			if damagedManifest = nil; tree.IsObjectDamage(err) {
+			damagedManifest = nil
+			if tree.IsObjectDamage(err) {
 				damagedManifest = view.tree.Manifest()
 			}
 			_ = sched.Sleep(ctx, runtime, time.Duration(attemptCount-1)*20*time.Millisecond)
 			attemptCount++
 		default:
-			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_STORE_UNAVAILABLE, "read session %q: %v", request.SessionId, err)
+			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_STORE_UNAVAILABLE, "read session %q: %v",
+				request.SessionId, err)
 		}
 	}
 	return nil, ctx.Err()
@@ -140,7 +145,8 @@ type page struct {
 
 func (p *page) addCommit(commit format.Commit) error {
 	if commit.FirstIndex > p.nextIndex || commit.GetNextIndex() <= p.nextIndex {
-		return fmt.Errorf("version %d holds messages %d to %d, expected message %d", commit.Version, commit.FirstIndex, commit.GetNextIndex(), p.nextIndex)
+		return fmt.Errorf("version %d holds messages %d to %d, expected message %d",
+			commit.Version, commit.FirstIndex, commit.GetNextIndex(), p.nextIndex)
 	}
 	size, err := payload.GetDecodedSize(commit.Payload)
 	p.commits, p.nextIndex = append(p.commits, commit), commit.GetNextIndex()
@@ -195,7 +201,8 @@ func (v *sessionView) readPage(ctx context.Context, request *pb.ReadRequest) (*p
 			return nil, err
 		}
 		nextIndex := low + uint64(len(response.Messages))
-		response.Messages = append(response.Messages, messages[nextIndex-commit.FirstIndex:min(high, commit.GetNextIndex())-commit.FirstIndex]...)
+		response.Messages = append(response.Messages,
+			messages[nextIndex-commit.FirstIndex:min(high, commit.GetNextIndex())-commit.FirstIndex]...)
 	}
 	return response, nil
 }

@@ -10,10 +10,17 @@ import (
 
 func TestPagePayloadsOmitRemovedAndUnrequestedMessages(t *testing.T) {
 	newCommit := func(firstIndex uint64, validCount uint32, letters string) format.Commit {
-		return format.Commit{FirstIndex: firstIndex, MessageCount: validCount, Payload: payload.Append(nil, bytes.Split([]byte(letters), nil))}
+		return format.Commit{
+			FirstIndex: firstIndex, MessageCount: validCount,
+			Payload: payload.Append(nil, bytes.Split([]byte(letters), nil)),
+		}
 	}
 	// X is trimmed, Y is replaced and Z is beyond the limit.
-	collected := page{commits: []format.Commit{newCommit(0, 3, "Xab"), newCommit(3, 1, "cY"), newCommit(4, 2, "de"), newCommit(6, 2, "fZ")}}
+	collected := page{
+		commits: []format.Commit{
+			newCommit(0, 3, "Xab"), newCommit(3, 1, "cY"), newCommit(4, 2, "de"), newCommit(6, 2, "fZ"),
+		},
+	}
 	payloads, err := collected.getPayloads(1, 7)
 	if err != nil {
 		t.Fatal(err)

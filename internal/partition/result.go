@@ -27,15 +27,19 @@ func computeResult(write *backend.Write, current format.Head, version uint64, no
 		return nil
 	}
 	if currentVersion != 0 {
-		head.FirstIndex, head.NextIndex, head.RewriteVersion = current.FirstIndex, current.NextIndex, current.RewriteVersion
+		head.FirstIndex = current.FirstIndex
+		head.NextIndex = current.NextIndex
+		head.RewriteVersion = current.RewriteVersion
 	}
 	if write.TruncateFrom != nil {
 		if *write.TruncateFrom > head.NextIndex {
 			return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-				"truncate_from is %d, but the limit is the session's next_index, %d", *write.TruncateFrom, head.NextIndex)
+				"truncate_from is %d, but the limit is the session's next_index, %d",
+				*write.TruncateFrom, head.NextIndex)
 		}
 		if *write.TruncateFrom < head.NextIndex {
-			head.FirstIndex, head.NextIndex, head.RewriteVersion = min(head.FirstIndex, *write.TruncateFrom), *write.TruncateFrom, version
+			head.FirstIndex, head.NextIndex, head.RewriteVersion = min(head.FirstIndex,
+				*write.TruncateFrom), *write.TruncateFrom, version
 			r.Flags |= logentry.HasRemoval
 		}
 	}
@@ -43,7 +47,8 @@ func computeResult(write *backend.Write, current format.Head, version uint64, no
 	if write.TrimBefore != nil {
 		if *write.TrimBefore > head.NextIndex {
 			return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-				"trim_before is %d, but the limit is the session's next_index after this commit, %d", *write.TrimBefore, head.NextIndex)
+				"trim_before is %d, but the limit is the session's next_index after this commit, %d",
+				*write.TrimBefore, head.NextIndex)
 		}
 		if *write.TrimBefore > head.FirstIndex {
 			head.FirstIndex = *write.TrimBefore

@@ -42,7 +42,9 @@ type sortedSession struct {
 var flushScratches = mempool.New(func() *flushScratch { return &flushScratch{} })
 
 // writeRun uploads the live messages of a sealed memtable that are in the range of manifest.
-func (m *Manager) writeRun(ctx context.Context, job *tree.Job, log *logstore.Group, table *memtable, manifest *format.Manifest) (*formatpb.Edit, error) {
+func (m *Manager) writeRun(
+	ctx context.Context, job *tree.Job, log *logstore.Group, table *memtable, manifest *format.Manifest,
+) (*formatpb.Edit, error) {
 	size := table.size
 	if err := m.uploadMemory.Acquire(ctx, size); err != nil {
 		return nil, err

@@ -91,7 +91,8 @@ func (t *sessionTable) find(key sessionKey) *sessionSlot {
 // insert adds a key that the table does not have.
 func (t *sessionTable) insert(key sessionKey) *sessionSlot {
 	shard := t.getShard(key)
-	if shard.usedCount++; 2*shard.usedCount > len(shard.slots) {
+	shard.usedCount++
+	if 2*shard.usedCount > len(shard.slots) {
 		shard.resizeSlots(max(t.initialSlotCount, 2*len(shard.slots)))
 	}
 	slot := shard.probe(key)

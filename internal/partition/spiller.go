@@ -127,7 +127,9 @@ func (m *Manager) startDueMerge() {
 	}
 	rate := float64(mergeRatePerTable * len(chosen.backlog.index))
 	ctx := pacing.WithSchedule(chosen.backlog.ctx, pacing.NewSchedule(m.options.Runtime, rate, pacing.NoDeadline))
-	chosen.startReplacement(inputs, func() (*backlog.Table, error) { return m.options.Backlog.MergeTables(ctx, inputs) })
+	chosen.startReplacement(inputs, func() (*backlog.Table, error) {
+		return m.options.Backlog.MergeTables(ctx, inputs)
+	})
 }
 
 // startRepair builds a damaged table again from the log. The replica does not lead meanwhile.

@@ -42,7 +42,8 @@ func (s *splitter) proposeSplit(hasPendingSeal bool) {
 		return
 	}
 	membership := p.group.Membership()
-	if len(membership.Members) != p.group.GetVoterCount() || p.group.HasPendingMembership() || len(p.group.GetStatus().LaggingNodeIDs) > 0 {
+	if len(membership.Members) != p.group.GetVoterCount() || p.group.HasPendingMembership() ||
+		len(p.group.GetStatus().LaggingNodeIDs) > 0 {
 		return
 	}
 	s.firstRequestAt = cmp.Or(s.firstRequestAt, s.requestedAt)

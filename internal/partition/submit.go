@@ -37,30 +37,33 @@ func (m *Manager) enqueueWrite(write *backend.Write, sink backend.Sink, arrivedA
 		m.respond(sink, &pb.Response{Id: write.RequestID, Error: m.newNotLeaderError(write.SessionHash)})
 		return
 	}
-	p.queue = append(p.queue, queuedWrite{Write: write, key: getSessionKey(write.SessionID), sink: sink, arrivedAt: arrivedAt})
+	p.queue = append(p.queue, queuedWrite{
+		Write: write, key: getSessionKey(write.SessionID), sink: sink, arrivedAt: arrivedAt,
+	})
 	p.group.Wake()
 }
 
 // startRead takes the snapshot for the first attempt of a read. Manager.Read handles every obstacle.
 func (m *Manager) startRead(request *pb.ReadRequest, continueRead func(backend.ReadFunction)) {
-	m.confirmLeader(backend.HashSessionID(request.SessionId), (*replication.Group).Barrier, func(p *partition, err error) {
-		var view sessionView
-		if err == nil {
-			head, indexError := p.getHead(request.SessionId, getSessionKey(request.SessionId), nil)
-			if indexError == nil {
-				view, err = p.getSessionView(request, head, false)
+	m.confirmLeader(backend.HashSessionID(request.SessionId),
+		(*replication.Group).Barrier, func(p *partition, err error) {
+			var view sessionView
+			if err == nil {
+				head, indexError := p.getHead(request.SessionId, getSessionKey(request.SessionId), nil)
+				if indexError == nil {
+					view, err = p.getSessionView(request, head, false)
+				}
 			}
-		}
-		continueRead(func(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
-			switch isMemoryOnly := backend.IsMemoryOnly(ctx); {
-			case isMemoryOnly && view.tree == nil:
-				return nil, backend.ErrWouldBlock
-			case isMemoryOnly:
-				return view.readFromMemory(ctx, request)
-			case err != nil:
-				return nil, err
-			}
-			return m.readFromView(ctx, request, view)
+			continueRead(func(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
+				switch isMemoryOnly := backend.IsMemoryOnly(ctx); {
+				case isMemoryOnly && view.tree == nil:
+					return nil, backend.ErrWouldBlock
+				case isMemoryOnly:
+					return view.readFromMemory(ctx, request)
+				case err != nil:
+					return nil, err
+				}
+				return m.readFromView(ctx, request, view)
+			})
 		})
-	})
 }

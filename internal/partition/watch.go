@@ -46,7 +46,9 @@ func (w *watch) wait(ctx context.Context, timeout time.Duration) {
 	}
 	p := w.partition
 	p.manager.host.Post(func() {
-		remaining := slices.DeleteFunc(p.watches[w.sessionID], func(other *sched.Future[struct{}]) bool { return other == w.change })
+		remaining := slices.DeleteFunc(p.watches[w.sessionID], func(other *sched.Future[struct{}]) bool {
+			return other == w.change
+		})
 		if len(remaining) == 0 {
 			delete(p.watches, w.sessionID)
 		} else {

@@ -92,7 +92,8 @@ func (p *partition) processQueue() {
 }
 
 func (p *partition) newStalledError() *pb.Error {
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "partition %016x cannot commit, because a quorum does not sync its log", p.group.ID())
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"partition %016x cannot commit, because a quorum does not sync its log", p.group.ID())
 }
 
 func (p *partition) refuseQueue(err *pb.Error) {
@@ -108,7 +109,8 @@ func (w *writer) hasCapacity() bool {
 
 func (w *writer) isBlocked() bool {
 	now := w.partition.manager.host.Now()
-	return !w.hasCapacity() && now-w.proposals[0].proposedAt > timeouts.Proposal || w.largeWrites.window.getOldestAge(now) > timeouts.Proposal
+	return !w.hasCapacity() && now-w.proposals[0].proposedAt > timeouts.Proposal ||
+		w.largeWrites.window.getOldestAge(now) > timeouts.Proposal
 }
 
 // proposeEntry evaluates a prefix of queue, proposes the accepted writes and returns the prefix's length.
@@ -164,7 +166,8 @@ func (p *partition) propose(data []byte) uint64 {
 func (w *writer) completeProposal(index uint64, bufferedSize int64) {
 	m, completed := w.partition.manager, w.proposals[0]
 	if completed.index != index {
-		m.host.Fail(fmt.Errorf("partition %016x applied index %d, expected its proposal %d", w.partition.group.ID(), index, completed.index))
+		m.host.Fail(fmt.Errorf("partition %016x applied index %d, expected its proposal %d",
+			w.partition.group.ID(), index, completed.index))
 		return
 	}
 	w.proposals = slices.Delete(w.proposals, 0, 1)
@@ -185,7 +188,8 @@ func (w *writer) abandonProposals() {
 	w.refusePageLoads(math.MaxInt64, w.partition.manager.newNotLeaderError(w.partition.group.ID()))
 	w.refuseLargeWrites(w.partition.manager.newNotLeaderError(w.partition.group.ID()))
 	err := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-		"the leader of partition %016x stepped down before the write committed; retry with the same commit_id", w.partition.group.ID())
+		"the leader of partition %016x stepped down before the write committed; retry with the same commit_id",
+		w.partition.group.ID())
 	for _, abandoned := range w.proposals {
 		for _, write := range abandoned.writes {
 			w.refuse(write.queuedWrite, err)

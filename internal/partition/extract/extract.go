@@ -86,7 +86,8 @@ func checkIdentities(logs []*logstore.Store) error {
 				earlier+1, index+1)
 		}
 		nodeIDs = append(nodeIDs, nodeID)
-		if expectedID = cmp.Or(expectedID, clusterID); clusterID != expectedID && clusterID != 0 {
+		expectedID = cmp.Or(expectedID, clusterID)
+		if clusterID != expectedID && clusterID != 0 {
 			return fmt.Errorf("directory %d belongs to cluster %016x, and an earlier one to cluster %016x",
 				index+1, clusterID, expectedID)
 		}

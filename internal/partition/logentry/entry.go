@@ -103,7 +103,8 @@ type Result struct {
 func (r *Result) GetDedupRecord() format.DedupRecord {
 	return format.DedupRecord{
 		Key: r.DedupKey, Fingerprint: r.Fingerprint, Version: r.Head.Version,
-		FirstIndex: r.Head.NextIndex - uint64(r.MessageCount), NextIndex: r.Head.NextIndex, CommitTime: r.Head.UpdateTime,
+		FirstIndex: r.Head.NextIndex - uint64(r.MessageCount), NextIndex: r.Head.NextIndex,
+		CommitTime: r.Head.UpdateTime,
 	}
 }
 
@@ -121,7 +122,10 @@ type Record struct {
 // AppendRecord adds a record to a Writes entry. It ignores r.SessionID and r.Payload.
 func AppendRecord(buffer []byte, baseTime int64, r *Record, sessionID string, payload []byte) []byte {
 	buffer = append(buffer, byte(r.Flags))
-	for _, value := range [...]uint64{r.Head.Version, r.Head.Version - r.Head.RewriteVersion, r.Head.FirstIndex, r.Head.NextIndex, uint64(r.MessageCount)} {
+	for _, value := range [...]uint64{
+		r.Head.Version, r.Head.Version - r.Head.RewriteVersion, r.Head.FirstIndex, r.Head.NextIndex,
+		uint64(r.MessageCount),
+	} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(r.Head.UpdateTime-baseTime))

@@ -68,7 +68,8 @@ func TestWritesEntryRoundTripAndTruncation(t *testing.T) {
 
 func FuzzWritesEntry(f *testing.F) {
 	r := Record{Result: Result{Flags: HasCommitID | HasClient | HasCommitIDTime}}
-	f.Add(AppendRecord(AppendWritesHeader(nil, WritesHeader{VoterIDs: [3]uint64{1, 2, 3}}), 0, &r, "session", []byte("payload")))
+	f.Add(AppendRecord(AppendWritesHeader(nil, WritesHeader{VoterIDs: [3]uint64{1, 2, 3}}), 0, &r, "session",
+		[]byte("payload")))
 	f.Add([]byte{entryVersion, byte(Writes), 0xff})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if _, err := DecodeKind(data); err != nil {

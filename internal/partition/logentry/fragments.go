@@ -42,7 +42,8 @@ func JoinFragments(encodedList []byte, low, high uint64, readEntry func(index ui
 	var fragments [][]byte
 	var index, joinedSize uint64
 	for reader.Err == nil && reader.Offset < len(encodedList) {
-		if index += reader.readUvarint(); index <= low || index >= high {
+		index += reader.readUvarint()
+		if index <= low || index >= high {
 			return nil, fmt.Errorf("fragment has log index %d, expected one between %d and %d", index, low, high)
 		}
 		data, err := readEntry(index)

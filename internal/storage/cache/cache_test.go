@@ -223,7 +223,8 @@ func TestSlowGetIsHedged(t *testing.T) {
 		startTime := time.Now()
 		f.checkRead(Range{"a", 0, 10})
 		synctest.Wait()
-		if elapsed, running := time.Since(startTime), f.store.runningCount.Load(); elapsed > 4*storeLatency || running > 0 {
+		elapsed, running := time.Since(startTime), f.store.runningCount.Load()
+		if elapsed > 4*storeLatency || running > 0 {
 			f.t.Errorf("the read took %v and left %d GETs running", elapsed, running)
 		}
 	})
@@ -290,7 +291,8 @@ func TestConcurrentOperationsReturnTheStoredBytes(t *testing.T) {
 					case 1:
 						f.Evict([]string{key})
 					default:
-						f.checkRead(Range{key, offset, random.Int64N(size-offset) >> random.IntN(12)}, Range{key, offset / 2, 100})
+						f.checkRead(Range{key, offset, random.Int64N(size-offset) >> random.IntN(12)},
+							Range{key, offset / 2, 100})
 					}
 					time.Sleep(time.Duration(random.IntN(3)) * time.Millisecond)
 				}

@@ -43,7 +43,8 @@ type span struct {
 func (c *Cache) Read(ctx context.Context, ranges []Range) ([][]byte, error) {
 	for _, requested := range ranges {
 		if !requested.isValid() {
-			return nil, fmt.Errorf("read %q offset %d length %d: %w", requested.Key, requested.Offset, requested.Length, objstore.ErrInvalidRange)
+			return nil, fmt.Errorf("read %q offset %d length %d: %w", requested.Key, requested.Offset, requested.Length,
+				objstore.ErrInvalidRange)
 		}
 	}
 	results := make([][]byte, len(ranges))
@@ -92,7 +93,8 @@ func (c *Cache) Prefetch(ranges []Range) {
 		}
 	}
 	limit := min(maxPrefetchBytes, int64(c.maxSegmentCount*c.segmentSize)/4)
-	for covering, covered := range CoalesceRanges(missing, func(requested Range) Range { return requested }, maxCoalescedSize) {
+	for covering, covered := range CoalesceRanges(missing, func(requested Range) Range { return requested },
+		maxCoalescedSize) {
 		weight := max(covering.Length, minFetchWeight)
 		if c.ctx.Err() != nil || c.prefetchBytes+weight > limit {
 			return
@@ -124,7 +126,8 @@ func (c *Cache) coalesceMissingRanges(ranges []Range, results [][]byte) (spans [
 			indexes = append(indexes, index)
 		}
 	}
-	for covering, covered := range CoalesceRanges(indexes, func(index int) Range { return ranges[index] }, maxCoalescedSize) {
+	for covering, covered := range CoalesceRanges(indexes, func(index int) Range { return ranges[index] },
+		maxCoalescedSize) {
 		spans = append(spans, &span{Range: covering, rangeIndexes: covered})
 	}
 	return spans
@@ -142,7 +145,8 @@ func CoalesceRanges[T any](items []T, getRange func(T) Range, maxSize int64) ite
 			covering := getRange(items[start])
 			for end = start + 1; end < len(items); end++ {
 				next := getRange(items[end])
-				if next.Key != covering.Key || next.Offset-covering.getEnd() > maxGapSize || next.getEnd()-covering.Offset > max(covering.Length, maxSize) {
+				if next.Key != covering.Key || next.Offset-covering.getEnd() > maxGapSize ||
+					next.getEnd()-covering.Offset > max(covering.Length, maxSize) {
 					break
 				}
 				covering.Length = max(covering.Length, next.getEnd()-covering.Offset)
@@ -177,7 +181,9 @@ func (c *Cache) joinOrStartFetch(ctx context.Context, missing *span, ranges []Ra
 		return nil
 	}
 	fetchCtx, cancel := context.WithCancel(c.ctx)
-	started := &fetch{Range: missing.Range, result: sched.NewFuture[[]byte](c.options.Runtime), cancel: cancel, readerCount: 1}
+	started := &fetch{
+		Range: missing.Range, result: sched.NewFuture[[]byte](c.options.Runtime), cancel: cancel, readerCount: 1,
+	}
 	missing.fetch = started
 	target := c.acquireObjectLocked(missing.Key)
 	target.fetches = append(target.fetches, started)
@@ -194,7 +200,8 @@ func (c *Cache) joinOrStartFetch(ctx context.Context, missing *span, ranges []Ra
 }
 
 func (c *Cache) joinFetchLocked(missing *span) bool {
-	if missing.fetch = c.findFetchLocked(missing.Range); missing.fetch == nil {
+	missing.fetch = c.findFetchLocked(missing.Range)
+	if missing.fetch == nil {
 		return false
 	}
 	missing.fetch.readerCount++
@@ -221,7 +228,8 @@ func (c *Cache) leaveFetches(spans []*span) {
 			return
 		}
 		c.mutex.Lock()
-		if missing.fetch.readerCount--; missing.fetch.readerCount == 0 {
+		missing.fetch.readerCount--
+		if missing.fetch.readerCount == 0 {
 			missing.fetch.cancel()
 		}
 		c.mutex.Unlock()

@@ -92,11 +92,14 @@ func (c *Cache) appendLocked(target *object, offset int64, data []byte) int {
 		data = data[:min(next.objectOffset-offset, int64(len(data)))]
 	}
 	size := copy(active.buffer.Data[active.usedSize:], data)
-	added := extent{objectOffset: offset, segmentID: active.id, segmentOffset: int32(active.usedSize), length: int32(size)}
+	added := extent{
+		objectOffset: offset, segmentID: active.id, segmentOffset: int32(active.usedSize), length: int32(size),
+	}
 	active.usedSize += size
 	if index > 0 {
 		previous := &target.extents[index-1]
-		if previous.segmentID == active.id && previous.getEnd() == offset && previous.segmentOffset+previous.length == added.segmentOffset {
+		if previous.segmentID == active.id && previous.getEnd() == offset &&
+			previous.segmentOffset+previous.length == added.segmentOffset {
 			previous.length += added.length
 			return size
 		}

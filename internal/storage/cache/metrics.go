@@ -14,9 +14,11 @@ type metrics struct {
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
 	reads := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "qcommit_cache_reads_total", Help: "Ranges read, by the slowest tier that they needed."}, []string{"tier"})
+		Name: "qcommit_cache_reads_total", Help: "Ranges read, by the slowest tier that they needed."},
+		[]string{"tier"})
 	fetches := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "qcommit_cache_fetches_total", Help: "Coalesced fetches. A shared one causes no store call."}, []string{"kind"})
+		Name: "qcommit_cache_fetches_total", Help: "Coalesced fetches. A shared one causes no store call."},
+		[]string{"kind"})
 	sizes := factory.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "qcommit_cache_bytes", Help: "Size of the cached segments."}, []string{"tier"})
 	return &metrics{

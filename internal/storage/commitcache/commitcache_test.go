@@ -35,7 +35,9 @@ type fixture struct {
 func runWithCache(t *testing.T, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t, disk: memdisk.New(memdisk.Options{Runtime: sched.NewSystemRuntime()})}
-		f.nextOptions = Options{NodeID: 1, MaxSize: testMaxSize, MaxAge: testMaxAge, Logger: slog.New(slog.DiscardHandler)}
+		f.nextOptions = Options{
+			NodeID: 1, MaxSize: testMaxSize, MaxAge: testMaxAge, Logger: slog.New(slog.DiscardHandler),
+		}
 		f.openCache(sched.NewSystemRuntime())
 		defer func() { f.Close() }()
 		test(f)
@@ -59,8 +61,9 @@ func newCommits(sessionID string, rewriteVersion, low, high uint64) (commits []f
 	for index := low; index < high; index += messagesPerCommit {
 		text := fmt.Sprintf("<%s/%d/%d>", sessionID, rewriteVersion, index)
 		commits = append(commits, format.Commit{
-			Version: rewriteVersion + index, FirstIndex: index, MessageCount: uint32(min(messagesPerCommit, high-index)),
-			Payload: bytes.Repeat([]byte(text), 1000/len(text)),
+			Version: rewriteVersion + index, FirstIndex: index,
+			MessageCount: uint32(min(messagesPerCommit, high-index)),
+			Payload:      bytes.Repeat([]byte(text), 1000/len(text)),
 		})
 	}
 	return commits

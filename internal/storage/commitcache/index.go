@@ -32,7 +32,9 @@ type indexedSession struct {
 
 func (s *indexedSession) appendExtent(added extent) {
 	packed := binary.AppendVarint(s.packedExtents, int64(added.position-s.lastPosition))
-	for _, value := range [...]uint64{added.firstIndex - s.lastNextIndex, added.nextIndex - added.firstIndex, added.length} {
+	for _, value := range [...]uint64{
+		added.firstIndex - s.lastNextIndex, added.nextIndex - added.firstIndex, added.length,
+	} {
 		packed = binary.AppendUvarint(packed, value)
 	}
 	s.packedExtents, s.lastNextIndex, s.lastPosition = packed, added.nextIndex, added.position
@@ -70,7 +72,9 @@ func (s *indexedSession) setExtents(extents []extent) {
 func (s *indexedSession) applyRewrite(rewrite Rewrite, minPosition uint64) {
 	var kept []extent
 	if rewrite.PreviousVersion == s.rewriteVersion {
-		kept = slices.DeleteFunc(s.getExtents(minPosition), func(e extent) bool { return e.firstIndex >= rewrite.KeptIndex })
+		kept = slices.DeleteFunc(s.getExtents(minPosition), func(e extent) bool {
+			return e.firstIndex >= rewrite.KeptIndex
+		})
 	}
 	if len(kept) > 0 {
 		last := &kept[len(kept)-1]

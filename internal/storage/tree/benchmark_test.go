@@ -33,7 +33,10 @@ func requireNoError(b *testing.B, err error) {
 func newBenchmarkStore(b *testing.B) *Store {
 	directory, err := disk.OpenDirectory(b.TempDir())
 	requireNoError(b, err)
-	options := Options{Runtime: sched.NewSystemRuntime(), FS: directory, Store: discardStore{}, IndexCacheSize: 64 << 20, Logger: slog.Default()}
+	options := Options{
+		Runtime: sched.NewSystemRuntime(), FS: directory, Store: discardStore{}, IndexCacheSize: 64 << 20,
+		Logger: slog.Default(),
+	}
 	options.Cache, err = cache.New(cache.Options{Runtime: options.Runtime, Store: options.Store, MemorySize: 32 << 20})
 	requireNoError(b, err)
 	store, err := NewStore(options)
@@ -54,23 +57,30 @@ func newFlushInput(first, step, sessionCount, commitCount, messageSize int) Flus
 	_, _ = rand.NewChaCha8([32]byte{}).Read(message)
 	encoded, commits := payload.Append(nil, [][]byte{message}), make([]format.Commit, commitCount)
 	for index := range commits {
-		commits[index] = format.Commit{Version: 1 << 30, FirstIndex: uint64(index), MessageCount: 1, CommitTime: 1 << 50, Payload: encoded}
+		commits[index] = format.Commit{
+			Version: 1 << 30, FirstIndex: uint64(index), MessageCount: 1, CommitTime: 1 << 50, Payload: encoded,
+		}
 	}
 	return FlushInput{FlushedIndex: uint64(first + 1), Sessions: func(yield func(SessionChange) bool) {
 		head := format.Head{Version: 1 << 30, NextIndex: uint64(commitCount), UpdateTime: 1 << 50}
-		for index := 0; index < sessionCount && yield(SessionChange{formatSessionID(first + index*step), head, commits}); index++ {
+		for index := 0; index < sessionCount &&
+			yield(SessionChange{formatSessionID(first + index*step), head, commits}); index++ {
 		}
 	}}
 }
 
 // BenchmarkWriteRun flushes 100,000 commits of 600 bytes in 10,000 sessions.
 func BenchmarkWriteRun(b *testing.B) {
-	store, keys, input := newBenchmarkStore(b), NewKeyAllocator(format.NewManifest(1, 0, 1), 1), newFlushInput(0, 1, 10_000, 10, 600)
+	store := newBenchmarkStore(b)
+	keys := NewKeyAllocator(format.NewManifest(1, 0, 1), 1)
+	input := newFlushInput(0, 1, 10_000, 10, 600)
 	input.Dedup = make([]format.DedupRecord, 100_000)
 	b.ReportAllocs()
 	for b.Loop() {
 		for index := range input.Dedup {
-			input.Dedup[index] = format.DedupRecord{Fingerprint: rand.Uint64(), Version: 1 << 30, NextIndex: 1, CommitTime: 1 << 50}
+			input.Dedup[index] = format.DedupRecord{
+				Fingerprint: rand.Uint64(), Version: 1 << 30, NextIndex: 1, CommitTime: 1 << 50,
+			}
 			binary.BigEndian.PutUint64(input.Dedup[index].Key[:], rand.Uint64())
 		}
 		_, err := store.WriteRun(context.Background(), keys.BeginJob(), input)
@@ -93,7 +103,8 @@ func BenchmarkStoredSessions(b *testing.B) {
 			store, manifest := newBenchmarkStore(b), format.NewManifest(1, 0, format.AllHashes.Last)
 			keys := NewKeyAllocator(manifest, 1)
 			for runIndex := range runCount {
-				edit, err := store.WriteRun(context.Background(), keys.BeginJob(), newFlushInput(runIndex, runCount, sessionCount/runCount, 1, 16))
+				edit, err := store.WriteRun(context.Background(), keys.BeginJob(),
+					newFlushInput(runIndex, runCount, sessionCount/runCount, 1, 16))
 				requireNoError(b, err)
 				manifest, err = format.ApplyEdit(manifest, edit, manifest.LogIndex+1)
 				requireNoError(b, err)
@@ -133,8 +144,11 @@ func measureMerge(b *testing.B, current *Tree, keys *KeyAllocator, sessionCount 
 		var callCount int
 		var maxHeapMiB float64
 		startTime := time.Now()
-		input := MergeInput{Manifest: current.Manifest(), Runs: current.GetRuns(), IncludesOldestRun: true, Pace: func(int64) error {
-			if callCount++; callCount%(sessionCount/10) == 0 {
+		input := MergeInput{Manifest: current.Manifest(), Runs: current.GetRuns(), IncludesOldestRun: true, Pace: func(
+			int64,
+		) error {
+			callCount++
+			if callCount%(sessionCount/10) == 0 {
 				maxHeapMiB = max(maxHeapMiB, measureHeapMiB())
 			}
 			return nil

@@ -222,7 +222,8 @@ func (m *merger) copyNextExtent(data []byte, damage error) error {
 	next := m.extents.popElement()
 	extent, object := next.RunExtent, m.getObject(next.RunExtent)
 	key := m.getKey(extent, object)
-	if damage = m.decodeExtent(key, data, damage, extent.Extent, next.sessionHash, next.trimIndex); damage != nil {
+	damage = m.decodeExtent(key, data, damage, extent.Extent, next.sessionHash, next.trimIndex)
+	if damage != nil {
 		return m.keepDamagedExtent(extent, object, damage)
 	}
 	return m.copyCommits(extent.Extent, next.sessionHash)

@@ -143,7 +143,8 @@ func (w *runWriter) upload(key string, data []byte, onDone func(isStored bool)) 
 		defer w.uploadMemory.Release(size)
 		defer w.store.uploadMemory.Release(size)
 		err := w.store.options.Store.Put(w.ctx, key, data)
-		if onDone(err == nil); err != nil {
+		onDone(err == nil)
+		if err != nil {
 			return fmt.Errorf("store %s: %w", key, err)
 		}
 		return nil
@@ -192,7 +193,9 @@ func (w *runWriter) addCommit(commit format.Commit) error {
 		}
 		w.isExtentOpen = true
 		w.segmentExtentCount++
-		w.extents = append(w.extents, format.Extent{ObjectIndex: w.objectIndex, Offset: int64(len(w.object)), FirstIndex: commit.FirstIndex})
+		w.extents = append(w.extents, format.Extent{
+			ObjectIndex: w.objectIndex, Offset: int64(len(w.object)), FirstIndex: commit.FirstIndex,
+		})
 	}
 	extent := &w.extents[len(w.extents)-1]
 	extent.NextIndex, extent.DecodedSize = commit.GetNextIndex(), extent.DecodedSize+int64(decodedSize)

@@ -86,7 +86,9 @@ func NewStore(options Options) (*Store, error) {
 	s := &Store{
 		options: options, repairs: sched.NewGroup(options.Runtime, 0), pages: newPageCache(options.IndexCacheSize),
 		uploadMemory: sched.NewSemaphore(options.Runtime, uploadMemorySize), files: map[string]*localFile{},
-		pageMisses: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{Name: "qcommit_index_page_misses_total", Help: "Index pages that lookups read from disk."}),
+		pageMisses: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
+			Name: "qcommit_index_page_misses_total", Help: "Index pages that lookups read from disk.",
+		}),
 	}
 	promauto.With(options.Registerer).NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "qcommit_index_bytes", Help: "Size of the open local index files."},
@@ -121,7 +123,10 @@ func (s *Store) acquireFile(id format.ObjectID) *localFile {
 	defer s.mutex.Unlock()
 	file := s.files[name]
 	if file == nil {
-		file = &localFile{store: s, id: id, path: indexDirectory + "/" + name, serial: s.fileCount.Add(1), loading: sched.NewSemaphore(s.options.Runtime, 1)}
+		file = &localFile{
+			store: s, id: id, path: indexDirectory + "/" + name, serial: s.fileCount.Add(1),
+			loading: sched.NewSemaphore(s.options.Runtime, 1),
+		}
 		s.files[name] = file
 	}
 	file.referenceCount++
@@ -179,7 +184,9 @@ func (s *Store) openTree(ctx context.Context, manifest *format.Manifest, maxAwai
 		tree.runs = append(tree.runs, RunReader{run, cachedReader{files[format.GetFileID(run.File)], run.File, nil}})
 	}
 	for _, section := range manifest.DedupSections {
-		tree.dedupReaders = append(tree.dedupReaders, cachedReader{files[format.GetFileID(section.File)], section.File, nil})
+		tree.dedupReaders = append(tree.dedupReaders, cachedReader{
+			files[format.GetFileID(section.File)], section.File, nil,
+		})
 		tree.maxCommitIDTime = max(tree.maxCommitIDTime, section.MaxCommitIdTime)
 	}
 	return tree, nil

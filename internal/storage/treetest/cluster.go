@@ -163,7 +163,9 @@ func (c *Cluster) Restart() {
 func (c *Cluster) Restore() (losses []string) {
 	c.Close()
 	ctx, generation := context.Background(), c.Partitions[0].GetManifest().Generation+1
-	c.Check(bucket.WriteClusterMarker(ctx, c.Store, bucket.ClusterMarker{ClusterID: generation, Generation: generation}))
+	c.Check(bucket.WriteClusterMarker(ctx, c.Store, bucket.ClusterMarker{
+		ClusterID: generation, Generation: generation,
+	}))
 	check := bucket.NewIndexCheck(c.Runtime, c.Store)
 	published, err := check.LoadManifests(ctx)
 	c.Check(err)
@@ -184,7 +186,8 @@ func (c *Cluster) Restore() (losses []string) {
 func (c *Cluster) Split(partitionIndex int) {
 	parent := c.Partitions[partitionIndex]
 	left, right := format.SplitManifest(parent.GetManifest(), parent.GetManifest().LogIndex+1)
-	c.Partitions = slices.Replace(c.Partitions, partitionIndex, partitionIndex+1, c.newPartition(left), c.newPartition(right))
+	c.Partitions = slices.Replace(c.Partitions, partitionIndex, partitionIndex+1, c.newPartition(left),
+		c.newPartition(right))
 	parent.published.Release()
 }
 
@@ -205,7 +208,9 @@ func (c *Cluster) updateSession(id string) *Session {
 		c.Sessions[id] = session
 	}
 	c.version++
-	session.Head.Version, session.Head.UpdateTime, session.Head.IsDeleted = c.version, c.Runtime.Now().UnixMicro(), false
+	session.Head.Version = c.version
+	session.Head.UpdateTime = c.Runtime.Now().UnixMicro()
+	session.Head.IsDeleted = false
 	c.isUnflushed[id] = true
 	return session
 }
@@ -232,7 +237,8 @@ func (c *Cluster) Truncate(id string, index uint64) {
 	head := &session.Head
 	head.FirstIndex, head.NextIndex, head.RewriteVersion = min(head.FirstIndex, index), index, head.Version
 	c.recordRemoval(session, session.Messages[index-head.FirstIndex:])
-	session.Messages, session.flushedIndex = slices.Clone(session.Messages[:index-head.FirstIndex]), min(session.flushedIndex, index)
+	session.Messages, session.flushedIndex = slices.Clone(session.Messages[:index-head.FirstIndex]), min(
+		session.flushedIndex, index)
 }
 
 // Trim removes the messages before index, which is within the session.
@@ -251,7 +257,9 @@ func (c *Cluster) Delete(id string) {
 // FindPartition returns the partition of a session.
 func (c *Cluster) FindPartition(id string) *Partition {
 	hash := xxhash.Sum64String(id)
-	return c.Partitions[slices.IndexFunc(c.Partitions, func(p *Partition) bool { return format.GetRange(p.GetManifest()).ContainsHash(hash) })]
+	return c.Partitions[slices.IndexFunc(c.Partitions, func(p *Partition) bool {
+		return format.GetRange(p.GetManifest()).ContainsHash(hash)
+	})]
 }
 
 // Flush publishes all changes.
@@ -282,12 +290,15 @@ func (c *Cluster) flushPartition(p *Partition, ids []string) error {
 	c.flushedIndex++
 	input := tree.FlushInput{FlushedIndex: c.flushedIndex, LastVersion: c.version, Dedup: c.Dedup}
 	for _, record := range c.Dedup {
-		input.MaxCommitIDTime, input.HasOpaqueCommitIDs = max(input.MaxCommitIDTime, record.CommitTime), input.HasOpaqueCommitIDs || record.CommitTime == 0
+		input.MaxCommitIDTime, input.HasOpaqueCommitIDs = max(input.MaxCommitIDTime,
+			record.CommitTime), input.HasOpaqueCommitIDs || record.CommitTime == 0
 	}
 	var changes []tree.SessionChange
 	for _, id := range ids {
 		session := c.Sessions[id]
-		changes = append(changes, tree.SessionChange{ID: id, Head: session.Head, Commits: session.encodeCommits(session.flushedIndex)})
+		changes = append(changes, tree.SessionChange{
+			ID: id, Head: session.Head, Commits: session.encodeCommits(session.flushedIndex),
+		})
 		input.OldestRemovalTime = format.GetOlderTime(input.OldestRemovalTime, session.removalTime)
 	}
 	input.Sessions = slices.Values(changes)
@@ -319,7 +330,9 @@ func (s *Session) encodeCommits(index uint64) (commits []format.Commit) {
 		for ; index < s.Head.NextIndex && s.Messages[index-s.Head.FirstIndex].Version == commit.Version; index++ {
 			messages = append(messages, s.Messages[index-s.Head.FirstIndex].Data)
 		}
-		commit.MessageCount, commit.CommitTime, commit.Payload = uint32(len(messages)), int64(commit.Version), payload.Append(nil, messages)
+		commit.MessageCount = uint32(len(messages))
+		commit.CommitTime = int64(commit.Version)
+		commit.Payload = payload.Append(nil, messages)
 		commits = append(commits, commit)
 	}
 	return commits
