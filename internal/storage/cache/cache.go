@@ -1,7 +1,7 @@
 // Package cache keeps ranges of immutable objects in memory, and fetches missing ranges from the object
 // store. It follows the rules of package sched.
 //
-// Cached bytes are appended to a log of fixed-size segments, of which the oldest is evicted first. Package
+// Cached bytes are appended to a log of fixed-size slabs, of which the oldest is evicted first. Package
 // commitcache is the tier on the disk.
 package cache
 
@@ -23,9 +23,9 @@ import (
 
 const (
 	defaultMemorySize = 256 << 20
-	maxSegmentSize    = 1 << 20
-	segmentAlignment  = 4096
-	minSegmentCount   = 16
+	maxSlabSize       = 1 << 20
+	slabAlignment     = 4096
+	minSlabCount      = 16
 	// insertStepSize bounds the bytes that an insertion copies in one critical section.
 	insertStepSize = 64 << 10
 	// insertStepCost is the weight of such a copy in a pacing.Schedule, whose rate is meant for I/O.
@@ -49,7 +49,7 @@ func (r Range) isValid() bool { return r.Offset >= 0 && r.Length >= 0 && r.getEn
 type Options struct {
 	Runtime sched.Runtime
 	Store   objstore.Store
-	// MemorySize bounds the segments, which are allocated on demand. 0 selects 256 MiB.
+	// MemorySize bounds the slabs, which are allocated on demand. 0 selects 256 MiB.
 	MemorySize int64
 	// MaxAge bounds the time for which inserted bytes stay in memory. 0 means no bound.
 	MaxAge     time.Duration
@@ -58,23 +58,23 @@ type Options struct {
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	options         Options
-	metrics         *metrics
-	segmentSize     int
-	maxSegmentCount int
-	ctx             context.Context
-	cancel          context.CancelFunc
-	tasks           *sched.Group
-	expirySignal    sched.Signal
-	fetchSemaphore  *sched.Semaphore
-	hedging         *hedgePolicy
-	buffers         *mempool.Pool[mempool.Buffer] // zeroed
-	maxAge          atomic.Int64                  // a time.Duration
+	options        Options
+	metrics        *metrics
+	slabSize       int
+	maxSlabCount   int
+	ctx            context.Context
+	cancel         context.CancelFunc
+	tasks          *sched.Group
+	expirySignal   sched.Signal
+	fetchSemaphore *sched.Semaphore
+	hedging        *hedgePolicy
+	buffers        *mempool.Pool[mempool.Buffer] // zeroed
+	maxAge         atomic.Int64                  // a time.Duration
 
-	mutex         sync.Mutex // guards the fields below, and every object, segment and fetch
+	mutex         sync.Mutex // guards the fields below, and every object, slab and fetch
 	objects       map[string]*object
-	segments      []*segment // sorted by id; the last one receives the appends
-	lastSegmentID uint64
+	slabs         []*slab // sorted by id; the last one receives the appends
+	lastSlabID    uint64
 	prefetchBytes int64
 }
 
@@ -87,18 +87,18 @@ func New(options Options) (*Cache, error) {
 	if options.MemorySize == 0 {
 		options.MemorySize = defaultMemorySize
 	}
-	segmentSize := min(max(options.MemorySize/minSegmentCount/segmentAlignment, 1)*segmentAlignment, maxSegmentSize)
+	slabSize := min(max(options.MemorySize/minSlabCount/slabAlignment, 1)*slabAlignment, maxSlabSize)
 	c := &Cache{
-		options:         options,
-		metrics:         newMetrics(options.Registerer),
-		segmentSize:     int(segmentSize),
-		maxSegmentCount: int(max(options.MemorySize/segmentSize, 1)),
-		tasks:           sched.NewGroup(options.Runtime, 0),
-		expirySignal:    options.Runtime.NewSignal(),
-		fetchSemaphore:  sched.NewSemaphore(options.Runtime, maxFetchBytes),
-		objects:         map[string]*object{},
-		hedging:         newHedgePolicy(),
-		buffers:         mempool.NewBufferPool(int(segmentSize)),
+		options:        options,
+		metrics:        newMetrics(options.Registerer),
+		slabSize:       int(slabSize),
+		maxSlabCount:   int(max(options.MemorySize/slabSize, 1)),
+		tasks:          sched.NewGroup(options.Runtime, 0),
+		expirySignal:   options.Runtime.NewSignal(),
+		fetchSemaphore: sched.NewSemaphore(options.Runtime, maxFetchBytes),
+		objects:        map[string]*object{},
+		hedging:        newHedgePolicy(),
+		buffers:        mempool.NewBufferPool(int(slabSize)),
 	}
 	c.maxAge.Store(int64(options.MaxAge))
 	c.ctx, c.cancel = context.WithCancel(context.Background())

@@ -156,8 +156,8 @@ func TestMaxAgeErasesOldObjects(t *testing.T) {
 		time.Sleep(31 * time.Second)
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		if len(f.objects) > 0 || len(f.segments) > 0 {
-			f.t.Errorf("%d objects and %d segments remain", len(f.objects), len(f.segments))
+		if len(f.objects) > 0 || len(f.slabs) > 0 {
+			f.t.Errorf("%d objects and %d slabs remain", len(f.objects), len(f.slabs))
 		}
 	})
 }
@@ -301,7 +301,7 @@ func TestConcurrentOperationsReturnTheStoredBytes(t *testing.T) {
 		workers.Wait()
 		time.Sleep(time.Second)
 		if !f.IsEmpty() {
-			f.t.Error("segments remain after MaxAge")
+			f.t.Error("slabs remain after MaxAge")
 		}
 	})
 }

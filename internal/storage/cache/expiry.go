@@ -16,32 +16,32 @@ func (c *Cache) SetMaxAge(maxAge time.Duration) {
 func (c *Cache) IsEmpty() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.segments) == 0
+	return len(c.slabs) == 0
 }
 
-// runExpiry removes old segments until Close.
+// runExpiry removes old slabs until Close.
 func (c *Cache) runExpiry() error {
 	for c.ctx.Err() == nil {
-		if timeout := c.expireOldestSegment(); timeout != 0 {
+		if timeout := c.expireOldestSlab(); timeout != 0 {
 			c.expirySignal.Wait(c.ctx, timeout)
 		}
 	}
 	return nil
 }
 
-// expireOldestSegment returns 0 if it removed the segment, and otherwise the time until that is due. It leaves a
+// expireOldestSlab returns 0 if it removed the slab, and otherwise the time until that is due. It leaves a
 // quarter of the maximum age as a margin.
-func (c *Cache) expireOldestSegment() time.Duration {
+func (c *Cache) expireOldestSlab() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	maxAge := time.Duration(c.maxAge.Load())
-	if len(c.segments) == 0 || maxAge == 0 {
+	if len(c.slabs) == 0 || maxAge == 0 {
 		return sched.NoTimeout
 	}
-	oldest := c.segments[0]
+	oldest := c.slabs[0]
 	if remaining := oldest.creationTime + maxAge - maxAge/4 - c.options.Runtime.Elapsed(); remaining > 0 {
 		return remaining
 	}
-	c.removeSegmentLocked(oldest)
+	c.removeSlabLocked(oldest)
 	return 0
 }

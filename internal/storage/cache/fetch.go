@@ -92,7 +92,7 @@ func (c *Cache) Prefetch(ranges []Range) {
 			missing = append(missing, requested)
 		}
 	}
-	limit := min(maxPrefetchBytes, int64(c.maxSegmentCount*c.segmentSize)/4)
+	limit := min(maxPrefetchBytes, int64(c.maxSlabCount*c.slabSize)/4)
 	for covering, covered := range CoalesceRanges(missing, func(requested Range) Range { return requested },
 		maxCoalescedSize) {
 		weight := max(covering.Length, minFetchWeight)

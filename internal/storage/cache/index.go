@@ -9,16 +9,16 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/mempool"
 )
 
-// maxExtentsPerSegment bounds the index size per cached byte when ranges are small.
-const maxExtentsPerSegment = 256
+// maxExtentsPerSlab bounds the index size per cached byte when ranges are small.
+const maxExtentsPerSlab = 256
 
-// extent maps bytes of an object to bytes of one segment. It has no pointer, so the garbage
+// extent maps bytes of an object to bytes of one slab. It has no pointer, so the garbage
 // collector does not scan the bulk of the index.
 type extent struct {
-	objectOffset  int64
-	segmentID     uint64
-	segmentOffset int32
-	length        int32
+	objectOffset int64
+	slabID       uint64
+	slabOffset   int32
+	length       int32
 }
 
 func (e extent) getEnd() int64 { return e.objectOffset + int64(e.length) }
@@ -36,7 +36,7 @@ func (o *object) findExtent(offset int64) int {
 	return sort.Search(len(o.extents), func(index int) bool { return o.extents[index].getEnd() > offset })
 }
 
-type segment struct {
+type slab struct {
 	id           uint64
 	creationTime time.Duration
 	buffer       *mempool.Buffer
@@ -65,23 +65,23 @@ func (c *Cache) removeEmptyObjectLocked(target *object) {
 	}
 }
 
-func findSegmentIndex(segments []*segment, id uint64) int {
-	index, _ := slices.BinarySearchFunc(segments, id, func(s *segment, id uint64) int { return cmp.Compare(s.id, id) })
+func findSlabIndex(slabs []*slab, id uint64) int {
+	index, _ := slices.BinarySearchFunc(slabs, id, func(s *slab, id uint64) int { return cmp.Compare(s.id, id) })
 	return index
 }
 
-func (c *Cache) getSegmentLocked(id uint64) *segment {
-	return c.segments[findSegmentIndex(c.segments, id)]
+func (c *Cache) getSlabLocked(id uint64) *slab {
+	return c.slabs[findSlabIndex(c.slabs, id)]
 }
 
 // appendLocked caches a prefix of data, or skips a prefix that is cached, and returns its size.
 func (c *Cache) appendLocked(target *object, offset int64, data []byte) int {
-	var active *segment
-	if len(c.segments) > 0 {
-		active = c.segments[len(c.segments)-1]
+	var active *slab
+	if len(c.slabs) > 0 {
+		active = c.slabs[len(c.slabs)-1]
 	}
-	if active == nil || active.usedSize == c.segmentSize || len(active.owners) == maxExtentsPerSegment {
-		active = c.addSegmentLocked()
+	if active == nil || active.usedSize == c.slabSize || len(active.owners) == maxExtentsPerSlab {
+		active = c.addSlabLocked()
 	}
 	index := target.findExtent(offset)
 	if index < len(target.extents) {
@@ -93,13 +93,13 @@ func (c *Cache) appendLocked(target *object, offset int64, data []byte) int {
 	}
 	size := copy(active.buffer.Data[active.usedSize:], data)
 	added := extent{
-		objectOffset: offset, segmentID: active.id, segmentOffset: int32(active.usedSize), length: int32(size),
+		objectOffset: offset, slabID: active.id, slabOffset: int32(active.usedSize), length: int32(size),
 	}
 	active.usedSize += size
 	if index > 0 {
 		previous := &target.extents[index-1]
-		if previous.segmentID == active.id && previous.getEnd() == offset &&
-			previous.segmentOffset+previous.length == added.segmentOffset {
+		if previous.slabID == active.id && previous.getEnd() == offset &&
+			previous.slabOffset+previous.length == added.slabOffset {
 			previous.length += added.length
 			return size
 		}
@@ -109,45 +109,45 @@ func (c *Cache) appendLocked(target *object, offset int64, data []byte) int {
 	return size
 }
 
-func (c *Cache) addSegmentLocked() *segment {
-	if len(c.segments) == c.maxSegmentCount {
-		c.removeSegmentLocked(c.segments[0])
+func (c *Cache) addSlabLocked() *slab {
+	if len(c.slabs) == c.maxSlabCount {
+		c.removeSlabLocked(c.slabs[0])
 	}
-	c.lastSegmentID++
-	added := &segment{id: c.lastSegmentID, creationTime: c.options.Runtime.Elapsed(), buffer: c.buffers.Acquire()}
-	c.segments = append(c.segments, added)
-	c.metrics.memoryBytes.Add(float64(c.segmentSize))
-	if len(c.segments) == 1 {
+	c.lastSlabID++
+	added := &slab{id: c.lastSlabID, creationTime: c.options.Runtime.Elapsed(), buffer: c.buffers.Acquire()}
+	c.slabs = append(c.slabs, added)
+	c.metrics.memoryBytes.Add(float64(c.slabSize))
+	if len(c.slabs) == 1 {
 		c.expirySignal.Notify()
 	}
 	return added
 }
 
-// removeSegmentLocked erases target and removes its extents from the index.
-func (c *Cache) removeSegmentLocked(target *segment) {
+// removeSlabLocked erases target and removes its extents from the index.
+func (c *Cache) removeSlabLocked(target *slab) {
 	clear(target.buffer.Data[:target.usedSize])
 	c.buffers.Release(target.buffer)
-	c.metrics.memoryBytes.Sub(float64(c.segmentSize))
+	c.metrics.memoryBytes.Sub(float64(c.slabSize))
 	for _, owner := range slices.Compact(target.owners) {
-		owner.extents = slices.DeleteFunc(owner.extents, func(e extent) bool { return e.segmentID == target.id })
+		owner.extents = slices.DeleteFunc(owner.extents, func(e extent) bool { return e.slabID == target.id })
 		c.removeEmptyObjectLocked(owner)
 	}
-	index := findSegmentIndex(c.segments, target.id)
-	c.segments = slices.Delete(c.segments, index, index+1)
+	index := findSlabIndex(c.slabs, target.id)
+	c.slabs = slices.Delete(c.slabs, index, index+1)
 }
 
 // eraseLastExtentLocked removes the last extent of target.
 func (c *Cache) eraseLastExtentLocked(target *object) {
 	last := target.extents[len(target.extents)-1]
 	target.extents = target.extents[:len(target.extents)-1]
-	container := c.getSegmentLocked(last.segmentID)
+	container := c.getSlabLocked(last.slabID)
 	ownerIndex := slices.Index(container.owners, target)
 	container.owners = slices.Delete(container.owners, ownerIndex, ownerIndex+1)
 	if len(container.owners) == 0 {
-		c.removeSegmentLocked(container)
+		c.removeSlabLocked(container)
 		return
 	}
-	clear(container.buffer.Data[last.segmentOffset:][:last.length])
+	clear(container.buffer.Data[last.slabOffset:][:last.length])
 }
 
 // IsCached reports whether all of requested is cached.
@@ -173,8 +173,8 @@ func (c *Cache) ReadCached(requested Range) ([]byte, bool) {
 	for _, source := range extents {
 		start, end := max(source.objectOffset, requested.Offset), min(source.getEnd(), requested.getEnd())
 		destination := data[start-requested.Offset : end-requested.Offset]
-		segmentOffset := int(source.segmentOffset) + int(start-source.objectOffset)
-		copy(destination, c.getSegmentLocked(source.segmentID).buffer.Data[segmentOffset:])
+		slabOffset := int(source.slabOffset) + int(start-source.objectOffset)
+		copy(destination, c.getSlabLocked(source.slabID).buffer.Data[slabOffset:])
 	}
 	c.metrics.memoryReads.Inc()
 	return data, true

@@ -20,7 +20,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Name: "qcommit_cache_fetches_total", Help: "Coalesced fetches. A shared one causes no store call."},
 		[]string{"kind"})
 	sizes := factory.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "qcommit_cache_bytes", Help: "Size of the cached segments."}, []string{"tier"})
+		Name: "qcommit_cache_bytes", Help: "Size of the cached slabs."}, []string{"tier"})
 	return &metrics{
 		memoryReads:    reads.WithLabelValues("memory"),
 		storeReads:     reads.WithLabelValues("store"),
