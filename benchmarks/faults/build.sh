@@ -20,6 +20,12 @@ rm -rf internal/devtools/{bench,devcluster} cmd/qcommit/bench*.go
 mkdir -p internal/devtools
 cp -r "$root"/internal/devtools/{bench,devcluster} internal/devtools/
 cp "$root"/cmd/qcommit/bench*.go cmd/qcommit/
+# In a source tree without the package cli, other commands call printReport of the replaced bench.go.
+if [[ ! -d cmd/internal/cli ]]; then
+  tar -C "$root" -c cmd/internal/cli/output.go | tar -x
+  printf '%s\n' 'package main' 'import "github.com/qcommit/qcommit/cmd/internal/cli"' \
+    'var printReport = cli.PrintReport' >cmd/qcommit/print_report.go
+fi
 generator_files=(internal/devtools/{bench,devcluster}/*.go cmd/qcommit/bench*.go)
 # A package that the generator imports may be in another directory of the source tree, or be newer than it.
 for package in $(grep -ohP '"github.com/qcommit/qcommit/\Kinternal/[^"]+' "${generator_files[@]}" | sort -u); do
