@@ -18,6 +18,7 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/partition"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
@@ -50,6 +51,7 @@ type Node struct {
 	guard      *ownership.Guard
 	cache      *cache.Cache
 	diskCache  *commitcache.Cache
+	scheduler  *pacing.Scheduler
 	trees      *tree.Store
 	backlog    *backlog.Store
 	host       *replication.Host
@@ -121,8 +123,10 @@ func (n *Node) open() (err error) {
 	if err != nil {
 		return err
 	}
+	n.scheduler = pacing.NewScheduler(c.Runtime)
 	if n.host, err = replication.NewHost(replication.Options{
-		Runtime: c.Runtime, Log: n.log, Network: c.Network, Store: store, Address: c.Address, Logger: c.Logger, Registerer: c.Registerer, Signal: signal,
+		Scheduler: n.scheduler,
+		Runtime:   c.Runtime, Log: n.log, Network: c.Network, Store: store, Address: c.Address, Logger: c.Logger, Registerer: c.Registerer, Signal: signal,
 	}); err != nil {
 		return err
 	}
@@ -160,7 +164,7 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 		ConfirmSettings: func(ctx context.Context, values clustersettings.Values) error {
 			return n.agent.ConfirmSettings(ctx, values)
 		},
-		Settings: n.settings, MaxProposalCount: c.MaxProposalCount, DiskCache: n.diskCache,
+		Settings: n.settings, MaxProposalCount: c.MaxProposalCount, DiskCache: n.diskCache, Scheduler: n.scheduler,
 		FragmentSize:        c.FragmentSize,
 		IsEncryptionEnabled: func() bool { return n.agent.IsEncryptionEnabled() },
 	})

@@ -16,6 +16,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
@@ -38,6 +39,7 @@ type Options struct {
 	Trees      *tree.Store
 	Backlog    *backlog.Store
 	DiskCache  *commitcache.Cache
+	Scheduler  *pacing.Scheduler
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	// Tasks receives the background tasks, which end when the manager's context is canceled.
@@ -107,7 +109,8 @@ type Manager struct {
 	// spilledBytes is the part of bufferedBytes in spilled memtables.
 	spilledBytes int64
 	spiller      spiller
-	drain        drainPacer
+	// inflowBytes is what the leaders have buffered since the last report to the scheduler.
+	inflowBytes int64
 	// backlogFill tells how far the flushes are behind. Unlike bufferFill, it does not fall with a larger disk.
 	backlogFill float64
 	forecast    bufferForecast
@@ -125,11 +128,12 @@ func NewManager(ctx context.Context, options Options) *Manager {
 		startTime: options.Runtime.Now(), startedAt: options.Runtime.Elapsed(),
 		isFlushLate: isFlushLate, ctx: ctx, options: options, host: options.Host, metrics: newMetrics(options.Registerer),
 		maintainerOptions: compaction.Options{
-			Runtime: options.Runtime, Trees: options.Trees, Store: options.Store, Logger: options.Logger,
+			Scheduler: options.Scheduler,
+			Runtime:   options.Runtime, Trees: options.Trees, Store: options.Store, Logger: options.Logger,
 			IsFlushLate: isFlushLate.Load, IsEncryptionEnabled: options.IsEncryptionEnabled,
 			Limiter: compaction.NewLimiter(options.Runtime), History: compaction.NewHistory(), Metrics: compaction.NewMetrics(options.Registerer),
 			Scrub: scrub.NewNode(scrub.Options{
-				Runtime: options.Runtime, Store: options.Store, Trees: options.Trees,
+				Scheduler: options.Scheduler, Runtime: options.Runtime, Store: options.Store, Trees: options.Trees,
 				Logger: options.Logger, Registerer: options.Registerer,
 			}),
 		},
@@ -222,7 +226,8 @@ func (m *Manager) StartIteration() {
 	m.writableBytes = m.options.Log.GetWritableBytes()
 	m.updateAdmission()
 	m.advanceSpiller()
-	m.drain.updateInflow(m.host.Now())
+	m.options.Scheduler.RecordInflow(m.inflowBytes)
+	m.inflowBytes = 0
 	m.updateForecast()
 	m.updateIndexFill()
 	m.metrics.update(m)

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"context"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/pacing"
@@ -25,7 +26,15 @@ func (m *Manager) newFlushSchedule(table *memtable) *pacing.Schedule {
 	return pacing.NewSchedule(m.options.Runtime, rate, table.sealedAt+period)
 }
 
-// needsFullSpeed is false for a spilled backlog, which drainPacer paces.
+// waitForLateFlush returns the schedule of a late flush of size bytes once it may start, or once ctx has ended. At
+// full speed the flushes of a backlog would take all processors from the commits.
+func (m *Manager) waitForLateFlush(ctx context.Context, size int64) *pacing.Schedule {
+	scheduler := m.options.Scheduler
+	_ = scheduler.Acquire(ctx, pacing.LateFlush, size, 0) // The flush fails with the same error.
+	return pacing.NewSchedule(m.options.Runtime, scheduler.GetRate(pacing.LateFlush), pacing.NoDeadline)
+}
+
+// needsFullSpeed is false for a spilled backlog, which waitForLateFlush paces.
 func (m *Manager) needsFullSpeed() bool { return m.backlogFill > maxPacedFill && m.spilledBytes == 0 }
 
 // expediteUrgentUploads ends the pacing of uploads that someone waits for, or that are behind.

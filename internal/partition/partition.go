@@ -84,7 +84,7 @@ func (p *partition) addBufferedBytes(size int64) {
 	p.bufferedBytes += size
 	p.manager.bufferedBytes += size
 	if p.flusher != nil {
-		p.manager.drain.addedBytes += max(0, size)
+		p.manager.inflowBytes += max(0, size)
 	}
 	if p.manager.writableBytes > 0 && p.manager.isOverLimit() {
 		p.manager.updateBufferFill() // The leaders learn with the next frame that this follower is full.

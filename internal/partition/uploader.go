@@ -84,7 +84,9 @@ func (u *uploader) runUpload(
 		}
 		schedule := target.schedule
 		if isRetry || table.isSpilled || m.options.Runtime.Elapsed() > table.sealedAt+maxPacedFlushTime {
-			schedule = m.drain.waitForStart(u.ctx, m.options.Runtime, table.size)
+			schedule = m.waitForLateFlush(u.ctx, table.size)
+		} else {
+			m.options.Scheduler.ChargeWork(pacing.Flush, table.size)
 		}
 		err = m.measureUpload(table.size, func() error { return u.attemptUpload(target, schedule, table, manifest) })
 		m.uploadSlots.Release(weight)

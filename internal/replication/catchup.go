@@ -6,14 +6,13 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 const (
 	// maxCatchUpTime is when a paced follower has been offered the whole log.
 	maxCatchUpTime = 20 * time.Second
-	// minCatchUpRate, in bytes per second, lets a follower with a short lag catch up before maxCatchUpTime.
-	minCatchUpRate = 4 << 20
 	// maxCatchUpFill is MaxFollowerFill for a lagging follower. The difference has room for the last appends
 	// of several leaders, which are far larger than those to a current follower.
 	maxCatchUpFill = 1
@@ -42,14 +41,14 @@ func (w *catchUpWindow) reserveSpace(now time.Duration, reportedFill, fill float
 // would take the processors and the connections from commits. To raft this is a slow network, and its
 // limit on bytes in flight bounds the queue.
 //
-// The follower advances twice as fast as the leader, or faster if that would exceed maxCatchUpTime.
+// The follower advances twice as fast as the leader, or faster if that would exceed maxCatchUpTime. Beyond that
+// guaranteed progress, all groups share what the node's pacing.Scheduler admits.
 type catchUp struct {
 	queue []*raftpb.Message
 	// The fields below describe the first delayed append and what was sent since.
 	isStarted                     bool
 	startTime                     time.Duration
 	startIndex, startAppliedIndex uint64
-	sentBytes                     int
 }
 
 func (c *catchUp) addMessage(message *raftpb.Message, now time.Duration, appliedIndex uint64) {
@@ -62,12 +61,11 @@ func (c *catchUp) addMessage(message *raftpb.Message, now time.Duration, applied
 	c.queue = append(c.queue, message)
 }
 
-// isDue reports whether the first queued append may leave.
+// isDue reports whether the first queued append must leave for the guaranteed progress.
 func (c *catchUp) isDue(now time.Duration, appliedIndex uint64) bool {
 	elapsed, newCount := (now - c.startTime).Seconds(), appliedIndex-c.startAppliedIndex
 	scheduledCount := uint64(float64(c.startAppliedIndex-c.startIndex) * elapsed / maxCatchUpTime.Seconds())
-	return c.queue[0].GetIndex() <= c.startIndex+newCount+max(newCount, scheduledCount) ||
-		float64(c.sentBytes) <= minCatchUpRate*elapsed
+	return c.queue[0].GetIndex() <= c.startIndex+newCount+max(newCount, scheduledCount)
 }
 
 // throttleAppend reports whether message was queued, or dropped as an empty append behind queued ones.
@@ -101,20 +99,29 @@ func (t *followerTracker) sendThrottledAppends() {
 			continue
 		}
 		c := &f.catchUp
-		for len(c.queue) > 0 && (!f.isPaced || c.isDue(t.host.Now(), t.appliedIndex)) {
-			size := 0
-			for _, entry := range c.queue[0].GetEntries() {
-				size += len(entry.GetData())
-			}
-			if f.isPaced && !t.reserveFollowerSpace(t.host.getMemberPeer(member), size) {
-				break
-			}
-			c.sentBytes += size
+		for len(c.queue) > 0 && (!f.isPaced || t.admitAppend(c, t.host.getMemberPeer(member))) {
 			t.group.send(c.queue[0])
 			c.queue = slices.Delete(c.queue, 0, 1)
 		}
 		t.hasThrottledAppends = t.hasThrottledAppends || len(c.queue) > 0
 	}
+}
+
+// admitAppend reports whether the first queued append may leave for p, and then charges it.
+func (t *followerTracker) admitAppend(c *catchUp, p *peer) bool {
+	size := 0
+	for _, entry := range c.queue[0].GetEntries() {
+		size += len(entry.GetData())
+	}
+	scheduler := t.host.getScheduler()
+	if !c.isDue(t.host.Now(), t.appliedIndex) {
+		return scheduler.TryAcquire(pacing.CatchUp, int64(size)) && t.reserveFollowerSpace(p, size)
+	}
+	if !t.reserveFollowerSpace(p, size) {
+		return false
+	}
+	scheduler.ChargeWork(pacing.CatchUp, int64(size))
+	return true
 }
 
 // reserveFollowerSpace assumes that the buffer of p has the size of this node's.

@@ -13,6 +13,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
 // fixture is the Group and the Host around one part, and records the part's calls. Replica N is on node N.
@@ -23,12 +25,22 @@ type fixture struct {
 	peers             map[uint64]*peer
 	isWitnessVerified bool
 	calls             []string
+	scheduler         *pacing.Scheduler
 }
+
+// fixtureClock is a sched.Runtime that has only the time of a fixture.
+type fixtureClock struct {
+	sched.Runtime
+	now *time.Duration
+}
+
+func (c fixtureClock) Elapsed() time.Duration { return *c.now }
 
 // newFixture returns a replica of the voters 1, 2 and 3, whose log ends at index 10 in the current term 5.
 func newFixture(t *testing.T, replicaID uint64) *fixture {
 	f := &fixture{now: time.Hour, peers: map[uint64]*peer{}}
 	f.replicaID, f.term, f.appliedIndex = replicaID, 5, 10
+	f.scheduler = pacing.NewScheduler(fixtureClock{now: &f.now})
 	f.membership = &rpb.Membership{}
 	f.knownMembership = f.membership
 	for id := range uint64(3) {
@@ -79,6 +91,7 @@ func (f *fixture) GetAddress(member *rpb.Member) string       { return fmt.Sprin
 func (f *fixture) HasVerifiedWitness() bool                   { return f.isWitnessVerified }
 func (f *fixture) Wake()                                      {}
 func (f *fixture) getMemberPeer(member *rpb.Member) *peer     { return f.peers[member.NodeId] }
+func (f *fixture) getScheduler() *pacing.Scheduler            { return f.scheduler }
 func (f *fixture) refusesLeadership() bool                    { return false }
 func (f *fixture) drawDelay(base time.Duration) time.Duration { return base }
 func (f *fixture) generateID() uint64                         { return 4 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/qcommit/qcommit/internal/platform/pacing"
 )
 
 // newLeaderTracker returns the tracker of the leader 1, whose followers are current.
@@ -38,7 +40,7 @@ func TestLaggingFollowerIsThrottledUntilTheQuorumNeedsIt(t *testing.T) {
 	followers.getFollower(3).isCurrent = false
 	followers.updateWithheldFollowers()
 	for index := range uint64(4) {
-		if !followers.throttleAppend(newAppend(3, index, minCatchUpRate)) {
+		if !followers.throttleAppend(newAppend(3, index, pacing.CatchUpRate)) {
 			t.Fatalf("append %d was not queued", index)
 		}
 	}
@@ -50,4 +52,28 @@ func TestLaggingFollowerIsThrottledUntilTheQuorumNeedsIt(t *testing.T) {
 	followers.getFollower(2).isCurrent = false
 	followers.updateWithheldFollowers()
 	f.requireCalls(t, "MsgApp to 3", "MsgApp to 3")
+}
+
+func TestGroupsShareTheCatchUpRateOfTheirNode(t *testing.T) {
+	const groupCount, appendsPerSecond = 12, 20
+	node := newFixture(t, 1)
+	var trackers []*followerTracker
+	for range groupCount {
+		_, followers := newLeaderTracker(t)
+		followers.host, followers.group, followers.getFollower(3).isCurrent = node, node, false
+		followers.updateWithheldFollowers()
+		for index := range uint64(100) {
+			followers.throttleAppend(newAppend(3, index, pacing.CatchUpRate/appendsPerSecond))
+		}
+		trackers = append(trackers, followers)
+	}
+	for range 20 {
+		for _, followers := range trackers {
+			followers.sendThrottledAppends()
+		}
+		node.now += 50 * time.Millisecond
+	}
+	if len(node.calls) != appendsPerSecond {
+		t.Errorf("%d groups sent %d appends in a second, expected %d", groupCount, len(node.calls), appendsPerSecond)
+	}
 }

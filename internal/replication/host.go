@@ -23,6 +23,7 @@ import (
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
@@ -54,6 +55,7 @@ type Options struct {
 	Runtime    sched.Runtime
 	Log        *logstore.Store
 	Network    transport.Network
+	Scheduler  *pacing.Scheduler
 	Store      objstore.Store
 	Address    string
 	Logger     *slog.Logger
@@ -348,3 +350,5 @@ func (h *Host) setGroup(id uint64, group *Group) {
 	}
 	h.sortedGroups = groups
 }
+
+func (h *Host) getScheduler() *pacing.Scheduler { return h.options.Scheduler }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
 )
 
 // replicaState is the Raft state of one replica. Only Group changes its fields, and the parts of Group read them.
@@ -34,6 +35,7 @@ type nodeView interface {
 	GetAddress(member *rpb.Member) string
 	HasVerifiedWitness() bool
 	getMemberPeer(member *rpb.Member) *peer
+	getScheduler() *pacing.Scheduler
 	refusesLeadership() bool
 	drawDelay(base time.Duration) time.Duration
 	generateID() uint64

@@ -1,7 +1,8 @@
 // Package pacing spreads background work over time, so that it never occupies a processor, the disk or
 // the network for long enough to delay a commit. It follows the rules of package sched.
 //
-// A job puts a Schedule into its context. Each stage of the job, such as encoding or one upload, then
+// The Scheduler of a node decides how much each class of work may do. Within a job, a Schedule spreads that
+// work evenly. The job puts it into its context, and each stage, such as encoding or one upload, then
 // limits itself to the schedule's rate with its own Pacer. See journal/background-work.md.
 package pacing
 
@@ -87,7 +88,7 @@ func (p *Pacer) CountBytes(size int) time.Duration {
 
 func (p *Pacer) finishStep() time.Duration {
 	now := p.schedule.runtime.Elapsed()
-	stepDuration := time.Duration(float64(p.pendingSize) / p.schedule.bytesPerSecond * float64(time.Second))
+	stepDuration := GetDuration(p.pendingSize, p.schedule.bytesPerSecond)
 	p.pendingSize = 0
 	p.dueTime = max(p.dueTime+stepDuration, now-maxLag)
 	pause := min(p.dueTime, time.Duration(p.schedule.deadline.Load())) - now

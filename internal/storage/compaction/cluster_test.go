@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/scrub"
@@ -48,11 +49,13 @@ func runClusterTest(t treetest.T, eraseDeadline time.Duration, test func(*testCl
 
 func (c *testCluster) getOptions() Options {
 	return Options{
-		Runtime: c.Runtime, Trees: c.Trees, Store: c.Store, EraseDeadline: c.eraseDeadline, DedupWindow: dedupWindow,
+		Scheduler: pacing.NewScheduler(c.Runtime),
+		Runtime:   c.Runtime, Trees: c.Trees, Store: c.Store, EraseDeadline: c.eraseDeadline, DedupWindow: dedupWindow,
 		Limiter: NewLimiter(c.Runtime), History: c.history, Logger: slog.New(slog.DiscardHandler),
 		Metrics: NewMetrics(nil),
 		Scrub: scrub.NewNode(scrub.Options{
-			Runtime: c.Runtime, Store: c.Store, Trees: c.Trees, Logger: slog.New(slog.DiscardHandler),
+			Scheduler: pacing.NewScheduler(c.Runtime),
+			Runtime:   c.Runtime, Store: c.Store, Trees: c.Trees, Logger: slog.New(slog.DiscardHandler),
 		}),
 		IsFlushLate:         func() bool { return c.isFlushLate },
 		IsEncryptionEnabled: func() bool { return !c.hasOldNodes },

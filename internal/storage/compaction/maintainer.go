@@ -26,9 +26,10 @@ import (
 const (
 	// jobCount is the number of compactions that run on a node at once.
 	jobCount = 2
-	// A job processes minPace bytes per second, or paceFactor times its partition's flush rate.
-	minPace    = 24 << 20
-	paceFactor = 4
+	// A job needs paceFactor times its partition's flush rate. It speeds up to preferredPace bytes per second as far as
+	// the node's scheduler admits.
+	preferredPace = 24 << 20
+	paceFactor    = 4
 	// Its transfers are faster by transferPaceFactor, which hides the latency of the store.
 	transferPaceFactor = 1.5
 	// idleTimeout is the time without a flush after which a partition merges its newest runs.
@@ -82,6 +83,7 @@ type Options struct {
 	Trees                      *tree.Store
 	Store                      objstore.Store
 	EraseDeadline, DedupWindow time.Duration
+	Scheduler                  *pacing.Scheduler
 	Limiter                    *sched.Semaphore
 	History                    *History
 	Scrub                      *scrub.Node
@@ -254,7 +256,7 @@ func (m *Maintainer) choosePlan(manifest *format.Manifest, findings scrub.Findin
 
 func (m *Maintainer) compact(ctx context.Context, current *tree.Tree) error {
 	// A damaged deduplication section must not stop the merges.
-	return errors.Join(m.relocateSections(m.withRate(ctx, minPace), current), m.mergeIfDue(ctx, current))
+	return errors.Join(m.relocateSections(m.withRate(ctx, preferredPace), current), m.mergeIfDue(ctx, current))
 }
 
 func (m *Maintainer) mergeIfDue(ctx context.Context, current *tree.Tree) error {
@@ -304,7 +306,7 @@ func (m *Maintainer) mergeRuns(
 		return nil, err
 	}
 	defer m.options.Limiter.Release(1)
-	rate := max(minPace, paceFactor*m.flushRate)
+	rate := max(preferredPace, paceFactor*m.flushRate)
 	if selected.isErasure {
 		rate = max(rate, m.getErasureRate(current.Manifest()))
 	}
@@ -337,8 +339,13 @@ func (m *Maintainer) mergeRuns(
 	return edit, err
 }
 
+// newPaceFunc lets a merge yield to other work down to the rate that it needs. An erasure has a deadline instead.
 func (m *Maintainer) newPaceFunc(ctx context.Context, selected plan, bytesPerSecond float64) tree.PaceFunc {
 	pacer := pacing.NewPacer(m.withRate(ctx, bytesPerSecond))
+	requiredRate := max(pacing.MinRate, paceFactor*m.flushRate)
+	mayYield := !selected.isErasure && requiredRate < bytesPerSecond
+	var pendingSize int64
+	stepStartTime := m.options.Runtime.Elapsed()
 	return func(size int64) error {
 		for m.shouldYield(selected) {
 			if err := sched.Sleep(ctx, m.options.Runtime, m.getPollInterval()); err != nil {
@@ -346,7 +353,17 @@ func (m *Maintainer) newPaceFunc(ctx context.Context, selected plan, bytesPerSec
 			}
 		}
 		pacer.CountBytes(int(size))
-		return ctx.Err()
+		pendingSize += size
+		if pendingSize < pacing.StepSize {
+			return ctx.Err()
+		}
+		var maxYield time.Duration
+		if mayYield {
+			maxYield = max(0, stepStartTime+pacing.GetDuration(pendingSize, requiredRate)-m.options.Runtime.Elapsed())
+		}
+		err := m.options.Scheduler.Acquire(ctx, pacing.Merge, pendingSize, maxYield)
+		pendingSize, stepStartTime = 0, m.options.Runtime.Elapsed()
+		return err
 	}
 }
 

@@ -2,8 +2,6 @@ package scrub
 
 import (
 	"context"
-	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -12,31 +10,30 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
-// minCallCost is the least that one call counts as, so that a rate in bytes also bounds the calls.
-const minCallCost = 256 << 10
+const (
+	// minCallCost is the least that one call counts as, so that a rate in bytes also bounds the calls.
+	minCallCost = 256 << 10
+	// A call yields for at most yieldFactor times its own duration, so a busy node keeps a third of the scrub's rate.
+	yieldFactor = 2
+)
 
-// pacedStore delays GETs and LISTs so that they average at most rate bytes per second.
+// pacedStore delays GETs and LISTs until the node's scheduler admits them.
 type pacedStore struct {
 	objstore.Store
 	runtime   sched.Runtime
-	rate      int64
+	scheduler *pacing.Scheduler
+	class     pacing.Class
 	readBytes prometheus.Counter
-
-	mutex      sync.Mutex // guards nextCallAt
-	nextCallAt time.Duration
 }
 
-func newPacedStore(options Options, rate int64, readBytes prometheus.Counter) *pacedStore {
-	return &pacedStore{Store: options.Store, runtime: options.Runtime, rate: rate, readBytes: readBytes}
+func newPacedStore(options Options, class pacing.Class, readBytes prometheus.Counter) *pacedStore {
+	return &pacedStore{options.Store, options.Runtime, options.Scheduler, class, readBytes}
 }
 
 func (s *pacedStore) waitForBudget(ctx context.Context, size int64) error {
-	s.mutex.Lock()
-	now := s.runtime.Elapsed()
-	startAt := max(now, s.nextCallAt)
-	s.nextCallAt = startAt + time.Duration(max(size, minCallCost)*int64(time.Second)/s.rate)
-	s.mutex.Unlock()
-	return sched.Sleep(ctx, s.runtime, startAt-now)
+	size = max(size, minCallCost)
+	maxYield := yieldFactor * pacing.GetDuration(size, s.scheduler.GetRate(s.class))
+	return s.scheduler.Acquire(ctx, s.class, size, maxYield)
 }
 
 // Get implements objstore.Store.
@@ -44,7 +41,7 @@ func (s *pacedStore) Get(ctx context.Context, key string, offset, length int64) 
 	if err := s.waitForBudget(ctx, length); err != nil {
 		return nil, err
 	}
-	schedule := pacing.NewSchedule(s.runtime, float64(2*s.rate), pacing.NoDeadline)
+	schedule := pacing.NewSchedule(s.runtime, 2*s.scheduler.GetRate(s.class), pacing.NoDeadline)
 	data, err := s.Store.Get(pacing.WithSchedule(ctx, schedule), key, offset, length)
 	s.readBytes.Add(float64(len(data)))
 	return data, err

@@ -145,7 +145,7 @@ func (s *Scrubber) readNewExtents(
 ) (hasMore bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// scanRate is below the rate at which a busy node writes.
+	// pacing.ScanRate is below the rate at which a busy node writes.
 	search := s.newSuspectSearch(current, s.inspectionStore)
 	search.runs = search.runs[runIndex : runIndex+1]
 	sessions := tree.NewSessionIterator(search.runs, format.GetRange(current.Manifest()), r.afterSessionID+"\x00")

@@ -11,6 +11,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	"github.com/qcommit/qcommit/internal/storage/treetest"
@@ -93,7 +94,8 @@ func TestMissingObjectAmongMillionsIsFoundWithinADay(t *testing.T) {
 	runScrubTest(t, func(c *testCluster) {
 		store := paddedStore{c.Store, 3_000_000}
 		c.node = NewNode(Options{
-			Runtime: c.Runtime, Store: store, Trees: c.Trees, Logger: slog.New(slog.DiscardHandler),
+			Scheduler: pacing.NewScheduler(c.Runtime),
+			Runtime:   c.Runtime, Store: store, Trees: c.Trees, Logger: slog.New(slog.DiscardHandler),
 		})
 		c.startLeadership()
 		c.flushOldRun()

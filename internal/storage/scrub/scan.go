@@ -9,6 +9,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -22,7 +23,7 @@ const (
 	listingObjectCount = 10_000
 	// maxListingInterval lets a missing object be found within a day, even if one listing is lost to an outage.
 	maxListingInterval = 8 * time.Hour
-	// The pause after a pass is pauseFactor times the time that its bytes take at scanRate.
+	// The pause after a pass is pauseFactor times the time that its bytes take at pacing.ScanRate.
 	pauseFactor = 100
 	maxPause    = 7 * 24 * time.Hour
 	// A step holds a tree, so it ends after the session or index part that reaches one of these limits.
@@ -209,7 +210,7 @@ func (s *Scrubber) checkSessions(ctx context.Context, current *tree.Tree, positi
 	}
 	if !position.isPartial {
 		s.passes.Inc()
-		passDuration := time.Duration(format.GetStoredBytes(manifest)/scanRate) * time.Second
+		passDuration := time.Duration(format.GetStoredBytes(manifest)/pacing.ScanRate) * time.Second
 		pause := max(s.getListingInterval(), min(pauseFactor*passDuration, maxPause))
 		next.nextPassAt = s.options.Runtime.Elapsed() + pause
 	}

@@ -21,6 +21,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -28,13 +29,8 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-const (
-	// scanRate and inspectionRate are the bytes per second of all scrubbers of a node.
-	scanRate       = 4 << 20
-	inspectionRate = 32 << 20
-	// maxSuspectCount bounds the objects that one partition inspects, besides the quarantined ones.
-	maxSuspectCount = 4096
-)
+// maxSuspectCount bounds the objects that one partition inspects, besides the quarantined ones.
+const maxSuspectCount = 4096
 
 // errOutdated means that a newer manifest may have replaced the objects that seem to be damaged.
 var errOutdated = errors.New("the tree is outdated")
@@ -42,6 +38,7 @@ var errOutdated = errors.New("the tree is outdated")
 // Options configure a Node.
 type Options struct {
 	Runtime    sched.Runtime
+	Scheduler  *pacing.Scheduler
 	Store      objstore.Store
 	Trees      *tree.Store
 	Logger     *slog.Logger
@@ -93,8 +90,8 @@ func NewNode(options Options) *Node {
 	readBytes := newCounter("qcommit_scrub_bytes_total", "Bytes that the scrub has read from the bucket.")
 	return &Node{
 		options: options, partitions: map[uint64]*partitionState{},
-		scanStore:       newPacedStore(options, scanRate, readBytes),
-		inspectionStore: newPacedStore(options, inspectionRate, readBytes),
+		scanStore:       newPacedStore(options, pacing.Scan, readBytes),
+		inspectionStore: newPacedStore(options, pacing.Inspection, readBytes),
 		passes:          newCounter("qcommit_scrub_passes_total", "Complete scans of a partition."),
 		repairs:         newCounter("qcommit_scrub_repairs_total", "Damaged objects stored again from a replica."),
 	}

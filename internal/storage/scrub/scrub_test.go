@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	"github.com/qcommit/qcommit/internal/storage/treetest"
@@ -26,7 +27,8 @@ func runScrubTest(t *testing.T, test func(*testCluster)) {
 	treetest.Run(t, 1, func(cluster *treetest.Cluster) {
 		c := &testCluster{Cluster: cluster}
 		c.node = NewNode(Options{
-			Runtime: c.Runtime, Store: c.Store, Trees: c.Trees, Logger: slog.New(slog.DiscardHandler),
+			Scheduler: pacing.NewScheduler(c.Runtime),
+			Runtime:   c.Runtime, Store: c.Store, Trees: c.Trees, Logger: slog.New(slog.DiscardHandler),
 		})
 		c.startLeadership()
 		test(c)
@@ -150,7 +152,7 @@ func TestScanIsPacedAndResumesAfterElections(t *testing.T) {
 			c.startLeadership()
 			c.scrubFor(time.Second)
 			// The inspections add the damaged object, which holds 4 sessions.
-			limit := int64((c.Runtime.Elapsed()-startedAt).Seconds()*scanRate) + 8*sessionSize
+			limit := int64((c.Runtime.Elapsed()-startedAt).Seconds()*pacing.ScanRate) + 8*sessionSize
 			if readBytes := c.Store.GetBytes.Load() - startBytes; readBytes > limit {
 				t.Fatalf("the scrub has read %d bytes, expected at most %d", readBytes, limit)
 			}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/compaction"
@@ -189,10 +190,14 @@ func (f *fixture) cloneStore(store objstore.Store) objstore.Store {
 func runMaintenance(c *treetest.Cluster) {
 	logger := slog.New(slog.DiscardHandler)
 	options := compaction.Options{
-		Runtime: c.Runtime, Trees: c.Trees, Store: c.Store, EraseDeadline: time.Hour, DedupWindow: time.Minute,
+		Scheduler: pacing.NewScheduler(c.Runtime),
+		Runtime:   c.Runtime, Trees: c.Trees, Store: c.Store, EraseDeadline: time.Hour, DedupWindow: time.Minute,
 		Limiter: compaction.NewLimiter(c.Runtime), History: compaction.NewHistory(),
 		Logger: logger, Metrics: compaction.NewMetrics(nil),
-		Scrub:       scrub.NewNode(scrub.Options{Runtime: c.Runtime, Store: c.Store, Trees: c.Trees, Logger: logger}),
+		Scrub: scrub.NewNode(scrub.Options{
+			Runtime: c.Runtime, Store: c.Store, Trees: c.Trees, Logger: logger,
+			Scheduler: pacing.NewScheduler(c.Runtime),
+		}),
 		IsFlushLate: func() bool { return false }, IsEncryptionEnabled: func() bool { return true },
 	}
 	ctx, cancel := context.WithCancel(context.Background())
