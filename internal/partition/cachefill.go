@@ -15,6 +15,9 @@ const (
 	busyWriteRate = 100_000_000
 	// cacheFillRate counts each byte twice: when it is copied and when it is written.
 	cacheFillRate = 256 << 20
+	// A backlog is copied at backlogFillFactor times the node's drain rate, so that the copy does not slow the drain:
+	// a node has three replicas for each leader, and each byte counts twice.
+	backlogFillFactor = 8
 )
 
 // cacheFill copies published memtables from the log to the disk cache, before the replica releases them. Every
@@ -54,7 +57,11 @@ func (f *cacheFill) release() {
 // copyMemtables runs outside the event loop. What it cannot copy is read from the store later.
 func (f *cacheFill) copyMemtables(ctx context.Context) {
 	m := f.manager
-	ctx = pacing.WithSchedule(ctx, pacing.NewSchedule(m.options.Runtime, cacheFillRate, pacing.NoDeadline))
+	var rate float64 = cacheFillRate
+	if len(f.memtables) > 0 && f.memtables[0].isSpilled {
+		rate = backlogFillFactor * m.options.Scheduler.GetRate(pacing.LateFlush)
+	}
+	ctx = pacing.WithSchedule(ctx, pacing.NewSchedule(m.options.Runtime, rate, pacing.NoDeadline))
 	for index := range f.memtables {
 		if m.options.Log.GetWriteRate() > busyWriteRate || m.cacheFillLock.Acquire(ctx, 1) != nil {
 			return

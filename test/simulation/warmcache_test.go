@@ -103,3 +103,28 @@ func TestDrainedBacklogIsReadableInNextOutage(t *testing.T) {
 		restart()
 	})
 }
+
+func TestResumedSessionsStayReadableAfterTheyLeaveMemory(t *testing.T) {
+	configure := func(s *settings) {
+		useDiskCache(s)
+		s.MemoryCacheSize = 16 << 10
+		s.partitionCount = replicaCount // A split would move leaderships.
+	}
+	runScenario(t, configure, func(s *scenario) {
+		s.writeFlushedHistories()
+		s.sleep(2 * time.Minute)
+		for _, m := range s.machines {
+			restart := m.holdDown(false)
+			if err := m.disk.Remove("cache"); err != nil {
+				s.fail("remove the cache files: %w", err)
+			}
+			restart()
+			s.sleep(30 * time.Second) // The leaderships return.
+		}
+		s.requireWholeSessions()
+		s.sleep(3 * time.Second)
+		s.store.intercept = failDataReads
+		s.requireWholeSessions()
+		s.store.intercept = nil
+	})
+}

@@ -69,6 +69,7 @@ type Cache struct {
 	cancel            context.CancelFunc
 	tasks             *sched.Group
 	maintenanceSignal sched.Signal
+	fetchedSignal     sched.Signal
 	// loaded is set once the index contains the files of the previous process.
 	loaded *sched.Future[struct{}]
 	// fileLock is held by the task that creates, writes or removes a file, and guards active.
@@ -81,6 +82,7 @@ type Cache struct {
 	lastSequence uint64
 	maxAge       time.Duration
 	index        sessionIndex
+	fetched      fetchedQueue
 }
 
 // Open returns at once. Lookups and writes wait until the existing files are loaded.
@@ -92,6 +94,7 @@ func Open(options Options) *Cache {
 		fileSize: fileSize, batchSize: batchSize, batchBuffers: mempool.NewBufferPool(batchSize),
 		tasks: sched.NewGroup(options.Runtime, 0), maintenanceSignal: options.Runtime.NewSignal(),
 		loaded: sched.NewFuture[struct{}](options.Runtime), fileLock: sched.NewSemaphore(options.Runtime, 1),
+		fetchedSignal: options.Runtime.NewSignal(),
 	}
 	c.index.initialize(cmp.Or(options.MaxIndexSize, defaultMaxIndexSize))
 	c.ctx, c.cancel = context.WithCancel(context.Background())
@@ -99,13 +102,14 @@ func Open(options Options) *Cache {
 		c.runMaintenance()
 		return nil
 	})
+	c.tasks.Go(c.runFetchedWriter)
 	return c
 }
 
 // Close keeps the files for the next Open. No other call may be running.
 func (c *Cache) Close() {
 	c.cancel()
-	_ = c.tasks.Wait() // No task returns an error.
+	_ = c.tasks.Wait() // The only error is the cancellation.
 	for _, closed := range c.files {
 		closed.close()
 	}

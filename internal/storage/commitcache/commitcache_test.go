@@ -309,3 +309,36 @@ func TestErasedUntilWaitsForSlowDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestCacheShrinksToTheFreeSpace(t *testing.T) {
+	runWithCache(t, func(f *fixture) {
+		f.options.MaxSize = 1 << 30 // The files stay small, as they are beside a large disk.
+		f.writeSessions("a", 400)
+		capacity := f.disk.GetUsedBytes() + 2*minFreeFileCount*f.fileSize
+		f.disk.SetCapacity(capacity)
+		time.Sleep(2 * maintenanceInterval)
+		if used := f.disk.GetUsedBytes(); used > capacity/2 || !f.isReadable("a399") {
+			f.t.Errorf("the cache has %d bytes, expected the newest ones and at most half of %d", used, capacity)
+		}
+	})
+}
+
+func TestFetchedCommitsAreBoundedAndCountAsContent(t *testing.T) {
+	runWithCache(t, func(f *fixture) {
+		f.AddFetchedCommits("a", 1, newCommits("a", 1, 0, 20))
+		f.AddFetchedCommits("b", 1, []format.Commit{{MessageCount: 1, Payload: make([]byte, maxFetchedSize)}})
+		f.mutex.Lock()
+		rangeCount := len(f.fetched.ranges)
+		f.mutex.Unlock()
+		if f.IsEmpty() || rangeCount != 1 {
+			f.t.Errorf("IsEmpty is %t with %d queued ranges, expected false and 1", f.IsEmpty(), rangeCount)
+		}
+		time.Sleep(2 * fetchedWriteDelay)
+		f.losePower()
+		f.checkRead("a", 1, 0, 20, newCommits("a", 1, 0, 20))
+		time.Sleep(testMaxAge)
+		if !f.IsEmpty() || f.isOnDisk("a") {
+			f.t.Errorf("fetched commits remain after %v", testMaxAge)
+		}
+	})
+}

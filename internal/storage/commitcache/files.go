@@ -19,7 +19,8 @@ const (
 	// The cache grows while the free space exceeds freeSpaceFactor times its size. It therefore takes a quarter
 	// of the space that nothing else uses, and leaves the rest to the buffer.
 	freeSpaceFactor = 3
-	// The cache shrinks while the free space is less than minFreeFileCount files.
+	// The cache shrinks while the free space is less than its size or than minFreeFileCount files, so a growing
+	// buffer eventually gets all of it.
 	minFreeFileCount = 32
 )
 

@@ -100,8 +100,9 @@ func (c *Cache) removeExcessFiles() error {
 	for len(c.files) > 0 && c.ctx.Err() == nil {
 		removed, expiresAt := c.findNextExpiry()
 		if expiresAt > c.options.Runtime.Elapsed() {
+			size := c.GetSize()
 			freeSize, err := c.options.FS.GetFreeBytes()
-			if err != nil || freeSize >= minFreeFileCount*c.fileSize && c.GetSize() <= c.options.MaxSize {
+			if err != nil || freeSize >= max(size, minFreeFileCount*c.fileSize) && size <= c.options.MaxSize {
 				return err
 			}
 			removed = c.files[0]
@@ -113,14 +114,14 @@ func (c *Cache) removeExcessFiles() error {
 	return nil
 }
 
-// findNextExpiry returns nil and the end of time if there is no file. A quarter of the maximum age is left for the
-// removal.
+// findNextExpiry returns nil and the end of time if there is no file.
 func (c *Cache) findNextExpiry() (next *file, expiresAt time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	expiresAt = math.MaxInt64
 	for _, candidate := range c.files {
-		if candidateExpiresAt := candidate.oldestWriteAt + c.maxAge - c.maxAge/4; candidateExpiresAt < expiresAt {
+		candidateExpiresAt := c.getExpiryLocked(candidate.oldestWriteAt)
+		if candidateExpiresAt < expiresAt {
 			next, expiresAt = candidate, candidateExpiresAt
 		}
 	}
@@ -146,9 +147,26 @@ func (c *Cache) GetErasedUntil() time.Duration {
 	if !c.loaded.IsSet() {
 		return unknownWriteTime
 	}
+	// Commits move from the queue to a file, so this order cannot miss any.
+	queueExpiresAt := c.getQueueExpiry()
 	_, expiresAt := c.findNextExpiry()
-	return expiresAt
+	return min(expiresAt, queueExpiresAt)
+}
+
+// getQueueExpiry returns the end of time if no fetched commit awaits its write.
+func (c *Cache) getQueueExpiry() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.fetched.size == 0 {
+		return math.MaxInt64
+	}
+	return c.getExpiryLocked(c.fetched.oldestTime)
+}
+
+// getExpiryLocked leaves a quarter of the maximum age for the removal.
+func (c *Cache) getExpiryLocked(writeTime time.Duration) time.Duration {
+	return writeTime + c.maxAge - c.maxAge/4
 }
 
 // IsEmpty reports whether the disk holds no cached byte, even after a power loss.
-func (c *Cache) IsEmpty() bool { return c.loaded.IsSet() && c.GetSize() == 0 }
+func (c *Cache) IsEmpty() bool { return c.GetErasedUntil() == math.MaxInt64 }

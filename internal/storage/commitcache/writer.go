@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"hash/crc32"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/mempool"
@@ -33,6 +34,8 @@ type Writer struct {
 	cache *Cache
 	ctx   context.Context
 	pacer *pacing.Pacer
+	// startTime is when the age of the commits begins, so that a slow write does not extend their life.
+	startTime time.Duration
 	// records is aligned for direct I/O. It is in buffer, unless it holds one larger record.
 	buffer             *mempool.Buffer
 	directory, records []byte
@@ -42,7 +45,7 @@ type Writer struct {
 // NewWriter returns a Writer that follows the pacing of ctx. The caller must close it.
 func (c *Cache) NewWriter(ctx context.Context) *Writer {
 	w := &Writer{cache: c, ctx: ctx, pacer: pacing.NewPacer(ctx), buffer: c.batchBuffers.Acquire()}
-	w.records = w.buffer.Data[:0]
+	w.records, w.startTime = w.buffer.Data[:0], c.options.Runtime.Elapsed()
 	_, w.err = c.loaded.Wait(ctx, sched.NoTimeout)
 	return w
 }
@@ -117,6 +120,10 @@ func (w *Writer) appendBatch(needsSync bool) error {
 		return err
 	}
 	target := c.active
+	c.mutex.Lock()
+	target.startedAt, target.oldestWriteAt = min(target.startedAt, w.startTime), min(target.oldestWriteAt, w.startTime)
+	c.mutex.Unlock()
+	c.maintenanceSignal.Notify()
 	recordsOffset := target.writeOffset + header.getRecordsOffset()
 	recordsPosition := target.getPosition(recordsOffset)
 	for offset, entry := range iterateDirectory(w.directory) {

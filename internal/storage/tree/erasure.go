@@ -23,7 +23,7 @@ func (s *Store) IsEmpty() bool {
 // Retire releases a tree that its partition has replaced. Its remaining readers no longer keep its files
 // in the directory, so that a slow one cannot delay an erasure. They continue with the open handles.
 func (t *Tree) Retire() {
-	*t.isRetired = true
+	t.isRetired.Store(true)
 	t.store.countRetiredReferences(t.files, 1)
 	t.Release()
 }

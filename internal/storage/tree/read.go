@@ -20,10 +20,12 @@ const prefetchedPageCount = 8
 
 // sessionReader reads extents of one session, without the commits that end before the message index low.
 type sessionReader struct {
-	tree        *Tree
-	sessionHash uint64
-	low         uint64
-	onDisk      commitcache.Session
+	tree         *Tree
+	sessionID    string
+	sessionHash  uint64
+	cacheVersion uint64
+	low          uint64
+	onDisk       commitcache.Session
 }
 
 // ReadCommits returns the commits that hold the messages [low, high), or a prefix of them with about
@@ -38,7 +40,7 @@ func (t *Tree) ReadCommits(
 	if err != nil {
 		return nil, err
 	}
-	reader := sessionReader{tree: t, sessionHash: backend.HashSessionID(sessionID), low: low}
+	reader := sessionReader{tree: t, sessionID: sessionID, sessionHash: backend.HashSessionID(sessionID), low: low}
 	page := selectPage(extents, sizeLimit)
 	var size int64
 	for _, extent := range page {
@@ -50,7 +52,8 @@ func (t *Tree) ReadCommits(
 	if t.isMemoryView {
 		return reader.readFromMemory(page, extents)
 	}
-	reader.onDisk = t.store.options.DiskCache.FindSession(ctx, sessionID, format.GetCacheVersion(t.manifest, head))
+	reader.cacheVersion = format.GetCacheVersion(t.manifest, head)
+	reader.onDisk = t.store.options.DiskCache.FindSession(ctx, sessionID, reader.cacheVersion)
 	reader.prefetchExtents(selectPage(extents[len(page):], prefetchedPageCount*sizeLimit))
 	return reader.readExtents(ctx, page)
 }
@@ -100,6 +103,11 @@ func (r *sessionReader) isOnDisk(extent RunExtent) bool {
 	return r.onDisk.ContainsMessages(max(r.low, extent.FirstIndex), extent.NextIndex)
 }
 
+// shouldCache is false in a retired tree, because the erasure of its messages may already count as complete.
+func (r *sessionReader) shouldCache(extent RunExtent) bool {
+	return r.cacheVersion != 0 && !r.isOnDisk(extent) && !r.tree.isRetired.Load()
+}
+
 // prefetchExtents starts to fetch those of extents that need the store. It modifies extents.
 func (r *sessionReader) prefetchExtents(extents []RunExtent) {
 	ranges, err := r.tree.getRanges(slices.DeleteFunc(extents, r.isOnDisk))
@@ -141,16 +149,20 @@ func (r *sessionReader) readExtents(ctx context.Context, extents []RunExtent) ([
 	return commits, err
 }
 
-// decodeExtents appends the commits of extents, whose bytes are contents.
+// decodeExtents appends the commits of extents, whose bytes are contents. It adds them to the disk cache.
 func (r *sessionReader) decodeExtents(
 	commits []format.Commit, extents []RunExtent, ranges []cache.Range, contents [][]byte,
 ) ([]format.Commit, error) {
 	for index, content := range contents {
 		var err error
+		start := len(commits)
 		commits, err = format.DecodeExtent(commits, content, extents[index].Extent, r.sessionHash, r.low)
 		if err != nil {
 			r.tree.store.options.Cache.Evict([]string{ranges[index].Key})
 			return nil, fmt.Errorf("object %s: %w", ranges[index].Key, err)
+		}
+		if r.shouldCache(extents[index]) {
+			r.tree.store.options.DiskCache.AddFetchedCommits(r.sessionID, r.cacheVersion, commits[start:])
 		}
 	}
 	return commits, nil

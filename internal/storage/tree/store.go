@@ -153,7 +153,7 @@ func (s *Store) OpenInBackground(ctx context.Context, manifest *format.Manifest)
 }
 
 func (s *Store) openTree(ctx context.Context, manifest *format.Manifest, maxAwaitedSize int64) (*Tree, error) {
-	tree := &Tree{store: s, isRetired: new(bool), manifest: manifest, referenceCount: new(atomic.Int64)}
+	tree := &Tree{store: s, isRetired: new(atomic.Bool), manifest: manifest, referenceCount: new(atomic.Int64)}
 	tree.memoryView = new(atomic.Pointer[Tree])
 	tree.referenceCount.Store(1)
 	files := map[format.ObjectID]*localFile{}

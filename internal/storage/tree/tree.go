@@ -23,7 +23,7 @@ type Tree struct {
 	maxCommitIDTime int64
 	referenceCount  *atomic.Int64
 	// isRetired is set before the last Release.
-	isRetired    *bool
+	isRetired    *atomic.Bool
 	memoryView   *atomic.Pointer[Tree]
 	isMemoryView bool
 	// access is nil except in a view.
@@ -47,7 +47,7 @@ func (t *Tree) Retain() { t.referenceCount.Add(1) }
 // Release drops a reference. The tree must not be used after the last one.
 func (t *Tree) Release() {
 	if t.referenceCount.Add(-1) == 0 {
-		if *t.isRetired {
+		if t.isRetired.Load() {
 			t.store.countRetiredReferences(t.files, -1)
 		}
 		for _, file := range t.files {
