@@ -204,7 +204,7 @@ func (p *partition) getEntriesAfterCheckpoint(entries []*backlogpb.BacklogEntry)
 
 // loadMemtable builds the sealed memtable of the log entries (startIndex, sealIndex) again. It also returns
 // their data.
-func loadMemtable(log *logstore.Group, startIndex, sealIndex uint64, pacer *pacing.Pacer) (*memtable, [][]byte, error) {
+func loadMemtable(log logstore.Reader, startIndex, sealIndex uint64, pacer *pacing.Pacer) (*memtable, [][]byte, error) {
 	table := newMemtable(startIndex, nil)
 	table.sealIndex = sealIndex
 	data := make([][]byte, 0, sealIndex-startIndex)

@@ -76,6 +76,7 @@ func (f *cacheFill) copyMemtable(ctx context.Context, index int) {
 	defer flushScratches.Release(scratch)
 	source := runSource{table: f.memtables[index], hashRange: format.GetRange(f.manifest), scratch: scratch}
 	source.pacer = pacing.NewPacer(ctx)
+	defer source.arena.Release()
 	if source.readEntries(f.log) != nil {
 		return
 	}

@@ -56,6 +56,7 @@ func (m *Manager) writeRun(
 	// The entries are released as soon as they are copied into objects, whose memory has its own bound.
 	releaseEntries := sync.OnceFunc(func() {
 		source.entries = nil
+		source.arena.Release()
 		m.uploadMemory.Release(size)
 	})
 	defer releaseEntries()
@@ -87,16 +88,19 @@ func (m *Manager) writeRun(
 
 // runSource joins a memtable with the data of its log entries.
 type runSource struct {
-	table     *memtable
-	entries   [][]byte
+	table   *memtable
+	entries [][]byte
+	// arena holds the entries that were read from the disk.
+	arena     mempool.Arena
 	hashRange format.HashRange
 	scratch   *flushScratch
 	pacer     *pacing.Pacer
 	err       error
 }
 
-// readEntries also replaces a spilled memtable by a complete one.
-func (s *runSource) readEntries(log *logstore.Group) (err error) {
+// readEntries also replaces a spilled memtable by a complete one. The caller releases s.arena.
+func (s *runSource) readEntries(group *logstore.Group) (err error) {
+	log := group.NewReader(&s.arena)
 	if s.table.isSpilled {
 		s.table, s.entries, err = loadMemtable(log, s.table.startIndex, s.table.sealIndex, s.pacer)
 		return err

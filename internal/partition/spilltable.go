@@ -7,6 +7,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/gen/backlogpb"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
+	"github.com/qcommit/qcommit/internal/platform/mempool"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/storage/backlog"
@@ -96,7 +97,9 @@ func (m *Manager) rebuildTable(
 		if summary.StartIndex < startIndex {
 			continue
 		}
-		sealed, _, err := loadMemtable(log, summary.StartIndex, summary.SealIndex, nil)
+		var arena mempool.Arena
+		sealed, _, err := loadMemtable(log.NewReader(&arena), summary.StartIndex, summary.SealIndex, nil)
+		arena.Release()
 		if err != nil {
 			return nil, err
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/gen/logstorepb"
 	"github.com/qcommit/qcommit/internal/platform/disk"
+	"github.com/qcommit/qcommit/internal/platform/mempool"
 )
 
 // An archive file holds consecutive committed entries of one group. Integers are little-endian.
@@ -84,7 +85,7 @@ func openArchive(filesystem disk.FS, id archiveID) (*archive, error) {
 
 // readEntries sets the type and the data of entries, which are consecutive and lie in the file. The file is
 // opened for each call, because a node can have more archives than file descriptors.
-func (a *archive) readEntries(filesystem disk.FS, entries []*raftpb.Entry) error {
+func (a *archive) readEntries(filesystem disk.FS, arena *mempool.Arena, entries []*raftpb.Entry) error {
 	file, err := filesystem.Open(a.getPath(), 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
@@ -96,8 +97,8 @@ func (a *archive) readEntries(filesystem disk.FS, entries []*raftpb.Entry) error
 	if err != nil {
 		return err
 	}
-	records, err := a.readBytes(file, offsets[0], offsets[len(entries)]-offsets[0])
-	if err != nil {
+	records := arena.AllocateBytes(int(offsets[len(entries)] - offsets[0]))
+	if err := a.readBytes(file, records, offsets[0]); err != nil {
 		return err
 	}
 	for position, entry := range entries {
@@ -106,7 +107,7 @@ func (a *archive) readEntries(filesystem disk.FS, entries []*raftpb.Entry) error
 		if binary.LittleEndian.Uint32(records) != a.computeChecksum(entry.GetIndex(), entryType, data) {
 			return fmt.Errorf("%w: checksum mismatch of entry %d in %s", ErrCorrupt, entry.GetIndex(), a.getPath())
 		}
-		entry.Type, entry.Data = new(raftpb.EntryType(entryType)), nil
+		*entry.Type, entry.Data = raftpb.EntryType(entryType), nil
 		if len(data) > 0 {
 			entry.Data = data
 		}
@@ -118,8 +119,8 @@ func (a *archive) readEntries(filesystem disk.FS, entries []*raftpb.Entry) error
 // readOffsets returns the count + 1 offsets that delimit the records from firstIndex.
 func (a *archive) readOffsets(file disk.File, firstIndex uint64, count int) ([]int64, error) {
 	start := a.footer.OffsetsStart + int64(firstIndex-a.firstIndex)*archiveOffsetSize
-	encoded, err := a.readBytes(file, start, int64(count+1)*archiveOffsetSize)
-	if err != nil {
+	encoded := make([]byte, (count+1)*archiveOffsetSize)
+	if err := a.readBytes(file, encoded, start); err != nil {
 		return nil, err
 	}
 	offsets := make([]int64, count+1)
@@ -135,16 +136,15 @@ func (a *archive) readOffsets(file disk.File, firstIndex uint64, count int) ([]i
 	return offsets, nil
 }
 
-func (a *archive) readBytes(file disk.File, offset, length int64) ([]byte, error) {
-	data := make([]byte, length)
+func (a *archive) readBytes(file disk.File, data []byte, offset int64) error {
 	count, err := file.ReadAt(data, offset)
 	switch {
 	case count == len(data):
-		return data, nil
+		return nil
 	case errors.Is(err, io.EOF):
-		return nil, fmt.Errorf("%w: %s ends before offset %d", ErrCorrupt, a.getPath(), offset+length)
+		return fmt.Errorf("%w: %s ends before offset %d", ErrCorrupt, a.getPath(), offset+int64(len(data)))
 	}
-	return nil, err
+	return err
 }
 
 // archiveWriter writes one archive file.

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/platform/mempool"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
@@ -185,7 +186,9 @@ func (g *Group) newArchiveWriter(firstIndex, lastIndex uint64) *archiveWriter {
 }
 
 func (s *Store) archiveChunk(chunk *readChunk, writers map[*Group]*archiveWriter) (size int, err error) {
-	stored, readErr := s.readChunkData(chunk)
+	var arena mempool.Arena
+	defer arena.Release()
+	stored, readErr := s.readChunkData(&arena, chunk)
 	for position, entry := range chunk.entries {
 		if readErr != nil {
 			// An entry has moved, is discarded or is damaged. This read distinguishes the three.
@@ -251,11 +254,10 @@ func (s *Store) removeObsoleteFiles() error {
 		return err
 	}
 	for _, file := range files {
-		if err := s.options.FS.Remove(file.path); err != nil {
+		if err := s.options.FS.RemoveGradually(file.path); err != nil {
 			return err
 		}
-		// Discarding blocks delays the syncs of the WAL, and a removed replica leaves thousands of files.
-		if err := sched.Sleep(s.ctx, s.options.Runtime, copyStepInterval); err != nil {
+		if err := s.ctx.Err(); err != nil {
 			return err
 		}
 	}
@@ -293,9 +295,11 @@ func (g *Group) rewriteArchive(source *archive, firstIndex uint64) error {
 
 // scanEntries passes the entries [firstIndex, lastIndex] to visit at minimumArchiveRate.
 func (g *Group) scanEntries(firstIndex, lastIndex uint64, visit func(entryType byte, data []byte)) error {
-	for index := firstIndex; index <= lastIndex; {
+	var arena mempool.Arena
+	defer arena.Release()
+	for index := firstIndex; index <= lastIndex; arena.Release() {
 		startTime, size := g.store.options.Runtime.Elapsed(), 0
-		entries, err := g.Entries(index, lastIndex+1, copyStepSize)
+		entries, err := g.NewReader(&arena).Entries(index, lastIndex+1, copyStepSize)
 		if err != nil {
 			return fmt.Errorf("%w: %w", errSourceDiscarded, err)
 		}

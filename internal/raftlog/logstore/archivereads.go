@@ -79,19 +79,19 @@ func (g *Group) describeArchivedEntries(low, high, maxSize uint64) ([]*raftpb.En
 
 // readArchivedEntries holds no lock during the read. One that loses a race with the removal or the rewrite
 // of its file is repeated.
-func (g *Group) readArchivedEntries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+func (r Reader) readArchivedEntries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	var failedSource *archive
 	var readErr error
 	for {
-		source, entries, err := g.planArchiveRead(low, high, maxSize)
+		source, entries, err := r.planArchiveRead(low, high, maxSize)
 		if err != nil {
 			return nil, err
 		}
 		if source == failedSource {
-			g.store.log.Fail(fmt.Errorf("read archived entries from %d of group %d: %w", low, g.ID(), readErr))
+			r.store.log.Fail(fmt.Errorf("read archived entries from %d of group %d: %w", low, r.ID(), readErr))
 			return nil, raft.ErrCompacted
 		}
-		readErr = source.readEntries(g.store.options.FS, entries)
+		readErr = source.readEntries(r.store.options.FS, r.arena, entries)
 		if readErr == nil {
 			return entries, nil
 		}

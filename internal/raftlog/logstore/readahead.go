@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/platform/mempool"
 	"github.com/qcommit/qcommit/internal/raftlog/wal"
 )
 
@@ -127,7 +128,7 @@ func (r *readAhead) planChunkLocked(size int64) *readChunk {
 
 // readChunkData reads the entries of chunk in the order of their offsets, and returns their data in the order
 // of chunk.entries. After an error, each element is nil.
-func (s *Store) readChunkData(chunk *readChunk) ([][]byte, error) {
+func (s *Store) readChunkData(arena *mempool.Arena, chunk *readChunk) ([][]byte, error) {
 	compareOffsets := func(a, b wal.Location) int { return cmp.Compare(a.Offset, b.Offset) }
 	locations := make([]wal.Location, len(chunk.entries))
 	for index, entry := range chunk.entries {
@@ -135,7 +136,7 @@ func (s *Store) readChunkData(chunk *readChunk) ([][]byte, error) {
 	}
 	slices.SortFunc(locations, compareOffsets)
 	data := make([][]byte, len(locations))
-	stored, err := s.log.Read(locations)
+	stored, err := s.log.ReadInto(arena, locations)
 	if err != nil {
 		return data, err
 	}
@@ -148,7 +149,7 @@ func (s *Store) readChunkData(chunk *readChunk) ([][]byte, error) {
 
 // loadChunk ignores a failed read, which the reader of the entry then repeats and reports.
 func (s *Store) loadChunk(chunk *readChunk) {
-	stored, err := s.readChunkData(chunk)
+	stored, err := s.readChunkData(nil, chunk)
 	if err != nil {
 		stored = nil
 	}

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/qcommit/qcommit/internal/platform/mempool"
 	"github.com/qcommit/qcommit/internal/raftlog/wal"
 )
 
@@ -74,12 +75,27 @@ func (g *Group) Term(index uint64) (uint64, error) {
 // Entries implements raft.Storage. It reads the disk for entries that have left memory. If that
 // fails, it calls Options.OnFailure and returns raft.ErrCompacted, because Raft panics on other errors.
 func (g *Group) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
-	return collectEntries(low, high, maxSize, g.readWALEntries, g.readArchivedEntries)
+	return g.NewReader(nil).Entries(low, high, maxSize)
 }
 
-func (g *Group) readWALEntries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+// Reader reads the entries of a group that have left memory into an arena. A task that reads many of them
+// therefore causes no garbage collection.
+type Reader struct {
+	*Group
+	arena *mempool.Arena
+}
+
+// NewReader returns a Reader whose results are valid until arena is released.
+func (g *Group) NewReader(arena *mempool.Arena) Reader { return Reader{g, arena} }
+
+// Entries is Group.Entries.
+func (r Reader) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	return collectEntries(low, high, maxSize, r.readWALEntries, r.readArchivedEntries)
+}
+
+func (r Reader) readWALEntries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	var entries []*raftpb.Entry
-	data, err := g.readData(low, high, maxSize, func(count int) { entries = g.describeEntriesLocked(low, count) })
+	data, err := r.readData(low, high, maxSize, func(count int) { entries = r.describeEntriesLocked(low, count) })
 	if errors.Is(err, errArchived) {
 		return nil, err
 	}
@@ -116,11 +132,16 @@ func (g *Group) describeEntriesLocked(low uint64, count int) []*raftpb.Entry {
 // ReadEntries returns the data of the entries in [low, high), with large sequential reads for those
 // that have left memory. It returns raft.ErrCompacted or raft.ErrUnavailable like Entries.
 func (g *Group) ReadEntries(low, high uint64) ([][]byte, error) {
-	data, err := g.readData(low, high, math.MaxUint64, func(int) {})
+	return g.NewReader(nil).ReadEntries(low, high)
+}
+
+// ReadEntries is Group.ReadEntries.
+func (r Reader) ReadEntries(low, high uint64) ([][]byte, error) {
+	data, err := r.readData(low, high, math.MaxUint64, func(int) {})
 	if !errors.Is(err, errArchived) {
 		return data, err
 	}
-	entries, err := g.Entries(low, high, math.MaxUint64)
+	entries, err := r.Entries(low, high, math.MaxUint64)
 	for _, entry := range entries {
 		data = append(data, entry.Data)
 	}
@@ -166,7 +187,9 @@ func (g *Group) ReadEntryData(index uint64, offset, length int) ([]byte, error) 
 
 func (g *Group) readAndCacheEntry(index uint64) ([]byte, error) {
 	var sequence uint64
-	data, err := g.readData(index, index+1, math.MaxUint64, func(int) { sequence = g.findEntryLocked(index).sequence })
+	data, err := g.NewReader(nil).readData(index, index+1, math.MaxUint64, func(int) {
+		sequence = g.findEntryLocked(index).sequence
+	})
 	if errors.Is(err, errArchived) {
 		data, err = g.ReadEntries(index, index+1)
 	}
@@ -187,26 +210,26 @@ func (g *Group) readAndCacheEntry(index uint64) ([]byte, error) {
 //
 // Reads hold no lock and pin no segment. A read that loses a race with the release of its segment
 // fails its checksum, and is repeated because the locations have changed.
-func (g *Group) readData(low, high, sizeLimit uint64, observeLocked func(count int)) ([][]byte, error) {
+func (r Reader) readData(low, high, sizeLimit uint64, observeLocked func(count int)) ([][]byte, error) {
 	var failedLocations []wal.Location
 	var readErr error
 	for {
-		g.store.mutex.Lock()
-		data, locations, err := g.planReadLocked(low, high, sizeLimit)
+		r.store.mutex.Lock()
+		data, locations, err := r.planReadLocked(low, high, sizeLimit)
 		if err == nil {
 			observeLocked(len(data))
 		}
-		g.store.mutex.Unlock()
+		r.store.mutex.Unlock()
 		if err != nil || len(locations) == 0 {
 			return data, err
 		}
 		if slices.Equal(locations, failedLocations) {
-			readErr = fmt.Errorf("read entries [%d, %d) of group %d: %w", low, high, g.ID(), readErr)
-			g.store.log.Fail(readErr)
+			readErr = fmt.Errorf("read entries [%d, %d) of group %d: %w", low, high, r.ID(), readErr)
+			r.store.log.Fail(readErr)
 			return nil, readErr
 		}
 		var stored [][]byte
-		stored, readErr = g.store.log.Read(locations)
+		stored, readErr = r.store.log.ReadInto(r.arena, locations)
 		if readErr != nil {
 			failedLocations = locations
 			continue
