@@ -53,3 +53,18 @@ watch each cost three nodes 0.66 cores with the release and 0.29 now (busy); one
 
 A fixed stall timeout of 0.5 s under contention closed healthy clients, and a peer's forwarding connection, when three nodes and
 3,000 HTTP readers shared two cores. It now follows the waiting requests' timeouts, up to 2 s.
+
+## Beside the release
+
+Quiet, alternately, with the commands of docs/overload.md. These runs precede the last two steps of the goodput table, and the shorter pauses
+for batching clients. An overload of 30 s has not been measured.
+
+| Measure | `51fb73e` | The queue |
+| --- | --- | --- |
+| Acknowledged per second of 120,000 | 32,100; 35,600; 35,500 | 26,700; 38,300; 34,600 |
+| Timeouts instead of refusals | 1,390; 15,183; 1,001 | 202; 96; 111 |
+| Failures of another client with timeouts of 30 s | 6,120; 6,755; 5,750 | None, with a p99 of 7 s |
+| p99 beside another token's flood | 33; 42; 94 ms | 28; 35; 29 ms |
+| That flood's own rate, from batching clients | 88,000 to 94,000/s, without timeouts | 47,000 to 56,000/s, and a quarter of its calls timed out |
+
+The release's SDK dropped the excess before sending it. Now the node receives all of it, which probably explains the last row.
