@@ -67,3 +67,19 @@ everywhere, and spread the removal of index files. The cache's writes and the ze
   the load. With fewer leaders than nodes it would pay. Per byte committed, a leader sends 2 for replication, 1 for the flush and up
   to 1.9 for merges, which also download as much. Merges should move first: they need only the bucket and the index, which every
   replica has. The leader would lease a range of keys and commit the edit, and its cache would lack the merged objects.
+
+## One scheduler per node
+
+With 12 replicas per node, the minimum catch-up rate of 4 MiB/s per partition allowed 48 MiB/s to a returning node. Merges and the
+scrub also kept their full pace beside a catch-up.
+
+- **Strict priorities over one rate** were rejected on paper. A drain takes the whole rate, so merges would stop while runs
+  accumulate fastest, and erasures would miss their deadline.
+- **Chosen:** rates that follow a job's load add up correctly, so they stay guaranteed. Only the fixed minimums multiply, so those
+  come from the node's rate, by priority. In a unit test, 12 lagging groups of one node together send 4 MiB in a second.
+- **Wrong guess:** keeping unused budget for one tick of 100 ms. An idle group ticks every 500 ms, and a simulated catch-up of
+  24 MiB missed its limit of 10 s. The budget is now kept for 500 ms.
+
+It replaced the drain pacer, the scrub's two pacers and the catch-up minimum. The limit is per sender, so a node that returns to
+many different leaders still gets 4 MiB/s from each. Spills, table merges, the archiver and the cache fill run one at a time per node,
+and keep their own rates. Index downloads and `MinRate` still apply per job. The effect on latency was not measured.

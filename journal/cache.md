@@ -41,3 +41,45 @@ run. Three alternating runs on the development machine's disk, in milliseconds:
 The cache wrote 128 KiB at a time (now 256, see background-work.md), at most 25 MB/s unless it is behind (see storage-targets.md), and after a slow write pauses for as long as it took.
 Other write sizes and unpaced writes were not measured. For the lowest tail latency on one shared disk, keep
 the fake store in memory or on another device.
+
+## A disk cache by session, on every replica
+
+The disk tier described above is gone; `ba119d0` replaced it. It was addressed by object, so only the node that uploaded an
+object had it, each merge wrote the same commits again, and a restart discarded it. A new leader sent its tail reads to the store,
+and after a restart in an outage no flushed commit was readable.
+
+| Option | Result |
+| --- | --- |
+| Followers download each new object | Rejected on paper: two more downloads of every flush and merge. |
+| Followers encode the leader's objects from their logs | Rejected on paper: the next merge invalidates them. |
+| Every replica copies its log to a cache by session and message index | Chosen. It needs no network traffic, and merges change nothing. |
+
+Five nodes on loopback under `fleet` with 6,000 commits/s, 12,000 sessions and 50 clients; one node was killed after 60 s. Three
+alternating runs of `ba119d0` and its parent. The GETs are those of the cluster, and the other rows are sums of the four survivors.
+
+| | Before | After |
+| --- | --- | --- |
+| Ranges that reads fetched in the 20 s after the kill | 1,302; 1,020; 1,525 | 0; 0; 0 |
+| All GETs in those 20 s | 1,642; 1,378; 1,877 | 293; 299; 306 |
+| All GETs in 40 healthy seconds | 663; 647; 654 | 656; 660; 664 |
+| MB written to the disk in those 40 s | 1,063; 1,036; 1,308 | 1,713; 1,760; 1,739 |
+| Of these, by the new cache | | 590; 594; 594 |
+| CPU seconds in those 40 s | 121; 134; 157 | 147; 149; 168 |
+
+The machine was busy, so the CPU figures are noisy, but each pair is higher. In one profile of 30 s the copy took 3.0% of a node's
+CPU. Latency was not measured. The run is too short to fill the old memory tier for long, so it may understate the old disk writes.
+
+Another cost: the scrub can store a damaged object again only while it is in memory. The new cache has no whole objects.
+
+### Mistakes in the first version
+
+- It used the rewrite version that reads report. A recovery raises that before older memtables are flushed, so two contents of one
+  message could share it. A head from before the recovery is now not cached.
+- It skipped spilled memtables, so a drained backlog was cold in the next outage.
+- It kept fetched commits only in memory, which left a resumed session colder than before.
+- It shrank only below 2 GiB of free space. On a large disk the buffer refuses commits before that.
+
+### Open
+
+A replica lacks what was flushed before it arrived or while it was down, until it has fetched it once. Reading such a gap from
+another replica's cache would close it during an outage too.
