@@ -36,7 +36,11 @@ func (l *leader) balanceLeaderships(draft *clustermap.Draft, now, elapsed time.D
 		}
 	}
 	for _, partition := range partitions {
-		measurements[partition.Leader].LeaderCount++
+		leader := &measurements[partition.Leader]
+		leader.LeaderCount++
+		if len(partition.Receivers) == 1 && measurements[partition.Receivers[0]].CommitSeconds > leader.CommitSeconds {
+			leader.WaitsForFollower = true
+		}
 	}
 	l.leaderships.costs.UpdateNodes(nodes, measurements, elapsed)
 	for _, transfer := range balancer.PlanTransfers(nodes, partitions) {

@@ -124,7 +124,7 @@ func (r *ring) measure(t *testing.T, model *CostModel, duration time.Duration, u
 	for range duration / step {
 		var measurements []Measurement
 		for index, load := range GetLoads(len(r.nodes), r.partitions) {
-			measurements = append(measurements, Measurement{uint64(index), 0, load, 0.85, 0.01})
+			measurements = append(measurements, Measurement{uint64(index), 0, load, 0.85, 0.01, false})
 		}
 		measurements[0].Utilization, measurements[0].CommitSeconds = utilization, 0.01*latencyFactor
 		model.UpdateNodes(r.nodes, measurements, step)
@@ -138,7 +138,7 @@ func TestOnlyABusyNodeWithABacklogLosesLoadAndLaterRegainsIt(t *testing.T) {
 	r.measure(t, model, time.Second, 1, 3)
 	r.measure(t, model, time.Minute, 0.5, 10)
 	r.expectLeaderCounts(t, 4, 4, 4, 4, 4)
-	r.measure(t, model, time.Second, 1, 9)
+	r.measure(t, model, 750*time.Millisecond, 1, 9)
 	r.expectLeaderCounts(t, 2)
 	r.measure(t, model, time.Minute, 1, 10)
 	r.expectLeaderCounts(t, 0, 5, 5, 5, 5)

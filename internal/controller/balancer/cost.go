@@ -15,7 +15,7 @@ const (
 	// A node's surcharge is 0 to 1. It crosses that range in adjustmentTime: upward while its commits take four
 	// times as long as a backlog requires, and downward while the node is faster than the median. The rise is
 	// logarithmic, so a burst hardly counts and an overload counts at once. Otherwise it falls in forgettingTime.
-	adjustmentTime, forgettingTime = 3 * time.Second, time.Minute
+	adjustmentTime, forgettingTime = 2 * time.Second, time.Minute
 	// settlingTime after a node has gained a leadership, its backlog may still be that of the election.
 	settlingTime = 2500 * time.Millisecond
 )
@@ -25,6 +25,8 @@ type Measurement struct {
 	NodeID                           uint64
 	LeaderCount                      int
 	Load, Utilization, CommitSeconds float64
+	// WaitsForFollower reports that the node's quorum needs a follower whose own commits take even longer.
+	WaitsForFollower bool
 }
 
 // CostModel estimates Node.Cost. The zero value is valid.
@@ -52,6 +54,9 @@ func (n nodeCost) addMeasurement(measured Measurement, medianSeconds float64, el
 		n.timeSinceGain = 0
 	}
 	n.leaderCount = measured.LeaderCount
+	if measured.WaitsForFollower {
+		measured.CommitSeconds = medianSeconds
+	}
 	isBusy, step := measured.Utilization > BusyUtilization, elapsed.Seconds()/adjustmentTime.Seconds()
 	n.hasBacklog = isBusy && measured.CommitSeconds > backlogFactor*medianSeconds
 	switch {
