@@ -27,6 +27,9 @@ if [[ ! -d cmd/internal/cli ]]; then
     'var printReport = cli.PrintReport' >cmd/qcommit/print_report.go
 fi
 generator_files=(internal/devtools/{bench,devcluster}/*.go cmd/qcommit/bench*.go)
+if [[ ! -d internal/api/grpcwire ]]; then
+  sed -i 's/grpcwire/grpcdial/' "${generator_files[@]}"
+fi
 # A package that the generator imports may be in another directory of the source tree, or be newer than it.
 for package in $(grep -ohP '"github.com/qcommit/qcommit/\Kinternal/[^"]+' "${generator_files[@]}" | sort -u); do
   if [[ -d $package ]]; then continue; fi
