@@ -107,7 +107,8 @@ func (n *Node) open() (err error) {
 	signal := cmp.Or(c.LoopSignal, c.Runtime.NewSignal())
 	n.settings = clustersettings.NewCurrent(c.Values)
 	logOptions := logstore.Options{
-		FS: c.FS, Runtime: c.Runtime, Logger: c.Logger, Registerer: c.Registerer, SegmentSize: c.SegmentSize, CacheSize: c.MemoryCacheSize / 7 * 3,
+		FS: c.FS, Runtime: c.Runtime, Logger: c.Logger, Registerer: c.Registerer, SegmentSize: c.SegmentSize,
+		CacheSize:     c.MemoryCacheSize / 7 * 3,
 		EraseInterval: n.getEraseInterval(), OnSynced: signal.Notify, OnFailure: n.fail,
 		ArchiveDelay: 2 * c.SpillDelay,
 	}
@@ -126,7 +127,8 @@ func (n *Node) open() (err error) {
 	n.scheduler = pacing.NewScheduler(c.Runtime)
 	if n.host, err = replication.NewHost(replication.Options{
 		Scheduler: n.scheduler,
-		Runtime:   c.Runtime, Log: n.log, Network: c.Network, Store: store, Address: c.Address, Logger: c.Logger, Registerer: c.Registerer, Signal: signal,
+		Runtime:   c.Runtime, Log: n.log, Network: c.Network, Store: store, Address: c.Address, Logger: c.Logger,
+		Registerer: c.Registerer, Signal: signal,
 	}); err != nil {
 		return err
 	}
@@ -138,7 +140,8 @@ func (n *Node) open() (err error) {
 			return n.agent.FetchIndexPages(ctx, file, offset)
 		},
 		Layout: c.Layout, GenerateKey: c.GenerateKey, DiskCache: n.diskCache,
-		Runtime: c.Runtime, FS: c.FS, Store: store, Cache: n.cache, IndexCacheSize: c.MemoryCacheSize / 7, Logger: c.Logger, Registerer: c.Registerer,
+		Runtime: c.Runtime, FS: c.FS, Store: store, Cache: n.cache, IndexCacheSize: c.MemoryCacheSize / 7,
+		Logger: c.Logger, Registerer: c.Registerer,
 	}); err != nil {
 		return err
 	}
@@ -158,7 +161,8 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 	}
 	n.partitions = partition.NewManager(n.ctx, partition.Options{
 		Backlog: n.backlog, BacklogTables: backlogTables, ResidentLimit: c.ResidentLimit, SpillDelay: c.SpillDelay,
-		Runtime: c.Runtime, Host: n.host, Log: n.log, Store: store, Trees: n.trees, Logger: c.Logger, Registerer: c.Registerer, Tasks: n.tasks,
+		Runtime: c.Runtime, Host: n.host, Log: n.log, Store: store, Trees: n.trees, Logger: c.Logger,
+		Registerer: c.Registerer, Tasks: n.tasks,
 		FindRoute:   func(hash uint64) *pb.Route { return n.agent.FindRoute(hash) },
 		BufferLimit: c.BufferLimit, MemtableSize: c.MemtableSize, FlushInterval: c.FlushInterval,
 		ConfirmSettings: func(ctx context.Context, values clustersettings.Values) error {
@@ -170,9 +174,11 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 	})
 	n.agent, err = controller.NewAgent(controller.AgentOptions{
 		ReadIndexPages: n.trees.ReadIndexPages, MeasureCPU: c.MeasureCPU,
-		Runtime: c.Runtime, FS: c.FS, Store: c.Store, Network: c.Network, Host: n.host, Partitions: n.partitions, Logger: c.Logger, Registerer: c.Registerer,
-		Address: c.Address, HTTPAddress: c.HTTPAddress, Zone: c.Zone, Seeds: c.Seeds, DeadNodeTimeout: c.DeadNodeTimeout,
-		Version: c.Version, StoreHealth: c.StoreHealth, DescribeProcess: c.DescribeProcess,
+		Runtime: c.Runtime, FS: c.FS, Store: c.Store, Network: c.Network, Host: n.host, Partitions: n.partitions,
+		Logger: c.Logger, Registerer: c.Registerer,
+		Address: c.Address, HTTPAddress: c.HTTPAddress, Zone: c.Zone, Seeds: c.Seeds,
+		DeadNodeTimeout: c.DeadNodeTimeout,
+		Version:         c.Version, StoreHealth: c.StoreHealth, DescribeProcess: c.DescribeProcess,
 		FlushInterval: c.FlushInterval, Guard: store, RefusesConnection: c.RefusesConnection,
 		Settings: n.settings, SettingFlags: c.describeFlags(), ApplySettings: n.applySettings,
 		MaxBucketFormatVersion: c.MaxBucketFormatVersion, GetCacheErasedUntil: n.diskCache.GetErasedUntil,

@@ -126,12 +126,14 @@ func NewManager(ctx context.Context, options Options) *Manager {
 	isFlushLate := new(atomic.Bool)
 	return &Manager{
 		startTime: options.Runtime.Now(), startedAt: options.Runtime.Elapsed(),
-		isFlushLate: isFlushLate, ctx: ctx, options: options, host: options.Host, metrics: newMetrics(options.Registerer),
+		isFlushLate: isFlushLate, ctx: ctx, options: options, host: options.Host,
+		metrics: newMetrics(options.Registerer),
 		maintainerOptions: compaction.Options{
 			Scheduler: options.Scheduler,
 			Runtime:   options.Runtime, Trees: options.Trees, Store: options.Store, Logger: options.Logger,
 			IsFlushLate: isFlushLate.Load, IsEncryptionEnabled: options.IsEncryptionEnabled,
-			Limiter: compaction.NewLimiter(options.Runtime), History: compaction.NewHistory(), Metrics: compaction.NewMetrics(options.Registerer),
+			Limiter: compaction.NewLimiter(options.Runtime), History: compaction.NewHistory(),
+			Metrics: compaction.NewMetrics(options.Registerer),
 			Scrub: scrub.NewNode(scrub.Options{
 				Scheduler: options.Scheduler, Runtime: options.Runtime, Store: options.Store, Trees: options.Trees,
 				Logger: options.Logger, Registerer: options.Registerer,
@@ -150,7 +152,9 @@ func NewManager(ctx context.Context, options Options) *Manager {
 
 // NewStateMachine returns the state machine of a partition's group.
 func (m *Manager) NewStateMachine(group *replication.Group) replication.StateMachine {
-	p := &partition{manager: m, group: group, logger: m.options.Logger.With("partition", fmt.Sprintf("%016x", group.ID()))}
+	p := &partition{
+		manager: m, group: group, logger: m.options.Logger.With("partition", fmt.Sprintf("%016x", group.ID())),
+	}
 	p.retention.Store(&retentionState{dueAt: m.options.Runtime.Elapsed() + m.getRetentionRetryDelay()})
 	m.partitions = append(m.partitions, p)
 	slices.SortFunc(m.partitions, func(a, b *partition) int { return cmp.Compare(a.group.ID(), b.group.ID()) })
@@ -178,7 +182,9 @@ func (m *Manager) startTask(task func()) {
 }
 
 func (m *Manager) newNotLeaderError(hash uint64) *pb.Error {
-	err := &pb.Error{Code: pb.ErrorCode_ERROR_CODE_NOT_LEADER, Message: "this node does not lead the session's partition"}
+	err := &pb.Error{
+		Code: pb.ErrorCode_ERROR_CODE_NOT_LEADER, Message: "this node does not lead the session's partition",
+	}
 	p := m.findPartition(hash)
 	if p == nil {
 		if m.host.ClusterID() == 0 {
@@ -288,7 +294,8 @@ func (m *Manager) GetReports() []Report {
 		}
 		report := Report{
 			FirstHash: p.group.ID(), LastHash: p.manifest.LastHash, Depth: p.manifest.Depth, IsLeading: p.writer != nil,
-			CommitCount: p.commitCount, WrittenBytes: p.writtenBytes, BufferedBytes: p.bufferedBytes, StoredBytes: format.GetStoredBytes(p.manifest),
+			CommitCount: p.commitCount, WrittenBytes: p.writtenBytes, BufferedBytes: p.bufferedBytes,
+			StoredBytes:          format.GetStoredBytes(p.manifest),
 			ReadCount:            p.readCount,
 			OldestUnflushedAge:   p.getReportedUnflushedAge(),
 			OldestPendingErasure: format.GetOldestPendingErasure(p.published), LastStoreError: p.lastStoreError,

@@ -265,7 +265,9 @@ func (p *partition) applySplit(index uint64, body []byte) error {
 		return nil
 	}
 	// The checkpoint can lag by the whole buffer, which a full disk could not hold twice.
-	unpublished := p.memtables[slices.IndexFunc(p.memtables, func(table *memtable) bool { return !p.isPublished(table) })]
+	unpublished := p.memtables[slices.IndexFunc(p.memtables, func(table *memtable) bool {
+		return !p.isPublished(table)
+	})]
 	if err := p.group.PrepareFork(unpublished.startIndex, index); err != nil {
 		return err
 	}
@@ -289,7 +291,8 @@ func (p *partition) applySplit(index uint64, body []byte) error {
 func (p *partition) forkSkippedSplits(depth uint32) {
 	for manifest := p.manifest; manifest != nil && manifest.Depth < depth; {
 		left, right := format.SplitManifest(manifest, manifest.LogIndex)
-		if manifest = right; p.group.ID() < right.FirstHash {
+		manifest = right
+		if p.group.ID() < right.FirstHash {
 			p.group.ForkEmpty(right.FirstHash, left.LogIndex+1)
 			manifest = left
 		}
@@ -348,7 +351,8 @@ func (p *partition) installTree(opened *tree.Tree) {
 	p.releaseSpilledMemtables(manifest.FlushedIndex)
 	for p.memtables[0].sealIndex != 0 && p.memtables[0].sealIndex <= manifest.FlushedIndex {
 		p.addBufferedBytes(-p.memtables[0].size)
-		if p.lastReleased = nil; p.flusher != nil {
+		p.lastReleased = nil
+		if p.flusher != nil {
 			p.manager.drainedBytes += p.memtables[0].size
 			p.lastReleased = p.memtables[0]
 		}
