@@ -165,12 +165,18 @@ func (m *Maintainer) shouldYield(selected plan) bool {
 	return true
 }
 
+// getTimeUntilPoll aligns the polls of all tasks and partitions, so that an idle node wakes once for all of them.
+func (m *Maintainer) getTimeUntilPoll() time.Duration {
+	return m.getPollInterval() - m.options.Runtime.Elapsed()%m.getPollInterval()
+}
+
 func (m *Maintainer) repeat(
 	ctx context.Context, name string, state *task, step func(context.Context, *tree.Tree) error,
 ) error {
 	interval := m.getPollInterval()
 	for sched.Sleep(ctx, m.options.Runtime, interval) == nil {
 		if state.isDue != nil && state.failureCount == 0 && !state.isDue() {
+			interval = m.getTimeUntilPoll()
 			continue
 		}
 		current, err := m.partition.AcquireTree(ctx)
@@ -185,6 +191,9 @@ func (m *Maintainer) repeat(
 		interval = min(2*interval, maxRetryDelay, m.options.schedule.MaxPause)
 		if state.failureCount < reportedFailureCount {
 			interval = m.getPollInterval()
+		}
+		if state.failureCount == 0 {
+			interval = m.getTimeUntilPoll()
 		}
 		if state.skipsPause {
 			state.skipsPause, interval = false, time.Millisecond
