@@ -1,7 +1,15 @@
 // Package cpuusage measures how much of the CPU time that is available to this process it uses.
 package cpuusage
 
-import "time"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// minUsedSeconds is the CPU time that ends a period. Reading the times of all processors twice per second would be
+// 6% of an idle node's work.
+const minUsedSeconds = 0.05
 
 // Meter belongs to one task.
 type Meter struct {
@@ -20,16 +28,30 @@ type sample struct {
 // NewMeter starts the first period of a process whose quota is coreCount cores.
 func NewMeter(coreCount int) *Meter {
 	m := &Meter{coreCount: coreCount}
-	m.MeasureUtilization()
+	m.endPeriod()
 	return m
 }
 
 // MeasureUtilization returns the used fraction of the CPU time that the process could have had since the last call,
-// or 0 if that is unknown.
+// or 0 if that is unknown. After less than minUsedSeconds, it returns the fraction of the quota, and the period
+// continues.
 //
 // The kernel and the hypervisor do not charge the process for all the work that its packets cause. Other work on
 // its processors therefore counts as its own, up to the same amount again. The rest was not available to it.
 func (m *Meter) MeasureUtilization() float64 {
+	if used := readUsedSeconds() - m.last.used; used < minUsedSeconds {
+		return used / (float64(m.coreCount) * time.Since(m.last.time).Seconds())
+	}
+	return m.endPeriod()
+}
+
+func readUsedSeconds() float64 {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+}
+
+func (m *Meter) endPeriod() (utilization float64) {
 	current, err := readSample()
 	if err != nil {
 		return 0
