@@ -4,9 +4,14 @@ linters:
   enable:
     - copyloopvar
     - errorlint
+    - lll
     - misspell
     - unconvert
     - usestdlibvars
+  settings:
+    lll:
+      line-length: 120
+      tab-width: 4
   exclusions:
     generated: strict
     presets:
