@@ -11,6 +11,7 @@ copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
 export CGO_ENABLED=0
 go build -C "$root" -o "$output_directory/faults" ./benchmarks/faults
+go build -C "$root" -o "$output_directory/networkdelay" ./benchmarks/networkdelay
 
 tar -C "$source_directory" -c --exclude node_modules --exclude '.venv*' go.mod go.sum client cmd internal proto sdk |
   tar -C "$copy" -x

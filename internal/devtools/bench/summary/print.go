@@ -63,6 +63,7 @@ func (w *Workload) printTotals(output io.Writer) {
 	for _, code := range slices.Sorted(maps.Keys(report.ErrorCounts)) {
 		fmt.Fprintf(output, ", %s %d", code, report.ErrorCounts[code])
 	}
+	fmt.Fprintf(output, "; worst window p99 %s", formatLatency(report.WorstWindowP99))
 	if lag, exists := report.Latencies["scheduling_lag"]; exists {
 		fmt.Fprintf(output, "; send delay p99 %.2f", lag.P99)
 	}

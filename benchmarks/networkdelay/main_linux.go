@@ -1,0 +1,69 @@
+// Command networkdelay runs a command in a private network namespace in which all IPv4 loopback traffic has a
+// given round-trip time. It needs neither netem nor any support in the measured programs:
+//
+//	networkdelay --round-trip 1ms -- benchmarks/local.sh --workload fleet
+package main
+
+import (
+	"errors"
+	"log"
+	"os"
+	"os/exec"
+	"os/signal"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/qcommit/qcommit/internal/devtools/devcluster"
+)
+
+// isolatedVariable is set once the process runs in its own network namespace.
+const isolatedVariable = "NETWORK_DELAY_IS_ISOLATED"
+
+func main() {
+	log.SetFlags(0)
+	log.SetPrefix("networkdelay: ")
+	roundTrip := pflag.Duration("round-trip", time.Millisecond, "time added to each round trip, half in each direction")
+	cpuList := pflag.String("cpus", "0", "the CPUs that relay packets; each is busy for the whole run")
+	pflag.Parse()
+	cpus, err := devcluster.ParseCPUList(*cpuList)
+	switch {
+	case err != nil:
+		log.Fatalf("--cpus: %v", err)
+	case *roundTrip < 0:
+		log.Fatalf("--round-trip is %v; expected at least 0", *roundTrip)
+	case pflag.NArg() == 0:
+		log.Fatal("the command is missing; expected networkdelay [flags] -- COMMAND...")
+	case os.Getenv(isolatedVariable) == "":
+		unshare := []string{"env", isolatedVariable + "=1", "unshare", "--map-root-user", "--net"}
+		log.Fatal(syscall.Exec("/usr/bin/env", slices.Concat(unshare, os.Args), os.Environ()))
+	}
+	if err := startRelays(cpus, *roundTrip/2); err != nil {
+		log.Fatal(err)
+	}
+	err = runCommand(pflag.Args())
+	if exit, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
+		os.Exit(exit.ExitCode())
+	} else if err != nil {
+		log.Fatal(err)
+	}
+}
+
+// runCommand forwards signals instead of exiting, because the command needs the relays until it has shut down.
+func runCommand(arguments []string) error {
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
+	if err := command.Start(); err != nil {
+		return err
+	}
+	go func() {
+		for received := range signals {
+			_ = command.Process.Signal(received) // It fails only if the command has exited.
+		}
+	}()
+	return command.Wait()
+}
