@@ -24,6 +24,9 @@ type attempt struct {
 	isLeaderUnconfirmed bool
 	// tally holds the ReplicaAcks that named this attempt. Storing it here bounds the unmatched state.
 	tally directack.Tally
+
+	requestsGrant bool
+	votes         votes
 }
 
 func (c *Client) startAttemptLocked(call *call, s *stream, now time.Time) {
@@ -48,6 +51,7 @@ func (call *call) fillRequest(request *pb.Request, now time.Time) {
 		Id: call.attempt.id, Commit: call.request.Commit, Delete: call.request.Delete, Read: call.request.Read,
 		Stat: call.request.Stat, ListPartition: call.request.ListPartition, FlushPartition: call.request.FlushPartition,
 		PrecedingCommitIds: call.attempt.precedingCommitIDs, TimeoutMs: getMillisecondsUntil(call.deadline, now),
+		RequestsGrant: call.attempt.requestsGrant, Grant: call.attempt.votes.grant,
 	}
 	if wait := call.getWaitDuration(); wait > 0 {
 		request.Read = request.Read.CloneVT()
@@ -78,7 +82,7 @@ func (c *Client) endAttemptLocked(call *call) {
 // abandonAttemptLocked ends an attempt that has no response.
 func (c *Client) abandonAttemptLocked(call *call) {
 	c.endAttemptLocked(call)
-	if call.attempt.isSent && call.isWrite() {
+	if call.attempt.isSent && call.isWrite() || call.attempt.votes.grant != nil {
 		call.isOutcomeUnknown = true
 	}
 }
@@ -86,7 +90,9 @@ func (c *Client) abandonAttemptLocked(call *call) {
 // handleBatchLocked matches responses and ReplicaAcks with the attempts in flight.
 func (c *Client) handleBatchLocked(s *stream, batch *pb.ResponseBatch) {
 	for _, response := range batch.Responses {
-		if call := c.pending.findAttempt(response.Id); call != nil {
+		if call := c.pending.findAttempt(response.Id); call != nil && call.attempt.votes.grant != nil {
+			c.handleVoteLocked(call, s, response)
+		} else if call != nil {
 			c.handleResponseLocked(call, response)
 		}
 	}

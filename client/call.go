@@ -57,6 +57,8 @@ type call struct {
 	lastError     *Error
 	// failureCount determines the backoff. It omits redirects and unsent attempts.
 	failureCount int
+	// isShared is set once the streams to the followers reference commit.
+	isShared bool
 
 	response *pb.Response
 	err      error
@@ -223,7 +225,7 @@ func reportResult(completed *call) {
 	}
 	completed.callback(completed.response.GetCommit(), completed.err)
 	// A response to the only attempt proves that no stream still references the call.
-	if completed.err == nil && completed.attemptCount == 1 && cap(completed.commit.Payload) <= maxPooledPayloadSize {
+	if completed.err == nil && completed.attemptCount == 1 && !completed.isShared && cap(completed.commit.Payload) <= maxPooledPayloadSize {
 		*completed = call{commit: pb.CommitRequest{Payload: completed.commit.Payload[:0]}}
 		callPool.Put(completed)
 	}

@@ -29,6 +29,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/qcommit/qcommit/internal/platform/experiment"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -111,6 +112,9 @@ type Client struct {
 	sweepTimer   *time.Timer
 	isRefreshing bool
 	refreshTime  time.Time
+
+	// fast is nil without experiment.HasFastPath.
+	fast *fastPath
 }
 
 // New returns a Client. It connects on first use; Connect checks the endpoints at once.
@@ -137,6 +141,9 @@ func buildClient(options Options) *Client {
 	}
 	if !options.DisableDirectAck {
 		c.clientID = rand.Uint64() | 1
+	}
+	if experiment.HasFastPath {
+		c.fast = &fastPath{grants: map[string]heldGrant{}, credit: initialGrantCredit}
 	}
 	if !options.DisableGateways {
 		c.hello.GatewaySeed = rand.Uint32() | 1

@@ -150,6 +150,9 @@ func (c *Client) sendLocked(q *queue) {
 		q.inFlightCount++
 		c.startAttemptLocked(call, s, now)
 		call.attempt.precedingCommitIDs, call.attempt.isLeaderUnconfirmed = precedingCommitIDs, target.failureCount > 0
+		if c.fast != nil {
+			c.startFastAttemptLocked(call, target, now)
+		}
 		if call.class == smallWrites {
 			c.subscribeLocked(target, now)
 		}

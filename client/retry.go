@@ -29,6 +29,9 @@ func addJitter(delay time.Duration) time.Duration { return delay + rand.N(delay/
 func (c *Client) handleResponseLocked(call *call, response *pb.Response) {
 	s, q, details := call.attempt.stream, call.queue, response.Error
 	s.unansweredBytes -= call.getSize()
+	if c.fast != nil {
+		c.fast.recordResponse(call, response)
+	}
 	if call.attempt.isLeaderUnconfirmed && !isLeaderError(details) {
 		if target := c.findPartitionLocked(call.hash); target.leader == s.address {
 			target.failureCount, target.lastError = 0, nil

@@ -53,6 +53,7 @@ type stream struct {
 
 	// unsentIDs may name attempts that have ended.
 	unsentIDs     []uint64
+	unsentCopies  []*pb.Request
 	inFlightCount int
 	// unansweredBytes includes abandoned attempts, which may still be in the socket's buffer.
 	unansweredBytes int
@@ -203,6 +204,7 @@ func (c *Client) fillBatchLocked(s *stream, batch *pb.RequestBatch) bool {
 	if s.unsentIDs = slices.Delete(s.unsentIDs, 0, takenCount); len(s.unsentIDs) > 0 {
 		notify(s.hasWork)
 	}
+	requests = s.appendUnsentCopies(requests, size)
 	batch.Requests = requests
 	return len(requests) > 0 || batch.WatchedRoutes != nil
 }

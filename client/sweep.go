@@ -34,6 +34,7 @@ func (c *Client) sweepLocked() {
 			c.abortLocked(call, cause)
 		}
 	}
+	c.abandonOverdueVotesLocked(now)
 	c.handleOverdueCallsLocked(now)
 	if !c.pending.isEmpty() {
 		c.sweepTimer.Reset(sweepInterval)

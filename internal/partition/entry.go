@@ -83,6 +83,8 @@ const (
 	hasClient
 	// isFragmented marks a record whose payload is a fragmentList.
 	isFragmented
+	// isReference marks a record that has only the size of its payload, which is in the copy with its dedupKey.
+	isReference
 )
 
 // result is the outcome of one write, as decided by the leader. Its head has version 0 for the delete
@@ -111,6 +113,8 @@ type record struct {
 	// sessionID and payload are set by recordReader, and point into the entry.
 	sessionID, payload []byte
 	payloadOffset      int
+	// location is set when a reference is applied.
+	location copyLocation
 }
 
 func appendRecord(buffer []byte, baseTime int64, r *record, sessionID string, payload []byte) []byte {

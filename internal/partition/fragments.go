@@ -28,7 +28,7 @@ func (l fragmentList) encode() []byte {
 
 // getPayloadSize returns the size of the commit's payload, also if that is in fragments.
 func (r *record) getPayloadSize() uint32 {
-	if r.flags&isFragmented == 0 {
+	if r.flags&(isFragmented|isReference) == 0 {
 		return uint32(len(r.payload))
 	}
 	size, _ := binary.Uvarint(r.payload)
@@ -100,7 +100,8 @@ func (v *sessionView) readPayload(r *indexedRecord) ([]byte, error) {
 	if v.isMemoryOnly {
 		return v.readPayloadFromMemory(r)
 	}
-	data, err := v.log.ReadEntryData(r.entryIndex, int(r.payloadOffset), int(r.payloadSize))
+	log, entryIndex := v.locatePayload(r)
+	data, err := log.ReadEntryData(entryIndex, int(r.payloadOffset), int(r.payloadSize))
 	if err != nil || r.flags&isFragmented == 0 {
 		// A slice would retain the whole log entry, which can be a thousand times the reserved size.
 		return bytes.Clone(data), err
@@ -116,6 +117,10 @@ func (v *sessionView) readPayload(r *indexedRecord) ([]byte, error) {
 
 // getPayload returns the payload of a commit in the memtable. It sets s.err if that fails.
 func (s *runSource) getPayload(r *indexedRecord) []byte {
+	if r.flags&isReference != 0 {
+		number, index := splitAddress(r.entryIndex)
+		return s.copies[number][index-s.table.copyRanges[number].low][r.payloadOffset:][:r.payloadSize]
+	}
 	getEntry := func(index uint64) ([]byte, error) { return s.entries[index-s.table.startIndex-1], nil }
 	data := s.entries[r.entryIndex-s.table.startIndex-1][r.payloadOffset:][:r.payloadSize]
 	if s.err == nil && r.flags&isFragmented != 0 {

@@ -42,6 +42,9 @@ func (w *writer) deferWrite(write queuedWrite) bool {
 	if write.isFragmented {
 		return false
 	}
+	if w.fast != nil && w.fast.deferWrite(write) {
+		return true
+	}
 	if load := w.pageLoads.sessions[write.key]; load != nil && l.sessions[write.key] == nil {
 		load.writes = append(load.writes, write)
 		return true

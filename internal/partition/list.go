@@ -39,7 +39,7 @@ func (m *Manager) ListPartition(
 	if err := backend.AcquireScan(ctx); err != nil {
 		return nil, err
 	}
-	view, err := queryAfter(m, request.FirstHash, reuseBarrier(confirmedGroup), (*partition).acquireListView)
+	view, err := queryAfter(m, request.FirstHash, m.reuseBarrier("", confirmedGroup), (*partition).acquireListView)
 	if err != nil {
 		return nil, err
 	}

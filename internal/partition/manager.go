@@ -16,6 +16,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/experiment"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
@@ -85,6 +86,8 @@ type Manager struct {
 	entryBuffer    []byte
 	pacer          roundPacer
 	appliedRecords recordBatch
+	// copies is nil without experiment.HasFastPath.
+	copies *copyStore
 
 	admission                                  *admission.Controller
 	bufferedBytes, drainedBytes, writableBytes int64
@@ -99,7 +102,7 @@ type Manager struct {
 // NewManager returns a Manager without partitions. Canceling ctx ends its tasks and waiting requests.
 func NewManager(ctx context.Context, options Options) *Manager {
 	isFlushLate := new(atomic.Bool)
-	return &Manager{
+	m := &Manager{
 		startTime: options.Runtime.Now(), startedAt: options.Runtime.Elapsed(),
 		isFlushLate: isFlushLate, ctx: ctx, options: options, host: options.Host, metrics: newMetrics(options.Registerer),
 		maintainerOptions: compaction.Options{
@@ -118,12 +121,19 @@ func NewManager(ctx context.Context, options Options) *Manager {
 		subscribers:   map[uint64]backend.Sink{}, outgoingBatches: map[backend.Sink]*pb.ResponseBatch{},
 		admission: admission.NewController(options.BufferLimit), hasUnusedFiles: true,
 	}
+	if experiment.HasFastPath {
+		m.copies = openCopyStore(m)
+	}
+	return m
 }
 
 // NewStateMachine returns the state machine of a partition's group.
 func (m *Manager) NewStateMachine(group *replication.Group) replication.StateMachine {
 	p := &partition{manager: m, group: group, logger: m.options.Logger.With("partition", fmt.Sprintf("%016x", group.ID()))}
 	p.retention.Store(&retentionState{dueAt: m.options.Runtime.Elapsed() + m.getRetentionRetryDelay()})
+	if state, _, err := group.Log().InitialState(); err == nil {
+		p.refuseGrantsOfTerm(state.GetTerm())
+	}
 	m.partitions = append(m.partitions, p)
 	slices.SortFunc(m.partitions, func(a, b *partition) int { return cmp.Compare(a.group.ID(), b.group.ID()) })
 	return p
@@ -199,6 +209,9 @@ func (m *Manager) StartIteration() {
 	m.dedupHorizon.advance(m.host.Now(), m.options.Settings.Get().DedupWindow)
 	m.updateAdmission()
 	m.metrics.update(m)
+	if m.copies != nil {
+		m.copies.maintain()
+	}
 	m.isFlushLate.Store(m.bufferFill > minLateFill || slices.ContainsFunc(m.partitions, (*partition).isFlushLate))
 	// A canceled job leaves files that no later change of an idle partition would remove.
 	m.hasUnusedFiles = m.hasUnusedFiles || m.host.Now()-m.lastFileRemoval >= m.options.Trees.GetUnopenedFileLifetime()

@@ -47,7 +47,8 @@ func (v *sessionView) isNearEnd(messageIndex uint64) bool {
 }
 
 func (v *sessionView) readPayloadFromMemory(r *indexedRecord) ([]byte, error) {
-	data := v.log.GetDataInMemory(r.entryIndex)
+	log, entryIndex := v.locatePayload(r)
+	data := log.GetDataInMemory(entryIndex)
 	if data == nil || r.flags&isFragmented != 0 {
 		return nil, backend.ErrWouldBlock
 	}

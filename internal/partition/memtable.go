@@ -62,6 +62,8 @@ type memtable struct {
 	oldestRemovalTime  int64
 	oldestDeleteTime   int64
 	lastVersion        uint64
+	// copyRanges bounds the entries of each side log to which records refer.
+	copyRanges [2]indexRange
 }
 
 // newMemtable sizes the index like that of previous, which may be nil, so that it rarely grows.
@@ -92,6 +94,10 @@ func (m *memtable) addRecord(entryIndex uint64, r *record, key sessionKey) (size
 	indexed := indexedRecord{
 		result: r.result, entryIndex: entryIndex, previous: noRecord, payloadOffset: uint32(r.payloadOffset), payloadSize: uint32(len(r.payload)),
 	}
+	if r.flags&isReference != 0 {
+		indexed.entryIndex = r.location.address
+		indexed.payloadOffset, indexed.payloadSize = r.location.payloadOffset, r.location.payloadSize
+	}
 	size = recordOverhead
 	if r.flags&hasCommitID != 0 {
 		m.maxCommitIDTime = max(m.maxCommitIDTime, r.commitIDTime)
@@ -120,7 +126,7 @@ func (m *memtable) addRecord(entryIndex uint64, r *record, key sessionKey) (size
 			m.hasRemoval = append(m.hasRemoval, false)
 			size += sessionOverhead + int64(2*len(r.sessionID))
 		}
-		m.lastVersion = r.head.Version
+		m.lastVersion = max(m.lastVersion, r.head.Version)
 		indexed.previous, m.lastRecords[slot.sessionIndex] = m.lastRecords[slot.sessionIndex], recordIndex
 		if r.flags&hasRemoval != 0 {
 			m.hasRemoval[slot.sessionIndex] = true

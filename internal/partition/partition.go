@@ -54,6 +54,7 @@ type partition struct {
 	lastVersion   uint64
 
 	lineage lineageState
+	revoked revokedGrants
 
 	queue []queuedWrite
 	// writer and flusher are nil unless the replica is leading.
@@ -124,6 +125,9 @@ func (p *partition) SetLeading(isLeading bool) {
 	if isLeading {
 		p.writer, p.flusher = newWriter(p), newFlusher(p)
 		p.startHistoryAfterRecovery()
+		if p.manager.copies != nil {
+			p.writer.fast = newFastLeader(p.writer)
+		}
 		return
 	}
 	p.writer.abandonProposals()
@@ -138,6 +142,10 @@ func (p *partition) Process() {
 		p.flusher.advance()
 	}
 	p.advanceLineage()
+	if p.writer != nil && p.writer.fast != nil {
+		p.writer.fast.finishCollections()
+		defer p.writer.fast.sendCollections()
+	}
 	p.processWrites()
 }
 
@@ -183,6 +191,11 @@ func (p *partition) applyWrites(index uint64, data []byte) error {
 	active.size += entryOverhead + int64(len(data))
 	reader := newRecordReader(data)
 	for batch := &p.manager.appliedRecords; batch.readRecords(&reader); {
+		if copies := p.manager.copies; copies != nil {
+			payloadSize := copies.resolveRecords(batch, active)
+			active.size += payloadSize
+			p.writtenBytes += uint64(payloadSize)
+		}
 		active.size += active.addRecords(index, batch)
 		p.commitCount += uint64(batch.count)
 		for offset := 0; offset < batch.count && len(p.watches) > 0; offset++ {

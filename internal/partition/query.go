@@ -16,7 +16,7 @@ import (
 // write that was acknowledged before this call. The barrier ends in bounded time, so the call waits
 // for it even if the request is canceled, and the caller always owns what query retained.
 func queryLeader[T any](m *Manager, hash uint64, query func(p *partition) (T, error)) (T, error) {
-	return queryAfter(m, hash, (*replication.Group).Barrier, query)
+	return queryAfter(m, hash, m.newBarrier(""), query)
 }
 
 // queryAfter is queryLeader with confirm in the role of the barrier.
@@ -67,12 +67,12 @@ func (m *Manager) confirmLeader(
 
 // reuseBarrier returns the confirm argument of queryAfter for a request whose barrier confirmedGroup, unless nil, has
 // passed. The state of a replica only advances, so one barrier covers all later queries of the request on it.
-func reuseBarrier(confirmedGroup *replication.Group) func(*replication.Group, func(bool)) {
+func (m *Manager) reuseBarrier(sessionID string, confirmedGroup *replication.Group) func(*replication.Group, func(bool)) {
 	return func(group *replication.Group, callback func(bool)) {
 		if group == confirmedGroup {
 			callback(group.IsLeading())
 		} else {
-			group.Barrier(callback)
+			m.newBarrier(sessionID)(group, callback)
 		}
 	}
 }
@@ -88,7 +88,7 @@ func querySession[T any](
 	for {
 		var source *tree.Tree
 		var miss *tree.PageMissError
-		confirm := reuseBarrier(confirmedGroup)
+		confirm := m.reuseBarrier(sessionID, confirmedGroup)
 		value, err := queryAfter(m, backend.HashSessionID(sessionID), confirm, func(p *partition) (T, error) {
 			head, err := p.getHead(sessionID, getSessionKey(sessionID), pages)
 			if err == nil {

@@ -35,6 +35,7 @@ type sessionView struct {
 	// chains is newest first.
 	chains []chain
 	log    *logstore.Group
+	copies *copyStore
 	tree   *tree.Tree
 	// manifest has every committed edit, and can be newer than tree.
 	manifest *format.Manifest
@@ -103,7 +104,7 @@ func (p *partition) getSessionView(request *pb.ReadRequest, head format.Head, ma
 		return sessionView{}, newNotFoundError(request.SessionId)
 	}
 	head.RewriteVersion = max(head.RewriteVersion, p.manifest.HistoryVersion)
-	view := sessionView{head: head, log: p.group.Log(), tree: p.tree, manifest: p.manifest}
+	view := sessionView{head: head, log: p.group.Log(), copies: p.manager.copies, tree: p.tree, manifest: p.manifest}
 	for _, table := range slices.Backward(p.memtables) {
 		if records, ok := table.findChain(key); ok {
 			view.chains = append(view.chains, records)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/platform/experiment"
 	"github.com/qcommit/qcommit/internal/platform/median"
 )
 
@@ -42,8 +43,11 @@ func (r *roundPacer) addSubmissions(now time.Duration, submissions []backend.Sub
 		if float64(r.submissionCount) > minPacedRate*elapsed.Seconds() {
 			interval = min(time.Duration(roundShare*float64(r.latency.Get())), maxRoundInterval)
 		}
+		if experiment.RoundInterval != nil {
+			interval = *experiment.RoundInterval
+		}
 		r.interval.Store(int64(interval))
-		r.limitsDirectAck = float64(r.responseCount) > maxDirectAckRate*elapsed.Seconds()
+		r.limitsDirectAck = experiment.OmitsDirectAck || float64(r.responseCount) > maxDirectAckRate*elapsed.Seconds()
 		r.windowStart = now
 		r.submissionCount, r.responseCount = 0, 0
 	}

@@ -52,11 +52,15 @@ func (m *Manager) writeRun(ctx context.Context, job *tree.Job, log *logstore.Gro
 	// The entries are released as soon as they are copied into objects, whose memory has its own bound.
 	releaseEntries := sync.OnceFunc(func() {
 		source.entries = nil
+		clear(source.copies[:])
 		m.uploadMemory.Release(table.size)
 	})
 	defer releaseEntries()
 	if err := source.readEntries(log); err != nil {
 		return nil, fmt.Errorf("read log entries %d to %d: %w", table.startIndex+1, table.sealIndex, err)
+	}
+	if err := source.readCopies(m.copies); err != nil {
+		return nil, fmt.Errorf("read copies: %w", err)
 	}
 	sessions := func(yield func(tree.SessionChange) bool) {
 		defer releaseEntries()
@@ -84,6 +88,7 @@ func (m *Manager) writeRun(ctx context.Context, job *tree.Job, log *logstore.Gro
 type runSource struct {
 	table     *memtable
 	entries   [][]byte
+	copies    [logstore.SideLogCount][][]byte
 	hashRange format.HashRange
 	scratch   *flushScratch
 	pacer     *pacing.Pacer

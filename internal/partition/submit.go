@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/replication"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -16,7 +15,7 @@ func (m *Manager) Submit(submissions ...backend.Submission) {
 		m.pacer.addSubmissions(m.host.Now(), submissions)
 		for _, submission := range submissions {
 			if submission.Read != nil {
-				m.startRead(submission.Read, submission.ContinueRead)
+				m.startRead(submission.Read, submission.ReadGrant, submission.ContinueRead)
 			}
 			for index := range submission.Writes {
 				m.enqueueWrite(&submission.Writes[index], submission.Sink, arrivedAt)
@@ -30,6 +29,9 @@ func (m *Manager) GetLeaderships() *backend.Leaderships { return m.leaderships }
 
 func (m *Manager) enqueueWrite(write *backend.Write, sink backend.Sink, arrivedAt time.Duration) {
 	p := m.findPartition(write.SessionHash)
+	if write.Grant != nil && m.voteOnWrite(p, write, sink) {
+		return
+	}
 	if p == nil {
 		m.respond(sink, &pb.Response{Id: write.RequestID, Error: m.newNotLeaderError(write.SessionHash)})
 		return
@@ -39,13 +41,16 @@ func (m *Manager) enqueueWrite(write *backend.Write, sink backend.Sink, arrivedA
 }
 
 // startRead takes the snapshot for the first attempt of a read. Manager.Read handles every obstacle.
-func (m *Manager) startRead(request *pb.ReadRequest, continueRead func(backend.ReadFunction)) {
-	m.confirmLeader(backend.HashSessionID(request.SessionId), (*replication.Group).Barrier, func(p *partition, err error) {
+func (m *Manager) startRead(request *pb.ReadRequest, grant **pb.Grant, continueRead func(backend.ReadFunction)) {
+	m.confirmLeader(backend.HashSessionID(request.SessionId), m.newBarrier(request.SessionId), func(p *partition, err error) {
 		var view sessionView
 		if err == nil {
 			head, indexError := p.getHead(request.SessionId, getSessionKey(request.SessionId), nil)
 			if indexError == nil {
 				view, err = p.getSessionView(request, head, false)
+			}
+			if indexError == nil && grant != nil {
+				*grant = p.writer.fast.issueGrant(getSessionKey(request.SessionId), head)
 			}
 		}
 		continueRead(func(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {

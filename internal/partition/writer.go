@@ -46,10 +46,11 @@ type acceptedWrite struct {
 }
 
 type proposal struct {
-	index      uint64
-	size       int
-	proposedAt time.Duration
-	writes     []acceptedWrite
+	index       uint64
+	size        int
+	proposedAt  time.Duration
+	writes      []acceptedWrite
+	fastCommits []*fastCommit
 }
 
 // writer evaluates writes for one term. It sees the committed state through an overlay of the
@@ -69,6 +70,8 @@ type writer struct {
 	proposedBytes int
 	largeWrites   largeWrites
 	pageLoads     pageLoads
+	// fast is nil without experiment.HasFastPath.
+	fast *fastLeader
 }
 
 func newWriter(p *partition) *writer {
@@ -81,6 +84,7 @@ func newWriter(p *partition) *writer {
 
 func (p *partition) processQueue() {
 	canServe := p.writer != nil && p.mayAcceptWrites() && directack.MayAcceptWrites(p.group.GetVoterCount())
+	canServe = canServe && !p.writer.fast.isRecovering()
 	switch {
 	case len(p.queue) == 0:
 	case canServe && p.writer.isBlocked():
@@ -160,7 +164,7 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 	}
 	m.entryBuffer = buffer
 	if len(accepted) > 0 {
-		w.proposals = append(w.proposals, proposal{p.propose(buffer), len(buffer), m.host.Now(), accepted})
+		w.proposals = append(w.proposals, proposal{p.propose(buffer), len(buffer), m.host.Now(), accepted, nil})
 		w.proposedBytes += len(buffer)
 		m.metrics.queueDuration.Observe((m.host.Now() - accepted[0].arrivedAt).Seconds())
 	}
@@ -212,7 +216,7 @@ func (w *writer) evaluate(write queuedWrite, now int64, quorumFill float64, r *r
 		r.commitIDTime = write.CommitIDTime
 	}
 	// The status reports a pending erasure once the leader has applied the removal, so only its response counts.
-	if write.ClientID != 0 && r.flags&hasRemoval == 0 {
+	if write.ClientID != 0 && r.flags&hasRemoval == 0 && !write.RequestsGrant {
 		r.flags |= hasClient
 		r.clientID, r.requestID = write.ClientID, write.RequestID
 	}
@@ -291,13 +295,19 @@ func (w *writer) completeProposal(index uint64, bufferedSize int64) {
 	w.proposedBytes -= completed.size
 	responses := make([]responseStorage, len(completed.writes))
 	for offset, write := range completed.writes {
-		if w.heads[write.key].Version == write.outcome.Version {
+		if head := w.heads[write.key]; head.Version == write.outcome.Version {
 			delete(w.heads, write.key)
 			delete(w.hasProposedRemoval, write.key)
+			if write.RequestsGrant && !write.IsDelete {
+				responses[offset].response.Grant = w.fast.issueGrant(write.key, head)
+			}
 		}
 		delete(w.dedupRecords, write.DedupKey)
 		bufferedSize -= getAdmissionSize(write.Write)
 		m.respond(write.sink, responses[offset].fill(write.RequestID, write.IsDelete, write.outcome))
+	}
+	if len(completed.fastCommits) > 0 {
+		bufferedSize -= w.fast.completeCommits(completed.fastCommits)
 	}
 	m.admission.ChargeOverhead(bufferedSize)
 	m.metrics.writes.Add(float64(len(completed.writes)))
@@ -306,6 +316,9 @@ func (w *writer) completeProposal(index uint64, bufferedSize int64) {
 }
 
 func (w *writer) abandonProposals() {
+	if w.fast != nil {
+		w.fast.abandonCollections()
+	}
 	w.refusePageLoads(math.MaxInt64, w.partition.manager.newNotLeaderError(w.partition.group.ID()))
 	w.refuseLargeWrites(w.partition.manager.newNotLeaderError(w.partition.group.ID()))
 	err := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,

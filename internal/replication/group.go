@@ -77,6 +77,7 @@ type Group struct {
 	coldStarts   coldStarts
 	barriers     barriers
 	heldBarriers heldBarriers
+	heldAppends  heldAppends
 	logLoads     logLoads
 	leadership   leadership
 	target       Target

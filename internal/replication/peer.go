@@ -271,6 +271,9 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 			h.handleRaftMessage(p, message)
 		}
 	}
+	for _, message := range frame.FastMessages {
+		h.handleFastMessage(p, message)
+	}
 	for _, query := range frame.Queries {
 		h.sendReport(p, query.GroupId)
 	}
@@ -308,5 +311,7 @@ func (h *Host) handleRaftMessage(p *peer, message *rpb.RaftMessage) {
 		h.sendReport(p, message.GroupId)
 		return
 	}
-	group.step(p, message)
+	if !group.holdAppend(p, message) {
+		group.step(p, message)
+	}
 }

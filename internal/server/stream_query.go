@@ -21,6 +21,7 @@ type streamQuery struct {
 	read             backend.ReadFunction
 	memory           reservation
 	confirmationTime time.Duration
+	sessionGrant     *pb.Grant
 }
 
 func (s *stream) startQuery(decoded *pb.Request, pending pendingRequest, submit func(backend.Submission)) *pb.Error {
@@ -45,7 +46,11 @@ func (s *stream) startQuery(decoded *pb.Request, pending pendingRequest, submit 
 		s.outbox.longCallCount.Add(1)
 	}
 	if q.operation == operationRead {
-		submit(backend.Submission{Read: request.(*pb.ReadRequest), ContinueRead: q.continueRead})
+		submission := backend.Submission{Read: request.(*pb.ReadRequest), ContinueRead: q.continueRead}
+		if decoded.RequestsGrant {
+			submission.ReadGrant = &q.sessionGrant
+		}
+		submit(submission)
 	} else {
 		q.read = s.server.options.Backend.Read
 		go q.run()
@@ -81,6 +86,7 @@ func (q *streamQuery) run() {
 }
 
 func (q *streamQuery) finish(response *pb.Response) {
+	response.Grant = q.sessionGrant
 	s := q.stream
 	if s.queryContext.Err() == nil {
 		report := q.newReport(q.operation, response.Error)

@@ -104,6 +104,7 @@ func (r *requestRun) addWrite(request *pb.Request, pending pendingRequest) *pb.E
 		return err
 	}
 	write.RequestID, write.ClientID = request.Id, batch.clientID
+	write.Grant, write.RequestsGrant = request.Grant, request.RequestsGrant
 	if r.sink == nil {
 		r.writes = make([]backend.Write, 0, r.expectedCount)
 		r.sink = &writeSink{stream: r.stream}

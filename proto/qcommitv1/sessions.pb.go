@@ -1212,7 +1212,11 @@ type Request struct {
 	// How long the caller still waits for the response when it sends this request, rounded up. 0 means unknown.
 	TimeoutMs uint32 `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// For a commit or delete with the caller's own commit_id. Only in the framed protocol.
-	Age           *WriteAge `protobuf:"bytes,10,opt,name=age,proto3" json:"age,omitempty"`
+	Age *WriteAge `protobuf:"bytes,10,opt,name=age,proto3" json:"age,omitempty"`
+	// Experimental: asks for Response.grant.
+	RequestsGrant bool `protobuf:"varint,14,opt,name=requests_grant,json=requestsGrant,proto3" json:"requests_grant,omitempty"`
+	// Experimental: the commit is sent to all replicas.
+	Grant         *Grant `protobuf:"bytes,15,opt,name=grant,proto3" json:"grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1313,6 +1317,20 @@ func (x *Request) GetTimeoutMs() uint32 {
 func (x *Request) GetAge() *WriteAge {
 	if x != nil {
 		return x.Age
+	}
+	return nil
+}
+
+func (x *Request) GetRequestsGrant() bool {
+	if x != nil {
+		return x.RequestsGrant
+	}
+	return false
+}
+
+func (x *Request) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
 	}
 	return nil
 }
@@ -1449,8 +1467,11 @@ type Response struct {
 	ListPartition  *ListPartitionResponse  `protobuf:"bytes,6,opt,name=list_partition,json=listPartition,proto3" json:"list_partition,omitempty"`
 	FlushPartition *FlushPartitionResponse `protobuf:"bytes,7,opt,name=flush_partition,json=flushPartition,proto3" json:"flush_partition,omitempty"`
 	Error          *Error                  `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Experimental.
+	Vote          *Vote  `protobuf:"bytes,14,opt,name=vote,proto3" json:"vote,omitempty"`
+	Grant         *Grant `protobuf:"bytes,15,opt,name=grant,proto3" json:"grant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1535,6 +1556,20 @@ func (x *Response) GetFlushPartition() *FlushPartitionResponse {
 func (x *Response) GetError() *Error {
 	if x != nil {
 		return x.Error
+	}
+	return nil
+}
+
+func (x *Response) GetVote() *Vote {
+	if x != nil {
+		return x.Vote
+	}
+	return nil
+}
+
+func (x *Response) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
 	}
 	return nil
 }
@@ -2059,6 +2094,157 @@ func (x *Routes) GetOriginId() uint64 {
 	return 0
 }
 
+// Grant is experimental. It lets its holder send one commit to all replicas, and determines that commit's result.
+type Grant struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint64                 `protobuf:"fixed64,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Term      uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// Increases within a term.
+	Id uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
+	// The session's current version, or 0 if it does not exist.
+	BaseVersion uint64 `protobuf:"varint,4,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	// The version of the commit.
+	Version    uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	NextIndex  uint64 `protobuf:"varint,6,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	CommitTime int64  `protobuf:"varint,7,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// In a request: the recipient must not evaluate the commit as an ordinary one if the grant is invalid.
+	IsCopy        bool `protobuf:"varint,8,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grant) Reset() {
+	*x = Grant{}
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grant) ProtoMessage() {}
+
+func (x *Grant) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Grant) GetPartition() uint64 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *Grant) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Grant) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Grant) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *Grant) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Grant) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
+func (x *Grant) GetCommitTime() int64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
+}
+
+func (x *Grant) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
+}
+
+// Vote is experimental. It is a replica's response to a commit with a Grant.
+type Vote struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replica that has synced the commit, or 0 for a refusal.
+	ReplicaId     uint64 `protobuf:"fixed64,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vote) Reset() {
+	*x = Vote{}
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vote) ProtoMessage() {}
+
+func (x *Vote) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vote.ProtoReflect.Descriptor instead.
+func (*Vote) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Vote) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
 var File_qcommit_v1_sessions_proto protoreflect.FileDescriptor
 
 const file_qcommit_v1_sessions_proto_rawDesc = "" +
@@ -2165,7 +2351,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\"5\n" +
 	"\x16FlushPartitionResponse\x12\x1b\n" +
-	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\xe7\x03\n" +
+	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\xb7\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06commit\x18\x02 \x01(\v2\x19.qcommit.v1.CommitRequestR\x06commit\x121\n" +
@@ -2178,14 +2364,16 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\x12&\n" +
 	"\x03age\x18\n" +
-	" \x01(\v2\x14.qcommit.v1.WriteAgeR\x03age\"H\n" +
+	" \x01(\v2\x14.qcommit.v1.WriteAgeR\x03age\x12%\n" +
+	"\x0erequests_grant\x18\x0e \x01(\bR\rrequestsGrant\x12'\n" +
+	"\x05grant\x18\x0f \x01(\v2\x11.qcommit.v1.GrantR\x05grant\"H\n" +
 	"\bWriteAge\x12\x17\n" +
 	"\acall_ms\x18\x01 \x01(\x04R\x06callMs\x12#\n" +
 	"\rconnection_ms\x18\x02 \x01(\x04R\fconnectionMs\"\x97\x01\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.qcommit.v1.RequestR\brequests\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\x06R\bclientId\x129\n" +
-	"\x0ewatched_routes\x18\x03 \x01(\v2\x12.qcommit.v1.RoutesR\rwatchedRoutes\"\x9e\x03\n" +
+	"\x0ewatched_routes\x18\x03 \x01(\v2\x12.qcommit.v1.RoutesR\rwatchedRoutes\"\xed\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1a.qcommit.v1.CommitResponseR\x06commit\x122\n" +
@@ -2194,7 +2382,9 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x04stat\x18\x05 \x01(\v2\x18.qcommit.v1.StatResponseR\x04stat\x12H\n" +
 	"\x0elist_partition\x18\x06 \x01(\v2!.qcommit.v1.ListPartitionResponseR\rlistPartition\x12K\n" +
 	"\x0fflush_partition\x18\a \x01(\v2\".qcommit.v1.FlushPartitionResponseR\x0eflushPartition\x12'\n" +
-	"\x05error\x18\b \x01(\v2\x11.qcommit.v1.ErrorR\x05error\"\xa7\x01\n" +
+	"\x05error\x18\b \x01(\v2\x11.qcommit.v1.ErrorR\x05error\x12$\n" +
+	"\x04vote\x18\x0e \x01(\v2\x10.qcommit.v1.VoteR\x04vote\x12'\n" +
+	"\x05grant\x18\x0f \x01(\v2\x11.qcommit.v1.GrantR\x05grant\"\xa7\x01\n" +
 	"\n" +
 	"ReplicaAck\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x12\n" +
@@ -2239,7 +2429,21 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\fhas_gateways\x18\x02 \x01(\bR\vhasGateways\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1b\n" +
-	"\torigin_id\x18\x04 \x01(\x06R\boriginId*\xcc\x03\n" +
+	"\torigin_id\x18\x04 \x01(\x06R\boriginId\"\xdf\x01\n" +
+	"\x05Grant\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x04R\x02id\x12!\n" +
+	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x06 \x01(\x04R\tnextIndex\x12\x1f\n" +
+	"\vcommit_time\x18\a \x01(\x03R\n" +
+	"commitTime\x12\x17\n" +
+	"\ais_copy\x18\b \x01(\bR\x06isCopy\"%\n" +
+	"\x04Vote\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x06R\treplicaId*\xcc\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x18\n" +
@@ -2280,7 +2484,7 @@ func file_qcommit_v1_sessions_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_v1_sessions_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qcommit_v1_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_qcommit_v1_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_qcommit_v1_sessions_proto_goTypes = []any{
 	(ErrorCode)(0),                 // 0: qcommit.v1.ErrorCode
 	(*CommitRequest)(nil),          // 1: qcommit.v1.CommitRequest
@@ -2311,6 +2515,8 @@ var file_qcommit_v1_sessions_proto_goTypes = []any{
 	(*GetRoutesRequest)(nil),       // 26: qcommit.v1.GetRoutesRequest
 	(*Route)(nil),                  // 27: qcommit.v1.Route
 	(*Routes)(nil),                 // 28: qcommit.v1.Routes
+	(*Grant)(nil),                  // 29: qcommit.v1.Grant
+	(*Vote)(nil),                   // 30: qcommit.v1.Vote
 }
 var file_qcommit_v1_sessions_proto_depIdxs = []int32{
 	10, // 0: qcommit.v1.ListResponse.sessions:type_name -> qcommit.v1.SessionSummary
@@ -2322,45 +2528,48 @@ var file_qcommit_v1_sessions_proto_depIdxs = []int32{
 	14, // 6: qcommit.v1.Request.list_partition:type_name -> qcommit.v1.ListPartitionRequest
 	16, // 7: qcommit.v1.Request.flush_partition:type_name -> qcommit.v1.FlushPartitionRequest
 	19, // 8: qcommit.v1.Request.age:type_name -> qcommit.v1.WriteAge
-	18, // 9: qcommit.v1.RequestBatch.requests:type_name -> qcommit.v1.Request
-	28, // 10: qcommit.v1.RequestBatch.watched_routes:type_name -> qcommit.v1.Routes
-	2,  // 11: qcommit.v1.Response.commit:type_name -> qcommit.v1.CommitResponse
-	4,  // 12: qcommit.v1.Response.delete:type_name -> qcommit.v1.DeleteResponse
-	6,  // 13: qcommit.v1.Response.read:type_name -> qcommit.v1.ReadResponse
-	8,  // 14: qcommit.v1.Response.stat:type_name -> qcommit.v1.StatResponse
-	15, // 15: qcommit.v1.Response.list_partition:type_name -> qcommit.v1.ListPartitionResponse
-	17, // 16: qcommit.v1.Response.flush_partition:type_name -> qcommit.v1.FlushPartitionResponse
-	25, // 17: qcommit.v1.Response.error:type_name -> qcommit.v1.Error
-	21, // 18: qcommit.v1.ReplicaAck.responses:type_name -> qcommit.v1.Response
-	21, // 19: qcommit.v1.ResponseBatch.responses:type_name -> qcommit.v1.Response
-	22, // 20: qcommit.v1.ResponseBatch.replica_acks:type_name -> qcommit.v1.ReplicaAck
-	25, // 21: qcommit.v1.ResponseBatch.error:type_name -> qcommit.v1.Error
-	28, // 22: qcommit.v1.ResponseBatch.routes:type_name -> qcommit.v1.Routes
-	27, // 23: qcommit.v1.ResponseBatch.announced_routes:type_name -> qcommit.v1.Route
-	0,  // 24: qcommit.v1.Error.code:type_name -> qcommit.v1.ErrorCode
-	27, // 25: qcommit.v1.Error.route:type_name -> qcommit.v1.Route
-	27, // 26: qcommit.v1.Routes.routes:type_name -> qcommit.v1.Route
-	20, // 27: qcommit.v1.Sessions.Stream:input_type -> qcommit.v1.RequestBatch
-	1,  // 28: qcommit.v1.Sessions.Commit:input_type -> qcommit.v1.CommitRequest
-	3,  // 29: qcommit.v1.Sessions.Delete:input_type -> qcommit.v1.DeleteRequest
-	5,  // 30: qcommit.v1.Sessions.Read:input_type -> qcommit.v1.ReadRequest
-	7,  // 31: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
-	9,  // 32: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
-	12, // 33: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
-	26, // 34: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
-	23, // 35: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
-	2,  // 36: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
-	4,  // 37: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
-	6,  // 38: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
-	8,  // 39: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
-	11, // 40: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
-	13, // 41: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
-	28, // 42: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
-	35, // [35:43] is the sub-list for method output_type
-	27, // [27:35] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	29, // 9: qcommit.v1.Request.grant:type_name -> qcommit.v1.Grant
+	18, // 10: qcommit.v1.RequestBatch.requests:type_name -> qcommit.v1.Request
+	28, // 11: qcommit.v1.RequestBatch.watched_routes:type_name -> qcommit.v1.Routes
+	2,  // 12: qcommit.v1.Response.commit:type_name -> qcommit.v1.CommitResponse
+	4,  // 13: qcommit.v1.Response.delete:type_name -> qcommit.v1.DeleteResponse
+	6,  // 14: qcommit.v1.Response.read:type_name -> qcommit.v1.ReadResponse
+	8,  // 15: qcommit.v1.Response.stat:type_name -> qcommit.v1.StatResponse
+	15, // 16: qcommit.v1.Response.list_partition:type_name -> qcommit.v1.ListPartitionResponse
+	17, // 17: qcommit.v1.Response.flush_partition:type_name -> qcommit.v1.FlushPartitionResponse
+	25, // 18: qcommit.v1.Response.error:type_name -> qcommit.v1.Error
+	30, // 19: qcommit.v1.Response.vote:type_name -> qcommit.v1.Vote
+	29, // 20: qcommit.v1.Response.grant:type_name -> qcommit.v1.Grant
+	21, // 21: qcommit.v1.ReplicaAck.responses:type_name -> qcommit.v1.Response
+	21, // 22: qcommit.v1.ResponseBatch.responses:type_name -> qcommit.v1.Response
+	22, // 23: qcommit.v1.ResponseBatch.replica_acks:type_name -> qcommit.v1.ReplicaAck
+	25, // 24: qcommit.v1.ResponseBatch.error:type_name -> qcommit.v1.Error
+	28, // 25: qcommit.v1.ResponseBatch.routes:type_name -> qcommit.v1.Routes
+	27, // 26: qcommit.v1.ResponseBatch.announced_routes:type_name -> qcommit.v1.Route
+	0,  // 27: qcommit.v1.Error.code:type_name -> qcommit.v1.ErrorCode
+	27, // 28: qcommit.v1.Error.route:type_name -> qcommit.v1.Route
+	27, // 29: qcommit.v1.Routes.routes:type_name -> qcommit.v1.Route
+	20, // 30: qcommit.v1.Sessions.Stream:input_type -> qcommit.v1.RequestBatch
+	1,  // 31: qcommit.v1.Sessions.Commit:input_type -> qcommit.v1.CommitRequest
+	3,  // 32: qcommit.v1.Sessions.Delete:input_type -> qcommit.v1.DeleteRequest
+	5,  // 33: qcommit.v1.Sessions.Read:input_type -> qcommit.v1.ReadRequest
+	7,  // 34: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
+	9,  // 35: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
+	12, // 36: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
+	26, // 37: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
+	23, // 38: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
+	2,  // 39: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
+	4,  // 40: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
+	6,  // 41: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
+	8,  // 42: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
+	11, // 43: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
+	13, // 44: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
+	28, // 45: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
+	38, // [38:46] is the sub-list for method output_type
+	30, // [30:38] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_v1_sessions_proto_init() }
@@ -2377,7 +2586,7 @@ func file_qcommit_v1_sessions_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_v1_sessions_proto_rawDesc), len(file_qcommit_v1_sessions_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

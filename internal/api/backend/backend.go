@@ -36,6 +36,8 @@ type Submission struct {
 	// ContinueRead runs once on the event loop, and must not block. Another task then calls finish once
 	// with Read, in place of Backend.Read. See also WithMemoryOnly.
 	ContinueRead func(finish ReadFunction)
+	// ReadGrant, unless it is nil, may receive a grant before ContinueRead runs.
+	ReadGrant **pb.Grant
 }
 
 // ReadFunction has the signature of Backend.Read.
@@ -78,4 +80,8 @@ type Write struct {
 
 	// Predecessors are the writes that the leader must have accepted before this one.
 	Predecessors []Predecessor
+
+	// Grant and RequestsGrant are those of the Request.
+	Grant         *pb.Grant
+	RequestsGrant bool
 }

@@ -11,12 +11,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/qcommit/qcommit/client"
 )
 
 // A commit key is the writing process's tag followed by sequenceBits of a sequence number. The tag 0
@@ -113,7 +116,15 @@ func (r *Run) Generate(ctx context.Context) error {
 	if lifetime := r.workload.meanClientLifetime; lifetime > 0 {
 		background.Go(func() error { return r.clients.runReplacements(backgroundContext, lifetime) })
 	}
+	counts := &client.ExperimentCommitCounts
+	time.AfterFunc(-r.getOffset(), func() {
+		counts.All.Store(0)
+		counts.Fast.Store(0)
+	})
 	generators.Wait()
+	if all, fast := counts.All.Load(), counts.Fast.Load(); all > 0 {
+		fmt.Fprintf(os.Stderr, "fast path: %d of %d commits (%.2f%%)\n", fast, all, 100*float64(fast)/float64(all))
+	}
 	stopBackground()
 	generatorErrors = append(generatorErrors, background.Wait())
 	if r.duration = r.options.Duration; ctx.Err() != nil {

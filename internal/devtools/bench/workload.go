@@ -40,6 +40,8 @@ type workload struct {
 	// maxTurnLength, unless it is 0, divides each session's requests into turns. In a turn, one client
 	// reads the tail and then makes 1 to maxTurnLength commits. It requires isSerial.
 	maxTurnLength int
+	// hasWholeTurns ends a turn with its session or its client, so that a read precedes every first commit.
+	hasWholeTurns bool
 }
 
 var remnantWorkload = workload{
@@ -68,6 +70,12 @@ func newTurnsWorkload() workload {
 	return turns
 }
 
+func newWholeTurnsWorkload() workload {
+	turns := newTurnsWorkload()
+	turns.hasWholeTurns = true
+	return turns
+}
+
 // getTurnReadShare returns the number of turns per commit.
 func (w *workload) getTurnReadShare() float64 {
 	if w.maxTurnLength == 0 {
@@ -77,9 +85,10 @@ func (w *workload) getTurnReadShare() float64 {
 }
 
 var workloads = map[string]workload{
-	"remnant": remnantWorkload,
-	"fleet":   newFleetWorkload(),
-	"turns":   newTurnsWorkload(),
+	"remnant":     remnantWorkload,
+	"fleet":       newFleetWorkload(),
+	"turns":       newTurnsWorkload(),
+	"whole-turns": newWholeTurnsWorkload(),
 	// append has exactly the sizes and session rates with which the peers are measured.
 	"append": {
 		defaultRate: 30_000, defaultSessionCount: 60_000,

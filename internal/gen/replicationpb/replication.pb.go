@@ -918,7 +918,8 @@ type Frame struct {
 	// The sender's monotonic clock in microseconds if it requests an echo, or 0.
 	ProbeTime int64 `protobuf:"varint,18,opt,name=probe_time,json=probeTime,proto3" json:"probe_time,omitempty"`
 	// A probe_time of the recipient plus the time for which the sender has held it, or 0.
-	EchoedProbeTime int64 `protobuf:"varint,19,opt,name=echoed_probe_time,json=echoedProbeTime,proto3" json:"echoed_probe_time,omitempty"`
+	EchoedProbeTime int64          `protobuf:"varint,19,opt,name=echoed_probe_time,json=echoedProbeTime,proto3" json:"echoed_probe_time,omitempty"`
+	FastMessages    []*FastMessage `protobuf:"bytes,90,rep,name=fast_messages,json=fastMessages,proto3" json:"fast_messages,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1093,6 +1094,335 @@ func (x *Frame) GetEchoedProbeTime() int64 {
 	return 0
 }
 
+func (x *Frame) GetFastMessages() []*FastMessage {
+	if x != nil {
+		return x.FastMessages
+	}
+	return nil
+}
+
+// FastCopy is a commit that a client has sent to all replicas.
+type FastCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	GrantId       uint64                 `protobuf:"varint,3,opt,name=grant_id,json=grantId,proto3" json:"grant_id,omitempty"`
+	BaseVersion   uint64                 `protobuf:"varint,4,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	Version       uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	CommitTime    int64                  `protobuf:"varint,6,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	CommitIdTime  int64                  `protobuf:"varint,7,opt,name=commit_id_time,json=commitIdTime,proto3" json:"commit_id_time,omitempty"`
+	TrimBefore    uint64                 `protobuf:"varint,8,opt,name=trim_before,json=trimBefore,proto3" json:"trim_before,omitempty"`
+	Fingerprint   uint64                 `protobuf:"fixed64,9,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	MessageCount  uint32                 `protobuf:"varint,10,opt,name=message_count,json=messageCount,proto3" json:"message_count,omitempty"`
+	DedupKey      []byte                 `protobuf:"bytes,11,opt,name=dedup_key,json=dedupKey,proto3" json:"dedup_key,omitempty"`
+	SessionId     string                 `protobuf:"bytes,12,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// The last field, so that the payload is a suffix of the encoding.
+	Payload       []byte `protobuf:"bytes,15,opt,name=payload,proto3" json:"payload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FastCopy) Reset() {
+	*x = FastCopy{}
+	mi := &file_qcommit_internal_replication_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FastCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FastCopy) ProtoMessage() {}
+
+func (x *FastCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_replication_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FastCopy.ProtoReflect.Descriptor instead.
+func (*FastCopy) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FastCopy) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *FastCopy) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *FastCopy) GetGrantId() uint64 {
+	if x != nil {
+		return x.GrantId
+	}
+	return 0
+}
+
+func (x *FastCopy) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *FastCopy) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *FastCopy) GetCommitTime() int64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
+}
+
+func (x *FastCopy) GetCommitIdTime() int64 {
+	if x != nil {
+		return x.CommitIdTime
+	}
+	return 0
+}
+
+func (x *FastCopy) GetTrimBefore() uint64 {
+	if x != nil {
+		return x.TrimBefore
+	}
+	return 0
+}
+
+func (x *FastCopy) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *FastCopy) GetMessageCount() uint32 {
+	if x != nil {
+		return x.MessageCount
+	}
+	return 0
+}
+
+func (x *FastCopy) GetDedupKey() []byte {
+	if x != nil {
+		return x.DedupKey
+	}
+	return nil
+}
+
+func (x *FastCopy) GetSessionId() string {
+	if x != nil {
+		return x.SessionId
+	}
+	return ""
+}
+
+func (x *FastCopy) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+// Revocation makes a replica refuse the session's grants up to grant_id.
+type Revocation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SessionId     string                 `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	GrantId       uint64                 `protobuf:"varint,2,opt,name=grant_id,json=grantId,proto3" json:"grant_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_qcommit_internal_replication_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_replication_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Revocation) GetSessionId() string {
+	if x != nil {
+		return x.SessionId
+	}
+	return ""
+}
+
+func (x *Revocation) GetGrantId() uint64 {
+	if x != nil {
+		return x.GrantId
+	}
+	return 0
+}
+
+// FastMessage requests or returns encoded FastCopy messages. It is a fetch if collection_id is 0.
+type FastMessage struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	GroupId      uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	From         uint64                 `protobuf:"fixed64,2,opt,name=from,proto3" json:"from,omitempty"`
+	To           uint64                 `protobuf:"fixed64,3,opt,name=to,proto3" json:"to,omitempty"`
+	Term         uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	IsResponse   bool                   `protobuf:"varint,5,opt,name=is_response,json=isResponse,proto3" json:"is_response,omitempty"`
+	CollectionId uint64                 `protobuf:"varint,6,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	// Requests the unordered copies of all sessions, instead of those of revocations.
+	IsFull      bool          `protobuf:"varint,7,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	Revocations []*Revocation `protobuf:"bytes,8,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	LastGrantId uint64        `protobuf:"varint,9,opt,name=last_grant_id,json=lastGrantId,proto3" json:"last_grant_id,omitempty"`
+	// The concatenated dedup_key values that a fetch requests.
+	DedupKeys     []byte   `protobuf:"bytes,10,opt,name=dedup_keys,json=dedupKeys,proto3" json:"dedup_keys,omitempty"`
+	Copies        [][]byte `protobuf:"bytes,11,rep,name=copies,proto3" json:"copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FastMessage) Reset() {
+	*x = FastMessage{}
+	mi := &file_qcommit_internal_replication_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FastMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FastMessage) ProtoMessage() {}
+
+func (x *FastMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_replication_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FastMessage.ProtoReflect.Descriptor instead.
+func (*FastMessage) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *FastMessage) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *FastMessage) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *FastMessage) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *FastMessage) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *FastMessage) GetIsResponse() bool {
+	if x != nil {
+		return x.IsResponse
+	}
+	return false
+}
+
+func (x *FastMessage) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *FastMessage) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
+	}
+	return false
+}
+
+func (x *FastMessage) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+func (x *FastMessage) GetLastGrantId() uint64 {
+	if x != nil {
+		return x.LastGrantId
+	}
+	return 0
+}
+
+func (x *FastMessage) GetDedupKeys() []byte {
+	if x != nil {
+		return x.DedupKeys
+	}
+	return nil
+}
+
+func (x *FastMessage) GetCopies() [][]byte {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
 var File_qcommit_internal_replication_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_replication_proto_rawDesc = "" +
@@ -1177,7 +1507,7 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\x13witnessed_positions\x18\b \x03(\v2\x1a.qcommit.internal.PositionR\x12witnessedPositions\x12,\n" +
 	"\x12has_checked_bucket\x18\t \x01(\bR\x10hasCheckedBucket\x12\x1d\n" +
 	"\n" +
-	"is_loading\x18P \x01(\bR\tisLoading\"\xa4\x06\n" +
+	"is_loading\x18P \x01(\bR\tisLoading\"\xe8\x06\n" +
 	"\x05Frame\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -1205,7 +1535,46 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\x10sends_keepalives\x18\x11 \x01(\bR\x0fsendsKeepalives\x12\x1d\n" +
 	"\n" +
 	"probe_time\x18\x12 \x01(\x03R\tprobeTime\x12*\n" +
-	"\x11echoed_probe_time\x18\x13 \x01(\x03R\x0fechoedProbeTimeJ\x04\b\x18\x10\x19B7Z5github.com/qcommit/qcommit/internal/gen/replicationpbb\x06proto3"
+	"\x11echoed_probe_time\x18\x13 \x01(\x03R\x0fechoedProbeTime\x12B\n" +
+	"\rfast_messages\x18Z \x03(\v2\x1d.qcommit.internal.FastMessageR\ffastMessagesJ\x04\b\x18\x10\x19\"\xa2\x03\n" +
+	"\bFastCopy\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
+	"\bgrant_id\x18\x03 \x01(\x04R\agrantId\x12!\n" +
+	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x1f\n" +
+	"\vcommit_time\x18\x06 \x01(\x03R\n" +
+	"commitTime\x12$\n" +
+	"\x0ecommit_id_time\x18\a \x01(\x03R\fcommitIdTime\x12\x1f\n" +
+	"\vtrim_before\x18\b \x01(\x04R\n" +
+	"trimBefore\x12 \n" +
+	"\vfingerprint\x18\t \x01(\x06R\vfingerprint\x12#\n" +
+	"\rmessage_count\x18\n" +
+	" \x01(\rR\fmessageCount\x12\x1b\n" +
+	"\tdedup_key\x18\v \x01(\fR\bdedupKey\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\f \x01(\tR\tsessionId\x12\x18\n" +
+	"\apayload\x18\x0f \x01(\fR\apayload\"F\n" +
+	"\n" +
+	"Revocation\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x01 \x01(\tR\tsessionId\x12\x19\n" +
+	"\bgrant_id\x18\x02 \x01(\x04R\agrantId\"\xda\x02\n" +
+	"\vFastMessage\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\x06R\x02to\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1f\n" +
+	"\vis_response\x18\x05 \x01(\bR\n" +
+	"isResponse\x12#\n" +
+	"\rcollection_id\x18\x06 \x01(\x04R\fcollectionId\x12\x17\n" +
+	"\ais_full\x18\a \x01(\bR\x06isFull\x12>\n" +
+	"\vrevocations\x18\b \x03(\v2\x1c.qcommit.internal.RevocationR\vrevocations\x12\"\n" +
+	"\rlast_grant_id\x18\t \x01(\x04R\vlastGrantId\x12\x1d\n" +
+	"\n" +
+	"dedup_keys\x18\n" +
+	" \x01(\fR\tdedupKeys\x12\x16\n" +
+	"\x06copies\x18\v \x03(\fR\x06copiesB7Z5github.com/qcommit/qcommit/internal/gen/replicationpbb\x06proto3"
 
 var (
 	file_qcommit_internal_replication_proto_rawDescOnce sync.Once
@@ -1219,7 +1588,7 @@ func file_qcommit_internal_replication_proto_rawDescGZIP() []byte {
 	return file_qcommit_internal_replication_proto_rawDescData
 }
 
-var file_qcommit_internal_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_qcommit_internal_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_qcommit_internal_replication_proto_goTypes = []any{
 	(*Identity)(nil),        // 0: qcommit.internal.Identity
 	(*Position)(nil),        // 1: qcommit.internal.Position
@@ -1234,6 +1603,9 @@ var file_qcommit_internal_replication_proto_goTypes = []any{
 	(*ReplicaQuery)(nil),    // 10: qcommit.internal.ReplicaQuery
 	(*ReplicaReport)(nil),   // 11: qcommit.internal.ReplicaReport
 	(*Frame)(nil),           // 12: qcommit.internal.Frame
+	(*FastCopy)(nil),        // 13: qcommit.internal.FastCopy
+	(*Revocation)(nil),      // 14: qcommit.internal.Revocation
+	(*FastMessage)(nil),     // 15: qcommit.internal.FastMessage
 }
 var file_qcommit_internal_replication_proto_depIdxs = []int32{
 	1,  // 0: qcommit.internal.Witness.position:type_name -> qcommit.internal.Position
@@ -1247,11 +1619,13 @@ var file_qcommit_internal_replication_proto_depIdxs = []int32{
 	9,  // 8: qcommit.internal.Frame.messages:type_name -> qcommit.internal.RaftMessage
 	10, // 9: qcommit.internal.Frame.queries:type_name -> qcommit.internal.ReplicaQuery
 	11, // 10: qcommit.internal.Frame.reports:type_name -> qcommit.internal.ReplicaReport
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	15, // 11: qcommit.internal.Frame.fast_messages:type_name -> qcommit.internal.FastMessage
+	14, // 12: qcommit.internal.FastMessage.revocations:type_name -> qcommit.internal.Revocation
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_replication_proto_init() }
@@ -1265,7 +1639,7 @@ func file_qcommit_internal_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_replication_proto_rawDesc), len(file_qcommit_internal_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

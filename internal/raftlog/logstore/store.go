@@ -168,7 +168,7 @@ func (s *Store) Close() error {
 func (s *Store) Groups() []*Group {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.listGroupsLocked()
+	return slices.DeleteFunc(s.listGroupsLocked(), (*Group).isSideLog)
 }
 
 func (s *Store) listGroupsLocked() []*Group {
