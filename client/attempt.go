@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/api/directack"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -22,8 +21,6 @@ type attempt struct {
 	isSent bool
 	// isLeaderUnconfirmed is set if the partition has had no response since a failure.
 	isLeaderUnconfirmed bool
-	// tally holds the ReplicaAcks that named this attempt. Storing it here bounds the unmatched state.
-	tally directack.Tally
 }
 
 func (c *Client) startAttemptLocked(call *call, s *stream, now time.Time) {
@@ -83,20 +80,11 @@ func (c *Client) abandonAttemptLocked(call *call) {
 	}
 }
 
-// handleBatchLocked matches responses and ReplicaAcks with the attempts in flight.
+// handleBatchLocked matches responses with the attempts in flight.
 func (c *Client) handleBatchLocked(s *stream, batch *pb.ResponseBatch) {
 	for _, response := range batch.Responses {
 		if call := c.pending.findAttempt(response.Id); call != nil {
 			c.handleResponseLocked(call, response)
-		}
-	}
-	for _, ack := range batch.ReplicaAcks {
-		statement := directack.GetStatement(ack)
-		for _, response := range ack.Responses {
-			call := c.pending.findAttempt(response.Id)
-			if call != nil && call.attempt.tally.AddStatement(statement) {
-				c.handleResponseLocked(call, response)
-			}
 		}
 	}
 	for _, route := range batch.AnnouncedRoutes {

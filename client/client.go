@@ -56,9 +56,6 @@ type Options struct {
 	MaxInFlightBytes int64
 	// FailOnBufferFull returns ErrBufferFull at once instead of retrying until the deadline.
 	FailOnBufferFull bool
-	// DisableDirectAck completes commits only on the leader's response. That adds one network hop
-	// to each commit, and saves the connections to followers and their packets.
-	DisableDirectAck bool
 	// DisableGateways connects to every leader also in a large cluster. That saves a network hop, and
 	// suits a few processes with high rates.
 	DisableGateways bool
@@ -69,8 +66,6 @@ type Options struct {
 // Client is a connection to a cluster.
 type Client struct {
 	options Options
-	// clientID subscribes to ReplicaAcks. It is 0 with DisableDirectAck, and in a large cluster. mutex guards it.
-	clientID uint64
 	// hello starts each connection of the framed protocol.
 	hello       *pb.Hello
 	isForwarder bool
@@ -135,9 +130,6 @@ func buildClient(options Options) *Client {
 		writeQueues:   map[string]*queue{},
 		partitions:    []*partition{{lastHash: math.MaxUint64}},
 		streams:       map[streamKey]*stream{},
-	}
-	if !options.DisableDirectAck {
-		c.clientID = rand.Uint64() | 1
 	}
 	if !options.DisableGateways {
 		c.hello.GatewaySeed = rand.Uint32() | 1

@@ -22,7 +22,7 @@ type Forwarder struct{ client *Client }
 // The caller bounds the requests in flight.
 func NewForwarder(getRoutes func() *pb.Routes, tlsConfig *tls.Config, tokenName string) *Forwarder {
 	c := buildClient(Options{
-		GetRoutes: getRoutes, TLS: tlsConfig, DisableDirectAck: true, DisableGateways: true,
+		GetRoutes: getRoutes, TLS: tlsConfig, DisableGateways: true,
 		MaxInFlightCount: 1 << 18, MaxInFlightBytes: 1 << 44,
 	})
 	c.isForwarder = true

@@ -150,10 +150,6 @@ func (c *Client) sendLocked(q *queue) {
 		q.inFlightCount++
 		c.startAttemptLocked(call, s, now)
 		call.attempt.precedingCommitIDs, call.attempt.isLeaderUnconfirmed = precedingCommitIDs, target.failureCount > 0
-		// A first commit would compete with the followers' handshakes, and a short-lived client never needs them.
-		if call.class == smallWrites && s.hasReceived {
-			c.subscribeLocked(target, now)
-		}
 	}
 }
 

@@ -75,9 +75,6 @@ func (c *Client) refreshRoutesLocked(now time.Time, minInterval time.Duration) {
 
 func (c *Client) applyMapLocked(routes *pb.Routes) {
 	c.hasGateways = routes.HasGateways
-	if !suitsDirectAck(routes) {
-		c.clientID = 0
-	}
 	var obsoleteStreams []*stream
 	if c.cluster.isForeign(routes) {
 		obsoleteStreams = slices.Collect(maps.Values(c.streams))

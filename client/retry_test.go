@@ -73,7 +73,7 @@ func TestFailOnBufferFull(t *testing.T) {
 	mustCommit(t, c, newCommit("s")) // After an unknown outcome, only a retry can give a definite result.
 }
 
-func TestDirectAck(t *testing.T) {
+func TestCommitsCompleteInCallOrderAfterReorderedResponses(t *testing.T) {
 	cluster, c := startClient(t, 1, Options{})
 	mustCommit(t, c, newCommit("first"))
 	responses := make(chan *pb.Response, 2)
@@ -88,24 +88,13 @@ func TestDirectAck(t *testing.T) {
 		})
 	}
 	first, second := <-responses, <-responses
-	sendAck := func(nodeIndex int, replicaID, term uint64, response *pb.Response) {
-		ack := &pb.ReplicaAck{
-			Term: term, Index: response.Commit.Version, ReplicaId: replicaID, Responses: []*pb.Response{response},
-		}
-		waitUntil(t, "the client has subscribed", func() bool { return cluster.SendAck(nodeIndex, ack) })
-	}
-	// The second commit is proven, but must wait for the first, whose acks do not match.
-	sendAck(1, 11, 7, second)
-	sendAck(2, 12, 7, second)
-	sendAck(1, 12, 6, first)
-	sendAck(1, 11, 7, first)
-	sendAck(1, 11, 7, first)
+	cluster.SendResponse(second)
 	select {
 	case version := <-versions:
-		t.Fatalf("version %d completed before the first commit was proven", version)
+		t.Fatalf("version %d completed before the first commit had a response", version)
 	case <-time.After(200 * time.Millisecond):
 	}
-	sendAck(1, 12, 7, first)
+	cluster.SendResponse(first)
 	completed := []uint64{<-versions, <-versions}
 	if !slices.Equal(completed, []uint64{first.Commit.Version, second.Commit.Version}) {
 		t.Fatalf("completed versions = %v", completed)

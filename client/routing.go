@@ -9,16 +9,6 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-const (
-	// subscribeInterval is how often a partition with writes checks its streams to the followers.
-	subscribeInterval = time.Second
-	// maxRouteAge is the age at which the routes are refreshed to learn of moved followers.
-	maxRouteAge = time.Minute
-	// Above maxDirectAckNodeCount nodes, a client's commits to one node rarely share a packet, so ReplicaAcks
-	// cost more latency than they save (journal/gateways.md).
-	maxDirectAckNodeCount = 16
-)
-
 // partition is what the client knows about a hash range. Ranges are only ever split: one that is
 // narrower than the real partition is harmless, so stale routes need no special care.
 type partition struct {
@@ -28,8 +18,8 @@ type partition struct {
 	// leader receives the partition's requests. It is empty before the first route.
 	leader string
 	// isLeaderGuessed is set from a failure until a response or an announcement.
-	isLeaderGuessed          bool
-	subscribeTime, watchTime time.Time
+	isLeaderGuessed bool
+	watchTime       time.Time
 
 	// failureCount counts the nodes that have failed since the last one that served the partition.
 	failureCount     int
@@ -94,20 +84,4 @@ func (c *Client) splitLocked(left *partition, hash uint64) {
 	}
 	c.partitions = slices.Insert(c.partitions, c.findPartitionIndexLocked(hash)+1, right)
 	left.lastHash = hash - 1
-}
-
-func suitsDirectAck(routes *pb.Routes) bool {
-	return !routes.HasGateways && routes.CountNodes() <= maxDirectAckNodeCount
-}
-
-// subscribeLocked keeps streams open to the replicas of target, on which their ReplicaAcks arrive.
-func (c *Client) subscribeLocked(target *partition, now time.Time) {
-	if c.clientID == 0 || now.Sub(target.subscribeTime) < subscribeInterval {
-		return
-	}
-	target.subscribeTime = now
-	for _, address := range target.addresses {
-		c.getOptionalStreamLocked(address, now)
-	}
-	c.refreshRoutesLocked(now, maxRouteAge)
 }

@@ -75,7 +75,7 @@ type stream struct {
 	redialTime time.Time
 }
 
-// getOptionalStreamLocked returns a stream for watches and ReplicaAcks, or nil if address has just failed.
+// getOptionalStreamLocked returns a stream for watches, or nil if address has just failed.
 func (c *Client) getOptionalStreamLocked(address string, now time.Time) *stream {
 	key := streamKey{address, smallWrites}
 	if s := c.streams[key]; s != nil && now.Before(s.redialTime) {
@@ -92,12 +92,6 @@ func (c *Client) getStreamLocked(key streamKey) *stream {
 	ctx, cancel := context.WithCancel(c.lifetime)
 	s := &stream{streamKey: key, cancel: cancel, hasWork: make(chan struct{}, 1), watchedHashes: map[uint64]bool{}}
 	s.silenceStart, s.isPingOutstanding = time.Now(), true // The handshake counts as the first ping.
-	if key.class == smallWrites && c.clientID != 0 {
-		// The first batch subscribes to ReplicaAcks.
-		s.batch.ClientId = c.clientID
-		s.isPingDue = true
-		notify(s.hasWork)
-	}
 	c.streams[key] = s
 	clusterID := c.cluster.id
 	c.goroutines.Go(func() {
@@ -127,8 +121,7 @@ func (c *Client) runStream(ctx context.Context, s *stream, clusterID uint64) err
 		s.hasReceived = true
 		c.handleBatchAndUnlock(s, batch)
 		clear(batch.Responses)
-		clear(batch.ReplicaAcks)
-		*batch = pb.ResponseBatch{Responses: batch.Responses[:0], ReplicaAcks: batch.ReplicaAcks[:0]}
+		*batch = pb.ResponseBatch{Responses: batch.Responses[:0]}
 	}
 }
 

@@ -67,8 +67,6 @@ func newBenchCommand() *cobra.Command {
 		"SDK clients in each process (default: 1,000 in all for fleet, otherwise one per 50,000 commits/s)")
 	flags.IntVar(&b.childCount, "processes", 1, "processes on this machine that share its load")
 	flags.BoolVar(&options.Client.DisableGateways, "no-gateways", false, "connect to every leader in any cluster")
-	flags.BoolVar(&options.Client.DisableDirectAck, "no-direct-ack", false,
-		"wait for the leader's response instead of two replicas'")
 	flags.BoolVar(&options.Client.FailOnBufferFull, "fail-on-buffer-full", false,
 		"count buffer_full as an error instead of retrying")
 	flags.IntVar(&options.ProcessIndex, "client-index", 0, "index of this process among --client-count")
@@ -107,7 +105,6 @@ func (b *benchFlags) buildOptions() (options bench.Options, err error) {
 		return options, err
 	}
 	options.Client.DisableGateways = b.options.Client.DisableGateways
-	options.Client.DisableDirectAck = b.options.Client.DisableDirectAck
 	options.Client.FailOnBufferFull = b.options.Client.FailOnBufferFull
 	if !(b.verifyShare >= 0 && b.verifyShare <= 1) {
 		return options, fmt.Errorf("--verify-share is %v; expected 0 to 1", b.verifyShare)

@@ -114,8 +114,6 @@ func (f *connectionFlags) newClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	// One command sends too little to pay for the connections to the followers.
-	options.DisableDirectAck = true
 	cluster, err := client.New(options)
 	if err != nil {
 		return nil, err

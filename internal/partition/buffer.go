@@ -114,7 +114,7 @@ func (m *Manager) admit(write *backend.Write, head format.Head, sessionBytes int
 	case write.IsDelete:
 		isAdmitted = max(m.bufferFill, quorumFill) < maxDeleteFill
 	case size <= m.writableBytes:
-		retryAfter, isAdmitted = m.admission.Admit(m.host.Now(), size, sessionBytes, write.ClientID, quorumFill)
+		retryAfter, isAdmitted = m.admission.Admit(m.host.Now(), size, sessionBytes, write.ClientKey, quorumFill)
 	}
 	if isAdmitted {
 		m.writableBytes -= size

@@ -43,11 +43,6 @@ func (w *writer) evaluate(write queuedWrite, now int64, quorumFill float64, r *l
 		r.Flags |= logentry.HasCommitIDTime
 		r.CommitIDTime = write.CommitIDTime
 	}
-	// The status reports a pending erasure once the leader has applied the removal, so only its response counts.
-	if write.ClientID != 0 && r.Flags&logentry.HasRemoval == 0 {
-		r.Flags |= logentry.HasClient
-		r.ClientID, r.RequestID = write.ClientID, write.RequestID
-	}
 	return true
 }
 

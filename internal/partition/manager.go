@@ -90,8 +90,7 @@ type Manager struct {
 	startedAt time.Duration
 
 	// partitions is sorted by first hash.
-	partitions  []*partition
-	subscribers map[uint64]backend.Sink
+	partitions []*partition
 	// outgoingSinks lists the keys of outgoingBatches in insertion order.
 	outgoingBatches map[backend.Sink]*pb.ResponseBatch
 	outgoingSinks   []backend.Sink
@@ -139,13 +138,13 @@ func NewManager(ctx context.Context, options Options) *Manager {
 				Logger: options.Logger, Registerer: options.Registerer,
 			}),
 		},
-		uploadMemory:  sched.NewSemaphore(options.Runtime, 2*options.MemtableSize),
-		uploadSlots:   sched.NewSemaphore(options.Runtime, uploadSlotCapacity),
-		cacheFillLock: sched.NewSemaphore(options.Runtime, 1),
-		pageLoadSlots: sched.NewSemaphore(options.Runtime, maxPageLoadCount),
-		leaderships:   backend.NewLeaderships(),
-		subscribers:   map[uint64]backend.Sink{}, outgoingBatches: map[backend.Sink]*pb.ResponseBatch{},
-		admission: admission.NewController(options.ResidentLimit), hasUnusedFiles: true,
+		uploadMemory:    sched.NewSemaphore(options.Runtime, 2*options.MemtableSize),
+		uploadSlots:     sched.NewSemaphore(options.Runtime, uploadSlotCapacity),
+		cacheFillLock:   sched.NewSemaphore(options.Runtime, 1),
+		pageLoadSlots:   sched.NewSemaphore(options.Runtime, maxPageLoadCount),
+		leaderships:     backend.NewLeaderships(),
+		outgoingBatches: map[backend.Sink]*pb.ResponseBatch{},
+		admission:       admission.NewController(options.ResidentLimit), hasUnusedFiles: true,
 		spiller: spiller{unclaimedTables: options.BacklogTables},
 	}
 }

@@ -13,7 +13,7 @@ import (
 func (m *Manager) Submit(submissions ...backend.Submission) {
 	arrivedAt := m.options.Runtime.Elapsed()
 	m.host.Post(func() {
-		m.pacer.addSubmissions(m.host.Now(), submissions)
+		m.pacer.addSubmissions(m.host.Now(), len(submissions))
 		for _, submission := range submissions {
 			if submission.Read != nil {
 				m.startRead(submission.Read, submission.ContinueRead)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/api/directack"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -72,7 +71,8 @@ func newWriter(p *partition) *writer {
 }
 
 func (p *partition) processQueue() {
-	canServe := p.writer != nil && p.mayAcceptWrites() && directack.MayAcceptWrites(p.group.GetVoterCount())
+	// A quorum of one voter has one disk. Only an operator's recovery leaves a single voter.
+	canServe := p.writer != nil && p.mayAcceptWrites() && p.group.GetVoterCount() > 1
 	switch {
 	case len(p.queue) == 0:
 	case canServe && p.writer.isBlocked():
@@ -116,7 +116,7 @@ func (w *writer) isBlocked() bool {
 // proposeEntry evaluates a prefix of queue, proposes the accepted writes and returns the prefix's length.
 func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 	p, m := w.partition, w.partition.manager
-	header := logentry.WritesHeader{BaseTime: p.group.GetCommitTime().UnixMicro(), VoterIDs: p.getDirectAckVoters()}
+	header := logentry.WritesHeader{BaseTime: p.group.GetCommitTime().UnixMicro()}
 	buffer := logentry.AppendWritesHeader(m.entryBuffer[:0], header)
 	accepted := make([]acceptedWrite, 0, min(len(queue), 256))
 	quorumFill := p.group.GetQuorumFill()

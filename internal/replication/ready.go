@@ -149,18 +149,13 @@ func (g *Group) appendToLog(message *raftpb.Message) {
 		responses = responses[:last]
 	}
 	if len(responses) > 0 {
-		g.host.AfterSync(func() { g.handleSynced(entries, responses) })
+		g.host.AfterSync(func() { g.handleSynced(responses) })
 	}
 }
 
-func (g *Group) handleSynced(entries []*raftpb.Entry, responses []*raftpb.Message) {
+func (g *Group) handleSynced(responses []*raftpb.Message) {
 	if g.isClosed {
 		return
-	}
-	for _, entry := range entries {
-		if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
-			g.machine.HandleSynced(entry.GetTerm(), entry.GetIndex(), entry.GetData())
-		}
 	}
 	for _, response := range responses {
 		if response.GetTo() == g.replicaID {

@@ -15,16 +15,9 @@ type StateMachine interface {
 	IsReady() bool
 	Close()
 
-	SyncObserver
 	EntryBuffer
 	StateLoader
 	EntryVersions
-}
-
-// SyncObserver lets a StateMachine acknowledge entries directly to clients.
-type SyncObserver interface {
-	// HandleSynced receives each synced entry with the entry's term, which can be below Group.Term.
-	HandleSynced(term, index uint64, data []byte)
 }
 
 // EntryBuffer describes how a StateMachine's entries fill the node's buffer.
@@ -56,15 +49,14 @@ type EntryVersions interface {
 	GetCheckpointVersion() uint32
 }
 
-// SmallState is embedded by a StateMachine whose checkpoint is its whole state: it has no clients, no buffer,
+// SmallState is embedded by a StateMachine whose checkpoint is its whole state: it has no buffer,
 // nothing to load and one entry version.
 type SmallState struct{}
 
-func (SmallState) HandleSynced(uint64, uint64, []byte) {}
-func (SmallState) IsDrained() bool                     { return false }
-func (SmallState) MayApply() bool                      { return true }
-func (SmallState) GetBufferLimit() int64               { return 0 }
-func (SmallState) IsLoading() bool                     { return false }
-func (SmallState) SkipReplay() (uint64, error)         { return 0, nil }
-func (SmallState) GetEntryVersion([]byte) uint32       { return 1 }
-func (SmallState) GetCheckpointVersion() uint32        { return 1 }
+func (SmallState) IsDrained() bool               { return false }
+func (SmallState) MayApply() bool                { return true }
+func (SmallState) GetBufferLimit() int64         { return 0 }
+func (SmallState) IsLoading() bool               { return false }
+func (SmallState) SkipReplay() (uint64, error)   { return 0, nil }
+func (SmallState) GetEntryVersion([]byte) uint32 { return 1 }
+func (SmallState) GetCheckpointVersion() uint32  { return 1 }

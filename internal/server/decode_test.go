@@ -7,6 +7,7 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
@@ -64,14 +65,14 @@ func TestMessagesSurviveJSONRoundTrip(t *testing.T) {
 
 // checkBatchDecoding compares the incremental decoder with the generated one.
 func checkBatchDecoding(t rapid.TB, data []byte) {
-	count, clientID, _, err := inspectBatch(data)
+	count, _, err := inspectBatch(data)
 	if err != nil {
 		return
 	}
 	var expected pb.RequestBatch
 	isValid := expected.UnmarshalVT(data) == nil
-	if isValid && (count != len(expected.Requests) || clientID != expected.ClientId) {
-		t.Fatalf("got %d requests of client %d, expected %v", count, clientID, &expected)
+	if isValid && count != len(expected.Requests) {
+		t.Fatalf("got %d requests, expected %v", count, &expected)
 	}
 	index := 0
 	for field := range iterateFields(data) {
@@ -86,8 +87,14 @@ func checkBatchDecoding(t rapid.TB, data []byte) {
 	}
 }
 
+// addReservedClientID adds the field client_id, which the Go SDK of earlier releases sends.
+func addReservedClientID(batch *pb.RequestBatch) *pb.RequestBatch {
+	batch.ProtoReflect().SetUnknown(protowire.AppendFixed64(protowire.AppendTag(nil, 2, protowire.Fixed64Type), 7))
+	return batch
+}
+
 func encodeExampleBatch() []byte {
-	data, _ := (&pb.RequestBatch{ClientId: 9, Requests: []*pb.Request{
+	data, _ := addReservedClientID(&pb.RequestBatch{Requests: []*pb.Request{
 		newCommit(1, "a", []byte("message"), nil), {Id: 2, Read: &pb.ReadRequest{SessionId: "b", Limit: 3}},
 	}}).MarshalVT()
 	return data

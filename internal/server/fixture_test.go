@@ -31,10 +31,9 @@ import (
 // memoryBackend is one partition in memory. A session's version is its commit count.
 type memoryBackend struct {
 	// mutex guards all fields.
-	mutex       sync.Mutex
-	sessions    map[string]*pb.ReadResponse
-	results     map[[16]byte]*pb.CommitResponse
-	subscribers map[uint64]backend.Sink
+	mutex    sync.Mutex
+	sessions map[string]*pb.ReadResponse
+	results  map[[16]byte]*pb.CommitResponse
 	// refusal, if set, answers every request.
 	refusal *pb.Error
 	// While isPaused, submissions are queued.
@@ -43,12 +42,13 @@ type memoryBackend struct {
 	queuedCount int
 	queuedBytes int
 	pollCount   int
+	// clientKeys has the ClientKey of each applied write.
+	clientKeys []uint64
 }
 
 func newMemoryBackend() *memoryBackend {
 	return &memoryBackend{
 		sessions: map[string]*pb.ReadResponse{}, results: map[[16]byte]*pb.CommitResponse{},
-		subscribers: map[uint64]backend.Sink{},
 	}
 }
 
@@ -79,6 +79,7 @@ func (b *memoryBackend) SubmitWrites(writes []backend.Write, sink backend.Sink) 
 	apply := func() {
 		batch := new(pb.ResponseBatch)
 		for _, write := range writes {
+			b.clientKeys = append(b.clientKeys, write.ClientKey)
 			response := b.applyLocked(write)
 			response.Id = write.RequestID
 			batch.Responses = append(batch.Responses, response)
@@ -124,11 +125,6 @@ func (b *memoryBackend) applyLocked(write backend.Write) *pb.Response {
 		b.results[write.DedupKey] = result
 	}
 	return &pb.Response{Commit: result}
-}
-
-func (b *memoryBackend) Subscribe(clientID uint64, sink backend.Sink) func() {
-	b.update(func() { b.subscribers[clientID] = sink })
-	return func() { b.update(func() { delete(b.subscribers, clientID) }) }
 }
 
 // Read returns the whole session. A long poll always waits until its timeout.

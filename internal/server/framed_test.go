@@ -57,7 +57,7 @@ func (s framedStream) CloseSend() error { return s.socket.Close() }
 // fixture.openStream selects the protocol by the name of this test.
 func TestFramedProtocol(t *testing.T) {
 	t.Run("refusals", TestStreamRefusesSingleRequests)
-	t.Run("ping and subscription", TestStreamPingAndSubscription)
+	t.Run("reserved client ID", TestStreamIgnoresReservedClientID)
 	t.Run("request count", TestStreamBoundsRequestCount)
 	t.Run("waiting writes", TestWaitingWritesAreServedInOrder)
 	t.Run("large commits", TestLargeCommitsAreBoundedAndDoNotBlockSmallOnes)
@@ -139,7 +139,7 @@ func FuzzFramedConnection(f *testing.F) {
 	node := startFixture(f, Options{})
 	hello := framing.AppendFrame(nil, &pb.Hello{RequestsRoutes: true})
 	requests := []*pb.Request{newCommit(1, "a", []byte("b")), {Id: 2, Read: &pb.ReadRequest{SessionId: "b"}}}
-	f.Add(framing.AppendFrame(hello, &pb.RequestBatch{Requests: requests, ClientId: 7}))
+	f.Add(framing.AppendFrame(hello, addReservedClientID(&pb.RequestBatch{Requests: requests})))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		socket, err := net.Dial("tcp", node.grpcAddress)
 		requireNoError(t, err)

@@ -15,10 +15,8 @@ const (
 	// One ResponseBatch has at most this many write responses, and query results of about this size.
 	maxBatchResponseCount = 4096
 	maxBatchQuerySize     = 256 << 10
-	// maxQueuedAckCount bounds the responses in queued ReplicaAcks. Further ones are dropped, and the
-	// client relies on the leader's response.
-	maxQueuedAckCount = 32768
-	maxQueuedPings    = 1024
+
+	maxQueuedPings = 1024
 )
 
 type queryResult struct {
@@ -49,8 +47,6 @@ type outbox struct {
 	// mutex guards the fields below.
 	mutex         sync.Mutex
 	responses     []*pb.Response
-	acks          []*pb.ReplicaAck
-	ackCount      int
 	queryResults  []queryResult
 	pingCount     int
 	announcements []*pb.Route
@@ -85,12 +81,6 @@ func (o *outbox) Deliver(batch *pb.ResponseBatch) {
 	o.mutex.Lock()
 	if !o.isClosed {
 		o.responses = append(o.responses, batch.Responses...)
-		for _, ack := range batch.ReplicaAcks {
-			if o.ackCount < maxQueuedAckCount {
-				o.acks = append(o.acks, ack)
-				o.ackCount += max(1, len(ack.Responses))
-			}
-		}
 	}
 	o.mutex.Unlock()
 	o.wakeSender(true)
@@ -200,7 +190,6 @@ func (o *outbox) takeBatch() bool {
 	count := min(len(o.responses), maxBatchResponseCount)
 	batch.Responses = append(batch.Responses, o.responses[:count]...)
 	o.responses = slices.Delete(o.responses, 0, count)
-	batch.ReplicaAcks, o.acks, o.ackCount = o.acks, batch.ReplicaAcks, 0
 	batch.AnnouncedRoutes, o.announcements = o.announcements, nil
 	size := 0
 	for len(o.queryResults) > 0 && size < maxBatchQuerySize {
@@ -210,7 +199,7 @@ func (o *outbox) takeBatch() bool {
 		batch.Responses = append(batch.Responses, result.response)
 		o.reservations = append(o.reservations, result.memory)
 	}
-	return len(batch.Responses)+len(batch.ReplicaAcks)+len(batch.AnnouncedRoutes) > 0
+	return len(batch.Responses)+len(batch.AnnouncedRoutes) > 0
 }
 
 // getFinalError reports whether the stream has nothing left to send, and the error that ends it.
@@ -228,7 +217,6 @@ func (o *outbox) releaseBatch() {
 	o.requestCount.Add(-int64(len(o.batch.Responses)))
 	signal(o.wakeReceiver)
 	o.batch.Responses = slices.Delete(o.batch.Responses, 0, len(o.batch.Responses))
-	o.batch.ReplicaAcks = slices.Delete(o.batch.ReplicaAcks, 0, len(o.batch.ReplicaAcks))
 	o.batch.AnnouncedRoutes = nil
 	o.reservations = slices.Delete(o.reservations, 0, len(o.reservations))
 }
@@ -240,5 +228,5 @@ func (o *outbox) close() {
 		result.memory.release()
 	}
 	o.isFinishing, o.isClosed = true, true
-	o.responses, o.acks, o.queryResults = nil, nil, nil
+	o.responses, o.queryResults = nil, nil
 }

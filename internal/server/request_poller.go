@@ -38,8 +38,7 @@ const (
 //
 // On each replica, the leader included, after Group.appendToLog and its sync:
 //
-//  7. Group.handleSynced counts the replica toward the quorum. partition.HandleSynced also tells the client,
-//     which accepts two matching statements as the commit (Tally.AddStatement of package directack).
+//  7. Group.handleSynced counts the replica toward the quorum.
 //
 // On the leader, once any two replicas have synced:
 //

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,8 @@ type stream struct {
 	server     *Server
 	credential security.Credential
 	outbox     *outbox
+	// clientKey is the backend.Write.ClientKey of the stream's writes.
+	clientKey uint64
 	// ctx ends with the connection, and queryContext also when the stream fails or the node shuts down.
 	ctx, queryContext context.Context
 	cancelQueries     context.CancelFunc
@@ -39,11 +42,9 @@ type stream struct {
 	handshakeTime time.Time
 
 	// The receiver owns the fields below.
-	watcher            *routeWatcher
-	subscribedClientID uint64
-	unsubscribe        func()
-	request            pb.Request
-	routes             *pb.Routes
+	watcher *routeWatcher
+	request pb.Request
+	routes  *pb.Routes
 	// inputLag bounds the time that the current batch has waited for a goroutine of its connection.
 	inputLag time.Duration
 }
@@ -53,12 +54,12 @@ func (s *Server) newStream(
 	ctx context.Context, origin *caller, credential security.Credential, wakeSender func(bool),
 ) *stream {
 	st := &stream{
-		server:      s,
-		caller:      origin,
-		credential:  credential,
-		outbox:      newOutbox(wakeSender),
-		ctx:         ctx,
-		unsubscribe: func() {},
+		server:     s,
+		caller:     origin,
+		credential: credential,
+		outbox:     newOutbox(wakeSender),
+		ctx:        ctx,
+		clientKey:  rand.Uint64(),
 	}
 	st.queryContext, st.cancelQueries = context.WithCancel(ctx)
 	return st
@@ -74,7 +75,6 @@ func (s *stream) finishAtShutdown() (stop func() bool) {
 
 // endInput is the receiver's last call. After io.EOF, the queries in progress are still answered.
 func (s *stream) endInput(err error) {
-	s.unsubscribe()
 	if errors.Is(err, io.EOF) {
 		err = nil
 	} else {
@@ -105,17 +105,13 @@ func (s *stream) processBatch(buffer requestBuffer, submit func(backend.Submissi
 	batch.retain()
 	defer batch.release()
 	s.tracked.recordActivity()
-	requestCount, clientID, watchedRoutes, err := inspectBatch(*buffer.data)
+	requestCount, watchedRoutes, err := inspectBatch(*buffer.data)
 	if err != nil {
 		return err
 	}
 	principal, authenticationError := s.server.options.Security.Authenticate(s.credential)
 	if authenticationError != nil {
 		return authenticationError
-	}
-	if clientID != 0 && clientID != s.subscribedClientID && principal.Role >= security.RoleReadWrite {
-		s.unsubscribe()
-		s.subscribedClientID, s.unsubscribe = clientID, s.server.options.Backend.Subscribe(clientID, s.outbox)
 	}
 	if watchedRoutes != nil {
 		if err := s.watchRoutes(watchedRoutes); err != nil {
@@ -125,7 +121,7 @@ func (s *stream) processBatch(buffer requestBuffer, submit func(backend.Submissi
 		s.outbox.addPing()
 		return nil
 	}
-	batch.principal, batch.clientID = principal, clientID
+	batch.principal = principal
 	return s.processRequests(batch, requestCount, submit)
 }
 

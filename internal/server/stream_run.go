@@ -16,7 +16,6 @@ type receivedBatch struct {
 	buffer         requestBuffer
 	startTime      time.Time
 	principal      *security.Principal
-	clientID       uint64
 	referenceCount atomic.Int64
 }
 
@@ -103,7 +102,7 @@ func (r *requestRun) addWrite(request *pb.Request, pending pendingRequest) *pb.E
 	if err != nil {
 		return err
 	}
-	write.RequestID, write.ClientID = request.Id, batch.clientID
+	write.RequestID, write.ClientKey = request.Id, r.stream.clientKey
 	if r.sink == nil {
 		r.writes = make([]backend.Write, 0, r.expectedCount)
 		r.sink = &writeSink{stream: r.stream}

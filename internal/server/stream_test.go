@@ -95,23 +95,31 @@ func receiveUntilError(stream pb.Sessions_StreamClient) error {
 	}
 }
 
-func TestStreamPingAndSubscription(t *testing.T) {
+func TestStreamIgnoresReservedClientID(t *testing.T) {
 	f := startFixture(t, Options{})
 	stream := f.openStream("")
-	requireNoError(t, stream.Send(&pb.RequestBatch{ClientId: 7}))
+	requireNoError(t, stream.Send(addReservedClientID(&pb.RequestBatch{})))
 	if batch, err := stream.Recv(); err != nil || batch.SizeVT() != 0 {
 		t.Fatalf("the ping got %v, %v", batch, err)
 	}
-	f.backend.update(func() {
-		f.backend.subscribers[7].Deliver(&pb.ResponseBatch{ReplicaAcks: []*pb.ReplicaAck{{Index: 3}}})
-	})
-	for isReceived := false; !isReceived; {
-		batch, err := stream.Recv()
-		requireNoError(t, err)
-		isReceived = len(batch.ReplicaAcks) == 1 && batch.ReplicaAcks[0].Index == 3
+	requireNoError(t, stream.Send(addReservedClientID(&pb.RequestBatch{Requests: []*pb.Request{newCommit(1, "a")}})))
+	if response := receiveResponses(t, stream, 1)[1]; response.GetCommit() == nil {
+		t.Fatalf("got %v, expected a commit response", response)
 	}
-	requireNoError(t, stream.CloseSend())
-	f.backend.waitUntil(t, "the subscription ends", func() bool { return len(f.backend.subscribers) == 0 })
+}
+
+func TestEachStreamHasOneClientKey(t *testing.T) {
+	f := startFixture(t, Options{})
+	first, second := f.openStream(""), f.openStream("")
+	for _, stream := range []pb.Sessions_StreamClient{first, second, first} {
+		sendRequests(t, stream, newCommit(1, "a"))
+		receiveResponses(t, stream, 1)
+	}
+	f.backend.update(func() {
+		if keys := f.backend.clientKeys; keys[0] == keys[1] || keys[0] != keys[2] {
+			t.Errorf("client keys = %v, expected only the first and the third to be equal", keys)
+		}
+	})
 }
 
 func TestStreamBoundsRequestCount(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 // Field numbers of sessions.proto.
 const (
 	batchRequestsField    protowire.Number = 1
-	batchClientIDField    protowire.Number = 2
+	batchReservedField    protowire.Number = 2
 	requestIDField        protowire.Number = 1
 	requestCommitField    protowire.Number = 2
 	requestPrecedingField protowire.Number = 8
@@ -78,21 +78,21 @@ func newMessageCountError(count int) *pb.Error {
 }
 
 // inspectBatch validates the framing of an encoded RequestBatch.
-func inspectBatch(data []byte) (requestCount int, clientID uint64, watchedRoutes []byte, err error) {
+func inspectBatch(data []byte) (requestCount int, watchedRoutes []byte, err error) {
 	for field := range iterateFields(data) {
 		switch {
 		case field.number == batchRequestsField && field.wireType == protowire.BytesType:
 			requestCount++
-		case field.number == batchClientIDField && field.wireType == protowire.Fixed64Type:
-			clientID, _ = protowire.ConsumeFixed64(field.value)
+		case field.number == batchReservedField && field.wireType == protowire.Fixed64Type:
+			// A client may still send this field, which has no effect.
 		case field.number == batchWatchedRoutesField && field.wireType == protowire.BytesType:
 			watchedRoutes = field.value
 		case field.number <= batchWatchedRoutesField:
-			return 0, 0, nil, backend.NewInvalidArgumentError(
+			return 0, nil, backend.NewInvalidArgumentError(
 				"the RequestBatch is not valid protobuf after %d requests", requestCount)
 		}
 	}
-	return requestCount, clientID, watchedRoutes, nil
+	return requestCount, watchedRoutes, nil
 }
 
 // estimateWork returns the bytes that processing an encoded RequestBatch reads or decompresses, plus a

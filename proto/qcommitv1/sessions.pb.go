@@ -1198,7 +1198,7 @@ func (x *FlushPartitionResponse) GetLastHash() uint64 {
 // Request has exactly one operation set. A node that does not lead the partition answers NOT_LEADER.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unique among all requests with one client_id.
+	// Unique among the unanswered requests of a stream.
 	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Commit         *CommitRequest         `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
 	Delete         *DeleteRequest         `protobuf:"bytes,3,opt,name=delete,proto3" json:"delete,omitempty"`
@@ -1377,9 +1377,6 @@ func (x *WriteAge) GetConnectionMs() uint64 {
 type RequestBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
-	// A random nonzero value subscribes this stream to the ReplicaAcks of that client and requests
-	// ReplicaAcks for the commits in this batch.
-	ClientId uint64 `protobuf:"fixed64,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	// Only in the framed protocol: routes as the client knows them. The node answers each once, in announced_routes, when
 	// it leads the partition of first_hash, or knows of a split or of a replica that the route lacks.
 	WatchedRoutes *Routes `protobuf:"bytes,3,opt,name=watched_routes,json=watchedRoutes,proto3" json:"watched_routes,omitempty"`
@@ -1422,13 +1419,6 @@ func (x *RequestBatch) GetRequests() []*Request {
 		return x.Requests
 	}
 	return nil
-}
-
-func (x *RequestBatch) GetClientId() uint64 {
-	if x != nil {
-		return x.ClientId
-	}
-	return 0
 }
 
 func (x *RequestBatch) GetWatchedRoutes() *Routes {
@@ -1539,88 +1529,9 @@ func (x *Response) GetError() *Error {
 	return nil
 }
 
-// ReplicaAck states that one of three voters has synced a log entry in the entry's term. Two with
-// different replica_id and equal partition, term and index prove that the responses are committed.
-type ReplicaAck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     uint64                 `protobuf:"fixed64,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	ReplicaId     uint64                 `protobuf:"fixed64,4,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	Responses     []*Response            `protobuf:"bytes,5,rep,name=responses,proto3" json:"responses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReplicaAck) Reset() {
-	*x = ReplicaAck{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReplicaAck) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReplicaAck) ProtoMessage() {}
-
-func (x *ReplicaAck) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReplicaAck.ProtoReflect.Descriptor instead.
-func (*ReplicaAck) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *ReplicaAck) GetPartition() uint64 {
-	if x != nil {
-		return x.Partition
-	}
-	return 0
-}
-
-func (x *ReplicaAck) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *ReplicaAck) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *ReplicaAck) GetReplicaId() uint64 {
-	if x != nil {
-		return x.ReplicaId
-	}
-	return 0
-}
-
-func (x *ReplicaAck) GetResponses() []*Response {
-	if x != nil {
-		return x.Responses
-	}
-	return nil
-}
-
 type ResponseBatch struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Responses   []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
-	ReplicaAcks []*ReplicaAck          `protobuf:"bytes,2,rep,name=replica_acks,json=replicaAcks,proto3" json:"replica_acks,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
 	// Only in the framed protocol: why the node refuses or ends the connection.
 	Error *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// Only in the framed protocol: the answer to Hello.requests_routes.
@@ -1633,7 +1544,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1556,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,19 +1569,12 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{22}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
 	if x != nil {
 		return x.Responses
-	}
-	return nil
-}
-
-func (x *ResponseBatch) GetReplicaAcks() []*ReplicaAck {
-	if x != nil {
-		return x.ReplicaAcks
 	}
 	return nil
 }
@@ -1713,7 +1617,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1629,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1642,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{23}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Hello) GetToken() string {
@@ -1795,7 +1699,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1711,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1724,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{24}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -1880,7 +1784,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1796,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +1809,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{25}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{24}
 }
 
 // Route locates the sessions whose XXH64 hash (seed 0) of the ID is in first_hash to last_hash, inclusive.
@@ -1925,7 +1829,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +1841,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +1854,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{26}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Route) GetFirstHash() uint64 {
@@ -2003,7 +1907,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[27]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +1919,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[27]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +1932,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{27}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Routes) GetRoutes() []*Route {
@@ -2181,11 +2085,10 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	" \x01(\v2\x14.qcommit.v1.WriteAgeR\x03age\"H\n" +
 	"\bWriteAge\x12\x17\n" +
 	"\acall_ms\x18\x01 \x01(\x04R\x06callMs\x12#\n" +
-	"\rconnection_ms\x18\x02 \x01(\x04R\fconnectionMs\"\x97\x01\n" +
+	"\rconnection_ms\x18\x02 \x01(\x04R\fconnectionMs\"\x8b\x01\n" +
 	"\fRequestBatch\x12/\n" +
-	"\brequests\x18\x01 \x03(\v2\x13.qcommit.v1.RequestR\brequests\x12\x1b\n" +
-	"\tclient_id\x18\x02 \x01(\x06R\bclientId\x129\n" +
-	"\x0ewatched_routes\x18\x03 \x01(\v2\x12.qcommit.v1.RoutesR\rwatchedRoutes\"\x9e\x03\n" +
+	"\brequests\x18\x01 \x03(\v2\x13.qcommit.v1.RequestR\brequests\x129\n" +
+	"\x0ewatched_routes\x18\x03 \x01(\v2\x12.qcommit.v1.RoutesR\rwatchedRoutesJ\x04\b\x02\x10\x03R\tclient_id\"\x9e\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1a.qcommit.v1.CommitResponseR\x06commit\x122\n" +
@@ -2194,21 +2097,12 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x04stat\x18\x05 \x01(\v2\x18.qcommit.v1.StatResponseR\x04stat\x12H\n" +
 	"\x0elist_partition\x18\x06 \x01(\v2!.qcommit.v1.ListPartitionResponseR\rlistPartition\x12K\n" +
 	"\x0fflush_partition\x18\a \x01(\v2\".qcommit.v1.FlushPartitionResponseR\x0eflushPartition\x12'\n" +
-	"\x05error\x18\b \x01(\v2\x11.qcommit.v1.ErrorR\x05error\"\xa7\x01\n" +
-	"\n" +
-	"ReplicaAck\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1d\n" +
-	"\n" +
-	"replica_id\x18\x04 \x01(\x06R\treplicaId\x122\n" +
-	"\tresponses\x18\x05 \x03(\v2\x14.qcommit.v1.ResponseR\tresponses\"\x91\x02\n" +
+	"\x05error\x18\b \x01(\v2\x11.qcommit.v1.ErrorR\x05error\"\xea\x01\n" +
 	"\rResponseBatch\x122\n" +
-	"\tresponses\x18\x01 \x03(\v2\x14.qcommit.v1.ResponseR\tresponses\x129\n" +
-	"\freplica_acks\x18\x02 \x03(\v2\x16.qcommit.v1.ReplicaAckR\vreplicaAcks\x12'\n" +
+	"\tresponses\x18\x01 \x03(\v2\x14.qcommit.v1.ResponseR\tresponses\x12'\n" +
 	"\x05error\x18\x03 \x01(\v2\x11.qcommit.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x04 \x01(\v2\x12.qcommit.v1.RoutesR\x06routes\x12<\n" +
-	"\x10announced_routes\x18\x05 \x03(\v2\x11.qcommit.v1.RouteR\x0fannouncedRoutes\"\xa7\x01\n" +
+	"\x10announced_routes\x18\x05 \x03(\v2\x11.qcommit.v1.RouteR\x0fannouncedRoutesJ\x04\b\x02\x10\x03R\freplica_acks\"\xa7\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12'\n" +
 	"\x0frequests_routes\x18\x02 \x01(\bR\x0erequestsRoutes\x12!\n" +
@@ -2280,7 +2174,7 @@ func file_qcommit_v1_sessions_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_v1_sessions_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qcommit_v1_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_qcommit_v1_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_qcommit_v1_sessions_proto_goTypes = []any{
 	(ErrorCode)(0),                 // 0: qcommit.v1.ErrorCode
 	(*CommitRequest)(nil),          // 1: qcommit.v1.CommitRequest
@@ -2304,13 +2198,12 @@ var file_qcommit_v1_sessions_proto_goTypes = []any{
 	(*WriteAge)(nil),               // 19: qcommit.v1.WriteAge
 	(*RequestBatch)(nil),           // 20: qcommit.v1.RequestBatch
 	(*Response)(nil),               // 21: qcommit.v1.Response
-	(*ReplicaAck)(nil),             // 22: qcommit.v1.ReplicaAck
-	(*ResponseBatch)(nil),          // 23: qcommit.v1.ResponseBatch
-	(*Hello)(nil),                  // 24: qcommit.v1.Hello
-	(*Error)(nil),                  // 25: qcommit.v1.Error
-	(*GetRoutesRequest)(nil),       // 26: qcommit.v1.GetRoutesRequest
-	(*Route)(nil),                  // 27: qcommit.v1.Route
-	(*Routes)(nil),                 // 28: qcommit.v1.Routes
+	(*ResponseBatch)(nil),          // 22: qcommit.v1.ResponseBatch
+	(*Hello)(nil),                  // 23: qcommit.v1.Hello
+	(*Error)(nil),                  // 24: qcommit.v1.Error
+	(*GetRoutesRequest)(nil),       // 25: qcommit.v1.GetRoutesRequest
+	(*Route)(nil),                  // 26: qcommit.v1.Route
+	(*Routes)(nil),                 // 27: qcommit.v1.Routes
 }
 var file_qcommit_v1_sessions_proto_depIdxs = []int32{
 	10, // 0: qcommit.v1.ListResponse.sessions:type_name -> qcommit.v1.SessionSummary
@@ -2323,44 +2216,42 @@ var file_qcommit_v1_sessions_proto_depIdxs = []int32{
 	16, // 7: qcommit.v1.Request.flush_partition:type_name -> qcommit.v1.FlushPartitionRequest
 	19, // 8: qcommit.v1.Request.age:type_name -> qcommit.v1.WriteAge
 	18, // 9: qcommit.v1.RequestBatch.requests:type_name -> qcommit.v1.Request
-	28, // 10: qcommit.v1.RequestBatch.watched_routes:type_name -> qcommit.v1.Routes
+	27, // 10: qcommit.v1.RequestBatch.watched_routes:type_name -> qcommit.v1.Routes
 	2,  // 11: qcommit.v1.Response.commit:type_name -> qcommit.v1.CommitResponse
 	4,  // 12: qcommit.v1.Response.delete:type_name -> qcommit.v1.DeleteResponse
 	6,  // 13: qcommit.v1.Response.read:type_name -> qcommit.v1.ReadResponse
 	8,  // 14: qcommit.v1.Response.stat:type_name -> qcommit.v1.StatResponse
 	15, // 15: qcommit.v1.Response.list_partition:type_name -> qcommit.v1.ListPartitionResponse
 	17, // 16: qcommit.v1.Response.flush_partition:type_name -> qcommit.v1.FlushPartitionResponse
-	25, // 17: qcommit.v1.Response.error:type_name -> qcommit.v1.Error
-	21, // 18: qcommit.v1.ReplicaAck.responses:type_name -> qcommit.v1.Response
-	21, // 19: qcommit.v1.ResponseBatch.responses:type_name -> qcommit.v1.Response
-	22, // 20: qcommit.v1.ResponseBatch.replica_acks:type_name -> qcommit.v1.ReplicaAck
-	25, // 21: qcommit.v1.ResponseBatch.error:type_name -> qcommit.v1.Error
-	28, // 22: qcommit.v1.ResponseBatch.routes:type_name -> qcommit.v1.Routes
-	27, // 23: qcommit.v1.ResponseBatch.announced_routes:type_name -> qcommit.v1.Route
-	0,  // 24: qcommit.v1.Error.code:type_name -> qcommit.v1.ErrorCode
-	27, // 25: qcommit.v1.Error.route:type_name -> qcommit.v1.Route
-	27, // 26: qcommit.v1.Routes.routes:type_name -> qcommit.v1.Route
-	20, // 27: qcommit.v1.Sessions.Stream:input_type -> qcommit.v1.RequestBatch
-	1,  // 28: qcommit.v1.Sessions.Commit:input_type -> qcommit.v1.CommitRequest
-	3,  // 29: qcommit.v1.Sessions.Delete:input_type -> qcommit.v1.DeleteRequest
-	5,  // 30: qcommit.v1.Sessions.Read:input_type -> qcommit.v1.ReadRequest
-	7,  // 31: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
-	9,  // 32: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
-	12, // 33: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
-	26, // 34: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
-	23, // 35: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
-	2,  // 36: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
-	4,  // 37: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
-	6,  // 38: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
-	8,  // 39: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
-	11, // 40: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
-	13, // 41: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
-	28, // 42: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
-	35, // [35:43] is the sub-list for method output_type
-	27, // [27:35] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	24, // 17: qcommit.v1.Response.error:type_name -> qcommit.v1.Error
+	21, // 18: qcommit.v1.ResponseBatch.responses:type_name -> qcommit.v1.Response
+	24, // 19: qcommit.v1.ResponseBatch.error:type_name -> qcommit.v1.Error
+	27, // 20: qcommit.v1.ResponseBatch.routes:type_name -> qcommit.v1.Routes
+	26, // 21: qcommit.v1.ResponseBatch.announced_routes:type_name -> qcommit.v1.Route
+	0,  // 22: qcommit.v1.Error.code:type_name -> qcommit.v1.ErrorCode
+	26, // 23: qcommit.v1.Error.route:type_name -> qcommit.v1.Route
+	26, // 24: qcommit.v1.Routes.routes:type_name -> qcommit.v1.Route
+	20, // 25: qcommit.v1.Sessions.Stream:input_type -> qcommit.v1.RequestBatch
+	1,  // 26: qcommit.v1.Sessions.Commit:input_type -> qcommit.v1.CommitRequest
+	3,  // 27: qcommit.v1.Sessions.Delete:input_type -> qcommit.v1.DeleteRequest
+	5,  // 28: qcommit.v1.Sessions.Read:input_type -> qcommit.v1.ReadRequest
+	7,  // 29: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
+	9,  // 30: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
+	12, // 31: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
+	25, // 32: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
+	22, // 33: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
+	2,  // 34: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
+	4,  // 35: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
+	6,  // 36: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
+	8,  // 37: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
+	11, // 38: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
+	13, // 39: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
+	27, // 40: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
+	33, // [33:41] is the sub-list for method output_type
+	25, // [25:33] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_v1_sessions_proto_init() }
@@ -2377,7 +2268,7 @@ func file_qcommit_v1_sessions_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_v1_sessions_proto_rawDesc), len(file_qcommit_v1_sessions_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -51,8 +51,8 @@ type recorder struct {
 
 func newRecorder(c *cluster) *recorder {
 	r := &recorder{cluster: c, startTime: time.Now(), sessionIDs: []string{getSharedSessionID()}}
-	for _, disablesDirectAck := range []bool{false, false, true} {
-		sdk := c.newClient(client.Options{DisableDirectAck: disablesDirectAck, Timeout: time.Minute})
+	for range 3 {
+		sdk := c.newClient(client.Options{Timeout: time.Minute})
 		r.clients, r.transports = append(r.clients, sdk), append(r.transports, newSDKTransport(sdk))
 	}
 	r.transports = append(r.transports, newHTTPTransport(c))

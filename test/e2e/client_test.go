@@ -91,7 +91,7 @@ func checkRetryAfterDedupExpiry(t *testing.T, runBeforeRetry func(*fixture)) {
 	proxy := startProxy(t, f.Nodes[0].GRPCAddress)
 	route := &pb.Route{LastHash: math.MaxUint64, Addresses: []string{proxy.address}, LeaderAddress: proxy.address}
 	sdk := openClient(t, client.Options{
-		Timeout: 10 * time.Minute, DisableDirectAck: true,
+		Timeout:   10 * time.Minute,
 		GetRoutes: func() *pb.Routes { return &pb.Routes{Routes: []*pb.Route{route}} },
 	})
 	_, err := sdk.Commit(f.ctx, &client.CommitRequest{SessionId: "connect"})

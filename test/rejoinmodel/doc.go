@@ -1,5 +1,5 @@
 // Package rejoinmodel is an executable model of the rejoin protocol of package replication. Its
-// replicas and its client decide with the production code of packages rejoin and directack. The tests
+// replicas decide with the production code of package rejoin. The tests
 // search every state of three Raft voters within small bounds, and show that the protocol is safe and
 // that it is unsafe without any one of its rules. docs/guarantees.md states the fault model.
 //
@@ -8,7 +8,7 @@
 //   - One node, B, can have its disk rolled back or emptied, once. Any node can restart.
 //   - A disk position is one bit: whether it is newer than the backup that B is rolled back to.
 //   - A message is delivered at once, lost, or held in a single slot and delivered at any later time.
-//   - A client receives every direct acknowledgment at once. The leader's reply is never earlier.
+//   - An entry is acknowledged once two nodes have synced it in its term. The leader's reply is never earlier.
 //   - There is no clock. At each decision of a replica, any set of the other voters can count as silent.
 //   - A node that is down or partitioned is a node that takes no step. A retired node never returns.
 package rejoinmodel

@@ -2,12 +2,10 @@ package rejoinmodel
 
 import (
 	"math/bits"
-
-	"github.com/qcommit/qcommit/internal/api/directack"
 )
 
-// rule is one rule of the protocol. A model omits at most one. For a rule of package rejoin or
-// directack, it does so by falsifying an input.
+// rule is one rule of the protocol. A model omits at most one. For a rule of package rejoin,
+// it does so by falsifying an input.
 type rule uint8
 
 const (
@@ -43,7 +41,7 @@ const (
 	ruleReporterBucketWitness
 	// A node overwrites its bucket record only after it has compared the record with its disk.
 	ruleCheckBeforeWrite
-	// A replica acknowledges to a client only the entries of its current term.
+	// A sync counts toward a quorum only for the entries of the replica's current term.
 	ruleAcknowledgeInTerm
 )
 
@@ -167,27 +165,20 @@ func (m *model) syncLog(s *state, id nodeID) {
 	}
 }
 
-// isProven replaces the first statement about an entry after the second, which merges equivalent states.
-const isProven = 0xff
+// isCommitted replaces the first sync of an entry after the second, which merges equivalent states.
+const isCommitted = 0xff
 
-// recordSync delivers the node's statements about its log to a client.
+// recordSync acknowledges the entries of the node's log that another node has synced too.
 func (m *model) recordSync(s *state, id nodeID) {
-	synced, voters := &s.nodes[id], directack.NameVoters([]nodeID{nodeA, nodeB, nodeC})
+	synced, nodeBit := &s.nodes[id], uint8(1)<<id
 	for index, term := range synced.log[:synced.log.getLength()] {
-		first, replicaTerm := &s.firstStatements[term][index], synced.term
-		if !m.has(ruleAcknowledgeInTerm) {
-			replicaTerm = term
-		}
-		if *first == isProven || !voters.MayAcknowledge(id.GetReplicaId(), uint64(replicaTerm), uint64(term)) {
-			continue
-		}
-		var tally directack.Tally
-		if *first != 0 {
-			tally.AddStatement(directack.Statement{ReplicaID: uint64(*first)})
-		}
-		*first = uint8(id.GetReplicaId())
-		if tally.AddStatement(directack.Statement{ReplicaID: id.GetReplicaId()}) {
-			*first = isProven
+		first := &s.firstSyncs[term][index]
+		switch {
+		case *first == isCommitted || m.has(ruleAcknowledgeInTerm) && term != synced.term:
+		case *first == 0:
+			*first = nodeBit
+		case *first != nodeBit:
+			*first = isCommitted
 			s.acknowledge(synced.log.getPrefix(uint8(index)+1), term)
 		}
 	}

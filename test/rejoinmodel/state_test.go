@@ -22,10 +22,6 @@ const (
 
 func (id nodeID) String() string { return string(rune('A' + id)) }
 
-// GetReplicaId and GetIsLearner implement directack.Member.
-func (id nodeID) GetReplicaId() uint64 { return uint64(id) + 1 }
-func (id nodeID) GetIsLearner() bool   { return false }
-
 // getVoterIndex returns the index of peer among the two voters other than id.
 func getVoterIndex(id, peer nodeID) nodeID { return (peer + nodeCount - id - 1) % nodeCount }
 
@@ -147,9 +143,9 @@ type state struct {
 
 	// The remaining fields record history for the invariants.
 	electedNodes [maxTerm + 1]uint8 // by term: a set of nodes
-	// firstStatements holds, by term and index, the replica ID of a client's first statement, or isProven.
-	firstStatements [maxTerm + 1][maxLogLength]uint8
-	acknowledged    raftLog
+	// firstSyncs holds, by term and index, the bit of the node that synced the entry first, or isCommitted.
+	firstSyncs   [maxTerm + 1][maxLogLength]uint8
+	acknowledged raftLog
 	// acknowledgedTerm is the term in which the entry at each index was first acknowledged.
 	acknowledgedTerm [maxLogLength]uint8
 	violation        violation

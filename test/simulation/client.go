@@ -28,26 +28,20 @@ type client struct {
 	*simulatedCluster
 	id      int
 	timeout time.Duration
-	// usesReplicaAcks makes the client request direct acknowledgments.
-	usesReplicaAcks bool
-	routes          map[uint64]*machine // by hash
+	// hasClientKey gives the writes a key of their own in admission, as a stream does.
+	hasClientKey bool
+	routes       map[uint64]*machine // by hash
 	// pinnedMachine, unless nil, receives every request.
 	pinnedMachine *machine
 }
 
 func (sim *simulatedCluster) newClient() *client {
-	c := &client{
-		simulatedCluster: sim, id: len(sim.clients) + 1, routes: map[uint64]*machine{},
-		timeout:         sim.random.drawDuration(300*time.Millisecond, 3*time.Second),
-		usesReplicaAcks: sim.random.drawChance(0.6),
+	sim.createdClientCount++
+	return &client{
+		simulatedCluster: sim, id: sim.createdClientCount, routes: map[uint64]*machine{},
+		timeout:      sim.random.drawDuration(300*time.Millisecond, 3*time.Second),
+		hasClientKey: sim.random.drawChance(0.6),
 	}
-	sim.clients = append(sim.clients, c)
-	for _, m := range sim.machines {
-		if m.node != nil {
-			c.subscribe(m)
-		}
-	}
-	return c
 }
 
 func (c *client) chooseMachine(hash uint64) *machine {

@@ -109,7 +109,7 @@ type simulatedCluster struct {
 	// delayedWriteCount is the number of batches of writes that have yet to reach their node.
 	delayedWriteCount int
 
-	clients                 []*client
+	createdClientCount      int
 	sessions                []*session
 	attempts                []*attempt // by request ID
 	operations              []history.Operation

@@ -115,12 +115,8 @@ func (g *groupScenario) waitForEntry(m *machine, index uint64) {
 }
 
 // proposeCommit sends one commit to A, and returns when A has synced it at index.
-func (g *groupScenario) proposeCommit(usesReplicaAcks bool) (proposed *attempt, index uint64) {
+func (g *groupScenario) proposeCommit() (proposed *attempt, index uint64) {
 	writer := g.newClient()
-	writer.usesReplicaAcks = usesReplicaAcks
-	for _, m := range g.machines {
-		writer.subscribe(m)
-	}
 	previousIndex := g.getLastIndex(g.a)
 	proposed = writer.submitWrites(g.a, time.Millisecond, g.newAppend(g.sessions[0].id))[0]
 	g.waitForEntry(g.a, previousIndex+1)

@@ -121,9 +121,6 @@ func (m *machine) runNode(config node.Config) error {
 		return err
 	}
 	m.node = started
-	for _, c := range m.sim.clients {
-		c.subscribe(m)
-	}
 	return started.Wait()
 }
 

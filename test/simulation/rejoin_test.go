@@ -91,7 +91,7 @@ func checkResponseFromEarlierBoot(t *testing.T, isNewBootSilent bool) {
 			}
 			return !hasType(message, raftpb.MsgApp) || to == s.b && deliverResponse == nil
 		}
-		proposed, _ := g.proposeCommit(false)
+		proposed, _ := g.proposeCommit()
 		g.waitForState("the response to the append", func() bool { return deliverResponse != nil })
 		rollBack()
 		g.waitForRejoinCheck(s.b)

@@ -160,7 +160,7 @@ func (r *restoration) switchCluster() {
 		}
 		m.isSpare, m.mayBeFenced = false, false
 	}
-	r.machines, r.spares, r.clients, r.store.intercept = r.candidates, nil, nil, nil
+	r.machines, r.spares, r.createdClientCount, r.store.intercept = r.candidates, nil, 0, nil
 	r.checkNewHistory(r.oldPages)
 	expected, c := r.readBucket(), r.newClient()
 	c.timeout = 3 * time.Second

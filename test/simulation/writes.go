@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
-	"github.com/qcommit/qcommit/internal/api/directack"
 	"github.com/qcommit/qcommit/internal/devtools/history"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -58,7 +57,6 @@ type attempt struct {
 	uncutMarkers []marker
 	result       *sched.Future[*pb.Response]
 
-	tally             directack.Tally
 	hasLeaderResponse bool
 	// outcome is the first response that resolves the outcome.
 	outcome *pb.Response
@@ -69,12 +67,6 @@ type attempt struct {
 // sink is the backend.Sink of one client on one process.
 type sink struct{ client *client }
 
-func (c *client) subscribe(m *machine) {
-	if c.usesReplicaAcks {
-		m.process.Go(func() { m.node.Backend().Subscribe(uint64(c.id), &sink{c}) })
-	}
-}
-
 // submitWrites sends requests to target in one batch, which arrives after delay.
 func (c *client) submitWrites(target *machine, delay time.Duration, requests ...writeRequest) (attempts []*attempt) {
 	var writes []backend.Write
@@ -84,8 +76,8 @@ func (c *client) submitWrites(target *machine, delay time.Duration, requests ...
 			panic(err)
 		}
 		write.RequestID = uint64(len(c.attempts))
-		if c.usesReplicaAcks {
-			write.ClientID = uint64(c.id)
+		if c.hasClientKey {
+			write.ClientKey = uint64(c.id)
 		}
 		created := &attempt{
 			request: request, operationIndex: len(c.operations),
@@ -124,15 +116,6 @@ func (s *sink) Deliver(batch *pb.ResponseBatch) {
 		}
 		answered.hasLeaderResponse = true
 		c.receiveResponse(answered, response)
-	}
-	for _, ack := range batch.ReplicaAcks {
-		for _, response := range ack.Responses {
-			answered := c.attempts[response.Id]
-			if answered.tally.AddStatement(directack.GetStatement(ack)) {
-				c.countEvent("direct acknowledgment")
-				c.receiveResponse(answered, response)
-			}
-		}
 	}
 }
 

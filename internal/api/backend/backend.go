@@ -17,8 +17,6 @@ type Backend interface {
 	Submit(submissions ...Submission)
 	// GetRoundInterval returns the time for which a busy caller should collect submissions.
 	GetRoundInterval() time.Duration
-	// Subscribe delivers the ReplicaAcks of clientID to sink until unsubscribe is called.
-	Subscribe(clientID uint64, sink Sink) (unsubscribe func())
 	Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error)
 	Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatResponse, error)
 	ListPartition(ctx context.Context, request *pb.ListPartitionRequest) (*pb.ListPartitionResponse, error)
@@ -54,8 +52,11 @@ type Sink interface {
 // Write is a validated commit or delete. PrepareCommit and PrepareDelete do the work that needs no
 // partition state, so that it runs outside the event loop.
 type Write struct {
-	// RequestID becomes Response.Id. ClientID is nonzero to request ReplicaAcks.
-	RequestID, ClientID uint64
+	// RequestID becomes Response.Id.
+	RequestID uint64
+	// ClientKey identifies the write's stream, so that a filling buffer refuses the heaviest senders first.
+	// It is 0 for a write that arrived without a stream.
+	ClientKey uint64
 
 	SessionID   string
 	SessionHash uint64

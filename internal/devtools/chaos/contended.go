@@ -46,7 +46,7 @@ type contendedLoad struct {
 func newContendedLoad(endpoints []string, store objstore.Store, seed uint64) (*contendedLoad, error) {
 	load := &contendedLoad{startTime: time.Now(), seed: seed, store: store}
 	for index := range workerCount {
-		connection, err := client.New(client.Options{Endpoints: endpoints, DisableDirectAck: index%4 == 3})
+		connection, err := client.New(client.Options{Endpoints: endpoints})
 		if err != nil {
 			load.closeClients()
 			return nil, err

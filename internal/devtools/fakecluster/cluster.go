@@ -134,18 +134,13 @@ func (c *Cluster) IgnoreWatches() { c.update(func() { c.ignoresWatches = true })
 // RequireToken makes the nodes refuse new connections without this bearer token.
 func (c *Cluster) RequireToken(token string) { c.update(func() { c.token = token }) }
 
-// SendAck sends ack on the node's subscribed connections and reports whether there is one.
-func (c *Cluster) SendAck(nodeIndex int, ack *pb.ReplicaAck) (isSent bool) {
-	for _, connection := range c.nodes[nodeIndex].getConnections() {
-		c.mutex.Lock()
-		isSubscribed := connection.isSubscribed
-		c.mutex.Unlock()
-		if isSubscribed {
-			connection.sendBatch(&pb.ResponseBatch{ReplicaAcks: []*pb.ReplicaAck{ack}})
-			isSent = true
+// SendResponse sends response, which an interceptor has withheld, on every connection.
+func (c *Cluster) SendResponse(response *pb.Response) {
+	for _, node := range c.nodes {
+		for _, connection := range node.getConnections() {
+			connection.sendBatch(&pb.ResponseBatch{Responses: []*pb.Response{response}})
 		}
 	}
-	return isSent
 }
 
 // GetRoutes returns a copy of the partition map.

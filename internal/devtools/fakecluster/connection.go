@@ -17,9 +17,9 @@ type connection struct {
 	sendMutex sync.Mutex
 
 	// The cluster's mutex guards the fields below.
-	isDropped, isSubscribed bool
-	watches                 []*pb.Route
-	heldRequests            []*pb.Request
+	isDropped    bool
+	watches      []*pb.Route
+	heldRequests []*pb.Request
 }
 
 func (c *connection) serve() {
@@ -53,7 +53,6 @@ func (c *connection) recordBatch(batch *pb.RequestBatch) bool {
 	cluster := c.node.cluster
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
-	c.isSubscribed = c.isSubscribed || batch.ClientId != 0
 	c.watches = append(c.watches, batch.WatchedRoutes.GetRoutes()...)
 	isPing := len(batch.Requests) == 0 && batch.WatchedRoutes == nil
 	cluster.traffic.addBatch(c.node.index, batch, isPing)

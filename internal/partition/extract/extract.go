@@ -134,7 +134,7 @@ type Session struct {
 }
 
 // ExtractSessions returns the sessions that the log has writes of, sorted by ID. It includes the entries
-// after the commit index, because a direct acknowledgment precedes that. It keeps no payload in memory.
+// after the stored commit index, which lags behind the acknowledgments. It keeps no payload in memory.
 func (r StoredRange) ExtractSessions() ([]*Session, error) {
 	sessions := map[string]*Session{}
 	for index := r.checkpointIndex + 1; index <= r.lastIndex; {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/qcommit/qcommit/internal/api/directack"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -56,24 +55,18 @@ func DecodeKind(data []byte) (Kind, error) {
 	return Kind(data[1]), nil
 }
 
-// WritesHeader is an 8-byte time, a flag byte and, if the flag is 1, three 8-byte voter IDs.
+// WritesHeader is an 8-byte time, a flag byte and, if the flag is 1, three 8-byte voter IDs. Only
+// stored entries of earlier releases have the IDs, and RecordReader skips them.
 type WritesHeader struct {
 	// BaseTime is the leader's clock. Records hold their times as differences from it.
 	BaseTime int64
-	// VoterIDs are the replicas that acknowledge directly to clients, or all 0.
-	VoterIDs directack.Voters
 }
+
+const voterIDsSize = 3 * 8
 
 func AppendWritesHeader(buffer []byte, header WritesHeader) []byte {
 	buffer = binary.LittleEndian.AppendUint64(AppendHeader(buffer, Writes), uint64(header.BaseTime))
-	if header.VoterIDs.IsEmpty() {
-		return append(buffer, 0)
-	}
-	buffer = append(buffer, 1)
-	for _, id := range header.VoterIDs {
-		buffer = binary.LittleEndian.AppendUint64(buffer, id)
-	}
-	return buffer
+	return append(buffer, 0)
 }
 
 // Flags describe a record and name its optional fields.
@@ -85,7 +78,8 @@ const (
 	HasRemoval
 	HasCommitID
 	HasCommitIDTime
-	HasClient
+	// hasClient marks a record of an earlier release with a client ID and a request ID, which RecordReader skips.
+	hasClient
 	// IsFragmented marks a record whose payload is a FragmentList.
 	IsFragmented
 )
@@ -112,8 +106,7 @@ func (r *Result) GetDedupRecord() format.DedupRecord {
 // the order of their flags, and the length-prefixed session ID and payload.
 type Record struct {
 	Result
-	CommitIDTime        int64
-	ClientID, RequestID uint64
+	CommitIDTime int64
 	// SessionID and Payload are set by RecordReader, and point into the entry.
 	SessionID, Payload []byte
 	PayloadOffset      int
@@ -135,9 +128,6 @@ func AppendRecord(buffer []byte, baseTime int64, r *Record, sessionID string, pa
 	if r.Flags&HasCommitIDTime != 0 {
 		buffer = binary.AppendUvarint(buffer, encodeZigzag(r.CommitIDTime-baseTime))
 	}
-	if r.Flags&HasClient != 0 {
-		buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, r.ClientID), r.RequestID)
-	}
 	buffer = append(binary.AppendUvarint(buffer, uint64(len(sessionID))), sessionID...)
 	return append(binary.AppendUvarint(buffer, uint64(len(payload))), payload...)
 }
@@ -157,9 +147,7 @@ func NewRecordReader(data []byte) RecordReader {
 	reader := RecordReader{data: data, Offset: HeaderSize}
 	reader.Header.BaseTime = int64(reader.readFixed64())
 	if reader.readUvarint() != 0 {
-		for index := range reader.Header.VoterIDs {
-			reader.Header.VoterIDs[index] = reader.readFixed64()
-		}
+		reader.readBytes(voterIDsSize)
 	}
 	return reader
 }
@@ -211,9 +199,9 @@ func (r *RecordReader) ReadRecord(next *Record) bool {
 	if next.Flags&HasCommitIDTime != 0 {
 		next.CommitIDTime = r.Header.BaseTime + decodeZigzag(r.readUvarint())
 	}
-	if next.Flags&HasClient != 0 {
-		next.ClientID = r.readFixed64()
-		next.RequestID = r.readUvarint()
+	if next.Flags&hasClient != 0 {
+		r.readFixed64()
+		r.readUvarint()
 	}
 	next.SessionID = r.readBytes(r.readUvarint())
 	next.Payload = r.readBytes(r.readUvarint())

@@ -2,6 +2,7 @@ package logentry
 
 import (
 	"bytes"
+	"fmt"
 	"reflect"
 	"testing"
 
@@ -15,7 +16,7 @@ func drawRecord(t *rapid.T, baseTime int64) Record {
 		SessionID: rapid.SliceOfN(rapid.Byte(), 1, 40).Draw(t, "sessionID"),
 		Payload:   rapid.SliceOfN(rapid.Byte(), 1, 300).Draw(t, "payload"),
 	}
-	r.Flags = Flags(rapid.IntRange(0, 31).Draw(t, "flags"))
+	r.Flags = Flags(rapid.IntRange(0, 15).Draw(t, "flags"))
 	r.MessageCount = rapid.Uint32().Draw(t, "messageCount")
 	r.Head = format.Head{
 		Version: rapid.Uint64().Draw(t, "version"), RewriteVersion: rapid.Uint64().Draw(t, "rewriteVersion"),
@@ -29,18 +30,12 @@ func drawRecord(t *rapid.T, baseTime int64) Record {
 	if r.Flags&HasCommitIDTime != 0 {
 		r.CommitIDTime = rapid.Int64().Draw(t, "commitIDTime")
 	}
-	if r.Flags&HasClient != 0 {
-		r.ClientID, r.RequestID = rapid.Uint64().Draw(t, "clientID"), rapid.Uint64().Draw(t, "requestID")
-	}
 	return r
 }
 
 func TestWritesEntryRoundTripAndTruncation(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		header := WritesHeader{BaseTime: rapid.Int64Range(0, 1<<55).Draw(t, "baseTime")}
-		if rapid.Bool().Draw(t, "hasVoters") {
-			header.VoterIDs = [3]uint64{7, 8, 9}
-		}
 		data := AppendWritesHeader(nil, header)
 		var expected []Record
 		for range rapid.IntRange(1, 5).Draw(t, "recordCount") {
@@ -66,10 +61,33 @@ func TestWritesEntryRoundTripAndTruncation(t *testing.T) {
 	})
 }
 
+// entryWithVotersAndClients has the encoding of commit 51fb73e. It names the voters 7, 8 and 9,
+// and each of its two records has the client ID 5 and the request ID 300.
+const entryWithVotersAndClients = "" +
+	"\x01\x01\xe8\x03\x00\x00\x00\x00\x00\x00\x01\x07\x00\x00\x00\x00\x00\x00\x00\x08\x00\x00\x00\x00\x00\x00" +
+	"\x00\x09\x00\x00\x00\x00\x00\x00\x00\x1c\x01\x01\x00\x01\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00" +
+	"\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x13\x05\x00\x00\x00\x00\x00\x00\x00\xac\x02\x01" +
+	"\x73\x05\x66\x69\x72\x73\x74\x1c\x02\x02\x00\x02\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00" +
+	"\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x13\x05\x00\x00\x00\x00\x00\x00\x00\xac\x02\x01\x73\x06" +
+	"\x73\x65\x63\x6f\x6e\x64"
+
+func TestEntryWithVotersAndClientsDecodes(t *testing.T) {
+	reader := NewRecordReader([]byte(entryWithVotersAndClients))
+	var actual []string
+	for r := (Record{}); reader.ReadRecord(&r); {
+		payload := entryWithVotersAndClients[r.PayloadOffset:][:len(r.Payload)]
+		actual = append(actual, fmt.Sprintf("%s %s %d %d", r.SessionID, payload, r.Head.Version, r.CommitIDTime))
+	}
+	expected := []string{"s first 1 990", "s second 2 990"}
+	if reader.Err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("decoded %q with error %v, expected %q", actual, reader.Err, expected)
+	}
+}
+
 func FuzzWritesEntry(f *testing.F) {
-	r := Record{Result: Result{Flags: HasCommitID | HasClient | HasCommitIDTime}}
-	f.Add(AppendRecord(AppendWritesHeader(nil, WritesHeader{VoterIDs: [3]uint64{1, 2, 3}}), 0, &r, "session",
-		[]byte("payload")))
+	r := Record{Result: Result{Flags: HasCommitID | HasCommitIDTime}}
+	f.Add(AppendRecord(AppendWritesHeader(nil, WritesHeader{}), 0, &r, "session", []byte("payload")))
+	f.Add([]byte(entryWithVotersAndClients))
 	f.Add([]byte{entryVersion, byte(Writes), 0xff})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if _, err := DecodeKind(data); err != nil {

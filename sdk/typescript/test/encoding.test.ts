@@ -65,7 +65,7 @@ function createResponseBatch(integer: number): generated.ResponseBatch {
   ];
   const responses = results.map((result) => ({ id: version, ...result }) as generated.Response);
   const routes = { routes: [route], hasGateways: integer > 0, clusterId: firstHash, originId: lastHash };
-  return { responses, replicaAcks: [], error, routes, announcedRoutes: [route] };
+  return { responses, error, routes, announcedRoutes: [route] };
 }
 
 test("has the error codes of sessions.proto", () => {
@@ -126,12 +126,12 @@ test.each(integers)("decodes every result with integers from %i, and skips unkno
   // Field 100 has each wire type.
   const writer = generated.ResponseBatch.encode(batch).uint32(800).uint64(lastHash).uint32(801).fixed64(1n);
   const message = writer.uint32(802).string("unknown").uint32(805).fixed32(1).finish();
-  expect(decodeBatch(Buffer.from(message))).toEqual(convertValue({ ...batch, replicaAcks: undefined }));
+  expect(decodeBatch(Buffer.from(message))).toEqual(convertValue(batch));
 });
 
 test("refuses every truncation of a response", () => {
   for (const response of createResponseBatch(2 ** 32).responses) {
-    const batch = { responses: [response], replicaAcks: [], error: undefined, routes: undefined, announcedRoutes: [] };
+    const batch = { responses: [response], error: undefined, routes: undefined, announcedRoutes: [] };
     const message = Buffer.from(generated.ResponseBatch.encode(batch).finish());
     for (let size = 1; size < message.length; size++) {
       expect(() => decodeBatch(message.subarray(0, size))).toThrow(RangeError);

@@ -43,7 +43,7 @@ var outputMutex sync.Mutex
 func main() {
 	var config configuration
 	exitOnError(json.Unmarshal([]byte(os.Args[1]), &config))
-	sdk, err := client.New(client.Options{Endpoints: config.Endpoints, Token: config.Token, DisableDirectAck: true})
+	sdk, err := client.New(client.Options{Endpoints: config.Endpoints, Token: config.Token})
 	exitOnError(err)
 	for decoder := json.NewDecoder(os.Stdin); ; {
 		var next call

@@ -253,14 +253,12 @@ class WriteAge(_message.Message):
     def __init__(self, call_ms: _Optional[int] = ..., connection_ms: _Optional[int] = ...) -> None: ...
 
 class RequestBatch(_message.Message):
-    __slots__ = ("requests", "client_id", "watched_routes")
+    __slots__ = ("requests", "watched_routes")
     REQUESTS_FIELD_NUMBER: _ClassVar[int]
-    CLIENT_ID_FIELD_NUMBER: _ClassVar[int]
     WATCHED_ROUTES_FIELD_NUMBER: _ClassVar[int]
     requests: _containers.RepeatedCompositeFieldContainer[Request]
-    client_id: int
     watched_routes: Routes
-    def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ..., client_id: _Optional[int] = ..., watched_routes: _Optional[_Union[Routes, _Mapping]] = ...) -> None: ...
+    def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ..., watched_routes: _Optional[_Union[Routes, _Mapping]] = ...) -> None: ...
 
 class Response(_message.Message):
     __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "error")
@@ -282,33 +280,17 @@ class Response(_message.Message):
     error: Error
     def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitResponse, _Mapping]] = ..., delete: _Optional[_Union[DeleteResponse, _Mapping]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., stat: _Optional[_Union[StatResponse, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionResponse, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionResponse, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
 
-class ReplicaAck(_message.Message):
-    __slots__ = ("partition", "term", "index", "replica_id", "responses")
-    PARTITION_FIELD_NUMBER: _ClassVar[int]
-    TERM_FIELD_NUMBER: _ClassVar[int]
-    INDEX_FIELD_NUMBER: _ClassVar[int]
-    REPLICA_ID_FIELD_NUMBER: _ClassVar[int]
-    RESPONSES_FIELD_NUMBER: _ClassVar[int]
-    partition: int
-    term: int
-    index: int
-    replica_id: int
-    responses: _containers.RepeatedCompositeFieldContainer[Response]
-    def __init__(self, partition: _Optional[int] = ..., term: _Optional[int] = ..., index: _Optional[int] = ..., replica_id: _Optional[int] = ..., responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ...) -> None: ...
-
 class ResponseBatch(_message.Message):
-    __slots__ = ("responses", "replica_acks", "error", "routes", "announced_routes")
+    __slots__ = ("responses", "error", "routes", "announced_routes")
     RESPONSES_FIELD_NUMBER: _ClassVar[int]
-    REPLICA_ACKS_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     ROUTES_FIELD_NUMBER: _ClassVar[int]
     ANNOUNCED_ROUTES_FIELD_NUMBER: _ClassVar[int]
     responses: _containers.RepeatedCompositeFieldContainer[Response]
-    replica_acks: _containers.RepeatedCompositeFieldContainer[ReplicaAck]
     error: Error
     routes: Routes
     announced_routes: _containers.RepeatedCompositeFieldContainer[Route]
-    def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ..., replica_acks: _Optional[_Iterable[_Union[ReplicaAck, _Mapping]]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., routes: _Optional[_Union[Routes, _Mapping]] = ..., announced_routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ...) -> None: ...
+    def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., routes: _Optional[_Union[Routes, _Mapping]] = ..., announced_routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ...) -> None: ...
 
 class Hello(_message.Message):
     __slots__ = ("token", "requests_routes", "gateway_seed", "token_name", "cluster_id")

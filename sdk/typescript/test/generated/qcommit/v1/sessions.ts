@@ -177,7 +177,7 @@ export interface FlushPartitionResponse {
 
 /** Request has exactly one operation set. A node that does not lead the partition answers NOT_LEADER. */
 export interface Request {
-  /** Unique among all requests with one client_id. */
+  /** Unique among the unanswered requests of a stream. */
   id: bigint;
   commit: CommitRequest | undefined;
   delete: DeleteRequest | undefined;
@@ -213,11 +213,6 @@ export interface WriteAge {
 export interface RequestBatch {
   requests: Request[];
   /**
-   * A random nonzero value subscribes this stream to the ReplicaAcks of that client and requests
-   * ReplicaAcks for the commits in this batch.
-   */
-  clientId: bigint;
-  /**
    * Only in the framed protocol: routes as the client knows them. The node answers each once, in announced_routes, when
    * it leads the partition of first_hash, or knows of a split or of a replica that the route lacks.
    */
@@ -236,21 +231,8 @@ export interface Response {
   error: Error | undefined;
 }
 
-/**
- * ReplicaAck states that one of three voters has synced a log entry in the entry's term. Two with
- * different replica_id and equal partition, term and index prove that the responses are committed.
- */
-export interface ReplicaAck {
-  partition: bigint;
-  term: bigint;
-  index: bigint;
-  replicaId: bigint;
-  responses: Response[];
-}
-
 export interface ResponseBatch {
   responses: Response[];
-  replicaAcks: ReplicaAck[];
   /** Only in the framed protocol: why the node refuses or ends the connection. */
   error:
     | Error
@@ -1845,19 +1827,13 @@ export const WriteAge: MessageFns<WriteAge> = {
 };
 
 function createBaseRequestBatch(): RequestBatch {
-  return { requests: [], clientId: 0n, watchedRoutes: undefined };
+  return { requests: [], watchedRoutes: undefined };
 }
 
 export const RequestBatch: MessageFns<RequestBatch> = {
   encode(message: RequestBatch, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
     for (const v of message.requests) {
       Request.encode(v!, writer.uint32(10).fork()).join();
-    }
-    if (message.clientId !== 0n) {
-      if (BigInt.asUintN(64, message.clientId) !== message.clientId) {
-        throw new globalThis.Error("value provided for field message.clientId of type fixed64 too large");
-      }
-      writer.uint32(17).fixed64(message.clientId);
     }
     if (message.watchedRoutes !== undefined) {
       Routes.encode(message.watchedRoutes, writer.uint32(26).fork()).join();
@@ -1884,14 +1860,6 @@ export const RequestBatch: MessageFns<RequestBatch> = {
             }
 
             message.requests.push(Request.decode(reader, reader.uint32()));
-            continue;
-          }
-          case 2: {
-            if (tag !== 17) {
-              break;
-            }
-
-            message.clientId = reader.fixed64() as bigint;
             continue;
           }
           case 3: {
@@ -2050,119 +2018,14 @@ export const Response: MessageFns<Response> = {
   },
 };
 
-function createBaseReplicaAck(): ReplicaAck {
-  return { partition: 0n, term: 0n, index: 0n, replicaId: 0n, responses: [] };
-}
-
-export const ReplicaAck: MessageFns<ReplicaAck> = {
-  encode(message: ReplicaAck, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
-    if (message.partition !== 0n) {
-      if (BigInt.asUintN(64, message.partition) !== message.partition) {
-        throw new globalThis.Error("value provided for field message.partition of type fixed64 too large");
-      }
-      writer.uint32(9).fixed64(message.partition);
-    }
-    if (message.term !== 0n) {
-      if (BigInt.asUintN(64, message.term) !== message.term) {
-        throw new globalThis.Error("value provided for field message.term of type uint64 too large");
-      }
-      writer.uint32(16).uint64(message.term);
-    }
-    if (message.index !== 0n) {
-      if (BigInt.asUintN(64, message.index) !== message.index) {
-        throw new globalThis.Error("value provided for field message.index of type uint64 too large");
-      }
-      writer.uint32(24).uint64(message.index);
-    }
-    if (message.replicaId !== 0n) {
-      if (BigInt.asUintN(64, message.replicaId) !== message.replicaId) {
-        throw new globalThis.Error("value provided for field message.replicaId of type fixed64 too large");
-      }
-      writer.uint32(33).fixed64(message.replicaId);
-    }
-    for (const v of message.responses) {
-      Response.encode(v!, writer.uint32(42).fork()).join();
-    }
-    return writer;
-  },
-
-  decode(input: BinaryReader | Uint8Array, length?: number): ReplicaAck {
-    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
-    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
-    if (previousRecursionDepth >= 100) {
-      throw new globalThis.Error("protobuf decode recursion limit exceeded");
-    }
-    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
-    try {
-      const end = length === undefined ? reader.len : reader.pos + length;
-      const message = createBaseReplicaAck();
-      while (reader.pos < end) {
-        const tag = reader.uint32();
-        switch (tag >>> 3) {
-          case 1: {
-            if (tag !== 9) {
-              break;
-            }
-
-            message.partition = reader.fixed64() as bigint;
-            continue;
-          }
-          case 2: {
-            if (tag !== 16) {
-              break;
-            }
-
-            message.term = reader.uint64() as bigint;
-            continue;
-          }
-          case 3: {
-            if (tag !== 24) {
-              break;
-            }
-
-            message.index = reader.uint64() as bigint;
-            continue;
-          }
-          case 4: {
-            if (tag !== 33) {
-              break;
-            }
-
-            message.replicaId = reader.fixed64() as bigint;
-            continue;
-          }
-          case 5: {
-            if (tag !== 42) {
-              break;
-            }
-
-            message.responses.push(Response.decode(reader, reader.uint32()));
-            continue;
-          }
-        }
-        if ((tag & 7) === 4 || tag === 0) {
-          break;
-        }
-        reader.skip(tag & 7);
-      }
-      return message;
-    } finally {
-      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
-    }
-  },
-};
-
 function createBaseResponseBatch(): ResponseBatch {
-  return { responses: [], replicaAcks: [], error: undefined, routes: undefined, announcedRoutes: [] };
+  return { responses: [], error: undefined, routes: undefined, announcedRoutes: [] };
 }
 
 export const ResponseBatch: MessageFns<ResponseBatch> = {
   encode(message: ResponseBatch, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
     for (const v of message.responses) {
       Response.encode(v!, writer.uint32(10).fork()).join();
-    }
-    for (const v of message.replicaAcks) {
-      ReplicaAck.encode(v!, writer.uint32(18).fork()).join();
     }
     if (message.error !== undefined) {
       Error.encode(message.error, writer.uint32(26).fork()).join();
@@ -2195,14 +2058,6 @@ export const ResponseBatch: MessageFns<ResponseBatch> = {
             }
 
             message.responses.push(Response.decode(reader, reader.uint32()));
-            continue;
-          }
-          case 2: {
-            if (tag !== 18) {
-              break;
-            }
-
-            message.replicaAcks.push(ReplicaAck.decode(reader, reader.uint32()));
             continue;
           }
           case 3: {

@@ -31,14 +31,14 @@ func (g *groupScenario) requireDiscarded(proposed *attempt, previousVersion uint
 }
 
 // This is figure 8 of the Raft paper: an entry of an earlier term is on two disks, and is still overwritten.
-func TestEntryOfEarlierTermIsNotAcknowledgedDirectly(t *testing.T) {
+func TestEntryOfEarlierTermIsNotAcknowledged(t *testing.T) {
 	runScenario(t, useUnfragmentedCommits, func(s *scenario) {
 		g := s.selectGroup(0)
 		version := g.readVersion()
 		g.filter = func(from, to *machine, message *rpb.RaftMessage) bool {
 			return from != s.a && to != s.a && !hasType(message, raftpb.MsgApp)
 		}
-		proposed, index := g.proposeCommit(true)
+		proposed, index := g.proposeCommit()
 		rival, follower := g.waitForElection(s.b, s.c), s.b
 		if rival == s.b {
 			follower = s.c
@@ -89,7 +89,7 @@ func (g *groupScenario) replicateOnlyTo(holder *machine) (proposed *attempt, ind
 		}
 		return to == holder || !hasType(message, raftpb.MsgApp)
 	}
-	proposed, index = g.proposeCommit(true)
+	proposed, index = g.proposeCommit()
 	g.waitForEntry(holder, index)
 	return proposed, index
 }
@@ -109,7 +109,7 @@ func (g *groupScenario) failOverAfterChange(added *machine, index uint64) {
 	g.filter = excludeMachines(g.a)
 }
 
-func TestLearnerDoesNotAcknowledgeDirectly(t *testing.T) {
+func TestEntryOnLeaderAndLearnerIsNotAcknowledged(t *testing.T) {
 	runScenario(t, useUnfragmentedCommits, func(s *scenario) {
 		g := s.selectGroup(0)
 		version := g.readVersion()
@@ -122,22 +122,22 @@ func TestLearnerDoesNotAcknowledgeDirectly(t *testing.T) {
 }
 
 // After the promotion the commit is on only two of four voters, but every quorum has one of them.
-func TestDirectAcknowledgmentDuringPromotionSurvivesFailover(t *testing.T) {
+func TestEntrySyncedTwiceDuringPromotionSurvivesFailover(t *testing.T) {
 	runScenario(t, useUnfragmentedCommits, func(s *scenario) {
 		g := s.selectGroup(0)
+		previousVersion := g.readVersion()
 		added, resume := g.suspendReplacement(3)
-		proposed, index := g.replicateOnlyTo(s.c)
-		acknowledgedVersion := proposed.outcome.GetCommit().GetVersion()
+		_, index := g.replicateOnlyTo(s.c)
 		g.failOverAfterChange(added, index)
-		if version := g.readVersion(); version != acknowledgedVersion {
-			s.fail("the session has version %d, and the replicas acknowledged version %d", version, acknowledgedVersion)
+		if version := g.readVersion(); version <= previousVersion {
+			s.fail("the session has version %d, expected the commit after version %d", version, previousVersion)
 		}
 		resume()
 	})
 }
 
 // After the removal of C, the two voters without the commit are a quorum.
-func TestFourVotersDoNotAcknowledgeDirectly(t *testing.T) {
+func TestEntryOnTwoOfFourVotersIsNotAcknowledged(t *testing.T) {
 	runScenario(t, useUnfragmentedCommits, func(s *scenario) {
 		g := s.selectGroup(0)
 		version := g.readVersion()
