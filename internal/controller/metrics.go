@@ -28,7 +28,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: "qcommit_controller_" + name, Help: help})
 	}
-	return &metrics{
+	m := &metrics{
 		oldestPendingErasure: promauto.With(registerer).NewGauge(prometheus.GaugeOpts{
 			Name: "qcommit_oldest_pending_erasure_seconds",
 			Help: "Age of the oldest removal whose bytes may remain. The controller leader includes the silent nodes.",
@@ -62,6 +62,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			"Changes of a group's target nodes or leader committed as controller leader."),
 		splits: newCounter("splits_total", "Splits recorded as controller leader."),
 	}
+	// A metric with labels is exported only once it has a value, and most nodes never lead.
+	m.setLeader(nil)
+	return m
 }
 
 func (m *metrics) setLatencies(latencies replication.Latencies, record *clustermap.Node) {
