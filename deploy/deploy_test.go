@@ -3,7 +3,6 @@ package deploy
 
 import (
 	"context"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,6 +21,7 @@ type shell struct {
 	directory   string
 	environment []string
 	addresses   map[string]string
+	ports       *devcluster.PortReservations
 }
 
 var addressPattern = regexp.MustCompile(`127\.0\.0\.1:\d+`)
@@ -47,25 +47,22 @@ func newShell(t *testing.T) *shell {
 	environment := append([]string{"PATH=" + binaryDirectory + string(filepath.ListSeparator) + os.Getenv("PATH")},
 		devcluster.FakeStoreEnvironment...)
 	environment = append(environment, "QCOMMIT_ALLOW_TMPFS=true")
-	return &shell{t: t, directory: t.TempDir(), environment: environment, addresses: map[string]string{}}
+	ports := new(devcluster.PortReservations)
+	t.Cleanup(ports.ReleaseAll)
+	return &shell{t: t, directory: t.TempDir(), environment: environment, addresses: map[string]string{}, ports: ports}
 }
 
 func (s *shell) replaceAddresses(script string) string {
-	var listeners []net.Listener
-	script = addressPattern.ReplaceAllStringFunc(script, func(address string) string {
+	return addressPattern.ReplaceAllStringFunc(script, func(address string) string {
 		if s.addresses[address] == "" {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			replacement, err := s.ports.AllocateAddress()
 			if err != nil {
 				s.t.Fatal(err)
 			}
-			listeners, s.addresses[address] = append(listeners, listener), listener.Addr().String()
+			s.addresses[address] = replacement
 		}
 		return s.addresses[address]
 	})
-	for _, listener := range listeners {
-		listener.Close()
-	}
-	return script
 }
 
 // run returns the output of script. Its background processes are killed at the end of the test.

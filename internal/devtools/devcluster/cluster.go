@@ -66,7 +66,7 @@ type Cluster struct {
 	access      access
 	options     Options
 	layout      layout
-	ports       portReservations
+	ports       PortReservations
 	environment []string
 }
 
@@ -77,7 +77,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	defaults := []string{"QCOMMIT_SHUTDOWN_DELAY=0", "QCOMMIT_ALLOW_TMPFS=true"}
 	cluster := &Cluster{options: options, environment: append(defaults, os.Environ()...)}
 	if err := cluster.prepareLayout(); err != nil {
-		cluster.ports.releaseAll()
+		cluster.ports.ReleaseAll()
 		return nil, err
 	}
 	if err := cluster.startProcesses(ctx); err != nil {
@@ -148,7 +148,7 @@ func (c *Cluster) validateOptions() error {
 func (c *Cluster) reserveAddresses(addresses ...*string) (err error) {
 	for _, address := range addresses {
 		if *address == "" {
-			if *address, err = c.ports.allocateAddress(); err != nil {
+			if *address, err = c.ports.AllocateAddress(); err != nil {
 				return err
 			}
 		} else if err := c.ports.reserveAddress(*address); err != nil {
@@ -380,7 +380,7 @@ func (c *Cluster) Stop() error {
 	if c.Store != nil {
 		stopErrors = append(stopErrors, c.Store.Stop())
 	}
-	c.ports.releaseAll()
+	c.ports.ReleaseAll()
 	return errors.Join(append(stopErrors, c.removeDescription())...)
 }
 

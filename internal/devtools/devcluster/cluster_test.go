@@ -7,7 +7,7 @@ func TestURLOfOwnFakeStoreIsNotExternal(t *testing.T) {
 	for range 2 {
 		cluster := &Cluster{options: options}
 		err := cluster.prepareLayout()
-		cluster.ports.releaseAll()
+		cluster.ports.ReleaseAll()
 		if err != nil || cluster.layout.ExternalStoreURL != "" {
 			t.Fatalf("the external store is %q; expected none (error %v)", cluster.layout.ExternalStoreURL, err)
 		}

@@ -13,14 +13,14 @@ const (
 	lastPort  = 32767
 )
 
-// portReservations holds the UDP port with the number of each TCP port that the cluster uses. Other
+// PortReservations holds the UDP port with the number of each TCP port that the cluster uses. Other
 // clusters therefore avoid those ports even while no process listens on them.
-type portReservations struct {
+type PortReservations struct {
 	sockets []net.PacketConn
 }
 
 // reserveAddress fails if address is reserved or has a TCP listener.
-func (r *portReservations) reserveAddress(address string) error {
+func (r *PortReservations) reserveAddress(address string) error {
 	socket, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return err
@@ -34,7 +34,8 @@ func (r *portReservations) reserveAddress(address string) error {
 	return listener.Close()
 }
 
-func (r *portReservations) allocateAddress() (address string, err error) {
+// AllocateAddress reserves a free loopback address.
+func (r *PortReservations) AllocateAddress() (address string, err error) {
 	for range 1000 {
 		address = fmt.Sprintf("127.0.0.1:%d", firstPort+rand.IntN(lastPort-firstPort+1))
 		if err = r.reserveAddress(address); err == nil {
@@ -44,7 +45,8 @@ func (r *portReservations) allocateAddress() (address string, err error) {
 	return "", fmt.Errorf("no free loopback port from %d to %d: %w", firstPort, lastPort, err)
 }
 
-func (r *portReservations) releaseAll() {
+// ReleaseAll ends all reservations.
+func (r *PortReservations) ReleaseAll() {
 	for _, socket := range r.sockets {
 		socket.Close()
 	}

@@ -19,16 +19,16 @@ func TestParseCPUList(t *testing.T) {
 }
 
 func TestReservedAddressIsRefusedUntilReleased(t *testing.T) {
-	var first, second portReservations
-	defer second.releaseAll()
-	address, err := first.allocateAddress()
+	var first, second PortReservations
+	defer second.ReleaseAll()
+	address, err := first.AllocateAddress()
 	if err != nil {
 		t.Fatal(err)
 	}
 	if second.reserveAddress(address) == nil {
 		t.Errorf("%s was reserved twice", address)
 	}
-	first.releaseAll()
+	first.ReleaseAll()
 	if err := second.reserveAddress(address); err != nil {
 		t.Error(err)
 	}
