@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/internal/api/framing"
 	"github.com/qcommit/qcommit/internal/api/grpcwire"
 )
 
@@ -73,9 +74,11 @@ func (f *connectionFlags) hasTLSFlag() bool {
 	return f.useTLS || f.tlsCAFile+f.tlsCertFile+f.tlsKeyFile+f.tlsServerName != ""
 }
 
-// addTLSHint explains the error that gRPC reports when a TLS server closes a plaintext connection.
+// addTLSHint explains the errors of gRPC and of the framed protocol when a TLS server closes a plaintext connection.
 func (f *connectionFlags) addTLSHint(err error) error {
-	if f.hasTLSFlag() || !strings.Contains(err.Error(), "preface") {
+	message := err.Error()
+	isHandshakeError := strings.Contains(message, "preface") || strings.Contains(message, framing.ErrHandshake.Error())
+	if f.hasTLSFlag() || !isHandshakeError {
 		return err
 	}
 	return fmt.Errorf("%w; if the cluster uses TLS, pass --tls-ca", err)
