@@ -13,7 +13,7 @@ from collections.abc import Iterator
 
 from cluster import QCOMMIT, Cluster, Report, read_metric, set_store_faults, start_cluster, wait_for_report
 
-# A backlog has drained once its oldest commit is as young as with a healthy store.
+# A backlog has drained once its oldest commit is as young as with a healthy store, and its archives are gone.
 DRAINED_AGE_SECONDS = 20
 # The seconds after the kill that are reported as a phase of their own.
 RESTART_SECONDS = 15
@@ -46,6 +46,11 @@ def is_ready(http_address: str) -> bool:
     except OSError:
         return False
     return True
+
+
+def is_drained(cluster: Cluster) -> bool:
+    is_published = max(read_metric(cluster, "qcommit_oldest_unflushed_seconds")) < DRAINED_AGE_SECONDS
+    return is_published and not any(cluster.directory.glob("**/wal/*.archive"))
 
 
 def get_buffer_disk_bytes(cluster: Cluster) -> float:
@@ -108,8 +113,7 @@ with start_cluster("--", *arguments.node_flags.split()) as cluster, contextlib.E
             disk_bytes = get_buffer_disk_bytes(cluster)
             set_store_faults(cluster, down=False)
         elif second > outage.stop and drained_second is None:
-            is_drained = max(read_metric(cluster, "qcommit_oldest_unflushed_seconds")) < DRAINED_AGE_SECONDS
-            drained_second = int(time.time()) - start_time if is_drained else None
+            drained_second = int(time.time()) - start_time if is_drained(cluster) else None
         if second % SAMPLE_INTERVAL_SECONDS == 0:
             print_sample(cluster, second)
     report = wait_for_report(bench)

@@ -13,6 +13,9 @@ import (
 const (
 	// busyWriteRate is the WAL's bytes per second from which the disk cache leaves the disk to it.
 	busyWriteRate = 100_000_000
+	// Only the last maxCopiedBacklogSize bytes of a backlog are copied. At the rate of a drain, the copies of all
+	// replicas delay the syncs of the WAL and the release of the buffer.
+	maxCopiedBacklogSize = 256 << 20
 	// cacheFillRate counts each byte twice: when it is copied and when it is written.
 	cacheFillRate = 256 << 20
 	// A backlog is copied at backlogFillFactor times the node's drain rate, so that the copy does not slow the drain:
@@ -37,7 +40,7 @@ func (p *partition) newCacheFill(manifest *format.Manifest) *cacheFill {
 	if p.tree != nil {
 		p.tree.Retain()
 	}
-	if !p.manager.options.DiskCache.IsEnabled() {
+	if !p.manager.options.DiskCache.IsEnabled() || p.manager.spilledBytes > maxCopiedBacklogSize {
 		return fill
 	}
 	table := p.findSealedMemtable(0)
