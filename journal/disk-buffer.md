@@ -52,3 +52,22 @@ stays the only truth, and no message between nodes changes.
   disk fills before the throttling starts. That is deliberate: a store that is slow for an hour then costs no commit, and the alert on the age fires after 40 s.
 - **Own commit IDs test a table's session filter first.** The filters of the records take 2 bytes per commit, which is 864 MB for four hours.
 - **The drain is paced.** Unpaced, it ran at 12 times the inflow of 20,000 commits/s, and the p99 of the median second was 948 ms (3 cores per node, on a busy machine).
+
+## The drain's latency
+
+The goal was a p99 within twice the healthy one at 30,000 commits/s, and no measurement has met it. The figures are the p99 of the median second,
+with three nodes on one disk.
+
+| State | Healthy | Drain |
+| --- | --- | --- |
+| Paced at 4 times the inflow | 3.9, 3.6, 3.0 ms | 12.4, 7.7, 11.9 ms |
+| Also: every replica copies the backlog to its disk cache, reads reuse their memory, and files are truncated in steps | 6.8, 7.4, 7.6 ms | 110 (with steal time), 13.0, 19.6 ms |
+
+The second row changes three things at once, so it proves nothing about any one of them.
+
+- The cache's copies took twice the CPU time of the uploads, and 2 GB of published backlog waited for them. A large backlog now skips the cache.
+- A drain allocated 440 MB/s, two thirds of it for reads, so a mark phase of 20 ms ran every second. Those reads now use `mempool.Arena`.
+- Removing a file of 20 MB stalls other syncs on ext4 with `discard`: 6 to 8% of the time was in syncs above 3 ms. Truncating in steps of 1 MiB
+  gave 1 to 2%, but doubled the median sync. I took it out again, because the whole benchmark showed no gain.
+
+The final combination is the first row with reused memory. Its latency has not been measured.

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -95,28 +94,6 @@ func (d *Directory) Rename(oldName, newName string) error {
 
 // Remove implements FS. It succeeds if name does not exist.
 func (d *Directory) Remove(name string) error { return os.RemoveAll(d.resolvePath(name)) }
-
-// RemoveGradually implements FS. The name is durably gone first, so that a crash leaves no shortened file.
-func (d *Directory) RemoveGradually(name string) error {
-	const stepSize, stepInterval = 1 << 20, time.Millisecond
-	path := d.resolvePath(name)
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
-	if err != nil {
-		return d.Remove(name) // It is missing, or not a file.
-	}
-	defer file.Close()
-	size, err := systemFile{file}.GetSize()
-	if err := errors.Join(err, os.Remove(path), syncPath(filepath.Dir(path))); err != nil {
-		return err
-	}
-	for size -= stepSize; size > 0; size -= stepSize {
-		if err := errors.Join(file.Truncate(size), syncData(file)); err != nil {
-			return err
-		}
-		time.Sleep(stepInterval)
-	}
-	return nil
-}
 
 // SyncDirectory implements FS.
 func (d *Directory) SyncDirectory(directory string) error {

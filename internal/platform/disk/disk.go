@@ -29,9 +29,6 @@ type FS interface {
 	Rename(oldName, newName string) error
 	// Remove removes a file, or a directory with its content.
 	Remove(name string) error
-	// RemoveGradually is Remove for a large file whose open handles may lose its content. It releases the blocks in
-	// small steps, because a filesystem that discards them delays the syncs of other files meanwhile.
-	RemoveGradually(name string) error
 	// SyncDirectory makes earlier creations, renames and removals in directory durable.
 	SyncDirectory(directory string) error
 	// GetFreeBytes returns the space that is available for new data.

@@ -180,8 +180,6 @@ func (m *mount) Remove(name string) error {
 	})
 }
 
-func (m *mount) RemoveGradually(name string) error { return m.Remove(name) }
-
 // SyncDirectory implements disk.FS.
 func (m *mount) SyncDirectory(directory string) error {
 	return m.runOperation(OperationSyncDirectory, directory, func(d *Disk) error {

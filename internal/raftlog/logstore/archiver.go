@@ -254,10 +254,11 @@ func (s *Store) removeObsoleteFiles() error {
 		return err
 	}
 	for _, file := range files {
-		if err := s.options.FS.RemoveGradually(file.path); err != nil {
+		if err := s.options.FS.Remove(file.path); err != nil {
 			return err
 		}
-		if err := s.ctx.Err(); err != nil {
+		// Discarding blocks delays the syncs of the WAL, and a removed replica leaves thousands of files.
+		if err := sched.Sleep(s.ctx, s.options.Runtime, copyStepInterval); err != nil {
 			return err
 		}
 	}

@@ -141,7 +141,7 @@ func (s *Store) RemoveTable(table *Table) error {
 }
 
 func (s *Store) removeFile(path string) error {
-	if err := s.options.FS.RemoveGradually(path); err != nil {
+	if err := s.options.FS.Remove(path); err != nil {
 		return fmt.Errorf("remove %s: %w", path, err)
 	}
 	return s.options.FS.SyncDirectory(directoryName)
