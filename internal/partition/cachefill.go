@@ -40,7 +40,10 @@ func (p *partition) newCacheFill(manifest *format.Manifest) *cacheFill {
 	if p.tree != nil {
 		p.tree.Retain()
 	}
-	if !p.manager.options.DiskCache.IsEnabled() || p.manager.spilledBytes > maxCopiedBacklogSize {
+	if !p.manager.options.DiskCache.IsEnabled() {
+		return fill
+	}
+	if p.manager.spilledBytes > maxCopiedBacklogSize {
 		return fill
 	}
 	table := p.findSealedMemtable(0)
