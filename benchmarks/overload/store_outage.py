@@ -13,7 +13,7 @@ from collections.abc import Iterator
 
 from cluster import QCOMMIT, Cluster, Report, read_metric, set_store_faults, start_cluster, wait_for_report
 
-# A backlog has drained once its oldest commit is as young as with a healthy store, and its archives are gone.
+# A backlog has drained once its oldest commit is as young as with a healthy store, and its tables are gone.
 DRAINED_AGE_SECONDS = 20
 # The seconds after the kill that are reported as a phase of their own.
 RESTART_SECONDS = 15
@@ -50,7 +50,7 @@ def is_ready(http_address: str) -> bool:
 
 def is_drained(cluster: Cluster) -> bool:
     is_published = max(read_metric(cluster, "qcommit_oldest_unflushed_seconds")) < DRAINED_AGE_SECONDS
-    return is_published and not any(cluster.directory.glob("**/wal/*.archive"))
+    return is_published and not any(cluster.directory.glob("**/backlog/*"))
 
 
 def get_buffer_disk_bytes(cluster: Cluster) -> float:
