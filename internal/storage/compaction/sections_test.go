@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
@@ -87,4 +88,16 @@ func TestSectionOfOldDeleteIsRelocatedBeforeItExpires(t *testing.T) {
 			t.Fatalf("%s holds the deleted session's ID", key)
 		}
 	})
+}
+
+func TestSectionSharesAFileOnlyIfItExpiresWithinTheCollectionStage(t *testing.T) {
+	schedule := clustersettings.NewEraseSchedule(defaultEraseDeadline)
+	longestWindow := schedule.CollectionStage - maxSectionDelay
+	for window, expected := range map[time.Duration]bool{
+		time.Minute: false, longestWindow: false, longestWindow + time.Second: true, defaultEraseDeadline: true,
+	} {
+		if actual := NeedsOwnDedupFile(window, schedule); actual != expected {
+			t.Errorf("NeedsOwnDedupFile with the window %v is %t, expected %t", window, actual, expected)
+		}
+	}
 }
