@@ -29,6 +29,10 @@ For running nodes the status uses the bound that the log and the cache already k
 time. It therefore ends later than the erasure. A decommissioned node is switched off at once, so it observes its segments
 instead. Its first version did not sync the directories, and a power loss brought an index file back.
 
+A node at first kept that quarter only in memory. Once the disk cache survived restarts, a restart ended the pending status
+while a cache file still held the message, for up to 3/16 of the deadline. The node now records in its log whether any removal
+is pending. Assuming one after every start would need no record, but would report erasures in a cluster without removals.
+
 Reports are up to a second old, and a script asks for the status milliseconds after its delete. Reporting sooner only
 narrows that race, so a status without a pending erasure is confirmed by a probe of each reachable node.
 

@@ -34,6 +34,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -62,6 +63,7 @@ type Partitions interface {
 type AgentOptions struct {
 	Runtime    sched.Runtime
 	FS         disk.FS
+	Log        *logstore.Store
 	Store      objstore.Store
 	Network    transport.Network
 	Host       *replication.Host
@@ -70,7 +72,7 @@ type AgentOptions struct {
 	ReadIndexPages func(file *formatpb.IndexFile, offset int64) ([]byte, error)
 	// MeasureCPU, unless it is nil, returns the used fraction of the available CPU time since its last call.
 	MeasureCPU func() float64
-	// GetCacheErasedUntil is cache.Cache.GetErasedUntil.
+	// GetCacheErasedUntil is commitcache.Cache.GetErasedUntil.
 	GetCacheErasedUntil func() time.Duration
 
 	// Address is where other nodes and clients reach this node.
@@ -154,6 +156,7 @@ func NewAgent(options AgentOptions) (*Agent, error) {
 		settingsSignal: runtime.NewSignal(),
 	}
 	a.createParts()
+	a.loadPendingErasure()
 	a.clusterID.Store(options.Host.ClusterID())
 	a.view.Store(&view{clusterMap: a.loadMap()})
 	// Fence notices must arrive before Run.

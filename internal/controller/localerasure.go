@@ -11,6 +11,14 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
+const (
+	// pendingErasureKey is log metadata that exists while localErasure.removals is not empty. Its suffix is the format
+	// version, and its value has no meaning.
+	pendingErasureKey = "pending-erasure/1"
+	// unknownRemovalTime differs from every time that a replica reports.
+	unknownRemovalTime = -1
+)
+
 // localErasure is what a node knows about the removed bytes on its disk.
 type localErasure struct {
 	// removals and lastObservation belong to the agent's task.
@@ -40,6 +48,7 @@ func (a *Agent) getEraseInterval() time.Duration {
 // updateErasure follows each reading of the local replicas.
 func (a *Agent) updateErasure(clusterMap *clustermap.Map, snapshots []replicaSnapshot) {
 	a.observeRemovals(snapshots)
+	a.savePendingErasure()
 	a.observeDeparture(clusterMap)
 	age := a.erasure.getPendingAge(a.options.Runtime.Elapsed())
 	for _, report := range a.local.groups {
@@ -81,6 +90,28 @@ func (a *Agent) observeRemovals(snapshots []replicaSnapshot) {
 		return known.resolvedDuration > interval && erasedUntil > known.expiredAt
 	})
 	e.lastObservation = now
+}
+
+// savePendingErasure writes to the log only when the first removal becomes pending or the last one is erased.
+func (a *Agent) savePendingErasure() {
+	var value []byte
+	if len(a.erasure.removals) > 0 {
+		value = []byte{1}
+	}
+	if !slices.Equal(value, a.options.Log.GetMetadata(pendingErasureKey)) {
+		a.options.Log.SetMetadata(pendingErasureKey, value)
+		a.options.Log.Submit()
+	}
+}
+
+// loadPendingErasure keeps the removals of the previous process pending for another erase interval. The replicas may
+// no longer report them, although the log, the cache or the index directory still has their bytes.
+func (a *Agent) loadPendingErasure() {
+	if a.options.Log.GetMetadata(pendingErasureKey) != nil {
+		now := a.options.Runtime.Elapsed()
+		a.erasure.removals = []observedRemoval{{removalTime: unknownRemovalTime, removedAt: now}}
+		a.erasure.lastObservation = now
+	}
 }
 
 func (a *Agent) observeDeparture(clusterMap *clustermap.Map) {

@@ -175,7 +175,7 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 	n.agent, err = controller.NewAgent(controller.AgentOptions{
 		ReadIndexPages: n.trees.ReadIndexPages, MeasureCPU: c.MeasureCPU,
 		Runtime: c.Runtime, FS: c.FS, Store: c.Store, Network: c.Network, Host: n.host, Partitions: n.partitions,
-		Logger: c.Logger, Registerer: c.Registerer,
+		Log: n.log, Logger: c.Logger, Registerer: c.Registerer,
 		Address: c.Address, HTTPAddress: c.HTTPAddress, Zone: c.Zone, Seeds: c.Seeds,
 		DeadNodeTimeout: c.DeadNodeTimeout,
 		Version:         c.Version, StoreHealth: c.StoreHealth, DescribeProcess: c.DescribeProcess,

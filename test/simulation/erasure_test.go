@@ -198,3 +198,32 @@ func TestErasureIsPendingWhileParentObjectsCannotBeListed(t *testing.T) {
 		s.waitForErasure()
 	})
 }
+
+// No partition reports a removal whose bytes remain only on the disks, so the nodes have to remember it.
+func TestErasureStaysPendingAcrossRestartsInItsDiskStage(t *testing.T) {
+	configure := func(s *settings) { s.EraseDeadline, s.DiskCacheSize = 10*time.Minute, 16<<20 }
+	runScenario(t, configure, func(s *scenario) {
+		s.requireWrite(s.createTransientSession())
+		// The second removal joins the round of the first, and so leaves the bucket long before its cache file expires.
+		s.sleep(s.settings.GetEraseSchedule().BatchStage - 5*time.Second)
+		s.requireWrite(s.createTransientSession())
+		s.requireFlush()
+		removed := s.collectRemovals()
+		s.waitUntil("the erasure from the bucket", func() error {
+			status, err := s.getStatus(s.a)
+			if err == nil && status.Partitions[0].Usage.OldestPendingErasureAgeMs > 0 {
+				return fmt.Errorf("the status is %v", status)
+			}
+			return err
+		})
+		s.sleep(5 * time.Second) // A restart no longer replays the removal.
+		s.loseAllPower()
+		s.readAllSessions()
+		s.sleep(3 * time.Second) // Every node reports.
+		if s.checkErasureStatus(removed) == nil {
+			s.fail("the status has no pending erasure after the restart")
+		}
+		s.sleep(s.settings.GetEraseSchedule().DiskStage)
+		s.waitForErasure()
+	})
+}
