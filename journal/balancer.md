@@ -46,3 +46,30 @@ leader follows elections, the order of succession is a function of the map, and 
   network, which grows with the load. The balancer saw 40% and moved a slow node's partitions to survivors that had no room.
 - **That utilization grows with load.** Twice the load took a VM from 63 to 77%, because rounds get larger and not more frequent.
   A linear prediction errs on the safe side.
+- **That a node's utilization shows its capacity.** In the simulation, a node with half of its CPU reported 100% and healthy ones 85%.
+  It kept all its partitions, and 2 to 4% of the commits failed. On VMs, noise in that measure caused 50 transfers a minute. The chosen
+  option of the table above was therefore replaced by the next section's.
+
+## A backlog instead of utilization
+
+All nodes have the cluster's mean cost. A busy node whose commits take twice as long as the median node's gets a surcharge.
+The simulation's figures are for `TestSlowCPUAtPeakLoadFailsNoCommit` and `TestPauseAtPeakLoadFailsNoCommit`, and each row adds to the last.
+
+| Change | Result |
+| --- | --- |
+| The surcharge rises in 4 s and falls in a minute | 9 of 10 seeds fail with a slow CPU, and 9 with a pause |
+| No rise for 2.5 s after a gain of a leadership; a fast fall while the node is faster than the median | 4 of 8; none |
+| A node with a backlog receives nothing | 4 of 8, with at most 112 failed commits instead of 370 |
+| The rise grows with the logarithm of the latency; a transfer does not wait for two ticks | 1 of 8 |
+| A slower rise near the threshold; no surcharge above 4/3 of the mean load | 1 of 8. On 100 VMs at 200,000/s, about 400 leader changes and other events in 34 s instead of 1,150. |
+| Busy nodes report twice as often | 1 of 16 |
+| A node with a backlog gives two leaderships at a time | 0 of 24; later 1 of 69, and 2 of 69 after a kill |
+| A leader is not charged for the backlog of its only follower; the surcharge moves in 2 s instead of 3 | Those three seeds pass |
+
+A slow node's pressure fell from 75 to 60%. On 5 VMs at 60%, emptying a mildly slow node had raised the median from 13 to 18 ms.
+
+## Left
+
+- After several faults, leaders are often not at their homes, and a node sends to four followers instead of two. Segments per node rose from
+  100,000/s to about 125,000. Nothing returns a balanced cycle of displaced partitions.
+- With a node down, each commit needs both survivors. On 5 VMs the median rises from 12 to 20 ms although the load is even.
