@@ -163,13 +163,17 @@ func TestStatusReportsFailingDeletesAndCompactions(t *testing.T) {
 func TestReadThatRacesWithTwoCollectionsIsNoDataLoss(t *testing.T) {
 	configure := func(s *settings) { s.EraseDeadline, s.DiskCacheSize, s.MemoryCacheSize = 5*time.Second, 0, 16<<10 }
 	runScenario(t, configure, func(s *scenario) {
-		const getDelay = 3 * time.Second
+		// The object of a deleted session is collected within the erase deadline, and so before its GET takes effect.
+		getDelay := s.settings.EraseDeadline
 		// Only a session that exceeds the cache is fetched again after its compaction.
-		request := s.newAppend(s.sessions[0].id)
-		for range 1000 {
-			request.commit.Messages = append(request.commit.Messages, s.drawMessages(1)...)
+		// That compaction encrypts the object, which the second delete replaces only if it leaves it sparse.
+		for index, messageCount := range []int{1000, 0, 4000} {
+			request := s.newAppend(s.sessions[index].id)
+			for range messageCount {
+				request.commit.Messages = append(request.commit.Messages, s.drawMessages(1)...)
+			}
+			s.requireWrite(request)
 		}
-		s.requireWrite(request)
 		s.commitToAllSessions()
 		s.requireFlush()
 		s.sleep(100 * time.Millisecond)

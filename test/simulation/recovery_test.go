@@ -32,6 +32,9 @@ func TestRecoverRefusesDeposedLeader(t *testing.T) {
 		if own.GetStatus().LastIndex < other.GetStatus().LastIndex {
 			s.fail("the deposed leader's log is the shorter one")
 		}
+		// The restart discards the successor's appends in the blocked connections, which would truncate the log.
+		s.a.holdDown(false)()
+		s.sleep(time.Second)
 		s.b.replaceDisk(s.newDisk())
 		s.c.replaceDisk(s.newDisk())
 		unblock()
