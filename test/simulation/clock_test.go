@@ -74,6 +74,26 @@ func TestSlowClockOfLeaderRefusesOnlyCommitIDsFromTheFuture(t *testing.T) {
 	})
 }
 
+func TestTwoSlowClocksRefuseGeneratedCommitIDWithoutEffect(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		s.waitForInitialSplits()
+		s.commitToAllSessions()
+		s.assignRoles()
+		for _, slow := range []*machine{s.a, s.b} {
+			slow.jumpClock(-48 * time.Hour)
+			defer slow.jumpClock(48 * time.Hour)
+		}
+		s.readAllSessions() // The leader learns the followers' times.
+		s.sleep(time.Second)
+		request := s.newAppend(s.sessions[0].id)
+		request.commit.CommitId = fmt.Sprintf("qc1-%014x-x", s.c.process.Now().UnixMicro())
+		request.commit.TruncateFrom = new(uint64(0))
+		_, err := s.writeSession(request, 3)
+		s.requireErrorText(err, "commit_id is dated")
+		s.readAllSessions()
+	})
+}
+
 func TestFrequentElectionsDoNotPostponeRetention(t *testing.T) {
 	runScenario(t, func(s *settings) { s.Retention = 2 * time.Minute }, func(s *scenario) {
 		// The history has no record of a retention delete, so the session is not part of it.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -133,19 +134,35 @@ func (c *client) receiveResponse(answered *attempt, response *pb.Response) {
 	if c.random.drawChance(c.responseLossProbability) {
 		return
 	}
+	var err, recordedErr error
+	if response.Error != nil {
+		err, recordedErr = response.Error, c.getRecordedError(response.Error)
+	}
 	c.scheduler.AfterFunc(c.network.drawLatency(), func() {
 		if answered.result.IsSet() {
 			return
 		}
-		var err error
-		if response.Error != nil {
-			err = response.Error
-		}
 		operation := &c.operations[answered.operationIndex]
-		*operation = answered.request.describeCall(c.finishCall(operation.Call), response, err)
+		*operation = answered.request.describeCall(c.finishCall(operation.Call), response, recordedErr)
 		answered.operation = *operation
 		answered.result.Set(response, err)
 	})
+}
+
+// getRecordedError returns the error for the history, whose model has no clock and expects invalid_argument only for
+// an index out of range. Two slow clocks also refuse a correctly dated commit ID, which must then have no effect.
+func (sim *simulatedCluster) getRecordedError(received *pb.Error) *pb.Error {
+	const maxClockSkew = 10 * time.Minute // the value of package partition
+	slowClockCount := 0
+	for _, m := range sim.machines {
+		if m.clockOffset < -maxClockSkew {
+			slowClockCount++
+		}
+	}
+	if slowClockCount >= 2 && strings.HasPrefix(received.Message, "commit_id is dated") {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", received.Message)
+	}
+	return received
 }
 
 func (sim *simulatedCluster) checkSyncedCopies(acknowledged *attempt) {
