@@ -46,3 +46,10 @@ restart would add 4 s to it, so only the comparison with the manifests stops the
 It has the same marker, and the same manifests for idle partitions. Followers took the missing index files from the leader,
 so nothing failed. A starting node now writes an object that a peer must find: one PUT and one DELETE per start. Its first
 publication waits up to 3 s for the result.
+
+## A recovery that timed out
+
+In seed 1988 of `b7dda36`, three old disks retired and joined the old cluster again, without a map or a replica. Every call of
+`recover --from-bucket` then exceeded the simulation's timeout of 20 s. We blamed the empty cluster, which was a wrong guess:
+a scenario with that state recovers. The calls spent their time reading the object tables of the runs, one GET after another.
+With 16 runs at once, the check of that bucket takes 7 s of virtual time.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -134,6 +135,36 @@ func TestLeaderBelowCommitIndexOfFollowerRetires(t *testing.T) {
 		}
 		release()
 		s.recoverFromThirdDisk()
+		s.removeAbandonedLogs()
+	})
+}
+
+// C finds its disk old last, so A and B join the old cluster through it, and C then joins through them.
+func TestRecoverFromBucketAfterAllNodesRejoinWithoutReplicas(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		clusterID, saved := s.a.node.Host().ClusterID(), snapshots{}.takeSnapshots(s.machines...)
+		s.loseAllPower() // Each start writes a witness record that the snapshot lacks.
+		s.commitToAllSessions()
+		s.sleep(5 * time.Second)
+		s.requireFlush()
+		s.store.intercept = func(call storeCall) storeOutcome {
+			if call.address == s.c.address && strings.HasPrefix(call.key, "witness/") {
+				return storeOutcome{isFailure: true}
+			}
+			return storeOutcome{}
+		}
+		s.startFromSnapshots(saved, getRestartDelay)
+		s.sleep(10 * time.Second)
+		s.store.intercept = nil
+		s.waitUntil("the return of all nodes with new IDs", func() error {
+			for _, m := range s.machines {
+				if m.mayRetire || m.node == nil || m.node.Host().ClusterID() != clusterID {
+					return fmt.Errorf("%s has not retired and joined cluster %016x", m.address, clusterID)
+				}
+			}
+			return nil
+		})
+		s.recoverFromBucket()
 		s.removeAbandonedLogs()
 	})
 }

@@ -63,8 +63,14 @@ func checkReferences(
 		missing.add(found)
 	}
 	check := tree.ListingCheck{Manifest: manifest, BatchSize: tree.DefaultListingBatchSize}
+	var readers []tree.RunReader
 	check.OpenRun = func(runIndex int) tree.RunReader {
-		return openRemoteRun(ctx, runtime, store, manifest.Runs[runIndex])
+		// A drained backlog leaves hundreds of small runs, so one GET at a time would prolong a recovery.
+		if runIndex%openRunCount == 0 {
+			runs := manifest.Runs[runIndex:min(runIndex+openRunCount, len(manifest.Runs))]
+			readers, _, _ = openRemoteRuns(ctx, runtime, store, runs) // The scan repeats a failed read.
+		}
+		return readers[runIndex%openRunCount]
 	}
 	check.OnMismatch = func(found tree.Mismatch) {
 		if !found.IsQuarantined {

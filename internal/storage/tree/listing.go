@@ -110,7 +110,7 @@ type Mismatch struct {
 // ListingCheck compares the objects that a manifest references with a listing of the store.
 type ListingCheck struct {
 	Manifest *format.Manifest
-	// OpenRun returns a reader for one scan of the run with runIndex.
+	// OpenRun returns a reader for one scan of the run with runIndex. Each batch opens all runs in order.
 	OpenRun    func(runIndex int) RunReader
 	BatchSize  int
 	OnMismatch func(Mismatch)
