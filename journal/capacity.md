@@ -81,8 +81,48 @@ pay on nodes with more cores, where the event loop saturates first. Whole partit
   on a busy machine, took 28 to 32 us per request with `internal/poller` and 30 to 31 with gnet 2.10.2. Medians were 0.17 to 0.21 ms
   for both, in three runs each.
 
-## Not tried
+## Not tried in the first pass
 
 - Pooled peer frames. They are half of the allocated bytes, but raft, the WAL and the log all hold references to them.
 - An encoder for the static table without the library's histogram, which is 4.5% of the load generator's CPU.
 - One system call for a WAL write and its sync.
+
+## Second pass: more partitions, the fair queue and the disk cache
+
+The question was whether these features had cost capacity since `51fb73e`. Three of the first four sittings lost up to 28 of
+32 cores to other tenants, so only counts from them are reliable. The fourth was quiet. Each pair is one run of 10 to 17 s.
+
+| Load | `51fb73e` | `2c0e363` |
+| --- | --- | --- |
+| `fleet` | 2.2/7.3, 169 us, 54 allocations; first on its machine, with 0.5 cores stolen | 2.5/8.7, 155 us, 71 allocations; sync 0.60 ms |
+| The same without the copy to the disk cache | | 2.3/4.6, 152 us; sync 0.41 ms |
+| The same with that copy at 100 MiB/s instead of 256 | | 2.2/7.9, 150 us; sync 0.52 ms |
+| `append`, 1,000 clients, 80,000/s | 2.3/4.2, 73 us; sync 0.43 ms | 3.3/11.3, 73 us; sync 0.85 ms |
+| `append`, 4 clients, 180,000/s, where the copy is off | 2.9/6.4, 34 us | 3.4/8.0, 34 us; the cause is unknown |
+| Three idle nodes, in % of a core, in an earlier sitting | 0.71, 0.77, 1.11 | 0.78, 0.80, 1.18 at `95081dc` |
+
+CPU per commit has not regressed, but p99 has. No capacity target was reached.
+
+| Change | Its own effect | Decision |
+| --- | --- | --- |
+| A busy selector yields every 6 ms, so the runtime's monitor thread does not take its processor | `fleet`, switching each second in three noisy runs: 1.09 to 0.78, 1.28 to 0.94 and 1.14 to 1.01 context switches per commit; 168 to 159, 159 to 155 and 165 to 165 us | Kept. In the first run the WAL writer yielded too. |
+| The descriptor table grows at the start | Each doubling had blocked for 25 to 35 ms. First commits of 1,000 clients: p99 of 172 against 197 with nodes of `51fb73e` | Kept |
+| A new Go client opens two connections for its first commit instead of four | 172 to 147, in different sittings | Kept |
+| `estimateWork` and the decoding of an entry allocate less | 0 allocations instead of about 5, and 1 instead of 4; not timed | Kept |
+| Maintenance polls of all partitions are aligned | Idle: 14% fewer system calls, 11% less CPU | Kept |
+| An idle node rarely parses `/proc/stat` | It was 6% of the idle profile | Kept |
+| io_uring, in a C program with 960 loopback connections | A send takes 5.07 us by itself, 4.68 in batches of 4 and 4.33 in batches of 32; a receive 0.84, 0.87 and 0.74 | Not built: it saves under 1 us of 73. The cost is in TCP, not in entering the kernel. |
+| `RWF_DSYNC` instead of a write and a sync | `fleet`: 165 against 168, 165 against 155, and 150 against 165 us | Unresolved; this disk has no FUA |
+| Proposals wait for the running sync, and share its acknowledgments' packets | 153 against 155, and 148 against 165 us | Unresolved; it adds a wait |
+| Rounds 1.75 times as far apart | 151 against 168, 153 against 155, and 159 against 165 us | Rejected; it adds a wait, and is far from 100 us |
+| Peer frames in a reused ring, without lifetime tracking, as a bound for pooling | Saturated `append`: 30.0 against 29.9, 38.9 against 38.0, and 36.2 against 39.5 us | Unresolved |
+| The event loop writes peer frames of up to 256 KiB itself | 29.3 against 29.9, and 38.0 against 39.5 us | Unresolved |
+
+Several event loops per node were not built. At 250,000/s the loop took 27% of a node's profile, or 0.7 cores, so it would
+saturate near 350,000/s. The WAL's share of the device's rate was not raised.
+
+Wrong guesses:
+
+- That a p99 of 5 s beside a median of 13 ms was starvation in the fair queue. The hottest sessions of `append` make 100
+  sequential commits per second, so their queue in the load generator grows above 10 ms per commit.
+- That prefaulting the machine's memory caused the steal time. The sitting without it was the worst.
