@@ -103,6 +103,10 @@ The question was whether these features had cost capacity since `51fb73e`. Three
 
 CPU per commit has not regressed, but p99 has. No capacity target was reached.
 
+Smaller cache writes are the likeliest remedy, and are untested in the product. On a busy machine, a loop of 16 KiB writes and
+syncs had a p99 of 0.38 ms by itself. Beside three writers of growing files it had 0.82 with writes of 256 KiB at the cache's
+rate, 0.77 at 0.4 times that rate, and 0.47 with writes of 64 KiB at the lower rate. Overwrites of 256 KiB gave 0.59.
+
 | Change | Its own effect | Decision |
 | --- | --- | --- |
 | A busy selector yields every 6 ms, so the runtime's monitor thread does not take its processor | `fleet`, switching each second in three noisy runs: 1.09 to 0.78, 1.28 to 0.94 and 1.14 to 1.01 context switches per commit; 168 to 159, 159 to 155 and 165 to 165 us | Kept. In the first run the WAL writer yielded too. |
