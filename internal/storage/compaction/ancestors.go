@@ -68,6 +68,16 @@ func hasRun(manifests []*format.Manifest, isSelected func(*formatpb.Run) bool) b
 	})
 }
 
+// isOwnDedupFile reports whether the file with id holds only a deduplication section of manifests. No erasure
+// waits for such a file, and an idle partition keeps it indefinitely.
+func isOwnDedupFile(manifests []*format.Manifest, id format.ObjectID) bool {
+	return slices.ContainsFunc(manifests, func(manifest *format.Manifest) bool {
+		return slices.ContainsFunc(manifest.DedupSections, func(section *formatpb.DedupSection) bool {
+			return !format.HasSessionIDs(section) && format.GetFileID(section.File) == id
+		})
+	})
+}
+
 func (s *supersededRanges) addObject(ctx context.Context, key string, id format.ObjectID, isData bool) error {
 	successors, err := s.loadSuccessors(ctx, key, id.Range, id.Generation)
 	hasFile := func(manifest *format.Manifest) bool {
@@ -81,7 +91,10 @@ func (s *supersededRanges) addObject(ctx context.Context, key string, id format.
 		return err
 	case isData && id.Range == s.batchWriter && s.batch.GetAddedCount() > 0:
 		return s.addToBatch(ctx, id, successors)
-	case !isData && slices.ContainsFunc(successors, hasFile), isData && hasRun(successors, hasPlainData):
+	case !isData && slices.ContainsFunc(successors, hasFile):
+		s.hasNeededKeys = s.hasNeededKeys || !isOwnDedupFile(successors, id)
+		return nil
+	case isData && hasRun(successors, hasPlainData):
 		s.hasNeededKeys = true
 		return nil
 	case isData && hasRun(successors, hasSharedData):

@@ -101,3 +101,29 @@ func TestSectionSharesAFileOnlyIfItExpiresWithinTheCollectionStage(t *testing.T)
 		}
 	}
 }
+
+// An idle partition keeps its expired sections, so an erasure that waited for their files would stay pending.
+func TestInheritedSectionWithoutSessionIDsLeavesNoErasurePending(t *testing.T) {
+	runClusterTest(t, shortEraseDeadline, func(c *testCluster) {
+		c.AdjustInput = func(input *tree.FlushInput) { input.HasOwnDedupFile = true }
+		c.Dedup = []format.DedupRecord{{Key: [16]byte{1}, Version: 1, CommitTime: c.Runtime.Now().UnixMicro()}}
+		c.appendToSessions(8, 100)
+		c.Flush()
+		c.runWithoutMaintainers(func() { c.Split(0) })
+		c.AdvanceTime(c.eraseDeadline)
+		c.runWithoutMaintainers(func() {
+			ctx, cancel := context.WithCancel(context.Background())
+			defer cancel()
+			maintainer := NewMaintainer(c.getOptions(), c.Partitions[0])
+			c.Runtime.Go(func() { maintainer.Run(ctx) })
+			c.AdvanceTime(c.eraseDeadline)
+			if len(c.Partitions[1].GetManifest().DedupSections) == 0 {
+				t.Fatal("the right half has no section, expected the inherited one")
+			}
+			if !maintainer.HasCollectedAncestors() {
+				t.Fatal("the collection of the ancestor's keys waits for a file without session IDs")
+			}
+		})
+		c.CheckBucket()
+	})
+}
