@@ -39,3 +39,14 @@ part of the erasure status is still such a timer.
 After the erasure fixes, seeds 2457 and 6890 of 10,000 exhausted the history search, which tried every subset of many
 concurrent refusals. A short search with those refusals pinned to their return now comes first. It only narrows intervals, so an
 order that it finds is valid. Seeds 1 to 10,000 then passed; the slowest, 6365, takes 70 s of CPU.
+
+## Five failures at `f92b458`
+
+Four of 2,880 consecutive seeds failed, and seed 5035 in a separate run.
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 1176 | Idle partitions kept an ancestor's deduplication files, which hold no session ID. The leftmost partition counted them as keys that an erasure waits for. Its searches were slow, so status reported a pending erasure indefinitely. | Such files no longer count. Expiring them in idle partitions would cost writes and erase nothing. |
+| 2327 | A split was proposed between the two steps of a move. The parent removed the fourth voter before it had applied the split, so the right half needed all three existing replicas, and one of them could not read its witness record. | A split waits until the surplus voter has left |
+| 1024 | A decommissioned node restarted and joined as a new node, as documented. The fault then removed that member. | The simulated operator leaves the machine stopped |
+| 1991, 5035 | Two slow clocks refused a commit ID, which the history's model did not expect | Recorded as a refusal without effect |

@@ -43,7 +43,7 @@ func (s *splitter) proposeSplit(hasPendingSeal bool) {
 	}
 	membership := p.group.Membership()
 	if len(membership.Members) != p.group.GetVoterCount() || p.group.HasPendingMembership() ||
-		len(p.group.GetStatus().LaggingNodeIDs) > 0 {
+		p.group.HasSurplusVoter() || len(p.group.GetStatus().LaggingNodeIDs) > 0 {
 		return
 	}
 	s.firstRequestAt = cmp.Or(s.firstRequestAt, s.requestedAt)

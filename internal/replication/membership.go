@@ -28,6 +28,10 @@ func findMemberByNode(membership *rpb.Membership, nodeID uint64) *rpb.Member {
 	return nil
 }
 
+// HasSurplusVoter reports whether a move has yet to remove the replaced voter. A Fork must wait for that: the
+// voter can be removed before it applies the entry, and the child would then count a replica that never exists.
+func (g *Group) HasSurplusVoter() bool { return g.GetVoterCount() > len(g.target.Nodes) }
+
 // HasPendingMembership reports whether this leader has proposed a change that is not applied yet.
 func (g *Group) HasPendingMembership() bool { return g.reconfigurer.hasPendingChange() }
 

@@ -44,6 +44,9 @@ type machine struct {
 	holdCount int
 	// isLeaving is true from the start of a permanent removal, and isRemoved from its last process on.
 	isLeaving, isRemoved bool
+	// rejoinsAfterDecommission lets a decommissioned machine start as a new node. The random fault does not,
+	// because it then removes the machine, which would destroy a member.
+	rejoinsAfterDecommission bool
 	// hasDiskFault is true while a fault is installed on the disk. hasSeenDiskFault stays true for
 	// the life of the process, and permits it to stop.
 	hasDiskFault, hasSeenDiskFault bool
@@ -134,6 +137,7 @@ func (m *machine) handleExit(err error) {
 	switch {
 	case m.expectedRefusal != nil && errors.Is(err, m.expectedRefusal):
 	case errors.Is(err, controller.ErrDecommissioned) && m.isLeaving:
+		m.isRemoved = !m.rejoinsAfterDecommission
 	case errors.Is(err, ownership.ErrFenced) && m.mayBeFenced:
 		m.fencedExitCount++
 	case errors.Is(err, node.ErrRetired) && (m.mayRetire || isRecoveryStep):
