@@ -46,7 +46,11 @@ Four of 2,880 consecutive seeds failed, and seed 5035 in a separate run.
 
 | Seed | Cause | Change |
 | --- | --- | --- |
-| 1176 | Idle partitions kept an ancestor's deduplication files, which hold no session ID. The leftmost partition counted them as keys that an erasure waits for. Its searches were slow, so status reported a pending erasure indefinitely. | Such files no longer count. Expiring them in idle partitions would cost writes and erase nothing. |
+| 1176 | Idle partitions kept an ancestor's deduplication files, which hold no session ID. The leftmost partition counted them as keys that an erasure waits for. Its searches were slow, so status reported a pending erasure indefinitely. | Such files no longer count for status. Expiring them in idle partitions would cost writes and erase nothing. |
 | 2327 | A split was proposed between the two steps of a move. The parent removed the fourth voter before it had applied the split, so the right half needed all three existing replicas, and one of them could not read its witness record. | A split waits until the surplus voter has left |
 | 1024 | A decommissioned node restarted and joined as a new node, as documented. The fault then removed that member. | The simulated operator leaves the machine stopped |
 | 1991, 5035 | Two slow clocks refused a commit ID, which the history's model did not expect | Recorded as a refusal without effect |
+
+The first change for seed 1176 also let splits ignore those files. Successive splits then came 7 to 11 s apart instead of 28 s,
+and `TestErasureOnTimeIsNotReportedOverdueDuringSplits` got a false `erasure_overdue`. The probable cause is that a partition split
+before it had reported that it was clean, so its record kept the oldest time. Splits therefore still wait for those files.

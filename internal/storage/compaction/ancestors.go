@@ -34,6 +34,8 @@ type supersededRanges struct {
 	keys []string
 	// hasNeededKeys is true if keys remain that will soon become orphans.
 	hasNeededKeys bool
+	// hasNeededDedupFiles replaces it for the files that have only a deduplication section.
+	hasNeededDedupFiles bool
 }
 
 // manifestCache fetches each manifest, which is immutable, once per search. Nested ancestors share
@@ -92,7 +94,11 @@ func (s *supersededRanges) addObject(ctx context.Context, key string, id format.
 	case isData && id.Range == s.batchWriter && s.batch.GetAddedCount() > 0:
 		return s.addToBatch(ctx, id, successors)
 	case !isData && slices.ContainsFunc(successors, hasFile):
-		s.hasNeededKeys = s.hasNeededKeys || !isOwnDedupFile(successors, id)
+		if isOwnDedupFile(successors, id) {
+			s.hasNeededDedupFiles = true
+		} else {
+			s.hasNeededKeys = true
+		}
 		return nil
 	case isData && hasRun(successors, hasPlainData):
 		s.hasNeededKeys = true

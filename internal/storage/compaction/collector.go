@@ -33,6 +33,8 @@ type collector struct {
 	nextOrphanSearchAt                 time.Duration
 	isSearchFailing                    bool
 	hasCollectedAncestors, hasSearched atomic.Bool
+	// hasAncestorDedupFiles covers the files that hasCollectedAncestors omits, because they hold nothing to erase.
+	hasAncestorDedupFiles atomic.Bool
 	// searchedAt is the time.Duration at which the last search succeeded, or the collector started.
 	searchedAt atomic.Int64
 

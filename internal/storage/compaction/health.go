@@ -74,13 +74,13 @@ func (m *Maintainer) GetHealth(manifest *format.Manifest) Health {
 // HasCollectedAncestors reports whether the last search has left no key of an ancestor that is to be
 // deleted. Any task may call it. A nil Maintainer has not searched yet.
 func (m *Maintainer) HasCollectedAncestors() bool {
-	return m != nil && m.collector.hasCollectedAncestors.Load()
+	return m != nil && m.collector.hasCollectedAncestors.Load() && !m.collector.hasAncestorDedupFiles.Load()
 }
 
 // IsAncestorCollectionLate reports whether a failing or slow search may have left keys of an ancestor. Any
 // task may call it, also on a nil Maintainer.
 func (m *Maintainer) IsAncestorCollectionLate() bool {
-	if m == nil || m.HasCollectedAncestors() {
+	if m == nil || m.collector.hasCollectedAncestors.Load() {
 		return false
 	}
 	return int64(m.options.Runtime.Elapsed()-m.options.schedule.JobDuration) > m.collector.searchedAt.Load()

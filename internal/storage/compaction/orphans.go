@@ -69,7 +69,7 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	}
 	keys = append(keys, others.keys...)
 	interval := min(orphanInterval, c.options.schedule.CollectionStage)
-	if others.hasNeededKeys || own.isFull() || len(keys) >= maxOrphanCount {
+	if others.hasNeededKeys || others.hasNeededDedupFiles || own.isFull() || len(keys) >= maxOrphanCount {
 		interval = min(ancestorInterval, c.options.schedule.CheckInterval)
 	}
 	c.isSearchFailing = false
@@ -78,6 +78,7 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	}
 	history.clearDueTime(manifest, orphanSearch)
 	c.hasSearched.Store(true)
+	c.hasAncestorDedupFiles.Store(others.hasNeededDedupFiles)
 	c.hasCollectedAncestors.Store(!others.hasNeededKeys && len(others.keys) == 0)
 	if len(keys) == 0 {
 		c.searchedAt.Store(int64(c.options.Runtime.Elapsed()))

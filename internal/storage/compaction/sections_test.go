@@ -120,8 +120,10 @@ func TestInheritedSectionWithoutSessionIDsLeavesNoErasurePending(t *testing.T) {
 			if len(c.Partitions[1].GetManifest().DedupSections) == 0 {
 				t.Fatal("the right half has no section, expected the inherited one")
 			}
-			if !maintainer.HasCollectedAncestors() {
-				t.Fatal("the collection of the ancestor's keys waits for a file without session IDs")
+			cancel() // No further search ends, as with a slow store.
+			c.AdvanceTime(c.eraseDeadline)
+			if maintainer.IsAncestorCollectionLate() {
+				t.Fatal("the collection is reported as late, although only a file without session IDs remains")
 			}
 		})
 		c.CheckBucket()
