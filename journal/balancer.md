@@ -68,8 +68,15 @@ The simulation's figures are for `TestSlowCPUAtPeakLoadFailsNoCommit` and `TestP
 
 A slow node's pressure fell from 75 to 60%. On 5 VMs at 60%, emptying a mildly slow node had raised the median from 13 to 18 ms.
 
+## On VMs
+
+[docs/fault-benchmark.md](../docs/fault-benchmark.md) has the tables. Single faults in runs of a minute failed no request, against about
+150,000 for one kill of the release. We took that for the answer, and it was not: 6 of 30 faults in a run of 30 minutes failed 3,509.
+The healthy p99 of that run was already 100 ms instead of 50.
+
 ## Left
 
+- A slow node that is the only remaining follower of many partitions still receives leaderships. That was the worst of the 30 faults.
 - After several faults, leaders are often not at their homes, and a node sends to four followers instead of two. Segments per node rose from
   100,000/s to about 125,000. Nothing returns a balanced cycle of displaced partitions.
 - With a node down, each commit needs both survivors. On 5 VMs the median rises from 12 to 20 ms although the load is even.

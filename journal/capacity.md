@@ -125,6 +125,18 @@ rate, 0.77 at 0.4 times that rate, and 0.47 with writes of 64 KiB at the lower r
 Several event loops per node were not built. At 250,000/s the loop took 27% of a node's profile, or 0.7 cores, so it would
 saturate near 350,000/s. The WAL's share of the device's rate was not raised.
 
+The copies from the WAL to the disk cache raise the healthy p99 of `fleet`. On a loaded machine, the p99 of the median second was:
+
+| Variant | Runs, in ms |
+| --- | --- |
+| As built | 6.8, 4.9, 11.1 |
+| No copies | 2.6, 3.3 |
+| Only their reads of the WAL | 6.3 |
+| Followers keep entries in memory until the copy, and write 64 KiB at a time at 100 MiB/s | 4.6, 5.4, 3.4 |
+
+So the followers' unpaced direct reads matter, and not only the writes as we had assumed. The last variant's p99 over whole runs did not
+differ beyond the noise, and it was not adopted. It needs alternating runs on an idle machine.
+
 Wrong guesses:
 
 - That a p99 of 5 s beside a median of 13 ms was starvation in the fair queue. The hottest sessions of `append` make 100
