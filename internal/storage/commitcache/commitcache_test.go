@@ -2,6 +2,7 @@ package commitcache
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"reflect"
@@ -339,6 +340,17 @@ func TestFetchedCommitsAreBoundedAndCountAsContent(t *testing.T) {
 		time.Sleep(testMaxAge)
 		if !f.IsEmpty() || f.isOnDisk("a") {
 			f.t.Errorf("fetched commits remain after %v", testMaxAge)
+		}
+	})
+}
+
+func TestExpiredCommitsAreNotWritten(t *testing.T) {
+	runWithCache(t, func(f *fixture) {
+		writer := f.NewWriter(f.t.Context())
+		writer.AddCommits("a", Rewrite{Version: 1}, newCommits("a", 1, 0, 2))
+		time.Sleep(testMaxAge)
+		if err := writer.Close(); !errors.Is(err, errExpired) || f.isOnDisk("a") {
+			f.t.Errorf("Close returned %v, expected %v and no commit on the disk", err, errExpired)
 		}
 	})
 }

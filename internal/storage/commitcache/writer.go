@@ -20,6 +20,8 @@ const (
 	commitOverhead = 64
 )
 
+var errExpired = errors.New("the commits expired before they were written")
+
 // Rewrite identifies the history of a session to which commits belong.
 type Rewrite struct {
 	// Version is the session's rewrite version, which is at least the history version of its partition.
@@ -112,9 +114,20 @@ func (w *Writer) writeBatch(needsSync bool) {
 	w.directory, w.records = w.directory[:0], w.buffer.Data[:0]
 }
 
+// isExpired reports whether the commits have reached the age at which they must leave the disk.
+func (w *Writer) isExpired() bool {
+	c := w.cache
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getExpiryLocked(w.startTime) <= c.options.Runtime.Elapsed()
+}
+
 // appendBatch writes the batch and adds it to the index. The caller holds fileLock.
 func (w *Writer) appendBatch(needsSync bool) error {
 	c := w.cache
+	if w.isExpired() {
+		return errExpired
+	}
 	header := batchHeader{directorySize: int64(len(w.directory)), recordsSize: int64(len(w.records))}
 	if err := c.prepareActiveFile(header.getBatchSize(), w.pacer); err != nil {
 		return err
@@ -170,7 +183,7 @@ func (c *Cache) indexBatch(directory []byte, recordsPosition uint64) {
 func (w *Writer) Close() error {
 	w.writeBatch(true)
 	w.cache.batchBuffers.Release(w.buffer)
-	if w.err != nil && w.ctx.Err() == nil && !errors.Is(w.err, errNoSpace) {
+	if w.err != nil && w.ctx.Err() == nil && !errors.Is(w.err, errNoSpace) && !errors.Is(w.err, errExpired) {
 		w.cache.metrics.errors.Inc()
 		w.cache.options.Logger.Warn("cannot write to the disk cache", "error", w.err)
 	}
