@@ -1,6 +1,6 @@
 # A commit that waits for any two replicas
 
-**Draft: the decision needs measurements between machines.**
+**Rejected.** It lowered the p99 between VMs by a factor of only 1.13 to 1.25.
 
 ## Problem
 
