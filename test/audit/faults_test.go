@@ -188,12 +188,16 @@ func commitMarker(c *cluster, sdk *client.Client, sessionID string, size int) []
 	ctx, message := context.Background(), make([]byte, size)
 	_, _ = cryptorand.Read(message)
 	marker := message[2000:2032]
-	_, err := sdk.Commit(ctx, &client.CommitRequest{SessionId: sessionID, Messages: [][]byte{message}})
-	requireNoError(c.t, err)
-	_, err = sdk.Flush(ctx, &client.FlushRequest{SessionId: sessionID})
-	requireNoError(c.t, err)
-	waitUntil(c.t, eraseDeadline, func() error {
+	var truncateFrom *uint64
+	waitUntil(c.t, time.Minute, func() error {
+		_, err := sdk.Commit(ctx,
+			&client.CommitRequest{SessionId: sessionID, Messages: [][]byte{message}, TruncateFrom: truncateFrom})
+		requireNoError(c.t, err)
+		_, err = sdk.Flush(ctx, &client.FlushRequest{SessionId: sessionID})
+		requireNoError(c.t, err)
 		if len(findFiles(c, [][]byte{marker})) == 0 {
+			// A merge can encrypt the message before the search, so the next attempt replaces it.
+			truncateFrom = new(uint64(0))
 			return fmt.Errorf("the search does not find the live message of %s", sessionID)
 		}
 		return nil
