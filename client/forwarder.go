@@ -18,7 +18,7 @@ const leaderSearchTimeout = time.Second
 // It follows leader changes as a Client does, but leaves call order and all other errors to the original client.
 type Forwarder struct{ client *Client }
 
-// NewForwarder returns a Forwarder whose requests count toward the concurrency limit of tokenName.
+// NewForwarder returns a Forwarder whose requests wait in the fair queue of tokenName.
 // The caller bounds the requests in flight.
 func NewForwarder(getRoutes func() *pb.Routes, tlsConfig *tls.Config, tokenName string) *Forwarder {
 	c := buildClient(Options{
