@@ -152,10 +152,9 @@ func (c *client) receiveResponse(answered *attempt, response *pb.Response) {
 // getRecordedError returns the error for the history, whose model has no clock and expects invalid_argument only for
 // an index out of range. Two slow clocks also refuse a correctly dated commit ID, which must then have no effect.
 func (sim *simulatedCluster) getRecordedError(received *pb.Error) *pb.Error {
-	const maxClockSkew = 10 * time.Minute // the value of package partition
 	slowClockCount := 0
 	for _, m := range sim.machines {
-		if m.clockOffset < -maxClockSkew {
+		if m.hasSlowClock() || sim.scheduler.Elapsed() < m.slowClockReportExpiry {
 			slowClockCount++
 		}
 	}

@@ -9,7 +9,6 @@ package history
 import (
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -39,12 +38,7 @@ const (
 	errorInvalid  = "invalid_argument"
 	// errorReplayed is commit_id_reused with is_expired: the same request was applied before.
 	errorReplayed = "commit_id_replayed"
-	// errorFutureCommitID is an invalid_argument that depends on clocks, and not on the session's state.
-	errorFutureCommitID = "commit_id_in_future"
 )
-
-// futureCommitIDMessage starts the message of errorFutureCommitID, which has no code of its own.
-const futureCommitIDMessage = "commit_id is dated "
 
 // Call says who called an operation and when. Times are nanoseconds on a clock common to all clients.
 type Call struct {
@@ -129,8 +123,6 @@ func newOperation(kind Kind, call Call, sessionID string, request Request, resul
 		operation.Result = result
 	case protocolError.GetIsExpired() && protocolError.Code == pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED:
 		operation.Error = errorReplayed
-	case isProtocolError && strings.HasPrefix(protocolError.Message, futureCommitIDMessage):
-		operation.Error = errorFutureCommitID
 	case isProtocolError:
 		operation.Error, operation.Result.Version = protocolError.Code.Name(), protocolError.CurrentVersion
 	default:
