@@ -274,10 +274,13 @@ func (s *failingStore) Put(ctx context.Context, key string, data []byte) error {
 	if s.remainingCount.Add(-1) < 0 {
 		return treetest.ErrInjected
 	}
+	if err := s.Store.Put(ctx, key, data); err != nil {
+		return err // The failure of a concurrent PUT cancels ctx.
+	}
 	if _, isRepeated := s.writtenKeys.Swap(key, true); isRepeated && strings.HasPrefix(key, format.ObjectPrefix) {
 		return fmt.Errorf("%s was copied twice", key)
 	}
-	return s.Store.Put(ctx, key, data)
+	return nil
 }
 
 // repeatUntilSuccess allows one more PUT in each attempt.
