@@ -10,7 +10,7 @@ import (
 )
 
 func TestListPageEndsAfterManyDeletedSessions(t *testing.T) {
-	f := startFixture(t)
+	f := startFixture(t, "--flush-interval=1h") // A flush would divide the tombstones between two bounds.
 	var writes errgroup.Group
 	writes.SetLimit(1024)
 	for index := range 40_000 {
