@@ -35,7 +35,7 @@ const (
 	// releases grow with the disk.
 	maxScaledLimit = 4 << 30
 
-	// burstSeconds covers the pause of an SDK whose retry budget is used up.
+	// burstSeconds sizes the token bucket, in seconds of its rate.
 	burstSeconds      = 0.2
 	minimumRetryDelay = 5 * time.Millisecond
 	maximumRetryDelay = 250 * time.Millisecond
