@@ -1,7 +1,6 @@
 package server
 
 import (
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"syscall"
@@ -64,28 +63,6 @@ func BenchmarkStreamCommit(b *testing.B) {
 			}
 			b.ReportMetric(float64(getCPUTime()-startTime)/float64(b.N*batchSize), "cpu-ns/commit")
 		})
-	}
-}
-
-func BenchmarkLargeJSON(b *testing.B) {
-	page := &pb.ReadResponse{Messages: generateMessages(16, 1<<20)}
-	for _, encoding := range []messageEncoding{encodingJSON, encodingBase64} {
-		body, _ := appendMessages([]byte(`{"encoding":"`+encoding+`",`), page, encoding)
-		body = append(body, '}')
-		run := func(name string, operation func() error) {
-			b.Run(string(encoding)+"/"+name, func(b *testing.B) {
-				b.SetBytes(16 << 20)
-				for b.Loop() {
-					requireNoError(b, operation())
-				}
-			})
-		}
-		run("decode", func() error { _, _, err := requestDecoders["commit"](body); return err })
-		run("decode-standard-library", func() error {
-			return json.Unmarshal(body, new(struct{ Messages []json.RawMessage }))
-		})
-		buffer := make([]byte, 0, len(body))
-		run("encode", func() error { _, err := appendMessages(buffer, page, encoding); return err })
 	}
 }
 

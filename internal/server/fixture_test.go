@@ -270,7 +270,7 @@ func (f *fixture) request(method, path string, body io.Reader, headers ...string
 	f.t.Helper()
 	request, err := http.NewRequest(method, f.httpURL+path, body)
 	requireNoError(f.t, err)
-	request.Header.Set("Content-Type", jsonContentType)
+	request.Header.Set("Content-Type", "application/json")
 	for pair := range slices.Chunk(headers, 2) {
 		request.Header.Set(pair[0], pair[1])
 	}

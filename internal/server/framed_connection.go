@@ -106,8 +106,8 @@ func (c *framedConnection) receiveFrame(source io.Reader) (requestBuffer, error)
 		return requestBuffer{}, err
 	}
 	copy(*buffer.data, *head)
-	c.tracked.input.startTransfer()
-	defer c.tracked.input.endTransfer()
+	c.tracked.input.StartTransfer()
+	defer c.tracked.input.EndTransfer()
 	for offset := len(*head); offset < size; offset += minProgressSize {
 		if offset%transferChunkSize == headSize {
 			c.tracked.recordActivity()
@@ -177,7 +177,7 @@ func (c *framedConnection) sendWithoutBlocking() {
 			c.outbox.releaseBatch()
 		}
 		if isFinished, err := c.outbox.getFinalError(); isFinished {
-			c.connection.TryWrite(framing.AppendFrame(nil, &pb.ResponseBatch{Error: convertError(err)}))
+			c.connection.TryWrite(framing.AppendFrame(nil, &pb.ResponseBatch{Error: backend.ConvertError(err)}))
 			c.close(nil)
 			return
 		}
@@ -193,12 +193,12 @@ func (c *framedConnection) encodeBatch(size int) *[]byte {
 // finishSending writes the unwritten data of the connection and frame, and then continues as the sender.
 func (c *framedConnection) finishSending(frame *[]byte) {
 	deadline := time.Now().Add(getSendTimeout(c.server.options.StallTimeout, len(*frame)))
-	c.tracked.output.startTransfer()
+	c.tracked.output.StartTransfer()
 	err := cmp.Or(c.connection.SetWriteDeadline(deadline), c.connection.Flush())
 	if err == nil {
 		_, err = c.tracked.Write(*frame)
 	}
-	c.tracked.output.endTransfer()
+	c.tracked.output.EndTransfer()
 	grpcwire.BufferPool.Put(frame)
 	c.outbox.releaseBatch()
 	if err != nil {

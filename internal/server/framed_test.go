@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/framing"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -102,7 +103,7 @@ func TestFramedProtocolChecksTokens(t *testing.T) {
 	f := startSecuredFixture(t)
 	for _, token := range []string{"", f.tokens["unknown"]} {
 		_, _, err := framing.Dial(t.Context(), f.grpcAddress, f.tls, &pb.Hello{Token: token, RequestsRoutes: true})
-		if convertError(err).GetCode() != pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED {
+		if backend.ConvertError(err).GetCode() != pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED {
 			t.Errorf("token %q: %v", token, err)
 		}
 	}

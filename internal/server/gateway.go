@@ -104,7 +104,7 @@ func (s *stream) forwardWrite(request *pb.Request, pending pendingRequest) *pb.E
 	pending.retainData()
 	deliverResult := func(response *pb.Response, err error) {
 		if err != nil {
-			response = &pb.Response{Error: convertError(err)}
+			response = &pb.Response{Error: backend.ConvertError(err)}
 		}
 		response.Id = pending.id
 		s.server.reportRequest(s.caller, pending.newReport(operationForward, response.Error))

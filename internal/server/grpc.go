@@ -194,7 +194,7 @@ func (s *Server) executeUnary(
 	defer buffer.release()
 	if _, isCommit := request.(*pb.CommitRequest); isCommit {
 		if count := countFields(*buffer.data, commitMessagesField); count > backend.MaxMessageCount {
-			return nil, newMessageCountError(count)
+			return nil, backend.NewMessageCountError(count)
 		}
 	}
 	if err := request.UnmarshalVT(*buffer.data); err != nil {

@@ -90,8 +90,8 @@ func (c *grpcCall) receiveRest(origin *caller, size int, head mem.BufferSlice) (
 		return requestBuffer{}, err
 	}
 	if size > headSize {
-		c.connection.input.startTransfer()
-		defer c.connection.input.endTransfer()
+		c.connection.input.StartTransfer()
+		defer c.connection.input.EndTransfer()
 	}
 	for offset := head.CopyTo(*buffer.data); offset < size; {
 		timer := time.AfterFunc(c.stallTimeout, c.connection.closeStalled)
@@ -128,8 +128,8 @@ func getSendTimeout(stallTimeout time.Duration, size int) time.Duration {
 // send returns once gRPC holds at most trackedSendSize bytes of the call's messages, so that the caller
 // can release their reservations. It closes the connection of a client that does not read.
 func (c *grpcCall) send(response message) error {
-	c.connection.output.startTransfer()
-	defer c.connection.output.endTransfer()
+	c.connection.output.StartTransfer()
+	defer c.connection.output.EndTransfer()
 	size := response.SizeVT()
 	timeout := getSendTimeout(c.stallTimeout, size)
 	if c.sendTimer == nil {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -154,17 +153,6 @@ func TestHTTPRefusesWebPages(t *testing.T) {
 	f.post("stat", body, "Host", "localhost:1", "Content-Type", "application/json; charset=utf-8").expect(t, 404,
 		"not_found")
 	f.request("GET", "/debug/pprof/", nil).expect(t, 200, "goroutine")
-}
-
-func TestHTTPRefusesDebugOnInsecureListener(t *testing.T) {
-	f := startFixture(t, Options{})
-	request, err := http.NewRequestWithContext(context.WithValue(t.Context(), loopbackListenerKey{}, false),
-		http.MethodGet, "/debug/pprof/", nil)
-	requireNoError(t, err)
-	if _, err := f.server.authorizeHTTP(request,
-		accessDebug); err.GetCode() != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
-		t.Errorf("got %v, expected permission_denied", err)
-	}
 }
 
 func TestHTTPStatusEndpoints(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/admission"
+	"github.com/qcommit/qcommit/internal/api/backend"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -164,7 +165,7 @@ func (l *limiter) runDispatcher() {
 		for _, waiter := range round {
 			var err *pb.Error
 			if !waiter.Grant.IsHeld() {
-				err = cmp.Or(convertError(waiter.Cause), l.refusal)
+				err = cmp.Or(backend.ConvertError(waiter.Cause), l.refusal)
 			}
 			waiter.Value(grant{waiter.Grant, l}, waiter.WaitTime, err)
 		}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/qcommit/qcommit/internal/security"
+	"github.com/qcommit/qcommit/internal/server/httpapi"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -30,8 +31,6 @@ const (
 	// operationForward is a request, other than a long poll or a flush, that a gateway forwards.
 	operationForward = "forward"
 )
-
-const requestDurationMetric = "qcommit_request_duration_seconds"
 
 var durationBuckets = []float64{
 	.00025, .0005, .001, .0015, .002, .003, .005, .0075, .01, .015, .025, .05, .1, .25, .5, 1, 2.5, 10,
@@ -63,7 +62,7 @@ func newMetrics(registerer prometheus.Registerer, credentials *security.Config) 
 	factory := promauto.With(registerer)
 	m := &metrics{
 		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
-			Name: requestDurationMetric, Buckets: durationBuckets,
+			Name: httpapi.RequestDurationMetric, Buckets: durationBuckets,
 			Help: "Time from the receipt of a request to its result. Refused and failed requests are excluded.",
 		}, []string{"protocol", "operation"}),
 		errors: map[pb.ErrorCode]prometheus.Counter{},
@@ -93,7 +92,7 @@ func newMetrics(registerer prometheus.Registerer, credentials *security.Config) 
 	errorCounts := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "qcommit_request_errors_total", Help: "Failed requests by error code.",
 	}, []string{"code"})
-	for code := range errorStatuses {
+	for code := range grpcCodes {
 		m.errors[code] = errorCounts.WithLabelValues(code.Name())
 	}
 	if credentials != nil {

@@ -19,12 +19,7 @@ const (
 	flushTimeoutFactor = 30
 )
 
-// message is a generated request or response type.
-type message interface {
-	SizeVT() int
-	MarshalToSizedBufferVT(buffer []byte) (int, error)
-	UnmarshalVT(data []byte) error
-}
+type message = backend.Message
 
 // execute runs one unary gRPC or HTTP request. The caller releases memory after it has sent the result.
 func (s *Server) execute(
@@ -41,7 +36,7 @@ func (s *Server) execute(
 			response, err = nil, refusal
 		}
 	}
-	report.err, report.duration, report.memoryTime = convertError(err), time.Since(startTime), memory.waitTime
+	report.err, report.duration, report.memoryTime = backend.ConvertError(err), time.Since(startTime), memory.waitTime
 	if ctx.Err() == nil || report.operation == operationWrite {
 		s.reportRequest(memory.caller, report)
 	}
@@ -162,7 +157,7 @@ func reserveBeforeTransfer(read backend.ReadFunction, memory *reservation) backe
 				request.SizeLimit = min(request.SizeLimit, uint32(memory.limit))
 			}
 			response, err := read(ctx, request)
-			requiredSize := int(convertError(err).GetRequiredSize())
+			requiredSize := int(backend.ConvertError(err).GetRequiredSize())
 			if requiredSize == 0 {
 				return response, err
 			}
@@ -179,7 +174,7 @@ func queryLeader[Q, R message](
 ) (message, error) {
 	response, err := runLocally(ctx, request)
 	if err == nil || errors.Is(err, errResponseMemoryExhausted) || ctx.Err() != nil ||
-		!isForwardable(convertError(err)) {
+		!isForwardable(backend.ConvertError(err)) {
 		return response, err
 	}
 	return forward(ctx, s, request, runRemotely)

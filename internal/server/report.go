@@ -102,7 +102,7 @@ func isDenial(err *pb.Error) bool {
 // reportedError is the error of a unary or HTTP request that reportRequest has recorded.
 type reportedError struct{ error }
 
-// Unwrap lets convertError find the API error.
+// Unwrap lets backend.ConvertError find the API error.
 func (e reportedError) Unwrap() error { return e.error }
 
 // callReport describes a gRPC call, an HTTP request or a framed connection.
@@ -128,7 +128,7 @@ func (s *Server) reportFailure(call callReport, err error) {
 	if _, isReported := errors.AsType[reportedError](err); isReported {
 		return
 	}
-	apiError := convertError(err)
+	apiError := backend.ConvertError(err)
 	s.metrics.countError(apiError)
 	if !isDenial(apiError) {
 		return

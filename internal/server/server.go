@@ -1,7 +1,7 @@
 // Package server serves a node's gRPC and HTTP APIs on top of a backend.Backend.
 //
 // A stream passes requests to the backend, unless the node is its gateway (gateway.go). The unary gRPC methods
-// and the HTTP API share the functions in operations.go, which try the backend and then forward
+// and package httpapi share the functions in operations.go, which try the backend and then forward
 // through the Go SDK. Requests of all protocols wait for execution and for memory in the fair queues
 // of resources.go, and a client that holds memory without making progress is disconnected.
 package server
@@ -30,6 +30,7 @@ import (
 	"github.com/qcommit/qcommit/internal/network/portshare"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/security"
+	"github.com/qcommit/qcommit/internal/server/httpapi"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -81,12 +82,11 @@ type Options struct {
 type Server struct {
 	options   Options
 	metrics   *metrics
-	activity  *activityMeter
 	forwarder *client.Client
 	gateway   *gateway
 	announcer *announcer
 	grpc      *grpc.Server
-	http      *http.Server
+	http      *httpapi.Server
 
 	slowLog, auditLog       *requestLog
 	anonymousDenialLogLimit *rate.Limiter
@@ -123,7 +123,6 @@ func New(options Options) (*Server, error) {
 	s := &Server{
 		options:   options,
 		metrics:   newMetrics(options.Registerer, options.Security),
-		activity:  newActivityMeter(time.Now()),
 		forwarder: forwarder,
 		gateway:   gateway,
 		announcer: newAnnouncer(options),
@@ -174,7 +173,8 @@ func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
 		return nil
 	})
 	group.Go(func() error {
-		if err := s.serveHTTP(httpListener); !errors.Is(err, http.ErrServerClosed) && s.draining.Err() == nil {
+		err := s.http.Serve(s.httpConnections.wrapListener(httpListener))
+		if !errors.Is(err, http.ErrServerClosed) && s.draining.Err() == nil {
 			s.grpc.Stop()
 			return fmt.Errorf("serve HTTP on %s: %w", httpListener.Addr(), err)
 		}

@@ -75,7 +75,7 @@ func (q *streamQuery) run() {
 		}
 	}
 	if err != nil {
-		response = &pb.Response{Id: q.id, Error: convertError(err)}
+		response = &pb.Response{Id: q.id, Error: backend.ConvertError(err)}
 	}
 	q.finish(response)
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -36,15 +35,15 @@ type progress struct {
 	size, lastTime atomic.Int64
 }
 
-// startTransfer records that the node waits for the client until endTransfer.
-func (p *progress) startTransfer() {
+// StartTransfer records that the node waits for the client until EndTransfer.
+func (p *progress) StartTransfer() {
 	if p.transferCount.Load() == 0 {
 		p.addBytes(minProgressSize)
 	}
 	p.transferCount.Add(1)
 }
 
-func (p *progress) endTransfer() { p.transferCount.Add(-1) }
+func (p *progress) EndTransfer() { p.transferCount.Add(-1) }
 
 func (p *progress) addBytes(size int) {
 	totalSize := p.size.Add(int64(size))
@@ -60,20 +59,6 @@ func (p *progress) isStalled(timeout time.Duration) bool {
 
 func (c *trackedConnection) isStalled(timeout time.Duration) bool {
 	return c.input.isStalled(timeout) || c.output.isStalled(timeout)
-}
-
-// connectionKey is the context key of the connection of an HTTP request.
-type connectionKey struct{}
-
-func withConnection(ctx context.Context, connection net.Conn) context.Context {
-	if secured, isTLS := connection.(interface{ NetConn() net.Conn }); isTLS {
-		connection = secured.NetConn()
-	}
-	return context.WithValue(ctx, connectionKey{}, connection)
-}
-
-func getConnection(ctx context.Context) *trackedConnection {
-	return ctx.Value(connectionKey{}).(*trackedConnection)
 }
 
 // connectionAddress carries a connection to a gRPC handler, which gets only its addresses.

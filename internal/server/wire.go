@@ -73,10 +73,6 @@ func countFields(data []byte, number protowire.Number) int {
 	return count
 }
 
-func newMessageCountError(count int) *pb.Error {
-	return backend.NewTooLargeError("messages", count, backend.MaxMessageCount, "elements")
-}
-
 // inspectBatch validates the framing of an encoded RequestBatch.
 func inspectBatch(data []byte) (requestCount int, watchedRoutes []byte, err error) {
 	for field := range iterateFields(data) {
@@ -143,7 +139,7 @@ func decodeRequest(data []byte, request *pb.Request) *pb.Error {
 			}
 		}
 		if messageCount > backend.MaxMessageCount {
-			return newMessageCountError(messageCount)
+			return backend.NewMessageCountError(messageCount)
 		}
 		if err := backend.ValidatePredecessorCount(countFields(data, requestPrecedingField)); err != nil {
 			return err

@@ -83,3 +83,10 @@ type Write struct {
 	// Predecessors are the writes that the leader must have accepted before this one.
 	Predecessors []Predecessor
 }
+
+// Message is a generated request or response type.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+	UnmarshalVT(data []byte) error
+}

@@ -21,16 +21,6 @@ func HashSessionID(id string) uint64 {
 	return xxhash.Sum64String(id)
 }
 
-// NewInvalidArgumentError returns an INVALID_ARGUMENT error with a formatted message.
-func NewInvalidArgumentError(format string, arguments ...any) *pb.Error {
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, format, arguments...)
-}
-
-// NewTooLargeError returns a TOO_LARGE error for a field that has count units, more than limit.
-func NewTooLargeError(field string, count, limit int, unit string) *pb.Error {
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_TOO_LARGE, "%s has %d %s; the limit is %d", field, count, unit, limit)
-}
-
 // ValidateSessionID checks that id is 1 to MaxSessionIDSize bytes of UTF-8 without control characters.
 func ValidateSessionID(id string) *pb.Error {
 	if id == "" {
@@ -96,7 +86,7 @@ func ValidateListPartition(request *pb.ListPartitionRequest) *pb.Error {
 // ValidateMessages checks the count and the total size of a commit's messages.
 func ValidateMessages(messages [][]byte) *pb.Error {
 	if len(messages) > MaxMessageCount {
-		return NewTooLargeError("messages", len(messages), MaxMessageCount, "elements")
+		return NewMessageCountError(len(messages))
 	}
 	size := 0
 	for _, message := range messages {

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/qcommit/qcommit/internal/api/statusview"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -13,7 +14,7 @@ import (
 // request. It is not safe for concurrent use.
 type CommitLatencyMeter struct {
 	durations *prometheus.HistogramVec
-	// older was sampled at least minActivityInterval before newer. Both are nil at first.
+	// older was sampled at least statusview.MinActivityInterval before newer. Both are nil at first.
 	older, newer *dto.Histogram
 	newerTime    time.Time
 	// meanSeconds covers the period that ended with the sample periodEnd.
@@ -30,15 +31,15 @@ func (s *Server) NewCommitLatencyMeter() *CommitLatencyMeter {
 // MeasureLatency returns nil if no commit has completed since the older sample.
 func (m *CommitLatencyMeter) MeasureLatency(now time.Time) *pb.LatencyQuantiles {
 	current := m.sumHistograms()
-	if now.Sub(m.newerTime) >= minActivityInterval {
+	if now.Sub(m.newerTime) >= statusview.MinActivityInterval {
 		m.older, m.newer, m.newerTime = m.newer, current, now
 	}
 	if current.GetSampleCount() == m.older.GetSampleCount() {
 		return nil
 	}
 	latency := &pb.LatencyQuantiles{}
-	latency.P50Ms, _ = findQuantileBound(current, m.older, 0.5)
-	latency.P99Ms, _ = findQuantileBound(current, m.older, 0.99)
+	latency.P50Ms, _ = statusview.FindQuantileBound(current, m.older, 0.5)
+	latency.P99Ms, _ = statusview.FindQuantileBound(current, m.older, 0.99)
 	return latency
 }
 

@@ -1,4 +1,4 @@
-package server
+package httpapi
 
 import (
 	"bytes"
@@ -28,12 +28,12 @@ const (
 )
 
 // requestDecoder decodes an HTTP body. The request's messages may alias body.
-type requestDecoder func(body []byte) (message, messageEncoding, error)
+type requestDecoder func(body []byte) (backend.Message, messageEncoding, error)
 
 // requestDecoders is keyed by operation name.
 var requestDecoders = map[string]requestDecoder{
 	"commit": decodeCommit,
-	"read": func(body []byte) (message, messageEncoding, error) {
+	"read": func(body []byte) (backend.Message, messageEncoding, error) {
 		request, encoding := new(pb.ReadRequest), encodingJSON
 		err := decodeObject(body, jsonField{"session_id", &request.SessionId}, jsonField{"encoding", &encoding},
 			jsonField{"from_index", &request.FromIndex}, jsonField{"last_count", &request.LastCount},
@@ -41,21 +41,21 @@ var requestDecoders = map[string]requestDecoder{
 			jsonField{"after_version", &request.AfterVersion}, jsonField{"wait_ms", &request.WaitMs})
 		return request, encoding, err
 	},
-	"stat": func(body []byte) (message, messageEncoding, error) {
+	"stat": func(body []byte) (backend.Message, messageEncoding, error) {
 		request := new(pb.StatRequest)
 		return request, encodingJSON, decodeObject(body, jsonField{"session_id", &request.SessionId})
 	},
-	"delete": func(body []byte) (message, messageEncoding, error) {
+	"delete": func(body []byte) (backend.Message, messageEncoding, error) {
 		request := new(pb.DeleteRequest)
 		return request, encodingJSON, decodeObject(body, jsonField{"session_id", &request.SessionId},
 			jsonField{"commit_id", &request.CommitId}, jsonField{"expected_version", &request.ExpectedVersion})
 	},
-	"list": func(body []byte) (message, messageEncoding, error) {
+	"list": func(body []byte) (backend.Message, messageEncoding, error) {
 		request := new(pb.ListRequest)
 		return request, encodingJSON, decodeObject(body, jsonField{"prefix", &request.Prefix},
 			jsonField{"cursor", &request.Cursor}, jsonField{"limit", &request.Limit})
 	},
-	"flush": func(body []byte) (message, messageEncoding, error) {
+	"flush": func(body []byte) (backend.Message, messageEncoding, error) {
 		var sessionID *string
 		if err := decodeObject(body, jsonField{"session_id", &sessionID}); err != nil || sessionID == nil {
 			return new(pb.FlushRequest), encodingJSON, err
@@ -69,7 +69,7 @@ var requestDecoders = map[string]requestDecoder{
 
 // decodeCommit leaves only the fields other than messages to the decoder. An invalid body is decoded
 // again as a whole, so that the error has its byte offset.
-func decodeCommit(body []byte) (message, messageEncoding, error) {
+func decodeCommit(body []byte) (backend.Message, messageEncoding, error) {
 	var request *pb.CommitRequest
 	var encoding messageEncoding
 	decodeFields := func(object []byte) error {
@@ -275,7 +275,7 @@ func (d objectDecoder) readMessages() ([][]byte, error) {
 		return nil, newSyntaxError(err)
 	}
 	if count > backend.MaxMessageCount {
-		return nil, newMessageCountError(count)
+		return nil, backend.NewMessageCountError(count)
 	}
 	return messages, nil
 }

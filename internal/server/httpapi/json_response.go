@@ -1,4 +1,4 @@
-package server
+package httpapi
 
 import (
 	"encoding/base64"
@@ -32,7 +32,7 @@ func encodeError(err *pb.Error) []byte {
 }
 
 // appendResponse appends the JSON object of response. Fields with zero values are present.
-func appendResponse(body []byte, response message, encoding messageEncoding) ([]byte, error) {
+func appendResponse(body []byte, response backend.Message, encoding messageEncoding) ([]byte, error) {
 	body = append(body, '{')
 	switch response := response.(type) {
 	case *pb.CommitResponse:

@@ -1,4 +1,4 @@
-package server
+package httpapi
 
 import (
 	"context"
@@ -22,9 +22,9 @@ func (s *Server) newOperationHandler(decode requestDecoder) httpHandler {
 		if mediaType, _, _ := mime.ParseMediaType(contentType); mediaType != jsonContentType {
 			return backend.NewInvalidArgumentError("Content-Type is %.200q; expected %s", contentType, jsonContentType)
 		}
-		memory := &reservation{caller: s.newCaller(protocolHTTP, principal, getConnection(request.Context()))}
-		defer memory.release()
-		response, encoding, err := s.executeHTTP(writer, request, principal, decode, memory)
+		call := s.executor.StartCall(getConnection(request.Context()), principal)
+		defer call.ReleaseResponse()
+		response, encoding, err := s.executeOperation(writer, request, decode, call)
 		if err != nil {
 			return err
 		}
@@ -36,21 +36,22 @@ func (s *Server) newOperationHandler(decode requestDecoder) httpHandler {
 		if err != nil {
 			return err
 		}
-		memory.caller.tracked.output.startTransfer()
-		defer memory.caller.tracked.output.endTransfer()
+		call.GetOutput().StartTransfer()
+		defer call.GetOutput().EndTransfer()
 		s.writeBody(writer, http.StatusOK, jsonContentType, body)
 		return nil
 	}
 }
 
-func (s *Server) executeHTTP(writer http.ResponseWriter, request *http.Request, principal *security.Principal,
-	decode requestDecoder, memory *reservation) (message, messageEncoding, error) {
-	body, buffer, err := s.readBody(writer, request, memory.caller)
+func (s *Server) executeOperation(
+	writer http.ResponseWriter, request *http.Request, decode requestDecoder, call Call,
+) (backend.Message, messageEncoding, error) {
+	body, err := s.readBody(writer, request, call)
 	if err != nil {
 		return nil, "", err
 	}
-	defer buffer.release()
-	var operation message
+	defer call.ReleaseRequestBuffer()
+	var operation backend.Message
 	var encoding messageEncoding
 	bulk.RunIfLarge(len(body), func() { operation, encoding, err = decode(body) })
 	if err != nil {
@@ -61,7 +62,7 @@ func (s *Server) executeHTTP(writer http.ResponseWriter, request *http.Request, 
 		return nil, "", err
 	}
 	defer cancel()
-	response, err := s.execute(ctx, principal, operation, memory)
+	response, err := call.Execute(ctx, operation)
 	return response, encoding, err
 }
 
@@ -81,26 +82,24 @@ func applyTimeoutHeader(request *http.Request) (context.Context, context.CancelF
 	return ctx, cancel, nil
 }
 
-// readBody returns the body and the buffer that holds it. Like grpcCall, it reserves memory once the
-// first headSize bytes have arrived.
-func (s *Server) readBody(
-	writer http.ResponseWriter, request *http.Request, origin *caller,
-) ([]byte, requestBuffer, error) {
+// readBody returns the body in the request buffer of call, which it acquires once the first HeadSize bytes have
+// arrived. After an error, call holds no buffer.
+func (s *Server) readBody(writer http.ResponseWriter, request *http.Request, call Call) ([]byte, error) {
 	if request.ContentLength > backend.MaxRequestSize {
-		return nil, requestBuffer{}, backend.NewTooLargeError("the request body", int(request.ContentLength),
+		return nil, backend.NewTooLargeError("the request body", int(request.ContentLength),
 			backend.MaxRequestSize, "bytes")
 	}
 	if coding := request.Header.Get("Content-Encoding"); coding != "" && coding != "identity" {
-		return nil, requestBuffer{}, backend.NewInvalidArgumentError("Content-Encoding is %.200q; expected identity",
-			coding)
+		return nil, backend.NewInvalidArgumentError("Content-Encoding is %.200q; expected identity", coding)
 	}
-	headLimit := headSize
+	headLimit := s.options.HeadSize
 	if request.ContentLength < 0 {
-		headLimit = smallSizeLimit // Beyond its head, a body of unknown length reserves backend.MaxRequestSize.
+		// Beyond its head, a body of unknown length reserves backend.MaxRequestSize.
+		headLimit = s.options.SmallBodySize
 	}
 	head, err := io.ReadAll(io.LimitReader(request.Body, int64(headLimit)))
 	if err != nil {
-		return nil, requestBuffer{}, newBodyError(len(head), err)
+		return nil, newBodyError(len(head), err)
 	}
 	capacity := len(head)
 	if len(head) == headLimit {
@@ -109,20 +108,20 @@ func (s *Server) readBody(
 			capacity = backend.MaxRequestSize
 		}
 	}
-	buffer, err := origin.acquireRequestBuffer(request.Context(), capacity, headLimit)
+	buffer, err := call.AcquireRequestBuffer(request.Context(), capacity, headLimit)
 	if err != nil {
-		return nil, requestBuffer{}, err
+		return nil, err
 	}
 	if capacity > len(head) {
-		origin.tracked.input.startTransfer()
-		defer origin.tracked.input.endTransfer()
+		call.GetInput().StartTransfer()
+		defer call.GetInput().EndTransfer()
 	}
-	size, err := s.readBodyRest(writer, request.Body, *buffer.data, copy(*buffer.data, head))
+	size, err := s.readBodyRest(writer, request.Body, buffer, copy(buffer, head))
 	if err != nil {
-		buffer.release()
-		return nil, requestBuffer{}, err
+		call.ReleaseRequestBuffer()
+		return nil, err
 	}
-	return (*buffer.data)[:size], buffer, nil
+	return buffer[:size], nil
 }
 
 // readBodyRest fills buffer from offset to the end of body, and returns the body's size.
@@ -131,7 +130,7 @@ func (s *Server) readBodyRest(writer http.ResponseWriter, body io.Reader, buffer
 	for nextDeadlineOffset := offset; offset < len(buffer); {
 		if offset >= nextDeadlineOffset {
 			_ = controller.SetReadDeadline(time.Now().Add(s.options.StallTimeout))
-			nextDeadlineOffset += transferChunkSize
+			nextDeadlineOffset += s.options.TransferChunkSize
 		}
 		count, err := body.Read(buffer[offset:])
 		offset += count

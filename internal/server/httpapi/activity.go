@@ -1,4 +1,4 @@
-package server
+package httpapi
 
 import (
 	"fmt"
@@ -8,14 +8,16 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
+
+	"github.com/qcommit/qcommit/internal/api/statusview"
 )
 
-// minActivityInterval is the least time over which the status page computes rates.
-const minActivityInterval = 4 * time.Second
+// RequestDurationMetric names the histogram from which the status page takes the request latencies.
+const RequestDurationMetric = "qcommit_request_duration_seconds"
 
 // latencyTitles names the histograms that the status page shows.
 var latencyTitles = map[string]string{
-	requestDurationMetric:        "request",
+	RequestDurationMetric:        "request",
 	"qcommit_wal_sync_seconds":   "WAL sync",
 	"qcommit_store_call_seconds": "store call",
 }
@@ -49,7 +51,7 @@ type metricsSample struct {
 
 // activityMeter samples the metrics only when the status page is requested, so an idle node does no work.
 type activityMeter struct {
-	// mutex guards both samples. older is at least minActivityInterval before newer, or is the start.
+	// mutex guards both samples. older is at least statusview.MinActivityInterval before newer, or is the start.
 	mutex        sync.Mutex
 	older, newer metricsSample
 }
@@ -64,7 +66,7 @@ func (m *activityMeter) measure(gatherer prometheus.Gatherer, now time.Time) (ac
 	defer m.mutex.Unlock()
 	families, err := gatherer.Gather()
 	current := metricsSample{time: now, metrics: map[string]*dto.Metric{}}
-	if now.Sub(m.newer.time) >= minActivityInterval {
+	if now.Sub(m.newer.time) >= statusview.MinActivityInterval {
 		m.older, m.newer = m.newer, current
 	}
 	result := activity{Interval: now.Sub(m.older.time).Round(time.Second)}
@@ -105,26 +107,9 @@ func getRowName(title string, metric *dto.Metric) string {
 }
 
 func formatQuantile(current, previous *dto.Histogram, quantile float64) string {
-	boundMs, isWithinBound := findQuantileBound(current, previous, quantile)
+	boundMs, isWithinBound := statusview.FindQuantileBound(current, previous, quantile)
 	if isWithinBound {
 		return fmt.Sprintf("≤ %.5g ms", boundMs)
 	}
 	return fmt.Sprintf("> %.5g ms", boundMs)
-}
-
-// findQuantileBound returns the bound of the bucket that holds a quantile of the observations since
-// previous, or else the last bound. previous may be nil. There must be at least one observation.
-func findQuantileBound(current, previous *dto.Histogram, quantile float64) (boundMs float64, isWithinBound bool) {
-	count := current.GetSampleCount() - previous.GetSampleCount()
-	for index, bucket := range current.Bucket {
-		bucketCount := bucket.GetCumulativeCount()
-		if previous != nil {
-			bucketCount -= previous.Bucket[index].GetCumulativeCount()
-		}
-		boundMs = 1000 * bucket.GetUpperBound()
-		if float64(bucketCount) >= quantile*float64(count) {
-			return boundMs, true
-		}
-	}
-	return boundMs, false
 }

@@ -1,4 +1,4 @@
-package server
+package httpapi
 
 import (
 	"bytes"
@@ -45,7 +45,7 @@ func (s *Server) serveStatusPage(writer http.ResponseWriter, request *http.Reque
 	page.Time = time.Now().UTC().Format(time.DateTime)
 	var metricsError error
 	page.Activity, metricsError = s.activity.measure(s.options.Gatherer, time.Now())
-	for _, err := range []error{s.getReadiness(), statusError, metricsError} {
+	for _, err := range []error{s.options.GetReadiness(), statusError, metricsError} {
 		if err != nil {
 			page.NodeProblems = append(page.NodeProblems, err.Error())
 		}
