@@ -19,9 +19,11 @@ import (
 	"github.com/qcommit/qcommit/internal/security"
 )
 
-func matchPattern(text, pattern string) error {
-	if !regexp.MustCompile(pattern).MatchString(text) {
-		return fmt.Errorf("expected a match of %s in:\n%.5000s", pattern, text)
+func matchPattern(text string, patterns ...string) error {
+	for _, pattern := range patterns {
+		if !regexp.MustCompile(pattern).MatchString(text) {
+			return fmt.Errorf("expected a match of %s in:\n%.5000s", pattern, text)
+		}
 	}
 	return nil
 }
@@ -34,12 +36,12 @@ func (f *fixture) getStatusText(arguments ...string) string {
 	return string(output)
 }
 
-// waitForStatusPattern returns the first output of qcommit status that matches.
-func (f *fixture) waitForStatusPattern(pattern string) (output string) {
+// waitForStatusPattern returns the first output of qcommit status that matches all patterns.
+func (f *fixture) waitForStatusPattern(patterns ...string) (output string) {
 	f.t.Helper()
 	waitUntil(f.ctx, f.t, func() error {
 		output = f.getStatusText()
-		return matchPattern(output, pattern)
+		return matchPattern(output, patterns...)
 	})
 	return output
 }
@@ -70,19 +72,18 @@ func TestStatusShowsUnknownInsteadOfZero(t *testing.T) {
 	f := startFixture(t, "--flush-interval=1h")
 	f.commitMessages("chat", "unflushed")
 	f.Nodes[2].Kill()
-	output := f.waitForStatusPattern(`stop at the next failure: (\w{16}[^\n]*){3}`)
-	requireNoError(t, matchPattern(output, "2 of 3 nodes live"))
+	f.waitForStatusPattern(
+		"2 of 3 nodes live", `stop at the next failure: (\w{16}.*){5}and 2 more`, `(\n\w{16} .* underreplicated){6}`)
 	for _, format := range []string{"--json=false", "--json=true"} {
 		_, err := f.RunCommand(f.ctx, "status", format, "--endpoints", f.Nodes[0].GRPCAddress)
 		requireErrorText(t, err, "exit status 2")
 	}
 	_, err := f.RunCommand(f.ctx, "status", "--endpoints", f.Nodes[2].GRPCAddress)
 	requireErrorText(t, err, "exit status 1")
-	requireNoError(t, matchPattern(output, `(\n\w{16} .* underreplicated){3}`))
 	f.waitForMetric(2, "qcommit_controller_underreplicated_groups 7")
 
 	f.Nodes[1].Kill()
-	output = f.waitForStatusPattern(`(\n\w{16} +none .*){3}`)
+	output := f.waitForStatusPattern("1 of 3 nodes live", `(\n\w{16} +none .*){6}`)
 	_, page := f.fetchPage(f.Nodes[0], "/")
 	requireNoError(t, matchPattern(output, "Backlog +unknown, oldest unflushed commit: unknown"))
 	requireNoError(t, matchPattern(page, "Flush backlog</dt><dd>unknown"), matchPattern(page, "1 of 3 live"))
@@ -103,8 +104,8 @@ func TestStatusReportsStoreOutage(t *testing.T) {
 	for index := range 50 {
 		f.commitMessages(fmt.Sprint(index), "unflushed")
 	}
-	output := f.waitForStatusPattern(`Uploads to the object store fail: (\w{16}[^\n]{0,40}){3}\n`)
-	requireNoError(t, matchPattern(output, `(\n\w{16} .* store_failing.*){3}`))
+	f.waitForStatusPattern(
+		`Uploads to the object store fail: (\w{16}.{0,40}){5}and 1 more\.\n`, `(\n\w{16} .* store_failing.*){6}`)
 	requireNoError(t, f.Store.UpdateFaults(f.ctx, func(faults *fakestore.Faults) { faults.FailureRate = 0 }))
 	f.waitForStatusPattern("No problems")
 }
