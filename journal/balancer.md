@@ -70,7 +70,7 @@ A slow node's pressure fell from 75 to 60%. On 5 VMs at 60%, emptying a mildly s
 
 ## On VMs
 
-[docs/fault-benchmark.md](../docs/fault-benchmark.md) has the tables. Single faults in runs of a minute failed no request, against about
+[docs/performance.md](../docs/performance.md) has the tables. Single faults in runs of a minute failed no request, against about
 150,000 for one kill of the release. We took that for the answer, and it was not: 6 of 30 faults in a run of 30 minutes failed 3,509.
 The healthy p99 of that run was already 100 ms instead of 50.
 

@@ -56,7 +56,7 @@ A fixed stall timeout of 0.5 s under contention closed healthy clients, and a pe
 
 ## Beside the release
 
-Quiet, alternately, with the commands of docs/overload.md. These runs precede the last two steps of the goodput table, and the shorter pauses
+Quiet, alternately, with the commands of docs/benchmarks.md. These runs precede the last two steps of the goodput table, and the shorter pauses
 for batching clients. An overload of 30 s has not been measured.
 
 | Measure | `51fb73e` | The queue |

@@ -50,3 +50,15 @@ On its first day the model found a defect that the real runs had not isolated. A
 heartbeats of the pause at once, and raft repeats its probe, with all entries, for each response: one append was sent 27 times.
 That stalled the surviving leaders, and 4 of 6 seeds failed 191 to 4,459 commits. With one append per index, follower and tick, none of 12 seeds did.
 My first guess, that the resumed node announced its stale leaderships to the clients, was wrong.
+
+## Against release `51fb73e`
+
+On five VMs of 4 cores, one node is killed and restarted in a run of 55 s. The builds alternate, and each value is one run:
+
+| Build | Failed requests | Longest commit | Healthy p50 | Healthy p99 |
+| --- | --- | --- | --- | --- |
+| `95081dc` | 0; 0 | 321; 241 | 12.4; 12.0 | 51; 50 |
+| Release `51fb73e` | 143,621; 146,696; 179,908 | | 12.4; 10.6; 10.4 | 46; 33; 41 |
+
+On 100 VMs of 2 cores at 130,000 commits/s, the loss of a zone failed 19,522 requests with `12e386d` and 146,452 with `51fb73e`.
+At 30,000/s on such VMs, the p99 of the median client machine was 19 ms with `a440f32` and 17 with `51fb73e`.

@@ -4,7 +4,7 @@
 
 Every client connected to every leader. With 1,000 nodes that is up to 3,000 sockets per client, above the usual limit of open
 files, and a client with 6 commits/s pays a handshake for most commits of its first minutes. And 100 VMs held only
-about 60,000 commits/s from 1,000 clients. [docs/scale.md](../docs/scale.md) has the method and the final figures. Those below are
+about 60,000 commits/s from 1,000 clients. [docs/performance.md](../docs/performance.md) has the method and the final figures. Those below are
 single runs of 10 s of `fleet` with 1,000 clients, as p50/p99 in ms.
 
 ## Designs for bounded connections

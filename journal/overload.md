@@ -9,7 +9,7 @@ commit was retried about 20 times. Lists, unread downloads and idle connections 
 a stall, a failover and a closed loop look like overload at first, and must not fail.
 
 The figures here are single runs on a 32-core VM with a load average of 30 to 90, with three nodes of one core.
-docs/overload.md has the final ones.
+docs/performance.md has the final ones.
 
 ## The node
 
@@ -60,7 +60,7 @@ A `CommitAsync` loop that is slower than `MaxInFlightCount` per second above the
 
 ## The release, in the same sitting
 
-One run each, with the commands of docs/overload.md. In overload it acknowledged 107,000 to 128,000/s for 5 s, in large batches
+One run each, with the commands of docs/benchmarks.md. In overload it acknowledged 107,000 to 128,000/s for 5 s, in large batches
 with a p99 above 500 ms, and then collapsed to almost nothing; 5 s afterwards another client's p99 was still 4 s. So the latency
 target costs about half of that brief peak. The commit p99 was 51 ms beside a greedy token (17 to 32 in later seconds) and 778 ms
 beside lists. Unread downloads delayed a read by 19 s, and idle connections locked out gRPC clients. With the slow store, 156,

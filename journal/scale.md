@@ -64,7 +64,7 @@ instead of 450 ms. Stopping heartbeats entirely would need a separate failure de
 
 ## On 100 VMs
 
-[docs/scale.md](../docs/scale.md) has the method and the results. These are other attempts with the first release,
+[docs/performance.md](../docs/performance.md) has the method and the results. These are other attempts with the first release,
 one run each. It had a p99 of 8.0 and 9.7 ms at 1,000 commits/s on 10 and 30 VMs, took 5.8 s to restart 1,000 nodes, and
 during a rebuild on 100 VMs with 46 s of backlog had a p99 of 0.6 to 2.5 s.
 

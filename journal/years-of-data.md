@@ -4,7 +4,7 @@
 
 A 30-minute run keeps up, but four costs grew with the stored history: erasure rewrote 16 MiB per deleted session, a split
 rewrote its partition, searches held every key, and a rebuild waited for the whole index. `BenchmarkYear` was written
-first (docs/storage-performance.md has its scaling). The baseline is commit `9ab2f33`.
+first (docs/benchmarks.md has its scaling). The baseline is commit `9ab2f33`.
 
 Scaling only the number of sessions does not work: a day then fills less than one object, and an erasure looks cheap. So
 the bytes of a session, an extent and an object shrink together, which preserves 20 sessions per object.

@@ -1,5 +1,5 @@
 // Command lists measures the open-loop latency of list pages, among live sessions and behind deleted ones.
-// See docs/storage-performance.md.
+// See docs/benchmarks.md.
 package main
 
 import (

@@ -221,7 +221,7 @@ func runYear(c *testCluster, scenario yearScenario) (last yearRow) {
 }
 
 // BenchmarkYear ages the storage code in virtual time, and prints a table in the units of the real
-// cluster. It reports counts, not speed. See docs/storage-performance.md.
+// cluster. It reports counts, not speed. See docs/benchmarks.md.
 func BenchmarkYear(b *testing.B) {
 	for _, scenario := range []yearScenario{
 		{name: "append"},

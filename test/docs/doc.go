@@ -1,0 +1,2 @@
+// Package docs tests that the documentation's links resolve and that its package map is complete.
+package docs
