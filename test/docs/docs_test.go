@@ -99,3 +99,17 @@ func TestPagesNamedInSourceFilesExist(t *testing.T) {
 		}
 	}
 }
+
+func TestPackageMapNamesEveryInternalPackage(t *testing.T) {
+	page := readFile(t, "docs/architecture.md")
+	var missingPackages []string
+	for _, sourcePath := range listFiles(t, ".go") {
+		name, isInternal := strings.CutPrefix(path.Dir(sourcePath), "internal/")
+		if isInternal && !strings.HasPrefix(name, "gen/") && !strings.Contains(page, "`"+name+"`") {
+			missingPackages = append(missingPackages, name)
+		}
+	}
+	if len(missingPackages) > 0 {
+		t.Errorf("docs/architecture.md#packages lacks %v", slices.Compact(missingPackages))
+	}
+}
