@@ -3,37 +3,81 @@ package partition
 import (
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// evaluate fills r and returns true, or answers write without a change.
-func (w *writer) evaluate(write queuedWrite, now int64, quorumFill float64, r *logentry.Record) bool {
-	p, m := w.partition, w.partition.manager
-	if write.SessionHash > w.lastHash {
-		return w.refuse(write, m.newNotLeaderError(write.SessionHash))
+// committedState is what an evaluator uses of its partition. An error of a lookup can be a *tree.PageMissError.
+type committedState interface {
+	getHead(sessionID string, key sessionKey, pages tree.Pages) (format.Head, error)
+	// getMemtables returns those that are not spilled, oldest first.
+	getMemtables() []*memtable
+	// findIndexedDedupRecord and isIndexedReplay search the spilled memtables and the flushed tree.
+	findIndexedDedupRecord(write *backend.Write, pages tree.Pages) (format.DedupRecord, bool, error)
+	isIndexedReplay(write *backend.Write, pages tree.Pages, hasRecentRemoval bool) (bool, error)
+	// getDedupWatermark returns the commit ID time up to which deduplication records may have expired.
+	getDedupWatermark() int64
+	// measureWriteAge returns the time since firstSendTime, and the age up to which a retry is recognized.
+	measureWriteAge(firstSendTime time.Time) (age, window time.Duration)
+	// admitWrite charges write to the buffer, or returns why it does not fit.
+	admitWrite(write queuedWrite, head format.Head, quorumFill float64) *pb.Error
+}
+
+// evaluator decides the result of each write, and neither responds nor proposes. It sees the committed state
+// through an overlay of the proposed writes.
+type evaluator struct {
+	state   committedState
+	overlay overlay
+}
+
+// verdict says why a write changes nothing. The zero value accepts it; otherwise exactly one field is set.
+type verdict struct {
+	// refusal says nothing about session state, so it needs no barrier.
+	refusal *pb.Error
+	// response was derived from session state, so it must wait until that is committed and known to be current.
+	response *pb.Response
+	// indexError is that of a lookup. After a page miss, the write is evaluated again.
+	indexError error
+}
+
+func (v verdict) isAccepted() bool {
+	return v.refusal == nil && v.response == nil && v.indexError == nil
+}
+
+func newStateErrorVerdict(write queuedWrite, err *pb.Error) verdict {
+	return verdict{response: &pb.Response{Id: write.RequestID, Error: err}}
+}
+
+// evaluateWrite fills r if it accepts write.
+func (e *evaluator) evaluateWrite(write queuedWrite, now int64, quorumFill float64, r *logentry.Record) verdict {
+	if !e.hasAcceptedPredecessors(write) {
+		return verdict{refusal: errOutOfOrder}
 	}
-	if !w.hasAcceptedPredecessors(write) {
-		return w.refuse(write, errOutOfOrder)
+	if err := checkCommitIDTime(write.CommitIDTime, now); err != nil {
+		return verdict{refusal: err}
 	}
-	if !w.checkCommitIDTime(write, now) || write.HasCommitID && !w.checkCommitID(write) {
-		return false
-	}
-	head, isProposed := w.overlay.heads[write.key]
-	if !isProposed {
-		var err error
-		if head, err = p.getHead(write.SessionID, write.key, write.pages); err != nil {
-			return w.handleIndexError(write, err)
+	if write.HasCommitID {
+		if result := e.checkCommitID(write); !result.isAccepted() {
+			return result
 		}
 	}
-	if err := computeResult(write.Write, head, w.overlay.lastVersion+1, now, &r.Result); err != nil {
-		return w.respondAfterBarrier(write, &pb.Response{Id: write.RequestID, Error: err})
+	head, isProposed := e.overlay.heads[write.key]
+	if !isProposed {
+		var err error
+		if head, err = e.state.getHead(write.SessionID, write.key, write.pages); err != nil {
+			return verdict{indexError: err}
+		}
+	}
+	if err := computeResult(write.Write, head, e.overlay.lastVersion+1, now, &r.Result); err != nil {
+		return newStateErrorVerdict(write, err)
 	}
 	if write.isFragmented {
 		r.Flags |= logentry.IsFragmented
-	} else if err := m.admit(write.Write, head, p.getSessionBytes(&write), quorumFill); err != nil {
-		return w.refuse(write, err)
+	} else if err := e.state.admitWrite(write, head, quorumFill); err != nil {
+		return verdict{refusal: err}
 	}
 	if write.HasCommitID {
 		r.Flags |= logentry.HasCommitID
@@ -43,73 +87,46 @@ func (w *writer) evaluate(write queuedWrite, now int64, quorumFill float64, r *l
 		r.Flags |= logentry.HasCommitIDTime
 		r.CommitIDTime = write.CommitIDTime
 	}
-	return true
+	return verdict{}
 }
 
-// checkCommitID answers a retry and returns false, or returns true for a new commit ID.
-func (w *writer) checkCommitID(write queuedWrite) bool {
-	earlier, isFound, err := w.findDedupRecord(write)
+// checkCommitID accepts only a new commit ID. A retry gets the response of its first attempt.
+func (e *evaluator) checkCommitID(write queuedWrite) verdict {
+	earlier, isFound, err := e.findDedupRecord(write)
 	switch {
 	case err != nil:
-		return w.handleIndexError(write, err)
+		return verdict{indexError: err}
 	case isFound && earlier.Fingerprint == write.Fingerprint:
 		response := &responseStorage{}
-		return w.respondAfterBarrier(write, response.fill(write.RequestID, write.IsDelete, earlier))
+		return verdict{response: response.fill(write.RequestID, write.IsDelete, earlier)}
 	case isFound:
-		return w.respondAfterBarrier(
-			write, &pb.Response{Id: write.RequestID, Error: pb.NewError(pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED,
-				"commit_id was already used for a different request to session %q", write.SessionID)})
+		return newStateErrorVerdict(write, pb.NewError(pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED,
+			"commit_id was already used for a different request to session %q", write.SessionID))
 	case write.CommitIDTime == 0:
 		// The age comes first, because the refusal of a replay says that this call had no effect.
-		return w.checkWriteAge(write) && w.checkReplay(write)
-	case write.CommitIDTime <= w.partition.tree.Manifest().DedupWatermark:
+		if err := e.checkWriteAge(write); err != nil {
+			return verdict{refusal: err}
+		}
+		return e.checkReplay(write)
+	case write.CommitIDTime <= e.state.getDedupWatermark():
 		expiration := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 			"commit_id was created at %s, before the deduplication window; if the request is new, "+
 				"correct the client's clock",
 			time.UnixMicro(write.CommitIDTime).UTC().Format(time.RFC3339))
 		expiration.IsExpired = true
-		return w.refuse(write, expiration)
+		return verdict{refusal: expiration}
 	}
-	return true
+	return verdict{}
 }
 
-func (w *writer) findDedupRecord(write queuedWrite) (format.DedupRecord, bool, error) {
-	if earlier, ok := w.overlay.dedupRecords[write.DedupKey]; ok {
+func (e *evaluator) findDedupRecord(write queuedWrite) (format.DedupRecord, bool, error) {
+	if earlier, ok := e.overlay.dedupRecords[write.DedupKey]; ok {
 		return earlier, true, nil
 	}
-	for _, table := range w.partition.memtables {
+	for _, table := range e.state.getMemtables() {
 		if earlier, ok := table.findDedupRecord(write.key, write.DedupKey, write.CommitIDTime); ok {
 			return earlier, true, nil
 		}
 	}
-	flushed := w.partition.getCachedTree(write.pages)
-	spilled := w.partition.backlog.index
-	earlier, isFound, err := spilled.FindDedup(flushed, write.SessionHash, write.DedupKey, write.CommitIDTime)
-	if isFound || err != nil {
-		return earlier, isFound, err
-	}
-	return flushed.FindDedup(write.DedupKey, write.CommitIDTime)
-}
-
-func newIndexError(err error) *pb.Error {
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "cannot read an index file: %v", err)
-}
-
-// refuse answers with an error that says nothing about session state. It returns false.
-func (w *writer) refuse(write queuedWrite, err *pb.Error) bool {
-	w.partition.manager.respond(write.sink, &pb.Response{Id: write.RequestID, Error: err})
-	return false
-}
-
-// respondAfterBarrier delays a response that was derived from session state until that state is
-// committed and known to be current. It returns false.
-func (w *writer) respondAfterBarrier(write queuedWrite, response *pb.Response) bool {
-	p := w.partition
-	p.group.Barrier(func(isConfirmed bool) {
-		if !isConfirmed {
-			response = &pb.Response{Id: write.RequestID, Error: p.newBarrierError(write.SessionHash)}
-		}
-		p.manager.respond(write.sink, response)
-	})
-	return false
+	return e.state.findIndexedDedupRecord(write.Write, write.pages)
 }

@@ -12,8 +12,8 @@ func (p *partition) startHistoryAfterRecovery() {
 	if len(membership.Members) > 1 || p.manifest.LogIndex >= membership.Index {
 		return
 	}
-	edit := format.NewEdit(p.manifest)
-	edit.HistoryVersion = format.DrawHistoryVersion(p.writer.overlay.lastVersion, p.manager.options.Runtime.Uint64())
+	edit, proposed := format.NewEdit(p.manifest), &p.writer.evaluator.overlay
+	edit.HistoryVersion = format.DrawHistoryVersion(proposed.lastVersion, p.manager.options.Runtime.Uint64())
 	p.flusher.proposeEdit(edit)
-	p.writer.overlay.lastVersion = edit.HistoryVersion
+	proposed.lastVersion = edit.HistoryVersion
 }

@@ -36,35 +36,62 @@ type largeWrites struct {
 	window  fragmentWindow
 }
 
-// deferWrite takes over write and returns true if it is large or follows a deferred one to its session.
-func (w *writer) deferWrite(write queuedWrite) bool {
-	l, p := &w.largeWrites, w.partition
-	if write.isFragmented {
-		return false
-	}
-	if load := w.pageLoads.sessions[write.key]; load != nil && l.sessions[write.key] == nil {
-		load.writes = append(load.writes, write)
-		return true
-	}
-	if predecessor := l.sessions[write.key]; predecessor != nil {
-		predecessor.successors = append(predecessor.successors, write)
-		return true
-	}
-	if len(write.Payload) <= p.manager.options.FragmentSize || !p.group.SupportsEntryVersion(logentry.FragmentVersion) {
-		return false
-	}
+func (l *largeWrites) hasSession(key sessionKey) bool { return l.sessions[key] != nil }
+
+// addWrite requires that the session of write has no large write.
+func (l *largeWrites) addWrite(write queuedWrite) {
 	if l.sessions == nil {
 		l.sessions = map[sessionKey]*largeWrite{}
 	}
 	l.sessions[write.key] = &largeWrite{queuedWrite: write}
 	l.waiting = append(l.waiting, l.sessions[write.key])
+}
+
+func (l *largeWrites) addSuccessor(write queuedWrite) {
+	predecessor := l.sessions[write.key]
+	predecessor.successors = append(predecessor.successors, write)
+}
+
+func (l *largeWrites) takeNext() *largeWrite {
+	getTurn := func(write *largeWrite) time.Duration {
+		return write.arrivedAt + time.Duration(len(write.Payload))*delayPerByte
+	}
+	next := slices.MinFunc(l.waiting, func(a, b *largeWrite) int { return cmp.Compare(getTurn(a), getTurn(b)) })
+	l.waiting = slices.DeleteFunc(l.waiting, func(other *largeWrite) bool { return other == next })
+	return next
+}
+
+// takeAll removes and returns the waiting writes and then the current one.
+func (l *largeWrites) takeAll() []*largeWrite {
+	writes := l.waiting
+	if l.current != nil {
+		writes = append(writes, l.current)
+	}
+	*l = largeWrites{window: l.window}
+	return writes
+}
+
+// deferWrite takes over write and returns true if it is large or follows a deferred one to its session.
+func (w *writer) deferWrite(write queuedWrite) bool {
+	switch p := w.partition; {
+	case write.isFragmented:
+		return false
+	case w.largeWrites.hasSession(write.key):
+		w.largeWrites.addSuccessor(write)
+	case w.pageLoads.hasSession(write.key):
+		w.pageLoads.addSuccessor(write)
+	case len(write.Payload) > p.manager.options.FragmentSize && p.group.SupportsEntryVersion(logentry.FragmentVersion):
+		w.largeWrites.addWrite(write)
+	default:
+		return false
+	}
 	return true
 }
 
 // processWrites gives the large writes the first turn, so that a full queue cannot starve their records.
 func (p *partition) processWrites() {
 	if p.writer != nil {
-		p.writer.refusePageLoads(p.manager.host.Now(), errPageLoadTimeout)
+		p.writer.pageLoads.refuseExpiredLoads(p.manager.host.Now(), errPageLoadTimeout)
 	}
 	p.advanceLargeWrites()
 	p.processQueue()
@@ -95,15 +122,16 @@ func (p *partition) advanceLargeWrites() bool {
 		return false
 	}
 	if l.current == nil {
-		if next := l.takeNext(); w.admitLargeWrite(next) {
-			l.current = next
-		} else {
+		next := l.takeNext()
+		isAdmitted := w.admitLargeWrite(next)
+		if !isAdmitted {
 			w.endLargeWrite(next)
 			return true
 		}
+		l.current = next
 	}
 	current := l.current
-	if w.isLoadingPages(current.key) || !w.proposeFragments(current) || !w.hasCapacity() {
+	if w.pageLoads.hasSession(current.key) || !w.proposeFragments(current) || !w.hasCapacity() {
 		return false
 	}
 	final := current.queuedWrite
@@ -111,20 +139,11 @@ func (p *partition) advanceLargeWrites() bool {
 	final.Payload = current.fragments.Encode()
 	final.isFragmented = true
 	w.proposeEntry([]queuedWrite{final})
-	if w.isLoadingPages(current.key) {
+	if w.pageLoads.hasSession(current.key) {
 		return false
 	}
 	w.endLargeWrite(current)
 	return true
-}
-
-func (l *largeWrites) takeNext() *largeWrite {
-	getTurn := func(write *largeWrite) time.Duration {
-		return write.arrivedAt + time.Duration(len(write.Payload))*delayPerByte
-	}
-	next := slices.MinFunc(l.waiting, func(a, b *largeWrite) int { return cmp.Compare(getTurn(a), getTurn(b)) })
-	l.waiting = slices.DeleteFunc(l.waiting, func(other *largeWrite) bool { return other == next })
-	return next
 }
 
 // admitLargeWrite returns true or answers write. It runs before the first fragment, so that a duplicate, a
@@ -132,10 +151,11 @@ func (l *largeWrites) takeNext() *largeWrite {
 func (w *writer) admitLargeWrite(write *largeWrite) bool {
 	p := w.partition
 	if p.manager.host.Now()-write.arrivedAt > timeouts.LargeWrite {
-		return w.refuse(write.queuedWrite, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		w.refuse(write.queuedWrite, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"partition %016x has replicated other large commits for %s", p.group.ID(), timeouts.LargeWrite))
+		return false
 	}
-	return w.evaluate(write.queuedWrite, p.group.GetCommitTime().UnixMicro(), p.group.GetQuorumFill(),
+	return w.acceptWrite(write.queuedWrite, p.group.GetCommitTime().UnixMicro(), p.group.GetQuorumFill(),
 		&logentry.Record{})
 }
 
@@ -165,16 +185,13 @@ func (w *writer) endLargeWrite(write *largeWrite) {
 
 // refuseLargeWrites answers the deferred writes. None has a record, so none takes effect.
 func (w *writer) refuseLargeWrites(err *pb.Error) {
-	l := &w.largeWrites
-	if l.current != nil {
-		w.cancelPageLoad(l.current.key)
-		l.waiting = append(l.waiting, l.current)
+	if current := w.largeWrites.current; current != nil {
+		w.pageLoads.endLoad(current.key)
 	}
-	for _, write := range l.waiting {
+	for _, write := range w.largeWrites.takeAll() {
 		w.refuse(write.queuedWrite, err)
 		for _, successor := range write.successors {
 			w.refuse(successor, err)
 		}
 	}
-	*l = largeWrites{window: l.window}
 }

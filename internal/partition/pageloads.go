@@ -32,9 +32,78 @@ type pageLoad struct {
 // pageLoads holds writes back while other tasks read their index pages, so that the event loop never
 // waits for the disk. See journal/event-loop-reads.md.
 type pageLoads struct {
-	sessions map[sessionKey]*pageLoad
+	handler pageLoadHandler
+	// wakeGroup is called when a load ends, because other writes may have waited for it.
+	wakeGroup func()
+	sessions  map[sessionKey]*pageLoad
 	// ordered is sorted by deadline, and may contain loads that have ended.
 	ordered []*pageLoad
+}
+
+// pageLoadHandler takes back the writes of a load that has ended.
+type pageLoadHandler interface {
+	resumeWrites(writes []queuedWrite, pages tree.Pages)
+	refuseWrites(writes []queuedWrite, err *pb.Error)
+}
+
+// addLoad requires that the session of write has no load, and that no other load has a later deadline.
+func (l *pageLoads) addLoad(write queuedWrite, deadline time.Duration, cancel context.CancelFunc) *pageLoad {
+	load := &pageLoad{writes: []queuedWrite{write}, deadline: deadline, cancel: cancel}
+	if l.sessions == nil {
+		l.sessions = map[sessionKey]*pageLoad{}
+	}
+	l.sessions[write.key] = load
+	l.ordered = append(l.ordered, load)
+	return load
+}
+
+func (l *pageLoads) hasSession(key sessionKey) bool { return l.sessions[key] != nil }
+
+func (l *pageLoads) addSuccessor(write queuedWrite) {
+	load := l.sessions[write.key]
+	load.writes = append(load.writes, write)
+}
+
+// completeLoad ignores a load that has already ended, whose session may have a newer one.
+func (l *pageLoads) completeLoad(load *pageLoad, pages tree.Pages, err error) {
+	if load.writes == nil {
+		return
+	}
+	writes := l.endLoad(load.writes[0].key)
+	if err != nil {
+		l.handler.refuseWrites(writes, newIndexError(err))
+	} else {
+		l.handler.resumeWrites(writes, pages)
+	}
+}
+
+// endLoad ends the load of a session, if it has one, and returns its writes.
+func (l *pageLoads) endLoad(key sessionKey) (writes []queuedWrite) {
+	if load := l.sessions[key]; load != nil {
+		load.cancel()
+		writes, load.writes = load.writes, nil
+		delete(l.sessions, key)
+		l.wakeGroup()
+	}
+	return writes
+}
+
+// refuseExpiredLoads refuses the writes of the loads with a deadline up to maxDeadline.
+func (l *pageLoads) refuseExpiredLoads(maxDeadline time.Duration, err *pb.Error) {
+	for ; len(l.ordered) > 0; l.ordered = l.ordered[1:] {
+		switch oldest := l.ordered[0]; {
+		case oldest.writes == nil:
+		case oldest.deadline > maxDeadline:
+			return
+		default:
+			writes := l.endLoad(oldest.writes[0].key)
+			l.handler.refuseWrites(writes, err)
+		}
+	}
+}
+
+func newIndexError(err error) *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "cannot read an index file: %v", err)
 }
 
 // getCachedTree returns the tree for lookups on the event loop, which can return a *tree.PageMissError.
@@ -69,55 +138,27 @@ func (m *Manager) loadPages(
 	})
 }
 
-// handleIndexError evaluates write again later if err is a page miss, and otherwise answers it. It
-// returns false.
-func (w *writer) handleIndexError(write queuedWrite, err error) bool {
+// handleIndexError evaluates write again later if err is a page miss, and otherwise answers it.
+func (w *writer) handleIndexError(write queuedWrite, err error) {
 	miss, isMiss := errors.AsType[*tree.PageMissError](err)
 	if !isMiss {
-		return w.refuse(write, newIndexError(err))
+		w.refuse(write, newIndexError(err))
+		return
 	}
-	m, source, loads := w.partition.manager, w.partition.tree, &w.pageLoads
+	m, source := w.partition.manager, w.partition.tree
 	ctx, cancel := context.WithCancel(m.ctx)
-	load := &pageLoad{writes: []queuedWrite{write}, deadline: m.host.Now() + timeouts.PageLoad, cancel: cancel}
-	if loads.sessions == nil {
-		loads.sessions = map[sessionKey]*pageLoad{}
-	}
-	loads.sessions[write.key] = load
-	loads.ordered = append(loads.ordered, load)
+	load := w.pageLoads.addLoad(write, m.host.Now()+timeouts.PageLoad, cancel)
 	source.Retain()
 	spilled := w.partition.backlog.index
 	m.startTask(func() {
 		pages, err := m.loadPages(ctx, source, spilled, miss, write.pages, write.Write)
-		m.host.Post(func() {
-			switch {
-			case load.writes == nil:
-			case err != nil:
-				w.refusePageLoad(write.key, newIndexError(err))
-			default:
-				w.resumeWrites(write.key, pages)
-			}
-		})
+		m.host.Post(func() { w.pageLoads.completeLoad(load, pages, err) })
 	})
-	return false
-}
-
-func (w *writer) isLoadingPages(key sessionKey) bool { return w.pageLoads.sessions[key] != nil }
-
-// cancelPageLoad ends the load of a session, if it has one, and returns its writes.
-func (w *writer) cancelPageLoad(key sessionKey) (writes []queuedWrite) {
-	if load := w.pageLoads.sessions[key]; load != nil {
-		load.cancel()
-		writes, load.writes = load.writes, nil
-		delete(w.pageLoads.sessions, key)
-		w.partition.group.Wake()
-	}
-	return writes
 }
 
 // resumeWrites puts the writes of a load before all later ones. The record of a large write has stayed
 // largeWrites.current, so that no seal separates it from its fragments.
-func (w *writer) resumeWrites(key sessionKey, pages tree.Pages) {
-	writes := w.cancelPageLoad(key)
+func (w *writer) resumeWrites(writes []queuedWrite, pages tree.Pages) {
 	if writes[0].isFragmented {
 		w.largeWrites.current.pages = pages
 		return
@@ -126,24 +167,11 @@ func (w *writer) resumeWrites(key sessionKey, pages tree.Pages) {
 	w.partition.queue = slices.Insert(w.partition.queue, 0, writes...)
 }
 
-func (w *writer) refusePageLoad(key sessionKey, err *pb.Error) {
-	for _, write := range w.cancelPageLoad(key) {
+func (w *writer) refuseWrites(writes []queuedWrite, err *pb.Error) {
+	for _, write := range writes {
 		w.refuse(write, err)
 		if write.isFragmented {
 			w.endLargeWrite(w.largeWrites.current)
-		}
-	}
-}
-
-// refusePageLoads answers the writes of the loads with a deadline up to maxDeadline.
-func (w *writer) refusePageLoads(maxDeadline time.Duration, err *pb.Error) {
-	for loads := &w.pageLoads; len(loads.ordered) > 0; loads.ordered = loads.ordered[1:] {
-		switch oldest := loads.ordered[0]; {
-		case oldest.writes == nil:
-		case oldest.deadline > maxDeadline:
-			return
-		default:
-			w.refusePageLoad(oldest.writes[0].key, err)
 		}
 	}
 }

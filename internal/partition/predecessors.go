@@ -12,18 +12,18 @@ var errOutOfOrder = pb.NewError(pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER,
 
 // hasAcceptedPredecessors reports whether all predecessors of write precede it in this leader's log.
 // A predecessor that is already flushed counts as missing, which costs its client one more attempt.
-func (w *writer) hasAcceptedPredecessors(write queuedWrite) bool {
+func (e *evaluator) hasAcceptedPredecessors(write queuedWrite) bool {
 	// A fragmented write passed this check in the same term, before its first fragment.
 	return write.isFragmented || !slices.ContainsFunc(write.Predecessors, func(earlier backend.Predecessor) bool {
-		return !w.hasUnflushedWrite(write.key, earlier)
+		return !e.hasUnflushedWrite(write.key, earlier)
 	})
 }
 
-func (w *writer) hasUnflushedWrite(key sessionKey, write backend.Predecessor) bool {
-	if _, isProposed := w.overlay.dedupRecords[write.DedupKey]; isProposed {
+func (e *evaluator) hasUnflushedWrite(key sessionKey, write backend.Predecessor) bool {
+	if _, isProposed := e.overlay.dedupRecords[write.DedupKey]; isProposed {
 		return true
 	}
-	for _, table := range slices.Backward(w.partition.memtables) {
+	for _, table := range slices.Backward(e.state.getMemtables()) {
 		if _, isFound := table.findDedupRecord(key, write.DedupKey, write.CommitIDTime); isFound {
 			return true
 		}

@@ -17,22 +17,21 @@ import (
 // keep a digest until format.ReplayWindow after the removal of the request's last message.
 // See journal/replays.md.
 
-// checkReplay answers a replay and returns false, or returns true. write has the caller's own commit
+// checkReplay accepts write unless it is a harmful replay. write has the caller's own commit
 // ID and no deduplication record, so no memtable has it.
-func (w *writer) checkReplay(write queuedWrite) bool {
-	flushed := w.partition.getCachedTree(write.pages)
-	isReplay, err := isHarmfulReplay(flushed, w.partition.backlog.index, write.Write, w.hasRecentRemoval(write.key))
+func (e *evaluator) checkReplay(write queuedWrite) verdict {
+	isReplay, err := e.state.isIndexedReplay(write.Write, write.pages, e.hasRecentRemoval(write.key))
 	if err != nil {
-		return w.handleIndexError(write, err)
+		return verdict{indexError: err}
 	}
 	if !isReplay {
-		return true
+		return verdict{}
 	}
 	refusal := pb.NewError(pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED,
 		"this request was applied to session %q before the deduplication window, and is not applied again; "+
 			"a new request needs a new commit_id", write.SessionID)
 	refusal.IsExpired = true
-	return w.respondAfterBarrier(write, &pb.Response{Id: write.RequestID, Error: refusal})
+	return newStateErrorVerdict(write, refusal)
 }
 
 // isHarmfulReplay reads no request table in the common case, an append to a session without removals.
@@ -52,8 +51,8 @@ func isHarmfulReplay(
 }
 
 // hasRecentRemoval covers the proposed writes and the memtables that are not spilled.
-func (w *writer) hasRecentRemoval(key sessionKey) bool {
-	return w.overlay.hasRemoval[key] || slices.ContainsFunc(w.partition.memtables, func(table *memtable) bool {
+func (e *evaluator) hasRecentRemoval(key sessionKey) bool {
+	return e.overlay.hasRemoval[key] || slices.ContainsFunc(e.state.getMemtables(), func(table *memtable) bool {
 		slot := table.sessions.find(key)
 		return slot != nil && slot.sessionIndex != noSession && table.hasRemoval[slot.sessionIndex]
 	})

@@ -48,12 +48,12 @@ type proposal struct {
 	writes     []acceptedWrite
 }
 
-// writer evaluates writes for one term. It sees the committed state through an overlay of the
-// proposed writes, which is discarded with the writer.
+// writer proposes and answers the writes of one term. Its evaluator decides their results, and largeWrites and
+// pageLoads hold those that must wait. These parts do not know each other.
 type writer struct {
 	partition *partition
 
-	overlay overlay
+	evaluator evaluator
 	// lastHash shrinks when a split is proposed.
 	lastHash uint64
 
@@ -64,10 +64,12 @@ type writer struct {
 }
 
 func newWriter(p *partition) *writer {
-	return &writer{
+	w := &writer{
 		partition: p, lastHash: p.manifest.LastHash,
-		overlay: newOverlay(max(p.lastVersion, p.manifest.HistoryVersion)),
+		evaluator: evaluator{state: p, overlay: newOverlay(max(p.lastVersion, p.manifest.HistoryVersion))},
 	}
+	w.pageLoads = pageLoads{handler: w, wakeGroup: p.group.Wake}
+	return w
 }
 
 func (p *partition) processQueue() {
@@ -133,7 +135,7 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 		}
 		consumedCount++
 		var r logentry.Record
-		if !w.evaluate(write, header.BaseTime, quorumFill, &r) {
+		if !w.acceptWrite(write, header.BaseTime, quorumFill, &r) {
 			continue
 		}
 		if write.isFragmented {
@@ -141,7 +143,7 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 		}
 		buffer = logentry.AppendRecord(buffer, header.BaseTime, &r, write.SessionID, write.Payload)
 		accepted = append(accepted, acceptedWrite{write, r.GetDedupRecord()})
-		w.overlay.addWrite(&accepted[len(accepted)-1], &r.Result)
+		w.evaluator.overlay.addWrite(&accepted[len(accepted)-1], &r.Result)
 	}
 	m.entryBuffer = buffer
 	if len(accepted) > 0 {
@@ -150,6 +152,39 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 		m.metrics.queueDuration.Observe((m.host.Now() - accepted[0].arrivedAt).Seconds())
 	}
 	return consumedCount
+}
+
+// acceptWrite fills r and returns true. Otherwise it answers write without a change, or starts to load its pages.
+func (w *writer) acceptWrite(write queuedWrite, now int64, quorumFill float64, r *logentry.Record) bool {
+	if write.SessionHash > w.lastHash {
+		w.refuse(write, w.partition.manager.newNotLeaderError(write.SessionHash))
+		return false
+	}
+	result := w.evaluator.evaluateWrite(write, now, quorumFill, r)
+	switch {
+	case result.refusal != nil:
+		w.refuse(write, result.refusal)
+	case result.response != nil:
+		w.respondAfterBarrier(write, result.response)
+	case result.indexError != nil:
+		w.handleIndexError(write, result.indexError)
+	}
+	return result.isAccepted()
+}
+
+// refuse answers with an error that says nothing about session state.
+func (w *writer) refuse(write queuedWrite, err *pb.Error) {
+	w.partition.manager.respond(write.sink, &pb.Response{Id: write.RequestID, Error: err})
+}
+
+func (w *writer) respondAfterBarrier(write queuedWrite, response *pb.Response) {
+	p := w.partition
+	p.group.Barrier(func(isConfirmed bool) {
+		if !isConfirmed {
+			response = &pb.Response{Id: write.RequestID, Error: p.newBarrierError(write.SessionHash)}
+		}
+		p.manager.respond(write.sink, response)
+	})
 }
 
 // propose requires that Group.CanPropose was true in this iteration.
@@ -174,7 +209,7 @@ func (w *writer) completeProposal(index uint64, bufferedSize int64) {
 	w.proposedBytes -= completed.size
 	responses := make([]responseStorage, len(completed.writes))
 	for offset, write := range completed.writes {
-		w.overlay.removeWrite(&write)
+		w.evaluator.overlay.removeWrite(&write)
 		bufferedSize -= getAdmissionSize(write.Write)
 		m.respond(write.sink, responses[offset].fill(write.RequestID, write.IsDelete, write.outcome))
 	}
@@ -185,7 +220,7 @@ func (w *writer) completeProposal(index uint64, bufferedSize int64) {
 }
 
 func (w *writer) abandonProposals() {
-	w.refusePageLoads(math.MaxInt64, w.partition.manager.newNotLeaderError(w.partition.group.ID()))
+	w.pageLoads.refuseExpiredLoads(math.MaxInt64, w.partition.manager.newNotLeaderError(w.partition.group.ID()))
 	w.refuseLargeWrites(w.partition.manager.newNotLeaderError(w.partition.group.ID()))
 	err := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 		"the leader of partition %016x stepped down before the write committed; retry with the same commit_id",

@@ -31,8 +31,8 @@ const (
 // On the leader's event loop, in one Host.runIteration of package replication:
 //
 //  4. Manager.enqueueWrite appends each write to the queue of its partition.
-//  5. writer.evaluate checks the commit ID, the conditions and the buffer, and assigns the version and the
-//     message indexes. writer.proposeEntry encodes the accepted writes as one entry for Group.Propose.
+//  5. evaluator.evaluateWrite checks the commit ID, the conditions and the buffer, and assigns the version and
+//     the message indexes. writer.proposeEntry encodes the accepted writes as one entry for Group.Propose.
 //  6. Group.handleReady appends that entry to the log and queues it for the followers. Host.submitLog starts
 //     one sync for all groups, and Host.sendFrames sends one frame to each peer without waiting for it.
 //

@@ -1,0 +1,42 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// These methods, and getHead, implement committedState.
+
+func (p *partition) getMemtables() []*memtable { return p.memtables }
+
+func (p *partition) findIndexedDedupRecord(write *backend.Write, pages tree.Pages) (format.DedupRecord, bool, error) {
+	flushed := p.getCachedTree(pages)
+	earlier, isFound, err := p.backlog.index.FindDedup(flushed, write.SessionHash, write.DedupKey, write.CommitIDTime)
+	if isFound || err != nil {
+		return earlier, isFound, err
+	}
+	return flushed.FindDedup(write.DedupKey, write.CommitIDTime)
+}
+
+func (p *partition) isIndexedReplay(write *backend.Write, pages tree.Pages, hasRecentRemoval bool) (bool, error) {
+	return isHarmfulReplay(p.getCachedTree(pages), p.backlog.index, write, hasRecentRemoval)
+}
+
+func (p *partition) getDedupWatermark() int64 { return p.tree.Manifest().DedupWatermark }
+
+func (p *partition) measureWriteAge(firstSendTime time.Time) (age, window time.Duration) {
+	options := &p.manager.options
+	window = options.Settings.Get().DedupWindow
+	if expiryWindow := p.tree.Manifest().ExpiryWindow; expiryWindow != 0 {
+		window = min(window, time.Duration(expiryWindow)*time.Microsecond)
+	}
+	return options.Runtime.Now().Sub(firstSendTime), window
+}
+
+func (p *partition) admitWrite(write queuedWrite, head format.Head, quorumFill float64) *pb.Error {
+	return p.manager.admit(write.Write, head, p.getSessionBytes(&write), quorumFill)
+}
