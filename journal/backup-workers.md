@@ -54,3 +54,5 @@ calls and 7 GB for 800 TB (computed). They were kept, because without them a bac
 | The nodes export it | A backup would have to write to its source, or the nodes would need the backups' credentials |
 | A text file or the job's status | Differs between systemd and Kubernetes, and stays green after the backups are deleted |
 | **A process that reads the backups for each scrape** | One more small service |
+
+Release `51fb73e` took 359 s, in one run, for the first backup of 11.9 GiB at 5 MB/s per connection. One process now takes 101 to 102 s.
