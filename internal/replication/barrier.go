@@ -16,9 +16,24 @@ type barrierBatch struct {
 	callbacks []func(isConfirmed bool)
 }
 
+// heldBarriers wait for the result of an election. A client that has lost its leader sends its requests to
+// another replica, and so learns the result at once and without polling.
+type heldBarriers struct {
+	callbacks []func(isConfirmed bool)
+	deadline  time.Duration
+}
+
 // barriers confirms leadership for reads. An entry that is proposed after a barrier and commits in
 // the same term confirms it, so a busy group sends no message for reads. An idle one uses ReadIndex.
 type barriers struct {
+	*replicaState
+	host  nodeView
+	group interface {
+		Wake()
+		isElectionExpected() bool
+	}
+
+	held    heldBarriers
 	waiting []func(isConfirmed bool)
 	// reading is the batch of the ReadIndex request with ID readID.
 	reading  barrierBatch
@@ -31,21 +46,41 @@ type barriers struct {
 // Barrier calls callback with true once this replica has confirmed that it led after this call and
 // has applied everything that it had proposed, or with false if it stops leading first or
 // timeouts.Barrier expires. During an election it first waits for the result.
-func (g *Group) Barrier(callback func(isConfirmed bool)) {
-	if !g.isLeading && g.isElectionExpected() {
-		g.holdBarrier(callback)
+func (g *Group) Barrier(callback func(isConfirmed bool)) { g.barriers.addBarrier(callback) }
+
+func (b *barriers) addBarrier(callback func(isConfirmed bool)) {
+	if !b.isLeading && b.group.isElectionExpected() {
+		b.holdBarrier(callback)
 	} else {
-		g.startBarrier(callback)
+		b.startBarrier(callback)
 	}
 }
 
-func (g *Group) startBarrier(callback func(isConfirmed bool)) {
-	if !g.isLeading {
+func (b *barriers) holdBarrier(callback func(isConfirmed bool)) {
+	if len(b.held.callbacks) == 0 {
+		b.held.deadline = b.host.Now() + maxHoldTime
+	}
+	b.held.callbacks = append(b.held.callbacks, callback)
+}
+
+func (b *barriers) releaseHeldBarriers() {
+	held := b.held
+	if len(held.callbacks) == 0 || b.group.isElectionExpected() && b.host.Now() < held.deadline {
+		return
+	}
+	b.held = heldBarriers{}
+	for _, callback := range held.callbacks {
+		b.startBarrier(callback)
+	}
+}
+
+func (b *barriers) startBarrier(callback func(isConfirmed bool)) {
+	if !b.isLeading {
 		callback(false)
 		return
 	}
-	g.barriers.waiting = append(g.barriers.waiting, callback)
-	g.Wake()
+	b.waiting = append(b.waiting, callback)
+	b.group.Wake()
 }
 
 func (b *barriers) attach(index uint64) {
@@ -55,14 +90,14 @@ func (b *barriers) attach(index uint64) {
 	}
 }
 
-func (g *Group) requestReadIndex() {
-	b := &g.barriers
-	if len(b.waiting) == 0 || b.reading.callbacks != nil || g.appliedIndex < g.proposedIndex {
+// requestReadIndex confirms the waiting barriers if no proposal is pending. proposedIndex is the end of the log.
+func (b *barriers) requestReadIndex(proposedIndex uint64) {
+	if len(b.waiting) == 0 || b.reading.callbacks != nil || b.appliedIndex < proposedIndex {
 		return
 	}
 	b.readID++
-	b.reading, b.waiting = barrierBatch{g.proposedIndex, b.waiting}, nil
-	g.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, b.readID))
+	b.reading, b.waiting = barrierBatch{proposedIndex, b.waiting}, nil
+	b.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, b.readID))
 }
 
 func (b *barriers) handleReadStates(states []raft.ReadState) {
@@ -97,7 +132,7 @@ func (b *barriers) tick(now time.Duration) {
 
 func (b *barriers) fail() {
 	batches := append(b.attached, b.reading, barrierBatch{callbacks: b.waiting})
-	*b = barriers{readID: b.readID}
+	b.attached, b.reading, b.waiting, b.blockedSince = nil, barrierBatch{}, nil, 0
 	for _, batch := range batches {
 		for _, callback := range batch.callbacks {
 			callback(false)

@@ -11,17 +11,31 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
-func (f *fixture) addBarrier(b *barriers, name string) {
-	b.waiting = append(b.waiting, func(isConfirmed bool) {
-		f.calls = append(f.calls, fmt.Sprint(name, " ", isConfirmed))
-	})
+// barrierFixture is a leader's replica with its barriers.
+type barrierFixture struct {
+	*fixture
+	barriers    *barriers
+	hasElection bool
+}
+
+func newBarrierFixture(t *testing.T) (*barrierFixture, *barriers) {
+	f := &barrierFixture{fixture: newFixture(t, 1)}
+	f.isLeading = true
+	f.barriers = &barriers{replicaState: &f.replicaState, host: f, group: f}
+	return f, f.barriers
+}
+
+func (f *barrierFixture) isElectionExpected() bool { return f.hasElection }
+
+func (f *barrierFixture) addBarrier(name string) {
+	f.barriers.addBarrier(func(isConfirmed bool) { f.calls = append(f.calls, fmt.Sprint(name, " ", isConfirmed)) })
 }
 
 func TestOnlyALaterProposalConfirmsABarrier(t *testing.T) {
-	f, b := &fixture{}, &barriers{}
-	f.addBarrier(b, "first")
+	f, b := newBarrierFixture(t)
+	f.addBarrier("first")
 	b.attach(11)
-	f.addBarrier(b, "second")
+	f.addBarrier("second")
 	b.release(10)
 	f.requireCalls(t)
 	b.release(11)
@@ -35,13 +49,35 @@ func TestOnlyALaterProposalConfirmsABarrier(t *testing.T) {
 }
 
 func TestOnlyItsOwnReadIndexConfirmsABarrier(t *testing.T) {
-	f, b := &fixture{}, &barriers{readID: 2}
-	f.addBarrier(b, "read")
-	b.reading, b.waiting = barrierBatch{10, b.waiting}, nil
+	f, b := newBarrierFixture(t)
+	b.readID = 1
+	f.addBarrier("read")
+	b.requestReadIndex(10)
 	b.handleReadStates([]raft.ReadState{{RequestCtx: binary.LittleEndian.AppendUint64(nil, 1)}})
 	b.release(10)
 	f.requireCalls(t)
 	b.handleReadStates([]raft.ReadState{{RequestCtx: binary.LittleEndian.AppendUint64(nil, 2)}})
 	b.release(10)
 	f.requireCalls(t, "read true")
+}
+
+func TestBarrierWaitsForAnElectionUpToTheHoldTime(t *testing.T) {
+	f, b := newBarrierFixture(t)
+	f.isLeading, f.hasElection = false, true
+	f.addBarrier("expired")
+	f.now += maxHoldTime - 1
+	b.releaseHeldBarriers()
+	f.requireCalls(t)
+	f.now++
+	b.releaseHeldBarriers()
+	f.requireCalls(t, "expired false")
+
+	f.addBarrier("elected")
+	f.isLeading, f.hasElection = true, false
+	b.fail() // Group.setLeading does this for the barriers of the previous term.
+	b.releaseHeldBarriers()
+	f.requireCalls(t)
+	b.attach(11)
+	b.release(11)
+	f.requireCalls(t, "elected true")
 }

@@ -4,19 +4,10 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 )
 
 // MaxEntryVersion is the newest format of log entries that this binary decodes. Every frame announces it.
 const MaxEntryVersion = 3
-
-// SupportsEntryVersion reports whether the last frame from each member's node announced version.
-func (g *Group) SupportsEntryVersion(version uint32) bool {
-	return !slices.ContainsFunc(g.membership.Members, func(member *rpb.Member) bool {
-		return member.NodeId != g.host.nodeID && g.host.getMemberPeer(member).maxEntryVersion < version
-	})
-}
 
 // canDecode reports whether p can decode the entries of message. A node with an older binary that
 // joins the group, or was downgraded, gets no newer entry. It catches up from the next checkpoint, if it

@@ -29,6 +29,7 @@ const (
 // output (process). Each policy is a part with its own state, which calls back only through a small interface.
 type Group struct {
 	replicaState
+	memberView
 	host     *Host
 	id       uint64
 	logger   *slog.Logger
@@ -43,12 +44,11 @@ type Group struct {
 	isAwake       bool
 	isClosed      bool
 
-	election     election
-	rejoinCheck  rejoinCheck
-	coldStarts   coldStarts
-	barriers     barriers
-	heldBarriers heldBarriers
-	logLoader    logLoader
+	election    election
+	rejoinCheck rejoinCheck
+	coldStarts  coldStarts
+	barriers    barriers
+	logLoader   logLoader
 	// followers and reconfigurer have a leader's state for one term.
 	followers    followerTracker
 	reconfigurer reconfigurer
@@ -91,6 +91,8 @@ func (h *Host) loadGroup(log *logstore.Group) *Group {
 	g.failOnError(g.metadata.UnmarshalVT(log.Metadata()))
 	g.replicaID = g.metadata.ReplicaId
 	h.setGroup(g.id, g)
+	g.memberView = memberView{replicaState: &g.replicaState, host: h, clock: h.options.Runtime}
+	g.barriers = barriers{replicaState: &g.replicaState, host: h, group: g}
 	g.machine = h.application.NewStateMachine(g)
 	g.election = election{replicaState: &g.replicaState, host: h, group: g}
 	g.rejoinCheck = rejoinCheck{replicaState: &g.replicaState, host: h, getLogEnd: g.getLogEnd}
@@ -150,7 +152,7 @@ func (g *Group) close() {
 		g.setLeading(false)
 		g.isClosed = true
 		g.election.deadline = math.MaxInt64
-		g.releaseHeldBarriers()
+		g.barriers.releaseHeldBarriers()
 		g.machine.Close()
 	}
 }

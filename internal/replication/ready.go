@@ -15,9 +15,9 @@ const maxReadyRounds = 2
 // process lets the state machine propose, and then carries out raft's output.
 func (g *Group) process() {
 	for round := 0; g.isRunning(); round++ {
-		g.releaseHeldBarriers()
+		g.barriers.releaseHeldBarriers()
 		g.machine.Process()
-		g.requestReadIndex()
+		g.barriers.requestReadIndex(g.proposedIndex)
 		if !g.node.HasReady() && !g.logLoader.canApplyEntries() {
 			break
 		}

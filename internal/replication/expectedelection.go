@@ -13,13 +13,6 @@ const (
 	maxHoldTime = 250 * time.Millisecond
 )
 
-// heldBarriers wait for the result of an election. A client that has lost its leader sends its requests to
-// another replica, and so learns the result at once and without polling.
-type heldBarriers struct {
-	callbacks []func(isConfirmed bool)
-	deadline  time.Duration
-}
-
 // isElectionExpected reports whether a replica that is not leading may soon lead or know another leader.
 func (g *Group) isElectionExpected() bool {
 	switch leader := g.Leader(); {
@@ -46,22 +39,4 @@ func (g *Group) GetExpectedLeader() *rpb.Member {
 		return findMember(g.knownMembership, vote)
 	}
 	return nil
-}
-
-func (g *Group) holdBarrier(callback func(isConfirmed bool)) {
-	if len(g.heldBarriers.callbacks) == 0 {
-		g.heldBarriers.deadline = g.host.now + maxHoldTime
-	}
-	g.heldBarriers.callbacks = append(g.heldBarriers.callbacks, callback)
-}
-
-func (g *Group) releaseHeldBarriers() {
-	held := g.heldBarriers
-	if len(held.callbacks) == 0 || g.isElectionExpected() && g.host.now < held.deadline {
-		return
-	}
-	g.heldBarriers = heldBarriers{}
-	for _, callback := range held.callbacks {
-		g.startBarrier(callback)
-	}
 }

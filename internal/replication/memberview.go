@@ -1,0 +1,58 @@
+package replication
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+)
+
+// memberView derives the group's time and entry version from the last frame of each member's node.
+type memberView struct {
+	*replicaState
+	host  nodeView
+	clock interface{ Now() time.Time }
+}
+
+// SupportsEntryVersion reports whether the last frame from each member's node announced version.
+func (v *memberView) SupportsEntryVersion(version uint32) bool {
+	return !slices.ContainsFunc(v.membership.Members, func(member *rpb.Member) bool {
+		return member.NodeId != v.host.NodeID() && v.host.getMemberPeer(member).maxEntryVersion < version
+	})
+}
+
+// Data expires when a commit time is old compared with a confirmed time. Two clocks must agree on each,
+// and each errs toward keeping the data, so one wrong clock deletes nothing early.
+
+// GetConfirmedTime returns a wall time that the clocks of this node and of another voter have both
+// reached.
+func (v *memberView) GetConfirmedTime() time.Time {
+	_, latest := v.getVoterTimeRange()
+	return time.UnixMicro(min(latest, v.clock.Now().UnixMicro()))
+}
+
+// GetCommitTime returns a wall time that neither the clock of this node nor that of another voter has
+// passed. It is this node's time unless the clocks of all voters in contact are later.
+func (v *memberView) GetCommitTime() time.Time {
+	earliest, _ := v.getVoterTimeRange()
+	return time.UnixMicro(max(earliest, v.clock.Now().UnixMicro()))
+}
+
+// getVoterTimeRange returns the bounds of the other voters' wall times at their last frames, in
+// microseconds, or zeros. A voter that is out of contact counts only for latest: its clock has moved on
+// since, so its last time would confirm a slow clock.
+func (v *memberView) getVoterTimeRange() (earliest, latest int64) {
+	earliest = math.MaxInt64
+	for _, member := range v.membership.Members {
+		if member.ReplicaId == v.replicaID || member.IsLearner {
+			continue
+		}
+		p := v.host.getMemberPeer(member)
+		latest = max(latest, p.wallTime)
+		if p.isLive(v.host.Now()) {
+			earliest = min(earliest, p.wallTime)
+		}
+	}
+	return min(earliest, latest), latest
+}

@@ -1,0 +1,27 @@
+package replication
+
+import (
+	"testing"
+	"time"
+)
+
+// fixedClock is a wall time in microseconds.
+type fixedClock int64
+
+func (c fixedClock) Now() time.Time { return time.UnixMicro(int64(c)) }
+
+func TestOneWrongClockExpiresNothingEarly(t *testing.T) {
+	const correctTime = 100
+	for _, wallTimes := range [][3]int64{{1, 100, 100}, {999, 100, 100}, {100, 1, 100}, {100, 999, 100}} {
+		f := newFixture(t, 1)
+		f.peers[2].wallTime, f.peers[3].wallTime = wallTimes[1], wallTimes[2]
+		// The clock of a learner confirms nothing.
+		f.addMember(4).IsLearner = true
+		f.peers[4].wallTime = wallTimes[0]
+		view := memberView{replicaState: &f.replicaState, host: f, clock: fixedClock(wallTimes[0])}
+		confirmedTime, commitTime := view.GetConfirmedTime().UnixMicro(), view.GetCommitTime().UnixMicro()
+		if confirmedTime != min(wallTimes[0], correctTime) || commitTime != max(wallTimes[0], correctTime) {
+			t.Errorf("%v: the confirmed time is %d and the commit time %d", wallTimes, confirmedTime, commitTime)
+		}
+	}
+}
