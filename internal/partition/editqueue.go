@@ -20,6 +20,8 @@ type pendingEdit struct {
 // editQueue holds the manifest edits of the maintenance tasks, in the order of their proposals.
 type editQueue []*pendingEdit
 
+func (q *editQueue) addEdit(pending *pendingEdit) { *q = append(*q, pending) }
+
 func (q *editQueue) proposeEdits(propose func(*formatpb.Edit) (index uint64)) {
 	for _, pending := range *q {
 		if pending.index != 0 {

@@ -3,12 +3,10 @@ package partition
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
-	"github.com/qcommit/qcommit/internal/storage/compaction"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
@@ -63,21 +61,14 @@ func (t *flushTerm) proposeEdit(edit *formatpb.Edit) uint64 {
 // each other: advance passes on what one needs of another.
 type flusher struct {
 	flushTerm
-	sealer    sealer
-	uploader  uploader
-	publisher publisher
-	splitter  splitter
-	edits     editQueue
-	waiters   []flushWaiter
-	lineage   leaderLineage
-
-	isMaintained bool
-	// confirmedTime passes Group.GetConfirmedTime, in microseconds, to the maintenance tasks.
-	confirmedTime atomic.Int64
-	// supportsRelocations tells those tasks whether all members decode newestEntryVersion.
-	supportsRelocations atomic.Bool
-	// maintainer is nil until the maintenance has started.
-	maintainer atomic.Pointer[compaction.Maintainer]
+	sealer      sealer
+	uploader    uploader
+	publisher   publisher
+	splitter    splitter
+	edits       editQueue
+	requests    flushRequests
+	lineage     leaderLineage
+	maintenance maintenance
 }
 
 func newFlusher(p *partition) *flusher {
@@ -91,9 +82,13 @@ func newFlusher(p *partition) *flusher {
 		uploader:  uploader{flushTerm: term},
 		publisher: publisher{flushTerm: term},
 		splitter:  splitter{flushTerm: term, startedAt: p.manager.host.Now()},
-		lineage:   leaderLineage{firstNumber: p.lineage.requestCheck()},
 	}
-	f.splitter.hasCollectedAncestors = func() bool { return f.maintainer.Load().HasCollectedAncestors() }
+	f.lineage = leaderLineage{flushTerm: term, checks: &p.lineage}
+	f.lineage.firstNumber = p.lineage.requestCheck()
+	f.maintenance = maintenance{
+		flushTerm: term, addEdit: f.edits.addEdit, confirmPublication: f.lineage.confirmPublication,
+	}
+	f.splitter.hasCollectedAncestors = func() bool { return f.maintenance.maintainer.Load().HasCollectedAncestors() }
 	return f
 }
 
@@ -108,9 +103,7 @@ func (f *flusher) stop() {
 	for _, pending := range f.edits {
 		pending.result.Set(struct{}{}, errFlusherStopped)
 	}
-	for _, waiter := range f.waiters {
-		waiter.result.Set(struct{}{}, errFlusherStopped)
-	}
+	f.requests.failAll(errFlusherStopped)
 }
 
 func (f *flusher) advance() {
@@ -124,13 +117,12 @@ func (f *flusher) advance() {
 		}
 		return
 	}
-	if !f.isMaintained && f.mayWriteBucket() && p.tree.Manifest().Depth == p.manifest.Depth {
-		f.isMaintained = true
-		f.startMaintenance()
+	if !f.maintenance.isStarted && f.lineage.mayWriteBucket() && p.tree.Manifest().Depth == p.manifest.Depth {
+		f.maintenance.startTasks()
 	}
-	f.releaseWaiters()
+	f.requests.releaseWaiters(p.published.FlushedIndex, &f.lineage, p.manager.host.Now())
 	f.edits.releaseEdits(p.tree.Manifest().LogIndex)
-	if f.mayWriteBucket() {
+	if f.lineage.mayWriteBucket() {
 		f.uploader.startUploads()
 	}
 	f.expediteUrgentUploads()
@@ -142,7 +134,7 @@ func (f *flusher) advance() {
 	if needsSeal {
 		f.sealer.sealIndex = p.propose(logentry.AppendHeader(nil, logentry.Seal))
 	}
-	if f.mayWriteBucket() {
+	if f.lineage.mayWriteBucket() {
 		f.uploader.proposeEdits(f.proposeEdit)
 		f.edits.proposeEdits(f.proposeEdit)
 		f.publisher.proposePublished()
@@ -163,7 +155,7 @@ func (f *flusher) needsSeal() bool {
 	if active.size == 0 || f.hasPendingSeal() || p.writer.largeWrites.current != nil {
 		return false
 	}
-	hasWaiter := len(f.waiters) > 0 && f.waiters[len(f.waiters)-1].index > active.startIndex
+	hasWaiter := f.requests.hasWaiterAfter(active.startIndex)
 	isUnderPressure := p.getMemtableCount() == 1 && m.isBufferUnderPressure(p.group)
 	return f.sealer.isDue(sealConditions{
 		size: active.size, sizeLimit: m.getMemtableSize(),
@@ -184,7 +176,7 @@ func (f *flusher) publishIfDue() {
 	if isFlushDue && !hasNewFlush && f.edits.mayWaitForFlush(m.host.Now(), maxDelay) {
 		return
 	}
-	if !f.takePublicationCheck() {
+	if !f.lineage.takePublicationCheck() {
 		return
 	}
 	f.publisher.startPublication(func() { f.lineage.needsRepublication = false })

@@ -15,6 +15,30 @@ type flushWaiter struct {
 	requestedAt time.Duration
 }
 
+// flushRequests holds the waiters in the order of their requests.
+type flushRequests []flushWaiter
+
+func (r flushRequests) hasWaiterAfter(index uint64) bool {
+	return len(r) > 0 && r[len(r)-1].index > index
+}
+
+// releaseWaiters completes, in order, the requests whose log is published and confirmed by lineage.
+func (r *flushRequests) releaseWaiters(flushedIndex uint64, lineage *leaderLineage, now time.Duration) {
+	for _, waiter := range *r {
+		if waiter.index > flushedIndex || !lineage.isFlushConfirmed(waiter, now) {
+			return
+		}
+		waiter.result.Set(struct{}{}, nil)
+		*r = (*r)[1:]
+	}
+}
+
+func (r flushRequests) failAll(err error) {
+	for _, waiter := range r {
+		waiter.result.Set(struct{}{}, err)
+	}
+}
+
 // requestFlush returns a future that is set once every applied write is published.
 func (f *flusher) requestFlush() *sched.Future[struct{}] {
 	p := f.partition
@@ -25,22 +49,14 @@ func (f *flusher) requestFlush() *sched.Future[struct{}] {
 	} else if p.getMemtableCount() == 1 {
 		index = 0
 	}
-	if count := len(f.waiters); count == 0 || f.waiters[count-1].index != index {
+	if count := len(f.requests); count == 0 || f.requests[count-1].index != index {
 		result := sched.NewFuture[struct{}](p.manager.options.Runtime)
 		waiter := flushWaiter{index: index, result: result, requestedAt: p.manager.host.Now()}
 		if index <= p.published.FlushedIndex {
 			waiter.checkNumber = p.lineage.requestCheck()
 		}
-		f.waiters = append(f.waiters, waiter)
+		f.requests = append(f.requests, waiter)
 	}
 	p.group.Wake()
-	return f.waiters[len(f.waiters)-1].result
-}
-
-func (f *flusher) releaseWaiters() {
-	p := f.partition
-	for len(f.waiters) > 0 && f.waiters[0].index <= p.published.FlushedIndex && f.isFlushConfirmed(f.waiters[0]) {
-		f.waiters[0].result.Set(struct{}{}, nil)
-		f.waiters = f.waiters[1:]
-	}
+	return f.requests[len(f.requests)-1].result
 }

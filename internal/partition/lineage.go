@@ -47,6 +47,10 @@ type lineageState struct {
 
 // leaderLineage is the part of the comparison that ends with a flusher.
 type leaderLineage struct {
+	flushTerm
+	// checks is the lineageState of the partition.
+	checks *lineageState
+
 	// firstNumber is that of the flusher's first check, and publicationNumber is 0 or that of the check
 	// before the next publication.
 	firstNumber, publicationNumber uint64
@@ -80,36 +84,34 @@ func (p *partition) mayServe() bool {
 }
 
 // mayWriteBucket implements the first part of invariant 1.
-func (f *flusher) mayWriteBucket() bool {
-	return f.partition.lineage.passedNumber >= f.lineage.firstNumber
+func (l *leaderLineage) mayWriteBucket() bool {
+	return l.checks.passedNumber >= l.firstNumber
 }
 
 // takePublicationCheck requests a check, and returns true once for each that has passed.
-func (f *flusher) takePublicationCheck() bool {
-	s := &f.partition.lineage
-	if f.lineage.publicationNumber == 0 {
-		f.lineage.publicationNumber = s.requestCheck()
+func (l *leaderLineage) takePublicationCheck() bool {
+	if l.publicationNumber == 0 {
+		l.publicationNumber = l.checks.requestCheck()
 	}
-	if s.passedNumber < f.lineage.publicationNumber {
+	if l.checks.passedNumber < l.publicationNumber {
 		return false
 	}
-	f.lineage.publicationNumber = 0
+	l.publicationNumber = 0
 	return true
 }
 
 // isFlushConfirmed reports whether the bucket still has what was published, or does not answer.
-func (f *flusher) isFlushConfirmed(waiter flushWaiter) bool {
-	p, l := f.partition, &f.lineage
-	isStoreSilent := l.storeError != "" || p.manager.host.Now()-waiter.requestedAt >= firstCheckTimeout
-	return !l.needsRepublication && l.bucketGap == "" && (p.lineage.passedNumber >= waiter.checkNumber || isStoreSilent)
+func (l *leaderLineage) isFlushConfirmed(waiter flushWaiter, now time.Duration) bool {
+	isStoreSilent := l.storeError != "" || now-waiter.requestedAt >= firstCheckTimeout
+	return !l.needsRepublication && l.bucketGap == "" && (l.checks.passedNumber >= waiter.checkNumber || isStoreSilent)
 }
 
-// ConfirmPublication implements compaction.Partition.
-func (f *flusher) ConfirmPublication(ctx context.Context) error {
-	result := sched.NewFuture[struct{}](f.partition.manager.options.Runtime)
-	f.post(func() {
-		number := f.partition.lineage.requestCheck()
-		f.lineage.confirmations = append(f.lineage.confirmations, confirmation{number, result})
+// confirmPublication waits for a new check, and fails unless that finds the published manifest in the bucket.
+func (l *leaderLineage) confirmPublication(ctx context.Context) error {
+	result := sched.NewFuture[struct{}](l.partition.manager.options.Runtime)
+	l.post(func() {
+		number := l.checks.requestCheck()
+		l.confirmations = append(l.confirmations, confirmation{number, result})
 	})
 	_, err := result.Wait(ctx, sched.NoTimeout)
 	return err
@@ -195,26 +197,26 @@ func (p *partition) finishCheck(result checkResult) {
 		}
 	}
 	if f := p.flusher; f != nil && s.lastNumber >= f.lineage.firstNumber {
-		f.reportCheck(result)
-		f.releaseConfirmations(s.passedNumber == s.lastNumber && !result.isBehind, result.err)
+		f.lineage.reportCheck(result)
+		f.lineage.releaseConfirmations(s.passedNumber == s.lastNumber && !result.isBehind, result.err)
 	}
 	p.group.Wake()
 }
 
-func (f *flusher) releaseConfirmations(isConfirmed bool, err error) {
+func (l *leaderLineage) releaseConfirmations(isConfirmed bool, err error) {
 	if err == nil && !isConfirmed {
 		err = errUnconfirmedPublication
 	}
-	f.lineage.confirmations = slices.DeleteFunc(f.lineage.confirmations, func(waiting confirmation) bool {
-		if waiting.number <= f.partition.lineage.lastNumber {
+	l.confirmations = slices.DeleteFunc(l.confirmations, func(waiting confirmation) bool {
+		if waiting.number <= l.checks.lastNumber {
 			waiting.result.Set(struct{}{}, err)
 		}
 		return waiting.result.IsSet()
 	})
 }
 
-func (f *flusher) reportCheck(result checkResult) {
-	p, l := f.partition, &f.lineage
+func (l *leaderLineage) reportCheck(result checkResult) {
+	p := l.partition
 	if result.err != nil {
 		if l.storeError == "" {
 			p.logger.Warn("cannot compare the log with the bucket; will retry", "error", result.err)
@@ -236,15 +238,15 @@ func (f *flusher) reportCheck(result checkResult) {
 		l.divergence = ""
 	} else if l.divergence == "" {
 		// A deposed leader also finds manifests that it lacks, but its barrier fails.
-		p.group.Barrier(f.reportDivergence)
+		p.group.Barrier(l.reportDivergence)
 	}
 }
 
-func (f *flusher) reportDivergence(isLeadershipConfirmed bool) {
-	p := f.partition
+func (l *leaderLineage) reportDivergence(isLeadershipConfirmed bool) {
+	p := l.partition
 	divergence := describeDivergence(p.getLineage(), p.lineage.unmatched)
 	if isLeadershipConfirmed && divergence != "" {
-		f.lineage.divergence = divergence
+		l.divergence = divergence
 		p.logger.Error("the log does not contain the bucket's state, so the partition has stopped; "+
 			"run qcommit recover --from-bucket", "cause", divergence, "unflushed_bytes", p.bufferedBytes)
 		p.wakeAllWatches()

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
@@ -12,20 +13,37 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
-// startMaintenance starts the background tasks that end with the flusher. A change of the cluster's
+// maintenance runs the compaction and the retention of one flusher, outside the event loop.
+type maintenance struct {
+	flushTerm
+	// addEdit runs on the event loop, and confirmPublication outside it.
+	addEdit            func(*pendingEdit)
+	confirmPublication func(context.Context) error
+
+	isStarted bool
+	// confirmedTime passes Group.GetConfirmedTime, in microseconds, to the maintenance tasks.
+	confirmedTime atomic.Int64
+	// supportsRelocations tells those tasks whether all members decode logentry.NewestVersion.
+	supportsRelocations atomic.Bool
+	// maintainer is nil until the maintenance has started.
+	maintainer atomic.Pointer[compaction.Maintainer]
+}
+
+// startTasks starts the background tasks that end with the flusher. A change of the cluster's
 // settings restarts them, so that no timer keeps an old value.
-func (f *flusher) startMaintenance() {
-	m := f.partition.manager
+func (t *maintenance) startTasks() {
+	t.isStarted = true
+	m := t.partition.manager
 	m.startTask(func() {
-		for f.ctx.Err() == nil {
-			ctx, settings := m.options.Settings.Watch(f.ctx)
+		for t.ctx.Err() == nil {
+			ctx, settings := m.options.Settings.Watch(t.ctx)
 			if settings.Retention > 0 {
-				m.startTask(func() { f.enforceRetention(ctx, settings) })
+				m.startTask(func() { t.enforceRetention(ctx, settings) })
 			}
 			options := m.maintainerOptions
 			options.EraseDeadline, options.DedupWindow = settings.EraseDeadline, settings.DedupWindow
-			maintainer := compaction.NewMaintainer(options, f)
-			f.maintainer.Store(maintainer)
+			maintainer := compaction.NewMaintainer(options, t)
+			t.maintainer.Store(maintainer)
 			maintainer.Run(ctx)
 		}
 	})
@@ -35,7 +53,7 @@ func (p *partition) getMaintenanceHealth() compaction.Health {
 	if p.flusher == nil {
 		return compaction.Health{}
 	}
-	return p.flusher.maintainer.Load().GetHealth(p.manifest)
+	return p.flusher.maintenance.maintainer.Load().GetHealth(p.manifest)
 }
 
 // getFlushInterval limits the wait for a flush to the first stage of an erasure.
@@ -44,36 +62,39 @@ func (m *Manager) getFlushInterval() time.Duration {
 }
 
 // GetKeyAllocator implements compaction.Partition.
-func (f *flusher) GetKeyAllocator() *tree.KeyAllocator { return f.keys }
+func (t *maintenance) GetKeyAllocator() *tree.KeyAllocator { return t.keys }
 
 // GetConfirmedTime implements compaction.Partition.
-func (f *flusher) GetConfirmedTime() time.Time { return time.UnixMicro(f.confirmedTime.Load()) }
+func (t *maintenance) GetConfirmedTime() time.Time { return time.UnixMicro(t.confirmedTime.Load()) }
 
 // SupportsRelocations implements compaction.Partition.
-func (f *flusher) SupportsRelocations() bool { return f.supportsRelocations.Load() }
+func (t *maintenance) SupportsRelocations() bool { return t.supportsRelocations.Load() }
 
 // AcquireTree implements compaction.Partition.
-func (f *flusher) AcquireTree(context.Context) (*tree.Tree, error) {
-	m := f.partition.manager
+func (t *maintenance) AcquireTree(context.Context) (*tree.Tree, error) {
+	m := t.partition.manager
 	// Leaving before the loop has answered would leak the reference, so only the end of the node ends the wait.
 	return replication.RunOnLoop(m.ctx, m.host, sched.NoTimeout, func() (*tree.Tree, error) {
-		if f.ctx.Err() != nil {
+		if t.ctx.Err() != nil {
 			return nil, errFlusherStopped
 		}
-		f.confirmedTime.Store(f.partition.group.GetConfirmedTime().UnixMicro())
-		f.supportsRelocations.Store(f.partition.group.SupportsEntryVersion(logentry.NewestVersion))
-		f.partition.tree.Retain()
-		return f.partition.tree, nil
+		t.confirmedTime.Store(t.partition.group.GetConfirmedTime().UnixMicro())
+		t.supportsRelocations.Store(t.partition.group.SupportsEntryVersion(logentry.NewestVersion))
+		t.partition.tree.Retain()
+		return t.partition.tree, nil
 	})
 }
 
 // CommitEdit implements compaction.Partition.
-func (f *flusher) CommitEdit(ctx context.Context, edit *formatpb.Edit) error {
-	m := f.partition.manager
+func (t *maintenance) CommitEdit(ctx context.Context, edit *formatpb.Edit) error {
+	m := t.partition.manager
 	pending := &pendingEdit{
 		edit: edit, submittedAt: m.options.Runtime.Elapsed(), result: sched.NewFuture[struct{}](m.options.Runtime),
 	}
-	f.post(func() { f.edits = append(f.edits, pending) })
+	t.post(func() { t.addEdit(pending) })
 	_, err := pending.result.Wait(ctx, sched.NoTimeout)
 	return err
 }
+
+// ConfirmPublication implements compaction.Partition.
+func (t *maintenance) ConfirmPublication(ctx context.Context) error { return t.confirmPublication(ctx) }

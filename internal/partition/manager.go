@@ -302,7 +302,8 @@ func (m *Manager) GetReports() []Report {
 			Maintenance:       p.getMaintenanceHealth(),
 		}
 		report.HasAncestorObjects = format.HasAncestorObjects(p.manifest) || format.HasAncestorObjects(p.published)
-		if p.flusher != nil && p.manifest.Depth > 0 && p.flusher.maintainer.Load().IsAncestorCollectionLate() {
+		if p.flusher != nil && p.manifest.Depth > 0 &&
+			p.flusher.maintenance.maintainer.Load().IsAncestorCollectionLate() {
 			report.HasAncestorObjects = true
 		}
 		if p.tree != nil {

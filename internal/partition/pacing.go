@@ -40,7 +40,7 @@ func (m *Manager) needsFullSpeed() bool { return m.backlogFill > maxPacedFill &&
 // expediteUrgentUploads ends the pacing of uploads that someone waits for, or that are behind.
 func (f *flusher) expediteUrgentUploads() {
 	isBehind := len(f.uploader.uploads) > 1 || f.partition.manager.needsFullSpeed()
-	if isBehind || len(f.waiters) > 0 || f.splitter.requestedAt != 0 {
+	if isBehind || len(f.requests) > 0 || f.splitter.requestedAt != 0 {
 		for _, running := range f.uploader.uploads {
 			running.schedule.RemoveLimit()
 		}

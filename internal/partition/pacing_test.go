@@ -18,7 +18,7 @@ func TestFlushIsPacedUnlessUrgent(t *testing.T) {
 		"fast inflow":    {time.Second, 600 * time.Millisecond, func(*flusher) {}},
 		"slow inflow":    {time.Hour, 2400 * time.Millisecond, func(*flusher) {}},
 		"retry":          {time.Second, 0, func(*flusher) { time.Sleep(time.Second) }},
-		"waiter":         {time.Second, 0, func(f *flusher) { f.waiters = []flushWaiter{{}} }},
+		"waiter":         {time.Second, 0, func(f *flusher) { f.requests = []flushWaiter{{}} }},
 		"split":          {time.Second, 0, func(f *flusher) { f.splitter.requestedAt = 1 }},
 		"filling buffer": {time.Second, 0, func(f *flusher) { f.partition.manager.backlogFill = 0.3 }},
 		"backlog": {

@@ -26,8 +26,8 @@ type retentionState struct {
 
 // enforceRetention deletes flushed sessions that have been idle for settings.Retention. Each delete
 // expects the flushed version, so it fails if the session has changed since.
-func (f *flusher) enforceRetention(ctx context.Context, settings clustersettings.Values) {
-	p, m := f.partition, f.partition.manager
+func (t *maintenance) enforceRetention(ctx context.Context, settings clustersettings.Values) {
+	p, m := t.partition, t.partition.manager
 	scanInterval := min(settings.Retention/4, maxRetentionInterval)
 	for {
 		state := *p.retention.Load()
@@ -36,7 +36,7 @@ func (f *flusher) enforceRetention(ctx context.Context, settings clustersettings
 		if sched.Sleep(ctx, m.options.Runtime, max(retentionBatchInterval, delay)) != nil {
 			return
 		}
-		lastID, hasMore, err := f.deleteIdleSessions(ctx, settings, state.afterID)
+		lastID, hasMore, err := t.deleteIdleSessions(ctx, settings, state.afterID)
 		switch now := m.options.Runtime.Elapsed(); {
 		case ctx.Err() != nil:
 			return
@@ -57,16 +57,16 @@ func (m *Manager) getRetentionRetryDelay() time.Duration {
 	return min(m.options.Settings.Get().Retention/4, time.Minute)
 }
 
-func (f *flusher) deleteIdleSessions(
+func (t *maintenance) deleteIdleSessions(
 	ctx context.Context, settings clustersettings.Values, afterID string,
 ) (lastID string, hasMore bool, err error) {
 	const scanLimit = 100 * retentionBatchSize
-	m := f.partition.manager
-	flushed, err := f.AcquireTree(ctx)
+	m := t.partition.manager
+	flushed, err := t.AcquireTree(ctx)
 	if err != nil {
 		return "", false, err
 	}
-	cutoff := f.GetConfirmedTime().Add(-settings.Retention).UnixMicro()
+	cutoff := t.GetConfirmedTime().Add(-settings.Retention).UnixMicro()
 	var deletes []backend.Write
 	scannedCount := 0
 	err = flushed.ScanIdleSessions(cutoff, afterID, func(sessionID string, head format.Head, isIdle bool) bool {
@@ -86,7 +86,7 @@ func (f *flusher) deleteIdleSessions(
 			return "", false, err
 		}
 		m.Submit(backend.Submission{
-			Writes: deletes, Sink: &expirationSink{partition: f.partition, retention: settings.Retention},
+			Writes: deletes, Sink: &expirationSink{partition: t.partition, retention: settings.Retention},
 		})
 	}
 	return lastID, hasMore && err == nil, err
