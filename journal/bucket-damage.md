@@ -63,3 +63,27 @@ Three nodes of `qcommit dev` after 397,000 commits, on a 32-core machine with a 
 So a pass costs roughly 1.5% of a core. The pause of 100 passes hides that up to 24 GiB per partition. A node that leads
 more than about 2 TiB scrubs half of the time or more. In this run both scrub tasks still asked the event loop for a tree
 every second; they now do so only when work is due, which was not measured again.
+
+## A lost newest manifest
+
+With the newest manifest deleted and its predecessor present, `verify` printed "0 problems", and `export`, `backup` and `init --restore`
+used the older state, in which a deleted session existed again. The options were compared by reasoning; only the last was built.
+
+| Evidence | Objection |
+| --- | --- |
+| Witness records | They hold a position of a node's WAL, which says nothing about a partition's manifests. |
+| A gap in the log indexes, or missing objects of the older manifest | Log indexes are not consecutive. The collector deletes old manifests in the same batch as their objects, so a surviving manifest is nearly always complete. |
+| Any key after the manifest's newest one | Failed uploads and unfinished merges leave such keys for up to 6 hours, without any newer commit. |
+| Delete the predecessor at each publication | The loss becomes evident, but costs the whole partition instead of one flush. |
+| Keep exactly two manifests, so that a single one proves a loss | It would separate a loss from a stop during a flush. But the older one must keep its objects, which delays every erasure of an idle partition. |
+| A session version above `last_version`, in any index file | Chosen. It is exact, names the sessions, and works on the buckets of earlier releases. |
+
+Only a manifest locates an index file's tables. But all blocks of the session table precede the first filter, so a sequential scan finds
+them. The first plan stopped at the first entry that is no session; a flush writes its request blocks before its last session leaf, so the scan skips them.
+
+A restore does not refuse such a bucket. Each partition is between the two PUTs for a part of every flush, so a refusal would make
+`--allow-missing-data` a routine flag.
+
+`recover --from-bucket --allow-missing-data` refused a lost manifest, because its preliminary check did not pass the flag on. Passing it on
+was not enough: the command then raced with the leader's republication, and with a slow store it restored an empty partition whose
+manifest three nodes had held. It now waits until the bucket has each leader's published version.

@@ -88,7 +88,7 @@ func (f *backupFlags) runCopy(command *cobra.Command, copyStore copyFunc) (backu
 			describeTransfers())
 		return summary, err
 	}
-	for _, problem := range slices.Concat(summary.Problems, summary.OtherProblems) {
+	for _, problem := range slices.Concat(summary.Problems, summary.OutdatedPartitions, summary.OtherProblems) {
 		fmt.Fprintln(command.ErrOrStderr(), problem)
 	}
 	for _, key := range summary.RepairedKeys {
@@ -130,6 +130,9 @@ interrupted backup. Run "qcommit flush" first to include the newest commits.`,
 			case len(summary.Problems) > 0:
 				return fmt.Errorf("the backup is stored with %d damaged objects; qcommit verify names the sessions",
 					len(summary.Problems))
+			case len(summary.OutdatedPartitions) > 0:
+				return fmt.Errorf("the backup is stored with an older state of %d partitions; "+
+					"qcommit verify of the source names the sessions", len(summary.OutdatedPartitions))
 			case len(summary.OtherProblems) > 0:
 				return fmt.Errorf(
 					"the backup is complete, but %d objects of the source or an earlier backup are damaged",
@@ -184,5 +187,5 @@ func formatBackupRow(summary backup.Summary) string {
 	}
 	duration := summary.EndTime.Sub(summary.StartTime).Round(100 * time.Millisecond)
 	return fmt.Sprintf("%s\t%v\t%d\t%s\t%d", summary.ID, duration, summary.PartitionCount,
-		statusview.FormatBytes(float64(summary.StoredBytes)), len(summary.Problems))
+		statusview.FormatBytes(float64(summary.StoredBytes)), summary.CountProblems())
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -52,7 +53,7 @@ func (f *pruneFlags) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	for _, problem := range result.Problems {
+	for _, problem := range slices.Concat(result.UnrecordedBackups, result.Problems) {
 		fmt.Fprintln(command.ErrOrStderr(), problem)
 	}
 	if err := f.printResult(command, result); err != nil || len(result.Problems) == 0 {

@@ -90,13 +90,15 @@ func (f *exportFlags) run(command *cobra.Command) error {
 		}
 		return fmt.Sprintf("%s (about %d%%)", describeProgress(), progress.Percent.Load())
 	})
+	errorOutput := command.ErrOrStderr()
 	err = exporter.Export(command.Context(), store, output, exporter.Options{
 		Prefix: f.prefix, ForcesBase64: encoding == messagetext.Base64, Progress: &progress, Cursor: cursor,
-		Shard:  f.shard,
-		OnSkip: func(sessionID string, damage error) { printSkippedSession(command.ErrOrStderr(), sessionID, damage) },
+		Shard:      f.shard,
+		OnSkip:     func(sessionID string, damage error) { printSkippedSession(errorOutput, sessionID, damage) },
+		OnOutdated: func(sessionID string) { printOutdatedSession(errorOutput, sessionID) },
 	})
 	stopProgress()
-	isFinished := err == nil || errors.Is(err, bucket.ErrDamageSkipped)
+	isFinished := err == nil || errors.Is(err, bucket.ErrDamageSkipped) || errors.Is(err, exporter.ErrOutdated)
 	if closeError := output.Close(); closeError != nil {
 		err, isFinished = closeError, false
 	}
@@ -118,4 +120,8 @@ func printSkippedSession(output io.Writer, sessionID string, damage error) {
 	} else {
 		fmt.Fprintf(output, "skipped session %q: %v\n", sessionID, damage)
 	}
+}
+
+func printOutdatedSession(output io.Writer, sessionID string) {
+	fmt.Fprintf(output, "outdated session %q: no manifest has its last commits or its delete\n", sessionID)
 }

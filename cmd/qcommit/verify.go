@@ -61,6 +61,9 @@ func (f *verifyFlags) run(command *cobra.Command) error {
 		for _, session := range report.DamagedSessions {
 			fmt.Fprintf(output, "damaged session %q: %s\n", session.SessionID, session.Problem)
 		}
+		for _, sessionID := range report.OutdatedSessionIDs {
+			printOutdatedSession(output, sessionID)
+		}
 		_, err = fmt.Fprintf(output, "%d partitions, %d sessions, %d messages, %s verified, %d problems\n",
 			report.PartitionCount, report.SessionCount, report.MessageCount,
 			statusview.FormatBytes(float64(report.VerifiedBytes)), len(report.Problems))

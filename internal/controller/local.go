@@ -206,6 +206,7 @@ func (a *Agent) completeReports(snapshots []replicaSnapshot) (reports []*control
 				a.options.Runtime.Now().Sub(time.UnixMicro(source.OldestPendingErasure)).Milliseconds())
 		}
 		report.Divergence, report.BucketGap = source.Divergence, source.BucketGap
+		report.PublishedVersion = source.PublishedVersion
 		report.HasAncestorObjects = source.HasAncestorObjects
 		report.StoreError, report.IsLoadIndivisible = source.LastStoreError, source.IsLoadIndivisible
 		health := source.Maintenance

@@ -278,6 +278,8 @@ type Report struct {
 	LastStoreError string
 	// Divergence is empty unless the log is behind the bucket, and BucketGap unless the bucket is behind the log.
 	Divergence, BucketGap string
+	// PublishedVersion is the last version of the published manifest.
+	PublishedVersion uint64
 	// IsLoadIndivisible is true unless the leader has flushed, and no session had most of the last flush.
 	IsLoadIndivisible bool
 	// Maintenance is zero unless the replica leads.
@@ -318,6 +320,7 @@ func (m *Manager) GetReports() []Report {
 		}
 		if f := p.flusher; f != nil {
 			report.Divergence, report.BucketGap = f.lineage.divergence, f.lineage.bucketGap
+			report.PublishedVersion = p.published.LastVersion
 			report.LastStoreError = cmp.Or(report.LastStoreError, f.lineage.storeError)
 		}
 		reports = append(reports, report)

@@ -42,7 +42,9 @@ type abandonment struct {
 
 func (c *Recoverer) abandonCluster(ctx context.Context, request *pb.RecoverRequest) (*pb.RecoverResponse, error) {
 	b := &abandonment{Recoverer: c, request: request, response: &pb.RecoverResponse{}}
-	for _, step := range []func(context.Context) error{b.findNodes, b.checkBucket, b.flushPartitions, b.abandonLogs} {
+	for _, step := range []func(context.Context) error{
+		b.findNodes, b.republishManifests, b.checkBucket, b.flushPartitions, b.abandonLogs,
+	} {
 		if err := step(ctx); err != nil {
 			if _, isStatus := grpcstatus.FromError(err); !isStatus {
 				err = grpcstatus.Errorf(codes.Unavailable, "%v; recover can be repeated", err)

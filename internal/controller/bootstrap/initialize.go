@@ -153,9 +153,13 @@ func (i *initialization) run(ctx context.Context) (*pb.InitializeResponse, error
 	for _, warning := range plan.Warnings {
 		i.Logger.Warn("the cluster was initialized with a warning", "warning", warning)
 	}
+	warnings := plan.Warnings
+	if len(plan.OutdatedSessionIDs) > 0 {
+		warnings = append(warnings, fmt.Sprintf("the outdated sessions include %q", plan.OutdatedSessionIDs))
+	}
 	return &pb.InitializeResponse{
 		ClusterId: clustermap.FormatID(marker.ClusterID), Generation: marker.Generation,
-		NodeCount: uint32(len(i.nodes)), PartitionCount: uint32(len(plan.Manifests)), Warnings: plan.Warnings,
+		NodeCount: uint32(len(i.nodes)), PartitionCount: uint32(len(plan.Manifests)), Warnings: warnings,
 	}, nil
 }
 

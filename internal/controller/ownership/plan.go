@@ -19,6 +19,8 @@ type Plan struct {
 	oldClusters []*clusterRecord
 	originID    uint64
 	Warnings    []string
+	// OutdatedSessionIDs is not stored, because no erasure reaches a plan.
+	OutdatedSessionIDs []string
 }
 
 func (p *Plan) encode() []byte {

@@ -20,6 +20,8 @@ import (
 const (
 	copyAdvice        = "if it is a copy, repeat the copy while the source cluster is stopped"
 	missingDataAdvice = copyAdvice + ", or pass --allow-missing-data to restore everything else"
+	// maxOutdatedSessionCount IDs fit into a response of 4 MiB, even if each byte needs an escape sequence.
+	maxOutdatedSessionCount = 500
 )
 
 func (t *takeover) checkPublishedState(ctx context.Context) (err error) {
@@ -36,7 +38,7 @@ func (t *takeover) loadCompleteManifests(ctx context.Context) ([]*format.Manifes
 	if errors.Is(err, objstore.ErrNotFound) || errors.Is(err, format.ErrCorrupt) {
 		return nil, channel.NewRefusal(
 			"the store is incomplete: %v; %s; if it comes from a backup, repeat qcommit backup "+
-				"restore; otherwise init --restore --allow-missing-data starts that partition empty and "+
+				"restore; otherwise --allow-missing-data starts that partition empty and "+
 				"restores the others", err, copyAdvice)
 	} else if err != nil {
 		return nil, fmt.Errorf("read the manifests: %w", err)
@@ -96,6 +98,21 @@ func (t *takeover) repairManifests(ctx context.Context, manifests []*format.Mani
 	return warnings, err
 }
 
+// reportUnpublishedChanges cannot refuse the restore: a cluster that loses its disks during a flush, as a busy one
+// usually does, leaves the same bucket as the loss of a manifest.
+func (t *takeover) reportUnpublishedChanges(ctx context.Context, plan *Plan) error {
+	if !t.Request.Restore {
+		return nil
+	}
+	unpublished, err := bucket.FindUnpublishedChanges(ctx, t.runtime, t.store, bucket.Shard{})
+	for _, changes := range unpublished {
+		plan.Warnings = append(plan.Warnings, changes.String())
+		namedCount := min(len(changes.SessionIDs), maxOutdatedSessionCount-len(plan.OutdatedSessionIDs))
+		plan.OutdatedSessionIDs = append(plan.OutdatedSessionIDs, changes.SessionIDs[:namedCount]...)
+	}
+	return err
+}
+
 func (t *takeover) buildManifests(ctx context.Context) ([]*format.Manifest, error) {
 	if !t.Request.Restore {
 		partitionCount := cmp.Or(int(t.Request.PartitionCount), placement.GetPartitionCount(len(t.Nodes)))
@@ -141,6 +158,9 @@ func (t *takeover) writePlan(ctx context.Context) (*Plan, error) {
 			return nil, err
 		}
 	}
+	if err := t.reportUnpublishedChanges(ctx, plan); err != nil {
+		return nil, err
+	}
 	plan.Warnings = append(plan.Warnings, t.warnings...)
 	for _, manifest := range manifests {
 		plan.Manifests = append(plan.Manifests, format.EncodeManifest(manifest))
@@ -165,6 +185,7 @@ func (g *Guard) CheckRestore(ctx context.Context, allowsMissingData bool) error 
 		store:           g, runtime: g.options.Runtime, isChecked: map[format.ManifestID]bool{},
 		indexCheck: bucket.NewIndexCheck(g.options.Runtime, g),
 	}
+	restore.indexCheck.AllowsLostManifests = allowsMissingData
 	_, err := restore.loadCompleteManifests(ctx)
 	return err
 }

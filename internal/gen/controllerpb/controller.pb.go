@@ -932,6 +932,8 @@ type GroupReport struct {
 	Divergence string `protobuf:"bytes,40,opt,name=divergence,proto3" json:"divergence,omitempty"`
 	// What a bucket that is older than the log lacks.
 	BucketGap string `protobuf:"bytes,41,opt,name=bucket_gap,json=bucketGap,proto3" json:"bucket_gap,omitempty"`
+	// The last version of the manifest that the log records as published.
+	PublishedVersion uint64 `protobuf:"varint,42,opt,name=published_version,json=publishedVersion,proto3" json:"published_version,omitempty"`
 	// Absent unless the partition has damaged objects.
 	Damage *qcommitv1.BucketDamage `protobuf:"bytes,30,opt,name=damage,proto3" json:"damage,omitempty"`
 	// The errors of background work that has failed repeatedly.
@@ -1103,6 +1105,13 @@ func (x *GroupReport) GetBucketGap() string {
 		return x.BucketGap
 	}
 	return ""
+}
+
+func (x *GroupReport) GetPublishedVersion() uint64 {
+	if x != nil {
+		return x.PublishedVersion
+	}
+	return 0
 }
 
 func (x *GroupReport) GetDamage() *qcommitv1.BucketDamage {
@@ -2527,7 +2536,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
 	"\fsuccessor_id\x18\x03 \x01(\x06R\vsuccessorId\x12%\n" +
-	"\x0estore_location\x18\x04 \x01(\tR\rstoreLocationJ\x04\b\x02\x10\x03\"\xe3\x06\n" +
+	"\x0estore_location\x18\x04 \x01(\tR\rstoreLocationJ\x04\b\x02\x10\x03\"\x90\a\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
@@ -2559,7 +2568,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"divergence\x18( \x01(\tR\n" +
 	"divergence\x12\x1d\n" +
 	"\n" +
-	"bucket_gap\x18) \x01(\tR\tbucketGap\x120\n" +
+	"bucket_gap\x18) \x01(\tR\tbucketGap\x12+\n" +
+	"\x11published_version\x18* \x01(\x04R\x10publishedVersion\x120\n" +
 	"\x06damage\x18\x1e \x01(\v2\x18.qcommit.v1.BucketDamageR\x06damage\x12)\n" +
 	"\x10compaction_error\x18\x1f \x01(\tR\x0fcompactionError\x12)\n" +
 	"\x10collection_error\x18  \x01(\tR\x0fcollectionError\x12\x1f\n" +

@@ -317,6 +317,7 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.HasAncestorObjects = m.HasAncestorObjects
 	r.Divergence = m.Divergence
 	r.BucketGap = m.BucketGap
+	r.PublishedVersion = m.PublishedVersion
 	r.CompactionError = m.CompactionError
 	r.CollectionError = m.CollectionError
 	r.ScrubError = m.ScrubError
@@ -1678,6 +1679,13 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.PublishedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PublishedVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.BucketGap) > 0 {
 		i -= len(m.BucketGap)
@@ -3740,6 +3748,9 @@ func (m *GroupReport) SizeVT() (n int) {
 	l = len(m.BucketGap)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PublishedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PublishedVersion))
 	}
 	if m.IsLoading {
 		n += 3
@@ -6640,6 +6651,25 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BucketGap = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PublishedVersion", wireType)
+			}
+			m.PublishedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PublishedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLoading", wireType)
@@ -11995,6 +12025,25 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.BucketGap = stringValue
 			iNdEx = postIndex
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PublishedVersion", wireType)
+			}
+			m.PublishedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PublishedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLoading", wireType)

@@ -22,6 +22,15 @@ type StoredManifest struct {
 func ListRangeKeys(
 	ctx context.Context, store objstore.Store, prefix string, hashRange format.HashRange, visit func(key string) error,
 ) error {
+	visitObject := func(object objstore.ObjectInfo) (string, error) { return "", visit(object.Key) }
+	return listRangeObjects(ctx, store, prefix, hashRange, visitObject)
+}
+
+// listRangeObjects is ListRangeKeys. If visit returns a key, the listing may omit the keys up to that one.
+func listRangeObjects(
+	ctx context.Context, store objstore.Store, prefix string, hashRange format.HashRange,
+	visit func(objstore.ObjectInfo) (skipThrough string, err error),
+) error {
 	// In a key, "-" follows the first hash, and sorts before ".".
 	startAfter := fmt.Sprintf("%s%016x", prefix, hashRange.First)
 	endKey := fmt.Sprintf("%s%016x.", prefix, hashRange.Last)
@@ -32,11 +41,11 @@ func ListRangeKeys(
 	for {
 		objects, hasMore, err := store.List(ctx, prefix, startAfter)
 		for index := 0; index < len(objects) && err == nil; index++ {
-			startAfter = objects[index].Key
-			if startAfter > endKey {
+			if objects[index].Key > endKey {
 				return nil
 			}
-			err = visit(startAfter)
+			startAfter, err = visit(objects[index])
+			startAfter = max(startAfter, objects[index].Key)
 		}
 		if err != nil || !hasMore {
 			return err

@@ -33,9 +33,13 @@ func NewIndexCheck(runtime sched.Runtime, store objstore.Store) *IndexCheck {
 
 // LoadManifests returns the published state after checking its index files. It starts again after finding
 // damage, because a running cluster may have collected the file.
-func (c *IndexCheck) LoadManifests(ctx context.Context) ([]*format.Manifest, error) {
+func (c *IndexCheck) LoadManifests(ctx context.Context) (manifests []*format.Manifest, err error) {
 	for attemptCount := 1; ; attemptCount++ {
-		manifests, err := c.loadReadableManifests(ctx)
+		if c.AllowsLostManifests {
+			manifests, c.lostRanges, err = LoadReadableManifests(ctx, c.store)
+		} else {
+			manifests, err = LoadManifests(ctx, c.store, format.AllHashes)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/bits"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -24,6 +26,11 @@ func ParseShard(text string) (shard Shard, err error) {
 }
 
 func (s Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, max(1, s.Count)) }
+
+// ContainsSession reports whether sessionID belongs to s.
+func (s Shard) ContainsSession(sessionID string) bool {
+	return s.getRange().ContainsHash(xxhash.Sum64String(sessionID))
+}
 
 func (s Shard) getRange() format.HashRange {
 	hashRange := format.AllHashes

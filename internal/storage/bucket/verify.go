@@ -32,6 +32,8 @@ type VerifyReport struct {
 	Problems []string `json:"problems"`
 	// DamagedSessions holds the sessions that cannot be read completely from the bucket.
 	DamagedSessions []DamagedSession `json:"damaged_sessions"`
+	// OutdatedSessionIDs holds the sessions with changes that an index file has, but no manifest.
+	OutdatedSessionIDs []string `json:"outdated_session_ids"`
 }
 
 // DamagedSession is a session and its first defect.
@@ -73,13 +75,26 @@ func Verify(
 		isVerified: map[verifiedFile]bool{},
 	}
 	v.report.DamagedSessions = []DamagedSession{}
+	v.report.OutdatedSessionIDs = []string{}
 	v.damagedKeys = map[verifiedFile]map[string]error{}
+	if err := v.reportUnpublishedChanges(ctx); err != nil {
+		return v.report, err
+	}
 	if err := v.verifyRange(ctx, format.AllHashes); err != nil {
 		return v.report, err
 	}
 	_, err := ReadClusterMarker(ctx, store)
 	err = v.recordDamage(err)
 	return v.report, err
+}
+
+func (v *verifier) reportUnpublishedChanges(ctx context.Context) error {
+	unpublished, err := WaitForPublication(ctx, v.runtime, v.store, Shard{})
+	for _, changes := range unpublished {
+		v.report.Problems = append(v.report.Problems, changes.String())
+		v.report.OutdatedSessionIDs = append(v.report.OutdatedSessionIDs, changes.SessionIDs...)
+	}
+	return err
 }
 
 // verifyRange continues beside a corrupt manifest.

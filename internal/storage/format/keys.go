@@ -72,6 +72,12 @@ func (id ObjectID) GetIndexKey(partIndex int) string {
 	return id.formatKey(fmt.Sprintf(indexSuffixLayout, partIndex))
 }
 
+// GetTermEndKey returns a key that sorts directly after all keys with the range, generation and term of id.
+func (id ObjectID) GetTermEndKey() string {
+	// "." sorts after the "-" that follows the term, and before the digits of a longer term.
+	return fmt.Sprintf("%s%v/%d-%d.", ObjectPrefix, id.Range, id.Generation, id.Term)
+}
+
 // formatKey follows objectKeyLayout. It avoids package fmt, because each read of flushed data calls it.
 func (id ObjectID) formatKey(suffix string) string {
 	key := append(make([]byte, 0, 128), ObjectPrefix...)

@@ -30,6 +30,19 @@ func GetFileStoredSize(file *formatpb.IndexFile) int64 {
 	return file.Size + (file.Size+PageContentSize-1)/PageContentSize*crc32.Size
 }
 
+// GetContentSize returns the size of storedSize bytes of pages without their checksums.
+func GetContentSize(storedSize int64) int64 {
+	return storedSize - (storedSize+PageSize-1)/PageSize*crc32.Size
+}
+
+// NewIndexFile describes the file id with size bytes of content.
+func NewIndexFile(id ObjectID, size int64) *formatpb.IndexFile {
+	return &formatpb.IndexFile{
+		FirstHash: id.Range.First, LastHash: id.Range.Last,
+		Generation: id.Generation, Term: id.Term, Sequence: id.Sequence, Size: size,
+	}
+}
+
 // GetPartCount returns the number of objects of file.
 func GetPartCount(file *formatpb.IndexFile) int {
 	return int((GetFileStoredSize(file) + PartSize - 1) / PartSize)
@@ -131,10 +144,7 @@ func (w *FileWriter) Finish() *formatpb.IndexFile {
 	if len(w.part) > 0 {
 		w.finishPart()
 	}
-	return &formatpb.IndexFile{
-		FirstHash: w.id.Range.First, LastHash: w.id.Range.Last,
-		Generation: w.id.Generation, Term: w.id.Term, Sequence: w.id.Sequence, Size: w.size,
-	}
+	return NewIndexFile(w.id, w.size)
 }
 
 // ContentReader reads the verified content of an index file.

@@ -25,6 +25,8 @@ type collector struct {
 	// The kept backups need neededRuns, and the index files and quarantine copies in isNeeded.
 	neededRuns map[format.ObjectID]*formatpb.Run
 	isNeeded   map[format.ObjectID]bool
+	// keptGaps holds the periods whose objects may belong to a backup without a record.
+	keptGaps []*recordGap
 	// unneededKeys awaits its deletion.
 	unneededKeys []string
 
@@ -66,8 +68,9 @@ func (c *collector) addReferences(manifests []*format.Manifest) {
 func (c *collector) collectObjects(ctx context.Context) error {
 	var listedCount int64
 	err := objstore.ListAll(ctx, c.repository, format.ObjectPrefix, func(object objstore.ObjectInfo) error {
+		containsObject := func(gap *recordGap) bool { return gap.containsTime(object.ModifiedTime) }
 		switch id, isData, ok := format.ParseObjectKey(object.Key); {
-		case !ok || c.isNeeded[id]:
+		case !ok || c.isNeeded[id] || slices.ContainsFunc(c.keptGaps, containsObject):
 		case isData:
 			c.candidates.AddObject(id, object.Size)
 		default:

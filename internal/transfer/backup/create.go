@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -60,6 +62,7 @@ func CreateBackup(
 		return Summary{}, err
 	}
 	created.Cluster, created.OriginID = ownership.GetOwner(), ownership.GetOriginID()
+	created.OutdatedPartitions = append(created.OutdatedPartitions, describeRegressions(previous, created)...)
 	isUnchanged := len(entries) > 0 && entries[len(entries)-1].position == getPosition(created.manifests)
 	usageError := checkSourceIsInUse(ctx, source, repository, isUnchanged, options.IsSourceConfirmed)
 	if usageError != nil && isUnchanged {
@@ -103,11 +106,20 @@ func newBackupJob(repository objstore.Store, entries []*catalogEntry, previous *
 // copyState copies the objects of job.source, and returns the record that references them.
 func copyState(ctx context.Context, job copyJob) (*record, error) {
 	startTime := time.Now().UTC()
+	unpublished, err := bucket.WaitForPublication(ctx, sched.NewSystemRuntime(), job.source, bucket.Shard{})
+	if err != nil {
+		return nil, fmt.Errorf("source: %w", err)
+	}
 	copied, err := copyCluster(ctx, job)
 	if err != nil {
 		return nil, fmt.Errorf("%w; the backup is incomplete, and repeating the command resumes it", err)
 	}
 	created := newRecord(startTime, copied)
+	for _, changes := range unpublished {
+		if !changes.AreContainedIn(created.manifests) {
+			created.OutdatedPartitions = append(created.OutdatedPartitions, changes.String())
+		}
+	}
 	// Without a cluster marker, a reader would ignore the first manifests of the newer generation.
 	hasOtherGeneration := func(m *format.Manifest) bool { return m.Generation != created.manifests[0].Generation }
 	if slices.ContainsFunc(created.manifests, hasOtherGeneration) {
@@ -117,6 +129,25 @@ func copyState(ctx context.Context, job copyJob) (*record, error) {
 		return nil, fmt.Errorf("read the cluster settings: %w", err)
 	}
 	return created, nil
+}
+
+// describeRegressions names the partitions of created of which previous has a newer state. A manifest is deleted only
+// after a newer one exists, so the source has lost that of previous.
+func describeRegressions(previous, created *record) (problems []string) {
+	for _, manifest := range created.manifests {
+		hashRange := format.GetRange(manifest)
+		isNewer := func(other *format.Manifest) bool {
+			order := cmp.Or(cmp.Compare(other.Generation, manifest.Generation),
+				cmp.Compare(other.LastVersion, manifest.LastVersion))
+			return order > 0 && format.GetRange(other).OverlapsRange(hashRange)
+		}
+		if slices.ContainsFunc(previous.manifests, isNewer) {
+			problems = append(problems, fmt.Sprintf(
+				"partition %v: the source has lost a manifest, and backup %s has a newer state",
+				hashRange, previous.ID))
+		}
+	}
+	return problems
 }
 
 // claimRepository accepts an empty prefix, or the repository of the source's cluster.
@@ -132,7 +163,8 @@ func claimRepository(ctx context.Context, repository objstore.Store, source buck
 	if contentError != nil {
 		return contentError
 	}
-	return writeJSON(ctx, repository, repositoryKey, source.GetOwner())
+	marker := repositoryMarker{ClusterMarker: source.GetOwner(), HasCompleteCatalog: true}
+	return writeJSON(ctx, repository, repositoryKey, marker)
 }
 
 // requireSameLineage accepts the owner of source, and the clusters that it has replaced in the same store.

@@ -149,3 +149,20 @@ func TestPruneKeepsTheCopyOfAQuarantinedObject(t *testing.T) {
 		t.Fatalf("the repository lacks the copy %q", history.copyKey)
 	}
 }
+
+func TestBackupReportsASourceThatIsOlderThanThePreviousBackup(t *testing.T) {
+	f := newFixture(t)
+	olderObjects := f.readObjects(f.Store)
+	flushSessions(f.Cluster)
+	previous, expected := f.createBackup(), f.exportSessions(f.Store)
+	for key := range f.readObjects(f.Store) {
+		if _, isOlder := olderObjects[key]; !isOlder {
+			f.Check(f.Store.Delete(f.ctx, []string{key}))
+		}
+	}
+	outdated := f.createBackup().OutdatedPartitions
+	if len(outdated) != 1 || !strings.Contains(outdated[0], previous.ID) {
+		t.Fatalf("outdated partitions = %q; expected one that names backup %s", outdated, previous.ID)
+	}
+	f.requireRestore(LatestID, expected)
+}

@@ -48,5 +48,5 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	duration := latest.EndTime.Sub(latest.StartTime)
 	metrics <- prometheus.MustNewConstMetric(startTimeMetric, prometheus.GaugeValue, float64(latest.StartTime.Unix()))
 	metrics <- prometheus.MustNewConstMetric(durationMetric, prometheus.GaugeValue, duration.Seconds())
-	metrics <- prometheus.MustNewConstMetric(problemsMetric, prometheus.GaugeValue, float64(len(latest.Problems)))
+	metrics <- prometheus.MustNewConstMetric(problemsMetric, prometheus.GaugeValue, float64(latest.CountProblems()))
 }

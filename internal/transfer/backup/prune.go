@@ -29,6 +29,8 @@ type PruneResult struct {
 	DeletedBytes       int64    `json:"deleted_bytes"`
 	// Problems names what stays only because of damage.
 	Problems []string `json:"problems,omitempty"`
+	// UnrecordedBackups describes what stays because it may be an older backup that has lost its record.
+	UnrecordedBackups []string `json:"unrecorded_backups,omitempty"`
 }
 
 type pruner struct {
@@ -85,6 +87,10 @@ func (p *pruner) selectBackups(ctx context.Context, objects *collector) (deleted
 	if err := p.keepLastIntactCopies(ctx, entries, isKept); err != nil {
 		return nil, err
 	}
+	objects.keptGaps, err = p.keepUnrecordedBackups(ctx, entries, isKept)
+	if err != nil {
+		return nil, err
+	}
 	for _, entry := range entries {
 		if !isKept[entry.id] {
 			deleted = append(deleted, entry)
@@ -103,12 +109,16 @@ func (p *pruner) selectBackups(ctx context.Context, objects *collector) (deleted
 
 // isWithinKeepDuration lets a backup expire only if the clocks of the machines and of the store agree.
 func (p *pruner) isWithinKeepDuration(entry *catalogEntry) bool {
+	age := min(time.Since(entry.startTime), p.getStoreTime().Sub(entry.storedTime))
+	return max(0, age) < p.KeepDuration
+}
+
+func (p *pruner) getStoreTime() time.Time {
 	storeTime := time.Now() // A dry run makes no PUT that would reveal the store's time.
 	if p.lease != nil {
 		storeTime = p.lease.acquisitionTime
 	}
-	age := min(time.Since(entry.startTime), storeTime.Sub(entry.storedTime))
-	return max(0, age) < p.KeepDuration
+	return storeTime
 }
 
 func (p *pruner) readKeptRecord(ctx context.Context, id string) (*record, error) {

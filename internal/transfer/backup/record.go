@@ -28,6 +28,13 @@ const (
 	idLayout       = "20060102T150405.000000Z"
 )
 
+// repositoryMarker is the content of repositoryKey.
+type repositoryMarker struct {
+	bucket.ClusterMarker
+	// HasCompleteCatalog is false if release 51fb73e created the repository.
+	HasCompleteCatalog bool `json:"has_complete_catalog"`
+}
+
 // Summary describes one backup.
 type Summary struct {
 	ID             string               `json:"id"`
@@ -40,9 +47,14 @@ type Summary struct {
 	Problems []string `json:"problems,omitempty"`
 	// OtherProblems names damage in the source or the previous backup that does not affect this backup.
 	OtherProblems []string `json:"other_problems,omitempty"`
+	// OutdatedPartitions describes each partition whose manifest in the source lacked changes that had been flushed.
+	OutdatedPartitions []string `json:"outdated_partitions,omitempty"`
 	// RepairedKeys names the damaged objects of the repository that this backup has replaced.
 	RepairedKeys []string `json:"repaired_keys,omitempty"`
 }
+
+// CountProblems returns the number of damaged objects and outdated partitions of the backup.
+func (s Summary) CountProblems() int { return len(s.Problems) + len(s.OutdatedPartitions) }
 
 // record is the object whose PUT completes a backup.
 type record struct {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -41,6 +42,8 @@ type Options struct {
 	Shard  bucket.Shard
 	Cursor *bucket.ExportCursor
 	OnSkip func(sessionID string, damage error)
+	// OnOutdated, if set, receives each selected session whose last changes are in no manifest.
+	OnOutdated func(sessionID string)
 }
 
 // Progress can be read while an export runs.
@@ -73,6 +76,10 @@ type chunkSession struct {
 // Export writes one line for each commit with live messages. Unless the output fails, it finishes the
 // current session and writes all earlier ones, also after the cancellation of ctx.
 func Export(ctx context.Context, store objstore.Store, output Output, options Options) error {
+	outdatedError := checkPublication(ctx, store, options)
+	if outdatedError != nil && !errors.Is(outdatedError, ErrOutdated) {
+		return outdatedError
+	}
 	chunks := make(chan *chunk, min(maxWorkerCount, runtime.GOMAXPROCS(0)))
 	writer, writerCtx := errgroup.WithContext(context.WithoutCancel(ctx))
 	writer.Go(func() error { return writeChunks(chunks, output, options.Progress) })
@@ -101,7 +108,7 @@ func Export(ctx context.Context, store objstore.Store, output Output, options Op
 	}, emit)
 	_ = submitChunk() // It fails only with the writer.
 	close(chunks)
-	return cmp.Or(writer.Wait(), exportError)
+	return cmp.Or(writer.Wait(), exportError, outdatedError)
 }
 
 func writeChunks(chunks <-chan *chunk, output Output, progress *Progress) error {

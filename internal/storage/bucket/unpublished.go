@@ -1,0 +1,212 @@
+package bucket
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
+)
+
+const (
+	// publicationTimeout is the time that a running cluster gets to publish a flush whose index file exists.
+	publicationTimeout      = 30 * time.Second
+	publicationPollInterval = time.Second
+	// concurrentSequenceCount exceeds the IDs that a partition's other jobs allocate during one flush. A merge
+	// copies at most 4,096 objects.
+	concurrentSequenceCount = 8192
+)
+
+// UnpublishedChanges describes the sessions of one partition that have, in an index file, a version above the last one
+// of the newest manifest. A lost manifest leaves such files. So does a cluster that stops before the manifest's PUT,
+// and the two buckets are identical. In both cases the changes were committed, and a reader misses them.
+type UnpublishedChanges struct {
+	Range format.HashRange
+	// SessionIDs is sorted.
+	SessionIDs []string
+	// publishedVersion is that of the manifest. The other fields describe the change with the highest version.
+	publishedVersion          uint64
+	newestVersion, newestHash uint64
+	newestKey                 string
+}
+
+// String names no session, because plans and backup records store it, and no erasure reaches those.
+func (c UnpublishedChanges) String() string {
+	return fmt.Sprintf("partition %v: the newest manifest is lost, or a flush did not finish, so %d sessions lack "+
+		"their last commits or deletes (%s has version %d, but the manifests end with version %d)",
+		c.Range, len(c.SessionIDs), c.newestKey, c.newestVersion, c.publishedVersion)
+}
+
+// AreContainedIn reports whether manifests, which were loaded later, have the changes.
+func (c UnpublishedChanges) AreContainedIn(manifests []*format.Manifest) bool {
+	return slices.ContainsFunc(manifests, func(manifest *format.Manifest) bool {
+		return format.GetRange(manifest).ContainsHash(c.newestHash) && manifest.LastVersion >= c.newestVersion
+	})
+}
+
+// WaitForPublication is FindUnpublishedChanges for a store whose cluster may be running. It omits the changes that
+// are published within publicationTimeout.
+func WaitForPublication(
+	ctx context.Context, runtime sched.Runtime, store objstore.Store, shard Shard,
+) ([]UnpublishedChanges, error) {
+	changes, err := FindUnpublishedChanges(ctx, runtime, store, shard)
+	if err != nil {
+		return nil, err
+	}
+	for deadline := runtime.Elapsed() + publicationTimeout; len(changes) > 0; {
+		isLastAttempt := runtime.Elapsed() >= deadline
+		manifests, _, err := LoadReadableManifests(ctx, store)
+		if err != nil {
+			return nil, err
+		}
+		changes = slices.DeleteFunc(changes, func(c UnpublishedChanges) bool { return c.AreContainedIn(manifests) })
+		if isLastAttempt || len(changes) == 0 {
+			break
+		}
+		if err := sched.Sleep(ctx, runtime, publicationPollInterval); err != nil {
+			return nil, err
+		}
+	}
+	return changes, nil
+}
+
+// FindUnpublishedChanges examines the partitions that overlap shard and have a readable manifest.
+func FindUnpublishedChanges(
+	ctx context.Context, runtime sched.Runtime, store objstore.Store, shard Shard,
+) ([]UnpublishedChanges, error) {
+	manifests, lostRanges, err := LoadReadableManifests(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	manifests = slices.DeleteFunc(manifests, func(manifest *format.Manifest) bool {
+		hashRange := format.GetRange(manifest)
+		return lostRanges[hashRange] != nil || !shard.getRange().OverlapsRange(hashRange)
+	})
+	storedIDs, err := ListManifests(ctx, store, "")
+	if err != nil {
+		return nil, err
+	}
+	changes := make([]UnpublishedChanges, len(manifests))
+	err = sched.RunConcurrently(runtime, referenceTaskCount, len(manifests), func(index int) error {
+		manifest := manifests[index]
+		files, err := listUnreferencedFiles(ctx, store, manifest, findStoredRange(storedIDs, manifest))
+		if err == nil {
+			changes[index], err = readNewerSessions(ctx, runtime, store, manifest, files)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("search for lost manifests: %w", err)
+	}
+	return slices.DeleteFunc(changes, func(c UnpublishedChanges) bool { return len(c.SessionIDs) == 0 }), nil
+}
+
+// findStoredRange returns the range of the ancestor's manifest from which manifest is derived, or else its own.
+func findStoredRange(storedIDs []format.ManifestID, manifest *format.Manifest) format.HashRange {
+	own := format.GetManifestID(manifest)
+	for _, id := range storedIDs {
+		if id.Generation == own.Generation && id.LogIndex == own.LogIndex && id.Range.ContainsRange(own.Range) {
+			return id.Range
+		}
+	}
+	return own.Range
+}
+
+// listUnreferencedFiles returns the index files of the writers in storedRange that can be newer than manifest. It skips
+// the keys that are older, so its calls do not grow with the stored data.
+func listUnreferencedFiles(
+	ctx context.Context, store objstore.Store, manifest *format.Manifest, storedRange format.HashRange,
+) (files []*formatpb.IndexFile, err error) {
+	isKnown, newestIDs := collectKnownFiles(manifest)
+	visit := func(object objstore.ObjectInfo) (skipThrough string, err error) {
+		id, isData, ok := format.ParseObjectKey(object.Key)
+		if !ok {
+			return "", nil
+		}
+		oldest := newestIDs[id.Range]
+		oldest.Sequence -= min(oldest.Sequence, concurrentSequenceCount)
+		isRelevant := storedRange.ContainsRange(id.Range) && id.Range.OverlapsRange(format.GetRange(manifest))
+		switch {
+		case !isRelevant, id.Generation < manifest.Generation:
+			return id.GetTermEndKey(), nil
+		case id.Generation == oldest.Generation && id.Term < oldest.Term:
+			return id.GetTermEndKey(), nil
+		case id.Generation == oldest.Generation && id.Term == oldest.Term && id.Sequence < oldest.Sequence:
+			// Keys have the order of their sequences only if those have equally many digits.
+			if len(oldest.GetDataKey()) == len(newestIDs[id.Range].GetDataKey()) {
+				return oldest.GetDataKey(), nil
+			}
+		case !isData && !isKnown[id]:
+			// The keys of a file's parts are consecutive.
+			if len(files) == 0 || format.GetFileID(files[len(files)-1]) != id {
+				files = append(files, format.NewIndexFile(id, 0))
+			}
+			files[len(files)-1].Size += format.GetContentSize(object.Size)
+		}
+		return "", nil
+	}
+	err = listRangeObjects(ctx, store, format.ObjectPrefix, storedRange, visit)
+	return files, err
+}
+
+// collectKnownFiles returns the index files that manifest uses or has replaced, and for each writer the newest one
+// of its generation that it uses.
+func collectKnownFiles(manifest *format.Manifest) (map[format.ObjectID]bool, map[format.HashRange]format.ObjectID) {
+	isKnown := map[format.ObjectID]bool{}
+	for _, file := range format.GetIndexFiles(manifest) {
+		isKnown[format.GetFileID(file)] = true
+	}
+	newestIDs := map[format.HashRange]format.ObjectID{}
+	for id := range isKnown {
+		isNewer := format.ComparePositions(id.GetPosition(), newestIDs[id.Range].GetPosition()) > 0
+		if isNewer && id.Generation == manifest.Generation {
+			newestIDs[id.Range] = id
+		}
+	}
+	for _, batch := range manifest.DeleteList {
+		for _, key := range batch.Keys {
+			if id, isData, ok := format.ParseObjectKey(key); ok && !isData {
+				isKnown[id] = true
+			}
+		}
+	}
+	return isKnown, newestIDs
+}
+
+func readNewerSessions(
+	ctx context.Context, runtime sched.Runtime, store objstore.Store,
+	manifest *format.Manifest, files []*formatpb.IndexFile,
+) (UnpublishedChanges, error) {
+	changes := UnpublishedChanges{
+		Range: format.GetRange(manifest), publishedVersion: format.GetVersionCounter(manifest),
+	}
+	isChanged := map[string]bool{}
+	for _, file := range files {
+		addSession := func(sessionID string, head format.Head) {
+			hash := xxhash.Sum64String(sessionID)
+			if head.Version <= changes.publishedVersion || !changes.Range.ContainsHash(hash) {
+				return
+			}
+			isChanged[sessionID] = true
+			if head.Version > changes.newestVersion {
+				changes.newestVersion, changes.newestHash = head.Version, hash
+				changes.newestKey = format.GetFileID(file).GetIndexKey(0)
+			}
+		}
+		// The file can be an unfinished upload, or be collected at any time.
+		err := format.ScanSessionHeads(newRemoteReader(ctx, runtime, store, file), file, addSession)
+		if err != nil && !tree.IsDamage(err) {
+			return UnpublishedChanges{}, err
+		}
+	}
+	changes.SessionIDs = slices.Sorted(maps.Keys(isChanged))
+	return changes, nil
+}

@@ -1,0 +1,101 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/format"
+)
+
+// startFixtureWithTwoFlushes returns the IDs of the two sessions that the second flush of the first partition changed.
+func startFixtureWithTwoFlushes(t *testing.T) (f *fixture, continued, deleted string, revertManifests func()) {
+	f = startFixture(t, "--flush-interval=1h")
+	continued, deleted = findIDInFirstPartition("continued"), findIDInFirstPartition("deleted")
+	for _, id := range []string{continued, deleted, findIDInFirstPartition("intact"), "other partition"} {
+		f.commitMessages(id, "a")
+	}
+	f.flushAll()
+	store, _ := f.listStoreKeys()
+	manifests, err := bucket.LoadManifests(f.ctx, store, format.AllHashes)
+	requireNoError(t, err)
+	f.commitMessages(continued, "b")
+	f.deleteSession(deleted)
+	f.flushAll()
+	return f, continued, deleted, func() {
+		f.deleteManifestsOfFirstPartition()
+		requireNoError(t, bucket.PublishManifest(f.ctx, store, manifests[0]))
+	}
+}
+
+func (f *fixture) deleteManifestsOfFirstPartition() {
+	store, keys := f.listStoreKeys()
+	isOtherKey := func(key string) bool { return !strings.HasPrefix(key, format.ManifestPrefix+"0000000000000000") }
+	requireNoError(f.t, store.Delete(f.ctx, slices.DeleteFunc(keys, isOtherKey)))
+}
+
+func TestEveryReaderReportsTheLossOfTheNewestManifest(t *testing.T) {
+	f, continued, deleted, revertManifests := startFixtureWithTwoFlushes(t)
+	f.KillNodes()
+	revertManifests()
+	for _, node := range f.Nodes {
+		requireNoError(t, node.Wipe(), node.Start())
+	}
+	const cause = "the newest manifest is lost, or a flush did not finish, so 2 sessions"
+	requireReport := func(isFailure bool, expectedTexts []string, arguments ...string) {
+		output, err := f.RunCommand(f.ctx, arguments...)
+		report := fmt.Sprint(string(output), err)
+		isAbsent := func(text string) bool { return !strings.Contains(report, text) }
+		if (err != nil) != isFailure || slices.ContainsFunc(expectedTexts, isAbsent) {
+			t.Errorf("%s = %s, %v; expected %q, and failure = %t", arguments[0], output, err, expectedTexts, isFailure)
+		}
+	}
+	names := []string{cause, fmt.Sprintf("outdated session %q", continued), fmt.Sprintf("outdated session %q", deleted)}
+	backupURL := f.formatStoreURL("qcommit/backups")
+	var commands sync.WaitGroup // Each waits for a publication.
+	commands.Go(func() { requireReport(true, names, "verify", "--store", f.StoreURL) })
+	commands.Go(func() { requireReport(true, names, "export", "--store", f.StoreURL) })
+	commands.Go(func() { requireReport(false, []string{"intact"}, "export", "--store", f.StoreURL, "--prefix=intact") })
+	commands.Go(func() { requireReport(true, []string{cause}, "backup", "--store", f.StoreURL, "--to", backupURL) })
+	commands.Wait()
+	requireReport(false, []string{cause, continued, deleted},
+		"init", "--restore", "--json", "--endpoints", strings.Join(f.GetEndpoints(), ","))
+	f.requireMessages(continued, "a")
+	f.requireMessages("other partition", "a")
+	f.runCommand("verify", "--store", f.StoreURL)
+}
+
+func TestRecoverFromBucketPublishesALostManifestAgain(t *testing.T) {
+	t.Parallel()
+	for _, loss := range []string{"newest", "all"} {
+		t.Run(loss, func(t *testing.T) {
+			f, continued, deleted, revertManifests := startFixtureWithTwoFlushes(t)
+			if loss == "all" {
+				f.deleteManifestsOfFirstPartition()
+			} else {
+				revertManifests()
+			}
+			requireNoError(t, f.runRecover("--from-bucket", "--force", "--allow-missing-data"))
+			f.requireMessages(continued, "a", "b")
+			f.requireMissing(deleted)
+		})
+	}
+}
+
+func TestRecoverFromBucketWithoutManifestAndQuorumSavesOtherPartitions(t *testing.T) {
+	f, continued, _, _ := startFixtureWithTwoFlushes(t)
+	f.KillNodes()
+	f.deleteManifestsOfFirstPartition()
+	requireNoError(t, f.Nodes[1].Wipe(), f.Nodes[2].Wipe())
+	for _, node := range f.Nodes {
+		requireNoError(t, node.Start())
+	}
+	f.waitForAdvice("qcommit recover")
+	requireErrorText(t, f.runRecover("--from-bucket", "--force"), "--allow-missing-data")
+	requireNoError(t, f.runRecover("--from-bucket", "--force", "--allow-missing-data"))
+	f.requireMessages("other partition", "a")
+	f.requireMissing(continued)
+}
