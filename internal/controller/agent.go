@@ -257,7 +257,7 @@ func (a *Agent) handleInbox(ctx context.Context, tasks *sched.Group) {
 			a.handleReportReply(message.FromAddress, content.ReportReply)
 		case *controllerpb.ControlMessage_Invitation:
 			a.reporter.joinRequesterAddress = message.FromAddress
-			a.joiner.HandleJoinRequest(content.Invitation.GetClusterId())
+			a.joiner.HandleJoinRequest(content.Invitation.GetClusterId(), message.FromAddress)
 		case *controllerpb.ControlMessage_Probe:
 			a.handleProbe(ctx, tasks, message)
 		case *controllerpb.ControlMessage_ReadIndexPages:

@@ -100,6 +100,7 @@ func (l *leader) updateNodes(draft *clustermap.Draft, now, sinceLastStep time.Du
 			l.registerNode(draft, claim.node)
 		}
 	}
+	l.confirmAddresses(draft)
 	l.detectDeadNodes(draft, now)
 	if now >= l.liveness.nextJoinRequest {
 		l.liveness.nextJoinRequest = now + l.agent.getReportInterval()
@@ -116,8 +117,18 @@ func (l *leader) registerNode(draft *clustermap.Draft, reported *clustermap.Node
 	occupant := draft.FindNode(reported.Address)
 	isReplacement := occupant != nil && clustermap.OccupiesAddress(occupant) &&
 		(record == nil || !clustermap.OccupiesAddress(record))
+	hasUnrecordedAddress := record.GetHasUnrecordedAddress()
+	if record == nil && l.observations.reports[reported.Id].GetIsStoreUnconfirmed() {
+		// A restore finds and fences a cluster at the addresses that the store records. With at most one
+		// other address, every quorum includes a node that it reaches.
+		if !isReplacement && slices.ContainsFunc(draft.Nodes, occupiesUnrecordedAddress) {
+			return
+		}
+		hasUnrecordedAddress = !isReplacement || occupant.HasUnrecordedAddress
+	}
 	node := draft.EditNode(reported)
 	node.State = controllerpb.NodeState_ACTIVE
+	node.HasUnrecordedAddress = hasUnrecordedAddress
 	node.IsJoining = record == nil || record.IsJoining || isReplacement
 	node.PendingErasureTime = record.GetPendingErasureTime()
 	if record.GetState() == controllerpb.NodeState_DECOMMISSIONING {
@@ -129,6 +140,20 @@ func (l *leader) registerNode(draft *clustermap.Draft, reported *clustermap.Node
 		}
 		draft.ReplaceNode(occupant, node.Id)
 		delete(l.observations.reports, occupant.Id)
+	}
+}
+
+func occupiesUnrecordedAddress(node *clustermap.Node) bool {
+	return node.HasUnrecordedAddress && clustermap.OccupiesAddress(node)
+}
+
+// confirmAddresses gives the nodes that have reached the store the state of one that has joined through it.
+func (l *leader) confirmAddresses(draft *clustermap.Draft) {
+	for _, node := range draft.Nodes {
+		report := l.observations.reports[node.Id]
+		if node.HasUnrecordedAddress && report != nil && !report.IsStoreUnconfirmed {
+			draft.EditNode(node).HasUnrecordedAddress = false
+		}
 	}
 }
 

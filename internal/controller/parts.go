@@ -33,7 +33,7 @@ func (a *Agent) createParts() {
 		Endpoint: a.endpoint, Guard: options.Guard,
 	}
 	a.joiner = bootstrap.NewJoiner(bootstrap.JoinerOptions{
-		LocalNode: node, Host: options.Host, Seeds: options.Seeds, OnJoined: a.handleJoin,
+		LocalNode: node, Host: options.Host, Ownership: a.ownership, Seeds: options.Seeds, OnJoined: a.handleJoin,
 	})
 	a.Initializer = bootstrap.NewInitializer(bootstrap.InitializerOptions{
 		LocalNode: node, Ownership: a.ownership, Store: options.Store, ReadSettings: a.readInitialSettings,

@@ -18,6 +18,8 @@ func (a *Agent) CheckMembership() error {
 	switch {
 	case a.clusterID.Load() == 0:
 		return errors.New("the node does not belong to a cluster yet; run qcommit init, or start it with --join")
+	case record == nil && !a.options.Guard.IsStoreConfirmed():
+		return errors.New("the node is not registered yet; only one new address is admitted while the store is down")
 	case record == nil:
 		return errors.New("the node has not received a cluster map that contains it yet")
 	case clustermap.HasLeft(record) && !a.hasRunAsMember.Load():

@@ -54,6 +54,7 @@ func (a *Agent) newReportMessage() *message {
 		Version: a.options.Version, StoreReadError: a.options.StoreHealth.GetReadError(),
 		SettingFlags: a.options.SettingFlags, Settings: a.options.Settings.GetRecord(), Process: a.describeProcess(),
 		Utilization: a.local.utilization.value, Disk: a.local.disk,
+		IsStoreUnconfirmed:     !a.options.Guard.IsStoreConfirmed(),
 		MaxBucketFormatVersion: cmp.Or(a.options.MaxBucketFormatVersion, format.EncryptedVersion),
 	})}}
 }
@@ -216,6 +217,7 @@ func (a *Agent) handleProbe(ctx context.Context, tasks *sched.Group, request *me
 	}
 	response, key := a.newReportMessage(), request.GetProbe().GetStoreKey()
 	response.StoreLocation = a.options.Guard.GetStoreLocation()
+	response.JoinPermit = a.ownership.IssueJoinPermit(request.GetProbe().GetJoiningNodeId())
 	if key == "" {
 		a.endpoint.Respond(request, response)
 		return

@@ -88,6 +88,7 @@ func (f *fixture) proposeChange(changeType raftpb.ConfChangeType, member *rpb.Me
 func (f *fixture) Now() time.Duration                         { return f.now }
 func (f *fixture) NodeID() uint64                             { return f.replicaID }
 func (f *fixture) GetAddress(member *rpb.Member) string       { return fmt.Sprint("node-", member.NodeId) }
+func (f *fixture) isFirstBoot() bool                          { return false }
 func (f *fixture) HasVerifiedWitness() bool                   { return f.isWitnessVerified }
 func (f *fixture) Wake()                                      {}
 func (f *fixture) getMemberPeer(member *rpb.Member) *peer     { return f.peers[member.NodeId] }

@@ -106,6 +106,7 @@ type Host struct {
 	isStalled      bool
 	isDegraded     bool
 	hasColdStart   bool
+	hasNewIdentity bool
 	err            error
 }
 
@@ -118,7 +119,7 @@ func NewHost(options Options) (*Host, error) {
 	h.witness = newWitness(h)
 	data := options.Log.GetMetadata(identityKey)
 	if data == nil {
-		h.nodeID = h.generateID()
+		h.nodeID, h.hasNewIdentity = h.generateID(), true
 		h.SetClusterID(0)
 		return h, nil
 	}
@@ -140,6 +141,8 @@ func (h *Host) generateID() uint64 { return h.options.Runtime.Uint64()>>1 | 1 }
 
 // NodeID returns the ID of this data directory. Any task may call it.
 func (h *Host) NodeID() uint64 { return h.nodeID }
+
+func (h *Host) isFirstBoot() bool { return h.hasNewIdentity }
 
 // ClusterID returns 0 until the node belongs to a cluster. Any task may call it.
 func (h *Host) ClusterID() uint64 { return h.clusterID.Load() }

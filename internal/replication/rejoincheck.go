@@ -43,7 +43,7 @@ func (c *rejoinCheck) start() {
 }
 
 func (c *rejoinCheck) buildView() rejoin.View[uint64] {
-	view := rejoin.View[uint64]{IsLearner: true}
+	view := rejoin.View[uint64]{IsLearner: true, IsFirstBoot: c.host.isFirstBoot()}
 	view.Own.Term, view.Own.LogEnd = c.term, c.getLogEnd().toRejoinLogEnd()
 	view.Own.HasCheckedBucket = c.host.HasVerifiedWitness()
 	for _, member := range c.knownMembership.Members {

@@ -34,6 +34,7 @@ type nodeView interface {
 	NodeID() uint64
 	GetAddress(member *rpb.Member) string
 	HasVerifiedWitness() bool
+	isFirstBoot() bool
 	getMemberPeer(member *rpb.Member) *peer
 	getScheduler() *pacing.Scheduler
 	refusesLeadership() bool

@@ -34,6 +34,8 @@ type machine struct {
 	isLogSyncStalled bool
 	// copiedStore, unless nil, replaces the simulated cluster's store.
 	copiedStore *objectStore
+	// sharesStoreLocation gives copiedStore the location of the cluster's store.
+	sharesStoreLocation bool
 	// flags, unless nil, replaces the values with which the cluster was initialized.
 	flags *clustersettings.Values
 
@@ -105,7 +107,10 @@ func (m *machine) startProcess() {
 		DescribeProcess: m.commitDurations.describeProcess,
 	}
 	if m.copiedStore != nil {
-		config.Store, config.StoreLocation = &storeClient{m.copiedStore, m.process, m.address}, "copy"
+		config.Store = &storeClient{m.copiedStore, m.process, m.address}
+		if !m.sharesStoreLocation {
+			config.StoreLocation = "copy"
+		}
 	}
 	if m.flags != nil {
 		config.Values = *m.flags

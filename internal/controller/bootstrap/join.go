@@ -24,7 +24,8 @@ const (
 // JoinerOptions configure a Joiner.
 type JoinerOptions struct {
 	LocalNode
-	Host *replication.Host
+	Host      *replication.Host
+	Ownership *ownership.Monitor
 	// Seeds are addresses of nodes through which this one joins. They may include its own.
 	Seeds []string
 	// OnJoined receives the initial map, which is empty if the store has no plan.
@@ -35,10 +36,17 @@ type JoinerOptions struct {
 type Joiner struct {
 	options JoinerOptions
 	signal  sched.Signal
-	// requestedClusterID is from the last join request, or 0.
-	requestedClusterID atomic.Uint64
-	isJoining          atomic.Bool
-	oldLogs            atomic.Pointer[OldLogs]
+	// requestedTarget is from the last join request, or nil.
+	requestedTarget atomic.Pointer[joinTarget]
+	isJoining       atomic.Bool
+	oldLogs         atomic.Pointer[OldLogs]
+}
+
+// joinTarget is a cluster, and the address of the node that has named it.
+type joinTarget struct {
+	clusterID uint64
+	address   string
+	isSeed    bool
 }
 
 // NewJoiner returns a joiner without old logs.
@@ -49,8 +57,8 @@ func NewJoiner(options JoinerOptions) *Joiner {
 }
 
 // HandleJoinRequest makes WaitUntilJoined try clusterID next.
-func (j *Joiner) HandleJoinRequest(clusterID uint64) {
-	j.requestedClusterID.Store(clusterID)
+func (j *Joiner) HandleJoinRequest(clusterID uint64, senderAddress string) {
+	j.requestedTarget.Store(&joinTarget{clusterID: clusterID, address: senderAddress})
 	j.signal.Notify()
 }
 
@@ -61,20 +69,20 @@ func (j *Joiner) IsJoining() bool { return j.isJoining.Load() }
 func (j *Joiner) WaitUntilJoined(ctx context.Context) error {
 	j.options.Logger.Info("waiting for qcommit init or an initialized seed", "seeds", j.options.Seeds)
 	for ctx.Err() == nil {
-		clusterID, seed := j.requestedClusterID.Swap(0), ""
-		if clusterID == 0 {
-			clusterID, seed = j.querySeeds(ctx)
+		target := j.requestedTarget.Swap(nil)
+		if target == nil {
+			target = j.querySeeds(ctx)
 		}
-		if clusterID != 0 {
-			switch err := j.joinCluster(ctx, clusterID); {
+		if target != nil && target.clusterID != 0 {
+			switch err := j.joinCluster(ctx, target.clusterID, target.address); {
 			case err == nil:
 				return nil
-			case errors.Is(err, ownership.ErrWrongStore) && seed != "":
-				return fmt.Errorf("cannot join through seed %s: %w", seed, err)
+			case errors.Is(err, ownership.ErrWrongStore) && target.isSeed:
+				return fmt.Errorf("cannot join through seed %s: %w", target.address, err)
 			case ctx.Err() == nil:
 				// A join request may come from an unrelated cluster that once had a node at this address.
 				j.options.Logger.Error("cannot join the cluster",
-					"cluster", clustermap.FormatID(clusterID), "error", err)
+					"cluster", clustermap.FormatID(target.clusterID), "error", err)
 				_ = sched.Sleep(ctx, j.options.Runtime, joinInterval) // The loop condition checks ctx.
 			}
 		}
@@ -83,31 +91,31 @@ func (j *Joiner) WaitUntilJoined(ctx context.Context) error {
 	return nil
 }
 
-// querySeeds returns the cluster ID of the first initialized seed to answer, or 0.
-func (j *Joiner) querySeeds(ctx context.Context) (clusterID uint64, seed string) {
+// querySeeds returns the first initialized seed to answer, or nil.
+func (j *Joiner) querySeeds(ctx context.Context) *joinTarget {
 	seeds := slices.DeleteFunc(slices.Clone(j.options.Seeds), func(seed string) bool {
 		return seed == j.options.Address
 	})
 	offset := int(j.options.Runtime.Uint64() >> 33)
-	for index := 0; index < min(len(seeds), channel.MaxSeedProbeCount) && j.requestedClusterID.Load() == 0; index++ {
-		seed = seeds[(offset+index)%len(seeds)]
+	for index := 0; index < min(len(seeds), channel.MaxSeedProbeCount) && j.requestedTarget.Load() == nil; index++ {
+		seed := seeds[(offset+index)%len(seeds)]
 		response, err := j.options.Endpoint.Call(ctx, seed, channel.NewProbe(0, ""), timeouts.ControlResendInterval)
 		if err == nil && response.ClusterId != 0 {
-			return response.ClusterId, seed
+			return &joinTarget{clusterID: response.ClusterId, address: seed, isSeed: true}
 		}
 	}
-	return 0, ""
+	return nil
 }
 
 // joinCluster binds the node to a cluster. If the cluster's bootstrap plan names this node's ID, it
 // creates the planned replicas in the same step, whether init or a seed led it here.
-func (j *Joiner) joinCluster(ctx context.Context, clusterID uint64) error {
+func (j *Joiner) joinCluster(ctx context.Context, clusterID uint64, memberAddress string) error {
 	if slices.Contains(j.oldLogs.Load().AbandonedClusterIDs, clusterID) {
 		return errAbandonedCluster
 	}
 	j.isJoining.Store(true)
 	defer j.isJoining.Store(false)
-	plan, err := j.options.Guard.JoinCluster(ctx, clusterID)
+	plan, err := j.options.Ownership.JoinCluster(ctx, clusterID, memberAddress)
 	if err != nil {
 		return err
 	}
@@ -122,6 +130,7 @@ func (j *Joiner) joinCluster(ctx context.Context, clusterID uint64) error {
 	if _, err := result.Wait(ctx, sched.NoTimeout); err != nil {
 		return err
 	}
+	j.options.Guard.RequestVerification()
 	j.options.OnJoined(clusterID, plan.ClusterMap)
 	j.options.Logger.Info("joined the cluster",
 		"cluster", clustermap.FormatID(clusterID), "node", clustermap.FormatID(j.options.ID))

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -188,24 +187,6 @@ func (g *Guard) Delete(ctx context.Context, keys []string) error {
 		return err
 	}
 	return g.options.Store.Delete(ctx, keys)
-}
-
-// JoinCluster confirms that clusterID owns the store, records what its plan says about earlier clusters,
-// and returns that plan. The plan is empty if the store has none.
-func (g *Guard) JoinCluster(ctx context.Context, clusterID uint64) (*Plan, error) {
-	owner, err := g.confirmOwner(ctx, clusterID)
-	if err != nil {
-		return nil, err
-	}
-	plan, err := LoadOptionalPlan(ctx, g.options.Store, clusterID)
-	if err != nil {
-		return nil, err
-	}
-	g.owner.Store(&owner)
-	g.updateState(func(state *controllerpb.FenceState) {
-		state.Predecessors, state.OriginId = plan.oldClusters, plan.originID
-	})
-	return plan, nil
 }
 
 // ReadOwnerAddresses confirms that clusterID owns the store, and returns the node addresses that it has recorded.

@@ -157,9 +157,11 @@ type NodeRecord struct {
 	// replacement of any other.
 	IsJoining bool `protobuf:"varint,10,opt,name=is_joining,json=isJoining,proto3" json:"is_joining,omitempty"`
 	// Unless empty, the measurement because of which other replicas lead the node's partitions.
-	SlowReason    string `protobuf:"bytes,11,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SlowReason string `protobuf:"bytes,11,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
+	// The node has joined at a new address without reading the store, so the cluster's claim there lacks the address.
+	HasUnrecordedAddress bool `protobuf:"varint,12,opt,name=has_unrecorded_address,json=hasUnrecordedAddress,proto3" json:"has_unrecorded_address,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -260,6 +262,13 @@ func (x *NodeRecord) GetSlowReason() string {
 		return x.SlowReason
 	}
 	return ""
+}
+
+func (x *NodeRecord) GetHasUnrecordedAddress() bool {
+	if x != nil {
+		return x.HasUnrecordedAddress
+	}
+	return false
 }
 
 // GroupRecord describes a partition, or the controller if first_hash is the maximum.
@@ -1296,10 +1305,12 @@ type NodeReport struct {
 	// Empty unless most of the node's recent reads from the object store have failed.
 	StoreReadError string `protobuf:"bytes,91,opt,name=store_read_error,json=storeReadError,proto3" json:"store_read_error,omitempty"`
 	// Absent from a node of a release without this field.
-	Process       *ProcessReport        `protobuf:"bytes,92,opt,name=process,proto3" json:"process,omitempty"`
-	Disk          *qcommitv1.DiskStatus `protobuf:"bytes,110,opt,name=disk,proto3" json:"disk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Process *ProcessReport        `protobuf:"bytes,92,opt,name=process,proto3" json:"process,omitempty"`
+	Disk    *qcommitv1.DiskStatus `protobuf:"bytes,110,opt,name=disk,proto3" json:"disk,omitempty"`
+	// This process has not yet read in its store that the store belongs to its cluster.
+	IsStoreUnconfirmed bool `protobuf:"varint,120,opt,name=is_store_unconfirmed,json=isStoreUnconfirmed,proto3" json:"is_store_unconfirmed,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -1491,6 +1502,13 @@ func (x *NodeReport) GetDisk() *qcommitv1.DiskStatus {
 		return x.Disk
 	}
 	return nil
+}
+
+func (x *NodeReport) GetIsStoreUnconfirmed() bool {
+	if x != nil {
+		return x.IsStoreUnconfirmed
+	}
+	return false
 }
 
 // ProcessReport describes the parts of a node's process that serve clients and call the object store.
@@ -1728,7 +1746,9 @@ func (x *ReportReply) GetRedirectAddress() string {
 type ProbeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, the node first reads this key from its store, and fails if it cannot.
-	StoreKey      string `protobuf:"bytes,1,opt,name=store_key,json=storeKey,proto3" json:"store_key,omitempty"`
+	StoreKey string `protobuf:"bytes,1,opt,name=store_key,json=storeKey,proto3" json:"store_key,omitempty"`
+	// Unless 0, the ID of the sender, which has no cluster and requests a join_permit.
+	JoiningNodeId uint64 `protobuf:"fixed64,2,opt,name=joining_node_id,json=joiningNodeId,proto3" json:"joining_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1770,6 +1790,66 @@ func (x *ProbeRequest) GetStoreKey() string {
 	return ""
 }
 
+func (x *ProbeRequest) GetJoiningNodeId() uint64 {
+	if x != nil {
+		return x.JoiningNodeId
+	}
+	return 0
+}
+
+// JoinPermit lets a node join while it cannot read the store. It has what the node would take from the BootstrapPlan.
+type JoinPermit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Predecessors  []*ClusterRecord       `protobuf:"bytes,1,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	OriginId      uint64                 `protobuf:"fixed64,2,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinPermit) Reset() {
+	*x = JoinPermit{}
+	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinPermit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinPermit) ProtoMessage() {}
+
+func (x *JoinPermit) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinPermit.ProtoReflect.Descriptor instead.
+func (*JoinPermit) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *JoinPermit) GetPredecessors() []*ClusterRecord {
+	if x != nil {
+		return x.Predecessors
+	}
+	return nil
+}
+
+func (x *JoinPermit) GetOriginId() uint64 {
+	if x != nil {
+		return x.OriginId
+	}
+	return 0
+}
+
 type GetSettingsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1778,7 +1858,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1870,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1883,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{17}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{18}
 }
 
 // Invitation asks a node without a cluster ID to join a cluster.
@@ -1816,7 +1896,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1908,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1921,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{18}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Invitation) GetClusterId() uint64 {
@@ -1865,7 +1945,7 @@ type LostNodes struct {
 
 func (x *LostNodes) Reset() {
 	*x = LostNodes{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1957,7 @@ func (x *LostNodes) String() string {
 func (*LostNodes) ProtoMessage() {}
 
 func (x *LostNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +1970,7 @@ func (x *LostNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostNodes.ProtoReflect.Descriptor instead.
 func (*LostNodes) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{19}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LostNodes) GetNodeIds() []uint64 {
@@ -1925,7 +2005,7 @@ type IndexPagesRequest struct {
 
 func (x *IndexPagesRequest) Reset() {
 	*x = IndexPagesRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[20]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2017,7 @@ func (x *IndexPagesRequest) String() string {
 func (*IndexPagesRequest) ProtoMessage() {}
 
 func (x *IndexPagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[20]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2030,7 @@ func (x *IndexPagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPagesRequest.ProtoReflect.Descriptor instead.
 func (*IndexPagesRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{20}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IndexPagesRequest) GetFile() *formatpb.IndexFile {
@@ -1978,7 +2058,7 @@ type ControlError struct {
 
 func (x *ControlError) Reset() {
 	*x = ControlError{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2070,7 @@ func (x *ControlError) String() string {
 func (*ControlError) ProtoMessage() {}
 
 func (x *ControlError) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2083,7 @@ func (x *ControlError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlError.ProtoReflect.Descriptor instead.
 func (*ControlError) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{21}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ControlError) GetCode() uint32 {
@@ -2034,6 +2114,8 @@ type ControlMessage struct {
 	ResponseId uint64 `protobuf:"fixed64,6,opt,name=response_id,json=responseId,proto3" json:"response_id,omitempty"`
 	// In the response to a probe: the endpoint, bucket and prefix of the sender's store.
 	StoreLocation string `protobuf:"bytes,7,opt,name=store_location,json=storeLocation,proto3" json:"store_location,omitempty"`
+	// In the response to a probe with joining_node_id, unless that node must read the store to join.
+	JoinPermit *JoinPermit `protobuf:"bytes,8,opt,name=join_permit,json=joinPermit,proto3" json:"join_permit,omitempty"`
 	// Types that are valid to be assigned to Content:
 	//
 	//	*ControlMessage_Report
@@ -2063,7 +2145,7 @@ type ControlMessage struct {
 
 func (x *ControlMessage) Reset() {
 	*x = ControlMessage{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2157,7 @@ func (x *ControlMessage) String() string {
 func (*ControlMessage) ProtoMessage() {}
 
 func (x *ControlMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2170,7 @@ func (x *ControlMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlMessage.ProtoReflect.Descriptor instead.
 func (*ControlMessage) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{22}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ControlMessage) GetProtocolVersion() uint32 {
@@ -2138,6 +2220,13 @@ func (x *ControlMessage) GetStoreLocation() string {
 		return x.StoreLocation
 	}
 	return ""
+}
+
+func (x *ControlMessage) GetJoinPermit() *JoinPermit {
+	if x != nil {
+		return x.JoinPermit
+	}
+	return nil
 }
 
 func (x *ControlMessage) GetContent() isControlMessage_Content {
@@ -2463,7 +2552,7 @@ var File_qcommit_internal_controller_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
-	"!qcommit/internal/controller.proto\x12\x10qcommit.internal\x1a\x1dqcommit/internal/format.proto\x1a\"qcommit/internal/replication.proto\x1a\x16qcommit/v1/admin.proto\"\xd8\x02\n" +
+	"!qcommit/internal/controller.proto\x12\x10qcommit.internal\x1a\x1dqcommit/internal/format.proto\x1a\"qcommit/internal/replication.proto\x1a\x16qcommit/v1/admin.proto\"\x8e\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -2478,7 +2567,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"is_joining\x18\n" +
 	" \x01(\bR\tisJoining\x12\x1f\n" +
 	"\vslow_reason\x18\v \x01(\tR\n" +
-	"slowReason\"\xf8\x03\n" +
+	"slowReason\x124\n" +
+	"\x16has_unrecorded_address\x18\f \x01(\bR\x14hasUnrecordedAddress\"\xf8\x03\n" +
 	"\vGroupRecord\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x18\n" +
@@ -2583,7 +2673,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"round_trip\x18\x01 \x01(\v2 .qcommit.internal.LatencySummaryR\troundTrip\x12?\n" +
 	"\n" +
 	"loop_delay\x18\x02 \x01(\v2 .qcommit.internal.LatencySummaryR\tloopDelay\x124\n" +
-	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\xe3\a\n" +
+	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\x95\b\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.qcommit.internal.NodeRecordR\x04node\x125\n" +
@@ -2611,7 +2701,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\aversion\x18Z \x01(\tR\aversion\x12(\n" +
 	"\x10store_read_error\x18[ \x01(\tR\x0estoreReadError\x129\n" +
 	"\aprocess\x18\\ \x01(\v2\x1f.qcommit.internal.ProcessReportR\aprocess\x12*\n" +
-	"\x04disk\x18n \x01(\v2\x16.qcommit.v1.DiskStatusR\x04disk\"\xb8\x02\n" +
+	"\x04disk\x18n \x01(\v2\x16.qcommit.v1.DiskStatusR\x04disk\x120\n" +
+	"\x14is_store_unconfirmed\x18x \x01(\bR\x12isStoreUnconfirmed\"\xb8\x02\n" +
 	"\rProcessReport\x12(\n" +
 	"\x10token_set_digest\x18\x01 \x01(\x06R\x0etokenSetDigest\x12\x1f\n" +
 	"\vtoken_count\x18\x02 \x01(\rR\n" +
@@ -2632,9 +2723,14 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"hint_epoch\x18\x03 \x01(\x04R\thintEpoch\x12!\n" +
 	"\fhint_version\x18\x04 \x01(\x04R\vhintVersion\x12\x1c\n" +
 	"\tchallenge\x18\x05 \x01(\x06R\tchallenge\x12)\n" +
-	"\x10redirect_address\x18\x06 \x01(\tR\x0fredirectAddress\"+\n" +
+	"\x10redirect_address\x18\x06 \x01(\tR\x0fredirectAddress\"S\n" +
 	"\fProbeRequest\x12\x1b\n" +
-	"\tstore_key\x18\x01 \x01(\tR\bstoreKey\"\x14\n" +
+	"\tstore_key\x18\x01 \x01(\tR\bstoreKey\x12&\n" +
+	"\x0fjoining_node_id\x18\x02 \x01(\x06R\rjoiningNodeId\"n\n" +
+	"\n" +
+	"JoinPermit\x12C\n" +
+	"\fpredecessors\x18\x01 \x03(\v2\x1f.qcommit.internal.ClusterRecordR\fpredecessors\x12\x1b\n" +
+	"\torigin_id\x18\x02 \x01(\x06R\boriginId\"\x14\n" +
 	"\x12GetSettingsRequest\"+\n" +
 	"\n" +
 	"Invitation\x12\x1d\n" +
@@ -2649,7 +2745,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\"<\n" +
 	"\fControlError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xca\f\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x89\r\n" +
 	"\x0eControlMessage\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -2661,7 +2757,9 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"request_id\x18\x05 \x01(\x06R\trequestId\x12\x1f\n" +
 	"\vresponse_id\x18\x06 \x01(\x06R\n" +
 	"responseId\x12%\n" +
-	"\x0estore_location\x18\a \x01(\tR\rstoreLocation\x126\n" +
+	"\x0estore_location\x18\a \x01(\tR\rstoreLocation\x12=\n" +
+	"\vjoin_permit\x18\b \x01(\v2\x1c.qcommit.internal.JoinPermitR\n" +
+	"joinPermit\x126\n" +
 	"\x06report\x18\n" +
 	" \x01(\v2\x1c.qcommit.internal.NodeReportH\x00R\x06report\x12B\n" +
 	"\freport_reply\x18\v \x01(\v2\x1d.qcommit.internal.ReportReplyH\x00R\vreportReply\x12>\n" +
@@ -2716,7 +2814,7 @@ func file_qcommit_internal_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_internal_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_qcommit_internal_controller_proto_goTypes = []any{
 	(NodeState)(0),                          // 0: qcommit.internal.NodeState
 	(AbandonmentStep)(0),                    // 1: qcommit.internal.AbandonmentStep
@@ -2737,78 +2835,81 @@ var file_qcommit_internal_controller_proto_goTypes = []any{
 	(*LeaderHint)(nil),                      // 16: qcommit.internal.LeaderHint
 	(*ReportReply)(nil),                     // 17: qcommit.internal.ReportReply
 	(*ProbeRequest)(nil),                    // 18: qcommit.internal.ProbeRequest
-	(*GetSettingsRequest)(nil),              // 19: qcommit.internal.GetSettingsRequest
-	(*Invitation)(nil),                      // 20: qcommit.internal.Invitation
-	(*LostNodes)(nil),                       // 21: qcommit.internal.LostNodes
-	(*IndexPagesRequest)(nil),               // 22: qcommit.internal.IndexPagesRequest
-	(*ControlError)(nil),                    // 23: qcommit.internal.ControlError
-	(*ControlMessage)(nil),                  // 24: qcommit.internal.ControlMessage
-	(*replicationpb.Membership)(nil),        // 25: qcommit.internal.Membership
-	(*qcommitv1.ClusterSettings)(nil),       // 26: qcommit.v1.ClusterSettings
-	(*qcommitv1.PartitionUsage)(nil),        // 27: qcommit.v1.PartitionUsage
-	(*qcommitv1.BucketDamage)(nil),          // 28: qcommit.v1.BucketDamage
-	(*qcommitv1.DiskStatus)(nil),            // 29: qcommit.v1.DiskStatus
-	(*qcommitv1.LatencyQuantiles)(nil),      // 30: qcommit.v1.LatencyQuantiles
-	(*formatpb.IndexFile)(nil),              // 31: qcommit.internal.IndexFile
-	(*qcommitv1.GetStatusRequest)(nil),      // 32: qcommit.v1.GetStatusRequest
-	(*qcommitv1.DecommissionRequest)(nil),   // 33: qcommit.v1.DecommissionRequest
-	(*qcommitv1.ClusterStatus)(nil),         // 34: qcommit.v1.ClusterStatus
-	(*qcommitv1.DecommissionResponse)(nil),  // 35: qcommit.v1.DecommissionResponse
-	(*qcommitv1.ChangeSettingsRequest)(nil), // 36: qcommit.v1.ChangeSettingsRequest
+	(*JoinPermit)(nil),                      // 19: qcommit.internal.JoinPermit
+	(*GetSettingsRequest)(nil),              // 20: qcommit.internal.GetSettingsRequest
+	(*Invitation)(nil),                      // 21: qcommit.internal.Invitation
+	(*LostNodes)(nil),                       // 22: qcommit.internal.LostNodes
+	(*IndexPagesRequest)(nil),               // 23: qcommit.internal.IndexPagesRequest
+	(*ControlError)(nil),                    // 24: qcommit.internal.ControlError
+	(*ControlMessage)(nil),                  // 25: qcommit.internal.ControlMessage
+	(*replicationpb.Membership)(nil),        // 26: qcommit.internal.Membership
+	(*qcommitv1.ClusterSettings)(nil),       // 27: qcommit.v1.ClusterSettings
+	(*qcommitv1.PartitionUsage)(nil),        // 28: qcommit.v1.PartitionUsage
+	(*qcommitv1.BucketDamage)(nil),          // 29: qcommit.v1.BucketDamage
+	(*qcommitv1.DiskStatus)(nil),            // 30: qcommit.v1.DiskStatus
+	(*qcommitv1.LatencyQuantiles)(nil),      // 31: qcommit.v1.LatencyQuantiles
+	(*formatpb.IndexFile)(nil),              // 32: qcommit.internal.IndexFile
+	(*qcommitv1.GetStatusRequest)(nil),      // 33: qcommit.v1.GetStatusRequest
+	(*qcommitv1.DecommissionRequest)(nil),   // 34: qcommit.v1.DecommissionRequest
+	(*qcommitv1.ClusterStatus)(nil),         // 35: qcommit.v1.ClusterStatus
+	(*qcommitv1.DecommissionResponse)(nil),  // 36: qcommit.v1.DecommissionResponse
+	(*qcommitv1.ChangeSettingsRequest)(nil), // 37: qcommit.v1.ChangeSettingsRequest
 }
 var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	0,  // 0: qcommit.internal.NodeRecord.state:type_name -> qcommit.internal.NodeState
-	25, // 1: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
-	26, // 2: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
-	26, // 3: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
-	26, // 4: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
+	26, // 1: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
+	27, // 2: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
+	27, // 3: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
+	27, // 4: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
 	2,  // 5: qcommit.internal.MapUpdate.nodes:type_name -> qcommit.internal.NodeRecord
 	3,  // 6: qcommit.internal.MapUpdate.groups:type_name -> qcommit.internal.GroupRecord
 	6,  // 7: qcommit.internal.BootstrapPlan.map:type_name -> qcommit.internal.MapUpdate
 	8,  // 8: qcommit.internal.BootstrapPlan.predecessors:type_name -> qcommit.internal.ClusterRecord
 	8,  // 9: qcommit.internal.FenceState.predecessors:type_name -> qcommit.internal.ClusterRecord
-	25, // 10: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
-	27, // 11: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
-	28, // 12: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
+	26, // 10: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
+	28, // 11: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
+	29, // 12: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
 	12, // 13: qcommit.internal.NodeLatency.round_trip:type_name -> qcommit.internal.LatencySummary
 	12, // 14: qcommit.internal.NodeLatency.loop_delay:type_name -> qcommit.internal.LatencySummary
 	12, // 15: qcommit.internal.NodeLatency.sync:type_name -> qcommit.internal.LatencySummary
 	2,  // 16: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
 	11, // 17: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
 	5,  // 18: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
-	26, // 19: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
+	27, // 19: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
 	13, // 20: qcommit.internal.NodeReport.latency:type_name -> qcommit.internal.NodeLatency
 	15, // 21: qcommit.internal.NodeReport.process:type_name -> qcommit.internal.ProcessReport
-	29, // 22: qcommit.internal.NodeReport.disk:type_name -> qcommit.v1.DiskStatus
-	30, // 23: qcommit.internal.ProcessReport.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
+	30, // 22: qcommit.internal.NodeReport.disk:type_name -> qcommit.v1.DiskStatus
+	31, // 23: qcommit.internal.ProcessReport.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
 	6,  // 24: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
 	16, // 25: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
-	3,  // 26: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
-	31, // 27: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
-	14, // 28: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
-	17, // 29: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
-	20, // 30: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
-	23, // 31: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
-	10, // 32: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
-	18, // 33: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
-	21, // 34: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
-	22, // 35: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
-	3,  // 36: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
-	1,  // 37: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
-	32, // 38: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
-	33, // 39: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
-	3,  // 40: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
-	21, // 41: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
-	34, // 42: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
-	35, // 43: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
-	19, // 44: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
-	36, // 45: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
-	26, // 46: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	8,  // 26: qcommit.internal.JoinPermit.predecessors:type_name -> qcommit.internal.ClusterRecord
+	3,  // 27: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
+	32, // 28: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
+	19, // 29: qcommit.internal.ControlMessage.join_permit:type_name -> qcommit.internal.JoinPermit
+	14, // 30: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
+	17, // 31: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
+	21, // 32: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
+	24, // 33: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
+	10, // 34: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
+	18, // 35: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
+	22, // 36: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
+	23, // 37: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
+	3,  // 38: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
+	1,  // 39: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
+	33, // 40: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
+	34, // 41: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
+	3,  // 42: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
+	22, // 43: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
+	35, // 44: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
+	36, // 45: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
+	20, // 46: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
+	37, // 47: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
+	27, // 48: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_controller_proto_init() }
@@ -2816,7 +2917,7 @@ func file_qcommit_internal_controller_proto_init() {
 	if File_qcommit_internal_controller_proto != nil {
 		return
 	}
-	file_qcommit_internal_controller_proto_msgTypes[22].OneofWrappers = []any{
+	file_qcommit_internal_controller_proto_msgTypes[23].OneofWrappers = []any{
 		(*ControlMessage_Report)(nil),
 		(*ControlMessage_ReportReply)(nil),
 		(*ControlMessage_Invitation)(nil),
@@ -2844,7 +2945,7 @@ func file_qcommit_internal_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_controller_proto_rawDesc), len(file_qcommit_internal_controller_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

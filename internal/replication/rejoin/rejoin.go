@@ -3,6 +3,7 @@
 //
 //  1. The replica steps no Raft message until every other voter has reported, or until the rest are
 //     silent and a majority have found their witness records in the bucket in agreement with their disks.
+//     A learner on a node that created its identity in this boot needs no such majority.
 //  2. It adopts the highest reported term and does not vote in it.
 //  3. It votes only for logs as new as every reported one, until its own log is. The log of a voter
 //     that falls silent stops counting under the bucket condition of rule 1.
@@ -52,6 +53,8 @@ func (v *Voter[N]) AddReport(report Report[N]) {
 type View[N Number] struct {
 	Own       Report[N]
 	IsLearner bool
+	// IsFirstBoot is true if the node created its identity in this boot, so that no older copy of its disk exists.
+	IsFirstBoot bool
 	// OtherVoters has every voter except the replica itself.
 	OtherVoters []Voter[N]
 }
@@ -109,7 +112,7 @@ func (c *Check[N]) TryPass(view View[N]) bool {
 	if !c.isPending {
 		return false
 	}
-	mayOmitSilentVoters := view.hasVerifiedMajority()
+	mayOmitSilentVoters := view.hasVerifiedMajority() || view.IsLearner && view.IsFirstBoot
 	term, highestIndex := view.Own.Term, view.Own.LogEnd.Index
 	for _, voter := range view.OtherVoters {
 		isOmitted := mayOmitSilentVoters && voter.IsSilent

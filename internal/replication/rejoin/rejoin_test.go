@@ -63,3 +63,16 @@ func TestCheckAppliesReportsWithoutAllocating(t *testing.T) {
 		t.Errorf("%v allocations, expected 0", allocationCount)
 	}
 }
+
+func TestOnlyLearnerInFirstBootOmitsSilentVoterWithoutBucket(t *testing.T) {
+	for _, view := range []View[uint64]{
+		{}, {IsLearner: true}, {IsFirstBoot: true}, {IsLearner: true, IsFirstBoot: true},
+	} {
+		view.OtherVoters = []Voter[uint64]{{HasReported: true}, {HasReported: true}, {IsSilent: true}}
+		var check Check[uint64]
+		check.Start()
+		if expected := view.IsLearner && view.IsFirstBoot; check.TryPass(view) != expected {
+			t.Errorf("%+v: TryPass returned %t", view, !expected)
+		}
+	}
+}
