@@ -206,7 +206,8 @@ func decodePage(sessionID string, page *ReadResponse) (_ *ReadResponse, err erro
 		}
 		return page, nil
 	}
-	if page.Messages, err = payload.DecodeAll(page.Payloads); err != nil {
+	page.Messages, err = payload.DecodeAll(page.Payloads)
+	if err != nil {
 		return nil, newRequestError(pb.NewError(pb.ErrorCode_ERROR_CODE_STORE_UNAVAILABLE,
 			"decode a page of session %q: %v", sessionID, err))
 	}

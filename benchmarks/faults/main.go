@@ -108,7 +108,8 @@ func runBenchmark(options *options) (err error) {
 func (b *benchmark) startCluster(ctx context.Context) (err error) {
 	options := b.options
 	if options.needsNetwork() {
-		if b.network, err = devcluster.CreateNetwork(len(options.cpus.nodes)); err != nil {
+		b.network, err = devcluster.CreateNetwork(len(options.cpus.nodes))
+		if err != nil {
 			return err
 		}
 	}

@@ -190,7 +190,8 @@ func runBenchmark(ctx context.Context) error {
 	for _, node := range b.cluster.Nodes {
 		b.endpoints = append(b.endpoints, node.GRPCAddress)
 	}
-	if b.client, err = client.New(client.Options{Endpoints: b.endpoints, Timeout: 5 * time.Minute}); err != nil {
+	b.client, err = client.New(client.Options{Endpoints: b.endpoints, Timeout: 5 * time.Minute})
+	if err != nil {
 		return err
 	}
 	defer b.client.Close()

@@ -38,7 +38,8 @@ func (b *benchmark) newGoOperation(j job) operation {
 			}
 			return count, err
 		case "connect":
-			if cluster, err = client.New(client.Options{Endpoints: j.Endpoints}); err != nil {
+			cluster, err = client.New(client.Options{Endpoints: j.Endpoints})
+			if err != nil {
 				return 0, err
 			}
 			defer cluster.Close()

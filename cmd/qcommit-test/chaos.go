@@ -26,16 +26,19 @@ func newChaosCommand() *cobra.Command {
 			"or if the cluster does not recover. The logs and the history are then kept.",
 		Example: "  qcommit-test chaos --duration 30m --nodes 5 --seed 7",
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if options.NodeArguments, err = cli.GetNodeArguments(command, arguments); err != nil {
+			options.NodeArguments, err = cli.GetNodeArguments(command, arguments)
+			if err != nil {
 				return err
 			}
-			if options.Executable, err = findExecutable(options.Executable); err != nil {
+			options.Executable, err = findExecutable(options.Executable)
+			if err != nil {
 				return fmt.Errorf("--node-binary: %w; make build-test builds one", err)
 			}
 			options.Log = command.ErrOrStderr()
 			isTemporary := options.Directory == ""
 			if isTemporary {
-				if options.Directory, err = os.MkdirTemp("", "qcommit-chaos-"); err != nil {
+				options.Directory, err = os.MkdirTemp("", "qcommit-chaos-")
+				if err != nil {
 					return err
 				}
 			}

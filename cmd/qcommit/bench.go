@@ -101,7 +101,8 @@ func newBenchCommand() *cobra.Command {
 
 func (b *benchFlags) buildOptions() (options bench.Options, err error) {
 	options = b.options
-	if options.Client, err = b.connection.loadOptions(); err != nil {
+	options.Client, err = b.connection.loadOptions()
+	if err != nil {
 		return options, err
 	}
 	options.Client.DisableGateways = b.options.Client.DisableGateways
@@ -149,7 +150,8 @@ func (b *benchFlags) runBenchmark(ctx context.Context, output io.Writer) error {
 	}
 	var store objstore.Store
 	if b.storeURL != "" {
-		if store, err = objstore.Open(ctx, b.storeURL, objstore.Options{}); err != nil {
+		store, err = objstore.Open(ctx, b.storeURL, objstore.Options{})
+		if err != nil {
 			return err
 		}
 	}

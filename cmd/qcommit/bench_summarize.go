@@ -24,7 +24,8 @@ func newBenchSummarizeCommand(isJSON *bool) *cobra.Command {
 		RunE: func(command *cobra.Command, reportPaths []string) (err error) {
 			var faults []summary.Fault
 			if faultsPath != "" {
-				if faults, err = summary.ReadFaults(faultsPath); err != nil {
+				faults, err = summary.ReadFaults(faultsPath)
+				if err != nil {
 					return fmt.Errorf("--faults: %w", err)
 				}
 			}

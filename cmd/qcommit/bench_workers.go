@@ -21,7 +21,8 @@ func newBenchWorkersCommand(isJSON *bool) *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			options.Command, options.StartTime = arguments, time.Now().Add(processStartDelay)
 			if startTime != "" {
-				if options.StartTime, err = parseStartTime(startTime); err != nil {
+				options.StartTime, err = parseStartTime(startTime)
+				if err != nil {
 					return err
 				}
 			}

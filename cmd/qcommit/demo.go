@@ -20,7 +20,8 @@ func newDemoCommand() *cobra.Command {
 		Short: "Run a temporary cluster under load, kill a node and verify every commit",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Executable, err = os.Executable(); err != nil {
+			options.Executable, err = os.Executable()
+			if err != nil {
 				return err
 			}
 			options.Progress = command.OutOrStdout()

@@ -36,7 +36,8 @@ func newDevCommand() *cobra.Command {
 			"its command in cluster.json does that.",
 		Example: "  qcommit dev --nodes 5 --dir /tmp/cluster -- --flush-interval 2s",
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if dev.options.NodeArguments, err = cli.GetNodeArguments(command, arguments); err != nil {
+			dev.options.NodeArguments, err = cli.GetNodeArguments(command, arguments)
+			if err != nil {
 				return err
 			}
 			if command.Flags().Changed("nodes") && dev.options.NodeCount == 0 {
@@ -71,7 +72,8 @@ func (d *devFlags) buildOptions() (options devcluster.Options, err error) {
 	if d.shouldRestore {
 		options.InitArguments = []string{"--restore"}
 	}
-	if options.StoreCPUs, err = devcluster.ParseCPUList(d.storeCPUs); err != nil {
+	options.StoreCPUs, err = devcluster.ParseCPUList(d.storeCPUs)
+	if err != nil {
 		return options, fmt.Errorf("--store-cpus: %w", err)
 	}
 	for list := range strings.FieldsSeq(d.nodeCPUs) {

@@ -35,7 +35,8 @@ func newNodeCommand() *cobra.Command {
 				return fmt.Errorf("--log-level is %q, expected debug, info, warn or error", logLevel)
 			}
 			options.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
-			if options.Security, err = security.load(options.ListenAddress, options.HTTPListenAddress); err != nil {
+			options.Security, err = security.load(options.ListenAddress, options.HTTPListenAddress)
+			if err != nil {
 				return err
 			}
 			if err = daemon.Run(command.Context(), options); errors.Is(err, context.Canceled) {

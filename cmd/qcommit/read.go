@@ -103,7 +103,8 @@ func (f *readFlags) printPage(output io.Writer, page *client.ReadResponse) (err 
 	}
 	values := make([]any, len(page.Messages))
 	for offset, message := range page.Messages {
-		if values[offset], err = encoding.FormatValue(message); err != nil {
+		values[offset], err = encoding.FormatValue(message)
+		if err != nil {
 			return newMessageEncodingError(page, offset, err)
 		}
 	}

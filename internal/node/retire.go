@@ -114,7 +114,8 @@ func (n *Node) removeRetiredLogs() error {
 		return err
 	}
 	for {
-		if logs, err = n.loadOldLogs(); err != nil || len(logs) == 0 {
+		logs, err = n.loadOldLogs()
+		if err != nil || len(logs) == 0 {
 			return err
 		}
 		for _, log := range slices.DeleteFunc(logs, oldLog.isAbandoned) {

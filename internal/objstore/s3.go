@@ -97,7 +97,8 @@ func (s *s3Store) List(ctx context.Context, prefix, startAfter string) ([]Object
 	for {
 		var output *s3.ListObjectsV2Output
 		err := s.runWithRetries(ctx, "list", prefix, 0, func(current *attempt) (err error) {
-			if output, err = s.client.ListObjectsV2(current.ctx, input); err == nil && output.IsTruncated == nil {
+			output, err = s.client.ListObjectsV2(current.ctx, input)
+			if err == nil && output.IsTruncated == nil {
 				// The SDK decodes an empty body as an empty listing.
 				return errors.New("the listing has no IsTruncated element")
 			}

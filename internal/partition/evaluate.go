@@ -67,7 +67,8 @@ func (e *evaluator) evaluateWrite(write queuedWrite, now int64, quorumFill float
 	head, isProposed := e.overlay.heads[write.key]
 	if !isProposed {
 		var err error
-		if head, err = e.state.getHead(write.SessionID, write.key, write.pages); err != nil {
+		head, err = e.state.getHead(write.SessionID, write.key, write.pages)
+		if err != nil {
 			return verdict{indexError: err}
 		}
 	}

@@ -177,7 +177,8 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if tracked := l.set.track(connection); tracked != nil {
+		tracked := l.set.track(connection)
+		if tracked != nil {
 			return tracked, nil
 		}
 	}

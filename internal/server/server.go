@@ -138,7 +138,8 @@ func New(options Options) (*Server, error) {
 	s.framedConnections = pool.addSet(framedLimit, options.Logger, s.metrics, protocolStream)
 	s.draining, s.startDraining = context.WithCancel(context.Background())
 	s.framedTLS = options.Security.NewGRPCServerTLS()
-	if s.requestPoller, err = startRequestPoller(options.Backend, options.CoreCount); err != nil {
+	s.requestPoller, err = startRequestPoller(options.Backend, options.CoreCount)
+	if err != nil {
 		return nil, errors.Join(err, forwarder.Close())
 	}
 	s.slowLog = startRequestLog("slow", options.Logger, s.metrics)

@@ -37,7 +37,8 @@ func (s *stream) startQuery(decoded *pb.Request, pending pendingRequest, submit 
 		q.operation = operationForward
 	}
 	var err *pb.Error
-	if q.call, err = s.acquireCall(q.operation); err != nil {
+	q.call, err = s.acquireCall(q.operation)
+	if err != nil {
 		return err
 	}
 	s.tracked.requestCount.Add(1)

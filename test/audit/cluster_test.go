@@ -194,7 +194,8 @@ func (c *cluster) streamCommand(handleLine func(line []byte), arguments ...strin
 	}
 	for reader := bufio.NewReaderSize(output, 1<<20); err == nil; {
 		var line []byte
-		if line, err = reader.ReadBytes('\n'); len(line) > 0 {
+		line, err = reader.ReadBytes('\n')
+		if len(line) > 0 {
 			handleLine(line)
 		}
 	}

@@ -91,7 +91,9 @@ func newHTTPTransport(c *cluster) transport {
 			return newErrorResult(codeUnavailable, err)
 		} else if err != nil {
 			return newErrorResult(codeOutcomeUnknown, err)
-		} else if r, err = decodeResult(content); err != nil {
+		}
+		r, err = decodeResult(content)
+		if err != nil {
 			return newErrorResult("malformed_response", err)
 		}
 		return r

@@ -31,7 +31,8 @@ func (s *scenario) requireOverdueErasure(code string) {
 	var status *pb.ClusterStatus
 	for end := s.scheduler.Elapsed() + 2*s.settings.EraseDeadline; s.scheduler.Elapsed() < end; s.sleep(time.Second) {
 		var err error
-		if status, err = s.getStatus(s.a); err != nil || status.Total.OldestPendingErasureAgeMs == 0 {
+		status, err = s.getStatus(s.a)
+		if err != nil || status.Total.OldestPendingErasureAgeMs == 0 {
 			s.fail("expected a pending erasure in the status %v: %w", status, err)
 		}
 	}

@@ -87,7 +87,8 @@ func (c *storeClient) runCall(ctx context.Context, method, key string, effect fu
 
 func (s *objectStore) drawOutcome(call storeCall) storeOutcome {
 	if s.intercept != nil {
-		if outcome := s.intercept(call); outcome != (storeOutcome{}) {
+		outcome := s.intercept(call)
+		if outcome != (storeOutcome{}) {
 			outcome.responseDelay = max(outcome.responseDelay, s.latency)
 			return outcome
 		}

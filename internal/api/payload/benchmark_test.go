@@ -23,7 +23,8 @@ func generateCommits(b *testing.B, kind string, size int) (commits [][][]byte) {
 	path := map[string]string{"prose": "src/testdata/Isaac.Newton-Opticks.txt", "code": "src/net/http/server.go"}[kind]
 	if path != "" {
 		var err error
-		if text, err = os.ReadFile(filepath.Join(build.Default.GOROOT, path)); err != nil {
+		text, err = os.ReadFile(filepath.Join(build.Default.GOROOT, path))
+		if err != nil {
 			b.Skip(err)
 		}
 	}

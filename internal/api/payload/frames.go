@@ -171,7 +171,8 @@ func hashLarge(parsed header) (hash uint64, err error) {
 	}
 	content := parsed.body
 	if parsed.codec != codecUncompressed {
-		if content, err = decompressLarge(parsed); err != nil {
+		content, err = decompressLarge(parsed)
+		if err != nil {
 			return 0, err
 		}
 	}

@@ -24,7 +24,8 @@ func SliceMessages(payload []byte, start, end int) ([]byte, error) {
 	}
 	scratch := acquireScratch()
 	defer scratch.release()
-	if scratch.content, err = scratch.decompress(scratch.content, parsed); err != nil {
+	scratch.content, err = scratch.decompress(scratch.content, parsed)
+	if err != nil {
 		return nil, err
 	}
 	var offset, size int

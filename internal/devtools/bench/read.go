@@ -35,7 +35,8 @@ func (r *Run) startRead(kind latencyKind, connection *client.Client, session *se
 				request.LastCount = new(uint64(tailReadLength))
 			}
 			var checker *historyChecker
-			if checker, err = r.readHistory(context.Background(), connection, session, request, false); err == nil {
+			checker, err = r.readHistory(context.Background(), connection, session, request, false)
+			if err == nil {
 				violation = checker.finishCheck(request.GetLastCount())
 			}
 		}

@@ -99,7 +99,8 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), cluster: cluster,
 		nodes: slices.Clone(cluster.Nodes),
 	}
-	if t.store, err = cluster.OpenStore(ctx); err != nil {
+	t.store, err = cluster.OpenStore(ctx)
+	if err != nil {
 		return nil, err
 	}
 	t.load, err = bench.New(ctx, bench.Options{
@@ -111,7 +112,8 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	defer t.load.Close()
-	if t.contended, err = newContendedLoad(cluster.GetEndpoints(), t.store, options.Seed); err != nil {
+	t.contended, err = newContendedLoad(cluster.GetEndpoints(), t.store, options.Seed)
+	if err != nil {
 		return nil, err
 	}
 	defer t.contended.closeClients()

@@ -89,10 +89,12 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 
 // prepareLayout loads or creates the layout and reserves its addresses.
 func (c *Cluster) prepareLayout() (err error) {
-	if c.options.Directory, err = filepath.Abs(c.options.Directory); err != nil {
+	c.options.Directory, err = filepath.Abs(c.options.Directory)
+	if err != nil {
 		return err
 	}
-	if c.layout, err = readLayout(c.options.Directory); err != nil {
+	c.layout, err = readLayout(c.options.Directory)
+	if err != nil {
 		return err
 	}
 	// A shell that uses the cluster has QCOMMIT_STORE set to the URL of its fake store.
@@ -148,7 +150,8 @@ func (c *Cluster) validateOptions() error {
 func (c *Cluster) reserveAddresses(addresses ...*string) (err error) {
 	for _, address := range addresses {
 		if *address == "" {
-			if *address, err = c.ports.AllocateAddress(); err != nil {
+			*address, err = c.ports.AllocateAddress()
+			if err != nil {
 				return err
 			}
 		} else if err := c.ports.reserveAddress(*address); err != nil {
@@ -172,7 +175,8 @@ func (c *Cluster) removeDescription() error {
 func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 	if c.options.IsSecure {
 		c.CredentialsDirectory = filepath.Join(c.options.Directory, "credentials")
-		if c.access, err = prepareCredentials(c.CredentialsDirectory); err != nil {
+		c.access, err = prepareCredentials(c.CredentialsDirectory)
+		if err != nil {
 			return err
 		}
 		c.environment = append(c.environment, c.GetCredentialVariables()...)

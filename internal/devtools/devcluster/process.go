@@ -145,7 +145,8 @@ func readLogTail(path string, offset int64) string {
 
 // Kill sends SIGKILL and waits for the exit.
 func (p *Process) Kill() {
-	if current := p.sendSignal(syscall.SIGKILL); current != nil {
+	current := p.sendSignal(syscall.SIGKILL)
+	if current != nil {
 		<-current.exited
 	}
 }

@@ -28,7 +28,8 @@ func (c *connection) serve() {
 	if framing.ReadMagic(c.socket) != nil || framing.ReadMessage(c.socket, framing.MaxHelloSize, &hello) != nil {
 		return
 	}
-	if welcome := c.node.answerHello(&hello); welcome != nil {
+	welcome := c.node.answerHello(&hello)
+	if welcome != nil {
 		_, err := c.socket.Write(framing.AppendFrame([]byte(framing.Magic), welcome))
 		if err != nil || welcome.Error != nil {
 			return

@@ -39,7 +39,8 @@ func (b *backend) stageObject(
 		}
 	}
 	var err error
-	if staged.content, err = b.storage.createContent(bucket); err != nil {
+	staged.content, err = b.storage.createContent(bucket)
+	if err != nil {
 		return nil, err
 	}
 	isComplete := false
@@ -139,7 +140,8 @@ func (b *backend) GetObject(bucket, key string, requested *gofakes3.ObjectRangeR
 	if byteRange != nil {
 		body.offset, body.end = byteRange.Start, byteRange.Start+byteRange.Length
 	}
-	if body.source, err = found.content.open(); err != nil {
+	body.source, err = found.content.open()
+	if err != nil {
 		return nil, err
 	}
 	return &gofakes3.Object{

@@ -89,7 +89,8 @@ func Start(options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.backend, err = openBackend(options.Directory, s.bucket, s.drawDeleteKeyFailure); err != nil {
+	s.backend, err = openBackend(options.Directory, s.bucket, s.drawDeleteKeyFailure)
+	if err != nil {
 		listener.Close()
 		return nil, err
 	}

@@ -154,7 +154,8 @@ func (c *Conn) readAvailable(buffer []byte, callCount int) (input []byte, err er
 func (c *Conn) poll(buffer []byte) int {
 	var input []byte
 	input, c.readError = c.readAvailable(buffer, 1)
-	if size := c.handler.HandleInput(input); size < len(input) {
+	size := c.handler.HandleInput(input)
+	if size < len(input) {
 		c.remainder = bytes.Clone(input[size:])
 	}
 	// This includes a full buffer, after which TLS may hold input that the socket no longer signals.

@@ -162,7 +162,8 @@ func (p *Poller) Wait(ctx context.Context, timeout time.Duration) bool {
 		if needsPass {
 			sleepTime = 0
 		}
-		if descriptors := p.sleep(sleepTime, passDelay); needsPass || len(descriptors) > 0 {
+		descriptors := p.sleep(sleepTime, passDelay)
+		if needsPass || len(descriptors) > 0 {
 			p.serveConnections(descriptors)
 		}
 		if p.state.Swap(stateRunning) == stateNotified {

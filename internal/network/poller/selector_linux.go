@@ -36,11 +36,13 @@ func newSelector() (*selector, error) {
 	var err error
 	// The descriptors live as long as s, so that a late wake cannot write to a reused number.
 	closeDescriptor := func(descriptor int) { unix.Close(descriptor) }
-	if s.epollDescriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+	s.epollDescriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
 	runtime.AddCleanup(s, closeDescriptor, s.epollDescriptor)
-	if s.wakeDescriptor, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
+	s.wakeDescriptor, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err != nil {
 		return nil, os.NewSyscallError("eventfd", err)
 	}
 	runtime.AddCleanup(s, closeDescriptor, s.wakeDescriptor)

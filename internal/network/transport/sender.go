@@ -81,7 +81,8 @@ func (s *sender) selectLink() {
 }
 
 func (s *sender) writeInlineLocked(queued queuedMessage) (err error) {
-	if s.buffer, err = appendFrame(s.buffer[:0], queued.message, queued.size); err != nil {
+	s.buffer, err = appendFrame(s.buffer[:0], queued.message, queued.size)
+	if err != nil {
 		return err
 	}
 	s.selectLink()
@@ -202,7 +203,8 @@ func (s *sender) waitForMessages() bool {
 
 // runConnection dials and writes messages until it has an error to return.
 func (s *sender) runConnection() (wasEstablished bool, err error) {
-	if s.dialed, err = s.network.dialLink(s.address, s.channel, protocolVersion); err != nil {
+	s.dialed, err = s.network.dialLink(s.address, s.channel, protocolVersion)
+	if err != nil {
 		return false, err
 	}
 	s.current = s.dialed
@@ -270,7 +272,8 @@ func (s *sender) writeMessages(messages []queuedMessage, size int) (err error) {
 	}
 	*buffer = slices.Grow((*buffer)[:0], size)
 	for _, queued := range messages {
-		if *buffer, err = appendFrame(*buffer, queued.message, queued.size); err != nil {
+		*buffer, err = appendFrame(*buffer, queued.message, queued.size)
+		if err != nil {
 			return err
 		}
 	}

@@ -167,7 +167,8 @@ func runNode(ctx context.Context, options Options, coreCount int) error {
 	serverOptions.ClientRouting = options.ClientRouting
 	reporter := &processReporter{options: options, storeHealth: storeHealth}
 	config.DescribeProcess = reporter.describeProcess
-	if serverOptions.FaultHandler, err = options.Faults.installFaults(&config, network); err != nil {
+	serverOptions.FaultHandler, err = options.Faults.installFaults(&config, network)
+	if err != nil {
 		return err
 	}
 	running, err := node.Start(config)

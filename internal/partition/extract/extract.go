@@ -113,7 +113,8 @@ func inspectStoredReplica(log *logstore.Group) (StoredRange, error) {
 		HashRange: format.HashRange{First: log.ID(), Last: manifest.LastHash},
 		log:       log, checkpointIndex: snapshot.GetMetadata().GetIndex(),
 	}
-	if replica.lastIndex, err = log.LastIndex(); err == nil {
+	replica.lastIndex, err = log.LastIndex()
+	if err == nil {
 		replica.lastTerm, err = log.Term(replica.lastIndex)
 	}
 	return replica, err

@@ -126,7 +126,8 @@ func (s *Scheduler) runRandomTask() {
 		s.stepCount++
 		s.traceHash = (s.traceHash ^ next.id<<40 ^ uint64(s.now)) * traceHashMultiplier
 		s.current = next
-		if _, isAlive := next.resume(); !isAlive {
+		_, isAlive := next.resume()
+		if !isAlive {
 			s.tasks = removeTask(s.tasks, next, func(t *task) *int { return &t.taskIndex })
 		}
 		s.current = nil

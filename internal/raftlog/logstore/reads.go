@@ -174,7 +174,8 @@ func (g *Group) ReadEntryData(index uint64, offset, length int) ([]byte, error) 
 	data := g.GetDataInMemory(index)
 	if data == nil {
 		var err error
-		if data, err = g.readAndCacheEntry(index); err != nil {
+		data, err = g.readAndCacheEntry(index)
+		if err != nil {
 			return nil, err
 		}
 	}

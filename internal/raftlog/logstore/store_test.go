@@ -158,7 +158,8 @@ func TestConcurrentReadsOnSystemDisk(t *testing.T) {
 		OnFailure:     func(err error) { t.Error(err) },
 	}
 	h := &harness{T: t}
-	if h.store, err = Open(options); err != nil {
+	h.store, err = Open(options)
+	if err != nil {
 		t.Fatal(err)
 	}
 	stuck, busy := h.store.CreateGroup(1, GroupState{}), h.store.CreateGroup(2, GroupState{})
@@ -188,7 +189,8 @@ func TestConcurrentReadsOnSystemDisk(t *testing.T) {
 	readers.Wait()
 	h.appendEntries(stuck, 1, 17<<20)
 	h.closeStore()
-	if h.store, err = Open(options); err != nil {
+	h.store, err = Open(options)
+	if err != nil {
 		t.Fatal(err)
 	}
 	h.verifyEntries(h.store.Groups()[0], 1, 5, 3000)

@@ -120,7 +120,8 @@ func (l *Log) writeToFullDisk(
 		}
 	}
 	records = records[len(fitting):]
-	if spare := l.activateReserve(full, getAlignedSize(fitting), getAlignedSize(records[:1])); spare != nil {
+	spare := l.activateReserve(full, getAlignedSize(fitting), getAlignedSize(records[:1]))
+	if spare != nil {
 		return records, spare, nil
 	}
 	return records, full, l.waitForSpace(current, cause)

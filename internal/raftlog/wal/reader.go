@@ -30,7 +30,8 @@ func (l *Log) ReadInto(arena *mempool.Arena, locations []Location) ([][]byte, er
 	for len(locations) > 0 {
 		count := countAdjacentLocations(locations)
 		var err error
-		if results, err = l.appendRecordData(arena, results, locations[:count]); err != nil {
+		results, err = l.appendRecordData(arena, results, locations[:count])
+		if err != nil {
 			return nil, fmt.Errorf("read WAL segment %d at offset %d: %w",
 				locations[0].SegmentNumber, locations[0].Offset, err)
 		}

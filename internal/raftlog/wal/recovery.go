@@ -64,7 +64,8 @@ func (l *Log) recoverState() (*Recovery, error) {
 	}
 	l.epoch++
 	recovery.HasExternalFiles = l.control.state.version == externalFilesVersion
-	if discardedCount := recovery.discardTornTail(syncedSequence); discardedCount > 0 {
+	discardedCount := recovery.discardTornTail(syncedSequence)
+	if discardedCount > 0 {
 		l.options.Logger.Info("discarded the unsynced tail of the WAL",
 			"record_count", discardedCount, "last_sequence", recovery.LastSequence)
 	}
@@ -106,7 +107,8 @@ func (l *Log) openFiles() error {
 			return err
 		}
 	}
-	if l.control, err = openControlFile(filesystem); err != nil {
+	l.control, err = openControlFile(filesystem)
+	if err != nil {
 		return err
 	}
 	l.salt = l.control.state.salt
@@ -128,7 +130,8 @@ func (l *Log) scanSegments() (map[*segment][]Header, error) {
 				if err = scanned.file.Sync(); err != nil {
 					return err
 				}
-				if scanned.size, err = scanned.file.GetSize(); err != nil {
+				scanned.size, err = scanned.file.GetSize()
+				if err != nil {
 					return err
 				}
 				scanned.size = disk.AlignUp(scanned.size)
@@ -136,7 +139,8 @@ func (l *Log) scanSegments() (map[*segment][]Header, error) {
 					scanned.staleEnd = scanned.size
 					continue
 				}
-				if results[index], err = reader.scanSegment(scanned); err != nil {
+				results[index], err = reader.scanSegment(scanned)
+				if err != nil {
 					return err
 				}
 			}

@@ -47,7 +47,8 @@ func (s *scanner) scanSegment(scanned *segment) ([]Header, error) {
 		if number > scanned.number {
 			scanned.number, headers = number, headers[:0]
 		}
-		if header.IsDamaged, err = s.isDataDamaged(&header); err != nil {
+		header.IsDamaged, err = s.isDataDamaged(&header)
+		if err != nil {
 			return nil, err
 		}
 		headers = append(headers, header)

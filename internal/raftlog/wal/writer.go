@@ -140,7 +140,8 @@ func (l *Log) writeBatch(current *batch, buffer *writeBuffer) (disk.File, error)
 		if !errors.Is(err, syscall.ENOSPC) {
 			return nil, err
 		}
-		if records, target, err = l.writeToFullDisk(current, records, buffer, target, err); err != nil {
+		records, target, err = l.writeToFullDisk(current, records, buffer, target, err)
+		if err != nil {
 			return nil, err
 		}
 	}

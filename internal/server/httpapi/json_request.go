@@ -297,7 +297,8 @@ func decodeBase64Messages(messages [][]byte) error {
 		}
 		start := len(decoded)
 		var err error
-		if decoded, err = base64.StdEncoding.AppendDecode(decoded, text); err != nil {
+		decoded, err = base64.StdEncoding.AppendDecode(decoded, text)
+		if err != nil {
 			return backend.NewInvalidArgumentError("messages[%d] is not standard base64 with padding: %v", index, err)
 		}
 		messages[index] = decoded[start:]

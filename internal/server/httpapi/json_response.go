@@ -48,7 +48,8 @@ func appendResponse(body []byte, response backend.Message, encoding messageEncod
 		body = appendSessions(body, response)
 	case *pb.ReadResponse:
 		var err error
-		if body, err = appendMessages(body, response, encoding); err != nil {
+		body, err = appendMessages(body, response, encoding)
+		if err != nil {
 			return nil, err
 		}
 		body = fmt.Appendf(body, `,"first_index":%d,"next_index":%d,"version":%d,"has_more":%t,"rewrite_version":%d`,

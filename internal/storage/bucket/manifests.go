@@ -50,7 +50,8 @@ func LoadRangeState(
 	ctx context.Context, store objstore.Store, hashRange format.HashRange,
 ) (state RangeState, err error) {
 	for range maxLoadAttempts {
-		if state, err = loadRangeStateOnce(ctx, store, hashRange); !errors.Is(err, objstore.ErrNotFound) {
+		state, err = loadRangeStateOnce(ctx, store, hashRange)
+		if !errors.Is(err, objstore.ErrNotFound) {
 			break
 		}
 	}

@@ -111,7 +111,8 @@ func openRemoteRuns(
 	for index, run := range runs {
 		readers[index] = openRemoteRun(ctx, runtime, store, run)
 		group.Go(func() (err error) {
-			if firstBlocks[index], err = readObjectBlock(readers[index], 0); err != nil {
+			firstBlocks[index], err = readObjectBlock(readers[index], 0)
+			if err != nil {
 				return err
 			}
 			return readers[index].Content.ReadContent(make([]byte, format.HeaderSize), 0)

@@ -84,7 +84,8 @@ func (r *salvageReader) readPage(ctx context.Context, partIndex int, offset, len
 func (r *salvageReader) fetchChunk(ctx context.Context, chunk *salvageChunk) (err error) {
 	store, key := r.losses.store, format.GetFileID(r.file).GetIndexKey(chunk.partIndex)
 	length := min(remoteChunkSize, format.GetPartSize(r.file, chunk.partIndex)-chunk.offset)
-	if chunk.data, err = store.Get(ctx, key, chunk.offset, length); err == nil {
+	chunk.data, err = store.Get(ctx, key, chunk.offset, length)
+	if err == nil {
 		return nil
 	}
 	chunk.damage = fmt.Errorf("fetch %s: %w", key, err)

@@ -45,7 +45,8 @@ func (s *sessionSpool) addExtent(key string, extent format.Extent, data []byte) 
 
 func (s *sessionSpool) appendToFile(data []byte) (err error) {
 	if s.file == nil {
-		if s.file, err = os.CreateTemp("", "qcommit-export-"); err != nil {
+		s.file, err = os.CreateTemp("", "qcommit-export-")
+		if err != nil {
 			return err
 		}
 		err = os.Remove(s.file.Name())

@@ -58,7 +58,8 @@ func runWithCache(t *testing.T, options Options, test func(*fixture)) {
 		options.Runtime, options.Store = sched.NewSystemRuntime(), f.store
 		options.MemorySize = cmp.Or(options.MemorySize, testMemorySize)
 		var err error
-		if f.Cache, err = New(options); err != nil {
+		f.Cache, err = New(options)
+		if err != nil {
 			t.Fatal(err)
 		}
 		defer f.Close()

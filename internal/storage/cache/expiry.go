@@ -22,7 +22,8 @@ func (c *Cache) IsEmpty() bool {
 // runExpiry removes old slabs until Close.
 func (c *Cache) runExpiry() error {
 	for c.ctx.Err() == nil {
-		if timeout := c.expireOldestSlab(); timeout != 0 {
+		timeout := c.expireOldestSlab()
+		if timeout != 0 {
 			c.expirySignal.Wait(c.ctx, timeout)
 		}
 	}

@@ -49,7 +49,8 @@ type manifestCache struct {
 func (c *manifestCache) Get(ctx context.Context, key string, offset, length int64) (content []byte, err error) {
 	content = c.contents[key]
 	if content == nil {
-		if content, err = c.Store.Get(ctx, key, offset, length); err == nil {
+		content, err = c.Store.Get(ctx, key, offset, length)
+		if err == nil {
 			c.contents[key] = content
 		}
 	}
@@ -137,7 +138,8 @@ func (s *supersededRanges) loadSuccessors(
 	}
 	state, isLoaded := s.states[loadedRange]
 	if !isLoaded {
-		if state, err = bucket.LoadRangeState(ctx, s.store, loadedRange); err != nil {
+		state, err = bucket.LoadRangeState(ctx, s.store, loadedRange)
+		if err != nil {
 			return nil, err
 		}
 		s.states[loadedRange] = state

@@ -321,7 +321,8 @@ func (m *Maintainer) mergeRuns(
 	}
 	pace := m.newPaceFunc(ctx, *selected, rate)
 	if selected.needsPurges {
-		if *selected, err = m.resolvePurges(current, *selected, pace); err != nil {
+		*selected, err = m.resolvePurges(current, *selected, pace)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -337,7 +338,8 @@ func (m *Maintainer) mergeRuns(
 		Now: m.partition.GetConfirmedTime().UnixMicro(), ConfirmedDamage: selected.findings.IsConfirmed,
 		IsUrgent: selected.isErasure && !m.options.IsFlushLate(), KeepsUnusedObjects: selected.keepsUnusedObjects,
 	}
-	if input.Objects, err = tree.ReadObjectTables(input.Runs); err != nil {
+	input.Objects, err = tree.ReadObjectTables(input.Runs)
+	if err != nil {
 		return nil, err
 	}
 	input.Rewritten = selectRewrittenObjects(input.Manifest, *selected, input.Objects)

@@ -102,7 +102,8 @@ func (s *Scrubber) readNewObjects(ctx context.Context, current *tree.Tree, r *re
 	r.stepAt = s.options.Runtime.Elapsed()
 	if r.objects == nil {
 		r.roundStartAt, r.isFinished = r.stepAt, r.isSelected
-		if r.objects, err = r.selectNewObjects(current, len(runs)); err != nil {
+		r.objects, err = r.selectNewObjects(current, len(runs))
+		if err != nil {
 			return err
 		}
 	}

@@ -73,7 +73,8 @@ func (s *Store) WriteRun(ctx context.Context, job *Job, input FlushInput) (*form
 		flush.DedupSection = w.writeDedupSection(&input)
 	} else if input.needsDedupSection() {
 		var err error
-		if flush.DedupSection, err = s.writeDedupFile(ctx, job, &input); err != nil {
+		flush.DedupSection, err = s.writeDedupFile(ctx, job, &input)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -68,7 +68,8 @@ func (f *localFile) setContent(content *fileContent) {
 	if content != nil {
 		f.store.localBytes.Add(content.size)
 	}
-	if old := f.content.Swap(content); old != nil {
+	old := f.content.Swap(content)
+	if old != nil {
 		f.store.localBytes.Add(-old.size)
 		if old.file != nil {
 			_ = old.file.Close() // The file is only read.
@@ -126,7 +127,8 @@ func (f *localFile) startRepair(description *formatpb.IndexFile, cause error) {
 	if s.ctx.Err() != nil || f.isDownloading() || f.isRepairing.Swap(true) {
 		return
 	}
-	if current := s.acquireFile(f.id); current != f {
+	current := s.acquireFile(f.id)
+	if current != f {
 		s.releaseFile(current, 0) // RemoveUnused has just dropped f.
 		return
 	}

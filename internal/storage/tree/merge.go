@@ -156,9 +156,11 @@ func (s *Store) MergeRuns(ctx context.Context, job *Job, input MergeInput) (*for
 	m.keepExcessObjects()
 	edit := job.newEdit()
 	edit.Compaction = m.describeInputs()
-	if run := m.writer.finishRun(); run != nil {
+	run := m.writer.finishRun()
+	if run != nil {
 		var err error
-		if run.File, err = m.writer.finishFile(); err != nil {
+		run.File, err = m.writer.finishFile()
+		if err != nil {
 			return nil, err
 		}
 		m.describeOutput(run)

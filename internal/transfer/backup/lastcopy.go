@@ -40,12 +40,14 @@ func (p *pruner) keepLastIntactCopies(ctx context.Context, entries []*catalogEnt
 		}
 		if hasNewDamage() {
 			// The candidate can share an object that was lost after it had been verified.
-			if wasDamaged, err = p.findDamagedKeys(ctx, candidate); err != nil {
+			wasDamaged, err = p.findDamagedKeys(ctx, candidate)
+			if err != nil {
 				return err
 			}
 		}
 		if !isKept[entry.id] && hasNewDamage() {
-			if isKept[entry.id], err = p.holdsLostMessages(ctx, candidate, newest, isNewDamage); err != nil {
+			isKept[entry.id], err = p.holdsLostMessages(ctx, candidate, newest, isNewDamage)
+			if err != nil {
 				return err
 			}
 		}

@@ -33,7 +33,8 @@ func (f *fixture) deleteKeysWithPrefix(prefix string) {
 func (f *fixture) createBackupIn2000(t *testing.T) (summary Summary) {
 	synctest.Test(t, func(t *testing.T) {
 		var err error
-		if summary, err = CreateBackup(t.Context(), f.Store, f.repository, CreateOptions{}, &Progress{}); err != nil {
+		summary, err = CreateBackup(t.Context(), f.Store, f.repository, CreateOptions{}, &Progress{})
+		if err != nil {
 			t.Fatal(err)
 		}
 	})

@@ -77,7 +77,8 @@ func (t *transfer) planPartition(
 		return nil, nil
 	}
 	p := &partitionPlanner{transfer: t, hashRange: format.GetRange(manifest)}
-	if p.receipts, err = t.taskStore.loadReceipts(ctx, listing, p.hashRange); err != nil {
+	p.receipts, err = t.taskStore.loadReceipts(ctx, listing, p.hashRange)
+	if err != nil {
 		return nil, err
 	}
 	err = runForEach(ancestor.GetRuns(), func(run *formatpb.Run) error {

@@ -97,7 +97,8 @@ func (p *parser) getConversationID() (field, id string, err error) {
 	}
 	field = p.options.SessionField
 	if field == "" {
-		if field, err = p.findIDField(); field == "" || err != nil {
+		field, err = p.findIDField()
+		if field == "" || err != nil {
 			return "", "", err
 		}
 	}
@@ -191,7 +192,8 @@ func (p *parser) addConversation(next *conversation) error {
 		return err
 	}
 	for _, message := range next.messages {
-		if p.current, err = p.appendMessage(p.current, message); err != nil {
+		p.current, err = p.appendMessage(p.current, message)
+		if err != nil {
 			return err
 		}
 	}

@@ -108,10 +108,12 @@ func (p *parser) decodeCommit(line []byte) (*chunk, error) {
 		messages: make([][]byte, len(decoded.Messages)), location: p.location,
 	}
 	for index, value := range decoded.Messages {
-		if encoding == messagetext.JSON {
-			next.messages[index] = value
-		} else if next.messages[index], err = decodeBase64String(value); err != nil {
-			return nil, fmt.Errorf("messages[%d] is %.40s; expected a base64 string", index, value)
+		next.messages[index] = value
+		if encoding != messagetext.JSON {
+			next.messages[index], err = decodeBase64String(value)
+			if err != nil {
+				return nil, fmt.Errorf("messages[%d] is %.40s; expected a base64 string", index, value)
+			}
 		}
 		next.size += len(next.messages[index])
 	}

@@ -30,7 +30,8 @@ func resemblesJSONText(value []byte) bool {
 // decodeJSONText returns the object or array in a string for which resemblesJSONText is true.
 func decodeJSONText(value []byte) (decoded jsontext.Value, err error) {
 	for decoded = value; decoded[0] == '"'; {
-		if decoded, err = jsontext.AppendUnquote(nil, decoded); err != nil {
+		decoded, err = jsontext.AppendUnquote(nil, decoded)
+		if err != nil {
 			return nil, err
 		}
 		var content record
@@ -72,7 +73,8 @@ func (p *parser) decodeMessages(messages [][]byte) (err error) {
 		if message[0] != '"' {
 			continue
 		}
-		if messages[index], err = p.decodeString(message); err != nil {
+		messages[index], err = p.decodeString(message)
+		if err != nil {
 			return err
 		}
 	}

@@ -94,7 +94,8 @@ func (p *parser) parseSource(input io.Reader) error {
 }
 
 func (p *parser) readRecords(input io.Reader) (err error) {
-	if p.location.layout, input, err = p.detectLayout(messagetext.DecodeByteOrderMark(input)); err != nil {
+	p.location.layout, input, err = p.detectLayout(messagetext.DecodeByteOrderMark(input))
+	if err != nil {
 		return fmt.Errorf("%s: %w", p.source.Name, err)
 	}
 	if p.location.layout == layoutLines {

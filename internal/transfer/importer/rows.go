@@ -44,7 +44,8 @@ func (p *parser) parseRow() error {
 		return err
 	}
 	for _, message := range messages {
-		if session.chunk, err = p.appendMessage(session.chunk, message); err != nil {
+		session.chunk, err = p.appendMessage(session.chunk, message)
+		if err != nil {
 			return err
 		}
 		session.nextIndex++
