@@ -134,7 +134,7 @@ func (b *benchmark) startCluster(ctx context.Context) (err error) {
 func (b *benchmark) removeCluster() (err error) {
 	b.cluster.Kill()
 	for _, node := range b.cluster.Nodes {
-		err = errors.Join(err, node.Wipe())
+		err = errors.Join(err, node.RemoveData())
 	}
 	return err
 }

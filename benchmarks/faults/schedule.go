@@ -28,7 +28,7 @@ var allFaults = []fault{
 	{name: "pause", inject: (*benchmark).pauseNode},
 	{name: "partition", inject: (*benchmark).partitionNode, needsNetwork: true},
 	{name: "half-cpu", inject: (*benchmark).competeForCPUs},
-	{name: "lost-disk", inject: (*benchmark).wipeDisk},
+	{name: "lost-disk", inject: (*benchmark).removeData},
 	{name: "rolling-restart", inject: (*benchmark).restartAllNodes, affectsAllNodes: true},
 	{name: "join", inject: (*benchmark).addNode, addedNodeCount: 1},
 }
@@ -134,8 +134,8 @@ func (b *benchmark) competeForCPUs(ctx context.Context, nodeIndex int) error {
 	return loops.Wait()
 }
 
-func (b *benchmark) wipeDisk(ctx context.Context, nodeIndex int) error {
-	if err := b.cluster.Nodes[nodeIndex].Wipe(); err != nil {
+func (b *benchmark) removeData(ctx context.Context, nodeIndex int) error {
+	if err := b.cluster.Nodes[nodeIndex].RemoveData(); err != nil {
 		return err
 	}
 	sleepFor(ctx, b.options.faultTime)

@@ -89,12 +89,12 @@ func (c *testCluster) addMachines(count int) {
 			seeds: []string{"node00:1", "node01:1", "node02:1"},
 		}
 		c.machines = append(c.machines, m)
-		m.wipe()
+		m.removeData()
 		m.start()
 	}
 }
 
-func (m *machine) wipe() { m.disk = memdisk.New(memdisk.Options{}) }
+func (m *machine) removeData() { m.disk = memdisk.New(memdisk.Options{}) }
 
 func (m *machine) start() {
 	c, process := m.cluster, m.cluster.main.Scheduler().NewProcess(m.address)

@@ -109,7 +109,7 @@ func TestWrongStoreIsRefused(t *testing.T) {
 				m.kill()
 				m.store = test.store
 				if isEmptied {
-					m.wipe()
+					m.removeData()
 				}
 				before, _, _ := test.store.List(c.ctx, "", "")
 				m.start()
@@ -139,7 +139,7 @@ func TestRestoreYieldsThePublishedState(t *testing.T) {
 			m.kill()
 		}
 		for _, m := range c.machines {
-			m.wipe()
+			m.removeData()
 			m.start()
 		}
 		_, err := c.initialize(false)

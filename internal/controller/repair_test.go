@@ -48,7 +48,7 @@ func TestEmptiedNodeWithoutSeedsReplacesItsFormerIdentity(t *testing.T) {
 		m := c.machines[2]
 		oldID := findNode(c.getStatus(), m.address).NodeId
 		m.kill()
-		m.wipe()
+		m.removeData()
 		m.seeds = nil
 		m.start()
 		if !m.node.Agent().HasFormerIdentity() {
@@ -72,7 +72,7 @@ func TestDelayedReportDoesNotUndoReplacement(t *testing.T) {
 		m := c.machines[slices.IndexFunc(c.machines, func(m *machine) bool { return m.address != leaderAddress })]
 		replaceDisk := func() {
 			m.kill()
-			m.wipe()
+			m.removeData()
 			m.start()
 		}
 		// Both the registered node and a short-lived one that never registers have reports in flight.
@@ -102,7 +102,7 @@ func TestOriginalDiskReturnsAfterReplacement(t *testing.T) {
 		m := c.machines[2]
 		originalDisk := m.disk
 		m.kill()
-		m.wipe()
+		m.removeData()
 		m.start()
 		c.sleep(time.Second)
 		c.waitUntilSettled(3)
@@ -246,7 +246,7 @@ func TestRecoverFromOneSurvivorWithoutController(t *testing.T) {
 		c.expectError(err, "node02:1 answers")
 		c.machines[2].kill()
 		for _, m := range c.machines[1:] {
-			m.wipe()
+			m.removeData()
 			m.start()
 		}
 		request.Force = false

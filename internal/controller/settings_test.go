@@ -64,7 +64,7 @@ func (c *testCluster) restoreOnEmptyDisks() {
 		m.kill()
 	}
 	for _, m := range c.machines {
-		m.wipe()
+		m.removeData()
 		m.start()
 	}
 	if _, err := c.initialize(true); err != nil {
@@ -203,7 +203,7 @@ func TestRecoveryFromOutdatedControllerReplicaKeepsNewestSettings(t *testing.T) 
 		c.changeRetention(3, 0)
 		for _, m := range c.machines[1:] {
 			m.kill()
-			m.wipe()
+			m.removeData()
 		}
 		c.sleep(2 * time.Minute)
 		for _, m := range c.machines {

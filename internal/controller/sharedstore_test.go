@@ -25,7 +25,7 @@ func TestNodeOnCopyOfTheBucketExits(t *testing.T) {
 			m.kill()
 			m.store = duplicate
 			if isEmptied {
-				m.wipe()
+				m.removeData()
 			}
 			m.start()
 			c.sleep(15 * time.Second)

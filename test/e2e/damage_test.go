@@ -167,7 +167,7 @@ func TestRebuildSurvivesAndRepairsAMissingIndexFile(t *testing.T) {
 	key, _ := f.findObject(store, ".index0", "indexed")
 	requireNoError(t, store.Delete(f.ctx, []string{key}))
 	for _, node := range f.Nodes {
-		requireNoError(t, node.Wipe(), node.Start(), devcluster.WaitUntilRepaired(f.ctx, f.Nodes))
+		requireNoError(t, node.RemoveData(), node.Start(), devcluster.WaitUntilRepaired(f.ctx, f.Nodes))
 	}
 	f.requireMessages("indexed", "a")
 	waitUntil(f.ctx, t, func() error {

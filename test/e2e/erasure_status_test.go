@@ -74,7 +74,7 @@ func TestDecommissionErasesDiskOrKeepsErasurePending(t *testing.T) {
 		}
 		return fmt.Errorf("the problems are %v", problems)
 	})
-	requireNoError(t, stopped.Wipe())
+	requireNoError(t, stopped.RemoveData())
 	decommission(stopped, "--disk-destroyed")
 	f.requireErasure(sessionID, message)
 }

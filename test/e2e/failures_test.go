@@ -69,7 +69,7 @@ func TestEmptiedDisksAreRebuilt(t *testing.T) {
 	f := startFixture(t)
 	load := f.startLoad(bench.Options{})
 	for _, node := range f.Nodes {
-		requireNoError(t, node.Wipe(), node.Start(), devcluster.WaitUntilRepaired(f.ctx, f.Nodes))
+		requireNoError(t, node.RemoveData(), node.Start(), devcluster.WaitUntilRepaired(f.ctx, f.Nodes))
 	}
 	load.waitForCommits()
 	load.finishAndVerify()
@@ -87,7 +87,7 @@ func TestRolledBackDiskDoesNotFormQuorum(t *testing.T) {
 	f.commitMessages("s", "b")
 	requireNoError(t, rolledBack.Stop())
 	holder.Kill()
-	requireNoError(t, rolledBack.Wipe(), os.Rename(oldDirectory, rolledBack.DataDirectory), rolledBack.Start(),
+	requireNoError(t, rolledBack.RemoveData(), os.Rename(oldDirectory, rolledBack.DataDirectory), rolledBack.Start(),
 		lagging.Start())
 	f.requireUnavailable("s")
 	requireNoError(t, holder.Start(), devcluster.WaitUntilRepaired(f.ctx, f.Nodes))

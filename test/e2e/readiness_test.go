@@ -41,7 +41,7 @@ func TestReplacingEachDiskAfterReadyzLosesNothing(t *testing.T) {
 	f := startFixture(t, "--flush-interval=1h")
 	load := f.startLoad(bench.Options{})
 	for _, node := range f.Nodes {
-		requireNoError(t, node.Wipe(), node.Start(), node.WaitUntilReady(f.ctx))
+		requireNoError(t, node.RemoveData(), node.Start(), node.WaitUntilReady(f.ctx))
 	}
 	load.waitForCommits()
 	load.finishAndVerify()

@@ -54,7 +54,7 @@ func (f *fixture) takeSnapshots() {
 
 func (f *fixture) startFromSnapshots() {
 	for _, node := range f.Nodes {
-		requireNoError(f.t, node.Wipe(), os.Rename(node.DataDirectory+".old", node.DataDirectory), node.Start())
+		requireNoError(f.t, node.RemoveData(), os.Rename(node.DataDirectory+".old", node.DataDirectory), node.Start())
 	}
 }
 
@@ -110,7 +110,7 @@ func TestRecoverAfterLossOfTwoDisks(t *testing.T) {
 				requireNoError(t, survivor.Start(), survivor.WaitUntilReady(f.ctx))
 			}
 			f.KillNodes()
-			requireNoError(t, f.Nodes[1].Wipe(), f.Nodes[2].Wipe(), survivor.Start(), f.Nodes[1].Start(),
+			requireNoError(t, f.Nodes[1].RemoveData(), f.Nodes[2].RemoveData(), survivor.Start(), f.Nodes[1].Start(),
 				f.Nodes[2].Start())
 			f.waitForAdvice("qcommit recover")
 			err := f.runRecover("--force", f.Nodes[1].GRPCAddress, f.Nodes[2].GRPCAddress)

@@ -54,7 +54,7 @@ func TestRestoreWithDamagedIndexFilesSavesEverythingElse(t *testing.T) {
 				requireNoError(t, err)
 			}
 			for _, node := range f.Nodes {
-				requireNoError(t, node.Wipe(), node.Start())
+				requireNoError(t, node.RemoveData(), node.Start())
 			}
 			restore := []string{"init", "--restore", "--json", "--endpoints", strings.Join(f.GetEndpoints(), ",")}
 			_, err = f.RunCommand(f.ctx, restore...)

@@ -216,7 +216,7 @@ func (s *scaleTest) injectSingleFaults(status *pb.ClusterStatus) {
 	}
 	killed, emptied, decommissioned := s.cluster.Nodes[leaderIndex], sameZone[0], sameZone[1]
 	killed.Kill()
-	if err := cmp.Or(emptied.Wipe(), emptied.Start()); err != nil {
+	if err := cmp.Or(emptied.RemoveData(), emptied.Start()); err != nil {
 		s.Fatal(err)
 	}
 	s.waitForStatus("the replicas of the killed and the emptied node rebuilt", func(status *pb.ClusterStatus) bool {

@@ -23,7 +23,7 @@ const (
 	// The cluster grows by at most maxAddedNodeCount nodes, and splits up to maxPartitionsPerNode.
 	maxAddedNodeCount    = 2
 	maxPartitionsPerNode = 6
-	// permanentNodeCount nodes are never decommissioned, so that a wiped node always finds a seed.
+	// permanentNodeCount nodes are never decommissioned, so that an empty node always finds a seed.
 	permanentNodeCount = 2
 )
 
@@ -159,7 +159,7 @@ func (t *test) emptyDisk(ctx context.Context) error {
 		return err
 	}
 	node := t.drawNode()
-	if err := errors.Join(node.Wipe(), node.Start()); err != nil {
+	if err := errors.Join(node.RemoveData(), node.Start()); err != nil {
 		return err
 	}
 	return t.waitForRepair(ctx)
@@ -174,7 +174,7 @@ func (t *test) rollBackDisk(ctx context.Context) error {
 	if err := copyWhilePaused(node, copyDirectory); err != nil {
 		return err
 	}
-	if err := errors.Join(t.holdFault(ctx), node.Wipe(), os.Rename(copyDirectory, node.DataDirectory),
+	if err := errors.Join(t.holdFault(ctx), node.RemoveData(), os.Rename(copyDirectory, node.DataDirectory),
 		node.Start()); err != nil {
 		return err
 	}
@@ -256,5 +256,5 @@ func (t *test) decommissionNode(ctx context.Context) error {
 		return err
 	}
 	t.nodes = slices.Delete(t.nodes, index, index+1)
-	return node.Wipe()
+	return node.RemoveData()
 }

@@ -33,8 +33,8 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 	return n.waitForURL(ctx, n.access.formatURL(n.HTTPAddress, "/readyz"))
 }
 
-// Wipe kills the node and removes its data directory.
-func (n *Node) Wipe() error {
+// RemoveData kills the node and removes its data directory.
+func (n *Node) RemoveData() error {
 	n.Kill()
 	return os.RemoveAll(n.DataDirectory)
 }
