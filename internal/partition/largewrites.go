@@ -48,8 +48,8 @@ func (l *largeWrites) addWrite(write queuedWrite) {
 }
 
 func (l *largeWrites) addSuccessor(write queuedWrite) {
-	predecessor := l.sessions[write.key]
-	predecessor.successors = append(predecessor.successors, write)
+	large := l.sessions[write.key]
+	large.successors = append(large.successors, write)
 }
 
 func (l *largeWrites) takeNext() *largeWrite {
