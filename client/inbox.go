@@ -8,7 +8,7 @@ import "sync"
 type inbox struct {
 	mutex sync.Mutex
 	calls []*call
-	// hasDrainer is set while a goroutine is obliged to look at calls again.
+	// hasDrainer is set while a goroutine is responsible for checking calls again.
 	hasDrainer bool
 	isClosed   bool
 }

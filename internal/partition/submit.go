@@ -43,7 +43,7 @@ func (m *Manager) enqueueWrite(write *backend.Write, sink backend.Sink, arrivedA
 	p.group.Wake()
 }
 
-// startRead takes the snapshot for the first attempt of a read. Manager.Read handles every obstacle.
+// startRead takes the snapshot for the first attempt of a read. If that fails, Manager.Read takes over.
 func (m *Manager) startRead(request *pb.ReadRequest, continueRead func(backend.ReadFunction)) {
 	m.confirmLeader(backend.HashSessionID(request.SessionId),
 		(*replication.Group).Barrier, func(p *partition, err error) {

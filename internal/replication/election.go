@@ -160,7 +160,7 @@ func (e *election) isStaleHeartbeat(message *raftpb.Message) bool {
 }
 
 // forgetLeader lets this replica grant pre-votes. A false positive is harmless, because the other
-// follower rejects them while it hears the leader.
+// follower rejects them while it receives messages from the leader.
 func (e *election) forgetLeader() {
 	e.group.failOnError(e.node.ForgetLeader())
 	e.startTimer(e.leaderID)

@@ -129,7 +129,7 @@ func (r *reconfigurer) tryTransferLeadership() bool {
 	return false
 }
 
-// couldLead reports whether a follower is fit to receive the leadership for the sake of balance.
+// couldLead reports whether a follower is eligible for a leadership transfer that balances load.
 func (r *reconfigurer) couldLead(member *rpb.Member) bool {
 	f, p := r.followers.byReplicaID[member.ReplicaId], r.host.getMemberPeer(member)
 	return f != nil && f.isCurrent && !f.isLoading && !member.IsLearner && !p.refusesLeadership &&

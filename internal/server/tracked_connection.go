@@ -28,7 +28,7 @@ type trackedConnection struct {
 	isStallCounted atomic.Bool
 }
 
-// progress tells whether the node waits in vain for one direction of a connection.
+// progress detects that one direction of a connection has stalled while the node waits for it.
 type progress struct {
 	transferCount atomic.Int32
 	// size counts the bytes since lastTime.

@@ -39,13 +39,13 @@ func TestEntryOfEarlierTermIsNotAcknowledged(t *testing.T) {
 			return from != s.a && to != s.a && !hasType(message, raftpb.MsgApp)
 		}
 		proposed, index := g.proposeCommit()
-		rival, follower := g.waitForElection(s.b, s.c), s.b
-		if rival == s.b {
+		newLeader, follower := g.waitForElection(s.b, s.c), s.b
+		if newLeader == s.b {
 			follower = s.c
 		}
 		g.filter = func(from, to *machine, message *rpb.RaftMessage) bool {
 			truncateAppend(message, index)
-			return from != rival && to != rival
+			return from != newLeader && to != newLeader
 		}
 		g.waitForEntry(follower, index)
 		g.filter = excludeMachines(s.a)

@@ -75,7 +75,7 @@ func (r *restoration) checkSingleSpareCluster() {
 //  2. The bucket and the extraction from the old disks together hold every acknowledged write.
 //  3. The new cluster has exactly the bucket's content.
 //
-// The new cluster lacks the unflushed writes, so its sessions are deleted and the history starts anew.
+// The new cluster lacks the unflushed writes, so its sessions are deleted and the history restarts.
 func (r *restoration) finishRestore() {
 	r.waitUntilOldClusterIsFenced()
 	r.isWorkloadRunning = false

@@ -90,7 +90,7 @@ func (s *scenario) requireFlush() {
 	s.recordExport()
 }
 
-// probeEveryNode sends a read and a commit to each node. The history check judges the answers.
+// probeEveryNode sends a read and a commit to each node. The history check verifies the answers.
 func (s *scenario) probeEveryNode() (successCount int) {
 	for _, s.pinnedMachine = range s.machines {
 		_, readErr := s.readSession(&pb.ReadRequest{SessionId: s.sessions[0].id}, 1)

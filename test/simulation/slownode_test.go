@@ -22,7 +22,7 @@ func (s *scenario) startSteadyLoad() {
 		c := s.newClient()
 		s.startWorkloadTask(func() {
 			for ; s.isWorkloadRunning; s.sleep(100 * time.Millisecond) {
-				_, _ = c.writeSession(c.newAppend(written.id), 5) // the history check judges the result
+				_, _ = c.writeSession(c.newAppend(written.id), 5) // the history check verifies the result
 			}
 		})
 	}

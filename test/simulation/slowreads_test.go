@@ -76,7 +76,7 @@ func TestHungIndexReadRefusesTheWritesOfItsSession(t *testing.T) {
 			}
 		}
 		s.a.readLatency = 0
-		_, _ = s.readSession(&pb.ReadRequest{SessionId: s.sessions[0].id}, 5) // The history check judges it.
+		_, _ = s.readSession(&pb.ReadRequest{SessionId: s.sessions[0].id}, 5) // The history check verifies it.
 	})
 }
 

@@ -27,7 +27,7 @@ func (s *scenario) writeFlushedHistories() {
 	s.flushToAllReplicas()
 }
 
-// requireWholeSessions reads all messages. The history check judges them.
+// requireWholeSessions reads all messages. The history check verifies them.
 func (s *scenario) requireWholeSessions() {
 	for _, read := range s.sessions {
 		s.waitUntil("a read of "+read.id, func() error {

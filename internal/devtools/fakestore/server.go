@@ -1,5 +1,5 @@
 // Package fakestore is an S3 server with the latency, throttling and faults of a real object store.
-// gofakes3 speaks the protocol; this package adds storage, faults and counters.
+// gofakes3 implements the protocol; this package adds storage, faults and counters.
 package fakestore
 
 import (

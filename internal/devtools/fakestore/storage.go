@@ -79,7 +79,7 @@ func (r *contentReader) Read(buffer []byte) (int, error) {
 	return copy(buffer, data), err
 }
 
-// WriteTo spares io.Copy its buffer and a copy.
+// WriteTo lets io.Copy write the content without allocating and filling an intermediate buffer.
 func (r *contentReader) WriteTo(writer io.Writer) (int64, error) {
 	start := r.offset
 	for r.offset < r.end {

@@ -79,7 +79,7 @@ func (s *sessionHistory) checkCommitOrder(commits, deletes []*event) {
 }
 
 // checkVisibility compares the version that a read, stat or list saw with the newest commit that was
-// acknowledged before its call. It attributes a miss to durability if nobody ever saw that commit again.
+// acknowledged before its call. It attributes a miss to durability if no later read returned that commit.
 func (s *sessionHistory) checkVisibility(observer *event, commits, deletes []*event) {
 	if observer.isWrite() || observer.Kind == KindExport {
 		return

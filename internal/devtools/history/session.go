@@ -14,7 +14,7 @@ import (
 // which is the call of the last flush that returned before the export began.
 type event struct {
 	Operation
-	// isObserved marks a write with an unknown outcome whose messages somebody saw. ReturnTime is
+	// isObserved marks a write with an unknown outcome whose messages were read. ReturnTime is
 	// then the end of the first such observation.
 	isObserved bool
 	// observedFirstIndex is where that observation shows the commit. The search skips every order that would place it

@@ -18,7 +18,7 @@ const minCheckInterval, maxCheckInterval = 200 * time.Microsecond, time.Second
 // waitFiles bounds the open wait files, so that stalled connections cannot take the descriptors of the WAL.
 var waitFiles = semaphore.NewWeighted(int64(portshare.GetDuplicateLimit()))
 
-// openWaitFile lends the runtime a duplicate of the descriptor.
+// openWaitFile returns a duplicate of the descriptor, on which the Go runtime's poller can wait.
 func (s *socket) openWaitFile() (*os.File, error) {
 	duplicate, err := s.transfer(duplicateDescriptor, nil)
 	if err != nil {

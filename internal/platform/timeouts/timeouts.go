@@ -56,7 +56,7 @@ const (
 	// refused. They would otherwise use up the node's limit for all partitions.
 	Proposal = 2 * time.Second
 	// Barrier bounds the time in which no waiting barrier completes. A leader whose quorum has a stalled
-	// disk commits nothing, but still hears heartbeat responses and does not step down.
+	// disk commits nothing, but still receives heartbeat responses and does not step down.
 	Barrier = 2 * time.Second
 	// ServerRequest is the default for a request that a node retries on behalf of its client.
 	ServerRequest = 10 * time.Second

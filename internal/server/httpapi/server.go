@@ -1,6 +1,6 @@
 // Package httpapi serves a node's HTTP listener: the JSON API, the probes, the metrics and the status page.
 //
-// It owns routing, authentication, the defenses against other sites' pages, and the JSON encoding. Admission,
+// It owns routing, authentication, the refusal of cross-site requests, and the JSON encoding. Admission,
 // authorization and execution of an operation are those of unary gRPC, and are reached through Executor.
 package httpapi
 

@@ -10,7 +10,7 @@ const (
 	minMedianLatency     = 5 * time.Millisecond
 	// expectedTimePerByte corresponds to 50 MB/s per connection.
 	expectedTimePerByte = 20 * time.Nanosecond
-	// Each successful fetch earns a token, so hedging adds at most 10% to the GETs, and none in an outage.
+	// Each successful fetch adds a token, so hedging adds at most 10% to the GETs, and none in an outage.
 	tokensPerHedge = 10
 	maxTokenCount  = 16 * tokensPerHedge
 )

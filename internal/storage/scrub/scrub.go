@@ -73,7 +73,7 @@ type Findings struct {
 	Damage *pb.BucketDamage
 	// Rewrites holds, by the file of their run, the objects whose quarantine a merge would change.
 	Rewrites map[format.ObjectID][]format.ObjectID
-	// IsConfirmed holds the objects that have been corrupt for too long to blame a fault of the store.
+	// IsConfirmed holds the objects that have been corrupt for longer than a transient store fault lasts.
 	IsConfirmed map[format.ObjectID]bool
 
 	hashRange   format.HashRange
