@@ -2,7 +2,8 @@
 export AWS_EC2_METADATA_DISABLED := true
 
 TOOLS := $(CURDIR)/.tools
-LINKER_FLAGS = -X github.com/qcommit/qcommit/internal/platform/buildinfo.linkedRevision=$(shell git rev-parse HEAD 2>/dev/null)
+REVISION = $(shell git rev-parse HEAD 2>/dev/null)
+LINKER_FLAGS = -X github.com/qcommit/qcommit/internal/platform/buildinfo.linkedRevision=$(REVISION)
 
 # These packages start clusters of processes. They run one at a time, after all others.
 PROCESS_PACKAGES = ./test/audit ./test/e2e ./test/scale
@@ -40,7 +41,8 @@ race:
 	QCOMMIT_TEST_BINARY=$(CURDIR)/bin/qcommit-race go test -race -timeout 40m -count 1 ./test/e2e
 
 lint: $(TOOLS)/golangci-lint
-	@unformatted=$$(gofmt -l $$(git ls-files '*.go')); test -z "$$unformatted" || { echo "gofmt: $$unformatted"; exit 1; }
+	@unformatted=$$(gofmt -l $$(git ls-files '*.go')); \
+		test -z "$$unformatted" || { echo "gofmt: $$unformatted"; exit 1; }
 	$(TOOLS)/golangci-lint run --build-tags faults ./...
 	cd benchmarks/postgres && $(TOOLS)/golangci-lint run ./...
 	cd benchmarks/plots && $(TOOLS)/golangci-lint run ./...
@@ -49,7 +51,8 @@ generate:
 	GOBIN=$(TOOLS) go install github.com/bufbuild/buf/cmd/buf@v1.72.0
 	GOBIN=$(TOOLS) go install google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
 	GOBIN=$(TOOLS) go install google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2
-	GOBIN=$(TOOLS) go install github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.1-0.20240319094008-0393e58bdf10
+	GOBIN=$(TOOLS) go install \
+		github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.1-0.20240319094008-0393e58bdf10
 	PATH="$(TOOLS):$$PATH" $(TOOLS)/buf generate
 	sdk/python/check.sh generate
 	cd sdk/typescript && npm ci && PATH="$(TOOLS):$$PATH" npm run generate

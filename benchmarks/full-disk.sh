@@ -26,7 +26,8 @@ start_node() {
 
 report_nodes() {
   for index in 0 1 2; do
-    kill -0 "${process_ids[index]}" 2>/dev/null || echo "$1: node $index exited: $(tail -n 1 "$directory/node-$index.log")"
+    kill -0 "${process_ids[index]}" 2>/dev/null ||
+      echo "$1: node $index exited: $(tail -n 1 "$directory/node-$index.log")"
   done
 }
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Runs small commits and, from a second process, a disturbing workload on one new cluster. It prints the latencies of both.
+# Runs small commits and, from a second process, a disturbing workload on one new cluster.
+# It prints the latencies of both.
 # Arguments select the disturbance, for example: benchmarks/isolation.sh --workload upload --rate 20
 set -euo pipefail
 export QCOMMIT=${QCOMMIT:-bin/qcommit}
@@ -23,7 +24,9 @@ python3 - "$directory/small" "$directory/disturbance" <<'PYTHON'
 import json, sys
 for path in sys.argv[1:]:
     report = json.load(open(path))
-    latencies = "".join(f"; {kind} p50 {value['p50_ms']:.1f} p99 {value['p99_ms']:.1f}" for kind, value in report["latencies"].items()
+    latencies = "".join(f"; {kind} p50 {value['p50_ms']:.1f} p99 {value['p99_ms']:.1f}"
+                        for kind, value in report["latencies"].items()
                         if kind in ("small_commit", "large_commit", "full_read"))
-    print(f"{report['workload']}: {report['commits_per_s']:.1f}/s, {report['error_count']} errors, {report['violation_count']} violations{latencies}")
+    print(f"{report['workload']}: {report['commits_per_s']:.1f}/s, {report['error_count']} errors, "
+          f"{report['violation_count']} violations{latencies}")
 PYTHON

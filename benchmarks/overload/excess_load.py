@@ -26,7 +26,8 @@ def run_rate(rate: int, seconds: int, bench_flags: list[str]) -> None:
     print(f"  scheduling lag p99: {report['latencies']['scheduling_lag']['p99_ms']:.0f}")
     print("  queue+execution of the last slow requests:", *(f"{queue}+{rest}" for queue, rest in stages[-8:]))
     print("  thousands by second:", *(rate // 1000 for rate in rates))
-    print(f"  light client: p99 {light_report['acknowledged_p99_ms']:.0f}, errors {light_report['error_counts']}", end="")
+    print(f"  light client: p99 {light_report['acknowledged_p99_ms']:.0f}, errors {light_report['error_counts']}",
+          end="")
     recovery = light_report["seconds"][-RECOVERY_SECONDS:]
     print("; p99 afterwards:", *(round(second["commit_p99_ms"]) for second in recovery), flush=True)
 

@@ -23,7 +23,8 @@ remove_cluster() {
 trap remove_cluster EXIT
 
 start_node() {
-  run_unprivileged taskset -c "${node_cpus[$1]}" pg_ctl start -s -D "node$1" -l "node$1.log" -o "-p $((port + $1)) -c cluster_name=node$1"
+  run_unprivileged taskset -c "${node_cpus[$1]}" pg_ctl start -s -D "node$1" -l "node$1.log" \
+    -o "-p $((port + $1)) -c cluster_name=node$1"
 }
 
 # PostgreSQL 18 enables page checksums by default. Earlier versions lack the option.

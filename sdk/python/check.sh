@@ -40,7 +40,8 @@ fi
 
 generate_code "$environment"
 for file in qcommit/v1/sessions_pb2.py qcommit/v1/sessions_pb2.pyi; do
-  cmp -s "$environment/$file" "src/$file" || { echo "src/$file is outdated; run sdk/python/check.sh generate" >&2; exit 1; }
+  cmp -s "$environment/$file" "src/$file" ||
+    { echo "src/$file is outdated; run sdk/python/check.sh generate" >&2; exit 1; }
 done
 
 ruff format --check .

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Lints and tests the TypeScript SDK, and then installs and runs its package outside the checkout.
-# Requires Node.js 20.19 or later, and Go. QCOMMIT_BINARY is the absolute path of a qcommit binary; by default one is built.
+# Requires Node.js 20.19 or later, and Go.
+# QCOMMIT_BINARY is the absolute path of a qcommit binary; by default one is built.
 set -euo pipefail
 cd "$(dirname "$0")"
 if [ -z "${QCOMMIT_BINARY:-}" ]; then

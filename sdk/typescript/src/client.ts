@@ -144,7 +144,9 @@ export class QcommitClient {
     } while (cursor !== undefined);
   }
 
-  /** Resolves when the earlier acknowledged changes of the session, or of every session, are published in the bucket. */
+  /**
+   * Resolves when the earlier acknowledged changes of the session, or of every session, are published in the bucket.
+   */
   async flush(sessionId?: string, options: types.RequestOptions = {}): Promise<void> {
     validateOptions(options, requestSchema);
     if (sessionId === undefined) return flushPartitions(this.#dispatcher, options);

@@ -5,7 +5,9 @@ let prefix = "";
 let prefixTime = 0;
 let sequence = 0;
 
-/** Returns a unique commit ID that holds its creation time, so that a node refuses it after the deduplication window. */
+/**
+ * Returns a unique commit ID that holds its creation time, so that a node refuses it after the deduplication window.
+ */
 export function createCommitId(): string {
   const now = Date.now();
   if (now !== prefixTime) {

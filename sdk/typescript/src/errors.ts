@@ -14,7 +14,9 @@ export type ErrorCode =
   | "outcome_unknown"
   | "history_changed";
 
-/** The base class of every error of a request. Only {@link OutcomeUnknownError} leaves open whether a write took effect. */
+/**
+ * The base class of every error of a request. Only {@link OutcomeUnknownError} leaves open whether a write took effect.
+ */
 export abstract class QcommitError extends Error {
   abstract readonly code: ErrorCode;
   override readonly name = this.constructor.name;

@@ -57,7 +57,8 @@ export async function listSessions(
 }
 
 /**
- * Returns all sessions from `options.cursor` to the result's cursor, which it chooses for about `options.limit` of them.
+ * Returns all sessions from `options.cursor` to the result's cursor, which it chooses for about `options.limit` of
+ * them.
  * `isShort` is true if a partition has ended its scan there because of deleted sessions.
  */
 async function listAfterCursor(

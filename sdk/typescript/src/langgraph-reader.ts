@@ -22,7 +22,9 @@ import {
 
 export type DeltaHistories = Awaited<ReturnType<BaseCheckpointSaver["getDeltaChannelHistory"]>>;
 
-/** What rebuilds a delta channel: its last snapshot and the later writes, from the nearest `ancestorCount` ancestors. */
+/**
+ * What rebuilds a delta channel: its last snapshot and the later writes, from the nearest `ancestorCount` ancestors.
+ */
 interface StoredHistory {
   seed?: StoredValue;
   writes: TaskWrite[];

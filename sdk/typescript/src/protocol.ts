@@ -1,4 +1,5 @@
-// The parts of sessions.proto that the SDK uses. A hash or a cluster's ID is a bigint, and every other integer is a number.
+// The parts of sessions.proto that the SDK uses.
+// A hash or a cluster's ID is a bigint, and every other integer is a number.
 import type * as types from "./types.js";
 
 export enum ErrorCode {

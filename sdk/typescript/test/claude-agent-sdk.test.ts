@@ -102,7 +102,7 @@ test("applies an append that exceeds a commit whole or not at all", async () => 
   expect(await createStore().load(key)).toEqual(entries);
 });
 
-test("keeps an entry that exceeds a commit, its neighbors and concurrent appends like InMemorySessionStore", async () => {
+test("keeps an oversized entry, its neighbors and concurrent appends like InMemorySessionStore", async () => {
   const key = createKey();
   const batch = [{ type: "before" }, { type: "large", text: 'é"😀\\'.repeat(2 << 20) }, { type: "after" }];
   const appendEntries = async (store: sdk.SessionStore, otherStore: sdk.SessionStore) => {

@@ -12,7 +12,9 @@ async function startCluster(nodeFlags: string[] = []): Promise<void> {
 
 afterEach(() => cluster.stop());
 
-/** Starts 4 concurrent writers for each of 32 sessions, and returns a function that continues, ends and verifies them. */
+/**
+ * Starts 4 concurrent writers for each of 32 sessions, and returns a function that continues, ends and verifies them.
+ */
 async function startLoad(): Promise<() => Promise<void>> {
   const { client } = cluster;
   const histories = Array.from({ length: 32 }, (): string[] => []);

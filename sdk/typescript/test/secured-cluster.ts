@@ -38,11 +38,13 @@ export function useSecuredCluster(): ClientOptions {
       const address = await findFreeAddress();
       endpoints.push(address);
       startCommand(
-        `node --allow-tmpfs --credentials-dir credentials --data-dir ${name} --listen ${address} --http-listen ${await findFreeAddress()} ` +
+        `node --allow-tmpfs --credentials-dir credentials --data-dir ${name} ` +
+          `--listen ${address} --http-listen ${await findFreeAddress()} ` +
           `--store s3://qcommit/secured?endpoint=http://${storeAddress}`,
       );
     }
-    const initCommand = `init --endpoints ${endpoints.join(",")} --tls-ca credentials/ca.crt --token-file credentials/admin.token`;
+    const credentialFlags = "--tls-ca credentials/ca.crt --token-file credentials/admin.token";
+    const initCommand = `init --endpoints ${endpoints.join(",")} ${credentialFlags}`;
     await vi.waitFor(() => runCommand(initCommand), { timeout: 60_000, interval: 200 });
     Object.assign(options, { endpoints, token, tls: { ca: await readFile(join(directory, "credentials/ca.crt")) } });
   });
