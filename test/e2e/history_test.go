@@ -81,7 +81,8 @@ func TestNoVersionOfLostHistoryIsValidAfterRecover(t *testing.T) {
 	f.commitMessages("s", "lost")
 	lost := f.readPage("s")
 	f.KillNodes()
-	requireNoError(t, f.Nodes[1].RemoveData(), f.Nodes[2].RemoveData(), survivor.Start(), f.Nodes[1].Start(), f.Nodes[2].Start())
+	requireNoError(t, f.Nodes[1].RemoveData(), f.Nodes[2].RemoveData(),
+		survivor.Start(), f.Nodes[1].Start(), f.Nodes[2].Start())
 	f.waitForAdvice("qcommit recover")
 	requireNoError(t, f.runRecover("--force", f.Nodes[1].GRPCAddress, f.Nodes[2].GRPCAddress))
 	f.removeOldLogs()

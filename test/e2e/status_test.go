@@ -135,7 +135,8 @@ func TestStatusIsHealthyRightAfterInit(t *testing.T) {
 	for round := range 3 {
 		f.KillNodes()
 		for _, node := range f.Nodes {
-			requireNoError(t, node.RemoveData(), node.Start("--store", f.formatStoreURL(fmt.Sprint("qcommit/round-", round))))
+			requireNoError(t, node.RemoveData(),
+				node.Start("--store", f.formatStoreURL(fmt.Sprint("qcommit/round-", round))))
 			// Slow syncs make the first elections outlast the start of the next command.
 			waitUntil(f.ctx, t, func() error {
 				return node.SetFaults(f.ctx, devcluster.Faults{SyncDelayMilliseconds: 50})
