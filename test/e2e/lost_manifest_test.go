@@ -42,7 +42,7 @@ func TestEveryReaderReportsTheLossOfTheNewestManifest(t *testing.T) {
 	f.KillNodes()
 	revertManifests()
 	for _, node := range f.Nodes {
-		requireNoError(t, node.Wipe(), node.Start())
+		requireNoError(t, node.RemoveData(), node.Start())
 	}
 	const cause = "the newest manifest is lost, or a flush did not finish, so 2 sessions"
 	requireReport := func(isFailure bool, expectedTexts []string, arguments ...string) {
@@ -89,7 +89,7 @@ func TestRecoverFromBucketWithoutManifestAndQuorumSavesOtherPartitions(t *testin
 	f, continued, _, _ := startFixtureWithTwoFlushes(t)
 	f.KillNodes()
 	f.deleteManifestsOfFirstPartition()
-	requireNoError(t, f.Nodes[1].Wipe(), f.Nodes[2].Wipe())
+	requireNoError(t, f.Nodes[1].RemoveData(), f.Nodes[2].RemoveData())
 	for _, node := range f.Nodes {
 		requireNoError(t, node.Start())
 	}
