@@ -107,6 +107,7 @@ type AgentOptions struct {
 // Agent is a node's part of the controller. Its exported methods are safe for concurrent use.
 type Agent struct {
 	*bootstrap.Initializer
+	*viewStore
 	options   AgentOptions
 	nodeID    uint64
 	metrics   *metrics
@@ -114,8 +115,8 @@ type Agent struct {
 	ownership *ownership.Monitor
 	joiner    *bootstrap.Joiner
 	recoverer *bootstrap.Recoverer
-	// signal wakes the agent's task, and saveSignal the task that writes the map file.
-	signal, saveSignal sched.Signal
+	// signal wakes the agent's task.
+	signal sched.Signal
 
 	// clusterID is 0 until the node's membership of a cluster is durable.
 	clusterID       atomic.Uint64
@@ -123,21 +124,17 @@ type Agent struct {
 	storeProbeCount atomic.Int32
 	indexReadCount  atomic.Int32
 	machineState    atomic.Pointer[machineState]
-	view            atomic.Pointer[view]
 	// plannedMap passes the initial map from the joining task to the agent's task.
 	plannedMap atomic.Pointer[clustermap.Map]
 
 	erasure           localErasure
 	leaderEnvironment *leaderEnvironment
-
-	// settingsSignal wakes the task that copies the cluster's settings to the bucket.
-	settingsSignal sched.Signal
-	bucketSettings atomic.Pointer[bucketSettings]
-	confirmation   atomic.Pointer[settingsConfirmation]
+	settingsUploader  settingsUploader
+	confirmation      atomic.Pointer[settingsConfirmation]
 
 	// The fields below belong to the agent's task.
 	reporter reporter
-	local    localState
+	local    localReplicas
 	leader   *leader
 	lastStep time.Duration
 }
@@ -149,16 +146,14 @@ func NewAgent(options AgentOptions) (*Agent, error) {
 	}
 	options.DeadNodeTimeout = cmp.Or(options.DeadNodeTimeout, timeouts.DeadNode)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	runtime := options.Runtime
 	a := &Agent{
 		options: options, nodeID: options.Host.NodeID(), metrics: newMetrics(options.Registerer),
-		signal: runtime.NewSignal(), saveSignal: runtime.NewSignal(),
-		settingsSignal: runtime.NewSignal(),
+		signal: options.Runtime.NewSignal(),
 	}
+	a.createLocalParts()
 	a.createParts()
-	a.loadPendingErasure()
+	a.erasure.loadPendingErasure()
 	a.clusterID.Store(options.Host.ClusterID())
-	a.view.Store(&view{clusterMap: a.loadMap()})
 	// Fence notices must arrive before Run.
 	options.Network.SetHandler(transport.Control, a.endpoint)
 	return a, nil
@@ -171,7 +166,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	defer cancel()
 	tasks := sched.NewGroup(a.options.Runtime, 0)
 	for _, task := range []func(context.Context) error{
-		a.runMembership, a.runMapWriter, a.runSettingsUploader, a.ownership.RunStorePoller,
+		a.runMembership, a.runMapWriter, a.settingsUploader.runUploads, a.ownership.RunStorePoller,
 		a.ownership.VerifySharedStore,
 	} {
 		tasks.Go(func() error {
@@ -238,7 +233,7 @@ func (a *Agent) takeStep(ctx context.Context) {
 	if a.exchangeWithGroups(ctx) != nil || a.clusterID.Load() == 0 {
 		return
 	}
-	a.sendReportIfDue()
+	a.reporter.sendReportIfDue(a.local.utilization.value)
 	if a.leader != nil {
 		a.leader.takeStep()
 	}
@@ -254,7 +249,7 @@ func (a *Agent) handleInbox(ctx context.Context, tasks *sched.Group) {
 		case *controllerpb.ControlMessage_Report:
 			a.handleReport(content.Report)
 		case *controllerpb.ControlMessage_ReportReply:
-			a.handleReportReply(message.FromAddress, content.ReportReply)
+			a.reporter.handleReportReply(message.FromAddress, content.ReportReply)
 		case *controllerpb.ControlMessage_Invitation:
 			a.reporter.joinRequesterAddress = message.FromAddress
 			a.joiner.HandleJoinRequest(content.Invitation.GetClusterId(), message.FromAddress)

@@ -44,9 +44,7 @@ type leaderEnvironment struct {
 
 // leaderAgent is what every node can do, and the leader does too.
 type leaderAgent interface {
-	getReportInterval() time.Duration
-	getUnreachableTimeout() time.Duration
-	getEraseInterval() time.Duration
+	agentIntervals
 	newStatusInput(clusterMap *clustermap.Map, observed *observations) status.Input
 	buildStatus(input status.Input) *pb.ClusterStatus
 	newReportReply(report *controllerpb.NodeReport) *controllerpb.ReportReply

@@ -10,6 +10,7 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/partition"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -17,8 +18,14 @@ import (
 // MinSampleTime is the shortest period from which a rate is computed.
 const MinSampleTime = 450 * time.Millisecond
 
-// localState is the agent's record of the node's replicas.
-type localState struct {
+// localReplicas applies the map to the node's replicas, and records their state for the reports.
+type localReplicas struct {
+	nodeID     uint64
+	runtime    sched.Runtime
+	host       *replication.Host
+	partitions Partitions
+	measureCPU func() float64
+
 	// appliedMap is the map that the groups last received.
 	appliedMap *clustermap.Map
 	// successions belongs to appliedMap.
@@ -65,16 +72,16 @@ func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 	}
 	snapshots, err := runOnLoop(ctx, a, func() []replicaSnapshot {
 		if clusterMap != previousMap {
-			a.applyNodes(clusterMap)
+			a.local.applyNodes(clusterMap)
 		}
 		for _, group := range a.options.Host.Groups() {
-			a.applyRecord(clusterMap, group, successions[group.ID()])
+			a.local.applyRecord(clusterMap, group, successions[group.ID()])
 		}
 		bufferFill = a.options.Partitions.GetBufferFill()
 		disk = a.options.Partitions.GetDiskStatus()
 		latencies = a.options.Host.GetLatencies()
 		busyTime = a.options.Host.GetBusyTime()
-		return a.readReplicas()
+		return a.local.readReplicas()
 	})
 	if err != nil {
 		return err
@@ -82,10 +89,11 @@ func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 	a.logOwnState(previousMap, clusterMap)
 	a.local.appliedMap, a.local.bufferFill, a.local.disk = clusterMap, bufferFill, disk
 	a.local.successions = successions
-	a.sampleUtilization(busyTime)
+	a.local.sampleUtilization(busyTime)
+	a.metrics.utilization.Set(a.local.utilization.value)
 	a.local.latency = encodeLatencies(latencies)
 	a.metrics.setLatencies(latencies, clusterMap.GetNode(a.nodeID))
-	a.local.groups = a.completeReports(snapshots)
+	a.local.groups = a.local.completeReports(snapshots)
 	a.updateErasure(clusterMap, snapshots)
 	if !slices.EqualFunc(a.local.groups, a.view.Load().localGroups, haveEqualRoutes) {
 		a.updateView(func(next *view) { next.localGroups = a.local.groups })
@@ -95,17 +103,16 @@ func (a *Agent) exchangeWithGroups(ctx context.Context) error {
 }
 
 // sampleUtilization takes the event loop's utilization if it is above the CPU's, as it is on a node with many cores.
-func (a *Agent) sampleUtilization(busyTime time.Duration) {
-	previous, now := a.local.utilization, a.options.Runtime.Elapsed()
+func (r *localReplicas) sampleUtilization(busyTime time.Duration) {
+	previous, now := r.utilization, r.runtime.Elapsed()
 	if now-previous.time < MinSampleTime {
 		return
 	}
 	value := min(1, float64(busyTime-previous.busyTime)/float64(now-previous.time))
-	if a.options.MeasureCPU != nil {
-		value = max(value, a.options.MeasureCPU())
+	if r.measureCPU != nil {
+		value = max(value, r.measureCPU())
 	}
-	a.local.utilization = utilizationSample{time: now, busyTime: busyTime, value: value}
-	a.metrics.utilization.Set(value)
+	r.utilization = utilizationSample{time: now, busyTime: busyTime, value: value}
 }
 
 func haveEqualRoutes(a, b *controllerpb.GroupReport) bool {
@@ -123,21 +130,21 @@ func (a *Agent) logOwnState(previousMap, clusterMap *clustermap.Map) {
 }
 
 // applyNodes runs on the event loop.
-func (a *Agent) applyNodes(clusterMap *clustermap.Map) {
+func (r *localReplicas) applyNodes(clusterMap *clustermap.Map) {
 	for _, node := range clusterMap.Nodes {
 		switch {
 		case !clustermap.IsExcluded(node):
-		case node.Id != a.nodeID:
-			a.options.Host.MarkNodeRemoved(node.Id)
+		case node.Id != r.nodeID:
+			r.host.MarkNodeRemoved(node.Id)
 		case node.State != controllerpb.NodeState_DECOMMISSIONED:
-			a.options.Host.Fail(fmt.Errorf("%w: the cluster has removed node %016x", replication.ErrOldDisk, a.nodeID))
+			r.host.Fail(fmt.Errorf("%w: the cluster has removed node %016x", replication.ErrOldDisk, r.nodeID))
 		}
 	}
 }
 
 // applyRecord runs on the event loop.
-func (a *Agent) applyRecord(clusterMap *clustermap.Map, group *replication.Group, succession []uint64) {
-	host := a.options.Host
+func (r *localReplicas) applyRecord(clusterMap *clustermap.Map, group *replication.Group, succession []uint64) {
+	host := r.host
 	record := clusterMap.GetGroup(group.ID())
 	for _, member := range slices.Concat(group.Membership().Members, record.GetMembership().GetMembers()) {
 		host.SetAddress(member.NodeId, clusterMap.GetMemberAddress(member))
@@ -155,16 +162,16 @@ func (a *Agent) applyRecord(clusterMap *clustermap.Map, group *replication.Group
 	}
 	group.SetTarget(target)
 	if record.IsSplitRequested && group.IsLeading() {
-		a.options.Partitions.RequestSplit(record.FirstHash, record.Depth)
+		r.partitions.RequestSplit(record.FirstHash, record.Depth)
 	}
 	host.ObserveMembership(group.ID(), record.Membership)
 }
 
 // readReplicas runs on the event loop.
-func (a *Agent) readReplicas() (snapshots []replicaSnapshot) {
-	reports := append(a.options.Partitions.GetReports(), partition.Report{FirstHash: GroupID, LastHash: GroupID})
+func (r *localReplicas) readReplicas() (snapshots []replicaSnapshot) {
+	reports := append(r.partitions.GetReports(), partition.Report{FirstHash: GroupID, LastHash: GroupID})
 	for _, partitionReport := range reports {
-		group := a.options.Host.GetGroup(partitionReport.FirstHash)
+		group := r.host.GetGroup(partitionReport.FirstHash)
 		if group == nil {
 			continue
 		}
@@ -183,15 +190,15 @@ func (a *Agent) readReplicas() (snapshots []replicaSnapshot) {
 }
 
 // completeReports adds the leaders' usage to the snapshots.
-func (a *Agent) completeReports(snapshots []replicaSnapshot) (reports []*controllerpb.GroupReport) {
-	now, samples := a.options.Runtime.Elapsed(), map[uint64]rateSample{}
+func (r *localReplicas) completeReports(snapshots []replicaSnapshot) (reports []*controllerpb.GroupReport) {
+	now, samples := r.runtime.Elapsed(), map[uint64]rateSample{}
 	for _, snapshot := range snapshots {
 		report, source := snapshot.report, snapshot.partition
 		reports = append(reports, report)
 		if !report.IsLeading {
 			continue
 		}
-		sample := a.local.samples[report.FirstHash].advance(rateSample{
+		sample := r.samples[report.FirstHash].advance(rateSample{
 			term: report.Term, depth: report.Depth, time: now, commitCount: float64(source.CommitCount),
 			readCount: float64(source.ReadCount), writtenBytes: float64(source.WrittenBytes),
 		})
@@ -203,7 +210,7 @@ func (a *Agent) completeReports(snapshots []replicaSnapshot) (reports []*control
 		}
 		if source.OldestPendingErasure != 0 {
 			report.Usage.OldestPendingErasureAgeMs = max(1,
-				a.options.Runtime.Now().Sub(time.UnixMicro(source.OldestPendingErasure)).Milliseconds())
+				r.runtime.Now().Sub(time.UnixMicro(source.OldestPendingErasure)).Milliseconds())
 		}
 		report.Divergence, report.BucketGap = source.Divergence, source.BucketGap
 		report.PublishedVersion = source.PublishedVersion
@@ -213,7 +220,7 @@ func (a *Agent) completeReports(snapshots []replicaSnapshot) (reports []*control
 		report.Damage, report.ScrubError = health.Damage, health.ScrubError
 		report.CompactionError, report.CollectionError = health.CompactionError, health.CollectionError
 	}
-	a.local.samples = samples
+	r.samples = samples
 	return reports
 }
 

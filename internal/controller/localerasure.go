@@ -8,6 +8,8 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/status"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -21,12 +23,24 @@ const (
 
 // localErasure is what a node knows about the removed bytes on its disk.
 type localErasure struct {
+	runtime             sched.Runtime
+	log                 *logstore.Store
+	intervals           agentIntervals
+	getCacheErasedUntil func() time.Duration
+
 	// removals and lastObservation belong to the agent's task.
 	removals        []observedRemoval
 	lastObservation time.Duration
 
 	// isLeaving is true once a decommissioning has moved the last replica.
 	isLeaving, isDiskErased, hasSetAsideLog atomic.Bool
+}
+
+// agentIntervals change with the cluster's size and settings.
+type agentIntervals interface {
+	getEraseInterval() time.Duration
+	getReportInterval() time.Duration
+	getUnreachableTimeout() time.Duration
 }
 
 // observedRemoval was the oldest pending removal of the node's replicas.
@@ -47,8 +61,8 @@ func (a *Agent) getEraseInterval() time.Duration {
 
 // updateErasure follows each reading of the local replicas.
 func (a *Agent) updateErasure(clusterMap *clustermap.Map, snapshots []replicaSnapshot) {
-	a.observeRemovals(snapshots)
-	a.savePendingErasure()
+	a.erasure.observeRemovals(snapshots)
+	a.erasure.savePendingErasure()
 	a.observeDeparture(clusterMap)
 	age := a.erasure.getPendingAge(a.options.Runtime.Elapsed())
 	for _, report := range a.local.groups {
@@ -62,9 +76,9 @@ func (a *Agent) updateErasure(clusterMap *clustermap.Map, snapshots []replicaSna
 
 // observeRemovals keeps each removal pending for one erase interval after the replicas have dropped it,
 // and then until the cache, whose writes are paced, has erased what has expired.
-func (a *Agent) observeRemovals(snapshots []replicaSnapshot) {
-	e, now := &a.erasure, a.options.Runtime.Elapsed()
-	runningTime := min(now-e.lastObservation, a.getUnreachableTimeout()) // A suspended process erases nothing.
+func (e *localErasure) observeRemovals(snapshots []replicaSnapshot) {
+	now := e.runtime.Elapsed()
+	runningTime := min(now-e.lastObservation, e.intervals.getUnreachableTimeout()) // A suspended process erases nothing.
 	for index := range e.removals {
 		e.removals[index].resolvedDuration += runningTime
 	}
@@ -77,10 +91,10 @@ func (a *Agent) observeRemovals(snapshots []replicaSnapshot) {
 		e.removals[index].resolvedDuration = 0
 	} else if oldestTime != 0 {
 		// The removal reached this node after its last observation without one, whatever the wall clocks say.
-		age := min(a.options.Runtime.Now().Sub(time.UnixMicro(oldestTime)), e.getPendingAge(now)+runningTime)
+		age := min(e.runtime.Now().Sub(time.UnixMicro(oldestTime)), e.getPendingAge(now)+runningTime)
 		e.removals = append(e.removals, observedRemoval{removalTime: oldestTime, removedAt: now - max(0, age)})
 	}
-	interval, erasedUntil := a.getEraseInterval()+a.getReportInterval(), a.options.GetCacheErasedUntil()
+	interval, erasedUntil := e.intervals.getEraseInterval()+e.intervals.getReportInterval(), e.getCacheErasedUntil()
 	for index, known := range e.removals {
 		if known.resolvedDuration-runningTime <= interval {
 			e.removals[index].expiredAt = now
@@ -93,24 +107,24 @@ func (a *Agent) observeRemovals(snapshots []replicaSnapshot) {
 }
 
 // savePendingErasure writes to the log only when the first removal becomes pending or the last one is erased.
-func (a *Agent) savePendingErasure() {
+func (e *localErasure) savePendingErasure() {
 	var value []byte
-	if len(a.erasure.removals) > 0 {
+	if len(e.removals) > 0 {
 		value = []byte{1}
 	}
-	if !slices.Equal(value, a.options.Log.GetMetadata(pendingErasureKey)) {
-		a.options.Log.SetMetadata(pendingErasureKey, value)
-		a.options.Log.Submit()
+	if !slices.Equal(value, e.log.GetMetadata(pendingErasureKey)) {
+		e.log.SetMetadata(pendingErasureKey, value)
+		e.log.Submit()
 	}
 }
 
 // loadPendingErasure keeps the removals of the previous process pending for another erase interval. The replicas may
 // no longer report them, although the log, the cache or the index directory still has their bytes.
-func (a *Agent) loadPendingErasure() {
-	if a.options.Log.GetMetadata(pendingErasureKey) != nil {
-		now := a.options.Runtime.Elapsed()
-		a.erasure.removals = []observedRemoval{{removalTime: unknownRemovalTime, removedAt: now}}
-		a.erasure.lastObservation = now
+func (e *localErasure) loadPendingErasure() {
+	if e.log.GetMetadata(pendingErasureKey) != nil {
+		now := e.runtime.Elapsed()
+		e.removals = []observedRemoval{{removalTime: unknownRemovalTime, removedAt: now}}
+		e.lastObservation = now
 	}
 }
 
@@ -134,12 +148,12 @@ func (e *localErasure) getPendingAge(now time.Duration) (age time.Duration) {
 	return age
 }
 
-func (a *Agent) describeErasure(report *controllerpb.NodeReport) *controllerpb.NodeReport {
-	report.PendingErasureAgeMs = a.erasure.getPendingAge(a.options.Runtime.Elapsed()).Milliseconds()
-	report.WallTime = a.options.Runtime.Now().UnixMicro()
-	report.HasSetAsideLog = a.erasure.hasSetAsideLog.Load()
+func (e *localErasure) describeErasure(report *controllerpb.NodeReport) *controllerpb.NodeReport {
+	report.PendingErasureAgeMs = e.getPendingAge(e.runtime.Elapsed()).Milliseconds()
+	report.WallTime = e.runtime.Now().UnixMicro()
+	report.HasSetAsideLog = e.hasSetAsideLog.Load()
 	report.CanEraseDisk = !report.HasSetAsideLog
-	report.IsDiskErased = report.CanEraseDisk && a.erasure.isDiskErased.Load()
+	report.IsDiskErased = report.CanEraseDisk && e.isDiskErased.Load()
 	return report
 }
 

@@ -69,7 +69,7 @@ func (m *stateMachine) Close() {}
 func (m *stateMachine) publishState() {
 	m.agent.machineState.Store(&machineState{machine: m, clusterMap: m.clusterMap, leaderTerm: m.leaderTerm})
 	m.agent.signal.Notify()
-	m.agent.settingsSignal.Notify()
+	m.agent.settingsUploader.signal.Notify()
 }
 
 // proposeUpdate drops the update unless base is the newest map, applied or proposed. The leader

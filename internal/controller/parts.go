@@ -14,6 +14,27 @@ import (
 
 type message = channel.Message
 
+// createLocalParts gives each part in this package the options that it uses.
+func (a *Agent) createLocalParts() {
+	options := &a.options
+	a.viewStore = newViewStore(options, options.Host.ClusterID, a.metrics.mapVersion)
+	a.local = localReplicas{
+		nodeID: a.nodeID, runtime: options.Runtime, host: options.Host, partitions: options.Partitions,
+		measureCPU: options.MeasureCPU,
+	}
+	a.reporter = reporter{
+		runtime: options.Runtime, logger: options.Logger, address: options.Address, seeds: options.Seeds,
+		views: a.viewStore, agent: a,
+	}
+	a.erasure = localErasure{
+		runtime: options.Runtime, log: options.Log, intervals: a, getCacheErasedUntil: options.GetCacheErasedUntil,
+	}
+	a.settingsUploader = settingsUploader{
+		runtime: options.Runtime, store: options.Guard, logger: options.Logger, getMachineState: a.machineState.Load,
+		signal: options.Runtime.NewSignal(),
+	}
+}
+
 // createParts connects the agent to the control channel, the packages ownership and bootstrap, and the leader.
 func (a *Agent) createParts() {
 	options := &a.options
@@ -42,7 +63,7 @@ func (a *Agent) createParts() {
 	a.leaderEnvironment = &leaderEnvironment{
 		runtime: options.Runtime, logger: options.Logger, metrics: a.metrics, endpoint: a.endpoint,
 		address: options.Address, deadNodeTimeout: options.DeadNodeTimeout, postToLoop: options.Host.Post,
-		getClusterID: a.clusterID.Load, loadBucketSettings: a.bucketSettings.Load, agent: a,
+		getClusterID: a.clusterID.Load, loadBucketSettings: a.settingsUploader.bucketSettings.Load, agent: a,
 	}
 }
 
@@ -64,7 +85,7 @@ func (a *Agent) handleJoin(clusterID uint64, initialMap *clustermap.Map) {
 }
 
 func (a *Agent) readInitialSettings(ctx context.Context) (*pb.ClusterSettings, string, error) {
-	inBucket, err := a.readBucketSettings(ctx, a.options.Store)
+	inBucket, err := a.settingsUploader.readBucketSettings(ctx, a.options.Store)
 	if err != nil {
 		return nil, "", err
 	}

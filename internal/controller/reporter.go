@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -25,8 +26,19 @@ const (
 	maxStoreProbeCount = 4
 )
 
-// reporter is the state of the exchange with the controller leader.
+// reporter finds the controller leader, decides when the node reports to it, and applies its replies to the view.
 type reporter struct {
+	runtime sched.Runtime
+	logger  *slog.Logger
+	address string
+	seeds   []string
+	views   *viewStore
+	agent   interface {
+		getReportInterval() time.Duration
+		findControllerLeader() string
+		sendReport(address string)
+	}
+
 	nextReport time.Duration
 	// lastReply is when the leader last answered.
 	lastReply time.Duration
@@ -47,7 +59,7 @@ func (a *Agent) describeNode() *clustermap.Node {
 
 func (a *Agent) newReportMessage() *message {
 	clusterMap := a.getMap()
-	return &message{Content: &controllerpb.ControlMessage_Report{Report: a.describeErasure(&controllerpb.NodeReport{
+	report := a.erasure.describeErasure(&controllerpb.NodeReport{
 		Node: a.describeNode(), Groups: a.local.groups, BufferFill: a.local.bufferFill, Latency: a.local.latency,
 		MapEpoch: clusterMap.Epoch, MapVersion: clusterMap.Version, AbandonedLogs: a.joiner.GetOldLogs().AbandonedNames,
 		HintEpoch: a.reporter.hintEpoch, HintVersion: a.reporter.hintVersion, Challenge: a.reporter.challenge,
@@ -56,34 +68,31 @@ func (a *Agent) newReportMessage() *message {
 		Utilization: a.local.utilization.value, Disk: a.local.disk,
 		IsStoreUnconfirmed:     !a.options.Guard.IsStoreConfirmed(),
 		MaxBucketFormatVersion: cmp.Or(a.options.MaxBucketFormatVersion, format.EncryptedVersion),
-	})}}
+	})
+	return &message{Content: &controllerpb.ControlMessage_Report{Report: report}}
 }
 
-func (a *Agent) setControllerAddress(address string) {
-	if a.view.Load().controllerAddress != address {
-		a.updateView(func(next *view) { next.controllerAddress = address })
-	}
-}
+func (a *Agent) sendReport(address string) { a.endpoint.Send(address, a.newReportMessage()) }
 
-func (a *Agent) sendReportIfDue() {
-	now := a.options.Runtime.Elapsed()
-	if now < a.reporter.nextReport {
+func (r *reporter) sendReportIfDue(utilization float64) {
+	now := r.runtime.Elapsed()
+	if now < r.nextReport {
 		return
 	}
-	interval := a.getReportInterval()
-	if now-a.reporter.lastReply > 2*interval+pollInterval {
-		a.setControllerAddress("")
+	interval := r.agent.getReportInterval()
+	if now-r.lastReply > 2*interval+pollInterval {
+		r.views.setControllerAddress("")
 	}
-	address := a.findControllerLeader()
+	address := r.agent.findControllerLeader()
 	if address == "" {
-		address, interval = a.chooseSearchAddress(), min(interval, searchInterval)
+		address, interval = r.chooseSearchAddress(), min(interval, searchInterval)
 	}
-	if a.local.utilization.value > balancer.BusyUtilization {
+	if utilization > balancer.BusyUtilization {
 		interval /= 2 // The balancer must see a backlog before its requests time out.
 	}
-	a.reporter.nextReport = now + interval - pollInterval/2
+	r.nextReport = now + interval - pollInterval/2
 	if address != "" {
-		a.endpoint.Send(address, a.newReportMessage())
+		r.agent.sendReport(address)
 	}
 }
 
@@ -105,30 +114,30 @@ func (a *Agent) findControllerLeader() string {
 
 // chooseSearchAddress follows a redirect, or else takes the next of the controller's members, the
 // seeds and a random node, any of which may know the leader.
-func (a *Agent) chooseSearchAddress() string {
-	if address := a.reporter.redirectAddress; address != "" {
-		a.reporter.redirectAddress = ""
+func (r *reporter) chooseSearchAddress() string {
+	if address := r.redirectAddress; address != "" {
+		r.redirectAddress = ""
 		return address
 	}
-	clusterMap := a.getMap()
+	clusterMap := r.views.getMap()
 	var addresses []string
 	if group := clusterMap.GetGroup(GroupID); group != nil {
 		addresses = clusterMap.GetRoute(group, 0).Addresses
 		addresses = append(addresses,
-			clusterMap.Nodes[a.options.Runtime.Uint64()%uint64(len(clusterMap.Nodes))].Address)
+			clusterMap.Nodes[r.runtime.Uint64()%uint64(len(clusterMap.Nodes))].Address)
 	}
-	if seeds := a.options.Seeds; len(seeds) > 0 {
-		addresses = append(addresses, seeds[a.options.Runtime.Uint64()%uint64(len(seeds))])
+	if seeds := r.seeds; len(seeds) > 0 {
+		addresses = append(addresses, seeds[r.runtime.Uint64()%uint64(len(seeds))])
 	}
-	if address := a.reporter.joinRequesterAddress; address != "" {
+	if address := r.joinRequesterAddress; address != "" {
 		addresses = append(addresses, address)
 	}
-	addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == a.options.Address })
+	addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == r.address })
 	if len(addresses) == 0 {
 		return ""
 	}
-	a.reporter.searchCount++
-	return addresses[a.reporter.searchCount%len(addresses)]
+	r.searchCount++
+	return addresses[r.searchCount%len(addresses)]
 }
 
 func (a *Agent) handleDisconnect(address string) {
@@ -174,18 +183,17 @@ func (a *Agent) sendReportReply(report *controllerpb.NodeReport, reply *controll
 	a.endpoint.Send(report.Node.Address, &message{ToNodeId: report.Node.Id, Content: content})
 }
 
-func (a *Agent) handleReportReply(fromAddress string, reply *controllerpb.ReportReply) {
-	r := &a.reporter
+func (r *reporter) handleReportReply(fromAddress string, reply *controllerpb.ReportReply) {
 	if reply.Update != nil {
-		if next, err := a.getMap().ApplyUpdate(reply.Update); err != nil {
-			a.options.Logger.Error("refused a cluster map update", "from", fromAddress, "error", err)
+		if next, err := r.views.getMap().ApplyUpdate(reply.Update); err != nil {
+			r.logger.Error("refused a cluster map update", "from", fromAddress, "error", err)
 		} else {
-			a.adoptMap(next)
+			r.views.adoptMap(next)
 		}
 	}
 	if reply.HintEpoch == 0 {
-		if fromAddress == a.view.Load().controllerAddress {
-			a.setControllerAddress("")
+		if fromAddress == r.views.view.Load().controllerAddress {
+			r.views.setControllerAddress("")
 		}
 		r.redirectAddress = reply.RedirectAddress
 		if r.redirectAddress != "" {
@@ -193,20 +201,20 @@ func (a *Agent) handleReportReply(fromAddress string, reply *controllerpb.Report
 		}
 		return
 	}
-	a.setControllerAddress(fromAddress)
-	r.lastReply, r.redirectAddress = a.options.Runtime.Elapsed(), ""
+	r.views.setControllerAddress(fromAddress)
+	r.lastReply, r.redirectAddress = r.runtime.Elapsed(), ""
 	r.hintEpoch, r.hintVersion = reply.HintEpoch, reply.HintVersion
 	if len(reply.Hints) > 0 {
-		hints := make(map[uint64]uint64, len(a.getMap().Groups))
-		maps.Copy(hints, a.view.Load().hints)
+		hints := make(map[uint64]uint64, len(r.views.getMap().Groups))
+		maps.Copy(hints, r.views.view.Load().hints)
 		for _, hint := range reply.Hints {
 			hints[hint.FirstHash] = hint.NodeId
 		}
-		a.updateView(func(next *view) { next.hints = hints })
+		r.views.updateView(func(next *view) { next.hints = hints })
 	}
 	if reply.Challenge != 0 && reply.Challenge != r.challenge {
 		r.challenge = reply.Challenge
-		a.endpoint.Send(fromAddress, a.newReportMessage())
+		r.agent.sendReport(fromAddress)
 	}
 }
 

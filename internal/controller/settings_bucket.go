@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -50,45 +52,56 @@ func (l *leader) getBucketSettings() *bucketSettings {
 	return nil
 }
 
-// runSettingsUploader keeps the bucket's copy current while this node leads the controller. It reads
+// settingsUploader keeps the bucket's copy current while this node leads the controller. It reads
 // once per term and writes once per revision.
-func (a *Agent) runSettingsUploader(ctx context.Context) error {
-	for a.settingsSignal.Wait(ctx, sched.NoTimeout) && ctx.Err() == nil {
-		state := a.machineState.Load()
+type settingsUploader struct {
+	runtime         sched.Runtime
+	store           objstore.Store
+	logger          *slog.Logger
+	getMachineState func() *machineState
+	// signal is notified after each change of that state.
+	signal sched.Signal
+
+	bucketSettings atomic.Pointer[bucketSettings]
+}
+
+func (u *settingsUploader) runUploads(ctx context.Context) error {
+	for u.signal.Wait(ctx, sched.NoTimeout) && ctx.Err() == nil {
+		state := u.getMachineState()
 		if state.leaderTerm == 0 {
 			continue
 		}
-		if err := a.uploadSettings(ctx, state); err != nil && ctx.Err() == nil {
-			a.options.Logger.Warn("cannot synchronize the cluster settings with the bucket", "error", err)
-			a.settingsSignal.Notify()
-			_ = sched.Sleep(ctx, a.options.Runtime, settingsRetryInterval) // The loop condition checks ctx.
+		if err := u.uploadSettings(ctx, state); err != nil && ctx.Err() == nil {
+			u.logger.Warn("cannot synchronize the cluster settings with the bucket", "error", err)
+			u.signal.Notify()
+			_ = sched.Sleep(ctx, u.runtime, settingsRetryInterval) // The loop condition checks ctx.
 		}
 	}
 	return nil
 }
 
-func (a *Agent) uploadSettings(ctx context.Context, state *machineState) (err error) {
-	known := a.bucketSettings.Load()
+func (u *settingsUploader) uploadSettings(ctx context.Context, state *machineState) (err error) {
+	known := u.bucketSettings.Load()
 	if known == nil || known.leaderTerm != state.leaderTerm {
-		if known, err = a.readBucketSettings(ctx, a.options.Guard); err != nil {
+		if known, err = u.readBucketSettings(ctx, u.store); err != nil {
 			return err
 		}
 		known.leaderTerm = state.leaderTerm
-		a.bucketSettings.Store(known)
+		u.bucketSettings.Store(known)
 	}
 	committed := state.clusterMap.GetSettings()
 	if committed.GetRevision() < known.settings.GetRevision() || proto.Equal(committed, known.getIntactSettings()) {
 		return nil
 	}
 	key := getSettingsKey(committed.Revision)
-	if err := a.options.Guard.Put(ctx, key, clustermap.EncodeSettings(committed)); err != nil {
+	if err := u.store.Put(ctx, key, clustermap.EncodeSettings(committed)); err != nil {
 		return fmt.Errorf("write %s: %w", key, err)
 	}
-	a.bucketSettings.Store(&bucketSettings{leaderTerm: state.leaderTerm, settings: committed})
+	u.bucketSettings.Store(&bucketSettings{leaderTerm: state.leaderTerm, settings: committed})
 	return nil
 }
 
-func (a *Agent) readBucketSettings(ctx context.Context, store objstore.Store) (*bucketSettings, error) {
+func (u *settingsUploader) readBucketSettings(ctx context.Context, store objstore.Store) (*bucketSettings, error) {
 	var revision uint64
 	err := objstore.ListAll(ctx, store, settingsPrefix, func(object objstore.ObjectInfo) error {
 		listed, err := strconv.ParseUint(strings.TrimPrefix(object.Key, settingsPrefix), 16, 64)
@@ -110,7 +123,7 @@ func (a *Agent) readBucketSettings(ctx context.Context, store objstore.Store) (*
 	}
 	settings, err := clustermap.DecodeSettings(data)
 	if errors.Is(err, format.ErrCorrupt) {
-		a.options.Logger.Error("replacing damaged settings in the bucket with the cluster's, or else the defaults",
+		u.logger.Error("replacing damaged settings in the bucket with the cluster's, or else the defaults",
 			"key", key, "error", err)
 		return &bucketSettings{settings: clustersettings.GetDefaults().ToProto(revision), isDamaged: true}, nil
 	}

@@ -2,22 +2,13 @@ package controller
 
 import (
 	"cmp"
-	"context"
-	"errors"
-	"io/fs"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
-	"github.com/qcommit/qcommit/internal/platform/disk"
-	"github.com/qcommit/qcommit/internal/platform/sched"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
-
-// mapWriteInterval is the least time between two writes of the map file.
-const mapWriteInterval = 5 * time.Second
 
 // view is an immutable snapshot of what the node knows. Only the agent's task replaces it.
 type view struct {
@@ -31,27 +22,6 @@ type view struct {
 
 	// routes is computed on first use, because most nodes of a large cluster are rarely asked.
 	routes atomic.Pointer[pb.Routes]
-}
-
-func (a *Agent) updateView(update func(next *view)) {
-	current := a.view.Load()
-	next := &view{
-		clusterMap: current.clusterMap, hints: current.hints, localGroups: current.localGroups,
-		controllerAddress: current.controllerAddress,
-	}
-	update(next)
-	a.view.Store(next)
-}
-
-func (a *Agent) getMap() *clustermap.Map { return a.view.Load().clusterMap }
-
-// adoptMap replaces the node's map if candidate is newer.
-func (a *Agent) adoptMap(candidate *clustermap.Map) {
-	if current := a.getMap(); candidate.IsNewerThan(current.Epoch, current.Version) {
-		a.updateView(func(next *view) { next.clusterMap = candidate })
-		a.metrics.mapVersion.Set(float64(candidate.Version))
-		a.saveSignal.Notify()
-	}
 }
 
 // GetRoutes returns the partition map with what the local replicas know more recently. The caller
@@ -115,37 +85,6 @@ func (v *view) buildRoutes() *pb.Routes {
 		routes.Routes = append(routes.Routes, route)
 	}
 	return routes
-}
-
-func (a *Agent) getMapFileName() string {
-	return "cluster-map-" + clustermap.FormatID(a.options.Host.ClusterID())
-}
-
-// loadMap returns the map on disk, or an empty one: the file is a cache.
-func (a *Agent) loadMap() *clustermap.Map {
-	empty := &clustermap.Map{}
-	data, err := disk.ReadFile(a.options.FS, a.getMapFileName())
-	if err == nil {
-		var loaded *clustermap.Map
-		if loaded, err = empty.ApplyEncodedUpdate(data); err == nil {
-			return loaded
-		}
-	}
-	if !errors.Is(err, fs.ErrNotExist) {
-		a.options.Logger.Warn("ignored the cluster map file", "error", err)
-	}
-	return empty
-}
-
-func (a *Agent) runMapWriter(ctx context.Context) error {
-	for a.saveSignal.Wait(ctx, sched.NoTimeout) && ctx.Err() == nil {
-		if err := disk.WriteFileAtomically(a.options.FS, a.getMapFileName(), a.getMap().Encode()); err != nil {
-			a.options.Logger.Warn("cannot write the cluster map file", "error", err)
-			a.saveSignal.Notify()
-		}
-		_ = sched.Sleep(ctx, a.options.Runtime, mapWriteInterval) // The loop condition checks ctx.
-	}
-	return nil
 }
 
 func (a *Agent) isControllerLeader() bool {

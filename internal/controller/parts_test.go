@@ -1,0 +1,109 @@
+package controller
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/qcommit/qcommit/internal/api/clustersettings"
+	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/objstore/memstore"
+	"github.com/qcommit/qcommit/internal/partition"
+	"github.com/qcommit/qcommit/internal/platform/disk"
+	"github.com/qcommit/qcommit/internal/platform/memdisk"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+)
+
+const testEraseInterval = 10 * time.Second
+
+// fakeAgent is the Agent and the clock around one part.
+type fakeAgent struct {
+	sched.Runtime
+	now               time.Duration
+	views             *viewStore
+	reportedAddresses []string
+}
+
+func (a *fakeAgent) Elapsed() time.Duration               { return a.now }
+func (a *fakeAgent) Now() time.Time                       { return time.Unix(0, 0).Add(a.now) }
+func (a *fakeAgent) Uint64() uint64                       { return 0 }
+func (a *fakeAgent) getEraseInterval() time.Duration      { return testEraseInterval }
+func (a *fakeAgent) getReportInterval() time.Duration     { return time.Second }
+func (a *fakeAgent) getUnreachableTimeout() time.Duration { return 3 * time.Second }
+func (a *fakeAgent) findControllerLeader() string         { return a.views.view.Load().controllerAddress }
+
+func (a *fakeAgent) sendReport(address string) {
+	a.reportedAddresses = append(a.reportedAddresses, address)
+}
+
+func openViewStore(files disk.FS) *viewStore {
+	options := &AgentOptions{Runtime: sched.NewSystemRuntime(), FS: files, Logger: slog.New(slog.DiscardHandler)}
+	return newViewStore(options, func() uint64 { return 1 }, prometheus.NewGauge(prometheus.GaugeOpts{}))
+}
+
+func TestReporterFollowsARedirectAndSearchesAgainAfterSilence(t *testing.T) {
+	agent := &fakeAgent{now: time.Hour, views: openViewStore(memdisk.New(memdisk.Options{}).Mount())}
+	r := reporter{runtime: agent, address: "self", seeds: []string{"seed"}, views: agent.views, agent: agent}
+	r.sendReportIfDue(0)
+	r.sendReportIfDue(0)
+	r.handleReportReply("seed", &controllerpb.ReportReply{RedirectAddress: "leader"})
+	r.sendReportIfDue(0)
+	r.handleReportReply("leader", &controllerpb.ReportReply{HintEpoch: 1})
+	for range 3 {
+		agent.now += agent.getReportInterval()
+		r.sendReportIfDue(0)
+	}
+	expected := []string{"seed", "leader", "leader", "leader", "seed"}
+	if !slices.Equal(agent.reportedAddresses, expected) {
+		t.Errorf("the reports went to %q, expected %q", agent.reportedAddresses, expected)
+	}
+}
+
+func TestRemovalStaysPendingForRunningTimeAndUntilTheCacheIsErased(t *testing.T) {
+	for name, test := range map[string]struct {
+		stepCount        int
+		step, cacheDelay time.Duration
+		isPending        bool
+	}{
+		"within the intervals": {stepCount: 11, step: time.Second, isPending: true},
+		"after the intervals":  {stepCount: 13, step: time.Second},
+		"suspended process":    {stepCount: 3, step: time.Hour, isPending: true},
+		"late cache":           {stepCount: 60, step: time.Second, cacheDelay: time.Minute, isPending: true},
+	} {
+		agent := &fakeAgent{now: time.Hour}
+		erasure := localErasure{runtime: agent, intervals: agent}
+		erasure.getCacheErasedUntil = func() time.Duration { return agent.now - test.cacheDelay }
+		report := partition.Report{OldestPendingErasure: agent.Now().UnixMicro()}
+		erasure.observeRemovals([]replicaSnapshot{{partition: report}})
+		for range test.stepCount {
+			agent.now += test.step
+			erasure.observeRemovals(nil)
+		}
+		if age := erasure.getPendingAge(agent.now); (age > 0) != test.isPending {
+			t.Errorf("%s: the pending age is %v, expected isPending %t", name, age, test.isPending)
+		}
+	}
+}
+
+func TestSettingsUploaderNeverWritesARevisionBelowThatOfTheBucket(t *testing.T) {
+	store := memstore.New()
+	uploader := settingsUploader{store: store}
+	for index, revision := range []uint64{2, 1} {
+		draft := new(clustermap.Map).NewDraft()
+		draft.Groups = []*clustermap.Group{{FirstHash: GroupID, LastHash: GroupID}}
+		draft.SetSettings(clustersettings.GetDefaults().ToProto(revision))
+		state := &machineState{leaderTerm: uint64(index + 1), clusterMap: &draft.Map}
+		if err := uploader.uploadSettings(t.Context(), state); err != nil {
+			t.Fatal(err)
+		}
+		_, err := store.Get(t.Context(), getSettingsKey(revision), 0, objstore.WholeObject)
+		if known := uploader.bucketSettings.Load().settings; known.Revision != 2 || (err == nil) != (revision == 2) {
+			t.Errorf("revision %d: its GET returned %v, and the known revision is %d", revision, err, known.Revision)
+		}
+	}
+}
