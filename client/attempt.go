@@ -66,15 +66,15 @@ func getMillisecondsUntil(end, now time.Time) uint32 {
 	return uint32(min(max((end.Sub(now)-1).Milliseconds()+1, 1), math.MaxUint32))
 }
 
-func (c *Client) endAttemptLocked(call *call) {
+func (call *call) endAttemptLocked() {
 	call.state = callWaiting
 	call.attempt.stream.inFlightCount--
 	call.queue.inFlightCount--
 }
 
 // abandonAttemptLocked ends an attempt that has no response.
-func (c *Client) abandonAttemptLocked(call *call) {
-	c.endAttemptLocked(call)
+func (call *call) abandonAttemptLocked() {
+	call.endAttemptLocked()
 	if call.attempt.isSent && call.isWrite() {
 		call.isOutcomeUnknown = true
 	}

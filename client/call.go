@@ -13,10 +13,6 @@ import (
 // maxPooledPayloadSize bounds the payload buffer of a recycled call.
 const maxPooledPayloadSize = 16 << 10
 
-// maxInlineReportCount bounds the results that a receiver reports itself. More get a goroutine, so that
-// it can receive meanwhile.
-const maxInlineReportCount = 8
-
 type callState uint8
 
 const (
@@ -109,30 +105,12 @@ func (c *Client) submit(ctx context.Context, call *call) error {
 		deadline = call.startTime.Add(cmp.Or(forwardedTimeout, c.options.Timeout+call.getWaitDuration()))
 	}
 	call.deadline = deadline
-	if err := c.acquireCapacity(ctx, call); err != nil {
+	if err := c.capacity.acquireWeight(ctx, call); err != nil {
 		return err
 	}
 	if !c.post(call) {
-		c.capacity.Release(call.weight)
+		c.capacity.releaseWeight(call.weight)
 		return call.newInterruptionError(ErrClosed, nil)
-	}
-	return nil
-}
-
-func (c *Client) acquireCapacity(ctx context.Context, call *call) error {
-	if err := ctx.Err(); err != nil {
-		return call.newInterruptionError(err, nil)
-	}
-	call.weight = min(max(int64(len(call.commit.Payload)), c.minCallWeight), c.options.MaxInFlightBytes)
-	if c.capacity.TryAcquire(call.weight) {
-		return nil
-	}
-	ctx, cancel := context.WithDeadline(ctx, call.deadline)
-	defer cancel()
-	if err := c.capacity.Acquire(ctx, call.weight); err != nil {
-		return call.newInterruptionError(
-			err, newUnavailableError("the client is at MaxInFlightCount (%d) or MaxInFlightBytes (%d)",
-				c.options.MaxInFlightCount, c.options.MaxInFlightBytes))
 	}
 	return nil
 }
@@ -145,7 +123,7 @@ func (c *Client) abortLocked(call *call, cause error) {
 	lastError := call.lastError
 	switch call.state {
 	case callInFlight:
-		c.abandonAttemptLocked(call)
+		call.abandonAttemptLocked()
 		if lastError == nil {
 			lastError = newUnavailableError("no response from %s", call.attempt.stream.address)
 		}
@@ -153,7 +131,7 @@ func (c *Client) abortLocked(call *call, cause error) {
 		// Reporting the success now would break the order of completions.
 		call.isOutcomeUnknown = true
 	case callWaiting:
-		lastError = cmp.Or(c.findPartitionLocked(call.hash).lastError, lastError)
+		lastError = cmp.Or(c.partitions.findPartition(call.hash).lastError, lastError)
 	}
 	c.failLocked(call, call.newInterruptionError(cause, cmp.Or(lastError, call.queue.lastError)))
 }
@@ -165,67 +143,5 @@ func (c *Client) completeLocked(call *call) {
 	if c.pending.isEmpty() {
 		c.sweepTimer.Stop()
 	}
-	c.completed = append(c.completed, call)
-	c.startReporterLocked()
-}
-
-func (c *Client) startReporterLocked() {
-	if c.isReporting || len(c.completed) == 0 {
-		return
-	}
-	c.isReporting = true
-	c.goroutines.Go(func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		for len(c.completed) > 0 {
-			c.reportCompletedLocked()
-		}
-		c.isReporting = false
-	})
-}
-
-// handleBatchAndUnlock handles a received batch, and reports a few results without another goroutine.
-func (c *Client) handleBatchAndUnlock(s *stream, batch *pb.ResponseBatch) {
-	defer c.mutex.Unlock()
-	hasOtherReporter := c.isReporting
-	c.isReporting = true
-	c.handleBatchLocked(s, batch)
-	if hasOtherReporter {
-		return
-	}
-	if len(c.completed) <= maxInlineReportCount {
-		c.reportCompletedLocked()
-	}
-	c.isReporting = false
-	c.startReporterLocked()
-}
-
-// reportCompletedLocked reports results in completion order, and releases the mutex meanwhile.
-func (c *Client) reportCompletedLocked() {
-	c.reported, c.completed = c.completed, c.reported[:0]
-	c.mutex.Unlock()
-	defer c.mutex.Lock()
-	// The release comes first so that a callback can start the next commit.
-	var weight int64
-	for _, call := range c.reported {
-		weight += call.weight
-	}
-	c.capacity.Release(weight)
-	for _, call := range c.reported {
-		reportResult(call)
-	}
-	clear(c.reported)
-}
-
-func reportResult(completed *call) {
-	if completed.callback == nil {
-		close(completed.done)
-		return
-	}
-	completed.callback(completed.response.GetCommit(), completed.err)
-	// A response to the only attempt proves that no stream still references the call.
-	if completed.err == nil && completed.attemptCount == 1 && cap(completed.commit.Payload) <= maxPooledPayloadSize {
-		*completed = call{commit: pb.CommitRequest{Payload: completed.commit.Payload[:0]}}
-		callPool.Put(completed)
-	}
+	c.results.addCallLocked(call)
 }

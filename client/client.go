@@ -6,11 +6,12 @@
 //
 // A request passes through these files:
 //
-//	call.go       admits it, enforces its deadline and runs its callback
+//	call.go       gives it a deadline, and capacity.go admits it
 //	queue.go      orders it among the writes to its session
 //	routing.go    finds its partition
 //	stream.go     sends it and receives the response
 //	retry.go      decides on another attempt; failover.go and route_watch.go select its node
+//	results.go    runs its callback
 package client
 
 import (
@@ -26,8 +27,6 @@ import (
 	"strings"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -65,13 +64,10 @@ type Options struct {
 
 // Client is a connection to a cluster.
 type Client struct {
-	options Options
-	// hello starts each connection of the framed protocol.
-	hello       *pb.Hello
+	options     Options
+	dialer      dialer
+	capacity    *capacity
 	isForwarder bool
-	// capacity holds MaxInFlightBytes. A call takes at least minCallWeight, which bounds the count.
-	capacity      *semaphore.Weighted
-	minCallWeight int64
 	// lifetime is canceled by Close.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -87,16 +83,11 @@ type Client struct {
 	isPosting    bool
 	postedStream *stream
 	pending      callTable
-	// completed holds the calls that await their callback, in completion order.
-	completed []*call
-	// isReporting is set while a goroutine is obliged to report the completed calls. That one owns reported.
-	isReporting bool
-	reported    []*call
-	writeQueues map[string]*queue
+	results      resultReporter
+	writeQueues  map[string]*queue
 	// freeQueues avoids allocation, and with it garbage collection work, while the mutex is held.
 	freeQueues []*queue
-	// partitions is sorted and covers every hash.
-	partitions []*partition
+	partitions partitionTable
 	streams    map[streamKey]*stream
 
 	// cluster and hasGateways are those of the last partition map.
@@ -123,16 +114,19 @@ func buildClient(options Options) *Client {
 	options.MaxInFlightCount = cmp.Or(options.MaxInFlightCount, DefaultMaxInFlightCount)
 	options.MaxInFlightBytes = cmp.Or(options.MaxInFlightBytes, DefaultMaxInFlightBytes)
 	c := &Client{
-		options:       options,
-		hello:         &pb.Hello{Token: options.Token},
-		capacity:      semaphore.NewWeighted(options.MaxInFlightBytes),
-		minCallWeight: max(options.MaxInFlightBytes/int64(options.MaxInFlightCount), 1),
-		writeQueues:   map[string]*queue{},
-		partitions:    []*partition{{lastHash: math.MaxUint64}},
-		streams:       map[streamKey]*stream{},
+		options: options,
+		dialer: dialer{
+			hello: &pb.Hello{Token: options.Token}, tlsConfig: options.TLS,
+			endpoints: options.Endpoints, getRoutes: options.GetRoutes,
+		},
+		capacity:    newCapacity(options.MaxInFlightCount, options.MaxInFlightBytes),
+		writeQueues: map[string]*queue{},
+		partitions:  partitionTable{{lastHash: math.MaxUint64}},
+		streams:     map[streamKey]*stream{},
 	}
+	c.results = resultReporter{capacity: c.capacity, goroutines: &c.goroutines, mutex: &c.mutex}
 	if !options.DisableGateways {
-		c.hello.GatewaySeed = rand.Uint32() | 1
+		c.dialer.hello.GatewaySeed = rand.Uint32() | 1
 	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.sweepTimer = c.runAfter(time.Hour, c.sweepLocked)

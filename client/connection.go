@@ -2,7 +2,6 @@ package client
 
 import (
 	"bufio"
-	"context"
 	"net"
 	"sync/atomic"
 	"time"
@@ -24,33 +23,6 @@ type connection struct {
 	startTime time.Time
 	// hasNewInput is set by every read, so that a large frame on a slow network does not count as silence.
 	hasNewInput atomic.Bool
-}
-
-// connect returns a connection that closes when ctx ends. Only a node of the cluster with clusterID accepts it.
-func (c *Client) connect(ctx context.Context, key streamKey, clusterID uint64) (*connection, error) {
-	hello := c.hello.CloneVT()
-	hello.ClusterId = clusterID
-	socket, _, err := framing.Dial(ctx, key.address, c.options.TLS, hello)
-	if err != nil {
-		return nil, err
-	}
-	context.AfterFunc(ctx, func() { socket.Close() })
-	established := &connection{socket: socket, startTime: time.Now()}
-	established.reader = bufio.NewReaderSize(established, readBufferSizes[key.class])
-	established.hasNewInput.Store(true)
-	return established, nil
-}
-
-// loadRoutes returns the partition map of the node at address, whichever cluster it belongs to.
-func (c *Client) loadRoutes(ctx context.Context, address string) (*pb.Routes, error) {
-	hello := c.hello.CloneVT()
-	hello.RequestsRoutes = true
-	socket, welcome, err := framing.Dial(ctx, address, c.options.TLS, hello)
-	if err != nil {
-		return nil, err
-	}
-	socket.Close()
-	return welcome.Routes, nil
 }
 
 // Read implements io.Reader.

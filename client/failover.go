@@ -22,7 +22,7 @@ const (
 // failOverLocked selects another node for the partition of call, whose attempt has failed with reason.
 func (c *Client) failOverLocked(call *call, reason *Error) {
 	c.applyRoutesLocked(reason.Route)
-	target, failedAddress := c.findPartitionLocked(call.hash), call.attempt.stream.address
+	target, failedAddress := c.partitions.findPartition(call.hash), call.attempt.stream.address
 	if target.leader != failedAddress {
 		return
 	}
@@ -120,7 +120,7 @@ func (c *Client) moveOverdueCallsLocked(target *partition, now time.Time) {
 	}
 	for _, call := range calls {
 		if isAtFormerLeader(call) {
-			c.abandonAttemptLocked(call)
+			call.abandonAttemptLocked()
 			c.closeIfAbandonedLocked(call.attempt.stream)
 			c.retryLocked(call, newUnavailableError("no response from %s", call.attempt.stream.address), 0)
 		}

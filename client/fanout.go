@@ -61,7 +61,7 @@ func (c *Client) divideRanges(ranges []hashRange) (divided []hashRange) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, hashes := range ranges {
-		for _, target := range c.findPartitionsLocked(hashes.first, hashes.last) {
+		for _, target := range c.partitions.findPartitions(hashes.first, hashes.last) {
 			divided = append(divided, hashRange{max(hashes.first, target.firstHash), min(hashes.last, target.lastHash)})
 		}
 	}

@@ -26,7 +26,7 @@ func NewForwarder(getRoutes func() *pb.Routes, tlsConfig *tls.Config, tokenName 
 		MaxInFlightCount: 1 << 18, MaxInFlightBytes: 1 << 44,
 	})
 	c.isForwarder = true
-	c.hello.TokenName = tokenName
+	c.dialer.hello.TokenName = tokenName
 	return &Forwarder{c}
 }
 
@@ -89,7 +89,7 @@ func (f *Forwarder) ForwardQuery(ctx context.Context, query any) (*pb.Response, 
 func (f *Forwarder) IsFailing(hash uint64) bool {
 	f.client.mutex.Lock()
 	defer f.client.mutex.Unlock()
-	return f.client.findPartitionLocked(hash).failureCount > 0
+	return f.client.partitions.findPartition(hash).failureCount > 0
 }
 
 // Close fails the incomplete requests and closes all connections.

@@ -121,7 +121,7 @@ func (c *Client) sendLocked(q *queue) {
 		})
 		return
 	}
-	target := c.findPartitionLocked(q.calls[0].hash)
+	target := c.partitions.findPartition(q.calls[0].hash)
 	for ; q.sendIndex < len(q.calls); q.sendIndex++ {
 		call := q.calls[q.sendIndex]
 		if call.state != callWaiting {

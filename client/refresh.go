@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -13,9 +12,6 @@ import (
 
 const (
 	minRefreshInterval = 200 * time.Millisecond
-	// refreshHedgeDelay is how long a node has to return the routes before the next is asked too.
-	refreshHedgeDelay = 100 * time.Millisecond
-	refreshTimeout    = 3 * time.Second
 	// discoveredAddressCount is how many discovered nodes a refresh may ask besides the endpoints.
 	discoveredAddressCount = 3
 )
@@ -31,7 +27,7 @@ func (i clusterIdentity) isForeign(routes *pb.Routes) bool {
 // Connect fetches the partition map, and fails within 3 s if no endpoint supplies it. It is
 // optional: requests fetch the map themselves, and keep trying until their deadline.
 func (c *Client) Connect(ctx context.Context) error {
-	routes, failure := c.fetchRoutes(ctx, nil)
+	routes, failure := c.dialer.fetchRoutes(ctx, c.getCluster(), nil)
 	if failure != nil {
 		return &requestError{details: failure, cause: ctx.Err()}
 	}
@@ -40,6 +36,12 @@ func (c *Client) Connect(ctx context.Context) error {
 	c.recordRefreshLocked()
 	c.applyMapLocked(routes)
 	return nil
+}
+
+func (c *Client) getCluster() clusterIdentity {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.cluster
 }
 
 func (c *Client) recordRefreshLocked() {
@@ -60,7 +62,7 @@ func (c *Client) refreshRoutesLocked(now time.Time, minInterval time.Duration) {
 		}
 	}
 	c.goroutines.Go(func() {
-		routes, failure := c.fetchRoutes(c.lifetime, discovered)
+		routes, failure := c.dialer.fetchRoutes(c.lifetime, c.getCluster(), discovered)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.isRefreshing = false
@@ -111,83 +113,9 @@ func (c *Client) handleRefreshFailureLocked(failure *Error) {
 	}
 	if isAccessError(failure) {
 		for _, call := range c.pending.filter(func(call *call) bool {
-			return len(c.findPartitionLocked(call.hash).addresses) == 0
+			return len(c.partitions.findPartition(call.hash).addresses) == 0
 		}) {
 			c.failLocked(call, newRequestError(failure))
 		}
 	}
-}
-
-type routesResult struct {
-	address string
-	routes  *pb.Routes
-	failure *Error
-}
-
-// fetchRoutes returns the first partition map of the client's cluster that an endpoint or a discovered node supplies.
-// If there is none, it accepts a restore of that cluster at an endpoint.
-func (c *Client) fetchRoutes(ctx context.Context, discovered []string) (*pb.Routes, *Error) {
-	if c.options.GetRoutes != nil {
-		return checkRoutes("the route source", c.options.GetRoutes())
-	}
-	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.options.Endpoints, discovered))))
-	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-	defer cancel()
-	results := make(chan routesResult, len(addresses))
-	c.mutex.Lock()
-	cluster := c.cluster
-	c.mutex.Unlock()
-	var messages []string
-	var restoredRoutes *pb.Routes
-	for startedCount := 0; len(messages) < len(addresses); {
-		var hedge <-chan time.Time
-		if startedCount < len(addresses) {
-			address := addresses[startedCount]
-			startedCount++
-			hedge = time.After(refreshHedgeDelay)
-			go func() {
-				routes, failure := c.requestRoutes(ctx, address)
-				results <- routesResult{address, routes, failure}
-			}()
-		}
-		select {
-		case <-hedge:
-		case result := <-results:
-			if cluster.isForeign(result.routes) {
-				result.failure = newUnavailableError("%s belongs to cluster %016x, expected %016x",
-					result.address, result.routes.ClusterId, cluster.id)
-				if result.routes.OriginId == cluster.originID && slices.Contains(c.options.Endpoints, result.address) {
-					restoredRoutes = result.routes
-				}
-			}
-			// A client that has a cluster continues after an access error, which may come from another cluster.
-			if result.failure == nil || cluster.id == 0 && isAccessError(result.failure) {
-				return result.routes, result.failure
-			}
-			messages = append(messages, result.failure.Message)
-		}
-	}
-	if restoredRoutes != nil {
-		return restoredRoutes, nil
-	}
-	const maxMessageCount = 5
-	return nil, newUnavailableError("no endpoint returned the partition map: %s",
-		strings.Join(messages[:min(len(messages), maxMessageCount)], "; "))
-}
-
-func (c *Client) requestRoutes(ctx context.Context, address string) (*pb.Routes, *Error) {
-	routes, err := c.loadRoutes(ctx, address)
-	if err != nil {
-		return nil, convertConnectionError(address, err)
-	}
-	return checkRoutes(address, routes)
-}
-
-func checkRoutes(source string, routes *pb.Routes) (*pb.Routes, *Error) {
-	if len(routes.GetRoutes()) == 0 {
-		return nil, newUnavailableError("%s has no partitions: the node is starting, or `qcommit init` has not run",
-			source)
-	}
-	return routes, nil
 }

@@ -30,7 +30,7 @@ func (c *Client) handleResponseLocked(call *call, response *pb.Response) {
 	s, q, details := call.attempt.stream, call.queue, response.Error
 	s.unansweredBytes -= call.getSize()
 	if call.attempt.isLeaderUnconfirmed && !isLeaderError(details) {
-		if target := c.findPartitionLocked(call.hash); target.leader == s.address {
+		if target := c.partitions.findPartition(call.hash); target.leader == s.address {
 			target.failureCount, target.lastError = 0, nil
 			c.confirmLeaderLocked(target, s.address)
 		}
@@ -39,7 +39,7 @@ func (c *Client) handleResponseLocked(call *call, response *pb.Response) {
 		c.handleErrorLocked(call, details)
 		return
 	}
-	c.endAttemptLocked(call)
+	call.endAttemptLocked()
 	call.state, call.response, q.lastError = callSucceeded, response, nil
 	if call.isWrite() {
 		s.latency.Add(time.Since(call.attempt.startTime))
@@ -54,7 +54,7 @@ func (c *Client) handleErrorLocked(call *call, details *Error) {
 	if isLeaderError(details) {
 		c.failOverLocked(call, details)
 	}
-	c.endAttemptLocked(call)
+	call.endAttemptLocked()
 	if details.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && call.isWrite() {
 		call.isOutcomeUnknown = true
 	}

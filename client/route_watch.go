@@ -26,7 +26,7 @@ func (c *Client) handleOverdueCallsLocked(now time.Time) {
 	overdue := map[destination]bool{}
 	for _, call := range c.pending.slots {
 		if call != nil && call.isOverdue(now) {
-			overdue[destination{c.findPartitionLocked(call.hash), call.attempt.stream}] = true
+			overdue[destination{c.partitions.findPartition(call.hash), call.attempt.stream}] = true
 		}
 	}
 	for found := range overdue {
@@ -73,7 +73,7 @@ func (c *Client) handleAnnouncementLocked(s *stream, route *pb.Route) {
 	if !route.IsSenderLeading {
 		return
 	}
-	for _, target := range c.findPartitionsLocked(route.FirstHash, route.LastHash) {
+	for _, target := range c.partitions.findPartitions(route.FirstHash, route.LastHash) {
 		c.confirmLeaderLocked(target, s.address)
 		c.moveOverdueCallsLocked(target, time.Now())
 	}

@@ -35,17 +35,30 @@ type partition struct {
 
 func (p *partition) containsHash(hash uint64) bool { return hash >= p.firstHash && hash <= p.lastHash }
 
-func (c *Client) findPartitionIndexLocked(hash uint64) int {
-	return sort.Search(len(c.partitions), func(index int) bool { return c.partitions[index].lastHash >= hash })
+// partitionTable is sorted and covers every hash.
+type partitionTable []*partition
+
+func (t partitionTable) findPartitionIndex(hash uint64) int {
+	return sort.Search(len(t), func(index int) bool { return t[index].lastHash >= hash })
 }
 
-func (c *Client) findPartitionLocked(hash uint64) *partition {
-	return c.partitions[c.findPartitionIndexLocked(hash)]
+func (t partitionTable) findPartition(hash uint64) *partition {
+	return t[t.findPartitionIndex(hash)]
 }
 
-// findPartitionsLocked returns the partitions that overlap firstHash to lastHash, inclusive.
-func (c *Client) findPartitionsLocked(firstHash, lastHash uint64) []*partition {
-	return c.partitions[c.findPartitionIndexLocked(firstHash) : c.findPartitionIndexLocked(max(firstHash, lastHash))+1]
+// findPartitions returns the partitions that overlap firstHash to lastHash, inclusive.
+func (t partitionTable) findPartitions(firstHash, lastHash uint64) []*partition {
+	return t[t.findPartitionIndex(firstHash) : t.findPartitionIndex(max(firstHash, lastHash))+1]
+}
+
+// splitPartition makes hash, which is inside left, the first hash of a new partition.
+func (t *partitionTable) splitPartition(left *partition, hash uint64) {
+	right := &partition{firstHash: hash, lastHash: left.lastHash, addresses: left.addresses, leader: left.leader}
+	if right.leader != "" {
+		right.sendAllowance = unlimited
+	}
+	*t = slices.Insert(*t, t.findPartitionIndex(hash)+1, right)
+	left.lastHash = hash - 1
 }
 
 // applyRoutesLocked merges routes, which may be nil or stale, into the partition table. They replace no leader.
@@ -56,12 +69,12 @@ func (c *Client) applyRoutesLocked(routes ...*pb.Route) {
 			continue
 		}
 		for _, hash := range [...]uint64{route.FirstHash, route.LastHash + 1} { // An overflow gives the boundary 0.
-			if left := c.findPartitionLocked(hash); left.firstHash != hash {
-				c.splitLocked(left, hash)
+			if left := c.partitions.findPartition(hash); left.firstHash != hash {
+				c.partitions.splitPartition(left, hash)
 				changed = append(changed, left)
 			}
 		}
-		for _, target := range c.findPartitionsLocked(route.FirstHash, route.LastHash) {
+		for _, target := range c.partitions.findPartitions(route.FirstHash, route.LastHash) {
 			target.addresses = route.Addresses
 			if target.leader == "" {
 				target.leader, target.lastError = cmp.Or(route.LeaderAddress, route.Addresses[0]), nil
@@ -74,14 +87,4 @@ func (c *Client) applyRoutesLocked(routes ...*pb.Route) {
 	for _, target := range changed {
 		c.resumeLocked(target, target.sendAllowance)
 	}
-}
-
-// splitLocked makes hash, which is inside left, the first hash of a new partition.
-func (c *Client) splitLocked(left *partition, hash uint64) {
-	right := &partition{firstHash: hash, lastHash: left.lastHash, addresses: left.addresses, leader: left.leader}
-	if right.leader != "" {
-		right.sendAllowance = unlimited
-	}
-	c.partitions = slices.Insert(c.partitions, c.findPartitionIndexLocked(hash)+1, right)
-	left.lastHash = hash - 1
 }

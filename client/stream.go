@@ -105,7 +105,7 @@ func (c *Client) getStreamLocked(key streamKey) *stream {
 
 // runStream connects and receives until the stream fails.
 func (c *Client) runStream(ctx context.Context, s *stream, clusterID uint64) error {
-	connection, err := c.connect(ctx, s.streamKey, clusterID)
+	connection, err := c.dialer.connect(ctx, s.streamKey, clusterID)
 	if err != nil {
 		return err
 	}
@@ -119,7 +119,8 @@ func (c *Client) runStream(ctx context.Context, s *stream, clusterID uint64) err
 		}
 		c.mutex.Lock()
 		s.hasReceived = true
-		c.handleBatchAndUnlock(s, batch)
+		c.results.runAndReportLocked(func() { c.handleBatchLocked(s, batch) })
+		c.mutex.Unlock()
 		clear(batch.Responses)
 		*batch = pb.ResponseBatch{Responses: batch.Responses[:0]}
 	}
@@ -222,7 +223,7 @@ func (c *Client) failStreamLocked(s *stream, failure *Error) {
 			c.handleResponseLocked(call, &pb.Response{Error: failure})
 		default:
 			c.failOverLocked(call, failure)
-			c.abandonAttemptLocked(call)
+			call.abandonAttemptLocked()
 			c.retryFailedAttemptLocked(call, failure)
 		}
 	}
