@@ -78,7 +78,8 @@ func (a *Agent) updateErasure(clusterMap *clustermap.Map, snapshots []replicaSna
 // and then until the cache, whose writes are paced, has erased what has expired.
 func (e *localErasure) observeRemovals(snapshots []replicaSnapshot) {
 	now := e.runtime.Elapsed()
-	runningTime := min(now-e.lastObservation, e.intervals.getUnreachableTimeout()) // A suspended process erases nothing.
+	// A suspended process erases nothing.
+	runningTime := min(now-e.lastObservation, e.intervals.getUnreachableTimeout())
 	for index := range e.removals {
 		e.removals[index].resolvedDuration += runningTime
 	}
