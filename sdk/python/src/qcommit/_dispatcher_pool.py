@@ -53,15 +53,20 @@ class DispatcherPool:
             first_loop = self._first_loops.setdefault(process, loop)
             if first_loop is loop:
                 return loop
-            if first_loop.is_closed() and (dispatcher := self._dispatchers.pop((process, first_loop), None)):
-                dispatcher.close()
+            if first_loop.is_closed():
+                dispatcher = self._dispatchers.pop((process, first_loop), None)
+                if dispatcher:
+                    dispatcher.close()
         return process.get_loop_thread().loop
 
 
 def _close_dispatchers(dispatchers: dict[_Key, Dispatcher]) -> list[asyncio.AbstractEventLoop]:
     loops = []
     for process, loop in list(dispatchers):
-        if process is get_process() and (dispatcher := dispatchers.pop((process, loop), None)):
+        if process is not get_process():
+            continue
+        dispatcher = dispatchers.pop((process, loop), None)
+        if dispatcher:
             if loop.is_closed():
                 dispatcher.close()
             else:

@@ -191,7 +191,8 @@ class Stream:
             self._report_routes(batch.routes)
             self._send_batches()
         for response in batch.responses:
-            if call := self._attempts.pop(response.id, None):
+            call = self._attempts.pop(response.id, None)
+            if call:
                 call.attempt_id = 0
                 call.callback(call, response)
         if self._watched_hashes:
