@@ -3,17 +3,12 @@ package bucket_test
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/qcommit/qcommit/internal/objstore"
-	"github.com/qcommit/qcommit/internal/platform/pacing"
-	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
-	"github.com/qcommit/qcommit/internal/storage/compaction"
-	"github.com/qcommit/qcommit/internal/storage/scrub"
+	"github.com/qcommit/qcommit/internal/storage/compactiontest"
 	"github.com/qcommit/qcommit/internal/storage/treetest"
 )
 
@@ -31,27 +26,7 @@ func (s interceptedStore) Get(ctx context.Context, key string, offset, length in
 func eraseSession(c *treetest.Cluster, id string) {
 	c.Delete(id)
 	c.Flush()
-	logger := slog.New(slog.DiscardHandler)
-	options := compaction.Options{
-		Scheduler: pacing.NewScheduler(c.Runtime),
-		Runtime:   c.Runtime, Trees: c.Trees, Store: c.Store, EraseDeadline: time.Hour, DedupWindow: time.Minute,
-		Limiter: compaction.NewLimiter(c.Runtime), History: compaction.NewHistory(),
-		Logger: logger, Metrics: compaction.NewMetrics(nil),
-		Scrub: scrub.NewNode(scrub.Options{
-			Runtime: c.Runtime, Store: c.Store, Trees: c.Trees, Logger: logger,
-			Scheduler: pacing.NewScheduler(c.Runtime),
-		}),
-		IsFlushLate: func() bool { return false }, IsEncryptionEnabled: func() bool { return true },
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	maintainer := sched.NewGroup(c.Runtime, 0)
-	maintainer.Go(func() error {
-		compaction.NewMaintainer(options, c.Partitions[0]).Run(ctx)
-		return nil
-	})
-	c.AdvanceTime(options.EraseDeadline)
-	cancel()
-	c.Check(maintainer.Wait())
+	compactiontest.RunMaintainers(c, 1)
 }
 
 func TestVerifyReportsNoDamageWhenErasuresOvertakeIt(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -15,12 +14,10 @@ import (
 
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
-	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
-	"github.com/qcommit/qcommit/internal/storage/compaction"
+	"github.com/qcommit/qcommit/internal/storage/compactiontest"
 	"github.com/qcommit/qcommit/internal/storage/format"
-	"github.com/qcommit/qcommit/internal/storage/scrub"
 	"github.com/qcommit/qcommit/internal/storage/treetest"
 )
 
@@ -187,31 +184,7 @@ func (f *fixture) cloneStore(store objstore.Store) objstore.Store {
 }
 
 // runMaintenance runs compaction, erasure and garbage collection for two erase deadlines of virtual time.
-func runMaintenance(c *treetest.Cluster) {
-	logger := slog.New(slog.DiscardHandler)
-	options := compaction.Options{
-		Scheduler: pacing.NewScheduler(c.Runtime),
-		Runtime:   c.Runtime, Trees: c.Trees, Store: c.Store, EraseDeadline: time.Hour, DedupWindow: time.Minute,
-		Limiter: compaction.NewLimiter(c.Runtime), History: compaction.NewHistory(),
-		Logger: logger, Metrics: compaction.NewMetrics(nil),
-		Scrub: scrub.NewNode(scrub.Options{
-			Runtime: c.Runtime, Store: c.Store, Trees: c.Trees, Logger: logger,
-			Scheduler: pacing.NewScheduler(c.Runtime),
-		}),
-		IsFlushLate: func() bool { return false }, IsEncryptionEnabled: func() bool { return true },
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	maintainers := sched.NewGroup(c.Runtime, 0)
-	for _, partition := range c.Partitions {
-		maintainers.Go(func() error {
-			compaction.NewMaintainer(options, partition).Run(ctx)
-			return nil
-		})
-	}
-	c.AdvanceTime(2 * options.EraseDeadline)
-	cancel()
-	c.Check(maintainers.Wait())
-}
+func runMaintenance(c *treetest.Cluster) { compactiontest.RunMaintainers(c, 2) }
 
 func TestSplitAndErasureAtEverySourceCall(t *testing.T) {
 	checkChangeAtEverySourceCall(t, func(c *treetest.Cluster) {
