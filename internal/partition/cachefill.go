@@ -2,8 +2,10 @@ package partition
 
 import (
 	"context"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/pacing"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/storage/commitcache"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -52,6 +54,22 @@ func (p *partition) newCacheFill(manifest *format.Manifest) *cacheFill {
 		table = p.findSealedMemtable(table.sealIndex)
 	}
 	return fill
+}
+
+// copyUntilTimeout bounds the time for which the copies delay the next tree. Until then the log keeps removed
+// messages, and the memtables that accumulate meanwhile would make each copy longer than the one before.
+func (f *cacheFill) copyUntilTimeout(ctx context.Context) {
+	// The objects of the previous tree are collected this long after their replacement, at the earliest.
+	const maxTimeout = 5 * time.Second
+	if len(f.memtables) == 0 {
+		return
+	}
+	options := &f.manager.options
+	timeout := min(maxTimeout, options.Settings.Get().GetEraseSchedule().MaxPause)
+	_ = sched.RunWithTimeout(ctx, options.Runtime, timeout, func(ctx context.Context) error {
+		f.copyMemtables(ctx)
+		return nil
+	})
 }
 
 func (f *cacheFill) release() {

@@ -69,6 +69,9 @@ type flusher struct {
 	requests    flushRequests
 	lineage     leaderLineage
 	maintenance maintenance
+	// firstManifestIndex is the manifest's log index at the start. Maintenance of an older tree would have the range
+	// from before a split, or repeat the compactions of the previous leader.
+	firstManifestIndex uint64
 }
 
 func newFlusher(p *partition) *flusher {
@@ -83,6 +86,7 @@ func newFlusher(p *partition) *flusher {
 		publisher: publisher{flushTerm: term},
 		splitter:  splitter{flushTerm: term, startedAt: p.manager.host.Now()},
 	}
+	f.firstManifestIndex = p.manifest.LogIndex
 	f.lineage = leaderLineage{flushTerm: term, checks: &p.lineage}
 	f.lineage.firstNumber = p.lineage.requestCheck()
 	f.maintenance = maintenance{
@@ -117,7 +121,7 @@ func (f *flusher) advance() {
 		}
 		return
 	}
-	if !f.maintenance.isStarted && f.lineage.mayWriteBucket() && p.tree.Manifest().Depth == p.manifest.Depth {
+	if !f.maintenance.isStarted && f.lineage.mayWriteBucket() && p.tree.Manifest().LogIndex >= f.firstManifestIndex {
 		f.maintenance.startTasks()
 	}
 	f.requests.releaseWaiters(p.published.FlushedIndex, &f.lineage, p.manager.host.Now())

@@ -18,7 +18,6 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
-	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/compaction"
@@ -297,85 +296,6 @@ func (p *partition) forkSkippedSplits(depth uint32) {
 			manifest = left
 		}
 	}
-}
-
-// openPublishedTree fetches the index files of the published manifest in the background.
-func (p *partition) openPublishedTree() {
-	if p.cancelOpen != nil || p.tree != nil && p.tree.Manifest().LogIndex == p.published.LogIndex {
-		return
-	}
-	m, manifest := p.manager, p.published
-	// The first tree alternates between two manifests. The files of the checkpoint may have been collected, and
-	// during an outage the other replicas may not have those of the published one.
-	if p.tree == nil && p.lastOpened == manifest {
-		manifest = p.checkpoint
-	}
-	p.lastOpened = manifest
-	ctx, cancel := context.WithCancel(pacing.WithSchedule(m.ctx, p.newDownloadSchedule()))
-	p.cancelOpen = cancel
-	// A replica that could lead keeps its tree until the next one is local.
-	open := m.options.Trees.Open
-	if p.tree == nil || p.tree.IsDownloading() {
-		open = m.options.Trees.OpenInBackground
-	}
-	fill := p.newCacheFill(manifest)
-	m.startTask(func() {
-		opened, err := open(ctx, manifest)
-		if err == nil {
-			fill.copyMemtables(ctx)
-		} else {
-			_ = sched.Sleep(ctx, m.options.Runtime, storeRetryDelay)
-		}
-		fill.release()
-		m.host.Post(func() {
-			if ctx.Err() != nil {
-				if opened != nil {
-					opened.Release()
-				}
-				return
-			}
-			cancel()
-			p.cancelOpen = nil
-			p.recordStoreResult("fetch index files", err)
-			if err == nil {
-				p.installTree(opened)
-			}
-			p.openPublishedTree()
-		})
-	})
-}
-
-// installTree releases the part of the buffer that opened replaces.
-func (p *partition) installTree(opened *tree.Tree) {
-	manifest := opened.Manifest()
-	p.releaseSpilledMemtables(manifest.FlushedIndex)
-	for p.memtables[0].sealIndex != 0 && p.memtables[0].sealIndex <= manifest.FlushedIndex {
-		p.addBufferedBytes(-p.memtables[0].size)
-		p.lastReleased = nil
-		if p.flusher != nil {
-			p.manager.drainedBytes += p.memtables[0].size
-			p.lastReleased = p.memtables[0]
-		}
-		p.memtables = slices.Delete(p.memtables, 0, 1)
-	}
-	if p.tree != nil || p.getBufferStartIndex() != p.group.CheckpointIndex() {
-		p.group.Checkpoint(p.getBufferStartIndex(), format.EncodeManifest(manifest))
-		p.checkpoint = manifest
-	}
-	p.replaceTree(opened)
-	p.manager.updateAdmission()
-	p.group.Wake()
-}
-
-// replaceTree keeps the old tree's files until the checkpoint that no longer needs them is durable.
-func (p *partition) replaceTree(replacement *tree.Tree) {
-	if old := p.tree; old != nil {
-		p.manager.host.AfterSync(func() {
-			old.Retire()
-			p.manager.hasUnusedFiles = true
-		})
-	}
-	p.tree = replacement
 }
 
 func (p *partition) recordStoreResult(operation string, err error) {

@@ -28,6 +28,8 @@ const (
 	minEncodedCommitSize = 128
 	// maxReadAttempts bounds the restarts of a read whose snapshot was released or collected.
 	maxReadAttempts = 8
+	// staleTreePollInterval separates the restarts of a read that waits for the next tree, until its timeout.
+	staleTreePollInterval = 100 * time.Millisecond
 )
 
 // sessionView is a snapshot of one session, or a watch if a long poll has to wait.
@@ -86,6 +88,10 @@ func (m *Manager) readFromView(
 			m.options.Trees.ReportSuspectSession(strings.Clone(request.SessionId))
 			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_DATA_LOSS,
 				"messages of session %q are damaged or missing in the bucket: %v", request.SessionId, err)
+		case tree.IsObjectDamage(err) && view.tree.Manifest() == damagedManifest:
+			// A committed edit has replaced runs of this tree, and the next tree is not open yet. A previous leader
+			// or the other half of a split collects objects without waiting for that.
+			_ = sched.Sleep(ctx, runtime, staleTreePollInterval)
 		case (isSnapshotReleased(err) || tree.IsObjectDamage(err)) && attemptCount < maxReadAttempts:
 			damagedManifest = nil
 			if tree.IsObjectDamage(err) {

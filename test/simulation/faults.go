@@ -245,7 +245,7 @@ func (sim *simulatedCluster) fillDisk(target *machine) {
 		sim.sleep(2 * sim.drawFaultDuration())
 		device.SetCapacity(0)
 	}
-	if target.node == nil && len(target.disk.ListFiles()) == 0 {
+	if target.isDiskNew {
 		target.runDiskFault(limitCapacity) // Only the first start of a node may fail without free space.
 	} else {
 		limitCapacity(target.disk)

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"errors"
+	"syscall"
 	"testing"
 	"time"
 
@@ -78,5 +80,35 @@ func TestRetiredLogThatFillsItsDiskIsRemoved(t *testing.T) {
 			s.fail("%s did not retire", s.c.address)
 		}
 		release()
+	})
+}
+
+// A first start has no reserved space yet, so it may exit. It must leave nothing that stops a later one.
+func TestFirstStartThatRunsOutOfSpaceCanBeRepeated(t *testing.T) {
+	runScenario(t, useSmallSegments, func(s *scenario) {
+		const blockSize = 4 << 10
+		s.commitToAllSessions()
+		s.c.expectedRefusal = syscall.ENOSPC
+		exitCount := 0
+		for capacity := int64(blockSize); ; capacity += blockSize {
+			device := s.newDisk()
+			device.SetCapacity(capacity)
+			s.c.exitError = nil
+			s.c.replaceDisk(device)
+			for s.c.exitError == nil && s.c.node == nil {
+				s.sleep(time.Millisecond)
+			}
+			hasExited := errors.Is(s.c.exitError, syscall.ENOSPC)
+			device.SetCapacity(0)
+			s.waitUntil("the start of "+s.c.address, s.checkMachines)
+			s.waitUntil("the repair of all groups", s.checkReplication)
+			if !hasExited {
+				break
+			}
+			exitCount++
+		}
+		if exitCount < 2 {
+			s.fail("%d starts ran out of space, expected at least 2", exitCount)
+		}
 	})
 }

@@ -32,6 +32,8 @@ type machine struct {
 	readLatency time.Duration
 	// isLogSyncStalled blocks the syncs of the WAL, but no other disk operation.
 	isLogSyncStalled bool
+	// syncDelays holds, by directory, the time that is added to each sync of a file.
+	syncDelays map[string]time.Duration
 	// copiedStore, unless nil, replaces the simulated cluster's store.
 	copiedStore *objectStore
 	// sharesStoreLocation gives copiedStore the location of the cluster's store.
@@ -54,6 +56,8 @@ type machine struct {
 	// hasDiskFault is true while a fault is installed on the disk. hasSeenDiskFault stays true for
 	// the life of the process, and permits it to stop.
 	hasDiskFault, hasSeenDiskFault bool
+	// isDiskNew is true until a node has started on the disk. Before that, the disk has no reserved space.
+	isDiskNew bool
 	// mayRetire is true from a rollback or a bit flip in the WAL until the node retires.
 	mayRetire bool
 	// isSpare is true while the machine awaits a restore, and must not join the simulated cluster's cluster.
@@ -70,7 +74,7 @@ type machine struct {
 
 func (sim *simulatedCluster) newMachine(address string) *machine {
 	return &machine{
-		sim: sim, address: address, disk: sim.newDisk(),
+		sim: sim, address: address, disk: sim.newDisk(), isDiskNew: true,
 		recorder:     &syncRecorder{unsynced: map[string][]marker{}, synced: map[marker]bool{}},
 		hasOldBinary: sim.random.drawChance(sim.settings.oldBinaryProbability), oldTokens: map[uint64]bool{},
 	}
@@ -130,7 +134,7 @@ func (m *machine) runNode(config node.Config) error {
 	if err != nil {
 		return err
 	}
-	m.node = started
+	m.node, m.isDiskNew = started, false
 	return started.Wait()
 }
 
@@ -186,7 +190,7 @@ func (m *machine) holdDown(isPowerLoss bool) (release func()) {
 // replaceDisk restarts the machine with another disk.
 func (m *machine) replaceDisk(replacement *memdisk.Disk) {
 	m.stopProcess(m.sim.random.drawChance(0.5))
-	m.disk = replacement
+	m.disk, m.isDiskNew = replacement, len(replacement.ListFiles()) == 0
 	clear(m.recorder.unsynced)
 	m.startProcess()
 }

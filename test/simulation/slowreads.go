@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"path"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -46,6 +47,9 @@ func (f slowReadFile) ReadAt(buffer []byte, offset int64) (int, error) {
 func (f slowReadFile) Sync() error {
 	for f.machine.isLogSyncStalled && isLogFile(f.name) {
 		f.machine.sim.sleep(pollInterval)
+	}
+	if delay := f.machine.syncDelays[path.Dir(f.name)]; delay > 0 {
+		f.machine.sim.sleep(delay)
 	}
 	return f.File.Sync()
 }
