@@ -184,7 +184,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The index of {{ $labels.instance }} uses {{ $value | humanizePercentage }} of its share of the disk."
+          summary: "The index of {{ $labels.instance }} uses {{ $value | humanizePercentage }} of its limit."
           action: "See Full index in the runbook."
       - alert: QcommitDiskLow
         expr: qcommit_disk_available_bytes + qcommit_buffered_bytes < 4 * 2^30 + qcommit_index_bytes

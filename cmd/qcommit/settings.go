@@ -14,10 +14,21 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-const (
-	bufferLimitName  = "buffer-limit"
-	bufferLimitUsage = "unflushed bytes on a node at which commits are refused; with 0, each node's flag applies"
-)
+// sizeSettings lists the settings in bytes, for which 0 means no limit of their own.
+var sizeSettings = []struct {
+	name, usage string
+	getField    func(*clustersettings.Values) *byteSize
+}{
+	{
+		"buffer-limit", "unflushed bytes on a node at which commits are refused; with 0, each node's flag applies",
+		func(values *clustersettings.Values) *byteSize { return (*byteSize)(&values.BufferLimitOverride) },
+	},
+	{
+		"index-limit", "index bytes on a node at which new sessions and own commit IDs are refused; " +
+			"with 0, only the disk limits them",
+		func(values *clustersettings.Values) *byteSize { return (*byteSize)(&values.IndexLimit) },
+	},
+}
 
 func init() { commandConstructors = append(commandConstructors, newSettingsCommand) }
 
@@ -25,7 +36,7 @@ func newSettingsCommand() *cobra.Command {
 	var flags clientFlags
 	command := &cobra.Command{
 		Use:   "settings",
-		Short: "Show or change the cluster's retention, erase deadline, deduplication window and buffer limit",
+		Short: "Show or change the cluster's retention, erase deadline, deduplication window and disk limits",
 		Args:  withUsageHint(cobra.NoArgs),
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings, err := fetchSettings(command.Context(), &flags.connectionFlags)
@@ -40,8 +51,9 @@ func newSettingsCommand() *cobra.Command {
 					value := clustersettings.FormatDuration(*definition.GetField(&values))
 					fmt.Fprintf(table, "%s\t%s\t%s\n", definition.Name, value, definition.Description)
 				}
-				limit := byteSize(settings.BufferLimitBytes)
-				fmt.Fprintf(table, "%s\t%s\t%s\n", bufferLimitName, limit.String(), bufferLimitUsage)
+				for _, setting := range sizeSettings {
+					fmt.Fprintf(table, "%s\t%s\t%s\n", setting.name, setting.getField(&values), setting.usage)
+				}
 				table.Flush()
 			})
 		},
@@ -79,8 +91,10 @@ func formatSettings(settings *pb.ClusterSettings) string {
 			parts = append(parts, definition.Name+" "+clustersettings.FormatDuration(value))
 		}
 	}
-	if limit := byteSize(settings.BufferLimitBytes); limit != 0 {
-		parts = append(parts, bufferLimitName+" "+limit.String())
+	for _, setting := range sizeSettings {
+		if limit := setting.getField(&values); *limit != 0 {
+			parts = append(parts, setting.name+" "+limit.String())
+		}
 	}
 	return strings.Join(parts, ", ")
 }

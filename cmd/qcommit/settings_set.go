@@ -39,7 +39,9 @@ func newSettingsSetCommand() *cobra.Command {
 	}
 	flags.register(command)
 	registerSettingFlags(command.Flags(), &flags.values, "")
-	command.Flags().Var((*byteSize)(&flags.values.BufferLimitOverride), bufferLimitName, bufferLimitUsage)
+	for _, setting := range sizeSettings {
+		command.Flags().Var(setting.getField(&flags.values), setting.name, setting.usage)
+	}
 	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "print the effect and change nothing")
 	command.Flags().Bool("yes", false, "confirm a new or shorter retention without a prompt")
 	return command
@@ -49,12 +51,14 @@ func newSettingsSetCommand() *cobra.Command {
 // never changes the cluster.
 func (f *settingsSetFlags) readCommandLine(command *cobra.Command, _ []string) (err error) {
 	f.explicitNames = listExplicitSettings(command.Flags())
-	if command.Flags().Changed(bufferLimitName) {
-		f.explicitNames = append(f.explicitNames, bufferLimitName)
+	for _, setting := range sizeSettings {
+		if command.Flags().Changed(setting.name) {
+			f.explicitNames = append(f.explicitNames, setting.name)
+		}
 	}
 	if len(f.explicitNames) == 0 {
 		return errors.New(
-			"expected --retention, --erase-deadline, --dedup-window or --buffer-limit on the command line")
+			"expected --retention, --erase-deadline, --dedup-window, --buffer-limit or --index-limit on the command line")
 	}
 	f.isConfirmed, err = command.Flags().GetBool("yes")
 	return err
@@ -68,8 +72,10 @@ func (f *settingsSetFlags) applyFlags(current *pb.ClusterSettings) (*pb.ClusterS
 			*definition.GetField(&values) = *definition.GetField(&f.values)
 		}
 	}
-	if slices.Contains(f.explicitNames, bufferLimitName) {
-		values.BufferLimitOverride = f.values.BufferLimitOverride
+	for _, setting := range sizeSettings {
+		if slices.Contains(f.explicitNames, setting.name) {
+			*setting.getField(&values) = *setting.getField(&f.values)
+		}
 	}
 	if values == clustersettings.FromProto(current) {
 		return current, nil

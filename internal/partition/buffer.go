@@ -7,7 +7,6 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/replication"
-	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -102,11 +101,8 @@ func getAdmissionSize(write *backend.Write) int64 {
 	return int64(len(write.Payload)+len(write.SessionID)) + recordOverhead
 }
 
-// admit returns buffer_full unless the buffer and the index have room for write. head is that of its session.
-func (m *Manager) admit(write *backend.Write, head format.Head, sessionBytes int64, quorumFill float64) *pb.Error {
-	if err := m.checkIndexBudget(write, head); err != nil {
-		return err
-	}
+// admit returns buffer_full unless the buffer has room for write.
+func (m *Manager) admit(write *backend.Write, sessionBytes int64, quorumFill float64) *pb.Error {
 	retryAfter, isAdmitted := fixedRetryDelay, false
 	size := getAdmissionSize(write)
 	switch {

@@ -38,5 +38,8 @@ func (p *partition) measureWriteAge(firstSendTime time.Time) (age, window time.D
 }
 
 func (p *partition) admitWrite(write queuedWrite, head format.Head, quorumFill float64) *pb.Error {
-	return p.manager.admit(write.Write, head, p.getSessionBytes(&write), quorumFill)
+	if err := p.checkIndexBudget(write.Write, head); err != nil {
+		return err
+	}
+	return p.manager.admit(write.Write, p.getSessionBytes(&write), quorumFill)
 }

@@ -1,6 +1,9 @@
 package partition
 
 import (
+	"cmp"
+	"math"
+
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -12,23 +15,27 @@ const indexBudgetShare = 0.8
 
 var errIndexFull = &pb.Error{
 	Code: pb.ErrorCode_ERROR_CODE_BUFFER_FULL, RetryAfterMs: uint32(fixedRetryDelay.Milliseconds()),
-	Message: "the index has used its share of the leader's disk, so new sessions and commits with the caller's own " +
-		"commit_id are refused; enlarge the disks, add nodes or delete sessions",
+	Message: "the index has reached its limit on a node of this partition, so new sessions and commits with the " +
+		"caller's own commit_id are refused; enlarge the disks or --index-limit, add nodes or delete sessions",
 }
 
 func (m *Manager) updateIndexFill() {
 	indexBytes := m.options.Trees.GetIndexBytes()
 	usableBytes := indexBytes + m.bufferedBytes + max(1, m.writableBytes)
-	m.indexFill = float64(indexBytes) / (indexBudgetShare * float64(usableBytes))
+	limit := cmp.Or(m.options.Settings.GetRecord().GetIndexLimitBytes(), math.MaxInt64)
+	m.indexFill = float64(indexBytes) / min(float64(limit), indexBudgetShare*float64(usableBytes))
 }
 
-// checkIndexBudget refuses a commit that adds a key to a full index. head is that of its session.
-func (m *Manager) checkIndexBudget(write *backend.Write, head format.Head) *pb.Error {
+// IsIndexFull implements replication.Application. A disk without any space has another cause too, which
+// the admission reports.
+func (m *Manager) IsIndexFull() bool { return m.indexFill >= 1 && m.writableBytes > 0 }
+
+// checkIndexBudget refuses a commit that adds a key to the full index of any voter. head is that of its session.
+func (p *partition) checkIndexBudget(write *backend.Write, head format.Head) *pb.Error {
 	addsKey := getLiveVersion(head) == 0 || write.HasCommitID && write.CommitIDTime == 0
-	// A disk without any space has another cause too, which the admission reports.
-	if m.indexFill < 1 || write.IsDelete || !addsKey || m.writableBytes <= 0 {
+	if write.IsDelete || !addsKey || !p.manager.IsIndexFull() && !p.group.HasVoterWithFullIndex() {
 		return nil
 	}
-	m.metrics.refusals.Inc()
+	p.manager.metrics.refusals.Inc()
 	return errIndexFull
 }

@@ -38,7 +38,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			"Partitions led by this node whose log is older than the bucket, or newer than its objects."),
 		writableBytes: newGauge("qcommit_disk_available_bytes",
 			"Disk space that the log can still use, without its reserve."),
-		indexFill: newGauge("qcommit_index_fill_ratio", "Used fraction of the index's share of the disk."),
+		indexFill: newGauge("qcommit_index_fill_ratio", "Used fraction of the index's limit."),
 		secondsUntilFull: newGauge("qcommit_buffer_time_until_full_seconds",
 			"Time until a growing backlog fills the buffer, or +Inf."),
 		secondsUntilDrained: newGauge("qcommit_buffer_time_until_drained_seconds",

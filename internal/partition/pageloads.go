@@ -123,7 +123,8 @@ func (m *Manager) loadPages(
 	}
 	defer m.pageLoadSlots.Release(1)
 	source.PrefetchFilters(miss, backend.HashSessionID(write.SessionID))
-	return source.LoadPages(miss, pages, func(view *tree.Tree) {
+	// No commit waits for the store. A delete may, because it frees the space that the disk lacks.
+	return source.LoadPages(miss, pages, !write.IsDelete, func(view *tree.Tree) {
 		// The next evaluation repeats the lookups that it needs, and reports their errors.
 		if _, isFound, _ := spilled.GetHead(view, write.SessionID); !isFound {
 			_, _, _ = view.GetHead(write.SessionID)

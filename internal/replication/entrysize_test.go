@@ -22,6 +22,7 @@ func (r *frameSizeRecorder) Send(_ transport.Channel, _ string, message transpor
 
 type emptyApplication struct{ Application }
 
+func (emptyApplication) IsIndexFull() bool      { return false }
 func (emptyApplication) GetBufferFill() float64 { return 0 }
 
 func TestLargestSnapshotsOfSeveralGroupsFitTheTransport(t *testing.T) {

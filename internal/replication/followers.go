@@ -197,3 +197,15 @@ func (g *Group) GetQuorumFill() float64 {
 	slices.Sort(fills)
 	return fills[min(len(fills), g.GetVoterCount()/2)-1]
 }
+
+// HasVoterWithFullIndex reports whether another voter that is in contact has reported Application.IsIndexFull.
+func (g *Group) HasVoterWithFullIndex() bool {
+	for _, member := range g.membership.Members {
+		if member.ReplicaId != g.replicaID && !member.IsLearner {
+			if p := g.host.getMemberPeer(member); p.isIndexFull && p.isLive(g.host.now) {
+				return true
+			}
+		}
+	}
+	return false
+}

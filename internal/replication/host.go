@@ -45,6 +45,8 @@ type Application interface {
 	NewStateMachine(group *Group) StateMachine
 	// GetBufferFill returns the used fraction of the node's buffer.
 	GetBufferFill() float64
+	// IsIndexFull reports whether the node's index of flushed data has reached its limit.
+	IsIndexFull() bool
 	// StartIteration and FinishIteration run before and after the groups in each iteration.
 	StartIteration()
 	FinishIteration()

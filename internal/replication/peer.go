@@ -41,6 +41,7 @@ type peer struct {
 	isConnected, isIdle bool
 	bufferFill          float64
 	refusesLeadership   bool
+	isIndexFull         bool
 	// wallTime is the peer's wall clock at its last frame, in microseconds since the Unix epoch.
 	wallTime int64
 	// maxEntryVersion is 0 for a binary that decodes only version 1, and before the first frame.
@@ -141,6 +142,7 @@ func (h *Host) sendFrame(p *peer) {
 	frame.Position, frame.WallTime = h.getPosition(), h.options.Runtime.Now().UnixMicro()
 	frame.Token, frame.EchoedToken, frame.MaxEntryVersion = p.token, p.echoedToken, MaxEntryVersion
 	frame.BufferFill = float32(h.application.GetBufferFill())
+	frame.IsIndexFull = h.application.IsIndexFull()
 	frame.RefusesLeadership, frame.IsDegraded, frame.IsIdle = h.refusesLeadership(), h.isDegraded, h.IsIdle()
 	h.announceKeepalives(p, frame)
 	p.roundTrips.fillFrame(h.now, frame)
@@ -261,6 +263,7 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 	p.keepalives.recordFrame(h.now, frame)
 	p.roundTrips.recordFrame(h.now, frame)
 	h.setPeerFill(p, float64(frame.BufferFill))
+	p.isIndexFull = frame.IsIndexFull
 	p.refusesLeadership, p.wallTime = frame.RefusesLeadership, frame.WallTime
 	if frame.IsDegraded {
 		h.witness.signal.Notify()

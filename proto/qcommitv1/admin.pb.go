@@ -765,7 +765,7 @@ type DiskStatus struct {
 	SecondsUntilFull *int64 `protobuf:"varint,1,opt,name=seconds_until_full,json=secondsUntilFull,proto3,oneof" json:"seconds_until_full,omitempty"`
 	// Absent unless a backlog is shrinking.
 	SecondsUntilDrained *int64 `protobuf:"varint,2,opt,name=seconds_until_drained,json=secondsUntilDrained,proto3,oneof" json:"seconds_until_drained,omitempty"`
-	// The used fraction of the index's share of the disk. At 1, new sessions and callers' own commit IDs are refused.
+	// The used fraction of the index's limit. At 1, new sessions and callers' own commit IDs are refused.
 	IndexFill     float64 `protobuf:"fixed64,3,opt,name=index_fill,json=indexFill,proto3" json:"index_fill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1299,8 +1299,10 @@ type ClusterSettings struct {
 	DedupWindowMs int64 `protobuf:"varint,4,opt,name=dedup_window_ms,json=dedupWindowMs,proto3" json:"dedup_window_ms,omitempty"`
 	// Unless 0, it replaces the --buffer-limit of every node.
 	BufferLimitBytes int64 `protobuf:"varint,5,opt,name=buffer_limit_bytes,json=bufferLimitBytes,proto3" json:"buffer_limit_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unless 0, the size of a node's index at which new sessions and callers' own commit IDs are refused.
+	IndexLimitBytes int64 `protobuf:"varint,6,opt,name=index_limit_bytes,json=indexLimitBytes,proto3" json:"index_limit_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -1364,6 +1366,13 @@ func (x *ClusterSettings) GetDedupWindowMs() int64 {
 func (x *ClusterSettings) GetBufferLimitBytes() int64 {
 	if x != nil {
 		return x.BufferLimitBytes
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetIndexLimitBytes() int64 {
+	if x != nil {
+		return x.IndexLimitBytes
 	}
 	return 0
 }
@@ -1856,13 +1865,14 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x17remaining_replica_count\x18\x03 \x01(\rR\x15remainingReplicaCount\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
 	"isComplete\x12*\n" +
-	"\x11has_unerased_disk\x18\x14 \x01(\bR\x0fhasUnerasedDisk\"\xd2\x01\n" +
+	"\x11has_unerased_disk\x18\x14 \x01(\bR\x0fhasUnerasedDisk\"\xfe\x01\n" +
 	"\x0fClusterSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x03R\vretentionMs\x12*\n" +
 	"\x11erase_deadline_ms\x18\x03 \x01(\x03R\x0feraseDeadlineMs\x12&\n" +
 	"\x0fdedup_window_ms\x18\x04 \x01(\x03R\rdedupWindowMs\x12,\n" +
-	"\x12buffer_limit_bytes\x18\x05 \x01(\x03R\x10bufferLimitBytes\"\x84\x01\n" +
+	"\x12buffer_limit_bytes\x18\x05 \x01(\x03R\x10bufferLimitBytes\x12*\n" +
+	"\x11index_limit_bytes\x18\x06 \x01(\x03R\x0findexLimitBytes\"\x84\x01\n" +
 	"\x15ChangeSettingsRequest\x127\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\x122\n" +
 	"\x15is_deletion_confirmed\x18\x02 \x01(\bR\x13isDeletionConfirmed\"\"\n" +

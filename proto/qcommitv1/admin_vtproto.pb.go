@@ -415,6 +415,7 @@ func (m *ClusterSettings) CloneVT() *ClusterSettings {
 	r.EraseDeadlineMs = m.EraseDeadlineMs
 	r.DedupWindowMs = m.DedupWindowMs
 	r.BufferLimitBytes = m.BufferLimitBytes
+	r.IndexLimitBytes = m.IndexLimitBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1714,6 +1715,11 @@ func (m *ClusterSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IndexLimitBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexLimitBytes))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.BufferLimitBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BufferLimitBytes))
 		i--
@@ -2558,6 +2564,9 @@ func (m *ClusterSettings) SizeVT() (n int) {
 	}
 	if m.BufferLimitBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BufferLimitBytes))
+	}
+	if m.IndexLimitBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IndexLimitBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5614,6 +5623,25 @@ func (m *ClusterSettings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BufferLimitBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexLimitBytes", wireType)
+			}
+			m.IndexLimitBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexLimitBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9439,6 +9467,25 @@ func (m *ClusterSettings) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BufferLimitBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexLimitBytes", wireType)
+			}
+			m.IndexLimitBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexLimitBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

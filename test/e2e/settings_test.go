@@ -124,3 +124,13 @@ func TestRollingUpgradeKeepsSettingsOfFlags(t *testing.T) {
 	f.createIdleSessions()
 	f.waitUntilIdleSessionsExpire()
 }
+
+func TestSizeSettingsChangeIndependently(t *testing.T) {
+	f := startFixture(t)
+	waitUntil(f.ctx, t, func() error { return f.checkOutput("Revision 1", "settings") })
+	requireNoError(t,
+		f.checkOutput("--index-limit is 100, but the minimum", "settings", "set", "--index-limit=100"),
+		f.checkOutput("index-limit 2GiB", "settings", "set", "--index-limit=2GiB"),
+		f.checkOutput("buffer-limit 1GiB, index-limit 2GiB", "settings", "set", "--buffer-limit=1GiB"),
+	)
+}

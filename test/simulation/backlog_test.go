@@ -270,30 +270,3 @@ func TestBufferLimitChangesDuringOutage(t *testing.T) {
 		s.store.outageCount--
 	})
 }
-
-func TestIndexStaysWithinItsShareOfDisk(t *testing.T) {
-	runScenario(t, func(s *settings) {
-		s.MemtableSize, s.SegmentSize, s.DiskCacheSize, s.FlushInterval = 32<<10, 32<<10, 0, 300*time.Millisecond
-		s.DedupWindow, s.Layout.FullRunWeight = 3*time.Second, 64<<10
-	}, func(s *scenario) {
-		for _, m := range s.machines {
-			m.disk.SetCapacity(3 << 20)
-		}
-		prefix := strings.Repeat("x", 500)
-		for index := 0; ; index++ {
-			_, err := s.writeSession(s.newAppend(fmt.Sprint(prefix, index)), 1)
-			if err != nil && strings.Contains(err.Error(), "the index has used its share") {
-				break
-			}
-			if index == 20000 {
-				s.fail("the index has not limited %d new sessions; the last error is %v", index, err)
-			}
-		}
-		s.waitForProblemText("index_large", "%")
-		s.requireWrite(s.newAppend(prefix + "1"))
-		s.requireWrite(writeRequest{delete: &pb.DeleteRequest{SessionId: prefix + "2", CommitId: s.generateCommitID()}})
-		for _, m := range s.machines {
-			m.disk.SetCapacity(0)
-		}
-	})
-}

@@ -15,10 +15,10 @@ import (
 // maxDuration keeps the sum of a setting and a monotonic time within a time.Duration.
 const maxDuration = 36500 * 24 * time.Hour
 
-// MinBufferLimit is the smallest buffer limit other than 0.
-const MinBufferLimit = 1 << 20
+// MinBufferLimit and minIndexLimit are the smallest limits other than 0.
+const MinBufferLimit, minIndexLimit = 1 << 20, 1 << 20
 
-// Values holds one value for each entry of Definitions, and the buffer limit.
+// Values holds one value for each entry of Definitions, and the limits of the buffer and the index.
 type Values struct {
 	// Retention is 0 if sessions never expire.
 	Retention     time.Duration
@@ -26,6 +26,8 @@ type Values struct {
 	DedupWindow   time.Duration
 	// BufferLimitOverride, unless 0, replaces the --buffer-limit of every node. No node's flag proposes it.
 	BufferLimitOverride int64
+	// IndexLimit, unless 0, bounds the index on each node, in bytes. No node's flag proposes it.
+	IndexLimit int64
 }
 
 // Definition describes one setting.
@@ -82,6 +84,9 @@ func IsRetentionShorter(retention, other time.Duration) bool {
 func (v Values) Validate() error {
 	if limit := v.BufferLimitOverride; limit != 0 && limit < MinBufferLimit {
 		return fmt.Errorf("--buffer-limit is %d, but the minimum is %d", limit, MinBufferLimit)
+	}
+	if limit := v.IndexLimit; limit != 0 && limit < minIndexLimit {
+		return fmt.Errorf("--index-limit is %d, but the minimum is %d", limit, minIndexLimit)
 	}
 	for _, definition := range Definitions {
 		value := *definition.GetField(&v)
@@ -149,6 +154,7 @@ func FromProto(settings *pb.ClusterSettings) Values {
 		DedupWindow:   toDuration(settings.GetDedupWindowMs()),
 
 		BufferLimitOverride: settings.GetBufferLimitBytes(),
+		IndexLimit:          settings.GetIndexLimitBytes(),
 	}
 }
 
@@ -161,6 +167,7 @@ func (v Values) ToProto(revision uint64) *pb.ClusterSettings {
 		DedupWindowMs:   v.DedupWindow.Milliseconds(),
 
 		BufferLimitBytes: v.BufferLimitOverride,
+		IndexLimitBytes:  v.IndexLimit,
 	}
 }
 

@@ -59,8 +59,8 @@ var problemKinds = []problemKind{
 		"flush_delayed", "Acknowledged commits are late in reaching the bucket",
 		"Check the object store's latency and throttling, and the leaders' logs.",
 	},
-	{"index_large", "The index fills its share of the disk; at 100%, new sessions and own commit IDs are refused",
-		"Enlarge the disks, add nodes, or delete sessions with a retention."},
+	{"index_large", "The index approaches its limit; at 100%, new sessions and own commit IDs are refused",
+		"Enlarge the disks or the index-limit setting, add nodes, or delete sessions with a retention."},
 	{
 		"node_dead", "Nodes are dead",
 		"Restart each node, start an empty one at its address, or remove it with qcommit decommission.",

@@ -919,8 +919,10 @@ type Frame struct {
 	ProbeTime int64 `protobuf:"varint,18,opt,name=probe_time,json=probeTime,proto3" json:"probe_time,omitempty"`
 	// A probe_time of the recipient plus the time for which the sender has held it, or 0.
 	EchoedProbeTime int64 `protobuf:"varint,19,opt,name=echoed_probe_time,json=echoedProbeTime,proto3" json:"echoed_probe_time,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender's index of flushed data has reached its limit.
+	IsIndexFull   bool `protobuf:"varint,30,opt,name=is_index_full,json=isIndexFull,proto3" json:"is_index_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
@@ -1093,6 +1095,13 @@ func (x *Frame) GetEchoedProbeTime() int64 {
 	return 0
 }
 
+func (x *Frame) GetIsIndexFull() bool {
+	if x != nil {
+		return x.IsIndexFull
+	}
+	return false
+}
+
 var File_qcommit_internal_replication_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_replication_proto_rawDesc = "" +
@@ -1177,7 +1186,7 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\x13witnessed_positions\x18\b \x03(\v2\x1a.qcommit.internal.PositionR\x12witnessedPositions\x12,\n" +
 	"\x12has_checked_bucket\x18\t \x01(\bR\x10hasCheckedBucket\x12\x1d\n" +
 	"\n" +
-	"is_loading\x18P \x01(\bR\tisLoading\"\xa4\x06\n" +
+	"is_loading\x18P \x01(\bR\tisLoading\"\xc8\x06\n" +
 	"\x05Frame\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -1205,7 +1214,8 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\x10sends_keepalives\x18\x11 \x01(\bR\x0fsendsKeepalives\x12\x1d\n" +
 	"\n" +
 	"probe_time\x18\x12 \x01(\x03R\tprobeTime\x12*\n" +
-	"\x11echoed_probe_time\x18\x13 \x01(\x03R\x0fechoedProbeTimeJ\x04\b\x18\x10\x19B7Z5github.com/qcommit/qcommit/internal/gen/replicationpbb\x06proto3"
+	"\x11echoed_probe_time\x18\x13 \x01(\x03R\x0fechoedProbeTime\x12\"\n" +
+	"\ris_index_full\x18\x1e \x01(\bR\visIndexFullJ\x04\b\x18\x10\x19B7Z5github.com/qcommit/qcommit/internal/gen/replicationpbb\x06proto3"
 
 var (
 	file_qcommit_internal_replication_proto_rawDescOnce sync.Once

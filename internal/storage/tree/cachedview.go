@@ -28,7 +28,11 @@ type pageAccess struct {
 	pages Pages
 	// Unless isMemoryOnly, the readers read the page and add it to pages.
 	isMemoryOnly bool
+	// isLocalOnly makes the readers return errOnlyInBucket instead of calling the store.
+	isLocalOnly bool
 }
+
+var errOnlyInBucket = errors.New("it is only in the bucket, because this node's disk has refused it")
 
 // newView returns a copy of t for lookups, which shares its references.
 func (t *Tree) newView(access *pageAccess) *Tree {
@@ -68,13 +72,14 @@ func (v *CachedView) GetTree(source *Tree, pages Pages) *Tree {
 }
 
 // LoadPages adds the page of miss, which a view of t returned, to pages. It also adds the pages of the
-// lookups that prefetch makes, so that the request does not miss the cache again.
-func (t *Tree) LoadPages(miss *PageMissError, pages Pages, prefetch func(*Tree)) (Pages, error) {
+// lookups that prefetch makes, so that the request does not miss the cache again. With isLocalOnly, it fails
+// instead of calling the store.
+func (t *Tree) LoadPages(miss *PageMissError, pages Pages, isLocalOnly bool, prefetch func(*Tree)) (Pages, error) {
 	if pages == nil {
 		pages = Pages{}
 	}
 	reader := miss.reader
-	reader.access = &pageAccess{pages: pages}
+	reader.access = &pageAccess{pages: pages, isLocalOnly: isLocalOnly}
 	// After ErrIndexClosed, the next lookup uses the file's replacement.
 	if _, err := reader.getUncachedPage(miss.pageIndex, nil); err != nil && !errors.Is(err, ErrIndexClosed) {
 		return nil, err
@@ -92,7 +97,7 @@ func (t *Tree) PrefetchFilters(miss *PageMissError, sessionHash uint64) {
 	}
 	reads := sched.NewGroup(t.store.options.Runtime, filterReadCount)
 	for _, reader := range t.runs {
-		if reader.Run.File.Size > largeSize {
+		if reader.Run.File.Size > largeSize && !reader.Content.(cachedReader).file.isOnlyInBucket() {
 			reads.Go(func() error {
 				var cursor format.Cursor
 				cursor.Reset(reader.Content, reader.Run.File, reader.Run.Sessions)

@@ -64,6 +64,11 @@ type fileContent struct {
 	isDownloading bool
 }
 
+func (f *localFile) isOnlyInBucket() bool {
+	content := f.content.Load()
+	return content != nil && content.file == nil
+}
+
 func (f *localFile) setContent(content *fileContent) {
 	if content != nil {
 		f.store.localBytes.Add(content.size)

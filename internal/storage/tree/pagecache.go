@@ -126,6 +126,8 @@ func (r cachedReader) getUncachedPage(pageIndex int64, buffer *[format.PageSize]
 		return r.access.pages[key], nil
 	case r.access.isMemoryOnly:
 		return nil, &PageMissError{r, pageIndex}
+	case r.access.isLocalOnly && r.file.isOnlyInBucket():
+		return nil, errOnlyInBucket
 	}
 	page, err := r.readPage(pageIndex, new([format.PageSize]byte))
 	r.access.pages[key] = page
