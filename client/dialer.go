@@ -47,12 +47,12 @@ func (d *dialer) connect(ctx context.Context, key streamKey, clusterID uint64) (
 func (d *dialer) loadRoutes(ctx context.Context, address string) (*pb.Routes, error) {
 	hello := d.hello.CloneVT()
 	hello.RequestsRoutes = true
-	socket, welcome, err := framing.Dial(ctx, address, d.tlsConfig, hello)
+	socket, helloResponse, err := framing.Dial(ctx, address, d.tlsConfig, hello)
 	if err != nil {
 		return nil, err
 	}
 	socket.Close()
-	return welcome.Routes, nil
+	return helloResponse.Routes, nil
 }
 
 type routesResult struct {

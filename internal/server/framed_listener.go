@@ -66,20 +66,20 @@ func (s *Server) receiveHello(connection *poller.Conn, hello *pb.Hello) (credent
 func (s *Server) answerHello(
 	connection *poller.Conn, hello *pb.Hello, credential security.Credential,
 ) (principal *security.Principal, err error) {
-	var welcome pb.ResponseBatch
+	var helloResponse pb.ResponseBatch
 	if clusterID := s.options.GetRoutes().GetClusterId(); hello.ClusterId != 0 && hello.ClusterId != clusterID {
-		welcome.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		helloResponse.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"the node belongs to cluster %016x, expected %016x", clusterID, hello.ClusterId)
 	} else {
-		principal, welcome.Error = s.options.Security.Authenticate(credential)
+		principal, helloResponse.Error = s.options.Security.Authenticate(credential)
 	}
-	if welcome.Error == nil && hello.RequestsRoutes {
-		welcome.Routes = s.gateway.selectRoutes(hello.GatewaySeed)
+	if helloResponse.Error == nil && hello.RequestsRoutes {
+		helloResponse.Routes = s.gateway.selectRoutes(hello.GatewaySeed)
 	}
-	_, err = connection.Write(framing.AppendFrame([]byte(framing.Magic), &welcome))
-	if welcome.Error != nil {
-		s.reportFailure(describeFramedConnection(connection), welcome.Error)
-		return nil, welcome.Error
+	_, err = connection.Write(framing.AppendFrame([]byte(framing.Magic), &helloResponse))
+	if helloResponse.Error != nil {
+		s.reportFailure(describeFramedConnection(connection), helloResponse.Error)
+		return nil, helloResponse.Error
 	}
 	return principal, err
 }

@@ -12,11 +12,11 @@ import (
 )
 
 func (f *fixture) dialNode(address string) (net.Conn, *pb.Routes) {
-	socket, welcome, err := framing.Dial(f.ctx, address, nil, &pb.Hello{RequestsRoutes: true})
+	socket, helloResponse, err := framing.Dial(f.ctx, address, nil, &pb.Hello{RequestsRoutes: true})
 	requireNoError(f.t, err)
 	f.t.Cleanup(func() { socket.Close() })
 	requireNoError(f.t, socket.SetDeadline(time.Now().Add(2*time.Minute)))
-	return socket, welcome.Routes
+	return socket, helloResponse.Routes
 }
 
 func (f *fixture) sendBatch(socket net.Conn, batch *pb.RequestBatch) {

@@ -19,9 +19,9 @@ const (
 	Magic = "\xc8QC1"
 	// HeaderSize is the size of the little-endian length before each message.
 	HeaderSize = 4
-	// MaxHelloSize bounds the client's first message, and maxWelcomeSize the node's.
-	MaxHelloSize   = 16 << 10
-	maxWelcomeSize = 16 << 20
+	// MaxHelloSize bounds the client's first message, and maxHelloResponseSize the node's.
+	MaxHelloSize         = 16 << 10
+	maxHelloResponseSize = 16 << 20
 )
 
 // ErrHandshake is wrapped by the error of Dial if the address accepts connections, but not this protocol.
@@ -107,7 +107,7 @@ func Dial(
 		return nil, nil, err
 	}
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	connection, welcome := socket, new(pb.ResponseBatch)
+	connection, helloResponse := socket, new(pb.ResponseBatch)
 	request := AppendFrame([]byte(Magic), hello)
 	if tlsConfig != nil {
 		tlsConfig = tlsConfig.Clone()
@@ -121,14 +121,14 @@ func Dial(
 		err = ReadMagic(connection)
 	}
 	if err == nil {
-		err = ReadMessage(connection, maxWelcomeSize, welcome)
+		err = ReadMessage(connection, maxHelloResponseSize, helloResponse)
 	}
-	if err == nil && welcome.Error == nil {
-		return connection, welcome, nil
+	if err == nil && helloResponse.Error == nil {
+		return connection, helloResponse, nil
 	}
 	socket.Close()
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrHandshake, err)
 	}
-	return nil, nil, welcome.Error
+	return nil, nil, helloResponse.Error
 }

@@ -28,10 +28,10 @@ func (c *connection) serve() {
 	if framing.ReadMagic(c.socket) != nil || framing.ReadMessage(c.socket, framing.MaxHelloSize, &hello) != nil {
 		return
 	}
-	welcome := c.node.answerHello(&hello)
-	if welcome != nil {
-		_, err := c.socket.Write(framing.AppendFrame([]byte(framing.Magic), welcome))
-		if err != nil || welcome.Error != nil {
+	helloResponse := c.node.answerHello(&hello)
+	if helloResponse != nil {
+		_, err := c.socket.Write(framing.AppendFrame([]byte(framing.Magic), helloResponse))
+		if err != nil || helloResponse.Error != nil {
 			return
 		}
 	}
