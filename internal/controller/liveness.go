@@ -114,8 +114,8 @@ func (l *leader) registerNode(draft *clustermap.Draft, reported *clustermap.Node
 		return
 	}
 	// Two known nodes can exchange their addresses, so only a new or returning disk replaces a node.
-	occupant := draft.FindNode(reported.Address)
-	isReplacement := occupant != nil && clustermap.OccupiesAddress(occupant) &&
+	addressOwner := draft.FindNode(reported.Address)
+	isReplacement := addressOwner != nil && clustermap.OccupiesAddress(addressOwner) &&
 		(record == nil || !clustermap.OccupiesAddress(record))
 	hasUnrecordedAddress := record.GetHasUnrecordedAddress()
 	if record == nil && l.observations.reports[reported.Id].GetIsStoreUnconfirmed() {
@@ -124,7 +124,7 @@ func (l *leader) registerNode(draft *clustermap.Draft, reported *clustermap.Node
 		if !isReplacement && slices.ContainsFunc(draft.Nodes, occupiesUnrecordedAddress) {
 			return
 		}
-		hasUnrecordedAddress = !isReplacement || occupant.HasUnrecordedAddress
+		hasUnrecordedAddress = !isReplacement || addressOwner.HasUnrecordedAddress
 	}
 	node := draft.EditNode(reported)
 	node.State = controllerpb.NodeState_ACTIVE
@@ -136,10 +136,10 @@ func (l *leader) registerNode(draft *clustermap.Draft, reported *clustermap.Node
 	}
 	if isReplacement {
 		if l.observations.reports[node.Id].GetHasSetAsideLog() {
-			node.PendingErasureTime = occupant.PendingErasureTime
+			node.PendingErasureTime = addressOwner.PendingErasureTime
 		}
-		draft.ReplaceNode(occupant, node.Id)
-		delete(l.observations.reports, occupant.Id)
+		draft.ReplaceNode(addressOwner, node.Id)
+		delete(l.observations.reports, addressOwner.Id)
 	}
 }
 

@@ -98,7 +98,7 @@ func (m *Map) GetNode(id uint64) *Node {
 }
 
 // FindNode returns the node with this ID in text form, or else the one at this address, or nil.
-// Among the nodes that have had the address it prefers the occupant, then the last to change.
+// Among the nodes that have had the address it prefers its current owner, then the last to change.
 func (m *Map) FindNode(addressOrID string) (found *Node) {
 	for _, node := range m.Nodes {
 		switch {
