@@ -77,7 +77,7 @@ type Client struct {
 	// mutex guards the fields below, and every call, queue, partition and stream that they reference.
 	mutex    sync.Mutex
 	isClosed bool
-	// drained is the spare slice of the inbox.
+	// drained is swapped with the inbox's slice, so that draining allocates nothing.
 	drained []*call
 	// While isPosting, the first stream that gets work becomes postedStream, and its sender is not woken.
 	isPosting    bool

@@ -19,7 +19,7 @@ type resultReporter struct {
 	mutex *sync.Mutex
 	// completed holds the calls that await their callback, in completion order.
 	completed []*call
-	// isReporting is set while a goroutine is obliged to report the completed calls. That one owns reported.
+	// isReporting is set while a goroutine is responsible for reporting the completed calls. It owns reported.
 	isReporting bool
 	reported    []*call
 }
