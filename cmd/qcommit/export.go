@@ -64,7 +64,8 @@ func (f *exportFlags) run(command *cobra.Command) error {
 	}
 	var cursor *bucket.ExportCursor
 	if f.resumeToken != "" {
-		if cursor, err = bucket.ParseExportCursor(f.resumeToken); err != nil {
+		cursor, err = bucket.ParseExportCursor(f.resumeToken)
+		if err != nil {
 			return fmt.Errorf("--resume: %w", err)
 		}
 	}
@@ -75,7 +76,8 @@ func (f *exportFlags) run(command *cobra.Command) error {
 	if f.outputDirectory != "" && cursor != nil {
 		output = exporter.ResumeDirectoryOutput(f.outputDirectory)
 	} else if f.outputDirectory != "" {
-		if output, err = exporter.NewDirectoryOutput(f.outputDirectory); err != nil {
+		output, err = exporter.NewDirectoryOutput(f.outputDirectory)
+		if err != nil {
 			return fmt.Errorf("--output-dir: %w", err)
 		}
 	}

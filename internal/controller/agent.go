@@ -179,7 +179,8 @@ func (a *Agent) Run(ctx context.Context) error {
 	}
 	a.options.Host.Post(func() { a.options.Host.SetActivitySignal(a.signal) })
 	for ctx.Err() == nil {
-		if planned := a.plannedMap.Swap(nil); planned != nil {
+		planned := a.plannedMap.Swap(nil)
+		if planned != nil {
 			a.adoptMap(planned)
 		}
 		isMachineChanged := a.followMachine()

@@ -83,7 +83,8 @@ func (u *settingsUploader) runUploads(ctx context.Context) error {
 func (u *settingsUploader) uploadSettings(ctx context.Context, state *machineState) (err error) {
 	known := u.bucketSettings.Load()
 	if known == nil || known.leaderTerm != state.leaderTerm {
-		if known, err = u.readBucketSettings(ctx, u.store); err != nil {
+		known, err = u.readBucketSettings(ctx, u.store)
+		if err != nil {
 			return err
 		}
 		known.leaderTerm = state.leaderTerm

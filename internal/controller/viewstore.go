@@ -78,7 +78,8 @@ func (s *viewStore) loadMap() *clustermap.Map {
 	data, err := disk.ReadFile(s.files, s.getMapFileName())
 	if err == nil {
 		var loaded *clustermap.Map
-		if loaded, err = empty.ApplyEncodedUpdate(data); err == nil {
+		loaded, err = empty.ApplyEncodedUpdate(data)
+		if err == nil {
 			return loaded
 		}
 	}

@@ -168,7 +168,8 @@ func (p *page) getPayloads(low, high uint64) ([][]byte, error) {
 		encoded, start, end := commit.Payload, low-commit.FirstIndex, min(high, commit.GetNextIndex())-commit.FirstIndex
 		if start > 0 || end != uint64(payload.GetMessageCount(encoded)) {
 			var err error
-			if encoded, err = commit.SlicePayload(int(start), int(end)); err != nil {
+			encoded, err = commit.SlicePayload(int(start), int(end))
+			if err != nil {
 				return nil, err
 			}
 		}

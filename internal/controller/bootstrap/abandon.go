@@ -191,7 +191,8 @@ func (b *abandonment) runStep(
 	content := &controllerpb.ControlMessage_AbandonmentStep{AbandonmentStep: step}
 	err := sched.RunConcurrently(b.Runtime, 0, len(nodes), func(index int) (err error) {
 		request := &channel.Message{ToNodeId: nodes[index].Id, Content: content}
-		if responses[index], err = b.Endpoint.Call(ctx, nodes[index].Address, request, lossProbeTimeout); err != nil {
+		responses[index], err = b.Endpoint.Call(ctx, nodes[index].Address, request, lossProbeTimeout)
+		if err != nil {
 			return fmt.Errorf("step %s on node %s: %w", step, nodes[index].Address, err)
 		}
 		return nil

@@ -46,7 +46,8 @@ func ReadRecords(ctx context.Context, store objstore.Store, clusterID uint64) (b
 		return ownership, err
 	}
 	owner := bucket.ClusterMarker{}
-	if owner.Generation, err = bucket.FindCurrentGeneration(ctx, store, ids); err != nil {
+	owner.Generation, err = bucket.FindCurrentGeneration(ctx, store, ids)
+	if err != nil {
 		return ownership, err
 	}
 	for _, plannedID := range ownership.PlannedClusterIDs {

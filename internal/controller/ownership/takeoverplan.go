@@ -154,7 +154,8 @@ func (t *takeover) writePlan(ctx context.Context) (*Plan, error) {
 		return nil, err
 	}
 	if t.Request.AllowMissingData {
-		if plan.Warnings, err = t.repairManifests(ctx, manifests); err != nil {
+		plan.Warnings, err = t.repairManifests(ctx, manifests)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -165,7 +166,8 @@ func (t *takeover) writePlan(ctx context.Context) (*Plan, error) {
 	for _, manifest := range manifests {
 		plan.Manifests = append(plan.Manifests, format.EncodeManifest(manifest))
 	}
-	if plan.oldClusters, err = t.listReplacedClusters(ctx); err != nil {
+	plan.oldClusters, err = t.listReplacedClusters(ctx)
+	if err != nil {
 		return nil, err
 	}
 	data := plan.encode()

@@ -125,7 +125,8 @@ func copyState(ctx context.Context, job copyJob) (*record, error) {
 	if slices.ContainsFunc(created.manifests, hasOtherGeneration) {
 		return nil, errors.New("the source is being restored; repeat the backup when qcommit init has finished")
 	}
-	if created.Settings, err = readSettings(ctx, job.source); err != nil {
+	created.Settings, err = readSettings(ctx, job.source)
+	if err != nil {
 		return nil, fmt.Errorf("read the cluster settings: %w", err)
 	}
 	return created, nil

@@ -46,7 +46,8 @@ func PruneBackups(ctx context.Context, repository objstore.Store, options PruneO
 	p := &pruner{PruneOptions: options, repository: repository}
 	p.result = PruneResult{DeletedIDs: []string{}, KeptIDs: []string{}}
 	if !options.IsDryRun {
-		if p.lease, err = acquireExclusiveLease(ctx, repository); err != nil {
+		p.lease, err = acquireExclusiveLease(ctx, repository)
+		if err != nil {
 			return PruneResult{}, err
 		}
 		defer p.lease.release()

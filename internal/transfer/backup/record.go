@@ -125,7 +125,8 @@ func getDamagedKeys(problems []string) map[string]bool {
 
 func readRecord(ctx context.Context, repository objstore.Store, id string) (stored *record, err error) {
 	if id == LatestID {
-		if id, err = findLatestID(ctx, repository); err != nil {
+		id, err = findLatestID(ctx, repository)
+		if err != nil {
 			return nil, err
 		}
 	}
