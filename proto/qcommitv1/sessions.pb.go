@@ -23,6 +23,54 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ListOrder int32
+
+const (
+	// Ascending by session ID.
+	ListOrder_LIST_ORDER_UNSPECIFIED ListOrder = 0
+	// Descending by update time, and then ascending by session ID.
+	ListOrder_LIST_ORDER_RECENT ListOrder = 1
+)
+
+// Enum value maps for ListOrder.
+var (
+	ListOrder_name = map[int32]string{
+		0: "LIST_ORDER_UNSPECIFIED",
+		1: "LIST_ORDER_RECENT",
+	}
+	ListOrder_value = map[string]int32{
+		"LIST_ORDER_UNSPECIFIED": 0,
+		"LIST_ORDER_RECENT":      1,
+	}
+)
+
+func (x ListOrder) Enum() *ListOrder {
+	p := new(ListOrder)
+	*p = x
+	return p
+}
+
+func (x ListOrder) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ListOrder) Descriptor() protoreflect.EnumDescriptor {
+	return file_qcommit_v1_sessions_proto_enumTypes[0].Descriptor()
+}
+
+func (ListOrder) Type() protoreflect.EnumType {
+	return &file_qcommit_v1_sessions_proto_enumTypes[0]
+}
+
+func (x ListOrder) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ListOrder.Descriptor instead.
+func (ListOrder) EnumDescriptor() ([]byte, []int) {
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{0}
+}
+
 type ErrorCode int32
 
 const (
@@ -95,11 +143,11 @@ func (x ErrorCode) String() string {
 }
 
 func (ErrorCode) Descriptor() protoreflect.EnumDescriptor {
-	return file_qcommit_v1_sessions_proto_enumTypes[0].Descriptor()
+	return file_qcommit_v1_sessions_proto_enumTypes[1].Descriptor()
 }
 
 func (ErrorCode) Type() protoreflect.EnumType {
-	return &file_qcommit_v1_sessions_proto_enumTypes[0]
+	return &file_qcommit_v1_sessions_proto_enumTypes[1]
 }
 
 func (x ErrorCode) Number() protoreflect.EnumNumber {
@@ -108,7 +156,7 @@ func (x ErrorCode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErrorCode.Descriptor instead.
 func (ErrorCode) EnumDescriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{0}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{1}
 }
 
 type CommitRequest struct {
@@ -125,7 +173,9 @@ type CommitRequest struct {
 	// At most the session's next_index after this commit.
 	TrimBefore *uint64 `protobuf:"varint,6,opt,name=trim_before,json=trimBefore,proto3,oneof" json:"trim_before,omitempty"`
 	// The messages in the stored payload encoding, instead of the messages field.
-	Payload       []byte `protobuf:"bytes,7,opt,name=payload,proto3" json:"payload,omitempty"`
+	Payload []byte `protobuf:"bytes,7,opt,name=payload,proto3" json:"payload,omitempty"`
+	// Replaces the session's metadata: a JSON value other than null, of at most 1,024 bytes. Empty clears it.
+	Metadata      []byte `protobuf:"bytes,8,opt,name=metadata,proto3,oneof" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +255,13 @@ func (x *CommitRequest) GetTrimBefore() uint64 {
 func (x *CommitRequest) GetPayload() []byte {
 	if x != nil {
 		return x.Payload
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetMetadata() []byte {
+	if x != nil {
+		return x.Metadata
 	}
 	return nil
 }
@@ -399,6 +456,7 @@ type ReadRequest struct {
 	SizeLimit uint32 `protobuf:"varint,7,opt,name=size_limit,json=sizeLimit,proto3" json:"size_limit,omitempty"`
 	// Allows the node to answer with payloads instead of messages. The Go SDK sets it.
 	AcceptsPayloads bool `protobuf:"varint,8,opt,name=accepts_payloads,json=acceptsPayloads,proto3" json:"accepts_payloads,omitempty"`
+	WithCommitTimes bool `protobuf:"varint,9,opt,name=with_commit_times,json=withCommitTimes,proto3" json:"with_commit_times,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -489,6 +547,13 @@ func (x *ReadRequest) GetAcceptsPayloads() bool {
 	return false
 }
 
+func (x *ReadRequest) GetWithCommitTimes() bool {
+	if x != nil {
+		return x.WithCommitTimes
+	}
+	return false
+}
+
 type ReadResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Messages   [][]byte               `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
@@ -499,7 +564,9 @@ type ReadResponse struct {
 	// The version that created or last truncated the session. Pages with equal values belong to one history.
 	RewriteVersion uint64 `protobuf:"varint,6,opt,name=rewrite_version,json=rewriteVersion,proto3" json:"rewrite_version,omitempty"`
 	// The messages in the stored payload encoding, in order, instead of the messages field.
-	Payloads      [][]byte `protobuf:"bytes,7,rep,name=payloads,proto3" json:"payloads,omitempty"`
+	Payloads [][]byte `protobuf:"bytes,7,rep,name=payloads,proto3" json:"payloads,omitempty"`
+	// With with_commit_times: the commit time of each message.
+	CommitTimes   []int64 `protobuf:"varint,8,rep,packed,name=commit_times,json=commitTimes,proto3" json:"commit_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +650,13 @@ func (x *ReadResponse) GetPayloads() [][]byte {
 	return nil
 }
 
+func (x *ReadResponse) GetCommitTimes() []int64 {
+	if x != nil {
+		return x.CommitTimes
+	}
+	return nil
+}
+
 type StatRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SessionId     string                 `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
@@ -628,12 +702,14 @@ func (x *StatRequest) GetSessionId() string {
 }
 
 type StatResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	FirstIndex    uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	NextIndex     uint64                 `protobuf:"varint,3,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
-	UpdateTime    int64                  `protobuf:"varint,4,opt,name=update_time,json=updateTime,proto3" json:"update_time,omitempty"`
-	Flushed       bool                   `protobuf:"varint,5,opt,name=flushed,proto3" json:"flushed,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Version    uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	FirstIndex uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	NextIndex  uint64                 `protobuf:"varint,3,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	UpdateTime int64                  `protobuf:"varint,4,opt,name=update_time,json=updateTime,proto3" json:"update_time,omitempty"`
+	Flushed    bool                   `protobuf:"varint,5,opt,name=flushed,proto3" json:"flushed,omitempty"`
+	// Empty if the session has none.
+	Metadata      []byte `protobuf:"bytes,6,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,11 +779,19 @@ func (x *StatResponse) GetFlushed() bool {
 	return false
 }
 
+func (x *StatResponse) GetMetadata() []byte {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
 type ListRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Order         ListOrder              `protobuf:"varint,4,opt,name=order,proto3,enum=qcommit.v1.ListOrder" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,11 +847,22 @@ func (x *ListRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListRequest) GetOrder() ListOrder {
+	if x != nil {
+		return x.Order
+	}
+	return ListOrder_LIST_ORDER_UNSPECIFIED
+}
+
 type SessionSummary struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SessionId     string                 `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	UpdateTime    int64                  `protobuf:"varint,3,opt,name=update_time,json=updateTime,proto3" json:"update_time,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SessionId  string                 `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Version    uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	UpdateTime int64                  `protobuf:"varint,3,opt,name=update_time,json=updateTime,proto3" json:"update_time,omitempty"`
+	// Empty if the session has none.
+	Metadata []byte `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// A list ascends by the sort key, which is sort_prefix followed by session_id. It is empty in the order by ID.
+	SortPrefix    string `protobuf:"bytes,5,opt,name=sort_prefix,json=sortPrefix,proto3" json:"sort_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -821,6 +916,20 @@ func (x *SessionSummary) GetUpdateTime() int64 {
 		return x.UpdateTime
 	}
 	return 0
+}
+
+func (x *SessionSummary) GetMetadata() []byte {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+func (x *SessionSummary) GetSortPrefix() string {
+	if x != nil {
+		return x.SortPrefix
+	}
+	return ""
 }
 
 type ListResponse struct {
@@ -961,11 +1070,12 @@ type ListPartitionRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	FirstHash uint64                 `protobuf:"fixed64,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
 	Prefix    string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// Exclusive lower bound of the session IDs.
+	// Exclusive lower bound of the sort keys.
 	AfterSessionId string `protobuf:"bytes,3,opt,name=after_session_id,json=afterSessionId,proto3" json:"after_session_id,omitempty"`
 	Limit          uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The caller understands last_scanned_id.
-	AcceptsShortPage bool `protobuf:"varint,5,opt,name=accepts_short_page,json=acceptsShortPage,proto3" json:"accepts_short_page,omitempty"`
+	AcceptsShortPage bool      `protobuf:"varint,5,opt,name=accepts_short_page,json=acceptsShortPage,proto3" json:"accepts_short_page,omitempty"`
+	Order            ListOrder `protobuf:"varint,6,opt,name=order,proto3,enum=qcommit.v1.ListOrder" json:"order,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1033,6 +1143,13 @@ func (x *ListPartitionRequest) GetAcceptsShortPage() bool {
 		return x.AcceptsShortPage
 	}
 	return false
+}
+
+func (x *ListPartitionRequest) GetOrder() ListOrder {
+	if x != nil {
+		return x.Order
+	}
+	return ListOrder_LIST_ORDER_UNSPECIFIED
 }
 
 type ListPartitionResponse struct {
@@ -1212,9 +1329,14 @@ type Request struct {
 	// How long the caller still waits for the response when it sends this request, rounded up. 0 means unknown.
 	TimeoutMs uint32 `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// For a commit or delete with the caller's own commit_id. Only in the framed protocol.
-	Age           *WriteAge `protobuf:"bytes,10,opt,name=age,proto3" json:"age,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Age *WriteAge `protobuf:"bytes,10,opt,name=age,proto3" json:"age,omitempty"`
+	// These replace commit with metadata, read with with_commit_times, and list_partition with order. A node before
+	// version 0.3.0 would ignore those fields, but refuses a request whose operation it does not know.
+	CommitV2        *CommitRequest        `protobuf:"bytes,11,opt,name=commit_v2,json=commitV2,proto3" json:"commit_v2,omitempty"`
+	ReadV2          *ReadRequest          `protobuf:"bytes,12,opt,name=read_v2,json=readV2,proto3" json:"read_v2,omitempty"`
+	ListPartitionV2 *ListPartitionRequest `protobuf:"bytes,13,opt,name=list_partition_v2,json=listPartitionV2,proto3" json:"list_partition_v2,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -1313,6 +1435,27 @@ func (x *Request) GetTimeoutMs() uint32 {
 func (x *Request) GetAge() *WriteAge {
 	if x != nil {
 		return x.Age
+	}
+	return nil
+}
+
+func (x *Request) GetCommitV2() *CommitRequest {
+	if x != nil {
+		return x.CommitV2
+	}
+	return nil
+}
+
+func (x *Request) GetReadV2() *ReadRequest {
+	if x != nil {
+		return x.ReadV2
+	}
+	return nil
+}
+
+func (x *Request) GetListPartitionV2() *ListPartitionRequest {
+	if x != nil {
+		return x.ListPartitionV2
 	}
 	return nil
 }
@@ -1968,7 +2111,7 @@ var File_qcommit_v1_sessions_proto protoreflect.FileDescriptor
 const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"\x19qcommit/v1/sessions.proto\x12\n" +
-	"qcommit.v1\"\xb8\x02\n" +
+	"qcommit.v1\"\xe6\x02\n" +
 	"\rCommitRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\x12\x1a\n" +
@@ -1978,10 +2121,12 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\rtruncate_from\x18\x05 \x01(\x04H\x01R\ftruncateFrom\x88\x01\x01\x12$\n" +
 	"\vtrim_before\x18\x06 \x01(\x04H\x02R\n" +
 	"trimBefore\x88\x01\x01\x12\x18\n" +
-	"\apayload\x18\a \x01(\fR\apayloadB\x13\n" +
+	"\apayload\x18\a \x01(\fR\apayload\x12\x1f\n" +
+	"\bmetadata\x18\b \x01(\fH\x03R\bmetadata\x88\x01\x01B\x13\n" +
 	"\x11_expected_versionB\x10\n" +
 	"\x0e_truncate_fromB\x0e\n" +
-	"\f_trim_before\"\x8b\x01\n" +
+	"\f_trim_beforeB\v\n" +
+	"\t_metadata\"\x8b\x01\n" +
 	"\x0eCommitResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -1997,7 +2142,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01B\x13\n" +
 	"\x11_expected_version\"*\n" +
 	"\x0eDeleteResponse\x12\x18\n" +
-	"\adeleted\x18\x01 \x01(\bR\adeleted\"\xc7\x02\n" +
+	"\adeleted\x18\x01 \x01(\bR\adeleted\"\xf3\x02\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\x12\"\n" +
@@ -2010,10 +2155,11 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\x1d\n" +
 	"\n" +
 	"size_limit\x18\a \x01(\rR\tsizeLimit\x12)\n" +
-	"\x10accepts_payloads\x18\b \x01(\bR\x0facceptsPayloadsB\r\n" +
+	"\x10accepts_payloads\x18\b \x01(\bR\x0facceptsPayloads\x12*\n" +
+	"\x11with_commit_times\x18\t \x01(\bR\x0fwithCommitTimesB\r\n" +
 	"\v_from_indexB\r\n" +
 	"\v_last_countB\x10\n" +
-	"\x0e_after_version\"\xe4\x01\n" +
+	"\x0e_after_version\"\x87\x02\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bmessages\x18\x01 \x03(\fR\bmessages\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -2023,10 +2169,11 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x19\n" +
 	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12'\n" +
 	"\x0frewrite_version\x18\x06 \x01(\x04R\x0erewriteVersion\x12\x1a\n" +
-	"\bpayloads\x18\a \x03(\fR\bpayloads\",\n" +
+	"\bpayloads\x18\a \x03(\fR\bpayloads\x12!\n" +
+	"\fcommit_times\x18\b \x03(\x03R\vcommitTimes\",\n" +
 	"\vStatRequest\x12\x1d\n" +
 	"\n" +
-	"session_id\x18\x01 \x01(\tR\tsessionId\"\xa3\x01\n" +
+	"session_id\x18\x01 \x01(\tR\tsessionId\"\xbf\x01\n" +
 	"\fStatResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -2035,31 +2182,37 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"next_index\x18\x03 \x01(\x04R\tnextIndex\x12\x1f\n" +
 	"\vupdate_time\x18\x04 \x01(\x03R\n" +
 	"updateTime\x12\x18\n" +
-	"\aflushed\x18\x05 \x01(\bR\aflushed\"S\n" +
+	"\aflushed\x18\x05 \x01(\bR\aflushed\x12\x1a\n" +
+	"\bmetadata\x18\x06 \x01(\fR\bmetadata\"\x80\x01\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"j\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12+\n" +
+	"\x05order\x18\x04 \x01(\x0e2\x15.qcommit.v1.ListOrderR\x05order\"\xa7\x01\n" +
 	"\x0eSessionSummary\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vupdate_time\x18\x03 \x01(\x03R\n" +
-	"updateTime\"^\n" +
+	"updateTime\x12\x1a\n" +
+	"\bmetadata\x18\x04 \x01(\fR\bmetadata\x12\x1f\n" +
+	"\vsort_prefix\x18\x05 \x01(\tR\n" +
+	"sortPrefix\"^\n" +
 	"\fListResponse\x126\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1a.qcommit.v1.SessionSummaryR\bsessions\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"-\n" +
 	"\fFlushRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\"\x0f\n" +
-	"\rFlushResponse\"\xbb\x01\n" +
+	"\rFlushResponse\"\xe8\x01\n" +
 	"\x14ListPartitionRequest\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12(\n" +
 	"\x10after_session_id\x18\x03 \x01(\tR\x0eafterSessionId\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12,\n" +
-	"\x12accepts_short_page\x18\x05 \x01(\bR\x10acceptsShortPage\"\xaf\x01\n" +
+	"\x12accepts_short_page\x18\x05 \x01(\bR\x10acceptsShortPage\x12+\n" +
+	"\x05order\x18\x06 \x01(\x0e2\x15.qcommit.v1.ListOrderR\x05order\"\xaf\x01\n" +
 	"\x15ListPartitionResponse\x126\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1a.qcommit.v1.SessionSummaryR\bsessions\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12\x1b\n" +
@@ -2069,7 +2222,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\"5\n" +
 	"\x16FlushPartitionResponse\x12\x1b\n" +
-	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\xe7\x03\n" +
+	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\x9f\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06commit\x18\x02 \x01(\v2\x19.qcommit.v1.CommitRequestR\x06commit\x121\n" +
@@ -2082,7 +2235,10 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\x12&\n" +
 	"\x03age\x18\n" +
-	" \x01(\v2\x14.qcommit.v1.WriteAgeR\x03age\"H\n" +
+	" \x01(\v2\x14.qcommit.v1.WriteAgeR\x03age\x126\n" +
+	"\tcommit_v2\x18\v \x01(\v2\x19.qcommit.v1.CommitRequestR\bcommitV2\x120\n" +
+	"\aread_v2\x18\f \x01(\v2\x17.qcommit.v1.ReadRequestR\x06readV2\x12L\n" +
+	"\x11list_partition_v2\x18\r \x01(\v2 .qcommit.v1.ListPartitionRequestR\x0flistPartitionV2\"H\n" +
 	"\bWriteAge\x12\x17\n" +
 	"\acall_ms\x18\x01 \x01(\x04R\x06callMs\x12#\n" +
 	"\rconnection_ms\x18\x02 \x01(\x04R\fconnectionMs\"\x8b\x01\n" +
@@ -2133,7 +2289,10 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\fhas_gateways\x18\x02 \x01(\bR\vhasGateways\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1b\n" +
-	"\torigin_id\x18\x04 \x01(\x06R\boriginId*\xcc\x03\n" +
+	"\torigin_id\x18\x04 \x01(\x06R\boriginId*>\n" +
+	"\tListOrder\x12\x1a\n" +
+	"\x16LIST_ORDER_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11LIST_ORDER_RECENT\x10\x01*\xcc\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x18\n" +
@@ -2173,85 +2332,91 @@ func file_qcommit_v1_sessions_proto_rawDescGZIP() []byte {
 	return file_qcommit_v1_sessions_proto_rawDescData
 }
 
-var file_qcommit_v1_sessions_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_qcommit_v1_sessions_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_qcommit_v1_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_qcommit_v1_sessions_proto_goTypes = []any{
-	(ErrorCode)(0),                 // 0: qcommit.v1.ErrorCode
-	(*CommitRequest)(nil),          // 1: qcommit.v1.CommitRequest
-	(*CommitResponse)(nil),         // 2: qcommit.v1.CommitResponse
-	(*DeleteRequest)(nil),          // 3: qcommit.v1.DeleteRequest
-	(*DeleteResponse)(nil),         // 4: qcommit.v1.DeleteResponse
-	(*ReadRequest)(nil),            // 5: qcommit.v1.ReadRequest
-	(*ReadResponse)(nil),           // 6: qcommit.v1.ReadResponse
-	(*StatRequest)(nil),            // 7: qcommit.v1.StatRequest
-	(*StatResponse)(nil),           // 8: qcommit.v1.StatResponse
-	(*ListRequest)(nil),            // 9: qcommit.v1.ListRequest
-	(*SessionSummary)(nil),         // 10: qcommit.v1.SessionSummary
-	(*ListResponse)(nil),           // 11: qcommit.v1.ListResponse
-	(*FlushRequest)(nil),           // 12: qcommit.v1.FlushRequest
-	(*FlushResponse)(nil),          // 13: qcommit.v1.FlushResponse
-	(*ListPartitionRequest)(nil),   // 14: qcommit.v1.ListPartitionRequest
-	(*ListPartitionResponse)(nil),  // 15: qcommit.v1.ListPartitionResponse
-	(*FlushPartitionRequest)(nil),  // 16: qcommit.v1.FlushPartitionRequest
-	(*FlushPartitionResponse)(nil), // 17: qcommit.v1.FlushPartitionResponse
-	(*Request)(nil),                // 18: qcommit.v1.Request
-	(*WriteAge)(nil),               // 19: qcommit.v1.WriteAge
-	(*RequestBatch)(nil),           // 20: qcommit.v1.RequestBatch
-	(*Response)(nil),               // 21: qcommit.v1.Response
-	(*ResponseBatch)(nil),          // 22: qcommit.v1.ResponseBatch
-	(*Hello)(nil),                  // 23: qcommit.v1.Hello
-	(*Error)(nil),                  // 24: qcommit.v1.Error
-	(*GetRoutesRequest)(nil),       // 25: qcommit.v1.GetRoutesRequest
-	(*Route)(nil),                  // 26: qcommit.v1.Route
-	(*Routes)(nil),                 // 27: qcommit.v1.Routes
+	(ListOrder)(0),                 // 0: qcommit.v1.ListOrder
+	(ErrorCode)(0),                 // 1: qcommit.v1.ErrorCode
+	(*CommitRequest)(nil),          // 2: qcommit.v1.CommitRequest
+	(*CommitResponse)(nil),         // 3: qcommit.v1.CommitResponse
+	(*DeleteRequest)(nil),          // 4: qcommit.v1.DeleteRequest
+	(*DeleteResponse)(nil),         // 5: qcommit.v1.DeleteResponse
+	(*ReadRequest)(nil),            // 6: qcommit.v1.ReadRequest
+	(*ReadResponse)(nil),           // 7: qcommit.v1.ReadResponse
+	(*StatRequest)(nil),            // 8: qcommit.v1.StatRequest
+	(*StatResponse)(nil),           // 9: qcommit.v1.StatResponse
+	(*ListRequest)(nil),            // 10: qcommit.v1.ListRequest
+	(*SessionSummary)(nil),         // 11: qcommit.v1.SessionSummary
+	(*ListResponse)(nil),           // 12: qcommit.v1.ListResponse
+	(*FlushRequest)(nil),           // 13: qcommit.v1.FlushRequest
+	(*FlushResponse)(nil),          // 14: qcommit.v1.FlushResponse
+	(*ListPartitionRequest)(nil),   // 15: qcommit.v1.ListPartitionRequest
+	(*ListPartitionResponse)(nil),  // 16: qcommit.v1.ListPartitionResponse
+	(*FlushPartitionRequest)(nil),  // 17: qcommit.v1.FlushPartitionRequest
+	(*FlushPartitionResponse)(nil), // 18: qcommit.v1.FlushPartitionResponse
+	(*Request)(nil),                // 19: qcommit.v1.Request
+	(*WriteAge)(nil),               // 20: qcommit.v1.WriteAge
+	(*RequestBatch)(nil),           // 21: qcommit.v1.RequestBatch
+	(*Response)(nil),               // 22: qcommit.v1.Response
+	(*ResponseBatch)(nil),          // 23: qcommit.v1.ResponseBatch
+	(*Hello)(nil),                  // 24: qcommit.v1.Hello
+	(*Error)(nil),                  // 25: qcommit.v1.Error
+	(*GetRoutesRequest)(nil),       // 26: qcommit.v1.GetRoutesRequest
+	(*Route)(nil),                  // 27: qcommit.v1.Route
+	(*Routes)(nil),                 // 28: qcommit.v1.Routes
 }
 var file_qcommit_v1_sessions_proto_depIdxs = []int32{
-	10, // 0: qcommit.v1.ListResponse.sessions:type_name -> qcommit.v1.SessionSummary
-	10, // 1: qcommit.v1.ListPartitionResponse.sessions:type_name -> qcommit.v1.SessionSummary
-	1,  // 2: qcommit.v1.Request.commit:type_name -> qcommit.v1.CommitRequest
-	3,  // 3: qcommit.v1.Request.delete:type_name -> qcommit.v1.DeleteRequest
-	5,  // 4: qcommit.v1.Request.read:type_name -> qcommit.v1.ReadRequest
-	7,  // 5: qcommit.v1.Request.stat:type_name -> qcommit.v1.StatRequest
-	14, // 6: qcommit.v1.Request.list_partition:type_name -> qcommit.v1.ListPartitionRequest
-	16, // 7: qcommit.v1.Request.flush_partition:type_name -> qcommit.v1.FlushPartitionRequest
-	19, // 8: qcommit.v1.Request.age:type_name -> qcommit.v1.WriteAge
-	18, // 9: qcommit.v1.RequestBatch.requests:type_name -> qcommit.v1.Request
-	27, // 10: qcommit.v1.RequestBatch.watched_routes:type_name -> qcommit.v1.Routes
-	2,  // 11: qcommit.v1.Response.commit:type_name -> qcommit.v1.CommitResponse
-	4,  // 12: qcommit.v1.Response.delete:type_name -> qcommit.v1.DeleteResponse
-	6,  // 13: qcommit.v1.Response.read:type_name -> qcommit.v1.ReadResponse
-	8,  // 14: qcommit.v1.Response.stat:type_name -> qcommit.v1.StatResponse
-	15, // 15: qcommit.v1.Response.list_partition:type_name -> qcommit.v1.ListPartitionResponse
-	17, // 16: qcommit.v1.Response.flush_partition:type_name -> qcommit.v1.FlushPartitionResponse
-	24, // 17: qcommit.v1.Response.error:type_name -> qcommit.v1.Error
-	21, // 18: qcommit.v1.ResponseBatch.responses:type_name -> qcommit.v1.Response
-	24, // 19: qcommit.v1.ResponseBatch.error:type_name -> qcommit.v1.Error
-	27, // 20: qcommit.v1.ResponseBatch.routes:type_name -> qcommit.v1.Routes
-	26, // 21: qcommit.v1.ResponseBatch.announced_routes:type_name -> qcommit.v1.Route
-	0,  // 22: qcommit.v1.Error.code:type_name -> qcommit.v1.ErrorCode
-	26, // 23: qcommit.v1.Error.route:type_name -> qcommit.v1.Route
-	26, // 24: qcommit.v1.Routes.routes:type_name -> qcommit.v1.Route
-	20, // 25: qcommit.v1.Sessions.Stream:input_type -> qcommit.v1.RequestBatch
-	1,  // 26: qcommit.v1.Sessions.Commit:input_type -> qcommit.v1.CommitRequest
-	3,  // 27: qcommit.v1.Sessions.Delete:input_type -> qcommit.v1.DeleteRequest
-	5,  // 28: qcommit.v1.Sessions.Read:input_type -> qcommit.v1.ReadRequest
-	7,  // 29: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
-	9,  // 30: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
-	12, // 31: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
-	25, // 32: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
-	22, // 33: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
-	2,  // 34: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
-	4,  // 35: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
-	6,  // 36: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
-	8,  // 37: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
-	11, // 38: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
-	13, // 39: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
-	27, // 40: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
-	33, // [33:41] is the sub-list for method output_type
-	25, // [25:33] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	0,  // 0: qcommit.v1.ListRequest.order:type_name -> qcommit.v1.ListOrder
+	11, // 1: qcommit.v1.ListResponse.sessions:type_name -> qcommit.v1.SessionSummary
+	0,  // 2: qcommit.v1.ListPartitionRequest.order:type_name -> qcommit.v1.ListOrder
+	11, // 3: qcommit.v1.ListPartitionResponse.sessions:type_name -> qcommit.v1.SessionSummary
+	2,  // 4: qcommit.v1.Request.commit:type_name -> qcommit.v1.CommitRequest
+	4,  // 5: qcommit.v1.Request.delete:type_name -> qcommit.v1.DeleteRequest
+	6,  // 6: qcommit.v1.Request.read:type_name -> qcommit.v1.ReadRequest
+	8,  // 7: qcommit.v1.Request.stat:type_name -> qcommit.v1.StatRequest
+	15, // 8: qcommit.v1.Request.list_partition:type_name -> qcommit.v1.ListPartitionRequest
+	17, // 9: qcommit.v1.Request.flush_partition:type_name -> qcommit.v1.FlushPartitionRequest
+	20, // 10: qcommit.v1.Request.age:type_name -> qcommit.v1.WriteAge
+	2,  // 11: qcommit.v1.Request.commit_v2:type_name -> qcommit.v1.CommitRequest
+	6,  // 12: qcommit.v1.Request.read_v2:type_name -> qcommit.v1.ReadRequest
+	15, // 13: qcommit.v1.Request.list_partition_v2:type_name -> qcommit.v1.ListPartitionRequest
+	19, // 14: qcommit.v1.RequestBatch.requests:type_name -> qcommit.v1.Request
+	28, // 15: qcommit.v1.RequestBatch.watched_routes:type_name -> qcommit.v1.Routes
+	3,  // 16: qcommit.v1.Response.commit:type_name -> qcommit.v1.CommitResponse
+	5,  // 17: qcommit.v1.Response.delete:type_name -> qcommit.v1.DeleteResponse
+	7,  // 18: qcommit.v1.Response.read:type_name -> qcommit.v1.ReadResponse
+	9,  // 19: qcommit.v1.Response.stat:type_name -> qcommit.v1.StatResponse
+	16, // 20: qcommit.v1.Response.list_partition:type_name -> qcommit.v1.ListPartitionResponse
+	18, // 21: qcommit.v1.Response.flush_partition:type_name -> qcommit.v1.FlushPartitionResponse
+	25, // 22: qcommit.v1.Response.error:type_name -> qcommit.v1.Error
+	22, // 23: qcommit.v1.ResponseBatch.responses:type_name -> qcommit.v1.Response
+	25, // 24: qcommit.v1.ResponseBatch.error:type_name -> qcommit.v1.Error
+	28, // 25: qcommit.v1.ResponseBatch.routes:type_name -> qcommit.v1.Routes
+	27, // 26: qcommit.v1.ResponseBatch.announced_routes:type_name -> qcommit.v1.Route
+	1,  // 27: qcommit.v1.Error.code:type_name -> qcommit.v1.ErrorCode
+	27, // 28: qcommit.v1.Error.route:type_name -> qcommit.v1.Route
+	27, // 29: qcommit.v1.Routes.routes:type_name -> qcommit.v1.Route
+	21, // 30: qcommit.v1.Sessions.Stream:input_type -> qcommit.v1.RequestBatch
+	2,  // 31: qcommit.v1.Sessions.Commit:input_type -> qcommit.v1.CommitRequest
+	4,  // 32: qcommit.v1.Sessions.Delete:input_type -> qcommit.v1.DeleteRequest
+	6,  // 33: qcommit.v1.Sessions.Read:input_type -> qcommit.v1.ReadRequest
+	8,  // 34: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
+	10, // 35: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
+	13, // 36: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
+	26, // 37: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
+	23, // 38: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
+	3,  // 39: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
+	5,  // 40: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
+	7,  // 41: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
+	9,  // 42: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
+	12, // 43: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
+	14, // 44: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
+	28, // 45: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
+	38, // [38:46] is the sub-list for method output_type
+	30, // [30:38] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_v1_sessions_proto_init() }
@@ -2267,7 +2432,7 @@ func file_qcommit_v1_sessions_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_v1_sessions_proto_rawDesc), len(file_qcommit_v1_sessions_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -562,8 +562,10 @@ type Run struct {
 	ReclaimableBytes int64 `protobuf:"varint,14,opt,name=reclaimable_bytes,json=reclaimableBytes,proto3" json:"reclaimable_bytes,omitempty"`
 	// The lowest update time in the session table. 0 means unknown, as in the run of a flush.
 	OldestUpdateTime int64 `protobuf:"varint,15,opt,name=oldest_update_time,json=oldestUpdateTime,proto3" json:"oldest_update_time,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The index file has version 3: its entries can have metadata.
+	HasMetadata   bool `protobuf:"varint,16,opt,name=has_metadata,json=hasMetadata,proto3" json:"has_metadata,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -722,6 +724,13 @@ func (x *Run) GetOldestUpdateTime() int64 {
 	return 0
 }
 
+func (x *Run) GetHasMetadata() bool {
+	if x != nil {
+		return x.HasMetadata
+	}
+	return false
+}
+
 // DedupSection holds the deduplication records of one flush.
 type DedupSection struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -731,8 +740,8 @@ type DedupSection struct {
 	HasOpaqueCommitIds bool                   `protobuf:"varint,4,opt,name=has_opaque_commit_ids,json=hasOpaqueCommitIds,proto3" json:"has_opaque_commit_ids,omitempty"`
 	// The file has no session table, and so no session ID.
 	HasOwnFile bool `protobuf:"varint,20,opt,name=has_own_file,json=hasOwnFile,proto3" json:"has_own_file,omitempty"`
-	// The oldest delete whose session ID may remain in the file of this or an older section. 0 means none,
-	// and absent means unknown.
+	// The oldest removal of a session ID or of metadata that may remain in the file of this or an older section.
+	// 0 means none, and absent means unknown.
 	OldestDeleteTime *int64 `protobuf:"varint,21,opt,name=oldest_delete_time,json=oldestDeleteTime,proto3,oneof" json:"oldest_delete_time,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1431,7 +1440,7 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\rfilter_offset\x18\x04 \x01(\x03R\ffilterOffset\x12,\n" +
 	"\x12filter_block_count\x18\x05 \x01(\x03R\x10filterBlockCount\x12\x1f\n" +
 	"\ventry_count\x18\x06 \x01(\x03R\n" +
-	"entryCount\"\x92\a\n" +
+	"entryCount\"\xb5\a\n" +
 	"\x03Run\x12/\n" +
 	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x128\n" +
 	"\bsessions\x18\x02 \x01(\v2\x1c.qcommit.internal.IndexTableR\bsessions\x12.\n" +
@@ -1454,7 +1463,8 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\fhas_segments\x18\f \x01(\bR\vhasSegments\x12K\n" +
 	"\x10encrypted_ranges\x18\r \x03(\v2 .qcommit.internal.PartitionRangeR\x0fencryptedRanges\x12+\n" +
 	"\x11reclaimable_bytes\x18\x0e \x01(\x03R\x10reclaimableBytes\x12,\n" +
-	"\x12oldest_update_time\x18\x0f \x01(\x03R\x10oldestUpdateTime\"\xc3\x02\n" +
+	"\x12oldest_update_time\x18\x0f \x01(\x03R\x10oldestUpdateTime\x12!\n" +
+	"\fhas_metadata\x18\x10 \x01(\bR\vhasMetadata\"\xc3\x02\n" +
 	"\fDedupSection\x12/\n" +
 	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x126\n" +
 	"\arecords\x18\x02 \x01(\v2\x1c.qcommit.internal.IndexTableR\arecords\x12+\n" +

@@ -174,6 +174,7 @@ func (m *Run) CloneVT() *Run {
 	r.HasSegments = m.HasSegments
 	r.ReclaimableBytes = m.ReclaimableBytes
 	r.OldestUpdateTime = m.OldestUpdateTime
+	r.HasMetadata = m.HasMetadata
 	if rhs := m.DataRanges; rhs != nil {
 		tmpContainer := make([]*PartitionRange, len(rhs))
 		for k, v := range rhs {
@@ -861,6 +862,18 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.HasMetadata {
+		i--
+		if m.HasMetadata {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.OldestUpdateTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestUpdateTime))
@@ -1842,6 +1855,9 @@ func (m *Run) SizeVT() (n int) {
 	}
 	if m.OldestUpdateTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestUpdateTime))
+	}
+	if m.HasMetadata {
+		n += 3
 	}
 	if m.Requests != nil {
 		l = m.Requests.SizeVT()
@@ -3412,6 +3428,26 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMetadata", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMetadata = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Requests", wireType)
@@ -6481,6 +6517,26 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMetadata", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMetadata = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Requests", wireType)

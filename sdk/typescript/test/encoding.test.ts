@@ -23,7 +23,9 @@ function convertValue(value: unknown, name = ""): unknown {
   if (value instanceof Uint8Array) return Buffer.from(value);
   if (Array.isArray(value)) return value.map((element) => convertValue(element));
   if (typeof value !== "object" || value === null) return value;
-  const entries = Object.entries(value).filter(([key]) => key !== "payloads" && key !== "requiredSize");
+  const entries = Object.entries(value).filter(
+    ([key]) => !/^(payloads|requiredSize|metadata|sortPrefix|commitTimes)$/.test(key),
+  );
   return Object.fromEntries(entries.map(([key, property]) => [key, convertValue(property, key)]));
 }
 
@@ -47,14 +49,17 @@ function createResponseBatch(integer: number): generated.ResponseBatch {
     requiredSize: 9,
   };
   const messages = [Buffer.alloc(200, 255), Buffer.alloc(0)];
+  const metadata = Buffer.from("{}");
   const results: Partial<generated.Response>[] = [
     { commit: { ...indexes, commitTime: updateTime } },
     { delete: { deleted: integer > 0 } },
-    { read: { ...indexes, messages, hasMore: integer > 0, rewriteVersion: version + 3n, payloads: [] } },
-    { stat: { ...indexes, updateTime, flushed: integer > 0 } },
+    {
+      read: { ...indexes, messages, hasMore: integer > 0, rewriteVersion: version + 3n, payloads: [], commitTimes: [] },
+    },
+    { stat: { ...indexes, updateTime, flushed: integer > 0, metadata } },
     {
       listPartition: {
-        sessions: [{ sessionId: "\ufeff😀", version, updateTime }],
+        sessions: [{ sessionId: "\ufeff😀", version, updateTime, metadata, sortPrefix: "7f" }],
         hasMore: integer > 0,
         lastHash,
         lastScannedId: "é",

@@ -7,6 +7,11 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
+class ListOrder(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    LIST_ORDER_UNSPECIFIED: _ClassVar[ListOrder]
+    LIST_ORDER_RECENT: _ClassVar[ListOrder]
+
 class ErrorCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
     ERROR_CODE_UNSPECIFIED: _ClassVar[ErrorCode]
@@ -24,6 +29,8 @@ class ErrorCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ERROR_CODE_NOT_LEADER: _ClassVar[ErrorCode]
     ERROR_CODE_DATA_LOSS: _ClassVar[ErrorCode]
     ERROR_CODE_OUT_OF_ORDER: _ClassVar[ErrorCode]
+LIST_ORDER_UNSPECIFIED: ListOrder
+LIST_ORDER_RECENT: ListOrder
 ERROR_CODE_UNSPECIFIED: ErrorCode
 ERROR_CODE_INVALID_ARGUMENT: ErrorCode
 ERROR_CODE_TOO_LARGE: ErrorCode
@@ -41,7 +48,7 @@ ERROR_CODE_DATA_LOSS: ErrorCode
 ERROR_CODE_OUT_OF_ORDER: ErrorCode
 
 class CommitRequest(_message.Message):
-    __slots__ = ("session_id", "messages", "commit_id", "expected_version", "truncate_from", "trim_before", "payload")
+    __slots__ = ("session_id", "messages", "commit_id", "expected_version", "truncate_from", "trim_before", "payload", "metadata")
     SESSION_ID_FIELD_NUMBER: _ClassVar[int]
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
     COMMIT_ID_FIELD_NUMBER: _ClassVar[int]
@@ -49,6 +56,7 @@ class CommitRequest(_message.Message):
     TRUNCATE_FROM_FIELD_NUMBER: _ClassVar[int]
     TRIM_BEFORE_FIELD_NUMBER: _ClassVar[int]
     PAYLOAD_FIELD_NUMBER: _ClassVar[int]
+    METADATA_FIELD_NUMBER: _ClassVar[int]
     session_id: str
     messages: _containers.RepeatedScalarFieldContainer[bytes]
     commit_id: str
@@ -56,7 +64,8 @@ class CommitRequest(_message.Message):
     truncate_from: int
     trim_before: int
     payload: bytes
-    def __init__(self, session_id: _Optional[str] = ..., messages: _Optional[_Iterable[bytes]] = ..., commit_id: _Optional[str] = ..., expected_version: _Optional[int] = ..., truncate_from: _Optional[int] = ..., trim_before: _Optional[int] = ..., payload: _Optional[bytes] = ...) -> None: ...
+    metadata: bytes
+    def __init__(self, session_id: _Optional[str] = ..., messages: _Optional[_Iterable[bytes]] = ..., commit_id: _Optional[str] = ..., expected_version: _Optional[int] = ..., truncate_from: _Optional[int] = ..., trim_before: _Optional[int] = ..., payload: _Optional[bytes] = ..., metadata: _Optional[bytes] = ...) -> None: ...
 
 class CommitResponse(_message.Message):
     __slots__ = ("version", "first_index", "next_index", "commit_time")
@@ -87,7 +96,7 @@ class DeleteResponse(_message.Message):
     def __init__(self, deleted: _Optional[bool] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("session_id", "from_index", "last_count", "limit", "after_version", "wait_ms", "size_limit", "accepts_payloads")
+    __slots__ = ("session_id", "from_index", "last_count", "limit", "after_version", "wait_ms", "size_limit", "accepts_payloads", "with_commit_times")
     SESSION_ID_FIELD_NUMBER: _ClassVar[int]
     FROM_INDEX_FIELD_NUMBER: _ClassVar[int]
     LAST_COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -96,6 +105,7 @@ class ReadRequest(_message.Message):
     WAIT_MS_FIELD_NUMBER: _ClassVar[int]
     SIZE_LIMIT_FIELD_NUMBER: _ClassVar[int]
     ACCEPTS_PAYLOADS_FIELD_NUMBER: _ClassVar[int]
+    WITH_COMMIT_TIMES_FIELD_NUMBER: _ClassVar[int]
     session_id: str
     from_index: int
     last_count: int
@@ -104,10 +114,11 @@ class ReadRequest(_message.Message):
     wait_ms: int
     size_limit: int
     accepts_payloads: bool
-    def __init__(self, session_id: _Optional[str] = ..., from_index: _Optional[int] = ..., last_count: _Optional[int] = ..., limit: _Optional[int] = ..., after_version: _Optional[int] = ..., wait_ms: _Optional[int] = ..., size_limit: _Optional[int] = ..., accepts_payloads: _Optional[bool] = ...) -> None: ...
+    with_commit_times: bool
+    def __init__(self, session_id: _Optional[str] = ..., from_index: _Optional[int] = ..., last_count: _Optional[int] = ..., limit: _Optional[int] = ..., after_version: _Optional[int] = ..., wait_ms: _Optional[int] = ..., size_limit: _Optional[int] = ..., accepts_payloads: _Optional[bool] = ..., with_commit_times: _Optional[bool] = ...) -> None: ...
 
 class ReadResponse(_message.Message):
-    __slots__ = ("messages", "first_index", "next_index", "version", "has_more", "rewrite_version", "payloads")
+    __slots__ = ("messages", "first_index", "next_index", "version", "has_more", "rewrite_version", "payloads", "commit_times")
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
     FIRST_INDEX_FIELD_NUMBER: _ClassVar[int]
     NEXT_INDEX_FIELD_NUMBER: _ClassVar[int]
@@ -115,6 +126,7 @@ class ReadResponse(_message.Message):
     HAS_MORE_FIELD_NUMBER: _ClassVar[int]
     REWRITE_VERSION_FIELD_NUMBER: _ClassVar[int]
     PAYLOADS_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_TIMES_FIELD_NUMBER: _ClassVar[int]
     messages: _containers.RepeatedScalarFieldContainer[bytes]
     first_index: int
     next_index: int
@@ -122,7 +134,8 @@ class ReadResponse(_message.Message):
     has_more: bool
     rewrite_version: int
     payloads: _containers.RepeatedScalarFieldContainer[bytes]
-    def __init__(self, messages: _Optional[_Iterable[bytes]] = ..., first_index: _Optional[int] = ..., next_index: _Optional[int] = ..., version: _Optional[int] = ..., has_more: _Optional[bool] = ..., rewrite_version: _Optional[int] = ..., payloads: _Optional[_Iterable[bytes]] = ...) -> None: ...
+    commit_times: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, messages: _Optional[_Iterable[bytes]] = ..., first_index: _Optional[int] = ..., next_index: _Optional[int] = ..., version: _Optional[int] = ..., has_more: _Optional[bool] = ..., rewrite_version: _Optional[int] = ..., payloads: _Optional[_Iterable[bytes]] = ..., commit_times: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class StatRequest(_message.Message):
     __slots__ = ("session_id",)
@@ -131,38 +144,46 @@ class StatRequest(_message.Message):
     def __init__(self, session_id: _Optional[str] = ...) -> None: ...
 
 class StatResponse(_message.Message):
-    __slots__ = ("version", "first_index", "next_index", "update_time", "flushed")
+    __slots__ = ("version", "first_index", "next_index", "update_time", "flushed", "metadata")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     FIRST_INDEX_FIELD_NUMBER: _ClassVar[int]
     NEXT_INDEX_FIELD_NUMBER: _ClassVar[int]
     UPDATE_TIME_FIELD_NUMBER: _ClassVar[int]
     FLUSHED_FIELD_NUMBER: _ClassVar[int]
+    METADATA_FIELD_NUMBER: _ClassVar[int]
     version: int
     first_index: int
     next_index: int
     update_time: int
     flushed: bool
-    def __init__(self, version: _Optional[int] = ..., first_index: _Optional[int] = ..., next_index: _Optional[int] = ..., update_time: _Optional[int] = ..., flushed: _Optional[bool] = ...) -> None: ...
+    metadata: bytes
+    def __init__(self, version: _Optional[int] = ..., first_index: _Optional[int] = ..., next_index: _Optional[int] = ..., update_time: _Optional[int] = ..., flushed: _Optional[bool] = ..., metadata: _Optional[bytes] = ...) -> None: ...
 
 class ListRequest(_message.Message):
-    __slots__ = ("prefix", "cursor", "limit")
+    __slots__ = ("prefix", "cursor", "limit", "order")
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
+    ORDER_FIELD_NUMBER: _ClassVar[int]
     prefix: str
     cursor: str
     limit: int
-    def __init__(self, prefix: _Optional[str] = ..., cursor: _Optional[str] = ..., limit: _Optional[int] = ...) -> None: ...
+    order: ListOrder
+    def __init__(self, prefix: _Optional[str] = ..., cursor: _Optional[str] = ..., limit: _Optional[int] = ..., order: _Optional[_Union[ListOrder, str]] = ...) -> None: ...
 
 class SessionSummary(_message.Message):
-    __slots__ = ("session_id", "version", "update_time")
+    __slots__ = ("session_id", "version", "update_time", "metadata", "sort_prefix")
     SESSION_ID_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     UPDATE_TIME_FIELD_NUMBER: _ClassVar[int]
+    METADATA_FIELD_NUMBER: _ClassVar[int]
+    SORT_PREFIX_FIELD_NUMBER: _ClassVar[int]
     session_id: str
     version: int
     update_time: int
-    def __init__(self, session_id: _Optional[str] = ..., version: _Optional[int] = ..., update_time: _Optional[int] = ...) -> None: ...
+    metadata: bytes
+    sort_prefix: str
+    def __init__(self, session_id: _Optional[str] = ..., version: _Optional[int] = ..., update_time: _Optional[int] = ..., metadata: _Optional[bytes] = ..., sort_prefix: _Optional[str] = ...) -> None: ...
 
 class ListResponse(_message.Message):
     __slots__ = ("sessions", "cursor")
@@ -183,18 +204,20 @@ class FlushResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class ListPartitionRequest(_message.Message):
-    __slots__ = ("first_hash", "prefix", "after_session_id", "limit", "accepts_short_page")
+    __slots__ = ("first_hash", "prefix", "after_session_id", "limit", "accepts_short_page", "order")
     FIRST_HASH_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     AFTER_SESSION_ID_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     ACCEPTS_SHORT_PAGE_FIELD_NUMBER: _ClassVar[int]
+    ORDER_FIELD_NUMBER: _ClassVar[int]
     first_hash: int
     prefix: str
     after_session_id: str
     limit: int
     accepts_short_page: bool
-    def __init__(self, first_hash: _Optional[int] = ..., prefix: _Optional[str] = ..., after_session_id: _Optional[str] = ..., limit: _Optional[int] = ..., accepts_short_page: _Optional[bool] = ...) -> None: ...
+    order: ListOrder
+    def __init__(self, first_hash: _Optional[int] = ..., prefix: _Optional[str] = ..., after_session_id: _Optional[str] = ..., limit: _Optional[int] = ..., accepts_short_page: _Optional[bool] = ..., order: _Optional[_Union[ListOrder, str]] = ...) -> None: ...
 
 class ListPartitionResponse(_message.Message):
     __slots__ = ("sessions", "has_more", "last_hash", "last_scanned_id")
@@ -221,7 +244,7 @@ class FlushPartitionResponse(_message.Message):
     def __init__(self, last_hash: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "preceding_commit_ids", "timeout_ms", "age")
+    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "preceding_commit_ids", "timeout_ms", "age", "commit_v2", "read_v2", "list_partition_v2")
     ID_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
@@ -232,6 +255,9 @@ class Request(_message.Message):
     PRECEDING_COMMIT_IDS_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_V2_FIELD_NUMBER: _ClassVar[int]
+    READ_V2_FIELD_NUMBER: _ClassVar[int]
+    LIST_PARTITION_V2_FIELD_NUMBER: _ClassVar[int]
     id: int
     commit: CommitRequest
     delete: DeleteRequest
@@ -242,7 +268,10 @@ class Request(_message.Message):
     preceding_commit_ids: _containers.RepeatedScalarFieldContainer[str]
     timeout_ms: int
     age: WriteAge
-    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., stat: _Optional[_Union[StatRequest, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionRequest, _Mapping]] = ..., preceding_commit_ids: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[_Union[WriteAge, _Mapping]] = ...) -> None: ...
+    commit_v2: CommitRequest
+    read_v2: ReadRequest
+    list_partition_v2: ListPartitionRequest
+    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., stat: _Optional[_Union[StatRequest, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionRequest, _Mapping]] = ..., preceding_commit_ids: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[_Union[WriteAge, _Mapping]] = ..., commit_v2: _Optional[_Union[CommitRequest, _Mapping]] = ..., read_v2: _Optional[_Union[ReadRequest, _Mapping]] = ..., list_partition_v2: _Optional[_Union[ListPartitionRequest, _Mapping]] = ...) -> None: ...
 
 class WriteAge(_message.Message):
     __slots__ = ("call_ms", "connection_ms")

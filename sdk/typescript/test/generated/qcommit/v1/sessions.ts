@@ -8,6 +8,14 @@ export const protobufPackage = "qcommit.v1";
 
 export const protobufFileName = "qcommit/v1/sessions.proto";
 
+export enum ListOrder {
+  /** LIST_ORDER_UNSPECIFIED - Ascending by session ID. */
+  LIST_ORDER_UNSPECIFIED = 0,
+  /** LIST_ORDER_RECENT - Descending by update time, and then ascending by session ID. */
+  LIST_ORDER_RECENT = 1,
+  UNRECOGNIZED = -1,
+}
+
 export enum ErrorCode {
   ERROR_CODE_UNSPECIFIED = 0,
   ERROR_CODE_INVALID_ARGUMENT = 1,
@@ -52,6 +60,8 @@ export interface CommitRequest {
     | undefined;
   /** The messages in the stored payload encoding, instead of the messages field. */
   payload: Uint8Array;
+  /** Replaces the session's metadata: a JSON value other than null, of at most 1,024 bytes. Empty clears it. */
+  metadata?: Uint8Array | undefined;
 }
 
 export interface CommitResponse {
@@ -94,6 +104,7 @@ export interface ReadRequest {
   sizeLimit: number;
   /** Allows the node to answer with payloads instead of messages. The Go SDK sets it. */
   acceptsPayloads: boolean;
+  withCommitTimes: boolean;
 }
 
 export interface ReadResponse {
@@ -106,6 +117,8 @@ export interface ReadResponse {
   rewriteVersion: bigint;
   /** The messages in the stored payload encoding, in order, instead of the messages field. */
   payloads: Uint8Array[];
+  /** With with_commit_times: the commit time of each message. */
+  commitTimes: bigint[];
 }
 
 export interface StatRequest {
@@ -118,18 +131,25 @@ export interface StatResponse {
   nextIndex: bigint;
   updateTime: bigint;
   flushed: boolean;
+  /** Empty if the session has none. */
+  metadata: Uint8Array;
 }
 
 export interface ListRequest {
   prefix: string;
   cursor: string;
   limit: number;
+  order: ListOrder;
 }
 
 export interface SessionSummary {
   sessionId: string;
   version: bigint;
   updateTime: bigint;
+  /** Empty if the session has none. */
+  metadata: Uint8Array;
+  /** A list ascends by the sort key, which is sort_prefix followed by session_id. It is empty in the order by ID. */
+  sortPrefix: string;
 }
 
 export interface ListResponse {
@@ -149,11 +169,12 @@ export interface FlushResponse {
 export interface ListPartitionRequest {
   firstHash: bigint;
   prefix: string;
-  /** Exclusive lower bound of the session IDs. */
+  /** Exclusive lower bound of the sort keys. */
   afterSessionId: string;
   limit: number;
   /** The caller understands last_scanned_id. */
   acceptsShortPage: boolean;
+  order: ListOrder;
 }
 
 export interface ListPartitionResponse {
@@ -195,7 +216,16 @@ export interface Request {
   /** How long the caller still waits for the response when it sends this request, rounded up. 0 means unknown. */
   timeoutMs: number;
   /** For a commit or delete with the caller's own commit_id. Only in the framed protocol. */
-  age: WriteAge | undefined;
+  age:
+    | WriteAge
+    | undefined;
+  /**
+   * These replace commit with metadata, read with with_commit_times, and list_partition with order. A node before
+   * version 0.3.0 would ignore those fields, but refuses a request whose operation it does not know.
+   */
+  commitV2: CommitRequest | undefined;
+  readV2: ReadRequest | undefined;
+  listPartitionV2: ListPartitionRequest | undefined;
 }
 
 /**
@@ -307,6 +337,7 @@ function createBaseCommitRequest(): CommitRequest {
     truncateFrom: undefined,
     trimBefore: undefined,
     payload: new Uint8Array(0),
+    metadata: undefined,
   };
 }
 
@@ -341,6 +372,9 @@ export const CommitRequest: MessageFns<CommitRequest> = {
     }
     if (message.payload.length !== 0) {
       writer.uint32(58).bytes(message.payload);
+    }
+    if (message.metadata !== undefined) {
+      writer.uint32(66).bytes(message.metadata);
     }
     return writer;
   },
@@ -412,6 +446,14 @@ export const CommitRequest: MessageFns<CommitRequest> = {
             }
 
             message.payload = reader.bytes();
+            continue;
+          }
+          case 8: {
+            if (tag !== 66) {
+              break;
+            }
+
+            message.metadata = reader.bytes();
             continue;
           }
         }
@@ -645,6 +687,7 @@ function createBaseReadRequest(): ReadRequest {
     waitMs: 0,
     sizeLimit: 0,
     acceptsPayloads: false,
+    withCommitTimes: false,
   };
 }
 
@@ -685,6 +728,9 @@ export const ReadRequest: MessageFns<ReadRequest> = {
     }
     if (message.acceptsPayloads !== false) {
       writer.uint32(64).bool(message.acceptsPayloads);
+    }
+    if (message.withCommitTimes !== false) {
+      writer.uint32(72).bool(message.withCommitTimes);
     }
     return writer;
   },
@@ -766,6 +812,14 @@ export const ReadRequest: MessageFns<ReadRequest> = {
             message.acceptsPayloads = reader.bool();
             continue;
           }
+          case 9: {
+            if (tag !== 72) {
+              break;
+            }
+
+            message.withCommitTimes = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -780,7 +834,16 @@ export const ReadRequest: MessageFns<ReadRequest> = {
 };
 
 function createBaseReadResponse(): ReadResponse {
-  return { messages: [], firstIndex: 0n, nextIndex: 0n, version: 0n, hasMore: false, rewriteVersion: 0n, payloads: [] };
+  return {
+    messages: [],
+    firstIndex: 0n,
+    nextIndex: 0n,
+    version: 0n,
+    hasMore: false,
+    rewriteVersion: 0n,
+    payloads: [],
+    commitTimes: [],
+  };
 }
 
 export const ReadResponse: MessageFns<ReadResponse> = {
@@ -817,6 +880,16 @@ export const ReadResponse: MessageFns<ReadResponse> = {
     }
     for (const v of message.payloads) {
       writer.uint32(58).bytes(v!);
+    }
+    if (message.commitTimes.length !== 0) {
+      writer.uint32(66).fork();
+      for (const v of message.commitTimes) {
+        if (BigInt.asIntN(64, v) !== v) {
+          throw new globalThis.Error("a value provided in array field commitTimes of type int64 is too large");
+        }
+        writer.int64(v);
+      }
+      writer.join();
     }
     return writer;
   },
@@ -890,6 +963,24 @@ export const ReadResponse: MessageFns<ReadResponse> = {
             message.payloads.push(reader.bytes());
             continue;
           }
+          case 8: {
+            if (tag === 64) {
+              message.commitTimes.push(reader.int64() as bigint);
+
+              continue;
+            }
+
+            if (tag === 66) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.commitTimes.push(reader.int64() as bigint);
+              }
+
+              continue;
+            }
+
+            break;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -950,7 +1041,7 @@ export const StatRequest: MessageFns<StatRequest> = {
 };
 
 function createBaseStatResponse(): StatResponse {
-  return { version: 0n, firstIndex: 0n, nextIndex: 0n, updateTime: 0n, flushed: false };
+  return { version: 0n, firstIndex: 0n, nextIndex: 0n, updateTime: 0n, flushed: false, metadata: new Uint8Array(0) };
 }
 
 export const StatResponse: MessageFns<StatResponse> = {
@@ -981,6 +1072,9 @@ export const StatResponse: MessageFns<StatResponse> = {
     }
     if (message.flushed !== false) {
       writer.uint32(40).bool(message.flushed);
+    }
+    if (message.metadata.length !== 0) {
+      writer.uint32(50).bytes(message.metadata);
     }
     return writer;
   },
@@ -1038,6 +1132,14 @@ export const StatResponse: MessageFns<StatResponse> = {
             message.flushed = reader.bool();
             continue;
           }
+          case 6: {
+            if (tag !== 50) {
+              break;
+            }
+
+            message.metadata = reader.bytes();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1052,7 +1154,7 @@ export const StatResponse: MessageFns<StatResponse> = {
 };
 
 function createBaseListRequest(): ListRequest {
-  return { prefix: "", cursor: "", limit: 0 };
+  return { prefix: "", cursor: "", limit: 0, order: 0 };
 }
 
 export const ListRequest: MessageFns<ListRequest> = {
@@ -1065,6 +1167,9 @@ export const ListRequest: MessageFns<ListRequest> = {
     }
     if (message.limit !== 0) {
       writer.uint32(24).uint32(message.limit);
+    }
+    if (message.order !== 0) {
+      writer.uint32(32).int32(message.order);
     }
     return writer;
   },
@@ -1106,6 +1211,14 @@ export const ListRequest: MessageFns<ListRequest> = {
             message.limit = reader.uint32();
             continue;
           }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.order = reader.int32() as any;
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1120,7 +1233,7 @@ export const ListRequest: MessageFns<ListRequest> = {
 };
 
 function createBaseSessionSummary(): SessionSummary {
-  return { sessionId: "", version: 0n, updateTime: 0n };
+  return { sessionId: "", version: 0n, updateTime: 0n, metadata: new Uint8Array(0), sortPrefix: "" };
 }
 
 export const SessionSummary: MessageFns<SessionSummary> = {
@@ -1139,6 +1252,12 @@ export const SessionSummary: MessageFns<SessionSummary> = {
         throw new globalThis.Error("value provided for field message.updateTime of type int64 too large");
       }
       writer.uint32(24).int64(message.updateTime);
+    }
+    if (message.metadata.length !== 0) {
+      writer.uint32(34).bytes(message.metadata);
+    }
+    if (message.sortPrefix !== "") {
+      writer.uint32(42).string(message.sortPrefix);
     }
     return writer;
   },
@@ -1178,6 +1297,22 @@ export const SessionSummary: MessageFns<SessionSummary> = {
             }
 
             message.updateTime = reader.int64() as bigint;
+            continue;
+          }
+          case 4: {
+            if (tag !== 34) {
+              break;
+            }
+
+            message.metadata = reader.bytes();
+            continue;
+          }
+          case 5: {
+            if (tag !== 42) {
+              break;
+            }
+
+            message.sortPrefix = reader.string();
             continue;
           }
         }
@@ -1332,7 +1467,7 @@ export const FlushResponse: MessageFns<FlushResponse> = {
 };
 
 function createBaseListPartitionRequest(): ListPartitionRequest {
-  return { firstHash: 0n, prefix: "", afterSessionId: "", limit: 0, acceptsShortPage: false };
+  return { firstHash: 0n, prefix: "", afterSessionId: "", limit: 0, acceptsShortPage: false, order: 0 };
 }
 
 export const ListPartitionRequest: MessageFns<ListPartitionRequest> = {
@@ -1354,6 +1489,9 @@ export const ListPartitionRequest: MessageFns<ListPartitionRequest> = {
     }
     if (message.acceptsShortPage !== false) {
       writer.uint32(40).bool(message.acceptsShortPage);
+    }
+    if (message.order !== 0) {
+      writer.uint32(48).int32(message.order);
     }
     return writer;
   },
@@ -1409,6 +1547,14 @@ export const ListPartitionRequest: MessageFns<ListPartitionRequest> = {
             }
 
             message.acceptsShortPage = reader.bool();
+            continue;
+          }
+          case 6: {
+            if (tag !== 48) {
+              break;
+            }
+
+            message.order = reader.int32() as any;
             continue;
           }
         }
@@ -1616,6 +1762,9 @@ function createBaseRequest(): Request {
     precedingCommitIds: [],
     timeoutMs: 0,
     age: undefined,
+    commitV2: undefined,
+    readV2: undefined,
+    listPartitionV2: undefined,
   };
 }
 
@@ -1653,6 +1802,15 @@ export const Request: MessageFns<Request> = {
     }
     if (message.age !== undefined) {
       WriteAge.encode(message.age, writer.uint32(82).fork()).join();
+    }
+    if (message.commitV2 !== undefined) {
+      CommitRequest.encode(message.commitV2, writer.uint32(90).fork()).join();
+    }
+    if (message.readV2 !== undefined) {
+      ReadRequest.encode(message.readV2, writer.uint32(98).fork()).join();
+    }
+    if (message.listPartitionV2 !== undefined) {
+      ListPartitionRequest.encode(message.listPartitionV2, writer.uint32(106).fork()).join();
     }
     return writer;
   },
@@ -1748,6 +1906,30 @@ export const Request: MessageFns<Request> = {
             }
 
             message.age = WriteAge.decode(reader, reader.uint32());
+            continue;
+          }
+          case 11: {
+            if (tag !== 90) {
+              break;
+            }
+
+            message.commitV2 = CommitRequest.decode(reader, reader.uint32());
+            continue;
+          }
+          case 12: {
+            if (tag !== 98) {
+              break;
+            }
+
+            message.readV2 = ReadRequest.decode(reader, reader.uint32());
+            continue;
+          }
+          case 13: {
+            if (tag !== 106) {
+              break;
+            }
+
+            message.listPartitionV2 = ListPartitionRequest.decode(reader, reader.uint32());
             continue;
           }
         }
