@@ -45,3 +45,17 @@ one leadership: a merge that resumes under another leader would need objects tha
 The check of each removal under load missed a deadline of 10 s in 1 of 40 seeds, without any fault: two splits each
 discarded the delete list just before its collection. The search for orphans now deletes an ancestor's keys as soon as they
 are listed, and 120 of 120 seeds pass.
+
+## Frequent splits
+
+A partition's record had one time for all its ancestors, which advanced only if the partition was clean at a split. With splits
+1 to 7 s apart, the leftmost partition never was, and the status reported `erasure_overdue` after 40.1 s with no late byte.
+
+| Option | Result |
+| --- | --- |
+| Delay splits for the ancestors' deduplication files | It hid the error, and only with a long deduplication window. Removed. |
+| Advance the time to that of the oldest ancestor in the manifest | It forgets an ancestor whose deletion fails. Now a planted bug. |
+| Also count the ancestors that the last successful search has left | Chosen |
+
+The controller's leader keeps the time of each ancestor in memory. A new one does not advance a record until it has seen the
+ancestor split, which errs toward an alarm.

@@ -53,4 +53,28 @@ Four of 2,880 consecutive seeds failed, and seed 5035 in a separate run.
 
 The first change for seed 1176 also let splits ignore those files. Successive splits then came 7 to 11 s apart instead of 28 s,
 and `TestErasureOnTimeIsNotReportedOverdueDuringSplits` got a false `erasure_overdue`. The probable cause is that a partition split
-before it had reported that it was clean, so its record kept the oldest time. Splits therefore still wait for those files.
+before it had reported that it was clean, so its record kept the oldest time. Splits waited for those files until that was
+fixed; see [erasure-status.md](erasure-status.md#frequent-splits).
+
+## Three failures in 9,600 seeds at `3c9c5c8`
+
+Seeds 8001701 and 8019725 kept removed bytes in a follower's WAL while it logged failed fetches of index files. The fetches
+were a symptom. Both disks had syncs of 50 to 80 ms to the end, and timing each step of the opening of a tree showed two causes.
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 8001701 | The copy to the disk cache preceded the next tree, with a sync per memtable. Each copy had more memtables than the last: 0.2 s grew to 8.4 s. | The copy has a timeout |
+| 8019725 | The follower applied entries only as fast as it spilled, and fell 14 s behind. The files of each manifest that it reached were collected, so it released nothing and had to spill everything. | It releases published memtables without a tree, as after a snapshot |
+| 8015636 | The disk filled during a first start that had already created files. The fault took only an empty disk for a first start. | The harness records whether a node has started on the disk |
+
+Releasing the memtables after any missing file was rejected, because the file may be lost instead of collected. The release also
+needs entries that wait for memory, which a leader never has. Its first version kept the retry delay of 250 ms, and then caught up
+no faster than the commits arrived. A disk that cannot store even the index files at the rate of the flushes still misses the deadline.
+
+## A read that did not find its object
+
+A run with real processes had `store_unavailable` with "object not found". The read returns that code only if a committed edit has
+replaced the runs of its tree, and `data_loss` otherwise. Deletion waits for the replacement in the bucket, but not for the tree of
+the other half of a split or of the next leader. Both cases reproduce with a delayed response of the store. The read spent its eight
+attempts on one tree within 420 ms, and now waits for the next tree. The second scenario also showed a new leader that repeated its
+predecessor's compaction until the status reported `compaction_failing`.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 const (
@@ -25,6 +26,8 @@ type erasureTracker struct {
 	nodesCleanSince, groupsCleanSince map[uint64]time.Duration
 	// groupsErasedUntil holds the wall time before which each partition has reported no pending removal.
 	groupsErasedUntil map[uint64]int64
+	// ancestorsErasedUntil holds the last such time of each range that has split. Its objects hold no earlier removal.
+	ancestorsErasedUntil map[format.HashRange]int64
 	// isDiskErased has the decommissioned nodes that have reported so.
 	isDiskErased map[uint64]bool
 }
@@ -33,7 +36,18 @@ func newErasureTracker() erasureTracker {
 	return erasureTracker{
 		nodesCleanSince: map[uint64]time.Duration{}, groupsCleanSince: map[uint64]time.Duration{},
 		groupsErasedUntil: map[uint64]int64{}, isDiskErased: map[uint64]bool{},
+		ancestorsErasedUntil: map[format.HashRange]int64{},
 	}
+}
+
+// recordSplit returns the time before which the objects of parent hold no removal, or 0 if that is unknown.
+func (t *erasureTracker) recordSplit(parent *clustermap.Group) int64 {
+	hashRange := format.GetRange(parent)
+	if _, isRecorded := t.ancestorsErasedUntil[hashRange]; !isRecorded {
+		// Later values of groupsErasedUntil belong to the left half.
+		t.ancestorsErasedUntil[hashRange] = t.groupsErasedUntil[parent.FirstHash]
+	}
+	return t.ancestorsErasedUntil[hashRange]
 }
 
 // erasureStep is the input of one update of the map records.
@@ -85,12 +99,12 @@ func (l *leader) trackErasures(draft *clustermap.Draft, now time.Duration) {
 // updateGroupErasure returns the next pending_erasure_time of a partition in the draft.
 func (l *leader) updateGroupErasure(group *clustermap.Group, step erasureStep) int64 {
 	recorded, parent := group.PendingErasureTime, l.clusterMap.FindPartition(group.FirstHash)
-	if parent != nil && parent.Depth < group.Depth && (recorded != 0 || step.pendingAge > 0) {
+	if parent != nil && parent.Depth < group.Depth {
 		// A split's parent holds only the removals that were still pending in it. The time of one that it has
 		// erased, or that belongs to an ancestor which it no longer needed, would soon be falsely overdue.
 		_, wasClean := l.erasure.groupsCleanSince[parent.FirstHash]
-		erasedUntil, isKnown := l.erasure.groupsErasedUntil[parent.FirstHash]
-		if isKnown && (wasClean || recorded == 0) {
+		erasedUntil := l.erasure.recordSplit(parent)
+		if erasedUntil != 0 && (wasClean || recorded == 0 && step.pendingAge > 0) {
 			return erasedUntil
 		}
 	}
@@ -98,6 +112,10 @@ func (l *leader) updateGroupErasure(group *clustermap.Group, step erasureStep) i
 	if report != nil {
 		age := time.Duration(report.Usage.GetOldestPendingErasureAgeMs()) * time.Millisecond
 		l.erasure.groupsErasedUntil[group.FirstHash] = step.wallTime - age.Microseconds()
+	}
+	if oldest := report.GetOldestAncestor(); oldest != nil && recorded != 0 {
+		// Under frequent splits a partition always has an ancestor, but not the one that its time comes from.
+		recorded = max(recorded, l.erasure.ancestorsErasedUntil[format.GetRange(oldest)])
 	}
 	isHolder := report.GetHasAncestorObjects() || report == nil && recorded != 0
 	return step.getPendingTime(recorded, isHolder, l.erasure.groupsCleanSince, group.FirstHash)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
@@ -215,6 +216,9 @@ func (r *localReplicas) completeReports(snapshots []replicaSnapshot) (reports []
 		report.Divergence, report.BucketGap = source.Divergence, source.BucketGap
 		report.PublishedVersion = source.PublishedVersion
 		report.HasAncestorObjects = source.HasAncestorObjects
+		if oldest := source.OldestAncestor; oldest != nil {
+			report.OldestAncestor = &formatpb.PartitionRange{FirstHash: oldest.First, LastHash: oldest.Last}
+		}
 		report.StoreError, report.IsLoadIndivisible = source.LastStoreError, source.IsLoadIndivisible
 		health := source.Maintenance
 		report.Damage, report.ScrubError = health.Damage, health.ScrubError

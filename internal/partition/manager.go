@@ -274,6 +274,8 @@ type Report struct {
 	OldestPendingErasure int64
 	// HasAncestorObjects is true while the partition keeps objects of an ancestor in the bucket.
 	HasAncestorObjects bool
+	// OldestAncestor is the range of the oldest such ancestor, or nil if that is unknown.
+	OldestAncestor *format.HashRange
 	// LastStoreError is empty unless the last call to the object store failed.
 	LastStoreError string
 	// Divergence is empty unless the log is behind the bucket, and BucketGap unless the bucket is behind the log.
@@ -303,11 +305,7 @@ func (m *Manager) GetReports() []Report {
 			IsLoadIndivisible: p.flusher == nil || !p.flusher.uploader.isLoadDivisible,
 			Maintenance:       p.getMaintenanceHealth(),
 		}
-		report.HasAncestorObjects = format.HasAncestorObjects(p.manifest) || format.HasAncestorObjects(p.published)
-		if p.flusher != nil && p.manifest.Depth > 0 &&
-			p.flusher.maintenance.maintainer.Load().IsAncestorCollectionLate() {
-			report.HasAncestorObjects = true
-		}
+		report.HasAncestorObjects, report.OldestAncestor = p.describeAncestors()
 		if p.tree != nil {
 			localTime := format.GetOldestPendingErasure(p.tree.Manifest())
 			report.OldestPendingErasure = format.GetOlderTime(report.OldestPendingErasure, localTime)

@@ -2,10 +2,13 @@ package simulation
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -48,27 +51,37 @@ func TestErasureOfManyObjectsMeetsDeadlineDuringSplit(t *testing.T) {
 	})
 }
 
-// Each split gives the partition a new ancestor before the status has forgotten the previous one.
+// Each split gives the partition a new ancestor before the status has forgotten the previous one. With the short
+// deduplication window, it does so before the partition has stopped needing the previous one.
 func TestErasureOnTimeIsNotReportedOverdueDuringSplits(t *testing.T) {
 	for _, hash := range []string{"0", "ffffffffffffff00"} {
-		t.Run(hash, func(t *testing.T) {
-			runScenario(t, func(s *settings) {
-				s.EraseDeadline, s.FlushInterval, s.sessionCount = 40*time.Second, 2*time.Second, 12
-			}, func(s *scenario) {
-				s.startWorkload()
-				s.startTransientSessions()
-				s.main.Go(func() {
-					for range 8 {
-						s.sleep(7 * time.Second)
-						_, _ = callMachine(s.simulatedCluster, s.a,
-							time.Minute, func(ctx context.Context) (*pb.SplitResponse, error) {
-								return s.a.node.Agent().Split(ctx, &pb.SplitRequest{Hash: hash})
-							})
-					}
-				})
-				s.requireTimelyErasure(2 * s.settings.EraseDeadline)
+		for _, dedupWindow := range []time.Duration{5 * time.Second, time.Hour} {
+			t.Run(fmt.Sprint(hash, "/", dedupWindow), func(t *testing.T) {
+				runScenario(t, func(s *settings) {
+					s.EraseDeadline, s.FlushInterval, s.sessionCount = 40*time.Second, 2*time.Second, 12
+					s.DedupWindow = dedupWindow
+				}, func(s *scenario) { s.requireTimelyErasureDuringSplits(hash) })
 			})
-		})
+		}
+	}
+}
+
+func (s *scenario) requireTimelyErasureDuringSplits(hash string) {
+	const requestCount, minSplitCount = 12, 6
+	s.startWorkload()
+	s.startTransientSessions()
+	splitCount := 0
+	s.main.Go(func() {
+		for range requestCount {
+			s.sleep(s.random.drawDuration(time.Second, 7*time.Second))
+			if err := s.splitAtHash(hash); err == nil {
+				splitCount++
+			}
+		}
+	})
+	s.requireTimelyErasure(2 * s.settings.EraseDeadline)
+	if splitCount < minSplitCount {
+		s.fail("%d splits have completed, expected at least %d", splitCount, minSplitCount)
 	}
 }
 
@@ -86,4 +99,46 @@ func (s *scenario) requireTimelyErasure(duration time.Duration) {
 			}
 		}
 	}
+}
+
+// The splits give the partition newer ancestors, but the objects of the first one remain.
+func TestUncollectedAncestorIsReportedOverdueDuringSplits(t *testing.T) {
+	runScenario(t, func(s *settings) { s.EraseDeadline = 40 * time.Second }, func(s *scenario) {
+		deletion := s.createTransientSession()
+		for backend.HashSessionID(deletion.getSessionID()) < 1<<63 { // A pending erasure would delay the splits.
+			deletion = s.createTransientSession()
+		}
+		s.store.intercept = func(call storeCall) storeOutcome {
+			isLeftmostRange := strings.Contains(call.key, "/0000000000000000-")
+			return storeOutcome{isFailure: call.method == "delete" && isLeftmostRange}
+		}
+		s.splitPartition(s.a)
+		s.requireWrite(deletion)
+		end := s.scheduler.Elapsed() + s.settings.EraseDeadline + 3*time.Second
+		s.main.Go(func() {
+			for ; s.scheduler.Elapsed() < end; s.sleep(3 * time.Second) {
+				_ = s.splitAtHash("0") // The count of partitions is checked below.
+			}
+		})
+		s.sleep(end - s.scheduler.Elapsed())
+		if s.findRemovedBytes(s.collectRemovals(), end) == nil {
+			s.fail("the first ancestor's objects do not hold the deleted session")
+		}
+		status, err := s.getStatus(s.a)
+		isOverdue := slices.ContainsFunc(status.GetProblems(), func(problem *pb.Problem) bool {
+			return problem.Code == "erasure_overdue"
+		})
+		if !isOverdue || len(status.Partitions) < 3 {
+			s.fail("expected erasure_overdue and at least 3 partitions in the status %v: %v", status, err)
+		}
+		s.store.intercept = nil
+		s.waitForErasure()
+	})
+}
+
+func (s *scenario) splitAtHash(hash string) error {
+	_, err := callMachine(s.simulatedCluster, s.a, time.Minute, func(ctx context.Context) (*pb.SplitResponse, error) {
+		return s.a.node.Agent().Split(ctx, &pb.SplitRequest{Hash: hash})
+	})
+	return err
 }

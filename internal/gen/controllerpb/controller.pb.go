@@ -937,6 +937,8 @@ type GroupReport struct {
 	IsLoadIndivisible bool `protobuf:"varint,13,opt,name=is_load_indivisible,json=isLoadIndivisible,proto3" json:"is_load_indivisible,omitempty"`
 	// The partition needs, or has yet to delete, objects of an ancestor that hold messages or session IDs.
 	HasAncestorObjects bool `protobuf:"varint,20,opt,name=has_ancestor_objects,json=hasAncestorObjects,proto3" json:"has_ancestor_objects,omitempty"`
+	// The oldest such ancestor. Absent if that is unknown.
+	OldestAncestor *formatpb.PartitionRange `protobuf:"bytes,21,opt,name=oldest_ancestor,json=oldestAncestor,proto3" json:"oldest_ancestor,omitempty"`
 	// The manifest in the bucket that the log does not contain, and what the log has instead.
 	Divergence string `protobuf:"bytes,40,opt,name=divergence,proto3" json:"divergence,omitempty"`
 	// What a bucket that is older than the log lacks.
@@ -1100,6 +1102,13 @@ func (x *GroupReport) GetHasAncestorObjects() bool {
 		return x.HasAncestorObjects
 	}
 	return false
+}
+
+func (x *GroupReport) GetOldestAncestor() *formatpb.PartitionRange {
+	if x != nil {
+		return x.OldestAncestor
+	}
+	return nil
 }
 
 func (x *GroupReport) GetDivergence() string {
@@ -2626,7 +2635,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
 	"\fsuccessor_id\x18\x03 \x01(\x06R\vsuccessorId\x12%\n" +
-	"\x0estore_location\x18\x04 \x01(\tR\rstoreLocationJ\x04\b\x02\x10\x03\"\x90\a\n" +
+	"\x0estore_location\x18\x04 \x01(\tR\rstoreLocationJ\x04\b\x02\x10\x03\"\xdb\a\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
@@ -2653,7 +2662,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\vstore_error\x18\f \x01(\tR\n" +
 	"storeError\x12.\n" +
 	"\x13is_load_indivisible\x18\r \x01(\bR\x11isLoadIndivisible\x120\n" +
-	"\x14has_ancestor_objects\x18\x14 \x01(\bR\x12hasAncestorObjects\x12\x1e\n" +
+	"\x14has_ancestor_objects\x18\x14 \x01(\bR\x12hasAncestorObjects\x12I\n" +
+	"\x0foldest_ancestor\x18\x15 \x01(\v2 .qcommit.internal.PartitionRangeR\x0eoldestAncestor\x12\x1e\n" +
 	"\n" +
 	"divergence\x18( \x01(\tR\n" +
 	"divergence\x12\x1d\n" +
@@ -2845,15 +2855,16 @@ var file_qcommit_internal_controller_proto_goTypes = []any{
 	(*replicationpb.Membership)(nil),        // 26: qcommit.internal.Membership
 	(*qcommitv1.ClusterSettings)(nil),       // 27: qcommit.v1.ClusterSettings
 	(*qcommitv1.PartitionUsage)(nil),        // 28: qcommit.v1.PartitionUsage
-	(*qcommitv1.BucketDamage)(nil),          // 29: qcommit.v1.BucketDamage
-	(*qcommitv1.DiskStatus)(nil),            // 30: qcommit.v1.DiskStatus
-	(*qcommitv1.LatencyQuantiles)(nil),      // 31: qcommit.v1.LatencyQuantiles
-	(*formatpb.IndexFile)(nil),              // 32: qcommit.internal.IndexFile
-	(*qcommitv1.GetStatusRequest)(nil),      // 33: qcommit.v1.GetStatusRequest
-	(*qcommitv1.DecommissionRequest)(nil),   // 34: qcommit.v1.DecommissionRequest
-	(*qcommitv1.ClusterStatus)(nil),         // 35: qcommit.v1.ClusterStatus
-	(*qcommitv1.DecommissionResponse)(nil),  // 36: qcommit.v1.DecommissionResponse
-	(*qcommitv1.ChangeSettingsRequest)(nil), // 37: qcommit.v1.ChangeSettingsRequest
+	(*formatpb.PartitionRange)(nil),         // 29: qcommit.internal.PartitionRange
+	(*qcommitv1.BucketDamage)(nil),          // 30: qcommit.v1.BucketDamage
+	(*qcommitv1.DiskStatus)(nil),            // 31: qcommit.v1.DiskStatus
+	(*qcommitv1.LatencyQuantiles)(nil),      // 32: qcommit.v1.LatencyQuantiles
+	(*formatpb.IndexFile)(nil),              // 33: qcommit.internal.IndexFile
+	(*qcommitv1.GetStatusRequest)(nil),      // 34: qcommit.v1.GetStatusRequest
+	(*qcommitv1.DecommissionRequest)(nil),   // 35: qcommit.v1.DecommissionRequest
+	(*qcommitv1.ClusterStatus)(nil),         // 36: qcommit.v1.ClusterStatus
+	(*qcommitv1.DecommissionResponse)(nil),  // 37: qcommit.v1.DecommissionResponse
+	(*qcommitv1.ChangeSettingsRequest)(nil), // 38: qcommit.v1.ChangeSettingsRequest
 }
 var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	0,  // 0: qcommit.internal.NodeRecord.state:type_name -> qcommit.internal.NodeState
@@ -2868,48 +2879,49 @@ var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	8,  // 9: qcommit.internal.FenceState.predecessors:type_name -> qcommit.internal.ClusterRecord
 	26, // 10: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
 	28, // 11: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
-	29, // 12: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
-	12, // 13: qcommit.internal.NodeLatency.round_trip:type_name -> qcommit.internal.LatencySummary
-	12, // 14: qcommit.internal.NodeLatency.loop_delay:type_name -> qcommit.internal.LatencySummary
-	12, // 15: qcommit.internal.NodeLatency.sync:type_name -> qcommit.internal.LatencySummary
-	2,  // 16: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
-	11, // 17: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
-	5,  // 18: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
-	27, // 19: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
-	13, // 20: qcommit.internal.NodeReport.latency:type_name -> qcommit.internal.NodeLatency
-	15, // 21: qcommit.internal.NodeReport.process:type_name -> qcommit.internal.ProcessReport
-	30, // 22: qcommit.internal.NodeReport.disk:type_name -> qcommit.v1.DiskStatus
-	31, // 23: qcommit.internal.ProcessReport.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
-	6,  // 24: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
-	16, // 25: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
-	8,  // 26: qcommit.internal.JoinPermit.predecessors:type_name -> qcommit.internal.ClusterRecord
-	3,  // 27: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
-	32, // 28: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
-	19, // 29: qcommit.internal.ControlMessage.join_permit:type_name -> qcommit.internal.JoinPermit
-	14, // 30: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
-	17, // 31: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
-	21, // 32: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
-	24, // 33: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
-	10, // 34: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
-	18, // 35: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
-	22, // 36: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
-	23, // 37: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
-	3,  // 38: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
-	1,  // 39: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
-	33, // 40: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
-	34, // 41: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
-	3,  // 42: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
-	22, // 43: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
-	35, // 44: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
-	36, // 45: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
-	20, // 46: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
-	37, // 47: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
-	27, // 48: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	29, // 12: qcommit.internal.GroupReport.oldest_ancestor:type_name -> qcommit.internal.PartitionRange
+	30, // 13: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
+	12, // 14: qcommit.internal.NodeLatency.round_trip:type_name -> qcommit.internal.LatencySummary
+	12, // 15: qcommit.internal.NodeLatency.loop_delay:type_name -> qcommit.internal.LatencySummary
+	12, // 16: qcommit.internal.NodeLatency.sync:type_name -> qcommit.internal.LatencySummary
+	2,  // 17: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
+	11, // 18: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
+	5,  // 19: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
+	27, // 20: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
+	13, // 21: qcommit.internal.NodeReport.latency:type_name -> qcommit.internal.NodeLatency
+	15, // 22: qcommit.internal.NodeReport.process:type_name -> qcommit.internal.ProcessReport
+	31, // 23: qcommit.internal.NodeReport.disk:type_name -> qcommit.v1.DiskStatus
+	32, // 24: qcommit.internal.ProcessReport.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
+	6,  // 25: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
+	16, // 26: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
+	8,  // 27: qcommit.internal.JoinPermit.predecessors:type_name -> qcommit.internal.ClusterRecord
+	3,  // 28: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
+	33, // 29: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
+	19, // 30: qcommit.internal.ControlMessage.join_permit:type_name -> qcommit.internal.JoinPermit
+	14, // 31: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
+	17, // 32: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
+	21, // 33: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
+	24, // 34: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
+	10, // 35: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
+	18, // 36: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
+	22, // 37: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
+	23, // 38: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
+	3,  // 39: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
+	1,  // 40: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
+	34, // 41: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
+	35, // 42: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
+	3,  // 43: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
+	22, // 44: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
+	36, // 45: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
+	37, // 46: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
+	20, // 47: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
+	38, // 48: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
+	27, // 49: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_controller_proto_init() }

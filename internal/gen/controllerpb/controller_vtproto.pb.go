@@ -316,6 +316,7 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.StoreError = m.StoreError
 	r.IsLoadIndivisible = m.IsLoadIndivisible
 	r.HasAncestorObjects = m.HasAncestorObjects
+	r.OldestAncestor = m.OldestAncestor.CloneVT()
 	r.Divergence = m.Divergence
 	r.BucketGap = m.BucketGap
 	r.PublishedVersion = m.PublishedVersion
@@ -1793,6 +1794,18 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.OldestAncestor != nil {
+		size, err := m.OldestAncestor.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.HasAncestorObjects {
 		i--
@@ -3838,6 +3851,10 @@ func (m *GroupReport) SizeVT() (n int) {
 	}
 	if m.HasAncestorObjects {
 		n += 3
+	}
+	if m.OldestAncestor != nil {
+		l = m.OldestAncestor.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Damage != nil {
 		if size, ok := interface{}(m.Damage).(interface {
@@ -6616,6 +6633,42 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasAncestorObjects = bool(v != 0)
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestAncestor", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.OldestAncestor == nil {
+				m.OldestAncestor = &formatpb.PartitionRange{}
+			}
+			if err := m.OldestAncestor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Damage", wireType)
@@ -12151,6 +12204,42 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasAncestorObjects = bool(v != 0)
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestAncestor", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.OldestAncestor == nil {
+				m.OldestAncestor = &formatpb.PartitionRange{}
+			}
+			if err := m.OldestAncestor.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Damage", wireType)

@@ -36,6 +36,8 @@ type supersededRanges struct {
 	hasNeededKeys bool
 	// hasNeededDedupFiles replaces it for the files that have only a deduplication section.
 	hasNeededDedupFiles bool
+	// oldestAncestor covers the own range and the writers of the needed keys.
+	oldestAncestor format.HashRange
 }
 
 // manifestCache fetches each manifest, which is immutable, once per search. Nested ancestors share
@@ -61,8 +63,13 @@ func newSupersededRanges(options Options, own *format.Manifest) *supersededRange
 	store := &manifestCache{Store: options.Store, contents: map[string][]byte{}}
 	return &supersededRanges{
 		store: store, options: options, own: own, isListed: collectListedKeys(own),
-		states: map[format.HashRange]bucket.RangeState{}, isComplete: map[format.ManifestID]bool{},
+		oldestAncestor: format.GetRange(own),
+		states:         map[format.HashRange]bucket.RangeState{}, isComplete: map[format.ManifestID]bool{},
 	}
+}
+
+func (s *supersededRanges) recordNeededKey(writer format.HashRange) {
+	s.hasNeededKeys, s.oldestAncestor = true, s.oldestAncestor.CoverRange(writer)
 }
 
 func hasRun(manifests []*format.Manifest, isSelected func(*formatpb.Run) bool) bool {
@@ -98,11 +105,11 @@ func (s *supersededRanges) addObject(ctx context.Context, key string, id format.
 		if isOwnDedupFile(successors, id) {
 			s.hasNeededDedupFiles = true
 		} else {
-			s.hasNeededKeys = true
+			s.recordNeededKey(id.Range)
 		}
 		return nil
 	case isData && hasRun(successors, hasPlainData):
-		s.hasNeededKeys = true
+		s.recordNeededKey(id.Range)
 		return nil
 	case isData && hasRun(successors, hasSharedData):
 		return s.addToBatch(ctx, id, successors)
@@ -145,7 +152,7 @@ func (s *supersededRanges) loadSuccessors(
 		s.states[loadedRange] = state
 	}
 	if !s.supersedesWriter(state, writer) {
-		s.hasNeededKeys = true
+		s.recordNeededKey(writer)
 		return nil, nil
 	}
 	return state.Manifests, nil
@@ -173,7 +180,7 @@ func (s *supersededRanges) addUnreferencedKey(
 	if isReplaced {
 		s.keys = append(s.keys, key)
 	} else {
-		s.hasNeededKeys = true
+		s.recordNeededKey(writer)
 	}
 	return err
 }
@@ -196,12 +203,14 @@ func (s *supersededRanges) finishBatch(ctx context.Context) error {
 	defer func() { s.batch = tree.ObjectSet{} }()
 	successors, isComplete, err := s.removeSharedObjects(ctx, s.batchManifests, maxReloadCount)
 	if !isComplete {
-		s.hasNeededKeys = true
+		s.recordNeededKey(s.batchWriter)
 		return err
 	}
 	s.batchManifests = successors
 	for _, manifest := range successors {
-		s.hasNeededKeys = s.hasNeededKeys || len(format.ListDamagedSharedObjects(manifest)) > 0
+		if len(format.ListDamagedSharedObjects(manifest)) > 0 {
+			s.recordNeededKey(s.batchWriter)
+		}
 	}
 	for id := range s.batch.IterateIDs() {
 		if err := s.addUnreferencedKey(ctx, id.GetDataKey(), s.batchWriter, successors); err != nil {

@@ -33,8 +33,8 @@ type collector struct {
 	nextOrphanSearchAt                 time.Duration
 	isSearchFailing                    bool
 	hasCollectedAncestors, hasSearched atomic.Bool
-	// hasAncestorDedupFiles covers the files that hasCollectedAncestors omits, because they hold nothing to erase.
-	hasAncestorDedupFiles atomic.Bool
+	// oldestAncestor is nil, or that of the last search that has deleted all other keys of ancestors.
+	oldestAncestor atomic.Pointer[format.HashRange]
 	// searchedAt is the time.Duration at which the last search succeeded, or the collector started.
 	searchedAt atomic.Int64
 

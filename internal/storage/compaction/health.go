@@ -71,10 +71,10 @@ func (m *Maintainer) GetHealth(manifest *format.Manifest) Health {
 	}
 }
 
-// HasCollectedAncestors reports whether the last search has left no key of an ancestor that is to be
-// deleted. Any task may call it. A nil Maintainer has not searched yet.
+// HasCollectedAncestors reports whether the last search has left no key of an ancestor that an erasure could
+// wait for. Any task may call it. A nil Maintainer has not searched yet.
 func (m *Maintainer) HasCollectedAncestors() bool {
-	return m != nil && m.collector.hasCollectedAncestors.Load() && !m.collector.hasAncestorDedupFiles.Load()
+	return m != nil && m.collector.hasCollectedAncestors.Load()
 }
 
 // IsAncestorCollectionLate reports whether a failing or slow search may have left keys of an ancestor. Any
@@ -84,4 +84,13 @@ func (m *Maintainer) IsAncestorCollectionLate() bool {
 		return false
 	}
 	return int64(m.options.Runtime.Elapsed()-m.options.schedule.JobDuration) > m.collector.searchedAt.Load()
+}
+
+// GetOldestAncestor returns the widest range of which the last search has left keys, which is the partition's own
+// if it has left none. isKnown is false before a search has succeeded. Any task may call it, also on a nil Maintainer.
+func (m *Maintainer) GetOldestAncestor() (ancestor format.HashRange, isKnown bool) {
+	if m == nil || m.collector.oldestAncestor.Load() == nil {
+		return format.HashRange{}, false
+	}
+	return *m.collector.oldestAncestor.Load(), true
 }

@@ -36,6 +36,41 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	fence := c.partition.GetKeyAllocator().GetFence()
 	own := newReferenceFilter(current, c.options.Trees.GetLayout().ListingBatchSize)
 	others := newSupersededRanges(c.options, manifest)
+	if err := c.listKeys(ctx, own, others, fence); err != nil {
+		return err
+	}
+	keys, err := c.findOwnOrphans(ctx, own, fence)
+	if err != nil {
+		return err
+	}
+	keys = append(keys, others.keys...)
+	interval := min(orphanInterval, c.options.schedule.CollectionStage)
+	if others.hasNeededKeys || others.hasNeededDedupFiles || own.isFull() || len(keys) >= maxOrphanCount {
+		interval = min(ancestorInterval, c.options.schedule.CheckInterval)
+	}
+	c.isSearchFailing = false
+	if isScheduled {
+		c.nextOrphanSearchAt = c.options.Runtime.Elapsed() + interval
+	}
+	history.clearDueTime(manifest, orphanSearch)
+	c.hasSearched.Store(true)
+	c.hasCollectedAncestors.Store(!others.hasNeededKeys && len(others.keys) == 0)
+	if err := c.collectOrphans(ctx, manifest, keys, len(others.keys) > 0); err != nil {
+		return err
+	}
+	c.hasCollectedAncestors.Store(!others.hasNeededKeys)
+	c.searchedAt.Store(int64(c.options.Runtime.Elapsed()))
+	if len(keys) < maxOrphanCount {
+		c.oldestAncestor.Store(new(others.oldestAncestor))
+	}
+	return nil
+}
+
+// listKeys passes the partition's keys from before fence to own, and those of superseded ranges to others.
+func (c *collector) listKeys(
+	ctx context.Context, own *referenceFilter, others *supersededRanges, fence *formatpb.KeyPosition,
+) error {
+	manifest := own.current.Manifest()
 	ownRange := format.GetRange(manifest)
 	retained, err := c.listRetainedRanges(ctx, manifest)
 	if err != nil {
@@ -60,42 +95,23 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 			return others.addManifest(ctx, key, retained)
 		})
 	}
-	if err != nil {
-		return err
-	}
-	keys, err := c.findOwnOrphans(ctx, own, fence)
-	if err != nil {
-		return err
-	}
-	keys = append(keys, others.keys...)
-	interval := min(orphanInterval, c.options.schedule.CollectionStage)
-	if others.hasNeededKeys || others.hasNeededDedupFiles || own.isFull() || len(keys) >= maxOrphanCount {
-		interval = min(ancestorInterval, c.options.schedule.CheckInterval)
-	}
-	c.isSearchFailing = false
-	if isScheduled {
-		c.nextOrphanSearchAt = c.options.Runtime.Elapsed() + interval
-	}
-	history.clearDueTime(manifest, orphanSearch)
-	c.hasSearched.Store(true)
-	c.hasAncestorDedupFiles.Store(others.hasNeededDedupFiles)
-	c.hasCollectedAncestors.Store(!others.hasNeededKeys && len(others.keys) == 0)
+	return err
+}
+
+// collectOrphans puts the first maxOrphanCount of keys on the delete list.
+func (c *collector) collectOrphans(
+	ctx context.Context, manifest *format.Manifest, keys []string, hasAncestorKeys bool,
+) error {
 	if len(keys) == 0 {
-		c.searchedAt.Store(int64(c.options.Runtime.Elapsed()))
 		return nil
 	}
 	edit := format.NewEdit(manifest)
 	edit.OrphanKeys = keys[:min(len(keys), maxOrphanCount)]
-	if err := c.partition.CommitEdit(ctx, edit); err != nil || len(others.keys) == 0 {
+	if err := c.partition.CommitEdit(ctx, edit); err != nil || !hasAncestorKeys {
 		return err
 	}
 	// A split discards the delete list, so each one could make an ancestor's keys miss another collection.
-	err = c.deleteKeys(ctx, edit.OrphanKeys)
-	c.hasCollectedAncestors.Store(!others.hasNeededKeys && err == nil)
-	if err == nil {
-		c.searchedAt.Store(int64(c.options.Runtime.Elapsed()))
-	}
-	return err
+	return c.deleteKeys(ctx, edit.OrphanKeys)
 }
 
 // findOwnOrphans commits fence before it trusts candidates: an edit of a finished job could still be

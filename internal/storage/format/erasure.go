@@ -25,6 +25,27 @@ func HasInheritedSessionIDs(manifest *Manifest) bool {
 	})
 }
 
+// GetOldestAncestor returns the range of the oldest ancestor from which manifest needs objects that can hold
+// removed bytes, or else the range of manifest.
+func GetOldestAncestor(manifest *Manifest) HashRange {
+	oldest := GetRange(manifest)
+	for _, run := range manifest.Runs {
+		oldest = oldest.CoverRange(GetRange(run.File))
+		for _, writer := range run.DataRanges {
+			oldest = oldest.CoverRange(GetRange(writer))
+		}
+	}
+	for _, section := range manifest.DedupSections {
+		if HasSessionIDs(section) {
+			oldest = oldest.CoverRange(GetRange(section.File))
+		}
+	}
+	for _, id := range ListDamagedSharedObjects(manifest) {
+		oldest = oldest.CoverRange(id.Range)
+	}
+	return oldest
+}
+
 // HasAncestorObjects reports whether manifest needs, or has yet to delete, objects of an ancestor. They
 // can hold messages and session IDs that another descendant has removed.
 func HasAncestorObjects(manifest *Manifest) bool {

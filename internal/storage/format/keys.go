@@ -45,6 +45,11 @@ func (r HashRange) ContainsRange(other HashRange) bool {
 	return r.First <= other.First && other.Last <= r.Last
 }
 
+// CoverRange returns the narrowest range that contains r and other.
+func (r HashRange) CoverRange(other HashRange) HashRange {
+	return HashRange{min(r.First, other.First), max(r.Last, other.Last)}
+}
+
 // OverlapsRange reports whether r and other have a hash in common.
 func (r HashRange) OverlapsRange(other HashRange) bool {
 	return r.First <= other.Last && other.First <= r.Last
