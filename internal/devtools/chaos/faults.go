@@ -66,8 +66,22 @@ func (t *test) holdFault(ctx context.Context) error {
 	return sleepFor(ctx, minFaultDuration+time.Duration(t.random.Int64N(int64(maxFaultDuration-minFaultDuration))))
 }
 
+// waitForRepair logs the reason of a long wait, which need not be a rebuild: a node that was slow twice, for example,
+// stays in the status for a minute.
 func (t *test) waitForRepair(ctx context.Context) error {
-	return devcluster.WaitUntilRepaired(ctx, t.nodes)
+	const logInterval = 10 * time.Second
+	done := make(chan error, 1)
+	go func() { done <- devcluster.WaitUntilRepaired(ctx, t.nodes) }()
+	for {
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(logInterval):
+			if err := devcluster.CheckRepaired(ctx, t.nodes); err != nil {
+				fmt.Fprintf(t.options.Log, "%22swaiting: %q\n", "", err)
+			}
+		}
+	}
 }
 
 func (t *test) killNode(ctx context.Context) error {

@@ -43,10 +43,7 @@ func WaitUntilRepaired(ctx context.Context, nodes []*Node) error {
 				return err
 			}
 		}
-		status, err := nodes[0].GetStatus(ctx)
-		if err == nil {
-			err = checkRepaired(status, len(nodes))
-		}
+		err := CheckRepaired(ctx, nodes)
 		if err == nil {
 			return nil
 		}
@@ -58,13 +55,18 @@ func WaitUntilRepaired(ctx context.Context, nodes []*Node) error {
 	}
 }
 
-func checkRepaired(status *pb.ClusterStatus, nodeCount int) error {
+// CheckRepaired returns the parts of the status that keep WaitUntilRepaired waiting, or nil.
+func CheckRepaired(ctx context.Context, nodes []*Node) error {
+	status, err := nodes[0].GetStatus(ctx)
+	if err != nil {
+		return err
+	}
 	var problems []error
 	for _, problem := range status.Problems {
 		problems = append(problems, errors.New(problem.Message))
 	}
-	if len(status.Nodes) != nodeCount {
-		problems = append(problems, fmt.Errorf("the cluster has %d nodes; expected %d", len(status.Nodes), nodeCount))
+	if len(status.Nodes) != len(nodes) {
+		problems = append(problems, fmt.Errorf("the cluster has %d nodes; expected %d", len(status.Nodes), len(nodes)))
 	}
 	for _, partition := range status.Partitions {
 		if partition.IsMoving || partition.LeaderAddress == "" || len(partition.Addresses) != MinNodeCount {
