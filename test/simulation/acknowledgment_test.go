@@ -48,6 +48,10 @@ func TestEntryOfEarlierTermIsNotAcknowledged(t *testing.T) {
 			return from != newLeader && to != newLeader
 		}
 		g.waitForEntry(follower, index)
+		g.sleep(pollInterval) // A receives the response.
+		if appliedIndex := s.a.getReplica(g.groupID).AppliedIndex(); appliedIndex >= index {
+			s.fail("A has applied index %d, expected less than the uncommitted index %d", appliedIndex, index)
+		}
 		g.filter = excludeMachines(s.a)
 		g.requireDiscarded(proposed, version)
 		g.filter = nil
@@ -81,9 +85,15 @@ func (g *groupScenario) suspendReplacement(voterCount int) (added *machine, resu
 	}
 }
 
-// replicateOnlyTo proposes a commit that only A and holder sync. No response advances A's commit index.
-func (g *groupScenario) replicateOnlyTo(holder *machine) (proposed *attempt, index uint64) {
-	g.filter = func(_, to *machine, message *rpb.RaftMessage) bool {
+// replicateOnlyTo proposes a commit that only A and holder sync. With deliversResponse, A learns that
+// and must not acknowledge the commit.
+func (g *groupScenario) replicateOnlyTo(holder *machine, deliversResponse bool) (proposed *attempt, index uint64) {
+	var confirmedIndex uint64
+	g.filter = func(from, to *machine, message *rpb.RaftMessage) bool {
+		if hasType(message, raftpb.MsgAppResp) && deliversResponse && from == holder && !message.Reject {
+			confirmedIndex = max(confirmedIndex, message.Index)
+			return true
+		}
 		if hasType(message, raftpb.MsgAppResp) {
 			return message.Reject || message.Index <= g.a.getReplica(g.groupID).AppliedIndex()
 		}
@@ -91,6 +101,13 @@ func (g *groupScenario) replicateOnlyTo(holder *machine) (proposed *attempt, ind
 	}
 	proposed, index = g.proposeCommit()
 	g.waitForEntry(holder, index)
+	if deliversResponse {
+		g.waitForState("the response of "+holder.address, func() bool { return confirmedIndex >= index })
+		g.sleep(pollInterval) // A receives it.
+		if proposed.outcome.GetCommit() != nil {
+			g.fail("A acknowledged a commit that only it and %s hold", holder.address)
+		}
+	}
 	return proposed, index
 }
 
@@ -114,7 +131,7 @@ func TestEntryOnLeaderAndLearnerIsNotAcknowledged(t *testing.T) {
 		g := s.selectGroup(0)
 		version := g.readVersion()
 		learner, resume := g.suspendReplacement(3)
-		proposed, _ := g.replicateOnlyTo(learner)
+		proposed, _ := g.replicateOnlyTo(learner, true)
 		g.filter = excludeMachines(s.a, learner)
 		g.requireDiscarded(proposed, version)
 		resume()
@@ -127,7 +144,7 @@ func TestEntrySyncedTwiceDuringPromotionSurvivesFailover(t *testing.T) {
 		g := s.selectGroup(0)
 		previousVersion := g.readVersion()
 		added, resume := g.suspendReplacement(3)
-		_, index := g.replicateOnlyTo(s.c)
+		_, index := g.replicateOnlyTo(s.c, false)
 		g.failOverAfterChange(added, index)
 		if version := g.readVersion(); version <= previousVersion {
 			s.fail("the session has version %d, expected the commit after version %d", version, previousVersion)
@@ -142,7 +159,7 @@ func TestEntryOnTwoOfFourVotersIsNotAcknowledged(t *testing.T) {
 		g := s.selectGroup(0)
 		version := g.readVersion()
 		added, resume := g.suspendReplacement(4)
-		proposed, index := g.replicateOnlyTo(s.c)
+		proposed, index := g.replicateOnlyTo(s.c, true)
 		g.failOverAfterChange(added, index)
 		g.requireDiscarded(proposed, version)
 		resume()

@@ -137,14 +137,9 @@ func (sim *simulatedCluster) jumpClock(target *machine) {
 	target.jumpClock(-offset)
 }
 
-func (m *machine) hasSlowClock() bool {
-	const maxClockSkew = 10 * time.Minute // the value of package partition
-	return m.clockOffset < -maxClockSkew
-}
-
 func (m *machine) jumpClock(offset time.Duration) {
 	if m.hasSlowClock() {
-		m.slowClockReportExpiry = m.sim.scheduler.Elapsed() + time.Second
+		m.slowClockEndTime = m.sim.scheduler.Elapsed()
 	}
 	m.clockOffset += offset
 	if m.process != nil {

@@ -24,10 +24,10 @@ type machine struct {
 	// firstBackup is the disk before the cluster was initialized, or nil.
 	firstBackup *memdisk.Disk
 	clockOffset time.Duration
-	// Until slowClockReportExpiry, peers may still use a report of a slow clock that has been corrected.
-	slowClockReportExpiry time.Duration
-	cpu                   cpuModel
-	commitDurations       commitDurations
+	// slowClockEndTime is 0, or when a slow clock last jumped.
+	slowClockEndTime time.Duration
+	cpu              cpuModel
+	commitDurations  commitDurations
 	// readLatency is the mean duration of a disk read.
 	readLatency time.Duration
 	// isLogSyncStalled blocks the syncs of the WAL, but no other disk operation.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -52,6 +51,8 @@ func (r writeRequest) describeCall(call history.Call, response *pb.Response, err
 // arrives, which may be after the client's timeout.
 type attempt struct {
 	request        writeRequest
+	target         *machine
+	commitIDTime   int64
 	operationIndex int
 	markers        []marker
 	// uncutMarkers omits those that a boundary between fragments may cut.
@@ -81,7 +82,7 @@ func (c *client) submitWrites(target *machine, delay time.Duration, requests ...
 			write.ClientKey = uint64(c.id)
 		}
 		created := &attempt{
-			request: request, operationIndex: len(c.operations),
+			request: request, target: target, commitIDTime: write.CommitIDTime, operationIndex: len(c.operations),
 			markers: request.findLiteralMarkers(write.Payload), result: sched.NewFuture[*pb.Response](c.main),
 		}
 		created.uncutMarkers = findUncutMarkers(created.markers, write.Payload, c.settings.FragmentSize)
@@ -136,7 +137,7 @@ func (c *client) receiveResponse(answered *attempt, response *pb.Response) {
 	}
 	var err, recordedErr error
 	if response.Error != nil {
-		err, recordedErr = response.Error, c.getRecordedError(response.Error)
+		err, recordedErr = response.Error, c.getRecordedError(answered, response.Error)
 	}
 	c.scheduler.AfterFunc(c.network.drawLatency(), func() {
 		if answered.result.IsSet() {
@@ -147,21 +148,6 @@ func (c *client) receiveResponse(answered *attempt, response *pb.Response) {
 		answered.operation = *operation
 		answered.result.Set(response, err)
 	})
-}
-
-// getRecordedError returns the error for the history, whose model has no clock and expects invalid_argument only for
-// an index out of range. Two slow clocks also refuse a correctly dated commit ID, which must then have no effect.
-func (sim *simulatedCluster) getRecordedError(received *pb.Error) *pb.Error {
-	slowClockCount := 0
-	for _, m := range sim.machines {
-		if m.hasSlowClock() || sim.scheduler.Elapsed() < m.slowClockReportExpiry {
-			slowClockCount++
-		}
-	}
-	if slowClockCount >= 2 && strings.HasPrefix(received.Message, "commit_id is dated") {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", received.Message)
-	}
-	return received
 }
 
 func (sim *simulatedCluster) checkSyncedCopies(acknowledged *attempt) {
