@@ -24,6 +24,7 @@ const (
 	// The one partition stands for each of realPartitionCount, and so has as many full runs as each of those.
 	realPartitionCount = 6
 	yearFullRunWeight  = tree.DefaultFullRunWeight * realPartitionCount / sessionScale
+	yearLargeFileSize  = 32 << 20 * realPartitionCount / sessionScale
 	// The retention scan of a partition deletes at most 5,120 sessions per second.
 	maxDailyExpirationCount = 5120 * 86400 * realPartitionCount / sessionScale
 )
@@ -190,7 +191,7 @@ func runYear(c *testCluster, scenario yearScenario) (last yearRow) {
 	scale := scenario.dataScale
 	c.Layout = tree.Layout{
 		ObjectSize: scenario.objectSize / scale, ExtentSize: int64(64 << 10 / scale),
-		SegmentSize: int64(1 << 20 / scale), FullRunWeight: yearFullRunWeight,
+		SegmentSize: int64(1 << 20 / scale), FullRunWeight: yearFullRunWeight, LargeFileSize: yearLargeFileSize,
 	}
 	c.hasOldNodes, c.ForgetsSegments = scenario.isUnencrypted, true
 	c.runWithoutMaintainers(c.Restart)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
 var (
@@ -36,22 +37,28 @@ type yearMeter struct {
 	intervalDays          int
 	dataBytes, indexBytes int64
 	maxErasureLag         time.Duration
+	units                 yearUnits
 }
 
 func newYearMeter(workload *yearWorkload, intervalDays int) *yearMeter {
 	m := &yearMeter{yearWorkload: workload, intervalDays: intervalDays}
+	m.units.lastManifests = map[format.HashRange]*format.Manifest{}
 	m.Store.ObservePut = func(key string, data []byte) {
 		if isDataKey(key) {
 			m.dataBytes += int64(len(data)) * int64(m.dataScale)
 		} else if strings.HasPrefix(key, format.ObjectPrefix) {
 			m.indexBytes += int64(len(data))
+		} else if strings.HasPrefix(key, format.ManifestPrefix) {
+			manifest, err := format.DecodeManifest(data)
+			m.Check(err)
+			m.units.observeManifest(manifest, len(data))
 		}
 	}
 	fmt.Printf("\n%s\n", m.name)
 	fmt.Println("     Sessions Removals Data up Index up  PUTs  Live Bucket" +
-		" Local      Cold Erasure Storage  PUTs      Manifest")
+		" Local      Cold Erasure Storage  PUTs      Manifest   Job Restart Rebuild  Lookup")
 	fmt.Println(" Day (million)  (M/day) (TB/day)(TB/day)  (/s)  (TB)   (TB)" +
-		" (B/session) GETs lag (h) (USD/day)  Runs   (KiB)")
+		" (B/session) GETs lag (h) (USD/day)  Runs   (KiB) (GiB)   (round trips) (pages)")
 	return m
 }
 
@@ -109,26 +116,33 @@ func (m *yearMeter) printRow(day int) yearRow {
 	row := yearRow{dataTerabytes: toTerabytes(m.dataBytes) / days, indexTerabytes: toTerabytes(m.indexBytes) / days}
 	sessionCount := float64(len(m.finishedIDs) + len(m.growing))
 	var coldGetCount float64
-	var maxColdGetCount int
+	var maxColdGetCount, restartCount, rebuildCount, pageCount int
 	m.runWithoutMaintainers(func() {
 		coldGetCount, maxColdGetCount = m.measureColdGets()
 		row.localBytesPerSession = float64(m.measureLocalBytes()) / sessionCount
+		restartCount, rebuildCount, pageCount = m.measureStarts()
 	})
 	var liveBytes int64
-	var runCount, manifestSize int
+	var runCount int
 	for _, partition := range m.Partitions {
 		liveBytes += format.GetStoredBytes(partition.GetManifest()) * int64(m.dataScale)
 		runCount = max(runCount, len(partition.GetManifest().Runs))
-		manifestSize = max(manifestSize, len(format.EncodeManifest(partition.GetManifest())))
 	}
 	putCount := row.dataTerabytes*1e12/float64(m.objectSize) + row.indexTerabytes*1e12/format.PartSize
 	bucketTerabytes := toTerabytes(m.measureBucketBytes())
-	fmt.Printf("%4d %8.0f %8.2f %7.2f %8.3f %5.1f %5.0f %6.0f %5.0f %7.1f,%d %7.1f %7.0f %5.1f %4d %8d\n",
+	fmt.Printf("%4d %8.0f %8.2f %7.2f %8.3f %5.1f %5.0f %6.0f %5.0f %7.1f,%d %7.1f %7.0f %5.1f %4d %8d",
 		day, sessionCount*sessionScale/1e6, float64(m.removalCount)*sessionScale/1e6/days,
 		row.dataTerabytes, row.indexTerabytes, putCount/(24*time.Hour).Seconds(),
 		toTerabytes(liveBytes), bucketTerabytes, row.localBytesPerSession, coldGetCount, maxColdGetCount,
 		24*m.maxErasureLag.Seconds()/m.getDayDuration().Seconds(),
-		bucketTerabytes*dollarsPerTerabyteDay, putCount*dollarsPerPut, runCount, manifestSize>>10)
+		bucketTerabytes*dollarsPerTerabyteDay, putCount*dollarsPerPut, runCount, m.units.maxManifestSize>>10)
+	jobRunCount := float64(m.units.maxJobIndexSize) / float64(m.Layout.FullRunWeight)
+	jobGibibytes := jobRunCount * tree.DefaultFullRunWeight / (1 << 30)
+	fmt.Printf(" %5.2f %7d %7d %7d\n", jobGibibytes, restartCount, rebuildCount, pageCount)
+	if jobRunCount >= maxJobRunCount {
+		m.Fatalf("a job has read %.2f full runs, expected less than %d", jobRunCount, maxJobRunCount)
+	}
+	m.units.maxJobIndexSize, m.units.maxManifestSize = 0, 0
 	m.dataBytes, m.indexBytes, m.removalCount, m.maxErasureLag = 0, 0, 0, 0
 	return row
 }
