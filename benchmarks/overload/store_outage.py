@@ -4,6 +4,7 @@
 import argparse
 import contextlib
 import os
+import shutil
 import signal
 import statistics
 import subprocess
@@ -21,11 +22,13 @@ SAMPLE_INTERVAL_SECONDS = 10
 
 
 @contextlib.contextmanager
-def restart_node(cluster: Cluster) -> Iterator[float]:
+def restart_node(cluster: Cluster, empties_disk: bool) -> Iterator[float]:
     """Kills the first node, starts it again, and yields the seconds until it is ready."""
     node = cluster.nodes[0]
     os.kill(node["pid"], signal.SIGKILL)
     time.sleep(1)
+    if empties_disk:
+        shutil.rmtree(node["data_dir"])
     start_time = time.monotonic()
     log_path = cluster.directory / "restarted.log"
     with log_path.open("w") as log, subprocess.Popen(node["command"], stdout=log, stderr=log) as process:
@@ -84,6 +87,8 @@ parser.add_argument("--rate", type=int, default=30000)
 parser.add_argument("--healthy-seconds", type=int, default=60)
 parser.add_argument("--outage-seconds", type=int, default=1200)
 parser.add_argument("--recovery-seconds", type=int, default=420, help="load after the outage")
+parser.add_argument("--empty-disk", action="store_true", help="remove the data directory of the killed node")
+parser.add_argument("--verify-share", type=float, default=1, help="part of the sessions that is read at the end")
 parser.add_argument("--node-flags", default="", help="space-separated flags for qcommit node")
 arguments, bench_flags = parser.parse_known_args()
 outage = range(arguments.healthy_seconds, arguments.healthy_seconds + arguments.outage_seconds)
@@ -95,7 +100,7 @@ with start_cluster("--", *arguments.node_flags.split()) as cluster, contextlib.E
     bench = cluster.start_bench(
         f"--workload append --rate {arguments.rate} --warmup 0s --duration {end_second}s "
         f"--fail-on-buffer-full --start-time {start_time} {' '.join(bench_flags)}",
-        verify_share=1,
+        verify_share=arguments.verify_share,
     )
     processes.callback(bench.kill)
     drained_second = None
@@ -108,7 +113,7 @@ with start_cluster("--", *arguments.node_flags.split()) as cluster, contextlib.E
         if second == outage.start:
             set_store_faults(cluster, down=True)
         elif second == kill_second:
-            restart_seconds = processes.enter_context(restart_node(cluster))
+            restart_seconds = processes.enter_context(restart_node(cluster, arguments.empty_disk))
         elif second == outage.stop:
             disk_bytes = get_buffer_disk_bytes(cluster)
             set_store_faults(cluster, down=False)
@@ -116,7 +121,9 @@ with start_cluster("--", *arguments.node_flags.split()) as cluster, contextlib.E
             drained_second = int(time.time()) - start_time if is_drained(cluster) else None
         if second % SAMPLE_INTERVAL_SECONDS == 0:
             print_sample(cluster, second)
+    print("verifying the sessions; the store's limit on GETs makes that take minutes", flush=True)
     report = wait_for_report(bench)
+    print(f"verified the sessions in {time.time() - start_time - end_second:.0f} s")
 
 seconds = report["seconds"]
 print_phase("healthy", seconds[outage.start // 4 : outage.start])
