@@ -135,14 +135,14 @@ func (f *flusher) advance() {
 	if f.splitter.isProposed || !needsSeal && !f.hasProposal() || !p.group.CanPropose() {
 		return
 	}
-	if needsSeal {
-		f.sealer.sealIndex = p.propose(logentry.AppendHeader(nil, logentry.Seal))
-	}
 	if f.lineage.mayWriteBucket() {
 		f.uploader.proposeEdits(f.proposeEdit)
 		f.edits.proposeEdits(f.proposeEdit)
 		f.publisher.proposePublished()
 		f.splitter.proposeSplit(f.hasPendingSeal())
+	}
+	if needsSeal && !f.splitter.isProposed {
+		f.sealer.sealIndex = p.propose(logentry.AppendHeader(nil, logentry.Seal))
 	}
 }
 
@@ -163,7 +163,7 @@ func (f *flusher) needsSeal() bool {
 	isUnderPressure := p.getMemtableCount() == 1 && m.isBufferUnderPressure(p.group)
 	return f.sealer.isDue(sealConditions{
 		size: active.size, sizeLimit: m.getMemtableSize(),
-		age: m.host.Now() - active.firstWriteAt, ageLimit: m.getFlushInterval(),
+		age: m.host.Now() - active.firstWriteAt, ageLimit: m.getFlushInterval() + f.splitter.getSealDelay(),
 		isRequested: hasWaiter || isUnderPressure || f.splitter.requestedAt > active.firstWriteAt,
 		canUpload:   len(f.uploader.uploads) < maxUploadCount && f.uploader.manifestSize.err == nil,
 	})

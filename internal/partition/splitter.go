@@ -9,7 +9,7 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
-// maxSplitDelay bounds the wait of a requested split for an erasure.
+// maxSplitDelay bounds the wait of a requested split for an erasure, and that of a seal for the split.
 const maxSplitDelay = time.Minute
 
 // A split flushes again, up to maxSplitRetryCount times, while it would copy more than maxSplitCopySize.
@@ -31,6 +31,15 @@ type splitter struct {
 	// awaitedRemovalTime belongs to awaitsErasureRound.
 	awaitedRemovalTime int64
 	isProposed         bool
+}
+
+// getSealDelay returns the extension of the flush interval. A requested split waits until no memtable is sealed, which
+// would never be true if each flush took longer than the interval.
+func (s *splitter) getSealDelay() time.Duration {
+	if s.requestedAt == 0 || s.partition.getMemtableCount() == 1 {
+		return 0
+	}
+	return maxSplitDelay
 }
 
 // proposeSplit waits for the end of a flush, because every replica copies the unflushed log.
