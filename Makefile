@@ -34,11 +34,13 @@ test-portable:
 	QCOMMIT_TEST_BINARY=$(CURDIR)/bin/qcommit-portable go test -count 1 -run '^TestDemo' ./test/e2e
 
 # The end-to-end tests run nodes that have the detector too, and search their logs for its reports.
+# Such a cluster needs several processors to sustain the fixed rate of a load, so one test runs per 3 processors.
 # The model shares no state between goroutines, and the simulation runs on one thread.
 race:
 	go test -race -timeout 40m $(filter-out %/rejoinmodel %/simulation,$(UNIT_PACKAGES))
 	go build -race -tags faults -o bin/qcommit-race ./cmd/qcommit
-	QCOMMIT_TEST_BINARY=$(CURDIR)/bin/qcommit-race go test -race -timeout 40m -count 1 ./test/e2e
+	QCOMMIT_TEST_BINARY=$(CURDIR)/bin/qcommit-race go test -race -timeout 40m -count 1 \
+		-parallel $$((($$(nproc) + 2) / 3)) ./test/e2e
 
 lint: $(TOOLS)/golangci-lint
 	@unformatted=$$(gofmt -l $$(git ls-files '*.go')); \

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"math"
@@ -14,19 +15,21 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// tcpProxy forwards each new connection to target, and closes it if that is nil.
+// tcpProxy forwards each new connection to target, and closes it if that is nil. An open connection that gets a
+// response while target is nil loses it and all later ones.
 type tcpProxy struct {
 	address string
 	target  atomic.Pointer[string]
-	// With failsOnResponse, the next bytes from the target end their connection and clear target.
-	failsOnResponse atomic.Bool
+	// hiddenAddresses are replaced with address in responses, so that no route leads a client around the proxy.
+	// All have the same length.
+	hiddenAddresses []string
 }
 
-func startProxy(t *testing.T, target string) *tcpProxy {
+func startProxy(t *testing.T, target string, hiddenAddresses ...string) *tcpProxy {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	t.Cleanup(func() { listener.Close() })
-	proxy := &tcpProxy{address: listener.Addr().String()}
+	proxy := &tcpProxy{address: listener.Addr().String(), hiddenAddresses: hiddenAddresses}
 	proxy.target.Store(&target)
 	go func() {
 		for {
@@ -59,11 +62,15 @@ func (p *tcpProxy) forwardConnection(socket net.Conn) {
 		if err != nil {
 			return
 		}
-		if p.failsOnResponse.Swap(false) {
-			p.target.Store(nil)
+		if p.target.Load() == nil {
+			_, _ = io.Copy(io.Discard, upstream)
 			return
 		}
-		_, _ = socket.Write(buffer[:size])
+		response := buffer[:size]
+		for _, address := range p.hiddenAddresses {
+			response = bytes.ReplaceAll(response, []byte(address), []byte(p.address))
+		}
+		_, _ = socket.Write(response)
 	}
 }
 
@@ -88,7 +95,7 @@ func TestLongerDedupWindowAndRestartRepeatNoCall(t *testing.T) {
 
 func checkRetryAfterDedupExpiry(t *testing.T, runBeforeRetry func(*fixture)) {
 	f := startFixture(t, "--dedup-window=2s", "--client-routing=gateway")
-	proxy := startProxy(t, f.Nodes[0].GRPCAddress)
+	proxy := startProxy(t, f.Nodes[0].GRPCAddress, f.GetEndpoints()...)
 	route := &pb.Route{LastHash: math.MaxUint64, Addresses: []string{proxy.address}, LeaderAddress: proxy.address}
 	sdk := openClient(t, client.Options{
 		Timeout:   10 * time.Minute,
@@ -97,7 +104,7 @@ func checkRetryAfterDedupExpiry(t *testing.T, runBeforeRetry func(*fixture)) {
 	_, err := sdk.Commit(f.ctx, &client.CommitRequest{SessionId: "connect"})
 	requireNoError(t, err)
 
-	proxy.failsOnResponse.Store(true)
+	proxy.target.Store(nil)
 	result := make(chan error, 1)
 	request := &client.CommitRequest{SessionId: "chat", CommitId: "turn-1", Messages: convertMessages("once")}
 	sdk.CommitAsync(f.ctx, request, func(_ *client.CommitResponse, err error) { result <- err })
@@ -108,7 +115,7 @@ func checkRetryAfterDedupExpiry(t *testing.T, runBeforeRetry func(*fixture)) {
 	proxy.target.Store(&f.Nodes[0].GRPCAddress)
 	err = <-result
 	f.requireMessages("chat", "once")
-	// On a busy machine, an announcement can lead the client around the proxy within the window.
+	// The retry succeeds if the leader still finds the expired record of the first attempt.
 	if err != nil {
 		requireError(t, err, client.ErrOutcomeUnknown)
 	}

@@ -71,18 +71,23 @@ func TestRemovedBytesAreErasedWithinDeadline(t *testing.T) {
 	encrypted := newRandomText(500)
 	deletedKey := f.commitAndMerge("encrypted/whole", encrypted)
 	trimmedKey := f.commitAndMerge("encrypted/part", encrypted, kept)
+	f.Store.Pause() // After a flush, the logs drop the messages and a merge can encrypt them.
 	f.commitMessages("deleted", deleted)
 	f.commitMessages("edited", trimmed, kept, truncated)
+	for _, marker := range []string{deleted, trimmed, truncated} {
+		waitUntil(f.ctx, t, func() error {
+			if paths := f.findFiles(marker); len(paths) < 3 {
+				return fmt.Errorf("the scan finds a live message in %v; expected 3 files", paths)
+			}
+			return nil
+		})
+	}
+	f.Store.Resume()
 	for index := range 20 {
 		f.commitMessages(fmt.Sprint("neighbor", index), kept)
 	}
 	f.flushAll()
 	f.requireMessages("edited", trimmed, kept, truncated)
-	for _, marker := range []string{deleted, trimmed, truncated} {
-		if len(f.findFiles(marker)) < 3 {
-			t.Fatal("the scan does not find a message before its removal")
-		}
-	}
 	f.commitMessages("deleted", unflushed)
 	f.deleteSession("deleted")
 	f.commitRequest(&client.CommitRequest{

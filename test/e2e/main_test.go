@@ -20,7 +20,7 @@ import (
 )
 
 // testTimeout only ends a test that hangs. No test asserts speed.
-const testTimeout = 3 * time.Minute
+const testTimeout = 6 * time.Minute
 
 // executable is the binary under test. QCOMMIT_TEST_BINARY selects a prebuilt one, such as a -race build.
 var executable = os.Getenv("QCOMMIT_TEST_BINARY")

@@ -195,13 +195,21 @@ func TestInitOnEmptiedBucketIsRefused(t *testing.T) {
 	f.commitMessages("session", "a")
 	f.flushAll()
 	waitUntil(f.ctx, t, func() error {
-		status := f.getStatusText("--json")
+		// A node writes missing objects again until it has noticed the loss itself.
+		unawareCount := 0
+		for _, address := range f.GetEndpoints() {
+			status, err := f.RunStatusCommand(f.ctx, "--endpoints", address)
+			requireNoError(t, err)
+			if !strings.Contains(string(status), "wrong_store") {
+				unawareCount++
+			}
+		}
 		store, keys := f.listStoreKeys()
-		if len(keys) == 0 && strings.Contains(status, "wrong_store") {
+		if len(keys) == 0 && unawareCount == 0 {
 			return nil
 		}
 		requireNoError(t, store.Delete(f.ctx, keys))
-		return fmt.Errorf("the store has %d objects; status: %s", len(keys), status)
+		return fmt.Errorf("the store has %d objects, and %d nodes do not report wrong_store", len(keys), unawareCount)
 	})
 	f.requireInitRefusal(f.StoreURL, "is running on this store")
 }

@@ -89,18 +89,24 @@ func TestOnlyConfirmedCommandChangesRetention(t *testing.T) {
 
 	requireNoError(t, f.checkOutput("revision 4: retention 1s", "settings", "set", "--retention=1s", "--yes"))
 	f.waitUntilIdleSessionsExpire()
+	waitUntil(f.ctx, t, f.checkExpirationCounts)
+}
+
+// checkExpirationCounts compares the metrics with the logs. A leader updates both after its deletes have taken effect.
+func (f *fixture) checkExpirationCounts() error {
 	metricCount, loggedCount := 0, 0
 	for _, node := range f.Nodes {
 		_, metrics := f.fetchPage(node, "/metrics")
 		log, err := os.ReadFile(node.LogPath())
-		requireNoError(t, err)
+		requireNoError(f.t, err)
 		metricCount += sumMatches(`(?m)^qcommit_expired_sessions_total (\d+)`, metrics)
 		loggedCount += sumMatches(`"deleted expired sessions".*"session_count":(\d+)`, string(log))
 	}
 	// A leader that is deposed with deletes in flight does not learn their result.
 	if metricCount == 0 || metricCount > idleSessionCount || loggedCount != metricCount {
-		t.Errorf("counted %d and logged %d of %d expirations", metricCount, loggedCount, idleSessionCount)
+		return fmt.Errorf("counted %d and logged %d of %d expirations", metricCount, loggedCount, idleSessionCount)
 	}
+	return nil
 }
 
 func TestRollingUpgradeKeepsSettingsOfFlags(t *testing.T) {
