@@ -57,8 +57,8 @@ func (f *settingsSetFlags) readCommandLine(command *cobra.Command, _ []string) (
 		}
 	}
 	if len(f.explicitNames) == 0 {
-		return errors.New(
-			"expected --retention, --erase-deadline, --dedup-window, --buffer-limit or --index-limit on the command line")
+		return errors.New("expected --retention, --erase-deadline, --dedup-window, --buffer-limit or --index-limit " +
+			"on the command line")
 	}
 	f.isConfirmed, err = command.Flags().GetBool("yes")
 	return err
