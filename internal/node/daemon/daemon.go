@@ -177,7 +177,7 @@ func runNode(ctx context.Context, options Options, coreCount int) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go goruntime.ReleaseIdleMemory(ctx, releaseInterval, running.Host().IsIdle)
+	go goruntime.MinimizeIdleMemory(ctx, releaseInterval, running.Host().IsIdle)
 	return serve(ctx, running, reporter, serverOptions, options.ShutdownDelay, network.ClientListener(), httpListener)
 }
 

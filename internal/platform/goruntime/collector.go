@@ -24,19 +24,27 @@ func readMetric(name string) uint64 {
 
 // StartHeapTuning applies the policy again after each garbage collection. To keep page faults off the commit
 // path, it also prefaults a heap of at least minHeapSize with huge pages, up to the size at which the next
-// collection starts and at twice the allocation rate.
+// collection starts and at twice the allocation rate. MinimizeIdleMemory suspends both.
 func StartHeapTuning() {
 	startTime, startSize := time.Now(), readMetric("/gc/heap/allocs:bytes")
-	adjustHeap := func() {
+	finishCycle := func() {
 		defer StartHeapTuning()
 		elapsed := time.Since(startTime)
-		allocationRate := float64(readMetric("/gc/heap/allocs:bytes")-startSize) / elapsed.Seconds()
-		updateGCPercent(allocationRate, elapsed)
-		if goal := readMetric("/gc/heap/goal:bytes"); goal >= minHeapSize {
-			getRegion().prefault(goal, max(2*allocationRate, minPrefaultRate))
-		}
+		adjustHeap(float64(readMetric("/gc/heap/allocs:bytes")-startSize)/elapsed.Seconds(), elapsed)
 	}
-	runtime.AddCleanup(new([64]byte), func(struct{}) { go adjustHeap() }, struct{}{})
+	runtime.AddCleanup(new([64]byte), func(struct{}) { go finishCycle() }, struct{}{})
+}
+
+func adjustHeap(allocationRate float64, elapsed time.Duration) {
+	if isProcessIdle() {
+		applyIdleGCPercent()
+		getRegion().restartPrefault()
+		return
+	}
+	updateGCPercent(allocationRate, elapsed)
+	if goal := readMetric("/gc/heap/goal:bytes"); goal >= minHeapSize {
+		getRegion().prefault(goal, max(2*allocationRate, minPrefaultRate))
+	}
 }
 
 // updateGCPercent takes the allocated bytes per second and the duration of the last collection cycle.
@@ -45,7 +53,11 @@ func updateGCPercent(allocationRate float64, elapsed time.Duration) {
 	defer mutex.Unlock()
 	// The interval grows in steps, so that a short burst of allocations maps little memory.
 	interval := min(3*elapsed, currentPolicy.CollectionInterval)
+	setGCPercent(max(defaultGCPercent, currentPolicy.GCPercent, getGCPercent(allocationRate*interval.Seconds())))
+}
+
+// getGCPercent returns the percentage at which the heap grows by growthSize bytes before the next collection.
+func getGCPercent(growthSize float64) int {
 	// The runtime scales its minimum heap of 4 MiB by the same percentage.
-	growth := allocationRate * interval.Seconds() / float64(max(4<<20, readMetric("/gc/heap/live:bytes")))
-	setGCPercent(max(currentPolicy.GCPercent, int(100*growth)))
+	return int(100 * growthSize / float64(max(4<<20, readMetric("/gc/heap/live:bytes"))))
 }

@@ -69,3 +69,6 @@ func (r *region) prefault(heapSize uint64, bytesPerSecond float64) {
 		}
 	}
 }
+
+// restartPrefault makes the next prefault also map the pages that the runtime releases until then.
+func (r *region) restartPrefault() { r.mappedSize = 0 }

@@ -8,3 +8,5 @@ type region struct{}
 func adviseRegion() *region { return &region{} }
 
 func (*region) prefault(uint64, float64) {}
+
+func (*region) restartPrefault() {}

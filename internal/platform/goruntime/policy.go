@@ -49,7 +49,7 @@ func init() { setGCPercent(initialGCPercent) }
 
 func setGCPercent(percent int) {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(max(percent, defaultGCPercent))
+		debug.SetGCPercent(percent)
 	}
 }
 
@@ -58,7 +58,7 @@ func ApplyPolicy(policy Policy) {
 	mutex.Lock()
 	defer mutex.Unlock()
 	currentPolicy = policy
-	setGCPercent(policy.GCPercent)
+	setGCPercent(max(defaultGCPercent, policy.GCPercent))
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(policy.GetHeapLimit(GetCgroupLimit()) + policy.BallastSize)
 		ballast = make([]byte, policy.BallastSize)
