@@ -29,6 +29,8 @@ type selector struct {
 	windowStart time.Time
 	isBusy      bool
 	yieldTime   time.Time
+	// waitFile is nil, or a duplicate of epollDescriptor that the runtime polls.
+	waitFile *os.File
 }
 
 func newSelector() (*selector, error) {
@@ -77,7 +79,7 @@ func (s *selector) waitForInput(timeout time.Duration) []int {
 	// After a blocking system call the runtime's monitor thread wakes about 50 times, which would double the
 	// CPU time of an idle node. So only a busy selector sleeps in the kernel instead of in the runtime.
 	if !s.isBusy && timeout > 0 {
-		err := (&socket{descriptor: s.epollDescriptor}).waitAsSelector(time.Now().Add(timeout))
+		err := s.waitInRuntime(time.Now().Add(timeout))
 		if err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 			timeout = 0
 		}
@@ -100,6 +102,23 @@ func (s *selector) countWait() {
 		s.isBusy = time.Since(s.windowStart) <= maxBusyWindow
 		s.waitCount, s.windowStart = 0, time.Now()
 	}
+	if s.isBusy && s.waitFile != nil {
+		s.waitFile.Close() // Every packet would also wake the runtime's poller.
+		s.waitFile = nil
+	}
+}
+
+// waitInRuntime blocks until input arrives. It leaves waitFile open, because the kernel visits every connection
+// of an epoll instance when that is added to another one. The file is exempt from waitFiles, because a delay would
+// affect all connections.
+func (s *selector) waitInRuntime(deadline time.Time) (err error) {
+	if s.waitFile == nil {
+		s.waitFile, err = (&socket{descriptor: s.epollDescriptor}).openWaitFile()
+	}
+	if err != nil {
+		return err
+	}
+	return waitForEvent(s.waitFile, unix.POLLIN, deadline)
 }
 
 // yieldIfDue passes through the Go scheduler, to which a goroutine that sleeps only in the kernel appears to run

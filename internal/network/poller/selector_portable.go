@@ -37,7 +37,7 @@ func (s *selector) add(added *socket) error {
 func (s *selector) watchLocked(watched *socket) {
 	s.isWatched[watched] = true
 	go func() {
-		_ = watched.waitAsSelector(time.Time{}) // The read reports the error.
+		_ = watched.waitAsSelector() // The read reports the error.
 		s.mutex.Lock()
 		s.ready = append(s.ready, watched)
 		s.mutex.Unlock()
@@ -92,4 +92,14 @@ func (s *selector) waitForWake(timeout time.Duration) {
 	case <-s.wakes:
 	case <-time.After(timeout):
 	}
+}
+
+// waitAsSelector blocks until input arrives. It is exempt from waitFiles, because a delay would affect all connections.
+func (s *socket) waitAsSelector() error {
+	file, err := s.openWaitFile()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return waitForEvent(file, unix.POLLIN, time.Time{})
 }

@@ -47,16 +47,6 @@ func releaseWaitFile(file *os.File) {
 	}
 }
 
-// waitAsSelector blocks until input arrives. It is exempt from waitFiles, because a delay would affect all connections.
-func (s *socket) waitAsSelector(deadline time.Time) error {
-	file, err := s.openWaitFile()
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return waitForEvent(file, unix.POLLIN, deadline)
-}
-
 // waitUntilReady blocks until event, which is POLLIN or POLLOUT.
 func (s *socket) waitUntilReady(event int16, deadline time.Time) error {
 	if event == unix.POLLIN && s.waitFile != nil {
