@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -33,9 +34,15 @@ func (f securedFixture) requireSuccess(t *testing.T, request *pb.Request) {
 }
 
 func TestPausedClientsWithLongPollsDoNotBlockReads(t *testing.T) {
+	for _, pageSize := range []int{12 << 10, 100 << 10} {
+		t.Run(fmt.Sprint(pageSize, " bytes"), func(t *testing.T) { checkReadsBesidePausedClients(t, pageSize) })
+	}
+}
+
+func checkReadsBesidePausedClients(t *testing.T, pageSize int) {
 	const clientCount, pollCount = 100, 400
 	pages := &pageBackend{
-		memoryBackend: newMemoryBackend(), page: &pb.ReadResponse{Messages: [][]byte{make([]byte, 100<<10)}},
+		memoryBackend: newMemoryBackend(), page: &pb.ReadResponse{Messages: [][]byte{make([]byte, pageSize)}},
 	}
 	pages.sessions["t/a"] = pages.page
 	f := startSecuredFixtureWith(t, Options{Backend: pages, StallTimeout: time.Hour})

@@ -53,7 +53,8 @@ func TestLargeClusterSurvivesFaults(t *testing.T) {
 	time.Sleep(7 * time.Second) // A node becomes idle after 5 seconds.
 	s.logResourceUsage("idle", status.Controller.LeaderAddress)
 
-	s.checkClientConnections()
+	// A sector has 3 gateways, each with a connection for small commits and one for reads.
+	s.checkClientConnections(1, 6*math.Ceil(math.Sqrt(float64(nodeCount))/2))
 
 	s.runUnderLoad("steady", 15*time.Second, func() {
 		time.Sleep(4 * time.Second)
@@ -64,7 +65,13 @@ func TestLargeClusterSurvivesFaults(t *testing.T) {
 	s.runUnderLoad("single faults", 20*time.Second, func() { s.injectSingleFaults(status) })
 	s.checkBalance(s.waitUntilSettled(nodeCount - 2))
 
-	s.runUnderLoad("restart of all", 5*time.Second, s.restartRunningNodes)
+	s.runUnderLoad("restart of all", 5*time.Second, func() { s.restartRunningNodes("gateway") })
+	s.waitUntilSettled(nodeCount - 2)
+
+	s.restartRunningNodes("direct")
+	s.waitUntilSettled(nodeCount - 2)
+	s.checkClientConnections(float64(nodeCount)/2, math.Inf(1))
+	s.runUnderLoad("restart of all with direct routing", 5*time.Second, func() { s.restartRunningNodes("direct") })
 	s.waitUntilSettled(nodeCount - 2)
 }
 
@@ -151,7 +158,7 @@ func (s *scaleTest) checkBalance(status *pb.ClusterStatus) {
 }
 
 // checkClientConnections uses every partition from one client.
-func (s *scaleTest) checkClientConnections() {
+func (s *scaleTest) checkClientConnections(minCount, maxCount float64) {
 	initialCount := readProcessUsage(os.Getpid()).socketCount
 	c, err := client.New(client.Options{Endpoints: []string{s.endpoint}})
 	if err != nil {
@@ -169,9 +176,8 @@ func (s *scaleTest) checkClientConnections() {
 		s.Fatal(err)
 	}
 	socketCount := readProcessUsage(os.Getpid()).socketCount - initialCount
-	// A sector has 3 gateways, each with a connection for small commits and one for reads.
-	if limit := 6 * math.Ceil(math.Sqrt(float64(nodeCount))/2); socketCount > limit {
-		s.Errorf("the client has %.0f connections; expected at most %.0f", socketCount, limit)
+	if socketCount < minCount || socketCount > maxCount {
+		s.Errorf("the client has %.0f connections; expected %.0f to %.0f", socketCount, minCount, maxCount)
 	}
 	s.Logf("a client has %.0f connections", socketCount)
 }
@@ -228,14 +234,14 @@ func (s *scaleTest) injectSingleFaults(status *pb.ClusterStatus) {
 	decommissioned.Kill()
 }
 
-func (s *scaleTest) restartRunningNodes() {
+func (s *scaleTest) restartRunningNodes(routing string) {
 	running := slices.DeleteFunc(slices.Clone(s.cluster.Nodes), func(node *devcluster.Node) bool {
 		return node.GetExitError() != nil
 	})
 	s.cluster.KillNodes()
 	start := time.Now()
 	for _, node := range running {
-		if err := node.Start(); err != nil {
+		if err := node.Start("--client-routing", routing); err != nil {
 			s.Fatal(err)
 		}
 	}
