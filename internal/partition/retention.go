@@ -8,6 +8,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -60,36 +61,48 @@ func (m *Manager) getRetentionRetryDelay() time.Duration {
 func (t *maintenance) deleteIdleSessions(
 	ctx context.Context, settings clustersettings.Values, afterID string,
 ) (lastID string, hasMore bool, err error) {
-	const scanLimit = 100 * retentionBatchSize
 	m := t.partition.manager
 	flushed, err := t.AcquireTree(ctx)
 	if err != nil {
 		return "", false, err
 	}
 	cutoff := t.GetConfirmedTime().Add(-settings.Retention).UnixMicro()
-	var deletes []backend.Write
+	step, err := scanRetentionStep(flushed, cutoff, afterID)
+	flushed.Release()
+	if len(step.deletes) > 0 {
+		if err := m.options.ConfirmSettings(ctx, settings); err != nil {
+			return "", false, err
+		}
+		m.Submit(backend.Submission{
+			Writes: step.deletes, Sink: &expirationSink{partition: t.partition, retention: settings.Retention},
+		})
+	}
+	return step.lastID, step.hasMore && err == nil, err
+}
+
+// retentionStep holds the deletes for the sessions up to lastID.
+type retentionStep struct {
+	deletes []backend.Write
+	lastID  string
+	hasMore bool
+}
+
+func scanRetentionStep(flushed *tree.Tree, cutoff int64, afterID string) (step retentionStep, err error) {
+	const scanLimit = 100 * retentionBatchSize
 	scannedCount := 0
 	err = flushed.ScanIdleSessions(cutoff, afterID, func(sessionID string, head format.Head, isIdle bool) bool {
 		if isIdle {
-			deletes = append(deletes, backend.Write{
+			step.deletes = append(step.deletes, backend.Write{
 				SessionID: sessionID, SessionHash: backend.HashSessionID(sessionID),
 				IsDelete: true, ExpectedVersion: &head.Version,
 			})
 		}
 		scannedCount++
-		lastID, hasMore = sessionID, len(deletes) == retentionBatchSize || scannedCount == scanLimit
-		return !hasMore
+		step.lastID = sessionID
+		step.hasMore = len(step.deletes) == retentionBatchSize || scannedCount == scanLimit
+		return !step.hasMore
 	})
-	flushed.Release()
-	if len(deletes) > 0 {
-		if err := m.options.ConfirmSettings(ctx, settings); err != nil {
-			return "", false, err
-		}
-		m.Submit(backend.Submission{
-			Writes: deletes, Sink: &expirationSink{partition: t.partition, retention: settings.Retention},
-		})
-	}
-	return lastID, hasMore && err == nil, err
+	return step, err
 }
 
 // expirationSink logs and counts the deletes that succeed. The next scan repeats the others. It logs no

@@ -73,7 +73,7 @@ func TestImportsPointToLowerLayers(t *testing.T) {
 
 func TestProductContainsNoTestTools(t *testing.T) {
 	imports := readImports(t)
-	testTools := []string{"chaos", "history", "fakecluster", "simsched", "memdisk", "treetest", "s3test"}
+	testTools := []string{"chaos", "history", "fakecluster", "simsched", "memdisk", "treetest", "s3test", "heapcap"}
 	linked := []string{"cmd/qcommit"}
 	for index := 0; index < len(linked); index++ {
 		for _, imported := range imports[linked[index]] {

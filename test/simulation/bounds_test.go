@@ -1,13 +1,16 @@
 package simulation
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // oversizedEntrySize is that of a manifest edit with a million keys.
@@ -78,5 +81,42 @@ func TestFlushWaitsUntilAFullManifestHasShrunk(t *testing.T) {
 			s.fail("the status %v does not name the limit of the manifest: %w", status, err)
 		}
 		s.requireFlush()
+	})
+}
+
+func TestBurstOfWritesIsDividedIntoEntriesAndFlushes(t *testing.T) {
+	const messageSize, maxEntrySize = 16 << 10, 257 << 10
+	runScenario(t, func(s *settings) {
+		s.FragmentSize, s.MemtableSize = 128<<10, 128<<10
+	}, func(s *scenario) {
+		s.waitForInitialSplits()
+		g, largestSize, indexKeys := s.selectGroup(0), 0, map[string]bool{}
+		g.filter = func(_, _ *machine, message *rpb.RaftMessage) bool {
+			for _, entry := range message.Entries {
+				largestSize = max(largestSize, len(entry.Data))
+			}
+			return true
+		}
+		s.store.intercept = func(call storeCall) storeOutcome {
+			if !call.isPut(format.ObjectPrefix+"0000000000000000") || !strings.HasSuffix(call.key, ".index0") {
+				return storeOutcome{}
+			}
+			indexKeys[call.key] = true
+			return storeOutcome{effectDelay: time.Second, responseDelay: 12 * time.Second}
+		}
+		content, requests := rand.NewChaCha8([32]byte{}), make([]writeRequest, 30*maxEntrySize/messageSize)
+		for index := range requests {
+			message := make([]byte, messageSize)
+			_, _ = content.Read(message) // It never fails.
+			requests[index] = s.newAppend(s.sessions[0].id)
+			requests[index].commit.Messages = append(requests[index].commit.Messages, message)
+		}
+		s.submitWrites(s.a, 0, requests...)
+		s.sleep(10 * time.Second)
+		if largestSize < maxEntrySize/2 || largestSize > maxEntrySize || len(indexKeys) == 0 || len(indexKeys) > 3 {
+			s.fail("the largest entry has %d bytes and %d flushes run, expected about %d and 1 to 3",
+				largestSize, len(indexKeys), maxEntrySize)
+		}
+		s.store.intercept = nil
 	})
 }

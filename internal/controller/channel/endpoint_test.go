@@ -12,6 +12,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/qcommit/qcommit/internal/network/transport"
+	"github.com/qcommit/qcommit/internal/platform/heapcap"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
@@ -97,5 +98,20 @@ func TestCallRepeatsItsRequestUntilTheTimeout(t *testing.T) {
 				t.Errorf("the error after %d lost requests is %v, expected %v", dropCount, err, expected)
 			}
 		})
+	}
+}
+
+func TestInboxIsBounded(t *testing.T) {
+	for size, expectedCount := range map[int]int{1: 8192, 1 << 20: 64} {
+		_, sender, recipient := connectEndpoints(7, 7)
+		request := NewErrorResponse(codes.Unknown, "%s", make([]byte, size))
+		heapcap.Run(t, 256<<20, func() {
+			for range 10 * expectedCount {
+				sender.Send("recipient", request)
+			}
+		})
+		if inbox, _ := recipient.TakeInbox(); len(inbox) != expectedCount {
+			t.Errorf("the inbox has %d messages of %d bytes, expected %d", len(inbox), size, expectedCount)
+		}
 	}
 }

@@ -171,7 +171,7 @@ func TestQueueIsBounded(t *testing.T) {
 		var log bytes.Buffer
 		options := TCPOptions{Logger: slog.New(slog.NewTextHandler(&log, nil))}
 		queue := &sender{network: &TCP{options: options, metrics: newMetrics(nil)}}
-		for range 2 * expectedCount {
+		for range 10 * expectedCount {
 			queue.enqueue(queuedMessage{size: size})
 		}
 		if len(queue.queue) != expectedCount {

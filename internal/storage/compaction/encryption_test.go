@@ -96,7 +96,7 @@ func TestTrimAndTruncationCopyAtMostOneSegment(t *testing.T) {
 
 func TestErasureContinuesBeyondTheSegmentLimitOfOneJob(t *testing.T) {
 	runClusterTest(t, shortEraseDeadline, func(c *testCluster) {
-		const sessionCount = minObjectLimit*segmentsPerObject + 10
+		const sessionCount = 10 * minObjectLimit * segmentsPerObject
 		c.AdjustRun = func(run *formatpb.Run) { run.RewriteCredit = run.LiveBytes * 3 / 2 }
 		for range minIdleRunCount {
 			c.appendToSessions(sessionCount, 200)
@@ -107,7 +107,18 @@ func TestErasureContinuesBeyondTheSegmentLimitOfOneJob(t *testing.T) {
 		for index := range sessionCount {
 			c.Truncate(getSessionID(index), 5)
 		}
-		c.finishErasure()
+		unfinishedJobCount := 0
+		c.observeManifests(func(manifest *format.Manifest) {
+			if manifest.Runs[0].IsErasureIncomplete {
+				unfinishedJobCount++
+			}
+		})
+		c.Flush()
+		c.AdvanceTime(c.eraseDeadline)
+		c.checkErased()
+		if unfinishedJobCount == 0 {
+			t.Errorf("one job has copied all %d segments", sessionCount)
+		}
 		c.CheckBucket()
 	})
 }

@@ -26,13 +26,17 @@ type testCluster struct {
 func runScrubTest(t *testing.T, test func(*testCluster)) {
 	treetest.Run(t, 1, func(cluster *treetest.Cluster) {
 		c := &testCluster{Cluster: cluster}
-		c.node = NewNode(Options{
-			Scheduler: pacing.NewScheduler(c.Runtime),
-			Runtime:   c.Runtime, Store: c.Store, Trees: c.Trees, Logger: slog.New(slog.DiscardHandler),
-		})
-		c.startLeadership()
+		c.startNode()
 		test(c)
 	})
+}
+
+func (c *testCluster) startNode() {
+	c.node = NewNode(Options{
+		Scheduler: pacing.NewScheduler(c.Runtime),
+		Runtime:   c.Runtime, Store: c.Store, Trees: c.Trees, Logger: slog.New(slog.DiscardHandler),
+	})
+	c.startLeadership()
 }
 
 func (c *testCluster) startLeadership() {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/platform/heapcap"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	"github.com/qcommit/qcommit/internal/storage/treetest"
@@ -33,12 +34,15 @@ func mergeWithInput(c *treetest.Cluster, adjust func(*tree.MergeInput)) (*format
 func TestMergeThatLeavesAMillionObjectsUnusedHasASmallEdit(t *testing.T) {
 	treetest.Run(t, 1, func(c *treetest.Cluster) {
 		flushSessions(c, 1, "")
-		edit, err := mergeWithInput(c, func(input *tree.MergeInput) {
+		addUnusedObjects := func(input *tree.MergeInput) {
 			input.Objects[0] = slices.Repeat(input.Objects[0], 1+*unusedObjectCount)
 			for index := range *unusedObjectCount {
 				input.Objects[0][1+index].ID.Sequence = uint64(c.Runtime.Now().UnixMicro()) + uint64(index)
 			}
-		})
+		}
+		var edit *formatpb.Edit
+		var err error
+		heapcap.Run(t, 400*int64(*unusedObjectCount), func() { edit, err = mergeWithInput(c, addUnusedObjects) })
 		c.Check(err)
 		output, freedCount := edit.Compaction.Output, len(edit.Compaction.ReplacedKeys)
 		if edit.SizeVT() > 1_500_000 || freedCount == 0 {
@@ -63,6 +67,17 @@ func TestQuarantineLimitCoversAllRunsOfAManifest(t *testing.T) {
 			if isRefused != (err != nil) || isRefused && !strings.Contains(err.Error(), "more than 16384 objects") {
 				t.Errorf("with %d other quarantined objects, the merge returned %v", otherCount, err)
 			}
+		}
+	})
+}
+
+func TestResponseWithIndexPagesIsBounded(t *testing.T) {
+	treetest.Run(t, 1, func(c *treetest.Cluster) {
+		flushSessions(c, 3000, strings.Repeat("-", 1000))
+		file := c.Partitions[0].GetManifest().Runs[0].File
+		pages, err := c.Trees.ReadIndexPages(file, 0)
+		if err != nil || cap(pages) != 256<<10 || file.Size < 10*256<<10 {
+			t.Errorf("a response has %d of %d bytes, error %v; expected 256 KiB", cap(pages), file.Size, err)
 		}
 	})
 }

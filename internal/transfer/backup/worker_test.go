@@ -289,3 +289,24 @@ func TestIncrementalBackupsReadOldIndexFilesInTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestTaskOfALargeRunIsBounded(t *testing.T) {
+	const taskObjectCount = 64
+	f := newLargeFixture(t, 1, 10*taskObjectCount)
+	options := CopyOptions{taskSize: taskObjectCount * smallObjectSize}
+	job := newBackupJob(f.repository, nil, &record{}, CreateOptions{CopyOptions: options})
+	job.source, job.progress = f.Store, &Progress{}
+	tasks, err := newTransfer(job).planTasks(f.ctx)
+	f.Check(err)
+	objectCount := 0
+	for _, planned := range tasks {
+		objectCount += len(planned.isPending)
+		maxSize := max(options.taskSize, 32*format.GetRunIndexSize(planned.run)) + 2*smallObjectSize
+		if planned.pendingSize > maxSize {
+			t.Errorf("a task has %d bytes, expected at most %d", planned.pendingSize, maxSize)
+		}
+	}
+	if objectCount != 10*taskObjectCount || len(tasks) < 5 {
+		t.Errorf("%d tasks have %d objects, expected at least 5 with %d", len(tasks), objectCount, 10*taskObjectCount)
+	}
+}
