@@ -45,6 +45,9 @@ type follower struct {
 	isPaced       bool
 	isLoading     bool
 	catchUp       catchUp
+	// isLearnerByOwnReport stays true until the replica learns of its promotion. Until then it would ignore a
+	// leadership transfer, which blocks proposals until its timeout.
+	isLearnerByOwnReport bool
 	// needsAppend permits one append without entries.
 	needsAppend bool
 	// lastAppendStart is the first index of the last append in this tick, or 0.

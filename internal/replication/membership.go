@@ -11,7 +11,7 @@ import (
 )
 
 func findMember(membership *rpb.Membership, replicaID uint64) *rpb.Member {
-	for _, member := range membership.Members {
+	for _, member := range membership.GetMembers() {
 		if member.ReplicaId == replicaID {
 			return member
 		}

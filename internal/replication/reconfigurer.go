@@ -83,6 +83,7 @@ func (r *reconfigurer) recordFollowerReport(p *peer, report *rpb.ReplicaReport) 
 	f.isLoading = report.IsLoading && report.ReplicaId == member.ReplicaId
 	if report.ReplicaId == member.ReplicaId {
 		f.missingSince = 0
+		f.isLearnerByOwnReport = findMember(report.Membership, member.ReplicaId).GetIsLearner()
 		if report.IsReady {
 			f.readyAt = r.host.Now()
 		}
@@ -118,9 +119,10 @@ func (r *reconfigurer) tryTransferLeadership() bool {
 			continue
 		}
 		isSelected := member.NodeId == r.target.LeaderNodeID || isLeaving && r.isInTarget(member.NodeId)
-		if (isUrgent || isSelected && r.couldLead(member)) && r.isServiceable(member) {
+		f := r.followers.getFollower(member.ReplicaId)
+		if (isUrgent || isSelected && r.couldLead(member)) && r.isServiceable(member) && !f.isLearnerByOwnReport {
 			r.transferRetryTime = r.host.Now() + transferRetryDelay
-			r.followers.getFollower(member.ReplicaId).needsAppend = true
+			f.needsAppend = true
 			r.node.TransferLeader(member.ReplicaId)
 			r.group.Wake()
 			return true

@@ -1,6 +1,12 @@
 package replication
 
-import "testing"
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+)
 
 func TestVoterLeavesOnlyAfterItsReplacementVotes(t *testing.T) {
 	f, followers := newLeaderTracker(t)
@@ -27,4 +33,20 @@ func TestVoterLeavesOnlyAfterItsReplacementVotes(t *testing.T) {
 	followers.getFollower(4).isCurrent = true
 	r.reconcileMembership()
 	f.requireCalls(t, "ConfChangeRemoveNode 3")
+}
+
+func TestTransferWaitsUntilVoterKnowsItsPromotion(t *testing.T) {
+	f, followers := newLeaderTracker(t)
+	r := &reconfigurer{replicaState: &f.replicaState, host: f, group: f, followers: followers}
+	f.state = raft.StateLeader
+	for _, isLearner := range []bool{true, false} {
+		reported := f.membership.CloneVT()
+		findMember(reported, 2).IsLearner = isLearner
+		f.target.LeaderNodeID = 0
+		r.recordFollowerReport(f.peers[2], &rpb.ReplicaReport{ReplicaId: 2, IsReady: true, Membership: reported})
+		f.target = Target{Nodes: []TargetNode{{ID: 1}, {ID: 2}, {ID: 3}}, LeaderNodeID: 2}
+		if isStarted := r.tryTransferLeadership(); isStarted == isLearner {
+			t.Fatalf("a report with IsLearner %t starts a transfer: %t, expected %t", isLearner, isStarted, !isLearner)
+		}
+	}
 }
