@@ -78,3 +78,14 @@ replaced the runs of its tree, and `data_loss` otherwise. Deletion waits for the
 the other half of a split or of the next leader. Both cases reproduce with a delayed response of the store. The read spent its eight
 attempts on one tree within 420 ms, and now waits for the next tree. The second scenario also showed a new leader that repeated its
 predecessor's compaction until the status reported `compaction_failing`.
+
+## Rebuilds of 44 and 61 s with real processes
+
+The first guesses, the dead-node timeout and the backoff of a slow node, were not confirmed: the controller replaced the old node
+about a second after its start. The logs of those two runs were lost. Repetitions on a shared, overloaded machine showed two other causes.
+
+- The reported time includes two waits for a status without any problem, one before the fault and one after it. Rebalancing and
+  overdue erasures extended them, once for over 80 s while leaders repeated compactions of old trees. The test now logs the reason.
+- One rebuild took 35 s with syncs of 23 to 103 ms, against 2 to 10 s earlier. 28 s passed between the snapshots and the first
+  promotion, which needs the index files. The test's flush interval gives each partition over 100, and each cost a sync of the
+  file and one of the directory. A tree now has one directory sync. The time that this saves was not measured.

@@ -34,6 +34,7 @@ func (f *localFile) startDownload(description *formatpb.IndexFile) {
 				_ = sched.Sleep(s.ctx, s.options.Runtime, repairInterval)
 			}
 		}
+		s.syncFileNames(f)
 		return nil
 	})
 }

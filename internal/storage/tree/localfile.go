@@ -3,7 +3,6 @@ package tree
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -40,6 +39,8 @@ type localFile struct {
 	loading     *sched.Semaphore
 	content     atomic.Pointer[fileContent]
 	isRepairing atomic.Bool
+	// hasUnsyncedName marks a complete file that a power loss could still remove from the directory.
+	hasUnsyncedName atomic.Bool
 	// isRebuilding marks a file that a replica without a tree awaits. Peers supply it while the store fails.
 	isRebuilding atomic.Bool
 	// isOnlyCopy marks the file of a LocalIndex. A failed read of it sets isDamaged instead of starting a repair.
@@ -142,6 +143,7 @@ func (f *localFile) startRepair(description *formatpb.IndexFile, cause error) {
 		if err := f.download(s.ctx, description); err != nil {
 			s.options.Logger.Warn("cannot repair an index file", "path", f.path, "error", err)
 		}
+		s.syncFileNames(f)
 		_ = sched.Sleep(s.ctx, s.options.Runtime, repairInterval)
 		f.isRepairing.Store(false)
 		s.releaseFile(f, 0)
@@ -218,7 +220,7 @@ func (w *fileWriter) writePart(part []byte) {
 }
 
 // finish installs the content, which must be in the bucket. Only a complete file gets the name that the
-// next boot looks for.
+// next boot looks for, and Store.syncFileNames makes that durable.
 func (w *fileWriter) finish(description *formatpb.IndexFile) {
 	f, options := w.target, &w.target.store.options
 	content := &fileContent{file: w.file, size: format.GetFileStoredSize(description)}
@@ -229,16 +231,29 @@ func (w *fileWriter) finish(description *formatpb.IndexFile) {
 			f.retryOnFreeSpace(description, content, w.err)
 			return nil
 		})
-	} else if err := f.renameTemporaryFile(); err != nil {
+	} else if err := options.FS.Rename(f.path+temporarySuffix, f.path); err != nil {
 		options.Logger.Warn("an index file will be fetched again after a restart", "path", f.path, "error", err)
 		_ = options.FS.Remove(f.path + temporarySuffix) // The handle stays readable. RemoveUnused retries.
+	} else {
+		f.hasUnsyncedName.Store(true)
 	}
 	f.setContent(content)
 }
 
-func (f *localFile) renameTemporaryFile() error {
-	filesystem := f.store.options.FS
-	return errors.Join(filesystem.Rename(f.path+temporarySuffix, f.path), filesystem.SyncDirectory(indexDirectory))
+// syncFileNames syncs the directory once for all of files. A new replica fetches hundreds of small ones, and its
+// rebuild takes as long as their syncs.
+func (s *Store) syncFileNames(files ...*localFile) {
+	unsynced := slices.DeleteFunc(slices.Clone(files), func(f *localFile) bool { return !f.hasUnsyncedName.Load() })
+	if len(unsynced) == 0 {
+		return
+	}
+	if err := s.options.FS.SyncDirectory(indexDirectory); err != nil {
+		s.options.Logger.Warn("index files may be fetched again after a power loss", "error", err)
+		return
+	}
+	for _, file := range unsynced {
+		file.hasUnsyncedName.Store(false)
+	}
 }
 
 // abort removes the temporary file, unless finish has installed it.

@@ -175,6 +175,7 @@ func (s *Store) openTree(ctx context.Context, manifest *format.Manifest, maxAwai
 		}
 		return nil, err
 	}
+	s.syncFileNames(tree.files...)
 	for _, file := range tree.files {
 		if file.isDownloading() {
 			tree.deferredFiles = append(tree.deferredFiles, file)
