@@ -3,6 +3,7 @@
 package fakecluster
 
 import (
+	"io"
 	"math"
 	"net"
 	"sync"
@@ -44,16 +45,29 @@ func Start(t testing.TB, partitionCount int) *Cluster {
 	c := &Cluster{state: state{sessions: map[string]*session{}, results: map[[16]byte]result{}}}
 	c.identity = Identity{ClusterID: 1, OriginID: 1}
 	for index := range NodeCount {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
+		listener := listenOnReservedPort(t)
 		n := startNode(c, index, listener)
 		c.nodes, c.Addresses = append(c.nodes, n), append(c.Addresses, listener.Addr().String())
 		t.Cleanup(n.stop)
 	}
 	c.SetPartitionCount(partitionCount)
 	return c
+}
+
+// listenOnReservedPort returns a listener whose port stays bound by a connection until the test ends. The system could
+// otherwise give the port of a killed node to another test, whose server would then get this test's requests.
+func listenOnReservedPort(t testing.TB) net.Listener {
+	closeAfterTest := func(socket io.Closer, err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { socket.Close() })
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	closeAfterTest(listener, err)
+	closeAfterTest(net.Dial("tcp", listener.Addr().String()))
+	closeAfterTest(listener.Accept())
+	return listener
 }
 
 // SetPartitionCount replaces the partitions, which clients see as splits or merges.

@@ -1,10 +1,8 @@
-import socket
 import subprocess
 import time
-from contextlib import ExitStack
 
 import pytest
-from conftest import BINARY, ENVIRONMENT, run_process
+from conftest import BINARY, ENVIRONMENT, run_cluster
 
 import qcommit
 
@@ -13,40 +11,17 @@ def run_command(*arguments):
     return subprocess.check_output([BINARY, *map(str, arguments)], env=ENVIRONMENT, text=True, timeout=60)
 
 
-def find_free_addresses(count):
-    with ExitStack() as stack:
-        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        return [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
-
-
 @pytest.fixture(scope="module")
 def options(tmp_path_factory):
     """Yield the client options for a secured cluster, with a token for the prefix "a/"."""
     directory = tmp_path_factory.mktemp("secured")
-    credentials, log_path = directory / "credentials", directory / "cluster.log"
+    credentials = directory / "cluster" / "credentials"
     run_command("credentials", f"--credentials-dir={credentials}")
     token = run_command(
         "credentials", "add-token", "a", f"--credentials-dir={credentials}", "--role=read-write", "--prefix=a/"
     )
-    store_address, *endpoints = find_free_addresses(4)
-    with ExitStack() as stack:
-        stack.enter_context(run_process(log_path, "fakestore", f"--listen={store_address}"))
-        for index, address in enumerate(endpoints):
-            flags = [
-                f"--store=s3://qcommit/secured?endpoint=http://{store_address}",
-                f"--credentials-dir={credentials}",
-                f"--data-dir={directory}/node-{index}",
-                f"--listen={address}",
-                "--http-listen=127.0.0.1:0",
-                "--allow-tmpfs",
-            ]
-            stack.enter_context(run_process(log_path, "node", *flags))
-        run_command(
-            "init",
-            f"--endpoints={','.join(endpoints)}",
-            f"--tls-ca={credentials}/ca.crt",
-            f"--token-file={credentials}/admin.token",
-        )
+    with run_cluster(directory, dev_flags=["--secure"]) as nodes:
+        endpoints = [node["grpc_address"] for node in nodes]
         yield {"endpoints": endpoints, "token": token, "tls": qcommit.TLSConfig(credentials / "ca.crt")}
 
 

@@ -22,7 +22,7 @@ interface ClusterNode {
   pid: number;
 }
 
-export async function stopProcess(child: ChildProcess): Promise<void> {
+async function stopProcess(child: ChildProcess): Promise<void> {
   if (child.kill()) await once(child, "exit");
 }
 
@@ -32,6 +32,7 @@ export class TestCluster {
   client!: QcommitClient;
   directory = "";
   storeUrl = "";
+  clientOptions: Partial<ClientOptions> = {};
   #process: ChildProcess | undefined;
   readonly #clients: QcommitClient[] = [];
 
@@ -40,7 +41,7 @@ export class TestCluster {
   }
 
   async start(nodeFlags: string[] = [], devFlags: string[] = []): Promise<void> {
-    this.directory = await mkdtemp(join(tmpdir(), "qcommit-typescript-"));
+    this.directory ||= await mkdtemp(join(tmpdir(), "qcommit-typescript-"));
     const flags = ["dev", "--nodes", "3", "--dir", this.directory, ...devFlags, "--", ...nodeFlags];
     this.#process = spawn(binaryPath, flags, { stdio: ["ignore", "ignore", "inherit"] });
     const path = join(this.directory, "cluster.json");
@@ -58,7 +59,7 @@ export class TestCluster {
   }
 
   async connect(options: Partial<ClientOptions> = {}): Promise<QcommitClient> {
-    const client = await QcommitClient.connect({ endpoints: this.endpoints, ...options });
+    const client = await QcommitClient.connect({ endpoints: this.endpoints, ...this.clientOptions, ...options });
     this.#clients.push(client);
     return client;
   }
