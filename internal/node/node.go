@@ -169,7 +169,7 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 			return n.agent.ConfirmSettings(ctx, values)
 		},
 		Settings: n.settings, MaxProposalCount: c.MaxProposalCount, DiskCache: n.diskCache, Scheduler: n.scheduler,
-		FragmentSize:        c.FragmentSize,
+		FragmentSize: c.FragmentSize, PinLimit: c.MemoryCacheSize / 7 * 4,
 		IsEncryptionEnabled: func() bool { return n.agent.IsEncryptionEnabled() },
 	})
 	n.agent, err = controller.NewAgent(controller.AgentOptions{
@@ -196,7 +196,7 @@ func (n *Node) openCaches(store objstore.Store) (err error) {
 		return err
 	}
 	n.diskCache = commitcache.Open(commitcache.Options{
-		Runtime: c.Runtime, FS: c.FS, Logger: c.Logger, Registerer: c.Registerer,
+		Runtime: c.Runtime, Scheduler: n.scheduler, FS: c.FS, Logger: c.Logger, Registerer: c.Registerer,
 		NodeID: n.host.NodeID(), MaxSize: c.DiskCacheSize, MaxAge: n.getEraseInterval(),
 	})
 	return nil

@@ -2,8 +2,11 @@ package partition
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
@@ -12,106 +15,180 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
-const (
-	// busyWriteRate is the WAL's bytes per second from which the disk cache leaves the disk to it.
-	busyWriteRate = 100_000_000
-	// Only the last maxCopiedBacklogSize bytes of a backlog are copied. At the rate of a drain, the copies of all
-	// replicas delay the syncs of the WAL and the release of the buffer.
-	maxCopiedBacklogSize = 256 << 20
-	// cacheFillRate counts each byte twice: when it is copied and when it is written.
-	cacheFillRate = 256 << 20
-	// A backlog is copied at backlogFillFactor times the node's drain rate, so that the copy does not slow the drain:
-	// a node has three replicas for each leader, and each byte counts twice.
-	backlogFillFactor = 8
-)
+// Only the last maxCopiedBacklogSize bytes of a backlog are copied. At the rate of a drain, the copies of all
+// replicas delay the syncs of the WAL and the release of the buffer.
+const maxCopiedBacklogSize = 256 << 20
 
-// cacheFill copies published memtables from the log to the disk cache, before the replica releases them. Every
+func (m *Manager) shouldFillCache() bool {
+	return m.options.DiskCache.IsEnabled() && !m.options.Scheduler.IsDiskBusy() &&
+		m.spilledBytes <= maxCopiedBacklogSize
+}
+
+// updatePinLimit lets followers keep entries in memory only while a cacheFill will use them.
+func (m *Manager) updatePinLimit() {
+	var limit int64
+	if m.shouldFillCache() {
+		limit = m.options.PinLimit
+	}
+	m.options.Log.SetPinLimit(limit)
+}
+
+// cacheFill copies sealed memtables from the log to the disk cache, before the replica releases them. Every
 // replica does so, which lets a follower serve the live sessions without the store as soon as it leads.
 type cacheFill struct {
 	manager *Manager
 	log     *logstore.Group
-	// previous is nil or the tree that the memtables follow, and manifest the one that contains them.
-	previous  *tree.Tree
-	manifest  *format.Manifest
-	memtables []*memtable
+	// previous is nil or the tree that the memtables follow. manifest has every edit that was applied at the start.
+	previous *tree.Tree
+	manifest *format.Manifest
+	// Earlier fills have copied the first copiedCount memtables.
+	memtables   []*memtable
+	copiedCount int
 }
 
-// newCacheFill selects the memtables that manifest replaces. The caller releases the result.
-func (p *partition) newCacheFill(manifest *format.Manifest) *cacheFill {
-	fill := &cacheFill{manager: p.manager, log: p.group.Log(), previous: p.tree, manifest: manifest}
-	if p.tree != nil {
-		p.tree.Retain()
-	}
-	if !p.manager.options.DiskCache.IsEnabled() {
-		return fill
-	}
-	if p.manager.spilledBytes > maxCopiedBacklogSize {
-		return fill
-	}
-	table := p.findSealedMemtable(0)
-	for table != nil && table.sealIndex <= manifest.FlushedIndex {
-		fill.memtables = append(fill.memtables, table)
-		table = p.findSealedMemtable(table.sealIndex)
-	}
-	return fill
+// cacheFillTask is the handle of a started cacheFill.
+type cacheFillTask struct {
+	// startIndex is that of the first memtable that it copies.
+	startIndex uint64
+	cancel     context.CancelFunc
+	finished   *sched.Future[struct{}]
 }
 
-// copyUntilTimeout bounds the time for which the copies delay the next tree. Until then the log keeps removed
-// messages, and the memtables that accumulate meanwhile would make each copy longer than the one before.
-func (f *cacheFill) copyUntilTimeout(ctx context.Context) {
+// waitOrCancel returns when the task has finished, and cancels it after timeout or with ctx. It accepts nil.
+func (t *cacheFillTask) waitOrCancel(ctx context.Context, timeout time.Duration) {
+	if t == nil {
+		return
+	}
+	_, _ = t.finished.Wait(ctx, timeout) // The next steps are the same for each result.
+	t.cancel()
+	_, _ = t.finished.Wait(context.WithoutCancel(ctx), sched.NoTimeout) // The task sets no error.
+}
+
+// cacheFillQueue holds a replica's fills. Each waits for the one before it, and cancels it if it is canceled itself.
+type cacheFillQueue struct {
+	// tasks is in log order. A task leaves it when a later one starts after its end.
+	tasks []*cacheFillTask
+	// sealIndex is that of the last memtable that a fill has taken or that was discarded.
+	sealIndex uint64
+}
+
+// findLastTask returns nil or the last task that copies entries up to logIndex.
+func (q *cacheFillQueue) findLastTask(logIndex uint64) *cacheFillTask {
+	for _, task := range slices.Backward(q.tasks) {
+		if task.startIndex < logIndex {
+			return task
+		}
+	}
+	return nil
+}
+
+func (q *cacheFillQueue) cancelTasks() {
+	for _, task := range q.tasks {
+		task.cancel()
+	}
+	q.sealIndex = 0
+}
+
+// getCacheFillTimeout bounds the time for which fills delay the next tree. Until then the log keeps removed
+// messages, and the memtables that accumulate meanwhile would make each fill longer than the one before.
+func (m *Manager) getCacheFillTimeout() time.Duration {
 	// The objects of the previous tree are collected this long after their replacement, at the earliest.
 	const maxTimeout = 5 * time.Second
-	if len(f.memtables) == 0 {
-		return
-	}
-	options := &f.manager.options
-	timeout := min(maxTimeout, options.Settings.Get().GetEraseSchedule().MaxPause)
-	_ = sched.RunWithTimeout(ctx, options.Runtime, timeout, func(ctx context.Context) error {
-		f.copyMemtables(ctx)
-		return nil
-	})
+	return min(maxTimeout, m.options.Settings.Get().GetEraseSchedule().MaxPause)
 }
 
-func (f *cacheFill) release() {
-	if f.previous != nil {
-		f.previous.Release()
+// startEarlyCacheFill copies a memtable while the leader uploads it, so that its entries leave memory early.
+// The memtables behind an unpublished one wait for their publication, so a backlog displaces nothing in the cache.
+func (p *partition) startEarlyCacheFill(sealed *memtable) {
+	if p.tree != nil && sealed.startIndex <= max(p.published.FlushedIndex, p.getBufferStartIndex()) {
+		p.startCacheFill(sealed.sealIndex)
 	}
 }
 
-// copyMemtables runs outside the event loop. What it cannot copy is read from the store later.
-func (f *cacheFill) copyMemtables(ctx context.Context) {
-	m := f.manager
-	var rate float64 = cacheFillRate
-	if len(f.memtables) > 0 && f.memtables[0].isSpilled {
-		rate = backlogFillFactor * m.options.Scheduler.GetRate(pacing.LateFlush)
-	}
-	ctx = pacing.WithSchedule(ctx, pacing.NewSchedule(m.options.Runtime, rate, pacing.NoDeadline))
-	for index := range f.memtables {
-		if m.options.Log.GetWriteRate() > busyWriteRate || m.cacheFillLock.Acquire(ctx, 1) != nil {
-			return
+// startCacheFill starts to copy the remaining memtables up to sealIndex.
+func (p *partition) startCacheFill(sealIndex uint64) {
+	m, queue := p.manager, &p.cacheFills
+	fill := &cacheFill{manager: m, log: p.group.Log(), previous: p.tree, manifest: p.manifest}
+	for table := p.findSealedMemtable(0); table != nil && table.sealIndex <= sealIndex; {
+		fill.memtables = append(fill.memtables, table)
+		if table.sealIndex <= queue.sealIndex {
+			fill.copiedCount++
 		}
-		f.copyMemtable(ctx, index)
-		m.cacheFillLock.Release(1)
+		table = p.findSealedMemtable(table.sealIndex)
+	}
+	if fill.copiedCount == len(fill.memtables) || !m.options.DiskCache.IsEnabled() {
+		return
+	}
+	queue.sealIndex = fill.memtables[len(fill.memtables)-1].sealIndex
+	if !m.shouldFillCache() {
+		fill.discardMemtables(fill.memtables[fill.copiedCount:]...)
+		return
+	}
+	queue.tasks = slices.DeleteFunc(queue.tasks, func(task *cacheFillTask) bool { return task.finished.IsSet() })
+	predecessor := queue.findLastTask(sealIndex)
+	queue.tasks = append(queue.tasks, fill.startTask(predecessor))
+}
+
+func (f *cacheFill) startTask(predecessor *cacheFillTask) *cacheFillTask {
+	m := f.manager
+	ctx, cancel := context.WithCancel(m.ctx)
+	task := &cacheFillTask{f.memtables[f.copiedCount].startIndex, cancel, sched.NewFuture[struct{}](m.options.Runtime)}
+	if f.previous != nil {
+		f.previous.Retain()
+	}
+	m.startTask(func() {
+		defer cancel()
+		predecessor.waitOrCancel(ctx, sched.NoTimeout)
+		for index := f.copiedCount; index < len(f.memtables); index++ {
+			if err := f.copyMemtable(ctx, index); err != nil {
+				f.discardMemtables(f.memtables[index])
+			}
+			f.log.UnpinEntries(f.memtables[index].sealIndex)
+		}
+		if f.previous != nil {
+			f.previous.Release()
+		}
+		task.finished.Set(struct{}{}, nil)
+	})
+	return task
+}
+
+// discardMemtables leaves the commits of tables to be read from the store.
+func (f *cacheFill) discardMemtables(tables ...*memtable) {
+	for _, table := range tables {
+		f.manager.options.DiskCache.CountDiscardedBytes(table.size)
 	}
 }
 
-func (f *cacheFill) copyMemtable(ctx context.Context, index int) {
-	scratch := flushScratches.Acquire()
-	defer flushScratches.Release(scratch)
-	source := runSource{table: f.memtables[index], hashRange: format.GetRange(f.manifest), scratch: scratch}
-	source.pacer = pacing.NewPacer(ctx)
-	defer source.arena.Release()
-	if source.readEntries(f.log) != nil {
-		return
+func (f *cacheFill) copyMemtable(ctx context.Context, index int) error {
+	m := f.manager
+	if err := m.cacheFillLock.Acquire(ctx, 1); err != nil {
+		return err
 	}
-	writer := f.manager.options.DiskCache.NewWriter(ctx)
-	for change := range source.yieldChanges {
+	defer m.cacheFillLock.Release(1)
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	source := runSource{table: f.memtables[index], pacer: m.options.Scheduler.NewPacer(ctx, pacing.CacheFill)}
+	defer source.arena.Release()
+	if err := source.readEntries(f.log); err != nil {
+		return err
+	}
+	hashRange, writer := format.GetRange(f.manifest), m.options.DiskCache.NewWriter(ctx)
+	for sessionIndex, sessionID := range source.table.sessionIDs.iterateIDs() {
+		if !hashRange.ContainsHash(backend.HashSessionID(sessionID)) {
+			continue
+		}
+		change := source.getChange(sessionIndex)
+		if source.err != nil || writer.Err() != nil {
+			break
+		}
 		rewrite := f.describeRewrite(index, change)
 		if rewrite.Version != 0 {
-			writer.AddCommits(change.ID, rewrite, change.Commits)
+			writer.AddCommits(sessionID, rewrite, change.Commits)
 		}
 	}
-	_ = writer.Close() // It has reported a failure.
+	return errors.Join(writer.Close(), source.err)
 }
 
 // describeRewrite tells the cache which older messages survive the change in the memtable at index.

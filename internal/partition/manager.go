@@ -54,6 +54,8 @@ type Options struct {
 	BufferLimit int64
 	// ResidentLimit bounds those of them that are not spilled.
 	ResidentLimit int64
+	// PinLimit bounds the log entries that followers keep in memory until they are copied to the disk cache.
+	PinLimit int64
 	// SpillDelay is the time after its seal at which an unflushed memtable is spilled.
 	SpillDelay time.Duration
 	// MemtableSize and FlushInterval are the size and the age at which a partition flushes.
@@ -108,8 +110,9 @@ type Manager struct {
 	// spilledBytes is the part of bufferedBytes in spilled memtables.
 	spilledBytes int64
 	spiller      spiller
-	// inflowBytes is what the leaders have buffered since the last report to the scheduler.
-	inflowBytes int64
+	// inflowBytes and replicaInflowBytes are what the leaders and all replicas have buffered since the last report to
+	// the scheduler.
+	inflowBytes, replicaInflowBytes int64
 	// backlogFill tells how far the flushes are behind. Unlike bufferFill, it does not fall with a larger disk.
 	backlogFill float64
 	forecast    bufferForecast
@@ -231,8 +234,9 @@ func (m *Manager) StartIteration() {
 	m.writableBytes = m.options.Log.GetWritableBytes()
 	m.updateAdmission()
 	m.advanceSpiller()
-	m.options.Scheduler.RecordInflow(m.inflowBytes)
-	m.inflowBytes = 0
+	m.options.Scheduler.RecordInflow(m.inflowBytes, m.replicaInflowBytes)
+	m.inflowBytes, m.replicaInflowBytes = 0, 0
+	m.updatePinLimit()
 	m.updateForecast()
 	m.updateIndexFill()
 	m.metrics.update(m)

@@ -59,7 +59,8 @@ type partition struct {
 	bufferedBytes int64
 	lastVersion   uint64
 
-	lineage lineageState
+	lineage    lineageState
+	cacheFills cacheFillQueue
 
 	queue []queuedWrite
 	// writer and flusher are nil unless the replica is leading.
@@ -82,6 +83,7 @@ func (p *partition) containsHash(hash uint64) bool {
 func (p *partition) addBufferedBytes(size int64) {
 	p.bufferedBytes += size
 	p.manager.bufferedBytes += size
+	p.manager.replicaInflowBytes += max(0, size)
 	if p.flusher != nil {
 		p.manager.inflowBytes += max(0, size)
 	}
@@ -110,6 +112,7 @@ func (p *partition) releaseState() {
 		p.cancelOpen()
 		p.cancelOpen = nil
 	}
+	p.cacheFills.cancelTasks()
 	p.replaceTree(nil)
 	p.releaseBacklog()
 	p.lastReleased = nil
@@ -173,6 +176,7 @@ func (p *partition) Apply(index uint64, data []byte) error {
 		sealed.sealIndex = index
 		sealed.sealedAt = p.manager.host.Now()
 		p.memtables = append(p.memtables, newMemtable(index, sealed))
+		p.startEarlyCacheFill(sealed)
 	case logentry.Edit:
 		err = p.applyEdit(index, body)
 	case logentry.Published:

@@ -31,13 +31,11 @@ func (p *partition) openPublishedTree() {
 	if p.tree == nil || p.tree.IsDownloading() {
 		open = m.options.Trees.OpenInBackground
 	}
-	fill := p.newCacheFill(manifest)
+	p.startCacheFill(manifest.FlushedIndex)
+	fill := p.cacheFills.findLastTask(manifest.FlushedIndex)
 	m.startTask(func() {
 		opened, err := open(ctx, manifest)
-		if err == nil {
-			fill.copyUntilTimeout(ctx)
-		}
-		fill.release()
+		fill.waitOrCancel(ctx, m.getCacheFillTimeout())
 		m.host.Post(func() { p.handleOpenResult(ctx, opened, err) })
 	})
 }

@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	// entryBatchLength bounds the time for which a flush holds the log's mutex, which the event loop needs.
-	entryBatchLength = 256
+	// entryBatchLength bounds the time for which a flush holds the log's mutex, which the event loop needs. It
+	// also bounds a read of the WAL for entries that have left memory, behind which a sync can wait.
+	entryBatchLength = 16
 	// recordCost is the time to visit or compare a record, as bytes in a pacing.Schedule.
 	recordCost = 16
 )
@@ -55,7 +56,7 @@ func (m *Manager) writeRun(
 	source.pacer = pacing.NewPacer(ctx)
 	// The entries are released as soon as they are copied into objects, whose memory has its own bound.
 	releaseEntries := sync.OnceFunc(func() {
-		source.entries = nil
+		source.entries, source.commits = nil, nil
 		source.arena.Release()
 		m.uploadMemory.Release(size)
 	})
@@ -96,6 +97,9 @@ type runSource struct {
 	scratch   *flushScratch
 	pacer     *pacing.Pacer
 	err       error
+	// live and commits are reused by getChange.
+	live    []liveCommit
+	commits []format.Commit
 }
 
 // readEntries also replaces a spilled memtable by a complete one. The caller releases s.arena.
@@ -153,22 +157,26 @@ func (s *runSource) sortSessions() []sortedSession {
 	return sessions
 }
 
+// yieldChanges yields the sessions in the hash range, sorted by ID.
 func (s *runSource) yieldChanges(yield func(tree.SessionChange) bool) {
-	var live []liveCommit
-	var commits []format.Commit
 	for _, session := range s.sortSessions() {
-		records := chain{s.table.records, s.table.lastRecords[session.index]}
-		change := tree.SessionChange{ID: s.table.sessionIDs.getID(session.index), Head: records.getLast().Head}
-		live, _ = records.appendLiveCommits(live[:0], change.Head.FirstIndex, change.Head.NextIndex)
-		commits = commits[:0]
-		for _, commit := range slices.Backward(live) {
-			commits = append(commits, s.getCommit(commit, change.Head.FirstIndex))
-		}
-		change.Commits = commits
+		change := s.getChange(session.index)
 		if s.err != nil || !yield(change) {
 			return
 		}
 	}
+}
+
+// getChange returns the change of one session of the memtable. Its commits are valid until the next call.
+func (s *runSource) getChange(sessionIndex int) tree.SessionChange {
+	records := chain{s.table.records, s.table.lastRecords[sessionIndex]}
+	head := records.getLast().Head
+	s.live, _ = records.appendLiveCommits(s.live[:0], head.FirstIndex, head.NextIndex)
+	s.commits = s.commits[:0]
+	for _, commit := range slices.Backward(s.live) {
+		s.commits = append(s.commits, s.getCommit(commit, head.FirstIndex))
+	}
+	return tree.SessionChange{ID: s.table.sessionIDs.getID(sessionIndex), Head: head, Commits: s.commits}
 }
 
 // getCommit returns commit without its replaced messages and those before trimIndex.

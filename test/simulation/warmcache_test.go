@@ -82,6 +82,25 @@ func TestSessionsStayReadableThroughOutageAndRollingRestart(t *testing.T) {
 	})
 }
 
+// The disk cache gets the first memtable of an outage, and with it a rewrite version that the tree does not have.
+func TestSessionStaysReadableAfterTruncationInOutage(t *testing.T) {
+	runScenario(t, useDiskCache, func(s *scenario) {
+		s.writeFlushedHistories()
+		last := s.requireWrite(s.newAppend(s.sessions[0].id))
+		s.flushToAllReplicas()
+		s.assignRoles()
+		s.store.outageCount++
+		replacement := s.newAppend(s.sessions[0].id)
+		replacement.commit.TruncateFrom = new(last.Commit.NextIndex - 1)
+		s.requireWrite(replacement)
+		s.sleep(s.settings.FlushInterval + 2*time.Second)
+		restart := s.a.holdDown(true)
+		s.requireWholeSessions()
+		s.store.outageCount--
+		restart()
+	})
+}
+
 func TestDrainedBacklogIsReadableInNextOutage(t *testing.T) {
 	configure := func(s *settings) {
 		useDiskCache(s)

@@ -24,6 +24,8 @@ const (
 	// Inspection is the scrub's check of new and of suspect objects, and Scan its pass over all others.
 	Inspection
 	Scan
+	// CacheFill writes flushed commits to the disk cache. It makes no store call, so it delays no other class.
+	CacheFill
 	classCount
 )
 
@@ -39,6 +41,11 @@ const (
 	inspectionRate = 32 << 20
 	// ScanRate limits the class Scan.
 	ScanRate = 4 << 20
+
+	// CacheFill runs at cacheFillFactor times the inflow of all replicas, so that its writes are nearly continuous. It
+	// doubles the writes of the disk, so it stops at an inflow of maxCacheFillInflow and leaves the disk to the WAL.
+	cacheFillFactor    = 2
+	maxCacheFillInflow = 150 << 20
 )
 
 const (
@@ -56,9 +63,10 @@ const (
 type Scheduler struct {
 	runtime sched.Runtime
 
-	mutex            sync.Mutex // guards the fields below
-	inflowRate       float64
-	inflowUpdateTime time.Duration
+	mutex sync.Mutex // guards the fields below
+	// inflowRate is that of the node's leaders, and replicaInflowRate that of all its replicas.
+	inflowRate, replicaInflowRate float64
+	inflowUpdateTime              time.Duration
 	// classEndTimes holds when the work of each class would end at the rate of that class. sharedEndTimes holds when
 	// the work of that class and of all higher ones would end at the node's rate.
 	classEndTimes, sharedEndTimes [classCount]time.Duration
@@ -74,14 +82,15 @@ func GetDuration(size int64, bytesPerSecond float64) time.Duration {
 	return time.Duration(float64(size) / bytesPerSecond * float64(time.Second))
 }
 
-// RecordInflow takes the bytes that the node's leaders have buffered since the previous call.
-func (s *Scheduler) RecordInflow(size int64) {
+// RecordInflow takes the bytes that the node's leaders, and all its replicas, have buffered since the previous call.
+func (s *Scheduler) RecordInflow(leaderSize, replicaSize int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := s.runtime.Elapsed()
 	seconds := max(now-s.inflowUpdateTime, time.Microsecond).Seconds()
 	weight := 1 - math.Exp(-seconds/inflowTimeConstant.Seconds())
-	s.inflowRate += weight * (float64(size)/seconds - s.inflowRate)
+	s.inflowRate += weight * (float64(leaderSize)/seconds - s.inflowRate)
+	s.replicaInflowRate += weight * (float64(replicaSize)/seconds - s.replicaInflowRate)
 	s.inflowUpdateTime = now
 }
 
@@ -89,7 +98,22 @@ func (s *Scheduler) RecordInflow(size int64) {
 func (s *Scheduler) GetRate(class Class) float64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if class == CacheFill {
+		return s.getClassRateLocked(class) // A node without leaders has the lowest node rate, whatever its inflow.
+	}
 	return min(s.getClassRateLocked(class), s.getNodeRateLocked())
+}
+
+// NewPacer returns a Pacer with the current rate of class. It suits a class whose jobs run one at a time.
+func (s *Scheduler) NewPacer(ctx context.Context, class Class) *Pacer {
+	return NewPacer(WithSchedule(ctx, NewSchedule(s.runtime, s.GetRate(class), NoDeadline)))
+}
+
+// IsDiskBusy reports whether the inflow is too high for the class CacheFill.
+func (s *Scheduler) IsDiskBusy() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.replicaInflowRate > maxCacheFillInflow
 }
 
 func (s *Scheduler) getNodeRateLocked() float64 { return max(minNodeRate, nodeRateFactor*s.inflowRate) }
@@ -104,6 +128,8 @@ func (s *Scheduler) getClassRateLocked(class Class) float64 {
 		return inspectionRate
 	case Scan:
 		return ScanRate
+	case CacheFill:
+		return max(minNodeRate, cacheFillFactor*s.replicaInflowRate)
 	default:
 		return math.Inf(1)
 	}

@@ -70,7 +70,7 @@ func TestSchedulerDividesNodeRateByPriority(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			scheduler := NewScheduler(sched.NewSystemRuntime())
 			time.Sleep(time.Minute)
-			scheduler.RecordInflow(int64(60 * test.inflowRate * mebibyte))
+			scheduler.RecordInflow(int64(60*test.inflowRate*mebibyte), 0)
 			actual := measureRates(t, scheduler, test.expected, test.jobCount)
 			for class, expected := range test.expected {
 				if math.Abs(actual[class]-expected) > expected/20 {

@@ -36,7 +36,7 @@ func (c *entryCache) addEntryLocked(group *Group, index uint64, entry *storedEnt
 }
 
 // SetApplied allows the data of the entries up to index to leave memory once they are synced. With
-// retain it stays until the store's CacheSize is exceeded.
+// retain it stays until the store's CacheSize is exceeded. Without it, SetPinLimit applies.
 func (g *Group) SetApplied(index uint64, retain bool) {
 	g.store.mutex.Lock()
 	defer g.store.mutex.Unlock()
@@ -52,10 +52,48 @@ func (g *Group) releaseAppliedDataLocked() {
 			return
 		}
 		if !g.retainsData {
-			entry.data = nil
+			g.store.pinOrDropDataLocked(entry)
 		} else if len(entry.data) > 0 {
 			g.store.cache.addEntryLocked(g, index, entry)
 		}
 		g.lastCachedIndex = index
+	}
+}
+
+// SetPinLimit keeps up to limit bytes in memory of the entries that are applied without retain from now on. Each stays
+// until it is unpinned, discarded or archived. The entries of all groups are interleaved in the WAL, so reading those
+// of one group from the disk would read those of all the others too.
+func (s *Store) SetPinLimit(limit int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pinLimit = limit
+}
+
+func (s *Store) pinOrDropDataLocked(entry *storedEntry) {
+	size := int64(entry.dataLength)
+	if !entry.isInMemory() || s.pinnedSize+size > s.pinLimit {
+		entry.data = nil
+		return
+	}
+	entry.isPinned = true
+	s.pinnedSize += size
+}
+
+// UnpinEntries drops the data that SetPinLimit has kept for the entries up to lastIndex.
+func (g *Group) UnpinEntries(lastIndex uint64) {
+	g.store.mutex.Lock()
+	defer g.store.mutex.Unlock()
+	for offset := range g.entries {
+		if g.image.getBaseIndex()+uint64(offset) >= lastIndex {
+			return
+		}
+		g.store.unpinEntryLocked(&g.entries[offset])
+	}
+}
+
+func (s *Store) unpinEntryLocked(entry *storedEntry) {
+	if entry.isPinned {
+		entry.data, entry.isPinned = nil, false
+		s.pinnedSize -= int64(entry.dataLength)
 	}
 }

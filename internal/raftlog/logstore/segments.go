@@ -68,9 +68,11 @@ func (s *Store) discardEntriesLocked(entries []storedEntry) {
 	}
 	now := s.options.Runtime.Elapsed()
 	for index := range entries {
-		if entry := &entries[index]; entry.segment != nil {
+		entry := &entries[index]
+		if entry.segment != nil {
 			entry.segment.removeEntry(entry, s.lastSequence, now)
 		}
+		s.unpinEntryLocked(entry)
 	}
 	clear(entries)
 }

@@ -93,6 +93,9 @@ type Store struct {
 	isArchiving   bool
 	isOpen        bool
 
+	// pinnedSize is the data of the entries that pinLimit has admitted.
+	pinnedSize, pinLimit int64
+
 	createdGroupCount int
 	// hasArchiveVersion is true while the WAL's format version announces archives. archiveSequence is that of the
 	// last record that may refer to one.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -142,6 +143,33 @@ func TestCacheKeepsNewestRetainedEntries(t *testing.T) {
 		if readCount != 1 {
 			t.Fatalf("%d disk reads for 20 adjacent evicted entries, expected 1", readCount)
 		}
+	})
+}
+
+func TestPinnedEntriesStayWithinLimitUntilUnpinnedOrDiscarded(t *testing.T) {
+	runSimulation(t, 1, func(h *harness) {
+		h.openStore()
+		h.store.SetPinLimit(3000)
+		group := h.store.CreateGroup(1, GroupState{})
+		applyEntries := func(low, high uint64, expected ...uint64) {
+			t.Helper()
+			for index := low; index < high; index++ {
+				group.Append(nil, []*raftpb.Entry{newEntry(1, index, 1, 1000)})
+			}
+			group.SetApplied(high-1, false)
+			h.syncStore()
+			for index := uint64(1); index < high; index++ {
+				if isInMemory := group.GetDataInMemory(index) != nil; isInMemory != slices.Contains(expected, index) {
+					t.Errorf("entry %d is in memory: %t, expected only the entries %v", index, isInMemory, expected)
+				}
+			}
+		}
+		applyEntries(1, 6, 1, 2, 3)
+		group.UnpinEntries(2)
+		applyEntries(6, 10, 3, 6, 7)
+		h.verifyEntries(group, 1, 10, 1000)
+		group = h.store.CreateGroup(1, GroupState{})
+		applyEntries(1, 6, 1, 2, 3)
 	})
 }
 

@@ -27,6 +27,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/mempool"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
@@ -43,7 +44,8 @@ const (
 
 // Options configures a Cache.
 type Options struct {
-	Runtime sched.Runtime
+	Runtime   sched.Runtime
+	Scheduler *pacing.Scheduler
 	// FS holds the files in the directory "cache".
 	FS disk.FS
 	// NodeID identifies the writer. The files of another node are discarded.
@@ -96,7 +98,7 @@ func Open(options Options) *Cache {
 		loaded: sched.NewFuture[struct{}](options.Runtime), fileLock: sched.NewSemaphore(options.Runtime, 1),
 		fetchedSignal: options.Runtime.NewSignal(),
 	}
-	c.index.initialize(cmp.Or(options.MaxIndexSize, defaultMaxIndexSize))
+	c.index = newSessionIndex(cmp.Or(options.MaxIndexSize, defaultMaxIndexSize))
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.tasks.Go(func() error {
 		c.runMaintenance()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -47,6 +48,7 @@ func runWithCache(t *testing.T, test func(*fixture)) {
 
 func (f *fixture) openCache(runtime sched.Runtime) {
 	f.nextOptions.Runtime, f.nextOptions.FS = runtime, f.disk.Mount()
+	f.nextOptions.Scheduler = pacing.NewScheduler(runtime)
 	f.Cache = Open(f.nextOptions)
 	synctest.Wait()
 }
@@ -142,10 +144,13 @@ func TestRewriteKeepsOnlyMessagesThatItProvesUnchanged(t *testing.T) {
 		for range 2 {
 			f.checkRead("a0", 50, 0, 9, append(newCommits("a0", 1, 0, 5), newCommits("a0", 50, 5, 9)...))
 			f.checkRead("a0", 1, 0, 9, nil)
+			f.checkRead("a0", 1, 0, 6, nil)
+			f.checkRead("a0", 1, 0, 5, newCommits("a0", 1, 0, 5))
 			f.checkRead("a1", 50, 0, 5, newCommits("a1", 1, 0, 5))
 			f.checkRead("a1", 50, 0, 6, nil)
 			f.checkRead("a2", 50, 18, 22, nil)
 			f.checkRead("a3", 50, 0, 2, nil)
+			f.checkRead("a3", 0, 0, 2, nil)
 			f.losePower()
 		}
 	})
@@ -250,8 +255,8 @@ func TestIndexDropsLeastRecentlyWrittenSessions(t *testing.T) {
 			f.writeSessions(fmt.Sprint("ended", index, "-"), 1)
 		}
 		f.checkRead("live", 1, 0, 40, newCommits("live", 1, 0, 40))
-		if f.index.size > f.index.maxSize || f.isReadable("ended5-0") {
-			f.t.Errorf("the index has %d bytes, expected at most %d", f.index.size, f.index.maxSize)
+		if f.index.getSize() > f.index.maxSize || f.isReadable("ended5-0") {
+			f.t.Errorf("the index has %d bytes, expected at most %d", f.index.getSize(), f.index.maxSize)
 		}
 	})
 }
@@ -353,4 +358,52 @@ func TestExpiredCommitsAreNotWritten(t *testing.T) {
 			f.t.Errorf("Close returned %v, expected %v and no commit on the disk", err, errExpired)
 		}
 	})
+}
+
+func TestCommitsThatExpireWhileFileIsPreparedAreNotWritten(t *testing.T) {
+	runWithCache(t, func(f *fixture) {
+		f.disk.SetStalled(true)
+		time.AfterFunc(testMaxAge, func() { f.disk.SetStalled(false) })
+		if err := f.writeMessages("a", Rewrite{Version: 1}, 0, 2); !errors.Is(err, errExpired) {
+			f.t.Errorf("Close returned %v, expected %v", err, errExpired)
+		}
+	})
+}
+
+func TestBatchOfSeveralWritesIsReadableAndLeavesNoBytesInBuffer(t *testing.T) {
+	runWithCache(t, func(f *fixture) {
+		f.nextOptions.MaxSize = 256 << 20
+		f.losePower()
+		f.requireWrite("a", Rewrite{Version: 1}, 0, 5000)
+		f.checkRead("a", 1, 0, 5000, newCommits("a", 1, 0, 5000))
+		buffer := f.batchBuffers.Acquire()
+		defer f.batchBuffers.Release(buffer)
+		if bytes.Count(buffer.Data, []byte{0}) != len(buffer.Data) {
+			f.t.Error("the pooled buffer has bytes other than 0")
+		}
+	})
+}
+
+func TestIndexReusesMemoryOfEvictedExtents(t *testing.T) {
+	const sessionCount, keptCount, flushCount = 600, 50, 400
+	index := newSessionIndex(defaultMaxIndexSize)
+	getKey := func(session int) sessionKey { return sessionKey{byte(session), byte(session >> 8)} }
+	var expected []extent
+	for flush := range uint64(flushCount) {
+		index.minPosition = (max(flush+1, keptCount) - keptCount) << offsetBitCount
+		entry := directoryEntry{Rewrite: Rewrite{Version: 1}, firstIndex: flush, messageCount: 1, length: 100}
+		for session := range sessionCount {
+			entry.key = getKey(session)
+			index.addEntry(entry, flush<<offsetBitCount)
+		}
+		expected = append(expected, extent{flush, flush + 1, flush << offsetBitCount, entry.length})
+	}
+	for session := range sessionCount {
+		if actual := index.findExtents(getKey(session), 1); !slices.Equal(actual, expected[flushCount-keptCount:]) {
+			t.Fatalf("session %d has the extents %v, expected the last %d", session, actual, keptCount)
+		}
+	}
+	if size, limit := index.blocks.lastIndex*extentBlockSize, uint32(sessionCount*keptCount*30); size > limit {
+		t.Errorf("the extents take %d bytes, expected at most %d", size, limit)
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -15,8 +14,6 @@ const (
 	// syncs, and the rate at which reads of old sessions displace the live ones.
 	fetchedWriteDelay = time.Second
 	maxFetchedSize    = 16 << 20
-	// fetchedWriteRate counts each byte twice: when it is copied and when it is written.
-	fetchedWriteRate = 64 << 20
 )
 
 // fetchedQueue holds commits that reads have fetched from the store, until they are on the disk.
@@ -88,8 +85,7 @@ func (c *Cache) writeFetchedCommits() {
 	c.fetched.ranges = nil
 	c.mutex.Unlock()
 
-	schedule := pacing.NewSchedule(c.options.Runtime, fetchedWriteRate, pacing.NoDeadline)
-	writer, writtenSize := c.NewWriter(pacing.WithSchedule(c.ctx, schedule)), 0
+	writer, writtenSize := c.NewWriter(c.ctx), 0
 	writer.startTime = taken.oldestTime
 	for _, fetched := range taken.ranges {
 		writer.AddCommits(fetched.sessionID, Rewrite{Version: fetched.rewriteVersion}, fetched.commits)

@@ -15,7 +15,7 @@ import (
 
 const (
 	// ioSize bounds a write, so that a sync of the WAL never waits behind a large one. See journal/cache.md.
-	ioSize = 256 << 10
+	ioSize = 128 << 10
 	// The cache grows while the free space exceeds freeSpaceFactor times its size. It therefore takes a quarter
 	// of the space that nothing else uses, and leaves the rest to the buffer.
 	freeSpaceFactor = 3

@@ -1,163 +1,152 @@
 package commitcache
 
 import (
-	"encoding/binary"
+	"math/bits"
 	"slices"
-	"sort"
 )
 
-// sessionOverhead is the memory of an indexedSession and of its map element.
-const sessionOverhead = 144
+const (
+	// sessionOverhead is the memory of an indexedSession and of its map element.
+	sessionOverhead = 128
+	// rootSession closes the circular list of sessions. Its newer session is the oldest one.
+	rootSession = 0
+)
 
-// extent locates the record that supplies the messages [firstIndex, nextIndex). The record starts at
-// firstIndex, and holds further messages if they were replaced later.
-type extent struct {
-	firstIndex, nextIndex uint64
-	position, length      uint64
-}
-
-// indexedSession holds the cached messages of one session at one rewrite version.
+// indexedSession holds the cached messages of one session at rewrite.Version.
 type indexedSession struct {
-	key            sessionKey
-	rewriteVersion uint64
-	// packedExtents is ascending and disjoint. A session has one extent for each flush in its life, so they are
-	// stored as differences, in about 10 bytes each.
-	packedExtents []byte
-	// lastNextIndex and lastPosition are those of the last extent.
-	lastNextIndex, lastPosition uint64
+	key     sessionKey
+	rewrite Rewrite
+	extents extentList
 	// updatePosition is that of the newest directory entry.
 	updatePosition uint64
-	older, newer   *indexedSession
-}
-
-func (s *indexedSession) appendExtent(added extent) {
-	packed := binary.AppendVarint(s.packedExtents, int64(added.position-s.lastPosition))
-	for _, value := range [...]uint64{
-		added.firstIndex - s.lastNextIndex, added.nextIndex - added.firstIndex, added.length,
-	} {
-		packed = binary.AppendUvarint(packed, value)
-	}
-	s.packedExtents, s.lastNextIndex, s.lastPosition = packed, added.nextIndex, added.position
-}
-
-// getExtents omits the extents below minPosition, whose files are gone.
-func (s *indexedSession) getExtents(minPosition uint64) []extent {
-	const typicalPackedSize = 8
-	extents := make([]extent, 0, len(s.packedExtents)/typicalPackedSize+1)
-	var current extent
-	for packed := s.packedExtents; len(packed) > 0; {
-		distance, size := binary.Varint(packed)
-		var gap, messageCount uint64
-		gap, packed = readUvarint(packed[size:])
-		messageCount, packed = readUvarint(packed)
-		current.length, packed = readUvarint(packed)
-		current.position += uint64(distance)
-		current.firstIndex = current.nextIndex + gap
-		current.nextIndex = current.firstIndex + messageCount
-		if current.position >= minPosition {
-			extents = append(extents, current)
-		}
-	}
-	return extents
-}
-
-func (s *indexedSession) setExtents(extents []extent) {
-	s.packedExtents, s.lastNextIndex, s.lastPosition = s.packedExtents[:0], 0, 0
-	for _, added := range extents {
-		s.appendExtent(added)
-	}
-}
-
-// applyRewrite keeps only the messages that rewrite proves to be unchanged.
-func (s *indexedSession) applyRewrite(rewrite Rewrite, minPosition uint64) {
-	var kept []extent
-	if rewrite.PreviousVersion == s.rewriteVersion {
-		kept = slices.DeleteFunc(s.getExtents(minPosition), func(e extent) bool {
-			return e.firstIndex >= rewrite.KeptIndex
-		})
-	}
-	if len(kept) > 0 {
-		last := &kept[len(kept)-1]
-		last.nextIndex = min(last.nextIndex, rewrite.KeptIndex)
-	}
-	s.rewriteVersion = rewrite.Version
-	s.setExtents(kept)
-}
-
-// insertExtent replaces the extents that added overlaps.
-func (s *indexedSession) insertExtent(added extent, minPosition uint64) {
-	if added.firstIndex >= s.lastNextIndex {
-		previousCapacity := cap(s.packedExtents)
-		s.appendExtent(added)
-		if cap(s.packedExtents) > previousCapacity {
-			// Dropping the evicted extents only when the slice grows takes amortized constant time.
-			s.setExtents(s.getExtents(minPosition))
-		}
-		return
-	}
-	extents := s.getExtents(minPosition)
-	end := sort.Search(len(extents), func(index int) bool { return extents[index].firstIndex >= added.nextIndex })
-	s.setExtents(slices.Replace(extents, findExtent(extents, added.firstIndex), end, added))
-}
-
-// findExtent returns the index of the first extent that ends after messageIndex.
-func findExtent(extents []extent, messageIndex uint64) int {
-	return sort.Search(len(extents), func(index int) bool { return extents[index].nextIndex > messageIndex })
+	older, newer   uint32
 }
 
 // sessionIndex maps sessions to their extents. Above maxSize it drops the sessions that were written least recently.
+// It holds no pointer per session, because commits are slower for as long as the garbage collector marks.
 type sessionIndex struct {
-	sessions map[sessionKey]*indexedSession
-	// root closes the circular list of sessions. root.newer is the oldest one.
-	root          indexedSession
-	size, maxSize int64
+	sessions map[sessionKey]uint32 // indexes in slots
+	slots    slab[indexedSession]
+	blocks   extentStore
+	maxSize  int64
 	// minPosition is the start of the oldest file.
 	minPosition uint64
 }
 
-func (x *sessionIndex) initialize(maxSize int64) {
-	x.sessions, x.maxSize = map[sessionKey]*indexedSession{}, maxSize
-	x.root.older, x.root.newer = &x.root, &x.root
+func newSessionIndex(maxSize int64) sessionIndex {
+	return sessionIndex{
+		sessions: map[sessionKey]uint32{}, slots: newSlab[indexedSession](),
+		blocks: extentStore{newSlab[extentBlock]()}, maxSize: maxSize,
+	}
+}
+
+func (x *sessionIndex) getSize() int64 {
+	return x.slots.countValues()*sessionOverhead + x.blocks.countValues()*extentBlockSize
+}
+
+// findSession returns nil if the index does not have key.
+func (x *sessionIndex) findSession(key sessionKey) *indexedSession {
+	if slot, isFound := x.sessions[key]; isFound {
+		return x.slots.getValue(slot)
+	}
+	return nil
+}
+
+func (x *sessionIndex) getExtents(session *indexedSession) []extent {
+	return x.blocks.getExtents(&session.extents, x.minPosition)
+}
+
+// findExtents returns the extents that are valid at rewriteVersion. The cache can learn of a truncation before its
+// flush. Until then, which can be the length of a store outage, lookups name the previous version.
+func (x *sessionIndex) findExtents(key sessionKey, rewriteVersion uint64) []extent {
+	session := x.findSession(key)
+	switch {
+	case session == nil:
+		return nil
+	case rewriteVersion == session.rewrite.Version:
+		return x.getExtents(session)
+	case rewriteVersion == session.rewrite.PreviousVersion && rewriteVersion != 0:
+		return truncateExtents(x.getExtents(session), session.rewrite.KeptIndex)
+	default:
+		return nil
+	}
 }
 
 // addEntry ignores an entry of an older rewrite version, which a slow writer can deliver.
 func (x *sessionIndex) addEntry(entry directoryEntry, position uint64) {
-	session := x.sessions[entry.key]
+	slot, isFound := x.sessions[entry.key]
 	switch {
-	case session == nil:
-		session = &indexedSession{key: entry.key, rewriteVersion: entry.Version}
-		x.sessions[entry.key] = session
-	case entry.Version < session.rewriteVersion:
+	case !isFound:
+		slot = x.slots.allocateValue()
+		x.sessions[entry.key] = slot
+	case entry.Version < x.slots.getValue(slot).rewrite.Version:
 		return
 	default:
-		x.unlinkSession(session)
+		x.unlinkSession(slot)
 	}
-	if entry.Version > session.rewriteVersion {
-		session.applyRewrite(entry.Rewrite, x.minPosition)
+	x.linkNewestSession(slot)
+	session := x.slots.getValue(slot)
+	session.key, session.updatePosition = entry.key, position
+	if entry.Version > session.rewrite.Version {
+		x.applyRewrite(session, entry.Rewrite)
 	}
 	if entry.length > 0 {
-		added := extent{entry.firstIndex, entry.firstIndex + entry.messageCount, position, entry.length}
-		session.insertExtent(added, x.minPosition)
+		x.insertExtent(session, extent{entry.firstIndex, entry.firstIndex + entry.messageCount, position, entry.length})
 	}
-	session.updatePosition = position
-	session.older, session.newer = x.root.older, &x.root
-	session.older.newer, x.root.older = session, session
-	x.size += sessionOverhead + int64(cap(session.packedExtents))
 	x.evictSessions()
 }
 
-func (x *sessionIndex) unlinkSession(session *indexedSession) {
-	session.older.newer, session.newer.older = session.newer, session.older
-	x.size -= sessionOverhead + int64(cap(session.packedExtents))
+// applyRewrite keeps only the messages that rewrite proves to be unchanged.
+func (x *sessionIndex) applyRewrite(session *indexedSession, rewrite Rewrite) {
+	var kept []extent
+	if rewrite.PreviousVersion == session.rewrite.Version {
+		kept = truncateExtents(x.getExtents(session), rewrite.KeptIndex)
+	}
+	session.rewrite = rewrite
+	x.blocks.setExtents(&session.extents, kept)
+}
+
+// insertExtent replaces the extents that added overlaps.
+func (x *sessionIndex) insertExtent(session *indexedSession, added extent) {
+	list := &session.extents
+	if added.firstIndex < list.lastNextIndex {
+		extents := x.getExtents(session)
+		start, end := findExtent(extents, added.firstIndex), countExtentsBelow(extents, added.nextIndex)
+		x.blocks.setExtents(list, slices.Replace(extents, start, end, added))
+		return
+	}
+	previousCount := list.blockCount
+	x.blocks.appendExtent(list, added)
+	// Dropping the evicted extents only when the list outgrows a power of two takes amortized constant time.
+	if list.blockCount > previousCount && bits.OnesCount32(previousCount) == 1 {
+		x.blocks.setExtents(list, x.getExtents(session))
+	}
+}
+
+func (x *sessionIndex) linkNewestSession(slot uint32) {
+	root, session := x.slots.getValue(rootSession), x.slots.getValue(slot)
+	session.older, session.newer = root.older, rootSession
+	x.slots.getValue(root.older).newer = slot
+	root.older = slot
+}
+
+func (x *sessionIndex) unlinkSession(slot uint32) {
+	session := x.slots.getValue(slot)
+	x.slots.getValue(session.older).newer = session.newer
+	x.slots.getValue(session.newer).older = session.older
 }
 
 // evictSessions drops the sessions without a remaining file, and enforces maxSize.
 func (x *sessionIndex) evictSessions() {
-	for oldest := x.root.newer; oldest != &x.root; oldest = x.root.newer {
-		if x.size <= x.maxSize && oldest.updatePosition >= x.minPosition {
+	for root := x.slots.getValue(rootSession); root.newer != rootSession; {
+		slot := root.newer
+		oldest := x.slots.getValue(slot)
+		if x.getSize() <= x.maxSize && oldest.updatePosition >= x.minPosition {
 			return
 		}
-		x.unlinkSession(oldest)
+		x.unlinkSession(slot)
 		delete(x.sessions, oldest.key)
+		x.blocks.setExtents(&oldest.extents, nil)
+		x.slots.freeValue(slot)
 	}
 }

@@ -79,7 +79,7 @@ func (c *Cache) loadBatches(source *file) {
 		if err != nil {
 			return
 		}
-		c.indexBatch(directory, source.getPosition(offset+header.getRecordsOffset()))
+		c.indexBatch(directory, source.getPosition(offset+header.getRecordsOffset()), nil)
 		offset += header.getBatchSize()
 		// Only the wall clock spans restarts. If it was set back to before the write, the age is unknown.
 		oldestWriteAt := unknownWriteTime

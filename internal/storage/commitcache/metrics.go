@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	reads, errors, writtenBytes prometheus.Counter
-	size                        prometheus.Gauge
+	reads, errors, writtenBytes, discardedBytes prometheus.Counter
+	size                                        prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -19,7 +19,13 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "qcommit_cache_disk_errors_total", Help: "Failed reads, writes and checksums of the disk cache."}),
 		writtenBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "qcommit_cache_disk_written_bytes_total", Help: "Bytes of the batches written to the disk cache."}),
+		discardedBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "qcommit_cache_disk_discarded_bytes_total",
+			Help: "Buffer bytes of the memtables that were not copied to the disk cache, or only in part."}),
 		size: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "qcommit_cache_disk_bytes", Help: "Disk space that the disk cache uses or has reserved."}),
 	}
 }
+
+// CountDiscardedBytes reports a memtable of size bytes that a replica did not copy completely.
+func (c *Cache) CountDiscardedBytes(size int64) { c.metrics.discardedBytes.Add(float64(size)) }

@@ -34,12 +34,8 @@ func (c *Cache) FindSession(ctx context.Context, sessionID string, rewriteVersio
 	key := getSessionKey(sessionID)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	indexed := c.index.sessions[key]
-	if indexed == nil || indexed.rewriteVersion != rewriteVersion {
-		return Session{}
-	}
 	isRemoved := func(e extent) bool { return c.findFileLocked(e.position) == nil }
-	return Session{c, key, slices.DeleteFunc(indexed.getExtents(c.index.minPosition), isRemoved)}
+	return Session{c, key, slices.DeleteFunc(c.index.findExtents(key, rewriteVersion), isRemoved)}
 }
 
 // selectExtents returns nil unless the session has all of the messages [low, high).
@@ -111,11 +107,11 @@ func (c *Cache) readRecord(source extent) ([]byte, error) {
 func (c *Cache) discardExtent(key sessionKey, damaged extent) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	indexed := c.index.sessions[key]
+	indexed := c.index.findSession(key)
 	if indexed == nil || c.findFileLocked(damaged.position) == nil {
 		return // The read lost a race with the eviction of its file.
 	}
 	c.metrics.errors.Inc()
 	isDamaged := func(e extent) bool { return e.position == damaged.position }
-	indexed.setExtents(slices.DeleteFunc(indexed.getExtents(c.index.minPosition), isDamaged))
+	c.index.blocks.setExtents(&indexed.extents, slices.DeleteFunc(c.index.getExtents(indexed), isDamaged))
 }

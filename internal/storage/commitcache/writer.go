@@ -1,6 +1,7 @@
 package commitcache
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/crc32"
@@ -18,6 +19,11 @@ const (
 	targetRecordSize = 64 << 10
 	// commitOverhead bounds the encoding of a commit without its payload, and a record's checksum.
 	commitOverhead = 64
+	// The processor time of a Writer is paced too: a thread that runs for milliseconds delays those of the commit path
+	// that wake up on its core. commitCost is the time to find and copy a commit beyond half of its size, and
+	// entryCost that to index a record, as bytes in a pacing.Schedule.
+	commitCost = 256
+	entryCost  = 256
 )
 
 var errExpired = errors.New("the commits expired before they were written")
@@ -44,9 +50,10 @@ type Writer struct {
 	err                error
 }
 
-// NewWriter returns a Writer that follows the pacing of ctx. The caller must close it.
+// NewWriter returns a Writer that works at the rate of pacing.CacheFill. The caller must close it.
 func (c *Cache) NewWriter(ctx context.Context) *Writer {
-	w := &Writer{cache: c, ctx: ctx, pacer: pacing.NewPacer(ctx), buffer: c.batchBuffers.Acquire()}
+	pacer := c.options.Scheduler.NewPacer(ctx, pacing.CacheFill)
+	w := &Writer{cache: c, ctx: ctx, pacer: pacer, buffer: c.batchBuffers.Acquire()}
 	w.records, w.startTime = w.buffer.Data[:0], c.options.Runtime.Elapsed()
 	_, w.err = c.loaded.Wait(ctx, sched.NoTimeout)
 	return w
@@ -98,11 +105,12 @@ func (w *Writer) addRecord(entry directoryEntry, commits []format.Commit) {
 	entry.firstIndex, entry.length = commits[0].FirstIndex, uint64(len(w.records)-start)
 	entry.messageCount = commits[len(commits)-1].GetNextIndex() - entry.firstIndex
 	w.directory = appendDirectoryEntry(w.directory, entry)
-	w.pacer.CountBytes(int(entry.length))
+	w.pacer.CountBytes(int(entry.length)/2 + commitCost*len(commits))
 }
 
 func (w *Writer) writeBatch(needsSync bool) {
 	c := w.cache
+	w.err = cmp.Or(w.err, w.ctx.Err())
 	if w.err == nil && len(w.directory) > 0 {
 		w.err = c.fileLock.Acquire(w.ctx, 1)
 		if w.err == nil {
@@ -110,56 +118,79 @@ func (w *Writer) writeBatch(needsSync bool) {
 			c.fileLock.Release(1)
 		}
 	}
-	clear(w.records) // A pooled buffer must not keep messages.
+	// A pooled buffer must not keep messages. writeRecords has cleared those that it wrote.
+	if w.err != nil {
+		clear(w.records)
+	}
 	w.directory, w.records = w.directory[:0], w.buffer.Data[:0]
 }
 
-// isExpired reports whether the commits have reached the age at which they must leave the disk.
-func (w *Writer) isExpired() bool {
+// transferAge makes target as old as the commits, unless they have reached the age at which they must leave the disk.
+func (w *Writer) transferAge(target *file) error {
 	c := w.cache
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.getExpiryLocked(w.startTime) <= c.options.Runtime.Elapsed()
+	if c.getExpiryLocked(w.startTime) <= c.options.Runtime.Elapsed() {
+		return errExpired
+	}
+	target.startedAt, target.oldestWriteAt = min(target.startedAt, w.startTime), min(target.oldestWriteAt, w.startTime)
+	c.maintenanceSignal.Notify()
+	return nil
 }
 
 // appendBatch writes the batch and adds it to the index. The caller holds fileLock.
 func (w *Writer) appendBatch(needsSync bool) error {
 	c := w.cache
-	if w.isExpired() {
-		return errExpired
-	}
 	header := batchHeader{directorySize: int64(len(w.directory)), recordsSize: int64(len(w.records))}
 	if err := c.prepareActiveFile(header.getBatchSize(), w.pacer); err != nil {
 		return err
 	}
+	// The commits can have expired during the syncs of prepareActiveFile.
 	target := c.active
-	c.mutex.Lock()
-	target.startedAt, target.oldestWriteAt = min(target.startedAt, w.startTime), min(target.oldestWriteAt, w.startTime)
-	c.mutex.Unlock()
-	c.maintenanceSignal.Notify()
-	recordsOffset := target.writeOffset + header.getRecordsOffset()
-	recordsPosition := target.getPosition(recordsOffset)
-	for offset, entry := range iterateDirectory(w.directory) {
-		if entry.length > 0 {
-			seed := getChecksumSeed(entry.key, recordsPosition+offset)
-			format.FinishExtent(w.records[:offset+entry.length-crc32.Size], int64(offset), seed)
-		}
+	if err := w.transferAge(target); err != nil {
+		return err
 	}
+	recordsOffset := target.writeOffset + header.getRecordsOffset()
 	// No position may be written twice, so a failure ends the use of the file.
 	c.active = nil
-	if err := target.writeBlocks(w.records[:roundUpToBlock(header.recordsSize)], recordsOffset, w.pacer); err != nil {
+	if err := w.writeRecords(target, recordsOffset); err != nil {
 		return err
 	}
 	if err := c.writeHeader(target, header, w.directory); err != nil {
 		return err
 	}
 	c.active = target
-	c.indexBatch(w.directory, recordsPosition)
+	c.indexBatch(w.directory, target.getPosition(recordsOffset), w.pacer)
 	c.metrics.writtenBytes.Add(float64(header.getBatchSize()))
 	if needsSync {
 		return target.handle.Sync()
 	}
 	return nil
+}
+
+// writeRecords computes the checksums of the records, writes them and clears them. It does so in steps of ioSize,
+// within which the bytes stay in the processor's cache.
+func (w *Writer) writeRecords(target *file, recordsOffset int64) error {
+	var writtenSize int64
+	writeUntil := func(end int64) error {
+		blocks := w.records[writtenSize:end]
+		err := target.writeBlocks(blocks, recordsOffset+writtenSize, w.pacer)
+		clear(blocks)
+		writtenSize = end
+		return err
+	}
+	for offset, entry := range iterateDirectory(w.directory) {
+		if entry.length == 0 {
+			continue
+		}
+		end := int64(offset + entry.length)
+		seed := getChecksumSeed(entry.key, target.getPosition(recordsOffset)+offset)
+		format.FinishExtent(w.records[:end-crc32.Size], int64(offset), seed)
+		if err := writeUntil(end / ioSize * ioSize); err != nil {
+			return err
+		}
+	}
+	return writeUntil(roundUpToBlock(int64(len(w.records))))
 }
 
 // writeHeader completes the batch at the write offset of target.
@@ -171,11 +202,12 @@ func (c *Cache) writeHeader(target *file, header batchHeader, directory []byte) 
 	return target.writeBlocks(encodeHeader(header, directory), offset, nil)
 }
 
-func (c *Cache) indexBatch(directory []byte, recordsPosition uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+func (c *Cache) indexBatch(directory []byte, recordsPosition uint64, pacer *pacing.Pacer) {
 	for offset, entry := range iterateDirectory(directory) {
+		c.mutex.Lock()
 		c.index.addEntry(entry, recordsPosition+offset)
+		c.mutex.Unlock()
+		pacer.CountBytes(entryCost)
 	}
 }
 
