@@ -33,6 +33,9 @@ A node at first kept that quarter only in memory. Once the disk cache survived r
 while a cache file still held the message, for up to 3/16 of the deadline. The node now records in its log whether any removal
 is pending. Assuming one after every start would need no record, but would report erasures in a cluster without removals.
 
+That quarter was only an assumption for the log. In seed 9100155 at `f95e81d`, a disk stall and slow reads outlasted it, and the status
+ended with the message still in a segment. A running node now also observes its segments, as a decommissioned one does.
+
 Reports are up to a second old, and a script asks for the status milliseconds after its delete. Reporting sooner only
 narrows that race, so a status without a pending erasure is confirmed by a probe of each reachable node.
 

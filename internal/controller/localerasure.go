@@ -27,6 +27,7 @@ type localErasure struct {
 	log                 *logstore.Store
 	intervals           agentIntervals
 	getCacheErasedUntil func() time.Duration
+	newLogBarrier       func() logBarrier
 
 	// removals and lastObservation belong to the agent's task.
 	removals        []observedRemoval
@@ -35,6 +36,9 @@ type localErasure struct {
 	// isLeaving is true once a decommissioning has moved the last replica.
 	isLeaving, isDiskErased, hasSetAsideLog atomic.Bool
 }
+
+// logBarrier is a logstore.ErasureBarrier.
+type logBarrier interface{ Poll() bool }
 
 // agentIntervals change with the cluster's size and settings.
 type agentIntervals interface {
@@ -52,6 +56,9 @@ type observedRemoval struct {
 	resolvedDuration time.Duration
 	// expiredAt advances until resolvedDuration exceeds one erase interval.
 	expiredAt time.Duration
+	// logBarrier is nil while a replica reports the removal. A stalled or slow disk passes it after the interval.
+	logBarrier  logBarrier
+	isLogErased bool
 }
 
 // getEraseInterval returns the running time in which a node's log, cache and index directory drop unused bytes.
@@ -75,7 +82,7 @@ func (a *Agent) updateErasure(clusterMap *clustermap.Map, snapshots []replicaSna
 }
 
 // observeRemovals keeps each removal pending for one erase interval after the replicas have dropped it,
-// and then until the cache, whose writes are paced, has erased what has expired.
+// and then until the log has erased it, and the cache, whose writes are paced, has erased what has expired.
 func (e *localErasure) observeRemovals(snapshots []replicaSnapshot) {
 	now := e.runtime.Elapsed()
 	// A suspended process erases nothing.
@@ -100,11 +107,23 @@ func (e *localErasure) observeRemovals(snapshots []replicaSnapshot) {
 		if known.resolvedDuration-runningTime <= interval {
 			e.removals[index].expiredAt = now
 		}
+		e.removals[index].observeLog(e.newLogBarrier, known.removalTime == oldestTime)
 	}
 	e.removals = slices.DeleteFunc(e.removals, func(known observedRemoval) bool {
-		return known.resolvedDuration > interval && erasedUntil > known.expiredAt
+		return known.resolvedDuration > interval && erasedUntil > known.expiredAt && known.isLogErased
 	})
 	e.lastObservation = now
+}
+
+func (r *observedRemoval) observeLog(newBarrier func() logBarrier, isReported bool) {
+	if isReported {
+		r.logBarrier, r.isLogErased = nil, false
+		return
+	}
+	if r.logBarrier == nil {
+		r.logBarrier = newBarrier()
+	}
+	r.isLogErased = r.logBarrier.Poll()
 }
 
 // savePendingErasure writes to the log only when the first removal becomes pending or the last one is erased.

@@ -64,20 +64,26 @@ func TestReporterFollowsARedirectAndSearchesAgainAfterSilence(t *testing.T) {
 	}
 }
 
+type fixedLogBarrier bool
+
+func (b fixedLogBarrier) Poll() bool { return bool(b) }
+
 func TestRemovalStaysPendingForRunningTimeAndUntilTheCacheIsErased(t *testing.T) {
 	for name, test := range map[string]struct {
-		stepCount        int
-		step, cacheDelay time.Duration
-		isPending        bool
+		stepCount            int
+		step, cacheDelay     time.Duration
+		isLogLate, isPending bool
 	}{
 		"within the intervals": {stepCount: 11, step: time.Second, isPending: true},
 		"after the intervals":  {stepCount: 13, step: time.Second},
 		"suspended process":    {stepCount: 3, step: time.Hour, isPending: true},
+		"late log":             {stepCount: 60, step: time.Second, isLogLate: true, isPending: true},
 		"late cache":           {stepCount: 60, step: time.Second, cacheDelay: time.Minute, isPending: true},
 	} {
 		agent := &fakeAgent{now: time.Hour}
 		erasure := localErasure{runtime: agent, intervals: agent}
 		erasure.getCacheErasedUntil = func() time.Duration { return agent.now - test.cacheDelay }
+		erasure.newLogBarrier = func() logBarrier { return fixedLogBarrier(!test.isLogLate) }
 		report := partition.Report{OldestPendingErasure: agent.Now().UnixMicro()}
 		erasure.observeRemovals([]replicaSnapshot{{partition: report}})
 		for range test.stepCount {

@@ -228,3 +228,22 @@ func TestErasureStaysPendingAcrossRestartsInItsDiskStage(t *testing.T) {
 		s.waitForErasure()
 	})
 }
+
+// The node keeps running and applying entries, so only its log shows that the disk stage has not ended.
+func TestErasureIsPendingWhileLogIsStalled(t *testing.T) {
+	runScenario(t, useShortErasure, func(s *scenario) {
+		deletion := s.createTransientSession()
+		s.sleep(replicationDelay)
+		s.c.isLogSyncStalled = true
+		s.requireWrite(deletion)
+		removed := s.collectRemovals()
+		for range 2 * erasureCheckCount {
+			s.sleep(s.settings.EraseDeadline / erasureCheckCount)
+			if s.checkErasureStatus(removed) == nil {
+				s.fail("the stalled log does not hold the deleted session")
+			}
+		}
+		s.c.isLogSyncStalled = false
+		s.waitForErasure()
+	})
+}
