@@ -122,8 +122,8 @@ type Maintainer struct {
 	// yieldedTime is how long the next or current merge has waited for late flushes.
 	yieldedTime time.Duration
 	purges      purgeProgress
-	// wasLastJobPartial is plan.isPartial of the last finished job.
-	wasLastJobPartial bool
+	// These are plan.isPartial and plan.isQuarantine of the last finished job.
+	wasLastJobPartial, wasLastJobQuarantine bool
 }
 
 // NewMaintainer returns the maintainer of partition.
@@ -253,8 +253,10 @@ func (m *Maintainer) choosePlan(manifest *format.Manifest, findings scrub.Findin
 	if hasErasure && (!hasMerge || merge.start < erasure.end || m.wasLastJobPartial) {
 		return erasure, true
 	}
-	if !hasMerge {
-		merge, hasMerge = planQuarantine(manifest, findings)
+	// Jobs that start or end a quarantine alternate with merges, so that neither waits for a series of the other.
+	repair, hasRepair := planQuarantine(manifest, findings)
+	if hasRepair && (!hasMerge || !m.wasLastJobQuarantine) {
+		merge, hasMerge = repair, true
 	}
 	if !hasMerge && isIdle && m.usesEncryption(manifest) {
 		merge, hasMerge = policy.planEncryption(manifest.Runs)
@@ -301,7 +303,7 @@ func (m *Maintainer) mergeIfDue(ctx context.Context, current *tree.Tree) error {
 	if selected.isErasure && completesRemovals && !edit.Compaction.Output.GetIsErasureIncomplete() {
 		m.removalSeenAt = 0
 	}
-	m.wasLastJobPartial = selected.isPartial
+	m.wasLastJobPartial, m.wasLastJobQuarantine = selected.isPartial, selected.isQuarantine
 	m.compactionTask.skipsPause = selected.isErasure && !completesRemovals
 	m.options.Metrics.compactions.Inc()
 	return nil

@@ -35,6 +35,8 @@ type plan struct {
 	isErasure   bool
 	// isPartial marks a merge that leaves runs of its tier to further merges.
 	isPartial bool
+	// isQuarantine marks the rewrite of one run for the scrub's findings.
+	isQuarantine bool
 	// objectLimit bounds the rewritten objects. 0 means no limit.
 	objectLimit int
 	findings    scrub.Findings
@@ -152,5 +154,5 @@ func planQuarantine(manifest *format.Manifest, findings scrub.Findings) (plan, b
 	index := slices.IndexFunc(manifest.Runs, func(run *formatpb.Run) bool {
 		return len(findings.Rewrites[format.GetFileID(run.File)]) > 0
 	})
-	return plan{start: index, end: index + 1}, index >= 0
+	return plan{start: index, end: index + 1, isQuarantine: true}, index >= 0
 }

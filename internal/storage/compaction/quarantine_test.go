@@ -7,6 +7,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
 	"github.com/qcommit/qcommit/internal/storage/treetest"
 )
 
@@ -55,6 +56,39 @@ func TestHalfKeepsAReleasedObjectOfItsParent(t *testing.T) {
 		}
 		if len(quarantined) != 1 || quarantined[0].State != formatpb.QuarantinedObject_RELEASED {
 			t.Fatalf("the quarantine is %v, expected one released object", quarantined)
+		}
+	})
+}
+
+func TestQuarantineEndsBeforeBacklogOfMerges(t *testing.T) {
+	runClusterTest(t, defaultEraseDeadline, func(c *testCluster) {
+		getRuns := func() []*formatpb.Run { return c.Partitions[0].GetManifest().Runs }
+		c.appendToSessions(8, 100)
+		c.Flush()
+		key := c.FindObjectOf("session-7")
+		original := c.DamageObject(key, treetest.FlippedBit)
+		c.AdvanceTime(10 * time.Minute)
+		if len(format.GetQuarantinedObjects(getRuns()...)) != 1 {
+			c.Fatalf("%s is not quarantined", key)
+		}
+		c.runWithoutMaintainers(func() {
+			// The first run is full, so no merge includes it. The later ones need one job for each few of them.
+			c.Layout.FullRunWeight = tree.GetRunWeight(getRuns()[0])
+			c.Restart()
+			for number := range 600 {
+				c.Append(treetest.GetSessionID(number), c.NewMessages(1, 10)...)
+				c.Flush()
+			}
+			c.Check(c.Store.Put(context.Background(), key, original))
+		})
+		c.AdvanceTime(40 * time.Second)
+		runCount := len(getRuns())
+		if len(format.GetQuarantinedObjects(getRuns()...)) > 0 {
+			c.Fatalf("the restored object %s is still quarantined beside %d runs", key, runCount)
+		}
+		c.AdvanceTime(5 * time.Second)
+		if len(getRuns()) >= runCount {
+			c.Fatalf("%d runs remain, expected merges that continue", runCount)
 		}
 	})
 }
