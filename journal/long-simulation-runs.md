@@ -89,3 +89,17 @@ about a second after its start. The logs of those two runs were lost. Repetition
 - One rebuild took 35 s with syncs of 23 to 103 ms, against 2 to 10 s earlier. 28 s passed between the snapshots and the first
   promotion, which needs the index files. The test's flush interval gives each partition over 100, and each cost a sync of the
   file and one of the directory. A tree now has one directory sync. The time that this saves was not measured.
+
+## Four failures in 8,400 seeds at `09e1584`
+
+In seed 9002435 a restored object stayed in quarantine for 2 minutes, because that job waited for over 100 merges. They now alternate.
+
+Seeds 9002665, 9004268 and 9007159 missed the erase deadline after all faults had ended. A partition uploads three memtables at once,
+and with 4 KiB each that was less than half of the workload. The oldest unflushed write was 9 to 18 s old, and getting older.
+
+| Option | Result |
+| --- | --- |
+| Throttle commits when a removal waits behind a backlog | Rejected. A slow store would refuse commits that an unreachable one lets the disks buffer. |
+| More or larger uploads | Rejected. It moves the limit, and the default memtable is 16,000 times as large. |
+| Extend the deadline in the check by the age of the backlog | Rejected. It would excuse a flush that is late for any reason. |
+| Let the workload of that phase wait while a leader has a backlog of 32 memtables | Chosen. The check is unchanged, and the load is the most that the store takes. |
