@@ -27,8 +27,8 @@ func (a *Agent) createLocalParts() {
 		views: a.viewStore, agent: a,
 	}
 	a.erasure = localErasure{
+		runtime: options.Runtime, log: options.Log, intervals: a, getCacheErasedUntil: options.GetCacheErasedUntil,
 		newLogBarrier: func() logBarrier { return options.Log.NewErasureBarrier() },
-		runtime:       options.Runtime, log: options.Log, intervals: a, getCacheErasedUntil: options.GetCacheErasedUntil,
 	}
 	a.settingsUploader = settingsUploader{
 		runtime: options.Runtime, store: options.Guard, logger: options.Logger, getMachineState: a.machineState.Load,
