@@ -71,3 +71,9 @@ The second row changes three things at once, so it proves nothing about any one 
   gave 1 to 2%, but doubled the median sync. I took it out again, because the whole benchmark showed no gain.
 
 The final combination is the first row with reused memory. Its latency has not been measured.
+
+## A verification that looked like a hang
+
+A run with 145 s of load once exceeded a limit of 240 s. Repeated without that limit, it ended after 248 s with all 21.7 million messages
+correct. Directly after a drain no merge has run, so each of the 60,000 sessions is spread over many flushes. Reading them took 400,000 GETs,
+which the fake store limits to 5,500 a second. It answered 166,000 more with SlowDown, and every 10 s had progress.

@@ -112,3 +112,25 @@ A listing recurred every 5 minutes per 10,000 objects, which is 69 hours for a p
 | Only the CRC-32C that the store confirms for each PUT | Misses a store that confirms and then keeps other bytes |
 | Read each object after its PUT | Three reads per stored byte, of which merges already make two, and a longer flush. Not built. |
 | **Read hourly what is new and still referenced** | About one read per stored byte. It reports damage, but often too late for a repair from the cache. |
+
+## Splits by size, reconsidered
+
+Six partitions reach 140 TB each. A split by size at 10 TB would give 83 partitions, whose flushes alone make 27 store writes a second
+(computed: 3.3 per flush), and it would divide each round of replication further. It would not shrink anything on three nodes: each
+still holds the whole index, and a list still visits every run. So I made the benchmark report the largest unit of each kind per month.
+
+- Jobs, manifests, restarts and rebuilds do not follow the age. docs/performance.md has the table.
+- The first version measured a job by its weight, and failed with 2.29 full runs on day 90 of `delete=1%`. That job was a single run with
+  78 objects, where 32 would have held its data. Each purge can add one small object, and a scaled run is full at 39 objects instead of
+  262,144. The benchmark now measures the index. A real run gains at most about 1,500 objects a year that way.
+- A new session and a list read one to four pages per run. With 40 real runs that was 33 and 145 reads, in 0.26 and 5.4 ms from a tmpfs on a
+  busy machine. Only the first would gain from a split, and 32 sessions start per second.
+- Not explained: after `late-retention`, one sampled session needed 42 GETs, against at most 11 in all other rows.
+
+## The index limit
+
+The limit was checked only on the leader's disk, so other leaders kept filling a node that had reached it. The buffer's rule, the fullest
+replica that the quorum needs, would let that node's disk fill and leave two copies for good. A full index of any voter now refuses new keys.
+
+A file that the disk had refused was read from the bucket, also for commits. Handing over the leadership instead would stop a cluster
+whose disks are all full, because only a leader flushes. The commit fails at once; deletes still wait, because they free the space.
