@@ -98,6 +98,21 @@ func (e *election) getBackoff(base time.Duration, attemptCount int) time.Duratio
 	return e.host.drawDelay(base << min(attemptCount, maxBackoffShift))
 }
 
+// getVoteTimeout allows for the queues of a saturated member, behind which each attempt would otherwise expire.
+func (e *election) getVoteTimeout() time.Duration {
+	timeout := timeouts.Vote
+	for _, member := range e.membership.Members {
+		if member.ReplicaId == e.replicaID {
+			continue
+		}
+		roundTrip := e.host.getMemberPeer(member).roundTrips.getNewestLatency(e.host.Now())
+		if roundTrip <= timeouts.LeaderSilence {
+			timeout = max(timeout, 2*roundTrip)
+		}
+	}
+	return timeout
+}
+
 func (e *election) recordMessage(sender *peer, message *raftpb.Message) {
 	if message.GetTerm() < e.term {
 		return
@@ -119,11 +134,12 @@ func (e *election) handleRoleChange(previousState raft.StateType, adoptedTerm ui
 		e.campaignCount, e.voteCount = 0, 0
 		e.deadline = math.MaxInt64
 	case previousState == raft.StateLeader:
-		e.leaderlessSince, e.deadline = e.host.Now(), e.host.Now()+timeouts.LeaderSilence
+		e.leaderlessSince = e.host.Now()
+		e.deadline = e.host.Now() + max(timeouts.LeaderSilence, e.getVoteTimeout())
 	case e.leaderID == raft.None && e.state != raft.StatePreCandidate && e.term > adoptedTerm &&
 		e.node.BasicStatus().GetVote() != raft.None && e.group.getLogEnd().term < e.term:
 		// This replica has voted in a term that has no leader yet.
-		e.extendDeadline(e.getBackoff(timeouts.Vote, e.voteCount))
+		e.extendDeadline(e.getBackoff(e.getVoteTimeout(), e.voteCount))
 		e.voteCount++
 	}
 }

@@ -83,3 +83,18 @@ func TestSimultaneousCampaignsFavorTheLowerReplicaID(t *testing.T) {
 		}
 	}
 }
+
+func TestVoteTimeoutFollowsTheRoundTrip(t *testing.T) {
+	for _, test := range []struct{ roundTrip, age, expected time.Duration }{
+		{time.Millisecond, 0, timeouts.Vote},
+		{300 * time.Millisecond, 0, 600 * time.Millisecond},
+		{300 * time.Millisecond, time.Minute, timeouts.Vote},
+		{8 * time.Second, 0, timeouts.Vote},
+	} {
+		f, e := newFollowerElection(t, 3)
+		f.peers[2].roundTrips.addSample(f.now-test.age, test.roundTrip)
+		if actual := e.getVoteTimeout(); actual != test.expected {
+			t.Errorf("%+v: the timeout is %v", test, actual)
+		}
+	}
+}

@@ -119,6 +119,7 @@ func (h *Host) loadGroup(log *logstore.Group) *Group {
 }
 
 func (g *Group) resetLeaderState() {
+	g.handoverTickCount = 0
 	g.followers = followerTracker{replicaState: &g.replicaState, host: g.host, group: g, buffer: g.machine}
 	g.reconfigurer = reconfigurer{replicaState: &g.replicaState, host: g.host, group: g, followers: &g.followers}
 }
@@ -214,6 +215,7 @@ func (g *Group) tick() {
 	g.recordCommitIndex()
 	g.barriers.tick(g.host.now)
 	if g.state == raft.StateLeader {
+		g.handoverTickCount = max(0, g.handoverTickCount-1)
 		g.node.Tick()
 		g.followers.tick()
 		g.host.isDegraded = g.host.isDegraded || g.followers.hasLaggingVoter

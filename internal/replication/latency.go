@@ -43,6 +43,15 @@ func (s *latencySamples) addSample(now, latency time.Duration) {
 	s.count++
 }
 
+// getNewestLatency returns 0 without a sample in latencyWindow.
+func (s *latencySamples) getNewestLatency(now time.Duration) time.Duration {
+	newest := s.samples[(s.count+maxSampleCount-1)%maxSampleCount]
+	if now-newest.time > latencyWindow {
+		return 0
+	}
+	return newest.latency
+}
+
 func (s *latencySamples) getSummary(now time.Duration) LatencySummary {
 	latencies := make([]time.Duration, 0, maxSampleCount)
 	for _, sample := range s.samples[:min(s.count, maxSampleCount)] {

@@ -42,6 +42,9 @@ func (g *Group) handleReady(ready raft.Ready) {
 		case message.GetType() == raftpb.MsgStorageApply:
 			g.logLoader.applies.addMessage(message)
 		case message.GetType() == raftpb.MsgReadIndex: // A deposed leader forwards it, but fails its barriers.
+		case message.GetType() == raftpb.MsgTimeoutNow:
+			g.handoverTickCount = quorumCheckTicks
+			g.send(message)
 		case !g.followers.shouldDrop(message) && !g.followers.throttleAppend(message):
 			g.send(message)
 		}

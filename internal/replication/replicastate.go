@@ -26,6 +26,10 @@ type replicaState struct {
 	state     raft.StateType
 	leaderID  uint64
 	isLeading bool
+	// handoverTickCount is the number of ticks for which a leader still waits for the campaign that it has requested.
+	// raft abandons a transfer after quorumCheckTicks, which a saturated network needs for the two round trips. An
+	// entry that is proposed then makes the candidate lose, after it has deposed this leader.
+	handoverTickCount int
 }
 
 // nodeView is what the parts of a Group use of the Host.
@@ -65,7 +69,7 @@ func (s *replicaState) Leader() *rpb.Member { return findMember(s.knownMembershi
 
 // CanPropose reports whether Propose would succeed.
 func (s *replicaState) CanPropose() bool {
-	if !s.isLeading {
+	if !s.isLeading || s.handoverTickCount > 0 {
 		return false
 	}
 	status := s.node.BasicStatus()

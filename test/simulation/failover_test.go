@@ -7,8 +7,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/replication"
 )
 
 // warmUp returns once the nodes have observed each other for long enough to use their shortest timeouts.
@@ -136,6 +138,35 @@ func TestSurvivorsShareTheLeadershipsOfAFailedNode(t *testing.T) {
 		if first, second := s.countLedPartitions(s.b), s.countLedPartitions(s.c); first != 3 || second != 3 {
 			s.fail("the survivors lead %d and %d partitions, expected 3 each", first, second)
 		}
+		release()
+	})
+}
+
+func TestSaturatedLeaderHandsOverInOneTerm(t *testing.T) {
+	runScenario(t, useThreePartitions, func(s *scenario) {
+		s.warmUp()
+		release := s.c.holdDown(false)
+		for delay := 20 * time.Millisecond; delay <= 280*time.Millisecond; delay += 20 * time.Millisecond {
+			s.network.sendDelays[s.a.address] = delay
+			s.sleep(100 * time.Millisecond)
+		}
+		s.sleep(500 * time.Millisecond)
+		index := slices.IndexFunc(s.inspectGroups(), func(view *groupView) bool {
+			return view.id > backend.HashSessionID(s.sessions[0].id)
+		}) - 1
+		leader := s.inspectGroups()[index].findLeader()
+		term := leader.Term()
+		// The node's agent keeps restoring the target of the cluster map.
+		target := replication.Target{LeaderNodeID: s.b.node.Host().NodeID()}
+		for delay := time.Duration(0); delay < 500*time.Millisecond; delay += time.Millisecond {
+			s.scheduler.AfterFunc(delay, func() { leader.SetTarget(target) })
+		}
+		s.sendWritesForOneSecond(s.a)
+		s.sleep(500 * time.Millisecond)
+		if next := s.inspectGroups()[index].findLeader(); next.machine != s.b || next.Term() != term+1 {
+			s.fail("expected %s to lead in term %d:\n%s", s.b.address, term+1, s.describeReplicas())
+		}
+		delete(s.network.sendDelays, s.a.address)
 		release()
 	})
 }
