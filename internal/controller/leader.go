@@ -103,7 +103,8 @@ func (l *leader) setMap(next *clustermap.Map) {
 	changes := next.GetUpdate(next.Epoch, previous.Version)
 	for _, node := range changes.Nodes {
 		logger.Info("node changed", "node", clustermap.FormatID(node.Id), "address", node.Address,
-			"state", node.State.String(), "is_joining", node.IsJoining, "slow_reason", node.SlowReason)
+			"state", node.State.String(), "is_joining", node.IsJoining, "slow_reason", node.SlowReason,
+			"is_saturated", node.IsSaturated)
 	}
 	for _, group := range changes.Groups {
 		old := previous.GetGroup(group.FirstHash)

@@ -24,7 +24,7 @@ func newLeaderships() leaderships {
 
 // balanceLeaderships records the results of elections in draft, and requests the next transfers.
 func (l *leader) balanceLeaderships(draft *clustermap.Draft, now, elapsed time.Duration) {
-	l.followElections(draft, now)
+	isWinner := l.followElections(draft, now)
 	nodes, partitions := draft.GetBalancerInput(l.observations)
 	measurements := make([]balancer.Measurement, len(nodes))
 	for index, load := range balancer.GetLoads(len(nodes), partitions) {
@@ -32,17 +32,21 @@ func (l *leader) balanceLeaderships(draft *clustermap.Draft, now, elapsed time.D
 		report := l.observations.reports[id]
 		measurements[index] = balancer.Measurement{
 			NodeID: id, Load: load, Utilization: report.GetUtilization(),
-			CommitSeconds: report.GetProcess().GetMeanCommitSeconds(),
+			CommitSeconds: report.GetProcess().GetMeanCommitSeconds(), HasWonElection: isWinner[id],
 		}
 	}
 	for _, partition := range partitions {
 		leader := &measurements[partition.Leader]
-		leader.LeaderCount++
 		if len(partition.Receivers) == 1 && measurements[partition.Receivers[0]].CommitSeconds > leader.CommitSeconds {
 			leader.WaitsForFollower = true
 		}
 	}
 	l.leaderships.costs.UpdateNodes(nodes, measurements, elapsed)
+	for index, node := range nodes {
+		if record := draft.Nodes[index]; record.IsSaturated != node.IsSaturated {
+			draft.EditNode(record).IsSaturated = node.IsSaturated
+		}
+	}
 	for _, transfer := range balancer.PlanTransfers(nodes, partitions) {
 		group := draft.Groups[transfer.Partition]
 		draft.SetTargetLeader(group, draft.Nodes[transfer.Receiver].Id)
@@ -50,8 +54,10 @@ func (l *leader) balanceLeaderships(draft *clustermap.Draft, now, elapsed time.D
 	}
 }
 
-// followElections makes each actual leader the target leader, unless a transfer can still succeed.
-func (l *leader) followElections(draft *clustermap.Draft, now time.Duration) {
+// followElections makes each actual leader the target leader, unless a transfer can still succeed. It returns
+// the IDs of the nodes that thereby became one.
+func (l *leader) followElections(draft *clustermap.Draft, now time.Duration) map[uint64]bool {
+	isWinner := map[uint64]bool{}
 	for _, group := range draft.GetPartitions() {
 		report := l.observations.GetLeaderReport(group)
 		if !slices.Contains(group.TargetNodeIds, report.GetLeaderNodeId()) ||
@@ -61,8 +67,10 @@ func (l *leader) followElections(draft *clustermap.Draft, now time.Duration) {
 		isExpired := now >= l.leaderships.transferDeadlines[group.FirstHash]
 		if isExpired || slices.Contains(report.UnreadyNodeIds, group.TargetLeaderId) {
 			draft.SetTargetLeader(group, report.LeaderNodeId)
+			isWinner[report.LeaderNodeId] = true
 		}
 	}
+	return isWinner
 }
 
 // pushMap sends the committed map to the targets of groups, which would otherwise get it after their next report.

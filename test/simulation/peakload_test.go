@@ -191,6 +191,28 @@ func TestSlowCPUAtPeakLoadFailsNoCommit(t *testing.T) {
 	}, requireNoFailure)
 }
 
+// The two faults together leave no spare capacity, so calls may be refused while they last.
+func TestKillBesideSaturatedNodeAtPeakLoadRecovers(t *testing.T) {
+	runAtPeakLoad(t, func(f *fleet) {
+		saturated, leader := f.machines[2], f.machines[1]
+		saturated.cpu.costFactor *= 2
+		f.sleep(1500 * time.Millisecond) // The node is not marked as slow yet.
+		ledCount := f.countLedPartitions(saturated)
+		restart := leader.holdDown(false)
+		f.sleep(200 * time.Millisecond)
+		if count := f.countLedPartitions(saturated) - ledCount; count > 2 {
+			f.fail("the saturated node inherited %d of 4 partitions; expected at most 2", count)
+		}
+		saturated.cpu.costFactor /= 2
+		f.sleep(faultDuration)
+		restart()
+	}, func(f *fleet, start, _ time.Duration) {
+		if count := f.computeFigures(start+5*time.Second, timeLimit).countFailures(); count > 0 {
+			f.fail("%d calls failed while the killed node was the only fault; expected none", count)
+		}
+	})
+}
+
 func TestBurstAtPeakLoadFailsNoCommit(t *testing.T) {
 	runAtPeakLoad(t, func(f *fleet) {
 		f.rate = 2 * fleetRate

@@ -28,8 +28,8 @@ func (s *scenario) startSteadyLoad() {
 	}
 }
 
-func (s *scenario) countLedPartitions(m *machine) (count int) {
-	views := s.inspectGroups()
+func (sim *simulatedCluster) countLedPartitions(m *machine) (count int) {
+	views := sim.inspectGroups()
 	for _, view := range views[:len(views)-1] {
 		if view.findLeader().machine == m {
 			count++

@@ -39,6 +39,8 @@ type Node struct {
 	// HasBacklog reports that commits wait for the node. It then receives no leadership, and gives
 	// the next one without waiting for the last.
 	HasBacklog bool
+	// IsSaturated reports a recent backlog. It affects only the order of succession.
+	IsSaturated bool
 	// Cost is the utilization per unit of load. It is positive; see CostModel.
 	Cost float64
 	// Surcharge is the fraction by which this node appears to be more expensive than that.
@@ -162,17 +164,22 @@ type chainSearch struct {
 	best          chain
 }
 
+// canReceive is false for a source of prefix, which would close a cycle.
+func (s *chainSearch) canReceive(prefix chain, index int) bool {
+	node := s.nodes[index]
+	isSource := func(transfer Transfer) bool { return s.partitions[transfer.Partition].Leader == index }
+	return node.IsLive && !node.IsTransferring && !node.HasBacklog && !slices.ContainsFunc(prefix.transfers, isSource)
+}
+
 // extendChain tries each transfer from source, to which prefix has given receivedWeight.
 func (s *chainSearch) extendChain(prefix chain, source int, receivedWeight float64) {
-	s.nodes[source].IsTransferring = true // This excludes cycles.
-	defer func() { s.nodes[source].IsTransferring = false }()
 	for _, index := range s.ledPartitions[source] {
 		partition := &s.partitions[index]
 		if len(prefix.transfers) > 0 && s.getPressure(source, receivedWeight-partition.Weight) >= s.pressureLimit {
 			continue
 		}
 		for _, receiver := range partition.Receivers {
-			if !s.nodes[receiver].IsLive || s.nodes[receiver].IsTransferring || s.nodes[receiver].HasBacklog {
+			if !s.canReceive(prefix, receiver) {
 				continue
 			}
 			next := chain{

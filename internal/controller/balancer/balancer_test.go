@@ -124,7 +124,8 @@ func (r *ring) measure(t *testing.T, model *CostModel, duration time.Duration, u
 	for range duration / step {
 		var measurements []Measurement
 		for index, load := range GetLoads(len(r.nodes), r.partitions) {
-			measurements = append(measurements, Measurement{uint64(index), 0, load, 0.85, 0.01, false})
+			measurements = append(measurements,
+				Measurement{NodeID: uint64(index), Load: load, Utilization: 0.85, CommitSeconds: 0.01})
 		}
 		measurements[0].Utilization, measurements[0].CommitSeconds = utilization, 0.01*latencyFactor
 		model.UpdateNodes(r.nodes, measurements, step)

@@ -16,17 +16,20 @@ const (
 	// times as long as a backlog requires, and downward while the node is faster than the median. The rise is
 	// logarithmic, so a burst hardly counts and an overload counts at once. Otherwise it falls in forgettingTime.
 	adjustmentTime, forgettingTime = 2 * time.Second, time.Minute
-	// settlingTime after a node has gained a leadership, its backlog may still be that of the election.
+	// settlingTime after a node has won an unplanned election, its backlog may still be that of the failover.
 	settlingTime = 2500 * time.Millisecond
+	// A node is saturated from a surcharge of saturatedSurcharge, which can cost it a leadership, until it has none.
+	saturatedSurcharge = 0.1
 )
 
 // Measurement describes a node's last second. A value of 0 is unknown.
 type Measurement struct {
 	NodeID                           uint64
-	LeaderCount                      int
 	Load, Utilization, CommitSeconds float64
 	// WaitsForFollower reports that the node's quorum needs a follower whose own commits take even longer.
 	WaitsForFollower bool
+	// HasWonElection reports a leadership that the node has just gained without a transfer.
+	HasWonElection bool
 }
 
 // CostModel estimates Node.Cost. The zero value is valid.
@@ -42,26 +45,27 @@ type CostModel struct {
 
 type nodeCost struct {
 	// surcharge is the fraction by which the node's cost exceeds the common one.
-	surcharge     float64
-	hasBacklog    bool
-	leaderCount   int
-	timeSinceGain time.Duration
+	surcharge         float64
+	hasBacklog        bool
+	isSaturated       bool
+	timeSinceElection time.Duration
 }
 
 func (n nodeCost) addMeasurement(measured Measurement, medianSeconds float64, elapsed time.Duration) nodeCost {
-	n.timeSinceGain += elapsed
-	if measured.LeaderCount > n.leaderCount {
-		n.timeSinceGain = 0
+	n.timeSinceElection += elapsed
+	if measured.HasWonElection {
+		n.timeSinceElection = 0
 	}
-	n.leaderCount = measured.LeaderCount
 	if measured.WaitsForFollower {
 		measured.CommitSeconds = medianSeconds
 	}
-	isBusy, step := measured.Utilization > BusyUtilization, elapsed.Seconds()/adjustmentTime.Seconds()
+	// A node whose network is saturated can stay below BusyUtilization.
+	isBusy := measured.Utilization > slowPressure
+	step := elapsed.Seconds() / adjustmentTime.Seconds()
 	n.hasBacklog = isBusy && measured.CommitSeconds > backlogFactor*medianSeconds
 	switch {
 	case n.hasBacklog:
-		if n.timeSinceGain >= settlingTime {
+		if n.timeSinceElection >= settlingTime {
 			n.surcharge += step * math.Log2(measured.CommitSeconds/(backlogFactor*medianSeconds)) / 2
 		}
 	case measured.CommitSeconds <= medianSeconds && (measured.CommitSeconds > 0 || !isBusy):
@@ -70,11 +74,12 @@ func (n nodeCost) addMeasurement(measured Measurement, medianSeconds float64, el
 		n.surcharge -= elapsed.Seconds() / forgettingTime.Seconds()
 	}
 	n.surcharge = min(max(n.surcharge, 0), 1)
+	n.isSaturated = n.surcharge > saturatedSurcharge || n.isSaturated && n.surcharge > 0
 	return n
 }
 
 // UpdateNodes adds one measurement per node as a sample of length elapsed, and sets each node's Cost,
-// Surcharge and HasBacklog.
+// Surcharge, HasBacklog and IsSaturated.
 func (c *CostModel) UpdateNodes(nodes []Node, measurements []Measurement, elapsed time.Duration) {
 	decay := math.Exp(-elapsed.Seconds() / costTimeConstant.Seconds())
 	c.utilization *= decay
@@ -99,8 +104,10 @@ func (c *CostModel) UpdateNodes(nodes []Node, measurements []Measurement, elapse
 	}
 	costs := make(map[uint64]nodeCost, len(measurements))
 	for index, measured := range measurements {
+		node := &nodes[index]
 		cost := c.nodes[measured.NodeID].addMeasurement(measured, medianSeconds, elapsed)
-		nodes[index].Cost, nodes[index].Surcharge, nodes[index].HasBacklog = commonCost, cost.surcharge, cost.hasBacklog
+		node.Cost, node.Surcharge = commonCost, cost.surcharge
+		node.HasBacklog, node.IsSaturated = cost.hasBacklog, cost.isSaturated
 		costs[measured.NodeID] = cost
 	}
 	c.nodes = costs

@@ -160,8 +160,10 @@ type NodeRecord struct {
 	SlowReason string `protobuf:"bytes,11,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
 	// The node has joined at a new address without reading the store, so the cluster's claim there lacks the address.
 	HasUnrecordedAddress bool `protobuf:"varint,12,opt,name=has_unrecorded_address,json=hasUnrecordedAddress,proto3" json:"has_unrecorded_address,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The balancer has seen a backlog on the node, and relieves it of leaderships.
+	IsSaturated   bool `protobuf:"varint,13,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -267,6 +269,13 @@ func (x *NodeRecord) GetSlowReason() string {
 func (x *NodeRecord) GetHasUnrecordedAddress() bool {
 	if x != nil {
 		return x.HasUnrecordedAddress
+	}
+	return false
+}
+
+func (x *NodeRecord) GetIsSaturated() bool {
+	if x != nil {
+		return x.IsSaturated
 	}
 	return false
 }
@@ -2561,7 +2570,7 @@ var File_qcommit_internal_controller_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
-	"!qcommit/internal/controller.proto\x12\x10qcommit.internal\x1a\x1dqcommit/internal/format.proto\x1a\"qcommit/internal/replication.proto\x1a\x16qcommit/v1/admin.proto\"\x8e\x03\n" +
+	"!qcommit/internal/controller.proto\x12\x10qcommit.internal\x1a\x1dqcommit/internal/format.proto\x1a\"qcommit/internal/replication.proto\x1a\x16qcommit/v1/admin.proto\"\xb1\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -2577,7 +2586,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	" \x01(\bR\tisJoining\x12\x1f\n" +
 	"\vslow_reason\x18\v \x01(\tR\n" +
 	"slowReason\x124\n" +
-	"\x16has_unrecorded_address\x18\f \x01(\bR\x14hasUnrecordedAddress\"\xf8\x03\n" +
+	"\x16has_unrecorded_address\x18\f \x01(\bR\x14hasUnrecordedAddress\x12!\n" +
+	"\fis_saturated\x18\r \x01(\bR\visSaturated\"\xf8\x03\n" +
 	"\vGroupRecord\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x18\n" +

@@ -41,6 +41,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.IsJoining = m.IsJoining
 	r.SlowReason = m.SlowReason
 	r.HasUnrecordedAddress = m.HasUnrecordedAddress
+	r.IsSaturated = m.IsSaturated
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -983,6 +984,16 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.IsSaturated {
+		i--
+		if m.IsSaturated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.HasUnrecordedAddress {
 		i--
@@ -3535,6 +3546,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if m.HasUnrecordedAddress {
 		n += 2
 	}
+	if m.IsSaturated {
+		n += 2
+	}
 	if m.PendingErasureTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingErasureTime))
 	}
@@ -4840,6 +4854,26 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUnrecordedAddress = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSaturated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSaturated = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PendingErasureTime", wireType)
@@ -10384,6 +10418,26 @@ func (m *NodeRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasUnrecordedAddress = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSaturated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSaturated = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PendingErasureTime", wireType)
