@@ -76,7 +76,8 @@ The healthy p99 of that run was already 100 ms instead of 50.
 
 ## Left
 
-- A slow node that is the only remaining follower of many partitions still receives leaderships. That was the worst of the 30 faults.
+[saturated-nodes.md](saturated-nodes.md) has the causes of those failures.
+
 - After several faults, leaders are often not at their homes, and a node sends to four followers instead of two. Segments per node rose from
   100,000/s to about 125,000. Nothing returns a balanced cycle of displaced partitions.
 - With a node down, each commit needs both survivors. On 5 VMs the median rises from 12 to 20 ms although the load is even.

@@ -101,6 +101,7 @@ type Manager struct {
 	lastBatch      *pb.ResponseBatch
 	entryBuffer    []byte
 	pacer          roundPacer
+	congestion     *pacing.Congestion
 	appliedRecords recordBatch
 
 	admission                                  *admission.Controller
@@ -125,10 +126,12 @@ type Manager struct {
 
 // NewManager returns a Manager without partitions. Canceling ctx ends its tasks and waiting requests.
 func NewManager(ctx context.Context, options Options) *Manager {
+	congestion := new(pacing.Congestion)
 	isFlushLate := new(atomic.Bool)
 	return &Manager{
 		startTime: options.Runtime.Now(), startedAt: options.Runtime.Elapsed(),
-		isFlushLate: isFlushLate, ctx: ctx, options: options, host: options.Host,
+		ctx: pacing.WithCongestion(ctx, congestion), congestion: congestion,
+		isFlushLate: isFlushLate, options: options, host: options.Host,
 		metrics: newMetrics(options.Registerer),
 		maintainerOptions: compaction.Options{
 			Scheduler: options.Scheduler,
@@ -237,6 +240,7 @@ func (m *Manager) StartIteration() {
 	m.options.Scheduler.RecordInflow(m.inflowBytes, m.replicaInflowBytes)
 	m.inflowBytes, m.replicaInflowBytes = 0, 0
 	m.updatePinLimit()
+	m.congestion.FinishWindow(timeouts.TickInterval/2, !m.needsFullSpeed())
 	m.updateForecast()
 	m.updateIndexFill()
 	m.metrics.update(m)

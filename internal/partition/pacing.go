@@ -37,10 +37,9 @@ func (m *Manager) waitForLateFlush(ctx context.Context, size int64) *pacing.Sche
 // needsFullSpeed is false for a spilled backlog, which waitForLateFlush paces.
 func (m *Manager) needsFullSpeed() bool { return m.backlogFill > maxPacedFill && m.spilledBytes == 0 }
 
-// expediteUrgentUploads ends the pacing of uploads that a caller waits for, or that are behind.
+// expediteUrgentUploads ends the pacing of uploads that a caller waits for, or that the buffer needs.
 func (f *flusher) expediteUrgentUploads() {
-	isBehind := len(f.uploader.uploads) > 1 || f.partition.manager.needsFullSpeed()
-	if isBehind || len(f.requests) > 0 || f.splitter.requestedAt != 0 {
+	if f.partition.manager.needsFullSpeed() || len(f.requests) > 0 || f.splitter.requestedAt != 0 {
 		for _, running := range f.uploader.uploads {
 			running.schedule.RemoveLimit()
 		}

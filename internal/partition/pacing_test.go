@@ -21,9 +21,9 @@ func TestFlushIsPacedUnlessUrgent(t *testing.T) {
 		"waiter":         {time.Second, 0, func(f *flusher) { f.requests = []flushWaiter{{}} }},
 		"split":          {time.Second, 0, func(f *flusher) { f.splitter.requestedAt = 1 }},
 		"filling buffer": {time.Second, 0, func(f *flusher) { f.partition.manager.backlogFill = 0.3 }},
-		"backlog": {
-			time.Second, 0, func(f *flusher) { f.uploader.uploads = append(f.uploader.uploads, f.uploader.uploads[0]) },
-		},
+		"second upload": {time.Second, 600 * time.Millisecond, func(f *flusher) {
+			f.uploader.uploads = append(f.uploader.uploads, f.uploader.uploads[0])
+		}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			manager := &Manager{options: Options{

@@ -215,8 +215,10 @@ func (w *writer) completeProposal(index uint64, bufferedSize int64) {
 	}
 	m.admission.ChargeOverhead(bufferedSize)
 	m.metrics.writes.Add(float64(len(completed.writes)))
-	m.pacer.latency.Add(m.host.Now() - completed.proposedAt)
-	m.metrics.replicationDuration.Observe((m.host.Now() - completed.proposedAt).Seconds())
+	latency := m.host.Now() - completed.proposedAt
+	m.pacer.latency.Add(latency)
+	m.congestion.RecordLatency(latency)
+	m.metrics.replicationDuration.Observe(latency.Seconds())
 }
 
 func (w *writer) abandonProposals() {

@@ -1,0 +1,52 @@
+# Failing over onto a node that has no room
+
+## Problem
+
+In 30 minutes on 5 VMs, 6 of 30 faults failed 3,509 requests ([balancer.md](balancer.md)). Five partitions in 150 s reproduced it: one
+failed 582. A sample of each node every 250 ms showed the common condition. At any time one to three VMs have 8 to 15% steal time, and
+such a VM sends no more than about 20,000 packets/s. That is 9,000 commits/s, against 7,500 that each survivor must serve. Which VMs
+are affected changes within a minute, so two runs on the same VMs do not compare.
+
+## Causes and changes
+
+| Observation | Change |
+| --- | --- |
+| The successor was the follower that led least. The balancer had relieved the weakest node, so **that one inherited all four partitions**. | A slow or saturated node inherits in proportion to what it still leads. A node that leads little because it has just returned still inherits most. |
+| A transfer away from a saturated leader left its partition without a leader for 1.4 s. Round trips took 200 ms, so raft gave up the transfer and accepted proposals while the campaign was in transit. The candidate deposed the leader, and lost with its shorter log. | The leader proposes nothing for four ticks after it has requested the campaign. The vote timeout is at least two measured round trips. |
+| A new leader flushed the inherited memtables at once. Its output rose from 17 to 82 MB/s. | Background work yields while commits take twice their recent mean. A second upload no longer removes the pacing. |
+| A node with latencies of 100 to 500 ms kept its partitions for 4 s. Its utilization was 69 to 82%, around the 75% that a backlog required, and a planned transfer to it had suspended the check for 2.5 s. | A backlog requires 60%. Only an unplanned election suspends the check. |
+
+Failed requests at 36,000 commits/s, in alternating runs of 68 s with three pauses each:
+
+| Build | Runs |
+| --- | --- |
+| Before | 5,286; 730; 0 |
+| Only slow nodes inherit less, and background work yields for at most 3.5 s | 2,100; 485 |
+| All changes, and a slow node's surcharge never falls quickly | 0; 0 |
+
+These runs show no gain of a single change. The simulation reproduces the failed transfer (`TestSaturatedLeaderHandsOverInOneTerm`).
+
+## Rounds
+
+Rounds were paced only above 2,000 submissions/s per node, and at most 1.5 ms apart. At 130,000 commits/s, each of 100 nodes has 1,560.
+Both limits were switched every 5 s within one run on 24 VMs of 2 cores. Cells have the p50 and the p99 of the median second, in ms.
+
+| Commits/s per node | As before | Paced from 300/s | Up to 6 ms apart | Both |
+| --- | --- | --- | --- | --- |
+| 1,300 | 10.0/41 | 8.9/37 | 9.8/46 | 9.0/33 |
+| The same with a zone down | 16.3/110 | 12.0/66 | 16.5/104 | 12.2/67 |
+| 2,000 | 14.0/65 | 13.5/65 | 12.5/58 | 12.1/47 |
+
+The fixed rate is gone: a node paces whenever more than one submission arrives per interval. On 5 VMs of 4 cores, up to 5 ms made no
+difference beyond the noise.
+
+## Wrong guesses
+
+- **That a slow node should keep its surcharge.** It then stayed relieved for a minute after its cause had ended, and the simulation's p99
+  did not return within 1.5 times the healthy one. Removed.
+- **That displaced leaders explain a high healthy p99.** Periods with 125,000 segments/s had a median of 11 to 14 ms, and the start of the same
+  run had 21 ms with 100,000. Steal time explains it better, so nothing returns leaders to their homes.
+
+## Left
+
+A kill beside a node with half of its CPU leaves the simulated cluster no spare capacity. 8 of 120 seeds fail up to 34 of 71,000 calls.
