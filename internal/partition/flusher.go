@@ -159,11 +159,12 @@ func (f *flusher) needsSeal() bool {
 	if active.size == 0 || f.hasPendingSeal() || p.writer.largeWrites.current != nil {
 		return false
 	}
-	hasWaiter := f.requests.hasWaiterAfter(active.startIndex)
+	age, splitDelay := m.host.Now()-active.firstWriteAt, f.splitter.getSealDelay()
+	hasWaiter := f.requests.hasWaiterAfter(active.startIndex) && age >= splitDelay
 	isUnderPressure := p.getMemtableCount() == 1 && m.isBufferUnderPressure(p.group)
 	return f.sealer.isDue(sealConditions{
 		size: active.size, sizeLimit: m.getMemtableSize(),
-		age: m.host.Now() - active.firstWriteAt, ageLimit: m.getFlushInterval() + f.splitter.getSealDelay(),
+		age: age, ageLimit: m.getFlushInterval() + splitDelay,
 		isRequested: hasWaiter || isUnderPressure || f.splitter.requestedAt > active.firstWriteAt,
 		canUpload:   len(f.uploader.uploads) < maxUploadCount && f.uploader.manifestSize.err == nil,
 	})
