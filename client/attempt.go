@@ -50,6 +50,7 @@ func (call *call) fillRequest(request *pb.Request, now time.Time) {
 		request.Read = request.Read.CloneVT()
 		request.Read.WaitMs = getMillisecondsUntil(call.startTime.Add(wait), now)
 	}
+	selectV2Fields(request)
 	if call.hasCallerCommitID {
 		if !call.isOutcomeUnknown {
 			call.firstSendTime = cmp.Or(backend.GetFirstSendTime(call.ctx), now)
@@ -58,6 +59,18 @@ func (call *call) fillRequest(request *pb.Request, now time.Time) {
 			CallMs:       uint64(now.Sub(call.firstSendTime).Milliseconds()),
 			ConnectionMs: uint64(now.Sub(call.attempt.stream.connection.startTime).Milliseconds()),
 		}
+	}
+}
+
+// selectV2Fields makes an older node refuse request instead of ignoring an option that it does not know.
+func selectV2Fields(request *pb.Request) {
+	switch {
+	case request.Commit.GetMetadata() != nil:
+		request.CommitV2, request.Commit = request.Commit, nil
+	case request.Read.GetWithCommitTimes():
+		request.ReadV2, request.Read = request.Read, nil
+	case request.ListPartition.GetOrder() != pb.ListOrder_LIST_ORDER_UNSPECIFIED:
+		request.ListPartitionV2, request.ListPartition = request.ListPartition, nil
 	}
 }
 
@@ -84,6 +97,7 @@ func (call *call) abandonAttemptLocked() {
 func (c *Client) handleBatchLocked(s *stream, batch *pb.ResponseBatch) {
 	for _, response := range batch.Responses {
 		if call := c.pending.findAttempt(response.Id); call != nil {
+			explainUnknownOperation(response.Error)
 			c.handleResponseLocked(call, response)
 		}
 	}

@@ -67,7 +67,9 @@ func (call *call) setSession(sessionID string, class streamClass) {
 func (call *call) isWrite() bool { return call.request.Commit != nil || call.request.Delete != nil }
 
 // getSize returns about the size of the encoded request.
-func (call *call) getSize() int { return len(call.commit.Payload) + len(call.sessionID) + 64 }
+func (call *call) getSize() int {
+	return len(call.commit.Payload) + len(call.commit.Metadata) + len(call.sessionID) + 64
+}
 
 func (call *call) getCommitID() string {
 	return cmp.Or(call.request.Commit.GetCommitId(), call.request.Delete.GetCommitId())

@@ -63,6 +63,13 @@ func newUnavailableError(format string, arguments ...any) *Error {
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, format, arguments...)
 }
 
+// explainUnknownOperation rewords the answer of a node before version 0.3.0 to a V2 field. details may be nil.
+func explainUnknownOperation(details *Error) {
+	if details.GetMessage() == "the Request has 0 operations; expected 1" {
+		details.Message = "metadata, commit times and the order by recency need version 0.3.0 or later on every node"
+	}
+}
+
 func isAccessError(details *Error) bool {
 	return hasCode(details, pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
 }

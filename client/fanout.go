@@ -95,66 +95,68 @@ func (c *Client) flushPartition(ctx context.Context, hash uint64, sessionID stri
 	return response.GetFlushPartition().GetLastHash(), err
 }
 
-// List returns one page of sessions, sorted by ID. The response has a Cursor if there may be more. Behind many
-// deleted sessions, a page with a Cursor can be short or empty.
+// List returns one page of sessions, sorted by ID unless Order is set. The response has a Cursor if there may be more.
+// Behind many deleted sessions, a page with a Cursor can be short or empty.
 func (c *Client) List(ctx context.Context, request *ListRequest) (*ListResponse, error) {
 	if err := backend.ValidateList(request.Prefix, request.Limit); err != nil {
 		return nil, newRequestError(err)
 	}
-	if request.Cursor != "" && backend.ValidateSessionID(request.Cursor) != nil {
-		return nil, newRequestError(backend.NewInvalidArgumentError(
-			"cursor %.100q is invalid; expected the cursor of a list response", request.Cursor))
+	if err := backend.ValidateCursor(request.Order, request.Cursor); err != nil {
+		return nil, newRequestError(err)
 	}
 	limit := int(cmp.Or(request.Limit, backend.DefaultListLimit))
 	response := &ListResponse{Cursor: request.Cursor}
 	for {
-		round, err := c.listAfter(ctx, request.Prefix, response.Cursor, limit-len(response.Sessions))
+		round, err := c.listAfter(ctx, request, response.Cursor, limit-len(response.Sessions))
 		if err != nil {
 			return nil, err
 		}
-		response.Sessions, response.Cursor = append(response.Sessions, round.sessions...), round.lastID
+		response.Sessions, response.Cursor = append(response.Sessions, round.sessions...), round.lastKey
 		if len(response.Sessions) > limit {
-			response.Sessions, response.Cursor = response.Sessions[:limit], response.Sessions[limit-1].SessionId
+			response.Sessions, response.Cursor = response.Sessions[:limit], getSortKey(response.Sessions[limit-1])
 		}
-		if len(response.Sessions) == limit || round.lastID == "" || round.isShort {
+		if len(response.Sessions) == limit || round.lastKey == "" || round.isShort {
 			return response, nil
 		}
 	}
 }
 
-// listRound has all sessions with an ID above the requested one and at most lastID.
+func getSortKey(session *SessionSummary) string { return session.SortPrefix + session.SessionId }
+
+// listRound has all sessions with a sort key above the requested one and at most lastKey.
 type listRound struct {
 	sessions []*SessionSummary
-	// lastID is empty if there is no upper bound.
-	lastID string
-	// isShort is true if a partition has ended its scan at lastID because of deleted sessions.
+	// lastKey is empty if there is no upper bound.
+	lastKey string
+	// isShort is true if a partition has ended its scan at lastKey because of deleted sessions.
 	isShort bool
 }
 
 func (r *listRound) addPage(page *pb.ListPartitionResponse, hashes hashRange) {
-	lastID := page.GetLastScannedId()
+	lastKey := page.GetLastScannedId()
 	for _, session := range page.GetSessions() {
 		// The partition can be wider than the range that the call covers.
 		if hash := backend.HashSessionID(session.SessionId); hash >= hashes.first && hash <= hashes.last {
 			r.sessions = append(r.sessions, session)
 		}
-		lastID = max(lastID, session.SessionId)
+		lastKey = max(lastKey, getSortKey(session))
 	}
-	if page.GetHasMore() && (r.lastID == "" || lastID < r.lastID) {
-		r.lastID, r.isShort = lastID, page.LastScannedId != ""
+	if page.GetHasMore() && (r.lastKey == "" || lastKey < r.lastKey) {
+		r.lastKey, r.isShort = lastKey, page.LastScannedId != ""
 	}
 }
 
-// listAfter chooses the round's lastID for about expectedCount sessions.
+// listAfter chooses the round's lastKey for about expectedCount sessions.
 func (c *Client) listAfter(
-	ctx context.Context, prefix, afterID string, expectedCount int,
+	ctx context.Context, list *ListRequest, afterKey string, expectedCount int,
 ) (round listRound, err error) {
 	var mutex sync.Mutex // guards round
 	err = c.visitPartitions(ctx, func(ctx context.Context, hashes hashRange) (uint64, error) {
 		// IDs are spread evenly over the hashes, so a partition needs little more than its share.
 		share := float64(expectedCount) * float64(hashes.last-hashes.first) / math.MaxUint64
 		request := &pb.ListPartitionRequest{
-			FirstHash: hashes.first, Prefix: prefix, AfterSessionId: afterID, AcceptsShortPage: true,
+			FirstHash: hashes.first, Prefix: list.Prefix, Order: list.Order,
+			AfterSessionId: afterKey, AcceptsShortPage: true,
 			Limit: min(uint32(share+4*math.Sqrt(share))+8, uint32(expectedCount)),
 		}
 		response, err := c.execute(ctx, &call{
@@ -169,8 +171,10 @@ func (c *Client) listAfter(
 		return response.GetListPartition().GetLastHash(), nil
 	})
 	round.sessions = slices.DeleteFunc(round.sessions, func(session *SessionSummary) bool {
-		return round.lastID != "" && session.SessionId > round.lastID
+		return round.lastKey != "" && getSortKey(session) > round.lastKey
 	})
-	slices.SortFunc(round.sessions, func(a, b *SessionSummary) int { return strings.Compare(a.SessionId, b.SessionId) })
+	slices.SortFunc(round.sessions, func(a, b *SessionSummary) int {
+		return cmp.Or(strings.Compare(a.SortPrefix, b.SortPrefix), strings.Compare(a.SessionId, b.SessionId))
+	})
 	return round, err
 }

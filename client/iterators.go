@@ -129,6 +129,7 @@ func (r *pageReader) readPage(ctx context.Context) (*ReadResponse, error) {
 	}
 	r.hasPage, r.rewriteVersion = true, page.RewriteVersion
 	r.request = &ReadRequest{SessionId: request.SessionId, FromIndex: new(max(page.NextIndex, request.GetFromIndex()))}
+	r.request.WithCommitTimes = request.WithCommitTimes
 	if request.Limit > 0 {
 		r.request.Limit = request.Limit - (page.NextIndex - page.FirstIndex)
 		r.isLimitReached = r.request.Limit == 0

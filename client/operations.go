@@ -33,6 +33,9 @@ type (
 	FlushResponse  = pb.FlushResponse
 )
 
+// OrderRecent is the ListRequest.Order that starts with the most recently updated session.
+const OrderRecent = pb.ListOrder_LIST_ORDER_RECENT
+
 // largeCommitSize is the payload size from which a commit uses the connection for large commits.
 const largeCommitSize = 64 << 10
 
@@ -84,6 +87,7 @@ func newCommitCall(request *CommitRequest) (*call, error) {
 	commit.ExpectedVersion = clonePointer(request.ExpectedVersion)
 	commit.TruncateFrom = clonePointer(request.TruncateFrom)
 	commit.TrimBefore = clonePointer(request.TrimBefore)
+	commit.Metadata = slices.Clone(request.Metadata)
 	call.request.Commit = commit
 	call.setSession(request.SessionId, smallWrites)
 	if len(commit.Payload) >= largeCommitSize {
@@ -105,7 +109,7 @@ func validateCommit(request *CommitRequest) *Error {
 	if err := validateWrite(request.SessionId, request.CommitId); err != nil {
 		return err
 	}
-	return backend.ValidateMessages(request.Messages)
+	return cmp.Or(backend.ValidateMetadataSize(request.Metadata), backend.ValidateMessages(request.Messages))
 }
 
 func validateWrite(sessionID, commitID string) *Error {
@@ -215,7 +219,7 @@ func decodePage(sessionID string, page *ReadResponse) (_ *ReadResponse, err erro
 	return page, nil
 }
 
-// Stat returns the version and index range of a session.
+// Stat returns the version, index range and metadata of a session.
 func (c *Client) Stat(ctx context.Context, request *StatRequest) (*StatResponse, error) {
 	if err := backend.ValidateSessionID(request.SessionId); err != nil {
 		return nil, newRequestError(err)

@@ -19,10 +19,12 @@ func init() { commandConstructors = append(commandConstructors, newCommitCommand
 
 type commitFlags struct {
 	clientFlags
-	file     string
-	isEmpty  bool
-	commitID string
-	encoding messagetext.Encoding
+	file           string
+	isEmpty        bool
+	commitID       string
+	metadata       string
+	clearsMetadata bool
+	encoding       messagetext.Encoding
 }
 
 func newCommitCommand() *cobra.Command {
@@ -34,7 +36,8 @@ func newCommitCommand() *cobra.Command {
 			"each line of --file or of standard input is one.",
 		Example: `  qcommit commit chat/1 '{"role":"user","content":"Hello"}'
   qcommit commit chat/1 --truncate-from 0 --expected-version 7 < summary.jsonl
-  qcommit commit chat/1 --empty --trim-before 100`,
+  qcommit commit chat/1 --empty --trim-before 100
+  qcommit commit chat/1 --empty --metadata '{"title":"Trip to Oslo"}'`,
 		Args: withUsageHint(cobra.MinimumNArgs(1)),
 		RunE: flags.run,
 	}
@@ -42,7 +45,7 @@ func newCommitCommand() *cobra.Command {
 	command.Annotations[cli.DataArgumentsAnnotation] = ""
 	command.Flags().StringVar(&flags.file, "file", "", "read one message per line from this file; - is standard input")
 	command.Flags().BoolVar(&flags.isEmpty, "empty", false,
-		"commit no messages: only create, truncate or trim the session")
+		"commit no messages: only create, truncate or trim the session, or change its metadata")
 	command.Flags().Var(&flags.encoding, "encoding",
 		"form of each message (default text for arguments, json for lines)")
 	command.Flags().StringVar(&flags.commitID, "commit-id", "",
@@ -51,17 +54,24 @@ func newCommitCommand() *cobra.Command {
 		"fail unless the session has this version; 0 means that it does not exist")
 	command.Flags().Uint64("truncate-from", 0, "first remove the messages from this index on")
 	command.Flags().Uint64("trim-before", 0, "also remove the messages before this index")
+	command.Flags().StringVar(&flags.metadata, "metadata", "", "replace the session's metadata with this `JSON` value")
+	command.Flags().BoolVar(&flags.clearsMetadata, "clear-metadata", false, "remove the session's metadata")
+	command.MarkFlagsMutuallyExclusive("metadata", "clear-metadata")
 	return command
 }
 
 func (f *commitFlags) run(command *cobra.Command, arguments []string) error {
+	var metadata []byte
+	if f.metadata != "" || f.clearsMetadata {
+		metadata = []byte(f.metadata)
+	}
 	messages, err := f.loadMessages(command, arguments[1:])
 	if err != nil {
 		return err
 	}
 	return f.withClient(func(cluster *client.Client) error {
 		response, err := cluster.Commit(command.Context(), &client.CommitRequest{
-			SessionId: arguments[0], Messages: messages, CommitId: f.commitID,
+			SessionId: arguments[0], Messages: messages, CommitId: f.commitID, Metadata: metadata,
 			ExpectedVersion: getOptionalUint64(command, "expected-version"),
 			TruncateFrom:    getOptionalUint64(command, "truncate-from"),
 			TrimBefore:      getOptionalUint64(command, "trim-before"),

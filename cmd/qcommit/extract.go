@@ -45,8 +45,8 @@ func newExtractCommand() *cobra.Command {
 
 Each DIRECTORY is a node's data directory or a WAL directory, or a copy of one. A partition needs two of
 its three replicas, because one alone can be outdated. "qcommit import" removes nothing, so each session
-with an unflushed delete, trim or truncation is listed on standard error, as a JSON line with the range of
-flushed messages that remain.`,
+with an unflushed delete, trim, truncation or replacement of metadata is listed on standard error, as a JSON
+line with the range of flushed messages that remain.`,
 		Example: "  qcommit extract old/node-0 old/node-1 > unflushed.jsonl\n  qcommit import unflushed.jsonl",
 		Args:    withUsageHint(cobra.MinimumNArgs(1)),
 		RunE: func(command *cobra.Command, paths []string) error {
@@ -167,6 +167,9 @@ func (e *extraction) reportRemoval(session *extract.Session) error {
 	if !session.Head.IsDeleted {
 		removal["truncate_from"] = session.KeptEndIndex
 		removal["trim_before"] = min(session.Head.FirstIndex, session.KeptEndIndex)
+		if session.HasMetadataRemoval {
+			removal["clear_metadata"] = true
+		}
 	}
 	return json.NewEncoder(e.errorOutput).Encode(removal)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -11,21 +12,22 @@ import (
 
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/messagetext"
 )
 
 func init() { commandConstructors = append(commandConstructors, newListCommand) }
 
 type listFlags struct {
 	clientFlags
-	prefix, cursor string
-	limit          uint64
+	prefix, cursor, order string
+	limit                 uint64
 }
 
 func newListCommand() *cobra.Command {
 	var flags listFlags
 	command := &cobra.Command{
 		Use:   "list",
-		Short: "Print the ID, version and update time of each session, sorted by ID",
+		Short: "Print the ID, version, update time and metadata of each session",
 		Args:  withUsageHint(cobra.ExactArgs(0)),
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.withClient(func(cluster *client.Client) error { return flags.run(command, cluster) })
@@ -36,14 +38,20 @@ func newListCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.cursor, "cursor", "",
 		"continue after an earlier listing, from the cursor in its JSON")
 	command.Flags().Uint64Var(&flags.limit, "limit", 0, "print at most this many sessions (default all)")
+	command.Flags().StringVar(&flags.order, "order", "id", "id, or recent for the most recently updated session first")
 	return command
 }
 
 // run prints each page as it arrives, so that its memory does not depend on the session count.
 func (f *listFlags) run(command *cobra.Command, cluster *client.Client) error {
+	order, err := backend.ParseListOrder(f.order)
+	if err != nil {
+		return err
+	}
+	isTerminal := isTerminalStream(command.OutOrStdout())
 	// The writer keeps its first error for Flush.
 	writer := bufio.NewWriter(command.OutOrStdout())
-	request := &client.ListRequest{Prefix: f.prefix, Cursor: f.cursor}
+	request := &client.ListRequest{Prefix: f.prefix, Cursor: f.cursor, Order: order}
 	if f.isJSON {
 		fmt.Fprint(writer, `{"sessions":[`)
 	}
@@ -57,11 +65,13 @@ func (f *listFlags) run(command *cobra.Command, cluster *client.Client) error {
 		for _, session := range page.Sessions {
 			updateTime := formatUnixMicroseconds(session.UpdateTime)
 			if f.isJSON {
-				fmt.Fprintf(writer, `%s{"session_id":%s,"version":%d,"update_time":%q}`,
-					separator, quoteJSON(session.SessionId), session.Version, updateTime)
+				fmt.Fprintf(writer, `%s{"session_id":%s,"version":%d,"update_time":%q%s}`,
+					separator, quoteJSON(session.SessionId), session.Version, updateTime,
+					messagetext.AppendMetadataMember(nil, session.Metadata))
 				separator = ","
 			} else {
-				fmt.Fprintf(writer, "%s\t%d\t%s\n", session.SessionId, session.Version, updateTime)
+				fmt.Fprintf(writer, "%s\t%d\t%s%s\n", session.SessionId, session.Version, updateTime,
+					formatMetadata("\t", session.Metadata, isTerminal))
 			}
 		}
 		if err := writer.Flush(); err != nil {
@@ -79,6 +89,17 @@ func (f *listFlags) run(command *cobra.Command, cluster *client.Client) error {
 		fmt.Fprintln(writer, "]}")
 	}
 	return writer.Flush()
+}
+
+// formatMetadata returns label and metadata as one field of a line, or "" if metadata is empty.
+func formatMetadata(label string, metadata []byte, isTerminal bool) string {
+	if len(metadata) == 0 {
+		return ""
+	}
+	// A tab in JSON is insignificant whitespace, and would start another field.
+	metadata = bytes.ReplaceAll(metadata, []byte("\t"), []byte(" "))
+	line, _ := messagetext.Text.AppendLine([]byte(label), metadata, isTerminal) // Text accepts all bytes.
+	return string(line[:len(line)-1])
 }
 
 func quoteJSON(text string) []byte {

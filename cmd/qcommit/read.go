@@ -17,9 +17,10 @@ func init() { commandConstructors = append(commandConstructors, newReadCommand) 
 
 type readFlags struct {
 	clientFlags
-	limit       uint64
-	isFollowing bool
-	encoding    messagetext.Encoding
+	limit          uint64
+	isFollowing    bool
+	hasCommitTimes bool
+	encoding       messagetext.Encoding
 }
 
 func newReadCommand() *cobra.Command {
@@ -40,6 +41,8 @@ func newReadCommand() *cobra.Command {
 	command.Flags().Uint64("last-count", 0, "start this many messages before the end")
 	command.Flags().Uint64Var(&flags.limit, "limit", 0, "print at most this many messages (default all)")
 	command.Flags().BoolVarP(&flags.isFollowing, "follow", "f", false, "keep printing new messages")
+	command.Flags().BoolVar(&flags.hasCommitTimes, "with-commit-times", false,
+		"print the commit time and a tab before each message; with --json, add commit_times")
 	command.Flags().Var(&flags.encoding, "encoding",
 		"form of each message (default text; with --json, the first of json, text and base64 that fits)")
 	return command
@@ -48,7 +51,7 @@ func newReadCommand() *cobra.Command {
 func (f *readFlags) run(command *cobra.Command, cluster *client.Client, sessionID string) error {
 	ctx, output := command.Context(), command.OutOrStdout()
 	request := &client.ReadRequest{
-		SessionId: sessionID, Limit: f.limit,
+		SessionId: sessionID, Limit: f.limit, WithCommitTimes: f.hasCommitTimes,
 		FromIndex: getOptionalUint64(command, "from-index"), LastCount: getOptionalUint64(command, "last-count"),
 	}
 	readPages := cluster.ReadPages
@@ -69,6 +72,7 @@ func (f *readFlags) run(command *cobra.Command, cluster *client.Client, sessionI
 			merged = page
 		default:
 			page.Messages, page.FirstIndex = append(merged.Messages, page.Messages...), merged.FirstIndex
+			page.CommitTimes = append(merged.CommitTimes, page.CommitTimes...)
 			merged = page
 		}
 		if err != nil {
@@ -85,6 +89,9 @@ func (f *readFlags) printLines(output io.Writer, page *client.ReadResponse) erro
 	isTerminal, writer := isTerminalStream(output), bufio.NewWriterSize(output, 64<<10)
 	defer writer.Flush()
 	for offset, message := range page.Messages {
+		if f.hasCommitTimes {
+			fmt.Fprint(writer, formatUnixMicroseconds(page.CommitTimes[offset]), "\t")
+		}
 		line, err := cmp.Or(f.encoding, messagetext.Text).AppendLine(writer.AvailableBuffer(), message, isTerminal)
 		if err != nil {
 			return newMessageEncodingError(page, offset, err)
@@ -108,10 +115,18 @@ func (f *readFlags) printPage(output io.Writer, page *client.ReadResponse) (err 
 			return newMessageEncodingError(page, offset, err)
 		}
 	}
-	return cli.PrintJSON(output, map[string]any{
+	result := map[string]any{
 		"encoding": encoding, "messages": values, "first_index": page.FirstIndex, "next_index": page.NextIndex,
 		"version": page.Version, "has_more": page.HasMore,
-	})
+	}
+	if f.hasCommitTimes {
+		commitTimes := make([]string, len(page.CommitTimes))
+		for offset, commitTime := range page.CommitTimes {
+			commitTimes[offset] = formatUnixMicroseconds(commitTime)
+		}
+		result["commit_times"] = commitTimes
+	}
+	return cli.PrintJSON(output, result)
 }
 
 func newMessageEncodingError(page *client.ReadResponse, offset int, cause error) error {

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"encoding/json"
+
 	"github.com/spf13/cobra"
 
 	"github.com/qcommit/qcommit/client"
@@ -12,7 +14,7 @@ func newStatCommand() *cobra.Command {
 	var flags clientFlags
 	command := &cobra.Command{
 		Use:   "stat SESSION",
-		Short: "Print the version and index range of a session",
+		Short: "Print the version, index range and metadata of a session",
 		Args:  withUsageHint(cobra.ExactArgs(1)),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.withClient(func(cluster *client.Client) error {
@@ -21,11 +23,17 @@ func newStatCommand() *cobra.Command {
 					return err
 				}
 				updateTime := formatUnixMicroseconds(head.UpdateTime)
-				return flags.printResult(command, map[string]any{
+				result := map[string]any{
 					"version": head.Version, "first_index": head.FirstIndex, "next_index": head.NextIndex,
 					"update_time": updateTime, "flushed": head.Flushed,
-				}, "version      %d\nfirst_index  %d\nnext_index   %d\nupdate_time  %s\nflushed      %t",
-					head.Version, head.FirstIndex, head.NextIndex, updateTime, head.Flushed)
+				}
+				if len(head.Metadata) > 0 {
+					result["metadata"] = json.RawMessage(head.Metadata)
+				}
+				return flags.printResult(command, result,
+					"version      %d\nfirst_index  %d\nnext_index   %d\nupdate_time  %s\nflushed      %t%s",
+					head.Version, head.FirstIndex, head.NextIndex, updateTime, head.Flushed,
+					formatMetadata("\nmetadata     ", head.Metadata, isTerminalStream(command.OutOrStdout())))
 			})
 		},
 	}

@@ -1,26 +1,34 @@
 package controller
 
 import (
-	"slices"
-
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
-func isEncryptionEnabled(clusterMap *clustermap.Map) bool {
-	return clusterMap.GetGroup(GroupID).GetBucketFormatVersion() >= format.EncryptedVersion
+func getBucketFormatVersion(clusterMap *clustermap.Map) uint32 {
+	return clusterMap.GetGroup(GroupID).GetBucketFormatVersion()
 }
 
 // IsEncryptionEnabled reports whether merges may write format.EncryptedVersion. Any task may call it.
-func (a *Agent) IsEncryptionEnabled() bool { return isEncryptionEnabled(a.getMap()) }
+func (a *Agent) IsEncryptionEnabled() bool {
+	return getBucketFormatVersion(a.getMap()) >= format.EncryptedVersion
+}
+
+// IsMetadataEnabled reports whether commits may set metadata. Unlike the entry versions that peers announce, the map
+// is stored, so the answer does not change while a node is down. Any task may call it.
+func (a *Agent) IsMetadataEnabled() bool {
+	return getBucketFormatVersion(a.getMap()) >= format.MetadataVersion
+}
 
 // raiseBucketFormat waits for every node, because any of them can get a replica of any partition.
 func (l *leader) raiseBucketFormat(draft *clustermap.Draft) {
-	isOutdated := func(node *clustermap.Node) bool {
-		version := l.observations.reports[node.Id].GetMaxBucketFormatVersion()
-		return clustermap.OccupiesAddress(node) && version < format.EncryptedVersion
+	var version uint32 = format.MetadataVersion
+	for _, node := range draft.Nodes {
+		if clustermap.OccupiesAddress(node) {
+			version = min(version, l.observations.reports[node.Id].GetMaxBucketFormatVersion())
+		}
 	}
-	if !isEncryptionEnabled(&draft.Map) && !slices.ContainsFunc(draft.Nodes, isOutdated) {
-		draft.EditGroup(draft.GetGroup(GroupID)).BucketFormatVersion = format.EncryptedVersion
+	if version > getBucketFormatVersion(&draft.Map) {
+		draft.EditGroup(draft.GetGroup(GroupID)).BucketFormatVersion = version
 	}
 }

@@ -67,7 +67,7 @@ func (a *Agent) newReportMessage() *message {
 		SettingFlags: a.options.SettingFlags, Settings: a.options.Settings.GetRecord(), Process: a.describeProcess(),
 		Utilization: a.local.utilization.value, Disk: a.local.disk,
 		IsStoreUnconfirmed:     !a.options.Guard.IsStoreConfirmed(),
-		MaxBucketFormatVersion: cmp.Or(a.options.MaxBucketFormatVersion, format.EncryptedVersion),
+		MaxBucketFormatVersion: cmp.Or(a.options.MaxBucketFormatVersion, format.MetadataVersion),
 	})
 	return &message{Content: &controllerpb.ControlMessage_Report{Report: report}}
 }

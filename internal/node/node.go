@@ -171,6 +171,7 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 		Settings: n.settings, MaxProposalCount: c.MaxProposalCount, DiskCache: n.diskCache, Scheduler: n.scheduler,
 		FragmentSize: c.FragmentSize, PinLimit: c.MemoryCacheSize / 7 * 4,
 		IsEncryptionEnabled: func() bool { return n.agent.IsEncryptionEnabled() },
+		IsMetadataEnabled:   func() bool { return n.agent.IsMetadataEnabled() },
 	})
 	n.agent, err = controller.NewAgent(controller.AgentOptions{
 		ReadIndexPages: n.trees.ReadIndexPages, MeasureCPU: c.MeasureCPU,

@@ -98,7 +98,7 @@ func (m *Manager) isBufferUnderPressure(group *replication.Group) bool {
 }
 
 func getAdmissionSize(write *backend.Write) int64 {
-	return int64(len(write.Payload)+len(write.SessionID)) + recordOverhead
+	return int64(len(write.Payload)+len(write.SessionID)+write.GetMetadataSize()) + recordOverhead
 }
 
 // admit returns buffer_full unless the buffer has room for write.

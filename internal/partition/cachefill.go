@@ -175,7 +175,7 @@ func (f *cacheFill) copyMemtable(ctx context.Context, index int) error {
 		return err
 	}
 	hashRange, writer := format.GetRange(f.manifest), m.options.DiskCache.NewWriter(ctx)
-	for sessionIndex, sessionID := range source.table.sessionIDs.iterateIDs() {
+	for sessionIndex, sessionID := range source.table.sessionIDs.iterateStrings() {
 		if !hashRange.ContainsHash(backend.HashSessionID(sessionID)) {
 			continue
 		}
@@ -219,7 +219,7 @@ func (f *cacheFill) findPreviousHead(index int, sessionID string) (format.Head, 
 			return format.Head{}, false
 		}
 		if records, isFound := f.memtables[index].findChain(getSessionKey(sessionID)); isFound {
-			return records.getLast().Head, true
+			return f.memtables[index].getHead(records.last), true
 		}
 	}
 	head, isFound, err := f.previous.GetHead(sessionID)

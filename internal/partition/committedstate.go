@@ -9,9 +9,18 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
+// errMetadataDisabled is not UNAVAILABLE, which SDKs would retry on other replicas until their timeout.
+var errMetadataDisabled = backend.NewInvalidArgumentError(
+	"metadata is refused until every node has version 0.3.0 or later; upgrade or decommission the others")
+
 // These methods, and getHead, implement committedState.
 
 func (p *partition) getMemtables() []*memtable { return p.memtables }
+
+func (p *partition) isFirstInMemtable(key sessionKey) bool {
+	_, hasRecord := p.getActiveMemtable().findChain(key)
+	return !hasRecord || p.flusher.hasPendingSeal()
+}
 
 func (p *partition) findIndexedDedupRecord(write *backend.Write, pages tree.Pages) (format.DedupRecord, bool, error) {
 	flushed := p.getCachedTree(pages)
@@ -38,6 +47,9 @@ func (p *partition) measureWriteAge(firstSendTime time.Time) (age, window time.D
 }
 
 func (p *partition) admitWrite(write queuedWrite, head format.Head, quorumFill float64) *pb.Error {
+	if write.GetMetadataSize() > 0 && !p.manager.options.IsMetadataEnabled() {
+		return errMetadataDisabled
+	}
 	if err := p.checkIndexBudget(write.Write, head); err != nil {
 		return err
 	}

@@ -15,6 +15,8 @@ type committedState interface {
 	getHead(sessionID string, key sessionKey, pages tree.Pages) (format.Head, error)
 	// getMemtables returns those that are not spilled, oldest first.
 	getMemtables() []*memtable
+	// isFirstInMemtable reports whether a record that is proposed now may be its session's first in its memtable.
+	isFirstInMemtable(key sessionKey) bool
 	// findIndexedDedupRecord and isIndexedReplay search the spilled memtables and the flushed tree.
 	findIndexedDedupRecord(write *backend.Write, pages tree.Pages) (format.DedupRecord, bool, error)
 	isIndexedReplay(write *backend.Write, pages tree.Pages, hasRecentRemoval bool) (bool, error)
@@ -75,6 +77,7 @@ func (e *evaluator) evaluateWrite(write queuedWrite, now int64, quorumFill float
 	if err := computeResult(write.Write, head, e.overlay.lastVersion+1, now, &r.Result); err != nil {
 		return newStateErrorVerdict(write, err)
 	}
+	e.setMetadata(write, head.Metadata, r)
 	if write.isFragmented {
 		r.Flags |= logentry.IsFragmented
 	} else if err := e.state.admitWrite(write, head, quorumFill); err != nil {

@@ -34,6 +34,8 @@ func (s *fakeState) getHead(string, sessionKey, tree.Pages) (format.Head, error)
 
 func (s *fakeState) getMemtables() []*memtable { return nil }
 
+func (s *fakeState) isFirstInMemtable(sessionKey) bool { return true }
+
 func (s *fakeState) findIndexedDedupRecord(*backend.Write, tree.Pages) (format.DedupRecord, bool, error) {
 	return format.DedupRecord{}, false, s.dedupError
 }
@@ -61,7 +63,7 @@ func proposeWrite(e *evaluator, request backend.Write) string {
 	result := e.evaluateWrite(write, testCommitTime, 0, &r)
 	switch {
 	case result.isAccepted():
-		e.overlay.addWrite(&acceptedWrite{write, r.GetDedupRecord()}, &r.Result)
+		e.overlay.addWrite(&acceptedWrite{write, r.GetDedupRecord()}, &r)
 		return fmt.Sprint("accepted as version ", r.Head.Version)
 	case result.refusal != nil:
 		return result.refusal.Code.Name()

@@ -39,9 +39,8 @@ func (t *flushTerm) proposeMessage(kind logentry.Kind, message interface{ Marsha
 		t.partition.manager.host.Fail(err)
 	}
 	data := append(logentry.AppendHeader(nil, kind), body...)
-	edit, _ := message.(*formatpb.Edit)
-	if len(edit.GetRelocations()) > 0 || edit.GetCompaction().GetOutput().GetHasSegments() {
-		data[0] = logentry.NewestVersion
+	if edit, isEdit := message.(*formatpb.Edit); isEdit {
+		data[0] = getEditVersion(edit)
 	}
 	return t.partition.propose(data)
 }

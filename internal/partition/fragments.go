@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"github.com/qcommit/qcommit/internal/partition/logentry"
-	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 func (p *partition) applyFragment(index uint64, data []byte) {
@@ -18,17 +17,6 @@ func (p *partition) applyFragment(index uint64, data []byte) {
 	if p.writer != nil {
 		p.writer.largeWrites.window.completeFragment(index, p.manager.host.Now())
 	}
-}
-
-// GetEntryVersion implements replication.StateMachine.
-func (*partition) GetEntryVersion(data []byte) uint32 { return uint32(data[0]) }
-
-// GetCheckpointVersion implements replication.StateMachine.
-func (p *partition) GetCheckpointVersion() uint32 {
-	if format.HasSegments(p.published) || p.tree != nil && format.HasSegments(p.tree.Manifest()) {
-		return logentry.NewestVersion
-	}
-	return 1
 }
 
 // readPayloadSize returns the size of the result of readPayload, without reading a fragment.

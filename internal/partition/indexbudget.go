@@ -15,8 +15,9 @@ const indexBudgetShare = 0.8
 
 var errIndexFull = &pb.Error{
 	Code: pb.ErrorCode_ERROR_CODE_BUFFER_FULL, RetryAfterMs: uint32(fixedRetryDelay.Milliseconds()),
-	Message: "the index has reached its limit on a node of this partition, so new sessions and commits with the " +
-		"caller's own commit_id are refused; enlarge the disks or --index-limit, add nodes or delete sessions",
+	Message: "the index has reached its limit on a node of this partition, so new sessions, larger metadata and " +
+		"commits with the caller's own commit_id are refused; enlarge the disks or --index-limit, add nodes or " +
+		"delete sessions",
 }
 
 func (m *Manager) updateIndexFill() {
@@ -30,10 +31,11 @@ func (m *Manager) updateIndexFill() {
 // the admission reports.
 func (m *Manager) IsIndexFull() bool { return m.indexFill >= 1 && m.writableBytes > 0 }
 
-// checkIndexBudget refuses a commit that adds a key to the full index of any voter. head is that of its session.
+// checkIndexBudget refuses a commit that enlarges the full index of any voter. head is that of its session.
 func (p *partition) checkIndexBudget(write *backend.Write, head format.Head) *pb.Error {
 	addsKey := getLiveVersion(head) == 0 || write.HasCommitID && write.CommitIDTime == 0
-	if write.IsDelete || !addsKey || !p.manager.IsIndexFull() && !p.group.HasVoterWithFullIndex() {
+	growsIndex := addsKey || write.GetMetadataSize() > len(head.Metadata)
+	if write.IsDelete || !growsIndex || !p.manager.IsIndexFull() && !p.group.HasVoterWithFullIndex() {
 		return nil
 	}
 	p.manager.metrics.refusals.Inc()

@@ -13,8 +13,9 @@ import (
 )
 
 func addTestRecord(table *memtable, sessionID string, head format.Head) {
-	table.addRecord(head.Version, &logentry.Record{SessionID: []byte(sessionID), Result: logentry.Result{Head: head}},
-		getSessionKey(sessionID))
+	r := &logentry.Record{SessionID: []byte(sessionID)}
+	r.Head = logentry.Head{Version: head.Version, UpdateTime: head.UpdateTime, IsDeleted: head.IsDeleted}
+	table.addRecord(head.Version, r, getSessionKey(sessionID))
 }
 
 // countLargeAllocations returns the number of allocations above the allocator's size classes.
@@ -56,7 +57,7 @@ func TestFlushSortsSessionsByID(t *testing.T) {
 		}
 		var actual []string
 		for _, session := range source.sortSessions() {
-			actual = append(actual, source.table.sessionIDs.getID(session.index))
+			actual = append(actual, source.table.sessionIDs.getString(session.index))
 		}
 		slices.Sort(ids)
 		if !slices.Equal(actual, ids) {

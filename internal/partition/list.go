@@ -3,6 +3,7 @@ package partition
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -28,7 +29,7 @@ type listView struct {
 	tree     *tree.Tree
 	backlog  backlog.Index
 	lastHash uint64
-	// memtables is oldest first. Only sessionIDs, lastRecords and records may be used.
+	// memtables is oldest first. Only sessionIDs, metadata, lastRecords and records may be used.
 	memtables []memtable
 }
 
@@ -53,8 +54,8 @@ func (m *Manager) ListPartition(
 		}
 		response, err := view.listSessions(request)
 		view.tree.Release()
-		if err == nil {
-			return response, nil
+		if err == nil || errors.Is(err, errPrefixTooLarge) {
+			return response, err
 		}
 		if !isSnapshotReleased(err) || attemptCount == maxReadAttempts {
 			return nil, newIndexError(err)
@@ -74,6 +75,9 @@ func (p *partition) acquireListView() (listView, error) {
 }
 
 func (v *listView) listSessions(request *pb.ListPartitionRequest) (*pb.ListPartitionResponse, error) {
+	if request.Order == pb.ListOrder_LIST_ORDER_RECENT {
+		return v.listRecentSessions(request)
+	}
 	share := float64(v.lastHash-request.FirstHash) / math.MaxUint64
 	scan := newListScan(request, v.lastHash, max(minSkipCount, int(share*pageSkipCount)))
 	scan.addMemtables(v.memtables)
@@ -127,12 +131,12 @@ func (s *listScan) isListed(sessionID string, head *format.Head) bool {
 func (s *listScan) addMemtables(tables []memtable) {
 	var liveIDs, skippedIDs []string
 	for _, table := range slices.Backward(tables) {
-		for index, sessionID := range table.sessionIDs.iterateIDs() {
+		for index, sessionID := range table.sessionIDs.iterateStrings() {
 			if !strings.HasPrefix(sessionID, s.request.Prefix) || sessionID <= s.request.AfterSessionId ||
 				s.isAfterLastID(sessionID) || s.heads[sessionID] != nil {
 				continue
 			}
-			head := &table.records.getElement(table.lastRecords[index]).Head
+			head := new(table.getHead(table.lastRecords[index]))
 			s.heads[sessionID] = head
 			if s.isListed(sessionID, head) {
 				liveIDs = append(liveIDs, sessionID)
@@ -204,9 +208,13 @@ func (s *listScan) buildResponse() *pb.ListPartitionResponse {
 		response.LastScannedId = s.lastID
 	}
 	for _, sessionID := range ids[:min(len(ids), s.liveLimit-1)] {
-		head := s.heads[sessionID]
-		response.Sessions = append(response.Sessions,
-			&pb.SessionSummary{SessionId: sessionID, Version: head.Version, UpdateTime: head.UpdateTime})
+		response.Sessions = append(response.Sessions, newSessionSummary(sessionID, *s.heads[sessionID]))
 	}
 	return response
+}
+
+func newSessionSummary(sessionID string, head format.Head) *pb.SessionSummary {
+	return &pb.SessionSummary{
+		SessionId: sessionID, Version: head.Version, UpdateTime: head.UpdateTime, Metadata: copyMetadata(head),
+	}
 }

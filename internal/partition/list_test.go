@@ -24,7 +24,10 @@ func drawListModel(t *rapid.T) (m listModel) {
 	for index := range len(m.sources) + 3 {
 		heads, table := map[string]format.Head{}, newMemtable(0, nil)
 		for _, id := range rapid.SliceOfN(rapid.StringMatching(`[a-f]{1,2}`), 0, 40).Draw(t, "ids") {
-			heads[id] = format.Head{Version: uint64(index + 1), IsDeleted: rapid.Bool().Draw(t, "is deleted")}
+			heads[id] = format.Head{
+				Version: uint64(index + 1), IsDeleted: rapid.Bool().Draw(t, "is deleted"),
+				UpdateTime: rapid.Int64Range(1, 20).Draw(t, "update time"),
+			}
 			addTestRecord(table, id, heads[id])
 		}
 		maps.Copy(m.newest, heads)

@@ -23,7 +23,7 @@ type maintenance struct {
 	isStarted bool
 	// confirmedTime passes Group.GetConfirmedTime, in microseconds, to the maintenance tasks.
 	confirmedTime atomic.Int64
-	// supportsRelocations tells those tasks whether all members decode logentry.NewestVersion.
+	// supportsRelocations tells those tasks whether all members decode logentry.RelocationVersion.
 	supportsRelocations atomic.Bool
 	// maintainer is nil until the maintenance has started.
 	maintainer atomic.Pointer[compaction.Maintainer]
@@ -79,7 +79,7 @@ func (t *maintenance) AcquireTree(context.Context) (*tree.Tree, error) {
 			return nil, errFlusherStopped
 		}
 		t.confirmedTime.Store(t.partition.group.GetConfirmedTime().UnixMicro())
-		t.supportsRelocations.Store(t.partition.group.SupportsEntryVersion(logentry.NewestVersion))
+		t.supportsRelocations.Store(t.partition.group.SupportsEntryVersion(logentry.RelocationVersion))
 		t.partition.tree.Retain()
 		return t.partition.tree, nil
 	})

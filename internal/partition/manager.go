@@ -70,6 +70,8 @@ type Options struct {
 	FragmentSize int
 	// IsEncryptionEnabled reports whether every node reads format.EncryptedVersion.
 	IsEncryptionEnabled func() bool
+	// IsMetadataEnabled reports whether every node reads format.MetadataVersion and logentry.MetadataVersion.
+	IsMetadataEnabled func() bool
 }
 
 // Manager holds a node's partitions and implements backend.Backend.

@@ -19,7 +19,7 @@ const (
 	sessionOverhead = 256
 )
 
-const noRecord, noSession = -1, -1
+const noRecord, noSession, noMetadata = -1, -1, -1
 
 // indexedRecord is a result and the location of its payload in the log. It holds no pointer.
 type indexedRecord struct {
@@ -28,20 +28,22 @@ type indexedRecord struct {
 	payloadOffset, payloadSize uint32
 	// previous is the session's previous record in this memtable, or noRecord.
 	previous int32
+	// metadataIndex locates the session's metadata in memtable.metadata, or is noMetadata.
+	metadataIndex int32
 	// maxCommitIDTime is the highest of this and the session's earlier records in this memtable.
 	maxCommitIDTime int64
 }
 
 func newIndexedRecord(entryIndex uint64, r *logentry.Record) indexedRecord {
 	return indexedRecord{
-		Result: r.Result, entryIndex: entryIndex, previous: noRecord,
+		Result: r.Result, entryIndex: entryIndex, previous: noRecord, metadataIndex: noMetadata,
 		payloadOffset: uint32(r.PayloadOffset), payloadSize: uint32(len(r.Payload)),
 	}
 }
 
 // memtable indexes the committed writes of the log entries after startIndex, up to the next seal.
 //
-// sessionIDs and records only grow, and their elements never change, so another task may keep
+// sessionIDs, metadata and records only grow, and their elements never change, so another task may keep
 // reading a copy of those lists. In a sealed memtable only dedupIndex changes.
 type memtable struct {
 	startIndex uint64
@@ -58,11 +60,12 @@ type memtable struct {
 	manifestEntries []*backlogpb.BacklogEntry
 
 	sessions   sessionTable
-	sessionIDs idList
+	sessionIDs stringList
+	metadata   stringList
 	// lastRecords holds each session's newest record, by session index.
 	lastRecords []int32
 	records     chunkedList[indexedRecord]
-	// hasRemoval is true, by session index, if a record deleted the session or removed messages.
+	// hasRemoval is true, by session index, if a record deleted the session or removed messages or metadata.
 	hasRemoval []bool
 	// unchainedDeletes identifies the sessions of the records that no chain has, as far as a run needs them.
 	unchainedDeletes []unchainedDelete
@@ -73,8 +76,9 @@ type memtable struct {
 	maxCommitIDTime    int64
 	hasOpaqueCommitIDs bool
 	oldestRemovalTime  int64
-	oldestDeleteTime   int64
-	lastVersion        uint64
+	// oldestDeleteTime covers the removals whose bytes are in index files: session IDs and metadata.
+	oldestDeleteTime int64
+	lastVersion      uint64
 }
 
 // newMemtable sizes the index like that of previous, which may be nil, so that it rarely grows.
@@ -111,7 +115,7 @@ func (m *memtable) addRecord(entryIndex uint64, r *logentry.Record, key sessionK
 	if r.Flags&logentry.HasRemoval != 0 {
 		m.oldestRemovalTime = format.GetOlderTime(m.oldestRemovalTime, r.Head.UpdateTime)
 	}
-	if r.Flags&logentry.HasRemoval != 0 && r.Head.IsDeleted {
+	if r.Flags&logentry.HasRemoval != 0 && r.Head.IsDeleted || r.Flags&logentry.RemovesMetadata != 0 {
 		m.oldestDeleteTime = format.GetOlderTime(m.oldestDeleteTime, r.Head.UpdateTime)
 	}
 	// Every record has a slot, also one that changed nothing, so that the slot bounds its commit ID time.
@@ -127,7 +131,7 @@ func (m *memtable) addRecord(entryIndex uint64, r *logentry.Record, key sessionK
 		if slot.sessionIndex == noSession {
 			m.firstCommitTime = cmp.Or(m.firstCommitTime, r.Head.UpdateTime)
 			slot.sessionIndex = int32(m.sessionIDs.getCount())
-			m.sessionIDs.addID(r.SessionID)
+			m.sessionIDs.addString(r.SessionID)
 			m.lastRecords = append(m.lastRecords, noRecord)
 			m.hasRemoval = append(m.hasRemoval, false)
 			size += sessionOverhead + int64(2*len(r.SessionID))
@@ -137,6 +141,8 @@ func (m *memtable) addRecord(entryIndex uint64, r *logentry.Record, key sessionK
 		if r.Flags&logentry.HasRemoval != 0 {
 			m.hasRemoval[slot.sessionIndex] = true
 		}
+		indexed.metadataIndex = m.addMetadata(r, indexed.previous)
+		size += int64(len(r.Metadata))
 	} else {
 		slot.payloadBytes |= unchainedFlag
 		if r.HasOpaqueCommitID() {
@@ -145,6 +151,28 @@ func (m *memtable) addRecord(entryIndex uint64, r *logentry.Record, key sessionK
 	}
 	m.records.addElement(indexed)
 	return size
+}
+
+// addMetadata returns the metadataIndex of r, whose session's previous record has the index previous.
+func (m *memtable) addMetadata(r *logentry.Record, previous int32) int32 {
+	switch {
+	case r.Metadata != "":
+		m.metadata.addString([]byte(r.Metadata))
+		return int32(m.metadata.getCount() - 1)
+	case m.metadata.getCount() == 0, previous == noRecord, r.Flags&(logentry.HasMetadata|logentry.IsDelete) != 0:
+		return noMetadata
+	default:
+		return m.records.getElement(previous).metadataIndex
+	}
+}
+
+// getHead returns the head after the record with recordIndex.
+func (m *memtable) getHead(recordIndex int32) format.Head {
+	r := m.records.getElement(recordIndex)
+	if r.metadataIndex == noMetadata {
+		return r.Head.WithMetadata("")
+	}
+	return r.Head.WithMetadata(m.metadata.getString(int(r.metadataIndex)))
 }
 
 // findChain returns the records of a session.

@@ -43,7 +43,7 @@ func TestMemtablesResolveEachIndexToItsNewestWrite(t *testing.T) {
 			if err := computeResult(&write, head, version, 0, &r.Result); err != nil {
 				t.Fatal(err)
 			}
-			head = r.Head
+			head = r.Head.WithMetadata("")
 			tables[len(tables)-1].addRecord(version, &r, getSessionKeyOfBytes(r.SessionID))
 			if rapid.IntRange(0, 5).Draw(t, "seal") == 0 {
 				tables = append(tables, newMemtable(version, nil))

@@ -10,7 +10,7 @@ import (
 type overlay struct {
 	heads        map[sessionKey]format.Head
 	dedupRecords map[[16]byte]format.DedupRecord
-	// hasRemoval holds the sessions of heads that a write has deleted, trimmed or truncated.
+	// hasRemoval holds the sessions of heads from which a write has removed anything.
 	hasRemoval  map[sessionKey]bool
 	lastVersion uint64
 }
@@ -22,12 +22,12 @@ func newOverlay(lastVersion uint64) overlay {
 	}
 }
 
-func (o *overlay) addWrite(write *acceptedWrite, r *logentry.Result) {
+func (o *overlay) addWrite(write *acceptedWrite, r *logentry.Record) {
 	if write.HasCommitID {
 		o.dedupRecords[write.DedupKey] = write.outcome
 	}
 	if r.Head.Version != 0 {
-		o.heads[write.key] = r.Head
+		o.heads[write.key] = r.Head.WithMetadata(r.Metadata)
 		o.lastVersion = r.Head.Version
 	}
 	if r.Flags&logentry.HasRemoval != 0 {

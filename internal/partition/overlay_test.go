@@ -13,8 +13,8 @@ func TestOverlayKeepsAHeadUntilItsLastWriteIsApplied(t *testing.T) {
 	var writes []*acceptedWrite
 	for index, request := range []*backend.Write{{MessageCount: 1}, {IsDelete: true}} {
 		request.HasCommitID, request.DedupKey[0] = true, byte(index)
-		var r logentry.Result
-		if err := computeResult(request, o.heads[key], o.lastVersion+1, 0, &r); err != nil {
+		var r logentry.Record
+		if err := computeResult(request, o.heads[key], o.lastVersion+1, 0, &r.Result); err != nil {
 			t.Fatal(err)
 		}
 		writes = append(writes, &acceptedWrite{queuedWrite{Write: request, key: key}, r.GetDedupRecord()})

@@ -318,7 +318,7 @@ func (p *partition) recordStoreResult(operation string, err error) {
 func (p *partition) getHead(sessionID string, key sessionKey, pages tree.Pages) (format.Head, error) {
 	for _, table := range slices.Backward(p.memtables) {
 		if chain, ok := table.findChain(key); ok {
-			return chain.getLast().Head, nil
+			return table.getHead(chain.last), nil
 		}
 	}
 	flushed := p.getCachedTree(pages)
@@ -327,7 +327,7 @@ func (p *partition) getHead(sessionID string, key sessionKey, pages tree.Pages) 
 	}
 	if p.lastReleased != nil {
 		if chain, ok := p.lastReleased.findChain(key); ok {
-			return chain.getLast().Head, nil
+			return p.lastReleased.getHead(chain.last), nil
 		}
 	}
 	head, _, err := flushed.GetHead(sessionID)

@@ -125,6 +125,9 @@ func newNotFoundError(sessionID string) *pb.Error {
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "session %q does not exist", sessionID)
 }
 
+// copyMetadata returns nil for a head without metadata, as a decoded response has.
+func copyMetadata(head format.Head) []byte { return append([]byte(nil), head.Metadata...) }
+
 // Stat implements backend.Backend.
 func (m *Manager) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatResponse, error) {
 	return querySession(ctx, m, request.SessionId, func(p *partition, head format.Head) (*pb.StatResponse, error) {
@@ -133,7 +136,7 @@ func (m *Manager) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatRe
 		}
 		return &pb.StatResponse{
 			Version: head.Version, FirstIndex: head.FirstIndex, NextIndex: head.NextIndex, UpdateTime: head.UpdateTime,
-			Flushed: head.Version <= p.published.LastVersion,
+			Flushed: head.Version <= p.published.LastVersion, Metadata: copyMetadata(head),
 		}, nil
 	})
 }

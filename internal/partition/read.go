@@ -178,6 +178,17 @@ func (p *page) getPayloads(low, high uint64) ([][]byte, error) {
 	return payloads, nil
 }
 
+// getCommitTimes returns the commit time of each of the messages [low, high).
+func (p *page) getCommitTimes(low, high uint64) []int64 {
+	times := make([]int64, 0, high-low)
+	for _, commit := range p.commits {
+		for ; low < min(high, commit.GetNextIndex()); low++ {
+			times = append(times, commit.CommitTime)
+		}
+	}
+	return times
+}
+
 func (v *sessionView) readPage(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
 	low, high := getRequestedRange(request, v.head)
 	collected, err := v.collectCommits(ctx, request.SessionId, low, high)
@@ -196,6 +207,9 @@ func (v *sessionView) readPage(ctx context.Context, request *pb.ReadRequest) (*p
 	response := &pb.ReadResponse{
 		FirstIndex: low, NextIndex: high, HasMore: high < v.head.NextIndex,
 		Version: v.head.Version, RewriteVersion: max(v.head.RewriteVersion, v.manifest.HistoryVersion),
+	}
+	if request.WithCommitTimes {
+		response.CommitTimes = collected.getCommitTimes(low, high)
 	}
 	if request.AcceptsPayloads && collected.size >= minEncodedCommitSize*max(1, len(collected.commits)) {
 		response.Payloads, err = collected.getPayloads(low, high)

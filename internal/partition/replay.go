@@ -12,7 +12,7 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// A request that has left the deduplication window never restores removed messages and never removes
+// A request that has left the deduplication window never restores removed messages or metadata and never removes
 // newer ones. An SDK-generated commit ID is refused by its creation time. For any other ID, the runs
 // keep a digest until format.ReplayWindow after the removal of the request's last message.
 // See journal/replays.md.
@@ -38,7 +38,7 @@ func (e *evaluator) checkReplay(write queuedWrite) verdict {
 func isHarmfulReplay(
 	flushed *tree.Tree, spilled backlog.Index, write *backend.Write, hasRecentRemoval bool,
 ) (bool, error) {
-	if !write.IsDelete && write.TruncateFrom == nil && !hasRecentRemoval {
+	if !write.IsDelete && write.TruncateFrom == nil && write.Metadata == nil && !hasRecentRemoval {
 		hasRemoval, err := spilled.HasRemoval(flushed, write.SessionID)
 		if !hasRemoval && err == nil {
 			hasRemoval, err = flushed.HasRemoval(write.SessionHash)
@@ -80,7 +80,7 @@ func (c chain) collectRequests() (session format.SessionRequests) {
 
 // collectRequests returns what the run of a sealed memtable remembers, sorted by session hash.
 func (m *memtable) collectRequests() (sessions []format.SessionRequests) {
-	for index, sessionID := range m.sessionIDs.iterateIDs() {
+	for index, sessionID := range m.sessionIDs.iterateStrings() {
 		if m.hasOpaqueCommitIDs || m.hasRemoval[index] {
 			session := chain{m.records, m.lastRecords[index]}.collectRequests()
 			session.SessionHash = backend.HashSessionID(sessionID)

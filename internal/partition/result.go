@@ -17,7 +17,7 @@ func computeResult(write *backend.Write, current format.Head, version uint64, no
 		conflict.CurrentVersion = currentVersion
 		return conflict
 	}
-	head := format.Head{Version: version, RewriteVersion: version, UpdateTime: max(now, current.UpdateTime)}
+	head := logentry.Head{Version: version, RewriteVersion: version, UpdateTime: max(now, current.UpdateTime)}
 	if write.IsDelete {
 		r.Flags, head.IsDeleted = logentry.IsDelete|logentry.HasRemoval, true
 		if currentVersion == 0 {
@@ -57,6 +57,24 @@ func computeResult(write *backend.Write, current format.Head, version uint64, no
 	}
 	r.Head, r.MessageCount = head, write.MessageCount
 	return nil
+}
+
+// setMetadata stores in r the metadata that its session has after write, and before it has current.
+func (e *evaluator) setMetadata(write queuedWrite, current string, r *logentry.Record) {
+	switch {
+	case write.IsDelete:
+	case write.Metadata != nil && *write.Metadata != current:
+		r.Metadata = *write.Metadata
+		r.Flags |= logentry.HasMetadata
+	default:
+		r.Metadata = current
+		if current != "" && e.state.isFirstInMemtable(write.key) {
+			r.Flags |= logentry.HasMetadata
+		}
+	}
+	if current != "" && r.Metadata != current {
+		r.Flags |= logentry.HasRemoval | logentry.RemovesMetadata
+	}
 }
 
 // responseStorage lets one allocation hold the responses of a whole entry.

@@ -73,7 +73,7 @@ func (m *Manager) writeRun(
 		FlushedIndex: table.sealIndex, LastVersion: max(table.lastVersion, manifest.LastVersion), Sessions: sessions,
 		Dedup: source.collectDedupRecords(), MaxCommitIDTime: table.maxCommitIDTime,
 		HasOpaqueCommitIDs: table.hasOpaqueCommitIDs, OldestRemovalTime: table.oldestRemovalTime,
-		Requests: table.collectRequests(),
+		Requests: table.collectRequests(), HasMetadata: table.metadata.getCount() > 0,
 	}
 	settings := m.options.Settings.Get()
 	input.HasOwnDedupFile = compaction.NeedsOwnDedupFile(settings.DedupWindow, settings.GetEraseSchedule())
@@ -138,7 +138,7 @@ func (s *runSource) sortSessions() []sortedSession {
 	ids := &s.table.sessionIDs
 	prefixLength := ids.getCommonPrefixLength()
 	sessions := slices.Grow(s.scratch.sessions[:0], ids.getCount())
-	for index, sessionID := range ids.iterateIDs() {
+	for index, sessionID := range ids.iterateStrings() {
 		if s.hashRange.ContainsHash(backend.HashSessionID(sessionID)) {
 			var sortKey [8]byte
 			copy(sortKey[:], sessionID[prefixLength:])
@@ -151,7 +151,7 @@ func (s *runSource) sortSessions() []sortedSession {
 		if a.sortKey != b.sortKey {
 			return cmp.Compare(a.sortKey, b.sortKey)
 		}
-		return strings.Compare(ids.getID(a.index), ids.getID(b.index))
+		return strings.Compare(ids.getString(a.index), ids.getString(b.index))
 	})
 	s.scratch.sessions = sessions
 	return sessions
@@ -170,13 +170,13 @@ func (s *runSource) yieldChanges(yield func(tree.SessionChange) bool) {
 // getChange returns the change of one session of the memtable. Its commits are valid until the next call.
 func (s *runSource) getChange(sessionIndex int) tree.SessionChange {
 	records := chain{s.table.records, s.table.lastRecords[sessionIndex]}
-	head := records.getLast().Head
+	head := s.table.getHead(records.last)
 	s.live, _ = records.appendLiveCommits(s.live[:0], head.FirstIndex, head.NextIndex)
 	s.commits = s.commits[:0]
 	for _, commit := range slices.Backward(s.live) {
 		s.commits = append(s.commits, s.getCommit(commit, head.FirstIndex))
 	}
-	return tree.SessionChange{ID: s.table.sessionIDs.getID(sessionIndex), Head: head, Commits: s.commits}
+	return tree.SessionChange{ID: s.table.sessionIDs.getString(sessionIndex), Head: head, Commits: s.commits}
 }
 
 // getCommit returns commit without its replaced messages and those before trimIndex.

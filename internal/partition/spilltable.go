@@ -20,7 +20,7 @@ import (
 const largeSessionDivisor = 16
 
 func (m *memtable) findLargeSessions() (sessions []*backlogpb.BacklogSession) {
-	for _, sessionID := range m.sessionIDs.iterateIDs() {
+	for _, sessionID := range m.sessionIDs.iterateStrings() {
 		size := m.sessions.find(getSessionKey(sessionID)).getPayloadBytes()
 		if size*largeSessionDivisor >= m.size {
 			hash := backend.HashSessionID(sessionID)
@@ -41,7 +41,8 @@ func (c liveCommit) toBacklogCommit() backlog.Commit {
 // newLiveCommit returns a commit whose record has only the fields that a read needs.
 func newLiveCommit(c backlog.Commit) liveCommit {
 	r := &indexedRecord{entryIndex: c.EntryIndex, payloadOffset: c.PayloadOffset, payloadSize: c.PayloadSize}
-	r.Head, r.MessageCount = format.Head{Version: c.Version, UpdateTime: c.CommitTime}, uint32(c.NextIndex-c.FirstIndex)
+	r.Head = logentry.Head{Version: c.Version, UpdateTime: c.CommitTime}
+	r.MessageCount = uint32(c.NextIndex - c.FirstIndex)
 	if c.IsFragmented {
 		r.Flags = logentry.IsFragmented
 	}
@@ -70,8 +71,10 @@ func (m *Manager) writeTable(
 		for _, commit := range slices.Backward(live) {
 			writer.AddCommit(commit.toBacklogCommit())
 		}
-		writer.AddSession(sealed.sessionIDs.getID(session.index),
-			backlog.Session{Head: last.Head, EntryIndex: last.entryIndex, HasRemoval: sealed.hasRemoval[session.index]})
+		writer.AddSession(sealed.sessionIDs.getString(session.index), backlog.Session{
+			Head: sealed.getHead(records.last), EntryIndex: last.entryIndex,
+			HasRemoval: sealed.hasRemoval[session.index],
+		})
 	}
 	for _, record := range dedupRecords {
 		writer.AddDedupRecord(record)

@@ -138,12 +138,9 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 		if !w.acceptWrite(write, header.BaseTime, quorumFill, &r) {
 			continue
 		}
-		if write.isFragmented {
-			buffer[0] = logentry.FragmentVersion
-		}
 		buffer = logentry.AppendRecord(buffer, header.BaseTime, &r, write.SessionID, write.Payload)
 		accepted = append(accepted, acceptedWrite{write, r.GetDedupRecord()})
-		w.evaluator.overlay.addWrite(&accepted[len(accepted)-1], &r.Result)
+		w.evaluator.overlay.addWrite(&accepted[len(accepted)-1], &r)
 	}
 	m.entryBuffer = buffer
 	if len(accepted) > 0 {

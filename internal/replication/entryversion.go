@@ -7,7 +7,7 @@ import (
 )
 
 // MaxEntryVersion is the newest format of log entries that this binary decodes. Every frame announces it.
-const MaxEntryVersion = 3
+const MaxEntryVersion = 4
 
 // canDecode reports whether p can decode the entries of message. A node with an older binary that
 // joins the group, or was downgraded, gets no newer entry. It catches up from the next checkpoint, if it

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/api/messagetext"
 	"github.com/qcommit/qcommit/internal/security"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -25,11 +26,21 @@ func prepareWrite(
 	switch {
 	case err != nil:
 	case commit != nil:
-		write, err = backend.PrepareCommit(commit)
+		write, err = prepareCommit(commit)
 	default:
 		write, err = backend.PrepareDelete(deletion)
 	}
 	return write, err
+}
+
+func prepareCommit(commit *pb.CommitRequest) (_ backend.Write, err *pb.Error) {
+	if len(commit.Metadata) > 0 {
+		commit.Metadata, err = messagetext.ParseMetadata(commit.Metadata)
+		if err != nil {
+			return backend.Write{}, err
+		}
+	}
+	return backend.PrepareCommit(commit)
 }
 
 // admitQuery authorizes and validates a request that is not a write.

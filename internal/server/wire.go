@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"iter"
 	"strings"
 
@@ -21,6 +22,7 @@ const (
 	requestIDField        protowire.Number = 1
 	requestCommitField    protowire.Number = 2
 	requestPrecedingField protowire.Number = 8
+	requestCommitV2Field  protowire.Number = 11
 	commitPayloadField    protowire.Number = 7
 	commitMessagesField   protowire.Number = 2
 )
@@ -106,7 +108,7 @@ func estimateWork(batch []byte) int {
 // has its own function, because the compiler puts the closures of nested iterators on the heap.
 func getRequestDecodedSize(request []byte) (size int) {
 	for operation := range iterateFields(request) {
-		if operation.number == requestCommitField {
+		if operation.number == requestCommitField || operation.number == requestCommitV2Field {
 			size += getCommitDecodedSize(operation.value)
 		}
 	}
@@ -123,7 +125,8 @@ func getCommitDecodedSize(commit []byte) (size int) {
 	return size
 }
 
-// decodeRequest decodes a Request that aliases data. After an error only request.Id is meaningful.
+// decodeRequest decodes a Request that aliases data, and moves a V2 operation to its plain field.
+// After an error only request.Id is meaningful.
 func decodeRequest(data []byte, request *pb.Request) *pb.Error {
 	*request = pb.Request{}
 	if len(data) > 2*backend.MaxMessageCount {
@@ -134,7 +137,7 @@ func decodeRequest(data []byte, request *pb.Request) *pb.Error {
 				return backend.NewInvalidArgumentError("the Request is not valid protobuf")
 			case requestIDField:
 				request.Id, _ = protowire.ConsumeVarint(field.value)
-			case requestCommitField:
+			case requestCommitField, requestCommitV2Field:
 				messageCount += countFields(field.value, commitMessagesField)
 			}
 		}
@@ -150,7 +153,8 @@ func decodeRequest(data []byte, request *pb.Request) *pb.Error {
 	}
 	operationCount := 0
 	for _, isSet := range [...]bool{request.Commit != nil, request.Delete != nil, request.Read != nil,
-		request.Stat != nil, request.ListPartition != nil, request.FlushPartition != nil} {
+		request.Stat != nil, request.ListPartition != nil, request.FlushPartition != nil,
+		request.CommitV2 != nil, request.ReadV2 != nil, request.ListPartitionV2 != nil} {
 		if isSet {
 			operationCount++
 		}
@@ -158,6 +162,10 @@ func decodeRequest(data []byte, request *pb.Request) *pb.Error {
 	if operationCount != 1 {
 		return backend.NewInvalidArgumentError("the Request has %d operations; expected 1", operationCount)
 	}
+	request.Commit = cmp.Or(request.Commit, request.CommitV2)
+	request.Read = cmp.Or(request.Read, request.ReadV2)
+	request.ListPartition = cmp.Or(request.ListPartition, request.ListPartitionV2)
+	request.CommitV2, request.ReadV2, request.ListPartitionV2 = nil, nil, nil
 	return nil
 }
 
@@ -170,14 +178,14 @@ func copyQuery(request *pb.Request) message {
 		return &pb.ReadRequest{SessionId: strings.Clone(read.SessionId), FromIndex: read.FromIndex,
 			LastCount: read.LastCount, Limit: read.Limit, AfterVersion: read.AfterVersion, WaitMs: read.WaitMs,
 			SizeLimit:       read.SizeLimit,
-			AcceptsPayloads: read.AcceptsPayloads}
+			AcceptsPayloads: read.AcceptsPayloads, WithCommitTimes: read.WithCommitTimes}
 	case request.Stat != nil:
 		return &pb.StatRequest{SessionId: strings.Clone(request.Stat.SessionId)}
 	case request.ListPartition != nil:
 		list := request.ListPartition
 		return &pb.ListPartitionRequest{FirstHash: list.FirstHash, Prefix: strings.Clone(list.Prefix),
 			AfterSessionId: strings.Clone(list.AfterSessionId), Limit: list.Limit,
-			AcceptsShortPage: list.AcceptsShortPage}
+			AcceptsShortPage: list.AcceptsShortPage, Order: list.Order}
 	default:
 		return &pb.FlushPartitionRequest{FirstHash: request.FlushPartition.FirstHash}
 	}

@@ -275,6 +275,7 @@ func TestRollingUpgrade(t *testing.T) {
 	f := startCluster(t, devcluster.Options{
 		Executable: link, NodeArguments: []string{"--flush-interval=2s", "--erase-deadline=40s"},
 	})
+	f.requireQueryRefusals()
 	load := f.startLoad(bench.Options{})
 	finishLargeCommits := repeatInBackground(t, func(round int) error {
 		return f.exchangeLargeCommit(f.ctx, oldBinary, round)
@@ -314,12 +315,14 @@ func TestRollingUpgrade(t *testing.T) {
 			oldStoreURL.Store(new(""))
 			waitForLoad()
 		}
+		f.requireMetadataRefusal()
 		restartNode(node, executable)
 		f.runCommand("split", "--endpoints", node.GRPCAddress, fmt.Sprintf("%x000000000000000", 5*index+1))
 		if last := f.Nodes[len(f.Nodes)-1]; node != last {
 			restartNode(last, oldBinary) // An old node catches up from new leaders.
 		}
 	}
+	f.waitForMetadataSupport()
 	f.waitForEncryptedData()
 	waitForLoad()
 	finishOldClients()

@@ -91,9 +91,9 @@ func (sim *simulatedCluster) recordExport() map[marker]bool {
 			messages = messages[:min(len(messages), int(commit.MessageCount))]
 			commits = append(commits, history.ExportedCommit{
 				SessionID: id, Version: commit.Version, FirstIndex: commit.FirstIndex,
-				Messages: history.DigestMessages(messages),
+				Messages: history.DigestMessages(messages), Metadata: history.DigestMetadata([]byte(commit.Metadata)),
 			})
-			for value := range findMarkers(slices.Concat(messages...)) {
+			for value := range findMarkers(append(slices.Concat(messages...), commit.Metadata...)) {
 				markers[value] = true
 			}
 			return err

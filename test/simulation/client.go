@@ -147,6 +147,10 @@ func (c *client) readSession(request *pb.ReadRequest, attemptLimit int) (*pb.Rea
 				c.fail("a long poll of %q returned the unchanged version %d after %v; wait_ms is %d",
 					request.SessionId, response.Version, waited, request.WaitMs)
 			}
+			if err == nil && request.WithCommitTimes && len(response.CommitTimes) != len(response.Messages) {
+				c.fail("a page has %d messages and %d commit times", len(response.Messages), len(response.CommitTimes))
+				response.CommitTimes = nil
+			}
 			return history.NewRead(call, request, response, err)
 		})
 }
@@ -173,11 +177,16 @@ func visitPartitions(visit func(firstHash uint64) (lastHash uint64, err error)) 
 }
 
 func (c *client) listSessions(prefix, afterID string, limit, attemptLimit int) error {
+	return c.listPage(&pb.ListRequest{Prefix: prefix, Cursor: afterID, Limit: uint32(limit)}, attemptLimit)
+}
+
+func (c *client) listPage(list *pb.ListRequest, attemptLimit int) error {
 	call, hasMore := c.startCall(), false
 	var sessions []*pb.SessionSummary
 	err := visitPartitions(func(firstHash uint64) (uint64, error) {
 		request := &pb.ListPartitionRequest{
-			FirstHash: firstHash, Prefix: prefix, AfterSessionId: afterID, Limit: uint32(limit),
+			FirstHash: firstHash, Prefix: list.Prefix, AfterSessionId: list.Cursor,
+			Limit: list.Limit, Order: list.Order,
 		}
 		response, err := callBackend(c, firstHash, attemptLimit, c.timeout,
 			func(ctx context.Context, b backend.Backend) (*pb.ListPartitionResponse, error) {
@@ -186,10 +195,15 @@ func (c *client) listSessions(prefix, afterID string, limit, attemptLimit int) e
 		sessions, hasMore = append(sessions, response.GetSessions()...), hasMore || response.GetHasMore()
 		return response.GetLastHash(), err
 	})
-	slices.SortFunc(sessions, func(a, b *pb.SessionSummary) int { return strings.Compare(a.SessionId, b.SessionId) })
+	slices.SortFunc(sessions, func(a, b *pb.SessionSummary) int {
+		return strings.Compare(a.SortPrefix+a.SessionId, b.SortPrefix+b.SessionId)
+	})
+	limit := int(list.Limit)
 	hasMore = hasMore || len(sessions) > limit
-	c.operations = append(c.operations,
-		history.NewList(c.finishCall(call), prefix, afterID, sessions[:min(limit, len(sessions))], hasMore, err))
+	sessions = sessions[:min(limit, len(sessions))]
+	operation := history.NewList(c.finishCall(call), list.Prefix, list.Cursor, sessions, hasMore, err)
+	operation.Request.IsRecent = list.Order == pb.ListOrder_LIST_ORDER_RECENT
+	c.operations = append(c.operations, operation)
 	return err
 }
 

@@ -53,6 +53,8 @@ type settings struct {
 	clientsFlush                                bool
 	// oldBinaryProbability applies to each new machine, and upgradeProbability to each start of such a machine.
 	oldBinaryProbability, upgradeProbability float64
+	// usesMetadata adds metadata, commit times and lists by recency to the workload.
+	usesMetadata bool
 }
 
 func drawSettings(random generator) settings {
@@ -129,6 +131,7 @@ func RunSeed(seed uint64, logOutput io.Writer) (Report, error) {
 	return runScript(seed, logOutput, func(sim *simulatedCluster) {
 		sim.settings.Layout = selectLayout(seed)
 		selectSpilling(&sim.settings, seed)
+		selectMetadata(&sim.settings, seed)
 		sim.startCluster()
 		sim.startWorkload()
 		sim.startTransientSessions()

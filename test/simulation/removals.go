@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -16,7 +17,7 @@ const (
 	transientIDSize = len(transientPrefix) + 2*8
 )
 
-// removals holds the time by which each message and each transient session was certainly removed.
+// removals holds the time by which each message, each metadata value and each transient session was certainly removed.
 type removals struct {
 	messages   map[marker]time.Duration
 	sessionIDs map[string]time.Duration
@@ -82,7 +83,8 @@ func (sim *simulatedCluster) collectRemovals() removals {
 		}
 		firstCallTimes[id] = write.CallTime
 		isDelete := write.Kind == history.KindDelete
-		if write.Error != "" || !isDelete && write.Request.TruncateFrom == nil && write.Request.TrimBefore == nil {
+		isAppend := cmp.Or(write.Request.TruncateFrom, write.Request.TrimBefore, write.Request.Metadata) == nil
+		if write.Error != "" || !isDelete && isAppend {
 			continue
 		}
 		if isDelete && strings.HasPrefix(write.SessionID, transientPrefix) {
@@ -90,6 +92,7 @@ func (sim *simulatedCluster) collectRemovals() removals {
 		}
 		for _, commit := range commits[write.SessionID] {
 			removed.addMessages(&write, &commit.operation, commit.request.commit.Messages)
+			removed.addMetadata(&write, &commit.operation, commit.request.commit.Metadata)
 		}
 	}
 	return removed
@@ -136,7 +139,8 @@ func recordEarliest[Key comparable](times map[Key]time.Duration, key Key, remove
 func (r removals) checkContent(location string, data []byte, cutoff time.Duration) error {
 	for value := range findMarkers(data) {
 		if removedAt, ok := r.messages[value]; ok && removedAt <= cutoff {
-			return fmt.Errorf("%s holds the message %d, which was removed by %v", location, value, removedAt)
+			return fmt.Errorf("%s holds the message or metadata %d, which was removed by %v",
+				location, value, removedAt)
 		}
 	}
 	for {

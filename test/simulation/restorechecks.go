@@ -21,6 +21,7 @@ import (
 type storedCommit struct {
 	version, firstIndex uint64
 	messages            [][]byte
+	metadata            string
 }
 
 // storedSessions holds the commits by session ID.
@@ -28,7 +29,7 @@ type storedSessions map[string][]storedCommit
 
 func (s storedSessions) addCommit(sessionID string, commit format.Commit) error {
 	messages, err := commit.DecodeMessages()
-	s[sessionID] = append(s[sessionID], storedCommit{commit.Version, commit.FirstIndex, messages})
+	s[sessionID] = append(s[sessionID], storedCommit{commit.Version, commit.FirstIndex, messages, commit.Metadata})
 	return err
 }
 
@@ -40,7 +41,7 @@ func (s storedSessions) applyExtraction(session *extract.Session) error {
 		endIndex := min(commit.firstIndex+uint64(len(commit.messages)), session.KeptEndIndex)
 		if firstIndex < endIndex {
 			messages := commit.messages[firstIndex-commit.firstIndex : endIndex-commit.firstIndex]
-			kept = append(kept, storedCommit{commit.version, firstIndex, messages})
+			kept = append(kept, storedCommit{version: commit.version, firstIndex: firstIndex, messages: messages})
 		}
 	}
 	s[session.ID] = kept
@@ -114,6 +115,7 @@ func (r *restoration) checkExtraction() {
 			commits = append(commits, history.ExportedCommit{
 				SessionID: id, Version: commit.version, FirstIndex: commit.firstIndex,
 				Messages: history.DigestMessages(commit.messages),
+				Metadata: history.DigestMetadata([]byte(commit.metadata)),
 			})
 		}
 	}

@@ -53,6 +53,10 @@ func (c *client) runRandomOperation() {
 			chosen.firstIndex = response.FirstIndex
 			chosen.nextIndex = response.NextIndex
 		}
+	case percentile < 96 && c.settings.usesMetadata:
+		request := &pb.ListRequest{Order: pb.ListOrder_LIST_ORDER_RECENT, Limit: 1 + c.random.Uint32N(40)}
+		request.Prefix = drawElement(c.random, "", chosen.id[:2])
+		_ = c.listPage(request, workloadAttemptLimit)
 	case percentile < 98:
 		_ = c.listSessions(drawElement(c.random, "", "", chosen.id[:2]), drawElement(c.random, "", "", chosen.id),
 			1+c.random.IntN(40), workloadAttemptLimit)
@@ -142,6 +146,10 @@ func (sim *simulatedCluster) drawWriteRequest(chosen *session) writeRequest {
 	if sim.random.drawChance(sim.settings.removalProbability) {
 		request.TrimBefore = new(sim.drawIndex(chosen))
 	}
+	if sim.settings.usesMetadata && sim.random.drawChance(0.2) {
+		request.Metadata = drawElement(sim.random, sim.drawMetadata(), sim.drawMetadata(), []byte{})
+		sim.countEvent("commit with metadata")
+	}
 	return writeRequest{commit: request}
 }
 
@@ -172,6 +180,7 @@ func (sim *simulatedCluster) drawMessages(count int) (messages [][]byte) {
 
 func (sim *simulatedCluster) drawReadRequest(chosen *session) *pb.ReadRequest {
 	request := &pb.ReadRequest{SessionId: chosen.id, AcceptsPayloads: sim.random.drawChance(0.5)}
+	request.WithCommitTimes = sim.settings.usesMetadata
 	switch sim.random.IntN(4) {
 	case 0:
 		request.FromIndex = new(sim.drawIndex(chosen))

@@ -86,6 +86,7 @@ func (c *client) submitWrites(target *machine, delay time.Duration, requests ...
 			markers: request.findLiteralMarkers(write.Payload), result: sched.NewFuture[*pb.Response](c.main),
 		}
 		created.uncutMarkers = findUncutMarkers(created.markers, write.Payload, c.settings.FragmentSize)
+		created.markers = slices.AppendSeq(created.markers, findMarkers(request.commit.GetMetadata()))
 		c.operations = append(c.operations, request.describeCall(c.finishCall(c.startCall()), nil, sched.ErrTimeout))
 		created.operation = c.operations[created.operationIndex]
 		c.attempts, attempts, writes = append(c.attempts, created), append(attempts, created), append(writes, write)

@@ -68,6 +68,8 @@ type Write struct {
 
 	// Each is nil if the request does not have it.
 	ExpectedVersion, TruncateFrom, TrimBefore *uint64
+	// Metadata is nil to keep that of the session, and empty to clear it.
+	Metadata *string
 
 	// HasCommitID reports whether the three fields below are set.
 	HasCommitID bool
@@ -82,6 +84,14 @@ type Write struct {
 
 	// Predecessors are the writes that the leader must have accepted before this one.
 	Predecessors []Predecessor
+}
+
+// GetMetadataSize returns 0 unless the write sets metadata.
+func (w *Write) GetMetadataSize() int {
+	if w.Metadata == nil {
+		return 0
+	}
+	return len(*w.Metadata)
 }
 
 // Message is a generated request or response type.

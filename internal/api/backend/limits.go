@@ -6,11 +6,14 @@ import "github.com/qcommit/qcommit/internal/api/payload"
 const (
 	MaxSessionIDSize = 1024
 	MaxCommitIDSize  = 128
+	MaxMetadataSize  = 1024
 	MaxMessageCount  = payload.MaxMessageCount
 	// MaxCommitSize bounds the sum of the uncompressed message sizes of one commit.
 	MaxCommitSize       = payload.MaxSize
 	MaxWaitMilliseconds = 60_000
 	MaxListLimit        = 10_000
+	// MaxRecentSessionCount bounds the sessions of a prefix that is listed by recency.
+	MaxRecentSessionCount = 100_000
 	// MaxPrecedingCommitIDCount bounds Request.preceding_commit_ids.
 	MaxPrecedingCommitIDCount = 16
 	// MaxRequestSize bounds a frame, a gRPC message or an HTTP body. The largest commit takes 21.4 MiB in base64.

@@ -41,6 +41,12 @@ func PrepareCommit(request *pb.CommitRequest) (Write, *pb.Error) {
 	if len(request.Payload) == 0 {
 		write.Payload = payload.Append(nil, request.Messages)
 	}
+	if request.Metadata != nil {
+		if err := ValidateMetadataSize(request.Metadata); err != nil {
+			return Write{}, err
+		}
+		write.Metadata = new(string(request.Metadata))
+	}
 	write.MessageCount = uint32(summary.MessageCount)
 	write.setFingerprint(summary.Hash)
 	return write, nil
@@ -114,6 +120,9 @@ func (w *Write) setFingerprint(contentHash uint64) {
 	}
 	if w.IsDelete {
 		input = append(input, 1)
+	}
+	if w.Metadata != nil {
+		input = binary.LittleEndian.AppendUint64(append(input, 2), xxhash.Sum64String(*w.Metadata))
 	}
 	w.Fingerprint = xxhash.Sum64(input)
 }

@@ -75,10 +75,13 @@ func ValidateList(prefix string, limit uint32) *pb.Error {
 	return validateIdentifier("prefix", prefix, MaxSessionIDSize)
 }
 
-// ValidateListPartition checks the prefix, the lower bound and the limit.
+// ValidateListPartition checks the prefix, the order, the lower bound and the limit.
 func ValidateListPartition(request *pb.ListPartitionRequest) *pb.Error {
 	if err := ValidateList(request.Prefix, request.Limit); err != nil {
 		return err
+	}
+	if request.Order != pb.ListOrder_LIST_ORDER_UNSPECIFIED {
+		return ValidateCursor(request.Order, request.AfterSessionId)
 	}
 	return validateIdentifier("after_session_id", request.AfterSessionId, MaxSessionIDSize)
 }
@@ -94,6 +97,14 @@ func ValidateMessages(messages [][]byte) *pb.Error {
 	}
 	if size > MaxCommitSize {
 		return NewTooLargeError("messages", size, MaxCommitSize, "bytes")
+	}
+	return nil
+}
+
+// ValidateMetadataSize does not check the content of metadata.
+func ValidateMetadataSize(metadata []byte) *pb.Error {
+	if len(metadata) > MaxMetadataSize {
+		return NewTooLargeError("metadata", len(metadata), MaxMetadataSize, "bytes")
 	}
 	return nil
 }

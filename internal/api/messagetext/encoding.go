@@ -75,8 +75,7 @@ func (e Encoding) AppendLine(destination, message []byte, isTerminal bool) ([]by
 		if err := validateJSON(message); err != nil {
 			return nil, err
 		}
-		// A line break in valid JSON is insignificant whitespace.
-		message = bytes.ReplaceAll(bytes.ReplaceAll(message, []byte("\r"), nil), []byte("\n"), nil)
+		message = removeLineBreaks(message)
 	}
 	if !isTerminal {
 		return append(append(destination, message...), '\n'), nil

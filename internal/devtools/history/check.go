@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 )
@@ -86,15 +87,21 @@ func Check(operations []Operation, options Options) []Violation {
 
 func checkListOrder(operations []Operation) []Violation {
 	for _, operation := range operations {
-		previousID := operation.Request.AfterSessionID
+		previous := ListedSession{SessionID: operation.Request.AfterSessionID, UpdateTime: math.MaxInt64}
+		isListed := map[string]bool{}
 		for _, listed := range operation.Result.Sessions {
-			if listed.SessionID <= previousID || !operation.coversSession(listed.SessionID) {
+			isSorted := listed.SessionID > previous.SessionID
+			if operation.Request.IsRecent && listed.UpdateTime != previous.UpdateTime {
+				isSorted = listed.UpdateTime < previous.UpdateTime
+			}
+			if !isSorted || isListed[listed.SessionID] || !operation.coversSession(listed.SessionID) {
 				return []Violation{{
 					Property: PropertyLinearizability, SessionID: listed.SessionID, Operations: []Operation{operation},
 					Message: "a list page is unsorted, repeats a session or ignores its prefix",
 				}}
 			}
-			previousID = listed.SessionID
+			previous = listed
+			isListed[listed.SessionID] = true
 		}
 	}
 	return nil

@@ -148,7 +148,9 @@ var checkCases = []struct {
 	}},
 	{"shortened history", PropertyLinearizability, func(b *builder) { b.addCommit(11, 2, 3); b.addRead(11, 2, 3) }},
 	{"unsorted list", PropertyLinearizability, func(b *builder) {
-		b.add(KindList, Request{}, "", Result{Sessions: []ListedSession{{"s", 10}, {"a", 1}}})
+		b.add(KindList, Request{}, "", Result{
+			Sessions: []ListedSession{{SessionID: "s", Version: 10}, {SessionID: "a", Version: 1}},
+		})
 	}},
 }
 

@@ -40,6 +40,7 @@ type stateKey struct {
 	version                versionBound
 	firstIndex, nextIndex  uint64
 	messageHash, dedupHash uint64
+	metadata               uint64
 	exportCount            int
 	// uncertainRunLength counts the uncertain writes since the last other write.
 	uncertainRunLength int
@@ -71,7 +72,7 @@ func (s *sessionState) applyEvent(e *event) bool {
 		s.exportCount++
 		return s.exportCount > e.earlierExportCount && s.matchesExport(e.Result.Commits)
 	case KindList:
-		return s.observeVersion(e.Result.Version)
+		return s.observeVersion(e.Result.Version) && e.Result.Metadata == s.metadata
 	}
 	if e.Error == errorNotFound {
 		return !s.exists
@@ -80,7 +81,8 @@ func (s *sessionState) applyEvent(e *event) bool {
 		return false
 	}
 	if e.Kind == KindStat {
-		return e.Result.FirstIndex == s.firstIndex && e.Result.NextIndex == s.nextIndex
+		return e.Result.FirstIndex == s.firstIndex && e.Result.NextIndex == s.nextIndex &&
+			e.Result.Metadata == s.metadata
 	}
 	return s.matchesRead(&e.Request, &e.Result)
 }
@@ -133,6 +135,7 @@ func (s *sessionState) applyWrite(write *event) bool {
 	}
 	existed := s.exists
 	s.exists, s.firstIndex, s.nextIndex, s.lastMessage, s.messageHash = false, 0, 0, nil, 0
+	s.metadata = 0
 	if write.Error == errorUnknown {
 		return existed || write.isCommitIDShared // A delete without any effect is left for the end.
 	}
@@ -175,6 +178,9 @@ func (s *sessionState) applyCommit(commit *event) bool {
 	}
 	if s.firstIndex == s.nextIndex {
 		s.lastMessage = nil
+	}
+	if request.Metadata != nil {
+		s.metadata = *request.Metadata
 	}
 	s.messageHash = s.lastMessage.getHash()
 	return true
@@ -226,10 +232,13 @@ func (s *sessionState) matchesRead(request *Request, result *Result) bool {
 }
 
 // matchesExport reports whether commits are exactly the live messages, grouped as they were committed.
-// A last commit without messages gives the session's version.
+// The last commit has the session's metadata and, if it is without messages, the session's version.
 func (s *sessionState) matchesExport(commits []ExportedCommit) bool {
 	last := len(commits) - 1
 	if last >= 0 && len(commits[last].Messages) == 0 && !s.observeVersion(commits[last].Version) {
+		return false
+	}
+	if last < 0 && s.metadata != 0 || last >= 0 && commits[last].Metadata != s.metadata {
 		return false
 	}
 	index, node := s.nextIndex, s.lastMessage

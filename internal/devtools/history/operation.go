@@ -47,7 +47,7 @@ type Call struct {
 	ReturnTime int64 `json:"return_time"`
 }
 
-// Operation is one request with its result. Messages are represented by their XXH64 digests.
+// Operation is one request with its result. Messages and metadata are represented by their XXH64 digests.
 type Operation struct {
 	Kind Kind `json:"kind"`
 	Call
@@ -72,6 +72,10 @@ type Request struct {
 	Prefix          string   `json:"prefix,omitempty"`
 	// AfterSessionID is the exclusive lower bound of a list page.
 	AfterSessionID string `json:"after_session_id,omitempty"`
+	// IsRecent marks the first page of a list in the order by recency.
+	IsRecent bool `json:"recent,omitempty"`
+	// Metadata is nil if a commit keeps that of its session.
+	Metadata *uint64 `json:"metadata,omitempty"`
 }
 
 // Result holds the response fields of all kinds.
@@ -85,6 +89,9 @@ type Result struct {
 	HasMore    bool     `json:"has_more,omitempty"`
 	IsDeleted  bool     `json:"deleted,omitempty"`
 	IsFlushed  bool     `json:"flushed,omitempty"`
+	Metadata   uint64   `json:"metadata,omitempty"`
+	// CommitTimes is empty, or has an element for each message of a read.
+	CommitTimes []int64 `json:"commit_times,omitempty"`
 	// Sessions is the page of a list.
 	Sessions []ListedSession `json:"sessions,omitempty"`
 	// Commits is the output of an export, in its order.
@@ -93,8 +100,10 @@ type Result struct {
 
 // ListedSession is one row of a list page.
 type ListedSession struct {
-	SessionID string `json:"session_id"`
-	Version   uint64 `json:"version"`
+	SessionID  string `json:"session_id"`
+	Version    uint64 `json:"version"`
+	UpdateTime int64  `json:"update_time,omitempty"`
+	Metadata   uint64 `json:"metadata,omitempty"`
 }
 
 // ExportedCommit is the live part of one commit in the bucket.
@@ -103,6 +112,7 @@ type ExportedCommit struct {
 	Version    uint64   `json:"version"`
 	FirstIndex uint64   `json:"first_index"`
 	Messages   []uint64 `json:"messages"`
+	Metadata   uint64   `json:"metadata,omitempty"`
 }
 
 // DigestMessages returns the digest of each message.
@@ -112,6 +122,14 @@ func DigestMessages(messages [][]byte) []uint64 {
 		digests = append(digests, xxhash.Sum64(message))
 	}
 	return digests
+}
+
+// DigestMetadata returns 0 for empty metadata.
+func DigestMetadata(metadata []byte) uint64 {
+	if len(metadata) == 0 {
+		return 0
+	}
+	return xxhash.Sum64(metadata)
 }
 
 // newOperation classifies err. An error that wraps no *pb.Error is an unknown outcome.
@@ -140,8 +158,12 @@ func clonePointer(value *uint64) *uint64 {
 
 // NewCommit describes a commit whose messages are in request.Messages.
 func NewCommit(call Call, request *pb.CommitRequest, response *pb.CommitResponse, err error) Operation {
+	var metadata *uint64
+	if request.Metadata != nil {
+		metadata = new(DigestMetadata(request.Metadata))
+	}
 	return newOperation(KindCommit, call, request.SessionId, Request{
-		CommitID: request.CommitId, Messages: DigestMessages(request.Messages),
+		CommitID: request.CommitId, Messages: DigestMessages(request.Messages), Metadata: metadata,
 		ExpectedVersion: clonePointer(request.ExpectedVersion),
 		TruncateFrom:    clonePointer(request.TruncateFrom), TrimBefore: clonePointer(request.TrimBefore),
 	}, Result{
@@ -164,6 +186,7 @@ func NewRead(call Call, request *pb.ReadRequest, response *pb.ReadResponse, err 
 	}, Result{
 		Version: response.GetVersion(), FirstIndex: response.GetFirstIndex(), NextIndex: response.GetNextIndex(),
 		Messages: DigestMessages(response.GetMessages()), HasMore: response.GetHasMore(),
+		CommitTimes: response.GetCommitTimes(),
 	}, err)
 }
 
@@ -171,7 +194,7 @@ func NewRead(call Call, request *pb.ReadRequest, response *pb.ReadResponse, err 
 func NewStat(call Call, sessionID string, response *pb.StatResponse, err error) Operation {
 	return newOperation(KindStat, call, sessionID, Request{}, Result{
 		Version: response.GetVersion(), FirstIndex: response.GetFirstIndex(), NextIndex: response.GetNextIndex(),
-		IsFlushed: response.GetFlushed(),
+		IsFlushed: response.GetFlushed(), Metadata: DigestMetadata(response.GetMetadata()),
 	}, err)
 }
 
@@ -181,7 +204,10 @@ func NewList(
 ) Operation {
 	result := Result{HasMore: hasMore}
 	for _, session := range sessions {
-		result.Sessions = append(result.Sessions, ListedSession{SessionID: session.SessionId, Version: session.Version})
+		result.Sessions = append(result.Sessions, ListedSession{
+			SessionID: session.SessionId, Version: session.Version, UpdateTime: session.UpdateTime,
+			Metadata: DigestMetadata(session.Metadata),
+		})
 	}
 	return newOperation(KindList, call, "", Request{Prefix: prefix, AfterSessionID: afterSessionID}, result, err)
 }
@@ -203,6 +229,6 @@ func (o *Operation) hasSameContent(other *Operation) bool {
 	isEqual := func(a, b *uint64) bool { return (a == nil) == (b == nil) && (a == nil || *a == *b) }
 	a, b := &o.Request, &other.Request
 	return o.Kind == other.Kind && slices.Equal(a.Messages, b.Messages) &&
-		isEqual(a.ExpectedVersion, b.ExpectedVersion) &&
+		isEqual(a.ExpectedVersion, b.ExpectedVersion) && isEqual(a.Metadata, b.Metadata) &&
 		isEqual(a.TruncateFrom, b.TruncateFrom) && isEqual(a.TrimBefore, b.TrimBefore)
 }

@@ -125,6 +125,9 @@ func (s *sessionHistory) checkContent(observer *event, messages []observedMessag
 		case message.index != commit.Result.FirstIndex+uint64(source.offset):
 			s.reportViolation(PropertyOrder, []*event{commit, observer},
 				"the message at index %d was acknowledged at another index", message.index)
+		case len(observer.Result.CommitTimes) > 0 && observer.Result.CommitTimes[position] != commit.Result.CommitTime:
+			s.reportViolation(PropertyLinearizability, []*event{commit, observer},
+				"the message at index %d was acknowledged with another commit time", message.index)
 		}
 	}
 }

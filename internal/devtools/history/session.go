@@ -102,7 +102,7 @@ func groupBySession(operations []Operation) map[string]*sessionHistory {
 func distributeOperation(operation Operation, sessions map[string]*sessionHistory) {
 	results := map[string]Result{}
 	for _, listed := range operation.Result.Sessions {
-		results[listed.SessionID] = Result{Version: listed.Version}
+		results[listed.SessionID] = Result{Version: listed.Version, Metadata: listed.Metadata}
 	}
 	for _, commit := range operation.Result.Commits {
 		results[commit.SessionID] = Result{Commits: append(results[commit.SessionID].Commits, commit)}
@@ -118,6 +118,10 @@ func distributeOperation(operation Operation, sessions map[string]*sessionHistor
 
 func (o *Operation) coversSession(id string) bool {
 	listed := o.Result.Sessions
+	if o.Request.IsRecent && o.Result.HasMore {
+		isListed := slices.ContainsFunc(listed, func(session ListedSession) bool { return session.SessionID == id })
+		return isListed && strings.HasPrefix(id, o.Request.Prefix)
+	}
 	return strings.HasPrefix(id, o.Request.Prefix) && id > o.Request.AfterSessionID &&
 		(!o.Result.HasMore || (len(listed) > 0 && id <= listed[len(listed)-1].SessionID))
 }

@@ -124,8 +124,10 @@ func inspectStoredReplica(log *logstore.Group) (StoredRange, error) {
 type Session struct {
 	ID   string
 	Head format.Head
-	// HasRemoval is true if a write deleted the session or removed messages.
+	// HasRemoval is true if a write deleted the session or removed messages or metadata.
 	HasRemoval bool
+	// HasMetadataRemoval is true if a write removed metadata.
+	HasMetadataRemoval bool
 	// KeptEndIndex is the index from which these writes replace the session's older messages.
 	KeptEndIndex uint64
 
@@ -180,7 +182,12 @@ func (r StoredRange) extractEntry(sessions map[string]*Session, entry *raftpb.En
 // addRecord treats a delete, whose head has no messages, as a truncation from index 0.
 func (s *Session) addRecord(entryIndex uint64, r *logentry.Record) {
 	firstIndex := r.Head.NextIndex - uint64(r.MessageCount)
-	s.Head, s.KeptEndIndex = r.Head, min(s.KeptEndIndex, firstIndex)
+	metadata := s.Head.Metadata
+	if r.Flags&(logentry.HasMetadata|logentry.IsDelete) != 0 {
+		metadata = r.Metadata
+	}
+	s.Head, s.KeptEndIndex = r.Head.WithMetadata(metadata), min(s.KeptEndIndex, firstIndex)
+	s.HasMetadataRemoval = s.HasMetadataRemoval || r.Flags&logentry.RemovesMetadata != 0
 	s.HasRemoval = s.HasRemoval || r.Flags&logentry.HasRemoval != 0
 	for len(s.commits) > 0 && s.commits[len(s.commits)-1].NextIndex > firstIndex {
 		if last := &s.commits[len(s.commits)-1]; last.FirstIndex < firstIndex {
@@ -224,6 +231,9 @@ func (s *Session) ReadCommits(emit func(format.Commit) error) error {
 			commit.FirstIndex, commit.MessageCount = s.Head.FirstIndex, uint32(len(messages))
 			commit.Payload = payload.Append(nil, messages)
 		}
+		if commit.Version == s.Head.Version {
+			commit.Metadata = s.Head.Metadata
+		}
 		if err := emit(commit); err != nil {
 			return err
 		}
@@ -234,6 +244,6 @@ func (s *Session) ReadCommits(emit func(format.Commit) error) error {
 	}
 	return emit(format.Commit{
 		Version: s.Head.Version, FirstIndex: s.Head.NextIndex, CommitTime: s.Head.UpdateTime,
-		Payload: payload.Append(nil, nil),
+		Payload: payload.Append(nil, nil), Metadata: s.Head.Metadata,
 	})
 }

@@ -15,8 +15,11 @@ const (
 	HeaderSize   = 2
 	// FragmentVersion is the version of a Fragment, and of a Writes entry with an IsFragmented record.
 	FragmentVersion = 2
-	// NewestVersion is the version of an Edit entry with relocations.
-	NewestVersion = 3
+	// RelocationVersion is the version of an Edit entry with relocations or with a run that has segments.
+	RelocationVersion = 3
+	// MetadataVersion is the version of a Writes entry with a HasMetadata record, and of an Edit entry with such a run.
+	MetadataVersion = 4
+	newestVersion   = MetadataVersion
 )
 
 // Kind selects the body of an entry.
@@ -49,8 +52,8 @@ func DecodeKind(data []byte) (Kind, error) {
 	if len(data) < HeaderSize {
 		return 0, errTruncatedEntry
 	}
-	if data[0] < entryVersion || data[0] > NewestVersion {
-		return 0, fmt.Errorf("log entry has format version %d, expected %d to %d", data[0], entryVersion, NewestVersion)
+	if data[0] < entryVersion || data[0] > newestVersion {
+		return 0, fmt.Errorf("log entry has format version %d, expected %d to %d", data[0], entryVersion, newestVersion)
 	}
 	return Kind(data[1]), nil
 }
@@ -74,7 +77,7 @@ type Flags byte
 
 const (
 	IsDelete Flags = 1 << iota
-	// HasRemoval marks a record that removed messages or a session.
+	// HasRemoval marks a record that removed messages, metadata or a session.
 	HasRemoval
 	HasCommitID
 	HasCommitIDTime
@@ -82,12 +85,32 @@ const (
 	hasClient
 	// IsFragmented marks a record whose payload is a FragmentList.
 	IsFragmented
+	// HasMetadata marks a record with the session's metadata. Any other commit keeps that of the session's previous
+	// record in its memtable, and has none if it is the first. A memtable therefore needs no older state.
+	HasMetadata
+	// RemovesMetadata marks a HasRemoval record that replaced or cleared metadata, or deleted a session with some.
+	RemovesMetadata
 )
+
+// Head is a format.Head without the metadata, so that the garbage collector need not scan a memtable's records.
+type Head struct {
+	Version, RewriteVersion, FirstIndex, NextIndex uint64
+	UpdateTime                                     int64
+	IsDeleted                                      bool
+}
+
+// WithMetadata returns the complete head.
+func (h *Head) WithMetadata(metadata string) format.Head {
+	return format.Head{
+		Version: h.Version, RewriteVersion: h.RewriteVersion, FirstIndex: h.FirstIndex, NextIndex: h.NextIndex,
+		UpdateTime: h.UpdateTime, IsDeleted: h.IsDeleted, Metadata: metadata,
+	}
+}
 
 // Result is the outcome of one write, as decided by the leader. Its head has version 0 for the delete
 // of a missing session, which changes nothing but must be remembered for retries.
 type Result struct {
-	Head         format.Head
+	Head         Head
 	DedupKey     [16]byte
 	Fingerprint  uint64
 	MessageCount uint32
@@ -107,12 +130,15 @@ func (r *Result) GetDedupRecord() format.DedupRecord {
 type Record struct {
 	Result
 	CommitIDTime int64
+	// Metadata is encoded only with HasMetadata.
+	Metadata string
 	// SessionID and Payload are set by RecordReader, and point into the entry.
 	SessionID, Payload []byte
 	PayloadOffset      int
 }
 
-// AppendRecord adds a record to a Writes entry. It ignores r.SessionID and r.Payload.
+// AppendRecord adds a record to a Writes entry, and raises its version if necessary.
+// It ignores r.SessionID and r.Payload.
 func AppendRecord(buffer []byte, baseTime int64, r *Record, sessionID string, payload []byte) []byte {
 	buffer = append(buffer, byte(r.Flags))
 	for _, value := range [...]uint64{
@@ -128,6 +154,13 @@ func AppendRecord(buffer []byte, baseTime int64, r *Record, sessionID string, pa
 	if r.Flags&HasCommitIDTime != 0 {
 		buffer = binary.AppendUvarint(buffer, encodeZigzag(r.CommitIDTime-baseTime))
 	}
+	if r.Flags&HasMetadata != 0 {
+		buffer[0] = MetadataVersion
+		buffer = append(binary.AppendUvarint(buffer, uint64(len(r.Metadata))), r.Metadata...)
+	}
+	if r.Flags&IsFragmented != 0 {
+		buffer[0] = max(buffer[0], FragmentVersion)
+	}
 	buffer = append(binary.AppendUvarint(buffer, uint64(len(sessionID))), sessionID...)
 	return append(binary.AppendUvarint(buffer, uint64(len(payload))), payload...)
 }
@@ -135,7 +168,7 @@ func AppendRecord(buffer []byte, baseTime int64, r *Record, sessionID string, pa
 func encodeZigzag(value int64) uint64 { return uint64(value<<1) ^ uint64(value>>63) }
 func decodeZigzag(value uint64) int64 { return int64(value>>1) ^ -int64(value&1) }
 
-// RecordReader decodes a Writes entry without allocating.
+// RecordReader decodes a Writes entry, and allocates only for metadata.
 type RecordReader struct {
 	Header WritesHeader
 	data   []byte
@@ -202,6 +235,9 @@ func (r *RecordReader) ReadRecord(next *Record) bool {
 	if next.Flags&hasClient != 0 {
 		r.readFixed64()
 		r.readUvarint()
+	}
+	if next.Flags&HasMetadata != 0 {
+		next.Metadata = string(r.readBytes(r.readUvarint()))
 	}
 	next.SessionID = r.readBytes(r.readUvarint())
 	next.Payload = r.readBytes(r.readUvarint())

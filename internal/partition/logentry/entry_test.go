@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
-
-	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 func drawRecord(t *rapid.T, baseTime int64) Record {
@@ -16,9 +14,9 @@ func drawRecord(t *rapid.T, baseTime int64) Record {
 		SessionID: rapid.SliceOfN(rapid.Byte(), 1, 40).Draw(t, "sessionID"),
 		Payload:   rapid.SliceOfN(rapid.Byte(), 1, 300).Draw(t, "payload"),
 	}
-	r.Flags = Flags(rapid.IntRange(0, 15).Draw(t, "flags"))
+	r.Flags = Flags(rapid.Byte().Draw(t, "flags")) &^ hasClient
 	r.MessageCount = rapid.Uint32().Draw(t, "messageCount")
-	r.Head = format.Head{
+	r.Head = Head{
 		Version: rapid.Uint64().Draw(t, "version"), RewriteVersion: rapid.Uint64().Draw(t, "rewriteVersion"),
 		FirstIndex: rapid.Uint64().Draw(t, "firstIndex"), NextIndex: rapid.Uint64().Draw(t, "nextIndex"),
 		UpdateTime: baseTime + rapid.Int64Range(0, 1<<40).Draw(t, "delay"), IsDeleted: r.Flags&IsDelete != 0,
@@ -30,6 +28,9 @@ func drawRecord(t *rapid.T, baseTime int64) Record {
 	if r.Flags&HasCommitIDTime != 0 {
 		r.CommitIDTime = rapid.Int64().Draw(t, "commitIDTime")
 	}
+	if r.Flags&HasMetadata != 0 {
+		r.Metadata = rapid.String().Draw(t, "metadata")
+	}
 	return r
 }
 
@@ -38,9 +39,18 @@ func TestWritesEntryRoundTripAndTruncation(t *testing.T) {
 		header := WritesHeader{BaseTime: rapid.Int64Range(0, 1<<55).Draw(t, "baseTime")}
 		data := AppendWritesHeader(nil, header)
 		var expected []Record
+		expectedVersion := entryVersion
 		for range rapid.IntRange(1, 5).Draw(t, "recordCount") {
 			r := drawRecord(t, header.BaseTime)
 			data = AppendRecord(data, header.BaseTime, &r, string(r.SessionID), r.Payload)
+			if r.Flags&HasMetadata != 0 {
+				expectedVersion = MetadataVersion
+			} else if r.Flags&IsFragmented != 0 {
+				expectedVersion = max(expectedVersion, FragmentVersion)
+			}
+			if int(data[0]) != expectedVersion {
+				t.Fatalf("the entry has version %d, expected %d", data[0], expectedVersion)
+			}
 			r.PayloadOffset = len(data) - len(r.Payload)
 			expected = append(expected, r)
 		}

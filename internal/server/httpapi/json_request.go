@@ -38,7 +38,8 @@ var requestDecoders = map[string]requestDecoder{
 		err := decodeObject(body, jsonField{"session_id", &request.SessionId}, jsonField{"encoding", &encoding},
 			jsonField{"from_index", &request.FromIndex}, jsonField{"last_count", &request.LastCount},
 			jsonField{"limit", &request.Limit},
-			jsonField{"after_version", &request.AfterVersion}, jsonField{"wait_ms", &request.WaitMs})
+			jsonField{"after_version", &request.AfterVersion}, jsonField{"wait_ms", &request.WaitMs},
+			jsonField{"with_commit_times", &request.WithCommitTimes})
 		return request, encoding, err
 	},
 	"stat": func(body []byte) (backend.Message, messageEncoding, error) {
@@ -51,9 +52,13 @@ var requestDecoders = map[string]requestDecoder{
 			jsonField{"commit_id", &request.CommitId}, jsonField{"expected_version", &request.ExpectedVersion})
 	},
 	"list": func(body []byte) (backend.Message, messageEncoding, error) {
-		request := new(pb.ListRequest)
-		return request, encodingJSON, decodeObject(body, jsonField{"prefix", &request.Prefix},
-			jsonField{"cursor", &request.Cursor}, jsonField{"limit", &request.Limit})
+		request, orderName := new(pb.ListRequest), "id"
+		err := decodeObject(body, jsonField{"prefix", &request.Prefix},
+			jsonField{"cursor", &request.Cursor}, jsonField{"limit", &request.Limit}, jsonField{"order", &orderName})
+		if err == nil {
+			request.Order, err = backend.ParseListOrder(orderName)
+		}
+		return request, encodingJSON, err
 	},
 	"flush": func(body []byte) (backend.Message, messageEncoding, error) {
 		var sessionID *string
@@ -72,19 +77,27 @@ var requestDecoders = map[string]requestDecoder{
 func decodeCommit(body []byte) (backend.Message, messageEncoding, error) {
 	var request *pb.CommitRequest
 	var encoding messageEncoding
+	var clearsMetadata bool
 	decodeFields := func(object []byte) error {
 		request, encoding = new(pb.CommitRequest), encodingJSON
 		return decodeObject(object, jsonField{"session_id", &request.SessionId},
 			jsonField{"messages", &request.Messages},
 			jsonField{"encoding", &encoding}, jsonField{"commit_id", &request.CommitId},
 			jsonField{"expected_version", &request.ExpectedVersion},
-			jsonField{"truncate_from", &request.TruncateFrom}, jsonField{"trim_before", &request.TrimBefore})
+			jsonField{"truncate_from", &request.TruncateFrom}, jsonField{"trim_before", &request.TrimBefore},
+			jsonField{"metadata", &request.Metadata}, jsonField{"clear_metadata", &clearsMetadata})
 	}
 	messages, remainder, isCut := messagetext.CutJSONArray(body, "messages", backend.MaxMessageCount)
 	if isCut && decodeFields(remainder) == nil {
 		request.Messages = messages
 	} else if err := decodeFields(body); err != nil {
 		return nil, encoding, err
+	}
+	if clearsMetadata {
+		if request.Metadata != nil {
+			return nil, encoding, backend.NewInvalidArgumentError("metadata and clear_metadata are mutually exclusive")
+		}
+		request.Metadata = []byte{}
 	}
 	if encoding == encodingBase64 {
 		return request, encoding, decodeBase64Messages(request.Messages)
@@ -208,6 +221,10 @@ func (d objectDecoder) readField(field jsonField) (err error) {
 	case *uint32:
 		number, err = d.readInteger(field.name, math.MaxUint32)
 		*target = uint32(number)
+	case *bool:
+		*target, err = d.readBoolean(field.name)
+	case *[]byte:
+		*target, err = d.readSource()
 	case *[][]byte:
 		*target, err = d.readMessages()
 	case *messageEncoding:
@@ -235,6 +252,15 @@ func (d objectDecoder) readString(name string) (string, error) {
 		return "", newValueError(name, source, "valid UTF-8 without lone surrogates")
 	}
 	return string(value), nil
+}
+
+func (d objectDecoder) readBoolean(name string) (bool, error) {
+	kind := d.PeekKind()
+	if kind != 't' && kind != 'f' {
+		return false, d.newTypeError(name, "true or false")
+	}
+	_, err := d.readSource()
+	return kind == 't', err
 }
 
 func (d objectDecoder) readInteger(name string, limit uint64) (uint64, error) {

@@ -44,6 +44,7 @@ func appendResponse(body []byte, response backend.Message, encoding messageEncod
 		body = fmt.Appendf(body, `"version":%d,"first_index":%d,"next_index":%d,"update_time":"%s","flushed":%t`,
 			response.Version, response.FirstIndex, response.NextIndex, formatTime(response.UpdateTime),
 			response.Flushed)
+		body = messagetext.AppendMetadataMember(body, response.Metadata)
 	case *pb.ListResponse:
 		body = appendSessions(body, response)
 	case *pb.ReadResponse:
@@ -54,8 +55,23 @@ func appendResponse(body []byte, response backend.Message, encoding messageEncod
 		}
 		body = fmt.Appendf(body, `,"first_index":%d,"next_index":%d,"version":%d,"has_more":%t,"rewrite_version":%d`,
 			response.FirstIndex, response.NextIndex, response.Version, response.HasMore, response.RewriteVersion)
+		body = appendCommitTimes(body, response.CommitTimes)
 	}
 	return append(body, "}\n"...), nil
+}
+
+func appendCommitTimes(body []byte, commitTimes []int64) []byte {
+	if len(commitTimes) == 0 {
+		return body
+	}
+	body = append(body, `,"commit_times":[`...)
+	for index, commitTime := range commitTimes {
+		if index > 0 {
+			body = append(body, ',')
+		}
+		body = append(messagetext.AppendTime(append(body, '"'), commitTime), '"')
+	}
+	return append(body, ']')
 }
 
 func appendSessions(body []byte, response *pb.ListResponse) []byte {
@@ -66,7 +82,8 @@ func appendSessions(body []byte, response *pb.ListResponse) []byte {
 		}
 		body, _ = jsontext.AppendQuote(append(body, `{"session_id":`...), session.SessionId) // An ID is valid UTF-8.
 		body = strconv.AppendUint(append(body, `,"version":`...), session.Version, 10)
-		body = append(messagetext.AppendTime(append(body, `,"update_time":"`...), session.UpdateTime), `"}`...)
+		body = append(messagetext.AppendTime(append(body, `,"update_time":"`...), session.UpdateTime), '"')
+		body = append(messagetext.AppendMetadataMember(body, session.Metadata), '}')
 	}
 	body = append(body, ']')
 	if response.Cursor != "" {

@@ -201,6 +201,9 @@ func (e *exporter) emitSession(spool *sessionSpool, sessionID string, hash uint6
 			return fmt.Errorf("session %q in object %s: %w", sessionID, extent.key, err)
 		}
 		for _, commit := range commits {
+			if commit.Version == head.Version {
+				commit.Metadata = head.Metadata
+			}
 			if err := e.emit(sessionID, commit); err != nil {
 				return err
 			}
@@ -217,6 +220,6 @@ func (e *exporter) emitSession(spool *sessionSpool, sessionID string, hash uint6
 	}
 	return e.emit(sessionID, format.Commit{
 		Version: head.Version, FirstIndex: head.NextIndex, CommitTime: head.UpdateTime,
-		Payload: payload.Append(nil, nil),
+		Payload: payload.Append(nil, nil), Metadata: head.Metadata,
 	})
 }

@@ -142,7 +142,7 @@ func (t *manifestTask) queueSession(ctx context.Context, session *tree.SessionIt
 	if !session.IsCovered() {
 		return t.queueSessionEnd(ctx, session, session.NewCoverageError())
 	}
-	t.queuedSize += sessionOverhead
+	t.queuedSize += sessionOverhead + int64(len(session.Head.Metadata))
 	for _, extent := range session.Extents {
 		t.queuedSize += extent.Length
 	}
@@ -192,7 +192,7 @@ func (t *manifestTask) recordDamage(ctx context.Context, key string, extent form
 // queueSessionEnd queues the step that emits the spooled session, or skips all of it after any damage.
 func (t *manifestTask) queueSessionEnd(ctx context.Context, session *tree.SessionIterator, indexDamage error) error {
 	sessionID, hash, head := session.ID, session.Hash, session.Head
-	t.loader.AddStep(func() error {
+	t.loader.AddHeadStep(head, func() error {
 		if err := t.waitForPermission(ctx); err != nil {
 			return err
 		}

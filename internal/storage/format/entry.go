@@ -33,6 +33,7 @@ const (
 const (
 	deletedFlag = 1 << iota
 	segmentedEntryFlag
+	metadataFlag
 )
 
 func encodeBool(value bool) uint64 {
@@ -43,8 +44,13 @@ func encodeBool(value bool) uint64 {
 }
 
 func appendHead(destination []byte, head Head, flags uint64) []byte {
-	return appendUvarints(destination, flags|encodeBool(head.IsDeleted)*deletedFlag,
+	flags |= encodeBool(head.IsDeleted)*deletedFlag | encodeBool(head.Metadata != "")*metadataFlag
+	destination = appendUvarints(destination, flags,
 		head.Version, head.Version-head.RewriteVersion, head.FirstIndex, head.NextIndex, uint64(head.UpdateTime))
+	if head.Metadata == "" {
+		return destination
+	}
+	return appendBytes(destination, []byte(head.Metadata))
 }
 
 // AppendSessionEntry appends the value of a session in the table of a run of version 1.
@@ -58,11 +64,14 @@ func AppendSessionEntry(destination []byte, head Head, extents []Extent) []byte 
 }
 
 func (d *decoder) readHead() (head Head, isSegmented bool) {
-	flags := d.readBounded(deletedFlag | segmentedEntryFlag)
+	flags := d.readBounded(deletedFlag | segmentedEntryFlag | metadataFlag)
 	head.IsDeleted = flags&deletedFlag != 0
 	head.Version = d.readUvarint()
 	head.RewriteVersion = head.Version - d.readUvarint()
 	head.FirstIndex, head.NextIndex, head.UpdateTime = d.readUvarint(), d.readUvarint(), int64(d.readUvarint())
+	if flags&metadataFlag != 0 {
+		head.Metadata = string(d.readBytes())
+	}
 	if head.FirstIndex > head.NextIndex {
 		d.fail()
 	}

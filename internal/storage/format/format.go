@@ -26,6 +26,8 @@ type Head struct {
 	RewriteVersion uint64
 	UpdateTime     int64
 	IsDeleted      bool
+	// Metadata is empty if the session has none.
+	Metadata string
 }
 
 // Commit holds the messages [FirstIndex, FirstIndex+MessageCount), encoded by package payload.
@@ -34,6 +36,8 @@ type Commit struct {
 	MessageCount        uint32
 	CommitTime          int64
 	Payload             []byte
+	// Metadata is not stored with the commit. An export sets it in the last commit of a session.
+	Metadata string
 }
 
 // GetNextIndex returns the index after the commit's last message.
@@ -50,6 +54,7 @@ type DedupRecord struct {
 const (
 	PlainVersion     = 1
 	EncryptedVersion = 2
+	MetadataVersion  = 3
 )
 
 // SelectVersion returns the version of an object that does or does not depend on encryption.
@@ -58,6 +63,14 @@ func SelectVersion(isEncrypted bool) byte {
 		return EncryptedVersion
 	}
 	return PlainVersion
+}
+
+// SelectIndexVersion returns the version of an index file, or of a manifest with such runs.
+func SelectIndexVersion(hasSegments, hasMetadata bool) byte {
+	if hasMetadata {
+		return MetadataVersion
+	}
+	return SelectVersion(hasSegments)
 }
 
 // HeaderSize is the size of the magic string and version at the start of each stored format.
@@ -78,9 +91,9 @@ func validateHeader(data []byte, magic string) error {
 	if len(data) < HeaderSize || string(data[:len(magic)]) != magic {
 		return newCorruptionError("expected magic %q", magic)
 	}
-	if version := data[len(magic)]; version != PlainVersion && version != EncryptedVersion {
+	if version := data[len(magic)]; version < PlainVersion || version > MetadataVersion {
 		return fmt.Errorf("%s format version %d is not supported, expected at most %d",
-			magic, version, EncryptedVersion)
+			magic, version, MetadataVersion)
 	}
 	return nil
 }

@@ -21,12 +21,21 @@ func NewManifest(generation, firstHash, lastHash uint64) *Manifest {
 // EncodeManifest returns the header, the protobuf encoding and a CRC-32C of both. It is deterministic.
 func EncodeManifest(manifest *Manifest) []byte {
 	size := HeaderSize + manifest.SizeVT()
-	data := appendHeader(make([]byte, 0, size+crc32.Size), manifestMagic, SelectVersion(HasSegments(manifest)))[:size]
+	data := appendHeader(make([]byte, 0, size+crc32.Size), manifestMagic, GetRunsVersion(manifest.Runs...))[:size]
 	_, _ = manifest.MarshalToSizedBufferVT(data[HeaderSize:]) // It fails only for field types that the schema lacks.
 	return binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoliTable))
 }
 
-// HasSegments reports whether a run of manifest, and therefore manifest, has format version 2.
+// GetRunsVersion returns the highest format version of runs, each of which may be nil.
+func GetRunsVersion(runs ...*formatpb.Run) byte {
+	var version byte = PlainVersion
+	for _, run := range runs {
+		version = max(version, SelectIndexVersion(run.GetHasSegments(), run.GetHasMetadata()))
+	}
+	return version
+}
+
+// HasSegments reports whether the entries of a run of manifest consist of segments.
 func HasSegments(manifest *Manifest) bool {
 	return slices.ContainsFunc(manifest.GetRuns(), (*formatpb.Run).GetHasSegments)
 }

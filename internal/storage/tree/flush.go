@@ -29,23 +29,26 @@ type FlushInput struct {
 	FlushedIndex, LastVersion uint64
 	// Sessions is sorted by ID. A change is valid only while it is yielded.
 	Sessions iter.Seq[SessionChange]
+	// HasMetadata must be true if the head of any change has metadata.
+	HasMetadata bool
 	// Requests is sorted by session hash.
 	Requests []format.SessionRequests
 	// Dedup is sorted in place.
 	Dedup              []format.DedupRecord
 	MaxCommitIDTime    int64
 	HasOpaqueCommitIDs bool
-	// OldestRemovalTime is 0 if no write removed messages.
+	// OldestRemovalTime is 0 if no write removed messages or metadata.
 	OldestRemovalTime int64
 	// HasOwnDedupFile keeps the deduplication section out of the file that has the session IDs.
 	HasOwnDedupFile bool
-	// OldestDeleteTime is 0 unless the file of this or an older section can have a deleted session's ID.
+	// OldestDeleteTime is 0 unless the file of this or an older section can have a deleted session's ID
+	// or removed metadata.
 	OldestDeleteTime int64
 }
 
 // WriteRun uploads input and returns the edit that adds it to the manifest.
 func (s *Store) WriteRun(ctx context.Context, job *Job, input FlushInput) (*formatpb.Edit, error) {
-	w := s.newRunWriter(ctx, job, writerOptions{})
+	w := s.newRunWriter(ctx, job, writerOptions{hasMetadata: input.HasMetadata})
 	defer w.close()
 	for change := range input.Sessions {
 		if err := validateChange(change, w.key); err != nil {

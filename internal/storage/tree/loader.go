@@ -40,7 +40,7 @@ type Loader struct {
 
 type loadBatch struct {
 	steps []loadStep
-	// extentIndexes holds the indexes of the steps with an extent, and size the sum of their lengths.
+	// extentIndexes holds the indexes of the steps with an extent. size covers those extents and all metadata.
 	extentIndexes []int32
 	size          int64
 	fetched       *sched.Future[struct{}]
@@ -111,6 +111,12 @@ func (l *Loader) queueStep(step loadStep) {
 
 // AddStep queues a step without an extent.
 func (l *Loader) AddStep(run func() error) { l.queueStep(loadStep{runPlain: run}) }
+
+// AddHeadStep is AddStep for a step that retains head, whose metadata counts toward the size of the batch.
+func (l *Loader) AddHeadStep(head format.Head, run func() error) {
+	l.AddStep(run)
+	l.queued.size += int64(len(head.Metadata))
+}
 
 // AddExtent queues a step that receives the bytes of extent in the object key.
 func (l *Loader) AddExtent(key string, extent format.Extent, run ExtentFunc) {

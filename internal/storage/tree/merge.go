@@ -124,6 +124,7 @@ func (s *Store) MergeRuns(ctx context.Context, job *Job, input MergeInput) (*for
 	for runIndex, reader := range input.Runs {
 		options.maxSessionCount += reader.Run.Sessions.EntryCount
 		options.encrypts = options.encrypts || reader.Run.HasSegments
+		options.hasMetadata = options.hasMetadata || reader.Run.HasMetadata
 		m.keys = append(m.keys, make([]string, len(input.Objects[runIndex])))
 		m.kept = append(m.kept, make([]*keptObject, len(input.Objects[runIndex])))
 	}
@@ -186,7 +187,7 @@ func (m *merger) queueSession(ctx context.Context, sessions *SessionIterator) er
 		}
 	}
 	m.sessions.pushElement(queuedSession{sessions.ID, sessions.Hash, sessions.Head})
-	m.loader.AddStep(m.sessionStep)
+	m.loader.AddHeadStep(sessions.Head, m.sessionStep)
 	if err := m.Pace(entryCost); err != nil {
 		return err
 	}
@@ -239,7 +240,7 @@ func (m *merger) finishNextSession() error {
 	if err := m.writer.getError(); err != nil {
 		return err
 	}
-	return m.Pace(entryCost)
+	return m.Pace(entryCost + int64(len(session.head.Metadata)))
 }
 
 // keepObject adds an input object to the output's object table, unless that has it already.

@@ -13,8 +13,11 @@ import (
 // with those runs, its size does not depend on the runs in between.
 
 // clipHead limits head, which an older run has for the current session, to the messages that the
-// iterator's runs need from older ones. isNeeded is false if there are none.
+// iterator's runs need from older ones, and drops replaced metadata. isNeeded is false if there are no such messages.
 func (s *SessionIterator) clipHead(head format.Head) (clipped format.Head, isNeeded bool) {
+	if head.Metadata != s.Head.Metadata {
+		head.Metadata = ""
+	}
 	head.FirstIndex = max(head.FirstIndex, s.resolver.low)
 	head.NextIndex = min(head.NextIndex, s.resolver.high)
 	return head, head.FirstIndex < head.NextIndex

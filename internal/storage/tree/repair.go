@@ -190,7 +190,7 @@ func (r *repairer) addSubstitute(session *sessionRepair, older format.Head) {
 		version := r.Manifest.HistoryVersion
 		entry.head = format.Head{
 			Version: version, RewriteVersion: version, FirstIndex: older.FirstIndex, NextIndex: older.NextIndex + 1,
-			UpdateTime: max(older.UpdateTime, r.Now),
+			UpdateTime: max(older.UpdateTime, r.Now), Metadata: older.Metadata,
 		}
 		lost := writer.newLostExtent(writer.uncertainObject, older.NextIndex, entry.head.NextIndex)
 		entry.extents = append(entry.extents, lost)

@@ -40,7 +40,7 @@ func newRepairWriter(ctx context.Context, store objstore.Store, job *Job, source
 			w.uploadError = fmt.Errorf("store %s: %w", key, err)
 		}
 	}
-	w.file = format.NewFileWriter(fileID, format.SelectVersion(source.Run.HasSegments), allocatePart, storePart)
+	w.file = format.NewFileWriter(fileID, format.GetRunsVersion(source.Run), allocatePart, storePart)
 	w.sessions = format.NewTableWriter(w.file, 0)
 	return w
 }

@@ -43,6 +43,8 @@ type writerOptions struct {
 	maxUploadMemorySize int64
 	// encrypts selects format.EncryptedVersion.
 	encrypts bool
+	// hasMetadata selects format.MetadataVersion.
+	hasMetadata bool
 }
 
 // runWriter streams one run: its data objects and its index file are uploaded as they fill.
@@ -92,7 +94,8 @@ func (s *Store) newRunWriter(ctx context.Context, job *Job, options writerOption
 	w.uploadMemory = sched.NewSemaphore(s.options.Runtime, cmp.Or(w.maxUploadMemorySize, uploadMemorySize))
 	w.pacer = pacing.NewPacer(ctx)
 	w.copy = w.local.newWriter(w.pacer)
-	w.file = format.NewFileWriter(w.local.id, format.SelectVersion(w.encrypts), w.acquirePartBuffer, w.storePart)
+	version := format.SelectIndexVersion(w.encrypts, w.hasMetadata)
+	w.file = format.NewFileWriter(w.local.id, version, w.acquirePartBuffer, w.storePart)
 	w.sessions = format.NewTableWriter(w.file, w.maxSessionCount)
 	w.requests = format.NewTableWriter(w.file, 0)
 	w.removals = format.NewTableWriter(w.file, 0)
@@ -268,6 +271,7 @@ func (w *runWriter) finishRun() *formatpb.Run {
 	run.Removals = finishOptionalTable(w.removals)
 	run.ObjectTableOffset = format.WriteObjectTable(w.file, w.objects)
 	run.HasSegments = w.encrypts
+	run.HasMetadata = w.hasMetadata
 	listWriters(run, w.objects, func(format.ObjectID) bool { return true })
 	return run
 }

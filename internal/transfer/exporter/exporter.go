@@ -138,7 +138,8 @@ func (c *chunk) addCommit(sessionID string, commit format.Commit) {
 	}
 	session := &c.sessions[len(c.sessions)-1]
 	decodedSize, _ := payload.GetDecodedSize(commit.Payload) // encodeLines reports an invalid payload.
-	session.commits, c.size = append(session.commits, commit), c.size+decodedSize+len(sessionID)+lineOverhead
+	session.commits = append(session.commits, commit)
+	c.size += decodedSize + len(sessionID) + len(commit.Metadata) + lineOverhead
 }
 
 func (c *chunk) encodeLines(forcesBase64 bool) error {
@@ -184,5 +185,6 @@ func appendLine(line, quotedID []byte, commit format.Commit, messages [][]byte, 
 			line = append(base64.StdEncoding.AppendEncode(append(line, '"'), message), '"')
 		}
 	}
-	return append(line, "]}\n"...)
+	line = messagetext.AppendMetadataMember(append(line, ']'), []byte(commit.Metadata))
+	return append(line, "}\n"...)
 }

@@ -32,6 +32,8 @@ type chunk struct {
 	firstIndex uint64
 	messages   [][]byte
 	size       int
+	// metadata is nil unless the chunk ends an exported session that has some.
+	metadata []byte
 	// isContinuation is set if the input has earlier messages of the session.
 	isContinuation bool
 	// location is that of the first record.
@@ -40,7 +42,9 @@ type chunk struct {
 
 func (c *chunk) getNextIndex() uint64 { return c.firstIndex + uint64(len(c.messages)) }
 
-func (c *chunk) getMemorySize() int64 { return int64(c.size + messageOverhead*len(c.messages)) }
+func (c *chunk) getMemorySize() int64 {
+	return int64(c.size + len(c.metadata) + messageOverhead*len(c.messages))
+}
 
 func (c *chunk) hasCapacity(messageCount, size int) bool {
 	return len(c.messages) == 0 ||

@@ -35,6 +35,7 @@ func (p *parser) parseExport(line []byte) error {
 	case current.hasCapacity(len(next.messages), next.size):
 		current.messages = append(current.messages, next.messages...)
 		current.size += next.size
+		current.metadata = next.metadata
 		return nil
 	}
 	return p.replaceCurrent(next)
@@ -45,6 +46,8 @@ type exportLine struct {
 	FirstIndex *uint64           `json:"first_index"`
 	Encoding   string            `json:"encoding"`
 	Messages   []json.RawMessage `json:"messages"`
+	// Metadata is nil if it is absent or null, as in an export that another tool has rewritten.
+	Metadata *json.RawMessage `json:"metadata"`
 }
 
 // exportLayout holds the text around the values of a line as export writes it, without messages.
@@ -119,6 +122,13 @@ func (p *parser) decodeCommit(line []byte) (*chunk, error) {
 	}
 	if err := backend.ValidateMessages(next.messages); err != nil {
 		return nil, err
+	}
+	if decoded.Metadata != nil {
+		metadata, err := messagetext.ParseMetadata(*decoded.Metadata)
+		if err != nil {
+			return nil, err
+		}
+		next.metadata = metadata
 	}
 	return next, nil
 }

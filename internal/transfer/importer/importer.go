@@ -210,7 +210,7 @@ func (i *importer) claimSession(sessionID, sourceName string) error {
 func (i *importer) runWriter(ctx context.Context, queue <-chan *chunk) error {
 	w := writer{
 		cluster: i.cluster, progress: i.options.Progress, continuesSessions: i.options.ContinuesSessions,
-		matchedVersions: map[uint64]uint64{},
+		matchedVersions: map[uint64]uint64{}, reportWarning: i.reportWarning,
 	}
 	failedSessions := map[string]bool{}
 	for c := range queue {

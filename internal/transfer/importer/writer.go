@@ -20,12 +20,14 @@ var errMismatch = errors.New("the session does not match the input")
 type writer struct {
 	cluster           Cluster
 	progress          *Progress
+	reportWarning     func(format string, arguments ...any)
 	continuesSessions bool
 	// matchedVersions holds, by session hash, the last version that is known to have the history of the input.
 	matchedVersions map[uint64]uint64
 	// The last known head of sessionID. A missing session has version 0.
 	sessionID                      string
 	version, firstIndex, nextIndex uint64
+	metadata                       []byte
 	// isResuming is set if the last session whose head was loaded existed.
 	isResuming bool
 }
@@ -37,6 +39,7 @@ func (w *writer) writeChunk(ctx context.Context, c *chunk) error {
 		// Assuming a new session saves a round trip; a conflict corrects it. A resumed import finds
 		// long sequences of existing sessions.
 		w.sessionID, w.version, w.firstIndex, w.nextIndex = c.sessionID, 0, 0, 0
+		w.metadata = nil
 		if c.firstIndex > 0 || w.isResuming {
 			if err := w.loadHead(ctx); err != nil {
 				return err
@@ -60,6 +63,7 @@ func (w *writer) loadHead(ctx context.Context) error {
 		return err
 	}
 	w.version, w.firstIndex, w.nextIndex = head.GetVersion(), head.GetFirstIndex(), head.GetNextIndex()
+	w.metadata = head.GetMetadata()
 	w.isResuming = err == nil
 	return nil
 }
@@ -76,12 +80,15 @@ func (w *writer) appendMissing(ctx context.Context, c *chunk) error {
 		err = w.commitAfterPadding(ctx, c)
 	case len(missing) == 0 && w.version != 0:
 	case w.hasInputHistory():
-		err = w.commit(ctx, &client.CommitRequest{Messages: missing})
+		err = w.commit(ctx, &client.CommitRequest{Messages: missing, Metadata: w.getMissingMetadata(c)})
 	default:
 		err = fmt.Errorf(
 			"%w: they have no message in common before index %d, so their histories may differ; delete the "+
 				"session or use another prefix (the output of extract needs import --continue-sessions)",
 			errMismatch, w.nextIndex)
+	}
+	if err == nil {
+		err = w.completeMetadata(ctx, c)
 	}
 	if err != nil {
 		return err
@@ -89,6 +96,27 @@ func (w *writer) appendMissing(ctx context.Context, c *chunk) error {
 	w.progress.ImportedMessageCount.Add(int64(len(missing)))
 	w.progress.ExistingMessageCount.Add(int64(existingCount))
 	return nil
+}
+
+// getMissingMetadata returns nil if the session has metadata, because an import removes nothing.
+func (w *writer) getMissingMetadata(c *chunk) []byte {
+	if len(w.metadata) > 0 {
+		return nil
+	}
+	return c.metadata
+}
+
+// completeMetadata sets the metadata of c if no commit of its messages has done so.
+func (w *writer) completeMetadata(ctx context.Context, c *chunk) error {
+	if c.metadata == nil || bytes.Equal(c.metadata, w.metadata) {
+		return nil
+	}
+	if len(w.metadata) > 0 || !w.hasInputHistory() {
+		w.reportWarning("%s: session %q keeps its current metadata, which differs from that of the input",
+			c.location, c.sessionID)
+		return nil
+	}
+	return w.commit(ctx, &client.CommitRequest{Metadata: c.metadata})
 }
 
 // hasInputHistory reports whether the session never had a message, or this import has compared or written the end of
@@ -155,6 +183,9 @@ func (w *writer) commit(ctx context.Context, request *client.CommitRequest) erro
 	}
 	if w.version == 0 {
 		w.progress.CreatedSessionCount.Add(1)
+	}
+	if request.Metadata != nil {
+		w.metadata = request.Metadata
 	}
 	w.version, w.nextIndex = response.Version, response.NextIndex
 	w.matchedVersions[backend.HashSessionID(w.sessionID)] = w.version

@@ -62,6 +62,7 @@ export class QcommitClient {
       expectedVersion: options.expectedVersion,
       truncateFrom: options.truncateFrom,
       trimBefore: options.trimBefore,
+      metadata: options.metadata === undefined ? undefined : Buffer.from(options.metadata),
     };
     return getResult(await this.#execute(sessionId, { commit }, options), "commit");
   }
@@ -77,8 +78,8 @@ export class QcommitClient {
   /** Returns one page of about 4 MiB. With `afterVersion` and `waitMs`, it is a long poll. */
   async read(sessionId: string, options: types.ReadOptions = {}): Promise<types.Page> {
     validateOptions(options, readSchema);
-    const { fromIndex, lastCount, limit, afterVersion, waitMs } = options;
-    const read = { sessionId, fromIndex, lastCount, limit, afterVersion, waitMs };
+    const { fromIndex, lastCount, limit, afterVersion, waitMs, withCommitTimes } = options;
+    const read = { sessionId, fromIndex, lastCount, limit, afterVersion, waitMs, withCommitTimes };
     return getResult(await this.#execute(sessionId, { read }, options), "read");
   }
 
@@ -108,7 +109,9 @@ export class QcommitClient {
       const lastPage = pages.at(-1) ?? { nextIndex: 0, version: 0, hasMore: false, rewriteVersion: 0 };
       // concat copies whole arrays, and flatMap one element at a time.
       const messages = ([] as Buffer[]).concat(...pages.map((page) => page.messages));
-      return { ...lastPage, firstIndex: pages[0]?.firstIndex ?? 0, messages };
+      const history: types.Page = { ...lastPage, firstIndex: pages[0]?.firstIndex ?? 0, messages };
+      if (options.withCommitTimes) history.commitTimes = pages.flatMap((page) => page.commitTimes ?? []);
+      return history;
     }
   }
 
@@ -121,13 +124,13 @@ export class QcommitClient {
     yield* watchPages(sessionId, (pageOptions) => this.read(sessionId, pageOptions), options);
   }
 
-  /** Returns the version and index range of a session. */
+  /** Returns the version, index range and metadata of a session. */
   async stat(sessionId: string, options: types.RequestOptions = {}): Promise<types.SessionStatus> {
     validateOptions(options, requestSchema);
     return getResult(await this.#execute(sessionId, { stat: { sessionId } }, options), "stat");
   }
 
-  /** Returns one page of sessions, sorted by ID. */
+  /** Returns one page of sessions. */
   async list(options: types.ListOptions = {}): Promise<types.SessionList> {
     validateOptions(options, listSchema);
     return listSessions(this.#dispatcher, this.#hashId, options);

@@ -62,6 +62,7 @@ function decodeRead(reader: FieldReader): types.Page {
     else if (reader.fieldNumber === 4) page.version = reader.integer;
     else if (reader.fieldNumber === 5) page.hasMore = reader.integer !== 0;
     else if (reader.fieldNumber === 6) page.rewriteVersion = reader.integer;
+    else if (reader.fieldNumber === 8) page.commitTimes = reader.getPackedIntegers().map(convertTime);
   }
   return page;
 }
@@ -72,14 +73,16 @@ function decodeStat(reader: FieldReader): types.SessionStatus {
   let nextIndex = 0;
   let updateTime = 0;
   let flushed = false;
+  let metadata: Buffer | undefined;
   while (reader.readField()) {
     if (reader.fieldNumber === 1) version = reader.integer;
     else if (reader.fieldNumber === 2) firstIndex = reader.integer;
     else if (reader.fieldNumber === 3) nextIndex = reader.integer;
     else if (reader.fieldNumber === 4) updateTime = reader.integer;
     else if (reader.fieldNumber === 5) flushed = reader.integer !== 0;
+    else if (reader.fieldNumber === 6) metadata = Buffer.from(reader.getBytes());
   }
-  return { version, firstIndex, nextIndex, updateTime: convertTime(updateTime), flushed };
+  return { version, firstIndex, nextIndex, updateTime: convertTime(updateTime), flushed, metadata };
 }
 
 function decodeListPartition(reader: FieldReader): pb.ListPartitionResponse {
@@ -93,7 +96,9 @@ function decodeListPartition(reader: FieldReader): pb.ListPartitionResponse {
   return page;
 }
 
-function decodeSummary(reader: FieldReader): types.SessionSummary {
+function decodeSummary(reader: FieldReader): pb.SessionSummary {
+  let metadata: Buffer | undefined;
+  let sortPrefix = "";
   let sessionId = "";
   let version = 0;
   let updateTime = 0;
@@ -101,8 +106,10 @@ function decodeSummary(reader: FieldReader): types.SessionSummary {
     if (reader.fieldNumber === 1) sessionId = reader.getString();
     else if (reader.fieldNumber === 2) version = reader.integer;
     else if (reader.fieldNumber === 3) updateTime = reader.integer;
+    else if (reader.fieldNumber === 4) metadata = Buffer.from(reader.getBytes());
+    else if (reader.fieldNumber === 5) sortPrefix = reader.getString();
   }
-  return { sessionId, version, updateTime: convertTime(updateTime) };
+  return { sessionId, version, updateTime: convertTime(updateTime), metadata, sortPrefix };
 }
 
 function decodeFlushPartition(reader: FieldReader): { lastHash: bigint } {

@@ -7,10 +7,11 @@ import type * as pb from "./protocol.js";
 const messageOverhead = 5;
 /** Covers the fields of a typical request other than its messages. */
 const requestOverhead = 256;
+const listOrderRecent = 1;
 
 /** Returns about the size of the encoded request. */
 export function estimateSize({ commit }: pb.Operation): number {
-  let size = requestOverhead;
+  let size = requestOverhead + (commit?.metadata?.length ?? 0);
   if (commit) for (const messageSize of commit.messageSizes) size += messageOverhead + messageSize;
   return size;
 }
@@ -45,11 +46,12 @@ function finishFrame({ buffer, offset }: FieldWriter): Buffer {
 
 function writeRequest(writer: FieldWriter, { id, operation, precedingCommitIds, timeoutMs, age }: pb.Request): void {
   writer.writeInteger(1, id);
-  writer.writeMessage(2, operation.commit, writeCommit);
+  // An older node refuses the fields 11 to 13, and would ignore their options in the plain fields.
+  writer.writeMessage(operation.commit?.metadata === undefined ? 2 : 11, operation.commit, writeCommit);
   writer.writeMessage(3, operation.delete, writeDelete);
-  writer.writeMessage(4, operation.read, writeRead);
+  writer.writeMessage(operation.read?.withCommitTimes ? 12 : 4, operation.read, writeRead);
   writer.writeMessage(5, operation.stat, writeStat);
-  writer.writeMessage(6, operation.listPartition, writeListPartition);
+  writer.writeMessage(operation.listPartition?.isRecent ? 13 : 6, operation.listPartition, writeListPartition);
   writer.writeMessage(7, operation.flushPartition, writeFlushPartition);
   for (const commitId of precedingCommitIds) writer.writeBytes(8, commitId);
   writer.writeInteger(9, timeoutMs);
@@ -79,6 +81,7 @@ function writeCommit(writer: FieldWriter, request: pb.CommitRequest): void {
   writer.writeInteger(4, request.expectedVersion);
   writer.writeInteger(5, request.truncateFrom);
   writer.writeInteger(6, request.trimBefore);
+  if (request.metadata !== undefined) writer.writeBytes(8, request.metadata);
 }
 
 function writeDelete(writer: FieldWriter, request: pb.DeleteRequest): void {
@@ -95,6 +98,7 @@ function writeRead(writer: FieldWriter, request: pb.ReadRequest): void {
   writer.writeInteger(5, request.afterVersion);
   writer.writeInteger(6, request.waitMs);
   writer.writeInteger(7, request.sizeLimit);
+  if (request.withCommitTimes) writer.writeInteger(9, 1);
 }
 
 function writeStat(writer: FieldWriter, request: { sessionId: string }): void {
@@ -107,6 +111,7 @@ function writeListPartition(writer: FieldWriter, request: pb.ListPartitionReques
   writer.writeBytes(3, request.afterSessionId);
   writer.writeInteger(4, request.limit);
   writer.writeInteger(5, Number(request.acceptsShortPage));
+  if (request.isRecent) writer.writeInteger(6, listOrderRecent);
 }
 
 function writeFlushPartition(writer: FieldWriter, request: { firstHash: bigint }): void {

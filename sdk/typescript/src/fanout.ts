@@ -40,20 +40,20 @@ export async function listSessions(
 ): Promise<SessionList> {
   const { prefix = "", limit = 1000 } = options;
   let cursor: string | undefined = options.cursor ?? "";
-  let sessions: SessionSummary[] = [];
-  while (cursor !== undefined && sessions.length < limit) {
+  let entries: Entry[] = [];
+  while (cursor !== undefined && entries.length < limit) {
     const page = await listAfterCursor(dispatcher, hashId, {
       ...options,
       prefix,
       cursor,
-      limit: limit - sessions.length,
+      limit: limit - entries.length,
     });
-    sessions = sessions.concat(page.sessions);
+    entries = entries.concat(page.entries);
     cursor = page.cursor;
     if (page.isShort) break;
   }
-  if (sessions.length > limit) cursor = sessions[limit - 1]?.sessionId;
-  return { sessions: sessions.slice(0, limit), cursor };
+  if (entries.length > limit) cursor = entries[limit - 1]?.cursor;
+  return { sessions: entries.slice(0, limit).map(({ session }) => session), cursor };
 }
 
 /**
@@ -64,43 +64,48 @@ export async function listSessions(
 async function listAfterCursor(
   dispatcher: Dispatcher,
   hashId: HashFunction,
-  options: RequestOptions & { prefix: string; cursor: string; limit: number },
-): Promise<SessionList & { isShort: boolean }> {
+  options: ListOptions & { prefix: string; cursor: string; limit: number },
+): Promise<{ entries: Entry[]; cursor?: string; isShort: boolean }> {
   const { prefix, cursor: afterSessionId } = options;
   const entries: Entry[] = [];
-  let lastEntry: { key: string; sessionId: string; isShort: boolean } | undefined;
+  let lastEntry: { key: string; cursor: string; isShort: boolean } | undefined;
   await visitPartitions(dispatcher, async ({ firstHash, lastHash }) => {
     // IDs are spread evenly over the hashes, so a partition needs little more than its share.
     const share = (options.limit * Number(lastHash - firstHash)) / Number(maxHash);
     const limit = Math.min(Math.floor(share + 4 * Math.sqrt(share)) + 8, options.limit);
-    const operation = { listPartition: { firstHash, prefix, afterSessionId, limit, acceptsShortPage: true } };
+    const isRecent = options.order === "recent";
+    const operation = { listPartition: { firstHash, prefix, afterSessionId, limit, acceptsShortPage: true, isRecent } };
     const page = getResult(await dispatcher.execute(operation, { hash: firstHash }, options), "listPartition");
-    for (const { sessionId, version, updateTime } of page.sessions) {
+    for (const { sortPrefix, ...session } of page.sessions) {
       // The partition can be wider than the range that this visit covers.
-      const hash = hashId(sessionId);
+      const hash = hashId(session.sessionId);
       if (hash < firstHash || hash > lastHash) continue;
-      entries.push({ key: getSortKey(sessionId), sessionId, version, updateTime });
+      const cursor = sortPrefix + session.sessionId;
+      entries.push({ key: getSortKey(cursor), cursor, session });
     }
-    const sessionId = page.hasMore ? (page.lastScannedId ?? page.sessions.at(-1)?.sessionId) : undefined;
-    if (sessionId !== undefined && (!lastEntry || getSortKey(sessionId) < lastEntry.key)) {
-      lastEntry = { key: getSortKey(sessionId), sessionId, isShort: page.lastScannedId !== undefined };
+    const last = page.sessions.at(-1);
+    const cursor = page.lastScannedId ?? (last && last.sortPrefix + last.sessionId);
+    if (page.hasMore && cursor !== undefined && (!lastEntry || getSortKey(cursor) < lastEntry.key)) {
+      lastEntry = { key: getSortKey(cursor), cursor, isShort: page.lastScannedId !== undefined };
     }
     return page.lastHash;
   });
-  const sessions = entries
+  const sorted = entries
     .filter(({ key }) => !lastEntry || key <= lastEntry.key)
-    .sort((a, b) => (a.key < b.key ? -1 : 1))
-    .map(({ sessionId, version, updateTime }) => ({ sessionId, version, updateTime }));
-  return { sessions, cursor: lastEntry?.sessionId, isShort: lastEntry?.isShort ?? false };
+    .sort((a, b) => (a.key < b.key ? -1 : 1));
+  return { entries: sorted, cursor: lastEntry?.cursor, isShort: lastEntry?.isShort ?? false };
 }
 
-interface Entry extends SessionSummary {
+interface Entry {
+  /** The cursor of a page that ends with this session. */
+  cursor: string;
   key: string;
+  session: SessionSummary;
 }
 
 /** JavaScript compares UTF-16 code units. For the order of UTF-8 bytes, surrogates must sort last. */
-function getSortKey(sessionId: string): string {
-  return sessionId.replace(/[\ud800-\uffff]/g, (unit) => {
+function getSortKey(cursor: string): string {
+  return cursor.replace(/[\ud800-\uffff]/g, (unit) => {
     const code = unit.charCodeAt(0);
     return String.fromCharCode(code < 0xe000 ? code + 0x2000 : code - 0x800);
   });

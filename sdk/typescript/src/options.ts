@@ -5,8 +5,10 @@ import type * as types from "./types.js";
 import {
   createTypeError,
   validateCommitId,
+  validateCursor,
   validateInteger,
   validateKey,
+  validateMetadata,
   validateObject,
   validateString,
 } from "./validation.js";
@@ -92,6 +94,7 @@ export const writeSchema: Schema<types.WriteOptions> = {
 export const commitSchema: Schema<types.CommitOptions> = {
   truncateFrom: validateInteger,
   trimBefore: validateInteger,
+  metadata: validateMetadata,
   ...writeSchema,
 };
 
@@ -99,6 +102,7 @@ export const rangeSchema: Schema<types.RangeOptions> = {
   fromIndex: validateInteger,
   lastCount: validateInteger,
   limit: validateInteger,
+  withCommitTimes: validateBoolean,
   ...requestSchema,
 };
 
@@ -112,7 +116,13 @@ export const watchSchema: Schema<types.WatchOptions> = { rewriteVersion: validat
 
 export const listSchema: Schema<types.ListOptions> = {
   prefix: validateKey,
-  cursor: validateKey,
+  order(name, value) {
+    validateString(name, value);
+    if (value !== "id" && value !== "recent") {
+      throw new InvalidArgumentError(`${name} is ${JSON.stringify(value)}; expected "id" or "recent"`);
+    }
+  },
+  cursor: validateCursor,
   limit: (name, value) => validateInteger(name, value, 1, maxListLimit),
   ...requestSchema,
 };

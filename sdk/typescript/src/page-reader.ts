@@ -22,7 +22,7 @@ class PageReader {
   }
 
   async readPage(): Promise<Page> {
-    const { fromIndex = 0, limit, timeoutMs, signal } = this.options;
+    const { fromIndex = 0, limit, withCommitTimes, timeoutMs, signal } = this.options;
     const page = await this.read(this.options).catch((error: unknown) => {
       throw this.#rewriteVersion !== undefined && error instanceof NotFoundError
         ? this.#createError("was deleted")
@@ -36,7 +36,7 @@ class PageReader {
         throw this.#createError(`was trimmed from index ${fromIndex} to ${page.firstIndex}`);
     }
     this.#rewriteVersion = page.rewriteVersion;
-    this.options = { fromIndex: Math.max(page.nextIndex, fromIndex), timeoutMs, signal };
+    this.options = { fromIndex: Math.max(page.nextIndex, fromIndex), withCommitTimes, timeoutMs, signal };
     if (limit) {
       this.options.limit = limit - page.messages.length;
       this.isLimitReached = this.options.limit === 0;

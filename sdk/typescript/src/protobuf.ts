@@ -115,6 +115,13 @@ export class FieldReader {
     return new FieldReader(this.buffer, this.#contentOffset, this.offset);
   }
 
+  getPackedIntegers(): number[] {
+    const reader = this.getMessage();
+    const integers = [];
+    while (reader.offset < reader.endOffset) integers.push(reader.#readVarint());
+    return integers;
+  }
+
   #readContentSize(wireType: number): number {
     switch (wireType) {
       case wireTypes.varint:

@@ -32,6 +32,7 @@ export interface CommitRequest extends DeleteRequest {
   messageSizes: readonly number[];
   truncateFrom?: number;
   trimBefore?: number;
+  metadata?: types.Message;
 }
 
 export interface ReadRequest extends Omit<types.ReadOptions, keyof types.RequestOptions> {
@@ -45,6 +46,7 @@ export interface ListPartitionRequest {
   afterSessionId: string;
   limit: number;
   acceptsShortPage: boolean;
+  isRecent?: boolean;
 }
 
 /** Has exactly one property. */
@@ -70,8 +72,12 @@ export interface WriteAge {
   connectionMs: number;
 }
 
+export interface SessionSummary extends types.SessionSummary {
+  sortPrefix: string;
+}
+
 export interface ListPartitionResponse {
-  sessions: types.SessionSummary[];
+  sessions: SessionSummary[];
   hasMore: boolean;
   lastHash: bigint;
   lastScannedId?: string;

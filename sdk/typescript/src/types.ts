@@ -40,6 +40,8 @@ export interface CommitOptions extends WriteOptions {
   truncateFrom?: number;
   /** Removes the messages before this index. */
   trimBefore?: number;
+  /** Replaces the session's metadata: the text of a JSON value, at most 1,024 bytes. `""` clears it. */
+  metadata?: Message;
 }
 
 /** Opaque bytes. A string is stored as UTF-8, so it must not have an unpaired surrogate. */
@@ -59,6 +61,8 @@ export interface RangeOptions extends RequestOptions {
   lastCount?: number;
   /** The maximum message count. 0 means no limit. */
   limit?: number;
+  /** Adds `commitTimes` to each page that has messages. */
+  withCommitTimes?: boolean;
 }
 
 /** The options of `watch`. */
@@ -84,6 +88,8 @@ export interface Page {
   hasMore: boolean;
   /** The version that created or last truncated the session. */
   rewriteVersion: number;
+  /** With `withCommitTimes`: the commit time of each message. */
+  commitTimes?: Date[];
 }
 
 /** An element of a listing. */
@@ -91,6 +97,7 @@ export interface SessionSummary {
   sessionId: string;
   version: number;
   updateTime: Date;
+  metadata?: Buffer;
 }
 
 /** The result of `stat`. */
@@ -101,18 +108,21 @@ export interface SessionStatus {
   updateTime: Date;
   /** Whether this version is published in the bucket. */
   flushed: boolean;
+  metadata?: Buffer;
 }
 
 /** The options of `list`. */
 export interface ListOptions extends RequestOptions {
   prefix?: string;
+  /** `"id"`, the default, sorts by the UTF-8 bytes of the IDs. `"recent"` starts with the latest `updateTime`. */
+  order?: "id" | "recent";
   /** The `cursor` of the previous page. */
   cursor?: string;
   /** Default 1,000, at most 10,000. */
   limit?: number;
 }
 
-/** Sessions sorted by the UTF-8 bytes of their IDs. `cursor` is set if there may be more, even on an empty page. */
+/** Sessions in the requested order. `cursor` is set if there may be more, even on an empty page. */
 export interface SessionList {
   sessions: SessionSummary[];
   cursor?: string;

@@ -6,6 +6,8 @@ import type { Message } from "./types.js";
 
 const maxSessionIdSize = 1024;
 const maxCommitIdSize = 128;
+const maxMetadataSize = 1024;
+const sortPrefixSize = 16;
 export const maxMessageCount = 10_000;
 export const maxCommitSize = 16 << 20;
 
@@ -46,10 +48,20 @@ export function validateText(name: string, value: unknown): asserts value is str
 }
 
 /** Validates a session ID or a prefix of one. */
-export function validateKey(name: string, value: unknown): void {
+export function validateKey(name: string, value: unknown, maxSize = maxSessionIdSize): void {
   validateText(name, value);
-  validateSize(name, Buffer.byteLength(value), maxSessionIdSize, "bytes");
+  validateSize(name, Buffer.byteLength(value), maxSize, "bytes");
   if (/\p{Cc}/u.test(value)) throw new InvalidArgumentError(`${name} ${JSON.stringify(value)} has a control character`);
+}
+
+export function validateCursor(name: string, value: unknown): void {
+  validateKey(name, value, sortPrefixSize + maxSessionIdSize);
+}
+
+export function validateMetadata(name: string, value: unknown): void {
+  if (typeof value === "string") validateText(name, value);
+  else if (!isUint8Array(value)) throw createTypeError(name, value, "JSON text as a string or a Uint8Array");
+  validateSize(name, Buffer.byteLength(value), maxMetadataSize, "bytes");
 }
 
 export function validateSessionId(sessionId: unknown): void {

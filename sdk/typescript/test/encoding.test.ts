@@ -18,14 +18,13 @@ function getFrameMessage(frame: Buffer): Buffer {
 
 /** Converts a value of the generated codec to the SDK's types. */
 function convertValue(value: unknown, name = ""): unknown {
+  if (name === "commitTimes") return (value as bigint[]).map((time) => convertValue(time, "commitTime"));
   if (name.endsWith("Time")) return new Date(Number(value) / 1000);
   if (typeof value === "bigint") return /(Hash|clusterId|originId)$/.test(name) ? value : Number(value);
   if (value instanceof Uint8Array) return Buffer.from(value);
   if (Array.isArray(value)) return value.map((element) => convertValue(element));
   if (typeof value !== "object" || value === null) return value;
-  const entries = Object.entries(value).filter(
-    ([key]) => !/^(payloads|requiredSize|metadata|sortPrefix|commitTimes)$/.test(key),
-  );
+  const entries = Object.entries(value).filter(([key]) => key !== "payloads" && key !== "requiredSize");
   return Object.fromEntries(entries.map(([key, property]) => [key, convertValue(property, key)]));
 }
 
@@ -54,7 +53,14 @@ function createResponseBatch(integer: number): generated.ResponseBatch {
     { commit: { ...indexes, commitTime: updateTime } },
     { delete: { deleted: integer > 0 } },
     {
-      read: { ...indexes, messages, hasMore: integer > 0, rewriteVersion: version + 3n, payloads: [], commitTimes: [] },
+      read: {
+        ...indexes,
+        messages,
+        hasMore: integer > 0,
+        rewriteVersion: version + 3n,
+        payloads: [],
+        commitTimes: [updateTime, updateTime + 1000n],
+      },
     },
     { stat: { ...indexes, updateTime, flushed: integer > 0, metadata } },
     {
@@ -112,6 +118,20 @@ test.each(integers)("encodes every operation with integers from %i", (id) => {
   ).toMatchObject(
     operations.map((operation) => ({ id, precedingCommitIds, ...(operation.commit ? { commit } : operation) })),
   );
+});
+
+test("encodes an operation with an option that older nodes ignore in its v2 field", () => {
+  const operations: pb.Operation[] = [
+    { commit: { sessionId: "a", commitId: "b", messages: [], messageSizes: [], metadata: "" } },
+    { read: { sessionId: "a", withCommitTimes: true } },
+    { listPartition: { firstHash, prefix: "", afterSessionId: "", limit: 1, acceptsShortPage: true, isRecent: true } },
+  ];
+  const frame = encodeBatch(operations.map((operation) => ({ id: 1, operation, precedingCommitIds: [] })));
+  expect(decodeRequests(frame)).toMatchObject([
+    { commit: undefined, commitV2: { metadata: Buffer.alloc(0) } },
+    { read: undefined, readV2: { withCommitTimes: true } },
+    { listPartition: undefined, listPartitionV2: { order: generated.ListOrder.LIST_ORDER_RECENT } },
+  ]);
 });
 
 test.each([0, 2 ** 7, 2 ** 14, 2 ** 21])("encodes messages of about %i bytes", (boundary) => {

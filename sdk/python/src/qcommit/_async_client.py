@@ -1,8 +1,9 @@
 """The asyncio client."""
 
+import functools
 import math
 from collections.abc import AsyncIterator, Sequence
-from typing import Self
+from typing import Literal, Self
 
 from ._call import MAX_SMALL_SIZE, Call, StreamClass
 from ._credentials import Credentials, TLSConfig
@@ -14,10 +15,12 @@ from ._fanout import create_flush_call, flush_partitions, list_sessions
 from ._payload import compress_messages
 from ._results import CommitResult, ListPage, ReadPage, SessionStat, SessionSummary, convert_time
 from ._validation import (
+    MAX_CURSOR_SIZE,
     check_commit_id,
     check_control_characters,
     check_limit,
     check_messages,
+    check_metadata,
     check_seconds,
     check_session_id,
     check_text,
@@ -33,6 +36,7 @@ _MAX_WAIT = 60.0
 _MAX_SMALL_READ_COUNT = 32
 _DEFAULT_LIST_LIMIT = 1000
 MAX_LIST_LIMIT = 10_000
+_LIST_ORDERS = {"id": pb.LIST_ORDER_UNSPECIFIED, "recent": pb.LIST_ORDER_RECENT}
 
 
 class AsyncClient:
@@ -74,12 +78,13 @@ class AsyncClient:
         expected_version: int | None = None,
         truncate_from: int | None = None,
         trim_before: int | None = None,
+        metadata: bytes | None = None,
         timeout: float | None = None,
     ) -> CommitResult:
         """Truncate, append and trim atomically. Return when two replicas have synced the change.
 
         `expected_version` 0 requires that the session does not exist. If the task is canceled,
-        the commit may still take effect.
+        the commit may still take effect. `metadata`, a JSON value, replaces that of the session, and b"" clears it.
         """
         check_session_id(session_id)
         if commit_id is not None:
@@ -89,6 +94,10 @@ class AsyncClient:
         request = None
         if expected_version is not None or truncate_from is not None or trim_before is not None:
             request = _create_commit_options(expected_version, truncate_from, trim_before)
+        if metadata is not None:
+            request = request or pb.Request()
+            request.commit.metadata = check_metadata(metadata)
+            size += len(metadata)
         stream_class = StreamClass.SMALL
         if size >= MAX_SMALL_SIZE:
             stream_class = StreamClass.LARGE_WRITES
@@ -125,6 +134,7 @@ class AsyncClient:
         limit: int | None = None,
         after_version: int | None = None,
         wait: float = 0.0,
+        with_commit_times: bool = False,
         timeout: float | None = None,
     ) -> ReadPage:
         """Return one page of about 4 MiB at most.
@@ -136,6 +146,8 @@ class AsyncClient:
             raise InvalidArgumentError(f"wait is {wait}; expected 0 to {_MAX_WAIT:g} seconds")
         check_session_id(session_id)
         read = pb.ReadRequest(session_id=session_id, limit=check_limit(limit), wait_ms=math.ceil(wait * 1000))
+        if with_commit_times:
+            read.with_commit_times = True
         if from_index is not None:
             read.from_index = check_unsigned("from_index", from_index)
         if last_count is not None:
@@ -148,9 +160,12 @@ class AsyncClient:
             stream_class, read.size_limit = StreamClass.SMALL, MAX_SMALL_SIZE
         call = Call(pb.Request(read=read), session_id, self._get_timeout(timeout) + wait, stream_class)
         page = (await self._executor.execute_call(call)).read
-        return ReadPage(
+        result = ReadPage(
             page.messages[:], page.first_index, page.next_index, page.version, page.has_more, page.rewrite_version
         )
+        if with_commit_times:
+            result.commit_times = [convert_time(commit_time) for commit_time in page.commit_times]
+        return result
 
     async def read_pages(
         self,
@@ -159,13 +174,15 @@ class AsyncClient:
         from_index: int | None = None,
         last_count: int | None = None,
         limit: int | None = None,
+        with_commit_times: bool = False,
         timeout: float | None = None,
     ) -> AsyncIterator[ReadPage]:
         """Yield pages that form one contiguous history, or raise `HistoryChangedError`.
 
         `last_count` and `limit` apply to all pages together, and `timeout` to each.
         """
-        page = await self.read(session_id, from_index=from_index, last_count=last_count, limit=limit, timeout=timeout)
+        read_page = functools.partial(self.read, session_id, with_commit_times=with_commit_times, timeout=timeout)
+        page = await read_page(from_index=from_index, last_count=last_count, limit=limit)
         remaining_count = min((count for count in (last_count, limit) if count is not None), default=None)
         rewrite_version = page.rewrite_version
         while True:
@@ -176,7 +193,7 @@ class AsyncClient:
             if not has_more or remaining_count == 0:
                 return
             try:
-                page = await self.read(session_id, from_index=next_index, limit=remaining_count, timeout=timeout)
+                page = await read_page(from_index=next_index, limit=remaining_count)
             except NotFoundError:
                 raise HistoryChangedError(f"session {session_id!r} was deleted") from None
             if page.rewrite_version != rewrite_version:
@@ -189,26 +206,43 @@ class AsyncClient:
                 )
 
     async def stat(self, session_id: str, *, timeout: float | None = None) -> SessionStat:
-        """Return the session's version and index range."""
+        """Return the session's version, index range and metadata."""
         check_session_id(session_id)
         call = Call(pb.Request(stat=pb.StatRequest(session_id=session_id)), session_id, self._get_timeout(timeout))
         stat = (await self._executor.execute_call(call)).stat
         return SessionStat(
-            stat.version, stat.first_index, stat.next_index, convert_time(stat.update_time), stat.flushed
+            stat.version,
+            stat.first_index,
+            stat.next_index,
+            convert_time(stat.update_time),
+            stat.flushed,
+            stat.metadata or None,
         )
 
     async def list(
-        self, prefix: str = "", *, cursor: str | None = None, limit: int | None = None, timeout: float | None = None
+        self,
+        prefix: str = "",
+        *,
+        order: Literal["id", "recent"] = "id",
+        cursor: str | None = None,
+        limit: int | None = None,
+        timeout: float | None = None,
     ) -> ListPage:
-        """Return one page of the sessions whose ID starts with `prefix`. `limit` is 1,000 by default."""
+        """Return one page of the sessions whose ID starts with `prefix`. `limit` is 1,000 by default.
+
+        The order "recent" starts with the most recently updated session.
+        """
+        if check_text("order", order) not in _LIST_ORDERS:
+            raise InvalidArgumentError(f"order is {order!r}; expected 'id' or 'recent'")
         limit = check_limit(limit)
         if limit > MAX_LIST_LIMIT:
             raise InvalidArgumentError(f"limit is {limit}; expected at most {MAX_LIST_LIMIT}")
         if cursor is not None:
-            check_control_characters("cursor", check_text("cursor", cursor))
+            check_control_characters("cursor", check_text("cursor", cursor, MAX_CURSOR_SIZE))
         check_text("prefix", prefix)
+        query = pb.ListRequest(prefix=prefix, order=_LIST_ORDERS[order])
         return await self._executor.run_function(
-            list_sessions, prefix, cursor or "", limit or _DEFAULT_LIST_LIMIT, self._get_timeout(timeout)
+            list_sessions, query, cursor or "", limit or _DEFAULT_LIST_LIMIT, self._get_timeout(timeout)
         )
 
     async def list_all(self, prefix: str = "", *, timeout: float | None = None) -> AsyncIterator[SessionSummary]:

@@ -173,6 +173,8 @@ class Call:
             request.delete.commit_id = self.commit_id
         if self.preceding_commit_ids:
             request.preceding_commit_ids.extend(self.preceding_commit_ids)
+        if self.request is not None:
+            _select_v2_field(request)
 
     def remove_size_limit(self) -> bool:
         """Turn a small read into a large one. Return False for any other call."""
@@ -216,3 +218,17 @@ class Call:
             expected_version = max(self.request.commit.expected_version, self.request.delete.expected_version)
             return expected_version > 0 and (error.current_version > expected_version or error.current_version == 0)
         return error.code == pb.ERROR_CODE_COMMIT_ID_REUSED
+
+
+def _select_v2_field(request: pb.Request) -> None:
+    """Make an older node refuse `request` instead of ignoring an option that it does not know."""
+    if request.commit.HasField("metadata"):
+        name = "commit"
+    elif request.read.with_commit_times:
+        name = "read"
+    elif request.list_partition.order:
+        name = "list_partition"
+    else:
+        return
+    getattr(request, f"{name}_v2").CopyFrom(getattr(request, name))
+    request.ClearField(name)

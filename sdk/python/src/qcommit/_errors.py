@@ -90,7 +90,11 @@ _EXCEPTION_TYPES: dict[int, type[QCommitError]] = {
 
 def create_exception(error: pb.Error) -> QCommitError:
     """Return the exception for a request that had no effect."""
-    exception = _EXCEPTION_TYPES.get(error.code, QCommitError)(error.message)
+    message = error.message
+    if message == "the Request has 0 operations; expected 1":
+        # This is the answer of a node before version 0.3.0 to a v2 field.
+        message = "metadata, commit times and the order by recency need version 0.3.0 or later on every node"
+    exception = _EXCEPTION_TYPES.get(error.code, QCommitError)(message)
     if isinstance(exception, VersionConflictError):
         exception.current_version = error.current_version
     elif isinstance(exception, BufferFullError):

@@ -65,28 +65,35 @@ async def flush_partitions(dispatcher: Dispatcher, timeout: float) -> None:
     await _FanOut(dispatcher, timeout).visit_partitions(lambda hashes: _create_flush_request(hashes.start))
 
 
-async def list_sessions(dispatcher: Dispatcher, prefix: str, cursor: str, limit: int, timeout: float) -> ListPage:
+async def list_sessions(
+    dispatcher: Dispatcher, query: pb.ListRequest, cursor: str, limit: int, timeout: float
+) -> ListPage:
     fan_out = _FanOut(dispatcher, timeout)
-    sessions: list[SessionSummary] = []
+    sessions: list[tuple[str, SessionSummary]] = []
     while True:
-        found, cursor, is_short = await _list_after(fan_out, prefix, cursor, limit - len(sessions))
+        found, cursor, is_short = await _list_after(fan_out, query, cursor, limit - len(sessions))
         sessions += found
         if len(sessions) > limit:
-            return ListPage(sessions[:limit], sessions[limit - 1].session_id)
+            sessions, cursor = sessions[:limit], sessions[limit - 1][0]
         if len(sessions) == limit or not cursor or is_short:
-            return ListPage(sessions, cursor or None)
+            return ListPage([session for _, session in sessions], cursor or None)
 
 
 def _create_flush_request(first_hash: int) -> pb.Request:
     return pb.Request(flush_partition=pb.FlushPartitionRequest(first_hash=first_hash))
 
 
-async def _list_after(
-    fan_out: _FanOut, prefix: str, after_id: str, expected_count: int
-) -> tuple[list[SessionSummary], str, bool]:
-    """Return about `expected_count` sessions, and the ID up to which they are complete, or "" if there are no more.
+def _get_sort_key(session: pb.SessionSummary) -> str:
+    return session.sort_prefix + session.session_id
 
-    The third result is true if a partition has ended its scan at that ID because of deleted sessions.
+
+async def _list_after(
+    fan_out: _FanOut, query: pb.ListRequest, after_key: str, expected_count: int
+) -> tuple[list[tuple[str, SessionSummary]], str, bool]:
+    """Return about `expected_count` sessions with their sort keys, and the key up to which they are complete.
+
+    That key is "" if there are no more. The third result is true if a partition has ended its scan there because of
+    deleted sessions.
     """
 
     def create_request(hashes: range) -> pb.Request:
@@ -94,23 +101,30 @@ async def _list_after(
         share = expected_count * (hashes.stop - hashes.start) / HASH_COUNT
         limit = min(int(share + 4 * math.sqrt(share)) + 8, expected_count)
         request = pb.ListPartitionRequest(
-            first_hash=hashes.start, prefix=prefix, after_session_id=after_id, limit=limit, accepts_short_page=True
+            first_hash=hashes.start,
+            prefix=query.prefix,
+            order=query.order,
+            after_session_id=after_key,
+            limit=limit,
+            accepts_short_page=True,
         )
         return pb.Request(list_partition=request)
 
     pages = [(hashes, response.list_partition) for hashes, response in await fan_out.visit_partitions(create_request)]
     # The order of code points equals the nodes' order of UTF-8 bytes.
-    last_ids = (page.last_scanned_id or page.sessions[-1].session_id for _, page in pages if page.has_more)
-    last_id = min(last_ids, default="")
-    is_short = any(page.has_more and page.last_scanned_id == last_id for _, page in pages)
+    last_keys = (page.last_scanned_id or _get_sort_key(page.sessions[-1]) for _, page in pages if page.has_more)
+    last_key = min(last_keys, default="")
+    is_short = any(page.has_more and page.last_scanned_id == last_key for _, page in pages)
     sessions = []
     for hashes, page in pages:
         for session in page.sessions:
-            session_id = session.session_id
-            if last_id and session_id > last_id:
+            session_id, key = session.session_id, _get_sort_key(session)
+            if last_key and key > last_key:
                 break
             # The partition can be wider than the range.
             if hashes.start <= hash_session_id(session_id) < hashes.stop:
-                sessions.append(SessionSummary(session_id, session.version, convert_time(session.update_time)))
-    sessions.sort(key=operator.attrgetter("session_id"))
-    return sessions, last_id, is_short
+                update_time = convert_time(session.update_time)
+                summary = SessionSummary(session_id, session.version, update_time, session.metadata or None)
+                sessions.append((key, summary))
+    sessions.sort(key=operator.itemgetter(0))
+    return sessions, last_key, is_short

@@ -24,6 +24,8 @@ class ReadPage:
     version: int
     has_more: bool
     rewrite_version: int
+    commit_times: list[datetime] | None = None
+    """With `with_commit_times`: the commit time of each message."""
 
 
 @dataclass(slots=True)
@@ -35,6 +37,7 @@ class SessionStat:
     next_index: int
     update_time: datetime
     flushed: bool
+    metadata: bytes | None = None
 
 
 @dataclass(slots=True)
@@ -44,11 +47,12 @@ class SessionSummary:
     session_id: str
     version: int
     update_time: datetime
+    metadata: bytes | None = None
 
 
 @dataclass(slots=True)
 class ListPage:
-    """Sessions sorted by ID. `cursor` is None on the last page. Any other page can be short or empty."""
+    """Sessions in the requested order. `cursor` is None on the last page. Any other page can be short or empty."""
 
     sessions: list[SessionSummary]
     cursor: str | None

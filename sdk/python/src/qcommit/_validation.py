@@ -14,6 +14,9 @@ from ._errors import InvalidArgumentError, TooLargeError
 
 _MAX_SESSION_ID_SIZE = 1024
 _MAX_COMMIT_ID_SIZE = 128
+_MAX_METADATA_SIZE = 1024
+# A cursor is a session ID after a sort prefix.
+MAX_CURSOR_SIZE = _MAX_SESSION_ID_SIZE + 16
 MAX_MESSAGE_COUNT = 10_000
 MAX_COMMIT_SIZE = 16 << 20
 
@@ -50,6 +53,14 @@ def check_control_characters(name: str, value: str) -> None:
 def check_commit_id(commit_id: object) -> None:
     if commit_id is not None and not check_text("commit_id", commit_id, _MAX_COMMIT_ID_SIZE):
         raise InvalidArgumentError("commit_id is empty; pass None to generate one")
+
+
+def check_metadata(metadata: object) -> bytes:
+    if not isinstance(metadata, bytes):
+        raise create_type_error("metadata", metadata, "the bytes of a JSON value")
+    if len(metadata) > _MAX_METADATA_SIZE:
+        raise TooLargeError(f"metadata has {len(metadata)} bytes; the limit is {_MAX_METADATA_SIZE}")
+    return metadata
 
 
 def check_unsigned(name: str, value: object) -> int:

@@ -1,0 +1,77 @@
+package backend
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// sortPrefixSize is the number of hexadecimal digits in SessionSummary.sort_prefix.
+const sortPrefixSize = 16
+
+// RecentKey is a position in the order by recency.
+type RecentKey struct {
+	UpdateTime int64
+	SessionID  string
+}
+
+// Compare orders keys as their sort keys are ordered.
+func (k RecentKey) Compare(other RecentKey) int {
+	if k.UpdateTime != other.UpdateTime {
+		return cmp.Compare(other.UpdateTime, k.UpdateTime)
+	}
+	return strings.Compare(k.SessionID, other.SessionID)
+}
+
+// FormatSortPrefix returns text that ascends as the update time descends, so that clients merge every order alike.
+func (k RecentKey) FormatSortPrefix() string {
+	return fmt.Sprintf("%0*x", sortPrefixSize, math.MaxInt64-k.UpdateTime)
+}
+
+// ParseRecentCursor decodes a sort key. The empty one precedes every session.
+func ParseRecentCursor(cursor string) (RecentKey, *pb.Error) {
+	if cursor == "" {
+		return RecentKey{UpdateTime: math.MaxInt64}, nil
+	}
+	prefixSize := min(len(cursor), sortPrefixSize)
+	complement, err := strconv.ParseUint(cursor[:prefixSize], 16, 63)
+	if err != nil || ValidateSessionID(cursor[prefixSize:]) != nil {
+		return RecentKey{}, newCursorError(cursor)
+	}
+	return RecentKey{math.MaxInt64 - int64(complement), cursor[prefixSize:]}, nil
+}
+
+// ValidateCursor checks order, and that cursor is empty or one of its sort keys.
+func ValidateCursor(order pb.ListOrder, cursor string) *pb.Error {
+	switch {
+	case order == pb.ListOrder_LIST_ORDER_RECENT:
+		_, err := ParseRecentCursor(cursor)
+		return err
+	case order != pb.ListOrder_LIST_ORDER_UNSPECIFIED:
+		return NewInvalidArgumentError("order is %d; expected a ListOrder", order)
+	case cursor != "" && ValidateSessionID(cursor) != nil:
+		return newCursorError(cursor)
+	}
+	return nil
+}
+
+func newCursorError(cursor string) *pb.Error {
+	return NewInvalidArgumentError("cursor %.100q is invalid; expected the cursor of a list response with this order",
+		cursor)
+}
+
+// ParseListOrder takes the name of an order in the HTTP API and the command line.
+func ParseListOrder(name string) (pb.ListOrder, error) {
+	switch name {
+	case "id":
+		return pb.ListOrder_LIST_ORDER_UNSPECIFIED, nil
+	case "recent":
+		return pb.ListOrder_LIST_ORDER_RECENT, nil
+	default:
+		return 0, NewInvalidArgumentError(`order is %.60q; expected "id" or "recent"`, name)
+	}
+}

@@ -1,0 +1,53 @@
+import pytest
+
+import qcommit
+
+
+async def test_metadata_is_set_kept_replaced_and_cleared(client, session_id):
+    for messages, metadata, expected in [
+        ([b"a"], None, None),
+        ([b"a" * 100_000], b'{"title": "Oslo"}', b'{"title": "Oslo"}'),
+        ([b"a"], None, b'{"title": "Oslo"}'),
+        ([], b'"Bergen"', b'"Bergen"'),
+        ([], b"", None),
+    ]:
+        await client.commit(session_id, messages, metadata=metadata)
+        assert (await client.stat(session_id)).metadata == expected
+        assert [session.metadata for session in (await client.list(session_id)).sessions] == [expected]
+
+
+@pytest.mark.parametrize(
+    ("metadata", "exception_type"),
+    [({"title": "a"}, TypeError), (b"1" * 1025, qcommit.TooLargeError), (b"text", qcommit.InvalidArgumentError)],
+    ids=["dict", "too large", "not JSON"],
+)
+async def test_invalid_metadata_is_refused(client, session_id, metadata, exception_type):
+    with pytest.raises(exception_type, match="metadata"):
+        await client.commit(session_id, [b"a"], metadata=metadata)
+    assert not (await client.list(session_id)).sessions
+
+
+async def test_pages_by_recency(client, session_id):
+    expected = []
+    for index in range(40):
+        member_id, metadata = f"{session_id}/{index}".ljust(1024, "x"), b"%d" % index
+        result = await client.commit(member_id, metadata=metadata)
+        expected.insert(0, qcommit.SessionSummary(member_id, result.version, result.commit_time, metadata))
+    cursor = None
+    for start in range(0, 40, 15):
+        page = await client.list(session_id, order="recent", cursor=cursor, limit=15)
+        assert page.sessions == expected[start : start + 15]
+        cursor = page.cursor
+    assert cursor is None
+    with pytest.raises(qcommit.InvalidArgumentError, match="order is 'newest'"):
+        await client.list(order="newest")
+    with pytest.raises(qcommit.InvalidArgumentError, match="cursor"):
+        await client.list(order="recent", cursor="a")
+
+
+async def test_every_page_has_commit_times(client, session_id):
+    first = await client.commit(session_id, [b"a", b"b" * (5 << 20)])
+    second = await client.commit(session_id, [b"c"])
+    pages = [page.commit_times async for page in client.read_pages(session_id, with_commit_times=True)]
+    assert pages == [[first.commit_time] * 2, [second.commit_time]]
+    assert (await client.read(session_id, last_count=1)).commit_times is None

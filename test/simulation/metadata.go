@@ -1,0 +1,33 @@
+package simulation
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/devtools/history"
+)
+
+// selectMetadata has its own generator, so that the other settings of a seed do not depend on it. A cluster with an
+// old binary refuses metadata.
+func selectMetadata(s *settings, seed uint64) {
+	random := generator{rand.New(rand.NewPCG(seed, 2))}
+	s.usesMetadata = s.oldBinaryProbability == 0 && random.drawChance(0.5)
+}
+
+// drawMetadata returns a value with a marker. Only the server requires JSON, and the simulation bypasses that.
+func (sim *simulatedCluster) drawMetadata() []byte {
+	sim.lastMarker++
+	return appendMarker(bytes.Repeat([]byte("m"), drawElement(sim.random, 0, 50, 1000)), sim.lastMarker)
+}
+
+// addMetadata adds the metadata of commit if it cannot outlive the acknowledged write removal.
+func (r removals) addMetadata(removal, commit *history.Operation, metadata []byte) {
+	isDeleted := removal.Kind == history.KindDelete && commit.ReturnTime <= removal.CallTime
+	isReplaced := removal.Request.Metadata != nil && commit.Result.Version < removal.Result.Version
+	if isDeleted || isReplaced {
+		for value := range findMarkers(metadata) {
+			recordEarliest(r.messages, value, time.Duration(removal.ReturnTime))
+		}
+	}
+}
