@@ -103,8 +103,12 @@ func startProcess(t *testing.T, logPath string, stopSignal os.Signal, arguments 
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
 	requireNoError(t, command.Start())
-	exited := make(chan error)
-	go func() { exited <- command.Wait() }()
+	exited := make(chan struct{})
+	go func() {
+		defer close(exited)
+		err := command.Wait()
+		t.Logf("%s the process of %s exited: %v", time.Now().Format(time.TimeOnly), filepath.Base(logPath), err)
+	}()
 	t.Cleanup(func() {
 		_ = command.Process.Signal(stopSignal)
 		<-exited

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+	"os"
 	"strings"
 	"testing"
 	"testing/fstest"
@@ -22,6 +24,25 @@ func TestEditAppliesOnlyToSingleOccurrence(t *testing.T) {
 		}
 		if err != nil && !strings.Contains(err.Error(), expected) || err == nil && contents["a.go"] != expected {
 			t.Errorf("%q gave %q and the error %v, expected %q", lines, contents, err, expected)
+		}
+	}
+}
+
+// This finds, without compiling, the bugs that a change of the source has made stale.
+func TestEveryBugAppliesAndNamesExistingTests(t *testing.T) {
+	t.Chdir("../..")
+	bugs, err := loadBugs(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	repository := os.DirFS(".")
+	for _, planted := range bugs {
+		_, err := planted.applyEdits(repository)
+		for _, named := range planted.tests {
+			err = errors.Join(err, named.checkExistence(repository))
+		}
+		if err != nil {
+			t.Errorf("%s: %v", planted.name, err)
 		}
 	}
 }
