@@ -1,6 +1,8 @@
 import pytest
+from mock_node import MockNode
 
 import qcommit
+from qcommit.v1 import sessions_pb2 as pb
 
 
 async def test_metadata_is_set_kept_replaced_and_cleared(client, session_id):
@@ -51,3 +53,24 @@ async def test_every_page_has_commit_times(client, session_id):
     pages = [page.commit_times async for page in client.read_pages(session_id, with_commit_times=True)]
     assert pages == [[first.commit_time] * 2, [second.commit_time]]
     assert (await client.read(session_id, last_count=1)).commit_times is None
+
+
+class OldNode(MockNode):
+    """Ignores unknown options and refuses unknown operations, as a node before version 0.3.0 does."""
+
+    def answer_query(self, request):
+        if request.HasField("read") or request.HasField("list_partition"):
+            return {"list_partition": pb.ListPartitionResponse(last_hash=2**64 - 1)}
+        message = "the Request has 0 operations; expected 1"
+        return {"error": pb.Error(code=pb.ERROR_CODE_INVALID_ARGUMENT, message=message)}
+
+
+async def test_old_node_cannot_ignore_an_option():
+    async with OldNode() as node, qcommit.AsyncClient(node.address) as client:
+        for method, options in [
+            (client.commit, {"metadata": b""}),
+            (client.read, {"with_commit_times": True}),
+            (client.list, {"order": "recent"}),
+        ]:
+            with pytest.raises(qcommit.InvalidArgumentError, match="or later on every node"):
+                await method("session", **options)
