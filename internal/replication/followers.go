@@ -45,9 +45,8 @@ type follower struct {
 	isPaced       bool
 	isLoading     bool
 	catchUp       catchUp
-	// isLearnerByOwnReport stays true until the replica learns of its promotion. Until then it would ignore a
-	// leadership transfer, which blocks proposals until its timeout.
-	isLearnerByOwnReport bool
+	// reportedMembers is the membership in the replica's last report.
+	reportedMembers []*rpb.Member
 	// needsAppend permits one append without entries.
 	needsAppend bool
 	// lastAppendStart is the first index of the last append in this tick, or 0.

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -83,7 +84,7 @@ func (r *reconfigurer) recordFollowerReport(p *peer, report *rpb.ReplicaReport) 
 	f.isLoading = report.IsLoading && report.ReplicaId == member.ReplicaId
 	if report.ReplicaId == member.ReplicaId {
 		f.missingSince = 0
-		f.isLearnerByOwnReport = findMember(report.Membership, member.ReplicaId).GetIsLearner()
+		f.reportedMembers = report.Membership.GetMembers()
 		if report.IsReady {
 			f.readyAt = r.host.Now()
 		}
@@ -119,16 +120,24 @@ func (r *reconfigurer) tryTransferLeadership() bool {
 			continue
 		}
 		isSelected := member.NodeId == r.target.LeaderNodeID || isLeaving && r.isInTarget(member.NodeId)
-		f := r.followers.getFollower(member.ReplicaId)
-		if (isUrgent || isSelected && r.couldLead(member)) && r.isServiceable(member) && !f.isLearnerByOwnReport {
+		if (isUrgent || isSelected && r.couldLead(member)) && r.isServiceable(member) && r.knowsMembership(member) {
 			r.transferRetryTime = r.host.Now() + transferRetryDelay
-			f.needsAppend = true
+			r.followers.getFollower(member.ReplicaId).needsAppend = true
 			r.node.TransferLeader(member.ReplicaId)
 			r.group.Wake()
 			return true
 		}
 	}
 	return false
+}
+
+// knowsMembership reports whether member has reported the current membership. raft does not campaign before it has
+// applied a change, and a transfer to such a replica would block proposals until its timeout.
+func (r *reconfigurer) knowsMembership(member *rpb.Member) bool {
+	reported := r.followers.getFollower(member.ReplicaId).reportedMembers
+	return slices.EqualFunc(reported, r.membership.Members, func(first, second *rpb.Member) bool {
+		return first.ReplicaId == second.ReplicaId && first.IsLearner == second.IsLearner
+	})
 }
 
 // couldLead reports whether a follower is eligible for a leadership transfer that balances load.

@@ -35,18 +35,20 @@ func TestVoterLeavesOnlyAfterItsReplacementVotes(t *testing.T) {
 	f.requireCalls(t, "ConfChangeRemoveNode 3")
 }
 
-func TestTransferWaitsUntilVoterKnowsItsPromotion(t *testing.T) {
+func TestTransferWaitsUntilVoterKnowsTheMembership(t *testing.T) {
 	f, followers := newLeaderTracker(t)
 	r := &reconfigurer{replicaState: &f.replicaState, host: f, group: f, followers: followers}
 	f.state = raft.StateLeader
-	for _, isLearner := range []bool{true, false} {
-		reported := f.membership.CloneVT()
-		findMember(reported, 2).IsLearner = isLearner
+	beforeAddition := f.membership.CloneVT()
+	f.addMember(4).IsLearner = true
+	beforePromotion := f.membership.CloneVT()
+	findMember(beforePromotion, 2).IsLearner = true
+	for _, reported := range []*rpb.Membership{beforeAddition, beforePromotion, f.membership} {
 		f.target.LeaderNodeID = 0
 		r.recordFollowerReport(f.peers[2], &rpb.ReplicaReport{ReplicaId: 2, IsReady: true, Membership: reported})
 		f.target = Target{Nodes: []TargetNode{{ID: 1}, {ID: 2}, {ID: 3}}, LeaderNodeID: 2}
-		if isStarted := r.tryTransferLeadership(); isStarted == isLearner {
-			t.Fatalf("a report with IsLearner %t starts a transfer: %t, expected %t", isLearner, isStarted, !isLearner)
+		if isStarted := r.tryTransferLeadership(); isStarted != (reported == f.membership) {
+			t.Fatalf("isStarted is %t after a report of %v; the membership is %v", isStarted, reported, f.membership)
 		}
 	}
 }
