@@ -103,3 +103,7 @@ and with 4 KiB each that was less than half of the workload. The oldest unflushe
 | More or larger uploads | Rejected. It moves the limit, and the default memtable is 16,000 times as large. |
 | Extend the deadline in the check by the age of the backlog | Rejected. It would excuse a flush that is late for any reason. |
 | Let the workload of that phase wait while a leader has a backlog of 32 memtables | Chosen. The check is unchanged, and the load is the most that the store takes. |
+
+A variant in which every seed has a deadline of 10 s, and must erase within 85% of it under load, failed 1 of 500 seeds. A fast clock
+had dated a session in the future, so only the leader's own timer made its removal due, and three elections restarted that. A new
+leader now starts such an erasure at once. Doing so at any time was rejected: one slow clock would cause a round for every flush.

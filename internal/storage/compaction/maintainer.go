@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -118,7 +119,8 @@ type Maintainer struct {
 	// flushRate is the smoothed number of bytes flushed per second.
 	flushRate float64
 	// removalSeenAt is when a pending removal was first seen, or 0. It bounds the wait if the clock goes back.
-	removalSeenAt time.Duration
+	removalSeenAt       time.Duration
+	hasObservedRemovals bool
 	// yieldedTime is how long the next or current merge has waited for late flushes.
 	yieldedTime time.Duration
 	purges      purgeProgress
@@ -218,6 +220,22 @@ func (m *Maintainer) observeFlushes(manifest *format.Manifest, now time.Duration
 	m.flushedIndex, m.flushCount, m.lastFlushAt = manifest.FlushedIndex, flushCount, now
 }
 
+// observeRemovals updates removalSeenAt. A removal from an earlier leadership that is dated in the future has an
+// unknown age, and is due at once. Each election would otherwise restart its batch stage.
+func (m *Maintainer) observeRemovals(manifest *format.Manifest, now time.Duration) {
+	latestTime := m.options.Runtime.Now().Add(m.options.schedule.MaxPause).UnixMicro()
+	hasFutureRemoval := func(run *formatpb.Run) bool { return run.OldestRemovalTime > latestTime }
+	switch {
+	case format.GetOldestPendingErasure(manifest) == 0:
+		m.removalSeenAt = 0
+	case !m.hasObservedRemovals && slices.ContainsFunc(manifest.Runs, hasFutureRemoval):
+		m.removalSeenAt = now - m.options.schedule.BatchStage
+	case m.removalSeenAt == 0:
+		m.removalSeenAt = now
+	}
+	m.hasObservedRemovals = true
+}
+
 func (m *Maintainer) usesEncryption(manifest *format.Manifest) bool {
 	return format.HasSegments(manifest) || m.options.IsEncryptionEnabled()
 }
@@ -226,11 +244,7 @@ func (m *Maintainer) usesEncryption(manifest *format.Manifest) bool {
 func (m *Maintainer) choosePlan(manifest *format.Manifest, findings scrub.Findings) (plan, bool) {
 	now, delay := m.options.Runtime.Elapsed(), m.options.schedule.BatchStage
 	m.observeFlushes(manifest, now)
-	if format.GetOldestPendingErasure(manifest) == 0 {
-		m.removalSeenAt = 0
-	} else if m.removalSeenAt == 0 {
-		m.removalSeenAt = now
-	}
+	m.observeRemovals(manifest, now)
 	cutoff := m.options.Runtime.Now().Add(-delay).UnixMicro()
 	isRemovalDue := func(removalTime int64) bool { return removalTime <= cutoff || now-m.removalSeenAt >= delay }
 	policy := planner{

@@ -348,3 +348,20 @@ func TestMergeYieldsToLateFlushesForABoundedTime(t *testing.T) {
 		}
 	})
 }
+
+// No leadership lasts for the batch stage, and the removal's time does not tell its age.
+func TestRemovalDatedByFastClockIsErasedDuringShortLeaderships(t *testing.T) {
+	runClusterTest(t, shortEraseDeadline, func(c *testCluster) {
+		const leadershipCount = 5
+		c.appendToSessions(2, 100)
+		c.Flush()
+		c.Delete("session-0")
+		c.Flush()
+		c.Runtime.(*simsched.Process).JumpClock(-48 * time.Hour)
+		for range leadershipCount {
+			c.AdvanceTime(shortEraseDeadline / leadershipCount)
+			c.runWithoutMaintainers(func() {})
+		}
+		c.checkErased()
+	})
+}
