@@ -44,6 +44,7 @@ func (call *call) fillRequest(request *pb.Request, now time.Time) {
 	*request = pb.Request{
 		Id: call.attempt.id, Commit: call.request.Commit, Delete: call.request.Delete, Read: call.request.Read,
 		Stat: call.request.Stat, ListPartition: call.request.ListPartition, FlushPartition: call.request.FlushPartition,
+		DeletePrefix:       call.request.DeletePrefix,
 		PrecedingCommitIds: call.attempt.precedingCommitIDs, TimeoutMs: getMillisecondsUntil(call.deadline, now),
 	}
 	if wait := call.getWaitDuration(); wait > 0 {

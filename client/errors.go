@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/api/readcursor"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -35,7 +36,7 @@ var ErrClosed = errors.New("client is closed")
 
 // ErrHistoryChanged is returned by ReadPages and Watch when the session was deleted or truncated
 // between two pages, or when unread messages were trimmed.
-var ErrHistoryChanged = errors.New("session history changed between pages")
+var ErrHistoryChanged = readcursor.ErrHistoryChanged
 
 type codeError pb.ErrorCode
 
@@ -63,10 +64,11 @@ func newUnavailableError(format string, arguments ...any) *Error {
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, format, arguments...)
 }
 
-// explainUnknownOperation rewords the answer of a node before version 0.3.0 to a V2 field. details may be nil.
+// explainUnknownOperation rewords the answer of a node before version 0.3.0 to a newer field. details may be nil.
 func explainUnknownOperation(details *Error) {
 	if details.GetMessage() == "the Request has 0 operations; expected 1" {
-		details.Message = "metadata, commit times and the order by recency need version 0.3.0 or later on every node"
+		details.Message = "prefix deletes, metadata, commit times and the order by recency " +
+			"need version 0.3.0 or later on every node"
 	}
 }
 

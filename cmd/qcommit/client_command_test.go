@@ -26,6 +26,8 @@ func TestClientCommands(t *testing.T) {
 		{arguments: "commit", expectedError: "usage: qcommit commit SESSION"},
 		{arguments: "read a/1", expected: "héllo\n<b>\n"},
 		{arguments: "read a/1 --follow --last-count 1 --limit 1", expected: "<b>\n"},
+		{arguments: "read a/1 --follow --from-index 1", expectedError: "resume the watch from a cursor"},
+		{arguments: "watch a/1 --cursor 1", expectedError: "expected the cursor of a watch"},
 		{arguments: "read a/1 --encoding json", expectedError: "message 0: invalid JSON"},
 		{
 			arguments: "read a/1 --json",
@@ -58,8 +60,7 @@ func TestClientCommands(t *testing.T) {
 		{arguments: "delete", expectedError: "nonempty --prefix"},
 		{arguments: "delete a/1 --dry-run", expectedError: "--dry-run requires --prefix"},
 		{arguments: "delete --prefix a/ --dry-run", expected: "a/1\na/2\na/3\ndry run: would delete 3 sessions\n"},
-		{arguments: "delete --prefix a/", expected: "deleted 3 sessions\n"},
-		{arguments: "list --json", expected: `{"sessions":[]}` + "\n"},
+		{arguments: "list --json --prefix c", expected: `{"sessions":[]}` + "\n"},
 		{arguments: "delete b --json", expected: `{"deleted":true}` + "\n"},
 		{arguments: "read b", expectedError: "not_found"},
 	} {

@@ -2,27 +2,23 @@ package main
 
 import (
 	"bufio"
-	"cmp"
 	"errors"
 	"fmt"
-	"sync/atomic"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/qcommit/qcommit/client"
 )
 
 func init() { commandConstructors = append(commandConstructors, newDeleteCommand) }
 
-// deleteParallelism bounds the concurrent deletes of --prefix.
-const deleteParallelism = 2048
-
 type deleteFlags struct {
 	clientFlags
 	prefix   string
 	isDryRun bool
 	commitID string
+	// isConfirmed comes from the command line only.
+	isConfirmed bool
 }
 
 func newDeleteCommand() *cobra.Command {
@@ -44,6 +40,7 @@ func newDeleteCommand() *cobra.Command {
 	flags.register(command)
 	command.Flags().StringVar(&flags.prefix, "prefix", "", "delete every session whose ID starts with this; not atomic")
 	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "with --prefix, print the sessions and delete nothing")
+	command.Flags().Bool("yes", false, "with --prefix on a terminal, do not ask for confirmation")
 	command.Flags().StringVar(&flags.commitID, "commit-id", "",
 		"ID that makes a repetition return the first result (default generated)")
 	command.Flags().Uint64("expected-version", 0, "fail unless the session has this version")
@@ -53,6 +50,7 @@ func newDeleteCommand() *cobra.Command {
 // validate runs before the environment is applied, so a QCOMMIT_PREFIX that was set for another
 // command never selects sessions to delete.
 func (f *deleteFlags) validate(command *cobra.Command, arguments []string) error {
+	f.isConfirmed, _ = command.Flags().GetBool("yes")
 	switch {
 	case len(arguments) > 1 || (len(arguments) == 1) == (f.prefix != ""):
 		return errors.New("expected either one SESSION or a nonempty --prefix")
@@ -79,39 +77,57 @@ func (f *deleteFlags) deleteSession(command *cobra.Command, cluster *client.Clie
 	return f.printResult(command, map[string]any{"deleted": response.Deleted}, format, sessionID)
 }
 
-func (f *deleteFlags) deletePrefix(command *cobra.Command, cluster *client.Client) error {
-	group, ctx := errgroup.WithContext(command.Context())
-	group.SetLimit(deleteParallelism)
+func (f *deleteFlags) deletePrefix(command *cobra.Command, cluster *client.Client) (err error) {
+	request := &client.DeletePrefixRequest{Prefix: f.prefix, DryRun: f.isDryRun}
+	switch {
+	case f.isDryRun && !f.isJSON:
+		return f.printMatchingSessions(command, cluster)
+	case !f.isDryRun && !f.isConfirmed && isTerminalStream(command.InOrStdin()):
+		request.Cursor, err = f.confirmPrefix(command, cluster)
+		if err != nil {
+			return err
+		}
+	}
+	total, err := cluster.DeletePrefix(command.Context(), request)
+	if err != nil {
+		return err
+	}
+	result := map[string]any{
+		"matched_count": total.MatchedCount, "deleted_count": total.DeletedCount,
+		"skipped_count": total.SkippedCount, "dry_run": f.isDryRun,
+	}
+	if total.SkippedCount > 0 {
+		return f.printResult(command, result, "deleted %d sessions, and kept %d that were created or replaced "+
+			"after the start", total.DeletedCount, total.SkippedCount)
+	}
+	return f.printResult(command, result, "deleted %d sessions", total.DeletedCount)
+}
+
+// confirmPrefix returns the cursor that deletes the sessions whose count the user has confirmed.
+func (f *deleteFlags) confirmPrefix(command *cobra.Command, cluster *client.Client) (string, error) {
+	count, err := cluster.DeletePrefix(command.Context(), &client.DeletePrefixRequest{Prefix: f.prefix, DryRun: true})
+	if err != nil || count.MatchedCount == 0 {
+		return count.GetStartCursor(), err
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "This permanently deletes %d sessions whose IDs start with %q.\n",
+		count.MatchedCount, f.prefix)
+	isConfirmed := promptForConfirmation(command)
+	if !isConfirmed {
+		return "", errors.New("nothing was deleted; --dry-run prints the sessions")
+	}
+	return count.StartCursor, nil
+}
+
+func (f *deleteFlags) printMatchingSessions(command *cobra.Command, cluster *client.Client) error {
 	writer := bufio.NewWriter(command.OutOrStdout())
-	var (
-		matchedCount int64
-		deletedCount atomic.Int64
-		listError    error
-	)
-	for session, err := range cluster.ListAll(ctx, f.prefix) {
-		listError = cmp.Or(err, ctx.Err())
-		if listError != nil {
-			break
+	count := 0
+	for session, err := range cluster.ListAll(command.Context(), f.prefix) {
+		if err != nil {
+			return errors.Join(err, writer.Flush())
 		}
-		matchedCount++
-		if !f.isDryRun {
-			group.Go(func() error {
-				response, err := cluster.Delete(ctx, &client.DeleteRequest{SessionId: session.SessionId})
-				if response.GetDeleted() {
-					deletedCount.Add(1)
-				}
-				return err
-			})
-		} else if !f.isJSON {
-			fmt.Fprintln(writer, session.SessionId)
-		}
+		count++
+		fmt.Fprintln(writer, session.SessionId)
 	}
-	if err := cmp.Or(group.Wait(), listError, writer.Flush()); err != nil {
-		return fmt.Errorf("after deleting at least %d sessions: %w", deletedCount.Load(), err)
-	}
-	result := map[string]any{"matched_count": matchedCount, "deleted_count": deletedCount.Load(), "dry_run": f.isDryRun}
-	if f.isDryRun {
-		return f.printResult(command, result, "dry run: would delete %d sessions", matchedCount)
-	}
-	return f.printResult(command, result, "deleted %d sessions", deletedCount.Load())
+	fmt.Fprintf(writer, "dry run: would delete %d sessions\n", count)
+	return writer.Flush()
 }

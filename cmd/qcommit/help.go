@@ -11,7 +11,7 @@ var commandGroups = []struct {
 	title        string
 	commandNames []string
 }{
-	{"Use sessions:", []string{"commit", "read", "stat", "list", "delete"}},
+	{"Use sessions:", []string{"commit", "read", "watch", "stat", "list", "delete"}},
 	{"Operate a cluster:", []string{
 		"node", "init", "credentials", "status", "settings", "flush", "split", "decommission",
 	}},

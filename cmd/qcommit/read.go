@@ -38,36 +38,40 @@ func newReadCommand() *cobra.Command {
 	}
 	flags.register(command)
 	command.Flags().Uint64("from-index", 0, "start at this index")
-	command.Flags().Uint64("last-count", 0, "start this many messages before the end")
-	command.Flags().Uint64Var(&flags.limit, "limit", 0, "print at most this many messages (default all)")
-	command.Flags().BoolVarP(&flags.isFollowing, "follow", "f", false, "keep printing new messages")
-	command.Flags().BoolVar(&flags.hasCommitTimes, "with-commit-times", false,
-		"print the commit time and a tab before each message; with --json, add commit_times")
-	command.Flags().Var(&flags.encoding, "encoding",
-		"form of each message (default text; with --json, the first of json, text and base64 that fits)")
+	command.Flags().BoolVarP(&flags.isFollowing, "follow", "f", false, "keep printing new messages, as watch does")
 	return command
 }
 
-func (f *readFlags) run(command *cobra.Command, cluster *client.Client, sessionID string) error {
-	ctx, output := command.Context(), command.OutOrStdout()
-	request := &client.ReadRequest{
+// register adds the flags that read and watch share.
+func (f *readFlags) register(command *cobra.Command) {
+	f.clientFlags.register(command)
+	command.Flags().Uint64("last-count", 0, "start this many messages before the end")
+	command.Flags().Uint64Var(&f.limit, "limit", 0, "print at most this many messages (default all)")
+	command.Flags().BoolVar(&f.hasCommitTimes, "with-commit-times", false,
+		"print the commit time and a tab before each message; with --json, add commit_times")
+	command.Flags().Var(&f.encoding, "encoding",
+		"form of each message (default text; with --json, the first of json, text and base64 that fits)")
+}
+
+func (f *readFlags) newRequest(command *cobra.Command, sessionID string) *client.ReadRequest {
+	return &client.ReadRequest{
 		SessionId: sessionID, Limit: f.limit, WithCommitTimes: f.hasCommitTimes,
 		FromIndex: getOptionalUint64(command, "from-index"), LastCount: getOptionalUint64(command, "last-count"),
 	}
-	readPages := cluster.ReadPages
+}
+
+func (f *readFlags) run(command *cobra.Command, cluster *client.Client, sessionID string) error {
 	if f.isFollowing {
-		readPages = cluster.Watch
+		watch := watchFlags{readFlags: *f}
+		return watch.watchSession(command, cluster, sessionID)
 	}
+	output := command.OutOrStdout()
 	var merged *client.ReadResponse
-	for page, err := range readPages(ctx, request) {
+	for page, err := range cluster.ReadPages(command.Context(), f.newRequest(command, sessionID)) {
 		switch {
-		case err != nil && f.isFollowing && ctx.Err() != nil:
-			return nil // A signal is the normal end of --follow.
 		case err != nil:
 		case !f.isJSON:
 			err = f.printLines(output, page)
-		case f.isFollowing:
-			err = f.printPage(output, page)
 		case merged == nil:
 			merged = page
 		default:
@@ -80,7 +84,7 @@ func (f *readFlags) run(command *cobra.Command, cluster *client.Client, sessionI
 		}
 	}
 	if merged != nil {
-		return f.printPage(output, merged)
+		return f.printPage(output, merged, "")
 	}
 	return nil
 }
@@ -103,7 +107,8 @@ func (f *readFlags) printLines(output io.Writer, page *client.ReadResponse) erro
 	return writer.Flush()
 }
 
-func (f *readFlags) printPage(output io.Writer, page *client.ReadResponse) (err error) {
+// printPage omits an empty cursor.
+func (f *readFlags) printPage(output io.Writer, page *client.ReadResponse, cursor string) (err error) {
 	encoding := f.encoding
 	if encoding == "" {
 		encoding = messagetext.SelectEncoding(page.Messages)
@@ -118,6 +123,9 @@ func (f *readFlags) printPage(output io.Writer, page *client.ReadResponse) (err 
 	result := map[string]any{
 		"encoding": encoding, "messages": values, "first_index": page.FirstIndex, "next_index": page.NextIndex,
 		"version": page.Version, "has_more": page.HasMore,
+	}
+	if cursor != "" {
+		result["cursor"] = cursor
 	}
 	if f.hasCommitTimes {
 		commitTimes := make([]string, len(page.CommitTimes))

@@ -43,7 +43,7 @@ func prepareCommit(commit *pb.CommitRequest) (_ backend.Write, err *pb.Error) {
 	return backend.PrepareCommit(commit)
 }
 
-// admitQuery authorizes and validates a request that is not a write.
+// admitQuery authorizes and validates a request that is not a commit or the delete of one session.
 func admitQuery(principal *security.Principal, request any) *pb.Error {
 	switch request := request.(type) {
 	case *pb.ReadRequest:
@@ -57,6 +57,9 @@ func admitQuery(principal *security.Principal, request any) *pb.Error {
 	case *pb.ListPartitionRequest:
 		return cmp.Or(principal.AuthorizeSessions(security.RoleReadOnly, "prefix", request.Prefix),
 			backend.ValidateListPartition(request))
+	case *pb.DeletePrefixRequest:
+		return cmp.Or(backend.ValidateDeletePrefix(request),
+			principal.AuthorizeSessions(security.RoleReadWrite, "prefix", request.Prefix))
 	case *pb.FlushRequest:
 		if request.SessionId == "" {
 			return principal.AuthorizeCluster(security.RoleReadWrite)

@@ -83,6 +83,7 @@ func (s *Server) describeSessionsService() *grpc.ServiceDesc {
 			{StreamName: "Stream", Handler: s.newCallHandler(s.serveStream), ServerStreams: true, ClientStreams: true},
 			{StreamName: "Commit", Handler: newUnaryHandler[pb.CommitRequest](s)},
 			{StreamName: "Delete", Handler: newUnaryHandler[pb.DeleteRequest](s)},
+			{StreamName: "DeletePrefix", Handler: newUnaryHandler[pb.DeletePrefixRequest](s)},
 			{StreamName: "Read", Handler: newUnaryHandler[pb.ReadRequest](s)},
 			{StreamName: "Stat", Handler: newUnaryHandler[pb.StatRequest](s)},
 			{StreamName: "List", Handler: newUnaryHandler[pb.ListRequest](s)},

@@ -28,6 +28,9 @@ const (
 	operationStat     = "stat"
 	operationList     = "list"
 	operationFlush    = "flush"
+
+	operationDeletePrefix = "delete_prefix"
+	operationWatchTicket  = "watch_ticket"
 	// operationForward is a request, other than a long poll or a flush, that a gateway forwards.
 	operationForward = "forward"
 )
@@ -186,6 +189,10 @@ func getOperationLabel(request any) string {
 		return operationList
 	case *pb.FlushRequest, *pb.FlushPartitionRequest:
 		return operationFlush
+	case *pb.DeletePrefixRequest:
+		return operationDeletePrefix
+	case *pb.WatchTicketRequest:
+		return operationWatchTicket
 	default:
 		return operationWrite
 	}

@@ -68,9 +68,14 @@ func (s *Server) executeOperation(
 		return s.executeCommit(ctx, principal, request)
 	case *pb.DeleteRequest:
 		return s.executeDelete(ctx, principal, request)
+	case *pb.WatchTicketRequest:
+		return s.issueWatchTicket(principal, request)
 	}
 	if err := admitQuery(principal, request); err != nil {
 		return nil, err
+	}
+	if deletion, isPrefixDelete := request.(*pb.DeletePrefixRequest); isPrefixDelete {
+		return s.deletePrefix(ctx, memory.caller, deletion)
 	}
 	return loadWithReservation(ctx, request, memory, func(ctx context.Context) (message, error) {
 		return s.executeQuery(ctx, request, memory)
@@ -173,9 +178,12 @@ func queryLeader[Q, R message](
 	ctx context.Context, s *Server, request Q, runLocally, runRemotely func(context.Context, Q) (R, error),
 ) (message, error) {
 	response, err := runLocally(ctx, request)
-	if err == nil || errors.Is(err, errResponseMemoryExhausted) || ctx.Err() != nil ||
-		!isForwardable(backend.ConvertError(err)) {
+	if err == nil || errors.Is(err, errResponseMemoryExhausted) || !isForwardable(backend.ConvertError(err)) {
 		return response, err
+	}
+	if ctx.Err() != nil {
+		// err may be NOT_LEADER, which only the clients of a stream understand.
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", backend.ConvertError(err).Message)
 	}
 	return forward(ctx, s, request, runRemotely)
 }

@@ -46,7 +46,7 @@ func (s *Server) reportRequest(c *caller, report requestReport) {
 		if s.auditLog.admitRecord(c.token.denialLogLimit) {
 			s.auditLog.addRecord(slog.LevelWarn, "denied request", report.getAttributes(c)...)
 		}
-	case report.isDelete && (report.err == nil || report.err.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN):
+	case report.isDelete && report.mayHaveSucceeded():
 		s.auditLog.addRecord(slog.LevelInfo, "delete", report.getAttributes(c)...)
 	}
 	message := report.getSlowLogMessage()
@@ -61,6 +61,10 @@ func (s *Server) reportRequest(c *caller, report requestReport) {
 		slog.Duration("memory", report.memoryTime),
 		slog.Duration("execution", report.duration-report.queueTime-report.confirmationTime-report.memoryTime),
 	)...)
+}
+
+func (r *requestReport) mayHaveSucceeded() bool {
+	return r.err == nil || r.err.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
 }
 
 // getSlowLogMessage returns "" for a request that does not belong in the slow log.

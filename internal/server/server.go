@@ -92,6 +92,7 @@ type Server struct {
 	anonymousDenialLogLimit *rate.Limiter
 
 	streamResources, gatewayResources, unaryResources *resources
+	prefixDeletes, eventStreams                       *limiter
 
 	grpcConnections, httpConnections, framedConnections *connectionSet
 
@@ -132,6 +133,8 @@ func New(options Options) (*Server, error) {
 	s.gatewayResources = s.newResources(listCount)
 	s.unaryResources = s.newResources(clusterListFactor * listCount)
 	pool := &connectionPool{limit: portshare.GetClientConnectionLimit()}
+	s.prefixDeletes = newLimiter("prefix deletes", prefixDeleteCapacity, maxBacklogSize)
+	s.eventStreams = newLimiter("event streams", min(options.MaxConnections, pool.limit), 0)
 	s.grpcConnections = pool.addSet(options.MaxConnections, options.Logger, s.metrics, protocolGRPC)
 	s.httpConnections = pool.addSet(options.MaxConnections, options.Logger, s.metrics, protocolHTTP)
 	framedLimit := framedConnectionFactor * options.MaxConnections

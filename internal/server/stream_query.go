@@ -33,7 +33,7 @@ func (s *stream) startQuery(decoded *pb.Request, pending pendingRequest, submit 
 		timeout: getTimeout(decoded), memory: reservation{caller: s.caller},
 	}
 	q.sessionID = getSessionID(request) // A query outlives the buffer of its batch.
-	if s.forwarder != nil && !isLongCall(q.operation) {
+	if s.forwarder != nil && !isLongCall(q.operation) && q.operation != operationDeletePrefix {
 		q.operation = operationForward
 	}
 	var err *pb.Error
@@ -68,7 +68,7 @@ func (q *streamQuery) run() {
 	s := q.stream
 	ctx, cancel := context.WithDeadline(s.queryContext, q.batch.startTime.Add(q.timeout))
 	defer cancel()
-	response, err := loadWithReservation(ctx, q.request, &q.memory, q.load)
+	response, err := q.executeRequest(ctx)
 	if err == nil && q.operation == operationLongPoll {
 		// The token may have expired or been revoked before these messages were committed.
 		if _, refusal := s.server.options.Security.Authenticate(s.credential); refusal != nil {
@@ -79,6 +79,16 @@ func (q *streamQuery) run() {
 		response = &pb.Response{Id: q.id, Error: backend.ConvertError(err)}
 	}
 	q.finish(response)
+}
+
+func (q *streamQuery) executeRequest(ctx context.Context) (*pb.Response, error) {
+	deletion, isPrefixDelete := q.request.(*pb.DeletePrefixRequest)
+	if !isPrefixDelete {
+		return loadWithReservation(ctx, q.request, &q.memory, q.load)
+	}
+	// loadWithReservation may discard a result and repeat the request, which would lose the count of deleted sessions.
+	page, err := q.stream.server.deletePrefix(ctx, q.stream.caller, deletion)
+	return &pb.Response{Id: q.id, DeletePrefix: page}, err
 }
 
 func (q *streamQuery) finish(response *pb.Response) {

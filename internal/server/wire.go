@@ -154,7 +154,7 @@ func decodeRequest(data []byte, request *pb.Request) *pb.Error {
 	operationCount := 0
 	for _, isSet := range [...]bool{request.Commit != nil, request.Delete != nil, request.Read != nil,
 		request.Stat != nil, request.ListPartition != nil, request.FlushPartition != nil,
-		request.CommitV2 != nil, request.ReadV2 != nil, request.ListPartitionV2 != nil} {
+		request.CommitV2 != nil, request.ReadV2 != nil, request.ListPartitionV2 != nil, request.DeletePrefix != nil} {
 		if isSet {
 			operationCount++
 		}
@@ -186,6 +186,11 @@ func copyQuery(request *pb.Request) message {
 		return &pb.ListPartitionRequest{FirstHash: list.FirstHash, Prefix: strings.Clone(list.Prefix),
 			AfterSessionId: strings.Clone(list.AfterSessionId), Limit: list.Limit,
 			AcceptsShortPage: list.AcceptsShortPage, Order: list.Order}
+	case request.DeletePrefix != nil:
+		deletion := request.DeletePrefix
+		return &pb.DeletePrefixRequest{
+			Prefix: strings.Clone(deletion.Prefix), Cursor: strings.Clone(deletion.Cursor), DryRun: deletion.DryRun,
+		}
 	default:
 		return &pb.FlushPartitionRequest{FirstHash: request.FlushPartition.FirstHash}
 	}
@@ -204,6 +209,8 @@ func getOperation(request *pb.Request) message {
 		return request.Stat
 	case request.ListPartition != nil:
 		return request.ListPartition
+	case request.DeletePrefix != nil:
+		return request.DeletePrefix
 	default:
 		return request.FlushPartition
 	}

@@ -439,6 +439,256 @@ func (x *DeleteResponse) GetDeleted() bool {
 	return false
 }
 
+// DeletePrefixRequest deletes up to 1,000 of the sessions that existed when its operation started.
+type DeletePrefixRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Must not be empty.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Empty starts a new operation. A request with a cursor can be repeated safely.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Counts the sessions and deletes none.
+	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletePrefixRequest) Reset() {
+	*x = DeletePrefixRequest{}
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletePrefixRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletePrefixRequest) ProtoMessage() {}
+
+func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletePrefixRequest.ProtoReflect.Descriptor instead.
+func (*DeletePrefixRequest) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DeletePrefixRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *DeletePrefixRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *DeletePrefixRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type DeletePrefixResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sessions that were deleted, or with dry_run would be.
+	MatchedCount uint64 `protobuf:"varint,1,opt,name=matched_count,json=matchedCount,proto3" json:"matched_count,omitempty"`
+	DeletedCount uint64 `protobuf:"varint,2,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	// The sessions that remain, because they were created or entirely replaced after the operation's start.
+	SkippedCount uint64 `protobuf:"varint,3,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
+	// Continues the operation. Empty once it is complete.
+	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Repeats this request. That of a first dry run deletes the sessions that the dry run counts.
+	StartCursor   string `protobuf:"bytes,5,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletePrefixResponse) Reset() {
+	*x = DeletePrefixResponse{}
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletePrefixResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletePrefixResponse) ProtoMessage() {}
+
+func (x *DeletePrefixResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletePrefixResponse.ProtoReflect.Descriptor instead.
+func (*DeletePrefixResponse) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DeletePrefixResponse) GetMatchedCount() uint64 {
+	if x != nil {
+		return x.MatchedCount
+	}
+	return 0
+}
+
+func (x *DeletePrefixResponse) GetDeletedCount() uint64 {
+	if x != nil {
+		return x.DeletedCount
+	}
+	return 0
+}
+
+func (x *DeletePrefixResponse) GetSkippedCount() uint64 {
+	if x != nil {
+		return x.SkippedCount
+	}
+	return 0
+}
+
+func (x *DeletePrefixResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *DeletePrefixResponse) GetStartCursor() string {
+	if x != nil {
+		return x.StartCursor
+	}
+	return ""
+}
+
+// WatchTicketRequest is served only over HTTP, as is the stream that its ticket opens.
+type WatchTicketRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	SessionId string                 `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// At most an hour. 0 means 5 minutes.
+	ExpiresInMs   uint32 `protobuf:"varint,2,opt,name=expires_in_ms,json=expiresInMs,proto3" json:"expires_in_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchTicketRequest) Reset() {
+	*x = WatchTicketRequest{}
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchTicketRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchTicketRequest) ProtoMessage() {}
+
+func (x *WatchTicketRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchTicketRequest.ProtoReflect.Descriptor instead.
+func (*WatchTicketRequest) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WatchTicketRequest) GetSessionId() string {
+	if x != nil {
+		return x.SessionId
+	}
+	return ""
+}
+
+func (x *WatchTicketRequest) GetExpiresInMs() uint32 {
+	if x != nil {
+		return x.ExpiresInMs
+	}
+	return 0
+}
+
+type WatchTicketResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ticket        string                 `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	ExpiryTime    int64                  `protobuf:"varint,2,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchTicketResponse) Reset() {
+	*x = WatchTicketResponse{}
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchTicketResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchTicketResponse) ProtoMessage() {}
+
+func (x *WatchTicketResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchTicketResponse.ProtoReflect.Descriptor instead.
+func (*WatchTicketResponse) Descriptor() ([]byte, []int) {
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *WatchTicketResponse) GetTicket() string {
+	if x != nil {
+		return x.Ticket
+	}
+	return ""
+}
+
+func (x *WatchTicketResponse) GetExpiryTime() int64 {
+	if x != nil {
+		return x.ExpiryTime
+	}
+	return 0
+}
+
 type ReadRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	SessionId string                 `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
@@ -463,7 +713,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[4]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +725,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[4]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +738,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{4}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadRequest) GetSessionId() string {
@@ -573,7 +823,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[5]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +835,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[5]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +848,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{5}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadResponse) GetMessages() [][]byte {
@@ -666,7 +916,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[6]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +928,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[6]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +941,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{6}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StatRequest) GetSessionId() string {
@@ -716,7 +966,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[7]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +978,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[7]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +991,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{7}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StatResponse) GetVersion() uint64 {
@@ -798,7 +1048,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[8]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +1060,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[8]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +1073,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{8}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListRequest) GetPrefix() string {
@@ -869,7 +1119,7 @@ type SessionSummary struct {
 
 func (x *SessionSummary) Reset() {
 	*x = SessionSummary{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[9]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +1131,7 @@ func (x *SessionSummary) String() string {
 func (*SessionSummary) ProtoMessage() {}
 
 func (x *SessionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[9]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1144,7 @@ func (x *SessionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionSummary.ProtoReflect.Descriptor instead.
 func (*SessionSummary) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{9}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SessionSummary) GetSessionId() string {
@@ -942,7 +1192,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[10]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1204,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[10]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1217,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{10}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListResponse) GetSessions() []*SessionSummary {
@@ -994,7 +1244,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[11]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1256,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[11]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1269,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{11}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FlushRequest) GetSessionId() string {
@@ -1037,7 +1287,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[12]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1299,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[12]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1312,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{12}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{16}
 }
 
 // ListPartitionRequest lists the sessions of the partition that contains first_hash.
@@ -1082,7 +1332,7 @@ type ListPartitionRequest struct {
 
 func (x *ListPartitionRequest) Reset() {
 	*x = ListPartitionRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[13]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1344,7 @@ func (x *ListPartitionRequest) String() string {
 func (*ListPartitionRequest) ProtoMessage() {}
 
 func (x *ListPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[13]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1357,7 @@ func (x *ListPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{13}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListPartitionRequest) GetFirstHash() uint64 {
@@ -1166,7 +1416,7 @@ type ListPartitionResponse struct {
 
 func (x *ListPartitionResponse) Reset() {
 	*x = ListPartitionResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[14]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1428,7 @@ func (x *ListPartitionResponse) String() string {
 func (*ListPartitionResponse) ProtoMessage() {}
 
 func (x *ListPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[14]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1441,7 @@ func (x *ListPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{14}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListPartitionResponse) GetSessions() []*SessionSummary {
@@ -1232,7 +1482,7 @@ type FlushPartitionRequest struct {
 
 func (x *FlushPartitionRequest) Reset() {
 	*x = FlushPartitionRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[15]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1494,7 @@ func (x *FlushPartitionRequest) String() string {
 func (*FlushPartitionRequest) ProtoMessage() {}
 
 func (x *FlushPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[15]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1507,7 @@ func (x *FlushPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushPartitionRequest.ProtoReflect.Descriptor instead.
 func (*FlushPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{15}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FlushPartitionRequest) GetFirstHash() uint64 {
@@ -1277,7 +1527,7 @@ type FlushPartitionResponse struct {
 
 func (x *FlushPartitionResponse) Reset() {
 	*x = FlushPartitionResponse{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[16]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1539,7 @@ func (x *FlushPartitionResponse) String() string {
 func (*FlushPartitionResponse) ProtoMessage() {}
 
 func (x *FlushPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[16]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1552,7 @@ func (x *FlushPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushPartitionResponse.ProtoReflect.Descriptor instead.
 func (*FlushPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{16}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FlushPartitionResponse) GetLastHash() uint64 {
@@ -1335,13 +1585,15 @@ type Request struct {
 	CommitV2        *CommitRequest        `protobuf:"bytes,11,opt,name=commit_v2,json=commitV2,proto3" json:"commit_v2,omitempty"`
 	ReadV2          *ReadRequest          `protobuf:"bytes,12,opt,name=read_v2,json=readV2,proto3" json:"read_v2,omitempty"`
 	ListPartitionV2 *ListPartitionRequest `protobuf:"bytes,13,opt,name=list_partition_v2,json=listPartitionV2,proto3" json:"list_partition_v2,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Any node executes this operation, whichever partitions it leads.
+	DeletePrefix  *DeletePrefixRequest `protobuf:"bytes,14,opt,name=delete_prefix,json=deletePrefix,proto3" json:"delete_prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[17]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1605,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[17]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1618,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{17}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1460,6 +1712,13 @@ func (x *Request) GetListPartitionV2() *ListPartitionRequest {
 	return nil
 }
 
+func (x *Request) GetDeletePrefix() *DeletePrefixRequest {
+	if x != nil {
+		return x.DeletePrefix
+	}
+	return nil
+}
+
 // WriteAge lets a node compute, on its own clock, the earliest time at which a call can have taken effect. If that is
 // before the deduplication window and the commit ID is unknown, the node answers OUTCOME_UNKNOWN with is_expired.
 type WriteAge struct {
@@ -1474,7 +1733,7 @@ type WriteAge struct {
 
 func (x *WriteAge) Reset() {
 	*x = WriteAge{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[18]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1745,7 @@ func (x *WriteAge) String() string {
 func (*WriteAge) ProtoMessage() {}
 
 func (x *WriteAge) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[18]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1758,7 @@ func (x *WriteAge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteAge.ProtoReflect.Descriptor instead.
 func (*WriteAge) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{18}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WriteAge) GetCallMs() uint64 {
@@ -1529,7 +1788,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[19]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1800,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[19]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1813,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{19}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1582,13 +1841,14 @@ type Response struct {
 	ListPartition  *ListPartitionResponse  `protobuf:"bytes,6,opt,name=list_partition,json=listPartition,proto3" json:"list_partition,omitempty"`
 	FlushPartition *FlushPartitionResponse `protobuf:"bytes,7,opt,name=flush_partition,json=flushPartition,proto3" json:"flush_partition,omitempty"`
 	Error          *Error                  `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"`
+	DeletePrefix   *DeletePrefixResponse   `protobuf:"bytes,9,opt,name=delete_prefix,json=deletePrefix,proto3" json:"delete_prefix,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[20]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1860,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[20]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1873,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{20}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1672,6 +1932,13 @@ func (x *Response) GetError() *Error {
 	return nil
 }
 
+func (x *Response) GetDeletePrefix() *DeletePrefixResponse {
+	if x != nil {
+		return x.DeletePrefix
+	}
+	return nil
+}
+
 type ResponseBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -1687,7 +1954,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[21]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1966,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[21]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1979,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{21}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1760,7 +2027,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +2039,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[22]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +2052,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{22}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Hello) GetToken() string {
@@ -1842,7 +2109,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +2121,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[23]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +2134,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{23}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -1927,7 +2194,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2206,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[24]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2219,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{24}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{28}
 }
 
 // Route locates the sessions whose XXH64 hash (seed 0) of the ID is in first_hash to last_hash, inclusive.
@@ -1972,7 +2239,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2251,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[25]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2264,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{25}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Route) GetFirstHash() uint64 {
@@ -2050,7 +2317,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2329,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_v1_sessions_proto_msgTypes[26]
+	mi := &file_qcommit_v1_sessions_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2342,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{26}
+	return file_qcommit_v1_sessions_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Routes) GetRoutes() []*Route {
@@ -2142,7 +2409,25 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01B\x13\n" +
 	"\x11_expected_version\"*\n" +
 	"\x0eDeleteResponse\x12\x18\n" +
-	"\adeleted\x18\x01 \x01(\bR\adeleted\"\xf3\x02\n" +
+	"\adeleted\x18\x01 \x01(\bR\adeleted\"^\n" +
+	"\x13DeletePrefixRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x17\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xc0\x01\n" +
+	"\x14DeletePrefixResponse\x12#\n" +
+	"\rmatched_count\x18\x01 \x01(\x04R\fmatchedCount\x12#\n" +
+	"\rdeleted_count\x18\x02 \x01(\x04R\fdeletedCount\x12#\n" +
+	"\rskipped_count\x18\x03 \x01(\x04R\fskippedCount\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12!\n" +
+	"\fstart_cursor\x18\x05 \x01(\tR\vstartCursor\"W\n" +
+	"\x12WatchTicketRequest\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x01 \x01(\tR\tsessionId\x12\"\n" +
+	"\rexpires_in_ms\x18\x02 \x01(\rR\vexpiresInMs\"N\n" +
+	"\x13WatchTicketResponse\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\tR\x06ticket\x12\x1f\n" +
+	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
+	"expiryTime\"\xf3\x02\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\x12\"\n" +
@@ -2222,7 +2507,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\"5\n" +
 	"\x16FlushPartitionResponse\x12\x1b\n" +
-	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\x9f\x05\n" +
+	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\xe5\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06commit\x18\x02 \x01(\v2\x19.qcommit.v1.CommitRequestR\x06commit\x121\n" +
@@ -2238,13 +2523,14 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	" \x01(\v2\x14.qcommit.v1.WriteAgeR\x03age\x126\n" +
 	"\tcommit_v2\x18\v \x01(\v2\x19.qcommit.v1.CommitRequestR\bcommitV2\x120\n" +
 	"\aread_v2\x18\f \x01(\v2\x17.qcommit.v1.ReadRequestR\x06readV2\x12L\n" +
-	"\x11list_partition_v2\x18\r \x01(\v2 .qcommit.v1.ListPartitionRequestR\x0flistPartitionV2\"H\n" +
+	"\x11list_partition_v2\x18\r \x01(\v2 .qcommit.v1.ListPartitionRequestR\x0flistPartitionV2\x12D\n" +
+	"\rdelete_prefix\x18\x0e \x01(\v2\x1f.qcommit.v1.DeletePrefixRequestR\fdeletePrefix\"H\n" +
 	"\bWriteAge\x12\x17\n" +
 	"\acall_ms\x18\x01 \x01(\x04R\x06callMs\x12#\n" +
 	"\rconnection_ms\x18\x02 \x01(\x04R\fconnectionMs\"\x8b\x01\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.qcommit.v1.RequestR\brequests\x129\n" +
-	"\x0ewatched_routes\x18\x03 \x01(\v2\x12.qcommit.v1.RoutesR\rwatchedRoutesJ\x04\b\x02\x10\x03R\tclient_id\"\x9e\x03\n" +
+	"\x0ewatched_routes\x18\x03 \x01(\v2\x12.qcommit.v1.RoutesR\rwatchedRoutesJ\x04\b\x02\x10\x03R\tclient_id\"\xe5\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1a.qcommit.v1.CommitResponseR\x06commit\x122\n" +
@@ -2253,7 +2539,8 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x04stat\x18\x05 \x01(\v2\x18.qcommit.v1.StatResponseR\x04stat\x12H\n" +
 	"\x0elist_partition\x18\x06 \x01(\v2!.qcommit.v1.ListPartitionResponseR\rlistPartition\x12K\n" +
 	"\x0fflush_partition\x18\a \x01(\v2\".qcommit.v1.FlushPartitionResponseR\x0eflushPartition\x12'\n" +
-	"\x05error\x18\b \x01(\v2\x11.qcommit.v1.ErrorR\x05error\"\xea\x01\n" +
+	"\x05error\x18\b \x01(\v2\x11.qcommit.v1.ErrorR\x05error\x12E\n" +
+	"\rdelete_prefix\x18\t \x01(\v2 .qcommit.v1.DeletePrefixResponseR\fdeletePrefix\"\xea\x01\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.qcommit.v1.ResponseR\tresponses\x12'\n" +
 	"\x05error\x18\x03 \x01(\v2\x11.qcommit.v1.ErrorR\x05error\x12*\n" +
@@ -2309,11 +2596,12 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x1aERROR_CODE_OUTCOME_UNKNOWN\x10\v\x12\x19\n" +
 	"\x15ERROR_CODE_NOT_LEADER\x10\f\x12\x18\n" +
 	"\x14ERROR_CODE_DATA_LOSS\x10\r\x12\x1b\n" +
-	"\x17ERROR_CODE_OUT_OF_ORDER\x10\x0e2\xfd\x03\n" +
+	"\x17ERROR_CODE_OUT_OF_ORDER\x10\x0e2\xd0\x04\n" +
 	"\bSessions\x12A\n" +
 	"\x06Stream\x12\x18.qcommit.v1.RequestBatch\x1a\x19.qcommit.v1.ResponseBatch(\x010\x01\x12?\n" +
 	"\x06Commit\x12\x19.qcommit.v1.CommitRequest\x1a\x1a.qcommit.v1.CommitResponse\x12?\n" +
-	"\x06Delete\x12\x19.qcommit.v1.DeleteRequest\x1a\x1a.qcommit.v1.DeleteResponse\x129\n" +
+	"\x06Delete\x12\x19.qcommit.v1.DeleteRequest\x1a\x1a.qcommit.v1.DeleteResponse\x12Q\n" +
+	"\fDeletePrefix\x12\x1f.qcommit.v1.DeletePrefixRequest\x1a .qcommit.v1.DeletePrefixResponse\x129\n" +
 	"\x04Read\x12\x17.qcommit.v1.ReadRequest\x1a\x18.qcommit.v1.ReadResponse\x129\n" +
 	"\x04Stat\x12\x17.qcommit.v1.StatRequest\x1a\x18.qcommit.v1.StatResponse\x129\n" +
 	"\x04List\x12\x17.qcommit.v1.ListRequest\x1a\x18.qcommit.v1.ListResponse\x12<\n" +
@@ -2333,7 +2621,7 @@ func file_qcommit_v1_sessions_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_v1_sessions_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_qcommit_v1_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_qcommit_v1_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_qcommit_v1_sessions_proto_goTypes = []any{
 	(ListOrder)(0),                 // 0: qcommit.v1.ListOrder
 	(ErrorCode)(0),                 // 1: qcommit.v1.ErrorCode
@@ -2341,82 +2629,90 @@ var file_qcommit_v1_sessions_proto_goTypes = []any{
 	(*CommitResponse)(nil),         // 3: qcommit.v1.CommitResponse
 	(*DeleteRequest)(nil),          // 4: qcommit.v1.DeleteRequest
 	(*DeleteResponse)(nil),         // 5: qcommit.v1.DeleteResponse
-	(*ReadRequest)(nil),            // 6: qcommit.v1.ReadRequest
-	(*ReadResponse)(nil),           // 7: qcommit.v1.ReadResponse
-	(*StatRequest)(nil),            // 8: qcommit.v1.StatRequest
-	(*StatResponse)(nil),           // 9: qcommit.v1.StatResponse
-	(*ListRequest)(nil),            // 10: qcommit.v1.ListRequest
-	(*SessionSummary)(nil),         // 11: qcommit.v1.SessionSummary
-	(*ListResponse)(nil),           // 12: qcommit.v1.ListResponse
-	(*FlushRequest)(nil),           // 13: qcommit.v1.FlushRequest
-	(*FlushResponse)(nil),          // 14: qcommit.v1.FlushResponse
-	(*ListPartitionRequest)(nil),   // 15: qcommit.v1.ListPartitionRequest
-	(*ListPartitionResponse)(nil),  // 16: qcommit.v1.ListPartitionResponse
-	(*FlushPartitionRequest)(nil),  // 17: qcommit.v1.FlushPartitionRequest
-	(*FlushPartitionResponse)(nil), // 18: qcommit.v1.FlushPartitionResponse
-	(*Request)(nil),                // 19: qcommit.v1.Request
-	(*WriteAge)(nil),               // 20: qcommit.v1.WriteAge
-	(*RequestBatch)(nil),           // 21: qcommit.v1.RequestBatch
-	(*Response)(nil),               // 22: qcommit.v1.Response
-	(*ResponseBatch)(nil),          // 23: qcommit.v1.ResponseBatch
-	(*Hello)(nil),                  // 24: qcommit.v1.Hello
-	(*Error)(nil),                  // 25: qcommit.v1.Error
-	(*GetRoutesRequest)(nil),       // 26: qcommit.v1.GetRoutesRequest
-	(*Route)(nil),                  // 27: qcommit.v1.Route
-	(*Routes)(nil),                 // 28: qcommit.v1.Routes
+	(*DeletePrefixRequest)(nil),    // 6: qcommit.v1.DeletePrefixRequest
+	(*DeletePrefixResponse)(nil),   // 7: qcommit.v1.DeletePrefixResponse
+	(*WatchTicketRequest)(nil),     // 8: qcommit.v1.WatchTicketRequest
+	(*WatchTicketResponse)(nil),    // 9: qcommit.v1.WatchTicketResponse
+	(*ReadRequest)(nil),            // 10: qcommit.v1.ReadRequest
+	(*ReadResponse)(nil),           // 11: qcommit.v1.ReadResponse
+	(*StatRequest)(nil),            // 12: qcommit.v1.StatRequest
+	(*StatResponse)(nil),           // 13: qcommit.v1.StatResponse
+	(*ListRequest)(nil),            // 14: qcommit.v1.ListRequest
+	(*SessionSummary)(nil),         // 15: qcommit.v1.SessionSummary
+	(*ListResponse)(nil),           // 16: qcommit.v1.ListResponse
+	(*FlushRequest)(nil),           // 17: qcommit.v1.FlushRequest
+	(*FlushResponse)(nil),          // 18: qcommit.v1.FlushResponse
+	(*ListPartitionRequest)(nil),   // 19: qcommit.v1.ListPartitionRequest
+	(*ListPartitionResponse)(nil),  // 20: qcommit.v1.ListPartitionResponse
+	(*FlushPartitionRequest)(nil),  // 21: qcommit.v1.FlushPartitionRequest
+	(*FlushPartitionResponse)(nil), // 22: qcommit.v1.FlushPartitionResponse
+	(*Request)(nil),                // 23: qcommit.v1.Request
+	(*WriteAge)(nil),               // 24: qcommit.v1.WriteAge
+	(*RequestBatch)(nil),           // 25: qcommit.v1.RequestBatch
+	(*Response)(nil),               // 26: qcommit.v1.Response
+	(*ResponseBatch)(nil),          // 27: qcommit.v1.ResponseBatch
+	(*Hello)(nil),                  // 28: qcommit.v1.Hello
+	(*Error)(nil),                  // 29: qcommit.v1.Error
+	(*GetRoutesRequest)(nil),       // 30: qcommit.v1.GetRoutesRequest
+	(*Route)(nil),                  // 31: qcommit.v1.Route
+	(*Routes)(nil),                 // 32: qcommit.v1.Routes
 }
 var file_qcommit_v1_sessions_proto_depIdxs = []int32{
 	0,  // 0: qcommit.v1.ListRequest.order:type_name -> qcommit.v1.ListOrder
-	11, // 1: qcommit.v1.ListResponse.sessions:type_name -> qcommit.v1.SessionSummary
+	15, // 1: qcommit.v1.ListResponse.sessions:type_name -> qcommit.v1.SessionSummary
 	0,  // 2: qcommit.v1.ListPartitionRequest.order:type_name -> qcommit.v1.ListOrder
-	11, // 3: qcommit.v1.ListPartitionResponse.sessions:type_name -> qcommit.v1.SessionSummary
+	15, // 3: qcommit.v1.ListPartitionResponse.sessions:type_name -> qcommit.v1.SessionSummary
 	2,  // 4: qcommit.v1.Request.commit:type_name -> qcommit.v1.CommitRequest
 	4,  // 5: qcommit.v1.Request.delete:type_name -> qcommit.v1.DeleteRequest
-	6,  // 6: qcommit.v1.Request.read:type_name -> qcommit.v1.ReadRequest
-	8,  // 7: qcommit.v1.Request.stat:type_name -> qcommit.v1.StatRequest
-	15, // 8: qcommit.v1.Request.list_partition:type_name -> qcommit.v1.ListPartitionRequest
-	17, // 9: qcommit.v1.Request.flush_partition:type_name -> qcommit.v1.FlushPartitionRequest
-	20, // 10: qcommit.v1.Request.age:type_name -> qcommit.v1.WriteAge
+	10, // 6: qcommit.v1.Request.read:type_name -> qcommit.v1.ReadRequest
+	12, // 7: qcommit.v1.Request.stat:type_name -> qcommit.v1.StatRequest
+	19, // 8: qcommit.v1.Request.list_partition:type_name -> qcommit.v1.ListPartitionRequest
+	21, // 9: qcommit.v1.Request.flush_partition:type_name -> qcommit.v1.FlushPartitionRequest
+	24, // 10: qcommit.v1.Request.age:type_name -> qcommit.v1.WriteAge
 	2,  // 11: qcommit.v1.Request.commit_v2:type_name -> qcommit.v1.CommitRequest
-	6,  // 12: qcommit.v1.Request.read_v2:type_name -> qcommit.v1.ReadRequest
-	15, // 13: qcommit.v1.Request.list_partition_v2:type_name -> qcommit.v1.ListPartitionRequest
-	19, // 14: qcommit.v1.RequestBatch.requests:type_name -> qcommit.v1.Request
-	28, // 15: qcommit.v1.RequestBatch.watched_routes:type_name -> qcommit.v1.Routes
-	3,  // 16: qcommit.v1.Response.commit:type_name -> qcommit.v1.CommitResponse
-	5,  // 17: qcommit.v1.Response.delete:type_name -> qcommit.v1.DeleteResponse
-	7,  // 18: qcommit.v1.Response.read:type_name -> qcommit.v1.ReadResponse
-	9,  // 19: qcommit.v1.Response.stat:type_name -> qcommit.v1.StatResponse
-	16, // 20: qcommit.v1.Response.list_partition:type_name -> qcommit.v1.ListPartitionResponse
-	18, // 21: qcommit.v1.Response.flush_partition:type_name -> qcommit.v1.FlushPartitionResponse
-	25, // 22: qcommit.v1.Response.error:type_name -> qcommit.v1.Error
-	22, // 23: qcommit.v1.ResponseBatch.responses:type_name -> qcommit.v1.Response
-	25, // 24: qcommit.v1.ResponseBatch.error:type_name -> qcommit.v1.Error
-	28, // 25: qcommit.v1.ResponseBatch.routes:type_name -> qcommit.v1.Routes
-	27, // 26: qcommit.v1.ResponseBatch.announced_routes:type_name -> qcommit.v1.Route
-	1,  // 27: qcommit.v1.Error.code:type_name -> qcommit.v1.ErrorCode
-	27, // 28: qcommit.v1.Error.route:type_name -> qcommit.v1.Route
-	27, // 29: qcommit.v1.Routes.routes:type_name -> qcommit.v1.Route
-	21, // 30: qcommit.v1.Sessions.Stream:input_type -> qcommit.v1.RequestBatch
-	2,  // 31: qcommit.v1.Sessions.Commit:input_type -> qcommit.v1.CommitRequest
-	4,  // 32: qcommit.v1.Sessions.Delete:input_type -> qcommit.v1.DeleteRequest
-	6,  // 33: qcommit.v1.Sessions.Read:input_type -> qcommit.v1.ReadRequest
-	8,  // 34: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
-	10, // 35: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
-	13, // 36: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
-	26, // 37: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
-	23, // 38: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
-	3,  // 39: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
-	5,  // 40: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
-	7,  // 41: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
-	9,  // 42: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
-	12, // 43: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
-	14, // 44: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
-	28, // 45: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
-	38, // [38:46] is the sub-list for method output_type
-	30, // [30:38] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	10, // 12: qcommit.v1.Request.read_v2:type_name -> qcommit.v1.ReadRequest
+	19, // 13: qcommit.v1.Request.list_partition_v2:type_name -> qcommit.v1.ListPartitionRequest
+	6,  // 14: qcommit.v1.Request.delete_prefix:type_name -> qcommit.v1.DeletePrefixRequest
+	23, // 15: qcommit.v1.RequestBatch.requests:type_name -> qcommit.v1.Request
+	32, // 16: qcommit.v1.RequestBatch.watched_routes:type_name -> qcommit.v1.Routes
+	3,  // 17: qcommit.v1.Response.commit:type_name -> qcommit.v1.CommitResponse
+	5,  // 18: qcommit.v1.Response.delete:type_name -> qcommit.v1.DeleteResponse
+	11, // 19: qcommit.v1.Response.read:type_name -> qcommit.v1.ReadResponse
+	13, // 20: qcommit.v1.Response.stat:type_name -> qcommit.v1.StatResponse
+	20, // 21: qcommit.v1.Response.list_partition:type_name -> qcommit.v1.ListPartitionResponse
+	22, // 22: qcommit.v1.Response.flush_partition:type_name -> qcommit.v1.FlushPartitionResponse
+	29, // 23: qcommit.v1.Response.error:type_name -> qcommit.v1.Error
+	7,  // 24: qcommit.v1.Response.delete_prefix:type_name -> qcommit.v1.DeletePrefixResponse
+	26, // 25: qcommit.v1.ResponseBatch.responses:type_name -> qcommit.v1.Response
+	29, // 26: qcommit.v1.ResponseBatch.error:type_name -> qcommit.v1.Error
+	32, // 27: qcommit.v1.ResponseBatch.routes:type_name -> qcommit.v1.Routes
+	31, // 28: qcommit.v1.ResponseBatch.announced_routes:type_name -> qcommit.v1.Route
+	1,  // 29: qcommit.v1.Error.code:type_name -> qcommit.v1.ErrorCode
+	31, // 30: qcommit.v1.Error.route:type_name -> qcommit.v1.Route
+	31, // 31: qcommit.v1.Routes.routes:type_name -> qcommit.v1.Route
+	25, // 32: qcommit.v1.Sessions.Stream:input_type -> qcommit.v1.RequestBatch
+	2,  // 33: qcommit.v1.Sessions.Commit:input_type -> qcommit.v1.CommitRequest
+	4,  // 34: qcommit.v1.Sessions.Delete:input_type -> qcommit.v1.DeleteRequest
+	6,  // 35: qcommit.v1.Sessions.DeletePrefix:input_type -> qcommit.v1.DeletePrefixRequest
+	10, // 36: qcommit.v1.Sessions.Read:input_type -> qcommit.v1.ReadRequest
+	12, // 37: qcommit.v1.Sessions.Stat:input_type -> qcommit.v1.StatRequest
+	14, // 38: qcommit.v1.Sessions.List:input_type -> qcommit.v1.ListRequest
+	17, // 39: qcommit.v1.Sessions.Flush:input_type -> qcommit.v1.FlushRequest
+	30, // 40: qcommit.v1.Sessions.GetRoutes:input_type -> qcommit.v1.GetRoutesRequest
+	27, // 41: qcommit.v1.Sessions.Stream:output_type -> qcommit.v1.ResponseBatch
+	3,  // 42: qcommit.v1.Sessions.Commit:output_type -> qcommit.v1.CommitResponse
+	5,  // 43: qcommit.v1.Sessions.Delete:output_type -> qcommit.v1.DeleteResponse
+	7,  // 44: qcommit.v1.Sessions.DeletePrefix:output_type -> qcommit.v1.DeletePrefixResponse
+	11, // 45: qcommit.v1.Sessions.Read:output_type -> qcommit.v1.ReadResponse
+	13, // 46: qcommit.v1.Sessions.Stat:output_type -> qcommit.v1.StatResponse
+	16, // 47: qcommit.v1.Sessions.List:output_type -> qcommit.v1.ListResponse
+	18, // 48: qcommit.v1.Sessions.Flush:output_type -> qcommit.v1.FlushResponse
+	32, // 49: qcommit.v1.Sessions.GetRoutes:output_type -> qcommit.v1.Routes
+	41, // [41:50] is the sub-list for method output_type
+	32, // [32:41] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_v1_sessions_proto_init() }
@@ -2426,14 +2722,14 @@ func file_qcommit_v1_sessions_proto_init() {
 	}
 	file_qcommit_v1_sessions_proto_msgTypes[0].OneofWrappers = []any{}
 	file_qcommit_v1_sessions_proto_msgTypes[2].OneofWrappers = []any{}
-	file_qcommit_v1_sessions_proto_msgTypes[4].OneofWrappers = []any{}
+	file_qcommit_v1_sessions_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_v1_sessions_proto_rawDesc), len(file_qcommit_v1_sessions_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,14 +21,15 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Sessions_Stream_FullMethodName    = "/qcommit.v1.Sessions/Stream"
-	Sessions_Commit_FullMethodName    = "/qcommit.v1.Sessions/Commit"
-	Sessions_Delete_FullMethodName    = "/qcommit.v1.Sessions/Delete"
-	Sessions_Read_FullMethodName      = "/qcommit.v1.Sessions/Read"
-	Sessions_Stat_FullMethodName      = "/qcommit.v1.Sessions/Stat"
-	Sessions_List_FullMethodName      = "/qcommit.v1.Sessions/List"
-	Sessions_Flush_FullMethodName     = "/qcommit.v1.Sessions/Flush"
-	Sessions_GetRoutes_FullMethodName = "/qcommit.v1.Sessions/GetRoutes"
+	Sessions_Stream_FullMethodName       = "/qcommit.v1.Sessions/Stream"
+	Sessions_Commit_FullMethodName       = "/qcommit.v1.Sessions/Commit"
+	Sessions_Delete_FullMethodName       = "/qcommit.v1.Sessions/Delete"
+	Sessions_DeletePrefix_FullMethodName = "/qcommit.v1.Sessions/DeletePrefix"
+	Sessions_Read_FullMethodName         = "/qcommit.v1.Sessions/Read"
+	Sessions_Stat_FullMethodName         = "/qcommit.v1.Sessions/Stat"
+	Sessions_List_FullMethodName         = "/qcommit.v1.Sessions/List"
+	Sessions_Flush_FullMethodName        = "/qcommit.v1.Sessions/Flush"
+	Sessions_GetRoutes_FullMethodName    = "/qcommit.v1.Sessions/GetRoutes"
 )
 
 // SessionsClient is the client API for Sessions service.
@@ -43,6 +44,7 @@ type SessionsClient interface {
 	// The unary calls are forwarded to the partition leader by whichever node receives them.
 	Commit(ctx context.Context, in *CommitRequest, opts ...grpc.CallOption) (*CommitResponse, error)
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*DeleteResponse, error)
+	DeletePrefix(ctx context.Context, in *DeletePrefixRequest, opts ...grpc.CallOption) (*DeletePrefixResponse, error)
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
 	Stat(ctx context.Context, in *StatRequest, opts ...grpc.CallOption) (*StatResponse, error)
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
@@ -86,6 +88,16 @@ func (c *sessionsClient) Delete(ctx context.Context, in *DeleteRequest, opts ...
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DeleteResponse)
 	err := c.cc.Invoke(ctx, Sessions_Delete_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *sessionsClient) DeletePrefix(ctx context.Context, in *DeletePrefixRequest, opts ...grpc.CallOption) (*DeletePrefixResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeletePrefixResponse)
+	err := c.cc.Invoke(ctx, Sessions_DeletePrefix_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -154,6 +166,7 @@ type SessionsServer interface {
 	// The unary calls are forwarded to the partition leader by whichever node receives them.
 	Commit(context.Context, *CommitRequest) (*CommitResponse, error)
 	Delete(context.Context, *DeleteRequest) (*DeleteResponse, error)
+	DeletePrefix(context.Context, *DeletePrefixRequest) (*DeletePrefixResponse, error)
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
 	Stat(context.Context, *StatRequest) (*StatResponse, error)
 	List(context.Context, *ListRequest) (*ListResponse, error)
@@ -178,6 +191,9 @@ func (UnimplementedSessionsServer) Commit(context.Context, *CommitRequest) (*Com
 }
 func (UnimplementedSessionsServer) Delete(context.Context, *DeleteRequest) (*DeleteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Delete not implemented")
+}
+func (UnimplementedSessionsServer) DeletePrefix(context.Context, *DeletePrefixRequest) (*DeletePrefixResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeletePrefix not implemented")
 }
 func (UnimplementedSessionsServer) Read(context.Context, *ReadRequest) (*ReadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Read not implemented")
@@ -254,6 +270,24 @@ func _Sessions_Delete_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(SessionsServer).Delete(ctx, req.(*DeleteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Sessions_DeletePrefix_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeletePrefixRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SessionsServer).DeletePrefix(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Sessions_DeletePrefix_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SessionsServer).DeletePrefix(ctx, req.(*DeletePrefixRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -362,6 +396,10 @@ var Sessions_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Delete",
 			Handler:    _Sessions_Delete_Handler,
+		},
+		{
+			MethodName: "DeletePrefix",
+			Handler:    _Sessions_DeletePrefix_Handler,
 		},
 		{
 			MethodName: "Read",

@@ -37,6 +37,9 @@ func (f *fixture) requireLostHistory(sessionID string, lost *client.ReadResponse
 	for _, err := range f.client.ResumeWatch(f.ctx, next, lost.RewriteVersion) {
 		requireError(f.t, err, client.ErrHistoryChanged)
 	}
+	for _, err := range f.client.WatchFromCursor(f.ctx, next, client.FormatCursor(sessionID, lost)) {
+		requireError(f.t, err, client.ErrHistoryChanged)
+	}
 }
 
 func TestNoVersionOfLostHistoryIsValidAfterRestores(t *testing.T) {

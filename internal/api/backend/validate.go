@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"cmp"
 	"unicode"
 	"unicode/utf8"
 
@@ -14,6 +15,8 @@ const (
 	DefaultListLimit = 1000
 	// ReadPageSize is the size at which a read response ends, at the next commit boundary.
 	ReadPageSize = 4 << 20
+	// maxDeleteCursorSize covers an operation ID and a session ID in base64.
+	maxDeleteCursorSize = 2 * MaxSessionIDSize
 )
 
 // HashSessionID returns the hash that selects the session's partition.
@@ -73,6 +76,15 @@ func ValidateList(prefix string, limit uint32) *pb.Error {
 		return NewInvalidArgumentError("limit is %d; the limit is %d", limit, MaxListLimit)
 	}
 	return validateIdentifier("prefix", prefix, MaxSessionIDSize)
+}
+
+// ValidateDeletePrefix checks the prefix, and the size of the cursor.
+func ValidateDeletePrefix(request *pb.DeletePrefixRequest) *pb.Error {
+	if request.Prefix == "" {
+		return NewInvalidArgumentError("prefix is missing or empty, which would select every session")
+	}
+	return cmp.Or(validateIdentifier("prefix", request.Prefix, MaxSessionIDSize),
+		validateIdentifier("cursor", request.Cursor, maxDeleteCursorSize))
 }
 
 // ValidateListPartition checks the prefix, the order, the lower bound and the limit.

@@ -38,6 +38,9 @@ func OpenDirectory(path string) (*Directory, error) {
 	return &Directory{path: path, handle: handle}, nil
 }
 
+// NewUnlockedFS returns the FS of an existing directory that other processes may use too.
+func NewUnlockedFS(path string) FS { return &Directory{path: path} }
+
 // Close releases the lock.
 func (d *Directory) Close() error { return d.handle.Close() }
 

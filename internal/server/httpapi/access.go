@@ -25,9 +25,9 @@ func newPermissionError(format string, arguments ...any) *pb.Error {
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, format, arguments...)
 }
 
-// authorizeHTTP returns the caller, which is nil for accessPublic.
+// authorizeHTTP returns the caller, which is nil for accessPublic and accessWatch.
 func (s *Server) authorizeHTTP(request *http.Request, access httpAccess) (*security.Principal, *pb.Error) {
-	if err := s.refuseWebPages(request); err != nil || access == accessPublic {
+	if err := s.refuseWebPages(request); err != nil || access == accessPublic || access == accessWatch {
 		return nil, err
 	}
 	authorization := request.Header.Get("Authorization")

@@ -27,6 +27,13 @@ const (
 	encodingBase64 messageEncoding = "base64"
 )
 
+func validateEncoding(encoding messageEncoding) error {
+	if encoding != encodingJSON && encoding != encodingBase64 {
+		return backend.NewInvalidArgumentError(`encoding is %.60q; expected "json" or "base64"`, encoding)
+	}
+	return nil
+}
+
 // requestDecoder decodes an HTTP body. The request's messages may alias body.
 type requestDecoder func(body []byte) (backend.Message, messageEncoding, error)
 
@@ -50,6 +57,16 @@ var requestDecoders = map[string]requestDecoder{
 		request := new(pb.DeleteRequest)
 		return request, encodingJSON, decodeObject(body, jsonField{"session_id", &request.SessionId},
 			jsonField{"commit_id", &request.CommitId}, jsonField{"expected_version", &request.ExpectedVersion})
+	},
+	"delete_prefix": func(body []byte) (backend.Message, messageEncoding, error) {
+		request := new(pb.DeletePrefixRequest)
+		return request, encodingJSON, decodeObject(body, jsonField{"prefix", &request.Prefix},
+			jsonField{"cursor", &request.Cursor}, jsonField{"dry_run", &request.DryRun})
+	},
+	"watch_ticket": func(body []byte) (backend.Message, messageEncoding, error) {
+		request := new(pb.WatchTicketRequest)
+		return request, encodingJSON, decodeObject(body, jsonField{"session_id", &request.SessionId},
+			jsonField{"expires_in_ms", &request.ExpiresInMs})
 	},
 	"list": func(body []byte) (backend.Message, messageEncoding, error) {
 		request, orderName := new(pb.ListRequest), "id"
@@ -231,8 +248,8 @@ func (d objectDecoder) readField(field jsonField) (err error) {
 		var name string
 		name, err = d.readString(field.name)
 		*target = messageEncoding(name)
-		if err == nil && *target != encodingJSON && *target != encodingBase64 {
-			err = backend.NewInvalidArgumentError(`encoding is %.60q; expected "json" or "base64"`, name)
+		if err == nil {
+			err = validateEncoding(*target)
 		}
 	}
 	return err

@@ -31,6 +31,10 @@ func encodeError(err *pb.Error) []byte {
 	return append(body, "}}\n"...)
 }
 
+// estimateJSONSize is a buffer's initial size. Base64 takes 4/3 of the size, and JSON syntax up to 4 times that of
+// a tiny message.
+func estimateJSONSize(response backend.Message) int { return response.SizeVT()*3/2 + 256 }
+
 // appendResponse appends the JSON object of response. Fields with zero values are present.
 func appendResponse(body []byte, response backend.Message, encoding messageEncoding) ([]byte, error) {
 	body = append(body, '{')
@@ -40,6 +44,13 @@ func appendResponse(body []byte, response backend.Message, encoding messageEncod
 			response.Version, response.FirstIndex, response.NextIndex, formatTime(response.CommitTime))
 	case *pb.DeleteResponse:
 		body = fmt.Appendf(body, `"deleted":%t`, response.Deleted)
+	case *pb.DeletePrefixResponse:
+		body = fmt.Appendf(body, `"matched_count":%d,"deleted_count":%d,"skipped_count":%d,"start_cursor":%s`,
+			response.MatchedCount, response.DeletedCount, response.SkippedCount, quoteJSON(response.StartCursor))
+		body = appendCursor(body, response.Cursor)
+	case *pb.WatchTicketResponse:
+		body = fmt.Appendf(body, `"ticket":%s,"expiry_time":"%s"`,
+			quoteJSON(response.Ticket), formatTime(response.ExpiryTime))
 	case *pb.StatResponse:
 		body = fmt.Appendf(body, `"version":%d,"first_index":%d,"next_index":%d,"update_time":"%s","flushed":%t`,
 			response.Version, response.FirstIndex, response.NextIndex, formatTime(response.UpdateTime),
@@ -85,11 +96,14 @@ func appendSessions(body []byte, response *pb.ListResponse) []byte {
 		body = append(messagetext.AppendTime(append(body, `,"update_time":"`...), session.UpdateTime), '"')
 		body = append(messagetext.AppendMetadataMember(body, session.Metadata), '}')
 	}
-	body = append(body, ']')
-	if response.Cursor != "" {
-		body = fmt.Appendf(body, `,"cursor":%s`, quoteJSON(response.Cursor))
+	return appendCursor(append(body, ']'), response.Cursor)
+}
+
+func appendCursor(body []byte, cursor string) []byte {
+	if cursor == "" {
+		return body
 	}
-	return body
+	return fmt.Appendf(body, `,"cursor":%s`, quoteJSON(cursor))
 }
 
 func appendMessages(body []byte, response *pb.ReadResponse, encoding messageEncoding) ([]byte, error) {

@@ -28,8 +28,7 @@ func (s *Server) newOperationHandler(decode requestDecoder) httpHandler {
 		if err != nil {
 			return err
 		}
-		// Base64 takes 4/3 of the size, and JSON syntax up to 4 times that of a tiny message.
-		buffer := grpcwire.BufferPool.Get(response.SizeVT()*3/2 + 256)
+		buffer := grpcwire.BufferPool.Get(estimateJSONSize(response))
 		defer grpcwire.BufferPool.Put(buffer)
 		var body []byte
 		bulk.RunIfLarge(len(*buffer), func() { body, err = appendResponse((*buffer)[:0], response, encoding) })

@@ -51,16 +51,21 @@ func (s *Server) writeError(writer http.ResponseWriter, request *http.Request, e
 	}
 }
 
-// writeBody gives up on a client that does not read TransferChunkSize bytes within the stall timeout.
 func (s *Server) writeBody(writer http.ResponseWriter, httpStatus int, contentType string, body []byte) {
 	writer.Header().Set("Content-Type", contentType)
 	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	writer.WriteHeader(httpStatus)
+	_ = s.writeChunks(writer, body) // After a failed write, net/http closes the connection.
+}
+
+// writeChunks gives up on a client that does not read TransferChunkSize bytes within the stall timeout.
+func (s *Server) writeChunks(writer http.ResponseWriter, body []byte) error {
 	controller := http.NewResponseController(writer)
 	for chunk := range slices.Chunk(body, s.options.TransferChunkSize) {
 		_ = controller.SetWriteDeadline(time.Now().Add(s.options.StallTimeout))
 		if _, err := writer.Write(chunk); err != nil {
-			return
+			return err
 		}
 	}
+	return nil
 }

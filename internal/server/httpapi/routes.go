@@ -30,6 +30,8 @@ const (
 	accessPublic httpAccess = iota
 	// accessSessions requires a token, which the operation then authorizes.
 	accessSessions
+	// accessWatch leaves authentication to the handler, which also accepts a ticket and repeats it for each event.
+	accessWatch
 	accessMetrics
 	accessStatus
 	accessDebug
@@ -67,9 +69,10 @@ func (s *Server) newHTTPRoutes() map[string]httpRoute {
 		debug.Handle("/debug/faults/", s.options.FaultHandler)
 	}
 	routes := map[string]httpRoute{
-		"/healthz": {http.MethodGet, accessPublic, s.newProbeHandler(func() error { return nil })},
-		"/readyz":  {http.MethodGet, accessPublic, s.newProbeHandler(s.options.GetReadiness)},
-		"/debug/":  {"", accessDebug, adaptHandler(debug)},
+		"/healthz":  {http.MethodGet, accessPublic, s.newProbeHandler(func() error { return nil })},
+		"/readyz":   {http.MethodGet, accessPublic, s.newProbeHandler(s.options.GetReadiness)},
+		"/v1/watch": {http.MethodGet, accessWatch, s.serveWatch},
+		"/debug/":   {"", accessDebug, adaptHandler(debug)},
 	}
 	for name, decode := range requestDecoders {
 		routes["/v1/"+name] = httpRoute{http.MethodPost, accessSessions, s.newOperationHandler(decode)}
@@ -89,7 +92,8 @@ func (s *Server) newHTTPRoutes() map[string]httpRoute {
 
 func newUnknownPathError(request *http.Request) *pb.Error {
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "path %.200q does not exist; the operations are "+
-		"POST /v1/commit, /v1/read, /v1/stat, /v1/delete, /v1/list and /v1/flush", request.URL.Path)
+		"POST /v1/commit, /v1/read, /v1/stat, /v1/delete, /v1/delete_prefix, /v1/list, /v1/flush and "+
+		"/v1/watch_ticket, and GET /v1/watch", request.URL.Path)
 }
 
 func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request) {

@@ -1,4 +1,4 @@
-// Package httpapi serves a node's HTTP listener: the JSON API, the probes, the metrics and the status page.
+// Package httpapi serves a node's HTTP listener: the JSON API, event streams, probes, metrics and the status page.
 //
 // It owns routing, authentication, the refusal of cross-site requests, and the JSON encoding. Admission,
 // authorization and execution of an operation are those of unary gRPC, and are reached through Executor.
@@ -26,6 +26,8 @@ type Executor interface {
 	CountRequests(connection net.Conn, delta int32)
 	// StartCall starts an operation that is charged to principal and connection.
 	StartCall(connection net.Conn, principal *security.Principal) Call
+	// AcquireEventStream admits a watch of sessionID, or fails at once.
+	AcquireEventStream(principal *security.Principal, sessionID string) (release func(), err error)
 	// ReportFailure records the error of a request. principal is nil unless the caller is authenticated.
 	ReportFailure(principal *security.Principal, address, path string, err error)
 }

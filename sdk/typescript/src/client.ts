@@ -1,11 +1,14 @@
 import loadXxhash from "xxhash-wasm";
 import { createCommitId } from "./commit-id.js";
+import { formatCursor, parseCursor } from "./cursor.js";
+import { deletePages } from "./delete-prefix.js";
 import { Dispatcher } from "./dispatcher.js";
 import { HistoryChangedError, NotFoundError } from "./errors.js";
 import { flushPartitions, type HashFunction, listSessions } from "./fanout.js";
 import {
   clientSchema,
   commitSchema,
+  deletePrefixSchema,
   listSchema,
   maxListLimit,
   rangeSchema,
@@ -18,7 +21,7 @@ import {
 } from "./options.js";
 import { iteratePages, watchPages } from "./page-reader.js";
 import type * as types from "./types.js";
-import { convertMessages, validateSessionId } from "./validation.js";
+import { convertMessages, validateKey, validateSessionId } from "./validation.js";
 import { getResult, type pb } from "./wire.js";
 
 const maxHistoryReadCount = 5;
@@ -75,6 +78,21 @@ export class QcommitClient {
     return getResult(await this.#execute(sessionId, operation, options), "delete").deleted;
   }
 
+  /**
+   * Deletes, or with `dryRun` counts, the sessions with a nonempty `prefix` that exist when it starts. It is not atomic:
+   * once a session may have been deleted, every error is an `IncompleteDeleteError`.
+   */
+  async deletePrefix(prefix: string, options: types.DeletePrefixOptions = {}): Promise<types.DeletePrefixResult> {
+    validateKey("prefix", prefix);
+    validateOptions(options, deletePrefixSchema);
+    // Any node can execute the request. The hash spreads different prefixes over the nodes.
+    const target = { hash: this.#hashId(prefix) };
+    return deletePages(async (cursor, dryRun) => {
+      const response = await this.#dispatcher.execute({ deletePrefix: { prefix, cursor, dryRun } }, target, options);
+      return getResult(response, "deletePrefix");
+    }, options);
+  }
+
   /** Returns one page of about 4 MiB. With `afterVersion` and `waitMs`, it is a long poll. */
   async read(sessionId: string, options: types.ReadOptions = {}): Promise<types.Page> {
     validateOptions(options, readSchema);
@@ -117,11 +135,23 @@ export class QcommitClient {
 
   /**
    * Iterates like `readPages`, and then over each new commit's messages. It waits for a missing session.
-   * To resume, pass the last page's `nextIndex` as `fromIndex`, and its `rewriteVersion`.
+   * To resume, pass the last page's `cursor`.
    */
-  async *watch(sessionId: string, options: types.WatchOptions = {}): AsyncGenerator<types.Page, void> {
+  async *watch(sessionId: string, options: types.WatchOptions = {}): AsyncGenerator<types.WatchPage, void> {
     validateOptions(options, watchSchema);
-    yield* watchPages(sessionId, (pageOptions) => this.read(sessionId, pageOptions), options);
+    validateSessionId(sessionId);
+    const hash = this.#hashId(sessionId);
+    const { cursor, ...range } = options;
+    const start = cursor ? { ...range, ...parseCursor(hash, cursor), lastCount: undefined } : range;
+    for await (const page of watchPages(sessionId, (pageOptions) => this.read(sessionId, pageOptions), start)) {
+      yield { ...page, cursor: formatCursor(hash, page) };
+    }
+  }
+
+  /** Returns the position after `page`, from which any watch can resume. That of a missing session is empty. */
+  formatCursor(sessionId: string, page: types.Page): string {
+    validateSessionId(sessionId);
+    return page.rewriteVersion === 0 ? "" : formatCursor(this.#hashId(sessionId), page);
   }
 
   /** Returns the version, index range and metadata of a session. */

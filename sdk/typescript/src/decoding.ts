@@ -35,6 +35,7 @@ function decodeResponse(reader: FieldReader): pb.Response {
     else if (reader.fieldNumber === 6) response.listPartition = decodeListPartition(reader.getMessage());
     else if (reader.fieldNumber === 7) response.flushPartition = decodeFlushPartition(reader.getMessage());
     else if (reader.fieldNumber === 8) response.error = decodeError(reader.getMessage());
+    else if (reader.fieldNumber === 9) response.deletePrefix = decodeDeletePrefix(reader.getMessage());
   }
   return response;
 }
@@ -51,6 +52,18 @@ function decodeDelete(reader: FieldReader): { deleted: boolean } {
     if (reader.fieldNumber === 1) deleted = reader.integer !== 0;
   }
   return { deleted };
+}
+
+function decodeDeletePrefix(reader: FieldReader): pb.DeletePrefixResponse {
+  const page = { matchedCount: 0, deletedCount: 0, skippedCount: 0, cursor: "", startCursor: "" };
+  while (reader.readField()) {
+    if (reader.fieldNumber === 1) page.matchedCount = reader.integer;
+    else if (reader.fieldNumber === 2) page.deletedCount = reader.integer;
+    else if (reader.fieldNumber === 3) page.skippedCount = reader.integer;
+    else if (reader.fieldNumber === 4) page.cursor = reader.getString();
+    else if (reader.fieldNumber === 5) page.startCursor = reader.getString();
+  }
+  return page;
 }
 
 function decodeRead(reader: FieldReader): types.Page {

@@ -56,6 +56,7 @@ function writeRequest(writer: FieldWriter, { id, operation, precedingCommitIds, 
   for (const commitId of precedingCommitIds) writer.writeBytes(8, commitId);
   writer.writeInteger(9, timeoutMs);
   writer.writeMessage(10, age, writeAge);
+  writer.writeMessage(14, operation.deletePrefix, writeDeletePrefix);
 }
 
 function writeAge(writer: FieldWriter, age: pb.WriteAge): void {
@@ -88,6 +89,12 @@ function writeDelete(writer: FieldWriter, request: pb.DeleteRequest): void {
   writer.writeBytes(1, request.sessionId);
   writer.writeBytes(2, request.commitId);
   writer.writeInteger(3, request.expectedVersion);
+}
+
+function writeDeletePrefix(writer: FieldWriter, request: pb.DeletePrefixRequest): void {
+  writer.writeBytes(1, request.prefix);
+  writer.writeBytes(2, request.cursor);
+  writer.writeInteger(3, Number(request.dryRun));
 }
 
 function writeRead(writer: FieldWriter, request: pb.ReadRequest): void {

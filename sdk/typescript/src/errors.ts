@@ -105,6 +105,17 @@ export class OutcomeUnknownError extends QcommitError {
   }
 }
 
+/** `deletePrefix` may have deleted some of the sessions. Call it with `cursor` to continue. */
+export class IncompleteDeleteError extends OutcomeUnknownError {
+  constructor(
+    message: string,
+    readonly cursor: string,
+    options?: ErrorOptions,
+  ) {
+    super(message, "", options);
+  }
+}
+
 /** The session was deleted or truncated, or unread messages were trimmed, between two pages. */
 export class HistoryChangedError extends QcommitError {
   readonly code = "history_changed";

@@ -14,6 +14,7 @@ import {
 } from "./validation.js";
 
 export const maxListLimit = 10_000;
+const maxDeleteCursorSize = 2048;
 const maxWaitMs = 60_000;
 
 type Validator = (name: string, value: unknown) => void;
@@ -112,7 +113,17 @@ export const readSchema: Schema<types.ReadOptions> = {
   ...rangeSchema,
 };
 
-export const watchSchema: Schema<types.WatchOptions> = { rewriteVersion: validateInteger, ...rangeSchema };
+export const watchSchema: Schema<types.WatchOptions> = {
+  cursor: validateString,
+  rewriteVersion: validateInteger,
+  ...rangeSchema,
+};
+
+export const deletePrefixSchema: Schema<types.DeletePrefixOptions> = {
+  dryRun: validateBoolean,
+  cursor: (name, value) => validateKey(name, value, maxDeleteCursorSize),
+  ...requestSchema,
+};
 
 export const listSchema: Schema<types.ListOptions> = {
   prefix: validateKey,

@@ -29,14 +29,14 @@ class PageReader {
         : error;
     });
     if (this.#rewriteVersion !== undefined) {
-      if (page.rewriteVersion !== this.#rewriteVersion) {
-        throw this.#createError(`was truncated or recreated at version ${page.rewriteVersion}`);
+      if (page.rewriteVersion !== this.#rewriteVersion || page.firstIndex < fromIndex) {
+        throw this.#createError(`was truncated, recreated or restored at version ${page.rewriteVersion}`);
       }
       if (this.options.fromIndex !== undefined && page.firstIndex > fromIndex)
         throw this.#createError(`was trimmed from index ${fromIndex} to ${page.firstIndex}`);
     }
     this.#rewriteVersion = page.rewriteVersion;
-    this.options = { fromIndex: Math.max(page.nextIndex, fromIndex), withCommitTimes, timeoutMs, signal };
+    this.options = { fromIndex: page.nextIndex, withCommitTimes, timeoutMs, signal };
     if (limit) {
       this.options.limit = limit - page.messages.length;
       this.isLimitReached = this.options.limit === 0;
@@ -73,7 +73,7 @@ export async function* watchPages(
   if (options.fromIndex && !rewriteVersion) {
     throw new InvalidArgumentError(
       `fromIndex is ${options.fromIndex} and rewriteVersion is ${rewriteVersion}; ` +
-        "pass the rewriteVersion of the last page read, so that a replaced history is detected",
+        "pass the cursor or the rewriteVersion of the last page read, so that a replaced history is detected",
     );
   }
   // readAll reports a missing session with rewriteVersion 0.

@@ -49,10 +49,21 @@ export interface ListPartitionRequest {
   isRecent?: boolean;
 }
 
+export interface DeletePrefixRequest {
+  prefix: string;
+  cursor: string;
+  dryRun: boolean;
+}
+
+export interface DeletePrefixResponse extends types.DeletePrefixResult {
+  cursor: string;
+}
+
 /** Has exactly one property. */
 export interface Operation {
   commit?: CommitRequest;
   delete?: DeleteRequest;
+  deletePrefix?: DeletePrefixRequest;
   read?: ReadRequest;
   stat?: { sessionId: string };
   listPartition?: ListPartitionRequest;
@@ -87,6 +98,7 @@ export interface ListPartitionResponse {
 export interface Results {
   commit: types.CommitResult;
   delete: { deleted: boolean };
+  deletePrefix: DeletePrefixResponse;
   read: types.Page;
   stat: types.SessionStatus;
   listPartition: ListPartitionResponse;

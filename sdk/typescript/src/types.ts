@@ -67,6 +67,8 @@ export interface RangeOptions extends RequestOptions {
 
 /** The options of `watch`. */
 export interface WatchOptions extends RangeOptions {
+  /** Resumes after the page with this `cursor`. Unless it is empty, it replaces `fromIndex` and `lastCount`. */
+  cursor?: string;
   /** The `rewriteVersion` of the page that `fromIndex` comes from. Required if `fromIndex` is above 0. */
   rewriteVersion?: number;
 }
@@ -90,6 +92,31 @@ export interface Page {
   rewriteVersion: number;
   /** With `withCommitTimes`: the commit time of each message. */
   commitTimes?: Date[];
+}
+
+/** A page of `watch`. */
+export interface WatchPage extends Page {
+  /** The position after this page. Every SDK, the command line and the HTTP API can resume from it. */
+  cursor: string;
+}
+
+/** The options of `deletePrefix`. `timeoutMs` applies to each page of 1,000 sessions. */
+export interface DeletePrefixOptions extends RequestOptions {
+  /** Counts the sessions and deletes none. */
+  dryRun?: boolean;
+  /** The `startCursor` of a dry run, or the `cursor` of an `IncompleteDeleteError`. */
+  cursor?: string;
+}
+
+/** The result of `deletePrefix`. */
+export interface DeletePrefixResult {
+  /** The sessions that were deleted, or with `dryRun` would be. */
+  matchedCount: number;
+  deletedCount: number;
+  /** The sessions that remain, because they were created or entirely replaced after the operation's start. */
+  skippedCount: number;
+  /** As `cursor`, it selects the same sessions again. */
+  startCursor: string;
 }
 
 /** An element of a listing. */

@@ -53,7 +53,7 @@ export function convertFailure({ code, message, currentVersion, retryAfterMs }: 
   // This is the answer of a node before version 0.3.0 to a v2 field.
   if (message === "the Request has 0 operations; expected 1") {
     return new errors.InvalidArgumentError(
-      "metadata, commit times and the order by recency need version 0.3.0 or later on every node",
+      "prefix deletes, metadata, commit times and the order by recency need version 0.3.0 or later on every node",
     );
   }
   return new (errorClasses[code] ?? errors.UnavailableError)(message);

@@ -21,11 +21,29 @@ test.each<[string, (client: QcommitClient, sessionId: string) => Promise<unknown
   ["a longer replacement", (client, sessionId) => client.commit(sessionId, ["x", "y", "z"], { truncateFrom: 0 })],
   ["a shorter replacement", (client, sessionId) => client.commit(sessionId, ["x"], { truncateFrom: 0 })],
   ["a trim", (client, sessionId) => client.commit(sessionId, ["c", "d"], { trimBefore: 3 })],
+  [
+    "a recreation",
+    (client, sessionId) => client.delete(sessionId).then(() => client.commit(sessionId, ["x", "y", "z"])),
+  ],
   ["a delete", (client, sessionId) => client.delete(sessionId)],
 ])("does not resume after %s", async (sessionId, applyChange) => {
   const { client } = cluster;
   const position = await createPosition(sessionId);
+  const cursor = client.formatCursor(sessionId, await client.read(sessionId));
   await applyChange(client, sessionId);
+  await expect(client.watch(sessionId, { cursor }).next()).rejects.toBeInstanceOf(HistoryChangedError);
   await expect(client.watch(sessionId, position).next()).rejects.toBeInstanceOf(HistoryChangedError);
   await expect(client.watch(sessionId, { fromIndex: position.fromIndex }).next()).rejects.toThrow("rewriteVersion");
+});
+
+test("resumes from a cursor in the shared format, and only in its session", async () => {
+  const { client } = cluster;
+  const { version } = await client.commit("a", ["a", "b"]);
+  const cursor = (await client.watch("a", { lastCount: 1 }).next()).value?.cursor;
+  expect(cursor).toBe(`w1-d24ec4f1a98c6e5b-${version}-2`);
+  await client.commit("a", ["c", "d"]);
+  const { value } = await client.watch("a", { lastCount: 1, cursor }).next();
+  expect(value && decodeMessages(value)).toEqual(["c", "d"]);
+  await expect(client.watch("b", { cursor }).next()).rejects.toThrow("belongs to another session");
+  await expect(client.watch("a", { cursor: "2" }).next()).rejects.toThrow("expected the cursor of a watch");
 });

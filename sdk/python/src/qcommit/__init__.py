@@ -4,11 +4,13 @@ from ._async_client import AsyncClient
 from ._blocking_client import Client
 from ._call import generate_commit_id
 from ._credentials import TLSConfig
+from ._cursor import format_cursor
 from ._errors import (
     BufferFullError,
     CommitIDReusedError,
     DataLossError,
     HistoryChangedError,
+    IncompleteDeleteError,
     InvalidArgumentError,
     NotFoundError,
     OutcomeUnknownError,
@@ -20,7 +22,7 @@ from ._errors import (
     UnavailableError,
     VersionConflictError,
 )
-from ._results import CommitResult, ListPage, ReadPage, SessionStat, SessionSummary
+from ._results import CommitResult, DeletePrefixResult, ListPage, ReadPage, SessionStat, SessionSummary
 
 __all__ = [
     "AsyncClient",
@@ -29,7 +31,9 @@ __all__ = [
     "CommitIDReusedError",
     "CommitResult",
     "DataLossError",
+    "DeletePrefixResult",
     "HistoryChangedError",
+    "IncompleteDeleteError",
     "InvalidArgumentError",
     "ListPage",
     "NotFoundError",
@@ -45,5 +49,6 @@ __all__ = [
     "UnauthenticatedError",
     "UnavailableError",
     "VersionConflictError",
+    "format_cursor",
     "generate_commit_id",
 ]

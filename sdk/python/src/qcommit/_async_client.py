@@ -7,13 +7,15 @@ from typing import Literal, Self
 
 from ._call import MAX_SMALL_SIZE, Call, StreamClass
 from ._credentials import Credentials, TLSConfig
+from ._cursor import Position, format_cursor
+from ._delete_prefix import delete_pages
 from ._dispatcher import Dispatcher
 from ._dispatcher_pool import DispatcherPool
-from ._errors import HistoryChangedError, InvalidArgumentError, NotFoundError
+from ._errors import InvalidArgumentError, NotFoundError
 from ._executor import Executor
 from ._fanout import create_flush_call, flush_partitions, list_sessions
 from ._payload import compress_messages
-from ._results import CommitResult, ListPage, ReadPage, SessionStat, SessionSummary, convert_time
+from ._results import CommitResult, DeletePrefixResult, ListPage, ReadPage, SessionStat, SessionSummary, convert_time
 from ._validation import (
     MAX_CURSOR_SIZE,
     check_commit_id,
@@ -26,12 +28,15 @@ from ._validation import (
     check_text,
     check_timeout,
     check_unsigned,
+    create_type_error,
     parse_endpoints,
 )
 from .v1 import sessions_pb2 as pb
 
 DEFAULT_TIMEOUT = 30.0
 _MAX_WAIT = 60.0
+_WATCH_POLL_DURATION = 20.0
+_MAX_DELETE_CURSOR_SIZE = 2048
 # A read of at most this many messages is expected to fit in MAX_SMALL_SIZE.
 _MAX_SMALL_READ_COUNT = 32
 _DEFAULT_LIST_LIMIT = 1000
@@ -125,6 +130,21 @@ class AsyncClient:
         call = Call(request, session_id, self._get_timeout(timeout), is_write=True, commit_id=commit_id)
         return (await self._executor.execute_call(call)).delete.deleted
 
+    async def delete_prefix(
+        self, prefix: str, *, dry_run: bool = False, cursor: str | None = None, timeout: float | None = None
+    ) -> DeletePrefixResult:
+        """Delete, or with `dry_run` count, the sessions with a nonempty `prefix` that exist when the call starts.
+
+        It is not atomic: once a session may have been deleted, every error is an `IncompleteDeleteError`. `cursor` is
+        that error's, or the `start_cursor` of a dry run. `timeout` applies to each page of 1,000 sessions.
+        """
+        check_text("prefix", prefix)
+        if not isinstance(dry_run, bool):
+            raise create_type_error("dry_run", dry_run, "bool")
+        if cursor is not None:
+            check_text("cursor", cursor, _MAX_DELETE_CURSOR_SIZE)
+        return await delete_pages(self._executor, prefix, cursor or "", dry_run, self._get_timeout(timeout))
+
     async def read(
         self,
         session_id: str,
@@ -182,28 +202,55 @@ class AsyncClient:
         `last_count` and `limit` apply to all pages together, and `timeout` to each.
         """
         read_page = functools.partial(self.read, session_id, with_commit_times=with_commit_times, timeout=timeout)
-        page = await read_page(from_index=from_index, last_count=last_count, limit=limit)
+        position = Position(session_id)
+        page = await position.receive_page(read_page(from_index=from_index, last_count=last_count, limit=limit))
         remaining_count = min((count for count in (last_count, limit) if count is not None), default=None)
-        rewrite_version = page.rewrite_version
         while True:
-            next_index, has_more = page.next_index, page.has_more
+            has_more = page.has_more
             if remaining_count is not None:
                 remaining_count -= len(page.messages)
             yield page
             if not has_more or remaining_count == 0:
                 return
+            page = await position.receive_page(read_page(from_index=position.next_index, limit=remaining_count))
+
+    async def watch(
+        self,
+        session_id: str,
+        *,
+        cursor: str | None = None,
+        last_count: int | None = None,
+        limit: int | None = None,
+        with_commit_times: bool = False,
+        timeout: float | None = None,
+    ) -> AsyncIterator[ReadPage]:
+        """Yield nonempty pages like `read_pages`, and then each new commit's messages. Wait for a missing session.
+
+        To resume, pass the last page's `cursor`, which replaces `last_count`.
+        """
+        check_session_id(session_id)
+        position = Position(session_id)
+        if cursor is not None and cursor != "":
+            position.apply_cursor(cursor)
+            last_count = None
+        read_page = functools.partial(self.read, session_id, with_commit_times=with_commit_times, timeout=timeout)
+        read = read_page(from_index=position.next_index, last_count=last_count, limit=limit)
+        while True:
             try:
-                page = await read_page(from_index=next_index, limit=remaining_count)
+                page = await position.receive_page(read)
             except NotFoundError:
-                raise HistoryChangedError(f"session {session_id!r} was deleted") from None
-            if page.rewrite_version != rewrite_version:
-                raise HistoryChangedError(
-                    f"session {session_id!r} was truncated or recreated at version {page.rewrite_version}"
-                )
-            if page.first_index > next_index:
-                raise HistoryChangedError(
-                    f"messages {next_index} to {page.first_index - 1} of session {session_id!r} were trimmed"
-                )
+                # Every message of a session that is created later is new.
+                read = read_page(limit=limit, after_version=0, wait=_WATCH_POLL_DURATION)
+                continue
+            version, wait = page.version, 0.0 if page.has_more else _WATCH_POLL_DURATION
+            if limit is not None:
+                limit -= len(page.messages)
+            if page.messages:
+                page.cursor = format_cursor(session_id, page)
+                yield page
+            if limit == 0:
+                return
+            read = read_page(from_index=position.next_index, limit=limit, after_version=version, wait=wait)
 
     async def stat(self, session_id: str, *, timeout: float | None = None) -> SessionStat:
         """Return the session's version, index range and metadata."""

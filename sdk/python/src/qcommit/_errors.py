@@ -65,6 +65,12 @@ class OutcomeUnknownError(QCommitError):
     is_expired: bool = False
 
 
+class IncompleteDeleteError(OutcomeUnknownError):
+    """`delete_prefix` may have deleted some of the sessions. Call it with `cursor` to continue."""
+
+    cursor: str = ""
+
+
 class HistoryChangedError(QCommitError):
     """The session was deleted or truncated, or unread messages were trimmed, between two pages."""
 
@@ -92,8 +98,10 @@ def create_exception(error: pb.Error) -> QCommitError:
     """Return the exception for a request that had no effect."""
     message = error.message
     if message == "the Request has 0 operations; expected 1":
-        # This is the answer of a node before version 0.3.0 to a v2 field.
-        message = "metadata, commit times and the order by recency need version 0.3.0 or later on every node"
+        # This is the answer of a node before version 0.3.0 to a newer field.
+        message = (
+            "prefix deletes, metadata, commit times and the order by recency need version 0.3.0 or later on every node"
+        )
     exception = _EXCEPTION_TYPES.get(error.code, QCommitError)(message)
     if isinstance(exception, VersionConflictError):
         exception.current_version = error.current_version

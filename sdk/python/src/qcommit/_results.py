@@ -26,6 +26,21 @@ class ReadPage:
     rewrite_version: int
     commit_times: list[datetime] | None = None
     """With `with_commit_times`: the commit time of each message."""
+    cursor: str | None = None
+    """In a page of `watch`: the position after it."""
+
+
+@dataclass(slots=True)
+class DeletePrefixResult:
+    """The counts of a prefix delete."""
+
+    matched_count: int
+    """The sessions that were deleted, or with `dry_run` would be."""
+    deleted_count: int
+    skipped_count: int
+    """The sessions that remain, because they were created or entirely replaced after the operation's start."""
+    start_cursor: str
+    """As `cursor`, it selects the same sessions again."""
 
 
 @dataclass(slots=True)

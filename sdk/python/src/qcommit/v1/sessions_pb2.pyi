@@ -95,6 +95,46 @@ class DeleteResponse(_message.Message):
     deleted: bool
     def __init__(self, deleted: _Optional[bool] = ...) -> None: ...
 
+class DeletePrefixRequest(_message.Message):
+    __slots__ = ("prefix", "cursor", "dry_run")
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    DRY_RUN_FIELD_NUMBER: _ClassVar[int]
+    prefix: str
+    cursor: str
+    dry_run: bool
+    def __init__(self, prefix: _Optional[str] = ..., cursor: _Optional[str] = ..., dry_run: _Optional[bool] = ...) -> None: ...
+
+class DeletePrefixResponse(_message.Message):
+    __slots__ = ("matched_count", "deleted_count", "skipped_count", "cursor", "start_cursor")
+    MATCHED_COUNT_FIELD_NUMBER: _ClassVar[int]
+    DELETED_COUNT_FIELD_NUMBER: _ClassVar[int]
+    SKIPPED_COUNT_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    START_CURSOR_FIELD_NUMBER: _ClassVar[int]
+    matched_count: int
+    deleted_count: int
+    skipped_count: int
+    cursor: str
+    start_cursor: str
+    def __init__(self, matched_count: _Optional[int] = ..., deleted_count: _Optional[int] = ..., skipped_count: _Optional[int] = ..., cursor: _Optional[str] = ..., start_cursor: _Optional[str] = ...) -> None: ...
+
+class WatchTicketRequest(_message.Message):
+    __slots__ = ("session_id", "expires_in_ms")
+    SESSION_ID_FIELD_NUMBER: _ClassVar[int]
+    EXPIRES_IN_MS_FIELD_NUMBER: _ClassVar[int]
+    session_id: str
+    expires_in_ms: int
+    def __init__(self, session_id: _Optional[str] = ..., expires_in_ms: _Optional[int] = ...) -> None: ...
+
+class WatchTicketResponse(_message.Message):
+    __slots__ = ("ticket", "expiry_time")
+    TICKET_FIELD_NUMBER: _ClassVar[int]
+    EXPIRY_TIME_FIELD_NUMBER: _ClassVar[int]
+    ticket: str
+    expiry_time: int
+    def __init__(self, ticket: _Optional[str] = ..., expiry_time: _Optional[int] = ...) -> None: ...
+
 class ReadRequest(_message.Message):
     __slots__ = ("session_id", "from_index", "last_count", "limit", "after_version", "wait_ms", "size_limit", "accepts_payloads", "with_commit_times")
     SESSION_ID_FIELD_NUMBER: _ClassVar[int]
@@ -244,7 +284,7 @@ class FlushPartitionResponse(_message.Message):
     def __init__(self, last_hash: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "preceding_commit_ids", "timeout_ms", "age", "commit_v2", "read_v2", "list_partition_v2")
+    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "preceding_commit_ids", "timeout_ms", "age", "commit_v2", "read_v2", "list_partition_v2", "delete_prefix")
     ID_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
@@ -258,6 +298,7 @@ class Request(_message.Message):
     COMMIT_V2_FIELD_NUMBER: _ClassVar[int]
     READ_V2_FIELD_NUMBER: _ClassVar[int]
     LIST_PARTITION_V2_FIELD_NUMBER: _ClassVar[int]
+    DELETE_PREFIX_FIELD_NUMBER: _ClassVar[int]
     id: int
     commit: CommitRequest
     delete: DeleteRequest
@@ -271,7 +312,8 @@ class Request(_message.Message):
     commit_v2: CommitRequest
     read_v2: ReadRequest
     list_partition_v2: ListPartitionRequest
-    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., stat: _Optional[_Union[StatRequest, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionRequest, _Mapping]] = ..., preceding_commit_ids: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[_Union[WriteAge, _Mapping]] = ..., commit_v2: _Optional[_Union[CommitRequest, _Mapping]] = ..., read_v2: _Optional[_Union[ReadRequest, _Mapping]] = ..., list_partition_v2: _Optional[_Union[ListPartitionRequest, _Mapping]] = ...) -> None: ...
+    delete_prefix: DeletePrefixRequest
+    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., stat: _Optional[_Union[StatRequest, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionRequest, _Mapping]] = ..., preceding_commit_ids: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[_Union[WriteAge, _Mapping]] = ..., commit_v2: _Optional[_Union[CommitRequest, _Mapping]] = ..., read_v2: _Optional[_Union[ReadRequest, _Mapping]] = ..., list_partition_v2: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., delete_prefix: _Optional[_Union[DeletePrefixRequest, _Mapping]] = ...) -> None: ...
 
 class WriteAge(_message.Message):
     __slots__ = ("call_ms", "connection_ms")
@@ -290,7 +332,7 @@ class RequestBatch(_message.Message):
     def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ..., watched_routes: _Optional[_Union[Routes, _Mapping]] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "error")
+    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "error", "delete_prefix")
     ID_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
@@ -299,6 +341,7 @@ class Response(_message.Message):
     LIST_PARTITION_FIELD_NUMBER: _ClassVar[int]
     FLUSH_PARTITION_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
+    DELETE_PREFIX_FIELD_NUMBER: _ClassVar[int]
     id: int
     commit: CommitResponse
     delete: DeleteResponse
@@ -307,7 +350,8 @@ class Response(_message.Message):
     list_partition: ListPartitionResponse
     flush_partition: FlushPartitionResponse
     error: Error
-    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitResponse, _Mapping]] = ..., delete: _Optional[_Union[DeleteResponse, _Mapping]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., stat: _Optional[_Union[StatResponse, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionResponse, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionResponse, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
+    delete_prefix: DeletePrefixResponse
+    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitResponse, _Mapping]] = ..., delete: _Optional[_Union[DeleteResponse, _Mapping]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., stat: _Optional[_Union[StatResponse, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionResponse, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionResponse, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., delete_prefix: _Optional[_Union[DeletePrefixResponse, _Mapping]] = ...) -> None: ...
 
 class ResponseBatch(_message.Message):
     __slots__ = ("responses", "error", "routes", "announced_routes")

@@ -82,6 +82,40 @@ export interface DeleteResponse {
   deleted: boolean;
 }
 
+/** DeletePrefixRequest deletes up to 1,000 of the sessions that existed when its operation started. */
+export interface DeletePrefixRequest {
+  /** Must not be empty. */
+  prefix: string;
+  /** Empty starts a new operation. A request with a cursor can be repeated safely. */
+  cursor: string;
+  /** Counts the sessions and deletes none. */
+  dryRun: boolean;
+}
+
+export interface DeletePrefixResponse {
+  /** The sessions that were deleted, or with dry_run would be. */
+  matchedCount: bigint;
+  deletedCount: bigint;
+  /** The sessions that remain, because they were created or entirely replaced after the operation's start. */
+  skippedCount: bigint;
+  /** Continues the operation. Empty once it is complete. */
+  cursor: string;
+  /** Repeats this request. That of a first dry run deletes the sessions that the dry run counts. */
+  startCursor: string;
+}
+
+/** WatchTicketRequest is served only over HTTP, as is the stream that its ticket opens. */
+export interface WatchTicketRequest {
+  sessionId: string;
+  /** At most an hour. 0 means 5 minutes. */
+  expiresInMs: number;
+}
+
+export interface WatchTicketResponse {
+  ticket: string;
+  expiryTime: bigint;
+}
+
 export interface ReadRequest {
   sessionId: string;
   /** An index below the session's first index reads from the first index. */
@@ -225,7 +259,11 @@ export interface Request {
    */
   commitV2: CommitRequest | undefined;
   readV2: ReadRequest | undefined;
-  listPartitionV2: ListPartitionRequest | undefined;
+  listPartitionV2:
+    | ListPartitionRequest
+    | undefined;
+  /** Any node executes this operation, whichever partitions it leads. */
+  deletePrefix: DeletePrefixRequest | undefined;
 }
 
 /**
@@ -259,6 +297,7 @@ export interface Response {
   listPartition: ListPartitionResponse | undefined;
   flushPartition: FlushPartitionResponse | undefined;
   error: Error | undefined;
+  deletePrefix: DeletePrefixResponse | undefined;
 }
 
 export interface ResponseBatch {
@@ -662,6 +701,290 @@ export const DeleteResponse: MessageFns<DeleteResponse> = {
             }
 
             message.deleted = reader.bool();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseDeletePrefixRequest(): DeletePrefixRequest {
+  return { prefix: "", cursor: "", dryRun: false };
+}
+
+export const DeletePrefixRequest: MessageFns<DeletePrefixRequest> = {
+  encode(message: DeletePrefixRequest, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.prefix !== "") {
+      writer.uint32(10).string(message.prefix);
+    }
+    if (message.cursor !== "") {
+      writer.uint32(18).string(message.cursor);
+    }
+    if (message.dryRun !== false) {
+      writer.uint32(24).bool(message.dryRun);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): DeletePrefixRequest {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseDeletePrefixRequest();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.prefix = reader.string();
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.cursor = reader.string();
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.dryRun = reader.bool();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseDeletePrefixResponse(): DeletePrefixResponse {
+  return { matchedCount: 0n, deletedCount: 0n, skippedCount: 0n, cursor: "", startCursor: "" };
+}
+
+export const DeletePrefixResponse: MessageFns<DeletePrefixResponse> = {
+  encode(message: DeletePrefixResponse, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.matchedCount !== 0n) {
+      if (BigInt.asUintN(64, message.matchedCount) !== message.matchedCount) {
+        throw new globalThis.Error("value provided for field message.matchedCount of type uint64 too large");
+      }
+      writer.uint32(8).uint64(message.matchedCount);
+    }
+    if (message.deletedCount !== 0n) {
+      if (BigInt.asUintN(64, message.deletedCount) !== message.deletedCount) {
+        throw new globalThis.Error("value provided for field message.deletedCount of type uint64 too large");
+      }
+      writer.uint32(16).uint64(message.deletedCount);
+    }
+    if (message.skippedCount !== 0n) {
+      if (BigInt.asUintN(64, message.skippedCount) !== message.skippedCount) {
+        throw new globalThis.Error("value provided for field message.skippedCount of type uint64 too large");
+      }
+      writer.uint32(24).uint64(message.skippedCount);
+    }
+    if (message.cursor !== "") {
+      writer.uint32(34).string(message.cursor);
+    }
+    if (message.startCursor !== "") {
+      writer.uint32(42).string(message.startCursor);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): DeletePrefixResponse {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseDeletePrefixResponse();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.matchedCount = reader.uint64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.deletedCount = reader.uint64() as bigint;
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.skippedCount = reader.uint64() as bigint;
+            continue;
+          }
+          case 4: {
+            if (tag !== 34) {
+              break;
+            }
+
+            message.cursor = reader.string();
+            continue;
+          }
+          case 5: {
+            if (tag !== 42) {
+              break;
+            }
+
+            message.startCursor = reader.string();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseWatchTicketRequest(): WatchTicketRequest {
+  return { sessionId: "", expiresInMs: 0 };
+}
+
+export const WatchTicketRequest: MessageFns<WatchTicketRequest> = {
+  encode(message: WatchTicketRequest, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.sessionId !== "") {
+      writer.uint32(10).string(message.sessionId);
+    }
+    if (message.expiresInMs !== 0) {
+      writer.uint32(16).uint32(message.expiresInMs);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): WatchTicketRequest {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseWatchTicketRequest();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.sessionId = reader.string();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.expiresInMs = reader.uint32();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseWatchTicketResponse(): WatchTicketResponse {
+  return { ticket: "", expiryTime: 0n };
+}
+
+export const WatchTicketResponse: MessageFns<WatchTicketResponse> = {
+  encode(message: WatchTicketResponse, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.ticket !== "") {
+      writer.uint32(10).string(message.ticket);
+    }
+    if (message.expiryTime !== 0n) {
+      if (BigInt.asIntN(64, message.expiryTime) !== message.expiryTime) {
+        throw new globalThis.Error("value provided for field message.expiryTime of type int64 too large");
+      }
+      writer.uint32(16).int64(message.expiryTime);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): WatchTicketResponse {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseWatchTicketResponse();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.ticket = reader.string();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.expiryTime = reader.int64() as bigint;
             continue;
           }
         }
@@ -1765,6 +2088,7 @@ function createBaseRequest(): Request {
     commitV2: undefined,
     readV2: undefined,
     listPartitionV2: undefined,
+    deletePrefix: undefined,
   };
 }
 
@@ -1811,6 +2135,9 @@ export const Request: MessageFns<Request> = {
     }
     if (message.listPartitionV2 !== undefined) {
       ListPartitionRequest.encode(message.listPartitionV2, writer.uint32(106).fork()).join();
+    }
+    if (message.deletePrefix !== undefined) {
+      DeletePrefixRequest.encode(message.deletePrefix, writer.uint32(114).fork()).join();
     }
     return writer;
   },
@@ -1930,6 +2257,14 @@ export const Request: MessageFns<Request> = {
             }
 
             message.listPartitionV2 = ListPartitionRequest.decode(reader, reader.uint32());
+            continue;
+          }
+          case 14: {
+            if (tag !== 114) {
+              break;
+            }
+
+            message.deletePrefix = DeletePrefixRequest.decode(reader, reader.uint32());
             continue;
           }
         }
@@ -2075,6 +2410,7 @@ function createBaseResponse(): Response {
     listPartition: undefined,
     flushPartition: undefined,
     error: undefined,
+    deletePrefix: undefined,
   };
 }
 
@@ -2106,6 +2442,9 @@ export const Response: MessageFns<Response> = {
     }
     if (message.error !== undefined) {
       Error.encode(message.error, writer.uint32(66).fork()).join();
+    }
+    if (message.deletePrefix !== undefined) {
+      DeletePrefixResponse.encode(message.deletePrefix, writer.uint32(74).fork()).join();
     }
     return writer;
   },
@@ -2185,6 +2524,14 @@ export const Response: MessageFns<Response> = {
             }
 
             message.error = Error.decode(reader, reader.uint32());
+            continue;
+          }
+          case 9: {
+            if (tag !== 74) {
+              break;
+            }
+
+            message.deletePrefix = DeletePrefixResponse.decode(reader, reader.uint32());
             continue;
           }
         }

@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+
+	"github.com/qcommit/qcommit/internal/api/backend"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// The request and the response of DeletePrefix.
+type (
+	DeletePrefixRequest  = pb.DeletePrefixRequest
+	DeletePrefixResponse = pb.DeletePrefixResponse
+)
+
+// DeletePrefix deletes, or with DryRun counts, the sessions with a nonempty prefix that exist when it starts. It is not
+// atomic. Without a deadline in ctx, the client's timeout applies to each page of 1,000 sessions.
+//
+// The response has the counts of all pages. It also accompanies ErrOutcomeUnknown, which is the only error once
+// a session may have been deleted: a request with its Cursor then continues the same operation.
+func (c *Client) DeletePrefix(ctx context.Context, request *DeletePrefixRequest) (*DeletePrefixResponse, error) {
+	// A dry run fixes the operation's start before any session is deleted, so that every request can be retried.
+	page, err := c.deletePrefixPage(ctx, request.Prefix, request.Cursor, true)
+	if err != nil {
+		return nil, err
+	}
+	total := &DeletePrefixResponse{StartCursor: page.StartCursor, Cursor: page.StartCursor}
+	for total.Cursor != "" {
+		page, err = c.deletePrefixPage(ctx, request.Prefix, total.Cursor, request.DryRun)
+		if err != nil && request.DryRun {
+			return nil, err
+		} else if err != nil {
+			details := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+				"the prefix delete is incomplete after at least %d sessions: %v", total.DeletedCount, err)
+			return total, &requestError{details: details, cause: ctx.Err()}
+		}
+		total.MatchedCount += page.MatchedCount
+		total.DeletedCount += page.DeletedCount
+		total.SkippedCount += page.SkippedCount
+		total.Cursor = page.Cursor
+	}
+	return total, nil
+}
+
+func (c *Client) deletePrefixPage(
+	ctx context.Context, prefix, cursor string, isDryRun bool,
+) (*DeletePrefixResponse, error) {
+	request := &DeletePrefixRequest{Prefix: prefix, Cursor: cursor, DryRun: isDryRun}
+	if err := backend.ValidateDeletePrefix(request); err != nil {
+		return nil, newRequestError(err)
+	}
+	// Any node can execute the request. The hash spreads different prefixes over the nodes.
+	response, err := c.execute(ctx, &call{
+		request: pb.Request{DeletePrefix: request}, hash: backend.HashSessionID(prefix), class: reads,
+	})
+	return response.GetDeletePrefix(), err
+}

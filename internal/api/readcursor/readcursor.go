@@ -1,0 +1,103 @@
+// Package readcursor tracks a reader's position in a session, and detects that the history was replaced.
+// The Go SDK's iterators and a node's server-sent events share it.
+//
+// The text form of a position, which the other SDKs implement too, is
+//
+//	w1-<XXH64 of the session ID, 16 hexadecimal digits>-<rewrite_version>-<next_index>
+//
+// A replacement of the history reuses indexes, so an index alone identifies no position. Sessions of different
+// partitions can have equal versions, so the hash is needed to refuse the cursor of another session.
+package readcursor
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/api/backend"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+const cursorFormat = "w1-%016x-%d-%d"
+
+// ErrHistoryChanged is returned by Position.Advance when a page does not continue the previous one.
+var ErrHistoryChanged = errors.New("session history changed between pages")
+
+// FormatCursor returns the text form of the position after page.
+func FormatCursor(sessionID string, page *pb.ReadResponse) string {
+	return fmt.Sprintf(cursorFormat, backend.HashSessionID(sessionID), page.RewriteVersion, page.NextIndex)
+}
+
+// Position is the state between two reads of one session.
+type Position struct {
+	// Request reads the next page.
+	Request *pb.ReadRequest
+	// RewriteVersion is that of the previous page, or 0 before the first.
+	RewriteVersion uint64
+	IsLimitReached bool
+}
+
+// ApplyCursor replaces the start of p with cursor, unless that is empty.
+func (p *Position) ApplyCursor(cursor string) *pb.Error {
+	if cursor == "" {
+		return nil
+	}
+	var hash, rewriteVersion, nextIndex uint64
+	_, err := fmt.Sscanf(cursor, cursorFormat, &hash, &rewriteVersion, &nextIndex)
+	if err != nil || rewriteVersion == 0 || cursor != fmt.Sprintf(cursorFormat, hash, rewriteVersion, nextIndex) {
+		return backend.NewInvalidArgumentError("cursor is %.100q; expected the cursor of a watch", cursor)
+	}
+	if hash != backend.HashSessionID(p.Request.SessionId) {
+		return backend.NewInvalidArgumentError("cursor %q belongs to another session than %q",
+			cursor, p.Request.SessionId)
+	}
+	p.RewriteVersion, p.Request.FromIndex, p.Request.LastCount = rewriteVersion, &nextIndex, nil
+	return nil
+}
+
+// Advance takes the result of p.Request, and moves p behind page. It returns readError or ErrHistoryChanged
+// if the caller must not use page.
+func (p *Position) Advance(page *pb.ReadResponse, readError error) error {
+	request, hasPage := p.Request, p.RewriteVersion > 0
+	switch {
+	case hasPage && isNotFound(readError):
+		return fmt.Errorf("%w: session %q was deleted", ErrHistoryChanged, request.SessionId)
+	case readError != nil:
+		return readError
+	case hasPage && (page.RewriteVersion != p.RewriteVersion || page.FirstIndex < request.GetFromIndex()):
+		return fmt.Errorf("%w: session %q was truncated, recreated or restored at version %d",
+			ErrHistoryChanged, request.SessionId, page.RewriteVersion)
+	case hasPage && request.FromIndex != nil && page.FirstIndex > *request.FromIndex:
+		return fmt.Errorf("%w: messages %d to %d of session %q were trimmed",
+			ErrHistoryChanged, *request.FromIndex, page.FirstIndex-1, request.SessionId)
+	}
+	p.RewriteVersion = page.RewriteVersion
+	p.Request = &pb.ReadRequest{
+		SessionId: request.SessionId, FromIndex: new(page.NextIndex), WithCommitTimes: request.WithCommitTimes,
+	}
+	if request.Limit > 0 {
+		p.Request.Limit = request.Limit - (page.NextIndex - page.FirstIndex)
+		p.IsLimitReached = p.Request.Limit == 0
+	}
+	return nil
+}
+
+// AdvanceWatch is Advance for a reader that waits for new messages: at the end of the session, the next request is a
+// long poll of pollDuration. A session that does not exist yet is no error, and page is then nil.
+func (p *Position) AdvanceWatch(page *pb.ReadResponse, readError error, pollDuration time.Duration) error {
+	err := p.Advance(page, readError)
+	if isNotFound(err) {
+		// Every message of a session that is created later is new.
+		p.Request.LastCount = nil
+	} else if err != nil {
+		return err
+	}
+	if !page.GetHasMore() {
+		p.Request.AfterVersion, p.Request.WaitMs = new(page.GetVersion()), uint32(pollDuration.Milliseconds())
+	}
+	return nil
+}
+
+func isNotFound(err error) bool {
+	return backend.ConvertError(err).GetCode() == pb.ErrorCode_ERROR_CODE_NOT_FOUND
+}

@@ -1,0 +1,49 @@
+package readcursor
+
+import (
+	"errors"
+	"testing"
+
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+// The tests of the other SDKs have the same session hash.
+const exampleCursor = "w1-d24ec4f1a98c6e5b-7-12"
+
+func TestCursorFormat(t *testing.T) {
+	if actual := FormatCursor("a", &pb.ReadResponse{RewriteVersion: 7, NextIndex: 12}); actual != exampleCursor {
+		t.Errorf("cursor = %q; expected %q", actual, exampleCursor)
+	}
+	for _, cursor := range []string{
+		"12", exampleCursor + "x", " " + exampleCursor, "w2-d24ec4f1a98c6e5b-7-12", "w1-d24ec4f1a98c6e5b-0-12",
+		"w1-d24ec4f1a98c6e5b-7", "w1-d24ec4f1a98c6e5b-7--1", "w1-0000000000000001-7-12",
+	} {
+		position := Position{Request: &pb.ReadRequest{SessionId: "a"}}
+		if err := position.ApplyCursor(cursor); err.GetCode() != pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT {
+			t.Errorf("cursor %q: error = %v; expected invalid_argument", cursor, err)
+		}
+	}
+}
+
+func TestOnlyTheSameHistoryContinuesACursor(t *testing.T) {
+	unavailable := pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "no leader")
+	for name, test := range map[string]struct {
+		page                *pb.ReadResponse
+		readError, expected error
+	}{
+		"continued":   {&pb.ReadResponse{RewriteVersion: 7, FirstIndex: 12}, nil, nil},
+		"rewritten":   {&pb.ReadResponse{RewriteVersion: 8, FirstIndex: 12}, nil, ErrHistoryChanged},
+		"trimmed":     {&pb.ReadResponse{RewriteVersion: 7, FirstIndex: 13}, nil, ErrHistoryChanged},
+		"shorter":     {&pb.ReadResponse{RewriteVersion: 7, FirstIndex: 11}, nil, ErrHistoryChanged},
+		"deleted":     {nil, pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "no session"), ErrHistoryChanged},
+		"unavailable": {nil, unavailable, unavailable},
+	} {
+		position := Position{Request: &pb.ReadRequest{SessionId: "a"}}
+		if err := position.ApplyCursor(exampleCursor); err != nil {
+			t.Fatal(err)
+		}
+		if err := position.AdvanceWatch(test.page, test.readError, 0); !errors.Is(err, test.expected) {
+			t.Errorf("%s: error = %v; expected %v", name, err, test.expected)
+		}
+	}
+}

@@ -1,0 +1,56 @@
+"""A reader's position in a session. All SDKs, the command line and the HTTP API share its text form."""
+
+import re
+from collections.abc import Awaitable
+from dataclasses import dataclass
+
+from ._call import hash_session_id
+from ._errors import HistoryChangedError, InvalidArgumentError, NotFoundError
+from ._results import ReadPage
+from ._validation import check_session_id, check_text
+
+_CURSOR_PATTERN = re.compile(r"w1-([0-9a-f]{16})-([1-9][0-9]{0,15})-(0|[1-9][0-9]{0,15})")
+
+
+def format_cursor(session_id: str, page: ReadPage) -> str:
+    """Return the position after `page`, from which any watch of the session can resume."""
+    check_session_id(session_id)
+    return f"w1-{hash_session_id(session_id):016x}-{page.rewrite_version}-{page.next_index}"
+
+
+@dataclass(slots=True)
+class Position:
+    """The state between two reads. `rewrite_version` and `next_index` are None before the first page."""
+
+    session_id: str
+    rewrite_version: int | None = None
+    next_index: int | None = None
+
+    def apply_cursor(self, cursor: str) -> None:
+        match = _CURSOR_PATTERN.fullmatch(check_text("cursor", cursor))
+        if match is None:
+            raise InvalidArgumentError(f"cursor is {cursor[:100]!r}; expected the cursor of a watch")
+        if int(match[1], 16) != hash_session_id(self.session_id):
+            raise InvalidArgumentError(f"cursor {cursor!r} belongs to another session than {self.session_id!r}")
+        self.rewrite_version, self.next_index = int(match[2]), int(match[3])
+
+    async def receive_page(self, read: Awaitable[ReadPage]) -> ReadPage:
+        """Move behind the result of `read`, or raise `HistoryChangedError` if it does not continue the last page."""
+        try:
+            page = await read
+        except NotFoundError:
+            if self.next_index is None:
+                raise
+            raise HistoryChangedError(f"session {self.session_id!r} was deleted") from None
+        if self.next_index is not None:
+            if page.rewrite_version != self.rewrite_version or page.first_index < self.next_index:
+                raise HistoryChangedError(
+                    f"session {self.session_id!r} was truncated, recreated or restored "
+                    f"at version {page.rewrite_version}"
+                )
+            if page.first_index > self.next_index:
+                raise HistoryChangedError(
+                    f"messages {self.next_index} to {page.first_index - 1} of session {self.session_id!r} were trimmed"
+                )
+        self.rewrite_version, self.next_index = page.rewrite_version, page.next_index
+        return page

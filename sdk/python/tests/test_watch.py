@@ -1,0 +1,49 @@
+import asyncio
+
+import pytest
+
+import qcommit
+
+
+def test_cursor_has_the_shared_format():
+    page = qcommit.ReadPage([], 0, 12, 9, False, 7)
+    assert qcommit.format_cursor("a", page) == "w1-d24ec4f1a98c6e5b-7-12"
+
+
+async def test_watch_waits_for_the_session_and_for_each_commit(client, session_id):
+    async def collect_messages():
+        return [message async for page in client.watch(session_id, limit=20) for message in page.messages]
+
+    messages = asyncio.create_task(collect_messages())
+    expected = [b"%d" % index for index in range(20)]
+    for message in expected:
+        await client.commit(session_id, [message])
+    assert await messages == expected
+
+
+def test_blocking_watch_resumes_from_a_cursor(endpoints, session_id):
+    with qcommit.Client(endpoints) as client:
+        client.commit(session_id, [b"a", b"b"])
+        first = next(client.watch(session_id, last_count=1))
+        client.commit(session_id, [b"c", b"d"], trim_before=2)
+        second = next(client.watch(session_id, last_count=1, cursor=first.cursor, with_commit_times=True))
+    assert (first.messages, second.messages, len(second.commit_times)) == ([b"b"], [b"c", b"d"], 2)
+
+
+@pytest.mark.parametrize("change", ["truncate", "trim", "delete", "recreate"])
+async def test_cursor_detects_a_replaced_history(client, session_id, change):
+    await client.commit(session_id, [b"a", b"b"])
+    cursor = qcommit.format_cursor(session_id, await client.read(session_id))
+    if change in ("delete", "recreate"):
+        await client.delete(session_id)
+    if change != "delete":
+        options = {"truncate": {"truncate_from": 1}, "trim": {"trim_before": 3}}.get(change, {})
+        await client.commit(session_id, [b"x", b"y", b"z"], **options)
+    with pytest.raises(qcommit.HistoryChangedError):
+        await anext(client.watch(session_id, cursor=cursor))
+
+
+@pytest.mark.parametrize("cursor", ["12", "w1-d24ec4f1a98c6e5b-7-12"])
+async def test_foreign_cursor_is_refused(client, session_id, cursor):
+    with pytest.raises(qcommit.InvalidArgumentError, match="cursor"):
+        await anext(client.watch(session_id, cursor=cursor))

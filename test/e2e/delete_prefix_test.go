@@ -1,0 +1,87 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/internal/server/prefixdelete"
+)
+
+func (f *fixture) createNumberedSessions(prefix string, count int) {
+	var commits errgroup.Group
+	for index := range count {
+		commits.Go(func() error {
+			request := &client.CommitRequest{SessionId: fmt.Sprint(prefix, index), Messages: convertMessages("old")}
+			_, err := f.client.Commit(f.ctx, request)
+			return err
+		})
+	}
+	requireNoError(f.t, commits.Wait())
+}
+
+func (f *fixture) countPrefix(prefix string, expectedCount uint64) (startCursor string) {
+	f.t.Helper()
+	count, err := f.client.DeletePrefix(f.ctx, &client.DeletePrefixRequest{Prefix: prefix, DryRun: true})
+	if err != nil || count.MatchedCount != expectedCount || count.DeletedCount != 0 {
+		f.t.Fatalf("dry run = %v, %v; expected %d sessions", count, err, expectedCount)
+	}
+	return count.StartCursor
+}
+
+func TestRepeatedPrefixDeleteKeepsLaterSessions(t *testing.T) {
+	for _, routing := range []string{"direct", "gateway"} {
+		t.Run(routing, func(t *testing.T) {
+			f := startFixture(t, "--client-routing="+routing)
+			f.createNumberedSessions("user/", 2500)
+			f.commitMessages("user-2/1", "outside")
+			f.flushAll()
+			request := &client.DeletePrefixRequest{Prefix: "user/", Cursor: f.countPrefix("user/", 2500)}
+			f.commitMessages("user/1", "continued")
+			f.commitMessages("user/new", "new")
+			f.Nodes[0].Kill()
+			_, err := f.client.DeletePrefix(f.ctx, request)
+			requireNoError(t, err)
+			f.countPrefix("user/", 1)
+
+			f.commitMessages("user/2", "recreated")
+			requireHTTP(t, f.Nodes[1], "delete_prefix", fmt.Sprintf(`{"prefix":"user/","cursor":%q}`, request.Cursor),
+				200, `"deleted_count":0,"skipped_count":2`)
+			requireHTTP(t, f.Nodes[2], "delete_prefix", fmt.Sprintf(`{"prefix":"user","cursor":%q}`, request.Cursor),
+				400, "cursor")
+			output := f.runCommand("delete", "--prefix", "user/", "--endpoints", f.Nodes[1].GRPCAddress)
+			requireSubstring(t, string(output), "deleted 2 sessions\n")
+			f.countPrefix("user/", 0)
+			f.requireMessages("user-2/1", "outside")
+		})
+	}
+}
+
+// delayedCluster runs afterList between the list and the deletes of a request.
+type delayedCluster struct {
+	*client.Client
+	afterList func()
+}
+
+func (c delayedCluster) List(ctx context.Context, request *client.ListRequest) (*client.ListResponse, error) {
+	defer c.afterList()
+	return c.Client.List(ctx, request)
+}
+
+func TestDelayedAttemptOfPrefixDeleteKeepsRecreatedSession(t *testing.T) {
+	f := startFixture(t)
+	f.commitMessages("user/1", "old")
+	request := &client.DeletePrefixRequest{Prefix: "user/", Cursor: f.countPrefix("user/", 1)}
+	retryAndRecreate := func() {
+		_, err := f.client.DeletePrefix(f.ctx, request)
+		requireNoError(t, err)
+		f.commitMessages("user/1", "recreated")
+	}
+	_, err := prefixdelete.DeletePage(f.ctx, delayedCluster{f.client, retryAndRecreate}, request, time.Now())
+	requireNoError(t, err)
+	f.requireMessages("user/1", "recreated")
+}
