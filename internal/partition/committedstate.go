@@ -22,6 +22,10 @@ func (p *partition) isFirstInMemtable(key sessionKey) bool {
 	return !hasRecord || p.flusher.hasPendingSeal()
 }
 
+func (p *partition) isUncertainVersion(version uint64) bool {
+	return format.IsUncertainVersion(p.manifest, version)
+}
+
 func (p *partition) findIndexedDedupRecord(write *backend.Write, pages tree.Pages) (format.DedupRecord, bool, error) {
 	flushed := p.getCachedTree(pages)
 	earlier, isFound, err := p.backlog.index.FindDedup(flushed, write.SessionHash, write.DedupKey, write.CommitIDTime)

@@ -17,6 +17,7 @@ type committedState interface {
 	getMemtables() []*memtable
 	// isFirstInMemtable reports whether a record that is proposed now may be its session's first in its memtable.
 	isFirstInMemtable(key sessionKey) bool
+	isUncertainVersion(version uint64) bool
 	// findIndexedDedupRecord and isIndexedReplay search the spilled memtables and the flushed tree.
 	findIndexedDedupRecord(write *backend.Write, pages tree.Pages) (format.DedupRecord, bool, error)
 	isIndexedReplay(write *backend.Write, pages tree.Pages, hasRecentRemoval bool) (bool, error)
@@ -77,7 +78,7 @@ func (e *evaluator) evaluateWrite(write queuedWrite, now int64, quorumFill float
 	if err := computeResult(write.Write, head, e.overlay.lastVersion+1, now, &r.Result); err != nil {
 		return newStateErrorVerdict(write, err)
 	}
-	e.setMetadata(write, head.Metadata, r)
+	e.setMetadata(write, head, r)
 	if write.isFragmented {
 		r.Flags |= logentry.IsFragmented
 	} else if err := e.state.admitWrite(write, head, quorumFill); err != nil {

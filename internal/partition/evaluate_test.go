@@ -34,6 +34,8 @@ func (s *fakeState) getHead(string, sessionKey, tree.Pages) (format.Head, error)
 
 func (s *fakeState) getMemtables() []*memtable { return nil }
 
+func (s *fakeState) isUncertainVersion(uint64) bool { return false }
+
 func (s *fakeState) isFirstInMemtable(sessionKey) bool { return true }
 
 func (s *fakeState) findIndexedDedupRecord(*backend.Write, tree.Pages) (format.DedupRecord, bool, error) {

@@ -53,6 +53,7 @@ func (m *Manager) ListPartition(
 			return nil, err
 		}
 		response, err := view.listSessions(request)
+		hideUncertainMetadata(view.tree.Manifest(), response.GetSessions())
 		view.tree.Release()
 		if err == nil || errors.Is(err, errPrefixTooLarge) {
 			return response, err
@@ -211,6 +212,14 @@ func (s *listScan) buildResponse() *pb.ListPartitionResponse {
 		response.Sessions = append(response.Sessions, newSessionSummary(sessionID, *s.heads[sessionID]))
 	}
 	return response
+}
+
+func hideUncertainMetadata(manifest *format.Manifest, sessions []*pb.SessionSummary) {
+	for _, session := range sessions {
+		if format.IsUncertainVersion(manifest, session.Version) {
+			session.Metadata = nil
+		}
+	}
 }
 
 func newSessionSummary(sessionID string, head format.Head) *pb.SessionSummary {

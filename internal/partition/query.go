@@ -134,6 +134,9 @@ func (m *Manager) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatRe
 		if getLiveVersion(head) == 0 {
 			return nil, newNotFoundError(request.SessionId)
 		}
+		if p.isUncertainVersion(head.Version) {
+			head.Metadata = ""
+		}
 		return &pb.StatResponse{
 			Version: head.Version, FirstIndex: head.FirstIndex, NextIndex: head.NextIndex, UpdateTime: head.UpdateTime,
 			Flushed: head.Version <= p.published.LastVersion, Metadata: copyMetadata(head),

@@ -59,12 +59,15 @@ func computeResult(write *backend.Write, current format.Head, version uint64, no
 	return nil
 }
 
-// setMetadata stores in r the metadata that its session has after write, and before it has current.
-func (e *evaluator) setMetadata(write queuedWrite, current string, r *logentry.Record) {
+// setMetadata stores in r the metadata that its session has after write. head is the session's before write.
+func (e *evaluator) setMetadata(write queuedWrite, head format.Head, r *logentry.Record) {
+	current := head.Metadata
 	switch {
 	case write.IsDelete:
 	case write.Metadata != nil && *write.Metadata != current:
 		r.Metadata = *write.Metadata
+		r.Flags |= logentry.HasMetadata
+	case write.Metadata == nil && current != "" && e.remainsUncertain(write, head):
 		r.Flags |= logentry.HasMetadata
 	default:
 		r.Metadata = current
@@ -75,6 +78,13 @@ func (e *evaluator) setMetadata(write queuedWrite, current string, r *logentry.R
 	if current != "" && r.Metadata != current {
 		r.Flags |= logentry.HasRemoval | logentry.RemovesMetadata
 	}
+}
+
+// remainsUncertain reports whether head may have removed metadata, and write does not accept that state. Only the
+// truncation of exactly the unreadable last message does.
+func (e *evaluator) remainsUncertain(write queuedWrite, head format.Head) bool {
+	isAccepted := write.TruncateFrom != nil && *write.TruncateFrom == head.NextIndex-1
+	return !isAccepted && e.state.isUncertainVersion(head.Version)
 }
 
 // responseStorage lets one allocation hold the responses of a whole entry.

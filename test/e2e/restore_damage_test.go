@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -123,4 +124,47 @@ func TestForcedRestoreOfCopyStopsNoNodeDuringStoreOutage(t *testing.T) {
 	}
 	original.commitMessages("s", "b")
 	restored.requireMessages("s", "a")
+}
+
+func TestRestoreWithDamagedIndexServesNoRemovedMetadata(t *testing.T) {
+	f := startFixture(t, "--flush-interval=1h")
+	getID := func(name string) string { return findIDInFirstPartition("user/" + name) }
+	titles := map[string]string{}
+	for _, name := range []string{"deleted", "cleared", "replaced", "idle"} {
+		titles[name] = fmt.Sprintf(`"%x"`, newRandomText(40))
+		f.commitMetadata(getID(name), titles[name], "a")
+	}
+	f.flushAll()
+	f.deleteSession(getID("deleted"))
+	f.commitMetadata(getID("cleared"), "")
+	f.commitMetadata(getID("replaced"), "1")
+	f.flushAll()
+	f.KillNodes()
+	store, _ := f.listStoreKeys()
+	manifests, err := bucket.LoadManifests(f.ctx, store, format.AllHashes)
+	requireNoError(t, err)
+	requireNoError(t, store.Delete(f.ctx, []string{format.GetFileID(manifests[0].Runs[1].File).GetIndexKey(0)}))
+	for _, node := range f.Nodes {
+		requireNoError(t, node.RemoveData(), node.Start())
+	}
+	endpoints := "--endpoints=" + strings.Join(f.GetEndpoints(), ",")
+	f.runCommand("init", endpoints, "--restore", "--allow-missing-data")
+	expected := map[string]string{getID("deleted"): "", getID("cleared"): "", getID("replaced"): "", getID("idle"): ""}
+	f.requireMetadata("", expected)
+
+	f.commitRequest(&client.CommitRequest{SessionId: getID("deleted"), TruncateFrom: new(uint64(0))})
+	f.commitMessages(getID("cleared"), "b")
+	f.commitMetadata(getID("replaced"), "2")
+	f.commitRequest(&client.CommitRequest{SessionId: getID("idle"), TruncateFrom: new(uint64(1))})
+	expected[getID("replaced")], expected[getID("idle")] = "2", titles["idle"]
+	f.requireMetadata("", expected)
+	f.flushAll()
+	f.runCommand("settings", "set", endpoints, "--erase-deadline=5s")
+	waitUntil(f.ctx, t, func() error {
+		if paths := f.findFiles(titles["deleted"], titles["cleared"], titles["replaced"]); len(paths) > 0 {
+			return fmt.Errorf("removed metadata remains in %v", paths)
+		}
+		return nil
+	})
+	f.requireMetadata("", expected)
 }

@@ -32,10 +32,16 @@ func GetVersionCounter(manifest *Manifest) uint64 {
 	return max(manifest.LastVersion, manifest.HistoryVersion)
 }
 
+// IsUncertainVersion reports whether a head with version is a substitute for one that was lost with an index file. Its
+// metadata is that of an older head, and may have been removed since.
+func IsUncertainVersion(manifest *Manifest, version uint64) bool {
+	return slices.Contains(manifest.UncertainVersions, version)
+}
+
 // GetOldestCertainVersion returns the version below which the commits of a session may have been removed by a change
 // that was lost with an index file, or 0. head is the stored one.
 func GetOldestCertainVersion(manifest *Manifest, head Head) uint64 {
-	if slices.Contains(manifest.UncertainVersions, head.RewriteVersion) {
+	if IsUncertainVersion(manifest, head.RewriteVersion) {
 		return head.RewriteVersion
 	}
 	return 0

@@ -198,6 +198,7 @@ func (r *repairer) addSubstitute(session *sessionRepair, older format.Head) {
 	} else {
 		// Even without an extent, this head lets an erasure purge what the lost entry had removed.
 		entry.head = session.newer.head
+		entry.head.Metadata = "" // The format version of the damaged run may not allow any.
 		entry.head.NextIndex = session.newer.getOlderEndIndex()
 		firstIndex := entry.head.FirstIndex
 		if !older.IsDeleted && older.RewriteVersion == entry.head.RewriteVersion {
