@@ -81,8 +81,11 @@ used the older state, in which a deleted session existed again. The options were
 Only a manifest locates an index file's tables. But all blocks of the session table precede the first filter, so a sequential scan finds
 them. The first plan stopped at the first entry that is no session; a flush writes its request blocks before its last session leaf, so the scan skips them.
 
-A restore does not refuse such a bucket. Each partition is between the two PUTs for a part of every flush, so a refusal would make
-`--allow-missing-data` a routine flag.
+At first a restore only warned about such a bucket. Each partition is between the two PUTs for a part of every flush, so a refusal would have made
+`--allow-missing-data` a routine flag. But the warning came after the takeover, when copying the manifest back no longer helps, and the new
+cluster then deleted its objects. A restore now refuses first, and `--discard-unpublished` allows this loss and no other. Two alternatives were not
+built: keeping the objects under an `init/retained-*` key would stop erasure after an ordinary restore, and adopting the flush needs the
+description of its run, which only the log and the manifest have.
 
 `recover --from-bucket --allow-missing-data` refused a lost manifest, because its preliminary check did not pass the flag on. Passing it on
 was not enough: the command then raced with the leader's republication, and with a slow store it restored an empty partition whose

@@ -70,7 +70,7 @@ func (d *devFlags) buildOptions() (options devcluster.Options, err error) {
 	options = d.options
 	options.StoreArguments = strings.Fields(d.storeFlags)
 	if d.shouldRestore {
-		options.InitArguments = []string{"--restore"}
+		options.InitArguments = []string{"--restore", "--discard-unpublished"}
 	}
 	options.StoreCPUs, err = devcluster.ParseCPUList(d.storeCPUs)
 	if err != nil {

@@ -66,6 +66,8 @@ func newInitCommand() *cobra.Command {
 		"fence the store's previous cluster even if its nodes are running or do not answer")
 	command.Flags().BoolVar(&request.AllowMissingData, "allow-missing-data", false,
 		"restore even if objects are missing or damaged; their messages are unreadable")
+	command.Flags().BoolVar(&request.DiscardUnpublished, "discard-unpublished", false,
+		"restore even if a flush did not finish or its manifest is lost; its changes are deleted")
 	command.Flags().BoolVar(&request.IsStoreNew, "new-store", false,
 		"for qcommit dev: no other cluster knows the store")
 	command.Flags().Lookup("new-store").Hidden = true

@@ -42,6 +42,8 @@ func recoverFromBucket(command *cobra.Command, flags *clientFlags, request *pb.R
 	}
 	restore := &pb.InitializeRequest{
 		Addresses: response.Addresses, Restore: true, AllowMissingData: request.AllowMissingData,
+		// Every leader has published its manifest, and the nodes keep the logs of the other partitions.
+		DiscardUnpublished: true,
 	}
 	var restored *pb.InitializeResponse
 	if err = waitUntilNodeHasLeft(ctx, called); err == nil {

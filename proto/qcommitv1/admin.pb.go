@@ -39,9 +39,11 @@ type InitializeRequest struct {
 	// Restore even if data objects are missing or index files are damaged. Their messages are unreadable.
 	AllowMissingData bool `protobuf:"varint,11,opt,name=allow_missing_data,json=allowMissingData,proto3" json:"allow_missing_data,omitempty"`
 	// The caller has just created the store, so init does not wait for another cluster to answer there.
-	IsStoreNew    bool `protobuf:"varint,12,opt,name=is_store_new,json=isStoreNew,proto3" json:"is_store_new,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsStoreNew bool `protobuf:"varint,12,opt,name=is_store_new,json=isStoreNew,proto3" json:"is_store_new,omitempty"`
+	// Restore even if index files have commits or deletes that no manifest has. The new cluster deletes their objects.
+	DiscardUnpublished bool `protobuf:"varint,13,opt,name=discard_unpublished,json=discardUnpublished,proto3" json:"discard_unpublished,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *InitializeRequest) Reset() {
@@ -119,6 +121,13 @@ func (x *InitializeRequest) GetAllowMissingData() bool {
 func (x *InitializeRequest) GetIsStoreNew() bool {
 	if x != nil {
 		return x.IsStoreNew
+	}
+	return false
+}
+
+func (x *InitializeRequest) GetDiscardUnpublished() bool {
+	if x != nil {
+		return x.DiscardUnpublished
 	}
 	return false
 }
@@ -1741,7 +1750,7 @@ var File_qcommit_v1_admin_proto protoreflect.FileDescriptor
 const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16qcommit/v1/admin.proto\x12\n" +
-	"qcommit.v1\"\xf3\x01\n" +
+	"qcommit.v1\"\xa4\x02\n" +
 	"\x11InitializeRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12'\n" +
 	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\x12\x18\n" +
@@ -1751,7 +1760,8 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	" \x01(\bR\x05force\x12,\n" +
 	"\x12allow_missing_data\x18\v \x01(\bR\x10allowMissingData\x12 \n" +
 	"\fis_store_new\x18\f \x01(\bR\n" +
-	"isStoreNew\"\xb7\x01\n" +
+	"isStoreNew\x12/\n" +
+	"\x13discard_unpublished\x18\r \x01(\bR\x12discardUnpublished\"\xb7\x01\n" +
 	"\x12InitializeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +

@@ -33,6 +33,7 @@ func (m *InitializeRequest) CloneVT() *InitializeRequest {
 	r.Force = m.Force
 	r.AllowMissingData = m.AllowMissingData
 	r.IsStoreNew = m.IsStoreNew
+	r.DiscardUnpublished = m.DiscardUnpublished
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -586,6 +587,16 @@ func (m *InitializeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiscardUnpublished {
+		i--
+		if m.DiscardUnpublished {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.IsStoreNew {
 		i--
@@ -2112,6 +2123,9 @@ func (m *InitializeRequest) SizeVT() (n int) {
 	if m.IsStoreNew {
 		n += 2
 	}
+	if m.DiscardUnpublished {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2878,6 +2892,26 @@ func (m *InitializeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStoreNew = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardUnpublished", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiscardUnpublished = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6614,6 +6648,26 @@ func (m *InitializeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsStoreNew = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardUnpublished", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiscardUnpublished = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -61,8 +61,14 @@ func TestEveryReaderReportsTheLossOfTheNewestManifest(t *testing.T) {
 	commands.Go(func() { requireReport(false, []string{"intact"}, "export", "--store", f.StoreURL, "--prefix=intact") })
 	commands.Go(func() { requireReport(true, []string{cause}, "backup", "--store", f.StoreURL, "--to", backupURL) })
 	commands.Wait()
-	requireReport(false, []string{cause, continued, deleted},
-		"init", "--restore", "--json", "--endpoints", strings.Join(f.GetEndpoints(), ","))
+	restore := []string{"init", "--restore", "--json", "--endpoints", strings.Join(f.GetEndpoints(), ",")}
+	_, keys := f.listStoreKeys()
+	requireReport(true, []string{cause, "--discard-unpublished"}, append(restore, "--force")...)
+	_, remainingKeys := f.listStoreKeys()
+	if !slices.Equal(remainingKeys, keys) {
+		t.Errorf("after the refusal, the store has the keys %q; expected %q", remainingKeys, keys)
+	}
+	requireReport(false, []string{cause, continued, deleted}, append(restore, "--discard-unpublished")...)
 	f.requireMessages(continued, "a")
 	f.requireMessages("other partition", "a")
 	f.runCommand("verify", "--store", f.StoreURL)

@@ -185,7 +185,9 @@ func (sim *simulatedCluster) recoverFromBucket() {
 		return nil
 	})
 	sim.waitUntil("the restore", func() error {
-		request := &pb.InitializeRequest{Addresses: listAddresses(members), Restore: true, Force: len(removed) > 0}
+		request := &pb.InitializeRequest{
+			Addresses: listAddresses(members), Restore: true, Force: len(removed) > 0, DiscardUnpublished: true,
+		}
 		_, err := callMachine(sim, members[0],
 			30*time.Second, func(ctx context.Context) (*pb.InitializeResponse, error) {
 				return members[0].node.Agent().Initialize(ctx, request)

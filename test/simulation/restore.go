@@ -89,6 +89,7 @@ func (sim *simulatedCluster) callInitialize(machines []*machine, request *pb.Ini
 		request.Addresses = append(request.Addresses, m.address)
 	}
 	request.WaitMs = 10_000
+	request.DiscardUnpublished = request.Restore // The old cluster can stop during a flush.
 	caller, result := machines[0], sched.NewFuture[*pb.InitializeResponse](sim.main)
 	running := caller.node
 	if running == nil {

@@ -104,6 +104,8 @@ func validateInitializeRequest(request *pb.InitializeRequest) error {
 	case int(request.PartitionCount) > maxInitialPartitionsPerNode*nodeCount:
 		return fmt.Errorf("partition count is %d, expected at most %d for %d nodes",
 			request.PartitionCount, maxInitialPartitionsPerNode*nodeCount, nodeCount)
+	case request.DiscardUnpublished && !request.Restore:
+		return errors.New("--discard-unpublished requires --restore")
 	case request.AllowMissingData && !request.Restore:
 		return errors.New("--allow-missing-data requires --restore")
 	case request.Restore && request.PartitionCount != 0:

@@ -24,11 +24,30 @@ const (
 	maxOutdatedSessionCount = 500
 )
 
-func (t *takeover) checkPublishedState(ctx context.Context) (err error) {
-	if t.Request.Restore {
-		_, err = t.loadCompleteManifests(ctx)
+func (t *takeover) checkPublishedState(ctx context.Context) error {
+	if !t.Request.Restore {
+		return nil
 	}
-	return err
+	if _, err := t.loadCompleteManifests(ctx); err != nil {
+		return err
+	}
+	return t.checkUnpublishedChanges(ctx)
+}
+
+// checkUnpublishedChanges lets the operator copy a lost manifest back before the new cluster deletes its objects. An
+// interrupted flush leaves the same bucket, so the flag that continues is separate from --allow-missing-data, which
+// would then be passed routinely.
+func (t *takeover) checkUnpublishedChanges(ctx context.Context) error {
+	if t.Request.DiscardUnpublished || t.Request.AllowMissingData {
+		return nil
+	}
+	unpublished, err := bucket.FindUnpublishedChanges(ctx, t.runtime, t.store, bucket.Shard{})
+	if err != nil || len(unpublished) == 0 {
+		return err
+	}
+	return channel.NewRefusal("%d partitions have unpublished changes, and nothing was changed (%v); "+
+		"qcommit verify names the sessions; if the store has lost manifests, copy them back; if the old cluster "+
+		"stopped during a flush, pass --discard-unpublished", len(unpublished), unpublished[0])
 }
 
 // loadCompleteManifests returns the published state, if its index files are intact and its data objects
@@ -98,8 +117,7 @@ func (t *takeover) repairManifests(ctx context.Context, manifests []*format.Mani
 	return warnings, err
 }
 
-// reportUnpublishedChanges cannot refuse the restore: a cluster that loses its disks during a flush, as a busy one
-// usually does, leaves the same bucket as the loss of a manifest.
+// reportUnpublishedChanges also covers the flushes that the fencing of the old cluster has interrupted.
 func (t *takeover) reportUnpublishedChanges(ctx context.Context, plan *Plan) error {
 	if !t.Request.Restore {
 		return nil
