@@ -34,24 +34,27 @@ func FetchBucketPart(
 type partSource struct {
 	store *Store
 	file  *formatpb.IndexFile
-	// With mayAvoidStore, a failure of the store sets avoidsStore, so that the next parts do not wait for it.
-	mayAvoidStore, avoidsStore bool
+	// mayAvoidStore lets other replicas supply the parts while the store fails.
+	mayAvoidStore bool
 }
 
 // fetchPart returns one verified part from the bucket or, if it is damaged there, from other replicas.
 func (p *partSource) fetchPart(ctx context.Context, partIndex int) ([]byte, error) {
 	s, readFromPeers := p.store, p.store.options.ReadFromPeers
-	if p.avoidsStore {
-		return assemblePart(ctx, readFromPeers, p.file, partIndex)
+	if p.mayAvoidStore && s.isStoreFailing.Load() {
+		if part, err := assemblePart(ctx, readFromPeers, p.file, partIndex); err == nil {
+			return part, nil
+		}
 	}
 	part, err := FetchBucketPart(ctx, s.options.Store, p.file, partIndex)
 	switch {
 	case err == nil || readFromPeers == nil:
+		s.isStoreFailing.Store(false)
 		return part, err
 	case IsDamage(err):
 		s.suspectIndexKeys.addSuspect(format.GetFileID(p.file).GetIndexKey(partIndex))
 	case p.mayAvoidStore && ctx.Err() == nil:
-		p.avoidsStore = true
+		s.isStoreFailing.Store(true)
 	default:
 		return nil, err
 	}

@@ -69,6 +69,9 @@ type Store struct {
 
 	suspectSessions, suspectIndexKeys suspectList
 	backgroundDownloads               *sched.Semaphore
+	// isStoreFailing is true from a rebuild's failed GET until a part is fetched from the bucket again. Each GET takes
+	// seconds to fail, so a rebuild asks other replicas first during that time.
+	isStoreFailing atomic.Bool
 
 	mutex sync.Mutex // guards files, and each file's references and expiry
 	files map[string]*localFile
