@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -74,6 +75,7 @@ func (m *Manager) writeRun(
 		Dedup: source.collectDedupRecords(), MaxCommitIDTime: table.maxCommitIDTime,
 		HasOpaqueCommitIDs: table.hasOpaqueCommitIDs, OldestRemovalTime: table.oldestRemovalTime,
 		Requests: table.collectRequests(), HasMetadata: table.metadata.getCount() > 0,
+		PreviousVersion: source.findPreviousVersion(),
 	}
 	settings := m.options.Settings.Get()
 	input.HasOwnDedupFile = compaction.NeedsOwnDedupFile(settings.DedupWindow, settings.GetEraseSchedule())
@@ -119,6 +121,17 @@ func (s *runSource) readEntries(group *logstore.Group) (err error) {
 		s.pacer.CountBytes(recordCost * len(batch))
 	}
 	return nil
+}
+
+// findPreviousVersion returns the version before the memtable's first one. The manifest's last version can be
+// lower than that, because several memtables are uploaded at once. Without a version, the result is above all.
+func (s *runSource) findPreviousVersion() uint64 {
+	for index := range s.table.records.count {
+		if version := s.table.records.getElement(index).Head.Version; version != 0 {
+			return version - 1
+		}
+	}
+	return math.MaxUint64
 }
 
 func (s *runSource) collectDedupRecords() []format.DedupRecord {

@@ -175,6 +175,8 @@ func (m *Run) CloneVT() *Run {
 	r.ReclaimableBytes = m.ReclaimableBytes
 	r.OldestUpdateTime = m.OldestUpdateTime
 	r.HasMetadata = m.HasMetadata
+	r.CompleteAfterVersion = m.CompleteAfterVersion
+	r.LastVersion = m.LastVersion
 	if rhs := m.DataRanges; rhs != nil {
 		tmpContainer := make([]*PartitionRange, len(rhs))
 		for k, v := range rhs {
@@ -862,6 +864,20 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.LastVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.CompleteAfterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompleteAfterVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.HasMetadata {
 		i--
@@ -1858,6 +1874,12 @@ func (m *Run) SizeVT() (n int) {
 	}
 	if m.HasMetadata {
 		n += 3
+	}
+	if m.CompleteAfterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CompleteAfterVersion))
+	}
+	if m.LastVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastVersion))
 	}
 	if m.Requests != nil {
 		l = m.Requests.SizeVT()
@@ -3448,6 +3470,44 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasMetadata = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteAfterVersion", wireType)
+			}
+			m.CompleteAfterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompleteAfterVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastVersion", wireType)
+			}
+			m.LastVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Requests", wireType)
@@ -6537,6 +6597,44 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasMetadata = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteAfterVersion", wireType)
+			}
+			m.CompleteAfterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompleteAfterVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastVersion", wireType)
+			}
+			m.LastVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Requests", wireType)

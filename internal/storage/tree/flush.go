@@ -27,6 +27,8 @@ type SessionChange struct {
 // FlushInput is the content of one run.
 type FlushInput struct {
 	FlushedIndex, LastVersion uint64
+	// Sessions has the changes of all versions in (PreviousVersion, LastVersion].
+	PreviousVersion uint64
 	// Sessions is sorted by ID. A change is valid only while it is yielded.
 	Sessions iter.Seq[SessionChange]
 	// HasMetadata must be true if the head of any change has metadata.
@@ -93,6 +95,7 @@ func (s *Store) WriteRun(ctx context.Context, job *Job, input FlushInput) (*form
 	}
 	if run := flush.Run; run != nil {
 		run.File, run.FlushCount, run.OldestRemovalTime = file, 1, input.OldestRemovalTime
+		run.CompleteAfterVersion, run.LastVersion = min(input.PreviousVersion, input.LastVersion), input.LastVersion
 		run.RewriteCredit = (run.LiveBytes+format.GetRunIndexSize(run))*uploadBudgetPercent/100 - w.uploadedBytes
 	}
 	return edit, nil

@@ -101,6 +101,8 @@ type merger struct {
 	// describeInputs sets these for the kept objects that are intact.
 	hasExposedKey    bool
 	reclaimableBytes int64
+	// droppedDeleteVersion is the highest version of the tombstones that the output omits.
+	droppedDeleteVersion uint64
 
 	extents  queue[queuedExtent]
 	sessions queue[queuedSession]
@@ -135,6 +137,7 @@ func (s *Store) MergeRuns(ctx context.Context, job *Job, input MergeInput) (*for
 	sessions.newer = NewSessionIterator(input.NewerRuns, format.GetRange(input.Manifest), "")
 	for sessions.Next() {
 		if sessions.Head.IsDeleted && m.completesRemovals() {
+			m.droppedDeleteVersion = max(m.droppedDeleteVersion, sessions.Head.Version)
 			continue
 		}
 		// The inputs are deleted afterwards, so a gap must stop the merge.
@@ -354,6 +357,10 @@ func (m *merger) describeOutput(run *formatpb.Run) {
 	run.OldestUpdateTime = m.writer.oldestUpdateTime
 	run.OldestRemovalTime = m.getOldestRemovalTime()
 	run.IsErasureIncomplete = m.NeedsPurges
+	for _, reader := range m.Runs {
+		format.ExtendVersionInterval(run, reader.Run)
+	}
+	run.CompleteAfterVersion = max(run.CompleteAfterVersion, m.droppedDeleteVersion)
 	for _, reader := range m.Runs {
 		run.FlushCount += reader.Run.FlushCount
 		run.RewriteCredit += max(0, reader.Run.RewriteCredit)

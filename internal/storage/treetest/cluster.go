@@ -163,6 +163,7 @@ func (c *Cluster) Restart() {
 func (c *Cluster) Restore() (losses []string) {
 	c.Close()
 	ctx, generation := context.Background(), c.Partitions[0].GetManifest().Generation+1
+	c.Check(bucket.WriteOriginID(ctx, c.Store, 1))
 	c.Check(bucket.WriteClusterMarker(ctx, c.Store, bucket.ClusterMarker{
 		ClusterID: generation, Generation: generation,
 	}))
@@ -175,6 +176,7 @@ func (c *Cluster) Restore() (losses []string) {
 		loss, err := check.RepairManifest(ctx, manifest)
 		c.Check(err)
 		losses = append(losses, loss)
+		c.version = max(c.version, manifest.HistoryVersion)
 		c.Check(bucket.PublishManifest(ctx, c.Store, manifest))
 	}
 	c.Disk = memdisk.New(memdisk.Options{})
@@ -252,6 +254,7 @@ func (c *Cluster) Trim(id string, index uint64) {
 func (c *Cluster) Delete(id string) {
 	c.Truncate(id, 0)
 	c.Sessions[id].Head.IsDeleted = true
+	c.Sessions[id].Head.Metadata = ""
 }
 
 // FindPartition returns the partition of a session.
@@ -289,6 +292,7 @@ func (c *Cluster) flushPartition(p *Partition, ids []string) error {
 	}
 	c.flushedIndex++
 	input := tree.FlushInput{FlushedIndex: c.flushedIndex, LastVersion: c.version, Dedup: c.Dedup}
+	input.PreviousVersion = p.GetManifest().LastVersion
 	for _, record := range c.Dedup {
 		input.MaxCommitIDTime, input.HasOpaqueCommitIDs = max(input.MaxCommitIDTime,
 			record.CommitTime), input.HasOpaqueCommitIDs || record.CommitTime == 0

@@ -1,0 +1,23 @@
+package format
+
+import "github.com/qcommit/qcommit/internal/gen/formatpb"
+
+// ExtendVersionInterval makes the interval (CompleteAfterVersion, LastVersion] of merged end with that of the
+// following run. It discards the part before a gap, which a dropped tombstone, a run that has become empty, or a
+// run of an earlier release leaves.
+func ExtendVersionInterval(merged, following *formatpb.Run) {
+	if following.CompleteAfterVersion > merged.LastVersion {
+		merged.CompleteAfterVersion = following.CompleteAfterVersion
+	}
+	merged.LastVersion = following.LastVersion
+}
+
+// HasAllChangesAfter reports whether manifest has an entry for each session that was changed or deleted after version.
+func HasAllChangesAfter(manifest *Manifest, version uint64) bool {
+	merged := &formatpb.Run{}
+	for _, run := range manifest.Runs {
+		ExtendVersionInterval(merged, run)
+	}
+	return version >= manifest.LastVersion ||
+		merged.CompleteAfterVersion <= version && merged.LastVersion >= manifest.LastVersion
+}
