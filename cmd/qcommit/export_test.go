@@ -35,6 +35,7 @@ func TestExportAndVerifyCommands(t *testing.T) {
 			}
 		}
 	}
+	feed := "export --cursor-file " + t.TempDir() + "/cursor"
 	for _, step := range []struct{ arguments, prefix, expected, expectedError string }{
 		{"export", "complete", `"encoding":"json","messages":[{"b": 1}]}` + "\n", ""},
 		{"export --encoding base64", "complete", `"messages":["eyJiIjogMX0="]`, ""},
@@ -43,6 +44,17 @@ func TestExportAndVerifyCommands(t *testing.T) {
 		{"export", "", "", "--store is required"},
 		{"export", "empty", "", "holds no qcommit cluster"},
 		{"export", "damaged", "", "not found"},
+		{"export --format parquet", "complete", "PAR1", ""},
+		{"export --format csv", "complete", "", "expected jsonl or parquet"},
+		{"export --format parquet --output-dir .", "complete", "", "omit --output-dir"},
+		{"export --follow", "complete", "", "require --cursor-file"},
+		{feed + " --format parquet", "complete", "", "requires --output-dir"},
+		{feed + " --poll-interval 1s", "complete", "", "requires --follow"},
+		{feed + " --follow --poll-interval 0s", "complete", "", "expected more than 0"},
+		{feed + " --backup latest", "complete", "", "cannot be combined"},
+		{feed, "empty", "", "holds no qcommit cluster"},
+		{feed, "damaged", "", "restore the damaged objects"},
+		{feed, "complete", `{"batch":1,"type":"commit","is_last":true,"trim_before":0,"session_id":"a",`, ""},
 		{"verify", "complete", "1 partitions, 1 sessions, 1 messages", ""},
 		{"verify --json", "complete", `"problems":[]`, ""},
 		{"verify", "empty", "", "holds no qcommit cluster"},

@@ -16,10 +16,15 @@ import (
 
 // RunMaintainers runs compaction, erasure and garbage collection for deadlineCount erase deadlines of virtual time.
 func RunMaintainers(c *treetest.Cluster, deadlineCount int) {
+	RunMaintainersWithDeadline(c, deadlineCount, time.Hour)
+}
+
+// RunMaintainersWithDeadline is RunMaintainers with another erase deadline.
+func RunMaintainersWithDeadline(c *treetest.Cluster, deadlineCount int, deadline time.Duration) {
 	logger := slog.New(slog.DiscardHandler)
 	options := compaction.Options{
 		Scheduler: pacing.NewScheduler(c.Runtime),
-		Runtime:   c.Runtime, Trees: c.Trees, Store: c.Store, EraseDeadline: time.Hour, DedupWindow: time.Minute,
+		Runtime:   c.Runtime, Trees: c.Trees, Store: c.Store, EraseDeadline: deadline, DedupWindow: time.Minute,
 		Limiter: compaction.NewLimiter(c.Runtime), History: compaction.NewHistory(),
 		Logger: logger, Metrics: compaction.NewMetrics(nil),
 		Scrub: scrub.NewNode(scrub.Options{

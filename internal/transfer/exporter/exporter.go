@@ -1,4 +1,4 @@
-// Package exporter writes the sessions in a bucket as JSON lines.
+// Package exporter writes the sessions in a bucket, or their changes, as JSON lines or Parquet.
 package exporter
 
 import (
@@ -48,7 +48,7 @@ type Options struct {
 
 // Progress can be read while an export runs.
 type Progress struct {
-	SessionCount, CommitCount, WrittenBytes atomic.Int64
+	SessionCount, CommitCount, DeleteCount, WrittenBytes atomic.Int64
 	// Percent is an estimate from the stored bytes of all sessions, regardless of the prefix.
 	Percent atomic.Int64
 }
@@ -76,7 +76,7 @@ type chunkSession struct {
 // Export writes one line for each commit with live messages. Unless the output fails, it finishes the
 // current session and writes all earlier ones, also after the cancellation of ctx.
 func Export(ctx context.Context, store objstore.Store, output Output, options Options) error {
-	outdatedError := checkPublication(ctx, store, options)
+	outdatedError := checkPublication(ctx, sched.NewSystemRuntime(), store, options)
 	if outdatedError != nil && !errors.Is(outdatedError, ErrOutdated) {
 		return outdatedError
 	}
@@ -102,13 +102,19 @@ func Export(ctx context.Context, store objstore.Store, output Output, options Op
 		}
 		return submitChunk()
 	}
-	exportError := bucket.Export(ctx, sched.NewSystemRuntime(), store, bucket.ExportOptions{
-		Prefix: options.Prefix, Shard: options.Shard, Cursor: options.Cursor, OnSkip: options.OnSkip,
-		OnProgress: func(fraction float64) { options.Progress.Percent.Store(int64(100 * fraction)) },
-	}, emit)
+	exportError := readCommits(ctx, store, options, emit)
 	_ = submitChunk() // It fails only with the writer.
 	close(chunks)
 	return cmp.Or(writer.Wait(), exportError, outdatedError)
+}
+
+func readCommits(
+	ctx context.Context, store objstore.Store, options Options, emit func(string, format.Commit) error,
+) error {
+	return bucket.Export(ctx, sched.NewSystemRuntime(), store, bucket.ExportOptions{
+		Prefix: options.Prefix, Shard: options.Shard, Cursor: options.Cursor, OnSkip: options.OnSkip,
+		OnProgress: func(fraction float64) { options.Progress.Percent.Store(int64(100 * fraction)) },
+	}, emit)
 }
 
 func writeChunks(chunks <-chan *chunk, output Output, progress *Progress) error {
@@ -137,9 +143,13 @@ func (c *chunk) addCommit(sessionID string, commit format.Commit) {
 		c.sessions = append(c.sessions, chunkSession{id: sessionID})
 	}
 	session := &c.sessions[len(c.sessions)-1]
-	decodedSize, _ := payload.GetDecodedSize(commit.Payload) // encodeLines reports an invalid payload.
 	session.commits = append(session.commits, commit)
-	c.size += decodedSize + len(sessionID) + len(commit.Metadata) + lineOverhead
+	c.size += estimateLineSize(sessionID, commit)
+}
+
+func estimateLineSize(sessionID string, commit format.Commit) int {
+	decodedSize, _ := payload.GetDecodedSize(commit.Payload) // The encoder reports an invalid payload.
+	return decodedSize + len(sessionID) + len(commit.Metadata) + lineOverhead
 }
 
 func (c *chunk) encodeLines(forcesBase64 bool) error {
@@ -162,14 +172,17 @@ func (c *chunk) encodeLines(forcesBase64 bool) error {
 	return nil
 }
 
+func selectEncoding(messages [][]byte, forcesBase64 bool) messagetext.Encoding {
+	needsBase64 := func(message []byte) bool { return !messagetext.IsEmbeddableJSON(message) }
+	if forcesBase64 || slices.ContainsFunc(messages, needsBase64) {
+		return messagetext.Base64
+	}
+	return messagetext.JSON
+}
+
 // appendLine does not use encoding/json for messages, because that would reformat them.
 func appendLine(line, quotedID []byte, commit format.Commit, messages [][]byte, forcesBase64 bool) []byte {
-	encoding := messagetext.JSON
-	if forcesBase64 || slices.ContainsFunc(messages, func(message []byte) bool {
-		return !messagetext.IsEmbeddableJSON(message)
-	}) {
-		encoding = messagetext.Base64
-	}
+	encoding := selectEncoding(messages, forcesBase64)
 	line = append(append(line, `{"session_id":`...), quotedID...)
 	line = strconv.AppendUint(append(line, `,"version":`...), commit.Version, 10)
 	line = strconv.AppendUint(append(line, `,"first_index":`...), commit.FirstIndex, 10)

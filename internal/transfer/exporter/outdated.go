@@ -16,8 +16,8 @@ import (
 var ErrOutdated = errors.New("the export is outdated")
 
 // checkPublication reports the selected sessions that have unpublished changes, and then returns ErrOutdated.
-func checkPublication(ctx context.Context, store objstore.Store, options Options) error {
-	unpublished, err := bucket.WaitForPublication(ctx, sched.NewSystemRuntime(), store, options.Shard)
+func checkPublication(ctx context.Context, runtime sched.Runtime, store objstore.Store, options Options) error {
+	unpublished, err := bucket.WaitForPublication(ctx, runtime, store, options.Shard)
 	var lastCause bucket.UnpublishedChanges
 	sessionCount := 0
 	for _, changes := range unpublished {

@@ -1,0 +1,108 @@
+package exporter
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/qcommit/qcommit/internal/platform/disk"
+)
+
+// partialBatchName is the file of the open batch. It matches no pattern of the finished ones.
+const partialBatchName = ".partial"
+
+// batchOutput is the destination of a Feed.
+type batchOutput interface {
+	startBatch(number int64) (io.Writer, error)
+	// finishBatch makes the batch durable.
+	finishBatch() error
+	io.Closer
+}
+
+type batchStream struct{ writer io.Writer }
+
+func (s batchStream) startBatch(int64) (io.Writer, error) { return s.writer, nil }
+
+// finishBatch syncs a regular file. A pipe or a terminal cannot be synced.
+func (s batchStream) finishBatch() error {
+	file, isFile := s.writer.(*os.File)
+	if !isFile {
+		return nil
+	}
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	return file.Sync()
+}
+
+func (batchStream) Close() error { return nil }
+
+// batchDirectory gives each batch a file, which has its name only once it is complete.
+type batchDirectory struct {
+	path      string
+	format    Format
+	directory *disk.Directory
+	// file is nil between batches.
+	file *os.File
+	name string
+}
+
+// openBatchDirectory refuses a directory with a batch after lastBatch, which the feed would replace or precede.
+func openBatchDirectory(path string, format Format, lastBatch int64) (*batchDirectory, error) {
+	directory, err := disk.OpenDirectory(path)
+	if err != nil {
+		return nil, fmt.Errorf("output directory: %w", err)
+	}
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		var number int64
+		if _, parseError := fmt.Sscanf(entry.Name(), "%d.", &number); parseError == nil && number > lastBatch {
+			err = fmt.Errorf("output directory %q has %q, but the last batch of this cursor is %d; "+
+				"use another directory", path, entry.Name(), lastBatch)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	return &batchDirectory{path: path, format: format, directory: directory}, nil
+}
+
+func (d *batchDirectory) startBatch(number int64) (_ io.Writer, err error) {
+	d.name = fmt.Sprintf("%012d.%s", number, d.format)
+	d.file, err = os.OpenFile(filepath.Join(d.path, partialBatchName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	return d.file, err
+}
+
+func (d *batchDirectory) finishBatch() error {
+	if err := errors.Join(d.file.Sync(), d.closeFile()); err != nil {
+		return err
+	}
+	if err := d.directory.Rename(partialBatchName, d.name); err != nil {
+		return err
+	}
+	return d.directory.SyncDirectory(".")
+}
+
+func (d *batchDirectory) closeFile() (err error) {
+	if d.file != nil {
+		err, d.file = d.file.Close(), nil
+	}
+	return err
+}
+
+func (d *batchDirectory) Close() error { return errors.Join(d.closeFile(), d.directory.Close()) }
+
+type countingWriter struct {
+	writer    io.Writer
+	byteCount *atomic.Int64
+}
+
+func (w countingWriter) Write(data []byte) (int, error) {
+	count, err := w.writer.Write(data)
+	w.byteCount.Add(int64(count))
+	return count, err
+}

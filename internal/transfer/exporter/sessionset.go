@@ -1,0 +1,164 @@
+package exporter
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+
+	"github.com/qcommit/qcommit/internal/storage/format"
+)
+
+// lockTimeout lets a killed predecessor release the file.
+const lockTimeout = time.Second
+
+var stateBucket, sessionBucket, stateKey = []byte("state"), []byte("sessions"), []byte("state")
+
+// sessionSet is the file with the IDs of the sessions that a feed's consumer may have. A key is the first byte of
+// the session hash and then the ID, so the IDs of a partition are in few sorted ranges.
+type sessionSet struct {
+	database *bbolt.DB
+	state    sessionSetState
+}
+
+type sessionSetState struct {
+	FormatVersion int    `json:"format_version"`
+	FeedID        string `json:"feed_id"`
+	// LastBatch is the highest batch number that may have been used.
+	LastBatch int64 `json:"last_batch"`
+	// The set has the sessions of every cursor with a revision in [FirstRevision, LastRevision].
+	FirstRevision uint64 `json:"first_revision"`
+	LastRevision  uint64 `json:"last_revision"`
+}
+
+// openDatabase first checks the size of an existing file, because bbolt gets SIGBUS when it opens a truncated one
+// for writing.
+func openDatabase(path string) (*bbolt.DB, error) {
+	if info, err := os.Stat(path); err == nil && info.Size() > 0 {
+		database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout, ReadOnly: true})
+		if err != nil {
+			return nil, err
+		}
+		err = database.View(func(transaction *bbolt.Tx) error {
+			info, err := os.Stat(path) // The file can have grown before it was locked.
+			if err == nil && info.Size() < transaction.Size() {
+				return fmt.Errorf("it has %d bytes, expected at least %d", info.Size(), transaction.Size())
+			}
+			return err
+		})
+		if err := errors.Join(err, database.Close()); err != nil {
+			return nil, err
+		}
+	}
+	return bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout})
+}
+
+// openSessionSet creates the file if necessary, and locks it.
+func openSessionSet(path string) (*sessionSet, error) {
+	database, err := openDatabase(path)
+	if errors.Is(err, bolterrors.ErrTimeout) {
+		return nil, fmt.Errorf("another export is using %q; each consumer needs its own cursor file", path)
+	} else if _, isPathError := errors.AsType[*fs.PathError](err); isPathError {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("open %q: %w; %s", path, err, restartAdvice)
+	}
+	set := &sessionSet{database, sessionSetState{FormatVersion: feedFormatVersion, FeedID: rand.Text()}}
+	err = database.View(func(transaction *bbolt.Tx) error {
+		if bucket := transaction.Bucket(stateBucket); bucket != nil {
+			return json.Unmarshal(bucket.Get(stateKey), &set.state)
+		}
+		return nil
+	})
+	if err == nil {
+		err = checkFormatVersion(set.state.FormatVersion)
+	}
+	if err == nil {
+		err = set.writeUpdate(nil, nil)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open %q: %w", path, err), database.Close())
+	}
+	return set, nil
+}
+
+func getHashPrefix(hash uint64) byte { return byte(hash >> 56) }
+
+func encodeSessionKey(sessionID string) []byte {
+	return append([]byte{getHashPrefix(xxhash.Sum64String(sessionID))}, sessionID...)
+}
+
+// writeUpdate stores s.state and the changes of the set atomically and durably.
+func (s *sessionSet) writeUpdate(addedKeys [][]byte, removedIDs map[string]bool) error {
+	return s.database.Update(func(transaction *bbolt.Tx) error {
+		states, statesError := transaction.CreateBucketIfNotExists(stateBucket)
+		sessions, sessionsError := transaction.CreateBucketIfNotExists(sessionBucket)
+		state, encodingError := json.Marshal(s.state)
+		if err := errors.Join(statesError, sessionsError, encodingError); err != nil {
+			return err
+		}
+		for _, key := range addedKeys {
+			if err := sessions.Put(key, []byte{}); err != nil {
+				return err
+			}
+		}
+		for sessionID := range removedIDs {
+			if err := sessions.Delete(encodeSessionKey(sessionID)); err != nil {
+				return err
+			}
+		}
+		return states.Put(stateKey, state)
+	})
+}
+
+func (s *sessionSet) addSessions(sessionIDs []string) error {
+	var newKeys [][]byte
+	err := s.database.View(func(transaction *bbolt.Tx) error {
+		sessions := transaction.Bucket(sessionBucket)
+		for _, sessionID := range sessionIDs {
+			if key := encodeSessionKey(sessionID); sessions.Get(key) == nil {
+				newKeys = append(newKeys, key)
+			}
+		}
+		return nil
+	})
+	if err != nil || len(newKeys) == 0 {
+		return err
+	}
+	// A transaction splits no page before its commit, so unsorted insertions would take quadratic time.
+	slices.SortFunc(newKeys, bytes.Compare)
+	return s.writeUpdate(newKeys, nil)
+}
+
+// ListSessions implements bucket.ChangeSink.
+func (s *sessionSet) ListSessions(hashRange format.HashRange, afterID, lastID string) (sessionIDs []string, err error) {
+	err = s.database.View(func(transaction *bbolt.Tx) error {
+		cursor := transaction.Bucket(sessionBucket).Cursor()
+		for prefix := int(getHashPrefix(hashRange.First)); prefix <= int(getHashPrefix(hashRange.Last)); prefix++ {
+			key, _ := cursor.Seek(append([]byte{byte(prefix)}, afterID+"\x00"...))
+			for ; key != nil && key[0] == byte(prefix); key, _ = cursor.Next() {
+				if lastID != "" && string(key[1:]) > lastID {
+					break
+				}
+				hash := xxhash.Sum64(key[1:])
+				if getHashPrefix(hash) != key[0] {
+					return fmt.Errorf("%q is damaged; %s", s.database.Path(), restartAdvice)
+				}
+				if hashRange.ContainsHash(hash) {
+					sessionIDs = append(sessionIDs, string(key[1:]))
+				}
+			}
+		}
+		return nil
+	})
+	return sessionIDs, err
+}
