@@ -3,11 +3,15 @@ package admission
 import (
 	"container/heap"
 	"container/list"
+	"errors"
 	"time"
 )
 
-// overloadDuration is the time after an expiry in which Request.ServiceTime counts in full.
-const overloadDuration = time.Second
+// Queue.CheckBacklog returns these errors.
+var (
+	ErrBacklogFull = errors.New("the backlog is full")
+	ErrWaitTooLong = errors.New("the backlog is too long for the timeout")
+)
 
 // Key names the owners of a request, from the widest to the narrowest.
 type Key struct {
@@ -27,12 +31,13 @@ type Request struct {
 	Size int
 	// Timeout is the time for which the caller still waits for the response.
 	Timeout time.Duration
-	// ServiceTime estimates the part of Timeout that the request needs besides its wait. It may be 0.
-	ServiceTime time.Duration
 	// IsResumed puts the request before its token's others. It is for a request that was admitted, and has released
 	// its Grant only to ask for a larger one. Waiting twice would make every such request expire in overload.
 	IsResumed bool
 }
+
+// GetMaxWaitTime returns the time after which r expires at the latest.
+func (r Request) GetMaxWaitTime() time.Duration { return r.Timeout - r.Timeout/4 }
 
 // Grant is the capacity that an admitted request holds. The zero value holds nothing.
 type Grant struct {
@@ -68,10 +73,12 @@ type Waiter[T any] struct {
 //     limit can therefore be exceeded by one request.
 //  3. Waiting requests are admitted round-robin by token, then by group. A group alternates between its oldest
 //     request and round-robin by client, so that neither a busy client nor a quiet one bears the whole delay.
-//  4. A request expires after three quarters of what its service time leaves of its timeout, so that a request
-//     that is admitted at the last moment is still answered in time.
-//  5. Above maxBacklogSize, a token's clients with more than an equal part of it cannot enqueue. Above twice
-//     that size, none can.
+//     A request that has already had its turn (Request.IsResumed) comes first.
+//  4. A request expires unless it can be finished within three quarters of its timeout. The group's throughput
+//     predicts the execution time, which counts for at most one quarter.
+//  5. A backlog is bounded by maxBacklogSize for each token. While a group refuses a third of its requests, its
+//     backlog is also bounded by what it serves in half of a request's timeout. A bound applies to the clients that
+//     have at least an equal part of it, and twice maxBacklogSize to all.
 type Queue[T any] struct {
 	capacity, maxBacklogSize int
 	root                     owner
@@ -87,14 +94,14 @@ type owner struct {
 	parent   *owner
 	children map[any]*owner
 	// heldCost is 0 for a client.
-	heldCost, backlogSize int
+	heldCost, backlogCost, backlogSize int
 	// waiting holds the children that have a backlog or, for a client, its waiters. The front is next.
 	waiting list.List
 	// arrivals holds all waiters of a group, the oldest first.
 	arrivals         list.List
 	isRoundRobinNext bool
-	// overloadEnd is overloadDuration after the last expiry of a token's request.
-	overloadEnd time.Duration
+	// throughput is that of the current backlog of a group.
+	throughput throughputMeter
 	// element is in parent.waiting while backlogSize is positive.
 	element *list.Element
 }
@@ -124,32 +131,56 @@ func (q *Queue[T]) Release(grant Grant) {
 	}
 }
 
-// Enqueue makes request wait, or returns nil if the backlog is full. The caller then calls Dequeue.
-func (q *Queue[T]) Enqueue(now time.Duration, request Request, value T) *Waiter[T] {
+// CheckBacklog applies rule 5. After an error the caller refuses request, and otherwise calls Enqueue. The two are
+// separate so that the caller copies no request that is refused.
+func (q *Queue[T]) CheckBacklog(request Request) (err error) {
 	token := q.getToken(request.Token)
 	if token.backlogSize >= 2*q.maxBacklogSize {
+		return ErrBacklogFull
+	}
+	group := token.children[request.Group]
+	if group == nil {
 		return nil
 	}
+	client := group.children[request.Client]
+	if client == nil {
+		return nil
+	}
+	// Each minimum reaches a bound only if the whole backlog does, and the client has an equal part of that bound.
+	cost := min(group.backlogCost, client.backlogCost*group.waiting.Len())
+	size := min(token.backlogSize, client.backlogSize*group.waiting.Len()*token.waiting.Len())
+	switch {
+	case group.throughput.isOverloaded() && group.throughput.estimateDuration(cost) >= request.Timeout/2:
+		err = ErrWaitTooLong
+	case size >= q.maxBacklogSize:
+		err = ErrBacklogFull
+	default:
+		return nil
+	}
+	group.throughput.offeredCost += request.Cost
+	group.throughput.refusedCost += request.Cost
+	return err
+}
+
+// Enqueue makes request wait. The caller then calls Dequeue if CanAdmit returns true.
+func (q *Queue[T]) Enqueue(now time.Duration, request Request, value T) *Waiter[T] {
+	token := q.getToken(request.Token)
 	group := q.getChild(token, request.Group)
 	client := q.getChild(group, request.Client)
-	hasEqualPart := client.backlogSize*group.waiting.Len()*token.waiting.Len() >= q.maxBacklogSize
-	if hasEqualPart && token.backlogSize >= q.maxBacklogSize {
-		return nil
+	if group.backlogSize == 0 {
+		group.throughput = throughputMeter{startTime: now}
 	}
-	spareTime := max(request.Timeout-request.ServiceTime, 0)
-	if now >= token.overloadEnd {
-		// The estimate may be that of a stall that has ended, so it takes at most half of the timeout.
-		spareTime = max(spareTime, request.Timeout/2)
-	}
+	group.throughput.offeredCost += request.Cost
 	waiter := &Waiter[T]{Value: value, client: client, cost: request.Cost, size: request.Size, arrivalTime: now}
 	waiter.element = client.waiting.PushBack(waiter)
 	waiter.arrival = group.arrivals.PushBack(waiter)
-	heap.Push(&q.expiries, expiry[T]{now + spareTime - spareTime/4, waiter})
+	heap.Push(&q.expiries, expiry[T]{now + request.GetMaxWaitTime(), waiter})
 	for o := client; o != &q.root; o = o.parent {
 		if o.backlogSize == 0 {
 			o.element = o.parent.waiting.PushBack(o)
 		}
 		o.backlogSize += waiter.size
+		o.backlogCost += waiter.cost
 	}
 	if request.IsResumed {
 		client.waiting.MoveToFront(waiter.element)
@@ -160,34 +191,40 @@ func (q *Queue[T]) Enqueue(now time.Duration, request Request, value T) *Waiter[
 	return waiter
 }
 
+// CanAdmit reports whether there is capacity for a waiting request.
+func (q *Queue[T]) CanAdmit() bool { return q.findNextGroup() != nil }
+
 // Dequeue returns a request that has expired or is admitted, or nil if all must wait. While requests wait, the
 // caller also calls it periodically, so that expired ones are refused in time.
 func (q *Queue[T]) Dequeue(now time.Duration) *Waiter[T] {
 	if len(q.expiries) > 0 && q.expiries[0].time <= now {
-		waiter := q.expiries[0].waiter
-		// A request that got no time to wait does not count, or a wrong estimate could sustain itself.
-		if q.expiries[0].time > waiter.arrivalTime {
-			waiter.client.parent.parent.overloadEnd = now + overloadDuration
-		}
-		waiter.WaitTime = now - waiter.arrivalTime
-		q.Remove(waiter)
-		return waiter
+		return q.expireWaiter(now, q.expiries[0].waiter)
 	}
-	for element := q.root.waiting.Front(); element != nil; element = element.Next() {
-		group := q.findAdmissibleGroup(element.Value.(*owner))
-		if group == nil {
-			continue
-		}
-		group.parent.waiting.MoveToBack(group.element)
-		q.root.waiting.MoveToBack(element)
-		waiter := group.selectWaiter().(*Waiter[T])
-		group.addCost(waiter.cost)
-		waiter.Grant = Grant{group, waiter.cost}
-		waiter.WaitTime = now - waiter.arrivalTime
-		q.Remove(waiter)
-		return waiter
+	group := q.findNextGroup()
+	if group == nil {
+		return nil
 	}
-	return nil
+	waiter := group.selectWaiter().(*Waiter[T])
+	expiryTime := q.expiries[waiter.heapIndex].time
+	executionTime := min(group.throughput.estimateDuration(group.heldCost), (expiryTime-waiter.arrivalTime)/3)
+	if now+executionTime >= expiryTime {
+		return q.expireWaiter(now, waiter)
+	}
+	group.parent.waiting.MoveToBack(group.element)
+	q.root.waiting.MoveToBack(group.parent.element)
+	group.addCost(waiter.cost)
+	group.throughput.addAdmission(now, waiter.cost)
+	waiter.Grant = Grant{group, waiter.cost}
+	waiter.WaitTime = now - waiter.arrivalTime
+	q.Remove(waiter)
+	return waiter
+}
+
+func (q *Queue[T]) expireWaiter(now time.Duration, waiter *Waiter[T]) *Waiter[T] {
+	waiter.client.parent.throughput.refusedCost += waiter.cost
+	waiter.WaitTime = now - waiter.arrivalTime
+	q.Remove(waiter)
+	return waiter
 }
 
 // ExpireGroup makes the waiting requests of the group that holds grant expire with cause, which is not nil. It is for
@@ -216,6 +253,7 @@ func (q *Queue[T]) Remove(waiter *Waiter[T]) bool {
 	heap.Remove(&q.expiries, waiter.heapIndex)
 	for o := client; o != &q.root; o = o.parent {
 		o.backlogSize -= waiter.size
+		o.backlogCost -= waiter.cost
 		if o.backlogSize == 0 {
 			o.parent.waiting.Remove(o.element)
 		}
@@ -259,6 +297,16 @@ func (q *Queue[T]) hasCapacity(token *owner, groupCost int) bool {
 	tokenLimit := (q.capacity - (q.root.heldCost - token.heldCost) + 1) / 2
 	groupLimit := (tokenLimit - (token.heldCost - groupCost) + 1) / 2
 	return groupCost < groupLimit
+}
+
+// findNextGroup returns nil if there is no capacity for any waiting request.
+func (q *Queue[T]) findNextGroup() *owner {
+	for element := q.root.waiting.Front(); element != nil; element = element.Next() {
+		if group := q.findAdmissibleGroup(element.Value.(*owner)); group != nil {
+			return group
+		}
+	}
+	return nil
 }
 
 func (q *Queue[T]) findAdmissibleGroup(token *owner) *owner {

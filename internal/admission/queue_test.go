@@ -88,7 +88,7 @@ func TestRequestsExpireByTheirOwnTimeout(t *testing.T) {
 	q := NewQueue[string](1, 100)
 	acquireAll(q, Key{})
 	short := newRequest("a1x")
-	short.Timeout, short.ServiceTime = 1200*time.Millisecond, 200*time.Millisecond
+	short.Timeout = time.Second
 	q.Enqueue(0, newRequest("a1x"), "long")
 	q.Enqueue(0, short, "short")
 	for _, step := range []struct {
@@ -101,28 +101,14 @@ func TestRequestsExpireByTheirOwnTimeout(t *testing.T) {
 	}
 }
 
-func TestServiceTimeRefusesAtOnceOnlyInOverload(t *testing.T) {
-	q := NewQueue[string](1, 100)
-	request := newRequest("a1x")
-	request.ServiceTime = request.Timeout
-	q.Enqueue(0, request, "first")
-	results := dequeueAll(q, 1500*time.Millisecond)
-	for _, now := range []time.Duration{2400 * time.Millisecond, 2500 * time.Millisecond} {
-		q.Enqueue(now, request, now.String())
-		results = append(results, dequeueAll(q, now)...)
-	}
-	if expected := []string{"first expired", "2.4s expired", "2.5s"}; !slices.Equal(results, expected) {
-		t.Errorf("got %v, expected %v", results, expected)
-	}
-}
-
 func TestFullBacklogRefusesOnlyItsCause(t *testing.T) {
 	const maxBacklogSize = 100
 	q := NewQueue[string](1, maxBacklogSize)
 	var counts []int
 	for _, name := range []string{"a1x", "a1y", "a2x", "a3x", "b1x"} {
 		count := 0
-		for q.Enqueue(0, newRequest(name), name) != nil {
+		for q.CheckBacklog(newRequest(name)) == nil {
+			q.Enqueue(0, newRequest(name), name)
 			count++
 		}
 		counts = append(counts, count)
@@ -172,10 +158,8 @@ func TestRandomOperationsKeepTheBoundAndLeaveNoState(t *testing.T) {
 			grants = grants[1:]
 		case operation == 3 && len(waiters) > 0:
 			q.Remove(waiters[max(0, len(waiters)-1-random.IntN(200))])
-		default:
-			if waiter := q.Enqueue(now, request, ""); waiter != nil {
-				waiters = append(waiters, waiter)
-			}
+		case q.CheckBacklog(request) == nil:
+			waiters = append(waiters, q.Enqueue(now, request, ""))
 		}
 		if q.GetHeldCost() >= capacity+maxCost {
 			t.Fatalf("%d is held, expected at most one request above %d", q.GetHeldCost(), capacity)
@@ -186,7 +170,7 @@ func TestRandomOperationsKeepTheBoundAndLeaveNoState(t *testing.T) {
 	}
 	dequeueAll(q, 0)
 	for name, token := range q.tokens {
-		if len(token.children) > 0 || token.heldCost != 0 || token.backlogSize != 0 {
+		if len(token.children) > 0 || token.heldCost != 0 || token.backlogSize != 0 || token.backlogCost != 0 {
 			t.Errorf("token %s is left with %+v", name, token)
 		}
 	}
@@ -206,7 +190,10 @@ func TestGoodputHoldsInOverloadAndLatencyRecovers(t *testing.T) {
 		for range offeredCount {
 			client++
 			key := Key{"a", client % 7, client % 1000}
-			q.Enqueue(now, Request{Key: key, Cost: GetExecutionCost(700), Size: 1200, Timeout: timeout}, now)
+			request := Request{Key: key, Cost: GetExecutionCost(700), Size: 1200, Timeout: timeout}
+			if q.CheckBacklog(request) == nil {
+				q.Enqueue(now, request, now)
+			}
 		}
 		for waiter := q.Dequeue(now); waiter != nil; waiter = q.Dequeue(now) {
 			if waiter.Grant.IsHeld() {

@@ -17,11 +17,13 @@ type caller struct {
 	token     *tokenMetrics
 	tracked   *trackedConnection
 	resources *resources
+	// queueClient is the admission.Key.Client of the requests that wait for execution.
+	queueClient any
 }
 
 func (s *Server) newCaller(protocol string, principal *security.Principal, tracked *trackedConnection) *caller {
 	token := s.metrics.getToken(principal.Name)
-	c := &caller{protocol: protocol, token: token, tracked: tracked, resources: s.unaryResources}
+	c := &caller{protocol: protocol, token: token, tracked: tracked, resources: s.unaryResources, queueClient: tracked}
 	if protocol == protocolStream {
 		c.resources = s.streamResources
 	}
@@ -35,7 +37,7 @@ func (c *caller) getConnectionKey() admission.Key {
 
 // getPartitionKey is for capacity whose release depends on the partition of sessionID.
 func (c *caller) getPartitionKey(routes *pb.Routes, sessionID string) admission.Key {
-	key := admission.Key{Token: c.token.name, Client: c.tracked}
+	key := admission.Key{Token: c.token.name, Client: c.queueClient}
 	index, _ := slices.BinarySearchFunc(routes.GetRoutes(), backend.HashSessionID(sessionID),
 		func(route *pb.Route, hash uint64) int { return cmp.Compare(route.LastHash, hash) })
 	// Unlike a hash, an index below 256 needs no allocation. A split shifts it, which only regroups requests.

@@ -82,6 +82,11 @@ func (s *stream) applyHello(hello *pb.Hello, principal *security.Principal) {
 	if hello.TokenName != "" && s.credential.IsNode() {
 		s.token = s.server.metrics.getToken(hello.TokenName)
 	}
+	if hello.GatewaySeed != 0 {
+		// All connections of an SDK client have its seed. With a turn of their own, its reads would be served in
+		// full during an overload, and only its commits refused.
+		s.queueClient = hello.GatewaySeed
+	}
 	if g := s.server.gateway; hello.GatewaySeed != 0 && g.getLayout().sectorCount > 0 {
 		s.forwarder, s.gatewaySeed = g.getForwarder(principal.Name), hello.GatewaySeed
 		s.resources = s.server.gatewayResources

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -21,9 +22,12 @@ const (
 	maxRoundLength = 64
 	// A limiter is shared for sharingDuration after requests of two tokens have followed each other.
 	sharingDuration = 2 * time.Second
-	// retryAfterMs is the retry hint of every refusal. A refusal means that the backlog is seconds long, so an
+	// retryAfterMs is the retry hint of a refusal. A refusal means that the backlog is seconds long, so an
 	// earlier retry would only add load.
 	retryAfterMs = 1000
+	// earlyRetryAfterMs replaces it after admission.ErrWaitTooLong. The caller then has all of its timeout left,
+	// and even one with a timeout of 2 s would retry, which doubles the excess load.
+	earlyRetryAfterMs = 2 * retryAfterMs
 )
 
 // resumeFunction receives the result of a wait, and must not block. admitted holds nothing if err is set.
@@ -32,8 +36,9 @@ type resumeFunction func(admitted grant, waitTime time.Duration, err *pb.Error)
 // limiter adds a mutex, the clock and a dispatcher to an admission.Queue. The dispatcher is a goroutine that
 // exists only while requests wait, and makes all calls of their resumeFunctions.
 type limiter struct {
-	// refusal is the error of a request that expires or finds the backlog full.
-	refusal *pb.Error
+	// refusal is the error of a request that expires or finds the backlog full, and earlyRefusal that of one
+	// that is predicted to expire.
+	refusal, earlyRefusal *pb.Error
 	// finishRound runs on the dispatcher after each series of resumeFunctions.
 	finishRound    func()
 	wakeDispatcher chan struct{}
@@ -55,8 +60,11 @@ type grant struct {
 func newLimiter(resource string, capacity, maxBacklogSize int) *limiter {
 	refusal := pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node is overloaded: no capacity for %s", resource)
 	refusal.RetryAfterMs = retryAfterMs
+	earlyRefusal := refusal.CloneVT()
+	earlyRefusal.RetryAfterMs = earlyRetryAfterMs
 	return &limiter{
 		refusal:        refusal,
+		earlyRefusal:   earlyRefusal,
 		finishRound:    func() {},
 		wakeDispatcher: make(chan struct{}, 1),
 		queue:          admission.NewQueue[resumeFunction](capacity, maxBacklogSize),
@@ -84,7 +92,22 @@ func (l *limiter) isShared() bool {
 	return time.Since(clockOrigin) < l.sharedUntil
 }
 
-// enqueue returns nil if the backlog is full. Otherwise the dispatcher calls resume once.
+// checkBacklog returns nil if request may be enqueued, and otherwise its refusal.
+func (l *limiter) checkBacklog(request admission.Request) *pb.Error {
+	l.mutex.Lock()
+	err := l.queue.CheckBacklog(request)
+	l.mutex.Unlock()
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, admission.ErrWaitTooLong):
+		return l.earlyRefusal
+	default:
+		return l.refusal
+	}
+}
+
+// enqueue follows checkBacklog. The dispatcher calls resume once.
 func (l *limiter) enqueue(request admission.Request, resume resumeFunction) *admission.Waiter[resumeFunction] {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -93,8 +116,11 @@ func (l *limiter) enqueue(request admission.Request, resume resumeFunction) *adm
 		l.hasDispatcher = true
 		go l.runDispatcher()
 	}
-	signal(l.wakeDispatcher)
-	return l.queue.Enqueue(time.Since(clockOrigin), request, resume)
+	waiter := l.queue.Enqueue(time.Since(clockOrigin), request, resume)
+	if l.queue.CanAdmit() {
+		signal(l.wakeDispatcher)
+	}
+	return waiter
 }
 
 // acquire blocks until request is admitted. It takes the request's timeout from ctx.
@@ -107,11 +133,11 @@ func (l *limiter) acquire(ctx context.Context, request admission.Request) (grant
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		request.Timeout = time.Until(deadline)
 	}
+	if refusal := l.checkBacklog(request); refusal != nil {
+		return grant{}, refusal
+	}
 	result := make(chan grant, 1)
 	waiter := l.enqueue(request, func(admitted grant, _ time.Duration, _ *pb.Error) { result <- admitted })
-	if waiter == nil {
-		return grant{}, l.refusal
-	}
 	select {
 	case admitted = <-result:
 	case <-ctx.Done():

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/admission"
@@ -40,8 +39,6 @@ const (
 type resources struct {
 	execution, lists, calls *limiter
 	requests, responses     budget
-	// executionTime is the time.Duration from admission to response of the last small write that had to wait.
-	executionTime atomic.Int64
 	// The dispatcher of execution owns these fields. hasAdmitted is false if its round has only expired requests.
 	hasAdmitted bool
 	round       map[*stream]*requestRun

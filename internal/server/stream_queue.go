@@ -35,19 +35,22 @@ func (s *stream) admitRequest(run *requestRun, batch *receivedBatch, data []byte
 	if !hasWaitingRequests {
 		s.routes = s.server.options.GetRoutes()
 	}
-	key := s.getPartitionKey(s.routes, sessionID)
+	key, cost := s.getPartitionKey(s.routes, sessionID), admission.GetExecutionCost(len(data))
 	if !hasWaitingRequests {
 		s.lastWaitTime.Store(0)
-		pending.execution, _ = s.resources.execution.tryAcquire(key, admission.GetExecutionCost(len(data)))
+		pending.execution, _ = s.resources.execution.tryAcquire(key, cost)
 	}
 	if pending.execution.IsHeld() {
 		run.startRequest(request, pending)
 		return
 	}
-	run.submitWrites() // The dispatcher could otherwise submit this request before them.
-	if !s.enqueueRequest(key, data, request, pending) {
-		run.refuseRequest(pending, getOperationLabel(getOperation(request)), s.resources.execution.refusal)
+	queued := admission.Request{Key: key, Cost: cost, Size: waitingRequestSize, Timeout: s.getRemainingTime(request)}
+	if refusal := s.resources.execution.checkBacklog(queued); refusal != nil {
+		run.refuseRequest(pending, getOperationLabel(getOperation(request)), refusal)
+		return
 	}
+	run.submitWrites() // The dispatcher could otherwise submit this request before them.
+	s.enqueueRequest(queued, data, request, pending)
 }
 
 // getQueuedSessionID returns false for a request that takes no execution capacity, because it may wait for a
@@ -60,13 +63,8 @@ func (s *stream) getQueuedSessionID(request *pb.Request) (sessionID string, isQu
 	return sessionID, sessionID != ""
 }
 
-// enqueueRequest returns false if the backlog is full. A waiting request stays encoded and is not validated, so
-// one that expires costs little.
-func (s *stream) enqueueRequest(key admission.Key, data []byte, request *pb.Request, pending pendingRequest) bool {
-	queued := admission.Request{
-		Key: key, Cost: admission.GetExecutionCost(len(data)), Size: waitingRequestSize, Timeout: getTimeout(request),
-		ServiceTime: s.estimateServiceTime(),
-	}
+// enqueueRequest leaves the request encoded and does not validate it, so one that expires costs little.
+func (s *stream) enqueueRequest(queued admission.Request, data []byte, request *pb.Request, pending pendingRequest) {
 	// Without timeout_ms the node cannot tell when a refusal is due, so the stream stops receiving instead.
 	blocksInput := request.TimeoutMs == 0
 	if !blocksInput && len(data) <= admission.MaxChargedSize {
@@ -80,24 +78,20 @@ func (s *stream) enqueueRequest(key admission.Key, data []byte, request *pb.Requ
 	operation := getOperationLabel(getOperation(request))
 	pending.retainData()
 	s.countWaitingRequests(1, blocksInput)
-	waiter := s.resources.execution.enqueue(queued, func(execution grant, waitTime time.Duration, err *pb.Error) {
+	s.resources.execution.enqueue(queued, func(execution grant, waitTime time.Duration, err *pb.Error) {
 		pending.execution, pending.waitTime = execution, waitTime
 		s.resumeRequest(data, pending, operation, err)
 		s.outbox.countBlockingRequests(-1, blocksInput)
 		pending.releaseData()
 	})
-	if waiter == nil {
-		s.countWaitingRequests(-1, blocksInput)
-		pending.releaseData()
-	}
-	return waiter != nil
 }
 
-// estimateServiceTime covers the time of a request in the socket, in the backend and in the outbox.
-func (s *stream) estimateServiceTime() time.Duration {
-	pause := s.getPause()
-	socketTime := pause + s.server.requestPoller.lag.getDuration() + s.inputLag
-	return socketTime + time.Duration(s.resources.executionTime.Load()) + pause
+// getRemainingTime deducts the time of request in the socket and of its response in the outbox. That estimate may be
+// the length of a stall that preceded the request, so it takes at most half of the timeout.
+func (s *stream) getRemainingTime(request *pb.Request) time.Duration {
+	timeout := getTimeout(request)
+	transitTime := 2*s.getPause() + s.server.requestPoller.lag.getDuration() + s.inputLag
+	return timeout - min(transitTime, timeout/2)
 }
 
 func (s *stream) countWaitingRequests(count int64, blocksInput bool) {

@@ -49,6 +49,22 @@ func TestWaitingWritesAreServedInOrder(t *testing.T) {
 	}
 }
 
+func TestConnectionsOfOneClientShareItsTurn(t *testing.T) {
+	const count = 2 * maxRoundLength // The order of connections within a round is undefined.
+	f := startFixture(t, Options{})
+	execution := f.server.streamResources.execution
+	held, _ := execution.tryAcquire(admission.Key{}, admission.ExecutionCapacity)
+	busy, quiet := f.openFramedStream(""), f.openFramedStream("") // Both have the same gateway_seed.
+	sendCommits(t, busy, "a", count, 1, longTimeoutMs)
+	waitUntil(t, "the first connection's commits wait", func() bool { return execution.countWaiters() == count })
+	sendCommits(t, quiet, "a", 1, 1, longTimeoutMs)
+	waitUntil(t, "all commits wait", func() bool { return execution.countWaiters() == count+1 })
+	held.release()
+	if response := receiveResponses(t, quiet, 1)[0]; response.Commit.GetNextIndex() != count+1 {
+		t.Errorf("the last commit got %v, expected next_index %d", response, count+1)
+	}
+}
+
 func TestExpiredRequestsAreRefusedWithoutEffect(t *testing.T) {
 	f := startFixture(t, Options{RequestTimeout: 4 * time.Second})
 	streamCapacity, _ := f.server.streamResources.execution.tryAcquire(admission.Key{}, admission.ExecutionCapacity)

@@ -158,11 +158,7 @@ func (w *writeSink) Deliver(batch *pb.ResponseBatch) {
 			write.execution.refuseWaiters(response.Error)
 		}
 		write.execution.release()
-		report := write.newReport(operationWrite, response.Error)
-		w.stream.server.reportRequest(w.stream.caller, report)
-		if write.hasOwnData && response.Error == nil {
-			w.stream.resources.executionTime.Store(int64(report.duration - report.queueTime))
-		}
+		w.stream.server.reportRequest(w.stream.caller, write.newReport(operationWrite, response.Error))
 	}
 	w.unansweredCount -= len(batch.Responses)
 	w.stream.outbox.Deliver(batch)

@@ -25,7 +25,10 @@ const (
 	checkInterval = 10 * time.Millisecond
 )
 
-var errOverloaded = &pb.Error{Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE, Message: "overloaded", RetryAfterMs: 1000}
+var (
+	errOverloaded   = &pb.Error{Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE, Message: "overloaded", RetryAfterMs: 1000}
+	errRefusedEarly = &pb.Error{Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE, Message: "overloaded", RetryAfterMs: 2000}
+)
 
 // fleetServer replaces package server, whose sockets and goroutines cannot run in virtual time, for one process.
 // It uses the same admission.Queue.
@@ -34,8 +37,6 @@ type fleetServer struct {
 	machine *machine
 	process *simsched.Process
 	queue   *admission.Queue[*fleetAttempt]
-	// executionTime is the time from admission to response of the last commit.
-	executionTime time.Duration
 
 	// packets holds the handlers of the packets that wait in the sockets.
 	packets                 []receivedPacket
@@ -53,11 +54,11 @@ type receivedPacket struct {
 
 // fleetAttempt is one transmission of a call, and its backend.Sink.
 type fleetAttempt struct {
-	call                    *fleetCall
-	target                  *machine
-	server                  *fleetServer
-	sendTime, admissionTime time.Duration
-	grant                   admission.Grant
+	call     *fleetCall
+	target   *machine
+	server   *fleetServer
+	sendTime time.Duration
+	grant    admission.Grant
 }
 
 func newFleetServer(f *fleet, m *machine) *fleetServer {
@@ -114,14 +115,20 @@ func takeBatch[T any](queue *[]T, limit int, hasMore sched.Signal) []T {
 
 func (s *fleetServer) admitAttempt(attempt *fleetAttempt) {
 	route := attempt.call.route
+	timeout := attempt.call.startTime + fleetTimeout - attempt.sendTime
+	// Package server estimates this time from the length of its passes.
+	socketTime := s.fleet.scheduler.Elapsed() - attempt.sendTime
 	request := admission.Request{
 		Key:  admission.Key{Group: route.firstHash, Client: route},
 		Cost: admission.GetExecutionCost(nominalCommitSize), Size: waitingRequestSize + nominalCommitSize,
-		Timeout: attempt.call.startTime + fleetTimeout - attempt.sendTime,
-		// Package server estimates the time in the socket from the length of its passes.
-		ServiceTime: s.executionTime + s.fleet.scheduler.Elapsed() - attempt.sendTime,
+		Timeout: timeout - min(socketTime, timeout/2),
 	}
-	if s.queue.Enqueue(s.process.Elapsed(), request, attempt) == nil {
+	switch err := s.queue.CheckBacklog(request); {
+	case err == nil:
+		s.queue.Enqueue(s.process.Elapsed(), request, attempt)
+	case errors.Is(err, admission.ErrWaitTooLong):
+		s.sendResponse(attempt, errRefusedEarly)
+	default:
 		s.sendResponse(attempt, errOverloaded)
 	}
 }
@@ -133,7 +140,7 @@ func (s *fleetServer) dispatchWaiters() {
 			s.sendResponse(waiter.Value, cmp.Or(cause, errOverloaded))
 			continue
 		}
-		waiter.Value.grant, waiter.Value.admissionTime = waiter.Grant, s.process.Elapsed()
+		waiter.Value.grant = waiter.Grant
 		s.admitted = append(s.admitted, waiter.Value)
 		s.hasAdmitted.Notify()
 	}
@@ -141,10 +148,7 @@ func (s *fleetServer) dispatchWaiters() {
 
 // Deliver implements backend.Sink.
 func (a *fleetAttempt) Deliver(batch *pb.ResponseBatch) {
-	switch err := batch.Responses[0].Error; {
-	case err == nil:
-		a.server.executionTime = a.server.process.Elapsed() - a.admissionTime
-	case err.Code == pb.ErrorCode_ERROR_CODE_NOT_LEADER:
+	if err := batch.Responses[0].Error; err.GetCode() == pb.ErrorCode_ERROR_CODE_NOT_LEADER {
 		a.server.queue.ExpireGroup(a.grant, err)
 	}
 	a.server.queue.Release(a.grant)

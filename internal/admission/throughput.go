@@ -1,0 +1,55 @@
+package admission
+
+import "time"
+
+// minPeriodDuration is longer than the time between two replication rounds of an overloaded node.
+const minPeriodDuration = 500 * time.Millisecond
+
+// throughputMeter measures the admissions from one uninterrupted backlog. Only an admission ends a period, so a stall
+// of any length lies within one period. Each result is the better one of two periods, so a stall changes none.
+type throughputMeter struct {
+	// These fields describe the current period.
+	startTime                              time.Duration
+	offeredCost, admittedCost, refusedCost int
+	// periods holds the last two complete periods, the older one first.
+	periods [2]throughputPeriod
+}
+
+type throughputPeriod struct {
+	// costPerSecond is 0 for a period that has not taken place.
+	costPerSecond float64
+	isOverloaded  bool
+}
+
+func (m *throughputMeter) addAdmission(now time.Duration, cost int) {
+	m.admittedCost += cost
+	duration := now - m.startTime
+	if duration < minPeriodDuration {
+		return
+	}
+	excessCost := m.refusedCost
+	if m.periods[1].isOverloaded {
+		// Refusals pause whenever the throughput rises, because the backlog then grows to its new bound.
+		excessCost = m.offeredCost - m.admittedCost
+	}
+	finished := throughputPeriod{
+		costPerSecond: float64(m.admittedCost) / duration.Seconds(),
+		isOverloaded:  2*excessCost >= m.admittedCost,
+	}
+	*m = throughputMeter{startTime: now, periods: [2]throughputPeriod{m.periods[1], finished}}
+}
+
+// isOverloaded reports whether a third of the requests were refused in one period, and at least a third of the load has
+// been in excess in every later one.
+func (m *throughputMeter) isOverloaded() bool {
+	return m.periods[0].isOverloaded && m.periods[1].isOverloaded
+}
+
+// estimateDuration returns the time in which requests of that total cost are served, or 0 if it is unknown.
+func (m *throughputMeter) estimateDuration(cost int) time.Duration {
+	if m.periods[0].costPerSecond == 0 {
+		return 0
+	}
+	costPerSecond := max(m.periods[0].costPerSecond, m.periods[1].costPerSecond)
+	return time.Duration(float64(cost) / costPerSecond * float64(time.Second))
+}
