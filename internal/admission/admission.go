@@ -35,7 +35,8 @@ const (
 	// releases grow with the disk.
 	maxScaledLimit = 4 << 30
 
-	// burstSeconds sizes the token bucket, in seconds of its rate.
+	// burstSeconds sizes the token bucket, in seconds of its rate. It keeps the tokens that accrue while
+	// a refused SDK backs off, which takes up to 63 ms the first time and 125 ms the second.
 	burstSeconds      = 0.2
 	minimumRetryDelay = 5 * time.Millisecond
 	maximumRetryDelay = 250 * time.Millisecond

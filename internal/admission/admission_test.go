@@ -150,6 +150,27 @@ func TestAdmittedRateFollowsDrainRate(t *testing.T) {
 	}
 }
 
+// The client has one commit in flight, and after a refusal sends nothing for the second backoff of an SDK.
+func TestClientThatBacksOffGetsTheDrainRate(t *testing.T) {
+	const backoff, seconds = 100 * time.Millisecond, 60
+	s := newSimulation(4096*mebibyte, 2, 0.6*inflowRate, 1)
+	s.runUntilThrottled(1)
+	initialBytes, retryTime := s.admittedBytes, s.now
+	for range seconds * time.Second / stepTime {
+		s.advanceStep()
+		for s.now >= retryTime {
+			if !s.offerCommit(commitSize, 0) {
+				retryTime = s.now + backoff + backoff/4
+			}
+		}
+	}
+	ratio := float64(s.admittedBytes-initialBytes) / seconds / s.drainRate
+	t.Logf("admitted/drain is %.2f", ratio)
+	if ratio < 0.95 {
+		t.Error("expected at least 0.95")
+	}
+}
+
 func TestFastDrainRefusesNothing(t *testing.T) {
 	s := newSimulation(256*mebibyte, 2, 3*inflowRate, 1)
 	for range 60 {
