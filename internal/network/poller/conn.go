@@ -46,6 +46,8 @@ type Conn struct {
 	readError      error
 	// pause is the argument of the last PauseInput.
 	pause time.Duration
+	// isPaused is set from the start of a pause to the end of the pass that follows it.
+	isPaused bool
 	// emptyTime is when the connection's goroutine last found no input. It is zero while there is no goroutine.
 	emptyTime time.Time
 }
@@ -157,6 +159,9 @@ func (c *Conn) poll(buffer []byte) int {
 	size := c.handler.HandleInput(input)
 	if size < len(input) {
 		c.remainder = bytes.Clone(input[size:])
+	}
+	if len(input) == 0 {
+		c.pause = 0 // The selector reports the next input sooner than another pause would end.
 	}
 	// This includes a full buffer, after which TLS may hold input that the socket no longer signals.
 	c.needsGoroutine = c.remainder != nil || c.readError != nil || len(input) >= c.poller.options.BulkSize

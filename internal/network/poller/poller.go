@@ -58,6 +58,7 @@ type Poller struct {
 
 	// The polling goroutine owns these fields.
 	ready          []*Conn
+	paused         pausedConnections
 	spareTasks     []func()
 	isPassDue      bool
 	nextPassTime   time.Time
@@ -161,9 +162,11 @@ func (p *Poller) Wait(ctx context.Context, timeout time.Duration) bool {
 		needsPass := p.isPassDue && passDelay <= 0
 		if needsPass {
 			sleepTime = 0
+		} else if passDelay <= 0 {
+			sleepTime = p.paused.limitSleepTime(now, sleepTime)
 		}
 		descriptors := p.sleep(sleepTime, passDelay)
-		if needsPass || len(descriptors) > 0 {
+		if needsPass || len(descriptors) > 0 || passDelay <= 0 && p.paused.hasDueConnection() {
 			p.serveConnections(descriptors)
 		}
 		if p.state.Swap(stateRunning) == stateNotified {
@@ -205,6 +208,7 @@ func (p *Poller) serveConnections(descriptors []int) {
 		}
 	}
 	p.mutex.Unlock()
+	p.ready = p.paused.moveDueConnections(startTime, p.ready)
 	p.polledCount.Store(0)
 	helperCount := max(len(p.ready)/connectionsPerGoroutine, int(p.polledSize.Swap(0))/bytesPerGoroutine)
 	for range min(helperCount, len(p.ready)-1, p.options.MaxHelperCount) {
@@ -212,18 +216,35 @@ func (p *Poller) serveConnections(descriptors []int) {
 	}
 	p.pollReadyConnections()
 	p.helpers.Wait()
-	p.ready = slices.DeleteFunc(p.ready, func(c *Conn) bool {
-		return !c.needsGoroutine && c.pause == 0 || !p.unregister(c)
-	})
+	p.ready = slices.DeleteFunc(p.ready, func(c *Conn) bool { return !p.takeInput(c) })
 	if p.options.FinishPass != nil {
 		p.nextPassTime = startTime.Add(p.options.FinishPass())
 		p.isPassDue = p.nextPassTime.After(startTime)
 	}
+	if len(p.ready) > 0 {
+		p.reassignInputs(time.Now())
+	}
+}
+
+// takeInput returns true if c, which has been polled, is now outside the selector and needs reassignInputs.
+func (p *Poller) takeInput(c *Conn) bool {
+	if c.isPaused {
+		return true
+	}
+	return (c.needsGoroutine || c.pause > 0) && p.unregister(c)
+}
+
+// reassignInputs pauses each connection of p.ready, starts its goroutine or returns it to the selector.
+func (p *Poller) reassignInputs(now time.Time) {
 	for _, c := range p.ready {
-		if c.needsGoroutine {
+		c.isPaused = !c.needsGoroutine && c.pause > 0
+		switch {
+		case c.isPaused:
+			p.paused.addConnection(c, now.Add(c.pause))
+		case c.needsGoroutine:
 			go c.receiveRemainder()
-		} else {
-			time.AfterFunc(c.pause, c.resumeInput)
+		default:
+			c.resumeInput()
 		}
 	}
 	clear(p.ready)
@@ -259,5 +280,9 @@ func (p *Poller) Close() {
 	for _, c := range connections {
 		c.Close()
 	}
+	for _, entry := range p.paused.entries {
+		entry.connection.handler.HandleClose(net.ErrClosed)
+	}
+	p.paused.entries = nil
 	p.runTasks()
 }
