@@ -55,10 +55,6 @@ func (c *Client) enqueueLocked(call *call) {
 		}
 	}
 	call.queue, q.calls = q, append(q.calls, call)
-	if target := c.partitions.findPartition(call.hash); call.startTime.Before(target.refusalEnd) && time.Until(call.deadline) < 2*time.Second {
-		c.failLocked(call, newRequestError(target.refusal))
-		return
-	}
 	c.advanceLocked(q)
 }
 

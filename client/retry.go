@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"math/rand/v2"
-	"os"
 	"time"
 
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -87,9 +86,6 @@ func (c *Client) handleErrorLocked(call *call, details *Error) {
 func (c *Client) handleBackpressureLocked(call *call, reason *Error) {
 	call.failureCount++
 	call.queue.lastError = reason
-	if target := c.partitions.findPartition(call.hash); reason.RetryAfterMs >= 2000 && time.Now().After(target.refusalEnd) {
-		target.refusalEnd, target.refusal = time.Now().Add(localRefusalDuration), reason
-	}
 	delay := max(getBackoff(call.failureCount), addJitter(time.Duration(reason.RetryAfterMs)*time.Millisecond))
 	isFinal := c.options.FailOnBufferFull && !isOverload(reason) || time.Until(call.deadline) < delay+minAttemptDuration
 	if isFinal && !call.isOutcomeUnknown {
@@ -124,5 +120,3 @@ func (c *Client) retryLocked(call *call, reason *Error, delay time.Duration) {
 	}
 	c.advanceLocked(q)
 }
-
-var localRefusalDuration, _ = time.ParseDuration(os.Getenv("X_OFF"))

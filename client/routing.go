@@ -20,8 +20,6 @@ type partition struct {
 	// isLeaderGuessed is set from a failure until a response or an announcement.
 	isLeaderGuessed bool
 	watchTime       time.Time
-	refusalEnd      time.Time
-	refusal         *Error
 
 	// failureCount counts the nodes that have failed since the last one that served the partition.
 	failureCount     int

@@ -150,7 +150,7 @@ func (q *Queue[T]) CheckBacklog(request Request) (err error) {
 	cost := min(group.backlogCost, client.backlogCost*group.waiting.Len())
 	size := min(token.backlogSize, client.backlogSize*group.waiting.Len()*token.waiting.Len())
 	switch {
-	case RefusesEarly == 1 && group.throughput.isOverloaded() && group.throughput.estimateDuration(cost) >= request.Timeout/2:
+	case group.throughput.isOverloaded() && group.throughput.estimateDuration(cost) >= request.Timeout/2:
 		err = ErrWaitTooLong
 	case size >= q.maxBacklogSize:
 		err = ErrBacklogFull
@@ -295,9 +295,6 @@ func (q *Queue[T]) GetBlockingGroups() (keys []any) {
 // hasCapacity applies rule 1 to a group of token that holds groupCost.
 func (q *Queue[T]) hasCapacity(token *owner, groupCost int) bool {
 	tokenLimit := (q.capacity - (q.root.heldCost - token.heldCost) + 1) / 2
-	if Window > 0 && q.capacity == ExecutionCapacity {
-		return token.heldCost < Window*GetExecutionCost(700)
-	}
 	groupLimit := (tokenLimit - (token.heldCost - groupCost) + 1) / 2
 	return groupCost < groupLimit
 }

@@ -34,7 +34,7 @@ func (m *throughputMeter) addAdmission(now time.Duration, cost int) {
 	}
 	finished := throughputPeriod{
 		costPerSecond: float64(m.admittedCost) / duration.Seconds(),
-		isOverloaded:  2*excessCost >= m.admittedCost || Sticky == 1 && m.periods[1].isOverloaded && (excessCost > 0 || m.refusedCost > 0),
+		isOverloaded:  2*excessCost >= m.admittedCost,
 	}
 	*m = throughputMeter{startTime: now, periods: [2]throughputPeriod{m.periods[1], finished}}
 }

@@ -38,9 +38,6 @@ func (c *caller) getConnectionKey() admission.Key {
 // getPartitionKey is for capacity whose release depends on the partition of sessionID.
 func (c *caller) getPartitionKey(routes *pb.Routes, sessionID string) admission.Key {
 	key := admission.Key{Token: c.token.name, Client: c.queueClient}
-	if admission.UsesSeed == 0 {
-		key.Client = c.tracked
-	}
 	index, _ := slices.BinarySearchFunc(routes.GetRoutes(), backend.HashSessionID(sessionID),
 		func(route *pb.Route, hash uint64) int { return cmp.Compare(route.LastHash, hash) })
 	// Unlike a hash, an index below 256 needs no allocation. A split shifts it, which only regroups requests.

@@ -216,7 +216,7 @@ func (l *limiter) dequeueRound() (round []*admission.Waiter[resumeFunction], isF
 		return nil, true
 	}
 	now := time.Since(clockOrigin)
-	for len(round) < admission.RoundLength {
+	for len(round) < maxRoundLength {
 		waiter := l.queue.Dequeue(now)
 		if waiter == nil {
 			break

@@ -3,9 +3,7 @@ package server
 import (
 	"bytes"
 	"cmp"
-	runtimemetrics "runtime/metrics"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/admission"
@@ -141,10 +139,6 @@ func (s *Server) finishRound(r *resources) {
 		run.finish()
 	}
 	isPaced := r.hasAdmitted && r.execution.isShared()
-	if isPaced {
-		defer waitForProcessor()
-	}
-	isPaced = isPaced && admission.FollowsLoop == 1
 	started := make(chan struct{})
 	if isPaced {
 		s.requestPoller.addSubmission(backend.Submission{OnStart: func() { close(started) }})
@@ -157,7 +151,7 @@ func (s *Server) finishRound(r *resources) {
 	if isPaced {
 		pauseDispatcher(started)
 	}
-	if r.hasAdmitted && s.requestPoller.lag.getDuration() >= time.Duration(admission.LagMs)*time.Millisecond {
+	if r.hasAdmitted && s.requestPoller.lag.getDuration() >= maxInputLag {
 		pauseDispatcher(s.requestPoller.lag.passEnd)
 	}
 	r.hasAdmitted = false
@@ -178,34 +172,11 @@ func (s *stream) getPause() time.Duration {
 	if waitingCount == 0 {
 		return 0
 	}
-	pause := time.Duration(s.lastWaitTime.Load() / max(int64(admission.PauseDivisor), waitingCount/pausedBatchLength))
+	pause := time.Duration(s.lastWaitTime.Load() / max(pauseDivisor, waitingCount/pausedBatchLength))
 	return min(pause, maxPause).Truncate(time.Millisecond)
 }
 
 // getTimeout returns the time for which the sender of request waits.
 func getTimeout(request *pb.Request) time.Duration {
 	return min(cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, maxRequestTimeout), maxRequestTimeout)
-}
-
-var nextRoundTime time.Time
-
-func waitForProcessor() {
-	if admission.Rate > 0 {
-		interval := time.Duration(admission.RoundLength) * time.Second / time.Duration(admission.Rate)
-		if time.Since(nextRoundTime) > 2*interval {
-			nextRoundTime = time.Now()
-		}
-		nextRoundTime = nextRoundTime.Add(interval)
-		_ = syscall.Nanosleep(new(syscall.NsecToTimespec(max(0, int64(time.Until(nextRoundTime))))), nil)
-	}
-	samples := []runtimemetrics.Sample{
-		{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"},
-	}
-	for startTime := time.Now(); admission.MaxActiveCount > 0 && time.Since(startTime) < 10*time.Millisecond; {
-		runtimemetrics.Read(samples)
-		if int(samples[0].Value.Uint64()+samples[1].Value.Uint64()) <= admission.MaxActiveCount {
-			return
-		}
-		_ = syscall.Nanosleep(&syscall.Timespec{Nsec: 50_000}, nil)
-	}
 }
