@@ -136,19 +136,22 @@ func copyState(ctx context.Context, job copyJob) (*record, error) {
 // after a newer one exists, so the source has lost that of previous.
 func describeRegressions(previous, created *record) (problems []string) {
 	for _, manifest := range created.manifests {
-		hashRange := format.GetRange(manifest)
-		isNewer := func(other *format.Manifest) bool {
-			order := cmp.Or(cmp.Compare(other.Generation, manifest.Generation),
-				cmp.Compare(other.LastVersion, manifest.LastVersion))
-			return order > 0 && format.GetRange(other).OverlapsRange(hashRange)
-		}
-		if slices.ContainsFunc(previous.manifests, isNewer) {
+		if previous.hasNewerState(manifest) {
 			problems = append(problems, fmt.Sprintf(
 				"partition %v: the source has lost a manifest, and backup %s has a newer state",
-				hashRange, previous.ID))
+				format.GetRange(manifest), previous.ID))
 		}
 	}
 	return problems
+}
+
+// hasNewerState reports whether r has changes in the range of manifest that manifest lacks.
+func (r *record) hasNewerState(manifest *format.Manifest) bool {
+	return slices.ContainsFunc(r.manifests, func(own *format.Manifest) bool {
+		order := cmp.Or(cmp.Compare(own.Generation, manifest.Generation),
+			cmp.Compare(own.LastVersion, manifest.LastVersion))
+		return order > 0 && format.GetRange(own).OverlapsRange(format.GetRange(manifest))
+	})
 }
 
 // claimRepository accepts an empty prefix, or the repository of the source's cluster.

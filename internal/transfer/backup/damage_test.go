@@ -166,3 +166,31 @@ func TestBackupReportsASourceThatIsOlderThanThePreviousBackup(t *testing.T) {
 	}
 	f.requireRestore(LatestID, expected)
 }
+
+func TestPruneKeepsABackupWithANewerStateOfOnePartition(t *testing.T) {
+	f := newFixture(t)
+	f.Split(0)
+	flushSessions(f.Cluster)
+	f.createBackup()
+	olderObjects := f.readObjects(f.Store)
+	flushSessions(f.Cluster)
+	complete, expected := f.createBackup(), f.exportSessions(f.Store)
+	for range 3 {
+		flushSessions(f.Cluster)
+	}
+	source, lostRange := f.cloneStore(f.Store), fmt.Sprint(format.GetRange(f.Partitions[0].GetManifest()))
+	for key := range f.readObjects(source) {
+		if _, isOlder := olderObjects[key]; !isOlder && strings.Contains(key, lostRange) {
+			f.Check(source.Delete(f.ctx, []string{key}))
+		}
+	}
+	f.createBackupOf(source)
+	newest := f.createBackupOf(source)
+
+	result := f.pruneBackups(PruneOptions{KeepCount: 1}, complete.ID, newest.ID)
+	if len(result.Problems) != 1 || !strings.Contains(result.Problems[0], complete.ID) {
+		t.Fatalf("the problems are %q; expected one that names backup %s", result.Problems, complete.ID)
+	}
+	f.requireRestore(complete.ID, expected)
+	f.pruneBackups(PruneOptions{KeepCount: 1}, f.createBackup().ID)
+}

@@ -53,6 +53,33 @@ func (p *pruner) keepLastIntactCopies(ctx context.Context, entries []*catalogEnt
 		}
 		maps.DeleteFunc(remainingKeys, func(key string, _ bool) bool { return !wasDamaged[key] })
 	}
+	return p.keepNewerStates(ctx, entries, newest, isKept)
+}
+
+// keepNewerStates adds to isKept each backup that has a newer state of any partition than newest. If the source loses
+// one partition's manifest, the progress of the others still makes its next backup the newest.
+func (p *pruner) keepNewerStates(
+	ctx context.Context, entries []*catalogEntry, newest *record, isKept map[string]bool,
+) error {
+	for _, entry := range entries {
+		if isKept[entry.id] {
+			continue
+		}
+		candidate, err := readRecord(ctx, p.repository, entry.id)
+		if tree.IsDamage(err) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(newest.manifests, candidate.hasNewerState)
+		if index < 0 {
+			continue
+		}
+		isKept[entry.id] = true
+		p.result.Problems = append(p.result.Problems, fmt.Sprintf("backup %s stays, because it has a newer state of "+
+			"partition %v than the newest backup; make a backup of that state, or run "+
+			"qcommit backup delete --backup %[1]s", entry.id, format.GetRange(newest.manifests[index])))
+	}
 	return nil
 }
 
