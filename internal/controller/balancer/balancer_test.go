@@ -147,6 +147,17 @@ func TestOnlyABusyNodeWithABacklogLosesLoadAndLaterRegainsIt(t *testing.T) {
 	r.expectLeaderCounts(t, 4, 4, 4, 4, 4)
 }
 
+func TestElectionExcusesOnlyANewBacklog(t *testing.T) {
+	for _, before := range []nodeCost{{}, {surcharge: 0.2, isSaturated: true}} {
+		before.timeSinceElection = time.Hour
+		measured := Measurement{Utilization: 1, CommitSeconds: 0.5, HasWonElection: true}
+		after := before.addMeasurement(measured, 0.01, 250*time.Millisecond)
+		if hasRisen := after.surcharge > before.surcharge; hasRisen != before.isSaturated {
+			t.Errorf("the surcharge went from %v to %v", before.surcharge, after.surcharge)
+		}
+	}
+}
+
 func TestPartitionThatOverloadsAnyNodeStaysAlone(t *testing.T) {
 	r := newRing(15, 4, 0.85)
 	r.partitions[0].Weight *= 10

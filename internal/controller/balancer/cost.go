@@ -17,6 +17,7 @@ const (
 	// logarithmic, so a burst hardly counts and an overload counts at once. Otherwise it falls in forgettingTime.
 	adjustmentTime, forgettingTime = 2 * time.Second, time.Minute
 	// settlingTime after a node has won an unplanned election, its backlog may still be that of the failover.
+	// That excuses no node that was already saturated.
 	settlingTime = 2500 * time.Millisecond
 	// A node is saturated from a surcharge of saturatedSurcharge, which can cost it a leadership, until it has none.
 	saturatedSurcharge = 0.1
@@ -53,7 +54,7 @@ type nodeCost struct {
 
 func (n nodeCost) addMeasurement(measured Measurement, medianSeconds float64, elapsed time.Duration) nodeCost {
 	n.timeSinceElection += elapsed
-	if measured.HasWonElection {
+	if measured.HasWonElection && !n.isSaturated {
 		n.timeSinceElection = 0
 	}
 	if measured.WaitsForFollower {
