@@ -32,7 +32,7 @@ func newDevCommand() *cobra.Command {
 		Short: "Run a local cluster and a fake store until interrupted",
 		Long: "Starts each node as its own process, on free loopback ports, and writes DIR/cluster.json when all " +
 			"are ready.\n" +
-			"The same DIR resumes the same cluster. A node that dies is not restarted; " +
+			"The same DIR resumes the same cluster. A node that exits is not restarted; " +
 			"its command in cluster.json does that.",
 		Example: "  qcommit dev --nodes 5 --dir /tmp/cluster -- --flush-interval 2s",
 		RunE: func(command *cobra.Command, arguments []string) (err error) {

@@ -72,7 +72,7 @@ type Waiter[T any] struct {
 //  2. Admission does not depend on the request's own cost, so small requests cannot starve a large one. Each
 //     limit can therefore be exceeded by one request.
 //  3. Waiting requests are admitted round-robin by token, then by group. A group alternates between its oldest
-//     request and round-robin by client, so that neither a busy client nor a quiet one bears the whole delay.
+//     request and round-robin by client, so that the delay is divided between clients of high and low rates.
 //     A request that has already had its turn (Request.IsResumed) comes first.
 //  4. A request expires unless it can be finished within three quarters of its timeout. The group's throughput
 //     predicts the execution time, which counts for at most one quarter.

@@ -133,7 +133,7 @@ func (l *leader) trackNodeErasure(draft *clustermap.Draft, node *clustermap.Node
 	}
 	report := l.observations.reports[node.Id]
 	if report == nil && step.now-l.liveness.observedSince < l.agent.getReportInterval()+2*pollInterval {
-		return // A new leader has not heard from every node yet.
+		return // A new leader has no report from some nodes yet.
 	}
 	isWaiting := func(replica *controllerpb.GroupReport) bool { return replica.WaitReason != "" }
 	isHolder := report == nil || report.HasSetAsideLog || slices.ContainsFunc(report.Groups, isWaiting)

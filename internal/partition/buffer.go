@@ -101,7 +101,7 @@ func getAdmissionSize(write *backend.Write) int64 {
 	return int64(len(write.Payload)+len(write.SessionID)+write.GetMetadataSize()) + recordOverhead
 }
 
-// admit returns buffer_full unless the buffer has room for write.
+// admit returns buffer_full unless the buffer has space for write.
 func (m *Manager) admit(write *backend.Write, sessionBytes int64, quorumFill float64) *pb.Error {
 	retryAfter, isAdmitted := fixedRetryDelay, false
 	size := getAdmissionSize(write)

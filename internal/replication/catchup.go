@@ -13,7 +13,7 @@ import (
 const (
 	// maxCatchUpTime is when a paced follower has been offered the whole log.
 	maxCatchUpTime = 20 * time.Second
-	// maxCatchUpFill is MaxFollowerFill for a lagging follower. The difference has room for the last appends
+	// maxCatchUpFill is MaxFollowerFill for a lagging follower. The difference leaves space for the last appends
 	// of several leaders, which are far larger than those to a current follower.
 	maxCatchUpFill = 1
 )

@@ -12,7 +12,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
-// In a cold start, a quorum of restarted voters continues without having heard from the last voter. No
+// In a cold start, a quorum of restarted voters continues without a report from the last voter. No
 // running process has witnessed their disks, so all of them can be snapshots that are newer than the
 // bucket. The absent voter then has the only copy of acknowledged commits. See journal/cold-starts.md.
 //

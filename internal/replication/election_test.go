@@ -10,7 +10,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
-// newFollowerElection returns the election of a replica that has just heard the leader 1.
+// newFollowerElection returns the election of a replica that has just received a message from the leader 1.
 func newFollowerElection(t *testing.T, replicaID uint64) (*fixture, *election) {
 	f := newFixture(t, replicaID)
 	e := &election{replicaState: &f.replicaState, host: f, group: f}

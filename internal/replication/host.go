@@ -33,7 +33,7 @@ const (
 	// formatVersion is the version of Identity, Checkpoint and Witness.
 	formatVersion = 1
 	identityKey   = "identity"
-	// stallTimeout is the age of an unsynced write at which the node gives up its leaderships.
+	// stallTimeout is the age of an unsynced write at which the node transfers its leaderships.
 	stallTimeout = 400 * time.Millisecond
 )
 

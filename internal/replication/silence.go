@@ -97,7 +97,7 @@ func (h *Host) isKeepaliveOverdue(p *peer) bool {
 		h.now-p.keepalives.silenceStart > timeouts.KeepaliveInterval+timeouts.PeerCheckInterval
 }
 
-// checkPeersIfDue sends keepalives, gives up silent leaders and requests latency samples.
+// checkPeersIfDue sends keepalives, detects silent leaders and requests latency samples.
 func (h *Host) checkPeersIfDue() {
 	lateness := h.now - h.nextPeerCheck
 	if lateness < 0 {

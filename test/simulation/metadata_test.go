@@ -159,7 +159,7 @@ func TestMetadataRequiresEveryNodeToBeUpgraded(t *testing.T) {
 		}
 		s.requireWrite(s.newRename())
 		s.sleep(5 * time.Second)
-		// The restarted nodes have never heard from the third.
+		// The restarted nodes have received no frame from the third.
 		release := s.c.holdDown(false)
 		s.restartWithBinary(s.a, false)
 		s.restartWithBinary(s.b, false)

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// BusyUtilization is the utilization above which a node has no room.
+	// BusyUtilization is the utilization above which a node has no spare capacity.
 	BusyUtilization = 0.75
 	// A slow node has at least slowPressure, so the others take its leaderships only while they stay below that.
 	// Above it, their additional load costs more latency than a slow leader usually does.

@@ -50,7 +50,7 @@ func (m *Map) GetSuccessions() map[uint64][]uint64 {
 }
 
 // estimateCapacities returns the capacity of each active node, relative to a healthy one. A slow or saturated node
-// that leads less than the others has no room: the balancer has left it only what it can serve.
+// that leads less than the others has no spare capacity: the balancer has left it only what it can serve.
 func (m *Map) estimateCapacities(ledWidths map[uint64]float64) map[uint64]float64 {
 	const maxSlowCapacity = 0.75
 	capacities := make(map[uint64]float64, len(m.Nodes))

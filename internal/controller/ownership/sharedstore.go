@@ -40,7 +40,7 @@ func (m *Monitor) VerifySharedStore(ctx context.Context) error {
 	}
 }
 
-// waitForSharedStore gives up once, because a peer without access to the store must not stop flushes.
+// waitForSharedStore times out once, because a peer without access to the store must not stop flushes.
 func (g *Guard) waitForSharedStore(ctx context.Context) error {
 	_, err := g.sharedStoreResult.Wait(ctx, sharedStoreTimeout)
 	if errors.Is(err, sched.ErrTimeout) {

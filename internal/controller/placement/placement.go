@@ -44,7 +44,7 @@ const (
 type Node struct {
 	Zone  string
 	State NodeState
-	// IsFull reports that the node has no room for a replica that only improves the balance.
+	// IsFull reports that the node has no capacity for a replica that only improves the balance.
 	IsFull bool
 }
 

@@ -10,7 +10,7 @@ import (
 const (
 	// A node is congested while its commits take congestionFactor times their recent mean.
 	congestionFactor = 2
-	// The mean follows with latencyTimeConstant, so a higher latency is the new normal after at most 0.7 times that.
+	// latencyTimeConstant is that of the mean. A constant higher latency is congestion for at most 0.7 times as long.
 	latencyTimeConstant = 12 * time.Second
 	// yieldTime is the pause after each step of background work on a congested node. It is far below the time after
 	// which package objstore regards a transfer as stalled.

@@ -102,6 +102,3 @@ func (p *Process) Kill() {
 		current.switchToScheduler()
 	}
 }
-
-// IsKilled reports whether Kill was called.
-func (p *Process) IsKilled() bool { return p.isKilled }

@@ -57,20 +57,20 @@ func TestCancellationWakesWaiterWithoutDelay(t *testing.T) {
 func TestKilledTaskIsUnwoundOnlyAfterSimulation(t *testing.T) {
 	var events []string
 	runSimulation(t, 1, func(main *simsched.Process) {
-		victim := main.Scheduler().NewProcess("victim")
-		victim.Go(func() {
+		killedProcess := main.Scheduler().NewProcess("killedProcess")
+		killedProcess.Go(func() {
 			defer func() { events = append(events, "unwound") }()
-			defer sleep(victim, time.Second)
-			sleep(victim, 2*time.Second)
+			defer sleep(killedProcess, time.Second)
+			sleep(killedProcess, 2*time.Second)
 			events = append(events, "resumed")
 		})
-		victim.Go(func() {
-			sleep(victim, time.Second)
-			victim.Kill()
+		killedProcess.Go(func() {
+			sleep(killedProcess, time.Second)
+			killedProcess.Kill()
 			events = append(events, "survived")
 		})
 		sleep(main, time.Minute)
-		victim.Go(func() { events = append(events, "started") })
+		killedProcess.Go(func() { events = append(events, "started") })
 		sleep(main, time.Minute)
 		events = append(events, "finished")
 	})

@@ -15,9 +15,9 @@ const (
 	// actual time is random and up to twice that, because the checks also sample latencies, and CPU quotas
 	// are periodic.
 	PeerCheckInterval = 25 * time.Millisecond
-	// NodeSilence is the least time without a keepalive after which followers give up a leader.
+	// NodeSilence is the least time without a keepalive after which followers regard a leader as failed.
 	NodeSilence = 175 * time.Millisecond
-	// LeaderSilence is the time without a Raft message after which a follower gives up its leader. A closed
+	// LeaderSilence is the time without a Raft message after which a follower starts an election. A closed
 	// connection has the same effect at once.
 	LeaderSilence = 450 * time.Millisecond
 	// IdleTickInterval and IdleLeaderSilence apply to an idle node.

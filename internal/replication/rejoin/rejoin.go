@@ -32,7 +32,7 @@ type Report[N Number] struct {
 	HasCheckedBucket bool
 }
 
-// Voter is what a replica has heard from another voter since its check started. The zero value is nothing.
+// Voter is what a replica has received from another voter since its check started. The zero value is nothing.
 type Voter[N Number] struct {
 	Report[N]
 	HasReported bool

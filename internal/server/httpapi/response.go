@@ -58,7 +58,7 @@ func (s *Server) writeBody(writer http.ResponseWriter, httpStatus int, contentTy
 	_ = s.writeChunks(writer, body) // After a failed write, net/http closes the connection.
 }
 
-// writeChunks gives up on a client that does not read TransferChunkSize bytes within the stall timeout.
+// writeChunks fails if the client does not read TransferChunkSize bytes within the stall timeout.
 func (s *Server) writeChunks(writer http.ResponseWriter, body []byte) error {
 	controller := http.NewResponseController(writer)
 	for chunk := range slices.Chunk(body, s.options.TransferChunkSize) {

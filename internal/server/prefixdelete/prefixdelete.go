@@ -6,8 +6,8 @@
 //
 //  1. A session that was updated after the start is skipped, unless its oldest message is from before the start.
 //  2. Every delete has the operation's ID as its commit ID, so it takes effect at most once per session ID. That
-//     covers a session that is recreated between the list and the delete. An expected version would do so too,
-//     but would never delete a session that gets commits continuously.
+//     protects a session that was recreated after another attempt had deleted it. An expected version would do so
+//     too, but would never delete a session that gets commits continuously.
 package prefixdelete
 
 import (

@@ -15,7 +15,7 @@ import (
 const maxQuarantinedCount = 16 << 10
 
 // getDamageLimit returns how many objects the output may quarantine: those of the input runs, and as many
-// more as the manifest has room for.
+// more as the manifest has space for.
 func (i *MergeInput) getDamageLimit() int {
 	limit := max(0, maxQuarantinedCount-len(format.GetQuarantinedObjects(i.Manifest.Runs...)))
 	for _, reader := range i.Runs {
