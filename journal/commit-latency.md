@@ -24,13 +24,13 @@ Later, with prefaulting and a quiet host:
 
 | Attempt | `append`, 150,000/s | Conclusion |
 | --- | --- | --- |
-| Default | 3.06/9.34; another sitting 3.50/10.8, 2.56/7.04, 2.58/6.98 | |
+| Default | 3.06/9.34; another series of runs 3.50/10.8, 2.56/7.04, 2.58/6.98 | |
 | Data on tmpfs | 1.10/5.09 | The disk is the largest item. |
 | No garbage collection (`GOGC=off`, 12 GiB limit) | 3.79/20.5 | Wrong guess that collections make the tail. A growing heap costs more. |
 | `GOMAXPROCS=8` on 4 cores | 2.35/6.53 | 0.5 ms less p99 in one run, for 15% more CPU. Not adopted. |
 
 At 300,000/s the syncs average 5.6 ms and the cluster completes 249,000/s. On tmpfs it keeps up, but at 5.6/268 with
-9.7 of 12 cores busy, so a faster disk alone does not meet T3. No fix followed from this.
+9.7 of 12 cores busy, so a faster disk alone does not give ten times the best peer's rate. No fix followed from this.
 A node's profile under overload (contended host) has no dominant function: the event loop 25%, request intake 22% (13% of
 the total validates compressed payloads), flush 10%. By leaf function: system calls 20%, copies 10%, CRC 5%.
 Next to try: cheaper payload validation, and one disk per node.
@@ -40,8 +40,8 @@ nears 10 ms. That is the likely reason why p99 jumps from tens of milliseconds t
 
 ## Runs lost to the host
 
-Three of five sittings had other tenants taking up to about half of the VM's cores, and syncs took up to 28 ms. We first blamed
-first-touch page faults, but prefaulted sittings had it too. Record steal time with each run, and stop early when it is high.
+Three of five series of runs had other tenants taking up to about half of the VM's cores, and syncs took up to 28 ms. We first blamed
+first-touch page faults, but prefaulted series of runs had it too. Record steal time with each run, and stop early when it is high.
 These runs support no comparison:
 
 | Attempt | Result | Steal time (s) |
@@ -59,8 +59,8 @@ These runs support no comparison:
 | PostgreSQL at 60,000/s | 469/2,084 | About 70 |
 | Valkey at 10,000/s | 9.1/170 | At most 25 |
 
-etcd 3.4.16 and NATS did not come up in that sitting; we did not find out why. Compression has no ablation. Random payloads,
-which are stored uncompressed, give 2.40/7.01 at 100,000/s against 2.16/5.44 for text in another sitting.
+etcd 3.4.16 and NATS did not come up in that series of runs; we did not find out why. Compression has no ablation. Random payloads,
+which are stored uncompressed, give 2.40/7.01 at 100,000/s against 2.16/5.44 for text in another series of runs.
 The tail with 500 clients (2.1/18.6) is not explained.
 
 ## Between VMs
@@ -83,7 +83,7 @@ The tail with 500 clients (2.1/18.6) is not explained.
 
 "That" is the client sleep of 0.7 ms. Sleeping to form larger batches gains nothing beyond the variation. A server spent 38%
 of its 4 cores in the kernel, the network tunnels took one core, and qcommit took 1.2 with no dominant function (system calls
-19%). Proposal to commit averaged 4.0 to 4.8 ms with a sync of 1.0 ms. T2 is missed. The 2-hop path for a single writer
+19%). Proposal to commit averaged 4.0 to 4.8 ms with a sync of 1.0 ms. A p99 under 10 ms is missed. The 2-hop path for a single writer
 does not meet it either: see [two-hop.md](two-hop.md).
 
 ## Five minutes of `remnant`

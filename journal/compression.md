@@ -67,7 +67,7 @@ table. The table has 256 KiB whatever the input's size, and goroutines move betw
 The library has no option for a smaller one. The delay queued the commits behind it, and was most of the generator's lag.
 
 From 2 to 16 KiB, content now gets Zstandard only if `s2.EstimateBlockSize` says that matches alone halve it. Other
-content gets Huffman coding. Single runs of `remnant` in one sitting, 12 s each:
+content gets Huffman coding. Single runs of `remnant` in one series of runs, 12 s each:
 
 | | Generator lag, p99 (ms) | Commit p99 (ms) | Generator cores | WAL MB/s, all nodes |
 | --- | --- | --- | --- | --- |

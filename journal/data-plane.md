@@ -7,7 +7,7 @@ commit of `fleet`. Its p99 was 23, 26 and 51 ms in three runs, beside 1.3 to 1.5
 messages and syncs. Each connection had several goroutines, and each commit woke about six of them.
 
 Figures below are p50/p99 in ms and node CPU per commit, for `fleet` at 30,000/s on 3 nodes of 4 cores, without prefaulting.
-They are single runs of 10 to 15 s. Rows of one table come from one sitting; equal configurations differ by 20% in p99.
+They are single runs of 10 to 15 s. Rows of one table come from one series of runs; equal configurations differ by 20% in p99.
 
 ## What a commit costs on this hardware
 
@@ -107,7 +107,7 @@ more than that between the two runs. They share it because that halves the conne
 
 ## Result
 
-`8691257` against the release and the baseline, alternately in one sitting: `fleet` for 25 s, without prefaulting. Each build has
+`8691257` against the release and the baseline, alternately in one series of runs: `fleet` for 25 s, without prefaulting. Each build has
 its own SDK and the same load generator. Steal was at most 0.05 cores, except for 0.35 in the first run of `73c4f65`.
 
 | Build | p50/p99 | CPU | System calls | Generator's p99 delay |

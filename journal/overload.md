@@ -58,7 +58,7 @@ A `CommitAsync` loop that is slower than `MaxInFlightCount` per second above the
   of 800 ms while 10,000 connected came from first accesses to memory in the hypervisor; prefaulted, it was 31 ms.
 - With a limit of 1,024 open files and 4,500 idle connections of five kinds, a node used 757, stayed ready and flushed.
 
-## The release, in the same sitting
+## The release, in the same series of runs
 
 One run each, with the commands of docs/benchmarks.md. In overload it acknowledged 107,000 to 128,000/s for 5 s, in large batches
 with a p99 above 500 ms, and then collapsed to almost nothing; 5 s afterwards another client's p99 was still 4 s. So the latency

@@ -39,13 +39,13 @@ Tasks reached 19,690 commits/s in that run. The rest of the gap was not profiled
 open. The goals were twice the commits and loads of `73c4f65`, and a lone commit within 0.3 ms of the Go SDK's.
 
 Figures are from `sdk/python/benchmark.py` on one core, against three nodes of three cores, in alternating runs. Other
-jobs kept the load average at 20 to 60 on 32 cores, and the same code varied by up to 50% between sittings.
+jobs kept the load average at 20 to 60 on 32 cores, and the same code varied by up to 50% between series of runs.
 
 | Case | `73c4f65` | New |
 | --- | --- | --- |
 | Commits/s, 256 tasks | 24,392, 23,033, 26,643 | 49,797, 55,496, 51,949 |
 | Its CPU, µs | 39.9, 43.1, 33.6 | 18.8, 15.9, 17.0 |
-| 256 tasks, a later sitting with the final code | 16,026, 20,688, 33,079 | 48,167, 34,823, 58,534 |
+| 256 tasks, a later series of runs with the final code | 16,026, 20,688, 33,079 | 48,167, 34,823, 58,534 |
 | Its CPU, µs | 39.5, 47.8, 24.8 | 17.6, 21.9, 13.4 |
 | 64 tasks, limited by latency | 8,596, 13,622, 15,731 | 18,611, 21,087, 24,755 |
 | 256 threads | 11,593, 12,296, 11,980 | 24,749, 25,656, 25,811 |
@@ -88,9 +88,9 @@ blocked forever.
 ### A lone commit
 
 Separate runs of 0.4 s were too noisy. Here long-lived processes took turns of 25 commits, in random order. Medians in
-ms, of the three thirds of a sitting:
+ms, of the three thirds of a series of runs:
 
-| Client | First sitting | Second sitting | CPU in the first, µs |
+| Client | First series | Second series | CPU in the first, µs |
 | --- | --- | --- | --- |
 | Go, which has direct acknowledgments | 1.00, 1.25, 1.45 | 1.21, 1.26, 1.31 | |
 | asyncio, `73c4f65` | 1.76, 2.45, 2.62 | 2.09, 2.13, 2.19 | 720 |

@@ -74,7 +74,7 @@ during a rebuild on 100 VMs with 46 s of backlog had a p99 of 0.6 to 2.5 s.
 | Fewer clients for larger batches: 5 load VMs at 300,000/s, 2 at 100,000/s | The node VMs fell from 81% to 73% busy at 300,000/s, but the load VMs saturated (p50 157 and 148 ms), so the comparison is inconclusive. |
 | A CPU profile of one node at 300,000/s | 34% system calls, no other hot function. `top` under `append` showed the node at 57% of a core, and the tunnel with its kernel threads at about 80%. |
 | 3 nodes at 40,000/s, 10 at 120,000/s, 30 at 300,000/s | 38,800, 114,000 and 235,000/s acknowledged; p99 0.6, 1.2 and 3.9 s |
-| T2, an earlier run on the same VMs | p50 9.2 and p99 58 ms; 5.3 and 16 ms at 1,000/s |
+| `remnant` on 5 nodes, an earlier run on the same VMs | p50 9.2 and p99 58 ms; 5.3 and 16 ms at 1,000/s |
 | `status` and `list` from the store VM during the overload of 1,000 nodes | Timed out, as did `flush`. That VM's link was saturated: after the load, `status` still failed there, and took 86 ms from another VM. |
 
 ## Congestion collapse of the store link
@@ -169,7 +169,7 @@ whole core. None did in the run without it.
 The cause was that `make` clears the whole advised region if its first page was used before. The region is now allocated without
 clearing (`TestAllocationAfterUsedPagesIsNotMapped`). Nodes with fewer than 4 cores no longer get extra Go processors.
 
-A later sitting compared three builds on the same 100 VMs, with 12 load VMs and 3 stores.
+A later series of runs compared three builds on the same 100 VMs, with 12 load VMs and 3 stores.
 
 | Build | Commits/s | Worst second before | After | Last election | Peak memory: median, highest |
 | --- | --- | --- | --- | --- | --- |

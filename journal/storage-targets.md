@@ -6,7 +6,7 @@ below is one run of `qcommit bench --workload remnant --fail-on-buffer-full`, wi
 
 ## Garbage collection with a full buffer
 
-RSS met T11 from the start, because the Go memory limit (1,348 MiB) enforces it. That hid the cost: a heap
+RSS stayed under 1.5 GiB from the start, because the Go memory limit (1,348 MiB) enforces it. That hid the cost: a heap
 profile at a full buffer showed 1,210 MB live, of which 510 were memtable indexes, 350 log entries, 190 the
 commit cache and 96 object buffers.
 
