@@ -192,6 +192,7 @@ func TestSidebarOverHTTP(t *testing.T) {
 		{"list", `{"order":"recent","limit":1}`, 200, `{"sessions":[{"session_id":"u/a"`},
 		{"list", `{"order":"newest"}`, 400, `order is \"newest\"`},
 		{"list", `{"order":"recent","cursor":"u/a"}`, 400, "with this order"},
+		{"list", `{"prefix":"u/","cursor":"7ff99b7054e13814u/a"}`, 400, "with this order"},
 		{"commit", `{"session_id":"u/a","clear_metadata":true}`, 200, "version"},
 		{"list", `{"prefix":"u/"}`, 200, `Z"}]}`},
 		{

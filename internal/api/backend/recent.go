@@ -59,6 +59,16 @@ func ValidateCursor(order pb.ListOrder, cursor string) *pb.Error {
 	return nil
 }
 
+// isRecentCursor reports whether cursor can only come from a list of prefix by recency. It is also a valid session ID,
+// so a list by ID would repeat or omit sessions.
+func isRecentCursor(cursor, prefix string) bool {
+	if cursor == "" || strings.HasPrefix(cursor, prefix) {
+		return false
+	}
+	key, err := ParseRecentCursor(cursor)
+	return err == nil && strings.HasPrefix(key.SessionID, prefix)
+}
+
 func newCursorError(cursor string) *pb.Error {
 	return NewInvalidArgumentError("cursor %.100q is invalid; expected the cursor of a list response with this order",
 		cursor)

@@ -95,6 +95,9 @@ func ValidateListPartition(request *pb.ListPartitionRequest) *pb.Error {
 	if request.Order != pb.ListOrder_LIST_ORDER_UNSPECIFIED {
 		return ValidateCursor(request.Order, request.AfterSessionId)
 	}
+	if isRecentCursor(request.AfterSessionId, request.Prefix) {
+		return newCursorError(request.AfterSessionId)
+	}
 	return validateIdentifier("after_session_id", request.AfterSessionId, MaxSessionIDSize)
 }
 
