@@ -96,11 +96,12 @@ func (f *deleteFlags) deletePrefix(command *cobra.Command, cluster *client.Clien
 		"matched_count": total.MatchedCount, "deleted_count": total.DeletedCount,
 		"skipped_count": total.SkippedCount, "dry_run": f.isDryRun,
 	}
-	if total.SkippedCount > 0 {
-		return f.printResult(command, result, "deleted %d sessions, and kept %d that were created or replaced "+
-			"after the start", total.DeletedCount, total.SkippedCount)
+	err = f.printResult(command, result, "deleted %d sessions", total.DeletedCount)
+	if err != nil || total.SkippedCount == 0 || f.isDryRun {
+		return err
 	}
-	return f.printResult(command, result, "deleted %d sessions", total.DeletedCount)
+	return fmt.Errorf("%d sessions remain, because they were written after the start and have no readable message "+
+		"from before it; stop their writers and repeat the command", total.SkippedCount)
 }
 
 // confirmPrefix returns the cursor that deletes the sessions whose count the user has confirmed.
