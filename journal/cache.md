@@ -79,7 +79,26 @@ Another cost: the scrub can store a damaged object again only while it is in mem
 - It kept fetched commits only in memory, which left a resumed session colder than before.
 - It shrank only below 2 GiB of free space. On a large disk the buffer refuses commits before that.
 
-### Open
+## Gaps
 
-A replica lacks what was flushed before it arrived or while it was down, until it has fetched it once. Reading such a gap from
-another replica's cache would close it during an outage too.
+A replica lacked what was flushed before it arrived or while it was down. After a rolling restart every node had such a gap, so the
+next outage failed reads of live sessions.
+
+| Option | Result |
+| --- | --- |
+| Each replica downloads what it lacks | Chosen. By itself it is too late for an outage that begins within minutes, and for a rebuild during one. |
+| A read asks the other replicas | Chosen too. By itself it fails once each replica has missed a truncation of the session, or was replaced. |
+| Warming from the other replicas | Not built. It would work during an outage, but needs one random disk read on a busy node per session and flush. |
+| A read asks the other replicas before the store | Rejected on paper. Every cold read would wait for them, and for the timeout of one that is down. |
+
+A pass compares the cache's index with the newest runs, so no list of gaps has to be stored or kept right across merges and splits.
+
+Wrong guess: that two running replicas always have everything between them after a rolling restart. The first scenario showed that a
+replica which misses a truncation cannot prove its older messages, and drops them.
+
+## Cold reads did not regress
+
+The year benchmark reported 4 to 5 GETs for a session of 1 MB, where `51fb73e` had published 1.1 on average. Its model had changed:
+sessions now span 190 flushes instead of 4 (years-of-data.md). `BenchmarkPolicy` gives the same counts for `51fb73e` and today's code: a
+p50 and p90 of 2 and 3 for sessions of 170 s, and of 3 and 6 for 30 minutes. Fewer GETs need more than 3 uploads per byte, or the
+fan-in of 32 that compaction-policy.md rejected.

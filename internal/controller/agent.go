@@ -36,6 +36,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/storage/commitcache"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -70,6 +71,8 @@ type AgentOptions struct {
 	Partitions Partitions
 	// ReadIndexPages reads a local index file for another replica.
 	ReadIndexPages func(file *formatpb.IndexFile, offset int64) ([]byte, error)
+	// ReadCachedCommits reads the disk cache for another replica.
+	ReadCachedCommits commitcache.ReadFunc
 	// MeasureCPU, unless it is nil, returns the used fraction of the available CPU time since its last call.
 	MeasureCPU func() float64
 	// GetCacheErasedUntil is commitcache.Cache.GetErasedUntil.
@@ -122,7 +125,7 @@ type Agent struct {
 	clusterID       atomic.Uint64
 	hasRunAsMember  atomic.Bool
 	storeProbeCount atomic.Int32
-	indexReadCount  atomic.Int32
+	peerReadCount   atomic.Int32
 	machineState    atomic.Pointer[machineState]
 	// plannedMap passes the initial map from the joining task to the agent's task.
 	plannedMap atomic.Pointer[clustermap.Map]
@@ -256,8 +259,8 @@ func (a *Agent) handleInbox(ctx context.Context, tasks *sched.Group) {
 			a.joiner.HandleJoinRequest(content.Invitation.GetClusterId(), message.FromAddress)
 		case *controllerpb.ControlMessage_Probe:
 			a.handleProbe(ctx, tasks, message)
-		case *controllerpb.ControlMessage_ReadIndexPages:
-			a.handleIndexPagesRequest(tasks, message)
+		case *controllerpb.ControlMessage_ReadIndexPages, *controllerpb.ControlMessage_ReadCachedCommits:
+			a.handlePeerRead(ctx, tasks, message)
 		case *controllerpb.ControlMessage_CompareLog:
 			a.handleCompareLog(ctx, tasks, message)
 		case *controllerpb.ControlMessage_AbandonmentStep:

@@ -25,6 +25,7 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/backlog"
 	"github.com/qcommit/qcommit/internal/storage/cache"
 	"github.com/qcommit/qcommit/internal/storage/commitcache"
+	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -139,7 +140,10 @@ func (n *Node) open() (err error) {
 		ReadFromPeers: func(ctx context.Context, file *formatpb.IndexFile, offset int64) ([]byte, error) {
 			return n.agent.FetchIndexPages(ctx, file, offset)
 		},
-		Layout: c.Layout, GenerateKey: c.GenerateKey, DiskCache: n.diskCache,
+		ReadPeerCaches: func(ctx context.Context, id string, version, low, high uint64) ([]format.Commit, error) {
+			return n.agent.FetchCachedCommits(ctx, id, version, low, high)
+		},
+		Layout: c.Layout, GenerateKey: c.GenerateKey, DiskCache: n.diskCache, Scheduler: n.scheduler,
 		Runtime: c.Runtime, FS: c.FS, Store: store, Cache: n.cache, IndexCacheSize: c.MemoryCacheSize / 7,
 		Logger: c.Logger, Registerer: c.Registerer,
 	}); err != nil {
@@ -174,7 +178,7 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 		IsMetadataEnabled:   func() bool { return n.agent.IsMetadataEnabled() },
 	})
 	n.agent, err = controller.NewAgent(controller.AgentOptions{
-		ReadIndexPages: n.trees.ReadIndexPages, MeasureCPU: c.MeasureCPU,
+		ReadIndexPages: n.trees.ReadIndexPages, ReadCachedCommits: n.diskCache.ReadForPeer, MeasureCPU: c.MeasureCPU,
 		Runtime: c.Runtime, FS: c.FS, Store: c.Store, Network: c.Network, Host: n.host, Partitions: n.partitions,
 		Log: n.log, Logger: c.Logger, Registerer: c.Registerer,
 		Address: c.Address, HTTPAddress: c.HTTPAddress, Zone: c.Zone, Seeds: c.Seeds,

@@ -120,17 +120,20 @@ func (p *partition) startCacheFill(sealIndex uint64) {
 		return
 	}
 	queue.sealIndex = fill.memtables[len(fill.memtables)-1].sealIndex
+	if fill.memtables[0].isSpilled {
+		p.requestWarming(queue.sealIndex) // Without findPreviousHead, a truncation drops the earlier messages.
+	}
 	if !m.shouldFillCache() {
-		fill.discardMemtables(fill.memtables[fill.copiedCount:]...)
+		p.discardCacheFill(fill.memtables[fill.copiedCount:]...)
 		return
 	}
 	queue.tasks = slices.DeleteFunc(queue.tasks, func(task *cacheFillTask) bool { return task.finished.IsSet() })
 	predecessor := queue.findLastTask(sealIndex)
-	queue.tasks = append(queue.tasks, fill.startTask(predecessor))
+	queue.tasks = append(queue.tasks, p.startCacheFillTask(fill, predecessor))
 }
 
-func (f *cacheFill) startTask(predecessor *cacheFillTask) *cacheFillTask {
-	m := f.manager
+func (p *partition) startCacheFillTask(f *cacheFill, predecessor *cacheFillTask) *cacheFillTask {
+	m := p.manager
 	ctx, cancel := context.WithCancel(m.ctx)
 	task := &cacheFillTask{f.memtables[f.copiedCount].startIndex, cancel, sched.NewFuture[struct{}](m.options.Runtime)}
 	if f.previous != nil {
@@ -141,7 +144,7 @@ func (f *cacheFill) startTask(predecessor *cacheFillTask) *cacheFillTask {
 		predecessor.waitOrCancel(ctx, sched.NoTimeout)
 		for index := f.copiedCount; index < len(f.memtables); index++ {
 			if err := f.copyMemtable(ctx, index); err != nil {
-				f.discardMemtables(f.memtables[index])
+				m.host.Post(func() { p.discardCacheFill(f.memtables[index]) })
 			}
 			f.log.UnpinEntries(f.memtables[index].sealIndex)
 		}
@@ -153,10 +156,11 @@ func (f *cacheFill) startTask(predecessor *cacheFillTask) *cacheFillTask {
 	return task
 }
 
-// discardMemtables leaves the commits of tables to be read from the store.
-func (f *cacheFill) discardMemtables(tables ...*memtable) {
+// discardCacheFill leaves the commits of tables to the warming of the cache.
+func (p *partition) discardCacheFill(tables ...*memtable) {
 	for _, table := range tables {
-		f.manager.options.DiskCache.CountDiscardedBytes(table.size)
+		p.manager.options.DiskCache.CountDiscardedBytes(table.size)
+		p.requestWarming(table.sealIndex)
 	}
 }
 

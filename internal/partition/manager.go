@@ -247,6 +247,7 @@ func (m *Manager) StartIteration() {
 	m.updateIndexFill()
 	m.metrics.update(m)
 	m.isFlushLate.Store(m.backlogFill > minLateFill || slices.ContainsFunc(m.partitions, (*partition).isFlushLate))
+	m.advanceCacheWarming()
 	// A canceled job leaves files that no later change of an idle partition would remove.
 	m.hasUnusedFiles = m.hasUnusedFiles || m.host.Now()-m.lastFileRemoval >= m.options.Trees.GetUnopenedFileLifetime()
 	if m.hasUnusedFiles && !slices.ContainsFunc(m.partitions, func(p *partition) bool { return p.tree == nil }) {

@@ -12,7 +12,7 @@ type metrics struct {
 	writes, refusals, flushes, fragments, expirations  prometheus.Counter
 	bufferedBytes, bufferFill, oldestUnflushed         prometheus.Gauge
 	republications                                     prometheus.Counter
-	mismatches, writableBytes                          prometheus.Gauge
+	mismatches, writableBytes, warmingReplicas         prometheus.Gauge
 	indexFill, secondsUntilFull, secondsUntilDrained   prometheus.Gauge
 	queueDuration, replicationDuration                 prometheus.Observer
 	damagedObjects, damagedSessions, failingPartitions prometheus.Gauge
@@ -38,6 +38,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			"Partitions led by this node whose log is older than the bucket, or newer than its objects."),
 		writableBytes: newGauge("qcommit_disk_available_bytes",
 			"Disk space that the log can still use, without its reserve."),
+		warmingReplicas: newGauge("qcommit_cache_warming_replicas",
+			"Local replicas whose live sessions may have gaps in the disk cache."),
 		indexFill: newGauge("qcommit_index_fill_ratio", "Used fraction of the index's limit."),
 		secondsUntilFull: newGauge("qcommit_buffer_time_until_full_seconds",
 			"Time until a growing backlog fills the buffer, or +Inf."),
@@ -65,14 +67,18 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 
 func (s *metrics) update(m *Manager) {
 	var oldestAge time.Duration
-	mismatchCount := 0
+	mismatchCount, warmingCount := 0, 0
 	for _, p := range m.partitions {
+		if p.needsWarming() {
+			warmingCount++
+		}
 		if f := p.flusher; f != nil && (f.lineage.divergence != "" || f.lineage.bucketGap != "") {
 			mismatchCount++
 		}
 		oldestAge = max(oldestAge, p.getReportedUnflushedAge())
 	}
 	s.updateMaintenance(m)
+	s.warmingReplicas.Set(float64(warmingCount))
 	s.bufferedBytes.Set(float64(m.bufferedBytes))
 	s.writableBytes.Set(float64(max(0, m.writableBytes)))
 	s.mismatches.Set(float64(mismatchCount))

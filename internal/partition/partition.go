@@ -61,6 +61,7 @@ type partition struct {
 
 	lineage    lineageState
 	cacheFills cacheFillQueue
+	warming    cacheWarming
 
 	queue []queuedWrite
 	// writer and flusher are nil unless the replica is leading.
@@ -103,6 +104,7 @@ func (p *partition) Restore(index uint64, state []byte) error {
 	p.manifest, p.published, p.unpublished = manifest, manifest, nil
 	p.memtables, p.lastVersion = []*memtable{newMemtable(index, nil)}, manifest.LastVersion
 	p.backlog, p.checkpoint = newPartitionBacklog(p.manager.ctx), manifest
+	p.requestWarming(index)
 	p.openPublishedTree()
 	return nil
 }
@@ -113,6 +115,9 @@ func (p *partition) releaseState() {
 		p.cancelOpen = nil
 	}
 	p.cacheFills.cancelTasks()
+	if p.warming.cancelStep != nil {
+		p.warming.cancelStep()
+	}
 	p.replaceTree(nil)
 	p.releaseBacklog()
 	p.lastReleased = nil

@@ -2,6 +2,10 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/qcommit/qcommit/client"
@@ -46,5 +50,41 @@ func TestSessionsStayReadableThroughOutageFailoverAndRestarts(t *testing.T) {
 		f.runTurns(histories)
 	}
 	f.restartAllNodes()
+	f.runTurns(histories)
+}
+
+// waitForWarmCaches requires that each replica has applied the last flush.
+func (f *fixture) waitForWarmCaches() {
+	f.t.Helper()
+	for _, node := range f.Nodes {
+		waitUntil(f.ctx, f.t, func() error {
+			metrics := f.fetchHTTPText(node, http.MethodGet, "/metrics", "")
+			if !strings.Contains(metrics, "qcommit_cache_warming_replicas 0\n") {
+				return fmt.Errorf("%s is warming its disk cache", node.GRPCAddress)
+			}
+			return nil
+		})
+	}
+}
+
+// Only the first node keeps its cache. It has downloaded what it missed, and the other leaders read from it.
+func TestSessionsStayReadableInOutageAfterRollingRestart(t *testing.T) {
+	f := startFixture(t)
+	requireNoError(t, devcluster.WaitUntilRepaired(f.ctx, f.Nodes))
+	histories := make([][]string, 20)
+	for _, node := range f.Nodes {
+		requireNoError(t, node.Stop())
+		f.runTurns(histories)
+		f.flushAll()
+		requireNoError(t, node.Start(), devcluster.WaitUntilRepaired(f.ctx, f.Nodes))
+	}
+	f.waitForEmptyBuffers()
+	f.waitForWarmCaches()
+	requireNoError(t, f.Store.UpdateFaults(f.ctx, func(faults *fakestore.Faults) { faults.Down = true }))
+	for _, node := range f.Nodes[1:] {
+		node.Kill()
+		requireNoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "cache")))
+		requireNoError(t, node.Start(), node.WaitUntilReady(f.ctx))
+	}
 	f.runTurns(histories)
 }

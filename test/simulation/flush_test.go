@@ -81,18 +81,17 @@ func TestBufferIsKeptUntilManifestIsPublished(t *testing.T) {
 }
 
 func TestReadSurvivesCollectionOfItsObjects(t *testing.T) {
-	runScenario(t, useShortErasure, func(s *scenario) {
+	configure := func(s *settings) {
+		useShortErasure(s)
+		s.DiskCacheSize = 0
+	}
+	runScenario(t, configure, func(s *scenario) {
 		const getDelay = 20 * time.Second
 		s.commitToAllSessions()
 		lastIndex := s.a.getReplica(0).GetStatus().LastIndex
 		s.requireFlush()
 		s.waitForSyncedCheckpoints(lastIndex) // A restarted leader would otherwise serve the read from its log.
 		s.loseAllPower()
-		for _, m := range s.machines {
-			if err := m.disk.Remove("cache"); err != nil {
-				s.fail("remove the cache files: %w", err)
-			}
-		}
 		s.assignRoles()
 		var delayedKey string
 		s.store.intercept = func(call storeCall) (outcome storeOutcome) {

@@ -101,12 +101,61 @@ func TestSessionStaysReadableAfterTruncationInOutage(t *testing.T) {
 	})
 }
 
+// runRollingRestart calls duringDowntime while each of the machines is down.
+func (s *scenario) runRollingRestart(duringDowntime func()) {
+	for _, m := range s.machines {
+		restart := m.holdDown(s.random.drawChance(0.5))
+		duringDowntime()
+		restart()
+		s.sleep(5 * time.Second)
+	}
+}
+
+func TestReturnedReplicaDownloadsWhatItMissed(t *testing.T) {
+	runScenario(t, useDiskCache, func(s *scenario) {
+		s.runRollingRestart(s.writeFlushedHistories)
+		s.sleep(10 * time.Second)
+		s.store.outageCount++
+		for _, m := range s.machines[1:] {
+			restart := m.holdDown(false)
+			if err := m.disk.Remove("cache"); err != nil {
+				s.fail("remove the cache files: %w", err)
+			}
+			restart()
+			s.sleep(5 * time.Second)
+		}
+		s.requireWholeSessions()
+		s.store.outageCount--
+	})
+}
+
+// No replica can download what it missed, so each has a different gap in each session.
+func TestReadJoinsCachesOfAllReplicas(t *testing.T) {
+	runScenario(t, useDiskCache, func(s *scenario) {
+		s.store.intercept = failDataReads
+		s.runRollingRestart(func() {
+			for range 3 {
+				s.commitToAllSessions()
+				s.flushToAllReplicas()
+			}
+		})
+		s.store.outageCount++
+		s.runRollingRestart(s.requireWholeSessions)
+		s.store.outageCount--
+		s.store.intercept = nil
+	})
+}
+
 func TestDrainedBacklogIsReadableInNextOutage(t *testing.T) {
 	configure := func(s *settings) {
 		useDiskCache(s)
 		s.FlushInterval, s.SpillDelay = 300*time.Millisecond, 100*time.Millisecond
+		// The first memtable is copied before its spill, so the outage needs several.
+		s.MemtableSize = 4 << 10
 	}
 	runScenario(t, configure, func(s *scenario) {
+		s.store.intercept = failDataReads // No replica can download what it does not copy.
+		defer func() { s.store.intercept = nil }()
 		s.store.outageCount++
 		for range 3 {
 			s.commitToAllSessions()
@@ -131,7 +180,7 @@ func TestResumedSessionsStayReadableAfterTheyLeaveMemory(t *testing.T) {
 	}
 	runScenario(t, configure, func(s *scenario) {
 		s.writeFlushedHistories()
-		s.sleep(2 * time.Minute)
+		s.sleep(16 * time.Minute) // No replica warms sessions of this age.
 		for _, m := range s.machines {
 			restart := m.holdDown(false)
 			if err := m.disk.Remove("cache"); err != nil {

@@ -2065,6 +2065,120 @@ func (x *IndexPagesRequest) GetOffset() int64 {
 	return 0
 }
 
+// CachedCommitsRequest asks a node for a prefix of the messages [low_index, high_index) from its disk cache.
+type CachedCommitsRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	SessionId      []byte                 `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	RewriteVersion uint64                 `protobuf:"varint,2,opt,name=rewrite_version,json=rewriteVersion,proto3" json:"rewrite_version,omitempty"`
+	LowIndex       uint64                 `protobuf:"varint,3,opt,name=low_index,json=lowIndex,proto3" json:"low_index,omitempty"`
+	HighIndex      uint64                 `protobuf:"varint,4,opt,name=high_index,json=highIndex,proto3" json:"high_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CachedCommitsRequest) Reset() {
+	*x = CachedCommitsRequest{}
+	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CachedCommitsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CachedCommitsRequest) ProtoMessage() {}
+
+func (x *CachedCommitsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CachedCommitsRequest.ProtoReflect.Descriptor instead.
+func (*CachedCommitsRequest) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *CachedCommitsRequest) GetSessionId() []byte {
+	if x != nil {
+		return x.SessionId
+	}
+	return nil
+}
+
+func (x *CachedCommitsRequest) GetRewriteVersion() uint64 {
+	if x != nil {
+		return x.RewriteVersion
+	}
+	return 0
+}
+
+func (x *CachedCommitsRequest) GetLowIndex() uint64 {
+	if x != nil {
+		return x.LowIndex
+	}
+	return 0
+}
+
+func (x *CachedCommitsRequest) GetHighIndex() uint64 {
+	if x != nil {
+		return x.HighIndex
+	}
+	return 0
+}
+
+// CachedCommits holds contiguous commits of one session.
+type CachedCommits struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Commits       []*CachedCommits_Commit `protobuf:"bytes,1,rep,name=commits,proto3" json:"commits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CachedCommits) Reset() {
+	*x = CachedCommits{}
+	mi := &file_qcommit_internal_controller_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CachedCommits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CachedCommits) ProtoMessage() {}
+
+func (x *CachedCommits) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_controller_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CachedCommits.ProtoReflect.Descriptor instead.
+func (*CachedCommits) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *CachedCommits) GetCommits() []*CachedCommits_Commit {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
 type ControlError struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A gRPC status code.
@@ -2076,7 +2190,7 @@ type ControlError struct {
 
 func (x *ControlError) Reset() {
 	*x = ControlError{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2202,7 @@ func (x *ControlError) String() string {
 func (*ControlError) ProtoMessage() {}
 
 func (x *ControlError) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2215,7 @@ func (x *ControlError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlError.ProtoReflect.Descriptor instead.
 func (*ControlError) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{22}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ControlError) GetCode() uint32 {
@@ -2144,6 +2258,8 @@ type ControlMessage struct {
 	//	*ControlMessage_Probe
 	//	*ControlMessage_ForceMembership
 	//	*ControlMessage_ReadIndexPages
+	//	*ControlMessage_ReadCachedCommits
+	//	*ControlMessage_CachedCommits
 	//	*ControlMessage_CompareLog
 	//	*ControlMessage_AbandonmentStep
 	//	*ControlMessage_IndexPages
@@ -2163,7 +2279,7 @@ type ControlMessage struct {
 
 func (x *ControlMessage) Reset() {
 	*x = ControlMessage{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[23]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2291,7 @@ func (x *ControlMessage) String() string {
 func (*ControlMessage) ProtoMessage() {}
 
 func (x *ControlMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[23]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2304,7 @@ func (x *ControlMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlMessage.ProtoReflect.Descriptor instead.
 func (*ControlMessage) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{23}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ControlMessage) GetProtocolVersion() uint32 {
@@ -2321,6 +2437,24 @@ func (x *ControlMessage) GetReadIndexPages() *IndexPagesRequest {
 	if x != nil {
 		if x, ok := x.Content.(*ControlMessage_ReadIndexPages); ok {
 			return x.ReadIndexPages
+		}
+	}
+	return nil
+}
+
+func (x *ControlMessage) GetReadCachedCommits() *CachedCommitsRequest {
+	if x != nil {
+		if x, ok := x.Content.(*ControlMessage_ReadCachedCommits); ok {
+			return x.ReadCachedCommits
+		}
+	}
+	return nil
+}
+
+func (x *ControlMessage) GetCachedCommits() *CachedCommits {
+	if x != nil {
+		if x, ok := x.Content.(*ControlMessage_CachedCommits); ok {
+			return x.CachedCommits
 		}
 	}
 	return nil
@@ -2473,6 +2607,15 @@ type ControlMessage_ReadIndexPages struct {
 	ReadIndexPages *IndexPagesRequest `protobuf:"bytes,50,opt,name=read_index_pages,json=readIndexPages,proto3,oneof"`
 }
 
+type ControlMessage_ReadCachedCommits struct {
+	// Any node answers read_cached_commits with cached_commits.
+	ReadCachedCommits *CachedCommitsRequest `protobuf:"bytes,52,opt,name=read_cached_commits,json=readCachedCommits,proto3,oneof"`
+}
+
+type ControlMessage_CachedCommits struct {
+	CachedCommits *CachedCommits `protobuf:"bytes,53,opt,name=cached_commits,json=cachedCommits,proto3,oneof"`
+}
+
 type ControlMessage_CompareLog struct {
 	// Any node answers without content if the log of its replica contains the bucket's state.
 	CompareLog *GroupRecord `protobuf:"bytes,70,opt,name=compare_log,json=compareLog,proto3,oneof"`
@@ -2542,6 +2685,10 @@ func (*ControlMessage_ForceMembership) isControlMessage_Content() {}
 
 func (*ControlMessage_ReadIndexPages) isControlMessage_Content() {}
 
+func (*ControlMessage_ReadCachedCommits) isControlMessage_Content() {}
+
+func (*ControlMessage_CachedCommits) isControlMessage_Content() {}
+
 func (*ControlMessage_CompareLog) isControlMessage_Content() {}
 
 func (*ControlMessage_AbandonmentStep) isControlMessage_Content() {}
@@ -2565,6 +2712,82 @@ func (*ControlMessage_GetSettings) isControlMessage_Content() {}
 func (*ControlMessage_ChangeSettings) isControlMessage_Content() {}
 
 func (*ControlMessage_ClusterSettings) isControlMessage_Content() {}
+
+type CachedCommits_Commit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	FirstIndex    uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	MessageCount  uint32                 `protobuf:"varint,3,opt,name=message_count,json=messageCount,proto3" json:"message_count,omitempty"`
+	CommitTime    int64                  `protobuf:"varint,4,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	Payload       []byte                 `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CachedCommits_Commit) Reset() {
+	*x = CachedCommits_Commit{}
+	mi := &file_qcommit_internal_controller_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CachedCommits_Commit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CachedCommits_Commit) ProtoMessage() {}
+
+func (x *CachedCommits_Commit) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_controller_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CachedCommits_Commit.ProtoReflect.Descriptor instead.
+func (*CachedCommits_Commit) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{23, 0}
+}
+
+func (x *CachedCommits_Commit) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *CachedCommits_Commit) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *CachedCommits_Commit) GetMessageCount() uint32 {
+	if x != nil {
+		return x.MessageCount
+	}
+	return 0
+}
+
+func (x *CachedCommits_Commit) GetCommitTime() int64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
+}
+
+func (x *CachedCommits_Commit) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
 
 var File_qcommit_internal_controller_proto protoreflect.FileDescriptor
 
@@ -2762,10 +2985,27 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x06groups\x18\x03 \x03(\v2\x1d.qcommit.internal.GroupRecordR\x06groups\"\\\n" +
 	"\x11IndexPagesRequest\x12/\n" +
 	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\"<\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\x9a\x01\n" +
+	"\x14CachedCommitsRequest\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x01 \x01(\fR\tsessionId\x12'\n" +
+	"\x0frewrite_version\x18\x02 \x01(\x04R\x0erewriteVersion\x12\x1b\n" +
+	"\tlow_index\x18\x03 \x01(\x04R\blowIndex\x12\x1d\n" +
+	"\n" +
+	"high_index\x18\x04 \x01(\x04R\thighIndex\"\xf7\x01\n" +
+	"\rCachedCommits\x12@\n" +
+	"\acommits\x18\x01 \x03(\v2&.qcommit.internal.CachedCommits.CommitR\acommits\x1a\xa3\x01\n" +
+	"\x06Commit\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\x12#\n" +
+	"\rmessage_count\x18\x03 \x01(\rR\fmessageCount\x12\x1f\n" +
+	"\vcommit_time\x18\x04 \x01(\x03R\n" +
+	"commitTime\x12\x18\n" +
+	"\apayload\x18\x05 \x01(\fR\apayload\"<\n" +
 	"\fControlError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x89\r\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xad\x0e\n" +
 	"\x0eControlMessage\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -2790,7 +3030,9 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\ffence_notice\x18< \x01(\v2\x1d.qcommit.internal.FenceNoticeH\x00R\vfenceNotice\x126\n" +
 	"\x05probe\x18\x0e \x01(\v2\x1e.qcommit.internal.ProbeRequestH\x00R\x05probe\x12H\n" +
 	"\x10force_membership\x18\x0f \x01(\v2\x1b.qcommit.internal.LostNodesH\x00R\x0fforceMembership\x12O\n" +
-	"\x10read_index_pages\x182 \x01(\v2#.qcommit.internal.IndexPagesRequestH\x00R\x0ereadIndexPages\x12@\n" +
+	"\x10read_index_pages\x182 \x01(\v2#.qcommit.internal.IndexPagesRequestH\x00R\x0ereadIndexPages\x12X\n" +
+	"\x13read_cached_commits\x184 \x01(\v2&.qcommit.internal.CachedCommitsRequestH\x00R\x11readCachedCommits\x12H\n" +
+	"\x0ecached_commits\x185 \x01(\v2\x1f.qcommit.internal.CachedCommitsH\x00R\rcachedCommits\x12@\n" +
 	"\vcompare_log\x18F \x01(\v2\x1d.qcommit.internal.GroupRecordH\x00R\n" +
 	"compareLog\x12N\n" +
 	"\x10abandonment_step\x18G \x01(\x0e2!.qcommit.internal.AbandonmentStepH\x00R\x0fabandonmentStep\x12!\n" +
@@ -2834,7 +3076,7 @@ func file_qcommit_internal_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_internal_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_qcommit_internal_controller_proto_goTypes = []any{
 	(NodeState)(0),                          // 0: qcommit.internal.NodeState
 	(AbandonmentStep)(0),                    // 1: qcommit.internal.AbandonmentStep
@@ -2860,78 +3102,84 @@ var file_qcommit_internal_controller_proto_goTypes = []any{
 	(*Invitation)(nil),                      // 21: qcommit.internal.Invitation
 	(*LostNodes)(nil),                       // 22: qcommit.internal.LostNodes
 	(*IndexPagesRequest)(nil),               // 23: qcommit.internal.IndexPagesRequest
-	(*ControlError)(nil),                    // 24: qcommit.internal.ControlError
-	(*ControlMessage)(nil),                  // 25: qcommit.internal.ControlMessage
-	(*replicationpb.Membership)(nil),        // 26: qcommit.internal.Membership
-	(*qcommitv1.ClusterSettings)(nil),       // 27: qcommit.v1.ClusterSettings
-	(*qcommitv1.PartitionUsage)(nil),        // 28: qcommit.v1.PartitionUsage
-	(*formatpb.PartitionRange)(nil),         // 29: qcommit.internal.PartitionRange
-	(*qcommitv1.BucketDamage)(nil),          // 30: qcommit.v1.BucketDamage
-	(*qcommitv1.DiskStatus)(nil),            // 31: qcommit.v1.DiskStatus
-	(*qcommitv1.LatencyQuantiles)(nil),      // 32: qcommit.v1.LatencyQuantiles
-	(*formatpb.IndexFile)(nil),              // 33: qcommit.internal.IndexFile
-	(*qcommitv1.GetStatusRequest)(nil),      // 34: qcommit.v1.GetStatusRequest
-	(*qcommitv1.DecommissionRequest)(nil),   // 35: qcommit.v1.DecommissionRequest
-	(*qcommitv1.ClusterStatus)(nil),         // 36: qcommit.v1.ClusterStatus
-	(*qcommitv1.DecommissionResponse)(nil),  // 37: qcommit.v1.DecommissionResponse
-	(*qcommitv1.ChangeSettingsRequest)(nil), // 38: qcommit.v1.ChangeSettingsRequest
+	(*CachedCommitsRequest)(nil),            // 24: qcommit.internal.CachedCommitsRequest
+	(*CachedCommits)(nil),                   // 25: qcommit.internal.CachedCommits
+	(*ControlError)(nil),                    // 26: qcommit.internal.ControlError
+	(*ControlMessage)(nil),                  // 27: qcommit.internal.ControlMessage
+	(*CachedCommits_Commit)(nil),            // 28: qcommit.internal.CachedCommits.Commit
+	(*replicationpb.Membership)(nil),        // 29: qcommit.internal.Membership
+	(*qcommitv1.ClusterSettings)(nil),       // 30: qcommit.v1.ClusterSettings
+	(*qcommitv1.PartitionUsage)(nil),        // 31: qcommit.v1.PartitionUsage
+	(*formatpb.PartitionRange)(nil),         // 32: qcommit.internal.PartitionRange
+	(*qcommitv1.BucketDamage)(nil),          // 33: qcommit.v1.BucketDamage
+	(*qcommitv1.DiskStatus)(nil),            // 34: qcommit.v1.DiskStatus
+	(*qcommitv1.LatencyQuantiles)(nil),      // 35: qcommit.v1.LatencyQuantiles
+	(*formatpb.IndexFile)(nil),              // 36: qcommit.internal.IndexFile
+	(*qcommitv1.GetStatusRequest)(nil),      // 37: qcommit.v1.GetStatusRequest
+	(*qcommitv1.DecommissionRequest)(nil),   // 38: qcommit.v1.DecommissionRequest
+	(*qcommitv1.ClusterStatus)(nil),         // 39: qcommit.v1.ClusterStatus
+	(*qcommitv1.DecommissionResponse)(nil),  // 40: qcommit.v1.DecommissionResponse
+	(*qcommitv1.ChangeSettingsRequest)(nil), // 41: qcommit.v1.ChangeSettingsRequest
 }
 var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	0,  // 0: qcommit.internal.NodeRecord.state:type_name -> qcommit.internal.NodeState
-	26, // 1: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
-	27, // 2: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
-	27, // 3: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
-	27, // 4: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
+	29, // 1: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
+	30, // 2: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
+	30, // 3: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
+	30, // 4: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
 	2,  // 5: qcommit.internal.MapUpdate.nodes:type_name -> qcommit.internal.NodeRecord
 	3,  // 6: qcommit.internal.MapUpdate.groups:type_name -> qcommit.internal.GroupRecord
 	6,  // 7: qcommit.internal.BootstrapPlan.map:type_name -> qcommit.internal.MapUpdate
 	8,  // 8: qcommit.internal.BootstrapPlan.predecessors:type_name -> qcommit.internal.ClusterRecord
 	8,  // 9: qcommit.internal.FenceState.predecessors:type_name -> qcommit.internal.ClusterRecord
-	26, // 10: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
-	28, // 11: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
-	29, // 12: qcommit.internal.GroupReport.oldest_ancestor:type_name -> qcommit.internal.PartitionRange
-	30, // 13: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
+	29, // 10: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
+	31, // 11: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
+	32, // 12: qcommit.internal.GroupReport.oldest_ancestor:type_name -> qcommit.internal.PartitionRange
+	33, // 13: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
 	12, // 14: qcommit.internal.NodeLatency.round_trip:type_name -> qcommit.internal.LatencySummary
 	12, // 15: qcommit.internal.NodeLatency.loop_delay:type_name -> qcommit.internal.LatencySummary
 	12, // 16: qcommit.internal.NodeLatency.sync:type_name -> qcommit.internal.LatencySummary
 	2,  // 17: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
 	11, // 18: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
 	5,  // 19: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
-	27, // 20: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
+	30, // 20: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
 	13, // 21: qcommit.internal.NodeReport.latency:type_name -> qcommit.internal.NodeLatency
 	15, // 22: qcommit.internal.NodeReport.process:type_name -> qcommit.internal.ProcessReport
-	31, // 23: qcommit.internal.NodeReport.disk:type_name -> qcommit.v1.DiskStatus
-	32, // 24: qcommit.internal.ProcessReport.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
+	34, // 23: qcommit.internal.NodeReport.disk:type_name -> qcommit.v1.DiskStatus
+	35, // 24: qcommit.internal.ProcessReport.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
 	6,  // 25: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
 	16, // 26: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
 	8,  // 27: qcommit.internal.JoinPermit.predecessors:type_name -> qcommit.internal.ClusterRecord
 	3,  // 28: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
-	33, // 29: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
-	19, // 30: qcommit.internal.ControlMessage.join_permit:type_name -> qcommit.internal.JoinPermit
-	14, // 31: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
-	17, // 32: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
-	21, // 33: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
-	24, // 34: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
-	10, // 35: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
-	18, // 36: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
-	22, // 37: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
-	23, // 38: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
-	3,  // 39: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
-	1,  // 40: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
-	34, // 41: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
-	35, // 42: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
-	3,  // 43: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
-	22, // 44: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
-	36, // 45: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
-	37, // 46: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
-	20, // 47: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
-	38, // 48: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
-	27, // 49: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	36, // 29: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
+	28, // 30: qcommit.internal.CachedCommits.commits:type_name -> qcommit.internal.CachedCommits.Commit
+	19, // 31: qcommit.internal.ControlMessage.join_permit:type_name -> qcommit.internal.JoinPermit
+	14, // 32: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
+	17, // 33: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
+	21, // 34: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
+	26, // 35: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
+	10, // 36: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
+	18, // 37: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
+	22, // 38: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
+	23, // 39: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
+	24, // 40: qcommit.internal.ControlMessage.read_cached_commits:type_name -> qcommit.internal.CachedCommitsRequest
+	25, // 41: qcommit.internal.ControlMessage.cached_commits:type_name -> qcommit.internal.CachedCommits
+	3,  // 42: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
+	1,  // 43: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
+	37, // 44: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
+	38, // 45: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
+	3,  // 46: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
+	22, // 47: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
+	39, // 48: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
+	40, // 49: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
+	20, // 50: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
+	41, // 51: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
+	30, // 52: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_controller_proto_init() }
@@ -2939,7 +3187,7 @@ func file_qcommit_internal_controller_proto_init() {
 	if File_qcommit_internal_controller_proto != nil {
 		return
 	}
-	file_qcommit_internal_controller_proto_msgTypes[23].OneofWrappers = []any{
+	file_qcommit_internal_controller_proto_msgTypes[25].OneofWrappers = []any{
 		(*ControlMessage_Report)(nil),
 		(*ControlMessage_ReportReply)(nil),
 		(*ControlMessage_Invitation)(nil),
@@ -2948,6 +3196,8 @@ func file_qcommit_internal_controller_proto_init() {
 		(*ControlMessage_Probe)(nil),
 		(*ControlMessage_ForceMembership)(nil),
 		(*ControlMessage_ReadIndexPages)(nil),
+		(*ControlMessage_ReadCachedCommits)(nil),
+		(*ControlMessage_CachedCommits)(nil),
 		(*ControlMessage_CompareLog)(nil),
 		(*ControlMessage_AbandonmentStep)(nil),
 		(*ControlMessage_IndexPages)(nil),
@@ -2967,7 +3217,7 @@ func file_qcommit_internal_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_controller_proto_rawDesc), len(file_qcommit_internal_controller_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

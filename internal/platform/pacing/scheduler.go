@@ -21,6 +21,8 @@ const (
 	// CatchUp sends the log to a follower that lags or is rebuilt.
 	CatchUp
 	Merge
+	// Warming downloads what the disk cache lacks of the live sessions.
+	Warming
 	// Inspection is the scrub's check of new and of suspect objects, and Scan its pass over all others.
 	Inspection
 	Scan
@@ -38,6 +40,7 @@ const (
 
 	// CatchUpRate limits what followers get beyond the progress that package replication guarantees.
 	CatchUpRate    = 4 << 20
+	warmingRate    = 24 << 20
 	inspectionRate = 32 << 20
 	// ScanRate limits the class Scan.
 	ScanRate = 4 << 20
@@ -124,6 +127,8 @@ func (s *Scheduler) getClassRateLocked(class Class) float64 {
 		return s.getNodeRateLocked()
 	case CatchUp:
 		return CatchUpRate
+	case Warming:
+		return warmingRate
 	case Inspection:
 		return inspectionRate
 	case Scan:

@@ -127,6 +127,16 @@ func (c *Cache) GetSize() int64 {
 	return int64(len(c.files)) * c.fileSize
 }
 
+// GetCapacity returns the size to which the cache may grow on its disk. It makes a system call.
+func (c *Cache) GetCapacity() int64 {
+	size := c.GetSize()
+	freeSize, err := c.options.FS.GetFreeBytes()
+	if err != nil || !c.mayGrow(freeSize) {
+		return size
+	}
+	return min(c.options.MaxSize, (size+freeSize)/(1+freeSpaceFactor))
+}
+
 // sessionKey replaces the session ID, which the cache never stores.
 type sessionKey [16]byte
 

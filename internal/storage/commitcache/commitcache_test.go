@@ -156,6 +156,19 @@ func TestRewriteKeepsOnlyMessagesThatItProvesUnchanged(t *testing.T) {
 	})
 }
 
+func TestLateWriteOfPreviousVersionSuppliesOnlyKeptMessages(t *testing.T) {
+	runWithCache(t, func(f *fixture) {
+		f.requireWrite("a", Rewrite{Version: 50, PreviousVersion: 40, KeptIndex: 5}, 5, 9)
+		f.requireWrite("a", Rewrite{Version: 40}, 0, 20)
+		f.requireWrite("a", Rewrite{Version: 1}, 0, 20)
+		for range 2 {
+			f.checkRead("a", 50, 0, 9, append(newCommits("a", 40, 0, 5), newCommits("a", 50, 5, 9)...))
+			f.checkRead("a", 50, 0, 10, nil)
+			f.losePower()
+		}
+	})
+}
+
 func TestFilesOfAnotherNodeOrReleaseAreRemoved(t *testing.T) {
 	runWithCache(t, func(f *fixture) {
 		f.writeSessions("a", 10)

@@ -71,7 +71,7 @@ func (c *Cache) reserveFetchedSize(size int) bool {
 func (c *Cache) runFetchedWriter() error {
 	for {
 		c.fetchedSignal.Wait(c.ctx, sched.NoTimeout)
-		delay := min(fetchedWriteDelay, c.getMaxAge()/minFileCount)
+		delay := min(fetchedWriteDelay, c.GetMaxAge()/minFileCount)
 		if err := sched.Sleep(c.ctx, c.options.Runtime, delay); err != nil {
 			return err
 		}

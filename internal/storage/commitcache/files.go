@@ -107,7 +107,7 @@ func (c *Cache) updateFiles(removed, added *file) {
 func (c *Cache) prepareActiveFile(size int64, pacer *pacing.Pacer) error {
 	if full := c.active; full != nil {
 		// A file expires as a whole, so it must not collect commits for long.
-		isRecent := c.options.Runtime.Elapsed()-full.startedAt < c.getMaxAge()/minFileCount
+		isRecent := c.options.Runtime.Elapsed()-full.startedAt < c.GetMaxAge()/minFileCount
 		if isRecent && full.writeOffset+size+disk.BlockSize <= c.fileSize {
 			return nil
 		}
@@ -128,7 +128,7 @@ func (c *Cache) prepareActiveFile(size int64, pacer *pacing.Pacer) error {
 	// Reuse needs no allocation and no discarding of blocks, which both delay syncs of the WAL. A file that is
 	// close to its expiry is replaced instead, because the new commits would expire with it.
 	oldest := c.files[0]
-	if oldest.handle != nil && c.options.Runtime.Elapsed()-oldest.oldestWriteAt < c.getMaxAge()/2 {
+	if oldest.handle != nil && c.options.Runtime.Elapsed()-oldest.oldestWriteAt < c.GetMaxAge()/2 {
 		return c.startFile(oldest)
 	}
 	if err := c.removeFile(oldest); err != nil {

@@ -72,17 +72,31 @@ func (x *sessionIndex) findExtents(key sessionKey, rewriteVersion uint64) []exte
 	}
 }
 
-// addEntry ignores an entry of an older rewrite version, which a slow writer can deliver.
+// limitToKeptMessages reports whether an entry of an older version has messages that rewrite has kept, and removes the
+// others from it.
+func limitToKeptMessages(entry *directoryEntry, rewrite Rewrite) bool {
+	if entry.Version != rewrite.PreviousVersion || entry.firstIndex >= rewrite.KeptIndex {
+		return false
+	}
+	entry.messageCount = min(entry.messageCount, rewrite.KeptIndex-entry.firstIndex)
+	return true
+}
+
+// addEntry also takes entries of older rewrite versions, which a download can deliver after a truncation.
 func (x *sessionIndex) addEntry(entry directoryEntry, position uint64) {
 	slot, isFound := x.sessions[entry.key]
-	switch {
-	case !isFound:
+	if isFound {
+		current := x.slots.getValue(slot).rewrite
+		if entry.Version < current.Version {
+			hasKeptMessages := limitToKeptMessages(&entry, current)
+			if !hasKeptMessages {
+				return
+			}
+		}
+		x.unlinkSession(slot)
+	} else {
 		slot = x.slots.allocateValue()
 		x.sessions[entry.key] = slot
-	case entry.Version < x.slots.getValue(slot).rewrite.Version:
-		return
-	default:
-		x.unlinkSession(slot)
 	}
 	x.linkNewestSession(slot)
 	session := x.slots.getValue(slot)

@@ -136,7 +136,8 @@ func (c *Cache) SetMaxAge(maxAge time.Duration) {
 	c.maintenanceSignal.Notify()
 }
 
-func (c *Cache) getMaxAge() time.Duration {
+// GetMaxAge returns the time for which written bytes may stay on the disk.
+func (c *Cache) GetMaxAge() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.maxAge

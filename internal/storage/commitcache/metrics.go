@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	reads, errors, writtenBytes, discardedBytes prometheus.Counter
-	size                                        prometheus.Gauge
+	reads, peerReads, errors, writtenBytes, discardedBytes prometheus.Counter
+	size                                                   prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -15,6 +15,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		reads: factory.NewCounter(prometheus.CounterOpts{
 			Name: "qcommit_cache_disk_reads_total", Help: "Records read from the disk cache."}),
+		peerReads: factory.NewCounter(prometheus.CounterOpts{
+			Name: "qcommit_cache_disk_peer_reads_total",
+			Help: "Reads of other replicas that the disk cache answered."}),
 		errors: factory.NewCounter(prometheus.CounterOpts{
 			Name: "qcommit_cache_disk_errors_total", Help: "Failed reads, writes and checksums of the disk cache."}),
 		writtenBytes: factory.NewCounter(prometheus.CounterOpts{

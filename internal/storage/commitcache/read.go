@@ -2,6 +2,7 @@ package commitcache
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
 	"slices"
 
@@ -14,6 +15,25 @@ const (
 	extentsPerTask   = 8
 	maxReadTaskCount = 8
 )
+
+// maxPrefixSize ends a prefix, which one message carries to another replica.
+const maxPrefixSize = 256 << 10
+
+// ReadFunc returns the commits that hold a nonempty prefix of the messages [low, high) of a session, as
+// Session.ReadCommits does, or an error.
+type ReadFunc func(ctx context.Context, sessionID string, rewriteVersion, low, high uint64) ([]format.Commit, error)
+
+// ReadForPeer is the ReadFunc of this cache.
+func (c *Cache) ReadForPeer(
+	ctx context.Context, sessionID string, rewriteVersion, low, high uint64,
+) ([]format.Commit, error) {
+	commits := c.FindSession(ctx, sessionID, rewriteVersion).ReadPrefix(low, high)
+	if len(commits) == 0 {
+		return nil, fmt.Errorf("the disk cache does not have message %d", low)
+	}
+	c.metrics.peerReads.Inc()
+	return commits, nil
+}
 
 // Session is a snapshot of the cached parts of one session. The zero value contains nothing.
 type Session struct {
@@ -53,6 +73,26 @@ func (s Session) selectExtents(low, high uint64) []extent {
 
 // ContainsMessages reports whether the nonempty range [low, high) is cached.
 func (s Session) ContainsMessages(low, high uint64) bool { return len(s.selectExtents(low, high)) > 0 }
+
+// FindGapEnd returns the index of the first cached message from low on, or high if that is less.
+func (s Session) FindGapEnd(low, high uint64) uint64 {
+	if index := findExtent(s.extents, low); index < len(s.extents) {
+		return min(max(s.extents[index].firstIndex, low), high)
+	}
+	return high
+}
+
+// ReadPrefix is ReadCommits for the messages before the first gap, up to about maxPrefixSize bytes.
+func (s Session) ReadPrefix(low, high uint64) []format.Commit {
+	end, size := low, uint64(0)
+	for _, next := range s.extents[findExtent(s.extents, low):] {
+		if next.firstIndex > end || end >= high || size >= maxPrefixSize {
+			break
+		}
+		end, size = next.nextIndex, size+next.length
+	}
+	return s.ReadCommits(low, min(end, high))
+}
 
 // ReadCommits returns the commits that hold the messages [low, high), or nil if some are not cached or cannot be
 // read. The first may start before low. The last has a MessageCount that ends at high.

@@ -175,7 +175,7 @@ func (s *Scrubber) checkIndexParts(ctx context.Context, manifest *format.Manifes
 		} else if err != nil {
 			return err
 		}
-		size += max(minCallCost, format.GetPartSize(part.file, part.index))
+		size += max(tree.MinCallCost, format.GetPartSize(part.file, part.index))
 		position.afterIndexKey = key
 	}
 	position.isIndexChecked = true

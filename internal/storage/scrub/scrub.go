@@ -88,10 +88,13 @@ func NewNode(options Options) *Node {
 		return promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	readBytes := newCounter("qcommit_scrub_bytes_total", "Bytes that the scrub has read from the bucket.")
+	newPacedStore := func(class pacing.Class) objstore.Store {
+		return tree.NewPacedStore(options.Store, options.Runtime, options.Scheduler, class, readBytes)
+	}
 	return &Node{
 		options: options, partitions: map[uint64]*partitionState{},
-		scanStore:       newPacedStore(options, pacing.Scan, readBytes),
-		inspectionStore: newPacedStore(options, pacing.Inspection, readBytes),
+		scanStore:       newPacedStore(pacing.Scan),
+		inspectionStore: newPacedStore(pacing.Inspection),
 		passes:          newCounter("qcommit_scrub_passes_total", "Complete scans of a partition."),
 		repairs:         newCounter("qcommit_scrub_repairs_total", "Damaged objects stored again from a replica."),
 	}

@@ -26,13 +26,16 @@ type sessionReader struct {
 	cacheVersion uint64
 	low          uint64
 	onDisk       commitcache.Session
+	// trimIndex is the index of the session's first message.
+	trimIndex uint64
 }
 
 // ReadCommits returns the commits that hold the messages [low, high), or a prefix of them with about
 // sizeLimit decoded bytes. The first and the last commit may reach beyond that range. It calls
 // backend.ReserveLoadMemory before it loads them.
 //
-// Each extent comes from the first of these that has it: the memory cache, the disk cache and the store.
+// Each extent comes from the first of these that has it: the memory cache, the disk cache, the store and the
+// disk caches of the other replicas.
 func (t *Tree) ReadCommits(
 	ctx context.Context, sessionID string, low, high uint64, sizeLimit int,
 ) ([]format.Commit, error) {
@@ -52,7 +55,7 @@ func (t *Tree) ReadCommits(
 	if t.isMemoryView {
 		return reader.readFromMemory(page, extents)
 	}
-	reader.cacheVersion = format.GetCacheVersion(t.manifest, head)
+	reader.cacheVersion, reader.trimIndex = format.GetCacheVersion(t.manifest, head), head.FirstIndex
 	reader.onDisk = t.store.options.DiskCache.FindSession(ctx, sessionID, reader.cacheVersion)
 	reader.prefetchExtents(selectPage(extents[len(page):], prefetchedPageCount*sizeLimit))
 	return reader.readExtents(ctx, page)
@@ -140,11 +143,7 @@ func (r *sessionReader) readExtents(ctx context.Context, extents []RunExtent) ([
 		}
 		commits = append(commits, cached...)
 	}
-	contents, err := memoryCache.Read(ctx, remainingRanges)
-	if err != nil {
-		return nil, err
-	}
-	commits, err = r.decodeExtents(commits, remainingExtents, remainingRanges, contents)
+	commits, err = r.fetchExtents(ctx, commits, remainingExtents, remainingRanges)
 	slices.SortFunc(commits, func(a, b format.Commit) int { return cmp.Compare(a.FirstIndex, b.FirstIndex) })
 	return commits, err
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/disk"
+	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/cache"
 	"github.com/qcommit/qcommit/internal/storage/commitcache"
@@ -41,8 +42,11 @@ type Options struct {
 	FS      disk.FS
 	Store   objstore.Store
 	Cache   *cache.Cache
-	// DiskCache may be nil.
+	// DiskCache may be nil. Scheduler is needed only with it.
 	DiskCache *commitcache.Cache
+	Scheduler *pacing.Scheduler
+	// ReadPeerCaches, unless nil, reads the disk caches of the other replicas of a session.
+	ReadPeerCaches commitcache.ReadFunc
 	// IndexCacheSize bounds the index pages in memory.
 	IndexCacheSize int64
 	Logger         *slog.Logger
@@ -66,6 +70,7 @@ type Store struct {
 	fileCount     atomic.Uint64
 	localBytes    atomic.Int64
 	pageMisses    prometheus.Counter
+	warmingStore  objstore.Store
 
 	suspectSessions, suspectIndexKeys suspectList
 	backgroundDownloads               *sched.Semaphore
@@ -96,6 +101,10 @@ func NewStore(options Options) (*Store, error) {
 	promauto.With(options.Registerer).NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "qcommit_index_bytes", Help: "Size of the open local index files."},
 		func() float64 { return float64(s.GetIndexBytes()) })
+	s.warmingStore = NewPacedStore(options.Store, options.Runtime, options.Scheduler, pacing.Warming,
+		promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
+			Name: "qcommit_cache_warming_bytes_total", Help: "Bytes downloaded to close gaps in the disk cache.",
+		}))
 	s.backgroundDownloads = sched.NewSemaphore(options.Runtime, downloadCount)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s, nil

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 )
@@ -17,7 +18,8 @@ func TestConcurrentReadsOfIndexPagesAreBounded(t *testing.T) {
 		return nil, nil
 	}
 	for range 160 {
-		agent.handleIndexPagesRequest(tasks, &message{})
+		content := &controllerpb.ControlMessage_ReadIndexPages{ReadIndexPages: &controllerpb.IndexPagesRequest{}}
+		agent.handlePeerRead(t.Context(), tasks, &message{Content: content})
 	}
 	close(released)
 	if err := tasks.Wait(); err != nil || readCount.Load() != 16 {

@@ -1,4 +1,4 @@
-package scrub
+package tree
 
 import (
 	"context"
@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// minCallCost is the least that one call counts as, so that a rate in bytes also bounds the calls.
-	minCallCost = 256 << 10
-	// A call yields for at most yieldFactor times its own duration, so a busy node keeps a third of the scrub's rate.
+	// MinCallCost is the least that one call counts as, so that a rate in bytes also bounds the calls.
+	MinCallCost = 256 << 10
+	// A call yields for at most yieldFactor times its own duration, so a busy node keeps a third of the class's rate.
 	yieldFactor = 2
 )
 
@@ -26,12 +26,16 @@ type pacedStore struct {
 	readBytes prometheus.Counter
 }
 
-func newPacedStore(options Options, class pacing.Class, readBytes prometheus.Counter) *pacedStore {
-	return &pacedStore{options.Store, options.Runtime, options.Scheduler, class, readBytes}
+// NewPacedStore returns a view of store whose GETs and LISTs are background work of class.
+func NewPacedStore(
+	store objstore.Store, runtime sched.Runtime, scheduler *pacing.Scheduler, class pacing.Class,
+	readBytes prometheus.Counter,
+) objstore.Store {
+	return &pacedStore{store, runtime, scheduler, class, readBytes}
 }
 
 func (s *pacedStore) waitForBudget(ctx context.Context, size int64) error {
-	size = max(size, minCallCost)
+	size = max(size, MinCallCost)
 	maxYield := yieldFactor * pacing.GetDuration(size, s.scheduler.GetRate(s.class))
 	return s.scheduler.Acquire(ctx, s.class, size, maxYield)
 }
