@@ -76,6 +76,7 @@ func (s *selector) consumeWake() {
 func (s *selector) waitForInput(timeout time.Duration) []int {
 	s.countWait()
 	s.yieldIfDue()
+	yieldWhileMarking()
 	// After a blocking system call the runtime's monitor thread wakes about 50 times, which would double the
 	// CPU time of an idle node. So only a busy selector sleeps in the kernel instead of in the runtime.
 	if !s.isBusy && timeout > 0 {
@@ -133,6 +134,7 @@ func (s *selector) yieldIfDue() {
 
 // waitForWake returns after timeout, wake or a signal.
 func (s *selector) waitForWake(timeout time.Duration) {
+	yieldWhileMarking()
 	descriptors := []unix.PollFd{{Fd: int32(s.wakeDescriptor), Events: unix.POLLIN}}
 	if count, _ := unix.Ppoll(descriptors, new(unix.NsecToTimespec(int64(timeout))), nil); count > 0 {
 		s.consumeWake()
