@@ -142,3 +142,47 @@ Wrong guesses:
 - That a p99 of 5 s beside a median of 13 ms was starvation in the fair queue. The hottest sessions of `append` make 100
   sequential commits per second, so their queue in the load generator grows above 10 ms per commit.
 - That prefaulting the machine's memory caused the steal time. The sitting without it was the worst.
+
+## Third pass: the cost of the disk cache
+
+All figures are p99 in ms, from single runs of 10 to 30 s with 24 GiB prefaulted and at most 0.2 cores stolen. Equal configurations
+differed by up to 0.4 between sittings. Each row includes those above it.
+
+| Variant | `fleet` | `append`, 1,000 clients, 80,000/s |
+| --- | --- | --- |
+| `51fb73e` | 3.3, 3.5; 4.2 on a busier host | 4.3, 4.6 |
+| No copies, for comparison | 3.7; 5.3 on that host | 4.6, 4.9, 5.0 |
+| As built (second pass) | 8.7 | 11.3 |
+| Followers keep their entries in memory; copies at twice the inflow, in writes of 256 KiB | 4.7 | 8.1 |
+| Writes of 64 KiB | 4.3 | 7.9, 8.2 |
+| The copy starts at the seal, does not sort, and paces its processor time; an index without pointers; writes of 128 KiB | 5.4 on the busier host | |
+| Selectors yield while the collector marks | 4.2 | 6.1 |
+
+The first cause was read amplification. One read of the WAL spans the gaps between a group's entries, so each of a node's four
+followers read the whole WAL, in requests of up to 4 MiB. A node now reads nothing from its disk under either load.
+
+To find what remained at 80,000/s, we removed one part at a time from the variant that had 8.2:
+
+| Removed | p99 | Collections of three nodes in 11 s |
+| --- | --- | --- |
+| The writes | 7.9 | 15 |
+| The sync after each memtable | 8.8 | 14 |
+| File growth, with a cache of 256 MiB | 6.8 | 16 |
+| The index | 7.5 | 15 |
+| The heap limit | 7.7 | 5 |
+| The writes, the index and the heap limit | 6.2 | 6 |
+| The whole copy | 4.9 | 6 |
+
+**Wrong guess: that the disk was the rest.** Without any write the p99 hardly changed. The copy ran on a processor for a whole batch of
+4 MiB between pauses. The kept entries raised the live heap from 200 to 550 MB, which made collections more frequent, and the index
+lengthened their mark phase. Starting at the seal lowered that heap to 390 MB. The four changes of that row were not timed separately.
+Writes of 128 KiB are a compromise, decided on paper: at 1 ms per write, 64 KiB would limit a network disk to 64 MB/s.
+
+| Other option | Result |
+| --- | --- |
+| Copies at 1.3 times the inflow, in writes of 64 KiB | 8.9 at 80,000/s. They fell behind, so the followers' memory overflowed and they read the WAL again. |
+| Copying every few MiB as they are applied | Rejected on paper: almost one extent per commit, so the index would hold minutes instead of the life of a session. |
+| Keeping WAL segments instead of copying | Rejected on paper: one index entry and one disk read per commit, and the WAL could not reuse its files. |
+
+The allocations that were added since `51fb73e` are mostly those of raft's messages, in a profile of `fleet`. A loaded cluster of three
+nodes now has six partitions instead of three, and each round has messages for each.
