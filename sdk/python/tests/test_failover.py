@@ -3,8 +3,10 @@ import itertools
 import os
 import re
 import signal
+import time
 import urllib.request
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
 import pytest
 import xxhash
@@ -26,11 +28,18 @@ async def find_leader(client, nodes, session_id):
     return next(node for node in nodes if node["grpc_address"] == address)
 
 
+def is_node_stopped(node):
+    return "State:\tT" in Path(f"/proc/{node['pid']}/status").read_text()
+
+
 @contextmanager
 def pause_nodes(*nodes):
     for node in nodes:
         os.kill(node["pid"], signal.SIGSTOP)
     try:
+        # A process handles requests until one of its threads is scheduled and receives the signal.
+        while not all(map(is_node_stopped, nodes)):
+            time.sleep(0.001)
         yield
     finally:
         for node in nodes:
