@@ -41,7 +41,7 @@ var problemKinds = []problemKind{
 	{"data_damaged", "Objects in the bucket are damaged or missing, so reads fail with data_loss", damageAction},
 	{
 		"controller_unavailable", "The controller has no leader, so repair, balancing and joining are suspended; " +
-			"commits and reads continue", recoverAction,
+			"commits and reads do not depend on it", recoverAction,
 	},
 	{
 		"replica_waiting", "Replicas wait before they rejoin their groups",
