@@ -84,6 +84,11 @@ export class TestCluster {
   async pauseNodes<Result>(nodes: ClusterNode[], action: () => Promise<Result>): Promise<Result> {
     for (const { pid } of nodes) process.kill(pid, "SIGSTOP");
     try {
+      // A process handles requests until one of its threads is scheduled and receives the signal.
+      for (const { pid } of nodes) {
+        const isStopped = async () => (await readFile(`/proc/${pid}/status`, "utf8")).includes("State:\tT");
+        await vi.waitUntil(isStopped, { timeout: 30_000, interval: 1 });
+      }
       return await action();
     } finally {
       for (const { pid } of nodes) process.kill(pid, "SIGCONT");
