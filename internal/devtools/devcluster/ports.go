@@ -7,9 +7,9 @@ import (
 )
 
 // Ports come from below the default ephemeral ranges of Linux and macOS, so that no outgoing
-// connection takes the port of a stopped node.
+// connection takes the port of a stopped node. They are above 10080, the highest port that browsers and fetch refuse.
 const (
-	firstPort = 10000
+	firstPort = 10081
 	lastPort  = 32767
 )
 
