@@ -119,7 +119,7 @@ func (f *restoreSessionsFlags) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	view, summary, err := backup.OpenBackup(command.Context(), repository, f.backupID)
+	view, summary, err := openBackup(command, repository, f.backupID)
 	if err != nil {
 		return err
 	}

@@ -32,8 +32,17 @@ func (f *retryingStoreFlags) openStore(command *cobra.Command) (objstore.Store, 
 	} else if f.backupID == "" {
 		return store, nil
 	}
-	view, _, err := backup.OpenBackup(command.Context(), store, f.backupID)
+	view, _, err := openBackup(command, store, f.backupID)
 	return view, err
+}
+
+// openBackup prints the outdated partitions, which a reader cannot detect: a backup has no unpublished index files.
+func openBackup(command *cobra.Command, repository objstore.Store, id string) (objstore.Store, backup.Summary, error) {
+	view, summary, err := backup.OpenBackup(command.Context(), repository, id)
+	for _, description := range summary.OutdatedPartitions {
+		fmt.Fprintf(command.ErrOrStderr(), "warning: backup %s is outdated: %s\n", summary.ID, description)
+	}
+	return view, summary, err
 }
 
 // outageFlags opens stores whose failed calls are repeated.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -61,6 +62,13 @@ func TestEveryReaderReportsTheLossOfTheNewestManifest(t *testing.T) {
 	commands.Go(func() { requireReport(false, []string{"intact"}, "export", "--store", f.StoreURL, "--prefix=intact") })
 	commands.Go(func() { requireReport(true, []string{cause}, "backup", "--store", f.StoreURL, "--to", backupURL) })
 	commands.Wait()
+	for _, name := range []string{"verify", "export"} {
+		output, err := exec.CommandContext(f.ctx, executable, name, "--store", backupURL, "--backup=latest").
+			CombinedOutput()
+		if err != nil || !strings.Contains(string(output), cause) {
+			t.Errorf("%s of the backup = %s, %v; expected %q", name, output, err, cause)
+		}
+	}
 	restore := []string{"init", "--restore", "--json", "--endpoints", strings.Join(f.GetEndpoints(), ",")}
 	_, keys := f.listStoreKeys()
 	requireReport(true, []string{cause, "--discard-unpublished"}, append(restore, "--force")...)

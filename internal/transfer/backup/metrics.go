@@ -18,7 +18,7 @@ var (
 	durationMetric = prometheus.NewDesc("qcommit_backup_duration_seconds",
 		"Duration of the newest completed backup.", nil, nil)
 	problemsMetric = prometheus.NewDesc("qcommit_backup_damaged_objects",
-		"Objects of which the newest completed backup has no intact copy.", nil, nil)
+		"Objects of which the newest completed backup has no intact copy, plus its outdated partitions.", nil, nil)
 )
 
 // NewMetricsCollector reads the newest backup of repository for each scrape, which fails if there is no readable one.
