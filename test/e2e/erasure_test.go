@@ -39,6 +39,17 @@ func (f *fixture) findFiles(markers ...string) (paths []string) {
 	return paths
 }
 
+// waitForCopies shows that findFiles can find marker before its removal.
+func (f *fixture) waitForCopies(marker string) {
+	f.t.Helper()
+	waitUntil(f.ctx, f.t, func() error {
+		if paths := f.findFiles(marker); len(paths) < 3 {
+			return fmt.Errorf("the scan finds the live marker in %v; expected 3 files", paths)
+		}
+		return nil
+	})
+}
+
 func (f *fixture) findKey(sessionID, message string) string {
 	return string(keysearch.FindKey(filepath.Dir(f.Store.Directory), sessionID, []byte(message)))
 }
@@ -75,12 +86,7 @@ func TestRemovedBytesAreErasedWithinDeadline(t *testing.T) {
 	f.commitMessages("deleted", deleted)
 	f.commitMessages("edited", trimmed, kept, truncated)
 	for _, marker := range []string{deleted, trimmed, truncated} {
-		waitUntil(f.ctx, t, func() error {
-			if paths := f.findFiles(marker); len(paths) < 3 {
-				return fmt.Errorf("the scan finds a live message in %v; expected 3 files", paths)
-			}
-			return nil
-		})
+		f.waitForCopies(marker)
 	}
 	f.Store.Resume()
 	for index := range 20 {

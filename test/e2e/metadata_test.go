@@ -156,9 +156,7 @@ func TestRetentionErasesMetadata(t *testing.T) {
 	title := rand.Text()
 	f.commitMetadata("idle", strconv.Quote(title))
 	f.flushAll()
-	if len(f.findFiles(title)) < 3 {
-		t.Fatal("the scan does not find the metadata before its removal")
-	}
+	f.waitForCopies(title)
 	f.runCommand("settings", "set", "--endpoints="+f.GetEndpoints()[0], "--retention=1s", "--yes")
 	waitUntil(f.ctx, t, func() error {
 		if paths := f.findFiles(title); len(paths) > 0 {
