@@ -13,8 +13,6 @@ import (
 const (
 	// DefaultListLimit applies to a list request whose limit is 0.
 	DefaultListLimit = 1000
-	// ReadPageSize is the size at which a read response ends, at the next commit boundary.
-	ReadPageSize = 4 << 20
 	// maxDeleteCursorSize covers an operation ID and a session ID in base64.
 	maxDeleteCursorSize = 2 * MaxSessionIDSize
 )

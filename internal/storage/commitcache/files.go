@@ -103,7 +103,7 @@ func (c *Cache) updateFiles(removed, added *file) {
 
 // The caller of each method below holds fileLock.
 
-// prepareActiveFile ensures that the active file has room for a batch of size bytes, and for a final header.
+// prepareActiveFile ensures that the active file has space for a batch of size bytes, and for a final header.
 func (c *Cache) prepareActiveFile(size int64, pacer *pacing.Pacer) error {
 	if full := c.active; full != nil {
 		// A file expires as a whole, so it must not collect commits for long.
