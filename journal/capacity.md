@@ -89,7 +89,7 @@ pay on nodes with more cores, where the event loop saturates first. Whole partit
 
 ## Second pass: more partitions, the fair queue and the disk cache
 
-The question was whether these features had cost capacity since `51fb73e`. Three of the first four sittings lost up to 28 of
+The question was whether these features had cost capacity since `51fb73e`. Three of the first four series of runs lost up to 28 of
 32 cores to other tenants, so only counts from them are reliable. The fourth was quiet. Each pair is one run of 10 to 17 s.
 
 | Load | `51fb73e` | `2c0e363` |
@@ -99,7 +99,7 @@ The question was whether these features had cost capacity since `51fb73e`. Three
 | The same with that copy at 100 MiB/s instead of 256 | | 2.2/7.9, 150 us; sync 0.52 ms |
 | `append`, 1,000 clients, 80,000/s | 2.3/4.2, 73 us; sync 0.43 ms | 3.3/11.3, 73 us; sync 0.85 ms |
 | `append`, 4 clients, 180,000/s, where the copy is off | 2.9/6.4, 34 us | 3.4/8.0, 34 us; the cause is unknown |
-| Three idle nodes, in % of a core, in an earlier sitting | 0.71, 0.77, 1.11 | 0.78, 0.80, 1.18 at `95081dc` |
+| Three idle nodes, in % of a core, in an earlier series of runs | 0.71, 0.77, 1.11 | 0.78, 0.80, 1.18 at `95081dc` |
 
 CPU per commit has not regressed, but p99 has. No capacity target was reached.
 
@@ -111,7 +111,7 @@ rate, 0.77 at 0.4 times that rate, and 0.47 with writes of 64 KiB at the lower r
 | --- | --- | --- |
 | A busy selector yields every 6 ms, so the runtime's monitor thread does not take its processor | `fleet`, switching each second in three noisy runs: 1.09 to 0.78, 1.28 to 0.94 and 1.14 to 1.01 context switches per commit; 168 to 159, 159 to 155 and 165 to 165 us | Kept. In the first run the WAL writer yielded too. |
 | The descriptor table grows at the start | Each doubling had blocked for 25 to 35 ms. First commits of 1,000 clients: p99 of 172 against 197 with nodes of `51fb73e` | Kept |
-| A new Go client opens two connections for its first commit instead of four | 172 to 147, in different sittings | Kept |
+| A new Go client opens two connections for its first commit instead of four | 172 to 147, in different series of runs | Kept |
 | `estimateWork` and the decoding of an entry allocate less | 0 allocations instead of about 5, and 1 instead of 4; not timed | Kept |
 | Maintenance polls of all partitions are aligned | Idle: 14% fewer system calls, 11% less CPU | Kept |
 | An idle node rarely parses `/proc/stat` | It was 6% of the idle profile | Kept |
@@ -141,12 +141,12 @@ Wrong guesses:
 
 - That a p99 of 5 s beside a median of 13 ms was starvation in the fair queue. The hottest sessions of `append` make 100
   sequential commits per second, so their queue in the load generator grows above 10 ms per commit.
-- That prefaulting the machine's memory caused the steal time. The sitting without it was the worst.
+- That prefaulting the machine's memory caused the steal time. The series of runs without it was the worst.
 
 ## Third pass: the cost of the disk cache
 
 All figures are p99 in ms, from single runs of 10 to 30 s with 24 GiB prefaulted and at most 0.2 cores stolen. Equal configurations
-differed by up to 0.4 between sittings. Each row includes those above it.
+differed by up to 0.4 between series of runs. Each row includes those above it.
 
 | Variant | `fleet` | `append`, 1,000 clients, 80,000/s |
 | --- | --- | --- |
