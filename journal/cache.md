@@ -96,6 +96,18 @@ A pass compares the cache's index with the newest runs, so no list of gaps has t
 Wrong guess: that two running replicas always have everything between them after a rolling restart. The first scenario showed that a
 replica which misses a truncation cannot prove its older messages, and drops them.
 
+The first version also lost a download that a truncation overtook, because the index ignored entries of an older rewrite version. We
+found that by reading the code after 1 of 21 runs of the end-to-end test had failed. With the fix, none of 56 did.
+
+Three processes took 370,000 commits to 2,000 sessions, every seventh with a truncation, while each node in turn was down for 22 s. The
+store stopped 25 s after the last return, and two nodes were then killed and restarted. One run each:
+
+| | Before | After |
+| --- | --- | --- |
+| Sessions that could not be read whole | 2,000 | 0 |
+| MB that each node had written to its cache | 242, 164, 83 | 296, 295, 295 |
+| MB that each node downloaded | | 53, 132, 223 |
+
 ## Cold reads did not regress
 
 The year benchmark reported 4 to 5 GETs for a session of 1 MB, where `51fb73e` had published 1.1 on average. Its model had changed:
