@@ -68,3 +68,71 @@ for batching clients. An overload of 30 s has not been measured.
 | That flood's own rate, from batching clients | 88,000 to 94,000/s, without timeouts | 47,000 to 56,000/s, and a quarter of its calls timed out |
 
 The release's SDK dropped the excess before sending it. Now the node receives all of it, which probably explains the last row.
+
+## Three times the capacity for 30 s
+
+120,000/s for 15 s had hidden a collapse. These are alternating runs of the commands in docs/benchmarks.md. Except in the first run of `7582c2e`,
+the VM's processors waited for their host for 8 to 24% of the time that they ran.
+
+| Measure | `7582c2e`, before | `c8c52bf`, with the kept options below |
+| --- | --- | --- |
+| Acknowledged per second of 150,000 | 7,100; 6,500; 8,100, with 11 to 15 seconds below 1,000 | 34,000; 21,900; 24,800 |
+| The same of 56,000 | | 44,600; 38,200 |
+| Timeouts of commits | 2,782,514; 717,835; 913,852 | 649; 1,343; 604 |
+| p99 of another client, 1 to 2 s afterwards | 2,023; 1,466; 2,425 ms | 25; 40; 46 ms |
+| p99 beside another token's flood, which starts 3 s into the 12 | 59; 62; 65 ms | 54; 46; 63 ms |
+| That flood's rate | 54,300; 44,500; 45,600 | 59,000; 63,400; 70,400 |
+| Its timeouts | 27,792; 39,499; 55,570 | 3,337; 2,075; 2,787 |
+
+So goodput is 65 and 76% of the capacity instead of the 90% intended, and isolation has not improved.
+
+Profiles on the busy VM showed where an overloaded node's time went. With 1,000 clients, about 40% was receiving, queueing, expiring and answering.
+With batching clients, 29% was reads: their connection had a turn of its own, so nearly all of them were served. In a new process, 15 to 20%
+is the first access to the heap's pages, so runs of 8 to 16 s mostly measure a start.
+
+### Options for goodput
+
+Single runs of 8 to 16 s on the quiet VM, in four sittings. Equal builds differed by a fifth between sittings, so only large effects count.
+`9642f22` has the prototypes, except those of the first two rows.
+
+| Option | Result | Decision |
+| --- | --- | --- |
+| Refuse on arrival by the age of the oldest request, with the usual hint of 1 s | `fleet`: 20,000/s against 33,800, and falling to 3,000. Each refused call had time for a retry, so the node received 845,000 requests instead of 477,000. | Rejected. It is also wrong after a stall. |
+| The same, and round-robin by connection gets one turn in 8 | 32,300/s, and falling to 5,000 | Rejected |
+| An SDK client's connections share one turn | Batching clients: 0.12 reads per commit instead of 0.20 to 0.22, where 0.10 are offered | Kept |
+| The poller reads a paused connection without a timer or the selector | `epoll_ctl` had been 3 to 5% of the profile. Not timed by itself. | Kept |
+| Both, and the expiry uses the partition's throughput | 25,700/s, with 89,522 timeouts | Kept: it replaces `ServiceTime`, `overloadEnd` and the servers' measurement of the execution |
+| Also refuse on arrival by that throughput, with a hint of 2 s | 36,600 and 44,100/s, with 647 and 385 timeouts. 56,000/s offered gave 47,200. | Kept |
+| That hint is 1 s plus three quarters of the timeout | Busy: a client with timeouts of 30 s waited 28 s | Rejected |
+| After such a refusal, the SDK fails its calls to the partition for 400 ms | `fleet`: a third fewer requests arrive, and 42,800/s against 44,100. Batching: 56% fewer, and 79,700/s against 73,600 in another sitting. | Rejected: no clear gain for a rule in three SDKs. Credits were therefore not built. |
+| Pauses of a third of the wait, and reading has priority from 300 ms | 40,200/s against 44,100 | Rejected |
+
+I had expected the SDK's refusals to bring the goodput close to the capacity. After the early refusal, refusing is only about 6% of the profile.
+
+### Options for isolation
+
+The flood offers 300,000/s from 10 batching clients to nodes of two cores. These single runs have the kept options above.
+
+| Option | p50 and p99 of the token with 2,000/s, in ms | The flood's rate |
+| --- | --- | --- |
+| None: both use one token | 80; 253 | 66,500 |
+| One round of 64 per iteration of the event loop. Kept. | 13; 49 | 73,600 |
+| A round starts only while the Go runtime has a free core | 12; 40 | 68,700 |
+| At most 256 executing requests per token | 9.4; 33. On a stalling host: 40; 166. | 68,700. On that host: 17,200. |
+| At most 96, with the SDK's refusals | 3.9; 14 | 59,300 |
+| A fixed quota of 22,000/s per node | 6.1; 31 | 48,200 |
+| No excess at all: 60,000/s are offered | 5.7; 33 | 59,400 |
+| The same with 30,000 and 70,000/s, before the kept options and the even cache fill | 2.7; 14 and 4.1; 15 | 29,500 and 68,800 |
+
+The last two rows are what perfect credits or a perfect quota could achieve. Even beside 30,000/s, the p99 is far above twice the undisturbed one,
+so no rule of admission reaches that at a useful rate. Only a small window helps much, and its capacity is the window divided by the latency: 96 requests
+at 10 ms are 9,600/s per node. A second token as light as a monitoring probe would then make a failover fail commits.
+
+Batching clients did not lose half of their rate to the other token, as I had assumed. Before the kept options they also fell from 138,000/s to 61,000 alone,
+once refusals, flushes and the unequal service of reads began.
+
+### Constants and special cases
+
+- `IsResumed` stays, and is now part of the documented order. A reservation that grows in place has no bound, and one that is admitted again without priority waits twice.
+- `burstSeconds` stays 0.2. In the simulation without retries, 0.05, 0.1 and 0.2 are equal. In a model of one client that backs off for 125 ms after a
+  refusal, they admit 0.42, 0.83 and 1.02 of the drain rate.
