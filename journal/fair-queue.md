@@ -76,7 +76,7 @@ the VM's processors waited for their host for 8 to 24% of the time that they ran
 
 | Measure | `7582c2e`, before | `c8c52bf`, with the kept options below |
 | --- | --- | --- |
-| Acknowledged per second of 150,000 | 7,100; 6,500; 8,100, with 11 to 15 seconds below 1,000 | 34,000; 21,900; 24,800 |
+| Acknowledged per second of 150,000 | 7,100; 6,500; 8,100, with 12 to 14 seconds below 1,000 | 34,000; 21,900; 24,800 |
 | The same of 56,000 | | 44,600; 38,200 |
 | Timeouts of commits | 2,782,514; 717,835; 913,852 | 649; 1,343; 604 |
 | p99 of another client, 1 to 2 s afterwards | 2,023; 1,466; 2,425 ms | 25; 40; 46 ms |
@@ -102,7 +102,7 @@ Single runs of 8 to 16 s on the quiet VM, in four sittings. Equal builds differe
 | An SDK client's connections share one turn | Batching clients: 0.12 reads per commit instead of 0.20 to 0.22, where 0.10 are offered | Kept |
 | The poller reads a paused connection without a timer or the selector | `epoll_ctl` had been 3 to 5% of the profile. Not timed by itself. | Kept |
 | Both, and the expiry uses the partition's throughput | 25,700/s, with 89,522 timeouts | Kept: it replaces `ServiceTime`, `overloadEnd` and the servers' measurement of the execution |
-| Also refuse on arrival by that throughput, with a hint of 2 s | 36,600 and 44,100/s, with 647 and 385 timeouts. 56,000/s offered gave 47,200. | Kept |
+| Also refuse on arrival by that throughput, with a hint of 2 s, and deduct the pause of the response too; not measured separately | 36,600 and 44,100/s, with 647 and 385 timeouts. 56,000/s offered gave 47,200. | Kept |
 | That hint is 1 s plus three quarters of the timeout | Busy: a client with timeouts of 30 s waited 28 s | Rejected |
 | After such a refusal, the SDK fails its calls to the partition for 400 ms | `fleet`: a third fewer requests arrive, and 42,800/s against 44,100. Batching: 56% fewer, and 79,700/s against 73,600 in another sitting. | Rejected: no clear gain for a rule in three SDKs. Credits were therefore not built. |
 | Pauses of a third of the wait, and reading has priority from 300 ms | 40,200/s against 44,100 | Rejected |
