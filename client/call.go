@@ -68,7 +68,8 @@ func (call *call) isWrite() bool { return call.request.Commit != nil || call.req
 
 // getSize returns about the size of the encoded request.
 func (call *call) getSize() int {
-	return len(call.commit.Payload) + len(call.commit.Metadata) + len(call.sessionID) + 64
+	return len(call.commit.Payload) + len(call.commit.Metadata) + len(call.sessionID) +
+		len(call.request.DeletePrefix.GetCursor()) + 64
 }
 
 func (call *call) getCommitID() string {

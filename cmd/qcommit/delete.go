@@ -100,8 +100,8 @@ func (f *deleteFlags) deletePrefix(command *cobra.Command, cluster *client.Clien
 	if err != nil || total.SkippedCount == 0 || f.isDryRun {
 		return err
 	}
-	return fmt.Errorf("%d sessions remain, because they were written after the start and have no readable message "+
-		"from before it; stop their writers and repeat the command", total.SkippedCount)
+	return fmt.Errorf("%d sessions remain, because they were created or truncated after the start; "+
+		"stop their writers and repeat the command", total.SkippedCount)
 }
 
 // confirmPrefix returns the cursor that deletes the sessions whose count the user has confirmed.

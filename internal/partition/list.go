@@ -26,9 +26,10 @@ const (
 
 // listView is a snapshot of all session heads of a partition.
 type listView struct {
-	tree     *tree.Tree
-	backlog  backlog.Index
-	lastHash uint64
+	tree        *tree.Tree
+	backlog     backlog.Index
+	lastHash    uint64
+	nextVersion uint64
 	// memtables is oldest first. Only sessionIDs, metadata, lastRecords and records may be used.
 	memtables []memtable
 }
@@ -55,6 +56,9 @@ func (m *Manager) ListPartition(
 		response, err := view.listSessions(request)
 		hideUncertainMetadata(view.tree.Manifest(), response.GetSessions())
 		view.tree.Release()
+		if err == nil {
+			response.NextVersion = view.nextVersion
+		}
 		if err == nil || errors.Is(err, errPrefixTooLarge) {
 			return response, err
 		}
@@ -66,6 +70,7 @@ func (m *Manager) ListPartition(
 
 func (p *partition) acquireListView() (listView, error) {
 	view := listView{tree: p.tree, backlog: p.backlog.index, lastHash: p.manifest.LastHash}
+	view.nextVersion = max(p.lastVersion, p.manifest.HistoryVersion) + 1
 	for _, table := range p.memtables {
 		view.memtables = append(view.memtables, *table)
 	}

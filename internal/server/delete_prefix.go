@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/api/backend"
@@ -30,7 +29,7 @@ func (s *Server) deletePrefix(
 		return nil, err
 	}
 	defer page.release()
-	response, err := prefixdelete.DeletePage(ctx, s.forwarder, request, time.Now())
+	response, err := prefixdelete.DeletePage(ctx, s.forwarder, request)
 	report := requestReport{operation: operationDeletePrefix, err: backend.ConvertError(err)}
 	if !request.DryRun && report.mayHaveSucceeded() {
 		s.auditLog.addRecord(slog.LevelInfo, "delete prefix", append(report.getAttributes(c),

@@ -159,7 +159,7 @@ func (b *memoryBackend) ListPartition(
 	if err := backend.AcquireScan(ctx); err != nil {
 		return nil, err
 	}
-	response := &pb.ListPartitionResponse{LastHash: math.MaxUint64}
+	response := &pb.ListPartitionResponse{LastHash: math.MaxUint64, NextVersion: math.MaxUint64}
 	b.update(func() {
 		for id, session := range b.sessions {
 			if strings.HasPrefix(id, request.Prefix) && id > request.AfterSessionId {

@@ -508,7 +508,7 @@ type DeletePrefixResponse struct {
 	// The sessions that were deleted, or with dry_run would be.
 	MatchedCount uint64 `protobuf:"varint,1,opt,name=matched_count,json=matchedCount,proto3" json:"matched_count,omitempty"`
 	DeletedCount uint64 `protobuf:"varint,2,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
-	// The sessions that remain, because they were created or entirely replaced after the operation's start.
+	// The sessions that remain, because they were created or truncated after the operation's start.
 	SkippedCount uint64 `protobuf:"varint,3,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
 	// Continues the operation. Empty once it is complete.
 	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -1410,6 +1410,8 @@ type ListPartitionResponse struct {
 	LastHash uint64 `protobuf:"fixed64,3,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
 	// Set if the scan ended early, after many deleted sessions. The response is complete up to this ID, inclusive.
 	LastScannedId string `protobuf:"bytes,4,opt,name=last_scanned_id,json=lastScannedId,proto3" json:"last_scanned_id,omitempty"`
+	// Every earlier change in this hash range has a lower version, and no later one has. 0 before version 0.3.0.
+	NextVersion   uint64 `protobuf:"varint,5,opt,name=next_version,json=nextVersion,proto3" json:"next_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1470,6 +1472,13 @@ func (x *ListPartitionResponse) GetLastScannedId() string {
 		return x.LastScannedId
 	}
 	return ""
+}
+
+func (x *ListPartitionResponse) GetNextVersion() uint64 {
+	if x != nil {
+		return x.NextVersion
+	}
+	return 0
 }
 
 // FlushPartitionRequest flushes the partition that contains first_hash.
@@ -2497,12 +2506,13 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x10after_session_id\x18\x03 \x01(\tR\x0eafterSessionId\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12,\n" +
 	"\x12accepts_short_page\x18\x05 \x01(\bR\x10acceptsShortPage\x12+\n" +
-	"\x05order\x18\x06 \x01(\x0e2\x15.qcommit.v1.ListOrderR\x05order\"\xaf\x01\n" +
+	"\x05order\x18\x06 \x01(\x0e2\x15.qcommit.v1.ListOrderR\x05order\"\xd2\x01\n" +
 	"\x15ListPartitionResponse\x126\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1a.qcommit.v1.SessionSummaryR\bsessions\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12\x1b\n" +
 	"\tlast_hash\x18\x03 \x01(\x06R\blastHash\x12&\n" +
-	"\x0flast_scanned_id\x18\x04 \x01(\tR\rlastScannedId\"6\n" +
+	"\x0flast_scanned_id\x18\x04 \x01(\tR\rlastScannedId\x12!\n" +
+	"\fnext_version\x18\x05 \x01(\x04R\vnextVersion\"6\n" +
 	"\x15FlushPartitionRequest\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\"5\n" +

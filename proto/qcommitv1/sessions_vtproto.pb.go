@@ -458,6 +458,7 @@ func (m *ListPartitionResponse) CloneVT() *ListPartitionResponse {
 	r.HasMore = m.HasMore
 	r.LastHash = m.LastHash
 	r.LastScannedId = m.LastScannedId
+	r.NextVersion = m.NextVersion
 	if rhs := m.Sessions; rhs != nil {
 		tmpContainer := make([]*SessionSummary, len(rhs))
 		for k, v := range rhs {
@@ -1847,6 +1848,11 @@ func (m *ListPartitionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NextVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.LastScannedId) > 0 {
 		i -= len(m.LastScannedId)
 		copy(dAtA[i:], m.LastScannedId)
@@ -3188,6 +3194,9 @@ func (m *ListPartitionResponse) SizeVT() (n int) {
 	l = len(m.LastScannedId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NextVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6329,6 +6338,25 @@ func (m *ListPartitionResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastScannedId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextVersion", wireType)
+			}
+			m.NextVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11337,6 +11365,25 @@ func (m *ListPartitionResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LastScannedId = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextVersion", wireType)
+			}
+			m.NextVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

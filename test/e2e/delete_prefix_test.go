@@ -61,6 +61,39 @@ func TestRepeatedPrefixDeleteKeepsLaterSessions(t *testing.T) {
 	}
 }
 
+// fastClockCluster reports the session "user/0" as if its leader's clock were an hour ahead.
+type fastClockCluster struct{ *client.Client }
+
+func (c fastClockCluster) List(ctx context.Context, request *client.ListRequest) (*client.ListResponse, error) {
+	page, err := c.Client.List(ctx, request)
+	for _, session := range page.GetSessions() {
+		if session.SessionId == "user/0" {
+			session.UpdateTime += time.Hour.Microseconds()
+		}
+	}
+	return page, err
+}
+
+func TestStartOfPrefixDeleteSurvivesFastClockSplitAndRestart(t *testing.T) {
+	f := startFixture(t)
+	f.createNumberedSessions("user/", 200)
+	request := &client.DeletePrefixRequest{Prefix: "user/", DryRun: true}
+	count, err := prefixdelete.DeletePage(f.ctx, fastClockCluster{f.client}, request)
+	requireNoError(t, err)
+	waitUntil(f.ctx, t, func() error {
+		_, err := f.RunCommand(f.ctx, "split", "--session", "user/0", "--endpoints", f.Nodes[0].GRPCAddress)
+		return err
+	})
+	f.restartAllNodes()
+	f.createNumberedSessions("user/later/", 300)
+	total, err := f.client.DeletePrefix(f.ctx, &client.DeletePrefixRequest{Prefix: "user/", Cursor: count.StartCursor})
+	if err != nil || total.SkippedCount != 300 {
+		t.Fatalf("result = %v, %v; expected 300 skipped sessions", total, err)
+	}
+	f.countPrefix("user/", 300)
+	f.countPrefix("user/later/", 300)
+}
+
 // delayedCluster runs afterList between the list and the deletes of a request.
 type delayedCluster struct {
 	*client.Client
@@ -81,7 +114,7 @@ func TestDelayedAttemptOfPrefixDeleteKeepsRecreatedSession(t *testing.T) {
 		requireNoError(t, err)
 		f.commitMessages("user/1", "recreated")
 	}
-	_, err := prefixdelete.DeletePage(f.ctx, delayedCluster{f.client, retryAndRecreate}, request, time.Now())
+	_, err := prefixdelete.DeletePage(f.ctx, delayedCluster{f.client, retryAndRecreate}, request)
 	requireNoError(t, err)
 	f.requireMessages("user/1", "recreated")
 }

@@ -1,7 +1,6 @@
 package backend
 
 import (
-	"cmp"
 	"unicode"
 	"unicode/utf8"
 
@@ -13,8 +12,8 @@ import (
 const (
 	// DefaultListLimit applies to a list request whose limit is 0.
 	DefaultListLimit = 1000
-	// maxDeleteCursorSize covers an operation ID and a session ID in base64.
-	maxDeleteCursorSize = 2 * MaxSessionIDSize
+	// maxDeleteCursorSize covers a session ID and the version bounds of 49,000 partitions, in base64.
+	maxDeleteCursorSize = 1 << 20
 )
 
 // HashSessionID returns the hash that selects the session's partition.
@@ -81,8 +80,10 @@ func ValidateDeletePrefix(request *pb.DeletePrefixRequest) *pb.Error {
 	if request.Prefix == "" {
 		return NewInvalidArgumentError("prefix is missing or empty, which would select every session")
 	}
-	return cmp.Or(validateIdentifier("prefix", request.Prefix, MaxSessionIDSize),
-		validateIdentifier("cursor", request.Cursor, maxDeleteCursorSize))
+	if len(request.Cursor) > maxDeleteCursorSize {
+		return NewTooLargeError("cursor", len(request.Cursor), maxDeleteCursorSize, "bytes")
+	}
+	return validateIdentifier("prefix", request.Prefix, MaxSessionIDSize)
 }
 
 // ValidateListPartition checks the prefix, the order, the lower bound and the limit.

@@ -2,41 +2,47 @@ package prefixdelete
 
 import (
 	"encoding/base64"
+	"encoding/binary"
 	"fmt"
 	"strings"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 )
 
-const operationIDFormat = "d1-%016x-%d-%016x"
+const operationIDFormat = "d1-%016x-%016x"
 
 // cursor is the whole state of an operation, so any node can continue it. Its text form is the operation ID,
-// a period, and afterID in URL-safe base64.
+// start and afterID, separated by periods. The last two are in URL-safe base64.
 type cursor struct {
 	prefixHash uint64
-	// startTime is in Unix microseconds. Sessions that were created later are not part of the operation.
-	startTime int64
-	// nonce distinguishes operations with equal start times.
+	// nonce distinguishes the operations on one prefix.
 	nonce uint64
+	// start has the versions at the operation's start. Sessions that were created later are not part of it.
+	start backend.VersionBounds
 	// afterID is the last session ID that is finished.
 	afterID string
 }
 
 func (c cursor) formatOperationID() string {
-	return fmt.Sprintf(operationIDFormat, c.prefixHash, c.startTime, c.nonce)
+	return fmt.Sprintf(operationIDFormat, c.prefixHash, c.nonce)
 }
 
 func (c cursor) formatText() string {
-	return c.formatOperationID() + "." + base64.RawURLEncoding.EncodeToString([]byte(c.afterID))
+	start, _ := binary.Append(nil, binary.BigEndian, c.start) // It fails only for a type without a fixed size.
+	encodeText := base64.RawURLEncoding.EncodeToString
+	return c.formatOperationID() + "." + encodeText(start) + "." + encodeText([]byte(c.afterID))
 }
 
 func parseCursor(text, prefix string) (cursor, error) {
-	var c cursor
-	operationID, encodedID, _ := strings.Cut(text, ".")
-	// After either error, the comparison with the formatted cursor fails.
-	_, _ = fmt.Sscanf(operationID, operationIDFormat, &c.prefixHash, &c.startTime, &c.nonce)
-	afterID, _ := base64.RawURLEncoding.DecodeString(encodedID)
-	c.afterID = string(afterID)
+	var fields [3]string
+	copy(fields[:], strings.SplitN(text, ".", len(fields)))
+	// After any of the ignored errors, the comparison with the formatted cursor fails.
+	start, _ := base64.RawURLEncoding.DecodeString(fields[1])
+	afterID, _ := base64.RawURLEncoding.DecodeString(fields[2])
+	boundCount := len(start) / binary.Size(backend.VersionBound{})
+	c := cursor{start: make(backend.VersionBounds, boundCount), afterID: string(afterID)}
+	_, _ = binary.Decode(start, binary.BigEndian, c.start)
+	_, _ = fmt.Sscanf(fields[0], operationIDFormat, &c.prefixHash, &c.nonce)
 	if c.formatText() != text || c.prefixHash != backend.HashSessionID(prefix) {
 		return c, backend.NewInvalidArgumentError("cursor is %.100q; expected one that delete_prefix has returned "+
 			"for the prefix %q", text, prefix)

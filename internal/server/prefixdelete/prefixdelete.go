@@ -4,7 +4,8 @@
 // An operation deletes the sessions that existed at its start. Two rules keep a repeated or delayed request from
 // deleting more:
 //
-//  1. A session that was updated after the start is skipped, unless its oldest message is from before the start.
+//  1. A session that was created or truncated after the start is skipped. The start is a version of each partition,
+//     so no clock is involved.
 //  2. Every delete has the operation's ID as its commit ID, so it takes effect at most once per session ID. That
 //     protects a session that was recreated after another attempt had deleted it. An expected version would do so
 //     too, but would never delete a session that gets commits continuously.
@@ -14,25 +15,17 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-const (
-	// pageSessionCount bounds the sessions of one request, which are deleted concurrently.
-	pageSessionCount = 1000
-	// A session that was updated after the start needs a read, which may load a large message from the object store.
-	// A request has at most maxReadCount of them, and readParallelism at once.
-	maxReadCount    = 64
-	readParallelism = 4
-)
+// pageSessionCount bounds the sessions of one request, which are deleted concurrently.
+const pageSessionCount = 1000
 
 // Cluster executes requests on any partition, and retries them. The Go SDK's client implements it.
 type Cluster interface {
+	FetchVersionBounds(ctx context.Context, prefix string) (backend.VersionBounds, error)
 	List(context.Context, *pb.ListRequest) (*pb.ListResponse, error)
 	Read(context.Context, *pb.ReadRequest) (*pb.ReadResponse, error)
 	Delete(context.Context, *pb.DeleteRequest) (*pb.DeleteResponse, error)
@@ -51,71 +44,49 @@ type sessionResult struct {
 	err                             *pb.Error
 }
 
-// DeletePage executes request, which has passed backend.ValidateDeletePrefix. now is the start of a new operation.
+// DeletePage executes request, which has passed backend.ValidateDeletePrefix.
 func DeletePage(
-	ctx context.Context, cluster Cluster, request *pb.DeletePrefixRequest, now time.Time,
-) (*pb.DeletePrefixResponse, error) {
+	ctx context.Context, cluster Cluster, request *pb.DeletePrefixRequest,
+) (_ *pb.DeletePrefixResponse, err error) {
 	o := operation{cluster: cluster, isDryRun: request.DryRun}
 	if request.Cursor != "" {
-		var err error
 		o.cursor, err = parseCursor(request.Cursor, request.Prefix)
-		if err != nil {
-			return nil, err
-		}
+	} else {
+		o.prefixHash, o.nonce = backend.HashSessionID(request.Prefix), rand.Uint64()
+		o.start, err = cluster.FetchVersionBounds(ctx, request.Prefix)
+	}
+	if err != nil {
+		return nil, err
 	}
 	page, err := cluster.List(ctx, &pb.ListRequest{Prefix: request.Prefix, Cursor: o.afterID, Limit: pageSessionCount})
 	if err != nil {
 		return nil, err
 	}
-	if request.Cursor == "" {
-		o.prefixHash, o.startTime, o.nonce = backend.HashSessionID(request.Prefix), now.UnixMicro(), rand.Uint64()
-		// Update times come from the leaders' clocks, which may be ahead of this node's.
-		for _, session := range page.Sessions {
-			o.startTime = max(o.startTime, session.UpdateTime)
-		}
+	results := make([]sessionResult, len(page.Sessions))
+	var deletes sync.WaitGroup
+	for index, session := range page.Sessions {
+		deletes.Go(func() { results[index] = o.deleteEarlierSession(ctx, session) })
 	}
-	return o.summarizeResults(page, o.deleteSessions(ctx, page.Sessions))
+	deletes.Wait()
+	return o.summarizeResults(page, results)
 }
 
-// deleteSessions returns the results of the first sessions, as many as maxReadCount allows.
-func (o operation) deleteSessions(ctx context.Context, sessions []*pb.SessionSummary) []sessionResult {
-	results := make([]sessionResult, len(sessions))
-	var unchanged sync.WaitGroup
-	var updated errgroup.Group
-	updated.SetLimit(readParallelism)
-	count := 0
-	for readCount := 0; count < len(sessions) && readCount < maxReadCount; count++ {
-		session, result := sessions[count], &results[count]
-		if session.UpdateTime <= o.startTime {
-			unchanged.Go(func() { *result = o.deleteSession(ctx, session.SessionId) })
-			continue
+// deleteEarlierSession deletes session if its history began before the operation.
+func (o operation) deleteEarlierSession(ctx context.Context, session *pb.SessionSummary) sessionResult {
+	if !o.start.IsEarlier(session.SessionId, session.Version) {
+		// A read of no message returns the rewrite version, and does not need the object store.
+		head, readError := o.cluster.Read(ctx, &pb.ReadRequest{SessionId: session.SessionId, LastCount: new(uint64)})
+		err := backend.ConvertError(readError)
+		switch {
+		case err.GetCode() == pb.ErrorCode_ERROR_CODE_NOT_FOUND:
+			return sessionResult{}
+		case err != nil:
+			return sessionResult{err: err}
+		case !o.start.IsEarlier(session.SessionId, head.RewriteVersion):
+			return sessionResult{isSkipped: true}
 		}
-		readCount++
-		updated.Go(func() error {
-			*result = o.deleteUpdatedSession(ctx, session.SessionId)
-			return nil
-		})
 	}
-	unchanged.Wait()
-	_ = updated.Wait() // The errors are in results.
-	return results[:count]
-}
-
-func (o operation) deleteUpdatedSession(ctx context.Context, sessionID string) sessionResult {
-	page, readError := o.cluster.Read(ctx, &pb.ReadRequest{SessionId: sessionID, Limit: 1, WithCommitTimes: true})
-	err := backend.ConvertError(readError)
-	switch {
-	case err.GetCode() == pb.ErrorCode_ERROR_CODE_NOT_FOUND:
-		return sessionResult{}
-	case err.GetCode() == pb.ErrorCode_ERROR_CODE_DATA_LOSS:
-		// No retry can determine this session's age, and it must not block the sessions after it.
-		return sessionResult{isSkipped: true}
-	case err != nil:
-		return sessionResult{err: err}
-	case len(page.CommitTimes) == 0 || page.CommitTimes[0] > o.startTime:
-		return sessionResult{isSkipped: true}
-	}
-	return o.deleteSession(ctx, sessionID)
+	return o.deleteSession(ctx, session.SessionId)
 }
 
 func (o operation) deleteSession(ctx context.Context, sessionID string) sessionResult {

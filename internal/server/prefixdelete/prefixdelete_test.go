@@ -4,29 +4,33 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-const startTime = 100
+const startVersion = 100
 
-// memoryCluster stores the commit times of each session's messages.
+// memoryCluster stores the versions of each session's commits.
 type memoryCluster struct {
 	mutex        sync.Mutex
-	sessions     map[string][]int64
+	sessions     map[string][]uint64
 	deleteErrors map[string]pb.ErrorCode
+}
+
+func (*memoryCluster) FetchVersionBounds(context.Context, string) (backend.VersionBounds, error) {
+	return backend.VersionBounds{{LastHash: math.MaxUint64, NextVersion: startVersion + 1}}, nil
 }
 
 func (c *memoryCluster) List(_ context.Context, request *pb.ListRequest) (*pb.ListResponse, error) {
 	page := &pb.ListResponse{}
 	for _, id := range slices.Sorted(maps.Keys(c.sessions)) {
 		if id > request.Cursor {
-			summary := &pb.SessionSummary{SessionId: id, UpdateTime: slices.Max(c.sessions[id])}
+			summary := &pb.SessionSummary{SessionId: id, Version: slices.Max(c.sessions[id])}
 			page.Sessions = append(page.Sessions, summary)
 		}
 		if len(page.Sessions) == int(request.Limit) {
@@ -40,7 +44,7 @@ func (c *memoryCluster) List(_ context.Context, request *pb.ListRequest) (*pb.Li
 func (c *memoryCluster) Read(_ context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return &pb.ReadResponse{CommitTimes: c.sessions[request.SessionId][:request.Limit]}, nil
+	return &pb.ReadResponse{RewriteVersion: c.sessions[request.SessionId][0]}, nil
 }
 
 func (c *memoryCluster) Delete(_ context.Context, request *pb.DeleteRequest) (*pb.DeleteResponse, error) {
@@ -55,7 +59,7 @@ func (c *memoryCluster) Delete(_ context.Context, request *pb.DeleteRequest) (*p
 
 func (c *memoryCluster) sendRequest(cursor string, isDryRun bool) (*pb.DeletePrefixResponse, error) {
 	request := &pb.DeletePrefixRequest{Prefix: "s", Cursor: cursor, DryRun: isDryRun}
-	return DeletePage(context.Background(), c, request, time.UnixMicro(startTime))
+	return DeletePage(context.Background(), c, request)
 }
 
 // deleteAllPages returns the deleted_count of each page.
@@ -70,33 +74,41 @@ func (c *memoryCluster) deleteAllPages(t *testing.T, cursor string) (counts []ui
 	return counts
 }
 
-func TestPagesAreBoundedInSessionsAndReads(t *testing.T) {
-	c := &memoryCluster{sessions: map[string][]int64{}}
+func TestPagesDeleteOnlyEarlierSessions(t *testing.T) {
+	c := &memoryCluster{sessions: map[string][]uint64{}}
 	for index := range 2500 {
-		c.sessions[fmt.Sprintf("s%04d", index)] = []int64{startTime}
+		c.sessions[fmt.Sprintf("s%04d", index)] = []uint64{startVersion}
 	}
 	count, _ := c.sendRequest("", true)
 	for index := range 100 {
-		c.sessions[fmt.Sprintf("s%04d", index)] = []int64{startTime, startTime + 1}
+		c.sessions[fmt.Sprintf("s%04d", index)] = []uint64{startVersion, startVersion + 1}
 	}
-	c.sessions["s9999"] = []int64{startTime + 1}
+	c.sessions["s9999"] = []uint64{startVersion + 1}
 	counts := c.deleteAllPages(t, count.StartCursor)
-	if !slices.Equal(counts, []uint64{64, 1000, 1000, 436}) || c.sessions["s9999"] == nil {
+	if !slices.Equal(counts, []uint64{1000, 1000, 500}) || c.sessions["s9999"] == nil {
 		t.Errorf("the pages have deleted %v sessions, and left %v", counts, c.sessions)
 	}
 }
 
-func TestLeaderClockThatIsAheadKeepsNoSessionOfTheFirstPage(t *testing.T) {
-	c := &memoryCluster{sessions: map[string][]int64{"s": {startTime + 50}}}
-	c.deleteAllPages(t, "")
-	if len(c.sessions) > 0 {
-		t.Errorf("the sessions %v remain", c.sessions)
+func TestEachPartitionHasItsOwnBound(t *testing.T) {
+	const middleHash = math.MaxUint64 / 2
+	bounds := backend.VersionBounds{{LastHash: middleHash, NextVersion: 5}, {LastHash: math.MaxUint64, NextVersion: 6}}
+	c := &memoryCluster{sessions: map[string][]uint64{}}
+	for index := range 100 {
+		c.sessions[fmt.Sprint("s", index)] = []uint64{5}
+	}
+	c.deleteAllPages(t, cursor{prefixHash: backend.HashSessionID("s"), start: bounds}.formatText())
+	for index := range 100 {
+		id := fmt.Sprint("s", index)
+		if isKept := c.sessions[id] != nil; isKept != (backend.HashSessionID(id) <= middleHash) {
+			t.Errorf("session %q with hash %x: isKept = %t", id, backend.HashSessionID(id), isKept)
+		}
 	}
 }
 
 func TestCursorEndsBeforeAFailedDelete(t *testing.T) {
 	c := &memoryCluster{
-		sessions: map[string][]int64{"s1": {1}, "s2": {1}, "s3": {1}, "s4": {1}},
+		sessions: map[string][]uint64{"s1": {1}, "s2": {1}, "s3": {1}, "s4": {1}},
 		deleteErrors: map[string]pb.ErrorCode{
 			"s2": pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "s3": pb.ErrorCode_ERROR_CODE_BUFFER_FULL,
 		},

@@ -99,12 +99,13 @@ function decodeStat(reader: FieldReader): types.SessionStatus {
 }
 
 function decodeListPartition(reader: FieldReader): pb.ListPartitionResponse {
-  const page: pb.ListPartitionResponse = { sessions: [], hasMore: false, lastHash: 0n };
+  const page: pb.ListPartitionResponse = { sessions: [], hasMore: false, lastHash: 0n, nextVersion: 0 };
   while (reader.readField()) {
     if (reader.fieldNumber === 1) page.sessions.push(decodeSummary(reader.getMessage()));
     else if (reader.fieldNumber === 2) page.hasMore = reader.integer !== 0;
     else if (reader.fieldNumber === 3) page.lastHash = reader.getFixed64();
     else if (reader.fieldNumber === 4) page.lastScannedId = reader.getString();
+    else if (reader.fieldNumber === 5) page.nextVersion = reader.integer;
   }
   return page;
 }

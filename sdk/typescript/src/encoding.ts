@@ -10,7 +10,8 @@ const requestOverhead = 256;
 const listOrderRecent = 1;
 
 /** Returns about the size of the encoded request. */
-export function estimateSize({ commit }: pb.Operation): number {
+export function estimateSize({ commit, deletePrefix }: pb.Operation): number {
+  if (deletePrefix) return requestOverhead + Buffer.byteLength(deletePrefix.cursor);
   let size = requestOverhead + (commit?.metadata?.length ?? 0);
   if (commit) for (const messageSize of commit.messageSizes) size += messageOverhead + messageSize;
   return size;

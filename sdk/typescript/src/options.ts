@@ -14,7 +14,7 @@ import {
 } from "./validation.js";
 
 export const maxListLimit = 10_000;
-const maxDeleteCursorSize = 2048;
+const maxDeleteCursorSize = 1 << 20;
 const maxWaitMs = 60_000;
 
 type Validator = (name: string, value: unknown) => void;

@@ -92,6 +92,7 @@ export interface ListPartitionResponse {
   hasMore: boolean;
   lastHash: bigint;
   lastScannedId?: string;
+  nextVersion: number;
 }
 
 /** The result of each operation. */

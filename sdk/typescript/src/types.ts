@@ -113,7 +113,7 @@ export interface DeletePrefixResult {
   /** The sessions that were deleted, or with `dryRun` would be. */
   matchedCount: number;
   deletedCount: number;
-  /** The sessions that remain, because they were created or entirely replaced after the operation's start. */
+  /** The sessions that remain, because they were created or truncated after the operation's start. */
   skippedCount: number;
   /** As `cursor`, it selects the same sessions again. */
   startCursor: string;

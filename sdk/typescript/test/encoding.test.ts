@@ -69,6 +69,7 @@ function createResponseBatch(integer: number): generated.ResponseBatch {
         hasMore: integer > 0,
         lastHash,
         lastScannedId: "é",
+        nextVersion: version,
       },
     },
     { flushPartition: { lastHash } },

@@ -36,7 +36,7 @@ from .v1 import sessions_pb2 as pb
 DEFAULT_TIMEOUT = 30.0
 _MAX_WAIT = 60.0
 _WATCH_POLL_DURATION = 20.0
-_MAX_DELETE_CURSOR_SIZE = 2048
+_MAX_DELETE_CURSOR_SIZE = 1 << 20
 # A read of at most this many messages is expected to fit in MAX_SMALL_SIZE.
 _MAX_SMALL_READ_COUNT = 32
 _DEFAULT_LIST_LIMIT = 1000

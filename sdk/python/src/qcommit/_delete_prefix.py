@@ -13,7 +13,9 @@ async def delete_pages(
     async def send_request(page_cursor: str, is_dry_run: bool) -> pb.DeletePrefixResponse:
         request = pb.DeletePrefixRequest(prefix=prefix, cursor=page_cursor, dry_run=is_dry_run)
         # Any node can execute the request. Routing by the prefix spreads different prefixes over the nodes.
-        call = Call(pb.Request(delete_prefix=request), prefix, timeout, StreamClass.LARGE_READS)
+        call = Call(
+            pb.Request(delete_prefix=request), prefix, timeout, StreamClass.LARGE_READS, size=request.ByteSize()
+        )
         return (await executor.execute_call(call)).delete_prefix
 
     # A dry run fixes the operation's start before any session is deleted, so that every request can be retried.

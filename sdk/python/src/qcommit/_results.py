@@ -38,7 +38,7 @@ class DeletePrefixResult:
     """The sessions that were deleted, or with `dry_run` would be."""
     deleted_count: int
     skipped_count: int
-    """The sessions that remain, because they were created or entirely replaced after the operation's start."""
+    """The sessions that remain, because they were created or truncated after the operation's start."""
     start_cursor: str
     """As `cursor`, it selects the same sessions again."""
 

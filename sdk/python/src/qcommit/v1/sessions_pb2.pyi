@@ -260,16 +260,18 @@ class ListPartitionRequest(_message.Message):
     def __init__(self, first_hash: _Optional[int] = ..., prefix: _Optional[str] = ..., after_session_id: _Optional[str] = ..., limit: _Optional[int] = ..., accepts_short_page: _Optional[bool] = ..., order: _Optional[_Union[ListOrder, str]] = ...) -> None: ...
 
 class ListPartitionResponse(_message.Message):
-    __slots__ = ("sessions", "has_more", "last_hash", "last_scanned_id")
+    __slots__ = ("sessions", "has_more", "last_hash", "last_scanned_id", "next_version")
     SESSIONS_FIELD_NUMBER: _ClassVar[int]
     HAS_MORE_FIELD_NUMBER: _ClassVar[int]
     LAST_HASH_FIELD_NUMBER: _ClassVar[int]
     LAST_SCANNED_ID_FIELD_NUMBER: _ClassVar[int]
+    NEXT_VERSION_FIELD_NUMBER: _ClassVar[int]
     sessions: _containers.RepeatedCompositeFieldContainer[SessionSummary]
     has_more: bool
     last_hash: int
     last_scanned_id: str
-    def __init__(self, sessions: _Optional[_Iterable[_Union[SessionSummary, _Mapping]]] = ..., has_more: _Optional[bool] = ..., last_hash: _Optional[int] = ..., last_scanned_id: _Optional[str] = ...) -> None: ...
+    next_version: int
+    def __init__(self, sessions: _Optional[_Iterable[_Union[SessionSummary, _Mapping]]] = ..., has_more: _Optional[bool] = ..., last_hash: _Optional[int] = ..., last_scanned_id: _Optional[str] = ..., next_version: _Optional[int] = ...) -> None: ...
 
 class FlushPartitionRequest(_message.Message):
     __slots__ = ("first_hash",)

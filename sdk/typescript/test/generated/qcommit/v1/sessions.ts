@@ -96,7 +96,7 @@ export interface DeletePrefixResponse {
   /** The sessions that were deleted, or with dry_run would be. */
   matchedCount: bigint;
   deletedCount: bigint;
-  /** The sessions that remain, because they were created or entirely replaced after the operation's start. */
+  /** The sessions that remain, because they were created or truncated after the operation's start. */
   skippedCount: bigint;
   /** Continues the operation. Empty once it is complete. */
   cursor: string;
@@ -218,6 +218,8 @@ export interface ListPartitionResponse {
   lastHash: bigint;
   /** Set if the scan ended early, after many deleted sessions. The response is complete up to this ID, inclusive. */
   lastScannedId: string;
+  /** Every earlier change in this hash range has a lower version, and no later one has. 0 before version 0.3.0. */
+  nextVersion: bigint;
 }
 
 /** FlushPartitionRequest flushes the partition that contains first_hash. */
@@ -1894,7 +1896,7 @@ export const ListPartitionRequest: MessageFns<ListPartitionRequest> = {
 };
 
 function createBaseListPartitionResponse(): ListPartitionResponse {
-  return { sessions: [], hasMore: false, lastHash: 0n, lastScannedId: "" };
+  return { sessions: [], hasMore: false, lastHash: 0n, lastScannedId: "", nextVersion: 0n };
 }
 
 export const ListPartitionResponse: MessageFns<ListPartitionResponse> = {
@@ -1913,6 +1915,12 @@ export const ListPartitionResponse: MessageFns<ListPartitionResponse> = {
     }
     if (message.lastScannedId !== "") {
       writer.uint32(34).string(message.lastScannedId);
+    }
+    if (message.nextVersion !== 0n) {
+      if (BigInt.asUintN(64, message.nextVersion) !== message.nextVersion) {
+        throw new globalThis.Error("value provided for field message.nextVersion of type uint64 too large");
+      }
+      writer.uint32(40).uint64(message.nextVersion);
     }
     return writer;
   },
@@ -1960,6 +1968,14 @@ export const ListPartitionResponse: MessageFns<ListPartitionResponse> = {
             }
 
             message.lastScannedId = reader.string();
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.nextVersion = reader.uint64() as bigint;
             continue;
           }
         }
