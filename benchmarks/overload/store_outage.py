@@ -23,15 +23,17 @@ SAMPLE_INTERVAL_SECONDS = 10
 
 @contextlib.contextmanager
 def restart_node(cluster: Cluster, empties_disk: bool) -> Iterator[float]:
-    """Kills the first node, starts it again, and yields the seconds until it is ready."""
+    """Kills the first node, starts it again on the same cores, and yields the seconds until it is ready."""
     node = cluster.nodes[0]
+    cpus = ",".join(map(str, os.sched_getaffinity(node["pid"])))
+    command = ["taskset", "-c", cpus, *node["command"]]
     os.kill(node["pid"], signal.SIGKILL)
     time.sleep(1)
     if empties_disk:
         shutil.rmtree(node["data_dir"])
     start_time = time.monotonic()
     log_path = cluster.directory / "restarted.log"
-    with log_path.open("w") as log, subprocess.Popen(node["command"], stdout=log, stderr=log) as process:
+    with log_path.open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
         node["pid"] = process.pid
         try:
             while not is_ready(node["http_address"]):
@@ -51,9 +53,8 @@ def is_ready(http_address: str) -> bool:
     return True
 
 
-def is_drained(cluster: Cluster) -> bool:
-    is_published = max(read_metric(cluster, "qcommit_oldest_unflushed_seconds")) < DRAINED_AGE_SECONDS
-    return is_published and not any(cluster.directory.glob("**/backlog/*"))
+def is_drained(cluster: Cluster, backlog_age_seconds: float) -> bool:
+    return backlog_age_seconds < DRAINED_AGE_SECONDS and not any(cluster.directory.glob("**/backlog/*"))
 
 
 def get_buffer_disk_bytes(cluster: Cluster) -> float:
@@ -110,15 +111,19 @@ with start_cluster("--", *arguments.node_flags.split()) as cluster, contextlib.E
         if bench.poll():
             raise SystemExit("qcommit bench has failed")
         peak_memory_mib = max(peak_memory_mib, cluster.get_peak_memory_mib())
+        # This reads the metrics in every phase, so that the cost of the reads is not attributed to the drain.
+        backlog_age_seconds = max(read_metric(cluster, "qcommit_oldest_unflushed_seconds"))
         if second == outage.start:
             set_store_faults(cluster, down=True)
         elif second == kill_second:
             restart_seconds = processes.enter_context(restart_node(cluster, arguments.empty_disk))
         elif second == outage.stop:
+            initial_age_seconds = backlog_age_seconds
             disk_bytes = get_buffer_disk_bytes(cluster)
             set_store_faults(cluster, down=False)
-        elif second > outage.stop and drained_second is None:
-            drained_second = int(time.time()) - start_time if is_drained(cluster) else None
+        elif second > outage.stop and drained_second is None and is_drained(cluster, backlog_age_seconds):
+            final_age_seconds = backlog_age_seconds
+            drained_second = int(time.time()) - start_time
         if second % SAMPLE_INTERVAL_SECONDS == 0:
             print_sample(cluster, second)
     print("verifying the sessions; the store's limit on GETs makes that take minutes", flush=True)
@@ -136,7 +141,7 @@ print(f"errors {report['error_counts']}; {report['acknowledged_count']} commits;
 if drained_second is None:
     raise SystemExit(f"the backlog has not drained within --recovery-seconds {arguments.recovery_seconds}")
 drain_seconds = drained_second - outage.stop
-flushed_seconds = len(outage) + drain_seconds - DRAINED_AGE_SECONDS
+flushed_seconds = initial_age_seconds + drain_seconds - final_age_seconds
 print(f"drained in {drain_seconds} s, at {flushed_seconds / drain_seconds:.1f} times the inflow")
 if report["error_counts"]:
     raise SystemExit("commits have failed")
