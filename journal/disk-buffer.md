@@ -77,3 +77,17 @@ The final combination is the first row with reused memory. Its latency has not b
 A run with 145 s of load once exceeded a limit of 240 s. Repeated without that limit, it ended after 248 s with all 21.7 million messages
 correct. Directly after a drain no merge has run, so each of the 60,000 sessions is spread over many flushes. Reading them took 400,000 GETs,
 which the fake store limits to 5,500 a second. It answered 166,000 more with SlowDown, and every 10 s had progress.
+
+## The drain's latency, again
+
+These runs had three nodes of 2 cores on a virtual machine with one disk. The ratio is the drain's p99 in the median second to the healthy one.
+
+- **The benchmark was wrong in three ways.** The restarted node was not pinned to its cores. Only the drain paid for reading the metrics
+  every second. The drain's rate assumed a backlog that began empty and ended 20 s old, which gave 2.8 times the inflow for a real 3.4.
+- **It is the disk, not the processors.** The late flushes took 9% of a node's CPU time, while the p99 of the WAL's syncs rose from 0.4 to
+  between 3 and 13 ms. On a tmpfs the ratio was 1.2. In a trace, WAL calls had a p99 of 2.2 ms alone, and of 6 to 8 ms beside any other
+  I/O of that node: archive passes, index files, reads of the backlog or removals. Archive passes had the most time, but no kind dominated.
+- **The end of a drain reads up to 500 MB/s per node.** The last 40 s of a backlog are still in the WAL, where the groups are interleaved. Not fixed.
+- **A light load drains at up to 20 times its inflow,** because of the minimum of 48 MiB/s. I built a rate that follows the inflow of each
+  memtable instead. At 4,000 commits/s it drained at 5 times the inflow instead of 10, with ratios of 2.4 and 5.0 against 2.3 and 3.1.
+  Steal time of up to 1.8 cores dominated those runs.
