@@ -1,6 +1,6 @@
 # A commit that waits for any two replicas
 
-**Rejected.** It lowered the p99 between VMs by a factor of only 1.13 to 1.25.
+**Rejected.** It lowered the p99 by a factor of 1.25 on 100 VMs, did not lower it on 15, and overloaded 5.
 
 ## Problem
 
@@ -63,11 +63,24 @@ seconds, and both paths ran in turn from one binary.
 | | `fleet` | 7.3/19.1 | 7.0/17.4 | 1.10 | 2.9/7.6 |
 
 - It pays only where nodes have CPU time for three times the client packets. At 300 commits/s per node they do. At 2,000, a VM was 66%
-  busy instead of 44%, and the saved hops were gone. For that reason 5 VMs, with 6,000 per node, were not run.
+  busy instead of 44%, and the saved hops were gone.
 - The 4% of commits without a grant are enough to set most of the p99.
 - Wrong guess: that such commits would hardly notice a failure. After a kill on 15 VMs, p99 was 156 against 20. On 100 VMs, 765 requests
   failed against none. That is the prototype's recovery, which was not tuned.
 - It does nothing for `fleet`, so even a shipped version would leave that at 19 ms.
+
+Three more alternating pairs of `turns`, each with 22 healthy seconds and then a kill:
+
+| VMs of 4 cores | Path | Healthy | p99 from 2 s after the kill | Failed requests |
+| --- | --- | --- | --- | --- |
+| 15 | Current | 6.0/14.7, 6.5/14.3, 7.5/17.2 | 15.7, 15.6, 18.8 | None |
+| | Two hops | 5.1/16.3, 5.8/15.7, 5.5/16.1 | 18.0, 28.0, 25.9 | None |
+| | Only messages and syncs | 3.0/8.9 | | |
+| 5 | Current | 9.7/35, 11.1/36, 10.4/29 | 76, 62, 126 | None |
+| | Two hops | 27/811, 24/836, 22/762 | Failures | 48,262; 41,522; 110,225 |
+| | Only messages and syncs | 8.2/23 | | |
+
+One pair of `fleet` on those 5 VMs had 16.0/67 on the current path and 15.2/58 with the prototype, which it does not use.
 
 It may be worth another look on a network whose packets cost a tenth as much.
 

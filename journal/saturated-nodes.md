@@ -40,6 +40,24 @@ Both limits were switched every 5 s within one run on 24 VMs of 2 cores. Cells h
 The fixed rate is gone: a node paces whenever more than one submission arrives per interval. On 5 VMs of 4 cores, up to 5 ms made no
 difference beyond the noise.
 
+## 100 VMs of 2 cores
+
+Failed requests, including the 5 s in which 1,000 clients open their connections at the full rate. The runs used one set of VMs, in this order.
+
+| Build | The loss of a zone at 130,000/s | 200,000/s without a fault |
+| --- | --: | --: |
+| `1b6b961` | 8 | 20,460 |
+| An election excuses no node that was already saturated | 9,450 | 36,339 |
+| `51fb73e` | 178,110 | |
+| As the second row | 12,453 | 30,416 |
+
+In each run, one to four VMs refused nearly all of them. The controller's log shows a cycle of about 10 s. A weak node is relieved, its commits become
+fast, and it gets a partition every 0.5 s. The first report of the backlog comes 1.5 s later, when it already has three more than it can serve.
+A slow or saturated node therefore now receives one leadership per 2.5 s.
+
+The limit of a surcharge rose from 4/3 to 1.4 times the mean load. With 5 nodes, a receiver of a sixth partition has 1.25, which was within the
+noise of the old limit less its hysteresis. One of 100 seeds with a slow CPU had failed 3 calls, as its last partition moved late.
+
 ## Wrong guesses
 
 - **That a slow node should keep its surcharge.** It then stayed relieved for a minute after its cause had ended, and the simulation's p99

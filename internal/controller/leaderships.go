@@ -37,6 +37,7 @@ func (l *leader) balanceLeaderships(draft *clustermap.Draft, now, elapsed time.D
 	}
 	for _, partition := range partitions {
 		leader := &measurements[partition.Leader]
+		leader.LeaderCount++
 		if len(partition.Receivers) == 1 && measurements[partition.Receivers[0]].CommitSeconds > leader.CommitSeconds {
 			leader.WaitsForFollower = true
 		}

@@ -20,7 +20,7 @@ const (
 	slowPressure = 0.6
 	// A surcharge raises a node's load to at most maxSurchargedLoad times the mean. That suffices to relieve it of
 	// everything, but never passes a partition that is too hot for any node from one to the next.
-	maxSurchargedLoad = 4.0 / 3
+	maxSurchargedLoad = 1.4
 	// leaderCost is what leading adds to the cost of a replica, in units of that cost.
 	leaderCost = 3
 	// minGain is the hysteresis, as a fraction of the pressure of a chain's first node.
@@ -41,6 +41,9 @@ type Node struct {
 	HasBacklog bool
 	// IsSaturated reports a recent backlog. It affects only the order of succession.
 	IsSaturated bool
+	// IsSettling reports that a slow or saturated node has just gained a leadership. It receives the next one only when
+	// the measurements show that it has room.
+	IsSettling bool
 	// Cost is the utilization per unit of load. It is positive; see CostModel.
 	Cost float64
 	// Surcharge is the fraction by which this node appears to be more expensive than that.
@@ -168,7 +171,8 @@ type chainSearch struct {
 func (s *chainSearch) canReceive(prefix chain, index int) bool {
 	node := s.nodes[index]
 	isSource := func(transfer Transfer) bool { return s.partitions[transfer.Partition].Leader == index }
-	return node.IsLive && !node.IsTransferring && !node.HasBacklog && !slices.ContainsFunc(prefix.transfers, isSource)
+	hasRoom := node.IsLive && !node.HasBacklog && !node.IsSettling
+	return hasRoom && !node.IsTransferring && !slices.ContainsFunc(prefix.transfers, isSource)
 }
 
 // extendChain tries each transfer from source, to which prefix has given receivedWeight.

@@ -147,6 +147,38 @@ func TestOnlyABusyNodeWithABacklogLosesLoadAndLaterRegainsIt(t *testing.T) {
 	r.expectLeaderCounts(t, 4, 4, 4, 4, 4)
 }
 
+func TestSlowNodeRegainsOneLeadershipAtATime(t *testing.T) {
+	r, model := newRing(5, 4, 0.85), &CostModel{}
+	r.measure(t, model, time.Minute, 1, 10)
+	r.expectLeaderCounts(t, 0)
+	r.nodes[0].IsSlow = true
+	const step = 250 * time.Millisecond
+	leaderCount, lastGainTime := 0, -settlingTime
+	for now := time.Duration(0); now < time.Minute; now += step {
+		var measurements []Measurement
+		for index, load := range GetLoads(len(r.nodes), r.partitions) {
+			measurements = append(measurements,
+				Measurement{NodeID: uint64(index), Load: load, Utilization: 0.85, CommitSeconds: 0.01})
+		}
+		measurements[0].LeaderCount = leaderCount
+		model.UpdateNodes(r.nodes, measurements, step)
+		for _, transfer := range PlanTransfers(r.nodes, r.partitions) {
+			partition := &r.partitions[transfer.Partition]
+			partition.Receivers[slices.Index(partition.Receivers, transfer.Receiver)] = partition.Leader
+			partition.Leader = transfer.Receiver
+			if transfer.Receiver != 0 {
+				continue
+			}
+			if now-lastGainTime < settlingTime {
+				t.Fatalf("the node gained leaderships at %v and %v", lastGainTime, now)
+			}
+			leaderCount++
+			lastGainTime = now
+		}
+	}
+	r.expectLeaderCounts(t, 4)
+}
+
 func TestElectionExcusesOnlyANewBacklog(t *testing.T) {
 	for _, before := range []nodeCost{{}, {surcharge: 0.2, isSaturated: true}} {
 		before.timeSinceElection = time.Hour

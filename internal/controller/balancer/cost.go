@@ -17,7 +17,7 @@ const (
 	// logarithmic, so a burst hardly counts and an overload counts at once. Otherwise it falls in forgettingTime.
 	adjustmentTime, forgettingTime = 2 * time.Second, time.Minute
 	// settlingTime after a node has won an unplanned election, its backlog may still be that of the failover.
-	// That excuses no node that was already saturated.
+	// That excuses no node that was already saturated. It is also the time in which a new leadership shows its effect.
 	settlingTime = 2500 * time.Millisecond
 	// A node is saturated from a surcharge of saturatedSurcharge, which can cost it a leadership, until it has none.
 	saturatedSurcharge = 0.1
@@ -26,6 +26,7 @@ const (
 // Measurement describes a node's last second. A value of 0 is unknown.
 type Measurement struct {
 	NodeID                           uint64
+	LeaderCount                      int
 	Load, Utilization, CommitSeconds float64
 	// WaitsForFollower reports that the node's quorum needs a follower whose own commits take even longer.
 	WaitsForFollower bool
@@ -46,10 +47,11 @@ type CostModel struct {
 
 type nodeCost struct {
 	// surcharge is the fraction by which the node's cost exceeds the common one.
-	surcharge         float64
-	hasBacklog        bool
-	isSaturated       bool
-	timeSinceElection time.Duration
+	surcharge                        float64
+	hasBacklog                       bool
+	isSaturated                      bool
+	leaderCount                      int
+	timeSinceElection, timeSinceGain time.Duration
 }
 
 func (n nodeCost) addMeasurement(measured Measurement, medianSeconds float64, elapsed time.Duration) nodeCost {
@@ -57,6 +59,11 @@ func (n nodeCost) addMeasurement(measured Measurement, medianSeconds float64, el
 	if measured.HasWonElection && !n.isSaturated {
 		n.timeSinceElection = 0
 	}
+	n.timeSinceGain += elapsed
+	if measured.LeaderCount > n.leaderCount {
+		n.timeSinceGain = 0
+	}
+	n.leaderCount = measured.LeaderCount
 	if measured.WaitsForFollower {
 		measured.CommitSeconds = medianSeconds
 	}
@@ -80,7 +87,7 @@ func (n nodeCost) addMeasurement(measured Measurement, medianSeconds float64, el
 }
 
 // UpdateNodes adds one measurement per node as a sample of length elapsed, and sets each node's Cost,
-// Surcharge, HasBacklog and IsSaturated.
+// Surcharge, HasBacklog, IsSaturated and IsSettling.
 func (c *CostModel) UpdateNodes(nodes []Node, measurements []Measurement, elapsed time.Duration) {
 	decay := math.Exp(-elapsed.Seconds() / costTimeConstant.Seconds())
 	c.utilization *= decay
@@ -109,6 +116,7 @@ func (c *CostModel) UpdateNodes(nodes []Node, measurements []Measurement, elapse
 		cost := c.nodes[measured.NodeID].addMeasurement(measured, medianSeconds, elapsed)
 		node.Cost, node.Surcharge = commonCost, cost.surcharge
 		node.HasBacklog, node.IsSaturated = cost.hasBacklog, cost.isSaturated
+		node.IsSettling = (node.IsSlow || node.IsSaturated) && cost.timeSinceGain < settlingTime
 		costs[measured.NodeID] = cost
 	}
 	c.nodes = costs
