@@ -54,6 +54,8 @@ const (
 const (
 	// inflowTimeConstant smooths the measured inflow.
 	inflowTimeConstant = 5 * time.Second
+	// replicaInflowTimeConstant is shorter, so that CacheFill follows a rising load before its jobs accumulate.
+	replicaInflowTimeConstant = time.Second
 	// maxDebt bounds the time for which work that exceeded a rate delays later work.
 	maxDebt = 2 * time.Second
 	// maxPollInterval is the time for which TryAcquire keeps unused budget. An idle group calls it only that often.
@@ -93,6 +95,7 @@ func (s *Scheduler) RecordInflow(leaderSize, replicaSize int64) {
 	seconds := max(now-s.inflowUpdateTime, time.Microsecond).Seconds()
 	weight := 1 - math.Exp(-seconds/inflowTimeConstant.Seconds())
 	s.inflowRate += weight * (float64(leaderSize)/seconds - s.inflowRate)
+	weight = 1 - math.Exp(-seconds/replicaInflowTimeConstant.Seconds())
 	s.replicaInflowRate += weight * (float64(replicaSize)/seconds - s.replicaInflowRate)
 	s.inflowUpdateTime = now
 }
