@@ -186,3 +186,23 @@ Writes of 128 KiB are a compromise, decided on paper: at 1 ms per write, 64 KiB 
 
 The allocations that were added since `51fb73e` are mostly those of raft's messages, in a profile of `fleet`. A loaded cluster of three
 nodes now has six partitions instead of three, and each round has messages for each.
+
+Idle mark workers do not steal goroutines, so one that a selector woke before sleeping in the kernel can wait for the runtime's monitor
+thread. With `GOGC=40`, which makes collections frequent, the yield changed p99 and p99.9 from 6.8 and 16.5 to 6.0 and 11.5, in one pair.
+
+### Result
+
+Alternating runs with a warm-up of 3 s, as p50/p99. The first had 0.4 cores stolen, and the others at most 0.2.
+
+| Load | `51fb73e` | `0403f49` |
+| --- | --- | --- |
+| `fleet`, 60 s; sync 0.36 ms | 1.9/3.6, 1.8/3.3, 1.8/3.4; 145 us; 1,175 MiB | 2.1/4.4, 2.0/3.9, 2.0/4.0; 149 us; 1,259 MiB |
+| `append`, 1,000 clients, 80,000/s, 10 s | 2.7/5.5, 2.3/4.3, 2.3/4.2 | 2.9/6.7, 2.9/5.8, 2.9/6.5 |
+| `append`, 4 clients, 180,000/s, 10 s | 3.1/7.2 | 4.6/12.2 |
+
+**All three are still worse than `51fb73e`.** Under `fleet`, a mark phase takes 19 ms instead of 10 and recurs every 5 s instead of 6.5.
+
+The last row exposed a mistake: with the inflow averaged over 5 s, the copies continued for the first 4 s of a load that should stop
+them. A variant with three partitions had 82 in that state, so it did not tell what the partition count costs. With an average over 1 s
+(`3e376d8`), one run had 3.7/10.1, and one of `fleet` 2.1/4.4. In an earlier sitting without copies, 180,000/s had 3.4/7.8 with six
+partitions, 3.0/7.2 with three, and 2.8/6.6 at `51fb73e`. The rest of that difference is unexplained.
