@@ -91,3 +91,7 @@ These runs had three nodes of 2 cores on a virtual machine with one disk. The ra
 - **A light load drains at up to 20 times its inflow,** because of the minimum of 48 MiB/s. I built a rate that follows the inflow of each
   memtable instead. At 4,000 commits/s it drained at 5 times the inflow instead of 10, with ratios of 2.4 and 5.0 against 2.3 and 3.1.
   Steal time of up to 1.8 cores dominated those runs.
+  I took it out (commit 2a9587c has it), and put it back after six pairs, each on one machine and in alternating order. It won all six: the
+  drain's p99 was 10.5, 6.4, 9.3, 6.8, 6.9 and 9.8 ms, against 13.0, 10.4, 13.5, 9.4, 12.3 and 27.3. The drain took 28 s instead of 14 to 20.
+- **The goal is still missed.** At 15,000 commits/s, four runs with almost no steal time had ratios of 2.5, 3.5, 2.5 and 3.6. One disk per
+  node has not been measured.

@@ -125,6 +125,9 @@ func (f *flusher) advance() {
 	}
 	f.requests.releaseWaiters(p.published.FlushedIndex, &f.lineage, p.manager.host.Now())
 	f.edits.releaseEdits(p.tree.Manifest().LogIndex)
+	if len(p.memtables) > 1 || len(p.backlog.memtables) > 0 {
+		f.updateUrgency(p.group.GetQuorumFill())
+	}
 	if f.lineage.mayWriteBucket() {
 		f.uploader.startUploads()
 	}

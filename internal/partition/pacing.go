@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"context"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/pacing"
@@ -24,14 +23,6 @@ func (m *Manager) newFlushSchedule(table *memtable) *pacing.Schedule {
 	period := min(table.sealedAt-table.firstWriteAt, maxPacedFlushTime, m.getFlushInterval()/2)
 	rate := float64(table.size) / (flushDutyCycle * max(period, time.Millisecond).Seconds())
 	return pacing.NewSchedule(m.options.Runtime, rate, table.sealedAt+period)
-}
-
-// waitForLateFlush returns the schedule of a late flush of size bytes once it may start, or once ctx has ended. At
-// full speed the flushes of a backlog would take all processors from the commits.
-func (m *Manager) waitForLateFlush(ctx context.Context, size int64) *pacing.Schedule {
-	scheduler := m.options.Scheduler
-	_ = scheduler.Acquire(ctx, pacing.LateFlush, size, 0) // The flush fails with the same error.
-	return pacing.NewSchedule(m.options.Runtime, scheduler.GetRate(pacing.LateFlush), pacing.NoDeadline)
 }
 
 // needsFullSpeed is false for a spilled backlog, which waitForLateFlush paces.

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
@@ -17,6 +18,8 @@ type upload struct {
 	sealIndex uint64
 	schedule  *pacing.Schedule
 	job       *tree.Job
+	// inflowRate is the result of estimateInflowRate.
+	inflowRate float64
 	// stored is set when an attempt has succeeded.
 	stored *sched.Future[struct{}]
 	// edit is set once the objects are stored, and editIndex once it is proposed.
@@ -32,6 +35,8 @@ type uploader struct {
 	manifestSize manifestSizeCheck
 	// isLoadDivisible is true if the last sealed memtable had no dominant session.
 	isLoadDivisible bool
+	// isUrgent gives late flushes the node's whole rate. The uploads' tasks read it.
+	isUrgent atomic.Bool
 }
 
 func (u *uploader) startUploads() {
@@ -47,6 +52,7 @@ func (u *uploader) startUploads() {
 		}
 		startedIndex = table.sealIndex
 		started := &upload{sealIndex: table.sealIndex, schedule: p.manager.newFlushSchedule(table)}
+		started.inflowRate = p.manager.estimateInflowRate(table)
 		started.stored = sched.NewFuture[struct{}](p.manager.options.Runtime)
 		var previousStored *sched.Future[struct{}]
 		if len(u.uploads) > 0 {
@@ -84,7 +90,7 @@ func (u *uploader) runUpload(
 		}
 		schedule := target.schedule
 		if isRetry || table.isSpilled || m.options.Runtime.Elapsed() > table.sealedAt+maxPacedFlushTime {
-			schedule = m.waitForLateFlush(u.ctx, table.size)
+			schedule = u.waitForLateFlush(target, table.size)
 		} else {
 			m.options.Scheduler.ChargeWork(pacing.Flush, table.size)
 		}

@@ -1,0 +1,38 @@
+package partition
+
+import (
+	"math"
+
+	"github.com/qcommit/qcommit/internal/platform/pacing"
+)
+
+// estimateInflowRate returns the bytes per second that the node's leaders received while table was active. It is
+// infinite for a full memtable, which was sealed at an unknown time before the end of its flush interval.
+func (m *Manager) estimateInflowRate(table *memtable) float64 {
+	if table.size >= m.getMemtableSize() {
+		return math.Inf(1)
+	}
+	leaderCount := 0
+	for _, p := range m.partitions {
+		if p.flusher != nil {
+			leaderCount++
+		}
+	}
+	return float64(table.size) * float64(leaderCount) / m.getFlushInterval().Seconds()
+}
+
+// updateUrgency makes late flushes urgent if a caller waits for them, or if a buffer is filling.
+func (f *flusher) updateUrgency(quorumFill float64) {
+	fill := max(f.partition.manager.bufferFill, quorumFill)
+	f.uploader.isUrgent.Store(len(f.requests) > 0 || fill > maxPacedFill)
+}
+
+// waitForLateFlush returns the schedule of a late flush of size bytes once it may start, or once the term has ended.
+// At full speed the flushes of a backlog would take all processors from the commits.
+func (u *uploader) waitForLateFlush(target *upload, size int64) *pacing.Schedule {
+	inflowRate := target.inflowRate
+	if u.isUrgent.Load() {
+		inflowRate = math.Inf(1)
+	}
+	return u.partition.manager.options.Scheduler.AcquireLateFlush(u.ctx, size, inflowRate)
+}
