@@ -13,7 +13,7 @@ are affected changes within a minute, so two runs on the same VMs do not compare
 | --- | --- |
 | The successor was the follower that led least. The balancer had relieved the weakest node, so **that one inherited all four partitions**. | A slow or saturated node inherits in proportion to what it still leads. A node that leads little because it has just returned still inherits most. |
 | A transfer away from a saturated leader left its partition without a leader for 1.4 s. Round trips took 200 ms, so raft gave up the transfer and accepted proposals while the campaign was in transit. The candidate deposed the leader, and lost with its shorter log. | The leader proposes nothing for four ticks after it has requested the campaign. The vote timeout is at least two measured round trips. |
-| A new leader flushed the inherited memtables at once. Its output rose from 17 to 82 MB/s. | Background work yields while commits take twice their recent mean. A second upload no longer removes the pacing. |
+| A new leader flushed the inherited memtables at once. Its output rose from 17 to 82 MB/s. | Background work yielded while commits took twice their recent mean; [that was removed](#a-node-returns-to-two-survivors-at-their-limit). A second upload no longer removes the pacing. |
 | A node with latencies of 100 to 500 ms kept its partitions for 4 s. Its utilization was 69 to 82%, around the 75% that a backlog required, and a planned transfer to it had suspended the check for 2.5 s. | A backlog requires 60%. Only an unplanned election suspends the check. |
 
 Failed requests at 36,000 commits/s, in alternating runs of 68 s with three pauses each:
@@ -57,6 +57,30 @@ A slow or saturated node therefore now receives one leadership per 2.5 s.
 
 The limit of a surcharge rose from 4/3 to 1.4 times the mean load. With 5 nodes, a receiver of a sixth partition has 1.25, which was within the
 noise of the old limit less its hysteresis. One of 100 seeds with a slow CPU had failed 3 calls, as its last partition moved late.
+
+## A node returns to two survivors at their limit
+
+On one machine, 3 nodes of 4 cores at 60,000 commits/s failed 2.3 million requests through eight faults at `3e376d8`. Most failed while the node returned.
+The survivors' live heap had grown from 400 to 870 MB, with entries for the disk cache, memtables and waiting requests. The collector's goal was 880, so it
+ran 15 times a second. That lowered the throughput, which kept the requests waiting.
+
+These runs have one kill and a restart 10 s later. They are in the order in which they ran, and the host's noise rose sharply at the end.
+
+| Build | Failed requests | Steal time, core-seconds |
+| --- | --: | --: |
+| Rounds at most 1.5 ms apart | 298,844 | 0.5 |
+| `--disk-cache=0` | 0 | 1.1 |
+| Unchanged | 182,373 | 1.0 |
+| A: the memory limit is at least 1.75 times the live heap | 91,025 | 4.5 |
+| A, and rounds at most 1.5 ms apart | 78,762 | 5.9 |
+| A and B: background work does not yield | 0 | 0.8 |
+| `d85a9e7` | 5,515 | 18 |
+| A and C: a congested node does not fill its disk cache | 11,309 | 20 |
+| A, B and C, alternating with the next row (kept) | 268,877; 151,442 | 285; 171 |
+| A and C | 525,573; 360,040 | 265; 177 |
+
+Yielding (`5475de5`) lost all three comparisons. It paused every paced job for up to 8 s, and so only postponed the work to a time when the node had
+no more capacity and less memory. Omitting optional work helps, and postponing necessary work does not.
 
 ## Wrong guesses
 

@@ -21,7 +21,7 @@ const maxCopiedBacklogSize = 256 << 20
 
 func (m *Manager) shouldFillCache() bool {
 	return m.options.DiskCache.IsEnabled() && !m.options.Scheduler.IsDiskBusy() &&
-		m.spilledBytes <= maxCopiedBacklogSize
+		!m.congestion.isActive(m.host.Now()) && m.spilledBytes <= maxCopiedBacklogSize
 }
 
 // updatePinLimit lets followers keep entries in memory only while a cacheFill will use them.

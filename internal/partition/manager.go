@@ -103,7 +103,7 @@ type Manager struct {
 	lastBatch      *pb.ResponseBatch
 	entryBuffer    []byte
 	pacer          roundPacer
-	congestion     *pacing.Congestion
+	congestion     congestion
 	appliedRecords recordBatch
 
 	admission                                  *admission.Controller
@@ -128,12 +128,10 @@ type Manager struct {
 
 // NewManager returns a Manager without partitions. Canceling ctx ends its tasks and waiting requests.
 func NewManager(ctx context.Context, options Options) *Manager {
-	congestion := new(pacing.Congestion)
 	isFlushLate := new(atomic.Bool)
 	return &Manager{
 		startTime: options.Runtime.Now(), startedAt: options.Runtime.Elapsed(),
-		ctx: pacing.WithCongestion(ctx, congestion), congestion: congestion,
-		isFlushLate: isFlushLate, options: options, host: options.Host,
+		isFlushLate: isFlushLate, ctx: ctx, options: options, host: options.Host,
 		metrics: newMetrics(options.Registerer),
 		maintainerOptions: compaction.Options{
 			Scheduler: options.Scheduler,
@@ -236,13 +234,13 @@ func (m *Manager) StartIteration() {
 		return
 	}
 	m.nextUpdate = m.host.Now() + timeouts.TickInterval/2
+	m.congestion.finishWindow(m.host.Now())
 	m.writableBytes = m.options.Log.GetWritableBytes()
 	m.updateAdmission()
 	m.advanceSpiller()
 	m.options.Scheduler.RecordInflow(m.inflowBytes, m.replicaInflowBytes)
 	m.inflowBytes, m.replicaInflowBytes = 0, 0
 	m.updatePinLimit()
-	m.congestion.FinishWindow(timeouts.TickInterval/2, !m.needsFullSpeed())
 	m.updateForecast()
 	m.updateIndexFill()
 	m.metrics.update(m)

@@ -214,7 +214,7 @@ func (w *writer) completeProposal(index uint64, bufferedSize int64) {
 	m.metrics.writes.Add(float64(len(completed.writes)))
 	latency := m.host.Now() - completed.proposedAt
 	m.pacer.latency.Add(latency)
-	m.congestion.RecordLatency(latency)
+	m.congestion.recordLatency(latency)
 	m.metrics.replicationDuration.Observe(latency.Seconds())
 }
 

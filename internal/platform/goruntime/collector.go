@@ -51,6 +51,7 @@ func adjustHeap(allocationRate float64, elapsed time.Duration) {
 func updateGCPercent(allocationRate float64, elapsed time.Duration) {
 	mutex.Lock()
 	defer mutex.Unlock()
+	setMemoryLimit(int64(readMetric("/gc/heap/live:bytes")))
 	// The interval grows in steps, so that a short burst of allocations maps little memory.
 	interval := min(3*elapsed, currentPolicy.CollectionInterval)
 	setGCPercent(max(defaultGCPercent, currentPolicy.GCPercent, getGCPercent(allocationRate*interval.Seconds())))

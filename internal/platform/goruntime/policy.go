@@ -21,6 +21,9 @@ const (
 	// initialGCPercent postpones the first collection from a heap of 4 MiB, which package initialization
 	// alone almost fills, to one of 64 MiB.
 	initialGCPercent = 1600
+	// minLimitPercent is the least memory limit, relative to the live heap. With less room the collector would run
+	// continuously, and so prolong the backlog of requests that has enlarged the heap.
+	minLimitPercent = 175
 )
 
 // Policy describes how a process trades memory for fewer collections. The zero value is the runtime's
@@ -33,16 +36,17 @@ type Policy struct {
 	// BallastSize is added to the live heap without using memory. It suits a process that streams data
 	// through a small heap, which would otherwise be collected after every few megabytes.
 	BallastSize int64
-	// MaxHeapSize bounds the growth. 0 leaves only the bound of the cgroup.
+	// MaxHeapSize bounds the growth, unless the live heap needs more. 0 leaves only the bound of the cgroup.
 	MaxHeapSize int64
 	// OffHeapSize is the memory that counts for the cgroup, but is unknown to the runtime.
 	OffHeapSize int64
 }
 
 var (
-	mutex         sync.Mutex // guards the variables below and the runtime's GC percentage
-	currentPolicy Policy
-	ballast       []byte //nolint:unused // Only the garbage collector reads it.
+	mutex              sync.Mutex // guards the variables below and the runtime's GC percentage
+	currentPolicy      Policy
+	currentCgroupLimit int64  = math.MaxInt64
+	ballast            []byte //nolint:unused // Only the garbage collector reads it.
 )
 
 func init() { setGCPercent(initialGCPercent) }
@@ -59,10 +63,25 @@ func ApplyPolicy(policy Policy) {
 	defer mutex.Unlock()
 	currentPolicy = policy
 	setGCPercent(max(defaultGCPercent, policy.GCPercent))
+	currentCgroupLimit = GetCgroupLimit()
+	setMemoryLimit(0)
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(policy.GetHeapLimit(GetCgroupLimit()) + policy.BallastSize)
 		ballast = make([]byte, policy.BallastSize)
 	}
+}
+
+func setMemoryLimit(liveSize int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		policy := currentPolicy.fitLiveHeap(liveSize)
+		debug.SetMemoryLimit(policy.GetHeapLimit(currentCgroupLimit) + policy.BallastSize)
+	}
+}
+
+func (p Policy) fitLiveHeap(liveSize int64) Policy {
+	if p.MaxHeapSize != 0 {
+		p.MaxHeapSize = max(p.MaxHeapSize, (liveSize-p.BallastSize)*minLimitPercent/100)
+	}
+	return p
 }
 
 // GetHeapLimit returns the bytes that the runtime may use in a cgroup of cgroupLimit bytes.

@@ -31,3 +31,14 @@ func TestPolicyAppliesUnlessTheEnvironmentOverridesIt(t *testing.T) {
 	updateGCPercent(4<<20, time.Minute)
 	requireSettings(800, 128<<20)
 }
+
+func TestHeapLimitStaysAboveTheLiveHeapWithinTheCgroup(t *testing.T) {
+	for _, test := range []struct{ liveSize, cgroupLimit, expected int64 }{
+		{400, 10000, 1000}, {1000, 10000, 1750}, {1000, 1500, 1350},
+	} {
+		limit := Policy{MaxHeapSize: 1000}.fitLiveHeap(test.liveSize).GetHeapLimit(test.cgroupLimit)
+		if limit != test.expected {
+			t.Errorf("%+v: the limit is %d", test, limit)
+		}
+	}
+}

@@ -34,23 +34,18 @@ const (
 type Schedule struct {
 	runtime        sched.Runtime
 	bytesPerSecond float64
-	deadline       time.Duration // a value of Runtime.Elapsed
-	// yieldedTime postpones the deadline, so that work does not resume at full speed after it has yielded.
-	yieldedTime atomic.Int64
-	isUnlimited atomic.Bool
+	deadline       atomic.Int64 // a value of Runtime.Elapsed
 }
 
 // NewSchedule returns a Schedule with at least MinRate. From deadline on, work runs at full speed.
 func NewSchedule(runtime sched.Runtime, bytesPerSecond float64, deadline time.Duration) *Schedule {
-	return &Schedule{runtime: runtime, bytesPerSecond: max(bytesPerSecond, MinRate), deadline: deadline}
+	schedule := &Schedule{runtime: runtime, bytesPerSecond: max(bytesPerSecond, MinRate)}
+	schedule.deadline.Store(int64(deadline))
+	return schedule
 }
 
-// RemoveLimit lets the remaining work run at full speed, also during Congestion.
-func (s *Schedule) RemoveLimit() { s.isUnlimited.Store(true) }
-
-func (s *Schedule) getRemainingTime(now time.Duration) time.Duration {
-	return s.deadline - max(0, now-time.Duration(s.yieldedTime.Load()))
-}
+// RemoveLimit lets the remaining work run at full speed.
+func (s *Schedule) RemoveLimit() { s.deadline.Store(0) }
 
 type scheduleKey struct{}
 
@@ -63,7 +58,6 @@ func WithSchedule(ctx context.Context, schedule *Schedule) context.Context {
 type Pacer struct {
 	ctx         context.Context
 	schedule    *Schedule
-	congestion  *Congestion
 	timer       sched.Signal
 	pendingSize int64
 	// dueTime is the time at which the completed steps would have ended at the schedule's rate.
@@ -76,11 +70,8 @@ func NewPacer(ctx context.Context) *Pacer {
 	if schedule == nil {
 		return nil
 	}
-	congestion, _ := ctx.Value(congestionKey{}).(*Congestion)
-	return &Pacer{
-		ctx: ctx, schedule: schedule, congestion: congestion, timer: schedule.runtime.NewSignal(),
-		dueTime: schedule.runtime.Elapsed(),
-	}
+	timer := schedule.runtime.NewSignal()
+	return &Pacer{ctx: ctx, schedule: schedule, timer: timer, dueTime: schedule.runtime.Elapsed()}
 }
 
 // CountBytes records size processed bytes. It may block, and returns for how long it meant to.
@@ -100,12 +91,8 @@ func (p *Pacer) finishStep() time.Duration {
 	stepDuration := GetDuration(p.pendingSize, p.schedule.bytesPerSecond)
 	p.pendingSize = 0
 	p.dueTime = max(p.dueTime+stepDuration, now-maxLag)
-	pause := min(p.dueTime-now, p.schedule.getRemainingTime(now))
-	if p.congestion != nil && p.congestion.isCongested.Load() {
-		pause = max(pause, yieldTime)
-		p.schedule.yieldedTime.Add(int64(pause))
-	}
-	if pause < minPause || p.schedule.isUnlimited.Load() {
+	pause := min(p.dueTime, time.Duration(p.schedule.deadline.Load())) - now
+	if pause < minPause {
 		runtime.Gosched()
 		return 0
 	}
