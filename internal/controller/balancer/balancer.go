@@ -18,9 +18,9 @@ const (
 	// A slow node has at least slowPressure, so the others take its leaderships only while they stay below that.
 	// Above it, their additional load costs more latency than a slow leader usually does.
 	slowPressure = 0.6
-	// A surcharge raises a node's load to at most maxSurchargedLoad times the mean. That suffices to relieve it of
-	// everything, but never passes a partition that is too hot for any node from one to the next.
-	maxSurchargedLoad = 1.4
+	// A penalty raises a node's load to at most maxPenalizedLoad times the mean. That suffices to move all its
+	// leaderships, but never passes a partition that is too hot for any node from one to the next.
+	maxPenalizedLoad = 1.4
 	// leaderCost is what leading adds to the cost of a replica, in units of that cost.
 	leaderCost = 3
 	// minGain is the hysteresis, as a fraction of the pressure of a chain's first node.
@@ -46,8 +46,8 @@ type Node struct {
 	IsSettling bool
 	// Cost is the utilization per unit of load. It is positive; see CostModel.
 	Cost float64
-	// Surcharge is the fraction by which this node appears to be more expensive than that.
-	Surcharge float64
+	// Penalty is the fraction by which this node appears to be more expensive than that.
+	Penalty float64
 }
 
 // Partition names nodes by their index.
@@ -136,7 +136,7 @@ func newPlanner(nodes []Node, partitions []Partition) *planner {
 func (p *planner) getPressure(index int, addedWeight float64) float64 {
 	node := p.nodes[index]
 	load := p.loads[index] + leaderCost*addedWeight
-	pressure := node.Cost * max(load, min(load*(1+node.Surcharge), maxSurchargedLoad*p.meanLoad))
+	pressure := node.Cost * max(load, min(load*(1+node.Penalty), maxPenalizedLoad*p.meanLoad))
 	if node.IsSlow {
 		pressure = max(pressure, slowPressure)
 	}

@@ -180,12 +180,12 @@ func TestSlowNodeRegainsOneLeadershipAtATime(t *testing.T) {
 }
 
 func TestElectionExcusesOnlyANewBacklog(t *testing.T) {
-	for _, before := range []nodeCost{{}, {surcharge: 0.2, isSaturated: true}} {
+	for _, before := range []nodeCost{{}, {penalty: 0.2, isSaturated: true}} {
 		before.timeSinceElection = time.Hour
 		measured := Measurement{Utilization: 1, CommitSeconds: 0.5, HasWonElection: true}
 		after := before.addMeasurement(measured, 0.01, 250*time.Millisecond)
-		if hasRisen := after.surcharge > before.surcharge; hasRisen != before.isSaturated {
-			t.Errorf("the surcharge went from %v to %v", before.surcharge, after.surcharge)
+		if hasRisen := after.penalty > before.penalty; hasRisen != before.isSaturated {
+			t.Errorf("the penalty went from %v to %v", before.penalty, after.penalty)
 		}
 	}
 }
@@ -220,7 +220,7 @@ func TestBalancingEndsAndNeverRaisesTheHighestPressure(t *testing.T) {
 			r.partitions[index].Weight *= rapid.Float64Range(0.1, 5).Draw(t, "weight")
 		}
 		for index := range r.nodes {
-			r.nodes[index].Surcharge = rapid.Float64Range(0, 1).Draw(t, "surcharge")
+			r.nodes[index].Penalty = rapid.Float64Range(0, 1).Draw(t, "penalty")
 			r.nodes[index].IsSlow = rapid.Bool().Draw(t, "isSlow")
 		}
 		getHighestPressure := func() (highest float64) {

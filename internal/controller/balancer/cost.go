@@ -12,15 +12,15 @@ const (
 	costTimeConstant = 4 * time.Second
 	// A busy node has a backlog if its commits take backlogFactor times as long as the median node's.
 	backlogFactor = 2
-	// A node's surcharge is 0 to 1. It crosses that range in adjustmentTime: upward while its commits take four
+	// A node's penalty is 0 to 1. It crosses that range in adjustmentTime: upward while its commits take four
 	// times as long as a backlog requires, and downward while the node is faster than the median. The rise is
 	// logarithmic, so a burst hardly counts and an overload counts at once. Otherwise it falls in forgettingTime.
 	adjustmentTime, forgettingTime = 2 * time.Second, time.Minute
 	// settlingTime after a node has won an unplanned election, its backlog may still be that of the failover.
 	// That excuses no node that was already saturated. It is also the time in which a new leadership shows its effect.
 	settlingTime = 2500 * time.Millisecond
-	// A node is saturated from a surcharge of saturatedSurcharge, which can cost it a leadership, until it has none.
-	saturatedSurcharge = 0.1
+	// A node is saturated from a penalty of saturatedPenalty, which can cost it a leadership, until it has none.
+	saturatedPenalty = 0.1
 )
 
 // Measurement describes a node's last second. A value of 0 is unknown.
@@ -46,8 +46,8 @@ type CostModel struct {
 }
 
 type nodeCost struct {
-	// surcharge is the fraction by which the node's cost exceeds the common one.
-	surcharge                        float64
+	// penalty is the fraction by which the node's cost exceeds the common one.
+	penalty                          float64
 	hasBacklog                       bool
 	isSaturated                      bool
 	leaderCount                      int
@@ -74,20 +74,20 @@ func (n nodeCost) addMeasurement(measured Measurement, medianSeconds float64, el
 	switch {
 	case n.hasBacklog:
 		if n.timeSinceElection >= settlingTime {
-			n.surcharge += step * math.Log2(measured.CommitSeconds/(backlogFactor*medianSeconds)) / 2
+			n.penalty += step * math.Log2(measured.CommitSeconds/(backlogFactor*medianSeconds)) / 2
 		}
 	case measured.CommitSeconds <= medianSeconds && (measured.CommitSeconds > 0 || !isBusy):
-		n.surcharge -= step
+		n.penalty -= step
 	default:
-		n.surcharge -= elapsed.Seconds() / forgettingTime.Seconds()
+		n.penalty -= elapsed.Seconds() / forgettingTime.Seconds()
 	}
-	n.surcharge = min(max(n.surcharge, 0), 1)
-	n.isSaturated = n.surcharge > saturatedSurcharge || n.isSaturated && n.surcharge > 0
+	n.penalty = min(max(n.penalty, 0), 1)
+	n.isSaturated = n.penalty > saturatedPenalty || n.isSaturated && n.penalty > 0
 	return n
 }
 
 // UpdateNodes adds one measurement per node as a sample of length elapsed, and sets each node's Cost,
-// Surcharge, HasBacklog, IsSaturated and IsSettling.
+// Penalty, HasBacklog, IsSaturated and IsSettling.
 func (c *CostModel) UpdateNodes(nodes []Node, measurements []Measurement, elapsed time.Duration) {
 	decay := math.Exp(-elapsed.Seconds() / costTimeConstant.Seconds())
 	c.utilization *= decay
@@ -114,7 +114,7 @@ func (c *CostModel) UpdateNodes(nodes []Node, measurements []Measurement, elapse
 	for index, measured := range measurements {
 		node := &nodes[index]
 		cost := c.nodes[measured.NodeID].addMeasurement(measured, medianSeconds, elapsed)
-		node.Cost, node.Surcharge = commonCost, cost.surcharge
+		node.Cost, node.Penalty = commonCost, cost.penalty
 		node.HasBacklog, node.IsSaturated = cost.hasBacklog, cost.isSaturated
 		node.IsSettling = (node.IsSlow || node.IsSaturated) && cost.timeSinceGain < settlingTime
 		costs[measured.NodeID] = cost
