@@ -53,7 +53,7 @@ type Node struct {
 	cache      *cache.Cache
 	diskCache  *commitcache.Cache
 	scheduler  *pacing.Scheduler
-	trees      *tree.Store
+	trees      *tree.IndexStore
 	backlog    *backlog.Store
 	host       *replication.Host
 	partitions *partition.Manager
@@ -136,7 +136,7 @@ func (n *Node) open() (err error) {
 	if err := n.openCaches(store); err != nil {
 		return err
 	}
-	if n.trees, err = tree.NewStore(tree.Options{
+	if n.trees, err = tree.NewIndexStore(tree.Options{
 		ReadFromPeers: func(ctx context.Context, file *formatpb.IndexFile, offset int64) ([]byte, error) {
 			return n.agent.FetchIndexPages(ctx, file, offset)
 		},

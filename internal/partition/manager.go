@@ -36,7 +36,7 @@ type Options struct {
 	Host       *replication.Host
 	Log        *logstore.Store
 	Store      objstore.Store
-	Trees      *tree.Store
+	Trees      *tree.IndexStore
 	Backlog    *backlog.Store
 	DiskCache  *commitcache.Cache
 	Scheduler  *pacing.Scheduler

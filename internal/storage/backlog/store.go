@@ -33,7 +33,7 @@ type Options struct {
 	Runtime sched.Runtime
 	FS      disk.FS
 	// Trees supplies the page cache.
-	Trees      *tree.Store
+	Trees      *tree.IndexStore
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }

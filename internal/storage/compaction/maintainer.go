@@ -81,7 +81,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 // Options configure a Maintainer.
 type Options struct {
 	Runtime                    sched.Runtime
-	Trees                      *tree.Store
+	Trees                      *tree.IndexStore
 	Store                      objstore.Store
 	EraseDeadline, DedupWindow time.Duration
 	Scheduler                  *pacing.Scheduler

@@ -46,7 +46,7 @@ func (c *testCluster) openReplica(filesystem disk.FS) (roundTripCount, pageCount
 	const roundTrip = 30 * time.Millisecond
 	c.Store.SetGetHook(func(string) { c.AdvanceTime(roundTrip) })
 	defer c.Store.SetGetHook(nil)
-	trees, err := tree.NewStore(tree.Options{
+	trees, err := tree.NewIndexStore(tree.Options{
 		Runtime: c.Runtime, FS: filesystem, Store: c.Store, Layout: c.Layout, Logger: slog.New(slog.DiscardHandler),
 	})
 	c.Check(err)

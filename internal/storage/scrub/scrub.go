@@ -40,7 +40,7 @@ type Options struct {
 	Runtime    sched.Runtime
 	Scheduler  *pacing.Scheduler
 	Store      objstore.Store
-	Trees      *tree.Store
+	Trees      *tree.IndexStore
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }

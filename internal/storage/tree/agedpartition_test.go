@@ -65,7 +65,7 @@ func scanListPage(source *Tree, afterID string) error {
 	return err
 }
 
-func countPageMisses(b *testing.B, store *Store) float64 {
+func countPageMisses(b *testing.B, store *IndexStore) float64 {
 	var metric dto.Metric
 	requireNoError(b, store.pageMisses.Write(&metric))
 	return metric.GetCounter().GetValue()

@@ -30,7 +30,7 @@ func requireNoError(b *testing.B, err error) {
 	}
 }
 
-func newBenchmarkStore(b *testing.B) *Store {
+func newBenchmarkStore(b *testing.B) *IndexStore {
 	directory, err := disk.OpenDirectory(b.TempDir())
 	requireNoError(b, err)
 	options := Options{
@@ -39,7 +39,7 @@ func newBenchmarkStore(b *testing.B) *Store {
 	}
 	options.Cache, err = cache.New(cache.Options{Runtime: options.Runtime, Store: options.Store, MemorySize: 32 << 20})
 	requireNoError(b, err)
-	store, err := NewStore(options)
+	store, err := NewIndexStore(options)
 	requireNoError(b, err)
 	b.Cleanup(func() {
 		store.Close()

@@ -62,7 +62,7 @@ func (l *suspectList) hasSuspect(isSelected func(string) bool) bool {
 }
 
 // HasSuspects reports whether a tree of hashRange may have suspect sessions or index keys.
-func (s *Store) HasSuspects(hashRange format.HashRange) bool {
+func (s *IndexStore) HasSuspects(hashRange format.HashRange) bool {
 	isKeyInRange := func(key string) bool {
 		id, _, _ := format.ParseObjectKey(key)
 		return id.Range.OverlapsRange(hashRange)
@@ -75,7 +75,7 @@ func selectSessions(hashRange format.HashRange) func(sessionID string) bool {
 }
 
 // ReportSuspectSession asks the scrubber to check a session that a read found damaged.
-func (s *Store) ReportSuspectSession(sessionID string) { s.suspectSessions.addSuspect(sessionID) }
+func (s *IndexStore) ReportSuspectSession(sessionID string) { s.suspectSessions.addSuspect(sessionID) }
 
 // TakeSuspectSessions removes and returns the reported sessions in the tree's range.
 func (t *Tree) TakeSuspectSessions() []string {
@@ -93,6 +93,6 @@ func (t *Tree) TakeSuspectIndexKeys() []string {
 
 // ReadCachedObject returns a data object as this node uploaded it, if it is still cached. No read
 // caches the header of an object, so the bytes never come from the bucket alone.
-func (s *Store) ReadCachedObject(object format.Object) ([]byte, bool) {
+func (s *IndexStore) ReadCachedObject(object format.Object) ([]byte, bool) {
 	return s.options.Cache.ReadCached(cache.Range{Key: object.ID.GetDataKey(), Length: object.Size})
 }

@@ -13,7 +13,7 @@ func (input *FlushInput) needsDedupSection() bool {
 }
 
 // writeDedupFile uploads a deduplication section as an index file of its own.
-func (s *Store) writeDedupFile(ctx context.Context, job *Job, input *FlushInput) (*formatpb.DedupSection, error) {
+func (s *IndexStore) writeDedupFile(ctx context.Context, job *Job, input *FlushInput) (*formatpb.DedupSection, error) {
 	w := s.newRunWriter(ctx, job, writerOptions{})
 	defer w.close()
 	section := w.writeDedupSection(input)

@@ -4,10 +4,10 @@ import "time"
 
 // SetEraseInterval bounds the time for which an unused local file remains, provided that RemoveUnused
 // is called once per GetUnopenedFileLifetime.
-func (s *Store) SetEraseInterval(interval time.Duration) { s.eraseInterval.Store(int64(interval)) }
+func (s *IndexStore) SetEraseInterval(interval time.Duration) { s.eraseInterval.Store(int64(interval)) }
 
 // GetUnopenedFileLifetime returns how long a file that no Tree has opened waits for its manifest.
-func (s *Store) GetUnopenedFileLifetime() time.Duration {
+func (s *IndexStore) GetUnopenedFileLifetime() time.Duration {
 	if interval := time.Duration(s.eraseInterval.Load()); interval > 0 {
 		return min(maxUnopenedFileLifetime, interval/2)
 	}
@@ -15,7 +15,7 @@ func (s *Store) GetUnopenedFileLifetime() time.Duration {
 }
 
 // IsEmpty reports whether the node has no index file, even after a power loss.
-func (s *Store) IsEmpty() bool {
+func (s *IndexStore) IsEmpty() bool {
 	names, err := s.options.FS.List(indexDirectory)
 	return err == nil && len(names) == 0 && s.options.FS.SyncDirectory(indexDirectory) == nil
 }
@@ -28,7 +28,7 @@ func (t *Tree) Retire() {
 	t.Release()
 }
 
-func (s *Store) countRetiredReferences(files []*localFile, change int) {
+func (s *IndexStore) countRetiredReferences(files []*localFile, change int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, file := range files {
@@ -38,7 +38,7 @@ func (s *Store) countRetiredReferences(files []*localFile, change int) {
 }
 
 // expireFileLocked reports whether file, which may be nil, is to leave the directory.
-func (s *Store) expireFileLocked(file *localFile) bool {
+func (s *IndexStore) expireFileLocked(file *localFile) bool {
 	if file == nil {
 		return true
 	}

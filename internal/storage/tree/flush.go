@@ -49,7 +49,7 @@ type FlushInput struct {
 }
 
 // WriteRun uploads input and returns the edit that adds it to the manifest.
-func (s *Store) WriteRun(ctx context.Context, job *Job, input FlushInput) (*formatpb.Edit, error) {
+func (s *IndexStore) WriteRun(ctx context.Context, job *Job, input FlushInput) (*formatpb.Edit, error) {
 	w := s.newRunWriter(ctx, job, writerOptions{hasMetadata: input.HasMetadata})
 	defer w.close()
 	for change := range input.Sessions {

@@ -51,7 +51,7 @@ func (l Layout) withDefaults() Layout {
 }
 
 // GetLayout returns the layout with its defaults.
-func (s *Store) GetLayout() Layout { return s.options.Layout }
+func (s *IndexStore) GetLayout() Layout { return s.options.Layout }
 
 // GetRunWeight measures the time and the memory that a merge needs for the index of run, as bytes copied.
 func GetRunWeight(run *formatpb.Run) int64 {

@@ -30,7 +30,7 @@ func trimTemporarySuffix(name string) string { return strings.TrimSuffix(name, t
 
 // localFile is the local copy of an index file: its stored pages, with all parts joined.
 type localFile struct {
-	store *Store
+	store *IndexStore
 	id    format.ObjectID
 	path  string
 	// serial identifies the file in the page cache.
@@ -242,7 +242,7 @@ func (w *fileWriter) finish(description *formatpb.IndexFile) {
 
 // syncFileNames syncs the directory once for all of files. A new replica fetches hundreds of small ones, and its
 // rebuild takes as long as their syncs.
-func (s *Store) syncFileNames(files ...*localFile) {
+func (s *IndexStore) syncFileNames(files ...*localFile) {
 	unsynced := slices.DeleteFunc(slices.Clone(files), func(f *localFile) bool { return !f.hasUnsyncedName.Load() })
 	if len(unsynced) == 0 {
 		return

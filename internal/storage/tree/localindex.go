@@ -16,7 +16,7 @@ var ErrIndexClosed = errors.New("the local index file was replaced")
 type LocalIndex struct{ reader cachedReader }
 
 // NewLocalIndex takes the ownership of file.
-func (s *Store) NewLocalIndex(file disk.File, path string, description *formatpb.IndexFile) *LocalIndex {
+func (s *IndexStore) NewLocalIndex(file disk.File, path string, description *formatpb.IndexFile) *LocalIndex {
 	local := &localFile{
 		store: s, id: format.GetFileID(description), path: path, serial: s.fileCount.Add(1), isOnlyCopy: true,
 	}

@@ -112,7 +112,7 @@ type merger struct {
 }
 
 // MergeRuns uploads one run that replaces the input runs, and returns the edit that installs it.
-func (s *Store) MergeRuns(ctx context.Context, job *Job, input MergeInput) (*formatpb.Edit, error) {
+func (s *IndexStore) MergeRuns(ctx context.Context, job *Job, input MergeInput) (*formatpb.Edit, error) {
 	m := &merger{MergeInput: input, loader: NewLoader(s.options.Runtime, s.options.Store, 1)}
 	m.damaged = map[format.ObjectID]*damagedObject{}
 	m.damageLimit = input.getDamageLimit()

@@ -64,7 +64,7 @@ func TestRebuildDuringOutageWaitsForTheStoreOnce(t *testing.T) {
 			c.Append(treetest.GetSessionID(number), c.NewMessages(1, 100)...)
 			c.Flush()
 		}
-		replica, err := tree.NewStore(tree.Options{
+		replica, err := tree.NewIndexStore(tree.Options{
 			Runtime: c.Runtime, FS: memdisk.New(memdisk.Options{}), Store: unreachableStore{c.Store, c.Runtime},
 			Logger: slog.New(slog.DiscardHandler), Layout: c.Layout, ReadFromPeers: func(
 				_ context.Context, file *formatpb.IndexFile, offset int64,

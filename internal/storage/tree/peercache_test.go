@@ -13,7 +13,7 @@ import (
 // The first response has only a part of the commit's live messages, as after a read with a limit.
 func TestCommitFromPeerIsCompleteAndHasNoRemovedMessage(t *testing.T) {
 	messages := bytes.Fields([]byte("trimmed first second replaced"))
-	store := &Store{}
+	store := &IndexStore{}
 	store.options.ReadPeerCaches = func(_ context.Context, _ string, _, low, _ uint64) ([]format.Commit, error) {
 		return []format.Commit{{MessageCount: uint32(low + 1), Payload: payload.Append(nil, messages)}}, nil
 	}

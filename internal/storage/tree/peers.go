@@ -12,7 +12,7 @@ import (
 // peerChunkSize is the size of the pieces in which replicas exchange an index file.
 const peerChunkSize = 64 * format.PageSize
 
-// PeerReadFunc returns the result of Store.ReadIndexPages on another replica.
+// PeerReadFunc returns the result of IndexStore.ReadIndexPages on another replica.
 type PeerReadFunc func(ctx context.Context, file *formatpb.IndexFile, offset int64) ([]byte, error)
 
 // FetchBucketPart returns one verified part of an index file from the bucket.
@@ -32,7 +32,7 @@ func FetchBucketPart(
 
 // partSource supplies the parts of one download.
 type partSource struct {
-	store *Store
+	store *IndexStore
 	file  *formatpb.IndexFile
 	// mayAvoidStore lets other replicas supply the parts while the store fails.
 	mayAvoidStore bool
@@ -66,7 +66,7 @@ func (p *partSource) fetchPart(ctx context.Context, partIndex int) ([]byte, erro
 }
 
 // ReadReplicatedPart returns one verified part from the local copy and the copies of other replicas.
-func (s *Store) ReadReplicatedPart(ctx context.Context, file *formatpb.IndexFile, partIndex int) ([]byte, error) {
+func (s *IndexStore) ReadReplicatedPart(ctx context.Context, file *formatpb.IndexFile, partIndex int) ([]byte, error) {
 	readChunk := func(ctx context.Context, file *formatpb.IndexFile, offset int64) ([]byte, error) {
 		pages, err := s.readLocalChunk(file, offset)
 		if err != nil && s.options.ReadFromPeers != nil {
@@ -92,7 +92,7 @@ func assemblePart(ctx context.Context, read PeerReadFunc, file *formatpb.IndexFi
 
 // ReadIndexPages returns verified stored pages of a local index file, from offset, for a replica
 // that could not download them.
-func (s *Store) ReadIndexPages(file *formatpb.IndexFile, offset int64) ([]byte, error) {
+func (s *IndexStore) ReadIndexPages(file *formatpb.IndexFile, offset int64) ([]byte, error) {
 	pages, err := s.readLocalChunk(file, offset)
 	if err == nil {
 		s.suspectIndexKeys.addSuspect(format.GetFileID(file).GetIndexKey(int(offset / format.PartSize)))
@@ -100,7 +100,7 @@ func (s *Store) ReadIndexPages(file *formatpb.IndexFile, offset int64) ([]byte, 
 	return pages, err
 }
 
-func (s *Store) readLocalChunk(description *formatpb.IndexFile, offset int64) ([]byte, error) {
+func (s *IndexStore) readLocalChunk(description *formatpb.IndexFile, offset int64) ([]byte, error) {
 	id := format.GetFileID(description)
 	s.mutex.Lock()
 	file := s.files[getFileName(id)]

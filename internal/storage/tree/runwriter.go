@@ -51,7 +51,7 @@ type writerOptions struct {
 type runWriter struct {
 	writerOptions
 	ctx     context.Context
-	store   *Store
+	store   *IndexStore
 	job     *Job
 	uploads *sched.Group
 	pacer   *pacing.Pacer
@@ -88,7 +88,7 @@ type runWriter struct {
 	oldestUpdateTime                       int64
 }
 
-func (s *Store) newRunWriter(ctx context.Context, job *Job, options writerOptions) *runWriter {
+func (s *IndexStore) newRunWriter(ctx context.Context, job *Job, options writerOptions) *runWriter {
 	w := &runWriter{writerOptions: options, ctx: ctx, store: s, job: job, local: s.acquireFile(job.allocateID())}
 	w.uploads = sched.NewGroup(s.options.Runtime, w.maxUploadCount)
 	w.uploadMemory = sched.NewSemaphore(s.options.Runtime, cmp.Or(w.maxUploadMemorySize, uploadMemorySize))

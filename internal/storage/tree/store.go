@@ -36,7 +36,7 @@ const (
 	maxUnopenedFileLifetime = time.Minute
 )
 
-// Options configure a Store.
+// Options configure a IndexStore.
 type Options struct {
 	Runtime sched.Runtime
 	FS      disk.FS
@@ -58,8 +58,8 @@ type Options struct {
 	GenerateKey KeyFunc
 }
 
-// Store holds the local index files of all partitions on a node. It is safe for concurrent use.
-type Store struct {
+// IndexStore holds the local index files of all partitions on a node. It is safe for concurrent use.
+type IndexStore struct {
 	options       Options
 	ctx           context.Context
 	cancel        context.CancelFunc
@@ -82,8 +82,8 @@ type Store struct {
 	files map[string]*localFile
 }
 
-// NewStore opens the directory "index".
-func NewStore(options Options) (*Store, error) {
+// NewIndexStore opens the directory "index".
+func NewIndexStore(options Options) (*IndexStore, error) {
 	if err := options.FS.MakeDirectory(indexDirectory); err != nil {
 		return nil, fmt.Errorf("create directory %q: %w", indexDirectory, err)
 	}
@@ -91,7 +91,7 @@ func NewStore(options Options) (*Store, error) {
 	if options.GenerateKey == nil {
 		options.GenerateKey = generateRandomKey
 	}
-	s := &Store{
+	s := &IndexStore{
 		options: options, repairs: sched.NewGroup(options.Runtime, 0), pages: newPageCache(options.IndexCacheSize),
 		uploadMemory: sched.NewSemaphore(options.Runtime, uploadMemorySize), files: map[string]*localFile{},
 		pageMisses: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
@@ -111,10 +111,10 @@ func NewStore(options Options) (*Store, error) {
 }
 
 // GetIndexBytes returns the size of the open index files, including those that the disk has refused.
-func (s *Store) GetIndexBytes() int64 { return s.localBytes.Load() }
+func (s *IndexStore) GetIndexBytes() int64 { return s.localBytes.Load() }
 
 // Close closes the files. No Tree may be used afterwards.
-func (s *Store) Close() {
+func (s *IndexStore) Close() {
 	s.cancel()
 	_ = s.repairs.Wait() // A repair logs its own error.
 	s.mutex.Lock()
@@ -129,7 +129,7 @@ func getFileName(id format.ObjectID) string {
 }
 
 // acquireFile returns the file with id, which may have no content yet. The caller releases it.
-func (s *Store) acquireFile(id format.ObjectID) *localFile {
+func (s *IndexStore) acquireFile(id format.ObjectID) *localFile {
 	name := getFileName(id)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -146,7 +146,7 @@ func (s *Store) acquireFile(id format.ObjectID) *localFile {
 }
 
 // releaseFile lets RemoveUnused delete file after lifetime.
-func (s *Store) releaseFile(file *localFile, lifetime time.Duration) {
+func (s *IndexStore) releaseFile(file *localFile, lifetime time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	file.referenceCount--
@@ -154,17 +154,17 @@ func (s *Store) releaseFile(file *localFile, lifetime time.Duration) {
 }
 
 // Open makes the index files of manifest local, and returns a Tree with one reference.
-func (s *Store) Open(ctx context.Context, manifest *format.Manifest) (*Tree, error) {
+func (s *IndexStore) Open(ctx context.Context, manifest *format.Manifest) (*Tree, error) {
 	return s.openTree(ctx, manifest, math.MaxInt64)
 }
 
 // OpenInBackground is Open that waits only for the small files, so that its time does not depend on the
 // stored data. See Tree.IsDownloading.
-func (s *Store) OpenInBackground(ctx context.Context, manifest *format.Manifest) (*Tree, error) {
+func (s *IndexStore) OpenInBackground(ctx context.Context, manifest *format.Manifest) (*Tree, error) {
 	return s.openTree(ctx, manifest, s.options.Layout.LargeFileSize)
 }
 
-func (s *Store) openTree(ctx context.Context, manifest *format.Manifest, maxAwaitedSize int64) (*Tree, error) {
+func (s *IndexStore) openTree(ctx context.Context, manifest *format.Manifest, maxAwaitedSize int64) (*Tree, error) {
 	tree := &Tree{store: s, isRetired: new(atomic.Bool), manifest: manifest, referenceCount: new(atomic.Int64)}
 	tree.memoryView = new(atomic.Pointer[Tree])
 	tree.referenceCount.Store(1)
@@ -206,7 +206,7 @@ func (s *Store) openTree(ctx context.Context, manifest *format.Manifest, maxAwai
 }
 
 // RemoveUnused deletes the local files that no Tree uses.
-func (s *Store) RemoveUnused() {
+func (s *IndexStore) RemoveUnused() {
 	names, err := s.options.FS.List(indexDirectory)
 	if err != nil {
 		s.options.Logger.Warn("cannot list the index files", "error", err)

@@ -13,7 +13,7 @@ import (
 
 // Tree is an immutable view of one manifest. It is safe for concurrent use.
 type Tree struct {
-	store    *Store
+	store    *IndexStore
 	manifest *format.Manifest
 	files    []*localFile
 	// deferredFiles holds the files that were downloading when the tree was opened.
@@ -137,4 +137,4 @@ func (t *Tree) OpenRun(index int) RunReader {
 }
 
 // EvictObjects removes deleted objects from the node's cache.
-func (s *Store) EvictObjects(keys []string) { s.options.Cache.Evict(keys) }
+func (s *IndexStore) EvictObjects(keys []string) { s.options.Cache.Evict(keys) }

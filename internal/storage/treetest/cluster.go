@@ -53,7 +53,7 @@ type Cluster struct {
 	Store      *Store
 	Disk       *memdisk.Disk
 	Cache      *cache.Cache
-	Trees      *tree.Store
+	Trees      *tree.IndexStore
 	Partitions []*Partition
 	Sessions   map[string]*Session
 	// RemovedMessages holds the messages that were deleted, trimmed or truncated.
@@ -110,7 +110,7 @@ func (c *Cluster) start(manifests []*format.Manifest) {
 	var err error
 	c.Cache, err = cache.New(cache.Options{Runtime: c.Runtime, Store: c.Store, MemorySize: 8 << 20})
 	c.Check(err)
-	c.Trees, err = tree.NewStore(tree.Options{
+	c.Trees, err = tree.NewIndexStore(tree.Options{
 		Runtime: c.Runtime, FS: c.Disk, Store: c.Store, Cache: c.Cache, IndexCacheSize: 256 << 10, Logger: logger,
 		Layout: c.Layout, GenerateKey: c.generateKey,
 	})
