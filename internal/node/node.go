@@ -54,7 +54,7 @@ type Node struct {
 	diskCache  *commitcache.Cache
 	scheduler  *pacing.Scheduler
 	trees      *tree.IndexStore
-	backlog    *backlog.Store
+	backlog    *backlog.TableStore
 	host       *replication.Host
 	partitions *partition.Manager
 	agent      *controller.Agent

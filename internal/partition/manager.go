@@ -37,7 +37,7 @@ type Options struct {
 	Log        *logstore.Store
 	Store      objstore.Store
 	Trees      *tree.IndexStore
-	Backlog    *backlog.Store
+	Backlog    *backlog.TableStore
 	DiskCache  *commitcache.Cache
 	Scheduler  *pacing.Scheduler
 	Logger     *slog.Logger

@@ -48,7 +48,7 @@ func (x Index) GetSize() (size int64) {
 }
 
 // MergeTables writes one table that answers every lookup as inputs does.
-func (s *Store) MergeTables(ctx context.Context, inputs Index) (*Table, error) {
+func (s *TableStore) MergeTables(ctx context.Context, inputs Index) (*Table, error) {
 	footer := &backlogpb.BacklogFooter{Source: inputs[len(inputs)-1].footer.Source}
 	var sessionCount, dedupCount int64
 	for _, input := range inputs {

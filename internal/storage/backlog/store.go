@@ -28,7 +28,7 @@ const (
 	formatVersion = 1
 )
 
-// Options configure a Store.
+// Options configure a TableStore.
 type Options struct {
 	Runtime sched.Runtime
 	FS      disk.FS
@@ -38,8 +38,8 @@ type Options struct {
 	Registerer prometheus.Registerer
 }
 
-// Store creates the tables of all replicas on a node. It is safe for concurrent use.
-type Store struct {
+// TableStore creates the tables of all replicas on a node. It is safe for concurrent use.
+type TableStore struct {
 	options      Options
 	writtenBytes prometheus.Counter
 }
@@ -70,7 +70,7 @@ func (t *Table) GetSealIndex() uint64 { return t.footer.Memtables[len(t.footer.M
 
 // Open opens the directory "backlog". It returns the tables of an earlier process by ascending start index,
 // and the larger one first where a crash has left both the result of a merge and its inputs.
-func Open(options Options) (*Store, []*Table, error) {
+func Open(options Options) (*TableStore, []*Table, error) {
 	if err := options.FS.MakeDirectory(directoryName); err != nil {
 		return nil, nil, fmt.Errorf("create directory %q: %w", directoryName, err)
 	}
@@ -78,7 +78,7 @@ func Open(options Options) (*Store, []*Table, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("list directory %q: %w", directoryName, err)
 	}
-	s := &Store{options: options, writtenBytes: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
+	s := &TableStore{options: options, writtenBytes: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "qcommit_backlog_written_bytes_total", Help: "Bytes written to the local index of unflushed commits.",
 	})}
 	var tables []*Table
@@ -101,7 +101,7 @@ func Open(options Options) (*Store, []*Table, error) {
 	return s, tables, nil
 }
 
-func (s *Store) recoverTable(path string) (*Table, error) {
+func (s *TableStore) recoverTable(path string) (*Table, error) {
 	data, err := disk.ReadFooter(s.options.FS, path)
 	if err != nil {
 		return nil, err
@@ -116,7 +116,7 @@ func (s *Store) recoverTable(path string) (*Table, error) {
 	return s.openTable(path, footer)
 }
 
-func (s *Store) openTable(path string, footer *backlogpb.BacklogFooter) (*Table, error) {
+func (s *TableStore) openTable(path string, footer *backlogpb.BacklogFooter) (*Table, error) {
 	file, err := s.options.FS.Open(path, 0)
 	if err != nil {
 		return nil, err
@@ -129,18 +129,18 @@ func (s *Store) openTable(path string, footer *backlogpb.BacklogFooter) (*Table,
 }
 
 // IsEmpty reports whether the directory has no file.
-func (s *Store) IsEmpty() bool {
+func (s *TableStore) IsEmpty() bool {
 	names, err := s.options.FS.List(directoryName)
 	return err == nil && len(names) == 0
 }
 
 // RemoveTable closes table and durably removes its file, which holds session IDs. It may be called again.
-func (s *Store) RemoveTable(table *Table) error {
+func (s *TableStore) RemoveTable(table *Table) error {
 	table.Close()
 	return s.removeFile(table.path)
 }
 
-func (s *Store) removeFile(path string) error {
+func (s *TableStore) removeFile(path string) error {
 	if err := s.options.FS.Remove(path); err != nil {
 		return fmt.Errorf("remove %s: %w", path, err)
 	}

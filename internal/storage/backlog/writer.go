@@ -29,7 +29,7 @@ var partBuffers = mempool.New(func() *[format.PartSize]byte { return new([format
 // Writer builds a table. The caller adds the commits of a session and then the session, by ascending ID.
 type Writer struct {
 	ctx    context.Context
-	store  *Store
+	store  *TableStore
 	path   string
 	footer *backlogpb.BacklogFooter
 	pacer  *pacing.Pacer
@@ -48,7 +48,7 @@ type Writer struct {
 
 // NewWriter starts a table with at most sessionCount sessions and dedupCount deduplication records. It takes
 // the ownership of footer, and completes it. The caller must call Close.
-func (s *Store) NewWriter(
+func (s *TableStore) NewWriter(
 	ctx context.Context, footer *backlogpb.BacklogFooter, sessionCount, dedupCount int64,
 ) *Writer {
 	id := format.ObjectID{Sequence: s.options.Runtime.Uint64()}
