@@ -98,7 +98,7 @@ type Manager struct {
 	// outgoingSinks lists the keys of outgoingBatches in insertion order.
 	outgoingBatches map[backend.Sink]*pb.ResponseBatch
 	outgoingSinks   []backend.Sink
-	// lastSink and lastBatch spare consecutive responses to one sink the map lookup.
+	// lastSink and lastBatch cache the map lookup, for consecutive responses to one sink.
 	lastSink       backend.Sink
 	lastBatch      *pb.ResponseBatch
 	entryBuffer    []byte
