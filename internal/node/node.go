@@ -113,7 +113,8 @@ func (n *Node) open() (err error) {
 		EraseInterval: n.getEraseInterval(), OnSynced: signal.Notify, OnFailure: n.fail,
 		ArchiveDelay: 2 * c.SpillDelay,
 	}
-	if n.log, err = openLog(logOptions); errors.Is(err, logstore.ErrCorrupt) {
+	n.log, err = openLog(logOptions)
+	if errors.Is(err, logstore.ErrCorrupt) {
 		return n.retire(err)
 	} else if err != nil {
 		return err
@@ -126,17 +127,18 @@ func (n *Node) open() (err error) {
 		return err
 	}
 	n.scheduler = pacing.NewScheduler(c.Runtime)
-	if n.host, err = replication.NewHost(replication.Options{
+	n.host, err = replication.NewHost(replication.Options{
 		Scheduler: n.scheduler,
 		Runtime:   c.Runtime, Log: n.log, Network: c.Network, Store: store, Address: c.Address, Logger: c.Logger,
 		Registerer: c.Registerer, Signal: signal,
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	if err := n.openCaches(store); err != nil {
 		return err
 	}
-	if n.trees, err = tree.NewIndexStore(tree.Options{
+	n.trees, err = tree.NewIndexStore(tree.Options{
 		ReadFromPeers: func(ctx context.Context, file *formatpb.IndexFile, offset int64) ([]byte, error) {
 			return n.agent.FetchIndexPages(ctx, file, offset)
 		},
@@ -146,7 +148,8 @@ func (n *Node) open() (err error) {
 		Layout: c.Layout, GenerateKey: c.GenerateKey, DiskCache: n.diskCache, Scheduler: n.scheduler,
 		Runtime: c.Runtime, FS: c.FS, Store: store, Cache: n.cache, IndexCacheSize: c.MemoryCacheSize / 7,
 		Logger: c.Logger, Registerer: c.Registerer,
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	n.trees.SetEraseInterval(n.getEraseInterval())
