@@ -78,9 +78,10 @@ func Open(options Options) (*TableStore, []*Table, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("list directory %q: %w", directoryName, err)
 	}
-	s := &TableStore{options: options, writtenBytes: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
+	writtenBytes := promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "qcommit_backlog_written_bytes_total", Help: "Bytes written to the local index of unflushed commits.",
-	})}
+	})
+	s := &TableStore{options: options, writtenBytes: writtenBytes}
 	var tables []*Table
 	for _, name := range names {
 		path := directoryName + "/" + name
