@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -20,6 +21,11 @@ func checkBatchDecoding(t rapid.TB, data []byte) {
 	isValid := expected.UnmarshalVT(data) == nil
 	if isValid && count != len(expected.Requests) {
 		t.Fatalf("got %d requests, expected %v", count, &expected)
+	}
+	for _, request := range expected.Requests {
+		request.Commit, request.CommitV2 = cmp.Or(request.Commit, request.CommitV2), nil
+		request.Read, request.ReadV2 = cmp.Or(request.Read, request.ReadV2), nil
+		request.ListPartition, request.ListPartitionV2 = cmp.Or(request.ListPartition, request.ListPartitionV2), nil
 	}
 	index := 0
 	for field := range iterateFields(data) {
@@ -48,6 +54,7 @@ func encodeExampleBatch() []byte {
 }
 
 func FuzzRequestBatch(f *testing.F) {
+	f.Add([]byte("\n\x04\b\x01b\x00")) // a request with an empty read_v2
 	f.Add(encodeExampleBatch())
 	f.Fuzz(func(t *testing.T, data []byte) { checkBatchDecoding(t, data) })
 }
