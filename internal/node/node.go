@@ -161,7 +161,7 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 	c := n.config
 	var backlogTables []*backlog.Table
 	n.backlog, backlogTables, err = backlog.Open(backlog.Options{
-		Runtime: c.Runtime, FS: c.FS, Trees: n.trees, Logger: c.Logger, Registerer: c.Registerer,
+		Runtime: c.Runtime, FS: c.FS, Trees: n.trees, Logger: c.Logger, Registerer: c.Registerer, OnFailure: n.fail,
 	})
 	if err != nil {
 		return err

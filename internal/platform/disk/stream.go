@@ -24,6 +24,8 @@ var ErrInvalidFooter = errors.New("invalid footer")
 type StreamWriter struct {
 	filesystem FS
 	name       string
+	// unfinishedName is the current name of the file, or "" once FinishFile has succeeded.
+	unfinishedName string
 	// file is nil if it could not be created, and after Close.
 	file        File
 	buffer      []byte
@@ -34,14 +36,13 @@ type StreamWriter struct {
 // NewStreamWriter starts the file name. The caller must call Close.
 func NewStreamWriter(filesystem FS, name string) *StreamWriter {
 	w := &StreamWriter{filesystem: filesystem, name: name, buffer: NewAlignedBuffer(BlockSize)[:0]}
-	w.err = filesystem.Remove(w.getTemporaryName())
+	w.unfinishedName = name + ".tmp"
+	w.err = filesystem.Remove(w.unfinishedName)
 	if w.err == nil {
-		w.file, w.err = filesystem.Open(w.getTemporaryName(), Create|Direct)
+		w.file, w.err = filesystem.Open(w.unfinishedName, Create|Direct)
 	}
 	return w
 }
-
-func (w *StreamWriter) getTemporaryName() string { return w.name + ".tmp" }
 
 // GetSize returns the number of appended bytes.
 func (w *StreamWriter) GetSize() int64 { return w.writtenSize + int64(len(w.buffer)) }
@@ -70,7 +71,7 @@ func (w *StreamWriter) writeBuffer() {
 }
 
 // FinishFile appends zeros and footer, so that the file ends on a block boundary, and makes the file durable
-// under its name. After an error the name does not exist, as far as it can be removed.
+// under its name. After an error, Close removes it.
 func (w *StreamWriter) FinishFile(footer []byte) error {
 	tail := binary.LittleEndian.AppendUint32(footer[:len(footer):len(footer)], uint32(len(footer)))
 	tail = binary.LittleEndian.AppendUint32(tail, crc32.ChecksumIEEE(tail))
@@ -84,22 +85,28 @@ func (w *StreamWriter) FinishFile(footer []byte) error {
 	if err := w.file.Sync(); err != nil {
 		return err
 	}
-	if err := w.filesystem.Rename(w.getTemporaryName(), w.name); err != nil {
+	if err := w.filesystem.Rename(w.unfinishedName, w.name); err != nil {
 		return err
 	}
+	w.unfinishedName = w.name
 	if err := w.filesystem.SyncDirectory(path.Dir(w.name)); err != nil {
-		return errors.Join(err, w.filesystem.Remove(w.name))
+		return err
 	}
+	w.unfinishedName = ""
 	return nil
 }
 
-// Close removes an unfinished file. If that fails, the file remains as after a crash.
-func (w *StreamWriter) Close() {
-	if w.file != nil {
-		_ = w.file.Close() // FinishFile has synced what is needed.
-		_ = w.filesystem.Remove(w.getTemporaryName())
-		w.file = nil
+// Close removes an unfinished file. After an error, the file remains as after a crash.
+func (w *StreamWriter) Close() error {
+	if w.file == nil {
+		return nil
 	}
+	_ = w.file.Close() // FinishFile has synced what is needed.
+	w.file = nil
+	if w.unfinishedName == "" {
+		return nil
+	}
+	return w.filesystem.Remove(w.unfinishedName)
 }
 
 // ReadFooter returns the verified footer of a file that a StreamWriter has written.

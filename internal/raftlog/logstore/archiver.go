@@ -148,7 +148,7 @@ func (s *Store) runArchivePass(cursors []*readCursor) error {
 	writers := map[*Group]*archiveWriter{}
 	for _, cursor := range cursors {
 		writer := cursor.group.newArchiveWriter(cursor.nextIndex, cursor.lastIndex)
-		defer writer.stream.Close()
+		defer s.closeArchiveWriter(writer)
 		writers[cursor.group] = writer
 	}
 	reader := readAhead{cursors: slices.Clone(cursors)}
@@ -275,7 +275,7 @@ func (s *Store) removeObsoleteFiles() error {
 func (g *Group) rewriteArchive(source *archive, firstIndex uint64) error {
 	s := g.store
 	writer := g.newArchiveWriter(firstIndex, source.lastIndex)
-	defer writer.stream.Close()
+	defer s.closeArchiveWriter(writer)
 	if err := g.scanEntries(firstIndex, source.lastIndex, writer.addEntry); err != nil {
 		return err
 	}
@@ -314,4 +314,11 @@ func (g *Group) scanEntries(firstIndex, lastIndex uint64, visit func(entryType b
 		}
 	}
 	return nil
+}
+
+// closeArchiveWriter fails the log if an unfinished file remains, because only a restart would erase it.
+func (s *Store) closeArchiveWriter(writer *archiveWriter) {
+	if err := writer.stream.Close(); err != nil {
+		s.log.Fail(fmt.Errorf("remove an unfinished archive: %w", err))
+	}
 }

@@ -36,6 +36,8 @@ type Options struct {
 	Trees      *tree.IndexStore
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// OnFailure must stop the node. A file with session IDs could not be removed, and only Open would find it.
+	OnFailure func(error)
 }
 
 // TableStore creates the tables of all replicas on a node. It is safe for concurrent use.

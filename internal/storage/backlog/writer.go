@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -147,14 +146,21 @@ func (w *Writer) FinishTable() (*Table, error) {
 	}
 	table, err := w.store.openTable(w.path, footer)
 	if err != nil {
-		return nil, errors.Join(err, w.store.removeFile(w.path))
+		w.checkRemoval(w.store.removeFile(w.path))
+		return nil, err
 	}
 	return table, nil
 }
 
 // Close releases the writer's memory, and removes its file unless FinishTable has succeeded.
 func (w *Writer) Close() {
-	w.stream.Close()
+	w.checkRemoval(w.stream.Close())
 	partBuffers.Release(w.partBuffer)
 	w.partBuffer = nil
+}
+
+func (w *Writer) checkRemoval(err error) {
+	if err != nil {
+		w.store.options.OnFailure(fmt.Errorf("remove an unfinished backlog table: %w", err))
+	}
 }
