@@ -128,7 +128,8 @@ func TestSlowClockOfLeaderDeletesNoSessionWhileFollowerIsStopped(t *testing.T) {
 				}
 				s.pinnedMachine = s.a
 				s.waitUntil("a commit on A", func() error {
-					s.sleep(3 * time.Second)
+					// After a fixed delay, the balancer could have moved the partition to B each time.
+					s.sleep(s.random.drawDuration(time.Second, 3*time.Second))
 					_, err := s.writeSession(s.newAppend(s.sessions[0].id), 1)
 					if err != nil {
 						s.b.holdDown(false)()

@@ -61,6 +61,26 @@ func (f fleetFigures) getHighestLoad() float64 {
 	return float64(slices.Max(f.servedCounts)*len(f.servedCounts)) / float64(f.outcomeCounts[callAcknowledged])
 }
 
+// hasArrivalBurst reports whether the random arrivals alone overloaded a machine for 100 ms of the sample from start.
+// That is 5 standard deviations above both the machine's own mean and an equal share.
+func (f *fleet) hasArrivalBurst(start time.Duration, servedCounts []int) bool {
+	const window, burstFactor = 100 * time.Millisecond, 1.65
+	counts := map[[2]int]float64{}
+	for _, call := range f.calls {
+		if call.startTime < start || call.startTime >= start+sampleDuration || call.outcome != callAcknowledged {
+			continue
+		}
+		index := slices.Index(f.machines, call.lastTarget)
+		meanRate := max(float64(servedCounts[index])/sampleDuration.Seconds(), fleetRate/float64(len(f.machines)))
+		key := [2]int{index, int((call.startTime - start) / window)}
+		counts[key]++
+		if counts[key] > burstFactor*meanRate*window.Seconds() {
+			return true
+		}
+	}
+	return false
+}
+
 func (f *fleet) describeSeconds() string {
 	var description strings.Builder
 	for start := f.startTime; start < f.calls[len(f.calls)-1].startTime; start += time.Second {
@@ -116,7 +136,8 @@ func runAtPeakLoad(t *testing.T, disturb func(*fleet), check func(f *fleet, star
 		check(f, start, end)
 		before := f.computeFigures(start-sampleDuration, start)
 		after := f.computeFigures(end+settleDuration, end+settleDuration+sampleDuration)
-		if after.countFailures() > 0 || after.p99 > before.p99*3/2 {
+		isSlow := after.p99 > before.p99*3/2 && !f.hasArrivalBurst(end+settleDuration, after.servedCounts)
+		if after.countFailures() > 0 || isSlow {
 			sim.fail("%v after the disturbance, p99 is %v and %d calls fail; expected at most 1.5 times %v and none",
 				settleDuration, after.p99, after.countFailures(), before.p99)
 		}
