@@ -165,6 +165,14 @@ func requireSpreadLoad(f *fleet, start, end time.Duration) {
 		f.fail("from 2 s after the fault, the nodes served %v; expected at most %v times an equal share",
 			figures.servedCounts, maxLoad)
 	}
+	// A double load that moves from node to node would look even over the whole period.
+	const maxMomentaryLoad = 1.75
+	for second := start + 2*time.Second; second+time.Second <= end; second += time.Second {
+		if figures := f.computeFigures(second, second+time.Second); figures.getHighestLoad() > maxMomentaryLoad {
+			f.fail("%v after the fault, the nodes served %v; expected at most %v times an equal share",
+				second-start, figures.servedCounts, maxMomentaryLoad)
+		}
+	}
 }
 
 func TestKillAtPeakLoadFailsNoCommit(t *testing.T) {
