@@ -206,3 +206,38 @@ The last row exposed a mistake: with the inflow averaged over 5 s, the copies co
 them. A variant with three partitions had 82 in that state, so it did not tell what the partition count costs. With an average over 1 s
 (`3e376d8`), one run had 3.7/10.1, and one of `fleet` 2.1/4.4. In an earlier sitting without copies, 180,000/s had 3.4/7.8 with six
 partitions, 3.0/7.2 with three, and 2.8/6.6 at `51fb73e`. The rest of that difference is unexplained.
+
+## Load and client count at 38ba305
+
+One series measured the points of the latency plot, in the order below, with 24 GiB prefaulted once before it. `fleet` ran for 3 minutes and
+`append` for 10 s. Steal time, sync time and CPU cover 170 s and 8 s of those. No request failed, and verification found no violation.
+
+A run is valid if the p99 of the generator's send delay is at most 1 ms. Only the three bold runs are, and only they are in the plot.
+
+| Workload | Clients | Commits/s | p50/p99 | Send delay p99 | Steal time, cores | Sync, ms | CPU per commit, us |
+| --- | --: | --: | --- | --: | --: | --: | --: |
+| `fleet` | 1,000 | 30,000 | 9.2/782 | 32.1 | 9.1 | 1.02 | 169 |
+| `append` | 1,000 | 10,000 | 4.0/15.1 | 2.9 | 4.0 | 0.68 | 270 |
+| `append` | 1,000 | 30,000 | 3.7/17.9 | 2.3 | 4.9 | 0.70 | 132 |
+| `append` | 1,000 | 60,000 | 5.5/14.1 | 1.6 | 4.9 | 1.14 | 90 |
+| `append` | 1,000 | 80,000 | 10.4/176 | 2.6 | 8.1 | 2.17 | 78 |
+| `append` | 1,000 | 120,000 | **3.8/8.6** | 0.6 | 0.2 | 0.50 | 61 |
+| `append` | 4 | 30,000 | **1.6/3.1** | 0.7 | 0.0 | 0.35 | 118 |
+| `append` | 4 | 100,000 | 3.6/12.1 | 1.5 | 1.0 | 0.68 | 48 |
+| `append` | 4 | 180,000 | 4.5/30.2 | 1.5 | 1.0 | 0.69 | 34 |
+| `append` | 100 | 30,000 | 2.5/10.8 | 1.5 | 2.0 | 0.58 | 122 |
+| `append` | 5,000 | 30,000 | **2.2/5.6** | 0.6 | 0.6 | 0.46 | 132 |
+
+In `fleet`, the first 14 windows of 10 s had a p99 of 11.6 to 1,024, and the last four 6.0, 6.0, 6.0 and 6.9. Even those are above the 3.9 to 4.4
+of `0403f49`. Steal time was not sampled by window, so **this series neither shows nor excludes a regression of `fleet`.**
+
+The other figures of that run follow. Delayed requests arrive in larger batches, which may have lowered the counts per commit.
+
+| Measure | Result |
+| --- | --- |
+| Tail read p99 | 745 ms |
+| CPU of all nodes | 5.1 cores |
+| Per commit | 4.5 system calls, 1.0 context switches, 3.8 packets, 11 KB in 50 allocations |
+| Store writes of all three nodes | 4.3 PUTs/s |
+| Age of each node's oldest unflushed commit, near the end | 10.8 s |
+| Largest resident memory of a node | 1,380 MiB |
