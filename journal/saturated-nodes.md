@@ -89,6 +89,24 @@ no more capacity and less memory. Omitting optional work helps, and postponing n
 - **That displaced leaders explain a high healthy p99.** Periods with 125,000 segments/s had a median of 11 to 14 ms, and the start of the same
   run had 21 ms with 100,000. Steal time explains it better, so nothing returns leaders to their homes.
 
+## On 5 VMs with these changes
+
+One kill, alternating on the same VMs:
+
+| Build | Failed requests | Healthy p50/p99 |
+| --- | --- | --- |
+| `51fb73e` | 15,880; 55,184; 79,502 | 8.4/30; 9.9/34; 10.2/224 |
+| `ec72995` | 0; 0; 0 | 10.1/37; 11.6/41; 16.4/80 |
+
+With one fault per minute, `3e376d8` failed 4 Go requests in the 18 minutes after which we stopped it for a newer build. `38ba305` then failed 5,523
+in 30 minutes. Their overall p99 was 166 and 322 ms. So either the VMs had become slower, or yielding did help where the network is the limit. One run each
+cannot tell.
+
 ## Left
+
+In the worst fault of that run, one follower won all four partitions that it shared with the other follower. The order of succession gives way to a longer
+log, and a busy follower's is shorter. That is the likely cause, and it was not confirmed. Each transfer away then took 0.2 to 0.9 s.
+
+The healthy p99 on these VMs is about 20% above that of `51fb73e`.
 
 A kill beside a node with half of its CPU leaves the simulated cluster no spare capacity. 8 of 120 seeds fail up to 34 of 71,000 calls.
