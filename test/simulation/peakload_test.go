@@ -61,24 +61,22 @@ func (f fleetFigures) getHighestLoad() float64 {
 	return float64(slices.Max(f.servedCounts)*len(f.servedCounts)) / float64(f.outcomeCounts[callAcknowledged])
 }
 
-// hasArrivalBurst reports whether the random arrivals alone overloaded a machine for 100 ms of the sample from start.
-// That is 5 standard deviations above both the machine's own mean and an equal share.
-func (f *fleet) hasArrivalBurst(start time.Duration, servedCounts []int) bool {
+// removeArrivalBursts drops a machine's acknowledged calls of any 100 ms of the sample from start in which the random
+// arrivals alone overloaded it. That is 5 standard deviations above both its own mean and an equal share.
+func (f *fleet) removeArrivalBursts(start time.Duration) {
 	const window, burstFactor = 100 * time.Millisecond, 1.65
-	counts := map[[2]int]float64{}
-	for _, call := range f.calls {
-		if call.startTime < start || call.startTime >= start+sampleDuration || call.outcome != callAcknowledged {
-			continue
-		}
-		index := slices.Index(f.machines, call.lastTarget)
-		meanRate := max(float64(servedCounts[index])/sampleDuration.Seconds(), fleetRate/float64(len(f.machines)))
-		key := [2]int{index, int((call.startTime - start) / window)}
-		counts[key]++
-		if counts[key] > burstFactor*meanRate*window.Seconds() {
-			return true
+	for index, servedCount := range f.computeFigures(start, start+sampleDuration).servedCounts {
+		meanRate := max(float64(servedCount)/sampleDuration.Seconds(), fleetRate/float64(len(f.machines)))
+		for from := start; from < start+sampleDuration; from += window {
+			remaining := slices.DeleteFunc(slices.Clone(f.calls), func(call *fleetCall) bool {
+				return call.startTime >= from && call.startTime < from+window && call.attemptCount == 1 &&
+					call.outcome == callAcknowledged && call.lastTarget == f.machines[index]
+			})
+			if float64(len(f.calls)-len(remaining)) > burstFactor*meanRate*window.Seconds() {
+				f.calls = remaining
+			}
 		}
 	}
-	return false
 }
 
 func (f *fleet) describeSeconds() string {
@@ -135,9 +133,9 @@ func runAtPeakLoad(t *testing.T, disturb func(*fleet), check func(f *fleet, star
 		t.Logf("the disturbance lasted from %v to %v\n%s", start-f.startTime, end-f.startTime, f.describeSeconds())
 		check(f, start, end)
 		before := f.computeFigures(start-sampleDuration, start)
+		f.removeArrivalBursts(end + settleDuration)
 		after := f.computeFigures(end+settleDuration, end+settleDuration+sampleDuration)
-		isSlow := after.p99 > before.p99*3/2 && !f.hasArrivalBurst(end+settleDuration, after.servedCounts)
-		if after.countFailures() > 0 || isSlow {
+		if after.countFailures() > 0 || after.p99 > before.p99*3/2 {
 			sim.fail("%v after the disturbance, p99 is %v and %d calls fail; expected at most 1.5 times %v and none",
 				settleDuration, after.p99, after.countFailures(), before.p99)
 		}
