@@ -51,13 +51,17 @@ func requireErrorText(t *testing.T, err error, text string) {
 // requireInitRefusal starts three more nodes on storeURL.
 func (f *fixture) requireInitRefusal(storeURL, text string, initArguments ...string) {
 	f.t.Helper()
+	requireErrorText(f.t, f.attemptInit(storeURL, initArguments...), text)
+}
+
+func (f *fixture) attemptInit(storeURL string, initArguments ...string) error {
 	cluster, err := devcluster.Start(f.ctx, devcluster.Options{
 		Executable: executable, Directory: f.t.TempDir(), StoreURL: storeURL, InitArguments: initArguments,
 	})
 	if err == nil {
 		cluster.Kill()
 	}
-	requireErrorText(f.t, err, text)
+	return err
 }
 
 func (f *fixture) requireExit(node *devcluster.Node, text string) {
@@ -195,23 +199,22 @@ func TestInitOnEmptiedBucketIsRefused(t *testing.T) {
 	f.commitMessages("session", "a")
 	f.flushAll()
 	waitUntil(f.ctx, t, func() error {
-		// A node writes missing objects again until it has noticed the loss itself.
-		unawareCount := 0
-		for _, address := range f.GetEndpoints() {
-			status, err := f.RunStatusCommand(f.ctx, "--endpoints", address)
-			requireNoError(t, err)
-			if !strings.Contains(string(status), "wrong_store") {
-				unawareCount++
-			}
-		}
+		status := f.getStatusText("--json")
 		store, keys := f.listStoreKeys()
-		if len(keys) == 0 && unawareCount == 0 {
-			return nil
+		if len(keys) > 0 || !strings.Contains(status, "wrong_store") {
+			requireNoError(t, store.Delete(f.ctx, keys))
+			return fmt.Errorf("the store has %d objects; status: %s", len(keys), status)
 		}
-		requireNoError(t, store.Delete(f.ctx, keys))
-		return fmt.Errorf("the store has %d objects, and %d nodes do not report wrong_store", len(keys), unawareCount)
+		const expected = "is running on this store"
+		err := f.attemptInit(f.StoreURL)
+		// A node writes missing objects again until it has noticed the loss itself.
+		_, keys = f.listStoreKeys()
+		if err != nil && len(keys) > 0 && !strings.Contains(err.Error(), expected) {
+			return fmt.Errorf("init was refused on a store that is no longer empty: %w", err)
+		}
+		requireErrorText(t, err, expected)
+		return nil
 	})
-	f.requireInitRefusal(f.StoreURL, "is running on this store")
 }
 
 func TestNodesStartAfterMarkerIsDeleted(t *testing.T) {
