@@ -110,3 +110,6 @@ log, and a busy follower's is shorter. That is the likely cause, and it was not 
 The healthy p99 on these VMs is about 20% above that of `51fb73e`.
 
 A kill beside a node with half of its CPU leaves the simulated cluster no spare capacity. 8 of 120 seeds fail up to 34 of 71,000 calls.
+
+With 4 to 6 cores of steal time on one machine, alternating runs of `fleet` for 20 s had a p99 of 42, 39 and 17 ms at `93d1a3b`, against 18, 14 and 15 at
+`51fb73e`. The send delay of 1.7 to 3.0 ms makes all six invalid, but they suggest that the newer build suffers more from a busy host.
