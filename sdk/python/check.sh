@@ -44,8 +44,8 @@ for file in qcommit/v1/sessions_pb2.py qcommit/v1/sessions_pb2.pyi; do
     { echo "src/$file is outdated; run sdk/python/check.sh generate" >&2; exit 1; }
 done
 
-ruff format --check .
-ruff check .
+ruff format --check . ../../test/knownbugs
+ruff check . ../../test/knownbugs
 mypy
 if [[ -z ${QCOMMIT_BINARY:-} ]]; then
   make -C ../.. build

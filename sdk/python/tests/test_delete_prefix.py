@@ -43,3 +43,20 @@ def test_blocking_client_validates_and_deletes(endpoints, session_id):
         with pytest.raises(TypeError, match="dry_run"):
             client.delete_prefix(session_id, dry_run=None)
         assert client.delete_prefix(session_id).deleted_count == 1
+
+
+async def test_continuation_counts_earlier_skips(client, session_id, monkeypatch):
+    count = await client.delete_prefix(session_id, dry_run=True)
+    await asyncio.gather(*(client.commit(f"{session_id}/{index}", [b"a"]) for index in range(1001)))
+    execute_call = client._executor.execute_call
+
+    def fail_second_page(call):
+        if call.request.delete_prefix.cursor != count.start_cursor:
+            raise qcommit.UnavailableError("no response")
+        return execute_call(call)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(client._executor, "execute_call", fail_second_page)
+        with pytest.raises(qcommit.IncompleteDeleteError) as error:
+            await client.delete_prefix(session_id, cursor=count.start_cursor)
+    assert (await client.delete_prefix(session_id, cursor=error.value.cursor)).skipped_count == 1001

@@ -1,3 +1,5 @@
+import asyncio
+
 import pytest
 from mock_node import MockNode
 
@@ -74,3 +76,16 @@ async def test_old_node_cannot_ignore_an_option():
         ]:
             with pytest.raises(qcommit.InvalidArgumentError, match="or later on every node"):
                 await method("session", **options)
+
+
+async def test_page_by_recency_has_sessions_that_change_meanwhile(client, session_id, monkeypatch):
+    candidates = (f"{session_id}/{index}" for index in range(100_000))
+    session_ids = [candidate for candidate in candidates if qcommit._call.hash_session_id(candidate) < 1 << 58][:200]
+    list_after = qcommit._fanout._list_after
+
+    async def commit_before_round(*arguments, **options):
+        await asyncio.gather(*map(client.commit, session_ids))
+        return await list_after(*arguments, **options)
+
+    monkeypatch.setattr(qcommit._fanout, "_list_after", commit_before_round)
+    assert len((await client.list(f"{session_id}/", order="recent", limit=201)).sessions) == 200

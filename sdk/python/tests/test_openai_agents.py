@@ -261,3 +261,39 @@ with qcommit.Client({endpoints!r}) as blocking_client:
     environment = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
     result = subprocess.run([sys.executable, "-c", script], env=environment, capture_output=True, text=True)
     assert (result.stdout, result.stderr) == ("answer\nanswer\n", "")
+
+
+async def test_unconfirmed_append_in_parts_has_an_unknown_outcome(session, client, monkeypatch):
+    async def fail_stat(_):
+        raise qcommit.UnavailableError("no leader")
+
+    monkeypatch.setattr(client, "stat", fail_stat)
+    with pytest.raises(qcommit.OutcomeUnknownError, match="no leader"):
+        await session.add_items(create_items(10_001))
+
+
+async def test_append_is_not_repeated_after_a_replacement_has_trimmed_its_parts(endpoints, session_id):
+    has_replacement_part, has_append, replacements = asyncio.Event(), asyncio.Event(), []
+    new_items = [{"role": "user", "content": "new"}] * 10_001
+
+    async def wait_for_append():
+        has_replacement_part.set()
+        await has_append.wait()
+
+    async def start_replacement():
+        replacements.append(asyncio.create_task(QCommitSession(session_id, replacing_client).replace_items(new_items)))
+        await has_replacement_part.wait()
+
+    async def delay_stat(session_id):
+        has_append.set()
+        await replacements[0]
+        return await replacing_client.stat(session_id)
+
+    async with (
+        InterceptingClient(endpoints, 1, wait_for_append) as replacing_client,
+        InterceptingClient(endpoints, 1, start_replacement) as appending_client,
+    ):
+        appending_client.stat = delay_stat
+        session = QCommitSession(session_id, appending_client)
+        await session.add_items(create_items(10_001))
+        assert await session.get_items(1) == new_items[:1]

@@ -47,3 +47,17 @@ async def test_cursor_detects_a_replaced_history(client, session_id, change):
 async def test_foreign_cursor_is_refused(client, session_id, cursor):
     with pytest.raises(qcommit.InvalidArgumentError, match="cursor"):
         await anext(client.watch(session_id, cursor=cursor))
+
+
+async def test_watch_of_a_missing_session_detects_a_trim(client, session_id, monkeypatch):
+    read = client.read
+
+    async def create_before_long_poll(session_id, **options):
+        if options.get("wait"):
+            await client.commit(session_id, [b"a", b"b"], trim_before=1)
+        return await read(session_id, **options)
+
+    monkeypatch.setattr(client, "read", create_before_long_poll)
+    for cursor in (None, qcommit.format_cursor(session_id, qcommit.ReadPage([], 0, 0, 0, False, 0))):
+        with pytest.raises(qcommit.HistoryChangedError, match="trimmed"):
+            await anext(client.watch(session_id, cursor=cursor))

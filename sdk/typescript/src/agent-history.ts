@@ -3,6 +3,7 @@
 // A write that exceeds one commit is stored in parts, and takes effect with a last message that names them. Other
 // writers can append between the parts, so that an ordinary append needs no read and no compare-and-swap.
 import { randomUUID } from "node:crypto";
+import { finishWrite } from "./applied-write.js";
 import type { QcommitClient } from "./client.js";
 import { fitsInCommit } from "./commit-limits.js";
 import { retryOnConflict } from "./concurrency.js";
@@ -75,7 +76,11 @@ function assembleHistory(page: Page): History {
     history.plainCount = 0;
     const [kind, writeId, content] = control;
     const parts = partsByWriteId.get(writeId) ?? [];
-    if (kind === "replace") Object.assign(history, { messages: [], indexes: [] });
+    if (kind === "replace") {
+      Object.assign(history, { messages: [], indexes: [] });
+      // The replacement may have trimmed the parts of an earlier write after that took effect.
+      for (const earlierId of history.writeOutcomes.keys()) history.writeOutcomes.set(earlierId, true);
+    }
     if (kind === "part") {
       partsByWriteId.set(writeId, [...parts, Buffer.from(content, "base64")]);
       continue;
@@ -175,7 +180,10 @@ export class HistoryStore {
     } else if (kind === "append") {
       // An append without all its parts has no effect, so the check can follow it and no other writer can starve it.
       await completeWrite();
-      isApplied = (await getVersionIfIntact()) !== undefined || (await this.#readWriteOutcome(writeId));
+      isApplied = await finishWrite(
+        this.sessionId,
+        async () => (await getVersionIfIntact()) !== undefined || this.#readWriteOutcome(writeId),
+      );
     } else {
       isApplied = await retryOnConflict(async () => {
         const version = await getVersionIfIntact();

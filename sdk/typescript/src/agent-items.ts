@@ -2,6 +2,7 @@
 import { isUint8Array } from "node:util/types";
 import type { AgentInputItem } from "@openai/agents";
 import { InvalidArgumentError } from "./errors.js";
+import { refuseCustomJson } from "./json-values.js";
 import { createTypeError, getTypeName, validateArray, validateObject } from "./validation.js";
 import { wrapBytes } from "./wire.js";
 
@@ -56,6 +57,7 @@ function convertValue(path: string, value: unknown, ancestors: Set<unknown>): un
 
 function convertObject(path: string, value: unknown, ancestors: Set<unknown>): object {
   if (getTypeName(value) !== "object") throw createTypeError(path, value, "a JSON value or a Uint8Array");
+  refuseCustomJson(path, value);
   if (isEncodedBytes(value)) throw new InvalidArgumentError(`${path} has the reserved property ${bytesKey}`);
   const entries = Object.entries(value as object).filter(([, property]) => property !== undefined);
   return Object.fromEntries(

@@ -6,7 +6,7 @@
 import { LRUCache } from "lru-cache";
 import type { QcommitClient } from "./client.js";
 import { fitsInCommit, splitCommits } from "./commit-limits.js";
-import { retryOnConflict, runExclusive } from "./concurrency.js";
+import { getQueueTail, retryOnConflict, runExclusive } from "./concurrency.js";
 import { HistoryChangedError } from "./errors.js";
 import { DividedRecord, RecordAssembler } from "./record-parts.js";
 import type { CommitOptions } from "./types.js";
@@ -36,28 +36,35 @@ export function parseJson(text: string): unknown {
 /** The result of applying a session's records in order. */
 export interface SessionState {
   /** Returns false if the `formatVersion` or `kind` of `record` is unknown. */
-  applyRecord(record: object): boolean;
+  applyRecord(record: object, commitTime?: Date): boolean;
 }
 
 /** Subclasses call the protected methods only from `refreshState`, `prepareWrite` or a `runWrite` operation. */
 export abstract class CachedSession<State extends SessionState, Change> {
   /** The total length of the applied messages. */
-  size = 0;
+  protected stateSize = 0;
   protected state = this.createState();
   protected version = 0;
   /** The index after the last complete write. */
   protected nextIndex = 0;
+  protected hasIncompleteWrite = false;
+  protected readonly needsCommitTimes: boolean = false;
   /** Undefined before the first read. */
   #rewriteVersion: number | undefined;
-  #hasIncompleteWrite = false;
   #assembler = new RecordAssembler();
   #queuedRead: Promise<State> | undefined;
   #queuedBatch: { changes: Change[]; completion: Promise<void> } | undefined;
+  /** The last operation that this object has queued. */
+  #queueTail: object | undefined;
 
   constructor(
     protected readonly client: QcommitClient,
     protected readonly sessionId: string,
   ) {}
+
+  get size(): number {
+    return this.stateSize;
+  }
 
   protected abstract createState(): State;
 
@@ -76,6 +83,7 @@ export abstract class CachedSession<State extends SessionState, Change> {
 
   /** Applies `change` atomically and in call order. Concurrent calls share one compare-and-swap. */
   appendChange(change: Change): Promise<void> {
+    this.#closeOvertakenBatch();
     if (!this.#queuedBatch) {
       const changes: Change[] = [];
       const completion = this.runWrite(async () => {
@@ -120,28 +128,32 @@ export abstract class CachedSession<State extends SessionState, Change> {
 
   protected prepareAppendRetry?(conflictCount: number): Promise<void>;
 
+  /** Returns the metadata for a new session. */
+  protected createMetadata?(): string;
+
   protected prepareWrite?(): Promise<void>;
 
   protected resetState(): void {
     this.state = this.createState();
     this.#assembler = new RecordAssembler();
-    this.size = 0;
+    this.stateSize = 0;
     this.nextIndex = 0;
     this.#rewriteVersion = undefined;
   }
 
   protected async refreshState(): Promise<void> {
-    let page = await this.client.readAll(this.sessionId, { fromIndex: this.nextIndex });
+    const withCommitTimes = this.needsCommitTimes;
+    let page = await this.client.readAll(this.sessionId, { fromIndex: this.nextIndex, withCommitTimes });
     const continuesState = page.rewriteVersion === this.#rewriteVersion && page.version >= this.version;
     if (this.nextIndex > 0 && !continuesState) {
       this.resetState();
-      page = await this.client.readAll(this.sessionId);
+      page = await this.client.readAll(this.sessionId, { withCommitTimes });
     }
     const messages = page.messages.map(String);
     const beginOffset = messages.lastIndexOf(beginMarker);
-    this.#hasIncompleteWrite = beginOffset > messages.lastIndexOf(endMarker);
-    if (this.#hasIncompleteWrite) messages.length = beginOffset;
-    this.#applyMessages(messages, page.firstIndex);
+    this.hasIncompleteWrite = beginOffset > messages.lastIndexOf(endMarker);
+    if (this.hasIncompleteWrite) messages.length = beginOffset;
+    this.#applyMessages(messages, page.firstIndex, page.commitTimes ?? []);
     this.version = page.version;
     this.#rewriteVersion = page.rewriteVersion;
   }
@@ -153,7 +165,7 @@ export abstract class CachedSession<State extends SessionState, Change> {
   protected async storeParts(records: DividedRecord[]): Promise<void> {
     const isMissing = (record: DividedRecord) => !this.#assembler.hasParts(record);
     if (!records.some(isMissing)) return;
-    if (this.#hasIncompleteWrite) await this.#commitMessages([]);
+    if (this.hasIncompleteWrite) await this.#commitMessages([]);
     const messages = records.filter(isMissing).flatMap((record) => record.createParts());
     for (const commit of splitCommits(messages)) await this.client.commit(this.sessionId, commit);
     await this.refreshState();
@@ -164,7 +176,7 @@ export abstract class CachedSession<State extends SessionState, Change> {
   /** Creates the session without records, so that its deletion fails the next compare-and-swap. */
   protected async reserveSession(): Promise<void> {
     await this.#commitMessages([beginMarker]);
-    this.#hasIncompleteWrite = true;
+    this.hasIncompleteWrite = true;
   }
 
   /** Deletes the reserved session, unless another writer has changed it. */
@@ -173,7 +185,7 @@ export abstract class CachedSession<State extends SessionState, Change> {
     await this.refreshState();
   }
 
-  /** Replaces all records atomically. */
+  /** Replaces all records atomically, and resets the state. */
   protected async replaceRecords(records: object[]): Promise<void> {
     const messages = records.flatMap(encodeRecord);
     if (splitCommits(messages).length === 1) {
@@ -186,54 +198,72 @@ export abstract class CachedSession<State extends SessionState, Change> {
       await this.#commitMessages([], { truncateFrom: trimBefore + messages.length, trimBefore });
     }
     this.resetState();
-    await this.refreshState();
+  }
+
+  /** Other objects share the queue, and a change must not overtake their operations by joining an earlier batch. */
+  #closeOvertakenBatch(): void {
+    if (this.#queueTail !== getQueueTail(this.client, this.sessionId)) this.#queuedBatch = undefined;
   }
 
   /** Never starts `operation` synchronously. */
   #enqueueOperation<Result>(operation: () => Promise<Result>): Promise<Result> {
-    return runExclusive(this.client, this.sessionId, () => Promise.resolve().then(operation));
+    this.#closeOvertakenBatch();
+    const result = runExclusive(this.client, this.sessionId, () => Promise.resolve().then(operation));
+    this.#queueTail = getQueueTail(this.client, this.sessionId);
+    return result;
   }
 
   async #appendRecords(records: object[]): Promise<void> {
     if (records.length === 0) return;
     let messages = records.flatMap(encodeRecord);
     if (splitCommits(messages).length > 1) messages = [beginMarker, ...messages, endMarker];
-    await this.#commitInParts(messages);
-    this.#applyMessages(messages, this.nextIndex);
+    const commitTimes = await this.#commitInParts(messages);
+    this.#applyMessages(messages, this.nextIndex, commitTimes);
   }
 
-  async #commitInParts(messages: string[]): Promise<void> {
-    for (const [index, commit] of splitCommits(messages).entries()) {
-      await this.#commitMessages(commit).catch((error: unknown) => {
-        this.#hasIncompleteWrite ||= index > 0;
+  /** Returns the commit time of each message. */
+  async #commitInParts(messages: string[]): Promise<Date[]> {
+    const commitTimes: Date[][] = [];
+    let commits = splitCommits(messages);
+    // A reader of only the last message takes the last record of a write as proof of its completion.
+    if (commits.length > 1 && commits.at(-1)?.length === 1) {
+      commits = [...splitCommits(messages.slice(0, -2)), ...splitCommits(messages.slice(-2))];
+    }
+    for (const [index, commit] of commits.entries()) {
+      const commitTime = await this.#commitMessages(commit).catch((error: unknown) => {
+        this.hasIncompleteWrite ||= index > 0;
         throw error;
       });
+      commitTimes.push(commit.map(() => commitTime));
     }
+    return commitTimes.flat();
   }
 
-  async #commitMessages(messages: string[], options: CommitOptions = {}): Promise<void> {
+  async #commitMessages(messages: string[], options: CommitOptions = {}): Promise<Date> {
     const result = await this.client.commit(this.sessionId, messages, {
       expectedVersion: this.version,
-      truncateFrom: this.#hasIncompleteWrite ? this.nextIndex : undefined,
+      truncateFrom: this.hasIncompleteWrite ? this.nextIndex : undefined,
+      metadata: this.version === 0 ? this.createMetadata?.() : undefined,
       ...options,
     });
     if (this.version === 0) this.#rewriteVersion = result.version;
     this.version = result.version;
-    this.#hasIncompleteWrite = false;
+    this.hasIncompleteWrite = false;
+    return result.commitTime;
   }
 
-  #applyMessages(messages: string[], firstIndex: number): void {
+  #applyMessages(messages: string[], firstIndex: number, commitTimes: Date[]): void {
     for (const [offset, message] of messages.entries()) {
       if (message === beginMarker || message === endMarker) continue;
       const record = this.#assembler.addRecord(parseJson(message) ?? {});
-      if (!record || this.state.applyRecord(record)) continue;
+      if (!record || this.state.applyRecord(record, commitTimes[offset])) continue;
       this.resetState();
       throw new Error(
         `message ${firstIndex + offset} of session ${JSON.stringify(this.sessionId)} has formatVersion ` +
           `${record.formatVersion} and kind ${record.kind}; a newer SDK or another application wrote it`,
       );
     }
-    this.size += messages.reduce((sum, message) => sum + message.length, 0);
+    this.stateSize += messages.reduce((sum, message) => sum + message.length, 0);
     this.nextIndex = firstIndex + messages.length;
   }
 }
@@ -241,6 +271,8 @@ export abstract class CachedSession<State extends SessionState, Change> {
 /** Keeps the recently used sessions, up to a total `size` of `maxSize`. */
 export class SessionCache<Session extends { size: number }> {
   readonly #sessions: LRUCache<string, { session: Session }>;
+  /** A session in use survives its eviction, because a second object for its key would have an older state. */
+  readonly #activeSessions = new Map<string, { session: Session; useCount: number }>();
 
   constructor(
     private readonly createSession: (key: string) => Session,
@@ -255,11 +287,17 @@ export class SessionCache<Session extends { size: number }> {
   }
 
   async useSession<Result>(key: string, operation: (session: Session) => Promise<Result>): Promise<Result> {
-    const session = this.#sessions.get(key)?.session ?? this.createSession(key);
+    const active = this.#activeSessions.get(key) ?? {
+      session: this.#sessions.get(key)?.session ?? this.createSession(key),
+      useCount: 0,
+    };
+    const { session } = active;
+    if (active.useCount++ === 0) this.#activeSessions.set(key, active);
     this.#sessions.set(key, { session });
     try {
       return await operation(session);
     } finally {
+      if (--active.useCount === 0) this.#activeSessions.delete(key);
       // LRUCache recalculates a size only for a new value.
       this.#sessions.set(key, { session });
     }

@@ -32,6 +32,7 @@ export class Call {
   readonly #waitMs: number;
   /** When the first attempt that may have taken effect was sent. It needs `hasCallerCommitId`. */
   #firstSendTime = 0;
+  #firstSendWallTime = 0;
   /** Determines the backoff. It omits redirects and unsent attempts. */
   failureCount = 0;
   /** Set once an attempt of a write has ended without a definite result. */
@@ -80,8 +81,14 @@ export class Call {
     if (operation.read?.waitMs) operation.read.waitMs = roundDuration(this.#waitMs - (now - this.startTime));
     let age: pb.WriteAge | undefined;
     if (this.hasCallerCommitId) {
-      if (!this.isOutcomeUnknown) this.#firstSendTime = now;
-      age = { callMs: Math.floor(now - this.#firstSendTime), connectionMs: Math.floor(now - connection.startTime) };
+      const wallTime = Date.now();
+      if (!this.isOutcomeUnknown) {
+        this.#firstSendTime = now;
+        this.#firstSendWallTime = wallTime;
+      }
+      // The monotonic clock omits a suspension of the machine.
+      const callMs = Math.floor(Math.max(now - this.#firstSendTime, wallTime - this.#firstSendWallTime));
+      age = { callMs, connectionMs: Math.floor(now - connection.startTime) };
     }
     return { id, operation, precedingCommitIds, timeoutMs: roundDuration(this.deadline - now), age };
   }
@@ -107,8 +114,10 @@ export class Call {
   }
 
   /** Reports whether `failure` proves that no earlier attempt has been applied or can still be applied. */
-  #isConclusive({ code, currentVersion }: pb.Error): boolean {
-    if (code !== pb.ErrorCode.ERROR_CODE_VERSION_CONFLICT) return code === pb.ErrorCode.ERROR_CODE_COMMIT_ID_REUSED;
+  #isConclusive({ code, currentVersion, isExpired }: pb.Error): boolean {
+    // Without isExpired, the refusal lasts only until the other request leaves the deduplication window.
+    if (code === pb.ErrorCode.ERROR_CODE_COMMIT_ID_REUSED) return isExpired;
+    if (code !== pb.ErrorCode.ERROR_CODE_VERSION_CONFLICT) return false;
     // A version is never reused, but "does not exist" can recur.
     return this.#expectedVersion > 0 && (currentVersion === 0 || currentVersion > this.#expectedVersion);
   }

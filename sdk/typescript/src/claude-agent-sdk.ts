@@ -4,6 +4,7 @@ import { SessionCache } from "./cached-session.js";
 import { parseEntry, TranscriptSession } from "./claude-transcripts.js";
 import type { QcommitClient } from "./client.js";
 import { InvalidArgumentError } from "./errors.js";
+import { refuseCustomJson } from "./json-values.js";
 import { adapterSchema, validateOptions } from "./options.js";
 import {
   createTypeError,
@@ -117,6 +118,7 @@ function encodeEntry(name: string, entry: unknown): string {
     const isOmitted = value === undefined && !Array.isArray(this);
     const isJson =
       Number.isFinite(value) || ["null", "boolean", "string", "Array", "object"].includes(getTypeName(value));
+    if (isJson && typeof value === "object") refuseCustomJson(`property ${JSON.stringify(property)} in ${name}`, value);
     if (isOmitted || isJson) return value;
     throw createTypeError(`property ${JSON.stringify(property)} in ${name}`, value, "a finite JSON value");
   });

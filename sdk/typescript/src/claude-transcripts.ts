@@ -65,7 +65,7 @@ class Transcripts implements SessionState {
 
   #addEntry({ subpath, entry }: EntryRecord): void {
     const transcript = this.bySubpath.get(subpath) ?? new Map<string | number, string>();
-    transcript.set(typeof entry.uuid === "string" && entry.uuid ? entry.uuid : transcript.size, JSON.stringify(entry));
+    setEntry(transcript, entry);
     this.bySubpath.set(subpath, transcript);
   }
 }
@@ -121,20 +121,37 @@ export class TranscriptSession extends CachedSession<Transcripts, Append> {
     const newRecords: object[] = [];
     const changedUuids = new Set<unknown>();
     let data = this.state.summaryData;
+    let replacedKey: SessionKey | undefined;
     for (const { key, lines, records, batch } of appends) {
       const transcript = this.state.bySubpath.get(key.subpath);
       if (batch) newRecords.push(batch.reference);
       for (const [index, record] of records.entries()) {
         const { uuid } = record.entry;
         if (typeof uuid === "string" && transcript?.get(uuid) === lines[index] && !changedUuids.has(uuid)) continue;
+        const mayReplace = typeof uuid === "string" && (changedUuids.has(uuid) || transcript?.has(uuid));
         changedUuids.add(uuid);
         if (!batch) newRecords.push(record);
         if (key.subpath !== undefined) continue;
+        if (mayReplace) replacedKey = key;
         data = foldSessionSummary(data && { sessionId: key.sessionId, mtime: 0, data }, key, [record.entry]).data;
       }
     }
+    if (replacedKey) data = this.#foldTranscript(replacedKey, appends);
     return [...newRecords, { formatVersion, kind: "summary", data }];
   }
+
+  /** Summarizes the whole main transcript after `appends`, because a fold cannot undo a replaced entry. */
+  #foldTranscript(key: SessionKey, appends: Append[]): SummaryRecord["data"] {
+    const transcript = new Map(this.state.bySubpath.get(undefined));
+    for (const { subpath, entry } of appends.flatMap(({ records }) => records)) {
+      if (subpath === undefined) setEntry(transcript, entry);
+    }
+    return foldSessionSummary(undefined, key, Array.from(transcript.values(), parseEntry)).data;
+  }
+}
+
+function setEntry(transcript: Transcript, entry: SessionStoreEntry): void {
+  transcript.set(typeof entry.uuid === "string" && entry.uuid ? entry.uuid : transcript.size, JSON.stringify(entry));
 }
 
 function createBatch(records: EntryRecord[]): DividedRecord {

@@ -8,6 +8,7 @@ import { flushPartitions, type HashFunction, listSessions } from "./fanout.js";
 import {
   clientSchema,
   commitSchema,
+  copyOptions,
   deletePrefixSchema,
   listSchema,
   maxListLimit,
@@ -38,8 +39,11 @@ export class QcommitClient {
 
   /** Returns a client once any endpoint has answered. It keeps the process alive only during requests. */
   static async connect(options: types.ClientOptions): Promise<QcommitClient> {
+    options = copyOptions(options, clientSchema);
     validateOptions(options, clientSchema);
     validateEndpoints("endpoints", options.endpoints);
+    options.endpoints = [...options.endpoints];
+    options.tls &&= { ca: options.tls.ca && Buffer.from(options.tls.ca) };
     const xxhash = await loadXxhash();
     const client = new QcommitClient(options, (sessionId) => xxhash.h64(sessionId));
     await client.#dispatcher.connect();
@@ -84,6 +88,7 @@ export class QcommitClient {
    */
   async deletePrefix(prefix: string, options: types.DeletePrefixOptions = {}): Promise<types.DeletePrefixResult> {
     validateKey("prefix", prefix);
+    options = copyOptions(options, deletePrefixSchema);
     validateOptions(options, deletePrefixSchema);
     // Any node can execute the request. The hash spreads different prefixes over the nodes.
     const target = { hash: this.#hashId(prefix) };
@@ -105,7 +110,11 @@ export class QcommitClient {
    * Iterates over pages that form one contiguous history, or throws `HistoryChangedError`. `limit`
    * applies to all pages together.
    */
-  async *readPages(sessionId: string, options: types.ReadOptions = {}): AsyncGenerator<types.Page, void> {
+  readPages(sessionId: string, options: types.ReadOptions = {}): AsyncGenerator<types.Page, void> {
+    return this.#readPages(sessionId, copyOptions(options, readSchema));
+  }
+
+  async *#readPages(sessionId: string, options: types.ReadOptions): AsyncGenerator<types.Page, void> {
     validateOptions(options, readSchema);
     yield* iteratePages(sessionId, (pageOptions) => this.read(sessionId, pageOptions), options);
   }
@@ -115,6 +124,7 @@ export class QcommitClient {
    * A missing session has version 0 and no messages.
    */
   async readAll(sessionId: string, options: types.RangeOptions = {}): Promise<types.Page> {
+    options = copyOptions(options, rangeSchema);
     validateOptions(options, rangeSchema);
     for (let readCount = 1; ; readCount++) {
       const pages: types.Page[] = [];
@@ -137,7 +147,11 @@ export class QcommitClient {
    * Iterates like `readPages`, and then over each new commit's messages. It waits for a missing session.
    * To resume, pass the last page's `cursor`.
    */
-  async *watch(sessionId: string, options: types.WatchOptions = {}): AsyncGenerator<types.WatchPage, void> {
+  watch(sessionId: string, options: types.WatchOptions = {}): AsyncGenerator<types.WatchPage, void> {
+    return this.#watchSession(sessionId, copyOptions(options, watchSchema));
+  }
+
+  async *#watchSession(sessionId: string, options: types.WatchOptions): AsyncGenerator<types.WatchPage, void> {
     validateOptions(options, watchSchema);
     validateSessionId(sessionId);
     const hash = this.#hashId(sessionId);
@@ -148,10 +162,10 @@ export class QcommitClient {
     }
   }
 
-  /** Returns the position after `page`, from which any watch can resume. That of a missing session is empty. */
+  /** Returns the position after `page`, from which any watch can resume. */
   formatCursor(sessionId: string, page: types.Page): string {
     validateSessionId(sessionId);
-    return page.rewriteVersion === 0 ? "" : formatCursor(this.#hashId(sessionId), page);
+    return formatCursor(this.#hashId(sessionId), page);
   }
 
   /** Returns the version, index range and metadata of a session. */
@@ -162,12 +176,17 @@ export class QcommitClient {
 
   /** Returns one page of sessions. */
   async list(options: types.ListOptions = {}): Promise<types.SessionList> {
+    options = copyOptions(options, listSchema);
     validateOptions(options, listSchema);
     return listSessions(this.#dispatcher, this.#hashId, options);
   }
 
   /** Iterates over every session whose ID starts with `prefix`, sorted by ID. */
-  async *listAll(prefix = "", options: types.RequestOptions = {}): AsyncGenerator<types.SessionSummary, void> {
+  listAll(prefix = "", options: types.RequestOptions = {}): AsyncGenerator<types.SessionSummary, void> {
+    return this.#listAll(prefix, copyOptions(options, requestSchema));
+  }
+
+  async *#listAll(prefix: string, options: types.RequestOptions): AsyncGenerator<types.SessionSummary, void> {
     validateOptions(options, requestSchema);
     let cursor: string | undefined;
     do {
@@ -181,6 +200,7 @@ export class QcommitClient {
    * Resolves when the earlier acknowledged changes of the session, or of every session, are published in the bucket.
    */
   async flush(sessionId?: string, options: types.RequestOptions = {}): Promise<void> {
+    options = copyOptions(options, requestSchema);
     validateOptions(options, requestSchema);
     if (sessionId === undefined) return flushPartitions(this.#dispatcher, options);
     validateSessionId(sessionId);

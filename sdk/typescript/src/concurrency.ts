@@ -25,6 +25,11 @@ export async function waitBeforeRetry(attemptCount: number): Promise<void> {
 /** The completion of the last operation, by client and session ID. */
 const queueTails = new WeakMap<object, Map<string, Promise<unknown>>>();
 
+/** Returns an identity of the last operation that `runExclusive` has queued, until that has settled. */
+export function getQueueTail(client: object, sessionId: string): object | undefined {
+  return queueTails.get(client)?.get(sessionId);
+}
+
 /**
  * Starts `operation` after the earlier operations of `client` on `sessionId` have settled. Operations
  * of several requests then take effect in call order, and conflict only with those of other clients.

@@ -62,6 +62,9 @@ export class Connection implements StreamHandler {
   #lastInputTime = 0;
   #pingIntervalMs = maxPingIntervalMs;
 
+  /** By the first hash of a partition. It is empty after the handshake. */
+  readonly #handshakeWatchers = new Map<bigint, Attempt["onFailure"]>();
+
   /** With `onRoutes`, the Hello requests the partition map. */
   constructor(
     private readonly dialer: Dialer,
@@ -105,6 +108,11 @@ export class Connection implements StreamHandler {
     if (this.#unsent.length >= earlyBatchCount) this.#writeBatches();
     this.#scheduleWrite();
     return attempt;
+  }
+
+  /** Calls `onFailure`, once per `firstHash`, if the handshake is pending and fails. */
+  watchHandshake(firstHash: bigint, onFailure: Attempt["onFailure"]): void {
+    if (!this.#isReady) this.#handshakeWatchers.set(firstHash, onFailure);
   }
 
   /** Ends `attempt` without calling its callbacks. */
@@ -168,11 +176,14 @@ export class Connection implements StreamHandler {
       this.cancelAttempt(attempt);
       attempt.onFailure(failure);
     }
+    for (const onFailure of this.#handshakeWatchers.values()) onFailure(failure);
+    this.#handshakeWatchers.clear();
   }
 
   handleBatch(batch: pb.ResponseBatch): void {
     if (!this.#isReady) {
       this.#isReady = true;
+      this.#handshakeWatchers.clear();
       this.startTime = performance.now();
       this.onRoutes?.(batch.routes ?? { routes: [], hasGateways: false, clusterId: 0n, originId: 0n });
     }

@@ -7,7 +7,7 @@ export function formatCursor(sessionHash: bigint, page: Page): string {
 }
 
 export function parseCursor(sessionHash: bigint, cursor: string): { fromIndex: number; rewriteVersion: number } {
-  const match = /^w1-([0-9a-f]{16})-([1-9]\d{0,15})-(0|[1-9]\d{0,15})$/.exec(cursor);
+  const match = /^w1-([0-9a-f]{16})-(0(?=-0)|[1-9]\d{0,15})-(0|[1-9]\d{0,15})$/.exec(cursor);
   const quoted = JSON.stringify(cursor.slice(0, 100));
   if (!match) throw new InvalidArgumentError(`cursor is ${quoted}; expected the cursor of a watch`);
   if (BigInt(`0x${match[1]}`) !== sessionHash) {

@@ -161,13 +161,21 @@ function decodeRoutes(reader: FieldReader): pb.Routes {
 
 function decodeRoute(reader: FieldReader): pb.Route {
   const addresses: string[] = [];
-  const route: pb.Route = { firstHash: 0n, lastHash: 0n, addresses, leaderAddress: "", isSenderLeading: false };
+  const route: pb.Route = {
+    firstHash: 0n,
+    lastHash: 0n,
+    addresses,
+    leaderAddress: "",
+    isSenderLeading: false,
+    fallbackAddresses: [],
+  };
   while (reader.readField()) {
     if (reader.fieldNumber === 1) route.firstHash = reader.getFixed64();
     else if (reader.fieldNumber === 2) route.lastHash = reader.getFixed64();
     else if (reader.fieldNumber === 3) addresses.push(reader.getString());
     else if (reader.fieldNumber === 4) route.leaderAddress = reader.getString();
     else if (reader.fieldNumber === 5) route.isSenderLeading = reader.integer !== 0;
+    else if (reader.fieldNumber === 6) route.fallbackAddresses.push(reader.getString());
   }
   return route;
 }

@@ -10,7 +10,7 @@ import { RouteLoader } from "./route-loader.js";
 import { type Partition, RoutingTable } from "./routing.js";
 import { SweepTimer } from "./sweep-timer.js";
 import { TransientMap } from "./transient-map.js";
-import type { ClientOptions, WriteOptions } from "./types.js";
+import type { ClientOptions, RequestOptions, WriteOptions } from "./types.js";
 import { createFailure, isBackpressure, isLeaderFailure, pb } from "./wire.js";
 
 /** One periodic sweep replaces a timer per call, and runs only while there are calls. */
@@ -54,9 +54,20 @@ export class Dispatcher {
     await this.#loader.connect(this.options.connectTimeoutMs);
   }
 
-  /** Reloads the partition map. A failure only leaves it stale. */
-  async refreshRoutes(): Promise<void> {
-    await this.#loader.refreshRoutes(0);
+  /** Starts to reload the partition map. A failure only leaves it stale. */
+  refreshRoutes(): void {
+    void this.#loader.refreshRoutes(0);
+  }
+
+  /** Returns the options for the requests of one call. Their `timeoutMs` is the remainder of the call's. */
+  shareDeadline({ timeoutMs = this.#timeoutMs, signal }: RequestOptions): RequestOptions {
+    const deadline = performance.now() + timeoutMs;
+    return {
+      signal,
+      get timeoutMs() {
+        return Math.max(deadline - performance.now(), 1);
+      },
+    };
   }
 
   execute(
@@ -177,7 +188,8 @@ export class Dispatcher {
     const { code } = failure;
     const isOutOfOrder = code === pb.ErrorCode.ERROR_CODE_OUT_OF_ORDER;
     if (code === pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN && call.commitId !== undefined) call.isOutcomeUnknown = true;
-    if (isOutOfOrder && queue.lastFailure && isBackpressure(queue.lastFailure)) {
+    // A commit would be refused like its predecessor. A node with a full buffer still admits a delete.
+    if (isOutOfOrder && call.operation.commit && queue.lastFailure && isBackpressure(queue.lastFailure)) {
       this.#handleBackpressure(call, queue, queue.lastFailure);
     } else if (isBackpressure(failure)) {
       this.#handleBackpressure(call, queue, failure);
@@ -219,6 +231,13 @@ export class Dispatcher {
     call.lastFailure = partition.lastFailure ?? call.lastFailure ?? queue.lastFailure;
     if (call.attempt) {
       call.lastFailure = createFailure(`no response from ${call.attempt.connection.address}`);
+      // Otherwise, calls that are shorter than a handshake's timeout would never leave a silent address.
+      const { connection } = call.attempt;
+      const { hash } = call.target;
+      connection.watchHandshake(partition.firstHash, (failure) => {
+        if (!this.#isClosed && isLeaderFailure(failure))
+          this.#failover.reportFailure(hash, connection.address, failure);
+      });
       this.#abandonAttempt(call, queue, call.attempt);
     }
     this.#finish(call, queue, undefined, call.createInterruptionError(reason));

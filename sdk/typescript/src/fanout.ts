@@ -18,7 +18,7 @@ async function visitPartitions(dispatcher: Dispatcher, visit: (range: HashRange)
       const coveredHash = await visit({ firstHash, lastHash });
       if (coveredHash >= lastHash) return;
       // Without the new bounds, the rest of a split range would be visited sequentially.
-      await dispatcher.refreshRoutes();
+      dispatcher.refreshRoutes();
       await visitRange({ firstHash: coveredHash + 1n, lastHash });
     });
     await Promise.all(visits);
@@ -27,6 +27,7 @@ async function visitPartitions(dispatcher: Dispatcher, visit: (range: HashRange)
 }
 
 export async function flushPartitions(dispatcher: Dispatcher, options: RequestOptions): Promise<void> {
+  options = dispatcher.shareDeadline(options);
   await visitPartitions(dispatcher, async ({ firstHash }) => {
     const response = await dispatcher.execute({ flushPartition: { firstHash } }, { hash: firstHash }, options);
     return getResult(response, "flushPartition").lastHash;
@@ -41,16 +42,18 @@ export async function listSessions(
   const { prefix = "", limit = 1000 } = options;
   let cursor: string | undefined = options.cursor ?? "";
   let entries: Entry[] = [];
+  const requestOptions = dispatcher.shareDeadline(options);
   while (cursor !== undefined && entries.length < limit) {
-    const page = await listAfterCursor(dispatcher, hashId, {
-      ...options,
-      prefix,
-      cursor,
-      limit: limit - entries.length,
-    });
+    const round: RoundOptions = { ...options, prefix, cursor, limit: limit - entries.length, minLimit: 0 };
+    let page = await listAfterCursor(dispatcher, hashId, requestOptions, round);
+    const isRecent = options.order === "recent";
+    if (isRecent && page.cursor !== undefined && page.entries.length < limit) {
+      // A page by recency is one round, because a session that changes between two would be in neither.
+      page = await listAfterCursor(dispatcher, hashId, requestOptions, { ...round, minLimit: limit });
+    }
     entries = entries.concat(page.entries);
     cursor = page.cursor;
-    if (page.isShort) break;
+    if (page.isShort || isRecent) break;
   }
   if (entries.length > limit) cursor = entries[limit - 1]?.cursor;
   return { sessions: entries.slice(0, limit).map(({ session }) => session), cursor };
@@ -64,7 +67,8 @@ export async function listSessions(
 async function listAfterCursor(
   dispatcher: Dispatcher,
   hashId: HashFunction,
-  options: ListOptions & { prefix: string; cursor: string; limit: number },
+  requestOptions: RequestOptions,
+  options: RoundOptions,
 ): Promise<{ entries: Entry[]; cursor?: string; isShort: boolean }> {
   const { prefix, cursor: afterSessionId } = options;
   const entries: Entry[] = [];
@@ -72,10 +76,10 @@ async function listAfterCursor(
   await visitPartitions(dispatcher, async ({ firstHash, lastHash }) => {
     // IDs are spread evenly over the hashes, so a partition needs little more than its share.
     const share = (options.limit * Number(lastHash - firstHash)) / Number(maxHash);
-    const limit = Math.min(Math.floor(share + 4 * Math.sqrt(share)) + 8, options.limit);
+    const limit = Math.min(Math.max(Math.floor(share + 4 * Math.sqrt(share)) + 8, options.minLimit), options.limit);
     const isRecent = options.order === "recent";
     const operation = { listPartition: { firstHash, prefix, afterSessionId, limit, acceptsShortPage: true, isRecent } };
-    const page = getResult(await dispatcher.execute(operation, { hash: firstHash }, options), "listPartition");
+    const page = getResult(await dispatcher.execute(operation, { hash: firstHash }, requestOptions), "listPartition");
     for (const { sortPrefix, ...session } of page.sessions) {
       // The partition can be wider than the range that this visit covers.
       const hash = hashId(session.sessionId);
@@ -95,6 +99,9 @@ async function listAfterCursor(
     .sort((a, b) => (a.key < b.key ? -1 : 1));
   return { entries: sorted, cursor: lastEntry?.cursor, isShort: lastEntry?.isShort ?? false };
 }
+
+/** Each partition is asked for at least `minLimit` sessions. */
+type RoundOptions = ListOptions & { prefix: string; cursor: string; limit: number; minLimit: number };
 
 interface Entry {
   /** The cursor of a page that ends with this session. */

@@ -1,11 +1,8 @@
-// Keeps a run from storing history that its thread has lost, by a deletion or a restore, since the run read it.
+// Keeps a write outside a known run, such as that of `updateState`, from storing history that its thread has lost.
 //
 // Each record depends on checkpoints: pending writes on their own, and a checkpoint on its parent and, in a subgraph,
-// on the current checkpoint of the root graph. A missing dependency alone does not prove a loss, because LangGraph
-// stores checkpoints in the background and other records overtake them. So once a thread has lost a checkpoint, a
-// record waits for its dependencies. Those of a new run arrive, and those of a run that began before the loss do not.
-import type { RunnableConfig } from "@langchain/core/runnables";
-import type { CheckpointMetadata } from "@langchain/langgraph-checkpoint";
+// on that of the root graph. A missing dependency alone does not prove a loss, because other records can overtake a
+// checkpoint. So once a thread has lost a checkpoint, a record waits for its dependencies.
 import type { CheckpointKey, ThreadLog } from "./langgraph-log.js";
 
 /** Bounds `#lostIds`. A record that depends on an ID beyond this count is refused after its wait instead of at once. */
@@ -14,28 +11,6 @@ const maxLostIdCount = 100;
 export interface Dependency extends CheckpointKey {
   /** The record builds on the checkpoint's values, so it waits even if this saver has seen no loss. */
   isRequired?: boolean;
-}
-
-/** The fields that LangGraph adds to the config of a run. Each run has its own `writer`, which its subgraphs share. */
-type RunConfig = RunnableConfig & { durability?: string; checkpointDuring?: boolean; writer?: object };
-
-/** The root checkpoint from which each run began, by the run's `writer`. */
-const runStarts = new WeakMap<object, { threadId: unknown; checkpointId: string | undefined }>();
-
-export function recordRunStart({ writer, configurable }: RunConfig, checkpointId: string | undefined): void {
-  if (writer) runStarts.set(writer, { threadId: configurable?.thread_id, checkpointId });
-}
-
-/** Returns the dependency of a subgraph's checkpoint on the root graph, if there is one. */
-export function getRootDependencies(config: RunConfig, metadata: Partial<CheckpointMetadata>): Dependency[] {
-  let checkpointId = metadata.parents?.[""];
-  const durability: unknown = config.durability ?? config.configurable?.__pregel_durability;
-  // Such a run stores no root checkpoint before its end, so a subgraph cannot wait for one.
-  if (durability === "exit" || config.checkpointDuring === false) {
-    const start = config.writer && runStarts.get(config.writer);
-    checkpointId = start?.threadId === config.configurable?.thread_id ? start?.checkpointId : undefined;
-  }
-  return checkpointId === undefined ? [] : [{ namespace: "", checkpointId }];
 }
 
 /** What one saver has seen of one thread. It is small, and outlives the thread's entry in the session cache. */

@@ -2,10 +2,13 @@
 import { type ChannelVersions, compareWritesSortKeys, writesSortKey } from "@langchain/langgraph-checkpoint";
 import type { SessionState } from "./cached-session.js";
 import { ChunkIndex, type ChunksRecord, formatVersion, type StoredValue } from "./langgraph-chunks.js";
+import type { ThreadOwner } from "./langgraph-owner.js";
 import type { Version1Record } from "./langgraph-version1.js";
 
 /** Bounds `prunedIds`. A run that continues from a checkpoint beyond this count fails as after a deletion. */
 const maxPrunedIdCount = 1000;
+/** Exceeds the record count of a log in memory, and divides exactly. */
+const sequenceDenominator = 2 ** 26;
 
 export interface CheckpointKey {
   namespace: string;
@@ -20,7 +23,23 @@ export interface ChannelValue {
   value?: StoredValue;
 }
 
-export interface CheckpointRecord {
+/** Orders the checkpoints of overlapping runs. Times are in milliseconds. */
+export interface CheckpointOrder {
+  /** Exceeds the generation of every checkpoint that the thread had at the start of this one's run. */
+  generation?: number;
+  /** The checkpoint of another run that was stored earlier, but that this one precedes. */
+  successorId?: string;
+  /** Like `successorId`, but only if that checkpoint has a later `creationTime`. */
+  concurrentId?: string;
+  /** Identifies the process whose clock is in `checkpointId`. */
+  clockId?: string;
+  /** The time from the creation to the commit's request, on the worker's clock. */
+  age?: number;
+  /** An upper bound on the leader's clock. A reader lowers it to the commit time less `age`. */
+  creationTime?: number;
+}
+
+export interface CheckpointRecord extends CheckpointOrder {
   formatVersion: 2;
   kind: "checkpoint";
   namespace: string;
@@ -56,7 +75,7 @@ export interface WritesRecord {
 export type ThreadRecord = CheckpointRecord | WritesRecord;
 export type TaskWrite = Write & Pick<WritesRecord, "taskId" | "taskPath">;
 
-const createKey = (...parts: (string | number)[]) => JSON.stringify(parts);
+export const createKey = (...parts: (string | number)[]) => JSON.stringify(parts);
 
 export function getStoredValues(record: ThreadRecord): StoredValue[] {
   if (record.kind === "writes") return record.writes.map(({ value }) => value);
@@ -69,6 +88,8 @@ export class ThreadLog implements SessionState {
   /** The format 1 records that have not been converted. */
   readonly version1Records: Version1Record[] = [];
   hasVersion1Records = false;
+  nextGeneration = 1;
+  owner: ThreadOwner | undefined;
   /** The checkpoint with the greatest sequence number, by namespace. */
   readonly latestCheckpoints = new Map<string, CheckpointRecord>();
   readonly #checkpoints = new Map<string, CheckpointRecord>();
@@ -84,13 +105,19 @@ export class ThreadLog implements SessionState {
   readonly #prunedIds = new Set<string>();
   readonly #detachedKeys = new Set<string>();
   #lastSequenceNumber = 0;
+  /** Of the last three checkpoints, oldest first. */
+  #commitTimes: number[] = [];
   #lastCheckpoint: CheckpointRecord | undefined;
 
   get checkpointCount(): number {
     return this.#checkpoints.size;
   }
 
-  applyRecord(record: ThreadRecord | ChunksRecord | Version1Record): boolean {
+  applyRecord(
+    { owner, ...record }: (ThreadRecord | ChunksRecord | Version1Record) & { owner?: ThreadOwner },
+    commitTime?: Date,
+  ): boolean {
+    this.owner ??= owner;
     if (record.formatVersion === 1 && ["checkpoint", "write"].includes(record.kind)) {
       this.version1Records.push(record);
       this.hasVersion1Records = true;
@@ -98,7 +125,7 @@ export class ThreadLog implements SessionState {
     else if (!["chunks", "writes", "checkpoint"].includes(record.kind)) return false;
     else if (record.kind === "chunks") this.chunks.addRecord(record);
     else if (record.kind === "writes") this.#addWrites(record);
-    else this.#addCheckpoint(record);
+    else this.#addCheckpoint(record, commitTime?.getTime());
     return true;
   }
 
@@ -132,11 +159,12 @@ export class ThreadLog implements SessionState {
 
   /** Reports whether a checkpoint belongs to this history, even if it has been pruned. */
   isKnown({ namespace, checkpointId }: CheckpointKey): boolean {
-    return this.#sequenceNumbers.has(createKey(namespace, checkpointId)) || this.#prunedIds.has(checkpointId);
+    return this.#checkpoints.has(createKey(namespace, checkpointId)) || this.#prunedIds.has(checkpointId);
   }
 
-  isPruned(namespace: string, checkpointId: string): boolean {
-    return this.isKnown({ namespace, checkpointId }) && !this.getCheckpoint(namespace, checkpointId);
+  /** Like `isKnown`, but a `parentId` suffices. That proves nothing, because a caller can name a deleted checkpoint. */
+  isReferenced({ namespace, checkpointId }: CheckpointKey): boolean {
+    return this.#sequenceNumbers.has(createKey(namespace, checkpointId)) || this.#prunedIds.has(checkpointId);
   }
 
   /** Reports whether a checkpoint descends from one that is missing in the middle of the log. */
@@ -158,12 +186,16 @@ export class ThreadLog implements SessionState {
       .sort((a, b) => this.compareOrder(b, a));
   }
 
+  getParent({ namespace, parentId }: CheckpointRecord): CheckpointRecord | undefined {
+    return parentId === undefined ? undefined : this.getCheckpoint(namespace, parentId);
+  }
+
   /** Returns the parent first. */
   getAncestors(record: CheckpointRecord): CheckpointRecord[] {
     // The iteration visits the added elements, and ends at a cycle.
     const chain = new Set([record]);
-    for (const { namespace, parentId } of chain) {
-      const parent = parentId && this.getCheckpoint(namespace, parentId);
+    for (const entry of chain) {
+      const parent = this.getParent(entry);
       if (parent) chain.add(parent);
     }
     return [...chain].slice(1);
@@ -196,11 +228,16 @@ export class ThreadLog implements SessionState {
     return [...taskWrites.values()].sort((a, b) => compareWritesSortKeys(getSortKey(a), getSortKey(b)));
   }
 
-  #addCheckpoint(record: CheckpointRecord): void {
+  #addCheckpoint(record: CheckpointRecord, commitTime: number | undefined): void {
+    if (commitTime !== undefined && record.age !== undefined) {
+      record.creationTime = Math.min(record.creationTime ?? Infinity, commitTime - record.age);
+      this.#commitTimes = [...this.#commitTimes.slice(-2), commitTime];
+    }
     const { namespace, checkpointId, parentId } = record;
     const key = createKey(namespace, checkpointId);
     this.#lastSequenceNumber++;
-    const sequenceNumber = this.#sequenceNumbers.get(key) ?? this.#lastSequenceNumber;
+    const sequenceNumber = this.#sequenceNumbers.get(key) ?? this.#createSequenceNumber(record);
+    this.nextGeneration = Math.max(this.nextGeneration, (record.generation ?? 0) + 1);
     this.#sequenceNumbers.set(key, sequenceNumber);
     this.#records.set(sequenceNumber, record);
     this.#checkpoints.set(key, record);
@@ -209,7 +246,7 @@ export class ThreadLog implements SessionState {
     const latest = this.latestCheckpoints.get(namespace);
     if (parentId !== undefined) {
       const parentKey = createKey(namespace, parentId);
-      if (!this.isKnown({ namespace, checkpointId: parentId })) {
+      if (!this.isReferenced({ namespace, checkpointId: parentId })) {
         this.#sequenceNumbers.set(parentKey, -this.#lastSequenceNumber);
         if (latest) this.#detachedKeys.add(parentKey);
       }
@@ -217,6 +254,20 @@ export class ThreadLog implements SessionState {
     }
     if (!latest || this.compareOrder(record, latest) >= 0) this.latestCheckpoints.set(namespace, record);
     for (const value of record.values) this.#values.set(createKey(namespace, value.channel, value.version), value);
+  }
+
+  #findSuccessorId({ namespace, successorId, concurrentId, creationTime }: CheckpointRecord): string | undefined {
+    // After a leader with a fast clock, the commit times of a session stay constant, and so define no order.
+    if (concurrentId === undefined || this.#commitTimes[0] === this.#commitTimes[2]) return successorId;
+    const otherTime = this.getCheckpoint(namespace, concurrentId)?.creationTime ?? -Infinity;
+    return otherTime > (creationTime ?? Infinity) ? concurrentId : undefined;
+  }
+
+  #createSequenceNumber(record: CheckpointRecord): number {
+    const [namespace, successorId] = [record.namespace, this.#findSuccessorId(record)];
+    const successorNumber = successorId && this.#sequenceNumbers.get(createKey(namespace, successorId));
+    if (!successorNumber) return this.#lastSequenceNumber;
+    return successorNumber - 1 + this.#lastSequenceNumber / sequenceDenominator;
   }
 
   #addWrites(record: WritesRecord): void {

@@ -9,16 +9,11 @@ import {
   type SerializerProtocol,
   TASKS,
 } from "@langchain/langgraph-checkpoint";
+import { HistoryChangedError } from "./errors.js";
 import { createConfig } from "./langgraph-arguments.js";
 import type { StoredValue } from "./langgraph-chunks.js";
-import {
-  type ChannelValue,
-  type CheckpointRecord,
-  getStoredValues,
-  type TaskWrite,
-  type ThreadLog,
-  type ThreadRecord,
-} from "./langgraph-log.js";
+import { findTruncatedChannel, findUnresolvedChannels, getDeltaChannels } from "./langgraph-deltas.js";
+import type { ChannelValue, CheckpointRecord, TaskWrite, ThreadLog } from "./langgraph-log.js";
 
 export type DeltaHistories = Awaited<ReturnType<BaseCheckpointSaver["getDeltaChannelHistory"]>>;
 
@@ -31,9 +26,16 @@ interface StoredHistory {
   ancestorCount: number;
 }
 
-/** Returns the channels that LangGraph rebuilds from the ancestors of a checkpoint. */
-export function getDeltaChannels(metadata: CheckpointMetadata): string[] {
-  return Object.keys(metadata.counters_since_delta_snapshot ?? {});
+type CheckpointFilter = (record: CheckpointRecord) => Promise<boolean>;
+
+/** Reports whether a subgraph keeps its state between invocations. The namespace of any other has a task ID. */
+export function isStatefulSubgraph(namespace: string): boolean {
+  return namespace !== "" && !namespace.includes(":");
+}
+
+/** Returns the checkpoints under which a subgraph ran, by namespace. An update or a fork only copies its `parents`. */
+export function getEnclosingIds({ source, parents }: Partial<CheckpointMetadata>): Record<string, string> {
+  return source === "update" || source === "fork" ? {} : (parents ?? {});
 }
 
 export class ThreadReader {
@@ -48,7 +50,10 @@ export class ThreadReader {
 
   /** An undefined `checkpointId` selects the latest complete checkpoint. */
   async findCheckpoint(namespace: string, checkpointId?: string): Promise<CheckpointRecord | undefined> {
-    if (checkpointId !== undefined) return this.log.getCheckpoint(namespace, checkpointId);
+    if (checkpointId !== undefined) {
+      const record = this.log.getCheckpoint(namespace, checkpointId);
+      return record && !(await this.#isTruncatedAncestor(record)) ? record : undefined;
+    }
     const latest = this.log.latestCheckpoints.get(namespace);
     if (!latest || (await this.#checkCompleteness(latest, new Set()))) return latest;
     for await (const record of this.listCheckpoints(namespace)) return record;
@@ -61,17 +66,42 @@ export class ThreadReader {
     checkpointId?: string,
     beforeId?: string,
   ): AsyncGenerator<CheckpointRecord> {
-    const [bound] = beforeId === undefined ? [] : this.log.findCheckpoints(undefined, beforeId);
+    const isBefore = beforeId === undefined ? undefined : this.createBeforeFilter(beforeId);
     const damagedChannels = new Set<string>();
     for (const record of this.log.findCheckpoints(namespace, checkpointId)) {
-      if (beforeId !== undefined) {
-        // Only its ID relates a checkpoint of another thread, or a pruned one, to this log.
-        const isBefore = bound ? await this.#isBefore(record, bound) : record.checkpointId < beforeId;
-        if (!isBefore) continue;
-      }
+      if (isBefore && !(await isBefore(record))) continue;
       const isComplete = await this.#checkCompleteness(record, damagedChannels);
-      if (isComplete) yield record;
+      if (isComplete && !(await this.#isTruncatedAncestor(record))) yield record;
     }
+  }
+
+  createBeforeFilter(beforeId: string): CheckpointFilter {
+    const [bound] = this.log.findCheckpoints(undefined, beforeId);
+    // Only its ID relates a checkpoint of another thread, or a pruned one, to this log.
+    return async (record) => (bound ? this.isBefore(record, bound) : record.checkpointId < beforeId);
+  }
+
+  /** Returns the newest checkpoint of `namespace` for which `isBefore` holds, and the next newer one. */
+  async findBoundary(
+    namespace: string,
+    isBefore: CheckpointFilter,
+  ): Promise<{ previous?: CheckpointRecord; next?: CheckpointRecord }> {
+    let next: CheckpointRecord | undefined;
+    for await (const record of this.listCheckpoints(namespace)) {
+      if (await isBefore(record)) return { previous: record, next };
+      next = record;
+    }
+    return { next };
+  }
+
+  /** Throws `HistoryChangedError` if the last checkpoint of a subgraph before `beforeId` may have been pruned. */
+  async checkReplay(namespace: string, beforeId: string): Promise<void> {
+    if (!isStatefulSubgraph(namespace)) return;
+    const { next } = await this.findBoundary(namespace, this.createBeforeFilter(beforeId));
+    if (next?.parentId === undefined || (await this.findCheckpoint(namespace, next.parentId))) return;
+    throw new HistoryChangedError(
+      `the state of subgraph ${JSON.stringify(namespace)} before checkpoint ${beforeId} was pruned`,
+    );
   }
 
   /** Returns undefined if the values of a format 1 thread were deleted before its log. */
@@ -98,6 +128,12 @@ export class ThreadReader {
   }
 
   async loadDeltaHistories(record: CheckpointRecord | undefined, channels: string[]): Promise<DeltaHistories> {
+    const truncatedChannel = record && (await findTruncatedChannel(this, record, channels));
+    if (record && truncatedChannel !== undefined) {
+      throw new HistoryChangedError(
+        `the history of channel ${JSON.stringify(truncatedChannel)} before checkpoint ${record.checkpointId} was pruned`,
+      );
+    }
     const ancestors = record ? this.log.getAncestors(record) : [];
     const entries = channels.map(async (channel) => {
       const { seed, writes } = await this.#findHistory(ancestors, channel);
@@ -107,47 +143,26 @@ export class ThreadReader {
     return Object.fromEntries(await Promise.all(entries));
   }
 
-  /** Returns the latest checkpoint of each namespace, the ancestors that its delta channels need, and their writes. */
-  async selectLatestRecords(): Promise<ThreadRecord[]> {
-    const checkpoints = new Set<CheckpointRecord>();
-    for (const namespace of this.log.latestCheckpoints.keys()) {
-      const latest = await this.findCheckpoint(namespace);
-      if (!latest) continue;
-      for (const record of [latest, ...(await this.#findRequiredAncestors(latest))]) checkpoints.add(record);
-    }
-    const records: ThreadRecord[] = [];
-    const namespacesPastLatest = new Set<string>();
-    for (const record of this.log.getRecords()) {
-      const { namespace, checkpointId } = record;
-      if (record === this.log.latestCheckpoints.get(namespace)) namespacesPastLatest.add(namespace);
-      const checkpoint = this.log.getCheckpoint(namespace, checkpointId);
-      const isRetained = checkpoint
-        ? checkpoints.has(checkpoint)
-        : this.#mayGetCheckpoint(record, namespacesPastLatest.has(namespace));
-      if (!isRetained) continue;
-      records.push(record.kind === "writes" ? record : { ...record, values: await this.#findValues(record) });
-    }
-    return records;
-  }
-
-  /**
-   * A running graph can store writes before their checkpoint. They are those of a crashed run only if the latest
-   * checkpoint is later both in the log and by its ID.
-   */
-  #mayGetCheckpoint(writes: ThreadRecord, followsLatest: boolean): boolean {
-    if (this.log.isKnown(writes) || !this.#hasChunks(getStoredValues(writes))) return false;
-    return (
-      followsLatest || writes.checkpointId > (this.log.latestCheckpoints.get(writes.namespace)?.checkpointId ?? "")
-    );
-  }
-
-  async #isBefore(record: CheckpointRecord, bound: CheckpointRecord): Promise<boolean> {
+  async isBefore(record: CheckpointRecord, bound: CheckpointRecord): Promise<boolean> {
     const ownBound = this.log.getCheckpoint(record.namespace, bound.checkpointId);
     if (ownBound) return this.log.compareOrder(record, ownBound) < 0;
     // A subgraph's checkpoint can overtake the one of the enclosing graph under which it ran, so that one is compared.
-    const { parents } = await this.loadValue<Partial<CheckpointMetadata>>(record.metadata);
-    const enclosing = this.log.getCheckpoint(bound.namespace, parents?.[bound.namespace] ?? "");
-    return this.log.compareOrder(enclosing ?? record, bound) < 0;
+    const enclosingId = await this.getEnclosingId(record, bound.namespace);
+    return this.log.compareOrder(this.log.getCheckpoint(bound.namespace, enclosingId ?? "") ?? record, bound) < 0;
+  }
+
+  async getEnclosingId(record: CheckpointRecord, namespace: string): Promise<string | undefined> {
+    return getEnclosingIds(await this.loadValue(record.metadata))[namespace];
+  }
+
+  /**
+   * Reports whether a prune kept `record` for one delta channel of a descendant, but removed the history of another.
+   * It then counts as pruned. A latest checkpoint never does, because its thread would appear to be empty.
+   */
+  async #isTruncatedAncestor(record: CheckpointRecord): Promise<boolean> {
+    if (record === this.log.latestCheckpoints.get(record.namespace)) return false;
+    const channels = getDeltaChannels(await this.loadValue(record.metadata));
+    return (await findTruncatedChannel(this, record, channels)) !== undefined;
   }
 
   /**
@@ -157,10 +172,10 @@ export class ThreadReader {
    * an earlier checkpoint after the same gap in the log is incomplete if it has no value for one of them.
    */
   async #checkCompleteness(record: CheckpointRecord, damagedChannels: Set<string>): Promise<boolean> {
-    if (!this.#hasChunks([record.checkpoint, record.metadata])) return false;
+    if (!this.hasChunks([record.checkpoint, record.metadata])) return false;
     const versions = (await this.loadValue<Checkpoint>(record.checkpoint)).channel_versions;
     const values = this.log.getValues(record, versions);
-    const damagedValues = values.filter(({ value }) => value && !this.#hasChunks([value]));
+    const damagedValues = values.filter(({ value }) => value && !this.hasChunks([value]));
     for (const { channel } of damagedValues) damagedChannels.add(channel);
     if (damagedValues.length > 0 || !this.#hasCompleteWrites(record)) return false;
     if (!this.log.isDetached(record)) return true;
@@ -168,30 +183,37 @@ export class ThreadReader {
     if ([...damagedChannels].some(isLost)) return false;
     const hasDeltas = getDeltaChannels(await this.loadValue(record.metadata)).length > 0;
     return (
-      !hasDeltas || (await this.#findRequiredAncestors(record)).every((ancestor) => this.#hasCompleteWrites(ancestor))
+      !hasDeltas || (await this.findRequiredAncestors(record)).every((ancestor) => this.#hasCompleteWrites(ancestor))
     );
   }
 
   #hasCompleteWrites({ namespace, checkpointId }: CheckpointRecord): boolean {
-    return this.#hasChunks(this.log.getWrites(namespace, checkpointId).map(({ value }) => value));
+    return this.hasChunks(this.log.getWrites(namespace, checkpointId).map(({ value }) => value));
   }
 
-  #hasChunks(values: StoredValue[]): boolean {
+  hasChunks(values: StoredValue[]): boolean {
     return values.every((value) => this.log.chunks.hasChunks(value));
   }
 
-  async #findRequiredAncestors(record: CheckpointRecord): Promise<CheckpointRecord[]> {
+  async findRequiredAncestors(record: CheckpointRecord): Promise<CheckpointRecord[]> {
     const ancestors = this.log.getAncestors(record);
     const channels = new Set<string>();
     for (const { metadata } of [record, ...ancestors]) {
       for (const channel of getDeltaChannels(await this.loadValue(metadata))) channels.add(channel);
     }
-    for (const { channel } of await this.#findValues(record)) channels.delete(channel);
+    for (const { channel } of await this.findValues(record)) channels.delete(channel);
     const histories = await Promise.all(Array.from(channels, (channel) => this.#findHistory(ancestors, channel)));
     const { v: checkpointFormat } = await this.loadValue<Checkpoint>(record.checkpoint);
     // See #migratePendingSends.
     const minCount = checkpointFormat < 4 ? 1 : 0;
-    return ancestors.slice(0, Math.max(minCount, ...histories.map(({ ancestorCount }) => ancestorCount)));
+    let count = Math.max(minCount, ...histories.map(({ ancestorCount }) => ancestorCount));
+    // The oldest one must show that a channel without a snapshot has no earlier write.
+    const unseededChannels = [...channels].filter((_, index) => !histories[index]?.seed);
+    for (; count < ancestors.length; count++) {
+      const unresolved = await findUnresolvedChannels(this, ancestors[count - 1] ?? record);
+      if (!unseededChannels.some((channel) => unresolved.includes(channel))) break;
+    }
+    return ancestors.slice(0, count);
   }
 
   async #findHistory(ancestors: CheckpointRecord[], channel: string): Promise<StoredHistory> {
@@ -200,14 +222,14 @@ export class ThreadReader {
     for (const record of ancestors) {
       const writes = this.log.getWrites(record.namespace, record.checkpointId);
       writeGroups.push(writes.filter((write) => write.channel === channel));
-      seed = (await this.#findValues(record)).find((value) => value.channel === channel)?.value;
+      seed = (await this.findValues(record)).find((value) => value.channel === channel)?.value;
       if (seed) break;
     }
     const ancestorCount = seed ? writeGroups.length : writeGroups.findLastIndex((writes) => writes.length > 0) + 1;
     return { seed, writes: writeGroups.reverse().flat(), ancestorCount };
   }
 
-  async #findValues(record: CheckpointRecord): Promise<ChannelValue[]> {
+  async findValues(record: CheckpointRecord): Promise<ChannelValue[]> {
     return this.log.getValues(record, (await this.loadValue<Checkpoint>(record.checkpoint)).channel_versions);
   }
 

@@ -5,8 +5,10 @@ import { SessionCache } from "./cached-session.js";
 import type { QcommitClient } from "./client.js";
 import { waitBeforeRetry } from "./concurrency.js";
 import { HistoryChangedError } from "./errors.js";
+import type { ChunkEncoder } from "./langgraph-chunks.js";
 import { type Dependency, ThreadGuard } from "./langgraph-guard.js";
-import type { ThreadLog } from "./langgraph-log.js";
+import type { ThreadLog, ThreadRecord } from "./langgraph-log.js";
+import type { GraphRun } from "./langgraph-run.js";
 import { logSuffix, type ThreadChange, ThreadSession } from "./langgraph-thread.js";
 
 /** Far more than the threads that one process uses during one step of a run. */
@@ -17,8 +19,17 @@ const maxIdleAttemptCount = 30;
 export interface ThreadWrite {
   /** The checkpoint that the record stores or belongs to. */
   checkpointId: string;
-  dependencies: Dependency[];
-  encodeRecord: ThreadChange;
+  run: GraphRun | undefined;
+  getDependencies(log: ThreadLog): Dependency[];
+  /** Describes what else the record needs and `log` lacks, if anything. */
+  findMissingHistory?(log: ThreadLog): Promise<string | undefined>;
+  encodeRecord(encoder: ChunkEncoder, log: ThreadLog): ThreadRecord | undefined;
+}
+
+interface Refusal {
+  reason: string;
+  /** Another caller may still store what is missing. */
+  isTransient?: boolean;
 }
 
 export class ThreadStore {
@@ -42,33 +53,30 @@ export class ThreadStore {
     return this.#sessions.useSession(threadId, operation);
   }
 
-  async readLog(threadId: string): Promise<ThreadLog> {
+  async readLog(threadId: string, run?: GraphRun): Promise<ThreadLog> {
     const log = await this.useSession(threadId, (session) => session.readState());
     this.#guards.memo(threadId).observeLog(log);
+    run?.observeLog(log);
     return log;
   }
 
   /** Throws `HistoryChangedError` if the thread has lost a dependency of `write`. */
-  async appendRecord(threadId: string, write: ThreadWrite): Promise<void> {
+  async appendRecord(threadId: string, write: ThreadWrite): Promise<ThreadLog> {
     const guard = this.#guards.memo(threadId);
     let previousCheckpointCount = 0;
     let idleAttemptCount = 0;
     for (let attemptCount = 1; ; attemptCount++) {
-      const { log, missing } = await this.#tryAppend(threadId, write, guard);
-      const dependency = missing.find((key) => guard.isLost(key)) ?? missing[0];
-      if (!dependency) return;
+      const { log, refusal } = await this.#tryAppend(threadId, write, guard, attemptCount > 1);
+      if (!refusal) return log;
       idleAttemptCount = log.checkpointCount === previousCheckpointCount ? idleAttemptCount + 1 : 0;
       previousCheckpointCount = log.checkpointCount;
       // The first attempt may have used a stale log.
-      if ((attemptCount > 1 && guard.isLost(dependency)) || idleAttemptCount === maxIdleAttemptCount) {
-        guard.addLostId(write.checkpointId);
-        throw new HistoryChangedError(
-          `thread ${JSON.stringify(threadId)} has no checkpoint ${dependency.checkpointId}; ` +
-            "it was deleted or restored to an earlier state during the run",
-        );
+      if ((attemptCount > 1 && !refusal.isTransient) || idleAttemptCount === maxIdleAttemptCount) {
+        if (write.run) write.run.refusalReason = refusal.reason;
+        else guard.addLostId(write.checkpointId);
+        throw new HistoryChangedError(`thread ${JSON.stringify(threadId)}: ${refusal.reason}`);
       }
       await waitBeforeRetry(attemptCount);
-      await this.readLog(threadId);
     }
   }
 
@@ -84,20 +92,40 @@ export class ThreadStore {
   }
 
   /** Appends the record unless a dependency is missing. The check and the append are one compare-and-swap. */
-  async #tryAppend(threadId: string, write: ThreadWrite, guard: ThreadGuard) {
-    let result!: { log: ThreadLog; missing: Dependency[] };
-    const change: ThreadChange = (encoder, log) => {
-      result = { log, missing: guard.findMissingDependencies(log, write.dependencies) };
-      return result.missing.length === 0 ? write.encodeRecord(encoder, log) : undefined;
+  async #tryAppend(threadId: string, write: ThreadWrite, guard: ThreadGuard, needsRead: boolean) {
+    let result!: { log: ThreadLog; refusal: Refusal | undefined };
+    const change: ThreadChange = async (encoder, log) => {
+      result = { log, refusal: await findRefusal(log, write, guard) };
+      return result.refusal ? undefined : write.encodeRecord(encoder, log);
     };
-    await this.useSession(threadId, (session) => session.appendChange(change));
+    await this.useSession(threadId, async (session) => {
+      if (needsRead) await session.readState();
+      await session.appendChange(change);
+    });
     guard.observeLog(result.log);
+    write.run?.observeLog(result.log);
     return result;
   }
 
   /** Escapes only the control characters, which a session ID cannot contain, and the escape character. */
   #createSession(threadId: string): ThreadSession {
-    const baseId = this.prefix + threadId.replace(/[%\p{Cc}]/gu, encodeURIComponent);
-    return new ThreadSession(this.client, baseId, this.prefix + encodeURIComponent(threadId));
+    const escapedId = threadId.replace(/[%\p{Cc}]/gu, encodeURIComponent);
+    return new ThreadSession(this.client, [this.prefix, escapedId], encodeURIComponent(threadId));
   }
+}
+
+async function findRefusal(log: ThreadLog, write: ThreadWrite, guard: ThreadGuard): Promise<Refusal | undefined> {
+  const { run } = write;
+  if (run?.refusalReason !== undefined) return { reason: run.refusalReason };
+  const missing = guard.findMissingDependencies(log, write.getDependencies(log));
+  // A run stores its checkpoints in order, so it does not wait for a parent.
+  const key = run
+    ? (run.findLostCheckpoint(log) ?? missing.find(({ isRequired }) => isRequired))
+    : (missing.find((entry) => guard.isLost(entry)) ?? missing[0]);
+  if (key) {
+    const reason = `checkpoint ${key.checkpointId} is missing; the thread was deleted or restored to an earlier state`;
+    return { reason, isTransient: !run && !guard.isLost(key) };
+  }
+  const reason = await write.findMissingHistory?.(log);
+  return reason === undefined ? undefined : { reason };
 }

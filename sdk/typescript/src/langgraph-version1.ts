@@ -27,13 +27,15 @@ export type Version1Record = { formatVersion: 1; namespace: string; checkpointId
 const createValueKey = (index: number, key: ValueKey) =>
   JSON.stringify([index, key.namespace, key.channel, key.version]);
 
-/** Applies `log.version1Records` to `log`, with the values in the session `valuesId`. It writes nothing. */
-export async function convertVersion1Records(client: QcommitClient, valuesId: string, log: ThreadLog): Promise<void> {
+/** Applies `log.version1Records` to `log` in memory, with the values in the session `valuesId`. Returns their size. */
+export async function convertVersion1Records(client: QcommitClient, valuesId: string, log: ThreadLog): Promise<number> {
+  let size = 0;
   const values = new Map<string, StoredValue>();
   try {
     for await (const { messages, firstIndex } of client.readPages(valuesId)) {
       for (const [offset, message] of messages.entries()) {
         const record = JSON.parse(message.toString()) as ValueKey & { value: Version1Value };
+        size += message.length;
         values.set(createValueKey(firstIndex + offset, record), convertValue(log, record.value));
       }
     }
@@ -41,6 +43,7 @@ export async function convertVersion1Records(client: QcommitClient, valuesId: st
     if (!(error instanceof NotFoundError)) throw error;
   }
   for (const record of log.version1Records.splice(0)) log.applyRecord(convertRecord(log, record, values));
+  return size;
 }
 
 function convertRecord(log: ThreadLog, record: Version1Record, values: Map<string, StoredValue>): ThreadRecord {

@@ -24,11 +24,15 @@ import {
   validateThreadId,
   validateWrites,
 } from "./langgraph-arguments.js";
-import { formatVersion, type SerializedValue } from "./langgraph-chunks.js";
-import { getRootDependencies, recordRunStart } from "./langgraph-guard.js";
-import { type DeltaHistories, getDeltaChannels, ThreadReader } from "./langgraph-reader.js";
+import { type ChunkEncoder, formatVersion, type SerializedValue } from "./langgraph-chunks.js";
+import { findMissingHistory, getDependencies, hasInheritedValues } from "./langgraph-conditions.js";
+import type { ThreadLog, ThreadRecord } from "./langgraph-log.js";
+import { RunOrder } from "./langgraph-order.js";
+import { ignoreForeignThread } from "./langgraph-owner.js";
+import { selectLatestRecords } from "./langgraph-prune.js";
+import { type DeltaHistories, ThreadReader } from "./langgraph-reader.js";
+import { attachRun, getRun, type GraphRun } from "./langgraph-run.js";
 import { ThreadStore } from "./langgraph-store.js";
-import type { ThreadChange } from "./langgraph-thread.js";
 import { validateOptions } from "./options.js";
 import { validateArray, validateClient, validateObject, validateString } from "./validation.js";
 
@@ -53,6 +57,8 @@ export interface PruneOptions {
  */
 export class QcommitSaver extends BaseCheckpointSaver {
   readonly #threads: ThreadStore;
+  /** The log that served each tuple, by the tuple's config. A prune can precede the read of its delta channels. */
+  readonly #tupleLogs = new WeakMap<RunnableConfig, WeakRef<ThreadLog>>();
 
   constructor(client: QcommitClient, options: QcommitSaverOptions = {}) {
     validateClient(client);
@@ -69,10 +75,19 @@ export class QcommitSaver extends BaseCheckpointSaver {
   async getTuple(config: RunnableConfig): Promise<CheckpointTuple | undefined> {
     const { threadId, namespace = "", checkpointId } = parseConfig(config);
     if (threadId === undefined) return undefined;
-    const reader = await this.#readThread(threadId);
+    const run = attachRun(config, threadId);
+    const reader = await this.#readThread(threadId, run);
     const record = await reader.findCheckpoint(namespace, checkpointId);
-    if (namespace === "") recordRunStart(config, record?.checkpointId);
-    return record && reader.loadTuple(threadId, record);
+    if (!record) {
+      // The run would start from an empty state, and store that as the latest one.
+      const hidesState = run && checkpointId !== undefined && reader.log.latestCheckpoints.has(namespace);
+      if (hidesState) throw createMissingCheckpointError(threadId, checkpointId);
+      return undefined;
+    }
+    run?.addWrites(record, reader.log.getWrites(namespace, record.checkpointId));
+    const tuple = await reader.loadTuple(threadId, record);
+    if (tuple) this.#tupleLogs.set(tuple.config, new WeakRef(reader.log));
+    return tuple;
   }
 
   override async getDeltaChannelHistory(
@@ -84,7 +99,14 @@ export class QcommitSaver extends BaseCheckpointSaver {
     const { threadId, namespace = "", checkpointId } = parseConfig(options.config);
     if (threadId === undefined) return super.getDeltaChannelHistory(options);
     const reader = await this.#readThread(threadId);
-    return reader.loadDeltaHistories(await reader.findCheckpoint(namespace, checkpointId), options.channels);
+    const record = await reader.findCheckpoint(namespace, checkpointId);
+    if (record || checkpointId === undefined) return reader.loadDeltaHistories(record, options.channels);
+    const tupleLog = this.#tupleLogs.get(options.config)?.deref();
+    const prunedRecord = tupleLog?.getCheckpoint(namespace, checkpointId);
+    if (!tupleLog || !prunedRecord || !reader.log.isKnown(prunedRecord)) {
+      throw createMissingCheckpointError(threadId, checkpointId);
+    }
+    return new ThreadReader(tupleLog, this.serde).loadDeltaHistories(prunedRecord, options.channels);
   }
 
   async *list(config: RunnableConfig, options: CheckpointListOptions = {}): AsyncGenerator<CheckpointTuple> {
@@ -94,8 +116,12 @@ export class QcommitSaver extends BaseCheckpointSaver {
     const filter = Object.entries<unknown>(options.filter ?? {}).filter(([, value]) => value !== undefined);
     let remainingCount = options.limit ?? Infinity;
     if (remainingCount <= 0) return;
+    const run = getRun(config);
     for await (const listedId of threadId === undefined ? this.#threads.listThreads() : [threadId]) {
-      const reader = await this.#readThread(listedId);
+      const reader = await this.#readThread(listedId, run).catch(threadId ? undefined : ignoreForeignThread);
+      if (!reader) continue;
+      // LangGraph starts a replayed subgraph from the result of this query, or from an empty state.
+      if (run && namespace && beforeId && options.limit === 1) await reader.checkReplay(namespace, beforeId);
       for await (const record of reader.listCheckpoints(namespace, checkpointId, beforeId)) {
         const metadata = await reader.loadValue<Record<string, unknown>>(record.metadata);
         if (!filter.every(([key, value]) => isDeepStrictEqual(metadata[key], value))) continue;
@@ -129,33 +155,36 @@ export class QcommitSaver extends BaseCheckpointSaver {
       this.#serialize(metadata),
       Promise.all(pendingValues),
     ]);
-    const hasDeltas = getDeltaChannels(metadata).length > 0;
-    const attempt = { hasInheritedValues: false, isHistoryPruned: false };
-    const dependencies = namespace === "" ? [] : getRootDependencies(config, metadata);
-    if (parentId !== undefined) {
-      dependencies.push({ namespace, checkpointId: parentId, isRequired: hasDeltas || inheritedVersions.length > 0 });
-    }
-    const encodeRecord: ThreadChange = (encoder, log) => {
-      attempt.hasInheritedValues = inheritedVersions.every((entry) => log.getValue(namespace, ...entry)?.value);
-      attempt.isHistoryPruned = hasDeltas && parentId !== undefined && log.isPruned(namespace, parentId);
-      if (!attempt.hasInheritedValues || attempt.isHistoryPruned) return undefined;
+    const child = { namespace, parentId, checkpoint, metadata, inheritedVersions };
+    const run = getRun(config);
+    const [key, order] = [{ namespace, checkpointId }, run?.order ?? new RunOrder()];
+    const attempt = { hasInheritedValues: false };
+    const encodeRecord = (encoder: ChunkEncoder, log: ThreadLog): ThreadRecord | undefined => {
+      attempt.hasInheritedValues = hasInheritedValues(log, child);
+      if (!attempt.hasInheritedValues) return undefined;
       return {
         formatVersion,
         kind: "checkpoint",
         namespace,
         checkpointId,
         parentId,
+        ...order.createFields(log, key, parentId, config.signal?.aborted ?? false),
         checkpoint: encoder.encodeValue(serializedCheckpoint),
         metadata: encoder.encodeValue(serializedMetadata),
         values: values.map((entry) => ({ ...entry, value: encoder.encodeValue(entry.value) })),
       };
     };
-    await this.#threads.appendRecord(threadId, { checkpointId, dependencies, encodeRecord });
-    if (attempt.isHistoryPruned) {
-      throw new HistoryChangedError(`checkpoint ${parentId} was pruned, and the delta channels of its child need it`);
-    }
+    const storedLog = await this.#threads.appendRecord(threadId, {
+      checkpointId,
+      run,
+      getDependencies: (log) => getDependencies(log, child),
+      findMissingHistory: (log) => findMissingHistory(new ThreadReader(log, this.serde), child, run),
+      encodeRecord,
+    });
     // If the parent was pruned during a run, the unchanged values must be stored again.
     if (!attempt.hasInheritedValues) return this.put(config, checkpoint, metadata, allVersions);
+    order.observeCommit(storedLog, key);
+    if (parentId !== undefined) run?.releaseWrites({ namespace, checkpointId: parentId });
     return createConfig(threadId, namespace, checkpointId);
   }
 
@@ -174,7 +203,7 @@ export class QcommitSaver extends BaseCheckpointSaver {
     }));
     const serializedWrites = await Promise.all(pendingWrites);
     const namespace = fields.namespace ?? "";
-    const encodeRecord: ThreadChange = (encoder) => ({
+    const encodeRecord = (encoder: ChunkEncoder): ThreadRecord => ({
       formatVersion,
       kind: "writes",
       namespace,
@@ -183,8 +212,10 @@ export class QcommitSaver extends BaseCheckpointSaver {
       taskPath,
       writes: serializedWrites.map((write) => ({ ...write, value: encoder.encodeValue(write.value) })),
     });
-    const dependencies = [{ namespace, checkpointId }];
-    await this.#threads.appendRecord(threadId, { checkpointId, dependencies, encodeRecord });
+    const [key, run] = [{ namespace, checkpointId }, getRun(config)];
+    await this.#threads.appendRecord(threadId, { checkpointId, run, getDependencies: () => [key], encodeRecord });
+    const writeKeys = serializedWrites.map(({ writeIndex }) => ({ taskId, writeIndex }));
+    run?.addWrites(key, writeKeys);
   }
 
   async deleteThread(threadId: string): Promise<void> {
@@ -193,8 +224,8 @@ export class QcommitSaver extends BaseCheckpointSaver {
   }
 
   /**
-   * Removes all checkpoints of each thread but the latest of each namespace, and the ancestors from which its
-   * delta channels are rebuilt. The strategy "delete" deletes the threads. Each thread changes atomically.
+   * Removes all checkpoints of each thread but the latest of each namespace, and those that a run needs to continue
+   * from them. The strategy "delete" deletes the threads. Each thread changes atomically.
    */
   async prune(threadIds: readonly string[], options: PruneOptions = {}): Promise<void> {
     validateArray("threadIds", threadIds);
@@ -204,7 +235,7 @@ export class QcommitSaver extends BaseCheckpointSaver {
       await this.#threads.useSession(threadId, (session) =>
         options.strategy === "delete"
           ? session.deleteSession()
-          : session.retainRecords((log) => new ThreadReader(log, this.serde).selectLatestRecords()),
+          : session.retainRecords((log) => selectLatestRecords(new ThreadReader(log, this.serde))),
       );
     }
   }
@@ -216,13 +247,14 @@ export class QcommitSaver extends BaseCheckpointSaver {
   async migrateThreads(): Promise<number> {
     let threadCount = 0;
     for await (const threadId of this.#threads.listThreads()) {
-      if (await this.#threads.useSession(threadId, (session) => session.migrateThread())) threadCount++;
+      const migration = this.#threads.useSession(threadId, (session) => session.migrateThread());
+      if (await migration.catch(ignoreForeignThread)) threadCount++;
     }
     return threadCount;
   }
 
-  async #readThread(threadId: string): Promise<ThreadReader> {
-    return new ThreadReader(await this.#threads.readLog(threadId), this.serde);
+  async #readThread(threadId: string, run?: GraphRun): Promise<ThreadReader> {
+    return new ThreadReader(await this.#threads.readLog(threadId, run), this.serde);
   }
 
   /** Copies the bytes, because the serializer returns a caller's Uint8Array itself. */
@@ -230,4 +262,10 @@ export class QcommitSaver extends BaseCheckpointSaver {
     const [type, bytes] = await this.serde.dumpsTyped(value);
     return [type, Buffer.from(bytes)];
   }
+}
+
+function createMissingCheckpointError(threadId: string, checkpointId: string): HistoryChangedError {
+  return new HistoryChangedError(
+    `thread ${JSON.stringify(threadId)} has no checkpoint ${checkpointId}; it was pruned, deleted or lost by a restore`,
+  );
 }

@@ -1,13 +1,16 @@
 import {
   type AgentInputItem,
   applySessionHistoryMutations,
+  type RunContext,
   type SessionHistoryRewriteArgs,
   type SessionHistoryRewriteAwareSession,
   type SessionHistoryTransactionArgs,
   type SessionHistoryTransactionAwareSession,
 } from "@openai/agents";
+import { CompactionSource } from "./agent-compaction.js";
 import { type History, HistoryStore, isControl } from "./agent-history.js";
 import { decodeItem, encodeItems } from "./agent-items.js";
+import { type ActiveRuns, createDivergenceMarkers, RunTracker } from "./agent-runs.js";
 import { applyTransaction, encodeTransaction } from "./agent-transactions.js";
 import type { QcommitClient } from "./client.js";
 import { retryOnConflict, runExclusive } from "./concurrency.js";
@@ -31,12 +34,15 @@ const replaceSchema: Schema<ReplaceOptions> = { expectedVersion: validateInteger
 
 /** A `Session` of the OpenAI Agents SDK. Each item is one JSON message, and each change is atomic. */
 export class QcommitSession implements SessionHistoryRewriteAwareSession, SessionHistoryTransactionAwareSession {
+  /** Makes the runner pass its `RunContext`, which relates a compaction to the read of the same run. */
+  readonly acceptsRunContext = true;
   readonly #client: QcommitClient;
   readonly #sessionId: string;
   readonly #itemCache = new ItemCache();
   readonly #store: HistoryStore;
-  /** The last item of the last read, unless this object has since rewritten the history. */
-  #lastReadMessage: Buffer | undefined;
+  /** The last read without a `RunContext`, unless this object has since rewritten the history. */
+  #directSource: CompactionSource | undefined;
+  readonly #tracker = new RunTracker();
 
   constructor(client: QcommitClient, sessionId: string) {
     validateClient(client);
@@ -51,7 +57,7 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
   }
 
   /** Returns the last `limit` items, or all, oldest first. It skips a message that is not a JSON object. */
-  async getItems(limit = Infinity): Promise<AgentInputItem[]> {
+  async getItems(limit = Infinity, runContext?: RunContext): Promise<AgentInputItem[]> {
     validateLimit("limit", limit);
     if (limit <= 0) return [];
     for (let lastCount = limit; ; lastCount *= 2) {
@@ -59,19 +65,49 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
       const isWholeSession = history.nextIndex - history.firstIndex < lastCount;
       if (history.hasMissingParts && !isWholeSession) continue;
       const items = this.#decodeHistory(history);
-      if (items.length >= limit || isWholeSession) return items.slice(-limit);
+      if (items.length < limit && !isWholeSession) continue;
+      const source = isWholeSession ? new CompactionSource(history.messages) : CompactionSource.fromLastItem(history);
+      const lastItems = items.slice(-limit);
+      this.#tracker.recordRead(lastItems, source, runContext);
+      if (!runContext) this.#directSource = CompactionSource.fromLastItem(history);
+      return lastItems;
     }
+  }
+
+  /** Returns `item`. The runner calls this for the read that starts a run. */
+  prepareHistoryItemForModelInput(item: AgentInputItem): AgentInputItem {
+    this.#tracker.confirmModelInput(item);
+    return item;
+  }
+
+  /** Returns `items`. The runner calls this for its other reads, which the model does not receive. */
+  prepareHistoryItemsForPersistenceComparison(items: AgentInputItem[]): AgentInputItem[] {
+    this.#tracker.discardRead(items);
+    return items;
   }
 
   /** Returns all items, and the `expectedVersion` for `replaceItems`. */
   async getItemsWithVersion(): Promise<{ items: AgentInputItem[]; version: number }> {
     const history = await this.#store.readHistory();
+    this.#directSource = CompactionSource.fromLastItem(history);
     return { items: this.#decodeHistory(history), version: history.version };
   }
 
-  async addItems(items: AgentInputItem[]): Promise<void> {
+  async addItems(items: AgentInputItem[], runContext?: RunContext): Promise<void> {
     const messages = encodeItems(items);
-    if (messages.length > 0) await this.#runWrite(() => this.#store.writeMessages(messages, { kind: "append" }));
+    if (messages.length === 0) return;
+    const runs = this.#tracker.getAppendingRuns(items, runContext);
+    const markers = runContext ? createDivergenceMarkers(items) : [];
+    await this.#runWrite(async () => {
+      // A read during the write creates another source, which may have `messages` already.
+      const directSource = runContext ? undefined : this.#directSource;
+      // Without runContext, the items may be the application's own, which no run has received.
+      const recordItems = runs.prepareWrite(items, runContext ? messages : []);
+      if (markers.length === 0) await this.#store.writeMessages(messages, { kind: "append" });
+      else await retryOnConflict(() => this.#appendPendingCalls(messages, markers, runs));
+      directSource?.recordWrite([], messages);
+      recordItems();
+    });
   }
 
   /**
@@ -101,17 +137,26 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
     validateOptions(options, replaceSchema);
     const messages = encodeItems(items);
     await this.#runWrite(() => this.#store.writeMessages(messages, { ...options, kind: "replace" }));
-    this.#lastReadMessage = undefined;
+    this.#directSource = undefined;
   }
 
   /**
-   * Like `replaceItems`. As `items` summarize the history that was read, it throws `HistoryChangedError` if the last
-   * item of that history has been removed, as by a deletion during the run.
+   * Replaces the items that the run has read or added with `items`, which summarize them. The items that others have
+   * added since follow the compaction item. Without `runContext`, it replaces those of this object's last read.
+   * It throws `HistoryChangedError` if summarized items have been removed, as by a deletion during the run.
+   * If the run's input is unknown, it removes nothing, and appends only the items after the compaction item.
    */
-  async replaceHistoryWithCompaction(items: AgentInputItem[]): Promise<void> {
+  async replaceHistoryWithCompaction(items: AgentInputItem[], runContext?: RunContext): Promise<void> {
     const messages = encodeItems(items);
-    const isReplaced = await this.#runWrite(() => retryOnConflict(() => this.#replaceReadHistory(messages)));
-    if (isReplaced) return;
+    const summaryCount = items.findLastIndex(({ type }) => type === "compaction") + 1 || items.length;
+    const markers = runContext ? createDivergenceMarkers(items) : [];
+    const outcome = await this.#runWrite(() =>
+      retryOnConflict(() => this.#replaceReadHistory(messages, summaryCount, markers, runContext)),
+    );
+    const runs = this.#tracker.getRuns(runContext);
+    runs.resetSources(outcome === "replaced");
+    runs.prepareWrite(items, messages)();
+    if (outcome !== "refused") return;
     throw new HistoryChangedError(
       `session ${JSON.stringify(this.#sessionId)} was deleted or truncated after the read of the compacted history`,
     );
@@ -125,25 +170,56 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
   }
 
   /** Applies a transaction once for its `operationId`, which the session stores until it is cleared or replaced. */
-  async applyHistoryTransaction(args: SessionHistoryTransactionArgs): Promise<void> {
+  async applyHistoryTransaction(args: SessionHistoryTransactionArgs, runContext?: RunContext): Promise<void> {
     const transaction = encodeTransaction(args);
-    await this.#updateMessages((messages) => applyTransaction(messages, transaction));
+    await this.#updateMessages((messages) => applyTransaction(messages, transaction), runContext);
   }
 
-  async #replaceReadHistory(replacement: Message[]): Promise<boolean> {
-    const { messages, version } = await this.#store.readHistory();
-    const lastReadMessage = this.#lastReadMessage;
-    if (lastReadMessage && !messages.some((message) => message.equals(lastReadMessage))) return false;
-    const controls = messages.filter(isControl);
-    await this.#store.writeMessages([...controls, ...replacement], { kind: "replace", expectedVersion: version });
-    this.#lastReadMessage = undefined;
-    return true;
+  /** The run may resume in another process, so the session itself must tell whether the run has read all of it. */
+  async #appendPendingCalls(messages: Message[], markers: Message[], runs: ActiveRuns): Promise<void> {
+    const history = await this.#store.readHistory();
+    const concurrentMessages = runs.findConcurrentMessages(history);
+    const hasDiverged = !Array.isArray(concurrentMessages) || concurrentMessages.length > 0;
+    await this.#store.updateHistory(history, [...history.messages, ...(hasDiverged ? markers : []), ...messages]);
   }
 
-  #updateMessages(update: (messages: Buffer[]) => Message[]): Promise<void> {
+  async #replaceReadHistory(
+    replacement: Message[],
+    summaryCount: number,
+    markers: Message[],
+    runContext?: RunContext,
+  ): Promise<"replaced" | "appended" | "refused"> {
+    const history = await this.#store.readHistory();
+    if (runContext) this.#tracker.restoreResumedSource(history, runContext);
+    const source = runContext ? this.#tracker.getRuns(runContext) : this.#directSource;
+    const concurrentMessages = source ? source.findConcurrentMessages(history) : [];
+    if (!concurrentMessages) return "refused";
+    if (concurrentMessages === "unknown") {
+      await this.#store.updateHistory(history, [...history.messages, ...markers, ...replacement.slice(summaryCount)]);
+      process.emitWarning(
+        `session ${JSON.stringify(this.#sessionId)}: omitted a compaction item, because its run's input is unknown`,
+        "QcommitWarning",
+      );
+      return "appended";
+    }
+    const messages = [
+      ...history.messages.filter(isControl),
+      ...replacement.slice(0, summaryCount),
+      ...concurrentMessages,
+      ...(concurrentMessages.length > 0 ? markers : []),
+      ...replacement.slice(summaryCount),
+    ];
+    await this.#store.writeMessages(messages, { kind: "replace", expectedVersion: history.version });
+    this.#directSource = undefined;
+    return "replaced";
+  }
+
+  #updateMessages(update: (messages: Buffer[]) => Message[], runContext?: RunContext): Promise<void> {
     return this.#runUpdate(async () => {
       const history = await this.#store.readHistory();
-      await this.#store.updateHistory(history, update(history.messages));
+      const messages = update(history.messages);
+      await this.#store.updateHistory(history, messages);
+      if (runContext) this.#tracker.getRuns(runContext).recordWrite(history.messages, messages);
     });
   }
 
@@ -154,7 +230,7 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
   #runUpdate<Result>(update: () => Promise<Result>): Promise<Result> {
     return this.#runWrite(async () => {
       const result = await retryOnConflict(update);
-      this.#lastReadMessage = undefined;
+      this.#directSource = undefined;
       return result;
     });
   }
@@ -167,9 +243,6 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
     if (skippedIndex >= 0) {
       this.#warnOfSkippedMessages(messages.filter(isSkipped).length, indexes[skippedIndex]);
     }
-    const lastMessage = messages.findLast((_, index) => decoded[index]);
-    // The copy does not keep the whole page in memory.
-    this.#lastReadMessage = lastMessage && Buffer.from(lastMessage);
     return decoded.filter((item) => item !== undefined);
   }
 

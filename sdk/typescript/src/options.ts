@@ -4,6 +4,7 @@ import { InvalidArgumentError } from "./errors.js";
 import type * as types from "./types.js";
 import {
   createTypeError,
+  getTypeName,
   validateCommitId,
   validateCursor,
   validateInteger,
@@ -33,6 +34,19 @@ export function validateOptions(options: unknown, schema: Record<string, Validat
     }
     if (options[name] !== undefined) schema[name]?.(name, options[name]);
   }
+}
+
+/**
+ * Returns a shallow copy with inherited properties, so that the caller can change `options` while its call is pending.
+ * A value that is not an object is returned as it is, for `validateOptions` to refuse.
+ */
+export function copyOptions<Options>(options: Options, schema: Schema<Options>): Options {
+  if (getTypeName(options) !== "object") return options;
+  const copy = {} as Options;
+  for (const name in options) copy[name] = options[name];
+  // The getters of a class are not enumerable.
+  for (const name in schema) if (options[name] !== undefined) copy[name] = options[name];
+  return copy;
 }
 
 const validatePositive: Validator = (name, value) => validateInteger(name, value, 1);

@@ -11,7 +11,10 @@ class PageReader {
   isLimitReached = false;
   #rewriteVersion: number | undefined;
 
-  /** `options` selects the next page. `rewriteVersion` is that of the previous page, if any. */
+  /**
+   * `options` selects the next page. `rewriteVersion` is that of the previous page, if any. It is 0 for a missing
+   * session, which any history that starts at index 0 continues.
+   */
   constructor(
     private readonly sessionId: string,
     private readonly read: ReadFunction,
@@ -21,15 +24,19 @@ class PageReader {
     this.#rewriteVersion = rewriteVersion;
   }
 
+  /** Every message of a session that is created later is new. */
+  recordMissingSession(): void {
+    this.#rewriteVersion = 0;
+    this.options = { ...this.options, fromIndex: 0, lastCount: undefined };
+  }
+
   async readPage(): Promise<Page> {
     const { fromIndex = 0, limit, withCommitTimes, timeoutMs, signal } = this.options;
     const page = await this.read(this.options).catch((error: unknown) => {
-      throw this.#rewriteVersion !== undefined && error instanceof NotFoundError
-        ? this.#createError("was deleted")
-        : error;
+      throw this.#rewriteVersion && error instanceof NotFoundError ? this.#createError("was deleted") : error;
     });
     if (this.#rewriteVersion !== undefined) {
-      if (page.rewriteVersion !== this.#rewriteVersion || page.firstIndex < fromIndex) {
+      if ((this.#rewriteVersion > 0 && page.rewriteVersion !== this.#rewriteVersion) || page.firstIndex < fromIndex) {
         throw this.#createError(`was truncated, recreated or restored at version ${page.rewriteVersion}`);
       }
       if (this.options.fromIndex !== undefined && page.firstIndex > fromIndex)
@@ -76,13 +83,11 @@ export async function* watchPages(
         "pass the cursor or the rewriteVersion of the last page read, so that a replaced history is detected",
     );
   }
-  // readAll reports a missing session with rewriteVersion 0.
-  const reader = new PageReader(sessionId, read, options, rewriteVersion === 0 ? undefined : rewriteVersion);
+  const reader = new PageReader(sessionId, read, options, rewriteVersion);
   while (!reader.isLimitReached) {
     const page = await reader.readPage().catch((error: unknown) => {
       if (!(error instanceof NotFoundError)) throw error;
-      // Every message of a session that is created later is new.
-      reader.options.lastCount = undefined;
+      reader.recordMissingSession();
       return undefined;
     });
     if (page?.messages.length) yield page;

@@ -136,6 +136,7 @@ export interface WatchedRoute {
 export interface Route extends WatchedRoute {
   leaderAddress: string;
   isSenderLeading: boolean;
+  fallbackAddresses: string[];
 }
 
 export interface WatchedRoutes {

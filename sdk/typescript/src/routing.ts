@@ -23,6 +23,8 @@ export class Partition implements HashRange {
   readonly waitingQueues = new Set<CallQueue>();
   backoffTimer: NodeJS.Timeout | undefined;
   watchTime = -Infinity;
+  /** The replicas, if `addresses` has gateways. */
+  fallbackAddresses: readonly string[] = [];
 
   /** `leader` receives the partition's requests. It is empty before the first route. */
   constructor(
@@ -36,8 +38,9 @@ export class Partition implements HashRange {
 
   /** Returns the addresses in turn, and `failedAddress` only if there is no other. */
   selectNextReplica(failedAddress: string): string {
-    for (let count = 0; count < this.addresses.length; count++) {
-      const address = this.addresses[this.nextReplicaIndex % this.addresses.length] as string;
+    const addresses = [...this.addresses, ...this.fallbackAddresses];
+    for (let count = 0; count < addresses.length; count++) {
+      const address = addresses[this.nextReplicaIndex % addresses.length] as string;
       this.nextReplicaIndex++;
       if (address !== failedAddress) return address;
     }
@@ -70,6 +73,8 @@ export class RoutingTable {
       changed.push(...this.#splitAt(route.firstHash), ...this.#splitAt(route.lastHash + 1n));
       for (const partition of this.findPartitions(route)) {
         partition.addresses = route.addresses;
+        // An announcement has none.
+        if (route.fallbackAddresses.length > 0) partition.fallbackAddresses = route.fallbackAddresses;
         if (partition.leader !== "") continue;
         partition.leader = route.leaderAddress || firstAddress;
         partition.lastFailure = undefined;

@@ -28,3 +28,24 @@ test("reports the cursor of the page that failed", async () => {
     cursor === "second" ? Promise.reject(new Error("no response")) : Promise.resolve(page);
   await expect(deletePages(sendRequest, {})).rejects.toMatchObject({ code: "outcome_unknown", cursor: "second" });
 });
+
+test("continues at the first page with a skipped session", async () => {
+  const page = { matchedCount: 5, deletedCount: 5, skippedCount: 1, startCursor: "first", cursor: "second" };
+  const sendRequest = (cursor: string) =>
+    cursor === "second" ? Promise.reject(new Error("no response")) : Promise.resolve(page);
+  await expect(deletePages(sendRequest, {})).rejects.toMatchObject({ cursor: "first" });
+});
+
+test("a dry run and iterators keep the options of their call", async () => {
+  const { client } = cluster;
+  await client.commit("reused/1", ["a", "b"]);
+  const options = { dryRun: true };
+  const count = client.deletePrefix("reused/", options);
+  options.dryRun = false;
+  expect(await count).toMatchObject({ matchedCount: 1, deletedCount: 0 });
+
+  const range = { lastCount: 2 };
+  const iterators = [client.readPages("reused/1", range), client.watch("reused/1", range)];
+  range.lastCount = 1;
+  for (const pages of iterators) expect((await pages.next()).value).toMatchObject({ firstIndex: 0 });
+});

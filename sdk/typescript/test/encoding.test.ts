@@ -36,7 +36,14 @@ function createResponseBatch(integer: number): generated.ResponseBatch {
   const version = BigInt(integer);
   const indexes = { version, firstIndex: version + 1n, nextIndex: version + 2n };
   const updateTime = 1_799_000_000_123_456n;
-  const route = { firstHash, lastHash, addresses: ["a:1", "b:2"], leaderAddress: "b:2", isSenderLeading: integer > 0 };
+  const route = {
+    firstHash,
+    lastHash,
+    addresses: ["a:1", "b:2"],
+    leaderAddress: "b:2",
+    isSenderLeading: integer > 0,
+    fallbackAddresses: ["c:3"],
+  };
   const code = generated.ErrorCode.ERROR_CODE_NOT_LEADER;
   const error = {
     code,

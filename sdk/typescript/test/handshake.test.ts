@@ -2,7 +2,9 @@ import { once } from "node:events";
 import { createServer as createHttp2Server } from "node:http2";
 import { type AddressInfo, createServer, type Server, Socket } from "node:net";
 import { expect, onTestFinished, test, vi } from "vitest";
+import { Dispatcher } from "../src/dispatcher.js";
 import { magic } from "../src/frames.js";
+import { maxHash } from "../src/routing.js";
 import { useCluster } from "./cluster.js";
 
 const cluster = useCluster();
@@ -57,4 +59,19 @@ test("opens no further connection for a stat or a tail read", async () => {
   expect(connectSpy).not.toHaveBeenCalled();
   await client.read("shared");
   expect(connectSpy).toHaveBeenCalled();
+});
+
+test("counts a handshake that fails after its call has timed out", async () => {
+  const server = createResponder();
+  const accepted = once(server, "connection") as Promise<[Socket]>;
+  const addresses = [await startServer(server)];
+  const dispatcher = new Dispatcher({ endpoints: addresses });
+  onTestFinished(() => dispatcher.close());
+  dispatcher.routes.applyRoutes([
+    { firstHash: 0n, lastHash: maxHash, addresses, leaderAddress: "", isSenderLeading: false, fallbackAddresses: [] },
+  ]);
+  const status = dispatcher.execute({ stat: { sessionId: "s" } }, { hash: 0n }, { timeoutMs: 30 });
+  await expect(status).rejects.toThrow("timed out");
+  (await accepted)[0].destroy();
+  await expect.poll(() => dispatcher.routes.findPartition(0n).failureCount, { timeout: 20_000 }).toBeGreaterThan(0);
 });

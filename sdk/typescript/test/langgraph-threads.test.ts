@@ -1,8 +1,8 @@
 import { randomUUID } from "node:crypto";
 import { Annotation, Command, interrupt, MemorySaver, Send, START, StateGraph } from "@langchain/langgraph";
 import { type BaseCheckpointSaver, emptyCheckpoint } from "@langchain/langgraph-checkpoint";
-import { expect, test } from "vitest";
-import { HistoryChangedError, type QcommitClient } from "../src/index.js";
+import { expect, test, vi } from "vitest";
+import { HistoryChangedError, InvalidArgumentError, type QcommitClient, StoreUnavailableError } from "../src/index.js";
 import { QcommitSaver } from "../src/langgraph.js";
 import { binaryPath, runFile, useCluster } from "./cluster.js";
 
@@ -75,6 +75,7 @@ function interceptRequest(requestIndex: number, action: () => Promise<unknown>) 
     commit: wrapMethod(client.commit.bind(client)),
     delete: wrapMethod(client.delete.bind(client)),
     readAll: wrapMethod(client.readAll.bind(client)),
+    stat: wrapMethod(client.stat.bind(client)),
     readPages: client.readPages.bind(client),
   };
   return { client: wrapper as unknown as QcommitClient, isIntercepted: () => requestCount > requestIndex };
@@ -255,4 +256,67 @@ test("keeps every checkpoint of concurrent workers", async () => {
   for (const [index, storedConfig] of (await Promise.all(puts)).entries()) {
     expect((await saver.get(storedConfig))?.channel_values).toEqual({ constant: "a", step: index + 1 });
   }
+});
+
+test("completes an interrupted conversion before the next write", async () => {
+  const [prefix, client] = [`${randomUUID()}/`, await cluster.connect()];
+  await putVersion1Thread(prefix);
+  client.delete = () => Promise.reject(new Error("crash"));
+  await expect(putCheckpoint(new QcommitSaver(client, { prefix }), 2)).rejects.toThrow("crash");
+  await putCheckpoint(new QcommitSaver(cluster.client, { prefix }), 3);
+  expect(await listSessionIds(prefix)).toEqual([`${threadId}/log`]);
+});
+
+test.each(["", "user/"])("evicts format 1 threads with the ID prefix %j by their values", async (idPrefix) => {
+  const [prefix, client] = [`${randomUUID()}/`, await cluster.connect()];
+  const saver = new QcommitSaver(client, { prefix, cacheSize: 100_000 });
+  const readPages = vi.spyOn(client, "readPages");
+  const value = { type: "json", json: "x".repeat(50_000) };
+  for (const name of "abc") {
+    const baseId = prefix + encodeURIComponent(idPrefix + name);
+    await putVersion1Thread(prefix, baseId);
+    await client.commit(`${baseId}/values`, [JSON.stringify({ value })]);
+  }
+  for (const name of "abca") await saver.getTuple({ configurable: { thread_id: idPrefix + name } });
+  expect(readPages.mock.calls.filter(([sessionId]) => sessionId.endsWith("a/values"))).toHaveLength(2);
+});
+
+test("separates the threads of savers with nested prefixes", async () => {
+  const prefix = `${randomUUID()}/`;
+  const outerSaver = new QcommitSaver(cluster.client, { prefix });
+  const innerSaver = new QcommitSaver(cluster.client, { prefix: `${prefix}inner/` });
+  for (const step of [1, 2]) {
+    await putCheckpoint(innerSaver, step);
+    await innerSaver.prune([threadId]);
+    expect((await outerSaver.list({}).next()).done).toBe(true);
+    await expect(outerSaver.deleteThread(`inner/${threadId}`)).rejects.toThrow(InvalidArgumentError);
+    await expect(putCheckpoint(outerSaver, 1, `inner/${threadId}`)).rejects.toThrow(InvalidArgumentError);
+    expect(await readStep(innerSaver)).toBe(step);
+  }
+});
+
+test.each(["read", "write"])("keeps a thread deleted after an interrupted conversion, at a %s", async (operation) => {
+  const [prefix, client] = [`${randomUUID()}/`, await cluster.connect()];
+  await putVersion1Thread(prefix);
+  client.delete = () => Promise.reject(new Error("crash"));
+  await expect(putCheckpoint(new QcommitSaver(client, { prefix }), 2)).rejects.toThrow("crash");
+  await cluster.client.deletePrefix(`${prefix}user-7/`);
+  const saver = new QcommitSaver(cluster.client, { prefix });
+  if (operation === "write") await saver.put(config, createCheckpoint(5), metadata, { constant: 1, step: 5 });
+  expect(await saver.getTuple({ configurable: { thread_id: threadId, checkpoint_id: "1" } })).toBeUndefined();
+  expect(await listSessionIds(prefix)).toEqual(operation === "write" ? [`${threadId}/log`] : []);
+});
+
+test("deletes only its own thread while the object store is unavailable", async () => {
+  const [prefix, client] = [`${randomUUID()}/`, await cluster.connect()];
+  const innerSaver = new QcommitSaver(client, { prefix: `${prefix}inner/` });
+  await putCheckpoint(innerSaver, 1);
+  client.readPages = () => {
+    throw new StoreUnavailableError("the store is stopped");
+  };
+  const deletion = new QcommitSaver(client, { prefix }).deleteThread(`inner/${threadId}`);
+  await expect(deletion).rejects.toThrow(StoreUnavailableError);
+  expect(await listSessionIds(prefix)).toHaveLength(1);
+  await innerSaver.deleteThread(threadId);
+  expect(await listSessionIds(prefix)).toEqual([]);
 });

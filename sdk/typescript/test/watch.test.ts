@@ -1,4 +1,4 @@
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { HistoryChangedError, type QcommitClient } from "../src/index.js";
 import { decodeMessages, useCluster } from "./cluster.js";
 
@@ -46,4 +46,17 @@ test("resumes from a cursor in the shared format, and only in its session", asyn
   expect(value && decodeMessages(value)).toEqual(["c", "d"]);
   await expect(client.watch("b", { cursor }).next()).rejects.toThrow("belongs to another session");
   await expect(client.watch("a", { cursor: "2" }).next()).rejects.toThrow("expected the cursor of a watch");
+});
+
+test("detects a trim of a session that was missing", async () => {
+  const { client } = cluster;
+  const cursor = client.formatCursor("missing", await client.readAll("missing"));
+  const read = client.read.bind(client);
+  const spy = vi.spyOn(client, "read").mockImplementation(async (sessionId, options) => {
+    if (options?.waitMs) await client.commit(sessionId, ["a", "b"], { trimBefore: 1 });
+    return read(sessionId, options);
+  });
+  onTestFinished(() => spy.mockRestore());
+  await expect(client.watch("missing").next()).rejects.toThrow("trimmed");
+  await expect(client.watch("missing", { cursor }).next()).rejects.toThrow("trimmed");
 });

@@ -54,6 +54,8 @@ class History:
         kind, write_id, content = _decode_control(message)
         if kind == "replace":
             self.messages, self.indexes = [], []
+            # The replacement may have trimmed the parts of an earlier write after that took effect.
+            self.write_outcomes = dict.fromkeys(self.write_outcomes, True)
         if kind == "transaction":
             self.messages.append(message)
         elif kind == "part":
@@ -136,20 +138,25 @@ class HistoryStore:
         elif kind == "append":
             # An append without all its parts has no effect, so the check can follow it and no writer can starve it.
             await complete_write(None)
-            version = await self._get_version_if_intact(parts[0].first_index, rewrite_version)
-            is_applied = version is not None or await self._read_write_outcome(write_id)
+            is_applied = await self._read_write_outcome(write_id, parts[0].first_index, rewrite_version)
         else:
             is_applied = await retry_on_conflict(complete_if_intact)
         if not is_applied:
             raise HistoryChangedError(f"session {self._session_id!r} was truncated during a write in parts")
 
-    async def _read_write_outcome(self, write_id: str) -> bool:
-        history = await self.read_history()
-        if write_id in history.write_outcomes:
+    async def _read_write_outcome(self, write_id: str, from_index: int, rewrite_version: int) -> bool:
+        """Raise only `OutcomeUnknownError`, because any other error would claim that the write had no effect."""
+        try:
+            if await self._get_version_if_intact(from_index, rewrite_version) is not None:
+                return True
+            history = await self.read_history()
+            if write_id not in history.write_outcomes:
+                raise HistoryChangedError("the session was truncated before a write in parts was confirmed")
             return history.write_outcomes[write_id]
-        error = OutcomeUnknownError(f"session {self._session_id!r} was truncated before a write in parts was confirmed")
-        error.is_expired = True
-        raise error
+        except Exception as cause:
+            error = OutcomeUnknownError(f"a write to session {self._session_id!r} may have taken effect: {cause}")
+            error.is_expired = True
+            raise error from cause
 
     async def _get_version_if_intact(self, from_index: int, rewrite_version: int) -> int | None:
         """Return the session's version, or None if a message from `from_index` on may have been removed."""

@@ -240,6 +240,7 @@ class AsyncClient:
                 page = await position.receive_page(read)
             except NotFoundError:
                 # Every message of a session that is created later is new.
+                position.rewrite_version = position.next_index = 0
                 read = read_page(limit=limit, after_version=0, wait=_WATCH_POLL_DURATION)
                 continue
             version, wait = page.version, 0.0 if page.has_more else _WATCH_POLL_DURATION

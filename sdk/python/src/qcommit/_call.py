@@ -84,6 +84,7 @@ class Call:
         "deadline",
         "failure_count",
         "first_send_time",
+        "first_send_wall_time",
         "future",
         "has_caller_commit_id",
         "is_leader_unconfirmed",
@@ -108,6 +109,7 @@ class Call:
     future: ResponseFuture
     # When the first attempt that may have taken effect was sent. It needs `has_caller_commit_id`.
     first_send_time: float
+    first_send_wall_time: float
     # These describe the last attempt. `attempt_id` is 0 unless it is in flight.
     stream: "Stream"
     callback: Callable[["Call", pb.Response], None]
@@ -160,9 +162,11 @@ class Call:
             if wait := self.get_wait_duration():
                 request.read.wait_ms = _convert_to_milliseconds(wait - (now - self.start_time))
         if self.has_caller_commit_id:
+            wall_time = time.time()
             if not self.is_outcome_unknown:
-                self.first_send_time = now
-            request.age.call_ms = int((now - self.first_send_time) * 1000)
+                self.first_send_time, self.first_send_wall_time = now, wall_time
+            # The monotonic clock omits a suspension of the machine.
+            request.age.call_ms = int(max(now - self.first_send_time, wall_time - self.first_send_wall_time) * 1000)
             request.age.connection_ms = int((now - self.stream.start_time) * 1000)
         if self.messages is not None:
             commit = request.commit
@@ -217,7 +221,8 @@ class Call:
         if error.code == pb.ERROR_CODE_VERSION_CONFLICT and self.request is not None:
             expected_version = max(self.request.commit.expected_version, self.request.delete.expected_version)
             return expected_version > 0 and (error.current_version > expected_version or error.current_version == 0)
-        return error.code == pb.ERROR_CODE_COMMIT_ID_REUSED
+        # Without `is_expired`, the refusal lasts only until the other request leaves the deduplication window.
+        return error.code == pb.ERROR_CODE_COMMIT_ID_REUSED and error.is_expired
 
 
 def _select_v2_field(request: pb.Request) -> None:

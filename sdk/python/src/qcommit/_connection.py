@@ -45,6 +45,7 @@ class Connection:
         on_batch: Callable[[pb.ResponseBatch], None],
         on_writable: Callable[[], None],
         on_failure: Callable[[pb.Error], None],
+        on_interruption: Callable[[], None],
     ) -> None:
         self._loop = loop
         self._process = process
@@ -55,6 +56,7 @@ class Connection:
         self._on_batch = on_batch
         self._on_writable = on_writable
         self._on_failure = on_failure
+        self._on_interruption = on_interruption
         self._socket: socket.socket | None = None
         self._tls: ssl.SSLObject | None = None
         self._tls_input, self._tls_output = ssl.MemoryBIO(), ssl.MemoryBIO()
@@ -97,6 +99,11 @@ class Connection:
             step(*arguments)
         except (OSError, UnicodeError, DecodeError) as exception:
             self._report_exception(exception)
+        except BaseException:
+            # Received bytes may be lost, or sent bytes still be in the buffer.
+            self.close()
+            self._on_interruption()
+            raise
 
     def _report_exception(self, exception: Exception) -> None:
         message = f"{self._address}: {exception}"
@@ -185,7 +192,10 @@ class Connection:
         if not self._output:
             try:
                 sent_size = self._socket.send(data)
-            except OSError:
+            except OSError as error:
+                if error.errno is None:
+                    # A signal handler has raised it, possibly after the bytes were sent.
+                    raise
                 # The buffer is full, or the next event of the socket reports why it has failed.
                 sent_size = 0
             if sent_size == len(data):

@@ -9,7 +9,7 @@ from ._errors import HistoryChangedError, InvalidArgumentError, NotFoundError
 from ._results import ReadPage
 from ._validation import check_session_id, check_text
 
-_CURSOR_PATTERN = re.compile(r"w1-([0-9a-f]{16})-([1-9][0-9]{0,15})-(0|[1-9][0-9]{0,15})")
+_CURSOR_PATTERN = re.compile(r"w1-([0-9a-f]{16})-(0(?=-0)|[1-9][0-9]{0,15})-(0|[1-9][0-9]{0,15})")
 
 
 def format_cursor(session_id: str, page: ReadPage) -> str:
@@ -20,7 +20,10 @@ def format_cursor(session_id: str, page: ReadPage) -> str:
 
 @dataclass(slots=True)
 class Position:
-    """The state between two reads. `rewrite_version` and `next_index` are None before the first page."""
+    """The state between two reads. `rewrite_version` and `next_index` are None before the first page.
+
+    Both are 0 for a missing session, which any history that starts at index 0 continues.
+    """
 
     session_id: str
     rewrite_version: int | None = None
@@ -39,11 +42,11 @@ class Position:
         try:
             page = await read
         except NotFoundError:
-            if self.next_index is None:
+            if not self.rewrite_version:
                 raise
             raise HistoryChangedError(f"session {self.session_id!r} was deleted") from None
         if self.next_index is not None:
-            if page.rewrite_version != self.rewrite_version or page.first_index < self.next_index:
+            if self.rewrite_version not in (0, page.rewrite_version) or page.first_index < self.next_index:
                 raise HistoryChangedError(
                     f"session {self.session_id!r} was truncated, recreated or restored "
                     f"at version {page.rewrite_version}"

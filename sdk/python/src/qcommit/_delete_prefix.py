@@ -21,7 +21,11 @@ async def delete_pages(
     # A dry run fixes the operation's start before any session is deleted, so that every request can be retried.
     cursor = (await send_request(cursor, True)).start_cursor
     total = DeletePrefixResult(0, 0, 0, cursor)
+    continuation_cursor = cursor
     while cursor:
+        # A continuation starts at the first page with a skipped session, so that its result has the whole count.
+        if total.skipped_count == 0:
+            continuation_cursor = cursor
         try:
             page = await send_request(cursor, dry_run)
         except QCommitError as cause:
@@ -30,7 +34,7 @@ async def delete_pages(
             error = IncompleteDeleteError(
                 f"the prefix delete is incomplete after at least {total.deleted_count} sessions: {cause}"
             )
-            error.cursor = cursor
+            error.cursor = continuation_cursor
             raise error from cause
         total.matched_count += page.matched_count
         total.deleted_count += page.deleted_count

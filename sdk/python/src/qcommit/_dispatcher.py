@@ -8,6 +8,7 @@ from ._call import Call, add_jitter, generate_commit_ids, get_backoff
 from ._credentials import Credentials
 from ._errors import UnavailableError, create_unavailable_error, is_backpressure, is_leader_error
 from ._failover import Failover
+from ._interruption import detect_interruption
 from ._queue import CallQueue
 from ._router import Partition, Router
 from ._stream import StreamPool
@@ -25,7 +26,7 @@ class Dispatcher:
 
     def __init__(self, loop: asyncio.AbstractEventLoop, endpoints: Sequence[str], credentials: Credentials) -> None:
         self.loop = loop
-        self._pool = StreamPool(loop, credentials, self._handle_announcement)
+        self._pool = StreamPool(loop, credentials, self._handle_announcement, self.handle_interruption)
         self.router = Router(endpoints, self._pool, self._resume_queues, self._fail_waiting_calls)
         self._failover = Failover(self.router, self._pool, self._resume_queues)
         # The incomplete calls by their `queue_key`. A call needs no queue while it is the only one with
@@ -39,13 +40,19 @@ class Dispatcher:
     async def execute_call(self, call: Call) -> pb.Response:
         future: asyncio.Future[pb.Response] = self.loop.create_future()
         call.future = future
-        self.submit_call(call)
+        try:
+            self.submit_call(call)
+        except BaseException:
+            # The caller gets the interruption itself, so asyncio must not log the future's error as unretrieved.
+            future.cancel()
+            raise
         try:
             return await future
         except asyncio.CancelledError:
             self.cancel_call(call)
             raise
 
+    @detect_interruption
     def submit_call(self, call: Call) -> None:
         """Start `call`, whose result goes to `call.future`."""
         if self._is_closed:
@@ -70,6 +77,7 @@ class Dispatcher:
         if is_idle:
             self._sweep_timer = self.loop.call_later(_SWEEP_INTERVAL, self._sweep_calls)
 
+    @detect_interruption
     def cancel_call(self, call: Call) -> None:
         self._fail_call(call, create_unavailable_error("the request was canceled"))
 
@@ -81,6 +89,25 @@ class Dispatcher:
                 self._fail_call(call, create_unavailable_error(CLOSED_MESSAGE))
         self.router.close()
         self._pool.close()
+
+    def handle_interruption(self) -> None:
+        """Fail all calls and close all streams, because their state may be inconsistent."""
+        calls, queues, self._queues = self._list_calls(), self._queues, {}
+        for queue in queues.values():
+            if isinstance(queue, CallQueue):
+                # A timer or a partition may still advance it.
+                for call in list(queue):
+                    queue.remove_call(call)
+        if self._sweep_timer is not None:
+            self._sweep_timer.cancel()
+            self._sweep_timer = None
+        for stream in self._pool.remove_streams():
+            stream.close()
+        error = create_unavailable_error("an exception, such as KeyboardInterrupt, has interrupted the client")
+        for call in calls:
+            call.is_pending, call.is_outcome_unknown = False, call.is_write
+            if not call.future.done():
+                call.future.set_exception(call.create_exception(error))
 
     def _list_calls(self) -> list[Call]:
         calls: list[Call] = []
@@ -105,6 +132,7 @@ class Dispatcher:
             self._sweep_timer.cancel()
             self._sweep_timer = None
 
+    @detect_interruption
     def _advance_queue(self, queue: CallQueue) -> None:
         """Send whatever the queue's invariants allow, or make it wait for its retry time or a leader."""
         if queue.is_scheduled or self._is_closed:
@@ -139,9 +167,10 @@ class Dispatcher:
 
     def _complete_successes(self, queue: CallQueue) -> None:
         while (call := queue.get_first_call()) and call.response is not None:
-            self._remove_call(call)
+            # The removal is last here and below, so that `handle_interruption` finds every call without a result.
             if not call.future.done():
                 call.future.set_result(call.response)
+            self._remove_call(call)
 
     def _resume_queues(self, partition: Partition) -> None:
         queues, partition.waiting_queues = partition.waiting_queues, {}
@@ -158,9 +187,9 @@ class Dispatcher:
         is_error = response.HasField("error")
         if not is_error and self._queues[call.queue_key] is call:
             call.is_pending = False
-            self._remove_queue(call.queue_key)
             if not call.future.done():
                 call.future.set_result(response)
+            self._remove_queue(call.queue_key)
             return
         queue = self._get_queue(call.queue_key)
         if is_error and is_leader_error(response.error):
@@ -175,7 +204,9 @@ class Dispatcher:
             self._advance_queue(queue)
 
     def _handle_error(self, call: Call, queue: CallQueue, error: pb.Error) -> None:
-        if error.code == pb.ERROR_CODE_OUT_OF_ORDER and queue.last_error and is_backpressure(queue.last_error):
+        # A commit would be refused like its predecessor. A node with a full buffer still admits a delete.
+        is_blocked_commit = error.code == pb.ERROR_CODE_OUT_OF_ORDER and call.messages is not None
+        if is_blocked_commit and queue.last_error and is_backpressure(queue.last_error):
             error = queue.last_error
         if error.code == pb.ERROR_CODE_OUTCOME_UNKNOWN and call.is_write:
             call.is_outcome_unknown = True
@@ -220,9 +251,9 @@ class Dispatcher:
         queue = self._get_queue(call.queue_key)
         if call.attempt_id:
             self._abandon_attempt(call, queue)
-        self._remove_call(call)
         if not call.future.done():
             call.future.set_exception(call.create_exception(error))
+        self._remove_call(call)
         self._complete_successes(queue)
         if not queue.is_scheduled:
             # Deferred, so that calls that expire together are not sent in between.
@@ -237,6 +268,7 @@ class Dispatcher:
             self.router.find_partition(call.session_hash).waiting_queues.pop(queue, None)
             self._remove_queue(call.queue_key)
 
+    @detect_interruption
     def _sweep_calls(self) -> None:
         """Enforce deadlines, and detect overdue attempts. One periodic sweep replaces a timer per call."""
         self._sweep_timer = self.loop.call_later(_SWEEP_INTERVAL, self._sweep_calls)

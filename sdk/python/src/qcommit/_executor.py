@@ -8,7 +8,8 @@ from typing import Any, TypeVar, TypeVarTuple
 from ._call import Call
 from ._dispatcher import Dispatcher
 from ._dispatcher_pool import DispatcherPool
-from ._loop_thread import WakeupChain, call_unless_closed
+from ._errors import UnavailableError
+from ._loop_thread import LoopThread, WakeupChain, call_unless_closed
 from ._process import get_process
 from .v1 import sessions_pb2 as pb
 
@@ -90,7 +91,7 @@ class BlockingExecutor(Executor):
     """Its coroutines block the thread instead of suspending, so they need no event loop."""
 
     async def execute_call(self, call: Call) -> pb.Response:
-        loop_thread = get_process().get_loop_thread()
+        loop_thread = _get_other_loop_thread()
         dispatcher = self.dispatchers.get_dispatcher(loop_thread.loop)
         completion = threading.Lock()
         completion.acquire()
@@ -114,11 +115,43 @@ class BlockingExecutor(Executor):
         return future.get_response()
 
     def _get_caller_loop(self) -> asyncio.AbstractEventLoop:
-        return get_process().get_loop_thread().loop
+        return _get_other_loop_thread().loop
 
     async def run_coroutine(self, coroutine: Coroutine[Any, Any, _T], loop: asyncio.AbstractEventLoop) -> _T:
-        future = asyncio.run_coroutine_threadsafe(coroutine, loop)
+        # A concurrent.futures.Future has a lock, which this thread could hold while a signal handler waits for `loop`.
+        completion = threading.Lock()
+        completion.acquire()
+        tasks: list[asyncio.Task[_T]] = []
+
+        def start_task() -> None:
+            tasks.append(loop.create_task(coroutine))
+            tasks[0].add_done_callback(lambda _: completion.release())
+
+        def cancel_task() -> None:
+            for task in tasks:
+                task.cancel()
+
         try:
-            return future.result()
-        finally:
-            future.cancel()
+            loop.call_soon_threadsafe(start_task)
+            completion.acquire()
+        except BaseException:
+            loop.call_soon_threadsafe(cancel_task)
+            raise
+        return tasks[0].result()
+
+    async def close(self) -> None:
+        if get_process().is_loop_thread():
+            self.dispatchers.close()
+        else:
+            await super().close()
+
+
+def _get_other_loop_thread() -> LoopThread:
+    """Return the background thread, unless it would wait for itself."""
+    loop_thread = get_process().get_loop_thread()
+    if loop_thread.is_current_thread():
+        raise UnavailableError(
+            "the request was not sent: the garbage collector runs this finalizer on the SDK's I/O thread, which "
+            "cannot wait for a response; close the generator or object explicitly"
+        )
+    return loop_thread

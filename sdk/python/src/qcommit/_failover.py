@@ -89,8 +89,9 @@ class Failover:
 
 def _select_next_replica(partition: Partition, failed_address: str) -> str:
     """Return the addresses in turn, and `failed_address` only if there is no other."""
-    for _ in partition.addresses:
-        address = partition.addresses[partition.next_replica_index % len(partition.addresses)]
+    addresses = [*partition.addresses, *partition.fallback_addresses]
+    for _ in addresses:
+        address = addresses[partition.next_replica_index % len(addresses)]
         partition.next_replica_index += 1
         if address != failed_address:
             return address

@@ -70,12 +70,16 @@ async def list_sessions(
 ) -> ListPage:
     fan_out = _FanOut(dispatcher, timeout)
     sessions: list[tuple[str, SessionSummary]] = []
+    start_cursor = cursor
     while True:
         found, cursor, is_short = await _list_after(fan_out, query, cursor, limit - len(sessions))
+        if query.order and cursor and len(found) < limit:
+            # A page by recency is one round, because a session that changes between two would be in neither.
+            found, cursor, is_short = await _list_after(fan_out, query, start_cursor, limit, min_limit=limit)
         sessions += found
         if len(sessions) > limit:
             sessions, cursor = sessions[:limit], sessions[limit - 1][0]
-        if len(sessions) == limit or not cursor or is_short:
+        if len(sessions) == limit or not cursor or is_short or query.order:
             return ListPage([session for _, session in sessions], cursor or None)
 
 
@@ -88,18 +92,18 @@ def _get_sort_key(session: pb.SessionSummary) -> str:
 
 
 async def _list_after(
-    fan_out: _FanOut, query: pb.ListRequest, after_key: str, expected_count: int
+    fan_out: _FanOut, query: pb.ListRequest, after_key: str, expected_count: int, min_limit: int = 0
 ) -> tuple[list[tuple[str, SessionSummary]], str, bool]:
     """Return about `expected_count` sessions with their sort keys, and the key up to which they are complete.
 
     That key is "" if there are no more. The third result is true if a partition has ended its scan there because of
-    deleted sessions.
+    deleted sessions. Each partition is asked for at least `min_limit`.
     """
 
     def create_request(hashes: range) -> pb.Request:
         # IDs are spread evenly over the hashes, so a partition needs little more than its share.
         share = expected_count * (hashes.stop - hashes.start) / HASH_COUNT
-        limit = min(int(share + 4 * math.sqrt(share)) + 8, expected_count)
+        limit = min(max(int(share + 4 * math.sqrt(share)) + 8, min_limit), expected_count)
         request = pb.ListPartitionRequest(
             first_hash=hashes.start,
             prefix=query.prefix,

@@ -44,20 +44,30 @@ class LoopThread:
         self.wakeup_chain = WakeupChain(self.loop)
         self._callbacks: deque[tuple[Callable[[Any], None], object]] = deque()
         self._is_wakeup_pending = False
-        threading.Thread(target=self.loop.run_forever, name="qcommit", daemon=True).start()
+        # The threads that are about to wake the loop. A finalizer that interrupts one must not rely on that.
+        self._waking_thread_ids: set[int] = set()
+        self._thread = threading.Thread(target=self.loop.run_forever, name="qcommit", daemon=True)
+        self._thread.start()
+
+    def is_current_thread(self) -> bool:
+        return threading.get_ident() == self._thread.ident
 
     def post_callback(self, callback: Callable[[_T], None], argument: _T) -> None:
         """Unlike `call_soon_threadsafe`, wake the loop once for all callbacks that arrive together."""
         self._callbacks.append((callback, argument))
-        if self._is_wakeup_pending:
+        thread_id = threading.get_ident()
+        if self._is_wakeup_pending and thread_id not in self._waking_thread_ids:
             return
         try:
+            self._waking_thread_ids.add(thread_id)
             self._is_wakeup_pending = True
             self.loop.call_soon_threadsafe(self._run_callbacks)
         except BaseException:
             # Other threads rely on the wakeup, also if this one gets an asynchronous exception.
             self.loop.call_soon_threadsafe(self._run_callbacks)
             raise
+        finally:
+            self._waking_thread_ids.discard(thread_id)
 
     async def await_coroutine(self, coroutine: Coroutine[Any, Any, _T]) -> _T:
         """Run `coroutine` on this loop without blocking the caller's loop."""

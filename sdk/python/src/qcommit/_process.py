@@ -70,6 +70,9 @@ class Process:
                 self._loop_thread = self._loop_thread or LoopThread()
         return self._loop_thread
 
+    def is_loop_thread(self) -> bool:
+        return self._loop_thread is not None and self._loop_thread.is_current_thread()
+
     def is_background_loop(self, loop: asyncio.AbstractEventLoop) -> bool:
         return self._loop_thread is not None and self._loop_thread.loop is loop
 

@@ -30,6 +30,8 @@ class Partition:
     next_replica_index = 0
     backoff_timer: asyncio.TimerHandle | None = None
     watch_time = -math.inf
+    # The replicas, if `addresses` has gateways.
+    fallback_addresses: Sequence[str] = ()
 
     def __init__(self, first_hash: int, last_hash: int, addresses: Sequence[str], leader: str) -> None:
         self.first_hash, self.last_hash = first_hash, last_hash
@@ -94,6 +96,8 @@ class Router:
             changed += self._split_partition(route.first_hash) + self._split_partition(route.last_hash + 1)
             for partition in self.find_partitions(route):
                 partition.addresses = route.addresses[:]
+                # An announcement has none.
+                partition.fallback_addresses = route.fallback_addresses[:] or partition.fallback_addresses
                 if not partition.leader:
                     partition.leader, partition.last_error = route.leader_address or route.addresses[0], None
                     partition.send_allowance = math.inf

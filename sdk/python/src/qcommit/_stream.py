@@ -9,6 +9,7 @@ from ._call import Call, StreamClass
 from ._connection import Connection
 from ._credentials import Credentials
 from ._errors import ACCESS_ERROR_CODES, create_unavailable_error
+from ._interruption import detect_interruption
 from ._process import get_process
 from .v1 import sessions_pb2 as pb
 
@@ -70,7 +71,11 @@ class Stream:
             on_batch=self._handle_batch,
             on_writable=self._send_batches,
             on_failure=self.fail_connection,
+            on_interruption=self.handle_interruption,
         )
+
+    def handle_interruption(self) -> None:
+        self._pool.on_interruption()
 
     def start_attempt(self, call: Call, callback: Callable[[Call, pb.Response], None], is_urgent: bool = False) -> None:
         """With `is_urgent`, do not wait for the other requests of this loop iteration."""
@@ -160,6 +165,7 @@ class Stream:
         timeout = min(call.timeout - call.get_wait_duration() for call in self._attempts.values())
         return min(max(timeout / 4, _MIN_PING_INTERVAL), _MAX_PING_INTERVAL)
 
+    @detect_interruption
     def _send_batches(self) -> None:
         # Requests follow the handshake, so those for an unreachable node are never sent.
         if self._is_ping_due and self._connection.is_writable():
@@ -214,11 +220,13 @@ class StreamPool:
         loop: asyncio.AbstractEventLoop,
         credentials: Credentials,
         on_announcement: Callable[[str, pb.Route], None],
+        on_interruption: Callable[[], None],
     ) -> None:
         self.loop = loop
         self.process = get_process()
         self.credentials = credentials
         self.on_announcement = on_announcement
+        self.on_interruption = on_interruption
         # These describe the cluster to which the client is bound. The IDs are 0 until a partition map has named one.
         self.cluster_id = self.origin_id = 0
         self.has_gateways = False

@@ -1,23 +1,16 @@
-"""Keeps a run from storing history that its thread has lost, by a deletion or a restore, since the run read it.
+"""Keeps a write outside a known run, such as that of `update_state`, from storing history that its thread has lost.
 
 Each record depends on checkpoints: pending writes on their own, and a checkpoint on its parent and, in a subgraph,
-on the current checkpoint of the root graph. A missing dependency alone does not prove a loss, because LangGraph
-stores checkpoints in the background and other records overtake them. So once a thread has lost a checkpoint, a
-record waits for its dependencies. Those of a new run arrive, and those of a run that began before the loss do not.
+on that of the root graph. A missing dependency alone does not prove a loss, because other records can overtake a
+checkpoint. So once a thread has lost a checkpoint, a record waits for its dependencies.
 """
 
-from collections.abc import Mapping
-from contextvars import ContextVar
-from typing import Any, NamedTuple
-
-from langchain_core.runnables import RunnableConfig
+from typing import NamedTuple
 
 from ._log import ThreadLog
 
 # A record that depends on a lost ID beyond this count is refused after its wait instead of at once.
 _MAX_LOST_ID_COUNT = 100
-# The thread ID and the root checkpoint from which a run began. LangGraph copies the run's context to its subgraphs.
-_run_start = ContextVar[tuple[str | None, str | None]]("run_start", default=(None, None))
 
 
 class Dependency(NamedTuple):
@@ -25,26 +18,6 @@ class Dependency(NamedTuple):
     checkpoint_id: str
     # The record builds on the checkpoint's values, so it waits even if this saver has seen no loss.
     is_required: bool = False
-
-
-def record_run_start(config: RunnableConfig, checkpoint_id: str | None) -> None:
-    """Call this in the caller's context, with the root checkpoint that it has read."""
-    if _has_exit_durability(config):
-        _run_start.set((config["configurable"]["thread_id"], checkpoint_id))
-
-
-def get_root_dependencies(config: RunnableConfig, metadata: Mapping[str, Any]) -> list[Dependency]:
-    """Return the dependency of a subgraph's checkpoint on the root graph, if there is one."""
-    checkpoint_id = (metadata.get("parents") or {}).get("")
-    # Such a run stores no root checkpoint before its end, so a subgraph cannot wait for one.
-    if _has_exit_durability(config):
-        thread_id, start_id = _run_start.get()
-        checkpoint_id = start_id if thread_id == config["configurable"]["thread_id"] else None
-    return [] if checkpoint_id is None else [Dependency("", checkpoint_id)]
-
-
-def _has_exit_durability(config: RunnableConfig) -> bool:
-    return config["configurable"].get("__pregel_durability") == "exit"
 
 
 class ThreadGuard:

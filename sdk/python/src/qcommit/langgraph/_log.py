@@ -1,6 +1,8 @@
 """The index of a thread's records."""
 
+import math
 from dataclasses import dataclass
+from datetime import datetime
 from typing import Any
 
 from langgraph.checkpoint.base import ChannelVersions
@@ -10,6 +12,11 @@ from ._chunks import FORMAT_VERSION, ChunkIndex, Record
 
 # A run that continues from a pruned checkpoint beyond this count fails as after a deletion.
 _MAX_PRUNED_ID_COUNT = 1000
+# Exceeds the record count of a log in memory, and divides exactly.
+_SEQUENCE_DENOMINATOR = 1 << 26
+
+# A namespace and a checkpoint ID.
+CheckpointKey = tuple[str, str]
 
 
 @dataclass(slots=True)
@@ -26,27 +33,33 @@ class ThreadLog:
 
     def __init__(self, cipher: CipherProtocol | None) -> None:
         self.chunks = ChunkIndex(cipher)
+        # Exceeds the `generation` of every checkpoint.
+        self.next_generation = 1
         # The checkpoint with the greatest sequence number, by namespace.
         self.latest_checkpoints: dict[str, Record] = {}
+        # The cache of `ThreadReader.find_truncated_channels`. A prune replaces the log, so an entry is never stale.
+        self.truncated_channels: dict[CheckpointKey, set[str]] = {}
         self._checkpoints: dict[tuple[str, str], Record] = {}
         self._writes: dict[tuple[str, str], list[Record]] = {}
         self._values: dict[tuple[str, str, Any], Record] = {}
         # The checkpoints and writes by their sequence numbers, which follow the order of the log.
-        self._records: dict[int, Record] = {}
+        self._records: dict[float, Record] = {}
         # The sequence numbers of the checkpoints and their parents. Checkpoint IDs come from the workers' clocks, so
         # they define no order. A parent that is stored after its child, as by a copy of a listing, has a negative one.
-        self._sequence_numbers: dict[tuple[str, str], int] = {}
+        self._sequence_numbers: dict[tuple[str, str], float] = {}
         # An ordered set. It distinguishes pruned checkpoints from lost ones.
         self._pruned_ids: dict[str, None] = {}
         self._detached_keys: set[tuple[str, str]] = set()
         self._last_sequence_number = 0
+        # Of the last checkpoint.
+        self._commit_time: datetime | None = None
         self._last_checkpoint: Record | None = None
 
     @property
     def checkpoint_count(self) -> int:
         return len(self._checkpoints)
 
-    def apply_record(self, record: Record) -> bool:
+    def apply_record(self, record: Record, commit_time: datetime | None = None) -> bool:
         """Return False if the `formatVersion` or `kind` of `record` is unknown."""
         if record.get("formatVersion") != FORMAT_VERSION:
             return False
@@ -58,7 +71,7 @@ class ThreadLog:
                 self._writes.setdefault(get_key(record), []).append(record)
                 self._records[self._last_sequence_number] = record
             case "checkpoint":
-                self._add_checkpoint(record)
+                self._add_checkpoint(record, commit_time)
             case _:
                 return False
         return True
@@ -87,15 +100,16 @@ class ThreadLog:
         """Return the keys of the root graph's latest checkpoint, and of the last one in any namespace."""
         return [get_key(record) for record in (self.latest_checkpoints.get(""), self._last_checkpoint) if record]
 
-    def get_sequence_number(self, checkpoint: Record) -> int:
+    def get_sequence_number(self, checkpoint: Record) -> float:
         return self._sequence_numbers[get_key(checkpoint)]
 
     def is_known(self, namespace: str, checkpoint_id: str) -> bool:
         """Report whether a checkpoint belongs to this history, even if it has been pruned."""
-        return (namespace, checkpoint_id) in self._sequence_numbers or checkpoint_id in self._pruned_ids
+        return (namespace, checkpoint_id) in self._checkpoints or checkpoint_id in self._pruned_ids
 
-    def is_pruned(self, namespace: str, checkpoint_id: str) -> bool:
-        return self.is_known(namespace, checkpoint_id) and not self.get_checkpoint(namespace, checkpoint_id)
+    def is_referenced(self, namespace: str, checkpoint_id: str) -> bool:
+        """Like `is_known`, but a `parentId` suffices. That proves nothing: a caller can name a deleted checkpoint."""
+        return (namespace, checkpoint_id) in self._sequence_numbers or checkpoint_id in self._pruned_ids
 
     def is_detached(self, checkpoint: Record) -> bool:
         """Report whether a checkpoint descends from one that is missing in the middle of the log."""
@@ -110,13 +124,16 @@ class ThreadLog:
         ]
         return sorted(records, key=self.get_sequence_number, reverse=True)
 
+    def get_parent(self, record: Record) -> Record | None:
+        return self._checkpoints.get((record["namespace"], record.get("parentId", "")))
+
     def get_ancestors(self, record: Record) -> list[Record]:
         """Return the parent first."""
         chain: dict[str, Record] = {}
         ancestor: Record | None = record
         while ancestor is not None and ancestor["checkpointId"] not in chain:
             chain[ancestor["checkpointId"]] = ancestor
-            ancestor = self._checkpoints.get((record["namespace"], ancestor.get("parentId", "")))
+            ancestor = self.get_parent(ancestor)
         return list(chain.values())[1:]
 
     def has_value(self, namespace: str, channel: str, version: object) -> bool:
@@ -128,10 +145,10 @@ class ThreadLog:
         entries = (own_entries.get(key) or self._values.get((record["namespace"], *key)) for key in versions.items())
         return {entry["channel"]: entry for entry in entries if entry}
 
-    def get_writes(self, checkpoint: Record) -> list[TaskWrite]:
-        """Return the pending writes of `checkpoint` in the order in which LangGraph applies them."""
+    def get_writes(self, checkpoint_key: CheckpointKey) -> list[TaskWrite]:
+        """Return the pending writes of a checkpoint in the order in which LangGraph applies them."""
         writes: dict[tuple[str, int], TaskWrite] = {}
-        for record in self._writes.get(get_key(checkpoint), []).copy():
+        for record in self._writes.get(checkpoint_key, []).copy():
             for write in record["writes"]:
                 key = record["taskId"], write["writeIndex"]
                 # A repeated write replaces the first only on a special channel, whose index is negative.
@@ -139,16 +156,35 @@ class ThreadLog:
                     writes[key] = TaskWrite(record["taskPath"], *key, write["channel"], write["value"])
         return sorted(writes.values(), key=lambda write: (write.task_path, write.task_id, write.write_index))
 
-    def _add_checkpoint(self, record: Record) -> None:
+    def _find_successor_id(self, record: Record, commit_time: datetime | None) -> str:
+        other = self.get_checkpoint(record["namespace"], record.get("concurrentId", "")) or {}
+        is_earlier = record.get("creationTime", math.inf) < other.get("creationTime", -math.inf)
+        # After a leader with a fast clock, the commit times of a session stay constant, and so define no order.
+        field = "concurrentId" if is_earlier and commit_time != self._commit_time else "successorId"
+        return str(record.get(field, ""))
+
+    def _create_sequence_number(self, record: Record, commit_time: datetime | None) -> float:
+        successor_id = self._find_successor_id(record, commit_time)
+        successor_number = self._sequence_numbers.get((record["namespace"], successor_id))
+        if successor_number is None:
+            return self._last_sequence_number
+        return successor_number - 1 + self._last_sequence_number / _SEQUENCE_DENOMINATOR
+
+    def _add_checkpoint(self, record: Record, commit_time: datetime | None) -> None:
+        if commit_time and "age" in record:
+            creation_time = int(commit_time.timestamp() * 1000) - record["age"]
+            record["creationTime"] = min(record.get("creationTime", creation_time), creation_time)
         namespace, key = record["namespace"], get_key(record)
-        sequence_number = self._sequence_numbers.setdefault(key, self._last_sequence_number)
+        sequence_number = self._sequence_numbers.setdefault(key, self._create_sequence_number(record, commit_time))
+        self._commit_time = commit_time
+        self.next_generation = max(self.next_generation, record.get("generation", 0) + 1)
         for entry in record["values"]:
             self._values[namespace, entry["channel"], entry["version"]] = entry
         self._pruned_ids.update(dict.fromkeys(record.get("prunedIds", ())))
         latest = self.latest_checkpoints.get(namespace)
         if "parentId" in record:
             parent_key = namespace, record["parentId"]
-            if not self.is_known(*parent_key):
+            if not self.is_referenced(*parent_key):
                 self._sequence_numbers[parent_key] = -self._last_sequence_number
                 if latest:
                     self._detached_keys.add(parent_key)

@@ -24,9 +24,14 @@ from .._process import get_process
 from .._validation import check_unsigned
 from . import _arguments as arguments
 from ._chunks import ChunkEncoder, Record, SerializedValue
-from ._guard import Dependency, get_root_dependencies, record_run_start
-from ._log import ThreadLog, create_record
-from ._reader import ThreadReader, get_delta_channels
+from ._conditions import NewCheckpoint
+from ._guard import Dependency
+from ._log import ThreadLog, create_record, get_key
+from ._order import RunOrder
+from ._owner import ForeignThreadError
+from ._prune import select_latest_records
+from ._reader import ThreadReader
+from ._run import GraphRun, attach_run, get_run
 from ._session import ThreadSession
 from ._store import StorePool, ThreadWrite
 
@@ -45,15 +50,32 @@ class Operations:
         self._store = stores.get_store(cipher)
 
     async def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
-        thread_id, reader, record = await self._find_checkpoint(config)
-        return reader.load_tuple(thread_id, record) if record else None
+        fields = arguments.parse_config(config)
+        thread_id = arguments.require_field("thread_id", fields.thread_id)
+        namespace = fields.namespace or ""
+        run = attach_run(config, thread_id)
+        reader = await self._read_thread(thread_id, run)
+        record = reader.find_checkpoint(namespace, fields.checkpoint_id)
+        if record is None:
+            # The run would start from an empty state, and store that as the latest one.
+            if run and fields.checkpoint_id and namespace in reader.log.latest_checkpoints:
+                raise _create_missing_checkpoint_error(thread_id, fields.checkpoint_id)
+            return None
+        if run:
+            writes = reader.log.get_writes(get_key(record))
+            run.add_writes(get_key(record), [(write.task_id, write.write_index) for write in writes])
+        return reader.load_tuple(thread_id, record)
 
     async def get_delta_histories(self, config: RunnableConfig, channels: Sequence[str]) -> dict[str, Any]:
         for index, channel in enumerate(arguments.check_sequence("channels", channels)):
             arguments.check_string(f"channels[{index}]", channel)
-        _, reader, record = await self._find_checkpoint(config)
-        ancestors = reader.log.get_ancestors(record) if record else []
-        return {channel: reader.load_delta_history(ancestors, channel) for channel in channels}
+        fields = arguments.parse_config(config)
+        thread_id = arguments.require_field("thread_id", fields.thread_id)
+        reader = await self._read_thread(thread_id, None)
+        record = reader.find_checkpoint(fields.namespace or "", fields.checkpoint_id)
+        if record is None and fields.checkpoint_id:
+            raise _create_missing_checkpoint_error(thread_id, fields.checkpoint_id)
+        return reader.load_delta_histories(record, channels)
 
     async def list_tuples(
         self,
@@ -68,8 +90,17 @@ class Operations:
         if limit is not None and check_unsigned("limit", limit) == 0:
             return
         tuple_count = 0
+        run = attach_run(config, thread_id) if config and thread_id and namespace else None
         for listed_id in [thread_id] if thread_id else await self._run_in_background(self._store.list_threads()):
-            reader = await self._read_thread(listed_id)
+            try:
+                reader = await self._read_thread(listed_id, run)
+            except ForeignThreadError:
+                if thread_id:
+                    raise
+                continue
+            # LangGraph starts a replayed subgraph from the result of this query, or from an empty state.
+            if run and namespace and before_id and limit == 1:
+                reader.check_replay(namespace, before_id)
             for record in reader.list_checkpoints(namespace, checkpoint_id, before_id):
                 metadata = reader.load_value(record["metadata"])
                 if any(metadata.get(name) != value for name, value in expected_fields.items()):
@@ -99,25 +130,25 @@ class Operations:
         serialized_checkpoint = self._serialize({**checkpoint, "channel_values": {}})
         # get_checkpoint_metadata adds the fields of config, but removes null characters from those of metadata.
         serialized_metadata = self._serialize({**get_checkpoint_metadata(config, metadata), **metadata})
-        delta_parent_id = fields.checkpoint_id if get_delta_channels(metadata) else None
-        dependencies = get_root_dependencies(config, metadata) if namespace else []
-        if fields.checkpoint_id is not None:
-            is_required = bool(delta_parent_id or inherited_channels)
-            dependencies.append(Dependency(namespace, fields.checkpoint_id, is_required))
+        child = NewCheckpoint(namespace, checkpoint["id"], fields.checkpoint_id, metadata, versions, inherited_channels)
+        run = get_run(config, thread_id)
+        key, order = (namespace, checkpoint["id"]), run.order if run else RunOrder()
         has_inherited_values = False
-        is_history_pruned = False
+
+        def find_missing_history(log: ThreadLog) -> str | None:
+            return child.find_missing_history(ThreadReader(log, self._serde), run)
 
         def encode_checkpoint(encoder: ChunkEncoder, log: ThreadLog) -> Record | None:
-            nonlocal has_inherited_values, is_history_pruned
-            has_inherited_values = all(log.has_value(namespace, name, versions[name]) for name in inherited_channels)
-            is_history_pruned = delta_parent_id is not None and log.is_pruned(namespace, delta_parent_id)
-            if not has_inherited_values or is_history_pruned:
+            nonlocal has_inherited_values
+            has_inherited_values = child.has_inherited_values(log)
+            if not has_inherited_values:
                 return None
             return create_record(
                 "checkpoint",
                 namespace,
                 checkpoint["id"],
                 parentId=fields.checkpoint_id,
+                **order.create_fields(log, key, fields.checkpoint_id),
                 checkpoint=encoder.encode_value(serialized_checkpoint),
                 metadata=encoder.encode_value(serialized_metadata),
                 values=[
@@ -126,14 +157,13 @@ class Operations:
                 ],
             )
 
-        await self._append_record(thread_id, ThreadWrite(checkpoint["id"], dependencies, encode_checkpoint))
-        if is_history_pruned:
-            raise HistoryChangedError(
-                f"checkpoint {delta_parent_id} was pruned, and the delta channels of its child need it"
-            )
+        write = ThreadWrite(checkpoint["id"], run, child.get_dependencies, encode_checkpoint, find_missing_history)
+        order.observe_commit(await self._append_record(thread_id, write), key)
         # If the parent was pruned during a run, the unchanged values must be stored again.
         if not has_inherited_values:
             return await self.put_checkpoint(config, checkpoint, metadata, versions)
+        if run and fields.checkpoint_id:
+            run.release_writes((namespace, fields.checkpoint_id))
         return arguments.create_config(thread_id, namespace, checkpoint["id"])
 
     async def put_writes(
@@ -146,18 +176,24 @@ class Operations:
         arguments.check_writes(writes)
         arguments.check_string("task_id", task_id)
         arguments.check_string("task_path", task_path)
-        serialized_writes = [(channel, self._serialize(value)) for channel, value in writes]
+        serialized_writes = [
+            (WRITES_IDX_MAP.get(channel, index), channel, self._serialize(value))
+            for index, (channel, value) in enumerate(writes)
+        ]
 
         def encode_writes(encoder: ChunkEncoder, _: ThreadLog) -> Record:
             entries = [
-                {"writeIndex": WRITES_IDX_MAP.get(name, index), "channel": name, "value": encoder.encode_value(value)}
-                for index, (name, value) in enumerate(serialized_writes)
+                {"writeIndex": write_index, "channel": channel, "value": encoder.encode_value(value)}
+                for write_index, channel, value in serialized_writes
             ]
             return create_record("writes", namespace, checkpoint_id, taskId=task_id, taskPath=task_path, writes=entries)
 
         if serialized_writes:
-            dependencies = [Dependency(namespace, checkpoint_id)]
-            await self._append_record(thread_id, ThreadWrite(checkpoint_id, dependencies, encode_writes))
+            key, run = (namespace, checkpoint_id), get_run(config, thread_id)
+            write = ThreadWrite(checkpoint_id, run, lambda _: [Dependency(*key)], encode_writes)
+            await self._append_record(thread_id, write)
+            if run:
+                run.add_writes(key, [(task_id, write_index) for write_index, _, _ in serialized_writes])
 
     async def delete_thread(self, thread_id: str) -> None:
         arguments.check_thread_id("thread_id", thread_id)
@@ -176,22 +212,13 @@ class Operations:
                 await self._use_session(thread_id, self._retain_latest_records)
 
     async def _retain_latest_records(self, session: ThreadSession) -> None:
-        await session.retain_records(lambda log: ThreadReader(log, self._serde).select_latest_records())
+        await session.retain_records(lambda log: select_latest_records(ThreadReader(log, self._serde)))
 
-    async def _find_checkpoint(self, config: RunnableConfig) -> tuple[str, ThreadReader, Record | None]:
-        fields = arguments.parse_config(config)
-        thread_id = arguments.require_field("thread_id", fields.thread_id)
-        reader = await self._read_thread(thread_id)
-        record = reader.find_checkpoint(fields.namespace or "", fields.checkpoint_id)
-        if not fields.namespace:
-            record_run_start(config, record["checkpointId"] if record else None)
-        return thread_id, reader, record
+    async def _read_thread(self, thread_id: str, run: GraphRun | None) -> ThreadReader:
+        return ThreadReader(await self._run_in_background(self._store.read_log(thread_id, run)), self._serde)
 
-    async def _read_thread(self, thread_id: str) -> ThreadReader:
-        return ThreadReader(await self._run_in_background(self._store.read_log(thread_id)), self._serde)
-
-    async def _append_record(self, thread_id: str, write: ThreadWrite) -> None:
-        await self._run_in_background(self._store.append_record(thread_id, write))
+    async def _append_record(self, thread_id: str, write: ThreadWrite) -> ThreadLog:
+        return await self._run_in_background(self._store.append_record(thread_id, write))
 
     async def _use_session(self, thread_id: str, operation: Callable[[ThreadSession], Awaitable[_T]]) -> _T:
         return await self._run_in_background(self._store.use_session(thread_id, operation))
@@ -203,3 +230,9 @@ class Operations:
         """Copy the bytes, because the serializer returns a caller's bytearray itself."""
         type_name, data = self._serde.dumps_typed(value)
         return type_name, bytes(data)
+
+
+def _create_missing_checkpoint_error(thread_id: str, checkpoint_id: str) -> HistoryChangedError:
+    return HistoryChangedError(
+        f"thread {thread_id!r} has no checkpoint {checkpoint_id}; it was pruned, deleted or lost by a restore"
+    )

@@ -1,15 +1,18 @@
 """Builds LangGraph's objects from the log of a thread."""
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from langgraph.checkpoint.base import CheckpointTuple, PendingWrite
+from langgraph.checkpoint.base import ChannelVersions, CheckpointTuple, PendingWrite
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
+from .._errors import HistoryChangedError
 from ._arguments import create_config
 from ._chunks import Record
-from ._log import TaskWrite, ThreadLog, get_key, get_stored_values
+from ._log import TaskWrite, ThreadLog, get_key
+
+CheckpointFilter = Callable[[Record], bool]
 
 
 @dataclass(slots=True)
@@ -32,7 +35,8 @@ class ThreadReader:
     def find_checkpoint(self, namespace: str, checkpoint_id: str | None = None) -> Record | None:
         """A `checkpoint_id` of None selects the latest complete checkpoint."""
         if checkpoint_id is not None:
-            return self.log.get_checkpoint(namespace, checkpoint_id)
+            record = self.log.get_checkpoint(namespace, checkpoint_id)
+            return record if record and not self._is_truncated_ancestor(record) else None
         latest = self.log.latest_checkpoints.get(namespace)
         if latest is None or self._check_completeness(latest, set()):
             return latest
@@ -42,17 +46,56 @@ class ThreadReader:
         self, namespace: str | None, checkpoint_id: str | None, before_id: str | None
     ) -> Iterator[Record]:
         """Yield the complete checkpoints, newest first. None matches every checkpoint."""
-        bounds = [] if before_id is None else self.log.find_checkpoints(None, before_id)
+        is_before = None if before_id is None else self.create_before_filter(before_id)
         damaged_channels: set[str] = set()
-        for record in self.log.find_checkpoints(namespace, checkpoint_id):
-            if before_id is not None:
-                # Only its ID relates a checkpoint of another thread, or a pruned one, to this log.
-                is_before = self._is_before(record, bounds[0]) if bounds else record["checkpointId"] < before_id
-                if not is_before:
-                    continue
+        for record in filter(is_before, self.log.find_checkpoints(namespace, checkpoint_id)):
             is_complete = self._check_completeness(record, damaged_channels)
-            if is_complete:
+            if is_complete and not self._is_truncated_ancestor(record):
                 yield record
+
+    def create_before_filter(self, before_id: str) -> CheckpointFilter:
+        bounds = self.log.find_checkpoints(None, before_id)
+        # Only its ID relates a checkpoint of another thread, or a pruned one, to this log.
+        return lambda record: self.is_before(record, bounds[0]) if bounds else record["checkpointId"] < before_id
+
+    def find_boundary(self, namespace: str, is_before: CheckpointFilter) -> tuple[Record | None, Record | None]:
+        """Return the newest checkpoint of `namespace` for which `is_before` holds, and the next newer one."""
+        following = None
+        for record in self.list_checkpoints(namespace, None, None):
+            if is_before(record):
+                return record, following
+            following = record
+        return None, following
+
+    def check_replay(self, namespace: str, before_id: str) -> None:
+        """Raise `HistoryChangedError` if the last checkpoint of a subgraph before `before_id` may have been pruned."""
+        if not is_stateful_subgraph(namespace):
+            return
+        _, following = self.find_boundary(namespace, self.create_before_filter(before_id))
+        if following and "parentId" in following and not self.find_checkpoint(namespace, following["parentId"]):
+            raise HistoryChangedError(f"the state of subgraph {namespace!r} before checkpoint {before_id} was pruned")
+
+    def find_truncated_channels(self, record: Record, channels: Sequence[str]) -> set[str]:
+        """Return the `channels` whose history at `record` leads to a missing ancestor."""
+        if not channels:
+            return set()
+        cache = self.log.truncated_channels
+        truncated: set[str] | None = None
+        chain: dict[str, Record] = {}
+        entry: Record | None = record
+        while entry is not None and entry["checkpointId"] not in chain:
+            truncated = cache.get(get_key(entry)) if "parentId" in entry else set()
+            if truncated is not None:
+                break
+            chain[entry["checkpointId"]] = entry
+            entry = self.log.get_parent(entry)
+        for entry in reversed(chain.values()):
+            if truncated is None:
+                truncated = self._find_unresolved_channels(entry)
+            elif truncated:
+                truncated = truncated & self._find_unresolved_channels(entry)
+            cache[get_key(entry)] = truncated
+        return set(channels).intersection(truncated or ())
 
     def load_tuple(self, thread_id: str, record: Record) -> CheckpointTuple:
         checkpoint = self.load_value(record["checkpoint"])
@@ -64,50 +107,47 @@ class ThreadReader:
             checkpoint=checkpoint,
             metadata=self.load_value(record["metadata"]),
             parent_config=create_config(thread_id, record["namespace"], parent_id) if parent_id else None,
-            pending_writes=self._load_writes(self.log.get_writes(record)),
+            pending_writes=self._load_writes(self.log.get_writes(get_key(record))),
         )
 
-    def load_delta_history(self, ancestors: list[Record], channel: str) -> dict[str, Any]:
+    def load_delta_histories(self, record: Record | None, channels: Sequence[str]) -> dict[str, Any]:
+        if record and (truncated := self.find_truncated_channels(record, channels)):
+            raise HistoryChangedError(
+                f"the history of channel {min(truncated)!r} before checkpoint {record['checkpointId']} was pruned"
+            )
+        ancestors = self.log.get_ancestors(record) if record else []
+        return {channel: self._load_delta_history(ancestors, channel) for channel in channels}
+
+    def _load_delta_history(self, ancestors: list[Record], channel: str) -> dict[str, Any]:
         history = self._find_history(ancestors, channel)
         seed_field = {"seed": self.load_value(history.seed["value"])} if history.seed else {}
         return {"writes": self._load_writes(history.writes), **seed_field}
 
-    def select_latest_records(self) -> list[Record]:
-        """Return each namespace's latest checkpoint, the ancestors that its delta channels need, and their writes."""
-        checkpoints = {
-            get_key(record): record | {"values": list(self._find_values(record).values())}
-            for latest in filter(None, map(self.find_checkpoint, self.log.latest_checkpoints))
-            for record in [latest, *self._find_delta_ancestors(latest)]
-        }
-        records = []
-        namespaces_past_latest = set()
-        for record in self.log.get_records():
-            namespace = record["namespace"]
-            if record is self.log.latest_checkpoints.get(namespace):
-                namespaces_past_latest.add(namespace)
-            if get_key(record) in checkpoints:
-                records.append(record if record["kind"] == "writes" else checkpoints[get_key(record)])
-            elif self._may_get_checkpoint(record, namespace in namespaces_past_latest):
-                records.append(record)
-        return records
-
-    def _may_get_checkpoint(self, writes: Record, follows_latest: bool) -> bool:
-        """A running graph can store writes before their checkpoint.
-
-        They are those of a crashed run only if the latest checkpoint is later both in the log and by its ID.
-        """
-        if self.log.is_known(*get_key(writes)) or not self._has_chunks(get_stored_values(writes)):
-            return False
-        latest = self.log.latest_checkpoints.get(writes["namespace"])
-        return follows_latest or latest is None or writes["checkpointId"] > latest["checkpointId"]
-
-    def _is_before(self, record: Record, bound: Record) -> bool:
+    def is_before(self, record: Record, bound: Record) -> bool:
         bound = self.log.get_checkpoint(record["namespace"], bound["checkpointId"]) or bound
         if bound["namespace"] != record["namespace"]:
             # A subgraph's checkpoint can overtake that of the enclosing graph under which it ran, so that is compared.
-            parents = self.load_value(record["metadata"]).get("parents") or {}
-            record = self.log.get_checkpoint(bound["namespace"], parents.get(bound["namespace"], "")) or record
+            enclosing_id = self.get_enclosing_id(record, bound["namespace"])
+            record = self.log.get_checkpoint(bound["namespace"], enclosing_id) or record
         return self.log.get_sequence_number(record) < self.log.get_sequence_number(bound)
+
+    def get_enclosing_id(self, record: Record, namespace: str) -> str:
+        return get_enclosing_ids(self.load_value(record["metadata"])).get(namespace, "")
+
+    def _is_truncated_ancestor(self, record: Record) -> bool:
+        """Report whether a prune kept `record` for one delta channel of a descendant, but removed another's history.
+
+        It then counts as pruned. A latest checkpoint never does, because its thread would appear to be empty.
+        """
+        if record is self.log.latest_checkpoints.get(record["namespace"]):
+            return False
+        return bool(self.find_truncated_channels(record, get_delta_channels(self.load_value(record["metadata"]))))
+
+    def _find_unresolved_channels(self, record: Record) -> set[str]:
+        """Return the written channels for which `record` has no value. A delta channel among them needs the parent."""
+        versions = self.load_value(record["checkpoint"])["channel_versions"]
+        written_channels = get_written_channels(versions, self.load_value(record["metadata"]))
+        return written_channels.difference(self.log.get_values(record, versions))
 
     def _check_completeness(self, record: Record, damaged_channels: set[str]) -> bool:
         """Report whether the log has all that `record` refers to. SDK 0.1.0 could refer to what a restore had lost.
@@ -115,11 +155,11 @@ class ThreadReader:
         A lost value looks like an empty channel. So this adds the channels that lack a chunk to `damaged_channels`,
         and an earlier checkpoint after the same gap in the log is incomplete if it has no value for one of them.
         """
-        if not self._has_chunks([record["checkpoint"], record["metadata"]]):
+        if not self.has_chunks([record["checkpoint"], record["metadata"]]):
             return False
         versions = self.load_value(record["checkpoint"])["channel_versions"]
         entries = self.log.get_values(record, versions)
-        own_damaged_channels = {channel for channel, entry in entries.items() if not self._has_chunks([entry["value"]])}
+        own_damaged_channels = {channel for channel, entry in entries.items() if not self.has_chunks([entry["value"]])}
         damaged_channels |= own_damaged_channels
         if own_damaged_channels or not self._has_complete_writes(record):
             return False
@@ -128,29 +168,35 @@ class ThreadReader:
         if damaged_channels & (versions.keys() - entries.keys()):
             return False
         has_deltas = bool(get_delta_channels(self.load_value(record["metadata"])))
-        return not has_deltas or all(map(self._has_complete_writes, self._find_delta_ancestors(record)))
+        return not has_deltas or all(map(self._has_complete_writes, self.find_delta_ancestors(record)))
 
     def _has_complete_writes(self, checkpoint: Record) -> bool:
-        return self._has_chunks(write.value for write in self.log.get_writes(checkpoint))
+        return self.has_chunks(write.value for write in self.log.get_writes(get_key(checkpoint)))
 
-    def _has_chunks(self, values: Iterable[Record]) -> bool:
+    def has_chunks(self, values: Iterable[Record]) -> bool:
         return all(map(self.log.chunks.has_chunks, values))
 
-    def _find_delta_ancestors(self, record: Record) -> list[Record]:
+    def find_delta_ancestors(self, record: Record) -> list[Record]:
         ancestors = self.log.get_ancestors(record)
         channels: set[str] = set()
         for checkpoint in [record, *ancestors]:
             channels.update(get_delta_channels(self.load_value(checkpoint["metadata"])))
-        channels.difference_update(self._find_values(record))
-        counts = [self._find_history(ancestors, channel).ancestor_count for channel in channels]
-        return ancestors[: max(counts, default=0)]
+        channels.difference_update(self.find_values(record))
+        histories = {channel: self._find_history(ancestors, channel) for channel in channels}
+        count = max((history.ancestor_count for history in histories.values()), default=0)
+        # The oldest one must show that a channel without a snapshot has no earlier write.
+        unseeded_channels = {channel for channel, history in histories.items() if not history.seed}
+        chain = [record, *ancestors]
+        while count < len(ancestors) and unseeded_channels & self._find_unresolved_channels(chain[count]):
+            count += 1
+        return ancestors[:count]
 
     def _find_history(self, ancestors: list[Record], channel: str) -> _StoredHistory:
         history = _StoredHistory(None, [], 0)
         for ancestor_count, record in enumerate(ancestors, 1):
-            writes = [write for write in self.log.get_writes(record) if write.channel == channel]
+            writes = [write for write in self.log.get_writes(get_key(record)) if write.channel == channel]
             history.writes.extend(reversed(writes))
-            history.seed = self._find_values(record).get(channel)
+            history.seed = self.find_values(record).get(channel)
             if writes or history.seed:
                 history.ancestor_count = ancestor_count
             if history.seed:
@@ -158,7 +204,7 @@ class ThreadReader:
         history.writes.reverse()
         return history
 
-    def _find_values(self, record: Record) -> dict[str, Record]:
+    def find_values(self, record: Record) -> dict[str, Record]:
         return self.log.get_values(record, self.load_value(record["checkpoint"])["channel_versions"])
 
     def _load_writes(self, writes: list[TaskWrite]) -> list[PendingWrite]:
@@ -168,3 +214,19 @@ class ThreadReader:
 def get_delta_channels(metadata: Mapping[str, Any]) -> list[str]:
     """Return the channels that LangGraph rebuilds from the ancestors of a checkpoint."""
     return list(metadata.get("counters_since_delta_snapshot") or ())
+
+
+def get_written_channels(versions: ChannelVersions, metadata: Mapping[str, Any]) -> set[str]:
+    """Return the channels that were written before a checkpoint."""
+    counters = metadata.get("counters_since_delta_snapshot") or {}
+    return {*versions, *(channel for channel, (update_count, _) in counters.items() if update_count > 0)}
+
+
+def get_enclosing_ids(metadata: Mapping[str, Any]) -> dict[str, str]:
+    """Return the checkpoints under which a subgraph ran, by namespace. An update or a fork only copies `parents`."""
+    return {} if metadata.get("source") in ("update", "fork") else metadata.get("parents") or {}
+
+
+def is_stateful_subgraph(namespace: str) -> bool:
+    """Report whether a subgraph keeps its state between invocations. The namespace of any other has a task ID."""
+    return namespace != "" and ":" not in namespace

@@ -130,7 +130,7 @@ class QCommitSaver(BaseCheckpointSaver[str]):
         await self._async_operations.delete_thread(thread_id)
 
     def prune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:
-        """Keep each namespace's latest checkpoint, and the ancestors from which its delta channels are rebuilt.
+        """Keep each namespace's latest checkpoint, and those that a run needs to continue from it.
 
         The strategy "delete" deletes the threads. Each thread changes atomically.
         """

@@ -10,25 +10,30 @@ import asyncio
 import json
 import secrets
 from collections.abc import Awaitable, Callable, Iterator
+from datetime import datetime
 from typing import TypeVar
+from weakref import WeakValueDictionary
 
 from cachetools import LRUCache
 from langgraph.checkpoint.serde.base import CipherProtocol
 
 from .._async_client import AsyncClient
 from .._conflicts import retry_on_conflict
-from .._errors import NotFoundError
+from .._errors import DataLossError, NotFoundError, PermissionDeniedError, StoreUnavailableError, UnavailableError
 from .._results import ReadPage
 from .._validation import MAX_COMMIT_SIZE, MAX_MESSAGE_COUNT
 from ._chunks import ChunkEncoder, Record
 from ._log import ThreadLog
+from ._owner import METADATA_START, ThreadOwner
 
+LOG_SUFFIX = "/log"
 _BEGIN_MARKER = b'{"formatVersion":2,"kind":"begin"}'
 _END_MARKER = b'{"formatVersion":2,"kind":"end"}'
 _EMPTY_SESSION_SIZE = 2048
 # A character of JSON text takes at most 4 bytes in a part, so a part fits in a commit.
 _PART_LENGTH = 2 << 20
 _ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
+_UNREADABLE_ERRORS = NotFoundError, DataLossError, StoreUnavailableError, UnavailableError, PermissionDeniedError
 _T = TypeVar("_T")
 
 # Returns the record to append to the log, if any. It is called again after a conflict.
@@ -36,9 +41,10 @@ Change = Callable[[ChunkEncoder, ThreadLog], Record | None]
 
 
 class ThreadSession:
-    def __init__(self, client: AsyncClient, session_id: str, cipher: CipherProtocol | None) -> None:
+    def __init__(self, client: AsyncClient, owner: ThreadOwner, cipher: CipherProtocol | None) -> None:
         self._client = client
-        self._session_id = session_id
+        self._owner = owner
+        self._session_id = "".join(owner) + LOG_SUFFIX
         self._cipher = cipher
         self._lock = asyncio.Lock()
         self._queued_batch: tuple[list[Change], asyncio.Task[ThreadLog]] | None = None
@@ -66,8 +72,11 @@ class ThreadSession:
 
         async def replace_records() -> None:
             records = select(self._log)
-            if len(records) < len(self._log.get_records()):
-                await self._replace_messages(_encode_records(self._log.export_records(records)))
+            if len(records) < len(self._log.get_records()) or self._has_incomplete_write:
+                records = self._log.export_records(records)
+                if self._has_owner:
+                    records = self._owner.mark_records(records)
+                await self._replace_messages(_encode_records(records))
 
         async with self._lock:
             await self._refresh_log()
@@ -76,11 +85,26 @@ class ThreadSession:
     async def delete_session(self) -> None:
         async with self._lock:
             self._reset_log()
+            await self._check_stored_owner()
             await self._client.delete(self._session_id)
+
+    async def _check_stored_owner(self) -> None:
+        metadata = b""
+        try:
+            metadata = (await self._client.stat(self._session_id)).metadata or b""
+            if metadata != self._owner.encode_metadata():
+                # Only the first record, which may follow a begin marker, identifies a copied session.
+                for message in (await self._client.read(self._session_id, limit=2)).messages:
+                    self._owner.check_record(_decode_record(message))
+        except _UNREADABLE_ERRORS as error:
+            # A deletion must also work for a thread that cannot be read, unless another prefix has created it.
+            if metadata.startswith(METADATA_START) and not isinstance(error, NotFoundError):
+                raise
 
     def _reset_log(self) -> None:
         self._log = ThreadLog(self._cipher)
         self.size = 0
+        self._has_owner = False
         # The index after the last complete write.
         self._next_index = 0
         # None before the first read.
@@ -97,13 +121,15 @@ class ThreadSession:
         self._has_incomplete_write = bool(marker_offsets) and messages[marker_offsets[-1]] == _BEGIN_MARKER
         if self._has_incomplete_write:
             del messages[marker_offsets[-1] :]
-        self._apply_messages(messages, pages[0].first_index)
+        commit_times = [commit_time for page in pages for commit_time in page.commit_times or ()]
+        self._apply_messages(messages, pages[0].first_index, commit_times)
         self._version = pages[-1].version
         self._rewrite_version = pages[-1].rewrite_version
 
     async def _read_new_pages(self) -> list[ReadPage]:
         try:
-            return [page async for page in self._client.read_pages(self._session_id, from_index=self._next_index)]
+            pages = self._client.read_pages(self._session_id, from_index=self._next_index, with_commit_times=True)
+            return [page async for page in pages]
         except NotFoundError:
             return [ReadPage([], first_index=0, next_index=0, version=0, has_more=False, rewrite_version=0)]
 
@@ -132,11 +158,12 @@ class ThreadSession:
         records = [record for change in changes if (record := change(encoder, self._log))]
         if not records:
             return
-        messages = _encode_records(encoder.get_records() + records)
+        records = encoder.get_records() + records
+        messages = _encode_records(self._owner.mark_records(records) if self._next_index == 0 else records)
         if len(_split_commits(messages)) > 1:
             messages = [_BEGIN_MARKER, *messages, _END_MARKER]
-        await self._commit_in_parts(messages)
-        self._apply_messages(messages, self._next_index)
+        commit_times = await self._commit_in_parts(messages)
+        self._apply_messages(messages, self._next_index, commit_times)
 
     async def _replace_messages(self, messages: list[bytes]) -> None:
         if len(_split_commits(messages)) == 1:
@@ -149,41 +176,49 @@ class ThreadSession:
         self._reset_log()
         await self._commit_messages([], truncate_from=first_index + len(messages), trim_before=first_index)
 
-    async def _commit_in_parts(self, messages: list[bytes]) -> None:
+    async def _commit_in_parts(self, messages: list[bytes]) -> list[datetime]:
+        """Return the commit time of each message."""
+        commit_times: list[datetime] = []
         for index, commit in enumerate(_split_commits(messages)):
+            truncate_from = self._next_index if self._has_incomplete_write else None
             try:
-                await self._commit_messages(commit, self._next_index if self._has_incomplete_write else None)
+                commit_times += [await self._commit_messages(commit, truncate_from)] * len(commit)
             except BaseException:
                 self._has_incomplete_write |= index > 0
                 raise
+        return commit_times
 
     async def _commit_messages(
         self, messages: list[bytes], truncate_from: int | None, trim_before: int | None = None
-    ) -> None:
+    ) -> datetime:
         result = await self._client.commit(
             self._session_id,
             messages,
             expected_version=self._version,
             truncate_from=truncate_from,
             trim_before=trim_before,
+            metadata=self._owner.encode_metadata() if self._version == 0 else None,
         )
         if self._version == 0:
             self._rewrite_version = result.version
         self._version = result.version
         self._has_incomplete_write = False
+        return result.commit_time
 
-    def _apply_messages(self, messages: list[bytes], first_index: int) -> None:
+    def _apply_messages(self, messages: list[bytes], first_index: int, commit_times: list[datetime]) -> None:
         try:
             for offset, record in _decode_records(messages):
-                self._apply_record(record, first_index + offset)
+                self._apply_record(record, first_index + offset, commit_times[offset])
         except BaseException:
             self._reset_log()
             raise
         self.size += sum(map(len, messages))
         self._next_index = first_index + len(messages)
 
-    def _apply_record(self, record: Record, index: int) -> None:
-        if not self._log.apply_record(record):
+    def _apply_record(self, record: Record, index: int, commit_time: datetime) -> None:
+        self._owner.check_record(record)
+        self._has_owner |= record.pop("owner", None) is not None
+        if not self._log.apply_record(record, commit_time):
             raise ValueError(
                 f"message {index} of session {self._session_id!r} has formatVersion {record.get('formatVersion')} "
                 f"and kind {record.get('kind')}; another SDK version or application wrote it"
@@ -199,15 +234,17 @@ class SessionCache:
         self._sessions = LRUCache[str, ThreadSession](
             max_size, lambda session: min(_EMPTY_SESSION_SIZE + session.size, (max_size + 1) // 2)
         )
+        # A session in use survives its eviction, because a second object for its ID would have an older log.
+        self._live_sessions = WeakValueDictionary[str, ThreadSession]()
 
-    async def use_session(self, session_id: str, operation: Callable[[ThreadSession], Awaitable[_T]]) -> _T:
-        session = self._sessions.get(session_id) or self._create_session(session_id)
-        self._sessions[session_id] = session
+    async def use_session(self, key: str, operation: Callable[[ThreadSession], Awaitable[_T]]) -> _T:
+        session = self._live_sessions.get(key) or self._create_session(key)
+        self._sessions[key] = self._live_sessions[key] = session
         try:
             return await operation(session)
         finally:
             # The assignment updates the size.
-            self._sessions[session_id] = session
+            self._sessions[key] = session
 
 
 def _encode_records(records: list[Record]) -> list[bytes]:

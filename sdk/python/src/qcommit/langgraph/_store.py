@@ -3,7 +3,6 @@
 All of this runs on the background loop.
 """
 
-import itertools
 import re
 import urllib.parse
 from collections.abc import Awaitable, Callable
@@ -19,9 +18,10 @@ from .._process import Process, get_process
 from ._chunks import ChunkEncoder, Record
 from ._guard import Dependency, ThreadGuard
 from ._log import ThreadLog
-from ._session import Change, SessionCache, ThreadSession
+from ._owner import ThreadOwner
+from ._run import GraphRun
+from ._session import LOG_SUFFIX, Change, SessionCache, ThreadSession
 
-_LOG_SUFFIX = "/log"
 # Far more than the threads that one process uses during one step of a run.
 _MAX_GUARD_COUNT = 100_000
 _T = TypeVar("_T")
@@ -30,70 +30,108 @@ _T = TypeVar("_T")
 class ThreadWrite(NamedTuple):
     # The checkpoint that the record stores or belongs to.
     checkpoint_id: str
-    dependencies: list[Dependency]
+    run: GraphRun | None
+    get_dependencies: Callable[[ThreadLog], list[Dependency]]
     encode_record: Change
+    # Describes what else the record needs and the log lacks, if anything.
+    find_missing_history: Callable[[ThreadLog], str | None] | None = None
+
+
+class _Refusal(NamedTuple):
+    reason: str
+    # Another caller may still store what is missing.
+    is_transient: bool = False
 
 
 class ThreadStore:
     def __init__(self, client: AsyncClient, prefix: str, cache_size: int, cipher: CipherProtocol | None) -> None:
         self._client = client
         self._prefix = prefix
-        self._sessions = SessionCache(lambda session_id: ThreadSession(client, session_id, cipher), cache_size)
+        self._sessions = SessionCache(lambda key: ThreadSession(client, ThreadOwner(prefix, key), cipher), cache_size)
         self._guards = LRUCache[str, ThreadGuard](_MAX_GUARD_COUNT)
 
     async def use_session(self, thread_id: str, operation: Callable[[ThreadSession], Awaitable[_T]]) -> _T:
         # A session ID cannot contain a control character.
         escaped_id = re.sub(r"[%\x00-\x1f\x7f-\x9f]", lambda match: urllib.parse.quote(match[0]), thread_id)
-        return await self._sessions.use_session(self._prefix + escaped_id + _LOG_SUFFIX, operation)
+        return await self._sessions.use_session(escaped_id, operation)
 
-    async def read_log(self, thread_id: str) -> ThreadLog:
+    async def read_log(self, thread_id: str, run: GraphRun | None) -> ThreadLog:
         log = await self.use_session(thread_id, ThreadSession.read_log)
         self._get_guard(thread_id).observe_log(log)
+        if run:
+            run.observe_log(log)
         return log
 
-    async def append_record(self, thread_id: str, write: ThreadWrite) -> None:
+    async def append_record(self, thread_id: str, write: ThreadWrite) -> ThreadLog:
         """Raise `HistoryChangedError` if the thread has lost a dependency of `write`."""
         guard = self._get_guard(thread_id)
         previous_checkpoint_count = 0
         # The consecutive attempts in which the thread got no checkpoint.
         idle_attempt_count = 0
-        for attempt_count in itertools.count(1):
-            log, missing = await self._try_append(thread_id, write, guard)
-            if not missing:
-                return
-            dependency = next(filter(guard.is_lost, missing), missing[0])
+        attempt_count = 0
+        while True:
+            attempt_count += 1
+            log, refusal = await self._try_append(thread_id, write, guard, needs_read=attempt_count > 1)
+            if refusal is None:
+                return log
             idle_attempt_count = idle_attempt_count + 1 if log.checkpoint_count == previous_checkpoint_count else 0
             previous_checkpoint_count = log.checkpoint_count
             # The first attempt may have used a stale log.
-            if (attempt_count > 1 and guard.is_lost(dependency)) or idle_attempt_count == MAX_ATTEMPT_COUNT:
-                guard.add_lost_id(write.checkpoint_id)
-                raise HistoryChangedError(
-                    f"thread {thread_id!r} has no checkpoint {dependency.checkpoint_id}; "
-                    "it was deleted or restored to an earlier state during the run"
-                )
+            if (attempt_count > 1 and not refusal.is_transient) or idle_attempt_count == MAX_ATTEMPT_COUNT:
+                if write.run:
+                    write.run.refusal_reason = refusal.reason
+                else:
+                    guard.add_lost_id(write.checkpoint_id)
+                raise HistoryChangedError(f"thread {thread_id!r}: {refusal.reason}")
             await apply_backoff(attempt_count)
-            await self.read_log(thread_id)
 
     async def list_threads(self) -> list[str]:
         names = [session.session_id.removeprefix(self._prefix) async for session in self._client.list_all(self._prefix)]
-        return [urllib.parse.unquote(name.removesuffix(_LOG_SUFFIX)) for name in names if name.endswith(_LOG_SUFFIX)]
+        return [urllib.parse.unquote(name.removesuffix(LOG_SUFFIX)) for name in names if name.endswith(LOG_SUFFIX)]
 
     def _get_guard(self, thread_id: str) -> ThreadGuard:
         return self._guards.setdefault(thread_id, ThreadGuard())
 
     async def _try_append(
-        self, thread_id: str, write: ThreadWrite, guard: ThreadGuard
-    ) -> tuple[ThreadLog, list[Dependency]]:
+        self, thread_id: str, write: ThreadWrite, guard: ThreadGuard, needs_read: bool
+    ) -> tuple[ThreadLog, _Refusal | None]:
         """Append the record unless a dependency is missing. The check and the append are one compare-and-swap."""
-        missing: list[Dependency] = []
+        refusal: _Refusal | None = None
 
         def encode_if_ready(encoder: ChunkEncoder, log: ThreadLog) -> Record | None:
-            missing[:] = guard.find_missing_dependencies(log, write.dependencies)
-            return None if missing else write.encode_record(encoder, log)
+            nonlocal refusal
+            refusal = _find_refusal(log, write, guard)
+            return None if refusal else write.encode_record(encoder, log)
 
-        log = await self.use_session(thread_id, lambda session: session.append_change(encode_if_ready))
+        async def append_change(session: ThreadSession) -> ThreadLog:
+            if needs_read:
+                await session.read_log()
+            return await session.append_change(encode_if_ready)
+
+        log = await self.use_session(thread_id, append_change)
         guard.observe_log(log)
-        return log, missing
+        if write.run:
+            write.run.observe_log(log)
+        return log, refusal
+
+
+def _find_refusal(log: ThreadLog, write: ThreadWrite, guard: ThreadGuard) -> _Refusal | None:
+    run = write.run
+    if run and run.refusal_reason:
+        return _Refusal(run.refusal_reason)
+    missing = guard.find_missing_dependencies(log, write.get_dependencies(log))
+    if run:
+        # A run stores its checkpoints in order, so it does not wait for a parent.
+        lost_id = run.find_lost_id(log) or next((entry.checkpoint_id for entry in missing if entry.is_required), None)
+        missing_id = lost_id
+    else:
+        lost_id = next((entry.checkpoint_id for entry in missing if guard.is_lost(entry)), None)
+        missing_id = lost_id or next((entry.checkpoint_id for entry in missing), None)
+    if missing_id is not None:
+        reason = f"checkpoint {missing_id} is missing; the thread was deleted or restored to an earlier state"
+        return _Refusal(reason, is_transient=lost_id is None)
+    missing_history = write.find_missing_history(log) if write.find_missing_history else None
+    return _Refusal(missing_history) if missing_history else None
 
 
 class StorePool:

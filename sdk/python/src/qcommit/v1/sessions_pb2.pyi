@@ -80,14 +80,16 @@ class CommitResponse(_message.Message):
     def __init__(self, version: _Optional[int] = ..., first_index: _Optional[int] = ..., next_index: _Optional[int] = ..., commit_time: _Optional[int] = ...) -> None: ...
 
 class DeleteRequest(_message.Message):
-    __slots__ = ("session_id", "commit_id", "expected_version")
+    __slots__ = ("session_id", "commit_id", "expected_version", "ignores_appends")
     SESSION_ID_FIELD_NUMBER: _ClassVar[int]
     COMMIT_ID_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_VERSION_FIELD_NUMBER: _ClassVar[int]
+    IGNORES_APPENDS_FIELD_NUMBER: _ClassVar[int]
     session_id: str
     commit_id: str
     expected_version: int
-    def __init__(self, session_id: _Optional[str] = ..., commit_id: _Optional[str] = ..., expected_version: _Optional[int] = ...) -> None: ...
+    ignores_appends: bool
+    def __init__(self, session_id: _Optional[str] = ..., commit_id: _Optional[str] = ..., expected_version: _Optional[int] = ..., ignores_appends: _Optional[bool] = ...) -> None: ...
 
 class DeleteResponse(_message.Message):
     __slots__ = ("deleted",)
@@ -286,7 +288,7 @@ class FlushPartitionResponse(_message.Message):
     def __init__(self, last_hash: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "preceding_commit_ids", "timeout_ms", "age", "commit_v2", "read_v2", "list_partition_v2", "delete_prefix")
+    __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "preceding_commit_ids", "timeout_ms", "age", "commit_v2", "read_v2", "list_partition_v2", "delete_prefix", "token_name")
     ID_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
@@ -301,6 +303,7 @@ class Request(_message.Message):
     READ_V2_FIELD_NUMBER: _ClassVar[int]
     LIST_PARTITION_V2_FIELD_NUMBER: _ClassVar[int]
     DELETE_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_NAME_FIELD_NUMBER: _ClassVar[int]
     id: int
     commit: CommitRequest
     delete: DeleteRequest
@@ -315,7 +318,8 @@ class Request(_message.Message):
     read_v2: ReadRequest
     list_partition_v2: ListPartitionRequest
     delete_prefix: DeletePrefixRequest
-    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., stat: _Optional[_Union[StatRequest, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionRequest, _Mapping]] = ..., preceding_commit_ids: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[_Union[WriteAge, _Mapping]] = ..., commit_v2: _Optional[_Union[CommitRequest, _Mapping]] = ..., read_v2: _Optional[_Union[ReadRequest, _Mapping]] = ..., list_partition_v2: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., delete_prefix: _Optional[_Union[DeletePrefixRequest, _Mapping]] = ...) -> None: ...
+    token_name: str
+    def __init__(self, id: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., stat: _Optional[_Union[StatRequest, _Mapping]] = ..., list_partition: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., flush_partition: _Optional[_Union[FlushPartitionRequest, _Mapping]] = ..., preceding_commit_ids: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[_Union[WriteAge, _Mapping]] = ..., commit_v2: _Optional[_Union[CommitRequest, _Mapping]] = ..., read_v2: _Optional[_Union[ReadRequest, _Mapping]] = ..., list_partition_v2: _Optional[_Union[ListPartitionRequest, _Mapping]] = ..., delete_prefix: _Optional[_Union[DeletePrefixRequest, _Mapping]] = ..., token_name: _Optional[str] = ...) -> None: ...
 
 class WriteAge(_message.Message):
     __slots__ = ("call_ms", "connection_ms")
@@ -326,12 +330,14 @@ class WriteAge(_message.Message):
     def __init__(self, call_ms: _Optional[int] = ..., connection_ms: _Optional[int] = ...) -> None: ...
 
 class RequestBatch(_message.Message):
-    __slots__ = ("requests", "watched_routes")
+    __slots__ = ("requests", "watched_routes", "canceled_ids")
     REQUESTS_FIELD_NUMBER: _ClassVar[int]
     WATCHED_ROUTES_FIELD_NUMBER: _ClassVar[int]
+    CANCELED_IDS_FIELD_NUMBER: _ClassVar[int]
     requests: _containers.RepeatedCompositeFieldContainer[Request]
     watched_routes: Routes
-    def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ..., watched_routes: _Optional[_Union[Routes, _Mapping]] = ...) -> None: ...
+    canceled_ids: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ..., watched_routes: _Optional[_Union[Routes, _Mapping]] = ..., canceled_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Response(_message.Message):
     __slots__ = ("id", "commit", "delete", "read", "stat", "list_partition", "flush_partition", "error", "delete_prefix")
@@ -404,18 +410,20 @@ class GetRoutesRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Route(_message.Message):
-    __slots__ = ("first_hash", "last_hash", "addresses", "leader_address", "is_sender_leading")
+    __slots__ = ("first_hash", "last_hash", "addresses", "leader_address", "is_sender_leading", "fallback_addresses")
     FIRST_HASH_FIELD_NUMBER: _ClassVar[int]
     LAST_HASH_FIELD_NUMBER: _ClassVar[int]
     ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     LEADER_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     IS_SENDER_LEADING_FIELD_NUMBER: _ClassVar[int]
+    FALLBACK_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     first_hash: int
     last_hash: int
     addresses: _containers.RepeatedScalarFieldContainer[str]
     leader_address: str
     is_sender_leading: bool
-    def __init__(self, first_hash: _Optional[int] = ..., last_hash: _Optional[int] = ..., addresses: _Optional[_Iterable[str]] = ..., leader_address: _Optional[str] = ..., is_sender_leading: _Optional[bool] = ...) -> None: ...
+    fallback_addresses: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, first_hash: _Optional[int] = ..., last_hash: _Optional[int] = ..., addresses: _Optional[_Iterable[str]] = ..., leader_address: _Optional[str] = ..., is_sender_leading: _Optional[bool] = ..., fallback_addresses: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Routes(_message.Message):
     __slots__ = ("routes", "has_gateways", "cluster_id", "origin_id")

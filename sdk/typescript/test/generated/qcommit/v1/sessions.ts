@@ -74,7 +74,14 @@ export interface CommitResponse {
 export interface DeleteRequest {
   sessionId: string;
   commitId: string;
-  expectedVersion?: bigint | undefined;
+  expectedVersion?:
+    | bigint
+    | undefined;
+  /**
+   * Set by the node that executes a prefix delete: expected_version also matches a later version, unless the session
+   * was truncated or recreated since. A node of version 0.3.0 ignores it, which only makes the condition stricter.
+   */
+  ignoresAppends: boolean;
 }
 
 export interface DeleteResponse {
@@ -265,7 +272,11 @@ export interface Request {
     | ListPartitionRequest
     | undefined;
   /** Any node executes this operation, whichever partitions it leads. */
-  deletePrefix: DeletePrefixRequest | undefined;
+  deletePrefix:
+    | DeletePrefixRequest
+    | undefined;
+  /** Only from a node: the name of the token whose capacity a forwarded request other than a write takes. */
+  tokenName: string;
 }
 
 /**
@@ -286,7 +297,14 @@ export interface RequestBatch {
    * Only in the framed protocol: routes as the client knows them. The node answers each once, in announced_routes, when
    * it leads the partition of first_hash, or knows of a split or of a replica that the route lacks.
    */
-  watchedRoutes: Routes | undefined;
+  watchedRoutes:
+    | Routes
+    | undefined;
+  /**
+   * IDs of long polls and flushes of earlier batches whose responses the client no longer needs. Each still gets one.
+   * A node up to version 0.3.0 ignores them.
+   */
+  canceledIds: bigint[];
 }
 
 /** Response has either error or the field of the request's operation. */
@@ -357,6 +375,11 @@ export interface Route {
   leaderAddress: string;
   /** Only in announced_routes, instead of leader_address. */
   isSenderLeading: boolean;
+  /**
+   * Only with has_gateways: the partition's other replicas. A client tries them after addresses, and sends them no
+   * watches.
+   */
+  fallbackAddresses: string[];
 }
 
 export interface Routes {
@@ -602,7 +625,7 @@ export const CommitResponse: MessageFns<CommitResponse> = {
 };
 
 function createBaseDeleteRequest(): DeleteRequest {
-  return { sessionId: "", commitId: "", expectedVersion: undefined };
+  return { sessionId: "", commitId: "", expectedVersion: undefined, ignoresAppends: false };
 }
 
 export const DeleteRequest: MessageFns<DeleteRequest> = {
@@ -618,6 +641,9 @@ export const DeleteRequest: MessageFns<DeleteRequest> = {
         throw new globalThis.Error("value provided for field message.expectedVersion of type uint64 too large");
       }
       writer.uint32(24).uint64(message.expectedVersion);
+    }
+    if (message.ignoresAppends !== false) {
+      writer.uint32(32).bool(message.ignoresAppends);
     }
     return writer;
   },
@@ -657,6 +683,14 @@ export const DeleteRequest: MessageFns<DeleteRequest> = {
             }
 
             message.expectedVersion = reader.uint64() as bigint;
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.ignoresAppends = reader.bool();
             continue;
           }
         }
@@ -2105,6 +2139,7 @@ function createBaseRequest(): Request {
     readV2: undefined,
     listPartitionV2: undefined,
     deletePrefix: undefined,
+    tokenName: "",
   };
 }
 
@@ -2154,6 +2189,9 @@ export const Request: MessageFns<Request> = {
     }
     if (message.deletePrefix !== undefined) {
       DeletePrefixRequest.encode(message.deletePrefix, writer.uint32(114).fork()).join();
+    }
+    if (message.tokenName !== "") {
+      writer.uint32(122).string(message.tokenName);
     }
     return writer;
   },
@@ -2283,6 +2321,14 @@ export const Request: MessageFns<Request> = {
             message.deletePrefix = DeletePrefixRequest.decode(reader, reader.uint32());
             continue;
           }
+          case 15: {
+            if (tag !== 122) {
+              break;
+            }
+
+            message.tokenName = reader.string();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -2360,7 +2406,7 @@ export const WriteAge: MessageFns<WriteAge> = {
 };
 
 function createBaseRequestBatch(): RequestBatch {
-  return { requests: [], watchedRoutes: undefined };
+  return { requests: [], watchedRoutes: undefined, canceledIds: [] };
 }
 
 export const RequestBatch: MessageFns<RequestBatch> = {
@@ -2370,6 +2416,16 @@ export const RequestBatch: MessageFns<RequestBatch> = {
     }
     if (message.watchedRoutes !== undefined) {
       Routes.encode(message.watchedRoutes, writer.uint32(26).fork()).join();
+    }
+    if (message.canceledIds.length !== 0) {
+      writer.uint32(34).fork();
+      for (const v of message.canceledIds) {
+        if (BigInt.asUintN(64, v) !== v) {
+          throw new globalThis.Error("a value provided in array field canceledIds of type uint64 is too large");
+        }
+        writer.uint64(v);
+      }
+      writer.join();
     }
     return writer;
   },
@@ -2402,6 +2458,24 @@ export const RequestBatch: MessageFns<RequestBatch> = {
 
             message.watchedRoutes = Routes.decode(reader, reader.uint32());
             continue;
+          }
+          case 4: {
+            if (tag === 32) {
+              message.canceledIds.push(reader.uint64() as bigint);
+
+              continue;
+            }
+
+            if (tag === 34) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.canceledIds.push(reader.uint64() as bigint);
+              }
+
+              continue;
+            }
+
+            break;
           }
         }
         if ((tag & 7) === 4 || tag === 0) {
@@ -2894,7 +2968,14 @@ export const GetRoutesRequest: MessageFns<GetRoutesRequest> = {
 };
 
 function createBaseRoute(): Route {
-  return { firstHash: 0n, lastHash: 0n, addresses: [], leaderAddress: "", isSenderLeading: false };
+  return {
+    firstHash: 0n,
+    lastHash: 0n,
+    addresses: [],
+    leaderAddress: "",
+    isSenderLeading: false,
+    fallbackAddresses: [],
+  };
 }
 
 export const Route: MessageFns<Route> = {
@@ -2919,6 +3000,9 @@ export const Route: MessageFns<Route> = {
     }
     if (message.isSenderLeading !== false) {
       writer.uint32(40).bool(message.isSenderLeading);
+    }
+    for (const v of message.fallbackAddresses) {
+      writer.uint32(50).string(v!);
     }
     return writer;
   },
@@ -2974,6 +3058,14 @@ export const Route: MessageFns<Route> = {
             }
 
             message.isSenderLeading = reader.bool();
+            continue;
+          }
+          case 6: {
+            if (tag !== 50) {
+              break;
+            }
+
+            message.fallbackAddresses.push(reader.string());
             continue;
           }
         }

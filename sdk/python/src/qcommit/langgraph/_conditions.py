@@ -1,0 +1,66 @@
+"""The records that a new checkpoint needs. They are checked within the compare-and-swap that stores it."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any
+
+from langgraph.checkpoint.base import ChannelVersions
+
+from ._guard import Dependency
+from ._log import ThreadLog
+from ._reader import ThreadReader, get_delta_channels, get_enclosing_ids, get_written_channels
+from ._run import GraphRun
+
+
+@dataclass(slots=True)
+class NewCheckpoint:
+    namespace: str
+    checkpoint_id: str
+    parent_id: str | None
+    metadata: Mapping[str, Any]
+    versions: ChannelVersions
+    # The channels whose values an earlier checkpoint has stored.
+    inherited_channels: list[str]
+
+    def has_inherited_values(self, log: ThreadLog) -> bool:
+        return all(self._has_value(log, channel) for channel in self.inherited_channels)
+
+    def get_dependencies(self, log: ThreadLog) -> list[Dependency]:
+        source = self.metadata.get("source")
+        root_id = get_enclosing_ids(self.metadata).get("")
+        dependencies = [Dependency("", root_id)] if self.namespace and root_id is not None else []
+        if self.parent_id is None:
+            return dependencies
+        # A copy has the values and the parent of its original, whose parent `prunedIds` may no longer list.
+        is_copy = source == "fork" and self.inherited_channels and self.has_inherited_values(log)
+        if is_copy and log.is_referenced(self.namespace, self.parent_id):
+            return dependencies
+        updates_state = source == "update" and self.namespace in log.latest_checkpoints
+        is_required = bool(self.inherited_channels or updates_state or get_delta_channels(self.metadata))
+        return [*dependencies, Dependency(self.namespace, self.parent_id, is_required)]
+
+    def find_missing_history(self, reader: ThreadReader, run: GraphRun | None) -> str | None:
+        """Describe what the thread lacks for the checkpoint to be read as it was written, if anything."""
+        log, parent_id = reader.log, self.parent_id
+        if run and run.has_lost_writes(log, (self.namespace, self.checkpoint_id)):
+            return f"pending writes of checkpoint {self.checkpoint_id} were removed during the run"
+        if parent_id is None:
+            return None
+        parent_key = self.namespace, parent_id
+        channels = get_written_channels(self.versions, self.metadata).intersection(get_delta_channels(self.metadata))
+        if rebuilt_channels := [channel for channel in channels if not self._has_value(log, channel)]:
+            parent = log.get_checkpoint(*parent_key)
+            if parent is None or reader.find_truncated_channels(parent, rebuilt_channels):
+                return f"checkpoint {parent_id} was pruned, and the delta channels of its child need it"
+            if run and run.has_lost_writes(log, parent_key):
+                return (
+                    f"pending writes of checkpoint {parent_id} were removed, and its child's delta channels need them"
+                )
+        # LangGraph applies an update to an empty state if it does not find the checkpoint.
+        is_update = self.metadata.get("source") == "update"
+        if is_update and log.is_known(*parent_key) and not reader.find_checkpoint(*parent_key):
+            return f"checkpoint {parent_id} was pruned, and an update of its state needs it"
+        return None
+
+    def _has_value(self, log: ThreadLog, channel: str) -> bool:
+        return log.has_value(self.namespace, channel, self.versions.get(channel))

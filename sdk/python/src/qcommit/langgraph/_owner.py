@@ -1,0 +1,33 @@
+"""With nested prefixes, the threads of two savers can have one session ID. Its first record names the actual one."""
+
+from typing import NamedTuple
+
+from .._errors import InvalidArgumentError
+from ._chunks import Record
+
+METADATA_START = b'{"langgraphPrefixSize":'
+
+
+class ForeignThreadError(InvalidArgumentError):
+    """The session of a thread belongs to a saver with another prefix."""
+
+
+class ThreadOwner(NamedTuple):
+    prefix: str
+    escaped_thread_id: str
+
+    def check_record(self, record: Record) -> None:
+        """Accept a session that was copied to another ID."""
+        match record.get("owner"):
+            case [str(prefix), str(thread_id)] if prefix != self.prefix and prefix + thread_id == "".join(self):
+                raise ForeignThreadError(
+                    f"thread {self.escaped_thread_id!r} of prefix {self.prefix!r} has the session of thread "
+                    f"{thread_id!r} of prefix {prefix!r}; use prefixes that do not start with each other"
+                )
+
+    def encode_metadata(self) -> bytes:
+        """Return the session's metadata. Unlike the first record, it is readable without the object store."""
+        return METADATA_START + b"%d}" % len(self.prefix.encode())
+
+    def mark_records(self, records: list[Record]) -> list[Record]:
+        return [record | {"owner": self} for record in records[:1]] + records[1:]

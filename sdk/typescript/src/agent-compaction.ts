@@ -1,0 +1,51 @@
+// What a compaction of the OpenAI Agents SDK summarizes, and so may replace.
+import { type History, isControl } from "./agent-history.js";
+import type { Message } from "./types.js";
+
+/** The messages that one caller has read or written. */
+export class CompactionSource {
+  /** With a `start`, the earlier messages belong to the source too, and are identified by their position. */
+  constructor(
+    private messages: Message[],
+    private readonly start?: { index: number; rewriteVersion: number },
+  ) {}
+
+  /** Returns a source for the session up to the end of `history`, which keeps only the last item in memory. */
+  static fromLastItem({ messages, indexes, rewriteVersion }: History): CompactionSource {
+    const index = indexes[messages.findLastIndex((message) => !isControl(message))];
+    const copies = messages.filter((_, offset) => indexes[offset] === index).map((message) => Buffer.from(message));
+    return new CompactionSource(copies, index === undefined ? undefined : { index, rewriteVersion });
+  }
+
+  /** Records that the caller has replaced the messages `before` with `after`. */
+  recordWrite(before: Message[], after: Message[]): void {
+    this.messages = subtractMessages(this.messages, subtractMessages(before, after)).concat(
+      subtractMessages(after, before),
+    );
+  }
+
+  /** Returns the messages that others have added to `history`, or undefined if it lacks a message of this source. */
+  findConcurrentMessages({ messages, indexes, rewriteVersion }: History): Buffer[] | undefined {
+    const { start } = this;
+    // A replacement in parts changes the indexes, but not rewriteVersion.
+    if (start && (rewriteVersion !== start.rewriteVersion || !indexes.includes(start.index))) return undefined;
+    const compared = start ? messages.slice(indexes.indexOf(start.index)) : messages;
+    const added = subtractMessages(compared, this.messages);
+    const isIntact = compared.length - added.length === this.messages.length;
+    return isIntact ? added.filter((message) => !isControl(message)) : undefined;
+  }
+}
+
+/** Returns the multiset difference, in the order of `messages`. */
+function subtractMessages<Element extends Message>(messages: Element[], removed: Message[]): Element[] {
+  if (messages.length === 0 || removed.length === 0) return messages;
+  const getKey = (message: Message) => Buffer.from(message).toString("latin1");
+  const counts = new Map<string, number>();
+  for (const key of removed.map(getKey)) counts.set(key, (counts.get(key) ?? 0) + 1);
+  return messages.filter((message) => {
+    const key = getKey(message);
+    const count = counts.get(key) ?? 0;
+    if (count > 0) counts.set(key, count - 1);
+    return count === 0;
+  });
+}

@@ -1,0 +1,70 @@
+// The records that a new checkpoint needs. They are checked within the compare-and-swap that stores it.
+import type { Checkpoint, CheckpointMetadata } from "@langchain/langgraph-checkpoint";
+import { findTruncatedChannel, getDeltaChannels, getWrittenChannels } from "./langgraph-deltas.js";
+import type { Dependency } from "./langgraph-guard.js";
+import type { ThreadLog } from "./langgraph-log.js";
+import { getEnclosingIds, type ThreadReader } from "./langgraph-reader.js";
+import type { GraphRun } from "./langgraph-run.js";
+
+export interface NewCheckpoint {
+  namespace: string;
+  parentId: string | undefined;
+  checkpoint: Checkpoint;
+  metadata: CheckpointMetadata;
+  /** The versions whose values an earlier checkpoint has stored. */
+  inheritedVersions: [channel: string, version: string | number][];
+}
+
+export function hasInheritedValues(log: ThreadLog, { namespace, inheritedVersions }: NewCheckpoint): boolean {
+  return inheritedVersions.every((entry) => log.getValue(namespace, ...entry)?.value);
+}
+
+export function getDependencies(log: ThreadLog, child: NewCheckpoint): Dependency[] {
+  const rootId = getEnclosingIds(child.metadata)[""];
+  const needsRoot = child.namespace !== "" && rootId !== undefined;
+  return [...(needsRoot ? [{ namespace: "", checkpointId: rootId }] : []), ...getParentDependencies(log, child)];
+}
+
+function getParentDependencies(log: ThreadLog, child: NewCheckpoint): Dependency[] {
+  const { namespace, parentId, metadata } = child;
+  if (parentId === undefined) return [];
+  const parentKey = { namespace, checkpointId: parentId };
+  const inheritsValues = child.inheritedVersions.length > 0;
+  // A copy has the values and the parent of its original, whose parent `prunedIds` may no longer list.
+  const isCopy = metadata.source === "fork" && inheritsValues && hasInheritedValues(log, child);
+  if (isCopy && log.isReferenced(parentKey)) return [];
+  const updatesState = metadata.source === "update" && log.latestCheckpoints.has(namespace);
+  return [{ ...parentKey, isRequired: inheritsValues || updatesState || getDeltaChannels(metadata).length > 0 }];
+}
+
+/** Describes what the thread lacks for `child` to be read as it was written, if anything. */
+export async function findMissingHistory(
+  reader: ThreadReader,
+  { namespace, parentId, checkpoint, metadata }: NewCheckpoint,
+  run: GraphRun | undefined,
+): Promise<string | undefined> {
+  const { log } = reader;
+  const deltaChannels = getDeltaChannels(metadata);
+  if (run?.hasLostWrites(log, { namespace, checkpointId: checkpoint.id })) {
+    return `pending writes of checkpoint ${checkpoint.id} were removed during the run`;
+  }
+  if (parentId === undefined) return undefined;
+  const parentKey = { namespace, checkpointId: parentId };
+  const rebuiltChannels = getWrittenChannels(checkpoint, metadata).filter(
+    (name) => deltaChannels.includes(name) && !log.getValue(namespace, name, checkpoint.channel_versions[name] ?? ""),
+  );
+  if (rebuiltChannels.length > 0) {
+    const parent = log.getCheckpoint(namespace, parentId);
+    if (!parent || (await findTruncatedChannel(reader, parent, rebuiltChannels)) !== undefined) {
+      return `checkpoint ${parentId} was pruned, and the delta channels of its child need it`;
+    }
+    if (run?.hasLostWrites(log, parentKey)) {
+      return `pending writes of checkpoint ${parentId} were removed, and the delta channels of its child need them`;
+    }
+  }
+  // LangGraph applies an update to an empty state if it does not find the checkpoint.
+  if (metadata.source === "update" && log.isKnown(parentKey) && !(await reader.findCheckpoint(namespace, parentId))) {
+    return `checkpoint ${parentId} was pruned, and an update of its state needs it`;
+  }
+  return undefined;
+}

@@ -1,0 +1,49 @@
+// Orders the checkpoints of overlapping runs by their creation, without comparing the clocks of two workers.
+//
+// LangGraph stores the checkpoints of a stopped run in the background, so they can follow those of the next run.
+import { randomBytes } from "node:crypto";
+import type { CheckpointKey, CheckpointOrder, ThreadLog } from "./langgraph-log.js";
+
+const clockId = randomBytes(6).toString("base64url");
+const uuidEpoch = Date.UTC(1582, 9, 15);
+
+/** Returns the Unix time in milliseconds of a version 6 UUID, or undefined for another ID. */
+function parseLocalTime(checkpointId: string): number | undefined {
+  const digits = /^([\da-f]{8})-([\da-f]{4})-6([\da-f]{3})-/.exec(checkpointId)?.slice(1).join("");
+  return digits === undefined ? undefined : uuidEpoch + Number(BigInt(`0x${digits}`) / 10_000n);
+}
+
+/** The position of one run among the others of its thread. */
+export class RunOrder {
+  /** Undefined before the first read, and outside a run. */
+  #generation: number | undefined;
+  /** An upper bound of the leader's clock less the local one, for the checkpoints created before `localTime`. */
+  #clockBound: { offset: number; localTime: number } | undefined;
+
+  observeLog(log: ThreadLog): void {
+    this.#generation ??= log.nextGeneration;
+  }
+
+  /** Keeps one slow commit from changing the order of a backlog of checkpoints. */
+  observeCommit(log: ThreadLog, { namespace, checkpointId }: CheckpointKey): void {
+    const creationTime = log.getCheckpoint(namespace, checkpointId)?.creationTime;
+    const localTime = parseLocalTime(checkpointId);
+    if (creationTime === undefined || localTime === undefined) return;
+    this.#clockBound = { offset: creationTime - localTime, localTime: Date.now() };
+  }
+
+  createFields(log: ThreadLog, key: CheckpointKey, parentId: string | undefined, isAborted: boolean): CheckpointOrder {
+    const fields: CheckpointOrder = { generation: this.#generation ?? log.nextGeneration, clockId };
+    const [localTime, bound] = [parseLocalTime(key.checkpointId), this.#clockBound];
+    if (localTime !== undefined) {
+      fields.age = Math.max(0, Date.now() - localTime);
+      if (bound && localTime < bound.localTime) fields.creationTime = localTime + bound.offset;
+    }
+    const latest = log.latestCheckpoints.get(key.namespace);
+    if (!latest || [parentId, key.checkpointId].includes(latest.checkpointId)) return fields;
+    if ((latest.generation ?? 0) < (this.#generation ?? Infinity)) return fields;
+    if (!isAborted && latest.clockId !== clockId) fields.concurrentId = latest.checkpointId;
+    else if (isAborted || latest.checkpointId > key.checkpointId) fields.successorId = latest.checkpointId;
+    return fields;
+  }
+}

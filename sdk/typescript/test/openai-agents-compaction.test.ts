@@ -1,0 +1,187 @@
+// Changes by other workers between a run's read and its compaction.
+import { randomUUID } from "node:crypto";
+import {
+  Agent,
+  type AgentInputItem,
+  type AgentOutputItem,
+  type Model,
+  RunContext,
+  Runner,
+  RunState,
+  tool,
+  Usage,
+  user,
+} from "@openai/agents";
+import { assistantMessage } from "@openai/agents/testing";
+import { describe, expect, test } from "vitest";
+import { HistoryChangedError } from "../src/index.js";
+import { QcommitSession } from "../src/openai-agents.js";
+import { useCluster } from "./cluster.js";
+
+const cluster = useCluster();
+const summary = { type: "compaction", encrypted_content: "summary" } satisfies AgentInputItem;
+const reply = expect.objectContaining({ role: "assistant" }) as unknown;
+
+async function createSessions() {
+  const sessionId = randomUUID();
+  const session = new QcommitSession(cluster.client, sessionId);
+  await session.addItems([user("secret"), user("thanks")]);
+  return { session, otherSession: new QcommitSession(cluster.client, sessionId) };
+}
+
+/** Runs one turn, whose model awaits `beforeResponse` and then compacts the history. */
+async function runTurn(session: QcommitSession, stream: boolean, beforeResponse?: () => unknown, context?: RunContext) {
+  const output = [summary, assistantMessage("reply")];
+  const model: Model = {
+    async getResponse() {
+      await beforeResponse?.();
+      return { usage: new Usage(), output };
+    },
+    async *getStreamedResponse() {
+      await beforeResponse?.();
+      const usage = { inputTokens: 0, outputTokens: 0, totalTokens: 0 };
+      yield { type: "response_done", response: { id: "response", usage, output } };
+    },
+  };
+  const [runner, agent] = [new Runner({ tracingDisabled: true }), new Agent({ name: "assistant", model })];
+  if (stream) return (await runner.run(agent, "question", { session, context, stream })).completed;
+  await runner.run(agent, "question", { session, context });
+}
+
+test.each([false, true])("refuses a run's summary of a deleted history, with stream %s", async (stream) => {
+  const { session, otherSession } = await createSessions();
+  const run = runTurn(session, stream, () => otherSession.clearSession().then(() => session.getItems()));
+  await expect(run).rejects.toThrow(HistoryChangedError);
+  expect(await otherSession.getItems()).not.toContainEqual(summary);
+});
+
+test.each([false, true])("keeps an item that the model did not receive, with stream %s", async (stream) => {
+  const { session, otherSession } = await createSessions();
+  await runTurn(session, stream, async () => {
+    await otherSession.addItems([user("thanks")]);
+    await session.addItems([user("cancel")]);
+  });
+  expect(await otherSession.getItems()).toEqual([summary, user("thanks"), user("cancel"), reply]);
+});
+
+test("compacts the history of the current run of a reused RunContext", async () => {
+  const [{ session, otherSession }, context] = [await createSessions(), new RunContext()];
+  await runTurn(session, false, undefined, context);
+  await otherSession.replaceItems([user("new")]);
+  await runTurn(session, false, () => otherSession.addItems([user("cancel")]), context);
+  expect(await otherSession.getItems()).toEqual([summary, user("cancel"), reply]);
+});
+
+test("refuses the summary of a deleted history although the new one ends with an equal item", async () => {
+  const { session, otherSession } = await createSessions();
+  await session.getItems();
+  await otherSession.clearSession();
+  await otherSession.addItems([user("new"), user("thanks")]);
+  await expect(session.replaceHistoryWithCompaction([summary])).rejects.toThrow(HistoryChangedError);
+});
+
+const runner = new Runner({ tracingDisabled: true });
+const createCall = (name: string) =>
+  ({ type: "function_call", callId: `call-${name}`, name, arguments: '{"input":""}' }) satisfies AgentInputItem;
+
+/** Returns an agent whose model awaits `beforeFirstResponse`, and returns one of `outputs` for each call. */
+function createAgent(outputs: AgentOutputItem[][], tools: Agent["tools"] = [], beforeFirstResponse?: () => unknown) {
+  let responseCount = 0;
+  const model: Model = {
+    async getResponse() {
+      if (responseCount === 0) await beforeFirstResponse?.();
+      return { usage: new Usage(), output: outputs[responseCount++] ?? [] };
+    },
+    getStreamedResponse() {
+      throw new Error("the model has no streamed response");
+    },
+  };
+  return new Agent({ name: "assistant", model, tools });
+}
+
+async function runWithApproval(sessionId: string, beforePause?: () => unknown, duringPause?: () => unknown) {
+  const parameters = { type: "object" as const, properties: {}, required: [], additionalProperties: false as const };
+  const tools = ["pay", "search"].map((name) =>
+    tool({ name, description: name, parameters, needsApproval: name === "pay", execute: () => "done" }),
+  );
+  const outputs = [
+    [createCall("pay"), createCall("search")],
+    [summary, assistantMessage("reply")],
+  ];
+  const agent = createAgent(outputs, tools, beforePause);
+  const result = await runner.run(agent, "question", { session: new QcommitSession(cluster.client, sessionId) });
+  await duringPause?.();
+  const state = await RunState.fromString(agent, result.state.toString());
+  for (const interruption of state.getInterruptions()) state.approve(interruption);
+  await runner.run(agent, state, { session: new QcommitSession(cluster.client, sessionId) });
+}
+
+class ContextlessSession extends QcommitSession {
+  override getItems(limit?: number) {
+    return super.getItems(limit);
+  }
+}
+
+class CopyingSession extends QcommitSession {
+  override async getItems(limit?: number) {
+    return structuredClone(await super.getItems(limit));
+  }
+}
+
+describe.each<[string, (sessionId: string, changeSession: () => unknown) => Promise<unknown>]>([
+  ["a resumed run", (sessionId, change) => runWithApproval(sessionId, undefined, change)],
+  ["a subclass", (sessionId, change) => runTurn(new ContextlessSession(cluster.client, sessionId), true, change)],
+  ["a copying subclass", (sessionId, change) => runTurn(new CopyingSession(cluster.client, sessionId), false, change)],
+  [
+    "a run with a nested run",
+    (sessionId, change) => {
+      const session = new QcommitSession(cluster.client, sessionId);
+      const options = { toolName: "nested", toolDescription: "nested", runOptions: { session } };
+      const tools = [createAgent([[assistantMessage("nested reply")]]).asTool(options)];
+      const agent = createAgent([[createCall("nested")], [summary, assistantMessage("reply")]], tools, change);
+      return runner.run(agent, "question", { session });
+    },
+  ],
+])("the compaction of %s", (_, runCompaction) => {
+  test("fails after a deletion", async () => {
+    const { session } = await createSessions();
+    const run = runCompaction(await session.getSessionId(), () => session.clearSession());
+    await expect(run).rejects.toThrow(HistoryChangedError);
+    expect(await session.getItems()).not.toContainEqual(summary);
+  });
+
+  test("keeps another worker's item", async () => {
+    const { session } = await createSessions();
+    await runCompaction(await session.getSessionId(), () => session.addItems([user("cancel")]));
+    expect((await session.getItems()).slice(0, 2)).toEqual([summary, user("cancel")]);
+  });
+});
+
+test.each([false, true])("omits the summary after a change before a run's pause, with deletion %s", async (deletes) => {
+  const { session } = await createSessions();
+  await runWithApproval(await session.getSessionId(), async () => {
+    if (deletes) await session.clearSession();
+    await session.addItems([user("cancel")]);
+  });
+  const items = await session.getItems();
+  expect(items).toEqual(expect.arrayContaining([user("cancel"), reply]));
+  expect(items).not.toContainEqual(summary);
+});
+
+test("compacts with a reused RunContext after clearSession", async () => {
+  const [{ session }, context] = [await createSessions(), new RunContext()];
+  await runner.run(createAgent([[assistantMessage("reply")]]), "question", { session, context });
+  await session.clearSession();
+  await runTurn(session, false, undefined, context);
+  expect(await session.getItems()).toEqual([summary, reply]);
+});
+
+test("compacts after a rejected approval", async () => {
+  const { session } = await createSessions();
+  const tools = [createAgent([]).asTool({ toolName: "pay", toolDescription: "pay", needsApproval: true })];
+  const agent = createAgent([[createCall("pay")], [summary, assistantMessage("reply")]], tools);
+  const { state } = await runner.run(agent, "question", { session });
+  for (const interruption of state.getInterruptions()) state.reject(interruption);
+  await runner.run(agent, state, { session });
+  expect(await session.getItems()).toEqual([summary, reply]);
+});
