@@ -9,7 +9,7 @@ LINKER_FLAGS = -X github.com/qcommit/qcommit/internal/platform/buildinfo.linkedR
 PROCESS_PACKAGES = ./test/audit ./test/e2e ./test/scale
 UNIT_PACKAGES = $(filter-out $(PROCESS_PACKAGES),$(shell go list -e ./... | sed 's|^github.com/qcommit/qcommit|.|'))
 
-.PHONY: build build-test demo test test-portable race lint generate
+.PHONY: build build-test demo test test-portable race known-bugs lint generate
 
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags "$(LINKER_FLAGS)" -o bin/qcommit ./cmd/qcommit
@@ -41,6 +41,10 @@ race:
 	go build -race -tags faults -o bin/qcommit-race ./cmd/qcommit
 	QCOMMIT_TEST_BINARY=$(CURDIR)/bin/qcommit-race go test -race -timeout 40m -count 1 \
 		-parallel $$((($$(nproc) + 2) / 3)) ./test/e2e
+
+# The scripts of the README's known issues, which are expected to fail.
+known-bugs: build build-test
+	test/knownbugs/run
 
 lint: $(TOOLS)/golangci-lint
 	@unformatted=$$(gofmt -l $$(git ls-files '*.go')); \

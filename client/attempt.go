@@ -44,7 +44,7 @@ func (call *call) fillRequest(request *pb.Request, now time.Time) {
 	*request = pb.Request{
 		Id: call.attempt.id, Commit: call.request.Commit, Delete: call.request.Delete, Read: call.request.Read,
 		Stat: call.request.Stat, ListPartition: call.request.ListPartition, FlushPartition: call.request.FlushPartition,
-		DeletePrefix:       call.request.DeletePrefix,
+		DeletePrefix: call.request.DeletePrefix, TokenName: call.request.TokenName,
 		PrecedingCommitIds: call.attempt.precedingCommitIDs, TimeoutMs: getMillisecondsUntil(call.deadline, now),
 	}
 	if wait := call.getWaitDuration(); wait > 0 {
@@ -56,8 +56,10 @@ func (call *call) fillRequest(request *pb.Request, now time.Time) {
 		if !call.isOutcomeUnknown {
 			call.firstSendTime = cmp.Or(backend.GetFirstSendTime(call.ctx), now)
 		}
+		// The monotonic clock omits a suspension of the machine. Round(0) selects the wall clock.
+		callAge := max(now.Sub(call.firstSendTime), now.Round(0).Sub(call.firstSendTime))
 		request.Age = &pb.WriteAge{
-			CallMs:       uint64(now.Sub(call.firstSendTime).Milliseconds()),
+			CallMs:       uint64(callAge.Milliseconds()),
 			ConnectionMs: uint64(now.Sub(call.attempt.stream.connection.startTime).Milliseconds()),
 		}
 	}
@@ -91,6 +93,11 @@ func (call *call) abandonAttemptLocked() {
 	call.endAttemptLocked()
 	if call.attempt.isSent && call.isWrite() {
 		call.isOutcomeUnknown = true
+	}
+	isLongCall := call.getWaitDuration() > 0 || call.request.FlushPartition != nil
+	if s := call.attempt.stream; call.attempt.isSent && isLongCall && s.failure == nil {
+		s.canceledIDs = append(s.canceledIDs, call.attempt.id)
+		notify(s.hasWork)
 	}
 }
 

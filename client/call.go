@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -84,6 +85,9 @@ func (call *call) getWaitDuration() time.Duration {
 // execute submits call and waits for its result.
 func (c *Client) execute(ctx context.Context, call *call) (*pb.Response, error) {
 	call.done = make(chan struct{})
+	if !call.isWrite() {
+		call.request.TokenName = backend.GetTokenName(ctx)
+	}
 	if err := c.submit(ctx, call); err != nil {
 		return nil, err
 	}
@@ -104,8 +108,8 @@ func (c *Client) submit(ctx context.Context, call *call) error {
 	call.ctx, call.startTime = ctx, time.Now()
 	deadline, hasDeadline := ctx.Deadline()
 	if !hasDeadline {
-		forwardedTimeout := time.Duration(call.request.TimeoutMs) * time.Millisecond
-		deadline = call.startTime.Add(cmp.Or(forwardedTimeout, c.options.Timeout+call.getWaitDuration()))
+		forwardedTimeout, wait := time.Duration(call.request.TimeoutMs)*time.Millisecond, call.getWaitDuration()
+		deadline = call.startTime.Add(cmp.Or(forwardedTimeout, min(c.options.Timeout, math.MaxInt64-wait)+wait))
 	}
 	call.deadline = deadline
 	if err := c.capacity.acquireWeight(ctx, call); err != nil {

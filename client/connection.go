@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -48,5 +49,24 @@ func (c *connection) receiveBatch(batch *pb.ResponseBatch) error {
 	if err == nil && batch.Error != nil {
 		return batch.Error
 	}
+	for _, response := range batch.Responses {
+		clipByteFields(response)
+	}
 	return err
+}
+
+// clipByteFields removes the spare capacity of every bytes field. All fields of a batch share the buffer of its frame,
+// so an append to one would overwrite the others.
+func clipByteFields(response *pb.Response) {
+	for _, values := range [...][][]byte{response.Read.GetMessages(), response.Read.GetPayloads()} {
+		for index, value := range values {
+			values[index] = slices.Clip(value)
+		}
+	}
+	if response.Stat != nil {
+		response.Stat.Metadata = slices.Clip(response.Stat.Metadata)
+	}
+	for _, session := range response.ListPartition.GetSessions() {
+		session.Metadata = slices.Clip(session.Metadata)
+	}
 }

@@ -17,7 +17,8 @@ type (
 // atomic. Without a deadline in ctx, the client's timeout applies to each page of 1,000 sessions.
 //
 // The response has the counts of all pages. It also accompanies ErrOutcomeUnknown, which is the only error once
-// a session may have been deleted: a request with its Cursor then continues the same operation.
+// a session may have been deleted: a request with its Cursor then continues the same operation, and counts all
+// skipped sessions.
 func (c *Client) DeletePrefix(ctx context.Context, request *DeletePrefixRequest) (*DeletePrefixResponse, error) {
 	// A dry run fixes the operation's start before any session is deleted, so that every request can be retried.
 	page, err := c.deletePrefixPage(ctx, request.Prefix, request.Cursor, true)
@@ -25,20 +26,25 @@ func (c *Client) DeletePrefix(ctx context.Context, request *DeletePrefixRequest)
 		return nil, err
 	}
 	total := &DeletePrefixResponse{StartCursor: page.StartCursor, Cursor: page.StartCursor}
-	for total.Cursor != "" {
-		page, err = c.deletePrefixPage(ctx, request.Prefix, total.Cursor, request.DryRun)
+	for cursor := total.Cursor; cursor != ""; cursor = page.Cursor {
+		// A continuation starts at the first page with a skipped session, so that its result has the whole count.
+		if total.SkippedCount == 0 {
+			total.Cursor = cursor
+		}
+		page, err = c.deletePrefixPage(ctx, request.Prefix, cursor, request.DryRun)
 		if err != nil && request.DryRun {
 			return nil, err
 		} else if err != nil {
 			details := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 				"the prefix delete is incomplete after at least %d sessions: %v", total.DeletedCount, err)
+			total.SkippedCount = 0
 			return total, &requestError{details: details, cause: ctx.Err()}
 		}
 		total.MatchedCount += page.MatchedCount
 		total.DeletedCount += page.DeletedCount
 		total.SkippedCount += page.SkippedCount
-		total.Cursor = page.Cursor
 	}
+	total.Cursor = ""
 	return total, nil
 }
 

@@ -128,5 +128,6 @@ func (call *call) isConclusive(details *Error) bool {
 	if details.Code == pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT {
 		return expectedVersion > 0 && (details.CurrentVersion > expectedVersion || details.CurrentVersion == 0)
 	}
-	return details.Code == pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED
+	// Without IsExpired, the refusal lasts only until the other request leaves the deduplication window.
+	return details.Code == pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED && details.IsExpired
 }

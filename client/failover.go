@@ -35,8 +35,9 @@ func (c *Client) failOverLocked(call *call, reason *Error) {
 
 // selectNextReplica returns the addresses in turn. It returns failedAddress only if there is no other.
 func (p *partition) selectNextReplica(failedAddress string) (address string) {
-	for range p.addresses {
-		address = p.addresses[p.nextReplicaIndex%len(p.addresses)]
+	addresses := slices.Concat(p.addresses, p.fallbackAddresses)
+	for range addresses {
+		address = addresses[p.nextReplicaIndex%len(addresses)]
 		p.nextReplicaIndex++
 		if address != failedAddress {
 			break

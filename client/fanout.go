@@ -107,7 +107,12 @@ func (c *Client) List(ctx context.Context, request *ListRequest) (*ListResponse,
 	limit := int(cmp.Or(request.Limit, backend.DefaultListLimit))
 	response := &ListResponse{Cursor: request.Cursor}
 	for {
-		round, err := c.listAfter(ctx, request, response.Cursor, limit-len(response.Sessions))
+		round, err := c.listAfter(ctx, request, response.Cursor, limit-len(response.Sessions), 0)
+		isRecent := request.Order == OrderRecent
+		if err == nil && isRecent && round.lastKey != "" && len(round.sessions) < limit {
+			// A page by recency is one round, because a session that changes between two would be in neither.
+			round, err = c.listAfter(ctx, request, response.Cursor, limit, limit)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -115,7 +120,7 @@ func (c *Client) List(ctx context.Context, request *ListRequest) (*ListResponse,
 		if len(response.Sessions) > limit {
 			response.Sessions, response.Cursor = response.Sessions[:limit], getSortKey(response.Sessions[limit-1])
 		}
-		if len(response.Sessions) == limit || round.lastKey == "" || round.isShort {
+		if len(response.Sessions) == limit || round.lastKey == "" || round.isShort || isRecent {
 			return response, nil
 		}
 	}
@@ -146,9 +151,9 @@ func (r *listRound) addPage(page *pb.ListPartitionResponse, hashes hashRange) {
 	}
 }
 
-// listAfter chooses the round's lastKey for about expectedCount sessions.
+// listAfter chooses the round's lastKey for about expectedCount sessions. It asks each partition for at least minLimit.
 func (c *Client) listAfter(
-	ctx context.Context, list *ListRequest, afterKey string, expectedCount int,
+	ctx context.Context, list *ListRequest, afterKey string, expectedCount, minLimit int,
 ) (round listRound, err error) {
 	var mutex sync.Mutex // guards round
 	err = c.visitPartitions(ctx, func(ctx context.Context, hashes hashRange) (uint64, error) {
@@ -157,7 +162,7 @@ func (c *Client) listAfter(
 		request := &pb.ListPartitionRequest{
 			FirstHash: hashes.first, Prefix: list.Prefix, Order: list.Order,
 			AfterSessionId: afterKey, AcceptsShortPage: true,
-			Limit: min(uint32(share+4*math.Sqrt(share))+8, uint32(expectedCount)),
+			Limit: uint32(min(max(int(share+4*math.Sqrt(share))+8, minLimit), expectedCount)),
 		}
 		response, err := c.execute(ctx, &call{
 			request: pb.Request{ListPartition: request}, hash: hashes.first, class: reads,

@@ -10,7 +10,8 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// leaderSearchTimeout bounds a forwarded request's wait for a leader. The original client then tries other gateways.
+// leaderSearchTimeout bounds a forwarded request's wait for a connected leader, as does half of its timeout. The
+// original client then tries other gateways.
 const leaderSearchTimeout = time.Second
 
 // Forwarder is the part of a gateway node that sends other clients' requests to the leaders. Applications use Client.
@@ -55,7 +56,7 @@ func newForwardedWrite(request *pb.Request) (*call, error) {
 	if deletion := request.Delete; deletion != nil {
 		return newDeleteCall(&DeleteRequest{
 			SessionId: strings.Clone(deletion.SessionId), CommitId: strings.Clone(deletion.CommitId),
-			ExpectedVersion: deletion.ExpectedVersion,
+			ExpectedVersion: deletion.ExpectedVersion, IgnoresAppends: deletion.IgnoresAppends,
 		})
 	}
 	commit := request.Commit
@@ -99,7 +100,11 @@ func (f *Forwarder) Close() { f.client.Close() }
 func (c *Client) isQueuedBySession(call *call) bool { return call.isWrite() && !c.isForwarder }
 
 func (c *Client) isLeaderSearchExpired(call *call, now time.Time) bool {
-	return c.isForwarder && call.state == callWaiting && now.Sub(call.startTime) > leaderSearchTimeout
+	if !c.isForwarder {
+		return false
+	}
+	isSearching := call.state == callWaiting || call.state == callInFlight && call.attempt.stream.connection == nil
+	return isSearching && now.Sub(call.startTime) > min(leaderSearchTimeout, call.deadline.Sub(call.startTime)/2)
 }
 
 // failForwardedCallLocked passes on a leader's error without its route, so that the client keeps its gateways.

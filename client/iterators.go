@@ -12,6 +12,7 @@ import (
 // form one contiguous history: otherwise the iteration ends with ErrHistoryChanged. The page after a
 // large one is requested before that is returned.
 func (c *Client) ReadPages(ctx context.Context, request *ReadRequest) iter.Seq2[*ReadResponse, error] {
+	request = request.CloneVT() // Each iteration then advances its own copy of this one.
 	return func(yield func(*ReadResponse, error) bool) {
 		reader := pageReader{Position: readcursor.Position{Request: request.CloneVT()}, client: c, mayPrefetch: true}
 		if lastCount := request.GetLastCount(); lastCount > 0 && (request.Limit == 0 || lastCount < request.Limit) {

@@ -204,10 +204,6 @@ func (c *Client) executeRead(
 
 func decodePage(sessionID string, page *ReadResponse) (_ *ReadResponse, err error) {
 	if len(page.GetPayloads()) == 0 {
-		// The messages share the buffer of their frame, so an append to one must not reach the next.
-		for index, message := range page.GetMessages() {
-			page.Messages[index] = slices.Clip(message)
-		}
 		return page, nil
 	}
 	page.Messages, err = payload.DecodeAll(page.Payloads)

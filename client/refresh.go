@@ -27,14 +27,15 @@ func (i clusterIdentity) isForeign(routes *pb.Routes) bool {
 // Connect fetches the partition map, and fails within 3 s if no endpoint supplies it. It is
 // optional: requests fetch the map themselves, and keep trying until their deadline.
 func (c *Client) Connect(ctx context.Context) error {
-	routes, failure := c.dialer.fetchRoutes(ctx, c.getCluster(), nil)
+	cluster := c.getCluster()
+	routes, failure := c.dialer.fetchRoutes(ctx, cluster, nil)
 	if failure != nil {
 		return &requestError{details: failure, cause: ctx.Err()}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.recordRefreshLocked()
-	c.applyMapLocked(routes)
+	c.applyMapLocked(routes, cluster)
 	return nil
 }
 
@@ -62,20 +63,25 @@ func (c *Client) refreshRoutesLocked(now time.Time, minInterval time.Duration) {
 		}
 	}
 	c.goroutines.Go(func() {
-		routes, failure := c.dialer.fetchRoutes(c.lifetime, c.getCluster(), discovered)
+		cluster := c.getCluster()
+		routes, failure := c.dialer.fetchRoutes(c.lifetime, cluster, discovered)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.isRefreshing = false
 		c.recordRefreshLocked()
 		if failure == nil {
-			c.applyMapLocked(routes)
+			c.applyMapLocked(routes, cluster)
 		} else {
 			c.handleRefreshFailureLocked(failure)
 		}
 	})
 }
 
-func (c *Client) applyMapLocked(routes *pb.Routes) {
+// applyMapLocked applies routes, which fetchRoutes has returned for checkedCluster.
+func (c *Client) applyMapLocked(routes *pb.Routes, checkedCluster clusterIdentity) {
+	if c.cluster != checkedCluster && c.cluster.isForeign(routes) {
+		return // A concurrent fetch has bound the client to another cluster.
+	}
 	c.hasGateways = routes.HasGateways
 	var obsoleteStreams []*stream
 	if c.cluster.isForeign(routes) {

@@ -58,7 +58,9 @@ func (c *Client) handleErrorLocked(call *call, details *Error) {
 	if details.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && call.isWrite() {
 		call.isOutcomeUnknown = true
 	}
-	if details.Code == pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER && isBackpressure(call.queue.lastError) {
+	// A commit would be refused like its predecessor. A node with a full buffer still admits a delete.
+	if details.Code == pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER && call.request.Commit != nil &&
+		isBackpressure(call.queue.lastError) {
 		details = call.queue.lastError
 	}
 	switch {

@@ -15,6 +15,8 @@ type partition struct {
 	// The bounds are inclusive.
 	firstHash, lastHash uint64
 	addresses           []string
+	// fallbackAddresses has the replicas, if addresses has gateways.
+	fallbackAddresses []string
 	// leader receives the partition's requests. It is empty before the first route.
 	leader string
 	// isLeaderGuessed is set from a failure until a response or an announcement.
@@ -76,6 +78,9 @@ func (c *Client) applyRoutesLocked(routes ...*pb.Route) {
 		}
 		for _, target := range c.partitions.findPartitions(route.FirstHash, route.LastHash) {
 			target.addresses = route.Addresses
+			if len(route.FallbackAddresses) > 0 { // An announcement has none.
+				target.fallbackAddresses = route.FallbackAddresses
+			}
 			if target.leader == "" {
 				target.leader, target.lastError = cmp.Or(route.LeaderAddress, route.Addresses[0]), nil
 				target.sendAllowance = unlimited

@@ -54,6 +54,8 @@ type stream struct {
 	// unsentIDs may name attempts that have ended.
 	unsentIDs     []uint64
 	inFlightCount int
+	// canceledIDs is the unsent RequestBatch.CanceledIds.
+	canceledIDs []uint64
 	// unansweredBytes includes abandoned attempts, which may still be in the socket's buffer.
 	unansweredBytes int
 	// targetCount is the length of unsentIDs that ends the sender's wait for a larger batch.
@@ -172,7 +174,7 @@ func (s *stream) tryStartInlineSendLocked() bool {
 // fillBatchLocked moves unsent attempts into batch, whose Requests it reuses, and reports whether to send it.
 func (c *Client) fillBatchLocked(s *stream, batch *pb.RequestBatch) bool {
 	requests := batch.Requests[:0]
-	batch.Requests, batch.WatchedRoutes = requests, nil
+	batch.Requests, batch.WatchedRoutes, batch.CanceledIds = requests, nil, nil
 	if s.isPingDue {
 		s.isPingDue = false
 		notify(s.hasWork)
@@ -181,6 +183,7 @@ func (c *Client) fillBatchLocked(s *stream, batch *pb.RequestBatch) bool {
 	if len(s.unsentWatches) > 0 {
 		batch.WatchedRoutes, s.unsentWatches = &pb.Routes{Routes: s.unsentWatches, HasGateways: c.hasGateways}, nil
 	}
+	batch.CanceledIds, s.canceledIDs = s.canceledIDs, nil
 	takenCount, size, now := 0, 0, time.Now()
 	for ; takenCount < len(s.unsentIDs) && len(requests) < maxBatchCount && size < maxBatchSize; takenCount++ {
 		call := c.pending.findAttempt(s.unsentIDs[takenCount])
@@ -201,7 +204,7 @@ func (c *Client) fillBatchLocked(s *stream, batch *pb.RequestBatch) bool {
 		notify(s.hasWork)
 	}
 	batch.Requests = requests
-	return len(requests) > 0 || batch.WatchedRoutes != nil
+	return len(requests) > 0 || batch.WatchedRoutes != nil || len(batch.CanceledIds) > 0
 }
 
 // failStreamLocked closes s and retries its attempts in submission order.

@@ -43,6 +43,7 @@ func (c *Client) ResumeWatch(
 func (c *Client) watchPages(
 	ctx context.Context, request *ReadRequest, rewriteVersion uint64, cursor string,
 ) iter.Seq2[*ReadResponse, error] {
+	request = request.CloneVT() // Each iteration then advances its own copy of this one.
 	return func(yield func(*ReadResponse, error) bool) {
 		position := readcursor.Position{Request: request.CloneVT(), RewriteVersion: rewriteVersion}
 		refusal := position.ApplyCursor(cursor)

@@ -94,3 +94,16 @@ func TestEveryEmptyArgumentExceptAMessageIsRefused(t *testing.T) {
 		t.Errorf("an empty message is refused: %v", err)
 	}
 }
+
+func TestEveryIntegerFlagIsDecimal(t *testing.T) {
+	runForEachFlag(t, func(t *testing.T, path []string, flag *pflag.Flag) {
+		if !strings.HasPrefix(strings.TrimPrefix(flag.Value.Type(), "u"), "int") {
+			return
+		}
+		command, err := parseCommandLine(t, path, "--"+flag.Name+"=0100")
+		if actual := strings.Trim(command.Flag(flag.Name).Value.String(), "[]"); err != nil || actual != "100" {
+			t.Errorf("value = %s, error = %v; expected 100", actual, err)
+		}
+		checkRefusal(t, "not a decimal integer", path, "--"+flag.Name+"=0x10")
+	})
+}

@@ -34,6 +34,7 @@ func newBackupRestoreCommand() *cobra.Command {
 				source, target objstore.Store, copyOptions backup.CopyOptions, progress *backup.Progress,
 			) (backup.Summary, error) {
 				options := backup.RestoreOptions{CopyOptions: copyOptions, AllowsDamage: allowsDamage}
+				options.ReportWarning = func(warning string) { fmt.Fprintln(command.ErrOrStderr(), warning) }
 				summary, err := backup.RestoreCluster(command.Context(), source, target, backupID, options, progress)
 				if err == nil && !isDrill && !flags.isWorker {
 					recordRestore(command, source, summary.ID)
@@ -52,7 +53,7 @@ func newBackupRestoreCommand() *cobra.Command {
 	registerBackupID(command, &backupID)
 	flags.registerCopy(command, "`URL` of an empty prefix, the store of the new cluster")
 	command.Flags().BoolVar(&allowsDamage, "allow-missing-data", false, "finish even if objects are damaged")
-	command.Flags().BoolVar(&isDrill, "drill", false, "the original cluster stays in use; write nothing to --from")
+	command.Flags().BoolVar(&isDrill, "drill", false, "the original cluster stays in use; leave no note in --from")
 	return command
 }
 
@@ -97,20 +98,6 @@ delete it first, or restore it under another ID with --add-prefix. The same two 
 	return command
 }
 
-// sessionFilter passes on the lines of sessionID, or all lines if that is empty.
-type sessionFilter struct {
-	exporter.Output
-	sessionID string
-}
-
-// WriteLines implements exporter.Output.
-func (f sessionFilter) WriteLines(sessionID string, lines []byte) error {
-	if f.sessionID != "" && sessionID != f.sessionID {
-		return nil
-	}
-	return f.Output.WriteLines(sessionID, lines)
-}
-
 func (f *restoreSessionsFlags) run(command *cobra.Command) error {
 	if (f.sessionID == "") == (f.prefix == "") {
 		return errors.New("expected either --session or --prefix; usage: " + command.UseLine())
@@ -119,6 +106,12 @@ func (f *restoreSessionsFlags) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	releaseLease, err := backup.AcquireRestoreLease(command.Context(), repository, f.backupID,
+		func(warning string) { fmt.Fprintln(command.ErrOrStderr(), warning) })
+	if err != nil {
+		return err
+	}
+	defer releaseLease()
 	view, summary, err := openBackup(command, repository, f.backupID)
 	if err != nil {
 		return err
@@ -128,7 +121,7 @@ func (f *restoreSessionsFlags) run(command *cobra.Command) error {
 	describeProgress := func() string {
 		return fmt.Sprintf("%d sessions created, %d messages restored, %d already stored or since trimmed",
 			progress.CreatedSessionCount.Load(), progress.ImportedMessageCount.Load(),
-			progress.ExistingMessageCount.Load())
+			progress.ExistingMessageCount.Load()+progress.TrimmedMessageCount.Load())
 	}
 	stopProgress := startProgress(command.ErrOrStderr(), describeProgress)
 	err = f.withClient(func(cluster *client.Client) error { return f.copySessions(command, view, cluster, &progress) })
@@ -145,7 +138,7 @@ func (f *restoreSessionsFlags) run(command *cobra.Command) error {
 	return f.printResult(command, map[string]any{
 		"created_session_count":  progress.CreatedSessionCount.Load(),
 		"restored_message_count": progress.ImportedMessageCount.Load(),
-		"existing_message_count": progress.ExistingMessageCount.Load(),
+		"existing_message_count": progress.ExistingMessageCount.Load() + progress.TrimmedMessageCount.Load(),
 	}, "%s", describeProgress())
 }
 
@@ -159,8 +152,8 @@ func (f *restoreSessionsFlags) copySessions(
 	exportResult := make(chan error, 1)
 	go func() {
 		output := exporter.NewStreamOutput(writer)
-		err := exporter.Export(ctx, view, sessionFilter{output, f.sessionID}, exporter.Options{
-			Prefix: cmp.Or(f.sessionID, f.prefix), Progress: &exporter.Progress{},
+		err := exporter.Export(ctx, view, output, exporter.Options{
+			Prefix: cmp.Or(f.sessionID, f.prefix), IsExactID: f.sessionID != "", Progress: &exporter.Progress{},
 			OnSkip: func(sessionID string, damage error) { printSkippedSession(errorOutput, sessionID, damage) },
 		})
 		exportResult <- errors.Join(err, output.Close(), writer.Close())

@@ -2,10 +2,8 @@ package main
 
 import (
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/api/messagetext"
@@ -58,11 +56,6 @@ func getOptionalUint64(command *cobra.Command, name string) *uint64 {
 
 // reduceGarbageCollection suits a command that streams data through a small heap.
 func reduceGarbageCollection() { goruntime.ApplyPolicy(goruntime.Policy{BallastSize: 64 << 20}) }
-
-func isTerminalStream(stream any) bool {
-	file, isFile := stream.(*os.File)
-	return isFile && term.IsTerminal(int(file.Fd()))
-}
 
 func formatUnixMicroseconds(microseconds int64) string {
 	return string(messagetext.AppendTime(nil, microseconds))

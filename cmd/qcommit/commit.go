@@ -98,7 +98,7 @@ func (f *commitFlags) loadMessages(command *cobra.Command, arguments []string) (
 		}
 		messages = append(messages, message)
 	}
-	if len(arguments) == 0 && !f.isEmpty && (f.file != "" || !isTerminalStream(command.InOrStdin())) {
+	if len(arguments) == 0 && !f.isEmpty && (f.file != "" || !cli.IsTerminal(command.InOrStdin())) {
 		messages, err = f.readMessages(command)
 	}
 	if err == nil && len(messages) == 0 && !f.isEmpty {

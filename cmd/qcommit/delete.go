@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 )
 
 func init() { commandConstructors = append(commandConstructors, newDeleteCommand) }
@@ -82,7 +83,7 @@ func (f *deleteFlags) deletePrefix(command *cobra.Command, cluster *client.Clien
 	switch {
 	case f.isDryRun && !f.isJSON:
 		return f.printMatchingSessions(command, cluster)
-	case !f.isDryRun && !f.isConfirmed && isTerminalStream(command.InOrStdin()):
+	case !f.isDryRun && !f.isConfirmed && cli.IsTerminal(command.InOrStdin()):
 		request.Cursor, err = f.confirmPrefix(command, cluster)
 		if err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/statusview"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/transfer/backup"
 	"github.com/qcommit/qcommit/internal/transfer/exporter"
 )
 
@@ -69,6 +70,10 @@ func (f *exportFlags) run(command *cobra.Command) error {
 	if err := f.validateFlags(command); err != nil {
 		return err
 	}
+	cursor, err := f.parseResumeToken()
+	if err != nil {
+		return err
+	}
 	store, err := f.openStore(command)
 	if err != nil {
 		return err
@@ -76,6 +81,7 @@ func (f *exportFlags) run(command *cobra.Command) error {
 	errorOutput := command.ErrOrStderr()
 	options := exporter.Options{
 		Prefix: f.prefix, ForcesBase64: encoding == messagetext.Base64, Progress: &exporter.Progress{}, Shard: f.shard,
+		Cursor: cursor, BackupID: f.backupID,
 		OnSkip:     func(sessionID string, damage error) { printSkippedSession(errorOutput, sessionID, damage) },
 		OnOutdated: func(sessionID string) { printOutdatedSession(errorOutput, sessionID) },
 	}
@@ -85,13 +91,20 @@ func (f *exportFlags) run(command *cobra.Command) error {
 	return f.runSnapshot(command, store, options)
 }
 
-func (f *exportFlags) runSnapshot(command *cobra.Command, store objstore.Store, options exporter.Options) (err error) {
+// parseResumeToken returns nil without --resume. It replaces "latest" in f.backupID by the token's backup.
+func (f *exportFlags) parseResumeToken() (cursor *bucket.ExportCursor, err error) {
 	if f.resumeToken != "" {
-		options.Cursor, err = bucket.ParseExportCursor(f.resumeToken)
-		if err != nil {
-			return fmt.Errorf("--resume: %w", err)
+		if cursor, err = bucket.ParseExportCursor(f.resumeToken); err != nil {
+			return nil, fmt.Errorf("--resume: %w", err)
+		}
+		if f.backupID == backup.LatestID && cursor.Source.BackupID != "" {
+			f.backupID = cursor.Source.BackupID
 		}
 	}
+	return cursor, nil
+}
+
+func (f *exportFlags) runSnapshot(command *cobra.Command, store objstore.Store, options exporter.Options) (err error) {
 	var output interface {
 		exporter.Output
 		io.Closer

@@ -74,9 +74,9 @@ func (f *exportFlags) runFeed(command *cobra.Command, store objstore.Store, opti
 		defer startProgress(command.ErrOrStderr(), describeProgress)()
 		return feed.ExportChanges(ctx)
 	}
-	err = exportChanges()
+	err = feed.CheckPublication(ctx)
 	if err == nil {
-		err = feed.CheckPublication(ctx)
+		err = exportChanges()
 	}
 	for f.feed.follows && err == nil {
 		err = sched.Sleep(ctx, runtime, f.feed.pollInterval)

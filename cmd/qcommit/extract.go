@@ -8,14 +8,17 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/partition/extract"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/transfer/exporter"
 )
@@ -25,12 +28,21 @@ func init() { commandConstructors = append(commandConstructors, newExtractComman
 // extractionCacheSize is divided among the logs of an extraction.
 const extractionCacheSize = 768 << 20
 
+// setAsideLogName matches the directory of a log that a node has given up. It can be older than the bucket.
+var setAsideLogName = regexp.MustCompile(`-wal-[0-9a-f]{16}`)
+
 // extraction is one run of the command.
 type extraction struct {
 	allowsSingleReplica bool
+	storeFlags
 
-	output      *exporter.StreamOutput
-	errorOutput io.Writer
+	// store is nil without --store.
+	store objstore.Store
+	// withholdsRemovals is true if only the bucket could show that a removal is unflushed.
+	withholdsRemovals   bool
+	skippedSessionCount int
+	output              *exporter.StreamOutput
+	errorOutput         io.Writer
 	// closers run in reverse order at the end.
 	closers                                 []func() error
 	sessionCount, commitCount, removalCount int
@@ -46,9 +58,13 @@ func newExtractCommand() *cobra.Command {
 Each DIRECTORY is a node's data directory or a WAL directory, or a copy of one. A partition needs two of
 its three replicas, because one alone can be outdated. "qcommit import" removes nothing, so each session
 with an unflushed delete, trim, truncation or replacement of metadata is listed on standard error, as a JSON
-line with the range of flushed messages that remain.`,
-		Example: "  qcommit extract old/node-0 old/node-1 > unflushed.jsonl\n  qcommit import unflushed.jsonl",
-		Args:    withUsageHint(cobra.MinimumNArgs(1)),
+line with the range of flushed messages that remain.
+
+With --store, a session is skipped if repeating its changes would undo later ones in the bucket. The removals
+in a log that a node has set aside (*-wal-*) are listed only with --store.`,
+		Example: "  qcommit extract --store s3://bucket/prefix old/node-0 old/node-1 > unflushed.jsonl\n" +
+			"  qcommit import --continue-sessions unflushed.jsonl",
+		Args: withUsageHint(cobra.MinimumNArgs(1)),
 		RunE: func(command *cobra.Command, paths []string) error {
 			e.output, e.errorOutput = exporter.NewStreamOutput(command.OutOrStdout()), command.ErrOrStderr()
 			e.closers = append(e.closers, e.output.Close)
@@ -60,7 +76,8 @@ line with the range of flushed messages that remain.`,
 		},
 	}
 	command.Flags().BoolVar(&e.allowsSingleReplica, "allow-single-replica", false,
-		"also extract partitions with one replica, which can lack commits and hold deleted messages")
+		"also extract partitions with one replica or with damage, which can lack commits and hold deleted messages")
+	e.register(command)
 	return command
 }
 
@@ -92,7 +109,7 @@ func (e *extraction) findDataDirectory(path string) (string, error) {
 	return parent, os.Symlink(path, filepath.Join(parent, "wal"))
 }
 
-func (e *extraction) openLog(path string, cacheSize int64) (*logstore.Store, error) {
+func (e *extraction) openLog(path string, cacheSize int64) (*logstore.ReadOnlyStore, error) {
 	path, err := e.findDataDirectory(path)
 	if err != nil {
 		return nil, err
@@ -101,19 +118,37 @@ func (e *extraction) openLog(path string, cacheSize int64) (*logstore.Store, err
 	if err != nil {
 		return nil, err
 	}
-	log, err := logstore.Open(logstore.Options{FS: directory, Runtime: sched.NewSystemRuntime(), CacheSize: cacheSize})
+	log, err := logstore.OpenReadOnly(logstore.Options{
+		FS: directory.GetReadOnlyFS(), Runtime: sched.NewSystemRuntime(), CacheSize: cacheSize,
+	})
 	if err == nil {
 		e.closers = append(e.closers, log.Close)
 	}
 	return log, err
 }
 
-func (e *extraction) extractDirectories(ctx context.Context, paths []string) error {
-	var logs []*logstore.Store
+func (e *extraction) extractDirectories(ctx context.Context, paths []string) (err error) {
+	if e.storeURL != "" {
+		if e.store, err = objstore.Open(ctx, e.storeURL, objstore.Options{}); err != nil {
+			return err
+		}
+	}
+	var logs []*logstore.ReadOnlyStore
 	for _, path := range paths {
 		log, err := e.openLog(path, extractionCacheSize/int64(len(paths)))
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
+		}
+		if log.LostRecordCount > 0 {
+			fmt.Fprintf(e.errorOutput, "%s has lost %d records, and does not count as a replica\n",
+				path, log.LostRecordCount)
+		}
+		absolutePath, err := filepath.Abs(path)
+		if err != nil {
+			return err
+		}
+		if e.store == nil && setAsideLogName.MatchString(filepath.Base(absolutePath)) {
+			e.withholdsRemovals = true
 		}
 		logs = append(logs, log)
 	}
@@ -123,9 +158,13 @@ func (e *extraction) extractDirectories(ctx context.Context, paths []string) err
 	}
 	skippedCount := 0
 	for _, stored := range ranges {
-		if stored.ReplicaCount == 0 || stored.ReplicaCount == 1 && !e.allowsSingleReplica {
+		if stored.DamagedEntryCount > 0 {
+			fmt.Fprintf(e.errorOutput, "the hashes %v have %d log entries that are damaged in every directory\n",
+				stored.HashRange, stored.DamagedEntryCount)
+		}
+		if !stored.HasLog() || !stored.IsComplete() && !e.allowsSingleReplica {
 			skippedCount++
-			fmt.Fprintf(e.errorOutput, "skipped the hashes %v: %d of 3 replicas found\n",
+			fmt.Fprintf(e.errorOutput, "skipped the hashes %v: %d of 3 replicas found that are current voters\n",
 				stored.HashRange, stored.ReplicaCount)
 		} else if err := e.extractRange(ctx, stored); err != nil {
 			return err
@@ -134,14 +173,46 @@ func (e *extraction) extractDirectories(ctx context.Context, paths []string) err
 	fmt.Fprintf(e.errorOutput, "extracted %d commits; %d of %d changed sessions have removals\n",
 		e.commitCount, e.removalCount, e.sessionCount)
 	if skippedCount > 0 {
-		return fmt.Errorf("%d hash ranges were skipped; add more directories, or pass --allow-single-replica",
+		err = fmt.Errorf("%d hash ranges were skipped; add more directories, or pass --allow-single-replica",
 			skippedCount)
 	}
-	return nil
+	if e.skippedSessionCount > 0 {
+		err = errors.Join(err, fmt.Errorf("%d sessions were skipped", e.skippedSessionCount))
+	}
+	if e.withholdsRemovals && e.removalCount > 0 {
+		err = errors.Join(err, errors.New("the removals were not listed, because a log that was set aside can be "+
+			"older than the bucket; repeat the command with --store before any import"))
+	}
+	return err
+}
+
+// skipConflicts returns the sessions whose changes undo nothing in the bucket.
+func (e *extraction) skipConflicts(
+	ctx context.Context, hashRange format.HashRange, sessions []*extract.Session,
+) ([]*extract.Session, error) {
+	sessionIDs := make([]string, len(sessions))
+	for index, session := range sessions {
+		sessionIDs[index] = session.ID
+	}
+	heads, err := bucket.ReadHeads(ctx, sched.NewSystemRuntime(), e.store, hashRange, sessionIDs)
+	if err != nil {
+		return nil, fmt.Errorf("compare the hashes %v with --store: %w", hashRange, err)
+	}
+	return slices.DeleteFunc(sessions, func(session *extract.Session) bool {
+		conflict := session.DescribeConflict(heads[session.ID])
+		if conflict != "" {
+			e.skippedSessionCount++
+			fmt.Fprintf(e.errorOutput, "skipped session %q: %s\n", session.ID, conflict)
+		}
+		return conflict != ""
+	}), nil
 }
 
 func (e *extraction) extractRange(ctx context.Context, stored extract.StoredRange) error {
 	sessions, err := stored.ExtractSessions()
+	if err == nil && e.store != nil {
+		sessions, err = e.skipConflicts(ctx, stored.HashRange, sessions)
+	}
 	if err != nil {
 		return err
 	}
@@ -149,8 +220,12 @@ func (e *extraction) extractRange(ctx context.Context, stored extract.StoredRang
 		e.sessionCount++
 		err := session.ReadCommits(func(commit format.Commit) error {
 			e.commitCount++
-			return exporter.WriteCommit(e.output, session.ID, commit)
+			return exporter.WriteCommit(e.output, session.ID, session.Head.FirstIndex, commit)
 		})
+		if errors.Is(err, logstore.ErrCorrupt) {
+			e.skippedSessionCount++
+			_, err = fmt.Fprintf(e.errorOutput, "skipped the rest of session %q: %v\n", session.ID, err)
+		}
 		if err = errors.Join(err, e.reportRemoval(session), ctx.Err()); err != nil {
 			return fmt.Errorf("session %q: %w", session.ID, err)
 		}
@@ -163,6 +238,9 @@ func (e *extraction) reportRemoval(session *extract.Session) error {
 		return nil
 	}
 	e.removalCount++
+	if e.withholdsRemovals {
+		return nil
+	}
 	removal := map[string]any{"session_id": session.ID, "is_deleted": session.Head.IsDeleted}
 	if !session.Head.IsDeleted {
 		removal["truncate_from"] = session.KeptEndIndex

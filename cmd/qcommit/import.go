@@ -109,6 +109,9 @@ func describeImport(progress *importer.Progress, sourceCount int) string {
 	text := fmt.Sprintf("%d of %d files, %.1f MB read: %d messages imported, %d already stored, %d sessions created",
 		progress.FileCount.Load(), sourceCount, float64(progress.ReadBytes.Load())/1e6,
 		progress.ImportedMessageCount.Load(), progress.ExistingMessageCount.Load(), progress.CreatedSessionCount.Load())
+	if count := progress.TrimmedMessageCount.Load(); count > 0 {
+		text += fmt.Sprintf(", %d messages not stored because their sessions are trimmed", count)
+	}
 	if count := progress.SkippedFileCount.Load(); count > 0 {
 		text += fmt.Sprintf(", %d files skipped", count)
 	}
@@ -148,6 +151,7 @@ func (f *importFlags) printSummary(command *cobra.Command, sourceCount int, plan
 		"error_count":            progress.ErrorCount.Load(),
 		"imported_message_count": progress.ImportedMessageCount.Load(),
 		"existing_message_count": progress.ExistingMessageCount.Load(),
+		"trimmed_message_count":  progress.TrimmedMessageCount.Load(),
 		"created_session_count":  progress.CreatedSessionCount.Load(),
 		"skipped_file_count":     progress.SkippedFileCount.Load(),
 		"skipped_record_count":   progress.SkippedRecordCount.Load(),

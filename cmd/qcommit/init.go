@@ -64,10 +64,12 @@ func newInitCommand() *cobra.Command {
 		"start from the data in the bucket after the loss of all disks")
 	command.Flags().BoolVar(&request.Force, "force", false,
 		"fence the store's previous cluster even if its nodes are running or do not answer")
+	command.Flags().BoolVar(&request.IsStoreCopy, "store-is-copy", false,
+		"the store is a copy, so nodes of its previous cluster that cannot read their own store may keep running")
 	command.Flags().BoolVar(&request.AllowMissingData, "allow-missing-data", false,
 		"restore even if objects are missing or damaged; their messages are unreadable")
 	command.Flags().BoolVar(&request.DiscardUnpublished, "discard-unpublished", false,
-		"restore even if a flush did not finish or its manifest is lost; its changes are deleted")
+		"restore even if a flush without a manifest is incomplete; its changes are deleted")
 	command.Flags().BoolVar(&request.IsStoreNew, "new-store", false,
 		"for qcommit dev: no other cluster knows the store")
 	command.Flags().Lookup("new-store").Hidden = true

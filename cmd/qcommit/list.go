@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/messagetext"
 )
@@ -48,7 +49,7 @@ func (f *listFlags) run(command *cobra.Command, cluster *client.Client) error {
 	if err != nil {
 		return err
 	}
-	isTerminal := isTerminalStream(command.OutOrStdout())
+	isTerminal := cli.IsTerminal(command.OutOrStdout())
 	// The writer keeps its first error for Flush.
 	writer := bufio.NewWriter(command.OutOrStdout())
 	request := &client.ListRequest{Prefix: f.prefix, Cursor: f.cursor, Order: order}
@@ -67,7 +68,7 @@ func (f *listFlags) run(command *cobra.Command, cluster *client.Client) error {
 			if f.isJSON {
 				fmt.Fprintf(writer, `%s{"session_id":%s,"version":%d,"update_time":%q%s}`,
 					separator, quoteJSON(session.SessionId), session.Version, updateTime,
-					messagetext.AppendMetadataMember(nil, session.Metadata))
+					cli.EscapeJSON(command.OutOrStdout(), messagetext.AppendMetadataMember(nil, session.Metadata)))
 				separator = ","
 			} else {
 				fmt.Fprintf(writer, "%s\t%d\t%s%s\n", session.SessionId, session.Version, updateTime,

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +15,9 @@ import (
 	"github.com/qcommit/qcommit/internal/node"
 	"github.com/qcommit/qcommit/internal/node/daemon"
 )
+
+// logDrainTimeout bounds the wait of an exiting node for the reader of its log.
+const logDrainTimeout = 5 * time.Second
 
 func init() { commandConstructors = append(commandConstructors, newNodeCommand) }
 
@@ -34,7 +39,14 @@ func newNodeCommand() *cobra.Command {
 			if err := level.UnmarshalText([]byte(logLevel)); err != nil {
 				return fmt.Errorf("--log-level is %q, expected debug, info, warn or error", logLevel)
 			}
-			options.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+			signal.Ignore(syscall.SIGPIPE) // The reader of standard error may exit.
+			logQueue := daemon.StartLogQueue(os.Stderr)
+			defer func() {
+				if !logQueue.Drain(logDrainTimeout) && err != nil {
+					os.Exit(1) // Printing err would block, and the node would never be restarted.
+				}
+			}()
+			options.Logger = slog.New(slog.NewJSONHandler(logQueue, &slog.HandlerOptions{Level: level}))
 			options.Security, err = security.load(options.ListenAddress, options.HTTPListenAddress)
 			if err != nil {
 				return err

@@ -90,7 +90,7 @@ func (f *readFlags) run(command *cobra.Command, cluster *client.Client, sessionI
 }
 
 func (f *readFlags) printLines(output io.Writer, page *client.ReadResponse) error {
-	isTerminal, writer := isTerminalStream(output), bufio.NewWriterSize(output, 64<<10)
+	isTerminal, writer := cli.IsTerminal(output), bufio.NewWriterSize(output, 64<<10)
 	defer writer.Flush()
 	for offset, message := range page.Messages {
 		if f.hasCommitTimes {

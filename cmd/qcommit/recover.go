@@ -26,7 +26,7 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Resume partitions that have lost two replicas, or whose disks are older than the bucket",
 		Long: "Declare the disks of the named nodes (addresses or IDs) permanently lost, " +
 			"and resume each group that has no\n" +
-			"quorum without them from its surviving replica. Without --force, only report what would happen.\n\n" +
+			"quorum without them from its newest surviving log. Without --force, only report what would happen.\n\n" +
 			recoverWarning + "\n\nWith --from-bucket: suspend writes, flush, and restart all nodes except the\n" +
 			"named ones as a new cluster with the content of the bucket.\n\n" + fromBucketWarning,
 		Example: "  qcommit recover --endpoints 10.0.0.1:7400 10.0.0.2:7400 10.0.0.3:7400 --force",
@@ -77,7 +77,6 @@ func printRecovery(output io.Writer, response *pb.RecoverResponse) {
 				group.Name, group.LastIndex, group.SurvivorAddress)
 		}
 	}
-	if len(response.Groups) > 0 {
-		fmt.Fprintln(output, recoverWarning)
-	}
+	// Voters that have waited for a named node continue without it, although their group is not listed.
+	fmt.Fprintln(output, recoverWarning)
 }

@@ -22,6 +22,7 @@ Each node keeps a log that has any as abandoned-wal-*, which qcommit status name
 func recoverFromBucket(command *cobra.Command, flags *clientFlags, request *pb.RecoverRequest) error {
 	ctx, progress := command.Context(), command.ErrOrStderr()
 	called, response := flags.connectionFlags, &pb.RecoverResponse{Addresses: flags.endpoints}
+	response.LostAddresses = request.LostNodes
 	// No endpoint is a member if all nodes have found their disks old, or after an interruption.
 	member, err := findMemberEndpoint(ctx, called)
 	if member != "" {
@@ -42,6 +43,7 @@ func recoverFromBucket(command *cobra.Command, flags *clientFlags, request *pb.R
 	}
 	restore := &pb.InitializeRequest{
 		Addresses: response.Addresses, Restore: true, AllowMissingData: request.AllowMissingData,
+		LostAddresses: response.LostAddresses,
 		// Every leader has published its manifest, and the nodes keep the logs of the other partitions.
 		DiscardUnpublished: true,
 	}
@@ -50,7 +52,12 @@ func recoverFromBucket(command *cobra.Command, flags *clientFlags, request *pb.R
 		restored, err = callAdmin(ctx, &called, pb.AdminClient.Initialize, restore)
 	}
 	if err != nil {
-		return fmt.Errorf("%w; to finish, run qcommit init --restore --endpoints %s", err, addresses)
+		arguments := append([]string{"--endpoints", addresses}, response.LostAddresses...)
+		if request.AllowMissingData {
+			arguments = append(arguments, "--allow-missing-data")
+		}
+		return fmt.Errorf("the nodes have left their cluster, and init --restore failed: %w; to finish, run "+
+			"qcommit recover --from-bucket --force %s", err, strings.Join(arguments, " "))
 	}
 	printInitWarnings(command, restored)
 	return flags.printMessage(command.OutOrStdout(), restored, func() {

@@ -25,6 +25,7 @@ func (f *retryingStoreFlags) register(command *cobra.Command) {
 	command.Flags().StringVar(&f.backupID, "backup", "", "read the backup with this `ID`, or latest, from --store")
 }
 
+// openStore replaces "latest" in f.backupID by the ID of that backup.
 func (f *retryingStoreFlags) openStore(command *cobra.Command) (objstore.Store, error) {
 	store, err := f.openRetryingStore(command, "store", f.storeURL)
 	if err != nil {
@@ -32,7 +33,8 @@ func (f *retryingStoreFlags) openStore(command *cobra.Command) (objstore.Store, 
 	} else if f.backupID == "" {
 		return store, nil
 	}
-	view, _, err := openBackup(command, store, f.backupID)
+	view, summary, err := openBackup(command, store, f.backupID)
+	f.backupID = summary.ID
 	return view, err
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/api/messagetext"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -145,7 +146,7 @@ func (f *settingsSetFlags) countExpiredSessions(
 
 // promptForConfirmation returns false without a prompt unless the input is a terminal.
 func promptForConfirmation(command *cobra.Command) bool {
-	if !isTerminalStream(command.InOrStdin()) {
+	if !cli.IsTerminal(command.InOrStdin()) {
 		return false
 	}
 	fmt.Fprint(command.ErrOrStderr(), "Type yes to continue: ")

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/cmd/internal/cli"
 )
 
 func init() { commandConstructors = append(commandConstructors, newStatCommand) }
@@ -33,7 +34,7 @@ func newStatCommand() *cobra.Command {
 				return flags.printResult(command, result,
 					"version      %d\nfirst_index  %d\nnext_index   %d\nupdate_time  %s\nflushed      %t%s",
 					head.Version, head.FirstIndex, head.NextIndex, updateTime, head.Flushed,
-					formatMetadata("\nmetadata     ", head.Metadata, isTerminalStream(command.OutOrStdout())))
+					formatMetadata("\nmetadata     ", head.Metadata, cli.IsTerminal(command.OutOrStdout())))
 			})
 		},
 	}

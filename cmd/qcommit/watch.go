@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -48,7 +49,14 @@ func (f *watchFlags) watchSession(command *cobra.Command, cluster *client.Client
 	if err != nil {
 		return err
 	}
-	for page, err := range cluster.WatchFromCursor(ctx, f.newRequest(command, sessionID), cursor) {
+	request := f.newRequest(command, sessionID)
+	if cursor == "" && f.cursorPath != "" && request.GetFromIndex() == 0 {
+		cursor, err = f.saveStartCursor(ctx, cluster, request)
+		if err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	for page, err := range cluster.WatchFromCursor(ctx, request, cursor) {
 		switch {
 		case err != nil && ctx.Err() != nil:
 			return nil // A signal is the normal end of a watch.
@@ -62,10 +70,25 @@ func (f *watchFlags) watchSession(command *cobra.Command, cluster *client.Client
 			return err
 		}
 		if err := f.saveCursor(client.FormatCursor(sessionID, page)); err != nil {
-			return fmt.Errorf("save --cursor-file: %w", err)
+			return err
 		}
 	}
 	return nil
+}
+
+// saveStartCursor saves and returns the position before the first message of request, so that a later run does not
+// apply --last-count again.
+func (f *watchFlags) saveStartCursor(
+	ctx context.Context, cluster *client.Client, request *client.ReadRequest,
+) (string, error) {
+	page, err := cluster.Read(ctx,
+		&client.ReadRequest{SessionId: request.SessionId, LastCount: request.LastCount, Limit: 1})
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return "", err
+	}
+	cursor := client.FormatCursor(request.SessionId,
+		&client.ReadResponse{RewriteVersion: page.GetRewriteVersion(), NextIndex: page.GetFirstIndex()})
+	return cursor, f.saveCursor(cursor)
 }
 
 func (f *watchFlags) loadCursor() (string, error) {
@@ -84,5 +107,8 @@ func (f *watchFlags) saveCursor(cursor string) error {
 		return nil
 	}
 	directory := disk.NewUnlockedFS(filepath.Dir(f.cursorPath))
-	return disk.WriteFileAtomically(directory, filepath.Base(f.cursorPath), []byte(cursor+"\n"))
+	if err := disk.WriteFileAtomically(directory, filepath.Base(f.cursorPath), []byte(cursor+"\n")); err != nil {
+		return fmt.Errorf("save --cursor-file: %w", err)
+	}
+	return nil
 }

@@ -41,8 +41,8 @@ const (
 	minimumRetryDelay = 5 * time.Millisecond
 	maximumRetryDelay = 250 * time.Millisecond
 
-	// A session holds at most sessionShare of the limit. A client that holds heavyClientShare of the
-	// limit is refused heavyClientMargin before the others.
+	// From throttleFill on, a session grows to at most sessionShare of the limit. A client that holds
+	// heavyClientShare of the limit is refused heavyClientMargin before the others.
 	sessionShare      = 0.25
 	heavyClientShare  = 0.125
 	heavyClientMargin = 0.01
@@ -125,7 +125,7 @@ func (c *Controller) ChargeOverhead(size int64) {
 
 // getMaxFill returns the fill at which nothing is admitted.
 func (c *Controller) getMaxFill(now time.Duration) float64 {
-	if _, isKnown := c.drain.getRate(now); isKnown {
+	if now < c.drain.stallTime {
 		return 1
 	}
 	return StalledFill
@@ -145,7 +145,7 @@ func (c *Controller) Admit(
 	fill, clientBytes := max(c.fill, quorumFill), c.clients.getBytes(clientKey)
 	maxFill := c.getMaxFill(now)
 	if fill >= maxFill ||
-		sessionBytes > 0 && float64(sessionBytes+size) > sessionShare*c.limit ||
+		fill >= throttleFill && sessionBytes > 0 && float64(sessionBytes+size) > sessionShare*c.limit ||
 		fill >= maxFill-heavyClientMargin && clientBytes >= heavyClientShare*c.limit {
 		return maximumRetryDelay, false
 	}

@@ -255,8 +255,9 @@ func TestSessionAndQuorumLimits(t *testing.T) {
 		quorumFill         float64
 		expected           bool
 	}{
-		{"session under its share", 100, 900, 0, true},
-		{"session over its share", 101, 900, 0, false},
+		{"session under its share", 100, 900, 0.5, true},
+		{"session over its share", 101, 900, 0.5, false},
+		{"session over its share below the throttling fill", 101, 900, 0.4, true},
 		{"first commit larger than the share", 2000, 0, 0, true},
 		{"follower almost full", 100, 0, 0.9, true},
 		{"follower full", 100, 0, 1, false},

@@ -13,6 +13,9 @@ var (
 	ErrWaitTooLong = errors.New("the backlog is too long for the timeout")
 )
 
+// totalBacklogFactor times maxBacklogSize bounds the backlogs of all tokens of a Queue together.
+const totalBacklogFactor = 6
+
 // Key names the owners of a request, from the widest to the narrowest.
 type Key struct {
 	Token string
@@ -78,7 +81,8 @@ type Waiter[T any] struct {
 //     predicts the execution time, which counts for at most one quarter.
 //  5. A backlog is bounded by maxBacklogSize for each token. While a group refuses a third of its requests, its
 //     backlog is also bounded by what it serves in half of a request's timeout. A bound applies to the clients that
-//     have at least an equal part of it, and twice maxBacklogSize to all.
+//     have at least an equal part of it, and twice maxBacklogSize to all. Both shrink so that a token gets at most
+//     half of what the others leave of the total, and at least one request.
 type Queue[T any] struct {
 	capacity, maxBacklogSize int
 	root                     owner
@@ -131,11 +135,34 @@ func (q *Queue[T]) Release(grant Grant) {
 	}
 }
 
+// CanMove reports whether grant is in the group groupKey of its token, or rule 1 lets that group take it.
+func (q *Queue[T]) CanMove(grant Grant, groupKey any) bool {
+	token := grant.group.parent
+	group := token.children[groupKey]
+	if group == nil || group == grant.group {
+		return true
+	}
+	grant.group.addCost(-grant.cost)
+	defer grant.group.addCost(grant.cost)
+	return group.backlogSize == 0 && q.hasCapacity(token, group.heldCost)
+}
+
+// Move returns the replacement of grant in the group groupKey of the same token. It is for a request whose release
+// starts to depend on something else. The caller then calls Dequeue.
+func (q *Queue[T]) Move(grant Grant, groupKey any) Grant {
+	group := q.getChild(grant.group.parent, groupKey)
+	group.addCost(grant.cost)
+	q.Release(grant)
+	return Grant{group, grant.cost}
+}
+
 // CheckBacklog applies rule 5. After an error the caller refuses request, and otherwise calls Enqueue. The two are
 // separate so that the caller copies no request that is refused.
 func (q *Queue[T]) CheckBacklog(request Request) (err error) {
 	token := q.getToken(request.Token)
-	if token.backlogSize >= 2*q.maxBacklogSize {
+	remainingSize := totalBacklogFactor*q.maxBacklogSize - (q.root.backlogSize - token.backlogSize)
+	maxBacklogSize := min(q.maxBacklogSize, remainingSize/4)
+	if token.backlogSize >= max(1, 2*maxBacklogSize) {
 		return ErrBacklogFull
 	}
 	group := token.children[request.Group]
@@ -152,7 +179,7 @@ func (q *Queue[T]) CheckBacklog(request Request) (err error) {
 	switch {
 	case group.throughput.isOverloaded() && group.throughput.estimateDuration(cost) >= request.Timeout/2:
 		err = ErrWaitTooLong
-	case size >= q.maxBacklogSize:
+	case size >= maxBacklogSize:
 		err = ErrBacklogFull
 	default:
 		return nil
@@ -182,6 +209,7 @@ func (q *Queue[T]) Enqueue(now time.Duration, request Request, value T) *Waiter[
 		o.backlogSize += waiter.size
 		o.backlogCost += waiter.cost
 	}
+	q.root.backlogSize += waiter.size
 	if request.IsResumed {
 		client.waiting.MoveToFront(waiter.element)
 		group.arrivals.MoveToFront(waiter.arrival)
@@ -258,6 +286,7 @@ func (q *Queue[T]) Remove(waiter *Waiter[T]) bool {
 			o.parent.waiting.Remove(o.element)
 		}
 	}
+	q.root.backlogSize -= waiter.size
 	q.pruneOwner(client)
 	q.pruneOwner(group)
 	return true

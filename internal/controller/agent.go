@@ -55,7 +55,10 @@ type Partitions interface {
 	GetBufferFill() float64
 	GetDiskStatus() *pb.DiskStatus
 	SuspendWrites(duration time.Duration)
+	SetFlushesSuspended(isSuspended bool)
+	IsManifestStored(firstHash uint64) bool
 	HasUnflushedWrites() bool
+	ForcePartition(firstHash, generation uint64, forced replication.ForcedLog)
 	// CompareLogWithBucket runs in any task.
 	CompareLogWithBucket(ctx context.Context, firstHash uint64) error
 }
@@ -140,6 +143,8 @@ type Agent struct {
 	local    localReplicas
 	leader   *leader
 	lastStep time.Duration
+
+	locationProbe locationProbe
 }
 
 // NewAgent returns an agent that serves the map on disk until Run receives a newer one.
@@ -156,6 +161,7 @@ func NewAgent(options AgentOptions) (*Agent, error) {
 	a.createLocalParts()
 	a.createParts()
 	a.erasure.loadPendingErasure()
+	a.loadBucketState()
 	a.clusterID.Store(options.Host.ClusterID())
 	// Fence notices must arrive before Run.
 	options.Network.SetHandler(transport.Control, a.endpoint)
@@ -191,6 +197,7 @@ func (a *Agent) Run(ctx context.Context) error {
 		if isMachineChanged || a.getMap() != a.local.appliedMap || a.getTimeUntilStep() == 0 {
 			a.takeStep(ctx)
 		}
+		a.confirmLocationByProbes(ctx, tasks)
 		a.signal.Wait(ctx, a.getTimeUntilStep())
 	}
 	if err := tasks.Wait(); !errors.Is(err, context.Canceled) {
@@ -254,6 +261,8 @@ func (a *Agent) handleInbox(ctx context.Context, tasks *sched.Group) {
 			a.handleReport(content.Report)
 		case *controllerpb.ControlMessage_ReportReply:
 			a.reporter.handleReportReply(message.FromAddress, content.ReportReply)
+			a.followBucketState(content.ReportReply)
+			a.erasure.handleReportReply(content.ReportReply)
 		case *controllerpb.ControlMessage_Invitation:
 			a.reporter.joinRequesterAddress = message.FromAddress
 			a.joiner.HandleJoinRequest(content.Invitation.GetClusterId(), message.FromAddress)
@@ -265,8 +274,8 @@ func (a *Agent) handleInbox(ctx context.Context, tasks *sched.Group) {
 			a.handleCompareLog(ctx, tasks, message)
 		case *controllerpb.ControlMessage_AbandonmentStep:
 			a.handleAbandonmentStep(ctx, tasks, message)
-		case *controllerpb.ControlMessage_ForceMembership:
-			a.handleForceMembership(message)
+		case *controllerpb.ControlMessage_ForceGroups, *controllerpb.ControlMessage_ForceMembership:
+			a.handleForceGroups(message)
 		default:
 			a.handleLeaderRequest(message)
 		}

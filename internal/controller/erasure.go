@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/controller/status"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -18,7 +19,7 @@ const (
 )
 
 // erasureTracker follows the two holders of removed bytes that the removal's partition cannot report: a
-// silent node, and a partition that shares an ancestor's objects. The oldest removal that is pending
+// silent or lagging node, and a partition that shares an ancestor's objects. The oldest removal that is pending
 // anywhere meanwhile is stored in the holder's map record, and stays until the holder has been clean for
 // one erase interval. The tracker itself is soft state of the controller leader.
 type erasureTracker struct {
@@ -30,6 +31,8 @@ type erasureTracker struct {
 	ancestorsErasedUntil map[format.HashRange]int64
 	// isDiskErased has the decommissioned nodes that have reported so.
 	isDiskErased map[uint64]bool
+	// hasRecordedHolders is true if the last step knew all holders, and found a committed record for each.
+	hasRecordedHolders bool
 }
 
 func newErasureTracker() erasureTracker {
@@ -53,10 +56,16 @@ func (t *erasureTracker) recordSplit(parent *clustermap.Group) int64 {
 // erasureStep is the input of one update of the map records.
 type erasureStep struct {
 	now, eraseInterval time.Duration
-	// wallTime is the latest of the nodes' clocks, so that a slow one cannot make a removal look overdue.
+	// wallTime is the result of getClusterTime.
 	wallTime int64
+	// overdueTime is the wall time before which a pending removal is overdue.
+	overdueTime int64
+	// knowsHolders is true once this leader has had the time to detect lagging replicas.
+	knowsHolders bool
 	// pendingAge is that of the oldest removal that any node reports, or 0.
 	pendingAge time.Duration
+	// hasUnobservedRemoval is true if a removal has ended while no leader observed which nodes missed it.
+	hasUnobservedRemoval bool
 }
 
 // getPendingTime returns the next value of a record's pending_erasure_time.
@@ -65,7 +74,7 @@ func (s erasureStep) getPendingTime(
 ) int64 {
 	if isHolder || recorded == 0 {
 		delete(cleanSince, id)
-		if isHolder && s.pendingAge > 0 && (recorded == 0 || recorded > s.wallTime) {
+		if isHolder && (recorded == 0 && s.pendingAge > 0 || recorded > s.wallTime) {
 			return s.wallTime - s.pendingAge.Microseconds()
 		}
 		return recorded
@@ -79,18 +88,37 @@ func (s erasureStep) getPendingTime(
 	return recorded
 }
 
+func (l *leader) getClusterTime() time.Time {
+	return l.observations.getClusterTime(l.runtime.Now(), l.agent.getUnreachableTimeout())
+}
+
 func (l *leader) trackErasures(draft *clustermap.Draft, now time.Duration) {
 	step := erasureStep{now: now, eraseInterval: l.agent.getEraseInterval() + l.agent.getReportInterval()}
+	input := l.agent.newStatusInput(l.clusterMap, l.observations)
+	step.wallTime = input.Now.UnixMicro()
+	step.overdueTime = step.wallTime - status.GetOverdueAge(l.clusterMap, input.EraseDeadline, input.Now).Microseconds()
+	step.knowsHolders = now-l.startTime > getLagTimeout(l.agent)
+	var unrecordedAge time.Duration
 	for _, report := range l.observations.reports {
-		step.wallTime = max(step.wallTime, report.WallTime)
 		step.pendingAge = max(step.pendingAge, time.Duration(report.PendingErasureAgeMs)*time.Millisecond)
+		unrecordedAge = max(unrecordedAge, time.Duration(report.UnrecordedRemovalAgeMs)*time.Millisecond)
 	}
+	step.hasUnobservedRemoval = !step.knowsHolders && unrecordedAge > 0
+	// A lagging node is detected late. A partition reports its ancestors at once, so it holds a removal that has
+	// ended only if no leader observed that removal.
+	nodeStep := step
+	nodeStep.pendingAge = max(step.pendingAge, unrecordedAge)
+	if step.hasUnobservedRemoval {
+		step = nodeStep
+	}
+	l.erasure.hasRecordedHolders = step.knowsHolders
 	for _, node := range draft.Nodes {
-		l.trackNodeErasure(draft, node, step)
+		l.trackNodeErasure(draft, node, nodeStep)
 	}
 	for _, group := range draft.GetPartitions() {
 		pendingTime := l.updateGroupErasure(group, step)
 		if pendingTime != group.PendingErasureTime {
+			l.erasure.hasRecordedHolders = l.erasure.hasRecordedHolders && group.PendingErasureTime != 0
 			draft.EditGroup(group).PendingErasureTime = pendingTime
 		}
 	}
@@ -118,6 +146,12 @@ func (l *leader) updateGroupErasure(group *clustermap.Group, step erasureStep) i
 		recorded = max(recorded, l.erasure.ancestorsErasedUntil[format.GetRange(oldest)])
 	}
 	isHolder := report.GetHasAncestorObjects() || report == nil && recorded != 0
+	_, wasClean := l.erasure.groupsCleanSince[group.FirstHash]
+	oldest := report.GetOldestAncestor()
+	if wasClean && oldest != nil && format.GetRange(oldest) == format.GetRange(group) {
+		// The ancestors are collected. The delete list has only their encrypted objects or deduplication files.
+		isHolder = false
+	}
 	return step.getPendingTime(recorded, isHolder, l.erasure.groupsCleanSince, group.FirstHash)
 }
 
@@ -133,11 +167,20 @@ func (l *leader) trackNodeErasure(draft *clustermap.Draft, node *clustermap.Node
 	}
 	report := l.observations.reports[node.Id]
 	if report == nil && step.now-l.liveness.observedSince < l.agent.getReportInterval()+2*pollInterval {
+		l.erasure.hasRecordedHolders = false
 		return // A new leader has no report from some nodes yet.
 	}
-	isWaiting := func(replica *controllerpb.GroupReport) bool { return replica.WaitReason != "" }
-	isHolder := report == nil || report.HasSetAsideLog || slices.ContainsFunc(report.Groups, isWaiting)
+	mayMissRemovals := status.MayMissRemovals(report, l.observations.laggingReplicas)
+	isHolder := step.hasUnobservedRemoval || mayMissRemovals
+	if isHolder && node.PendingErasureTime == 0 {
+		l.erasure.hasRecordedHolders = false
+	}
 	pendingTime := step.getPendingTime(node.PendingErasureTime, isHolder, l.erasure.nodesCleanSince, node.Id)
+	if pendingTime == 0 || pendingTime >= step.overdueTime {
+		delete(l.observations.overdueNodes, node.Id)
+	} else if mayMissRemovals || !step.knowsHolders { // A new leader cannot tell when the node returned.
+		l.observations.overdueNodes[node.Id] = true
+	}
 	if pendingTime != node.PendingErasureTime {
 		draft.EditNode(node).PendingErasureTime = pendingTime
 	}

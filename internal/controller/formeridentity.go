@@ -51,36 +51,45 @@ func (a *Agent) WaitUntilFormerIdentityIsReplaced(ctx context.Context, isDiskFul
 
 // isFormerIdentityRedundant reports whether every group has two voters on other nodes that follow one leader
 // and have reached leaderIndexes. It adds the last index of each group's leader when it first sees one.
+// That leader may be this node.
 func (a *Agent) isFormerIdentityRedundant(ctx context.Context, leaderIndexes map[uint64]uint64) bool {
 	clusterMap := a.getMap()
 	replicaCounts := clusterMap.CountReplicas()
-	others := slices.DeleteFunc(slices.Clone(clusterMap.Nodes), func(node *clustermap.Node) bool {
-		return node.Address == a.options.Address || replicaCounts[node.Id] == 0
+	nodes := slices.DeleteFunc(slices.Clone(clusterMap.Nodes), func(node *clustermap.Node) bool {
+		return node.Address == a.options.Address && node.Id != a.nodeID || replicaCounts[node.Id] == 0
 	})
 	voters := map[uint64][]*controllerpb.GroupReport{}
-	for index, report := range a.endpoint.ProbeNodes(ctx, others, timeouts.ControllerCall) {
-		isVoter := func(member *rpb.Member) bool { return member.NodeId == others[index].Id && !member.IsLearner }
+	leaders := map[uint64]*controllerpb.GroupReport{}
+	for index, report := range a.endpoint.ProbeNodes(ctx, nodes, timeouts.ControllerCall) {
+		nodeID := nodes[index].Id
+		isVoter := func(member *rpb.Member) bool { return member.NodeId == nodeID && !member.IsLearner }
 		for _, group := range report.GetGroups() {
-			if report.Node.GetId() == others[index].Id && slices.ContainsFunc(group.Membership.GetMembers(), isVoter) {
+			if report.Node.GetId() != nodeID || !slices.ContainsFunc(group.Membership.GetMembers(), isVoter) {
+				continue
+			}
+			if group.IsLeading && group.Term > leaders[group.FirstHash].GetTerm() {
+				leaders[group.FirstHash] = group
+			}
+			if nodeID != a.nodeID {
 				voters[group.FirstHash] = append(voters[group.FirstHash], group)
 			}
 		}
 	}
 	isRedundant := len(clusterMap.Groups) > 0
 	for _, group := range clusterMap.Groups {
-		if countCurrentVoters(voters[group.FirstHash], leaderIndexes) < 2 {
+		if countCurrentVoters(leaders[group.FirstHash], voters[group.FirstHash], leaderIndexes) < 2 {
 			isRedundant = false
 		}
 	}
 	return isRedundant
 }
 
-func countCurrentVoters(voters []*controllerpb.GroupReport, leaderIndexes map[uint64]uint64) (count int) {
-	index := slices.IndexFunc(voters, (*controllerpb.GroupReport).GetIsLeading)
-	if index < 0 {
+func countCurrentVoters(
+	leader *controllerpb.GroupReport, voters []*controllerpb.GroupReport, leaderIndexes map[uint64]uint64,
+) (count int) {
+	if leader == nil {
 		return 0
 	}
-	leader := voters[index]
 	if leaderIndexes[leader.FirstHash] == 0 {
 		leaderIndexes[leader.FirstHash] = leader.LastIndex
 	}

@@ -67,8 +67,11 @@ type leader struct {
 	slowNodes    slownodes.Detector
 	leaderships  leaderships
 	requests     []pendingRequest
+	bucketState  controllerpb.BucketState
 	// joinTimes holds, by node ID, when this leader first saw each joining node.
 	joinTimes map[uint64]time.Duration
+	// emptyLearnerSince holds, by replica ID, since when each learner has waited for its first snapshot.
+	emptyLearnerSince map[uint64]time.Duration
 
 	// hintEpoch distinguishes this leader's hint versions from those of any other.
 	hintEpoch, hintVersion uint64
@@ -87,6 +90,7 @@ func newLeader(environment *leaderEnvironment, state *machineState) *leader {
 		observations: newObservations(), liveness: newLiveness(now), erasure: newErasureTracker(),
 		hintEpoch: environment.runtime.Uint64() | 1, hints: map[uint64]versionedHint{},
 		leaderships: newLeaderships(), startTime: now, lastStep: now, nextBalancing: now + balancingDelay,
+		bucketState: controllerpb.BucketState_BUCKET_UNCHECKED,
 	}
 }
 
@@ -134,12 +138,13 @@ func describeTargets(clusterMap *clustermap.Map, group *clustermap.Group) (descr
 func (l *leader) recordReport(report *controllerpb.NodeReport, reply *controllerpb.ReportReply) {
 	l.metrics.reports.Inc()
 	reply.Challenge = l.recordContact(report)
+	reply.HasRecordedErasureHolders = l.erasure.hasRecordedHolders
 	l.addHints(report, reply)
 }
 
-// addHints adds the leader hints that the sender of report lacks.
+// addHints adds the state of the bucket, and the leader hints that the sender of report lacks.
 func (l *leader) addHints(report *controllerpb.NodeReport, reply *controllerpb.ReportReply) {
-	reply.HintEpoch, reply.HintVersion = l.hintEpoch, l.hintVersion
+	reply.HintEpoch, reply.HintVersion, reply.BucketState = l.hintEpoch, l.hintVersion, l.bucketState
 	knownVersion := report.HintVersion
 	if report.HintEpoch != l.hintEpoch {
 		knownVersion = 0
@@ -161,6 +166,8 @@ func (l *leader) takeStep() {
 	draft := l.clusterMap.NewDraft()
 	l.updateNodes(draft, now, elapsed)
 	l.observations.followReports(draft)
+	l.observations.trackReplicaLag(&draft.Map, now, getLagTimeout(l.agent))
+	l.bucketState = l.observations.getBucketState(&draft.Map)
 	l.observations.smoothRates(&draft.Map, elapsed)
 	l.completeJoins(draft, now)
 	l.updateHints()
@@ -168,6 +175,7 @@ func (l *leader) takeStep() {
 	l.raiseBucketFormat(draft)
 	l.serveRequests(draft, now)
 	l.updateSlowNodes(draft, now)
+	l.redirectStalledMoves(draft, now)
 	l.planMoves(draft, now)
 	l.balanceLeaderships(draft, now, elapsed)
 	l.trackErasures(draft, now)

@@ -79,7 +79,7 @@ func (l *leader) recordContact(report *controllerpb.NodeReport) (challenge uint6
 }
 
 func (l *leader) handleDisconnect(address string) {
-	if node := l.clusterMap.FindNode(address); node != nil {
+	for _, node := range l.clusterMap.ListOccupants(address) {
 		delete(l.observations.reports, node.Id)
 	}
 }

@@ -138,7 +138,7 @@ func (r *localReplicas) applyNodes(clusterMap *clustermap.Map) {
 		case node.Id != r.nodeID:
 			r.host.MarkNodeRemoved(node.Id)
 		case node.State != controllerpb.NodeState_DECOMMISSIONED:
-			r.host.Fail(fmt.Errorf("%w: the cluster has removed node %016x", replication.ErrOldDisk, r.nodeID))
+			r.host.Fail(fmt.Errorf("%w: the cluster has removed node %016x", replication.ErrRevoked, r.nodeID))
 		}
 	}
 }
@@ -156,7 +156,10 @@ func (r *localReplicas) applyRecord(clusterMap *clustermap.Map, group *replicati
 	}
 	var target replication.Target
 	for _, id := range succession {
-		target.Nodes = append(target.Nodes, replication.TargetNode{ID: id, Address: clusterMap.GetNode(id).Address})
+		node := clusterMap.GetNode(id)
+		target.Nodes = append(target.Nodes, replication.TargetNode{
+			ID: id, Address: node.Address, IsLeaving: node.State != controllerpb.NodeState_ACTIVE,
+		})
 	}
 	if group.ID() != GroupID {
 		target.LeaderNodeID = record.TargetLeaderId
@@ -182,6 +185,10 @@ func (r *localReplicas) readReplicas() (snapshots []replicaSnapshot) {
 			Membership: group.Membership(), Term: status.Term, LeaderNodeId: group.Leader().GetNodeId(),
 			IsLeading: group.IsLeading(), LastIndex: status.LastIndex, WaitReason: status.WaitReason,
 			IsLoading: status.IsLoading, UnreadyNodeIds: status.UnreadyNodeIDs,
+			LastTerm: status.LastTerm, UnappliedMembership: status.UnappliedMembership,
+			AppliedIndex: status.AppliedIndex, LaggingNodeIds: status.LaggingNodeIDs,
+			HasUnpublishedGeneration: partitionReport.HasUnpublishedGeneration,
+			IsManifestStored:         r.partitions.IsManifestStored(partitionReport.FirstHash),
 		}})
 	}
 	slices.SortStableFunc(snapshots, func(a, b replicaSnapshot) int {
@@ -214,6 +221,7 @@ func (r *localReplicas) completeReports(snapshots []replicaSnapshot) (reports []
 				r.runtime.Now().Sub(time.UnixMicro(source.OldestPendingErasure)).Milliseconds())
 		}
 		report.Divergence, report.BucketGap = source.Divergence, source.BucketGap
+		report.IsBucketUnchecked = !source.HasCheckedBucket
 		report.PublishedVersion = source.PublishedVersion
 		report.HasAncestorObjects = source.HasAncestorObjects
 		if oldest := source.OldestAncestor; oldest != nil {

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,8 +15,8 @@ import (
 )
 
 const (
-	// pendingErasureKey is log metadata that exists while localErasure.removals is not empty. Its suffix is the format
-	// version, and its value has no meaning.
+	// pendingErasureKey is log metadata that exists while a removal is pending or unrecorded. Its suffix is the format
+	// version. A value of 8 bytes is the oldest observedRemoval.wallTime, little-endian. Any other has no meaning.
 	pendingErasureKey = "pending-erasure/1"
 	// unknownRemovalTime differs from every time that a replica reports.
 	unknownRemovalTime = -1
@@ -29,7 +30,8 @@ type localErasure struct {
 	getCacheErasedUntil func() time.Duration
 	newLogBarrier       func() logBarrier
 
-	// removals and lastObservation belong to the agent's task.
+	// removals, unrecorded and lastObservation belong to the agent's task.
+	unrecorded      unrecordedRemovals
 	removals        []observedRemoval
 	lastObservation time.Duration
 
@@ -52,6 +54,8 @@ type observedRemoval struct {
 	removalTime int64
 	// removedAt is removalTime on the monotonic clock.
 	removedAt time.Duration
+	// wallTime is removedAt on this node's wall clock, in Unix microseconds.
+	wallTime int64
 	// resolvedDuration is the running time since a replica last reported it.
 	resolvedDuration time.Duration
 	// expiredAt advances until resolvedDuration exceeds one erase interval.
@@ -76,7 +80,7 @@ func (a *Agent) updateErasure(clusterMap *clustermap.Map, snapshots []replicaSna
 		age = max(age, time.Duration(report.Usage.GetOldestPendingErasureAgeMs())*time.Millisecond)
 	}
 	if a.leader != nil {
-		age = max(age, status.GetRecordedErasureAge(clusterMap, a.options.Runtime.Now()))
+		age = max(age, status.GetRecordedErasureAge(clusterMap, a.leader.getClusterTime()))
 	}
 	a.metrics.oldestPendingErasure.Set(age.Seconds())
 }
@@ -100,12 +104,15 @@ func (e *localErasure) observeRemovals(snapshots []replicaSnapshot) {
 	} else if oldestTime != 0 {
 		// The removal reached this node after its last observation without one, whatever the wall clocks say.
 		age := min(e.runtime.Now().Sub(time.UnixMicro(oldestTime)), e.getPendingAge(now)+runningTime)
-		e.removals = append(e.removals, observedRemoval{removalTime: oldestTime, removedAt: now - max(0, age)})
+		e.removals = append(e.removals, e.newRemoval(oldestTime, age))
 	}
 	interval, erasedUntil := e.intervals.getEraseInterval()+e.intervals.getReportInterval(), e.getCacheErasedUntil()
 	for index, known := range e.removals {
 		if known.resolvedDuration-runningTime <= interval {
 			e.removals[index].expiredAt = now
+		}
+		if known.logBarrier == nil && known.removalTime != oldestTime {
+			e.unrecorded.addRemoval(known.removedAt, now)
 		}
 		e.removals[index].observeLog(e.newLogBarrier, known.removalTime == oldestTime)
 	}
@@ -113,6 +120,20 @@ func (e *localErasure) observeRemovals(snapshots []replicaSnapshot) {
 		return known.resolvedDuration > interval && erasedUntil > known.expiredAt && known.isLogErased
 	})
 	e.lastObservation = now
+}
+
+func (e *localErasure) newRemoval(removalTime int64, age time.Duration) observedRemoval {
+	age = max(0, age)
+	return observedRemoval{
+		removalTime: removalTime, removedAt: e.runtime.Elapsed() - age, wallTime: e.runtime.Now().Add(-age).UnixMicro(),
+	}
+}
+
+// handleReportReply forgets the unrecorded removals whose holders the controller leader has had the time to detect.
+func (e *localErasure) handleReportReply(reply *controllerpb.ReportReply) {
+	if reply.HasRecordedErasureHolders {
+		e.unrecorded.dropResolvedBefore(e.runtime.Elapsed() - getLagTimeout(e.intervals))
+	}
 }
 
 func (r *observedRemoval) observeLog(newBarrier func() logBarrier, isReported bool) {
@@ -126,10 +147,16 @@ func (r *observedRemoval) observeLog(newBarrier func() logBarrier, isReported bo
 	r.isLogErased = r.logBarrier.Poll()
 }
 
-// savePendingErasure writes to the log only when the first removal becomes pending or the last one is erased.
+// savePendingErasure writes to the log only when the oldest pending removal changes.
 func (e *localErasure) savePendingErasure() {
 	var value []byte
 	if len(e.removals) > 0 {
+		oldestTime := e.removals[0].wallTime
+		for _, removal := range e.removals {
+			oldestTime = min(oldestTime, removal.wallTime)
+		}
+		value = binary.LittleEndian.AppendUint64(nil, uint64(oldestTime))
+	} else if len(e.unrecorded) > 0 {
 		value = []byte{1}
 	}
 	if !slices.Equal(value, e.log.GetMetadata(pendingErasureKey)) {
@@ -141,11 +168,16 @@ func (e *localErasure) savePendingErasure() {
 // loadPendingErasure keeps the removals of the previous process pending for another erase interval. The replicas may
 // no longer report them, although the log, the cache or the index directory still has their bytes.
 func (e *localErasure) loadPendingErasure() {
-	if e.log.GetMetadata(pendingErasureKey) != nil {
-		now := e.runtime.Elapsed()
-		e.removals = []observedRemoval{{removalTime: unknownRemovalTime, removedAt: now}}
-		e.lastObservation = now
+	value := e.log.GetMetadata(pendingErasureKey)
+	if value == nil {
+		return
 	}
+	var age time.Duration
+	if len(value) == 8 {
+		age = e.runtime.Now().Sub(time.UnixMicro(int64(binary.LittleEndian.Uint64(value))))
+	}
+	e.removals = []observedRemoval{e.newRemoval(unknownRemovalTime, age)}
+	e.lastObservation = e.runtime.Elapsed()
 }
 
 func (a *Agent) observeDeparture(clusterMap *clustermap.Map) {
@@ -170,6 +202,7 @@ func (e *localErasure) getPendingAge(now time.Duration) (age time.Duration) {
 
 func (e *localErasure) describeErasure(report *controllerpb.NodeReport) *controllerpb.NodeReport {
 	report.PendingErasureAgeMs = e.getPendingAge(e.runtime.Elapsed()).Milliseconds()
+	report.UnrecordedRemovalAgeMs = e.unrecorded.getOldestAge(e.runtime.Elapsed()).Milliseconds()
 	report.WallTime = e.runtime.Now().UnixMicro()
 	report.HasSetAsideLog = e.hasSetAsideLog.Load()
 	report.CanEraseDisk = !report.HasSetAsideLog

@@ -50,13 +50,13 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Help: "The predicted utilization of the survivors of a failure. 0 except on the controller leader.",
 		}, []string{"unit"}),
 		underreplicatedGroups: newGauge("underreplicated_groups",
-			"Raft groups with fewer than 3 voters on live nodes. 0 except on the controller leader."),
+			"Raft groups with fewer than 3 current voters on live nodes. 0 except on the controller leader."),
 		mapVersion: newGauge("map_version", "Version of this node's cluster map."),
 		isLeader:   newGauge("is_leader", "1 on the controller leader."),
 		unreachableNodes: newGauge("unreachable_nodes",
 			"Nodes that do not report. 0 except on the controller leader."),
 		unavailablePartitions: newGauge("unavailable_partitions",
-			"Partitions without a reporting leader. 0 except on the controller leader."),
+			"Partitions without a leader. 0 except on the controller leader."),
 		reports: newCounter("reports_total", "Node reports received as controller leader."),
 		moves: newCounter("moves_total",
 			"Changes of a group's target nodes or leader committed as controller leader."),
@@ -95,12 +95,12 @@ func (m *metrics) setLeader(l *leader) {
 			}
 		}
 		for _, group := range l.clusterMap.Groups {
-			if status.IsUnderreplicated(group, l.observations) {
+			if status.IsUnderreplicated(group, l.observations, l.observations.laggingReplicas) {
 				underreplicatedCount++
 			}
 		}
 		for _, group := range l.clusterMap.GetPartitions() {
-			if l.observations.leaders[group.FirstHash] == nil {
+			if l.observations.leaders[group.FirstHash] == nil && !clustermap.HasLeader(group, l.observations) {
 				unavailableCount++
 			}
 		}

@@ -2,9 +2,11 @@ package controller
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/controller/status"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 )
 
@@ -19,6 +21,11 @@ type observations struct {
 	rates   map[uint64]smoothedRates
 	// totalRequests and totalBytes are the smoothed rates of all partitions.
 	totalRequests, totalBytes float64
+	// progress and laggingReplicas are empty except on the controller leader.
+	progress        map[status.Replica]replicaProgress
+	laggingReplicas status.ReplicaSet
+	// overdueNodes is status.Input.OverdueNodes.
+	overdueNodes map[uint64]bool
 }
 
 // smoothedRates is an exponential moving average. Dividing by weight removes its initial bias.
@@ -29,9 +36,10 @@ type smoothedRates struct {
 
 func newObservations() *observations {
 	return &observations{
-		reports: map[uint64]*controllerpb.NodeReport{},
-		leaders: map[uint64]*controllerpb.GroupReport{},
-		rates:   map[uint64]smoothedRates{},
+		reports:      map[uint64]*controllerpb.NodeReport{},
+		leaders:      map[uint64]*controllerpb.GroupReport{},
+		rates:        map[uint64]smoothedRates{},
+		overdueNodes: map[uint64]bool{},
 	}
 }
 
@@ -105,6 +113,26 @@ func (o *observations) correctMap(clusterMap *clustermap.Map) *clustermap.Map {
 	o.followReports(draft)
 	draft.Version = clusterMap.Version
 	return &draft.Map
+}
+
+// getClusterTime returns the time that dates and ages the map's erasure records. It is localTime, unless that
+// differs from the median of the reported clocks by more than maxReportAge. Of two middle clocks the later counts,
+// so that a slow one cannot make a removal look overdue.
+func (o *observations) getClusterTime(localTime time.Time, maxReportAge time.Duration) time.Time {
+	var wallTimes []int64
+	for _, report := range o.reports {
+		if report.WallTime != 0 {
+			wallTimes = append(wallTimes, report.WallTime)
+		}
+	}
+	if len(wallTimes) == 0 {
+		return localTime
+	}
+	slices.Sort(wallTimes)
+	if medianTime := time.UnixMicro(wallTimes[len(wallTimes)/2]); localTime.Sub(medianTime).Abs() > maxReportAge {
+		return medianTime
+	}
+	return localTime
 }
 
 // hasNewerMap reports whether a node has received a later version than that of clusterMap.

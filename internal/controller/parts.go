@@ -60,7 +60,7 @@ func (a *Agent) createParts() {
 	a.Initializer = bootstrap.NewInitializer(bootstrap.InitializerOptions{
 		LocalNode: node, Ownership: a.ownership, Store: options.Store, ReadSettings: a.readInitialSettings,
 	})
-	a.recoverer = &bootstrap.Recoverer{LocalNode: node, Cluster: recoveredCluster{a}}
+	a.recoverer = &bootstrap.Recoverer{LocalNode: node, Cluster: recoveredCluster{a}, Ownership: a.ownership}
 	a.leaderEnvironment = &leaderEnvironment{
 		runtime: options.Runtime, logger: options.Logger, metrics: a.metrics, endpoint: a.endpoint,
 		address: options.Address, deadNodeTimeout: options.DeadNodeTimeout, postToLoop: options.Host.Post,

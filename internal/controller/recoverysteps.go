@@ -12,6 +12,8 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/replication"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // suspensionTimeout is how long a node refuses writes after each SUSPEND_WRITES.
@@ -37,17 +39,37 @@ func (a *Agent) handleCompareLog(ctx context.Context, tasks *sched.Group, reques
 	})
 }
 
-// handleForceMembership answers once the forced memberships are durable.
-func (a *Agent) handleForceMembership(request *message) {
-	host, loss := a.options.Host, request.GetForceMembership()
+// handleForceGroups answers once the forced memberships are durable.
+func (a *Agent) handleForceGroups(request *message) {
+	host, loss := a.options.Host, request.GetForceGroups()
+	if loss == nil {
+		a.endpoint.Respond(request, channel.NewErrorResponse(codes.FailedPrecondition,
+			"node %s runs an older release; pass --endpoints %s", request.FromAddress, a.options.Address))
+		return
+	}
 	host.Post(func() {
-		// A replica that has missed its own removal must not become a second group.
-		for _, group := range loss.GetGroups() {
-			host.ObserveMembership(group.FirstHash, group.Membership)
+		for _, nodeID := range loss.NodeIds {
+			host.MarkNodeRemoved(nodeID)
 		}
-		host.ForceMembership(loss.GetNodeIds())
+		for _, group := range loss.ForcedGroups {
+			forced := replication.ForcedLog{HighestTerm: group.HighestTerm, HighestIndex: group.HighestIndex}
+			if group.FirstHash == GroupID {
+				host.ForceMembership(GroupID, forced)
+			} else {
+				a.options.Partitions.ForcePartition(group.FirstHash, loss.Generation, forced)
+			}
+		}
 		host.AfterSync(func() { a.endpoint.Respond(request, &message{}) })
 	})
+}
+
+func (c recoveredCluster) StoreSettings(ctx context.Context, settings *pb.ClusterSettings) error {
+	uploader := &c.agent.settingsUploader
+	known, err := uploader.readBucketSettings(ctx, uploader.store)
+	if err == nil {
+		_, err = uploader.writeIfMissing(ctx, settings, known)
+	}
+	return err
 }
 
 func (a *Agent) handleAbandonmentStep(ctx context.Context, tasks *sched.Group, request *message) {

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -85,6 +86,9 @@ func (l *leader) serveDecommission(draft *clustermap.Draft, request *pb.Decommis
 		return channel.NewErrorResponse(codes.NotFound,
 			"no node has the address or ID %q; qcommit status lists the nodes", addressOrID)
 	}
+	if err := l.checkDecommissionTarget(node, request); err != nil {
+		return channel.NewErrorResponse(codes.FailedPrecondition, "%v", err)
+	}
 	if node.HasUnerasedDisk && request.IsDiskDestroyed {
 		forgetDisk(draft, draft.GetNode(node.Id))
 		return nil
@@ -112,6 +116,28 @@ func (l *leader) serveDecommission(draft *clustermap.Draft, request *pb.Decommis
 		return channel.NewErrorResponse(codes.FailedPrecondition,
 			"decommissioning %s would leave %d live nodes, and a cluster needs %d; add a node first",
 			node.Address, remainingCount, placement.ReplicaCount)
+	}
+	return nil
+}
+
+// checkDecommissionTarget returns an error if node may not be the machine that the operator means.
+func (l *leader) checkDecommissionTarget(node *clustermap.Node, request *pb.DecommissionRequest) error {
+	isPredecessor := func(other *clustermap.Node) bool { return other != node && other.Address == request.Node }
+	switch occupants := l.clusterMap.ListOccupants(node.Address); {
+	case request.Node == node.Address && len(occupants) > 1:
+		return fmt.Errorf("nodes %016x and %016x both have the address %s; name one by its ID from qcommit status",
+			occupants[0].Id, occupants[1].Id, node.Address)
+	case request.IsDiskDestroyed && node.State == controllerpb.NodeState_ACTIVE &&
+		l.observations.reports[node.Id] != nil:
+		return fmt.Errorf("node %016x at %s is running, so its disk is not destroyed", node.Id, node.Address)
+	case request.IsDiskDestroyed && node.State == controllerpb.NodeState_ACTIVE &&
+		slices.ContainsFunc(l.clusterMap.Nodes, isPredecessor):
+		return fmt.Errorf("%s has also been the address of an earlier node; name node %016x by its ID if its disk "+
+			"is destroyed", node.Address, node.Id)
+	case !request.IsDiskDestroyed && !clustermap.OccupiesAddress(node) && len(occupants) > 0 &&
+		node.State != controllerpb.NodeState_DECOMMISSIONED:
+		return fmt.Errorf("node %016x has replaced node %016x at %s, so that machine cannot be stopped; "+
+			"to remove it, run qcommit decommission %[3]s", occupants[0].Id, node.Id, node.Address)
 	}
 	return nil
 }

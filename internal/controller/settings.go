@@ -12,6 +12,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/controller/status"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -111,6 +112,11 @@ func (l *leader) serveSettingsChange(draft *clustermap.Draft, request *pb.Change
 		if proto.Equal(l.getBucketSettings().getIntactSettings(), committed) {
 			return newSettingsResponse(committed)
 		}
+	case requested.GetRevision() > 1 && requested.GetRevision() < committed.Revision:
+		// The map has only the last revision, and this request may have created an earlier one.
+		return channel.NewErrorResponse(codes.Aborted,
+			"settings.revision is %d, and another change has created revision %d; this change may have been applied "+
+				"before that one, so check the values with qcommit settings", requested.Revision, committed.Revision)
 	case requested.GetRevision() != committed.Revision+1:
 		return channel.NewErrorResponse(codes.Aborted,
 			"settings.revision is %d, expected %d; another change came first, and this one had no effect",
@@ -121,8 +127,21 @@ func (l *leader) serveSettingsChange(draft *clustermap.Draft, request *pb.Change
 			clustersettings.FormatDuration(newRetention))
 	default:
 		draft.SetSettings(requested)
+		l.recordEraseTransition(draft, committed, requested)
 	}
 	return nil
+}
+
+// recordEraseTransition lets a shortened erase deadline count from the change for earlier removals.
+func (l *leader) recordEraseTransition(draft *clustermap.Draft, previous, next *pb.ClusterSettings) {
+	previousDeadline := clustersettings.FromProto(previous).EraseDeadline
+	nextDeadline := clustersettings.FromProto(next).EraseDeadline
+	if nextDeadline >= previousDeadline {
+		return
+	}
+	now, record := l.getClusterTime(), draft.EditGroup(draft.GetGroup(GroupID))
+	record.PreviousEraseDeadlineMs = status.GetOverdueAge(l.clusterMap, previousDeadline, now).Milliseconds()
+	record.EraseTransitionEndTime = now.Add(nextDeadline).UnixMicro()
 }
 
 // reconcileSettings adopts the highest revision among the map, the bucket and the nodes. If there is

@@ -24,6 +24,8 @@ const (
 	// settingsPrefix has one object per revision, so that a late PUT cannot replace newer settings.
 	settingsPrefix        = "settings/"
 	settingsRetryInterval = 2 * time.Second
+	// settingsCheckInterval is the period at which the leader looks for a lost or damaged object.
+	settingsCheckInterval = time.Minute
 )
 
 func getSettingsKey(revision uint64) string { return fmt.Sprintf("%s%016x", settingsPrefix, revision) }
@@ -53,7 +55,7 @@ func (l *leader) getBucketSettings() *bucketSettings {
 }
 
 // settingsUploader keeps the bucket's copy current while this node leads the controller. It reads
-// once per term and writes once per revision.
+// once per term and per settingsCheckInterval, and writes once per revision.
 type settingsUploader struct {
 	runtime         sched.Runtime
 	store           objstore.Store
@@ -63,12 +65,19 @@ type settingsUploader struct {
 	signal sched.Signal
 
 	bucketSettings atomic.Pointer[bucketSettings]
+	// needsRead belongs to the task of runUploads.
+	needsRead bool
 }
 
 func (u *settingsUploader) runUploads(ctx context.Context) error {
-	for u.signal.Wait(ctx, sched.NoTimeout) && ctx.Err() == nil {
+	for checkTime := u.runtime.Elapsed() + settingsCheckInterval; ctx.Err() == nil; {
+		u.signal.Wait(ctx, max(0, checkTime-u.runtime.Elapsed()))
+		if now := u.runtime.Elapsed(); now >= checkTime {
+			checkTime = now + settingsCheckInterval
+			u.needsRead = true
+		}
 		state := u.getMachineState()
-		if state.leaderTerm == 0 {
+		if state == nil || state.leaderTerm == 0 {
 			continue
 		}
 		if err := u.uploadSettings(ctx, state); err != nil && ctx.Err() == nil {
@@ -82,24 +91,34 @@ func (u *settingsUploader) runUploads(ctx context.Context) error {
 
 func (u *settingsUploader) uploadSettings(ctx context.Context, state *machineState) (err error) {
 	known := u.bucketSettings.Load()
-	if known == nil || known.leaderTerm != state.leaderTerm {
+	if known == nil || known.leaderTerm != state.leaderTerm || u.needsRead {
 		known, err = u.readBucketSettings(ctx, u.store)
 		if err != nil {
 			return err
 		}
-		known.leaderTerm = state.leaderTerm
+		known.leaderTerm, u.needsRead = state.leaderTerm, false
 		u.bucketSettings.Store(known)
 	}
 	committed := state.clusterMap.GetSettings()
-	if committed.GetRevision() < known.settings.GetRevision() || proto.Equal(committed, known.getIntactSettings()) {
-		return nil
+	isWritten, err := u.writeIfMissing(ctx, committed, known)
+	if isWritten {
+		u.bucketSettings.Store(&bucketSettings{leaderTerm: state.leaderTerm, settings: committed})
 	}
-	key := getSettingsKey(committed.Revision)
-	if err := u.store.Put(ctx, key, clustermap.EncodeSettings(committed)); err != nil {
-		return fmt.Errorf("write %s: %w", key, err)
+	return err
+}
+
+// writeIfMissing stores settings, unless known has them or a higher revision.
+func (u *settingsUploader) writeIfMissing(
+	ctx context.Context, settings *pb.ClusterSettings, known *bucketSettings,
+) (isWritten bool, err error) {
+	if settings.GetRevision() < known.settings.GetRevision() || proto.Equal(settings, known.getIntactSettings()) {
+		return false, nil
 	}
-	u.bucketSettings.Store(&bucketSettings{leaderTerm: state.leaderTerm, settings: committed})
-	return nil
+	key := getSettingsKey(settings.Revision)
+	if err := u.store.Put(ctx, key, clustermap.EncodeSettings(settings)); err != nil {
+		return false, fmt.Errorf("write %s: %w", key, err)
+	}
+	return true, nil
 }
 
 func (u *settingsUploader) readBucketSettings(ctx context.Context, store objstore.Store) (*bucketSettings, error) {

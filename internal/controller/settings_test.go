@@ -58,8 +58,7 @@ func (c *testCluster) waitUntilSessionsExpire() {
 	})
 }
 
-func (c *testCluster) restoreOnEmptyDisks() {
-	c.Helper()
+func (c *testCluster) emptyAllDisks() {
 	for _, m := range c.machines {
 		m.kill()
 	}
@@ -67,6 +66,19 @@ func (c *testCluster) restoreOnEmptyDisks() {
 		m.removeData()
 		m.start()
 	}
+}
+
+func (c *testCluster) restoreWithMissingData() (*pb.InitializeResponse, error) {
+	request := &pb.InitializeRequest{Restore: true, AllowMissingData: true, WaitMs: 3000}
+	for _, m := range c.machines {
+		request.Addresses = append(request.Addresses, m.address)
+	}
+	return c.getAgent().Initialize(c.ctx, request)
+}
+
+func (c *testCluster) restoreOnEmptyDisks() {
+	c.Helper()
+	c.emptyAllDisks()
 	if _, err := c.initialize(true); err != nil {
 		c.Fatal(err)
 	}
@@ -179,8 +191,24 @@ func TestRestoreKeepsSettingsAndIgnoresFlags(t *testing.T) {
 			c.Fatal(err)
 		}
 		// The intact earlier revision has a shorter retention, so it is no substitute.
-		c.restoreOnEmptyDisks()
+		c.emptyAllDisks()
+		_, err := c.initialize(true)
+		c.expectError(err, "settings/0000000000000003")
+		if response, err := c.restoreWithMissingData(); err != nil || len(response.Warnings) != 1 {
+			c.Fatalf("the restore returned %v and error %v, expected one warning", response, err)
+		}
 		c.expectRetention(0)
+	})
+}
+
+func TestRestoreRefusesUnfinishedCopyOfABackup(t *testing.T) {
+	runInitializedCluster(t, 3, func(c *testCluster) {
+		c.emptyAllDisks()
+		if err := c.store.Put(c.ctx, "restore.json", nil); err != nil {
+			c.Fatal(err)
+		}
+		_, err := c.restoreWithMissingData()
+		c.expectError(err, "repeat qcommit backup restore")
 	})
 }
 

@@ -92,9 +92,11 @@ func (a *Agent) buildStatus(input status.Input) *pb.ClusterStatus {
 
 func (a *Agent) newStatusInput(clusterMap *clustermap.Map, observed *observations) status.Input {
 	return status.Input{
-		ClusterID: a.clusterID.Load(), Map: clusterMap, Observations: observed, Now: a.options.Runtime.Now(),
+		ClusterID: a.clusterID.Load(), Map: clusterMap, Observations: observed,
+		Now:           observed.getClusterTime(a.options.Runtime.Now(), a.getUnreachableTimeout()),
 		FlushInterval: a.options.FlushInterval, EraseDeadline: a.options.Settings.Get().EraseDeadline,
-		Settings: a.options.Settings.GetRecord(),
+		Settings: a.options.Settings.GetRecord(), LaggingReplicas: observed.laggingReplicas,
+		OverdueNodes: observed.overdueNodes,
 	}
 }
 

@@ -48,7 +48,8 @@ func (a *Agent) HasFormerIdentity() bool {
 	clusterMap := a.getMap()
 	return clusterMap.GetNode(a.nodeID) == nil ||
 		slices.ContainsFunc(clusterMap.Nodes, func(node *clustermap.Node) bool {
-			return node.Id != a.nodeID && node.Address == a.options.Address && !clustermap.HasLeft(node)
+			return node.Id != a.nodeID && node.Address == a.options.Address && !clustermap.HasLeft(node) &&
+				(!clustermap.OccupiesAddress(node) || clusterMap.CountReplicas()[node.Id] > 0)
 		})
 }
 

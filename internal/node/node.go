@@ -18,6 +18,7 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/partition"
+	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
@@ -60,6 +61,8 @@ type Node struct {
 	agent      *controller.Agent
 	readiness  readiness
 	erasure    diskErasure
+	reads      *disk.ReadMonitor
+	storeProbe storeProbe
 	// failure is the first fatal error, and result is the return value of Wait.
 	failure, result *sched.Future[struct{}]
 }
@@ -71,6 +74,8 @@ func Start(config Config) (*Node, error) {
 		failure: sched.NewFuture[struct{}](config.Runtime), result: sched.NewFuture[struct{}](config.Runtime),
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.reads = disk.NewReadMonitor(config.FS, config.Runtime.Elapsed)
+	n.config.FS, n.storeProbe.signal = n.reads, config.Runtime.NewSignal()
 	err := n.open()
 	if err == nil {
 		_, err = n.loadOldLogs()
@@ -88,6 +93,8 @@ func Start(config Config) (*Node, error) {
 		func() error { n.host.RunWitness(n.ctx); return nil },
 		n.maintainDirectory,
 		n.monitorReadiness,
+		n.monitorImpairments,
+		n.probeStore,
 		n.reportSetAsideLogs,
 		n.eraseDiskWhenLeaving,
 	} {
@@ -107,11 +114,12 @@ func (n *Node) open() (err error) {
 	c := n.config
 	signal := cmp.Or(c.LoopSignal, c.Runtime.NewSignal())
 	n.settings = clustersettings.NewCurrent(c.Values)
+	diskProof := &replication.DiskProof{OpenFile: c.OpenPositionFile}
 	logOptions := logstore.Options{
 		FS: c.FS, Runtime: c.Runtime, Logger: c.Logger, Registerer: c.Registerer, SegmentSize: c.SegmentSize,
 		CacheSize:     c.MemoryCacheSize / 7 * 3,
 		EraseInterval: n.getEraseInterval(), OnSynced: signal.Notify, OnFailure: n.fail,
-		ArchiveDelay: 2 * c.SpillDelay,
+		ArchiveDelay: 2 * c.SpillDelay, BeforeBoot: diskProof.StartBoot,
 	}
 	n.log, err = openLog(logOptions)
 	if errors.Is(err, logstore.ErrCorrupt) {
@@ -130,7 +138,7 @@ func (n *Node) open() (err error) {
 	n.host, err = replication.NewHost(replication.Options{
 		Scheduler: n.scheduler,
 		Runtime:   c.Runtime, Log: n.log, Network: c.Network, Store: store, Address: c.Address, Logger: c.Logger,
-		Registerer: c.Registerer, Signal: signal,
+		Registerer: c.Registerer, Signal: signal, DiskProof: diskProof,
 	})
 	if err != nil {
 		return err
@@ -186,7 +194,7 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 		Log: n.log, Logger: c.Logger, Registerer: c.Registerer,
 		Address: c.Address, HTTPAddress: c.HTTPAddress, Zone: c.Zone, Seeds: c.Seeds,
 		DeadNodeTimeout: c.DeadNodeTimeout,
-		Version:         c.Version, StoreHealth: c.StoreHealth, DescribeProcess: c.DescribeProcess,
+		Version:         c.Version, StoreHealth: c.StoreHealth, DescribeProcess: n.describeProcess,
 		FlushInterval: c.FlushInterval, Guard: store, RefusesConnection: c.RefusesConnection,
 		Settings: n.settings, SettingFlags: c.describeFlags(), ApplySettings: n.applySettings,
 		MaxBucketFormatVersion: c.MaxBucketFormatVersion, GetCacheErasedUntil: n.diskCache.GetErasedUntil,

@@ -98,9 +98,10 @@ func (m *Manager) getCacheFillTimeout() time.Duration {
 }
 
 // startEarlyCacheFill copies a memtable while the leader uploads it, so that its entries leave memory early.
-// The memtables behind an unpublished one wait for their publication, so a backlog displaces nothing in the cache.
+// Only the one that follows the open tree qualifies, so a backlog displaces nothing in the cache. The cache also serves
+// only one previous rewrite version of a session, which must be that of the tree.
 func (p *partition) startEarlyCacheFill(sealed *memtable) {
-	if p.tree != nil && sealed.startIndex <= max(p.published.FlushedIndex, p.getBufferStartIndex()) {
+	if p.tree != nil && sealed.startIndex <= p.getBufferStartIndex() {
 		p.startCacheFill(sealed.sealIndex)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -39,7 +40,17 @@ func (p *partition) isIndexedReplay(write *backend.Write, pages tree.Pages, hasR
 	return isHarmfulReplay(p.getCachedTree(pages), p.backlog.index, write, hasRecentRemoval)
 }
 
-func (p *partition) getDedupWatermark() int64 { return p.tree.Manifest().DedupWatermark }
+func (p *partition) isCommitIDExpired(idTime int64) bool {
+	expired := format.GetExpiredCommitIDTimes(p.tree.Manifest())
+	if idTime > expired.Max {
+		return false
+	}
+	// A gap admits only current IDs, so that the result for an old one does not depend on other clients' writes.
+	window := p.manager.options.Settings.Get().DedupWindow
+	return expired.ContainsTime(idTime) || idTime < p.group.GetConfirmedTime().Add(-window).UnixMicro()
+}
+
+func (p *partition) getDedupLoss() *formatpb.DedupLoss { return p.manifest.DedupLoss }
 
 func (p *partition) measureWriteAge(firstSendTime time.Time) (age, window time.Duration) {
 	options := &p.manager.options

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -21,8 +22,9 @@ type committedState interface {
 	// findIndexedDedupRecord and isIndexedReplay search the spilled memtables and the flushed tree.
 	findIndexedDedupRecord(write *backend.Write, pages tree.Pages) (format.DedupRecord, bool, error)
 	isIndexedReplay(write *backend.Write, pages tree.Pages, hasRecentRemoval bool) (bool, error)
-	// getDedupWatermark returns the commit ID time up to which deduplication records may have expired.
-	getDedupWatermark() int64
+	// isCommitIDExpired is true if the deduplication record of a commit ID with idTime may have expired.
+	isCommitIDExpired(idTime int64) bool
+	getDedupLoss() *formatpb.DedupLoss
 	// measureWriteAge returns the time since firstSendTime, and the age up to which a retry is recognized.
 	measureWriteAge(firstSendTime time.Time) (age, window time.Duration)
 	// admitWrite charges write to the buffer, or returns why it does not fit.
@@ -54,8 +56,10 @@ func newStateErrorVerdict(write queuedWrite, err *pb.Error) verdict {
 	return verdict{response: &pb.Response{Id: write.RequestID, Error: err}}
 }
 
-// evaluateWrite fills r if it accepts write.
-func (e *evaluator) evaluateWrite(write queuedWrite, now int64, quorumFill float64, r *logentry.Record) verdict {
+// evaluateWrite fills r if it accepts write. now bounds the time of its commit ID, and commitTime dates r.
+func (e *evaluator) evaluateWrite(
+	write queuedWrite, now, commitTime int64, quorumFill float64, r *logentry.Record,
+) verdict {
 	if !e.hasAcceptedPredecessors(write) {
 		return verdict{refusal: errOutOfOrder}
 	}
@@ -75,7 +79,13 @@ func (e *evaluator) evaluateWrite(write queuedWrite, now int64, quorumFill float
 			return verdict{indexError: err}
 		}
 	}
-	if err := computeResult(write.Write, head, e.overlay.lastVersion+1, now, &r.Result); err != nil {
+	if err := e.checkLostDedupRecord(write, head); err != nil {
+		return verdict{refusal: err}
+	}
+	if err := computeResult(write.Write, head, e.overlay.lastVersion+1, commitTime, &r.Result); err != nil {
+		return newStateErrorVerdict(write, err)
+	}
+	if err := e.checkHiddenMetadata(write, head); err != nil {
 		return newStateErrorVerdict(write, err)
 	}
 	e.setMetadata(write, head, r)
@@ -113,7 +123,7 @@ func (e *evaluator) checkCommitID(write queuedWrite) verdict {
 			return verdict{refusal: err}
 		}
 		return e.checkReplay(write)
-	case write.CommitIDTime <= e.state.getDedupWatermark():
+	case e.state.isCommitIDExpired(write.CommitIDTime):
 		expiration := pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 			"commit_id was created at %s, before the deduplication window; if the request is new, "+
 				"correct the client's clock",

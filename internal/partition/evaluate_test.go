@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -46,7 +47,9 @@ func (s *fakeState) isIndexedReplay(*backend.Write, tree.Pages, bool) (bool, err
 	return s.isReplay, nil
 }
 
-func (s *fakeState) getDedupWatermark() int64 { return testWatermark }
+func (s *fakeState) isCommitIDExpired(idTime int64) bool { return idTime <= testWatermark }
+
+func (s *fakeState) getDedupLoss() *formatpb.DedupLoss { return nil }
 
 func (s *fakeState) measureWriteAge(time.Time) (age, window time.Duration) {
 	return s.writeAge, time.Hour
@@ -62,7 +65,7 @@ func proposeWrite(e *evaluator, request backend.Write) string {
 	request.MessageCount, request.HasCommitID = 1, true
 	write := queuedWrite{Write: &request, key: getSessionKey(request.SessionID)}
 	var r logentry.Record
-	result := e.evaluateWrite(write, testCommitTime, 0, &r)
+	result := e.evaluateWrite(write, testCommitTime, testCommitTime, 0, &r)
 	switch {
 	case result.isAccepted():
 		e.overlay.addWrite(&acceptedWrite{write, r.GetDedupRecord()}, &r)

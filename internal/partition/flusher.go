@@ -46,6 +46,9 @@ func (t *flushTerm) proposeMessage(kind logentry.Kind, message interface{ Marsha
 }
 
 func (t *flushTerm) proposeEdit(edit *formatpb.Edit) uint64 {
+	p := t.partition
+	edit.BaseLogIndex = p.manifest.LogIndex
+	edit.BaseAge = (p.manager.options.Runtime.Elapsed() - p.manifestAppliedAt).Microseconds()
 	return t.proposeMessage(logentry.Edit, edit)
 }
 

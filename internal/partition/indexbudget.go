@@ -31,11 +31,15 @@ func (m *Manager) updateIndexFill() {
 // the admission reports.
 func (m *Manager) IsIndexFull() bool { return m.indexFill >= 1 && m.writableBytes > 0 }
 
+func (p *partition) hasFullIndex() bool {
+	return p.manager.IsIndexFull() || p.group.HasVoterWithFullIndex()
+}
+
 // checkIndexBudget refuses a commit that enlarges the full index of any voter. head is that of its session.
 func (p *partition) checkIndexBudget(write *backend.Write, head format.Head) *pb.Error {
 	addsKey := getLiveVersion(head) == 0 || write.HasCommitID && write.CommitIDTime == 0
 	growsIndex := addsKey || write.GetMetadataSize() > len(head.Metadata)
-	if write.IsDelete || !growsIndex || !p.manager.IsIndexFull() && !p.group.HasVoterWithFullIndex() {
+	if write.IsDelete || !growsIndex || !p.hasFullIndex() {
 		return nil
 	}
 	p.manager.metrics.refusals.Inc()

@@ -155,7 +155,8 @@ func (w *writer) admitLargeWrite(write *largeWrite) bool {
 			"partition %016x has replicated other large commits for %s", p.group.ID(), timeouts.LargeWrite))
 		return false
 	}
-	return w.acceptWrite(write.queuedWrite, p.group.GetCommitTime().UnixMicro(), p.group.GetQuorumFill(),
+	now := p.group.GetCommitTime().UnixMicro()
+	return w.acceptWrite(write.queuedWrite, now, p.group.LimitCommitTime(now), p.group.GetQuorumFill(),
 		&logentry.Record{})
 }
 

@@ -33,7 +33,7 @@ var errUnconfirmedPublication = errors.New("the newest manifest in the bucket is
 //  2. A replica does not serve while it knows a manifest that its log does not contain. It makes its
 //     first check when it starts, so a later failover does not wait for the store.
 //  3. While the bucket is behind the log, nothing is deleted. The leader publishes again only if that
-//     replaces no older state by one with missing objects.
+//     replaces no older state by one with missing objects. The other partitions wait too; see SetFlushesSuspended.
 //
 // Checks are numbered from 1, and one runs at a time.
 type lineageState struct {
@@ -43,6 +43,11 @@ type lineageState struct {
 	firstCheckAt, lastCheckAt, retryAt        time.Duration
 	// unmatched holds the bucket's manifests while the log does not contain one of them.
 	unmatched []bucket.StoredManifest
+	// storedIDs names the manifests that the last answered check has found.
+	storedIDs []format.ManifestID
+	// observed is the published manifest, of which the replica learned at observedAt.
+	observed   *format.Manifest
+	observedAt time.Duration
 }
 
 // leaderLineage is the part of the comparison that ends with a flusher.
@@ -55,6 +60,8 @@ type leaderLineage struct {
 	// before the next publication.
 	firstNumber, publicationNumber uint64
 	needsRepublication             bool
+	// hasResult is true once the store has answered a check of the flusher.
+	hasResult bool
 	// divergence, bucketGap and storeError are empty, or explain why the last check did not pass.
 	divergence, bucketGap, storeError string
 	confirmations                     []confirmation
@@ -85,11 +92,15 @@ func (p *partition) mayServe() bool {
 
 // mayWriteBucket implements the first part of invariant 1.
 func (l *leaderLineage) mayWriteBucket() bool {
-	return l.checks.passedNumber >= l.firstNumber
+	return l.checks.passedNumber >= l.firstNumber && !l.isSuspended()
 }
 
 // takePublicationCheck requests a check, and returns true once for each that has passed.
 func (l *leaderLineage) takePublicationCheck() bool {
+	if l.isSuspended() {
+		l.publicationNumber = 0
+		return false
+	}
 	if l.publicationNumber == 0 {
 		l.publicationNumber = l.checks.requestCheck()
 	}
@@ -132,6 +143,7 @@ func (p *partition) advanceLineage() {
 	if p.manifest == nil {
 		return
 	}
+	p.observePublication()
 	p.dropMatchedManifests()
 	isRequested := s.passedNumber < s.requestedNumber
 	isDue := !s.hasAnswer || p.flusher != nil && (isRequested || now-s.lastCheckAt >= checkInterval)
@@ -191,6 +203,10 @@ func (p *partition) finishCheck(result checkResult) {
 		s.retryAt = now + storeRetryDelay
 	} else {
 		s.hasAnswer, s.unmatched, s.passedNumber = true, result.stored, s.lastNumber
+		s.storedIDs = nil
+		for _, stored := range result.stored {
+			s.storedIDs = append(s.storedIDs, stored.ID)
+		}
 		p.dropMatchedManifests()
 		if s.unmatched != nil || result.gap != "" {
 			s.passedNumber, s.retryAt = 0, now+mismatchInterval
@@ -206,6 +222,8 @@ func (p *partition) finishCheck(result checkResult) {
 func (l *leaderLineage) releaseConfirmations(isConfirmed bool, err error) {
 	if err == nil && !isConfirmed {
 		err = errUnconfirmedPublication
+	} else if err == nil && l.isSuspended() {
+		err = errors.New(flushSuspensionCause)
 	}
 	l.confirmations = slices.DeleteFunc(l.confirmations, func(waiting confirmation) bool {
 		if waiting.number <= l.checks.lastNumber {
@@ -234,6 +252,7 @@ func (l *leaderLineage) reportCheck(result checkResult) {
 		p.manager.metrics.republications.Inc()
 	}
 	l.storeError, l.bucketGap, l.needsRepublication = "", result.gap, needsRepublication
+	l.hasResult = true
 	if p.lineage.unmatched == nil {
 		l.divergence = ""
 	} else if l.divergence == "" {

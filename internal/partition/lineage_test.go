@@ -16,6 +16,7 @@ func passCheck(checks *lineageState) {
 func TestEachPublicationNeedsACheckThatStartedAfterItsRequest(t *testing.T) {
 	checks := &lineageState{lastNumber: 1}
 	lineage := leaderLineage{checks: checks, firstNumber: checks.requestCheck()}
+	lineage.partition = &partition{manager: &Manager{}}
 	lineage.takePublicationCheck()
 	checks.passedNumber = 1
 	if lineage.mayWriteBucket() || lineage.takePublicationCheck() {

@@ -23,8 +23,12 @@ type maintenance struct {
 	isStarted bool
 	// confirmedTime passes Group.GetConfirmedTime, in microseconds, to the maintenance tasks.
 	confirmedTime atomic.Int64
+	// manifestAppliedAt passes partition.manifestAppliedAt to those tasks.
+	manifestAppliedAt atomic.Int64
 	// supportsRelocations tells those tasks whether all members decode logentry.RelocationVersion.
 	supportsRelocations atomic.Bool
+	// isIndexFull passes partition.hasFullIndex to them.
+	isIndexFull atomic.Bool
 	// maintainer is nil until the maintenance has started.
 	maintainer atomic.Pointer[compaction.Maintainer]
 }
@@ -42,6 +46,7 @@ func (t *maintenance) startTasks() {
 			}
 			options := m.maintainerOptions
 			options.EraseDeadline, options.DedupWindow = settings.EraseDeadline, settings.DedupWindow
+			options.IsIndexFull = t.isIndexFull.Load
 			maintainer := compaction.NewMaintainer(options, t)
 			t.maintainer.Store(maintainer)
 			maintainer.Run(ctx)
@@ -79,7 +84,9 @@ func (t *maintenance) AcquireTree(context.Context) (*tree.Tree, error) {
 			return nil, errFlusherStopped
 		}
 		t.confirmedTime.Store(t.partition.group.GetConfirmedTime().UnixMicro())
+		t.manifestAppliedAt.Store(int64(t.partition.manifestAppliedAt))
 		t.supportsRelocations.Store(t.partition.group.SupportsEntryVersion(logentry.RelocationVersion))
+		t.isIndexFull.Store(t.partition.hasFullIndex())
 		t.partition.tree.Retain()
 		return t.partition.tree, nil
 	})
@@ -87,6 +94,9 @@ func (t *maintenance) AcquireTree(context.Context) (*tree.Tree, error) {
 
 // CommitEdit implements compaction.Partition.
 func (t *maintenance) CommitEdit(ctx context.Context, edit *formatpb.Edit) error {
+	if err := t.verifyContinuity(ctx); err != nil {
+		return err
+	}
 	m := t.partition.manager
 	pending := &pendingEdit{
 		edit: edit, submittedAt: m.options.Runtime.Elapsed(), result: sched.NewFuture[struct{}](m.options.Runtime),

@@ -84,8 +84,12 @@ type Manager struct {
 	uploadMemory      *sched.Semaphore
 	uploadSlots       *sched.Semaphore
 	uploadWeight      atomic.Int64
-	pageLoadSlots     *sched.Semaphore
-	isFlushLate       *atomic.Bool
+
+	failedUploadSize, failedUploadClearTime atomic.Int64
+
+	pageLoadSlots   *sched.Semaphore
+	bucketLoadSlots *sched.Semaphore
+	isFlushLate     *atomic.Bool
 	// cacheFillLock admits one memtable at a time to the disk cache, which bounds the log entries in memory.
 	cacheFillLock *sched.Semaphore
 	leaderships   *backend.Leaderships
@@ -121,6 +125,8 @@ type Manager struct {
 	forecast    bufferForecast
 	// indexFill is the used fraction of the disk budget of the trees.
 	indexFill float64
+	// isFlushSuspended is the argument of the last SetFlushesSuspended.
+	isFlushSuspended bool
 	// suspendedUntil is the time until which writes are refused.
 	suspendedUntil time.Duration
 	hasUnusedFiles bool
@@ -148,6 +154,7 @@ func NewManager(ctx context.Context, options Options) *Manager {
 		uploadSlots:     sched.NewSemaphore(options.Runtime, uploadSlotCapacity),
 		cacheFillLock:   sched.NewSemaphore(options.Runtime, 1),
 		pageLoadSlots:   sched.NewSemaphore(options.Runtime, maxPageLoadCount),
+		bucketLoadSlots: sched.NewSemaphore(options.Runtime, maxPageLoadCount),
 		leaderships:     backend.NewLeaderships(),
 		outgoingBatches: map[backend.Sink]*pb.ResponseBatch{},
 		admission:       admission.NewController(options.ResidentLimit), hasUnusedFiles: true,
@@ -289,8 +296,12 @@ type Report struct {
 	LastStoreError string
 	// Divergence is empty unless the log is behind the bucket, and BucketGap unless the bucket is behind the log.
 	Divergence, BucketGap string
+	// HasCheckedBucket is true once this leader has compared its log with the bucket.
+	HasCheckedBucket bool
 	// PublishedVersion is the last version of the published manifest.
 	PublishedVersion uint64
+	// HasUnpublishedGeneration is true from a recovery until the publication of its first manifest.
+	HasUnpublishedGeneration bool
 	// IsLoadIndivisible is true unless the leader has flushed, and no session had most of the last flush.
 	IsLoadIndivisible bool
 	// Maintenance is zero unless the replica leads.
@@ -314,6 +325,7 @@ func (m *Manager) GetReports() []Report {
 			IsLoadIndivisible: p.flusher == nil || !p.flusher.uploader.isLoadDivisible,
 			Maintenance:       p.getMaintenanceHealth(),
 		}
+		report.HasUnpublishedGeneration = p.hasUnpublishedGeneration()
 		report.HasAncestorObjects, report.OldestAncestor = p.describeAncestors()
 		if p.tree != nil {
 			localTime := format.GetOldestPendingErasure(p.tree.Manifest())
@@ -327,8 +339,9 @@ func (m *Manager) GetReports() []Report {
 		}
 		if f := p.flusher; f != nil {
 			report.Divergence, report.BucketGap = f.lineage.divergence, f.lineage.bucketGap
+			report.HasCheckedBucket = f.lineage.hasResult
 			report.PublishedVersion = p.published.LastVersion
-			report.LastStoreError = cmp.Or(report.LastStoreError, f.lineage.storeError)
+			report.LastStoreError = cmp.Or(report.LastStoreError, f.lineage.storeError, f.lineage.describeSuspension())
 		}
 		reports = append(reports, report)
 	}

@@ -73,7 +73,8 @@ type memtable struct {
 	// dedupIndex covers the first dedupIndexedCount records. It is built only when a lookup needs it.
 	dedupIndex         map[[16]byte]int32
 	dedupIndexedCount  int32
-	maxCommitIDTime    int64
+	commitIDTimes      format.CommitIDTimes
+	oldestCommitTime   int64
 	hasOpaqueCommitIDs bool
 	oldestRemovalTime  int64
 	// oldestDeleteTime covers the removals whose bytes are in index files: session IDs and metadata.
@@ -108,8 +109,9 @@ func (m *memtable) addRecord(entryIndex uint64, r *logentry.Record, key sessionK
 	recordIndex := m.records.count
 	indexed := newIndexedRecord(entryIndex, r)
 	size = recordOverhead
+	m.oldestCommitTime = format.GetOlderTime(m.oldestCommitTime, r.Head.UpdateTime)
 	if r.Flags&logentry.HasCommitID != 0 {
-		m.maxCommitIDTime = max(m.maxCommitIDTime, r.CommitIDTime)
+		m.commitIDTimes.AddTime(r.CommitIDTime)
 		m.hasOpaqueCommitIDs = m.hasOpaqueCommitIDs || r.CommitIDTime == 0
 	}
 	if r.Flags&logentry.HasRemoval != 0 {
@@ -188,7 +190,7 @@ func (m *memtable) findChain(key sessionKey) (chain, bool) {
 // only among the records that follow the last one with an older creation time.
 func (m *memtable) findDedupRecord(key sessionKey, dedupKey [16]byte, commitIDTime int64) (format.DedupRecord, bool) {
 	const maxWalkLength = 64
-	if commitIDTime > m.maxCommitIDTime || commitIDTime == 0 && !m.hasOpaqueCommitIDs {
+	if commitIDTime > m.commitIDTimes.Max || commitIDTime == 0 && !m.hasOpaqueCommitIDs {
 		return format.DedupRecord{}, false
 	}
 	slot := m.sessions.find(key)

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxPageLoadCount bounds the threads of a node that wait for index pages.
+	// maxPageLoadCount bounds the threads of a node that wait for the index pages of commits, and those for others.
 	maxPageLoadCount = 64
 )
 
@@ -115,16 +115,19 @@ func (p *partition) getCachedTree(pages tree.Pages) *tree.Tree {
 // and runs outside the event loop.
 func (m *Manager) loadPages(
 	ctx context.Context, source *tree.Tree, spilled backlog.Index,
-	miss *tree.PageMissError, pages tree.Pages, write *backend.Write,
+	miss *tree.PageMissError, pages tree.Pages, write *backend.Write, isLocalOnly bool,
 ) (tree.Pages, error) {
 	defer source.Release()
-	if err := m.pageLoadSlots.Acquire(ctx, 1); err != nil {
+	slots := m.pageLoadSlots
+	if !isLocalOnly {
+		slots = m.bucketLoadSlots // In a store outage, these loads would otherwise take the slots of all commits.
+	}
+	if err := slots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer m.pageLoadSlots.Release(1)
+	defer slots.Release(1)
 	source.PrefetchFilters(miss, backend.HashSessionID(write.SessionID))
-	// No commit waits for the store. A delete may, because it frees the space that the disk lacks.
-	return source.LoadPages(miss, pages, !write.IsDelete, func(view *tree.Tree) {
+	return source.LoadPages(miss, pages, isLocalOnly, func(view *tree.Tree) {
 		// The next evaluation repeats the lookups that it needs, and reports their errors.
 		if _, isFound, _ := spilled.GetHead(view, write.SessionID); !isFound {
 			_, _, _ = view.GetHead(write.SessionID)
@@ -152,7 +155,8 @@ func (w *writer) handleIndexError(write queuedWrite, err error) {
 	source.Retain()
 	spilled := w.partition.backlog.index
 	m.startTask(func() {
-		pages, err := m.loadPages(ctx, source, spilled, miss, write.pages, write.Write)
+		// No commit waits for the store. A delete may, because it frees the space that the disk lacks.
+		pages, err := m.loadPages(ctx, source, spilled, miss, write.pages, write.Write, !write.IsDelete)
 		m.host.Post(func() { w.pageLoads.completeLoad(load, pages, err) })
 	})
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
-	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/compaction"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -67,9 +66,11 @@ type partition struct {
 	// writer and flusher are nil unless the replica is leading.
 	writer  *writer
 	flusher *flusher
+	// manifestAppliedAt is the monotonic time at which manifest was set.
+	manifestAppliedAt time.Duration
 	// retention outlives the flushers, so that elections neither postpone nor restart a scan.
 	retention atomic.Pointer[retentionState]
-	watches   map[string][]*sched.Future[struct{}]
+	watches   watchTable
 
 	commitCount, readCount, writtenBytes uint64
 	lastStoreError                       string
@@ -102,6 +103,7 @@ func (p *partition) Restore(index uint64, state []byte) error {
 	p.forkSkippedSplits(manifest.Depth)
 	p.releaseState()
 	p.manifest, p.published, p.unpublished = manifest, manifest, nil
+	p.manifestAppliedAt = p.manager.options.Runtime.Elapsed()
 	p.memtables, p.lastVersion = []*memtable{newMemtable(index, nil)}, manifest.LastVersion
 	p.backlog, p.checkpoint = newPartitionBacklog(p.manager.ctx), manifest
 	p.requestWarming(index)
@@ -180,6 +182,9 @@ func (p *partition) Apply(index uint64, data []byte) error {
 		sealed := p.getActiveMemtable()
 		sealed.sealIndex = index
 		sealed.sealedAt = p.manager.host.Now()
+		if sealed.size == 0 { // Only a recovery seals an empty memtable.
+			sealed.firstWriteAt = sealed.sealedAt
+		}
 		p.memtables = append(p.memtables, newMemtable(index, sealed))
 		p.startEarlyCacheFill(sealed)
 	case logentry.Edit:
@@ -189,13 +194,15 @@ func (p *partition) Apply(index uint64, data []byte) error {
 		p.applyPublished(manifestIndex)
 	case logentry.Split:
 		err = p.applySplit(index, body)
+	case logentry.Recovery:
+		err = p.applyRecovery(index, body)
 	default:
 		err = fmt.Errorf("unknown entry kind %d", kind)
 	}
 	if err != nil {
 		return fmt.Errorf("apply index %d: %w", index, err)
 	}
-	if kind == logentry.Edit || kind == logentry.Published || kind == logentry.Split {
+	if kind == logentry.Edit || kind == logentry.Published || kind == logentry.Split || kind == logentry.Recovery {
 		p.recordManifestEntry(index, data)
 	}
 	return nil
@@ -227,6 +234,7 @@ func (p *partition) applyWrites(index uint64, data []byte) error {
 
 func (p *partition) setManifest(manifest *format.Manifest) {
 	p.manifest, p.unpublished = manifest, append(p.unpublished, manifest)
+	p.manifestAppliedAt = p.manager.options.Runtime.Elapsed()
 }
 
 // applyEdit skips an edit that the checkpoint's manifest already contains.

@@ -24,10 +24,13 @@ func (b *publisher) hasUnstoredManifest() bool {
 // startPublication stores the partition's manifest. onStored runs on the event loop if that succeeds.
 func (b *publisher) startPublication(onStored func()) {
 	p, m := b.partition, b.partition.manager
-	manifest := p.manifest
+	manifest, isRepublication := p.manifest, !b.hasUnstoredManifest()
 	b.isPublishing = true
 	m.startTask(func() {
 		err := bucket.PublishManifest(b.ctx, m.options.Store, manifest)
+		if err == nil && !isRepublication {
+			err = b.verifyContinuity(b.ctx)
+		}
 		if err != nil {
 			_ = sched.Sleep(b.ctx, m.options.Runtime, storeRetryDelay) // post checks the context.
 		}

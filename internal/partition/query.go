@@ -106,7 +106,7 @@ func querySession[T any](
 		if _, isMiss := errors.AsType[*tree.PageMissError](err); !isMiss {
 			return value, err
 		}
-		pages, err = m.loadPages(ctx, source, spilled, miss, pages, &backend.Write{SessionID: sessionID})
+		pages, err = m.loadPages(ctx, source, spilled, miss, pages, &backend.Write{SessionID: sessionID}, false)
 		if err != nil {
 			return zero, newIndexError(err)
 		}

@@ -99,6 +99,8 @@ func (m *Manager) readFromView(
 			}
 			_ = sched.Sleep(ctx, runtime, time.Duration(attemptCount-1)*20*time.Millisecond)
 			attemptCount++
+		case m.ctx.Err() != nil || m.options.Log.GetFailure() != nil:
+			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node is stopping")
 		default:
 			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_STORE_UNAVAILABLE, "read session %q: %v",
 				request.SessionId, err)
@@ -195,10 +197,10 @@ func (v *sessionView) readPage(ctx context.Context, request *pb.ReadRequest) (*p
 	if err != nil {
 		return nil, err
 	}
-	if len(collected.commits) > 0 && collected.commits[0].Version < format.GetOldestCertainVersion(v.manifest, v.head) {
-		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_DATA_LOSS,
-			"session %q may have been changed or deleted in an index file that was lost before a restore; "+
-				"delete it, or accept its messages with a truncation", request.SessionId)
+	if len(collected.commits) > 0 {
+		if err := v.checkCertainty(ctx, request.SessionId, low, collected.commits[0].Version); err != nil {
+			return nil, err
+		}
 	}
 	if err := v.reserveMemory(ctx, collected.size); err != nil {
 		return nil, err
@@ -290,5 +292,5 @@ func (v *sessionView) reservePayloads(ctx context.Context, size int, buffered []
 		}
 		size += payloadSize + messageOverhead*int(commit.MessageCount)
 	}
-	return backend.ReserveLoadMemory(ctx, size)
+	return backend.ReserveLoadMemory(ctx, size, size)
 }

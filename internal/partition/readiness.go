@@ -12,9 +12,11 @@ import (
 const unreadyBufferFill = 0.95
 
 // CheckWritable returns nil if the node could accept commits for the partitions among groups. It runs on
-// the event loop.
+// the event loop. A full buffer counts only if another voter has space, so that a store outage leaves a load balancer
+// nodes for reads and deletes.
 func (m *Manager) CheckWritable(groups []*replication.Group) error {
-	if m.bufferFill >= unreadyBufferFill {
+	hasQuorumWithSpace := func(group *replication.Group) bool { return group.GetQuorumFill() < unreadyBufferFill }
+	if m.bufferFill >= unreadyBufferFill && slices.ContainsFunc(groups, hasQuorumWithSpace) {
 		return fmt.Errorf("the buffer is %.0f%% full; qcommit status shows the cause", 100*m.bufferFill)
 	}
 	if m.host.IsStalled() {

@@ -11,13 +11,16 @@ import (
 // new head with the given version in r. It returns the error of a failed condition.
 func computeResult(write *backend.Write, current format.Head, version uint64, now int64, r *logentry.Result) *pb.Error {
 	currentVersion := getLiveVersion(current)
-	if write.ExpectedVersion != nil && *write.ExpectedVersion != currentVersion {
+	if !write.MatchesVersion(currentVersion, current.RewriteVersion) {
 		conflict := pb.NewError(pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT,
 			"expected_version is %d, but the current version is %d", *write.ExpectedVersion, currentVersion)
 		conflict.CurrentVersion = currentVersion
 		return conflict
 	}
 	head := logentry.Head{Version: version, RewriteVersion: version, UpdateTime: max(now, current.UpdateTime)}
+	if head.UpdateTime > now+maxClockSkew.Microseconds() {
+		head.UpdateTime = now // The time of a fast clock would otherwise stay until the correct clocks reach it.
+	}
 	if write.IsDelete {
 		r.Flags, head.IsDeleted = logentry.IsDelete|logentry.HasRemoval, true
 		if currentVersion == 0 {

@@ -62,11 +62,17 @@ func (t *maintenance) deleteIdleSessions(
 	ctx context.Context, settings clustersettings.Values, afterID string,
 ) (lastID string, hasMore bool, err error) {
 	m := t.partition.manager
+	if afterID == "" {
+		if err := t.updateClockSamples(ctx, settings.Retention); err != nil {
+			return "", false, err
+		}
+	}
 	flushed, err := t.AcquireTree(ctx)
 	if err != nil {
 		return "", false, err
 	}
-	cutoff := t.GetConfirmedTime().Add(-settings.Retention).UnixMicro()
+	expiryTime := format.GetExpiryTime(flushed.Manifest(), t.GetConfirmedTime(), settings.Retention)
+	cutoff := expiryTime.Add(-settings.Retention).UnixMicro()
 	step, err := scanRetentionStep(flushed, cutoff, afterID)
 	flushed.Release()
 	if len(step.deletes) > 0 {
@@ -78,6 +84,28 @@ func (t *maintenance) deleteIdleSessions(
 		})
 	}
 	return step.lastID, step.hasMore && err == nil, err
+}
+
+// updateClockSamples records the monotonic time since the last edit, until all flushes are older than retention.
+func (t *maintenance) updateClockSamples(ctx context.Context, retention time.Duration) error {
+	flushed, err := t.AcquireTree(ctx)
+	if err != nil {
+		return err
+	}
+	manifest := flushed.Manifest()
+	flushed.Release()
+	m := t.partition.manager
+	// A recent flush, or the scan of the previous leader, makes another edit unnecessary.
+	unrecordedTime := m.options.Runtime.Elapsed() - time.Duration(t.manifestAppliedAt.Load())
+	hasRecentEdit := unrecordedTime < m.getRetentionRetryDelay()/2
+	edit := format.NewEdit(manifest)
+	if len(manifest.ClockSamples) == 0 && len(manifest.Runs) > 0 {
+		// The runs are from a restore or an older release. This sample protects them from later jumps.
+		edit.OldestCommitTime = t.GetConfirmedTime().UnixMicro()
+	} else if hasRecentEdit || format.FindRecentClockSample(manifest, retention) == nil {
+		return nil
+	}
+	return t.CommitEdit(ctx, edit)
 }
 
 // retentionStep holds the deletes for the sessions up to lastID.

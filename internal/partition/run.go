@@ -72,7 +72,8 @@ func (m *Manager) writeRun(
 	}
 	input := tree.FlushInput{
 		FlushedIndex: table.sealIndex, LastVersion: max(table.lastVersion, manifest.LastVersion), Sessions: sessions,
-		Dedup: source.collectDedupRecords(), MaxCommitIDTime: table.maxCommitIDTime,
+		Dedup: source.collectDedupRecords(), MaxCommitIDTime: table.commitIDTimes.Max,
+		CommitIDTimeGaps: table.commitIDTimes.Gaps, OldestCommitTime: table.oldestCommitTime,
 		HasOpaqueCommitIDs: table.hasOpaqueCommitIDs, OldestRemovalTime: table.oldestRemovalTime,
 		Requests: table.collectRequests(), HasMetadata: table.metadata.getCount() > 0,
 		PreviousVersion: source.findPreviousVersion(),

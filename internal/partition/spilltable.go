@@ -60,7 +60,7 @@ func (m *Manager) writeTable(
 	tree.SortDedupRecords(dedupRecords, 0, content.pacer)
 	writer := m.options.Backlog.NewWriter(ctx, &backlogpb.BacklogFooter{
 		Source: source, Memtables: []*backlogpb.BacklogMemtable{summary},
-		MaxCommitIdTime: sealed.maxCommitIDTime, HasOpaqueCommitIds: sealed.hasOpaqueCommitIDs,
+		MaxCommitIdTime: sealed.commitIDTimes.Max, HasOpaqueCommitIds: sealed.hasOpaqueCommitIDs,
 	}, int64(len(sessions)), int64(len(dedupRecords)))
 	defer writer.Close()
 	var live []liveCommit

@@ -33,6 +33,9 @@ type splitter struct {
 	isProposed         bool
 }
 
+// MayFork implements replication.StateMachine. A group's ID is its first hash.
+func (p *partition) MayFork(childID uint64) bool { return p.containsHash(childID) }
+
 // getSealDelay returns the extension of the flush interval. A requested split waits until no memtable is sealed, which
 // would never be true if each flush took longer than the interval.
 func (s *splitter) getSealDelay() time.Duration {

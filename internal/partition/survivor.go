@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -28,6 +29,8 @@ type unappliedLog struct {
 	// firstIndex and lastIndex are inclusive.
 	firstIndex, lastIndex uint64
 	lineage               bucket.Lineage
+	// rightHalves has the lineage of each group that a split among the entries will create.
+	rightHalves []bucket.Lineage
 }
 
 // CompareLogWithBucket returns nil if a replica would contain the bucket's state after applying its whole
@@ -40,7 +43,7 @@ func (m *Manager) CompareLogWithBucket(ctx context.Context, firstHash uint64) er
 			return nil, fmt.Errorf("%w: it has no state", ErrLogBehindBucket)
 		}
 		status := p.group.GetStatus()
-		return &unappliedLog{p.group.Log(), status.AppliedIndex + 1, status.LastIndex, p.getLineage()}, nil
+		return &unappliedLog{p.group.Log(), status.AppliedIndex + 1, status.LastIndex, p.getLineage(), nil}, nil
 	})
 	if err != nil {
 		return err
@@ -49,8 +52,10 @@ func (m *Manager) CompareLogWithBucket(ctx context.Context, firstHash uint64) er
 		return fmt.Errorf("read the log: %w", err)
 	}
 	stored, err := bucket.LoadManifestsSince(ctx, m.options.Store, unapplied.lineage[0])
-	if divergence := describeDivergence(unapplied.lineage, stored); divergence != "" {
-		return fmt.Errorf("%w: %s", ErrLogBehindBucket, divergence)
+	for _, lineage := range append(unapplied.rightHalves, unapplied.lineage) {
+		if divergence := describeDivergence(lineage, stored); divergence != "" {
+			return fmt.Errorf("%w: %s", ErrLogBehindBucket, divergence)
+		}
 	}
 	return err
 }
@@ -92,8 +97,14 @@ func (u *unappliedLog) replayEntry(entry *raftpb.Entry) error {
 		half, right := format.SplitManifest(manifest, entry.GetIndex())
 		if u.log.ID() >= right.FirstHash {
 			half = right
+		} else {
+			u.rightHalves = append(u.rightHalves, append(slices.Clone(u.lineage), right))
 		}
 		u.lineage = append(u.lineage, half)
+	case kind == logentry.Recovery:
+		generation, random, err := logentry.DecodeRecovery(data[logentry.HeaderSize:])
+		u.lineage = append(u.lineage, format.StartGeneration(manifest, generation, random, entry.GetIndex()))
+		return err
 	}
 	return nil
 }

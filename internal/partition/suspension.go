@@ -16,7 +16,7 @@ func (m *Manager) SuspendWrites(duration time.Duration) {
 }
 
 func (p *partition) mayAcceptWrites() bool {
-	return p.IsReady() && p.manager.host.Now() >= p.manager.suspendedUntil
+	return p.IsReady() && !p.hasUnpublishedGeneration() && p.manager.host.Now() >= p.manager.suspendedUntil
 }
 
 // HasUnflushedWrites reports whether a local log may hold a write that is not published.

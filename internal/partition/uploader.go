@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -15,9 +16,10 @@ const maxUploadCount = 3
 
 // upload is the flush of one sealed memtable.
 type upload struct {
-	sealIndex uint64
-	schedule  *pacing.Schedule
-	job       *tree.Job
+	// previousIndex is the flushed index that the memtable continues.
+	previousIndex, sealIndex uint64
+	schedule                 *pacing.Schedule
+	job                      *tree.Job
 	// inflowRate is the result of estimateInflowRate.
 	inflowRate float64
 	// stored is set when an attempt has succeeded.
@@ -50,8 +52,8 @@ func (u *uploader) startUploads() {
 		if table == nil || !u.checkManifestSize() {
 			return
 		}
-		startedIndex = table.sealIndex
 		started := &upload{sealIndex: table.sealIndex, schedule: p.manager.newFlushSchedule(table)}
+		started.previousIndex, startedIndex = startedIndex, table.sealIndex
 		started.inflowRate = p.manager.estimateInflowRate(table)
 		started.stored = sched.NewFuture[struct{}](p.manager.options.Runtime)
 		var previousStored *sched.Future[struct{}]
@@ -103,6 +105,10 @@ func (u *uploader) runUpload(
 		if sched.Sleep(u.ctx, m.options.Runtime, storeRetryDelay) != nil {
 			return
 		}
+		// Further attempts would fill the copy with orphans.
+		for errors.Is(err, errBucketOutdated) && sched.Sleep(u.ctx, m.options.Runtime, storeRetryDelay) == nil {
+			err = u.verifyContinuity(u.ctx)
+		}
 	}
 }
 
@@ -112,9 +118,13 @@ func (u *uploader) attemptUpload(
 	p := u.partition
 	job := u.keys.BeginJob()
 	edit, err := p.manager.writeRun(pacing.WithSchedule(u.ctx, schedule), job, p.group.Log(), table, manifest)
+	if err == nil {
+		err = u.verifyContinuity(u.ctx)
+	}
 	u.post(func() {
 		p.recordStoreResult("upload", err)
 		if err == nil {
+			edit.Flush.PreviousFlushedIndex = &target.previousIndex
 			target.job, target.edit = job, edit
 		}
 	})

@@ -55,7 +55,9 @@ func (u *uploader) acquireUploadSlot(previousStored *sched.Future[struct{}], isR
 func (m *Manager) measureUpload(size int64, attempt func() error) error {
 	var measured admission.Upload
 	m.host.Post(func() { measured = m.admission.StartUpload(m.host.Now(), size) })
+	startTime := m.options.Runtime.Elapsed()
 	err := attempt()
+	m.recordUploadResult(startTime, size, err)
 	m.host.Post(func() {
 		if errors.Is(err, context.Canceled) {
 			m.admission.CancelUpload(m.host.Now(), measured)

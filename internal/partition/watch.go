@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"container/list"
 	"context"
 	"maps"
 	"slices"
@@ -14,20 +15,44 @@ type watch struct {
 	partition *partition
 	sessionID string
 	change    *sched.Future[struct{}]
+	// element is in sessionWatches, which wakeWatches detaches from the partition.
+	sessionWatches *list.List
+	element        *list.Element
 }
+
+// watchTable has the *watch values of each session ID, oldest first. A list removes one in constant time.
+type watchTable map[string]*list.List
 
 func (p *partition) addWatch(sessionID string) *watch {
 	if p.watches == nil {
-		p.watches = map[string][]*sched.Future[struct{}]{}
+		p.watches = watchTable{}
+	}
+	watches := p.watches[sessionID]
+	if watches == nil {
+		watches = list.New()
+		p.watches[sessionID] = watches
 	}
 	change := sched.NewFuture[struct{}](p.manager.options.Runtime)
-	p.watches[sessionID] = append(p.watches[sessionID], change)
-	return &watch{p, sessionID, change}
+	added := &watch{partition: p, sessionID: sessionID, change: change, sessionWatches: watches}
+	added.element = watches.PushBack(added)
+	return added
+}
+
+func (p *partition) removeWatch(removed *watch) {
+	watches := removed.sessionWatches
+	watches.Remove(removed.element)
+	if watches.Len() == 0 && p.watches[removed.sessionID] == watches {
+		delete(p.watches, removed.sessionID)
+	}
 }
 
 func (p *partition) wakeWatches(sessionID string) {
-	for _, change := range p.watches[sessionID] {
-		change.Set(struct{}{}, nil)
+	watches := p.watches[sessionID]
+	if watches == nil {
+		return
+	}
+	for element := watches.Front(); element != nil; element = element.Next() {
+		element.Value.(*watch).change.Set(struct{}{}, nil)
 	}
 	delete(p.watches, sessionID)
 }
@@ -44,15 +69,5 @@ func (w *watch) wait(ctx context.Context, timeout time.Duration) {
 	if _, err := w.change.Wait(ctx, timeout); err == nil {
 		return
 	}
-	p := w.partition
-	p.manager.host.Post(func() {
-		remaining := slices.DeleteFunc(p.watches[w.sessionID], func(other *sched.Future[struct{}]) bool {
-			return other == w.change
-		})
-		if len(remaining) == 0 {
-			delete(p.watches, w.sessionID)
-		} else {
-			p.watches[w.sessionID] = remaining
-		}
-	})
+	w.partition.manager.host.Post(func() { w.partition.removeWatch(w) })
 }

@@ -3,6 +3,7 @@ package partition
 import (
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -10,14 +11,19 @@ import (
 // the expiry of deduplication records.
 const maxClockSkew = 10 * time.Minute
 
+func isFutureCommitID(idTime, commitTime int64) bool {
+	return idTime > commitTime+maxClockSkew.Microseconds()
+}
+
 // checkCommitIDTime refuses an ID that is dated too long after commitTime. A second replica
 // confirms that time, so one slow clock refuses nothing.
 func checkCommitIDTime(idTime, commitTime int64) *pb.Error {
-	if idTime <= commitTime+maxClockSkew.Microseconds() {
+	if !isFutureCommitID(idTime, commitTime) {
 		return nil
 	}
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-		"commit_id is dated %s, more than %s after the cluster's time %s; correct the client's clock",
+		backend.FutureCommitIDMessagePrefix+
+			"%s, more than %s after the cluster's time %s; correct the client's clock",
 		time.UnixMicro(idTime).UTC().Format(time.RFC3339), maxClockSkew,
 		time.UnixMicro(commitTime).UTC().Format(time.RFC3339))
 }

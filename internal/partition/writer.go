@@ -118,7 +118,8 @@ func (w *writer) isBlocked() bool {
 // proposeEntry evaluates a prefix of queue, proposes the accepted writes and returns the prefix's length.
 func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 	p, m := w.partition, w.partition.manager
-	header := logentry.WritesHeader{BaseTime: p.group.GetCommitTime().UnixMicro()}
+	now := p.group.GetCommitTime().UnixMicro()
+	header := logentry.WritesHeader{BaseTime: p.group.LimitCommitTime(now)}
 	buffer := logentry.AppendWritesHeader(m.entryBuffer[:0], header)
 	accepted := make([]acceptedWrite, 0, min(len(queue), 256))
 	quorumFill := p.group.GetQuorumFill()
@@ -135,7 +136,7 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 		}
 		consumedCount++
 		var r logentry.Record
-		if !w.acceptWrite(write, header.BaseTime, quorumFill, &r) {
+		if !w.acceptWrite(write, now, header.BaseTime, quorumFill, &r) {
 			continue
 		}
 		buffer = logentry.AppendRecord(buffer, header.BaseTime, &r, write.SessionID, write.Payload)
@@ -152,12 +153,17 @@ func (w *writer) proposeEntry(queue []queuedWrite) (consumedCount int) {
 }
 
 // acceptWrite fills r and returns true. Otherwise it answers write without a change, or starts to load its pages.
-func (w *writer) acceptWrite(write queuedWrite, now int64, quorumFill float64, r *logentry.Record) bool {
+func (w *writer) acceptWrite(write queuedWrite, now, commitTime int64, quorumFill float64, r *logentry.Record) bool {
 	if write.SessionHash > w.lastHash {
 		w.refuse(write, w.partition.manager.newNotLeaderError(write.SessionHash))
 		return false
 	}
-	result := w.evaluator.evaluateWrite(write, now, quorumFill, r)
+	if isFutureCommitID(write.CommitIDTime, now) && !w.partition.group.IsCommitTimeConfirmed() {
+		w.refuse(write, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"partition %016x has no second clock in contact to check the time of commit_id", w.partition.group.ID()))
+		return false
+	}
+	result := w.evaluator.evaluateWrite(write, now, commitTime, quorumFill, r)
 	switch {
 	case result.refusal != nil:
 		w.refuse(write, result.refusal)

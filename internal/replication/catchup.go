@@ -133,11 +133,12 @@ func (t *followerTracker) reserveFollowerSpace(p *peer, size int) bool {
 	return p.catchUpWindow.reserveSpace(t.host.Now(), p.bufferFill, float64(size)/float64(bufferLimit))
 }
 
-// updatePacedFollowers runs on each tick. hasQuorum says that the current followers suffice.
+// updatePacedFollowers runs on each tick. hasQuorum says that the current followers suffice. No quorum
+// needs a learner.
 func (t *followerTracker) updatePacedFollowers(hasQuorum bool) {
 	for _, member := range t.membership.Members {
 		if f := t.byReplicaID[member.ReplicaId]; f != nil {
-			f.isPaced = hasQuorum && !f.isCurrent
+			f.isPaced = (hasQuorum || member.IsLearner) && !f.isCurrent
 			f.catchUp.isStarted = f.catchUp.isStarted && f.isPaced && t.host.getMemberPeer(member).isLive(t.host.Now())
 		}
 	}

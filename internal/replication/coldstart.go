@@ -99,10 +99,14 @@ func listLeaderEntries(message *raftpb.Message) []*rpb.EntryPosition {
 	return positions
 }
 
-// classifyFailure adds ErrDivergedLog if an old disk has served since a cold start.
+// classifyFailure adds ErrDivergedLog if an old disk has served since a cold start, or else ErrUnflushedWrites.
 func (h *Host) classifyFailure(err error) error {
 	if h.hasColdStart && errors.Is(err, ErrOldDisk) {
 		return fmt.Errorf("%w: %w", ErrDivergedLog, err)
+	}
+	buffer, hasBuffer := h.application.(interface{ HasUnflushedWrites() bool })
+	if errors.Is(err, ErrRevoked) && hasBuffer && buffer.HasUnflushedWrites() {
+		return fmt.Errorf("%w: %w", ErrUnflushedWrites, err)
 	}
 	return err
 }

@@ -24,6 +24,8 @@ type fixture struct {
 	now               time.Duration
 	peers             map[uint64]*peer
 	isWitnessVerified bool
+	hasDiskProof      bool
+	removedNodeID     uint64
 	calls             []string
 	scheduler         *pacing.Scheduler
 }
@@ -86,6 +88,8 @@ func (f *fixture) proposeChange(changeType raftpb.ConfChangeType, member *rpb.Me
 }
 
 func (f *fixture) Now() time.Duration                         { return f.now }
+func (f *fixture) isDiskComplete() bool                       { return f.hasDiskProof }
+func (f *fixture) isNodeRemoved(nodeID uint64) bool           { return nodeID == f.removedNodeID }
 func (f *fixture) NodeID() uint64                             { return f.replicaID }
 func (f *fixture) GetAddress(member *rpb.Member) string       { return fmt.Sprint("node-", member.NodeId) }
 func (f *fixture) isFirstBoot() bool                          { return false }

@@ -44,7 +44,9 @@ type follower struct {
 	isWithheld    bool
 	isPaced       bool
 	isLoading     bool
-	catchUp       catchUp
+	// isApplyBlocked is from the last report.
+	isApplyBlocked bool
+	catchUp        catchUp
 	// reportedMembers is the membership in the replica's last report.
 	reportedMembers []*rpb.Member
 	// needsAppend permits one append without entries.
@@ -53,6 +55,8 @@ type follower struct {
 	lastAppendStart uint64
 	// readyAt and missingSince are 0 unless reports say that the replica is ready or does not exist.
 	readyAt, missingSince time.Duration
+	// missingUntil is the time of the last report that the replica does not exist.
+	missingUntil time.Duration
 }
 
 func (t *followerTracker) getFollower(replicaID uint64) *follower {
@@ -63,6 +67,12 @@ func (t *followerTracker) getFollower(replicaID uint64) *follower {
 		t.byReplicaID[replicaID] = &follower{}
 	}
 	return t.byReplicaID[replicaID]
+}
+
+// isCurrent is also true for the leader itself.
+func (t *followerTracker) isCurrent(member *rpb.Member) bool {
+	f := t.byReplicaID[member.ReplicaId]
+	return member.ReplicaId == t.replicaID || f != nil && f.isCurrent
 }
 
 func (t *followerTracker) handleHeartbeatResponse(message *rpb.RaftMessage) {
@@ -129,8 +139,7 @@ func (t *followerTracker) tick() {
 }
 
 func (t *followerTracker) updateWithheldFollowers() {
-	var fullFollowers []*follower
-	availableCount := 1
+	var fullMembers []*rpb.Member
 	for _, member := range t.membership.Members {
 		f := t.byReplicaID[member.ReplicaId]
 		if f == nil {
@@ -139,14 +148,15 @@ func (t *followerTracker) updateWithheldFollowers() {
 		f.isWithheld = false
 		fill := t.host.getMemberPeer(member).bufferFill
 		if fill > MaxFollowerFill || fill > maxCatchUpFill && !f.isCurrent {
-			fullFollowers = append(fullFollowers, f)
-		} else if f.isCurrent && !member.IsLearner {
-			availableCount++
+			fullMembers = append(fullMembers, member)
 		}
 	}
-	hasQuorum := availableCount > t.GetVoterCount()/2
-	for _, f := range fullFollowers {
-		f.isWithheld = hasQuorum && !t.buffer.IsDrained()
+	hasQuorum := HasQuorum(t.membership, func(member *rpb.Member) bool {
+		return t.isCurrent(member) && !slices.Contains(fullMembers, member)
+	})
+	for _, member := range fullMembers {
+		f := t.byReplicaID[member.ReplicaId]
+		f.isWithheld = (hasQuorum || member.IsLearner) && !t.buffer.IsDrained()
 		if f.isWithheld {
 			f.catchUp = catchUp{}
 		}

@@ -9,5 +9,17 @@ func (g *Group) hasSpaceFor(message *raftpb.Message) bool {
 	for _, entry := range message.GetEntries() {
 		size += int64(len(entry.GetData()))
 	}
+	if size > 0 && g.isRebuildAppend(message) {
+		return size <= g.host.options.Log.GetWritableBytes() // The node's voters need the reserve for their flushes.
+	}
 	return size == 0 || g.host.options.Log.HasSpace(size)
+}
+
+// isRebuildAppend reports whether message brings this learner a part of the backlog that further parts must follow.
+func (g *Group) isRebuildAppend(message *raftpb.Message) bool {
+	if message.GetIndex()+uint64(len(message.GetEntries())) >= message.GetCommit() {
+		return false
+	}
+	self := findMember(g.knownMembership, g.replicaID)
+	return self != nil && self.IsLearner && g.machine.GetBufferLimit() != 0
 }

@@ -39,6 +39,7 @@ type Group struct {
 
 	checkpointIndex uint64
 	checkpointState []byte
+	forks           forks
 	// proposedIndex is the last index of a leader's log.
 	proposedIndex uint64
 	isAwake       bool
@@ -145,6 +146,7 @@ func (g *Group) restore(snapshot *raftpb.Snapshot) {
 	g.checkpointIndex, g.checkpointState = snapshot.GetMetadata().GetIndex(), checkpoint.State
 	g.appliedIndex = g.checkpointIndex
 	g.coldStarts = coldStarts{firstEntries: checkpoint.ColdStarts, appliedTerm: snapshot.GetMetadata().GetTerm()}
+	g.forks = forks{entries: checkpoint.Forks}
 	g.failOnError(g.machine.Restore(g.checkpointIndex, checkpoint.State))
 }
 
@@ -197,7 +199,9 @@ func (g *Group) Checkpoint(index uint64, state []byte) {
 	term, err := g.log.Term(index)
 	if g.failOnError(err) {
 		g.checkpointIndex, g.checkpointState = index, state
-		g.log.Checkpoint(buildSnapshot(index, term, g.membership, state, g.coldStarts.firstEntries...))
+		g.log.Checkpoint(encodeCheckpoint(index, term, &rpb.Checkpoint{
+			Membership: g.membership, State: state, ColdStarts: g.coldStarts.firstEntries, Forks: g.forks.entries,
+		}))
 		g.host.witness.noteCheckpoint()
 	}
 }
@@ -211,6 +215,7 @@ func (g *Group) Wake() {
 }
 
 func (g *Group) tick() {
+	g.commitKnownMembership()
 	g.tickRejoinCheck()
 	g.recordCommitIndex()
 	g.barriers.tick(g.host.now)
@@ -219,7 +224,7 @@ func (g *Group) tick() {
 		g.node.Tick()
 		g.followers.tick()
 		g.host.isDegraded = g.host.isDegraded || g.followers.hasLaggingVoter
-		g.reconfigurer.tick()
+		g.reconfigurer.tick(g.logLoader.isApplyBlocked())
 	}
 	g.Wake()
 }
@@ -228,6 +233,9 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 	message, err := decodeRaftMessage(wire)
 	if err != nil {
 		g.logger.Warn("dropped a Raft message", "peer", p.address, "error", err)
+		return
+	}
+	if g.host.witness.suspensionCheck.isPending(g.host.now) {
 		return
 	}
 	if g.rejoinCheck.IsPending() {
@@ -274,6 +282,9 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 	g.election.recordMessage(p, message)
 	if !g.hasSpaceFor(message) {
 		return
+	}
+	if message.GetType() == raftpb.MsgSnap && g.forkBeforeSnapshot(message.GetSnapshot()) {
+		return // The leader repeats the snapshot.
 	}
 	_ = g.node.Step(message) // The only error is a response from a replica that has left the group.
 	g.Wake()

@@ -64,6 +64,8 @@ type Options struct {
 	Registerer prometheus.Registerer
 	// Signal wakes the event loop. The log's OnSynced callback must notify it.
 	Signal sched.Signal
+	// DiskProof has had its StartBoot called by Log.
+	DiskProof *DiskProof
 }
 
 // syncWaiter is a callback that runs once the log has synced sequence.
@@ -80,7 +82,10 @@ type Host struct {
 	nodeID      uint64
 	clusterID   atomic.Uint64
 	isIdle      atomic.Bool
-	witness     *witness
+	// oldPeerCount counts the peers with isOldRelease.
+	oldPeerCount atomic.Int32
+	witness      *witness
+	diskProof    *DiskProof
 
 	inboxMutex sync.Mutex // guards inbox
 	inbox      []func()
@@ -106,6 +111,7 @@ type Host struct {
 	submittedCount int
 	isDraining     bool
 	isStalled      bool
+	impairments    Impairments
 	isDegraded     bool
 	hasColdStart   bool
 	hasNewIdentity bool
@@ -115,13 +121,15 @@ type Host struct {
 // NewHost loads the node's identity from the log, or creates one.
 func NewHost(options Options) (*Host, error) {
 	h := &Host{
-		options: options, metrics: newMetrics(options.Registerer),
+		options: options, metrics: newMetrics(options.Registerer), diskProof: options.DiskProof,
 		groups: map[uint64]*Group{}, peers: map[uint64]*peer{}, removedNodeIDs: map[uint64]bool{},
 	}
 	h.witness = newWitness(h)
 	data := options.Log.GetMetadata(identityKey)
 	if data == nil {
 		h.nodeID, h.hasNewIdentity = h.generateID(), true
+		h.diskProof.openFile(h.nodeID)
+		h.diskProof.isComplete.Store(true)
 		h.SetClusterID(0)
 		return h, nil
 	}
@@ -311,6 +319,10 @@ func (h *Host) submitLog() {
 
 func (h *Host) releaseSyncWaiters() {
 	synced := h.options.Log.SyncedSequence()
+	if err := h.diskProof.recordPosition(h.options.Log.BootID(), synced, 0); err != nil {
+		h.Fail(err)
+		return
+	}
 	count := 0
 	for ; count < h.submittedCount && h.syncWaiters[count].sequence <= synced; count++ {
 		h.syncWaiters[count].callback()
@@ -340,6 +352,7 @@ func (h *Host) tick() {
 	h.metrics.leaders.Set(float64(leaderCount))
 	h.metrics.leaderless.Set(float64(leaderlessCount))
 	h.tickPeers()
+	h.tickDiskProof()
 	if h.isDegraded || leaderlessCount > 0 {
 		h.witness.signal.Notify()
 	}

@@ -47,6 +47,9 @@ func (l *logLoader) canApplyEntries() bool {
 	return l.buffer.MayApply()
 }
 
+// isApplyBlocked reports whether committed entries wait for a read, or for EntryBuffer.MayApply.
+func (l *logLoader) isApplyBlocked() bool { return len(l.applies.messages) > 0 }
+
 // applyLoadedEntries runs after a Ready, so that a snapshot that raft has accepted is already restored.
 func (l *logLoader) applyLoadedEntries() {
 	queue := &l.applies

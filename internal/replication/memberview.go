@@ -8,6 +8,9 @@ import (
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 )
 
+// maxClockLead exceeds the age of a live peer's last frame.
+const maxClockLead = time.Minute
+
 // memberView derives the group's time and entry version from the last frame of each member's node.
 type memberView struct {
 	*replicaState
@@ -28,31 +31,49 @@ func (v *memberView) SupportsEntryVersion(version uint32) bool {
 // GetConfirmedTime returns a wall time that the clocks of this node and of another voter have both
 // reached.
 func (v *memberView) GetConfirmedTime() time.Time {
-	_, latest := v.getVoterTimeRange()
+	_, latest, _ := v.getVoterTimeRange()
 	return time.UnixMicro(min(latest, v.clock.Now().UnixMicro()))
 }
 
 // GetCommitTime returns a wall time that neither the clock of this node nor that of another voter has
 // passed. It is this node's time unless the clocks of all voters in contact are later.
 func (v *memberView) GetCommitTime() time.Time {
-	earliest, _ := v.getVoterTimeRange()
+	earliest, _, _ := v.getVoterTimeRange()
 	return time.UnixMicro(max(earliest, v.clock.Now().UnixMicro()))
 }
 
+// IsCommitTimeConfirmed is false if the group has other voters and GetCommitTime can use the clock of none.
+func (v *memberView) IsCommitTimeConfirmed() bool {
+	_, _, voterCount := v.getVoterTimeRange()
+	return voterCount > 0 || !slices.ContainsFunc(v.membership.Members, func(member *rpb.Member) bool {
+		return member.ReplicaId != v.replicaID && !member.IsLearner
+	})
+}
+
+// LimitCommitTime replaces commitTime, in microseconds, with the latest time of the other voters if at least two are
+// in contact and all are over maxClockLead behind it. A single voter could be the one with the wrong clock.
+func (v *memberView) LimitCommitTime(commitTime int64) int64 {
+	_, latest, voterCount := v.getVoterTimeRange()
+	if voterCount >= 2 && commitTime-latest > maxClockLead.Microseconds() {
+		return latest
+	}
+	return commitTime
+}
+
 // getVoterTimeRange returns the bounds of the other voters' wall times at their last frames, in
-// microseconds, or zeros. A voter that is out of contact counts only for latest: its clock has moved on
-// since, so its last time would confirm a slow clock.
-func (v *memberView) getVoterTimeRange() (earliest, latest int64) {
+// microseconds, or zeros. A voter that is out of contact does not count: its clock has advanced or
+// been corrected since, so its last time could confirm a wrong clock.
+func (v *memberView) getVoterTimeRange() (earliest, latest int64, voterCount int) {
 	earliest = math.MaxInt64
 	for _, member := range v.membership.Members {
 		if member.ReplicaId == v.replicaID || member.IsLearner {
 			continue
 		}
 		p := v.host.getMemberPeer(member)
-		latest = max(latest, p.wallTime)
 		if p.isLive(v.host.Now()) {
-			earliest = min(earliest, p.wallTime)
+			earliest, latest = min(earliest, p.wallTime), max(latest, p.wallTime)
+			voterCount++
 		}
 	}
-	return min(earliest, latest), latest
+	return min(earliest, latest), latest, voterCount
 }

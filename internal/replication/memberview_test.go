@@ -25,3 +25,12 @@ func TestOneWrongClockExpiresNothingEarly(t *testing.T) {
 		}
 	}
 }
+
+func TestStoppedVoterDoesNotConfirmFastClock(t *testing.T) {
+	f := newFixture(t, 1)
+	f.peers[2].wallTime, f.peers[3].wallTime, f.peers[3].isConnected = 100, 999, false
+	view := memberView{replicaState: &f.replicaState, host: f, clock: fixedClock(500)}
+	if confirmedTime := view.GetConfirmedTime().UnixMicro(); confirmedTime != 100 {
+		t.Fatalf("the confirmed time is %d, expected 100", confirmedTime)
+	}
+}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
@@ -28,6 +29,8 @@ type peer struct {
 
 	nodeID  uint64
 	address string
+	// addressExpiry is when the address in the peer's own frames stops overriding other sources.
+	addressExpiry time.Duration
 
 	bootID    uint64
 	positions []*rpb.Position
@@ -46,10 +49,13 @@ type peer struct {
 	wallTime int64
 	// maxEntryVersion is 0 for a binary that decodes only version 1, and before the first frame.
 	maxEntryVersion uint32
+	// isOldRelease is true if the last frame came from release 0.3.0 or earlier.
+	isOldRelease bool
 	// isChecked is true once the positions that the peer witnessed were compared with the local disk.
 	isChecked  bool
 	keepalives keepalives
 	roundTrips roundTrips
+	health     peerHealth
 
 	frame           *rpb.Frame
 	frameEntryBytes int
@@ -75,9 +81,9 @@ func (h *Host) getMemberPeer(member *rpb.Member) *peer {
 	return h.getPeer(member.NodeId, member.Address)
 }
 
-// SetAddress updates the address of a peer that is out of contact.
+// SetAddress updates the address of a peer from which no frames arrive.
 func (h *Host) SetAddress(nodeID uint64, address string) {
-	if p := h.peers[nodeID]; p != nil && !p.isLive(h.now) {
+	if p := h.peers[nodeID]; p != nil && h.now >= p.addressExpiry {
 		p.address = address
 	}
 }
@@ -85,8 +91,10 @@ func (h *Host) SetAddress(nodeID uint64, address string) {
 // TryAddress is SetAddress followed by a frame, from which the peer learns this node's address.
 func (h *Host) TryAddress(nodeID uint64, address string) {
 	if p := h.peers[nodeID]; p != nil && !p.isLive(h.now) {
-		p.address = address
-		h.getFrame(p, true)
+		h.SetAddress(nodeID, address)
+		// The frame leaves now, because a later SetAddress in this iteration would redirect it.
+		h.getFrame(p, false)
+		h.sendFrame(p)
 	}
 }
 
@@ -100,6 +108,8 @@ func (h *Host) GetAddress(member *rpb.Member) string {
 
 // MarkNodeRemoved ignores all further frames from a node that has left the cluster.
 func (h *Host) MarkNodeRemoved(nodeID uint64) { h.removedNodeIDs[nodeID] = true }
+
+func (h *Host) isNodeRemoved(nodeID uint64) bool { return h.removedNodeIDs[nodeID] }
 
 // getFrame returns the next frame to p. An urgent frame leaves in this iteration, any other with
 // the next tick.
@@ -129,7 +139,9 @@ func (h *Host) enqueueMessage(p *peer, message *rpb.RaftMessage, isUrgent bool) 
 func (h *Host) sendFrames() {
 	for _, p := range h.urgentPeers {
 		p.isUrgent = false
-		h.sendFrame(p)
+		if p.frame != nil {
+			h.sendFrame(p)
+		}
 	}
 	h.urgentPeers = h.urgentPeers[:0]
 }
@@ -144,6 +156,7 @@ func (h *Host) sendFrame(p *peer) {
 	frame.BufferFill = float32(h.application.GetBufferFill())
 	frame.IsIndexFull = h.application.IsIndexFull()
 	frame.RefusesLeadership, frame.IsDegraded, frame.IsIdle = h.refusesLeadership(), h.isDegraded, h.IsIdle()
+	frame.Impairments = uint32(h.impairments)
 	h.announceKeepalives(p, frame)
 	p.roundTrips.fillFrame(h.now, frame)
 	h.options.Network.Send(transport.Replication, p.address, frame)
@@ -192,6 +205,7 @@ func (h *Host) removePeerIfExpired(p *peer) bool {
 	if p.frame != nil || h.now-max(p.lastSend, p.liveUntil) < peerExpiry {
 		return false
 	}
+	h.setOldRelease(p, false)
 	delete(h.peers, p.nodeID)
 	for _, group := range h.sortedGroups {
 		group.election.contacts = slices.DeleteFunc(group.election.contacts, func(entry contact) bool {
@@ -245,9 +259,13 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 		}
 		p.bootID, p.token, p.isConnected = frame.Position.BootId, h.generateID(), false
 		p.keepalives.isReceiving, p.roundTrips.isEchoDue = false, false
-		p.address = string([]byte(frame.FromAddress)) // The copy does not retain the frame's buffer.
 	}
+	if p.address != frame.FromAddress {
+		p.address = strings.Clone(frame.FromAddress) // The copy does not retain the frame's buffer.
+	}
+	p.addressExpiry = h.now + getSilenceTimeout(true)
 	p.maxEntryVersion = frame.MaxEntryVersion
+	h.setOldRelease(p, frame.MaxEntryVersion < jointEntryVersion)
 	if p.echoedToken != frame.Token || frame.EchoedToken != p.token {
 		p.echoedToken = frame.Token
 		h.getFrame(p, true)
@@ -263,7 +281,7 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 	p.keepalives.recordFrame(h.now, frame)
 	p.roundTrips.recordFrame(h.now, frame)
 	h.setPeerFill(p, float64(frame.BufferFill))
-	p.isIndexFull = frame.IsIndexFull
+	p.isIndexFull, p.health.impairments = frame.IsIndexFull, Impairments(frame.Impairments)
 	p.refusesLeadership, p.wallTime = frame.RefusesLeadership, frame.WallTime
 	if frame.IsDegraded {
 		h.witness.signal.Notify()
@@ -277,7 +295,7 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 		}
 	}
 	for _, query := range frame.Queries {
-		h.sendReport(p, query.GroupId)
+		h.sendReport(p, query.GroupId, query.Round)
 	}
 }
 
@@ -302,15 +320,15 @@ func (p *peer) recordPosition(position *rpb.Position, hasToken bool) {
 // missing voter, which would have forgotten its log and its votes.
 func (h *Host) handleRaftMessage(p *peer, message *rpb.RaftMessage) {
 	group := h.groups[message.GroupId]
-	if group != nil && group.replicaID != message.To && message.LearnerMembershipIndex > group.getMembershipIndex() {
-		group.remove()
+	if group != nil && group.replicaID != message.To && message.LearnerMembershipIndex > group.getMembershipIndex() &&
+		group.tryRemove(message.LearnerMembershipIndex) {
 		group = nil
 	}
 	if group == nil && message.LearnerMembershipIndex != 0 {
 		group = h.createEmptyReplica(message.GroupId, message.To, message.LearnerMembershipIndex)
 	}
 	if group == nil || group.replicaID != message.To {
-		h.sendReport(p, message.GroupId)
+		h.sendReport(p, message.GroupId, 0)
 		return
 	}
 	group.step(p, message)

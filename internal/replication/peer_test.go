@@ -2,8 +2,10 @@ package replication
 
 import (
 	"testing"
+	"time"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 )
 
 func TestOnlyPeersWithoutTrafficOrCommonGroupExpire(t *testing.T) {
@@ -23,5 +25,37 @@ func TestOnlyPeersWithoutTrafficOrCommonGroupExpire(t *testing.T) {
 	}
 	if group.rejoinCheck.contact != nil || group.election.contacts.find(7) != nil {
 		t.Error("the group still refers to the expired peer")
+	}
+}
+
+// The map has a moved node's old address until the controller has a quorum, which needs that node.
+func TestAddressInFramesOverridesOutdatedMap(t *testing.T) {
+	h := &Host{peers: map[uint64]*peer{}, nodeID: 1, options: Options{Runtime: sched.NewSystemRuntime()}}
+	p := h.getPeer(2, "old")
+	for range 2 {
+		h.handleFrame(&rpb.Frame{
+			ProtocolVersion: protocolVersion, FromNodeId: 2, ToNodeId: 1, FromAddress: "new",
+			Position: &rpb.Position{BootId: 7},
+		})
+		if h.SetAddress(2, "old"); p.address != "new" {
+			t.Fatalf("the address is %q during the token exchange, expected that of the frame", p.address)
+		}
+		h.now += time.Minute
+		if h.SetAddress(2, "old"); p.address != "old" {
+			t.Fatalf("the address of a silent peer is %q, expected that of the map", p.address)
+		}
+	}
+}
+
+func TestOldReleasePeerCountsUntilItsUpgrade(t *testing.T) {
+	h := &Host{peers: map[uint64]*peer{}, nodeID: 1, options: Options{Runtime: sched.NewSystemRuntime()}}
+	for _, version := range []uint32{4, 4, MaxEntryVersion, MaxEntryVersion, 0} {
+		h.handleFrame(&rpb.Frame{
+			ProtocolVersion: protocolVersion, FromNodeId: 2, ToNodeId: 1, MaxEntryVersion: version,
+			Position: &rpb.Position{BootId: 7},
+		})
+		if actual := h.HasOldReleasePeer(); actual != (version < MaxEntryVersion) {
+			t.Errorf("HasOldReleasePeer() = %t after a frame with entry version %d", actual, version)
+		}
 	}
 }

@@ -13,17 +13,21 @@ import (
 )
 
 const (
-	// missingTimeout is how long a voter's node may lack the replica, which a split may still create.
+	// missingTimeout is how long a voter's node must keep reporting that it lacks the replica.
 	missingTimeout = 5 * time.Second
 	// transferRetryDelay separates a leader's attempts at a transfer for balance. It is also the least time that
 	// the recipient has been in contact.
 	transferRetryDelay = 2 * time.Second
+	// maxBlockedTickCount is how long a leader waits for its own applies before it transfers the leadership.
+	maxBlockedTickCount = int(stallTimeout / timeouts.TickInterval)
 )
 
 // TargetNode is a node that should hold a replica.
 type TargetNode struct {
 	ID      uint64
 	Address string
+	// IsLeaving is true if the node is dead or being decommissioned, and has no replacement in the target yet.
+	IsLeaving bool
 }
 
 // Target is the placement to which a leader moves its group.
@@ -35,12 +39,20 @@ type Target struct {
 }
 
 // reconfigurer moves a leader's group to its Target, by one transfer or membership change at a time.
+//
+// No step of a move lowers the number of faults that the group tolerates:
+//
+//  1. The new replica is added as a learner.
+//  2. It is promoted in a joint configuration, in which the two voters that stay are a quorum.
+//  3. The old voter is demoted to a learner. It still votes, for the replicas that have not applied this step.
+//  4. That learner is removed. The quorum that commits this entry has synced the commit index of step 3.
 type reconfigurer struct {
 	*replicaState
 	host      nodeView
 	followers *followerTracker
 	group     interface {
 		proposeChange(changeType raftpb.ConfChangeType, member *rpb.Member)
+		proposeReplacement(incoming, outgoing *rpb.Member)
 		query(p *peer)
 		isReady() bool
 		Wake()
@@ -50,6 +62,8 @@ type reconfigurer struct {
 	changeIndex uint64
 	// transferRetryTime follows a transfer. One that fails has blocked proposals for quorumCheckTicks.
 	transferRetryTime time.Duration
+	// blockedTickCount is the number of consecutive ticks at which committed entries were waiting.
+	blockedTickCount int
 }
 
 // SetTarget sets the placement to which this replica moves the group whenever it leads.
@@ -61,11 +75,19 @@ func (g *Group) SetTarget(target Target) {
 	}
 }
 
-func (r *reconfigurer) tick() {
-	if r.mayReconfigure() && !r.tryTransferLeadership() {
+func (r *reconfigurer) tick(isApplyBlocked bool) {
+	r.blockedTickCount++
+	if !isApplyBlocked {
+		r.blockedTickCount = 0
+	}
+	if r.isApplyStalled() && r.handoverTickCount == 0 {
+		r.tryTransferLeadership() // mayReconfigure may never become true without an apply.
+	} else if r.mayReconfigure() && !r.tryTransferLeadership() {
 		r.reconcileMembership()
 	}
 }
+
+func (r *reconfigurer) isApplyStalled() bool { return r.blockedTickCount > maxBlockedTickCount }
 
 func (r *reconfigurer) hasPendingChange() bool { return r.changeIndex > r.appliedIndex }
 
@@ -83,7 +105,7 @@ func (r *reconfigurer) recordFollowerReport(p *peer, report *rpb.ReplicaReport) 
 	f.readyAt = 0
 	f.isLoading = report.IsLoading && report.ReplicaId == member.ReplicaId
 	if report.ReplicaId == member.ReplicaId {
-		f.missingSince = 0
+		f.missingSince, f.isApplyBlocked = 0, report.IsApplyBlocked
 		f.reportedMembers = report.Membership.GetMembers()
 		if report.IsReady {
 			f.readyAt = r.host.Now()
@@ -91,9 +113,37 @@ func (r *reconfigurer) recordFollowerReport(p *peer, report *rpb.ReplicaReport) 
 		if report.IsReady && p.nodeID == r.target.LeaderNodeID && r.couldLead(member) && r.mayReconfigure() {
 			r.tryTransferLeadership()
 		}
-	} else if f.missingSince == 0 {
-		f.missingSince = r.host.Now()
+	} else if report.MayFork {
+		f.missingSince = 0
+	} else {
+		f.missingSince, f.missingUntil = max(cmp.Or(f.missingSince, r.host.Now()), p.contactStart), r.host.Now()
 	}
+}
+
+// isLive reports whether member is this replica, or its node is in contact.
+func (r *reconfigurer) isLive(member *rpb.Member) bool {
+	return member.ReplicaId == r.replicaID || r.host.getMemberPeer(member).isLive(r.host.Now())
+}
+
+func (r *reconfigurer) isMissing(member *rpb.Member) bool {
+	f := r.followers.byReplicaID[member.ReplicaId]
+	return f != nil && f.missingSince != 0 && f.missingUntil-f.missingSince > missingTimeout && r.isLive(member)
+}
+
+// countVoters returns the number of voters for which isSelected returns true.
+func (r *reconfigurer) countVoters(isSelected func(*rpb.Member) bool) (count int) {
+	for _, member := range r.membership.Members {
+		if !member.IsLearner && isSelected(member) {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *reconfigurer) hasSilentVoter() bool { return r.countVoters(r.isLive) < r.GetVoterCount() }
+
+func (r *reconfigurer) hasSilentVoterExcept(voter *rpb.Member) bool {
+	return r.countVoters(func(member *rpb.Member) bool { return member != voter && !r.isLive(member) }) > 0
 }
 
 // isServiceable reports whether member is current and has recently reported that it could lead. It
@@ -103,23 +153,27 @@ func (r *reconfigurer) isServiceable(member *rpb.Member) bool {
 	if f.isCurrent {
 		r.group.query(r.host.getMemberPeer(member))
 	}
-	return f.isCurrent && f.readyAt != 0 && r.host.Now()-f.readyAt < timeouts.LeaderSilence
+	return f.isCurrent && !f.isApplyBlocked && f.readyAt != 0 && r.host.Now()-f.readyAt < timeouts.LeaderSilence
 }
 
 func (r *reconfigurer) tryTransferLeadership() bool {
-	isUrgent := r.host.refusesLeadership() || !r.group.isReady()
-	isLeaving := !r.isInTarget(r.host.NodeID()) && r.GetVoterCount() > len(r.target.Nodes)
+	isUrgent := r.host.refusesLeadership() || !r.group.isReady() || r.isApplyStalled()
+	isLeaving := !r.isInTarget(r.host.NodeID()) && r.GetVoterCount() > len(r.target.Nodes) ||
+		r.membership.OutgoingReplicaId == r.replicaID
 	if !isUrgent && r.host.Now() < r.transferRetryTime {
 		return false
 	}
-	if !isUrgent && !isLeaving && cmp.Or(r.target.LeaderNodeID, r.host.NodeID()) == r.host.NodeID() {
+	isTarget := cmp.Or(r.target.LeaderNodeID, r.host.NodeID()) == r.host.NodeID()
+	if !isUrgent && !isLeaving && isTarget && !r.hasPreferredMember() {
 		return false
 	}
 	for _, member := range r.GetSuccession() {
 		if member.ReplicaId == r.replicaID || member.IsLearner || r.host.getMemberPeer(member).refusesLeadership {
 			continue
 		}
-		isSelected := member.NodeId == r.target.LeaderNodeID || isLeaving && r.isInTarget(member.NodeId)
+		isWorse := r.host.getMemberPeer(member).health.isWorse
+		isSelected := member.NodeId == r.target.LeaderNodeID && !isWorse || isLeaving && r.isInTarget(member.NodeId) ||
+			r.isPreferred(member)
 		if (isUrgent || isSelected && r.couldLead(member)) && r.isServiceable(member) && r.knowsMembership(member) {
 			r.transferRetryTime = r.host.Now() + transferRetryDelay
 			r.followers.getFollower(member.ReplicaId).needsAppend = true
@@ -144,17 +198,26 @@ func (r *reconfigurer) knowsMembership(member *rpb.Member) bool {
 func (r *reconfigurer) couldLead(member *rpb.Member) bool {
 	f, p := r.followers.byReplicaID[member.ReplicaId], r.host.getMemberPeer(member)
 	return f != nil && f.isCurrent && !f.isLoading && !member.IsLearner && !p.refusesLeadership &&
-		r.host.Now()-p.contactStart >= transferRetryDelay
+		member.ReplicaId != r.membership.OutgoingReplicaId && r.host.Now()-p.contactStart >= transferRetryDelay
 }
 
-// reconcileMembership proposes at most one step toward the target. A voter leaves only after its
-// replacement votes, unless its replica does not exist.
+// reconcileMembership proposes at most one step toward the target. A leader never demotes itself.
 func (r *reconfigurer) reconcileMembership() {
+	if outgoing := findMember(r.membership, r.membership.OutgoingReplicaId); outgoing != nil {
+		if outgoing.ReplicaId != r.replicaID {
+			r.group.proposeChange(raftpb.ConfChangeAddLearnerNode, outgoing)
+		}
+		return
+	}
 	if len(r.target.Nodes) == 0 {
 		return
 	}
 	if member := r.findRemovableMember(); member != nil {
 		r.group.proposeChange(raftpb.ConfChangeRemoveNode, member)
+		return
+	}
+	if member := r.findSurplusVoter(); member != nil {
+		r.group.proposeChange(raftpb.ConfChangeAddLearnerNode, member)
 		return
 	}
 	for _, node := range r.target.Nodes {
@@ -164,44 +227,90 @@ func (r *reconfigurer) reconcileMembership() {
 				&rpb.Member{ReplicaId: r.host.generateID(), NodeId: node.ID, Address: node.Address})
 			return
 		}
-		if member.IsLearner && r.GetVoterCount() <= len(r.target.Nodes) && r.isPromotable(member) {
-			r.group.proposeChange(raftpb.ConfChangeAddNode, member)
+		if member.IsLearner && r.GetVoterCount() <= len(r.target.Nodes) && r.isPromotable(member) &&
+			r.tryPromote(member) {
 			return
 		}
 	}
 }
 
+// findRemovableMember returns a member whose replica does not exist, or a learner outside the target, or nil. A live
+// learner stays while a voter is silent, because it then has the third copy.
 func (r *reconfigurer) findRemovableMember() *rpb.Member {
-	voterCount, currentCount := r.GetVoterCount(), 1
-	var surplus *rpb.Member
 	for _, member := range r.membership.Members {
-		if member.ReplicaId == r.replicaID {
-			continue
-		}
-		f := r.followers.getFollower(member.ReplicaId)
-		isMissing := f.missingSince != 0 && r.host.Now()-f.missingSince > missingTimeout
-		switch {
-		case member.IsLearner && !r.isInTarget(member.NodeId), isMissing:
+		isUnused := member.IsLearner && !r.isInTarget(member.NodeId) && (!r.isLive(member) || !r.hasSilentVoter())
+		if isUnused || r.isMissing(member) {
 			return member
+		}
+	}
+	return nil
+}
+
+// findOutgoingVoter returns the least useful of the voters that must leave, or nil.
+func (r *reconfigurer) findOutgoingVoter() (outgoing *rpb.Member) {
+	for _, member := range r.membership.Members {
+		isOutside := !r.isInTarget(member.NodeId)
+		isLeaving := func(node TargetNode) bool { return node.ID == member.NodeId && node.IsLeaving }
+		switch {
 		case member.IsLearner:
-			continue
-		case !r.isInTarget(member.NodeId) && (surplus == nil || !f.isCurrent):
-			surplus = member
-		}
-		if f.isCurrent {
-			currentCount++
+		case !r.isLive(member) && (isOutside || slices.ContainsFunc(r.target.Nodes, isLeaving)):
+			return member
+		case isOutside && (outgoing == nil || outgoing.ReplicaId == r.replicaID || !r.followers.isCurrent(member)):
+			outgoing = member
 		}
 	}
-	if surplus == nil || voterCount <= len(r.target.Nodes) {
-		return nil
-	}
-	if r.followers.getFollower(surplus.ReplicaId).isCurrent {
-		currentCount--
-	}
-	if currentCount <= (voterCount-1)/2 {
+	return outgoing
+}
+
+// findSurplusVoter returns the voter to demote after a promotion without a joint configuration, or nil. It waits
+// until the others have a current quorum.
+func (r *reconfigurer) findSurplusVoter() *rpb.Member {
+	surplus := r.findOutgoingVoter()
+	if surplus == nil || surplus.ReplicaId == r.replicaID || r.GetVoterCount() <= len(r.target.Nodes) ||
+		!r.hasCurrentQuorumWithout(surplus) {
 		return nil
 	}
 	return surplus
+}
+
+// hasCurrentQuorumWithout reports whether a majority of the voters that remain after the demotion of voter is current.
+func (r *reconfigurer) hasCurrentQuorumWithout(voter *rpb.Member) bool {
+	currentCount := r.countVoters(func(member *rpb.Member) bool {
+		return member != voter && r.followers.isCurrent(member)
+	})
+	return currentCount > (r.GetVoterCount()-1)/2
+}
+
+// tryPromote proposes the next step toward the promotion of learner. It returns false if that would replace a
+// voter while another is silent: the group would then need all three other replicas.
+func (r *reconfigurer) tryPromote(learner *rpb.Member) bool {
+	switch outgoing := r.findOutgoingVoter(); {
+	case r.GetVoterCount() < len(r.target.Nodes):
+		r.group.proposeChange(raftpb.ConfChangeAddNode, learner)
+	case outgoing == nil || r.hasSilentVoterExcept(outgoing):
+		return false
+	case r.supportsJointConfiguration(outgoing):
+		r.group.proposeReplacement(learner, outgoing)
+	case r.isLive(outgoing):
+		r.group.proposeChange(raftpb.ConfChangeAddNode, learner)
+	case !r.hasCurrentQuorumWithout(outgoing):
+		return false // outgoing could reconnect and commit its own demotion, which would leave no quorum.
+	default:
+		// Four voters of which one is silent would need all three others.
+		r.group.proposeChange(raftpb.ConfChangeAddLearnerNode, outgoing)
+	}
+	return true
+}
+
+// supportsJointConfiguration ignores outgoing if this process has never received a frame from its node.
+func (r *reconfigurer) supportsJointConfiguration(outgoing *rpb.Member) bool {
+	return !slices.ContainsFunc(r.membership.Members, func(member *rpb.Member) bool {
+		if member.ReplicaId == r.replicaID {
+			return false
+		}
+		p := r.host.getMemberPeer(member)
+		return p.maxEntryVersion < jointEntryVersion && (member != outgoing || p.bootID != 0)
+	})
 }
 
 // isPromotable reports whether the learner member should vote. One that is still loading does so only
@@ -210,12 +319,6 @@ func (r *reconfigurer) isPromotable(member *rpb.Member) bool {
 	if r.isServiceable(member) {
 		return true
 	}
-	voterCount := 1
-	for _, other := range r.membership.Members {
-		if !other.IsLearner && other.ReplicaId != r.replicaID && r.host.getMemberPeer(other).isLive(r.host.Now()) {
-			voterCount++
-		}
-	}
 	f := r.followers.getFollower(member.ReplicaId)
-	return f.isCurrent && f.isLoading && voterCount < len(r.target.Nodes)
+	return f.isCurrent && f.isLoading && r.countVoters(r.isLive) < len(r.target.Nodes)
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"testing"
 
 	"go.etcd.io/raft/v3"
@@ -8,6 +9,11 @@ import (
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 )
 
+func (f *fixture) proposeReplacement(incoming, outgoing *rpb.Member) {
+	f.calls = append(f.calls, fmt.Sprint(incoming.NodeId, " replaces ", outgoing.NodeId))
+}
+
+// The peers of the fixture announce no support for joint configurations.
 func TestVoterLeavesOnlyAfterItsReplacementVotes(t *testing.T) {
 	f, followers := newLeaderTracker(t)
 	r := &reconfigurer{replicaState: &f.replicaState, host: f, group: f, followers: followers}
@@ -32,6 +38,55 @@ func TestVoterLeavesOnlyAfterItsReplacementVotes(t *testing.T) {
 	f.requireCalls(t)
 	followers.getFollower(4).isCurrent = true
 	r.reconcileMembership()
+	f.requireCalls(t, "ConfChangeAddLearnerNode 3")
+
+	// The demoted replica has the third copy while a voter is silent.
+	findMember(f.membership, 3).IsLearner = true
+	f.peers[2].isConnected = false
+	r.reconcileMembership()
+	f.requireCalls(t)
+	f.peers[2].isConnected = true
+	r.reconcileMembership()
+	f.requireCalls(t, "ConfChangeRemoveNode 3")
+}
+
+func TestLearnerReplacesDeadVoterBeforeHealthyOne(t *testing.T) {
+	f, followers := newLeaderTracker(t)
+	r := &reconfigurer{replicaState: &f.replicaState, host: f, group: f, followers: followers}
+	f.target.Nodes = []TargetNode{{ID: 1}, {ID: 2}, {ID: 4}}
+	f.addMember(4).IsLearner = true
+	*followers.getFollower(4) = follower{isCurrent: true, readyAt: f.now}
+	for _, p := range f.peers {
+		p.maxEntryVersion = MaxEntryVersion
+	}
+	r.reconcileMembership()
+	f.requireCalls(t, "4 replaces 3")
+	f.peers[2].isConnected = false
+	r.reconcileMembership()
+	f.requireCalls(t)
+	f.target.Nodes[1].IsLeaving = true
+	r.reconcileMembership()
+	f.requireCalls(t, "4 replaces 2")
+}
+
+// A node of release 0.3.0 never reports that it may fork.
+func TestVoterIsMissingOnlyAfterRepeatedReports(t *testing.T) {
+	f, followers := newLeaderTracker(t)
+	r := &reconfigurer{replicaState: &f.replicaState, host: f, group: f, followers: followers}
+	f.state, f.target.Nodes = raft.StateLeader, []TargetNode{{ID: 1}, {ID: 2}, {ID: 3}}
+	r.recordFollowerReport(f.peers[3], &rpb.ReplicaReport{})
+	f.now += 2 * missingTimeout
+	r.reconcileMembership()
+	f.requireCalls(t)
+
+	f.peers[3].contactStart = f.now
+	r.recordFollowerReport(f.peers[3], &rpb.ReplicaReport{})
+	r.reconcileMembership()
+	f.requireCalls(t)
+
+	f.now += 2 * missingTimeout
+	r.recordFollowerReport(f.peers[3], &rpb.ReplicaReport{})
+	r.reconcileMembership()
 	f.requireCalls(t, "ConfChangeRemoveNode 3")
 }
 
@@ -50,5 +105,37 @@ func TestTransferWaitsUntilVoterKnowsTheMembership(t *testing.T) {
 		if isStarted := r.tryTransferLeadership(); isStarted != (reported == f.membership) {
 			t.Fatalf("isStarted is %t after a report of %v; the membership is %v", isStarted, reported, f.membership)
 		}
+	}
+}
+
+// The outgoing voter 3 can reconnect and commit its own demotion. The voters 1 and 2 must then be a quorum.
+func TestSilentVoterIsReplacedOnlyWhileOtherVotersRespond(t *testing.T) {
+	for name, test := range map[string]struct {
+		entryVersion      uint32
+		isVoter2Connected bool
+		expectedCall      string
+	}{
+		"demotion, voter 2 is silent":            {0, false, "ConfChangeAddLearnerNode 3"},
+		"demotion, voter 2 is not current":       {0, true, "ConfChangeAddLearnerNode 3"},
+		"joint configuration, voter 2 is silent": {MaxEntryVersion, false, "4 replaces 3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, followers := newLeaderTracker(t)
+			r := &reconfigurer{replicaState: &f.replicaState, host: f, group: f, followers: followers}
+			f.target.Nodes = []TargetNode{{ID: 1}, {ID: 2}, {ID: 4}}
+			f.addMember(4).IsLearner = true
+			*followers.getFollower(4) = follower{isCurrent: true, readyAt: f.now}
+			for _, p := range f.peers {
+				p.maxEntryVersion = test.entryVersion
+			}
+			f.peers[3].isConnected, followers.getFollower(3).isCurrent = false, false
+			f.peers[2].isConnected, followers.getFollower(2).isCurrent = test.isVoter2Connected, false
+			r.reconcileMembership()
+			f.requireCalls(t)
+
+			f.peers[2].isConnected, followers.getFollower(2).isCurrent = true, true
+			r.reconcileMembership()
+			f.requireCalls(t, test.expectedCall)
+		})
 	}
 }

@@ -2,7 +2,10 @@ package replication
 
 import (
 	"fmt"
+	"strings"
 	"time"
+
+	"go.etcd.io/raft/v3"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
@@ -26,6 +29,10 @@ type rejoinCheck struct {
 	closedAt  time.Duration
 	startWait startWait
 	reports   map[uint64]voterReport // by replica ID
+	// replicaIDs holds, by node ID, the replica in that node's last report, or 0 if it has none.
+	replicaIDs map[uint64]uint64
+	// round increases whenever the reports become outdated.
+	round uint64
 	// contact is the last node that sent a Raft message. It knows the membership if this replica does not.
 	contact *peer
 }
@@ -37,8 +44,8 @@ type voterReport struct {
 
 // start is called at most once, directly after the replica is loaded.
 func (c *rejoinCheck) start() {
-	c.closedAt = c.host.Now()
-	c.reports = map[uint64]voterReport{}
+	c.closedAt, c.round = c.host.Now(), 1
+	c.reports, c.replicaIDs = map[uint64]voterReport{}, map[uint64]uint64{}
 	c.Start()
 }
 
@@ -46,6 +53,7 @@ func (c *rejoinCheck) buildView() rejoin.View[uint64] {
 	view := rejoin.View[uint64]{IsLearner: true, IsFirstBoot: c.host.isFirstBoot()}
 	view.Own.Term, view.Own.LogEnd = c.term, c.getLogEnd().toRejoinLogEnd()
 	view.Own.HasCheckedBucket = c.host.HasVerifiedWitness()
+	view.IsDiskComplete = c.host.isDiskComplete()
 	for _, member := range c.knownMembership.Members {
 		if member.ReplicaId == c.replicaID {
 			view.IsLearner = member.IsLearner
@@ -53,25 +61,68 @@ func (c *rejoinCheck) buildView() rejoin.View[uint64] {
 			report := c.reports[member.ReplicaId]
 			isAwaited := !report.HasReported && c.host.Now() < c.startWait.deadline
 			report.IsSilent = !isAwaited && c.host.Now()-max(c.closedAt, report.receivedAt) >= timeouts.RejoinSilence
+			report.IsLost = c.isLost(member)
 			view.OtherVoters = append(view.OtherVoters, report.Voter)
 		}
 	}
 	return view
 }
 
-func (c *rejoinCheck) addReport(report *rpb.ReplicaReport) {
+// isLost reports whether the cluster has removed the node of member, or that node has no such replica.
+func (c *rejoinCheck) isLost(member *rpb.Member) bool {
+	replicaID, hasAnswered := c.replicaIDs[member.NodeId]
+	return c.host.isNodeRemoved(member.NodeId) || hasAnswered && replicaID != member.ReplicaId
+}
+
+// addReport reports whether a new round has started.
+func (c *rejoinCheck) addReport(report *rpb.ReplicaReport) bool {
+	if report.Round != nil && *report.Round != c.round {
+		return false
+	}
 	c.updateStartWait(report)
 	voter := c.reports[report.ReplicaId].Voter
-	voter.AddReport(rejoin.Report[uint64]{
+	outdatesOthers := voter.AddReport(rejoin.Report[uint64]{
 		Term:             report.Term,
 		LogEnd:           rejoin.LogEnd[uint64]{Term: report.LastTerm, Index: report.LastIndex},
 		HasCheckedBucket: report.HasCheckedBucket,
 	})
 	c.reports[report.ReplicaId] = voterReport{voter, c.host.Now()}
+	if !outdatesOthers || c.host.isDiskComplete() {
+		return false
+	}
+	c.round++
+	for replicaID, other := range c.reports {
+		other.IsOutdated = replicaID != report.ReplicaId
+		c.reports[replicaID] = other
+	}
+	return true
+}
+
+// listAwaitedVoters returns the silent voters that may hold what this disk has lost.
+func (c *rejoinCheck) listAwaitedVoters() (addresses, nodeIDs []string) {
+	if !c.NeedsReports() || c.leaderID != raft.None {
+		return nil, nil
+	}
+	view, index := c.buildView(), 0
+	for _, member := range c.knownMembership.Members {
+		if member.IsLearner || member.ReplicaId == c.replicaID {
+			continue
+		}
+		if voter := view.OtherVoters[index]; voter.IsSilent && view.MayNeedLog(voter) {
+			addresses = append(addresses, c.host.GetAddress(member))
+			nodeIDs = append(nodeIDs, fmt.Sprintf("%016x", member.NodeId))
+		}
+		index++
+	}
+	return addresses, nodeIDs
 }
 
 // describeWait explains why the replica does not take part in its group, or returns "".
 func (c *rejoinCheck) describeWait() string {
+	if addresses, nodeIDs := c.listAwaitedVoters(); len(addresses) > 0 {
+		return fmt.Sprintf("needs the log of %s; if that is lost, run qcommit recover %s",
+			strings.Join(addresses, " and "), strings.Join(nodeIDs, " "))
+	}
 	if !c.IsPending() {
 		return ""
 	}

@@ -16,7 +16,7 @@ func TestRejoinWithoutTheLastVoter(t *testing.T) {
 		expectedTerm uint64
 	}{{false, timeouts.RejoinSilence, 7}, {true, timeouts.LateVoter, 7 + termGap}} {
 		f := newFixture(t, 1)
-		f.isWitnessVerified = true
+		f.isWitnessVerified, f.hasDiskProof = true, true
 		c := &rejoinCheck{replicaState: &f.replicaState, host: f, getLogEnd: f.getLogEnd}
 		c.start()
 		report := &rpb.ReplicaReport{ReplicaId: 2, Term: 7, HasCheckedBucket: true, IsReady: !test.isColdStart}

@@ -39,6 +39,8 @@ type nodeView interface {
 	GetAddress(member *rpb.Member) string
 	HasVerifiedWitness() bool
 	isFirstBoot() bool
+	isDiskComplete() bool
+	isNodeRemoved(nodeID uint64) bool
 	getMemberPeer(member *rpb.Member) *peer
 	getScheduler() *pacing.Scheduler
 	refusesLeadership() bool

@@ -34,9 +34,10 @@ func (g *Group) tryPassRejoinCheck() {
 	g.Wake()
 }
 
-// mayVote reports whether the rejoin check permits a vote in term for a candidate with the given log.
+// mayVote reports whether this replica may vote in term for a candidate with the given log.
 func (g *Group) mayVote(term uint64, candidate logEnd) bool {
-	return g.rejoinCheck.MayVote(g.rejoinCheck.buildView(), term, candidate.toRejoinLogEnd())
+	return g.reachesKnownMembership(candidate) &&
+		g.rejoinCheck.MayVote(g.rejoinCheck.buildView(), term, candidate.toRejoinLogEnd())
 }
 
 func (g *Group) queryMembers() {
@@ -53,19 +54,22 @@ func (g *Group) queryMembers() {
 func (g *Group) query(p *peer) {
 	g.host.noteActivity()
 	frame := g.host.getFrame(p, true)
-	frame.Queries = append(frame.Queries, &rpb.ReplicaQuery{GroupId: g.id})
+	frame.Queries = append(frame.Queries, &rpb.ReplicaQuery{GroupId: g.id, Round: g.rejoinCheck.round})
 }
 
-func (h *Host) sendReport(p *peer, groupID uint64) {
+func (h *Host) sendReport(p *peer, groupID, round uint64) {
 	report := &rpb.ReplicaReport{
 		GroupId: groupID, WitnessedPositions: slices.Clone(p.positions), HasCheckedBucket: h.witness.isVerified.Load(),
+		Round: &round,
 	}
 	if g := h.groups[groupID]; g != nil {
 		end := g.getLogEnd()
 		report.ReplicaId, report.Term = g.replicaID, g.node.BasicStatus().GetTerm()
 		report.LastTerm, report.LastIndex = end.term, end.index
 		report.Membership, report.IsReady = g.knownMembership, !g.rejoinCheck.IsPending() && g.machine.IsReady()
-		report.IsLoading = g.isLoading()
+		report.IsLoading, report.IsApplyBlocked = g.isLoading(), g.logLoader.isApplyBlocked()
+	} else {
+		report.MayFork = h.mayFork(groupID)
 	}
 	frame := h.getFrame(p, true)
 	frame.Reports = append(frame.Reports, report)
@@ -95,10 +99,16 @@ func (h *Host) handleReport(p *peer, report *rpb.ReplicaReport) {
 		return
 	}
 	g.reconfigurer.recordFollowerReport(p, report)
-	if !g.rejoinCheck.NeedsReports() || report.ReplicaId == 0 {
+	if !g.rejoinCheck.NeedsReports() {
 		return
 	}
-	g.rejoinCheck.addReport(report)
+	g.rejoinCheck.replicaIDs[p.nodeID] = report.ReplicaId
+	if report.ReplicaId == 0 {
+		return
+	}
+	if g.rejoinCheck.addReport(report) {
+		g.queryMembers()
+	}
 	g.tryPassRejoinCheck()
 }
 

@@ -1,8 +1,12 @@
 package replication
 
+import rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+
 // GroupStatus is a replica's view of its group.
 type GroupStatus struct {
-	Term, AppliedIndex, LastIndex uint64
+	Term, AppliedIndex, LastIndex, LastTerm uint64
+	// UnappliedMembership is nil unless the replica knows a committed membership that it has not applied.
+	UnappliedMembership *rpb.Membership
 	// WaitReason explains why the replica does not take part in its group. It is empty if it does.
 	WaitReason string
 	// IsLoading is the result of StateLoader.IsLoading.
@@ -19,12 +23,16 @@ func (g *Group) GetStatus() GroupStatus {
 		Term: g.term, AppliedIndex: g.appliedIndex, LastIndex: g.getLogEnd().index,
 		WaitReason: g.rejoinCheck.describeWait(),
 	}
-	status.IsLoading = g.isLoading()
+	status.IsLoading, status.LastTerm = g.isLoading(), g.getLogEnd().term
+	if g.knownMembership.Index > g.membership.Index {
+		status.UnappliedMembership = g.knownMembership
+	}
 	for _, member := range g.membership.Members {
 		if f := g.followers.byReplicaID[member.ReplicaId]; f != nil && (!f.isCurrent || f.isLoading) {
 			status.LaggingNodeIDs = append(status.LaggingNodeIDs, member.NodeId)
 		}
-		if g.isLeading && member.ReplicaId != g.replicaID && !g.reconfigurer.couldLead(member) {
+		if g.isLeading && member.ReplicaId != g.replicaID &&
+			(!g.reconfigurer.couldLead(member) || g.host.getMemberPeer(member).health.isWorse) {
 			status.UnreadyNodeIDs = append(status.UnreadyNodeIDs, member.NodeId)
 		}
 	}

@@ -74,22 +74,17 @@ func decodeEntry(wire *rpb.Entry, index uint64) *raftpb.Entry {
 	return &decoded.entry
 }
 
-func buildSnapshot(
-	index, term uint64, membership *rpb.Membership, state []byte, coldStarts ...*rpb.EntryPosition,
-) *raftpb.Snapshot {
-	configuration := &raftpb.ConfState{}
-	for _, member := range membership.Members {
-		if member.IsLearner {
-			configuration.Learners = append(configuration.Learners, member.ReplicaId)
-		} else {
-			configuration.Voters = append(configuration.Voters, member.ReplicaId)
-		}
-	}
+func buildSnapshot(index, term uint64, membership *rpb.Membership, state []byte) *raftpb.Snapshot {
+	return encodeCheckpoint(index, term, &rpb.Checkpoint{Membership: membership, State: state})
+}
+
+func encodeCheckpoint(index, term uint64, checkpoint *rpb.Checkpoint) *raftpb.Snapshot {
+	checkpoint.FormatVersion = formatVersion
 	return &raftpb.Snapshot{
-		Data: encode(&rpb.Checkpoint{
-			FormatVersion: formatVersion, Membership: membership, State: state, ColdStarts: coldStarts,
-		}),
-		Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term, ConfState: configuration},
+		Data: encode(checkpoint),
+		Metadata: &raftpb.SnapshotMetadata{
+			Index: &index, Term: &term, ConfState: buildConfState(checkpoint.Membership),
+		},
 	}
 }
 

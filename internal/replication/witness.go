@@ -14,6 +14,7 @@ import (
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
 )
 
 const (
@@ -26,15 +27,19 @@ const (
 // witness keeps the node's position in the bucket, where a rollback of the disk cannot change it.
 // The object is an encoded Witness followed by its little-endian XXH64.
 type witness struct {
+	// isFirstReadPending stays true if that read finds a mismatch.
+	isFirstReadPending atomic.Bool
+
 	host *Host
 	// signal requests a write: the node's copy of recent entries may be one of only two.
 	signal sched.Signal
 	// isVerified is true once the record of earlier boots was read and agrees with the disk.
 	isVerified atomic.Bool
-	// hasForeignRecord is true while the record is that of a copy, which would retire the next boot.
+	// hasForeignRecord is true while the record is damaged, or that of a copy, which would retire the next boot.
 	hasForeignRecord atomic.Bool
 	// nextRoutineWrite belongs to the event loop.
 	nextRoutineWrite time.Duration
+	suspensionCheck  suspensionCheck
 }
 
 func newWitness(host *Host) *witness {
@@ -46,6 +51,32 @@ func getWitnessKey(nodeID uint64) string { return fmt.Sprintf("witness/%016x", n
 // RevokeWitness stores a position that no disk contains, so that the node retires when it reads it.
 func RevokeWitness(ctx context.Context, store objstore.Store, nodeID uint64) error {
 	return store.Put(ctx, getWitnessKey(nodeID), encodeWitness(&rpb.Position{Sequence: math.MaxUint64}))
+}
+
+// ErrRevoked is the ErrOldDisk of a node that the cluster has excluded. Its log can have commits that no other has.
+var ErrRevoked = fmt.Errorf("%w, or its identity is revoked", ErrOldDisk)
+
+// ErrUnflushedWrites accompanies ErrRevoked if the log has writes that the node has not seen in the bucket.
+var ErrUnflushedWrites = errors.New("the log has unflushed writes")
+
+// MayBeDeclaredLost is false if the witness record shows that no recovery has named the node, which was then replaced
+// with all its commits. It may be called after Run.
+func (h *Host) MayBeDeclaredLost() bool {
+	return sched.RunWithTimeout(context.Background(), h.options.Runtime, timeouts.UnverifiedStart,
+		func(ctx context.Context) error {
+			data, err := h.options.Store.Get(ctx, getWitnessKey(h.nodeID), 0, objstore.WholeObject)
+			if errors.Is(err, objstore.ErrNotFound) {
+				return nil
+			} else if position, _ := decodeWitness(data); position.GetSequence() == math.MaxUint64 {
+				return ErrRevoked
+			}
+			return err
+		}) != nil
+}
+
+// awaitsRecord reports whether the node may have missed a recovery, and its read of the record has not ended.
+func (w *witness) awaitsRecord() bool {
+	return w.isFirstReadPending.Load() || w.suspensionCheck.isPending(w.host.now)
 }
 
 // noteCheckpoint bounds the age of a copy of a busy disk that agrees with the record.
@@ -60,9 +91,16 @@ func (w *witness) noteCheckpoint() {
 // It runs as its own task.
 func (h *Host) RunWitness(ctx context.Context) {
 	w := h.witness
+	w.isFirstReadPending.Store(true)
 	for h.ClusterID() == 0 && ctx.Err() == nil {
 		w.signal.Wait(ctx, sched.NoTimeout)
 	}
+	tasks := sched.NewGroup(h.options.Runtime, 0)
+	tasks.Go(func() error {
+		w.suspensionCheck.run(ctx, w)
+		return nil
+	})
+	defer func() { _ = tasks.Wait() }() // The task returns no error.
 	var written *rpb.Position
 	for isWriteRequested := true; ctx.Err() == nil; {
 		position := h.getPosition()
@@ -78,6 +116,7 @@ func (h *Host) RunWitness(ctx context.Context) {
 			h.Post(func() { h.Fail(err) })
 			return
 		}
+		w.isFirstReadPending.Store(false)
 		if err != nil && ctx.Err() == nil {
 			h.options.Logger.Warn("cannot update the witness record", "error", err)
 		}
@@ -115,15 +154,23 @@ func (w *witness) verify(ctx context.Context) error {
 		return err
 	}
 	switch position, err := decodeWitness(data); {
-	case err != nil && w.isVerified.Load(): // The write repairs the record.
+	case err != nil && w.isVerified.Load():
+		w.hasForeignRecord.Store(true)
+	case err != nil && w.host.diskProof.hasCaughtUp.Load():
+		// Without a verified record, a rejoin check has needed the reports of all voters. The write repairs it.
 	case err != nil:
-		return fmt.Errorf("object %s: %w", key, err)
+		return fmt.Errorf("object %s: %w; it is rewritten once all voters have reported, or it is deleted", key, err)
+	case position.GetSequence() == math.MaxUint64:
+		return fmt.Errorf("%w: a recovery has declared the node lost", ErrRevoked)
 	case w.isVerified.Load() && position.GetBootId() != 0 && !options.Log.ContainsPosition(position.BootId, 0):
 		options.Logger.Error("another process has started with a copy of this data directory; stop it", "key", key)
 		w.hasForeignRecord.Store(true)
 	case !options.Log.ContainsPosition(position.GetBootId(), position.GetSequence()):
 		return fmt.Errorf("%w: the bucket recorded sequence %d of boot %016x",
 			ErrOldDisk, position.GetSequence(), position.GetBootId())
+	}
+	if err := w.host.readShutdownRecord(ctx); err != nil {
+		return err
 	}
 	w.isVerified.Store(true)
 	return nil
@@ -132,7 +179,7 @@ func (w *witness) verify(ctx context.Context) error {
 // HasVerifiedWitness reports whether the bucket's record has agreed with the disk. Any task may call it.
 func (h *Host) HasVerifiedWitness() bool { return h.witness.isVerified.Load() }
 
-// WriteWitness stores the current position, unless the earlier record is unverified. Any task may call it.
+// WriteWitness records a shutdown, unless the earlier record is unverified. The event loop must have ended.
 func (h *Host) WriteWitness(ctx context.Context) error {
 	if !h.witness.isVerified.Load() {
 		return nil
@@ -140,7 +187,7 @@ func (h *Host) WriteWitness(ctx context.Context) error {
 	if err := h.witness.verify(ctx); err != nil {
 		return err
 	}
-	return h.witness.write(ctx)
+	return errors.Join(h.witness.write(ctx), h.writeShutdownRecord(ctx))
 }
 
 func encodeWitness(position *rpb.Position) []byte {

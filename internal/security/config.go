@@ -92,6 +92,10 @@ func (c *Config) reloadTokens() error {
 	for _, record := range file.Tokens {
 		setDigest += record.hashRights()
 		record.tokenDigest = record.Digest
+		if record.Name == unrestrictedPrincipal.Name {
+			// AddToken refuses this name, but a file that has it must not lock out its other tokens.
+			record.Name = "token:" + record.Name
+		}
 		principals[record.Digest] = &record.Principal
 	}
 	c.principals.Store(&principals)
@@ -118,6 +122,9 @@ func (c *Config) reloadCertificate() error {
 			return fmt.Errorf("verify %s against %s: %w", filepath.Join(c.directory, NodeCertificateFileName),
 				AuthorityFileName, err)
 		}
+	}
+	if err := verifyNodeName(pair.Leaf); err != nil {
+		return fmt.Errorf("verify %s: %w", filepath.Join(c.directory, NodeCertificateFileName), err)
 	}
 	c.certificate.Store(pair)
 	return nil
@@ -178,6 +185,7 @@ func (c *Config) NewGRPCServerTLS() *tls.Config {
 func (c *Config) NewPeerServerTLS() *tls.Config {
 	config := c.newServerTLS(tls.RequireAndVerifyClientCert)
 	if config != nil {
+		config.MinVersion = tls.VersionTLS13
 		config.VerifyConnection = func(state tls.ConnectionState) error { return verifyNode(&state) }
 	}
 	return config
@@ -208,6 +216,7 @@ func (c *Config) NewPeerClientTLS() *tls.Config {
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return c.certificate.Load(), nil
 		},
+		VerifyConnection: func(state tls.ConnectionState) error { return verifyNode(&state) },
 	}
 }
 
@@ -216,7 +225,18 @@ func verifyNode(state *tls.ConnectionState) error {
 	if state == nil || len(state.VerifiedChains) == 0 {
 		return errors.New("the peer presented no verified certificate")
 	}
-	return state.VerifiedChains[0][0].VerifyHostname(nodeServerName)
+	return verifyNodeName(state.VerifiedChains[0][0])
+}
+
+// verifyNodeName requires nodeServerName literally. Host name verification would also accept a wildcard.
+func verifyNodeName(certificate *x509.Certificate) error {
+	for _, name := range certificate.DNSNames {
+		if strings.EqualFold(name, nodeServerName) {
+			return nil
+		}
+	}
+	return fmt.Errorf("the certificate has the DNS names %q; expected %s, without a wildcard",
+		certificate.DNSNames, nodeServerName)
 }
 
 // Credential is what a caller presented. It holds no secret.
@@ -258,10 +278,9 @@ func (c *Config) Authenticate(credential Credential) (*Principal, *pb.Error) {
 	return principal, nil
 }
 
-// Reauthenticate checks that the token of a principal from Authenticate is still valid.
-func (c *Config) Reauthenticate(principal *Principal) *pb.Error {
-	_, err := c.Authenticate(Credential{isNode: principal == unrestrictedPrincipal, tokenDigest: principal.tokenDigest})
-	return err
+// Reauthenticate returns the current rights of a principal from Authenticate, if its token is still valid.
+func (c *Config) Reauthenticate(principal *Principal) (*Principal, *pb.Error) {
+	return c.Authenticate(Credential{isNode: principal == unrestrictedPrincipal, tokenDigest: principal.tokenDigest})
 }
 
 // GetNextTokenExpirySeconds returns the earliest future expiry as a Unix time, or +Inf. c must not be nil.

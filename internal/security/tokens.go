@@ -163,6 +163,9 @@ func updateTokenFile(directory string, update func(*tokenFile) error) error {
 
 // AddToken generates a token for principal and stores its digest in directory.
 func AddToken(directory string, principal Principal) (string, error) {
+	if principal.Name == unrestrictedPrincipal.Name {
+		return "", fmt.Errorf("token name %q is reserved for the requests of the cluster's nodes", principal.Name)
+	}
 	token := tokenPrefix + rand.Text()
 	return token, updateTokenFile(directory, func(file *tokenFile) error {
 		file.Tokens = append(file.Tokens, tokenRecord{Principal: principal, Digest: hashToken(token)})

@@ -19,6 +19,8 @@ type caller struct {
 	resources *resources
 	// queueClient is the admission.Key.Client of the requests that wait for execution.
 	queueClient any
+	// requestMemory holds the body of a unary or HTTP request. It is nil for a stream and for an event stream.
+	requestMemory *grant
 }
 
 func (s *Server) newCaller(protocol string, principal *security.Principal, tracked *trackedConnection) *caller {

@@ -29,7 +29,7 @@ func (s *Server) deletePrefix(
 		return nil, err
 	}
 	defer page.release()
-	response, err := prefixdelete.DeletePage(ctx, s.forwarder, request)
+	response, err := prefixdelete.DeletePage(ctx, s.forwarder, s.options.GetRoutes().GetClusterId(), request)
 	report := requestReport{operation: operationDeletePrefix, err: backend.ConvertError(err)}
 	if !request.DryRun && report.mayHaveSucceeded() {
 		s.auditLog.addRecord(slog.LevelInfo, "delete prefix", append(report.getAttributes(c),

@@ -344,7 +344,8 @@ func (f *fixture) waitUntilReleased(t *testing.T) {
 	s := f.server
 	limiters := []*limiter{s.prefixDeletes, s.eventStreams}
 	for _, r := range []*resources{s.streamResources, s.gatewayResources, s.unaryResources} {
-		limiters = slices.Concat(limiters, []*limiter{r.execution, r.lists, r.calls}, r.requests[:], r.responses[:])
+		limiters = slices.Concat(limiters, []*limiter{r.execution, r.lists, r.calls, r.unsentResponses},
+			r.requests[:], r.responses[:])
 	}
 	for _, l := range limiters {
 		waitUntil(t, "all capacity is released", func() bool { return l.getHeldCost() == 0 && l.countWaiters() == 0 })

@@ -101,7 +101,7 @@ func (c *framedConnection) receiveFrame(source io.Reader) (requestBuffer, error)
 	if _, err := io.ReadFull(source, *head); err != nil {
 		return requestBuffer{}, err
 	}
-	buffer, err := c.acquireRequestBuffer(c.ctx, size, headSize)
+	buffer, err := c.acquireRequestBuffer(c.ctx, size, len(*head))
 	if err != nil {
 		return requestBuffer{}, err
 	}

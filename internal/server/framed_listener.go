@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"net"
 	"time"
@@ -12,17 +13,20 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// acceptFramedConnection performs the handshake, and passes the connection to the request poller.
-func (s *Server) acceptFramedConnection(socket net.Conn) {
+// acceptFramedConnection is a portshare.DivertFunction that adds socket to the client connections.
+func (s *Server) acceptFramedConnection(_ context.Context, socket net.Conn) {
 	connection, err := poller.NewConn(socket)
 	if err != nil {
 		s.options.Logger.Warn("cannot accept a client connection", "error", err)
 		return
 	}
-	tracked := s.framedConnections.track(connection)
-	if tracked == nil {
-		return
+	if tracked := s.framedConnections.track(connection); tracked != nil {
+		go s.openFramedConnection(connection, tracked)
 	}
+}
+
+// openFramedConnection performs the handshake, and passes the connection to the request poller.
+func (s *Server) openFramedConnection(connection *poller.Conn, tracked *trackedConnection) {
 	var hello pb.Hello
 	credential, err := s.receiveHello(connection, &hello)
 	handshakeTime := time.Now()

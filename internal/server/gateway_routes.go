@@ -90,7 +90,7 @@ func (s *gatewaySelector) selectPartition(route *pb.Route) *pb.Route {
 }
 
 // newGatewayRoutes keeps the bounds of the partitions, so that a client lists them concurrently and fails over for
-// each alone.
+// each alone. A partition's own replicas keep it reachable when all its gateways are down.
 func newGatewayRoutes(layout *gatewayLayout, seed uint32) *pb.Routes {
 	selector := gatewaySelector{layout: layout, seed: seed}
 	result := &pb.Routes{HasGateways: true, ClusterId: layout.routes.ClusterId, OriginId: layout.routes.OriginId}
@@ -99,6 +99,9 @@ func newGatewayRoutes(layout *gatewayLayout, seed uint32) *pb.Routes {
 		result.Routes = append(result.Routes, &pb.Route{
 			FirstHash: route.FirstHash, LastHash: route.LastHash,
 			Addresses: gateways.Addresses, LeaderAddress: gateways.LeaderAddress,
+			FallbackAddresses: slices.DeleteFunc(slices.Clone(route.Addresses), func(address string) bool {
+				return slices.Contains(gateways.Addresses, address)
+			}),
 		})
 	}
 	return result

@@ -72,6 +72,17 @@ func TestGatewayRoutesBoundConnectionsAndSpreadClients(t *testing.T) {
 	}
 }
 
+func TestGatewayRoutesIncludeEveryReplica(t *testing.T) {
+	routes := newTestRoutes(24)
+	for index, route := range newGatewayRoutes(&gatewayLayout{routes: routes, sectorCount: 3}, 1).Routes {
+		for _, address := range routes.Routes[index].Addresses {
+			if slices.Contains(route.Addresses, address) == slices.Contains(route.FallbackAddresses, address) {
+				t.Errorf("route = %v; expected replica %s exactly once", route, address)
+			}
+		}
+	}
+}
+
 // startGateway returns a node whose own backend refuses everything.
 func startGateway(t *testing.T, leader *fixture) *fixture {
 	f := startFixture(t, Options{

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -17,6 +16,7 @@ import (
 	"google.golang.org/grpc/reflection"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/grpcwire"
 	"github.com/qcommit/qcommit/internal/security"
@@ -28,11 +28,9 @@ const (
 	// stream at a round trip of 3 ms. Fixed windows also switch off gRPC's bandwidth-probing pings.
 	streamWindowSize     = 1 << 20
 	connectionWindowSize = 16 << 20
-	// maxControlMessageSize bounds a request to any service other than Sessions.
-	maxControlMessageSize = 1 << 20
-	maxHeaderSize         = 16 << 10
-	maxConnectionStreams  = 1024
-	idleTimeout           = 5 * time.Minute
+	maxHeaderSize        = 16 << 10
+	maxConnectionStreams = 1024
+	idleTimeout          = 5 * time.Minute
 )
 
 func (s *Server) newGRPCServer() *grpc.Server {
@@ -43,7 +41,6 @@ func (s *Server) newGRPCServer() *grpc.Server {
 		grpc.StaticConnWindowSize(connectionWindowSize),
 		grpc.ReadBufferSize(64 << 10),
 		grpc.WriteBufferSize(64 << 10),
-		grpc.MaxRecvMsgSize(maxControlMessageSize),
 		grpc.MaxHeaderListSize(maxHeaderSize),
 		grpc.MaxConcurrentStreams(maxConnectionStreams),
 		grpc.ConnectionTimeout(s.options.StallTimeout / 2),
@@ -51,25 +48,18 @@ func (s *Server) newGRPCServer() *grpc.Server {
 			MaxConnectionIdle: idleTimeout, Time: time.Minute, Timeout: defaultStallTimeout,
 		}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		grpc.UnaryInterceptor(s.interceptUnaryCall),
-		grpc.StreamInterceptor(
-			func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-				if _, err := s.authorizeMethod(stream.Context(), info.FullMethod); err != nil {
-					return err
-				}
-				return handler(service, stream)
-			}),
 	}
 	if config := s.options.Security.NewGRPCServerTLS(); config != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(config)))
 	}
 	server := grpc.NewServer(options...)
 	server.RegisterService(s.describeSessionsService(), nil)
+	registrar := controlRegistrar{Server: server, owner: s}
 	if s.options.Admin != nil {
-		pb.RegisterAdminServer(server, s.options.Admin)
+		pb.RegisterAdminServer(registrar, s.options.Admin)
 	}
-	grpc_health_v1.RegisterHealthServer(server, &healthServer{server: s})
-	reflection.Register(server)
+	grpc_health_v1.RegisterHealthServer(registrar, &healthServer{server: s})
+	reflection.Register(registrar)
 	return server
 }
 
@@ -113,42 +103,6 @@ func describeGRPCCall(ctx context.Context, principal *security.Principal) callRe
 	return callReport{principal, origin.Addr.String(), protocolGRPC, method}
 }
 
-// interceptUnaryCall authorizes a call to a service other than Sessions, and audits one that can change the cluster.
-func (s *Server) interceptUnaryCall(
-	ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
-) (any, error) {
-	principal, err := s.authorizeMethod(ctx, info.FullMethod)
-	if err != nil {
-		return nil, err
-	}
-	response, err := handler(ctx, request)
-	if strings.HasPrefix(info.FullMethod, "/qcommit.v1.Admin/") &&
-		info.FullMethod != pb.Admin_GetStatus_FullMethodName {
-		s.reportAdminCall(describeGRPCCall(ctx, principal), request.(proto.Message), err)
-	}
-	return response, err
-}
-
-// authorizeMethod guards the services other than Sessions. An unlisted method requires the admin role.
-func (s *Server) authorizeMethod(ctx context.Context, method string) (*security.Principal, error) {
-	if strings.HasPrefix(method, "/qcommit.v1.Sessions/") || strings.HasPrefix(method, "/grpc.health.v1.Health/") {
-		return nil, nil
-	}
-	principal, err := s.options.Security.Authenticate(getGRPCCredential(ctx))
-	switch {
-	case err != nil, strings.HasPrefix(method, "/grpc.reflection."):
-	case method == pb.Admin_GetStatus_FullMethodName:
-		err = principal.AuthorizeCluster(security.RoleReadOnly)
-	default:
-		err = principal.AuthorizeCluster(security.RoleAdmin)
-	}
-	if err == nil {
-		return principal, nil
-	}
-	s.reportFailure(describeGRPCCall(ctx, principal), err)
-	return nil, convertToGRPCError(err)
-}
-
 // newCallHandler returns a handler that authenticates the caller and then runs serve.
 func (s *Server) newCallHandler(serve func(*grpcCall, *security.Principal) error) grpc.StreamHandler {
 	return func(_ any, stream grpc.ServerStream) error {
@@ -158,7 +112,7 @@ func (s *Server) newCallHandler(serve func(*grpcCall, *security.Principal) error
 			if authenticationError != nil {
 				err = authenticationError
 			} else {
-				err = serve(call, principal)
+				err = s.serveCounted(call, principal, serve)
 			}
 		}
 		if err != nil && stream.Context().Err() == nil {
@@ -168,6 +122,18 @@ func (s *Server) newCallHandler(serve func(*grpcCall, *security.Principal) error
 	}
 }
 
+// serveCounted bounds the calls of Sessions, also while they are idle or wait for their request or their client.
+func (s *Server) serveCounted(
+	call *grpcCall, principal *security.Principal, serve func(*grpcCall, *security.Principal) error,
+) error {
+	counted, isAdmitted := s.sessionCalls.tryAcquire(admission.Key{Token: principal.Name, Group: call.connection}, 1)
+	if !isAdmitted {
+		return s.sessionCalls.refusal
+	}
+	defer counted.release()
+	return serve(call, principal)
+}
+
 func newUnaryHandler[T any, P interface {
 	*T
 	message
@@ -175,7 +141,7 @@ func newUnaryHandler[T any, P interface {
 	return s.newCallHandler(func(call *grpcCall, principal *security.Principal) error {
 		call.connection.requestCount.Add(1)
 		defer call.connection.requestCount.Add(-1)
-		memory := &reservation{caller: s.newCaller(protocolGRPC, principal, call.connection)}
+		memory := &reservation{caller: s.newCaller(protocolGRPC, principal, call.connection.trackedConnection)}
 		defer memory.release()
 		response, err := s.executeUnary(call, principal, P(new(T)), memory)
 		if err != nil {
@@ -192,7 +158,8 @@ func (s *Server) executeUnary(
 	if err != nil {
 		return nil, err
 	}
-	defer buffer.release()
+	memory.caller.requestMemory = &buffer.memory
+	defer func() { buffer.release() }()
 	if _, isCommit := request.(*pb.CommitRequest); isCommit {
 		if count := countFields(*buffer.data, commitMessagesField); count > backend.MaxMessageCount {
 			return nil, backend.NewMessageCountError(count)
@@ -201,6 +168,8 @@ func (s *Server) executeUnary(
 	if err := request.UnmarshalVT(*buffer.data); err != nil {
 		return nil, backend.NewInvalidArgumentError("the request is not valid protobuf: %v", err)
 	}
+	// Forwarded unknown fields could exceed the leader's frame limit, which ends a connection that callers share.
+	request.(proto.Message).ProtoReflect().SetUnknown(nil)
 	if _, isGetRoutes := request.(*pb.GetRoutesRequest); isGetRoutes {
 		return cmp.Or(s.options.GetRoutes(), &pb.Routes{}), nil
 	}

@@ -15,9 +15,8 @@ import (
 	"github.com/qcommit/qcommit/internal/security"
 )
 
-// trackedSendSize is the size from which send waits until gRPC has written a message. gRPC blocks a
-// sender only while more than this amount is already queued.
-const trackedSendSize = 64 << 10
+// minTrackedCapacity exceeds the capacity up to which gRPC does not return a buffer to its pool.
+const minTrackedCapacity = 2 << 10
 
 // messageReader is implemented by grpc-go's transport stream. RecvMsg buffers a whole message before
 // its size is known; these methods expose the length prefix, so that memory is reserved first and
@@ -28,16 +27,18 @@ type messageReader interface {
 	Read(size int) (mem.BufferSlice, error)
 }
 
-// grpcCall is the message I/O of one call to the Sessions service. One goroutine may receive while
-// another sends.
+// grpcCall is the message I/O of one call. One goroutine may receive while another sends.
 type grpcCall struct {
 	grpc.ServerStream
 	reader       messageReader
 	credential   security.Credential
-	connection   *trackedConnection
+	connection   *grpcConnection
 	stallTimeout time.Duration
 	sendTimer    *time.Timer
 	header       [5]byte
+	// maxRequestSize bounds each received message.
+	maxRequestSize int
+	hasInputEnded  bool
 }
 
 func newGRPCCall(stream grpc.ServerStream, stallTimeout time.Duration) (*grpcCall, error) {
@@ -48,11 +49,12 @@ func newGRPCCall(stream grpc.ServerStream, stallTimeout time.Duration) (*grpcCal
 		return nil, errors.New("the gRPC transport does not expose its message reader and peer")
 	}
 	return &grpcCall{
-		ServerStream: stream,
-		reader:       reader,
-		credential:   getGRPCCredential(ctx),
-		connection:   caller.Addr.(connectionAddress).connection,
-		stallTimeout: stallTimeout,
+		ServerStream:   stream,
+		reader:         reader,
+		credential:     getGRPCCredential(ctx),
+		connection:     caller.Addr.(connectionAddress).connection,
+		stallTimeout:   stallTimeout,
+		maxRequestSize: backend.MaxRequestSize,
 	}, nil
 }
 
@@ -67,8 +69,8 @@ func (c *grpcCall) receiveHead() (size int, head mem.BufferSlice, err error) {
 		return 0, nil, backend.NewInvalidArgumentError(
 			"the gRPC message is compressed; expected grpc-encoding identity")
 	}
-	if size > backend.MaxRequestSize {
-		return 0, nil, backend.NewTooLargeError("the gRPC message", size, backend.MaxRequestSize, "bytes")
+	if size > c.maxRequestSize {
+		return 0, nil, backend.NewTooLargeError("the gRPC message", size, c.maxRequestSize, "bytes")
 	}
 	head, err = c.readBytes(min(size, headSize))
 	return size, head, err
@@ -85,39 +87,95 @@ func (c *grpcCall) readBytes(size int) (mem.BufferSlice, error) {
 // receiveRest reserves size bytes for origin and receives the message that starts with head.
 func (c *grpcCall) receiveRest(origin *caller, size int, head mem.BufferSlice) (requestBuffer, error) {
 	defer head.Free()
-	buffer, err := origin.acquireRequestBuffer(c.Context(), size, streamWindowSize)
+	// During the wait for memory, the client can fill the window with data that follows the message.
+	bufferedSize := streamWindowSize
+	if c.hasInputEnded {
+		bufferedSize = size
+	}
+	buffer, err := origin.acquireRequestBuffer(c.Context(), size, bufferedSize)
 	if err != nil {
 		return requestBuffer{}, err
 	}
-	if size > headSize {
-		c.connection.input.StartTransfer()
-		defer c.connection.input.EndTransfer()
-	}
-	for offset := head.CopyTo(*buffer.data); offset < size; {
-		timer := time.AfterFunc(c.stallTimeout, c.connection.closeStalled)
-		chunk, err := c.readBytes(min(size-offset, transferChunkSize))
-		timer.Stop()
-		if err != nil {
-			buffer.release()
-			return requestBuffer{}, err
-		}
-		offset += chunk.CopyTo((*buffer.data)[offset:])
-		chunk.Free()
+	if err := c.readMessage(*buffer.data, head); err != nil {
+		buffer.release()
+		return requestBuffer{}, err
 	}
 	return buffer, nil
 }
 
+// readMessage fills data with the message that starts with head.
+func (c *grpcCall) readMessage(data []byte, head mem.BufferSlice) error {
+	size := len(data)
+	if size > headSize {
+		c.connection.input.StartTransfer()
+		defer c.connection.input.EndTransfer()
+	}
+	for offset := head.CopyTo(data); offset < size; {
+		timer := time.AfterFunc(c.stallTimeout, c.connection.closeStalled)
+		chunk, err := c.readBytes(min(size-offset, transferChunkSize))
+		timer.Stop()
+		if err != nil {
+			return err
+		}
+		offset += chunk.CopyTo(data[offset:])
+		chunk.Free()
+	}
+	return nil
+}
+
 // receiveOnly receives the request of a unary call.
 func (c *grpcCall) receiveOnly(origin *caller) (requestBuffer, error) {
-	timer := time.AfterFunc(c.stallTimeout, c.connection.closeStalled)
-	size, head, err := c.receiveHead()
-	timer.Stop()
-	if errors.Is(err, io.EOF) {
-		return requestBuffer{}, backend.NewInvalidArgumentError("the call has no request message")
-	} else if err != nil {
+	size, head, err := c.receiveOnlyHead()
+	if err != nil {
 		return requestBuffer{}, err
 	}
-	return c.receiveRest(origin, size, head)
+	buffer, err := c.receiveRest(origin, size, head)
+	if err != nil {
+		return requestBuffer{}, err
+	}
+	if err := c.receiveEnd(); err != nil {
+		buffer.release()
+		return requestBuffer{}, err
+	}
+	return buffer, nil
+}
+
+// receiveOnlyHead is receiveHead for a unary call.
+func (c *grpcCall) receiveOnlyHead() (size int, head mem.BufferSlice, err error) {
+	timer := time.AfterFunc(c.stallTimeout, c.connection.closeStalled)
+	size, head, err = c.receiveHead()
+	timer.Stop()
+	if errors.Is(err, io.EOF) {
+		return 0, nil, backend.NewInvalidArgumentError("the call has no request message")
+	}
+	if err == nil && size <= headSize {
+		err = c.receiveEnd()
+	}
+	if err != nil {
+		head.Free()
+		return 0, nil, err
+	}
+	return size, head, nil
+}
+
+// receiveEnd waits until the client closes its side after the request of a unary call. Until then gRPC would buffer
+// up to streamWindowSize bytes of further input.
+func (c *grpcCall) receiveEnd() error {
+	if c.hasInputEnded {
+		return nil
+	}
+	c.connection.input.StartTransfer()
+	defer c.connection.input.EndTransfer()
+	defer time.AfterFunc(c.stallTimeout, c.connection.closeStalled).Stop()
+	switch err := c.reader.ReadMessageHeader(c.header[:1]); {
+	case errors.Is(err, io.EOF):
+		c.hasInputEnded = true
+		return nil
+	case err == nil:
+		return backend.NewInvalidArgumentError("data follows the request message; expected the end of the stream")
+	default:
+		return err
+	}
 }
 
 // getSendTimeout returns the time in which a client must receive a message of size bytes.
@@ -125,26 +183,28 @@ func getSendTimeout(stallTimeout time.Duration, size int) time.Duration {
 	return stallTimeout + stallTimeout*time.Duration(size/transferChunkSize)/16
 }
 
-// send returns once gRPC holds at most trackedSendSize bytes of the call's messages, so that the caller
-// can release their reservations. It closes the connection of a client that does not read.
+// send returns once gRPC has freed the message, so that the caller can release its reservation. It closes the
+// connection of a client that does not read.
 func (c *grpcCall) send(response message) error {
+	tracked := newTrackedMessage(response.SizeVT())
+	if _, err := response.MarshalToSizedBufferVT(*tracked.data); err != nil {
+		return err
+	}
+	return c.sendEncoded(tracked)
+}
+
+// sendEncoded succeeds once the message is queued, even if the call then ends. An error would tell the client that
+// its request had no effect.
+func (c *grpcCall) sendEncoded(tracked *trackedMessage) error {
 	c.connection.output.StartTransfer()
 	defer c.connection.output.EndTransfer()
-	size := response.SizeVT()
-	timeout := getSendTimeout(c.stallTimeout, size)
+	timeout := getSendTimeout(c.stallTimeout, len(*tracked.data))
 	if c.sendTimer == nil {
 		c.sendTimer = time.AfterFunc(timeout, c.connection.closeStalled)
 	} else {
 		c.sendTimer.Reset(timeout)
 	}
 	defer c.sendTimer.Stop()
-	if size < trackedSendSize {
-		return c.SendMsg(response)
-	}
-	tracked := &trackedMessage{data: grpcwire.BufferPool.Get(size), written: make(chan struct{})}
-	if _, err := response.MarshalToSizedBufferVT(*tracked.data); err != nil {
-		return err
-	}
 	if err := c.SendMsg(tracked); err != nil {
 		return err
 	}
@@ -152,8 +212,18 @@ func (c *grpcCall) send(response message) error {
 	case <-tracked.written:
 		return nil
 	case <-c.Context().Done():
-		return c.Context().Err()
 	}
+	// The message of a canceled call stays queued while gRPC's writer is blocked. A running writer discards it, but
+	// does not return its buffer if the cancellation was queued first.
+	c.sendTimer.Stop()
+	for c.connection.isWriting.Load() {
+		select {
+		case <-tracked.written:
+			return nil
+		case <-time.After(waiterCheckInterval):
+		}
+	}
+	return nil
 }
 
 // trackedMessage is an encoded message that is also the mem.BufferPool of its buffer, and thereby
@@ -161,6 +231,12 @@ func (c *grpcCall) send(response message) error {
 type trackedMessage struct {
 	data    *[]byte
 	written chan struct{}
+}
+
+func newTrackedMessage(size int) *trackedMessage {
+	data := grpcwire.BufferPool.Get(max(size, minTrackedCapacity))
+	*data = (*data)[:size]
+	return &trackedMessage{data: data, written: make(chan struct{})}
 }
 
 // Get implements mem.BufferPool.

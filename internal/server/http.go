@@ -14,7 +14,8 @@ func (s *Server) newHTTPServer() *httpapi.Server {
 			TransferChunkSize: transferChunkSize, StallTimeout: s.options.StallTimeout, IdleTimeout: idleTimeout,
 			MaxHeaderSize: maxHeaderSize, HeadSize: headSize, SmallBodySize: smallSizeLimit,
 		},
-		GetReadiness: s.getReadiness, GetStatus: s.options.GetStatus, Gatherer: s.options.Gatherer,
+		HasOldReleasePeer: s.options.HasOldReleasePeer,
+		GetReadiness:      s.getReadiness, GetStatus: s.options.GetStatus, Gatherer: s.options.Gatherer,
 		FaultHandler: s.options.FaultHandler, Security: s.options.Security, Logger: s.options.Logger,
 	})
 }
@@ -44,11 +45,12 @@ type httpCall struct {
 }
 
 func (c *httpCall) AcquireRequestBuffer(ctx context.Context, size, bufferedSize int) ([]byte, error) {
-	buffer, err := c.response.caller.acquireRequestBuffer(ctx, size, bufferedSize)
+	buffer, err := c.response.caller.acquireRequestBuffer(ctx, size, min(size, bufferedSize))
 	if err != nil {
 		return nil, err
 	}
 	c.request = buffer
+	c.response.caller.requestMemory = &c.request.memory
 	return *buffer.data, nil
 }
 

@@ -225,3 +225,11 @@ func TestConnectionLimit(t *testing.T) {
 		return err == nil && response.Body.Close() == nil
 	})
 }
+
+func TestHTTPOperationWithQueryStringHasNoEffect(t *testing.T) {
+	f := startFixture(t, Options{})
+	f.post("commit", `{"session_id":"a"}`).expect(t, 200, "version")
+	f.post("delete_prefix?dry_run=true", `{"prefix":"a"}`).expect(t, 400, "query string")
+	f.post("delete?expected_version=9", `{"session_id":"a"}`).expect(t, 400, "query string")
+	f.post("stat", `{"session_id":"a"}`).expect(t, 200, "version")
+}

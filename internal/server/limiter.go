@@ -165,6 +165,31 @@ func (g *grant) refuseWaiters(err *pb.Error) {
 	g.limiter.queue.ExpireGroup(g.Grant, err)
 }
 
+// moveToGroup charges g, which is held, to another admission.Key.Group of its token.
+func (g *grant) moveToGroup(group any) {
+	g.limiter.mutex.Lock()
+	defer g.limiter.mutex.Unlock()
+	g.moveToGroupLocked(group)
+}
+
+// tryMoveToGroup is moveToGroup, unless group has exhausted its part of the capacity.
+func (g *grant) tryMoveToGroup(group any) (isMoved bool) {
+	g.limiter.mutex.Lock()
+	defer g.limiter.mutex.Unlock()
+	if !g.limiter.queue.CanMove(g.Grant, group) {
+		return false
+	}
+	g.moveToGroupLocked(group)
+	return true
+}
+
+func (g *grant) moveToGroupLocked(group any) {
+	g.Grant = g.limiter.queue.Move(g.Grant, group)
+	if g.limiter.hasDispatcher {
+		signal(g.limiter.wakeDispatcher)
+	}
+}
+
 // release resets g, so a second call does nothing.
 func (g *grant) release() {
 	if !g.IsHeld() {

@@ -1,10 +1,12 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
+	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/security"
@@ -32,7 +34,7 @@ func (s *Server) execute(
 	_, report.isDelete = request.(*pb.DeleteRequest)
 	response, err := s.executeOperation(ctx, &report, principal, request, memory)
 	if report.operation == operationLongPoll {
-		if refusal := s.options.Security.Reauthenticate(principal); refusal != nil {
+		if refusal := s.reauthorizeQuery(principal, request); refusal != nil {
 			response, err = nil, refusal
 		}
 	}
@@ -63,11 +65,16 @@ func (s *Server) executeOperation(
 		return nil, err
 	}
 	defer execution.release()
+	// principal dates from the headers, which a client can send minutes before the body.
+	principal, refusal = s.options.Security.Reauthenticate(principal)
+	if refusal != nil {
+		return nil, refusal
+	}
 	switch request := request.(type) {
 	case *pb.CommitRequest:
-		return s.executeCommit(ctx, principal, request)
+		return s.executeCommit(ctx, memory.caller, principal, request)
 	case *pb.DeleteRequest:
-		return s.executeDelete(ctx, principal, request)
+		return s.executeDelete(ctx, memory.caller, principal, request)
 	case *pb.WatchTicketRequest:
 		return s.issueWatchTicket(principal, request)
 	}
@@ -78,8 +85,18 @@ func (s *Server) executeOperation(
 		return s.deletePrefix(ctx, memory.caller, deletion)
 	}
 	return loadWithReservation(ctx, request, memory, func(ctx context.Context) (message, error) {
-		return s.executeQuery(ctx, request, memory)
+		return s.executeQuery(backend.WithTokenName(ctx, principal.Name), request, memory)
 	})
+}
+
+// reauthorizeQuery checks request against the current rights of principal. A long poll's token may have lost its
+// access before the returned messages were committed.
+func (s *Server) reauthorizeQuery(principal *security.Principal, request message) *pb.Error {
+	current, err := s.options.Security.Reauthenticate(principal)
+	if err != nil {
+		return err
+	}
+	return admitQuery(current, request)
 }
 
 // acquireExecution waits until the request of report may run. A read or a flush takes no capacity, because it
@@ -166,7 +183,8 @@ func reserveBeforeTransfer(read backend.ReadFunction, memory *reservation) backe
 			if requiredSize == 0 {
 				return response, err
 			}
-			if err := memory.Reserve(requiredSize, requiredSize); err != nil {
+			// requiredSize can include unrequested commits. The page is known only to exceed the limit.
+			if err := memory.Reserve(requiredSize, int(request.SizeLimit)+1); err != nil {
 				return nil, err
 			}
 		}
@@ -211,42 +229,82 @@ func isForwardable(err *pb.Error) bool {
 }
 
 func (s *Server) executeCommit(
-	ctx context.Context, principal *security.Principal, request *pb.CommitRequest,
+	ctx context.Context, c *caller, principal *security.Principal, request *pb.CommitRequest,
 ) (message, error) {
 	if request.CommitId == "" {
-		request.CommitId = backend.NewCommitID(time.Now())
+		return executeWithGeneratedID(ctx, func(ctx context.Context, commitID string) (message, error) {
+			request.CommitId = commitID
+			return s.executeCommit(ctx, c, principal, request)
+		})
 	}
 	write, err := prepareWrite(principal, request, nil)
 	if err != nil {
 		return nil, err
 	}
 	request.Messages, request.Payload = nil, write.Payload // The leader need not compress again.
-	return s.executeWrite(ctx, write, request.CommitId, func(ctx context.Context) (message, error) {
+	return s.executeWrite(ctx, c, write, request.CommitId, func(ctx context.Context) (message, error) {
 		return forward(ctx, s, request, s.forwarder.Commit)
 	})
 }
 
+// chargeBodyToPartition precedes the forwarding of a write, which holds its body during all retries. A partition
+// without a leader gets only its part of the request memory, so that writes to other partitions are still received.
+// cancel ends ctx, the context of the forwarding.
+func (s *Server) chargeBodyToPartition(ctx context.Context, cancel func(), c *caller, sessionID string) *pb.Error {
+	partition := c.getPartitionKey(s.options.GetRoutes(), sessionID).Group
+	if c.requestMemory.tryMoveToGroup(partition) {
+		return nil
+	}
+	if client.IsLeaderMissing(s.forwarder, sessionID) {
+		return c.requestMemory.limiter.refusal
+	}
+	c.requestMemory.moveToGroup(partition)
+	go s.cancelWithoutLeader(ctx, cancel, sessionID)
+	return nil
+}
+
+// cancelWithoutLeader calls cancel if two consecutive checks find no leader for sessionID. It returns when ctx ends.
+func (s *Server) cancelWithoutLeader(ctx context.Context, cancel func(), sessionID string) {
+	const checkInterval = time.Second // An ordinary failover is shorter.
+	for wasMissing := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(checkInterval):
+		}
+		isMissing := client.IsLeaderMissing(s.forwarder, sessionID)
+		if wasMissing && isMissing {
+			cancel()
+		}
+		wasMissing = isMissing
+	}
+}
+
 func (s *Server) executeDelete(
-	ctx context.Context, principal *security.Principal, request *pb.DeleteRequest,
+	ctx context.Context, c *caller, principal *security.Principal, request *pb.DeleteRequest,
 ) (message, error) {
 	if request.CommitId == "" {
-		request.CommitId = backend.NewCommitID(time.Now())
+		return executeWithGeneratedID(ctx, func(ctx context.Context, commitID string) (message, error) {
+			request.CommitId = commitID
+			return s.executeDelete(ctx, c, principal, request)
+		})
 	}
 	write, err := prepareWrite(principal, nil, request)
 	if err != nil {
 		return nil, err
 	}
-	return s.executeWrite(ctx, write, request.CommitId, func(ctx context.Context) (message, error) {
+	return s.executeWrite(ctx, c, write, request.CommitId, func(ctx context.Context) (message, error) {
 		return forward(ctx, s, request, s.forwarder.Delete)
 	})
 }
 
 // executeWrite submits write locally, and calls forwardWrite if this node cannot complete it.
 func (s *Server) executeWrite(
-	ctx context.Context, write backend.Write, commitID string, forwardWrite func(context.Context) (message, error),
+	ctx context.Context, c *caller, write backend.Write, commitID string,
+	forwardWrite func(context.Context) (message, error),
 ) (message, error) {
 	deadline, _ := ctx.Deadline()
-	write.FirstSendTime = time.Now()
+	write.FirstSendTime = cmp.Or(backend.GetFirstSendTime(ctx), time.Now())
 	response := s.submitWrite(write, time.Until(deadline))
 	switch {
 	case response.Commit != nil:
@@ -256,7 +314,13 @@ func (s *Server) executeWrite(
 	case !isForwardable(response.Error):
 		return nil, response.Error
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	refusal := s.chargeBodyToPartition(ctx, cancel, c, write.SessionID)
 	if response.Error.Code != pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
+		if refusal != nil {
+			return nil, refusal
+		}
 		return forwardWrite(ctx)
 	}
 	result, err := forwardWrite(backend.WithFirstSendTime(ctx, write.FirstSendTime))

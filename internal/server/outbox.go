@@ -29,6 +29,8 @@ type queryResult struct {
 type outbox struct {
 	// wakeSender does not block, and is called without the mutex.
 	wakeSender func(isOnEventLoop bool)
+	// reserveInput is nil if unread input stays in the socket. Otherwise it reserves that input for a wait.
+	reserveInput func() (grant, error)
 	// wakeReceiver has capacity 1.
 	wakeReceiver chan struct{}
 	// requestCount is the number of admitted requests whose responses are unsent. It increases only
@@ -39,6 +41,7 @@ type outbox struct {
 	longCallCount, blockingCount atomic.Int64
 	heartbeatTimer               *time.Timer
 	isHeartbeating               atomic.Bool
+	unsent                       unsentResponses
 
 	// The sender owns batch, and the reservations of its query results, from takeBatch to releaseBatch.
 	batch        pb.ResponseBatch
@@ -57,8 +60,9 @@ type outbox struct {
 	isClosed bool
 }
 
-func newOutbox(wakeSender func(isOnEventLoop bool)) *outbox {
+func newOutbox(origin *caller, wakeSender func(isOnEventLoop bool)) *outbox {
 	o := &outbox{wakeSender: wakeSender, wakeReceiver: make(chan struct{}, 1)}
+	o.unsent.caller, o.unsent.wakeReceiver = origin, o.wakeReceiver
 	o.heartbeatTimer = time.AfterFunc(time.Hour, func() {
 		if o.isHeartbeating.Load() {
 			o.addPing()
@@ -81,6 +85,7 @@ func (o *outbox) Deliver(batch *pb.ResponseBatch) {
 	o.mutex.Lock()
 	if !o.isClosed {
 		o.responses = append(o.responses, batch.Responses...)
+		o.unsent.addSize(estimateQueuedSize(batch.Responses...))
 	}
 	o.mutex.Unlock()
 	o.wakeSender(true)
@@ -92,6 +97,7 @@ func (o *outbox) addQueryResult(result queryResult) {
 		result.memory.release()
 	} else {
 		o.queryResults = append(o.queryResults, result)
+		o.unsent.addSize(estimateQueuedSize(result.response))
 	}
 	o.mutex.Unlock()
 	o.wakeSender(false)
@@ -135,6 +141,13 @@ func (o *outbox) countBlockingRequests(count int64, blocksInput bool) {
 
 // waitUntil blocks the receiver until condition holds.
 func (o *outbox) waitUntil(ctx context.Context, condition func() bool) error {
+	if o.reserveInput != nil && !condition() {
+		input, err := o.reserveInput()
+		if err != nil {
+			return err
+		}
+		defer input.release()
+	}
 	for !condition() {
 		select {
 		case <-o.wakeReceiver:
@@ -147,8 +160,10 @@ func (o *outbox) waitUntil(ctx context.Context, condition func() bool) error {
 
 // hasCapacity reports whether the stream may receive another batch.
 func (o *outbox) hasCapacity() bool {
-	return o.blockingCount.Load() == 0 && o.isBelowRequestLimit()
+	return o.blockingCount.Load() == 0 && o.isBelowRequestLimit() && o.isMemoryReserved()
 }
+
+func (o *outbox) isMemoryReserved() bool { return !o.unsent.isWaiting.Load() }
 
 func (o *outbox) isBelowRequestLimit() bool {
 	return o.requestCount.Load()-o.longCallCount.Load() < maxStreamRequestCount
@@ -214,6 +229,7 @@ func (o *outbox) releaseBatch() {
 	for _, memory := range o.reservations {
 		memory.release()
 	}
+	o.unsent.addSize(-estimateQueuedSize(o.batch.Responses...))
 	o.requestCount.Add(-int64(len(o.batch.Responses)))
 	signal(o.wakeReceiver)
 	o.batch.Responses = slices.Delete(o.batch.Responses, 0, len(o.batch.Responses))
@@ -226,7 +242,9 @@ func (o *outbox) close() {
 	defer o.mutex.Unlock()
 	for _, result := range o.queryResults {
 		result.memory.release()
+		o.unsent.addSize(-estimateQueuedSize(result.response))
 	}
+	o.unsent.addSize(-estimateQueuedSize(o.responses...))
 	o.isFinishing, o.isClosed = true, true
 	o.responses, o.queryResults = nil, nil
 }

@@ -13,10 +13,10 @@ type requestBuffer struct {
 	memory grant
 }
 
-// acquireRequestBuffer waits for size bytes, of which up to bufferedSize arrive in the node's memory meanwhile.
+// acquireRequestBuffer waits for size bytes. Meanwhile the request occupies up to bufferedSize bytes.
 func (c *caller) acquireRequestBuffer(ctx context.Context, size, bufferedSize int) (requestBuffer, error) {
 	cost := max(size, 1)
-	request := admission.Request{Key: c.getConnectionKey(), Cost: cost, Size: min(cost, bufferedSize)}
+	request := admission.Request{Key: c.getConnectionKey(), Cost: cost, Size: max(bufferedSize, 1)}
 	memory, err := c.resources.requests.getClass(size).acquire(ctx, request)
 	if err != nil {
 		return requestBuffer{}, err

@@ -24,6 +24,39 @@ type reservation struct {
 	limit    int
 	waitTime time.Duration
 	wasHeld  bool
+	// needsStore is set from StartStoreWait until the response is loaded.
+	needsStore bool
+}
+
+// storeReadGroup is the admission.Key.Group of a token's reads that wait for the object store. They stall together,
+// whichever connections they come from, and must leave memory for the other reads.
+type storeReadGroup struct{}
+
+func (r *reservation) getKey() admission.Key {
+	key := r.caller.getConnectionKey()
+	if r.needsStore {
+		key.Group, key.Client = storeReadGroup{}, key.Group
+	}
+	return key
+}
+
+// StartStoreWait implements backend.StoreWaitReservation.
+func (r *reservation) StartStoreWait() error {
+	r.needsStore = true
+	if !r.memory.IsHeld() || r.memory.tryMoveToGroup(storeReadGroup{}) {
+		return nil
+	}
+	r.wasHeld = false
+	r.release()
+	return errResponseMemoryExhausted
+}
+
+// endStoreWait charges the memory to the connection again, on which its release now depends.
+func (r *reservation) endStoreWait() {
+	if r.needsStore && r.memory.IsHeld() {
+		r.memory.moveToGroup(r.caller.tracked)
+	}
+	r.needsStore = false
 }
 
 // Reserve implements backend.ReadReservation. After errResponseMemoryExhausted it holds nothing, so that no
@@ -41,7 +74,7 @@ func (r *reservation) Reserve(size, minSize int) error {
 	r.release()
 	r.size = size + size/16 + 512 // The margin covers the encoding overhead of a typical page.
 	var isAcquired bool
-	r.memory, isAcquired = r.getClass().tryAcquire(r.caller.getConnectionKey(), r.size)
+	r.memory, isAcquired = r.getClass().tryAcquire(r.getKey(), r.size)
 	if !isAcquired {
 		return errResponseMemoryExhausted
 	}
@@ -54,7 +87,7 @@ func (r *reservation) getClass() *limiter { return r.caller.resources.responses.
 func (r *reservation) waitForMemory(ctx context.Context) (err error) {
 	startTime := time.Now()
 	request := admission.Request{
-		Key: r.caller.getConnectionKey(), Cost: r.size, Size: waitingRequestSize, IsResumed: r.wasHeld,
+		Key: r.getKey(), Cost: r.size, Size: waitingRequestSize, IsResumed: r.wasHeld,
 	}
 	r.memory, err = r.getClass().acquire(ctx, request)
 	r.waitTime += time.Since(startTime)
@@ -73,6 +106,7 @@ func loadWithReservation[R interface{ SizeVT() int }](
 		memory.limit = int(read.SizeLimit)
 	}
 	ctx = backend.WithReadReservation(ctx, memory)
+	defer memory.endStoreWait()
 	for {
 		result, err := load(ctx)
 		if err == nil {

@@ -37,8 +37,8 @@ const (
 // resources holds the limiters of one hop of a request. A forwarded request holds capacity here while it waits
 // for capacity on the next node, so with shared limiters, two nodes that forward to each other could deadlock.
 type resources struct {
-	execution, lists, calls *limiter
-	requests, responses     budget
+	execution, lists, calls, unsentResponses *limiter
+	requests, responses                      budget
 	// The dispatcher of execution owns these fields. hasAdmitted is false if its round has only expired requests.
 	hasAdmitted bool
 	round       map[*stream]*requestRun
@@ -47,12 +47,13 @@ type resources struct {
 // newResources returns limiters under which one token runs listCount lists at once.
 func (s *Server) newResources(listCount int) *resources {
 	r := &resources{
-		execution: newLimiter("requests", admission.ExecutionCapacity, maxBacklogSize),
-		lists:     newLimiter("lists", 2*listCount, maxBacklogSize),
-		calls:     newLimiter("concurrent calls", callCapacity, 0),
-		requests:  newBudget("request bodies", 256<<20, 48<<20, 128<<20),
-		responses: newBudget("read responses", 64<<20, 48<<20, 128<<20),
-		round:     map[*stream]*requestRun{},
+		execution:       newLimiter("requests", admission.ExecutionCapacity, maxBacklogSize),
+		lists:           newLimiter("lists", 2*listCount, maxBacklogSize),
+		calls:           newLimiter("concurrent calls", callCapacity, 0),
+		unsentResponses: newLimiter("unsent responses", 128<<20, maxBacklogSize),
+		requests:        newBudget("request bodies", 256<<20, 48<<20, 128<<20),
+		responses:       newBudget("read responses", 64<<20, 48<<20, 128<<20),
+		round:           map[*stream]*requestRun{},
 	}
 	r.execution.finishRound = func() { s.finishRound(r) }
 	return r

@@ -58,6 +58,8 @@ type Options struct {
 	GetStatus func(ctx context.Context) (proto.Message, error)
 	// GetReadiness returns why the node is not ready, or nil.
 	GetReadiness func() error
+	// HasOldReleasePeer, if set, reports whether another node is known to run release 0.3.0 or earlier.
+	HasOldReleasePeer func() bool
 	// Security is nil to serve without TLS and tokens.
 	Security   *security.Config
 	Registerer prometheus.Registerer
@@ -92,7 +94,8 @@ type Server struct {
 	anonymousDenialLogLimit *rate.Limiter
 
 	streamResources, gatewayResources, unaryResources *resources
-	prefixDeletes, eventStreams                       *limiter
+	prefixDeletes, eventStreams, controlCalls         *limiter
+	sessionCalls, unreadInput                         *limiter
 
 	grpcConnections, httpConnections, framedConnections *connectionSet
 
@@ -117,6 +120,8 @@ func New(options Options) (*Server, error) {
 		GetRoutes:        func() *pb.Routes { return gateway.selectRoutes(gatewaySeed) },
 		TLS:              options.Security.NewPeerClientTLS(),
 		FailOnBufferFull: true,
+		// The limiters bound each token's requests. All tokens would share a bound of the client, so none is reachable.
+		MaxInFlightCount: 4 * callCapacity, MaxInFlightBytes: 1 << 44,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("create the forwarding client: %w", err)
@@ -135,6 +140,9 @@ func New(options Options) (*Server, error) {
 	pool := &connectionPool{limit: portshare.GetClientConnectionLimit()}
 	s.prefixDeletes = newLimiter("prefix deletes", prefixDeleteCapacity, maxBacklogSize)
 	s.eventStreams = newLimiter("event streams", min(options.MaxConnections, pool.limit), 0)
+	s.controlCalls = newLimiter("admin, health and reflection calls", controlCallCapacity, 0)
+	s.sessionCalls = newLimiter("gRPC calls", callCapacity, 0)
+	s.unreadInput = newLimiter("unread input of gRPC streams", unreadInputCapacity, 0)
 	s.grpcConnections = pool.addSet(options.MaxConnections, options.Logger, s.metrics, protocolGRPC)
 	s.httpConnections = pool.addSet(options.MaxConnections, options.Logger, s.metrics, protocolHTTP)
 	framedLimit := framedConnectionFactor * options.MaxConnections
@@ -171,7 +179,8 @@ func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
 		return nil
 	})
 	group.Go(func() error {
-		if err := s.grpc.Serve(s.grpcConnections.wrapListener(sharedListener)); err != nil && s.draining.Err() == nil {
+		listener := grpcConnectionListener{s.grpcConnections.wrapListener(sharedListener), s.options.StallTimeout}
+		if err := s.grpc.Serve(listener); err != nil && s.draining.Err() == nil {
 			return errors.Join(fmt.Errorf("serve gRPC on %s: %w", grpcListener.Addr(), err), s.http.Close())
 		}
 		return nil

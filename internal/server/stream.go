@@ -31,6 +31,7 @@ type stream struct {
 	// ctx ends with the connection, and queryContext also when the stream fails or the node shuts down.
 	ctx, queryContext context.Context
 	cancelQueries     context.CancelFunc
+	longCalls         longCallTable
 	// waitingCount counts the requests that have entered the execution queue and are not yet submitted.
 	waitingCount atomic.Int64
 	// lastWaitTime is the time.Duration for which the request that was admitted last had waited.
@@ -57,7 +58,7 @@ func (s *Server) newStream(
 		server:     s,
 		caller:     origin,
 		credential: credential,
-		outbox:     newOutbox(wakeSender),
+		outbox:     newOutbox(origin, wakeSender),
 		ctx:        ctx,
 		clientKey:  rand.Uint64(),
 	}
@@ -113,6 +114,9 @@ func (s *stream) processBatch(buffer requestBuffer, submit func(backend.Submissi
 	if authenticationError != nil {
 		return authenticationError
 	}
+	if s.outbox.longCallCount.Load() > 0 {
+		s.longCalls.cancelCalls(*buffer.data)
+	}
 	if watchedRoutes != nil {
 		if err := s.watchRoutes(watchedRoutes); err != nil {
 			return err
@@ -146,6 +150,10 @@ func (s *stream) processRequests(batch *receivedBatch, requestCount int, submit 
 		run.expectedCount--
 		if run.expectedCount == 0 {
 			run.finish()
+			mayContinue := func() bool { return requestCount == 0 || s.outbox.isMemoryReserved() }
+			if err := s.outbox.waitUntil(s.ctx, mayContinue); err != nil {
+				return err
+			}
 		}
 	}
 	s.request = pb.Request{}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
@@ -17,6 +18,9 @@ type streamQuery struct {
 	operation string
 	timeout   time.Duration
 	call      grant
+	// ctx ends with the stream's queries, and for a long call also when the client cancels it.
+	ctx            context.Context
+	removeLongCall func()
 	// read is the function for the next attempt of a read.
 	read             backend.ReadFunction
 	memory           reservation
@@ -30,20 +34,21 @@ func (s *stream) startQuery(decoded *pb.Request, pending pendingRequest, submit 
 	}
 	q := &streamQuery{
 		pendingRequest: pending, stream: s, request: request, operation: getOperationLabel(request),
-		timeout: getTimeout(decoded), memory: reservation{caller: s.caller},
+		timeout: getTimeout(decoded), memory: reservation{caller: s.getQueryCaller(decoded)}, ctx: s.queryContext,
 	}
 	q.sessionID = getSessionID(request) // A query outlives the buffer of its batch.
 	if s.forwarder != nil && !isLongCall(q.operation) && q.operation != operationDeletePrefix {
 		q.operation = operationForward
 	}
 	var err *pb.Error
-	q.call, err = s.acquireCall(q.operation)
+	q.call, err = q.memory.caller.acquireCall(q.operation)
 	if err != nil {
 		return err
 	}
 	s.tracked.requestCount.Add(1)
 	if isLongCall(q.operation) {
 		s.outbox.longCallCount.Add(1)
+		q.ctx, q.removeLongCall = s.longCalls.addCall(q.ctx, q.id)
 	}
 	if q.operation == operationRead {
 		submit(backend.Submission{Read: request.(*pb.ReadRequest), ContinueRead: q.continueRead})
@@ -52,6 +57,17 @@ func (s *stream) startQuery(decoded *pb.Request, pending pendingRequest, submit 
 		go q.run()
 	}
 	return nil
+}
+
+// getQueryCaller returns the caller whose capacity request takes. A node forwards the requests of many tokens on one
+// connection.
+func (s *stream) getQueryCaller(request *pb.Request) *caller {
+	if request.TokenName == "" || !s.credential.IsNode() {
+		return s.caller
+	}
+	origin := *s.caller
+	origin.token = s.server.metrics.getToken(strings.Clone(request.TokenName))
+	return &origin
 }
 
 func (q *streamQuery) continueRead(read backend.ReadFunction) {
@@ -66,12 +82,11 @@ func (q *streamQuery) continueRead(read backend.ReadFunction) {
 
 func (q *streamQuery) run() {
 	s := q.stream
-	ctx, cancel := context.WithDeadline(s.queryContext, q.batch.startTime.Add(q.timeout))
+	ctx, cancel := context.WithDeadline(q.ctx, q.batch.startTime.Add(q.timeout))
 	defer cancel()
 	response, err := q.executeRequest(ctx)
 	if err == nil && q.operation == operationLongPoll {
-		// The token may have expired or been revoked before these messages were committed.
-		if _, refusal := s.server.options.Security.Authenticate(s.credential); refusal != nil {
+		if refusal := s.server.reauthorizeQuery(q.batch.principal, q.request); refusal != nil {
 			err = refusal
 		}
 	}
@@ -93,12 +108,13 @@ func (q *streamQuery) executeRequest(ctx context.Context) (*pb.Response, error) 
 
 func (q *streamQuery) finish(response *pb.Response) {
 	s := q.stream
-	if s.queryContext.Err() == nil {
+	if q.ctx.Err() == nil {
 		report := q.newReport(q.operation, response.Error)
 		report.confirmationTime, report.memoryTime = q.confirmationTime, q.memory.waitTime
 		s.server.reportRequest(s.caller, report)
 	}
 	if isLongCall(q.operation) {
+		q.removeLongCall()
 		s.outbox.longCallCount.Add(-1)
 	}
 	q.call.release()
@@ -108,7 +124,7 @@ func (q *streamQuery) finish(response *pb.Response) {
 
 func (q *streamQuery) load(ctx context.Context) (_ *pb.Response, err error) {
 	if q.stream.forwarder != nil {
-		return q.forward(ctx)
+		return q.forward(backend.WithTokenName(ctx, q.memory.caller.token.name))
 	}
 	b, response := q.stream.server.options.Backend, &pb.Response{Id: q.id}
 	switch request := q.request.(type) {

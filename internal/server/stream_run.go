@@ -97,7 +97,7 @@ func (r *requestRun) addWrite(request *pb.Request, pending pendingRequest) *pb.E
 		err = write.SetPredecessors(request.PrecedingCommitIds)
 	}
 	if err == nil {
-		write.FirstSendTime, err = r.stream.getFirstSendTime(request.Age, batch.startTime)
+		write.FirstSendTime, err = r.stream.getFirstSendTime(request.Age, batch.startTime, len(*batch.buffer.data))
 	}
 	if err != nil {
 		return err

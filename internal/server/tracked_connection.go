@@ -61,17 +61,6 @@ func (c *trackedConnection) isStalled(timeout time.Duration) bool {
 	return c.input.isStalled(timeout) || c.output.isStalled(timeout)
 }
 
-// connectionAddress carries a connection to a gRPC handler, which gets only its addresses.
-type connectionAddress struct {
-	net.Addr
-	connection *trackedConnection
-}
-
-// RemoteAddr implements net.Conn.
-func (c *trackedConnection) RemoteAddr() net.Addr {
-	return connectionAddress{Addr: c.Conn.RemoteAddr(), connection: c}
-}
-
 func (c *trackedConnection) recordActivity() { c.activityTime.Store(int64(time.Since(clockOrigin))) }
 
 func (c *trackedConnection) getIdleTime() time.Duration {
@@ -103,7 +92,7 @@ func (c *trackedConnection) Write(data []byte) (int, error) {
 
 // Close implements net.Conn.
 func (c *trackedConnection) Close() error {
-	c.set.remove(c)
+	defer c.set.remove(c)
 	return c.Conn.Close()
 }
 

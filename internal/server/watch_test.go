@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -140,4 +141,28 @@ func TestInterruptedReadOnAFollowerIsUnavailable(t *testing.T) {
 	}
 	_, err := queryLeader(ctx, nil, &pb.ReadRequest{}, readLocally, nil)
 	expectGRPCError(t, convertToGRPCError(err), pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
+}
+
+func TestEventStreamOfMissingSessionHasCursor(t *testing.T) {
+	f := startFixture(t, Options{StallTimeout: time.Minute})
+	const expected = ":\n\nid: w1-d24ec4f1a98c6e5b-0-0\ndata: {\"messages\":[],"
+	stream := bufio.NewReader(f.openEventStream("/v1/watch?session_id=a&last_count=1"))
+	for offset := range len(expected) {
+		if actual, err := stream.ReadByte(); actual != expected[offset] {
+			t.Fatalf("the stream has %q, %v after %q; expected %q", actual, err, expected[:offset], expected)
+		}
+	}
+}
+
+func TestEventStreamInAnUpgradeOmitsCursorOfMissingSession(t *testing.T) {
+	f := startFixture(t, Options{StallTimeout: 2 * time.Second, HasOldReleasePeer: func() bool { return true }})
+	const expected = ":\n\n:\n\n"
+	actual, err := bufio.NewReader(f.openEventStream("/v1/watch?session_id=a")).Peek(len(expected))
+	if string(actual) != expected {
+		t.Errorf("the stream has %q, %v; expected only heartbeats", actual, err)
+	}
+	stream := bufio.NewReader(f.openEventStream("/v1/watch?session_id=a&last_count=1"))
+	if _, err := stream.ReadString('w'); err != nil {
+		t.Errorf("the stream with last_count has no cursor: %v", err)
+	}
 }

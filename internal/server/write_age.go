@@ -23,12 +23,13 @@ func (s *stream) getTransitTime(age *pb.WriteAge, now time.Time) time.Duration {
 }
 
 // getFirstSendTime returns backend.Write.FirstSendTime for a request with age, which may be nil.
-func (s *stream) getFirstSendTime(age *pb.WriteAge, now time.Time) (time.Time, *pb.Error) {
+func (s *stream) getFirstSendTime(age *pb.WriteAge, now time.Time, frameSize int) (time.Time, *pb.Error) {
 	if age == nil || s.handshakeTime.IsZero() {
 		return time.Time{}, nil
 	}
 	transitTime := s.getTransitTime(age, now)
-	if transitTime > s.server.options.StallTimeout {
+	// transitTime includes the transfer of the frame, of which each chunk may take StallTimeout.
+	if transitTime > s.server.options.StallTimeout*time.Duration(1+frameSize/transferChunkSize) {
 		// If the client's clock stood still, as in a suspended machine, every later request appears late too.
 		err := pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"the request was in transit for %v, so the connection ends", transitTime.Round(time.Millisecond))

@@ -14,6 +14,7 @@ func TestFirstSendTimeIncludesTransitAndToleratesDrift(t *testing.T) {
 	for _, test := range []struct {
 		connectionAge, ageAtSend time.Duration
 		callMs                   uint64
+		frameSize                int
 		expectedAge              time.Duration
 		endsConnection           bool
 	}{
@@ -21,6 +22,7 @@ func TestFirstSendTimeIncludesTransitAndToleratesDrift(t *testing.T) {
 		{connectionAge: 10 * time.Second, ageAtSend: 4 * time.Second, callMs: 10, expectedAge: 6 * time.Second},
 		{connectionAge: 100 * day, ageAtSend: 100*day - 15*time.Minute},
 		{callMs: math.MaxUint64, expectedAge: maxAgeMilliseconds * time.Millisecond},
+		{connectionAge: time.Minute, callMs: 60, frameSize: 12 << 20, expectedAge: time.Minute},
 		{connectionAge: time.Hour, ageAtSend: time.Minute, endsConnection: true},
 	} {
 		now := time.Now()
@@ -28,7 +30,7 @@ func TestFirstSendTimeIncludesTransitAndToleratesDrift(t *testing.T) {
 		s := server.newStream(t.Context(), nil, security.Credential{}, func(bool) {})
 		s.handshakeTime = now.Add(-test.connectionAge)
 		age := &pb.WriteAge{CallMs: test.callMs, ConnectionMs: uint64(test.ageAtSend.Milliseconds())}
-		firstSendTime, err := s.getFirstSendTime(age, now)
+		firstSendTime, err := s.getFirstSendTime(age, now, test.frameSize)
 		isFinished, _ := s.outbox.getFinalError()
 		if isFinished != test.endsConnection || (err != nil) != isFinished ||
 			err == nil && now.Sub(firstSendTime) != test.expectedAge {

@@ -42,8 +42,12 @@ type InitializeRequest struct {
 	IsStoreNew bool `protobuf:"varint,12,opt,name=is_store_new,json=isStoreNew,proto3" json:"is_store_new,omitempty"`
 	// Restore even if index files have commits or deletes that no manifest has. The new cluster deletes their objects.
 	DiscardUnpublished bool `protobuf:"varint,13,opt,name=discard_unpublished,json=discardUnpublished,proto3" json:"discard_unpublished,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The addresses of the previous cluster's nodes that the operator has declared lost. They may be silent without force.
+	LostAddresses []string `protobuf:"bytes,20,rep,name=lost_addresses,json=lostAddresses,proto3" json:"lost_addresses,omitempty"`
+	// The store is a copy of the one that the previous cluster's running nodes use and cannot read. They keep running.
+	IsStoreCopy   bool `protobuf:"varint,21,opt,name=is_store_copy,json=isStoreCopy,proto3" json:"is_store_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InitializeRequest) Reset() {
@@ -128,6 +132,20 @@ func (x *InitializeRequest) GetIsStoreNew() bool {
 func (x *InitializeRequest) GetDiscardUnpublished() bool {
 	if x != nil {
 		return x.DiscardUnpublished
+	}
+	return false
+}
+
+func (x *InitializeRequest) GetLostAddresses() []string {
+	if x != nil {
+		return x.LostAddresses
+	}
+	return nil
+}
+
+func (x *InitializeRequest) GetIsStoreCopy() bool {
+	if x != nil {
+		return x.IsStoreCopy
 	}
 	return false
 }
@@ -1616,7 +1634,9 @@ type RecoverResponse struct {
 	LostNodeIds []string               `protobuf:"bytes,1,rep,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	Groups      []*RecoveredGroup      `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	// With from_bucket: the nodes of the next cluster. groups then has the partitions that cannot flush.
-	Addresses     []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Addresses []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// With from_bucket: the value for InitializeRequest.lost_addresses.
+	LostAddresses []string `protobuf:"bytes,4,rep,name=lost_addresses,json=lostAddresses,proto3" json:"lost_addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1668,6 +1688,13 @@ func (x *RecoverResponse) GetGroups() []*RecoveredGroup {
 func (x *RecoverResponse) GetAddresses() []string {
 	if x != nil {
 		return x.Addresses
+	}
+	return nil
+}
+
+func (x *RecoverResponse) GetLostAddresses() []string {
+	if x != nil {
+		return x.LostAddresses
 	}
 	return nil
 }
@@ -1750,7 +1777,7 @@ var File_qcommit_v1_admin_proto protoreflect.FileDescriptor
 const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16qcommit/v1/admin.proto\x12\n" +
-	"qcommit.v1\"\xa4\x02\n" +
+	"qcommit.v1\"\xef\x02\n" +
 	"\x11InitializeRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12'\n" +
 	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\x12\x18\n" +
@@ -1761,7 +1788,9 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x12allow_missing_data\x18\v \x01(\bR\x10allowMissingData\x12 \n" +
 	"\fis_store_new\x18\f \x01(\bR\n" +
 	"isStoreNew\x12/\n" +
-	"\x13discard_unpublished\x18\r \x01(\bR\x12discardUnpublished\"\xb7\x01\n" +
+	"\x13discard_unpublished\x18\r \x01(\bR\x12discardUnpublished\x12%\n" +
+	"\x0elost_addresses\x18\x14 \x03(\tR\rlostAddresses\x12\"\n" +
+	"\ris_store_copy\x18\x15 \x01(\bR\visStoreCopy\"\xb7\x01\n" +
 	"\x12InitializeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -1897,11 +1926,12 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x1f\n" +
 	"\vfrom_bucket\x18\x03 \x01(\bR\n" +
 	"fromBucket\x12,\n" +
-	"\x12allow_missing_data\x18\x04 \x01(\bR\x10allowMissingData\"\x87\x01\n" +
+	"\x12allow_missing_data\x18\x04 \x01(\bR\x10allowMissingData\"\xae\x01\n" +
 	"\x0fRecoverResponse\x12\"\n" +
 	"\rlost_node_ids\x18\x01 \x03(\tR\vlostNodeIds\x122\n" +
 	"\x06groups\x18\x02 \x03(\v2\x1a.qcommit.v1.RecoveredGroupR\x06groups\x12\x1c\n" +
-	"\taddresses\x18\x03 \x03(\tR\taddresses\"\x84\x01\n" +
+	"\taddresses\x18\x03 \x03(\tR\taddresses\x12%\n" +
+	"\x0elost_addresses\x18\x04 \x03(\tR\rlostAddresses\"\x84\x01\n" +
 	"\x0eRecoveredGroup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x10survivor_address\x18\x02 \x01(\tR\x0fsurvivorAddress\x12\x1d\n" +

@@ -339,8 +339,11 @@ type DeleteRequest struct {
 	SessionId       string                 `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	CommitId        string                 `protobuf:"bytes,2,opt,name=commit_id,json=commitId,proto3" json:"commit_id,omitempty"`
 	ExpectedVersion *uint64                `protobuf:"varint,3,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by the node that executes a prefix delete: expected_version also matches a later version, unless the session
+	// was truncated or recreated since. A node of version 0.3.0 ignores it, which only makes the condition stricter.
+	IgnoresAppends bool `protobuf:"varint,4,opt,name=ignores_appends,json=ignoresAppends,proto3" json:"ignores_appends,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DeleteRequest) Reset() {
@@ -392,6 +395,13 @@ func (x *DeleteRequest) GetExpectedVersion() uint64 {
 		return *x.ExpectedVersion
 	}
 	return 0
+}
+
+func (x *DeleteRequest) GetIgnoresAppends() bool {
+	if x != nil {
+		return x.IgnoresAppends
+	}
+	return false
 }
 
 type DeleteResponse struct {
@@ -1595,7 +1605,9 @@ type Request struct {
 	ReadV2          *ReadRequest          `protobuf:"bytes,12,opt,name=read_v2,json=readV2,proto3" json:"read_v2,omitempty"`
 	ListPartitionV2 *ListPartitionRequest `protobuf:"bytes,13,opt,name=list_partition_v2,json=listPartitionV2,proto3" json:"list_partition_v2,omitempty"`
 	// Any node executes this operation, whichever partitions it leads.
-	DeletePrefix  *DeletePrefixRequest `protobuf:"bytes,14,opt,name=delete_prefix,json=deletePrefix,proto3" json:"delete_prefix,omitempty"`
+	DeletePrefix *DeletePrefixRequest `protobuf:"bytes,14,opt,name=delete_prefix,json=deletePrefix,proto3" json:"delete_prefix,omitempty"`
+	// Only from a node: the name of the token whose capacity a forwarded request other than a write takes.
+	TokenName     string `protobuf:"bytes,15,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1728,6 +1740,13 @@ func (x *Request) GetDeletePrefix() *DeletePrefixRequest {
 	return nil
 }
 
+func (x *Request) GetTokenName() string {
+	if x != nil {
+		return x.TokenName
+	}
+	return ""
+}
+
 // WriteAge lets a node compute, on its own clock, the earliest time at which a call can have taken effect. If that is
 // before the deduplication window and the commit ID is unknown, the node answers OUTCOME_UNKNOWN with is_expired.
 type WriteAge struct {
@@ -1791,6 +1810,9 @@ type RequestBatch struct {
 	// Only in the framed protocol: routes as the client knows them. The node answers each once, in announced_routes, when
 	// it leads the partition of first_hash, or knows of a split or of a replica that the route lacks.
 	WatchedRoutes *Routes `protobuf:"bytes,3,opt,name=watched_routes,json=watchedRoutes,proto3" json:"watched_routes,omitempty"`
+	// IDs of long polls and flushes of earlier batches whose responses the client no longer needs. Each still gets one.
+	// A node up to version 0.3.0 ignores them.
+	CanceledIds   []uint64 `protobuf:"varint,4,rep,packed,name=canceled_ids,json=canceledIds,proto3" json:"canceled_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1835,6 +1857,13 @@ func (x *RequestBatch) GetRequests() []*Request {
 func (x *RequestBatch) GetWatchedRoutes() *Routes {
 	if x != nil {
 		return x.WatchedRoutes
+	}
+	return nil
+}
+
+func (x *RequestBatch) GetCanceledIds() []uint64 {
+	if x != nil {
+		return x.CanceledIds
 	}
 	return nil
 }
@@ -2242,8 +2271,11 @@ type Route struct {
 	LeaderAddress string `protobuf:"bytes,4,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
 	// Only in announced_routes, instead of leader_address.
 	IsSenderLeading bool `protobuf:"varint,5,opt,name=is_sender_leading,json=isSenderLeading,proto3" json:"is_sender_leading,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only with has_gateways: the partition's other replicas. A client tries them after addresses, and sends them no
+	// watches.
+	FallbackAddresses []string `protobuf:"bytes,6,rep,name=fallback_addresses,json=fallbackAddresses,proto3" json:"fallback_addresses,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -2309,6 +2341,13 @@ func (x *Route) GetIsSenderLeading() bool {
 		return x.IsSenderLeading
 	}
 	return false
+}
+
+func (x *Route) GetFallbackAddresses() []string {
+	if x != nil {
+		return x.FallbackAddresses
+	}
+	return nil
 }
 
 type Routes struct {
@@ -2410,12 +2449,13 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"next_index\x18\x03 \x01(\x04R\tnextIndex\x12\x1f\n" +
 	"\vcommit_time\x18\x04 \x01(\x03R\n" +
-	"commitTime\"\x90\x01\n" +
+	"commitTime\"\xb9\x01\n" +
 	"\rDeleteRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\x12\x1b\n" +
 	"\tcommit_id\x18\x02 \x01(\tR\bcommitId\x12.\n" +
-	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01B\x13\n" +
+	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12'\n" +
+	"\x0fignores_appends\x18\x04 \x01(\bR\x0eignoresAppendsB\x13\n" +
 	"\x11_expected_version\"*\n" +
 	"\x0eDeleteResponse\x12\x18\n" +
 	"\adeleted\x18\x01 \x01(\bR\adeleted\"^\n" +
@@ -2517,7 +2557,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\"5\n" +
 	"\x16FlushPartitionResponse\x12\x1b\n" +
-	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\xe5\x05\n" +
+	"\tlast_hash\x18\x01 \x01(\x06R\blastHash\"\x84\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06commit\x18\x02 \x01(\v2\x19.qcommit.v1.CommitRequestR\x06commit\x121\n" +
@@ -2534,13 +2574,16 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\tcommit_v2\x18\v \x01(\v2\x19.qcommit.v1.CommitRequestR\bcommitV2\x120\n" +
 	"\aread_v2\x18\f \x01(\v2\x17.qcommit.v1.ReadRequestR\x06readV2\x12L\n" +
 	"\x11list_partition_v2\x18\r \x01(\v2 .qcommit.v1.ListPartitionRequestR\x0flistPartitionV2\x12D\n" +
-	"\rdelete_prefix\x18\x0e \x01(\v2\x1f.qcommit.v1.DeletePrefixRequestR\fdeletePrefix\"H\n" +
+	"\rdelete_prefix\x18\x0e \x01(\v2\x1f.qcommit.v1.DeletePrefixRequestR\fdeletePrefix\x12\x1d\n" +
+	"\n" +
+	"token_name\x18\x0f \x01(\tR\ttokenName\"H\n" +
 	"\bWriteAge\x12\x17\n" +
 	"\acall_ms\x18\x01 \x01(\x04R\x06callMs\x12#\n" +
-	"\rconnection_ms\x18\x02 \x01(\x04R\fconnectionMs\"\x8b\x01\n" +
+	"\rconnection_ms\x18\x02 \x01(\x04R\fconnectionMs\"\xae\x01\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.qcommit.v1.RequestR\brequests\x129\n" +
-	"\x0ewatched_routes\x18\x03 \x01(\v2\x12.qcommit.v1.RoutesR\rwatchedRoutesJ\x04\b\x02\x10\x03R\tclient_id\"\xe5\x03\n" +
+	"\x0ewatched_routes\x18\x03 \x01(\v2\x12.qcommit.v1.RoutesR\rwatchedRoutes\x12!\n" +
+	"\fcanceled_ids\x18\x04 \x03(\x04R\vcanceledIdsJ\x04\b\x02\x10\x03R\tclient_id\"\xe5\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1a.qcommit.v1.CommitResponseR\x06commit\x122\n" +
@@ -2573,14 +2616,15 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\n" +
 	"is_expired\x18\x06 \x01(\bR\tisExpired\x12#\n" +
 	"\rrequired_size\x18\a \x01(\rR\frequiredSize\"\x12\n" +
-	"\x10GetRoutesRequest\"\xb4\x01\n" +
+	"\x10GetRoutesRequest\"\xe3\x01\n" +
 	"\x05Route\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\x06R\blastHash\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12%\n" +
 	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress\x12*\n" +
-	"\x11is_sender_leading\x18\x05 \x01(\bR\x0fisSenderLeading\"\x92\x01\n" +
+	"\x11is_sender_leading\x18\x05 \x01(\bR\x0fisSenderLeading\x12-\n" +
+	"\x12fallback_addresses\x18\x06 \x03(\tR\x11fallbackAddresses\"\x92\x01\n" +
 	"\x06Routes\x12)\n" +
 	"\x06routes\x18\x01 \x03(\v2\x11.qcommit.v1.RouteR\x06routes\x12!\n" +
 	"\fhas_gateways\x18\x02 \x01(\bR\vhasGateways\x12\x1d\n" +

@@ -197,7 +197,7 @@ func runBinary(t *testing.T, arguments ...string) {
 
 func TestTokensOfReleasesKeepTheirRights(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{"73c4f65", "51fb73e"} {
+	for _, commit := range []string{"73c4f65", "51fb73e", "bd29a1d"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			releaseDirectory, content := extractRelease(t, "testdata/release-"+commit+".tar.zst")
@@ -234,6 +234,9 @@ func repeatInBackground(t *testing.T, step func(round int) error) (finish func()
 		var err error
 		for round := 0; err == nil && !isFinished.Load(); round++ {
 			err = step(round)
+		}
+		if err != nil {
+			t.Logf("a background step failed: %v", err)
 		}
 		result <- err
 	}()
@@ -275,7 +278,10 @@ func TestRollingUpgrade(t *testing.T) {
 	f := startCluster(t, devcluster.Options{
 		Executable: link, NodeArguments: []string{"--flush-interval=2s", "--erase-deadline=40s"},
 	})
-	f.requireQueryRefusals()
+	predatesMetadata := !bytes.Contains(f.runCommand("commit", "--help"), []byte("--metadata"))
+	if predatesMetadata {
+		f.requireQueryRefusals()
+	}
 	load := f.startLoad(bench.Options{})
 	finishLargeCommits := repeatInBackground(t, func(round int) error {
 		return f.exchangeLargeCommit(f.ctx, oldBinary, round)
@@ -286,11 +292,15 @@ func TestRollingUpgrade(t *testing.T) {
 	oldStoreURL.Store(&f.StoreURL)
 	finishOldClients := repeatInBackground(t, func(round int) error {
 		defer oldRunCount.Add(1)
-		output, err := exec.CommandContext(f.ctx, oldBinary, "bench", "--endpoints",
-			strings.Join(f.GetEndpoints(), ","),
-			"--store", *oldStoreURL.Load(),
+		arguments := []string{
+			"bench", "--endpoints", strings.Join(f.GetEndpoints(), ","),
 			"--workload=agent", "--rate=300", "--sessions=200", "--warmup=0s", "--duration=4s",
-			fmt.Sprint("--seed=", round+1), "--json").Output()
+			fmt.Sprint("--seed=", round+1), "--json",
+		}
+		if storeURL := *oldStoreURL.Load(); storeURL != "" {
+			arguments = append(arguments, "--store", storeURL)
+		}
+		output, err := exec.CommandContext(f.ctx, oldBinary, arguments...).Output()
 		var report bench.Report
 		if err = errors.Join(err, json.Unmarshal(output, &report)); err != nil || report.ErrorCount > 0 {
 			return fmt.Errorf("the old load generator found %+v; error: %w", report.Findings, err)
@@ -315,7 +325,11 @@ func TestRollingUpgrade(t *testing.T) {
 			oldStoreURL.Store(new(""))
 			waitForLoad()
 		}
-		f.requireMetadataRefusal()
+		if predatesMetadata {
+			f.requireMetadataRefusal()
+		} else {
+			f.waitForMetadataSupport()
+		}
 		restartNode(node, executable)
 		f.runCommand("split", "--endpoints", node.GRPCAddress, fmt.Sprintf("%x000000000000000", 5*index+1))
 		if last := f.Nodes[len(f.Nodes)-1]; node != last {

@@ -78,7 +78,7 @@ func TestStartOfPrefixDeleteSurvivesFastClockSplitAndRestart(t *testing.T) {
 	f := startFixture(t)
 	f.createNumberedSessions("user/", 200)
 	request := &client.DeletePrefixRequest{Prefix: "user/", DryRun: true}
-	count, err := prefixdelete.DeletePage(f.ctx, fastClockCluster{f.client}, request)
+	count, err := prefixdelete.DeletePage(f.ctx, fastClockCluster{f.client}, f.fetchClusterID(), request)
 	requireNoError(t, err)
 	waitUntil(f.ctx, t, func() error {
 		_, err := f.RunCommand(f.ctx, "split", "--session", "user/0", "--endpoints", f.Nodes[0].GRPCAddress)
@@ -114,7 +114,30 @@ func TestDelayedAttemptOfPrefixDeleteKeepsRecreatedSession(t *testing.T) {
 		requireNoError(t, err)
 		f.commitMessages("user/1", "recreated")
 	}
-	_, err := prefixdelete.DeletePage(f.ctx, delayedCluster{f.client, retryAndRecreate}, request)
-	requireNoError(t, err)
+	f.deletePageWithDelay(request, retryAndRecreate)
 	f.requireMessages("user/1", "recreated")
+
+	f.commitMessages("user/2", "old")
+	f.commitMessages("user/3", "old")
+	f.deletePageWithDelay(&client.DeletePrefixRequest{Prefix: "user/"}, func() {
+		f.deleteSession("user/1")
+		f.commitMessages("user/1", "recreated again")
+		f.commitRequest(&client.CommitRequest{
+			SessionId: "user/2", TruncateFrom: new(uint64), Messages: convertMessages("replaced"),
+		})
+		f.commitMessages("user/3", "appended")
+	})
+	f.requireMessages("user/1", "recreated again")
+	f.requireMessages("user/2", "replaced")
+	f.requireMissing("user/3")
+}
+
+func (f *fixture) deletePageWithDelay(request *client.DeletePrefixRequest, afterList func()) {
+	_, err := prefixdelete.DeletePage(f.ctx, delayedCluster{f.client, afterList}, f.fetchClusterID(), request)
+	requireNoError(f.t, err)
+}
+
+func (f *fixture) fetchClusterID() uint64 {
+	_, routes := f.dialNode(f.Nodes[0].GRPCAddress)
+	return routes.ClusterId
 }

@@ -70,7 +70,13 @@ func TestEveryReaderReportsTheLossOfTheNewestManifest(t *testing.T) {
 		}
 	}
 	restore := []string{"init", "--restore", "--json", "--endpoints", strings.Join(f.GetEndpoints(), ",")}
-	_, keys := f.listStoreKeys()
+	// Without its data object, the restore cannot adopt the flush.
+	store, keys := f.listStoreKeys()
+	dataKeys := slices.DeleteFunc(keys, func(key string) bool {
+		return !strings.HasPrefix(key, format.ObjectPrefix+"0000000000000000") || !strings.HasSuffix(key, ".data")
+	})
+	requireNoError(t, store.Delete(f.ctx, dataKeys[len(dataKeys)-1:]))
+	_, keys = f.listStoreKeys()
 	requireReport(true, []string{cause, "--discard-unpublished"}, append(restore, "--force")...)
 	_, remainingKeys := f.listStoreKeys()
 	if !slices.Equal(remainingKeys, keys) {
@@ -80,6 +86,18 @@ func TestEveryReaderReportsTheLossOfTheNewestManifest(t *testing.T) {
 	f.requireMessages(continued, "a")
 	f.requireMessages("other partition", "a")
 	f.runCommand("verify", "--store", f.StoreURL)
+}
+
+func TestRestoreAdoptsAFlushWithoutManifest(t *testing.T) {
+	f, continued, deleted, revertManifests := startFixtureWithTwoFlushes(t)
+	f.KillNodes()
+	revertManifests()
+	for _, node := range f.Nodes {
+		requireNoError(t, node.RemoveData(), node.Start())
+	}
+	f.runCommand("init", "--restore", "--endpoints", strings.Join(f.GetEndpoints(), ","))
+	f.requireMessages(continued, "a", "b")
+	f.requireMissing(deleted)
 }
 
 func TestRecoverFromBucketPublishesALostManifestAgain(t *testing.T) {

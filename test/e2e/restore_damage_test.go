@@ -111,7 +111,9 @@ func TestForcedRestoreOfCopyStopsNoNodeDuringStoreOutage(t *testing.T) {
 	original.restartAllNodes()
 	requireNoError(t, original.Store.UpdateFaults(original.ctx, func(faults *fakestore.Faults) { faults.Down = true }))
 	original.requireInitRefusal(copyURL, "cannot read their store", "--restore")
-	restored := startCluster(t, devcluster.Options{StoreURL: copyURL, InitArguments: []string{"--restore", "--force"}})
+	original.requireInitRefusal(copyURL, "--store-is-copy", "--restore", "--force")
+	arguments := []string{"--restore", "--force", "--store-is-copy"}
+	restored := startCluster(t, devcluster.Options{StoreURL: copyURL, InitArguments: arguments})
 	for _, node := range original.Nodes {
 		waitUntil(original.ctx, t, func() error {
 			log, err := os.ReadFile(node.LogPath())
@@ -153,7 +155,9 @@ func TestRestoreWithDamagedIndexServesNoRemovedMetadata(t *testing.T) {
 	f.requireMetadata("", expected)
 
 	f.commitRequest(&client.CommitRequest{SessionId: getID("deleted"), TruncateFrom: new(uint64(0))})
-	f.commitMessages(getID("cleared"), "b")
+	_, err = f.client.Commit(f.ctx, &client.CommitRequest{SessionId: getID("cleared"), Messages: [][]byte{{'b'}}})
+	requireError(t, err, client.ErrDataLoss)
+	f.commitMetadata(getID("cleared"), "", "b")
 	f.commitMetadata(getID("replaced"), "2")
 	f.commitRequest(&client.CommitRequest{SessionId: getID("idle"), TruncateFrom: new(uint64(1))})
 	expected[getID("replaced")], expected[getID("idle")] = "2", titles["idle"]

@@ -20,7 +20,7 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 )
 
-// clearRecordedPorts sets the ports in the bootstrap plan to 0, which refuses every connection. A restore
+// clearRecordedPorts sets the ports in the plan and the claim to 0, which refuses every connection. A restore
 // contacts these addresses, and another program can own the recorded ports.
 func clearRecordedPorts(t *testing.T, directory string) {
 	ctx := newTestContext(t)
@@ -39,6 +39,13 @@ func clearRecordedPorts(t *testing.T, directory string) {
 		node.Address = "127.0.0.1:0"
 	}
 	requireNoError(t, store.Put(ctx, key, clustermap.EncodeRecord(plan)))
+	key, claim := bucket.GetClaimKey(marker), &controllerpb.ClusterRecord{}
+	if data, err = store.Get(ctx, key, 0, objstore.WholeObject); errors.Is(err, objstore.ErrNotFound) {
+		return
+	}
+	requireNoError(t, err, clustermap.DecodeRecord(data, claim))
+	claim.Addresses = []string{"127.0.0.1:0"}
+	requireNoError(t, store.Put(ctx, key, clustermap.EncodeRecord(claim)))
 }
 
 func requireErrorText(t *testing.T, err error, text string) {

@@ -9,13 +9,13 @@ import (
 
 var isLong = flag.Bool("long", false, "search larger bounds, which takes minutes and several GiB")
 
-// Each variable is a fault model. The protocol claims safety in all but the last.
+// Each variable is a fault model. The protocol claims safety in all of them.
 var (
 	// Any rollback, where every voter answers. The bucket is not used.
 	allVotersAnswer = model{fault: anyRollback}
 	// A witnessed rollback, where a voter can be silent at any time or forever. This includes "all
 	// restart and one never returns" and "the only other holder is down".
-	voterIsSilent = model{fault: witnessedRollback, canReadBucket: true}
+	voterIsSilent = model{fault: witnessedRollback, canReadBucket: true, hasFalseProof: true}
 	diskIsEmptied = model{fault: emptiedDisk, canReadBucket: true}
 	// A rollback that no bucket record and no reachable peer witnessed, where a voter is silent.
 	rollbackIsUnwitnessed = model{fault: anyRollback, canReadBucket: true}
@@ -54,6 +54,7 @@ func TestProtocolIsSafe(t *testing.T) {
 	}
 	for name, m := range map[string]model{
 		"all voters answer": allVotersAnswer, "voter is silent": voterIsSilent, "disk is emptied": diskIsEmptied,
+		"rollback is unwitnessed": rollbackIsUnwitnessed,
 	} {
 		for _, limits := range allBounds {
 			t.Run(fmt.Sprintf("%s %+v", name, limits), func(t *testing.T) { checkModel(t, m, limits, noViolation) })
@@ -62,8 +63,8 @@ func TestProtocolIsSafe(t *testing.T) {
 }
 
 // This is the limit that docs/guarantees.md states.
-func TestUnwitnessedRollbackWithSilentVoterLosesEntry(t *testing.T) {
-	checkModel(t, rollbackIsUnwitnessed, minimalBounds, lostEntry)
+func TestUnwitnessedRollbackWithFalseProofLosesEntry(t *testing.T) {
+	checkModel(t, model{fault: anyRollback, canReadBucket: true, hasFalseProof: true}, minimalBounds, lostEntry)
 }
 
 func TestEveryRuleIsNecessary(t *testing.T) {
@@ -93,6 +94,10 @@ func TestEveryRuleIsNecessary(t *testing.T) {
 		},
 		{"bucket witness", ruleBucketWitness, voterIsSilent, minimalBounds, lostEntry},
 		{"reporter bucket witness", ruleReporterBucketWitness, voterIsSilent, restartBounds, lostEntry},
+		{"disk proof", ruleDiskProof, rollbackIsUnwitnessed, minimalBounds, lostEntry},
+		{"inherit missing proof", ruleInheritMissingProof, rollbackIsUnwitnessed, restartBounds, lostEntry},
+		{"proof after catch-up", ruleProofAfterCatchUp, rollbackIsUnwitnessed, minimalBounds, lostEntry},
+		{"rounds", ruleRounds, rollbackIsUnwitnessed, restartBounds, lostEntry},
 		{"check before write", ruleCheckBeforeWrite, voterIsSilent, minimalBounds, lostEntry},
 		{
 			"acknowledge in term", ruleAcknowledgeInTerm, diskIsEmptied, bounds{termLimit: 3, logLengthLimit: 1},

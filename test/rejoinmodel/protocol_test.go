@@ -43,6 +43,14 @@ const (
 	ruleCheckBeforeWrite
 	// A sync counts toward a quorum only for the entries of the replica's current term.
 	ruleAcknowledgeInTerm
+	// A replica omits a silent voter only if its own disk is proven complete.
+	ruleDiskProof
+	// A position file proves nothing if the boot that wrote it had no proof.
+	ruleInheritMissingProof
+	// A replica regains the proof when it has caught up, and not when its check passes.
+	ruleProofAfterCatchUp
+	// Without the proof, a first report or one of a shorter log outdates the other.
+	ruleRounds
 )
 
 func (m *model) has(r rule) bool { return m.omittedRule != r }
@@ -146,7 +154,9 @@ func (m *model) receiveAppend(s *state, request message) (response message) {
 		m.recordSync(s, request.to)
 	}
 	if !m.has(ruleKeepVoteBound) {
-		clear(recipient.otherVoters[:])
+		for index := range recipient.otherVoters {
+			recipient.otherVoters[index].LogEnd = raftLog{}.getEnd()
+		}
 	}
 	m.endVoteRestriction(recipient)
 	if request.to != nodeB {
@@ -204,7 +214,10 @@ func (m *model) restart(s *state, id nodeID) {
 	s.writeDisk(id) // a start records a new boot
 	restarted.log = restarted.getSyncedLog()
 	// The bucket check is a step of its own only where it can fail.
-	restarted.memory = memory{hasCheckedBucket: m.canReadBucket && (id != nodeB || s.phase != afterDiskFault)}
+	restarted.memory = memory{
+		hasCheckedBucket: m.canReadBucket && (id != nodeB || s.phase != afterDiskFault),
+		lacksDiskProof:   restarted.lacksDiskProof && m.has(ruleInheritMissingProof),
+	}
 	restarted.hasReport[id] = true
 	if m.has(ruleRejoinCheck) {
 		restarted.check.Start()

@@ -16,7 +16,7 @@ func (m *model) buildView(n *node, silentVoters voterSet) rejoin.View[uint8] {
 	}
 	own := rejoin.Report[uint8]{Term: n.term, LogEnd: n.log.getEnd()}
 	own.HasCheckedBucket = n.hasCheckedBucket || !m.has(ruleBucketWitness)
-	return rejoin.View[uint8]{Own: own, OtherVoters: n.otherVoters[:]}
+	return rejoin.View[uint8]{Own: own, OtherVoters: n.otherVoters[:], IsDiskComplete: !n.lacksDiskProof}
 }
 
 // mayVote reports whether any set of silent voters permits the vote. A refusal equals a lost request.
@@ -46,18 +46,18 @@ func (m *model) needsReport(n *node, peer nodeID) bool {
 func (m *model) receiveReport(s *state, response message) {
 	if response.to == nodeB && response.isNewerThanBackup && s.phase == afterDiskFault && m.has(rulePeerWitness) {
 		s.retireB()
-	} else {
-		m.addReport(&s.nodes[response.to], response)
+	} else if m.addReport(&s.nodes[response.to], response) && s.delayed.kind == report && s.delayed.to == response.to {
+		s.delayed = message{}
 	}
 }
 
-func (m *model) addReport(recipient *node, response message) {
+func (m *model) addReport(recipient *node, response message) (startsRound bool) {
 	if !m.needsReport(recipient, response.from) {
-		return
+		return false
 	}
 	recipient.hasReport[response.from] = true
 	if !recipient.check.NeedsReports() {
-		return
+		return false
 	}
 	received := rejoin.Report[uint8]{HasCheckedBucket: response.hasCheckedBucket}
 	if m.has(ruleAdoptTerm) {
@@ -66,8 +66,13 @@ func (m *model) addReport(recipient *node, response message) {
 	if m.has(ruleVoteBound) {
 		received.LogEnd = response.log.getEnd()
 	}
-	recipient.otherVoters[getVoterIndex(response.to, response.from)].AddReport(received)
+	index := getVoterIndex(response.to, response.from)
+	startsRound = recipient.otherVoters[index].AddReport(received) && recipient.lacksDiskProof && m.has(ruleRounds)
+	if other := &recipient.otherVoters[1-index]; startsRound {
+		other.IsOutdated = other.HasReported
+	}
 	m.tryPassRejoinCheck(recipient, 0)
+	return startsRound
 }
 
 func (m *model) tryPassRejoinCheck(n *node, silentVoters voterSet) {
@@ -80,6 +85,7 @@ func (m *model) tryPassRejoinCheck(n *node, silentVoters voterSet) {
 	}
 	if !n.check.IsPending() {
 		n.otherVoters[0].Term, n.otherVoters[1].Term = 0, 0 // merges equivalent states
+		n.lacksDiskProof = n.lacksDiskProof && m.has(ruleProofAfterCatchUp)
 	}
 	m.endVoteRestriction(n)
 }
@@ -87,6 +93,7 @@ func (m *model) tryPassRejoinCheck(n *node, silentVoters voterSet) {
 func (m *model) endVoteRestriction(n *node) {
 	if n.check.TryEndVoteRestriction(m.buildView(n, 0)) {
 		clear(n.otherVoters[:])
+		n.lacksDiskProof = false
 	}
 }
 
@@ -112,7 +119,8 @@ func (m *model) hasElectableNode(s *state) bool {
 func (m *model) completeCheck(s *state, id nodeID) node {
 	checked, silentVoters := s.nodes[id], voterSet(0)
 	checked.hasCheckedBucket = true
-	for peer := range nodeCount {
+	for reportCount := range 2 * nodeCount {
+		peer := reportCount % nodeCount
 		if reporter := &s.nodes[peer]; reporter.role == retired {
 			silentVoters |= 1 << getVoterIndex(id, peer)
 		} else if peer != id {

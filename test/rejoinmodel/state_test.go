@@ -79,7 +79,9 @@ type memory struct {
 	// hasReport is true for the nodes whose witnessed positions were compared with the disk.
 	hasReport        [nodeCount]bool
 	hasCheckedBucket bool
-	check            rejoin.Check[uint8]
+	// lacksDiskProof is the only field that survives a restart. A and C never lack the proof, which permits them most.
+	lacksDiskProof bool
+	check          rejoin.Check[uint8]
 	// otherVoters is indexed by getVoterIndex.
 	otherVoters [nodeCount - 1]rejoin.Voter[uint8]
 }

@@ -10,6 +10,7 @@ import (
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -18,10 +19,12 @@ const oversizedEntrySize = 72_000_000
 
 // appendToStoppedLog adds uncommitted entries to the first partition's log on a machine that is down.
 func (m *machine) appendToStoppedLog(contents ...[]byte) error {
+	proof := &replication.DiskProof{OpenFile: func(uint64) replication.PositionFile { return &m.positionFile }}
 	process := m.sim.scheduler.NewProcess("log editor")
 	defer process.Kill()
 	store, err := logstore.Open(logstore.Options{
-		FS: m.disk.Mount(), Runtime: process, SegmentSize: m.sim.settings.SegmentSize,
+		BeforeBoot: proof.StartBoot,
+		FS:         m.disk.Mount(), Runtime: process, SegmentSize: m.sim.settings.SegmentSize,
 	})
 	if err != nil {
 		return err

@@ -133,6 +133,7 @@ func RunSeed(seed uint64, logOutput io.Writer) (Report, error) {
 		selectSpilling(&sim.settings, seed)
 		selectMetadata(&sim.settings, seed)
 		sim.startCluster()
+		sim.startOperator()
 		sim.startWorkload()
 		sim.startTransientSessions()
 		duration := sim.random.drawDuration(10*time.Second, 40*time.Second)

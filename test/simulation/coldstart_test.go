@@ -12,7 +12,8 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// Nothing is flushed after the snapshots in this file, so only C reveals that they are old.
+// Nothing is flushed after the snapshots in this file, and the position files match them, so only C reveals
+// that they are old.
 
 // commitMarker returns a message of an acknowledged commit.
 func (s *scenario) commitMarker() marker {
@@ -46,6 +47,7 @@ func (s *scenario) requireAbandonedCopies(value marker, expectedCount int) {
 func (s *scenario) rollBackTwoDisks() (release func()) {
 	s.waitForInitialSplits()
 	saved := s.takeUnwitnessedSnapshots(s.a, s.b)
+	freezePositionFiles(s.a, s.b)
 	for range 10 {
 		s.commitToAllSessions()
 	}
@@ -79,6 +81,7 @@ func TestLateThirdDiskKeepsAndReportsOverwrittenCommit(t *testing.T) {
 			runScenario(t, useUnfragmentedCommits, func(s *scenario) {
 				s.waitForInitialSplits()
 				saved := s.takeUnwitnessedSnapshots(s.a, s.b)
+				freezePositionFiles(s.a, s.b)
 				value := s.commitUnrecordedMarker()
 				release := s.c.holdDown(true)
 				s.startFromSnapshots(saved, getRestartDelay)
@@ -89,6 +92,7 @@ func TestLateThirdDiskKeepsAndReportsOverwrittenCommit(t *testing.T) {
 				if needsSnapshot {
 					s.requireFlush()
 					s.sleep(30 * time.Second)
+					freezePositionFiles(s.a, s.b)
 					s.loseAllPower()
 					s.commitToAllSessions()
 				}
@@ -107,6 +111,7 @@ func TestOldDisksKeepTheirCommitsWhenIsolatedThirdNodeReturns(t *testing.T) {
 	runScenario(t, useUnfragmentedCommits, func(s *scenario) {
 		s.waitForInitialSplits()
 		saved := s.takeUnwitnessedSnapshots(s.a, s.b)
+		freezePositionFiles(s.a, s.b)
 		s.commitToAllSessions()
 		s.sleep(3 * time.Second) // C witnesses the positions of A and B.
 		unblock := s.isolateMachine(s.c)

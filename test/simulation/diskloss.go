@@ -14,7 +14,7 @@ import (
 )
 
 // The faults in this file destroy synced data. They stay within the documented fault model: one disk
-// at a time, and a rollback either is older than the bucket's witness record or meets no silent voter.
+// at a time, and a rollback to a shutdown that the witness record may still name meets no silent voter.
 
 // canLoseDisk reports whether every group keeps a majority of existing voters without target.
 func (sim *simulatedCluster) canLoseDisk(target *machine) bool {
@@ -83,10 +83,8 @@ func (sim *simulatedCluster) requireAllVoters(target *machine) {
 	}
 }
 
-// flipLogBit requires all voters, because damage to the last batch is a rollback of that batch.
 func (sim *simulatedCluster) flipLogBit(target *machine) {
 	sim.loseDisk(target, "WAL damaged", func() {
-		sim.requireAllVoters(target)
 		target.mayRetire = true
 		target.flipBit(isLogFile)
 		sim.sleep(sim.random.drawDuration(time.Millisecond, 2*time.Second))
@@ -116,12 +114,13 @@ func (sim *simulatedCluster) rollBackDisk(target *machine) {
 		return // The backup belongs to an earlier node at this address.
 	}
 	position, eventName := sim.readWitness(target), "unwitnessed rollback"
+	_, shutdownError := sim.store.content.Get(context.Background(), target.getWitnessKey()+".shutdown", 0, 1)
 	isWitnessed := position != nil && !backupLog.ContainsPosition(position.BootId, position.Sequence)
 	if isWitnessed {
 		eventName = "witnessed rollback"
 	}
 	sim.loseDisk(target, eventName, func() {
-		if !isWitnessed {
+		if position == nil || !isWitnessed && shutdownError == nil {
 			sim.requireAllVoters(target)
 		}
 		target.mayRetire = true

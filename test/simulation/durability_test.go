@@ -16,6 +16,7 @@ import (
 
 func TestCommitSurvivesPowerLossOfOneHolderWhileOtherIsPaused(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
+		freezePositionFiles(s.b) // B must continue with only its own disk.
 		unblock := s.isolateMachine(s.c)
 		s.commitToAllSessions()
 		s.b.holdDown(true)()
@@ -44,10 +45,14 @@ func TestAllRestartAndOneNeverReturns(t *testing.T) {
 		release := s.a.holdDown(true)
 		s.loseAllPower()
 		unblock()
+		s.requireNoService(30 * time.Second)
+		s.a.mayRetire = true
+		s.waitUntil("the declaration of the loss", func() error { return s.declareLost(s.b, s.a.lastNodeID) })
 		s.readAllSessions()
 		s.commitToAllSessions()
 		s.requireFlush()
 		release()
+		s.removeAbandonedLogs() // A node that was declared lost keeps its unflushed writes.
 	})
 }
 
@@ -76,6 +81,7 @@ func TestEmptyDiskDoesNotVote(t *testing.T) {
 		unblock()
 		s.requireNoService(10 * time.Second)
 		release()
+		s.startOperator()
 	})
 }
 
@@ -85,6 +91,7 @@ func TestOldDiskDoesNotVoteWhileOtherHolderIsDown(t *testing.T) {
 		unblock := s.isolateMachine(s.c)
 		s.sleep(2 * time.Second)
 		backup := s.b.disk.Clone()
+		freezePositionFiles(s.machines...) // Only the witness record reveals the rollback.
 		s.commitToAllSessions()
 		s.sleep(2 * time.Second)
 		release := s.a.holdDown(true)
@@ -153,6 +160,7 @@ func TestSplitSkippedByOneReplicaSurvivesLossOfAnother(t *testing.T) {
 		}
 		s.b.replaceDisk(s.newDisk())
 		release()
+		s.startOperator()
 	})
 }
 

@@ -78,6 +78,7 @@ func TestErasureIsPendingWhileNodeIsStopped(t *testing.T) {
 		release := s.c.holdDown(false)
 		s.requireWrite(deletion)
 		s.requireOverdueErasure("disk_erasure_overdue")
+		freezePositionFiles(s.a, s.b) // They must continue while C is still a member.
 		s.loseAllPower()
 		s.readAllSessions()
 		s.requireOverdueErasure("disk_erasure_overdue")
@@ -231,10 +232,20 @@ func TestErasureStaysPendingAcrossRestartsInItsDiskStage(t *testing.T) {
 
 // The node keeps running and applying entries, so only its log shows that the disk stage has not ended.
 func TestErasureIsPendingWhileLogIsStalled(t *testing.T) {
+	runStalledLogScenario(t, func(m *machine, isStalled bool) { m.isLogSyncStalled = isStalled })
+}
+
+// The node also keeps syncing entries, so it does not lag, and only its log's barrier keeps the erasure pending.
+func TestErasureIsPendingWhileLogErasureIsStalled(t *testing.T) {
+	runStalledLogScenario(t, func(m *machine, isStalled bool) { m.isLogErasureStalled = isStalled })
+}
+
+func runStalledLogScenario(t *testing.T, setStalled func(m *machine, isStalled bool)) {
+	t.Helper()
 	runScenario(t, useShortErasure, func(s *scenario) {
 		deletion := s.createTransientSession()
 		s.sleep(replicationDelay)
-		s.c.isLogSyncStalled = true
+		setStalled(s.c, true)
 		s.requireWrite(deletion)
 		removed := s.collectRemovals()
 		for range 2 * erasureCheckCount {
@@ -243,7 +254,7 @@ func TestErasureIsPendingWhileLogIsStalled(t *testing.T) {
 				s.fail("the stalled log does not hold the deleted session")
 			}
 		}
-		s.c.isLogSyncStalled = false
+		setStalled(s.c, false)
 		s.waitForErasure()
 	})
 }

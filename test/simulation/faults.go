@@ -71,15 +71,19 @@ func (sim *simulatedCluster) injectRandomFaults(duration time.Duration) {
 		}
 		chosen, target := drawElement(sim.random, enabled...), sim.chooseTarget()
 		active.Go(func() error {
-			sim.logger.Info("fault starts", "fault", chosen.name, "target", target.address)
-			sim.countEvent("fault: " + chosen.name)
-			chosen.inject(sim, target)
-			sim.logger.Info("fault ends", "fault", chosen.name, "target", target.address)
+			sim.runFault(chosen, target)
 			return nil
 		})
 	}
 	sim.isWorkloadRunning = false
 	_ = active.Wait() // the tasks return no errors
+}
+
+func (sim *simulatedCluster) runFault(chosen fault, target *machine) {
+	sim.logger.Info("fault starts", "fault", chosen.name, "target", target.address)
+	sim.countEvent("fault: " + chosen.name)
+	chosen.inject(sim, target)
+	sim.logger.Info("fault ends", "fault", chosen.name, "target", target.address)
 }
 
 // chooseTarget favors the leaders of groups, including the controller's.
@@ -314,7 +318,7 @@ func (sim *simulatedCluster) waitForDecommission(target *machine) {
 		}
 		return err
 	})
-	if !isDiskDestroyed {
+	if !isDiskDestroyed && !target.isDeclaredLost {
 		target.checkDiskErasure()
 	}
 	sim.countEvent("completed decommission")

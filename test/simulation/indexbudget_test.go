@@ -94,8 +94,9 @@ func TestIndexLimitChangesWithoutRestart(t *testing.T) {
 func TestFullIndexOfOneNodeLimitsAllItsPartitions(t *testing.T) {
 	runScenario(t, func(s *settings) { useGrowingIndex(s); s.partitionCount = 3 }, func(s *scenario) {
 		indexSize := s.storeLargeIndex()
-		// The index is full once the writable space is a quarter of its size.
-		for freeSize := indexSize; s.c.node.Log().GetWritableBytes() > indexSize/5; freeSize -= indexSize / 32 {
+		// The index is full once the writable space is a quarter of its size. It must stay full when the WAL releases
+		// a segment.
+		for freeSize := indexSize; s.c.node.Log().GetWritableBytes() > indexSize/10; freeSize -= indexSize / 32 {
 			s.c.disk.SetCapacity(s.c.disk.GetUsedBytes() + freeSize)
 			s.sleep(3 * time.Second)
 		}

@@ -2,10 +2,12 @@ package simulation
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/storage/format"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 func TestRecoverFromBucketWaitsUntilLostManifestIsPublishedAgain(t *testing.T) {
@@ -26,6 +28,13 @@ func TestRecoverFromBucketWaitsUntilLostManifestIsPublishedAgain(t *testing.T) {
 				s.store.intercept = func(call storeCall) storeOutcome {
 					isFailing := s.scheduler.Elapsed() < failureEnd
 					return storeOutcome{isFailure: isFailing && call.isPut(format.ManifestPrefix)}
+				}
+				s.isRecovering = true
+				_, err := s.callRecover(s.a, &pb.RecoverRequest{FromBucket: true, Force: true})
+				s.requireSuccess(err)
+				storedKeys := s.listKeys(format.ManifestPrefix + "8000000000000000")
+				if !slices.ContainsFunc(storedKeys, func(key string) bool { return key >= keys[len(keys)-1] }) {
+					s.fail("the logs were set aside with the manifests %v, expected %v", storedKeys, keys)
 				}
 				s.recoverFromBucket()
 				s.removeAbandonedLogs()

@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
@@ -21,6 +22,15 @@ type machine struct {
 	address  string
 	disk     *memdisk.Disk
 	recorder *syncRecorder
+	// positionFile is emptied by a power loss.
+	positionFile positionFile
+	// stalePosition, unless nil, is the content of positionFile at each start.
+	stalePosition []byte
+	// mayLackDiskProof is true from a power loss or a change of the disk until the cluster stays healthy.
+	mayLackDiskProof bool
+	lastNodeID       uint64
+	// isDeclaredLost is true once recover has been told that the disk of this removed machine is gone.
+	isDeclaredLost bool
 	// firstBackup is the disk before the cluster was initialized, or nil.
 	firstBackup *memdisk.Disk
 	clockOffset time.Duration
@@ -32,6 +42,8 @@ type machine struct {
 	readLatency time.Duration
 	// isLogSyncStalled blocks the syncs of the WAL, but no other disk operation.
 	isLogSyncStalled bool
+	// isLogErasureStalled blocks the writes of zeros to the WAL, but no other disk operation.
+	isLogErasureStalled bool
 	// syncDelays holds, by directory, the time that is added to each sync of a file.
 	syncDelays map[string]time.Duration
 	// copiedStore, unless nil, replaces the simulated cluster's store.
@@ -108,13 +120,17 @@ func (m *machine) startProcess() {
 		Store: &storeClient{sim.store, m.process, m.address}, Logger: sim.newLogger(m.address),
 		Address: m.address, HTTPAddress: m.address + "1", Settings: sim.settings.Settings,
 		RefusesConnection: m.isConnectionRefused, GenerateKey: sim.generateKey, MeasureCPU: newCPUMeter(m.process),
-		DescribeProcess: m.commitDurations.describeProcess,
+		DescribeProcess:  m.commitDurations.describeProcess,
+		OpenPositionFile: func(uint64) replication.PositionFile { return &m.positionFile },
 	}
 	if m.copiedStore != nil {
 		config.Store = &storeClient{m.copiedStore, m.process, m.address}
 		if !m.sharesStoreLocation {
 			config.StoreLocation = "copy"
 		}
+	}
+	if m.stalePosition != nil {
+		m.positionFile.content = slices.Clone(m.stalePosition)
 	}
 	if m.flags != nil {
 		config.Values = *m.flags
@@ -134,7 +150,7 @@ func (m *machine) runNode(config node.Config) error {
 	if err != nil {
 		return err
 	}
-	m.node, m.isDiskNew = started, false
+	m.node, m.isDiskNew, m.lastNodeID = started, false, started.Host().NodeID()
 	return started.Wait()
 }
 
@@ -167,6 +183,7 @@ func (m *machine) handleExit(err error) {
 func (m *machine) stopProcess(isPowerLoss bool) {
 	if isPowerLoss {
 		m.disk.Crash()
+		m.positionFile, m.mayLackDiskProof = positionFile{}, true
 	} else {
 		m.disk.KillProcess()
 	}
@@ -191,6 +208,7 @@ func (m *machine) holdDown(isPowerLoss bool) (release func()) {
 func (m *machine) replaceDisk(replacement *memdisk.Disk) {
 	m.stopProcess(m.sim.random.drawChance(0.5))
 	m.disk, m.isDiskNew = replacement, len(replacement.ListFiles()) == 0
+	m.mayLackDiskProof = true
 	clear(m.recorder.unsynced)
 	m.startProcess()
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -36,6 +37,8 @@ type network struct {
 	blockCounts map[link]int
 	// filterFrame, unless nil, may edit each replication frame as it is sent. It returns false to lose the frame.
 	filterFrame func(route link, frame *rpb.Frame) bool
+	// dropsControlMessage, unless nil, returns true to lose a message of the control channel.
+	dropsControlMessage func(message *controllerpb.ControlMessage) bool
 }
 
 // endpoint is the transport.Network of one process.
@@ -103,6 +106,10 @@ func (e *endpoint) Send(channel transport.Channel, address string, message trans
 	}
 	frame, isFrame := message.(*rpb.Frame)
 	if filter := e.network.filterFrame; isFrame && filter != nil && !filter(link{e.address, address}, frame) {
+		return
+	}
+	control, isControl := message.(*controllerpb.ControlMessage)
+	if isDropped := e.network.dropsControlMessage; isControl && isDropped != nil && isDropped(control) {
 		return
 	}
 	n, outgoing := e.network, e.getConnection(channel, address)

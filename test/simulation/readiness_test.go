@@ -3,8 +3,11 @@ package simulation
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 func TestReplacingEachDiskAfterReadinessLosesNothing(t *testing.T) {
@@ -88,13 +91,38 @@ func TestNodeWithoutQuorumIsNotReady(t *testing.T) {
 }
 
 func TestNodeWithFullBufferIsNotReady(t *testing.T) {
+	runScenario(t, useSmallSegments, func(s *scenario) {
+		s.waitUntil("the readiness of all nodes", s.checkReadiness)
+		s.store.outageCount++
+		defer s.keepDisksFull(s.a)()
+		s.waitUntilUnready(s.a, func() { s.commitUntilRefused(1) })
+		if err := s.a.checkReadiness(); !strings.Contains(err.Error(), "% full") {
+			s.fail("expected a full buffer as the reason: %w", err)
+		}
+		s.store.outageCount--
+	})
+}
+
+func TestNodesStayReadyWhileAllBuffersAreFull(t *testing.T) {
 	configure := func(s *settings) { s.BufferLimit, s.largeMessageProbability, s.sessionCount = 256<<10, 1, 40 }
 	runScenario(t, configure, func(s *scenario) {
 		s.waitUntil("the readiness of all nodes", s.checkReadiness)
 		s.store.outageCount++
-		s.waitUntilUnready(s.a, func() {
+		for range 300 {
 			_, _ = s.writeSession(s.newAppend(drawElement(s.random, s.sessions...).id), 1) // Refusals are expected.
+			s.sleep(20 * time.Millisecond)
+		}
+		s.sleep(5 * time.Second) // Any earlier readiness expires.
+		s.waitUntil("buffer_full", func() error {
+			_, err := s.writeSession(s.newAppend(s.sessions[0].id), 1)
+			if err == nil {
+				s.fail("a commit succeeded, expected buffer_full")
+			} else if isErrorCode(err, pb.ErrorCode_ERROR_CODE_BUFFER_FULL) {
+				return nil
+			}
+			return err
 		})
+		s.requireSuccess(s.checkReadiness())
 		s.store.outageCount--
 	})
 }

@@ -106,6 +106,7 @@ func TestLostNodesDoNotFormQuorumAfterRecover(t *testing.T) {
 		releaseC()
 		s.requireNoService(10 * time.Second)
 		releaseA()
+		s.removeAbandonedLogs() // A node that was declared lost keeps its unflushed writes.
 	})
 }
 

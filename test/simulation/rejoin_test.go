@@ -12,11 +12,13 @@ import (
 )
 
 // backUpWithoutWitness copies B's disk. Until rollBack restores the copy, neither the bucket nor C
-// learns a newer position of B. All PUTs fail until the script resets the store's intercept.
+// learns a newer position of B, and its position file agrees with the copy.
+// All PUTs fail until the script resets the store's intercept.
 func (g *groupScenario) backUpWithoutWitness() (rollBack func()) {
 	g.store.intercept = func(call storeCall) storeOutcome { return storeOutcome{isFailure: call.method == "put"} }
 	g.isLinkDown = func(from, to *machine) bool { return from == g.b && to == g.c }
 	backup := g.b.disk.Clone()
+	freezePositionFiles(g.b)
 	return func() {
 		g.b.replaceDisk(backup)
 		g.isLinkDown = nil

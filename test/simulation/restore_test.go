@@ -417,7 +417,12 @@ func TestRestoreOfCopyStopsNoNodeOfOriginal(t *testing.T) {
 				if test.refusal != "" {
 					s.requireErrorText(r.attemptRestore(false), test.refusal)
 				}
-				s.requireSuccess(r.attemptRestore(true))
+				request := &pb.InitializeRequest{Restore: true, Force: true}
+				if name == "running" {
+					s.requireErrorText(r.attemptRestore(true), "--store-is-copy")
+					request.IsStoreCopy = true
+				}
+				s.requireSuccess(r.callInitialize(r.candidates, request))
 				s.sleep(3 * time.Second)
 				reveal()
 				s.sleep(20 * time.Second)

@@ -133,9 +133,9 @@ func (r *restoration) checkExtraction() {
 func (sim *simulatedCluster) extractSessions(machines []*machine, sessions storedSessions) error {
 	process := sim.scheduler.NewProcess("extraction")
 	defer process.Kill()
-	var logs []*logstore.Store
+	var logs []*logstore.ReadOnlyStore
 	for _, m := range machines {
-		log, err := logstore.Open(logstore.Options{
+		log, err := logstore.OpenReadOnly(logstore.Options{
 			FS: cloneWithoutLatency(m.disk), Runtime: process, SegmentSize: sim.settings.SegmentSize,
 		})
 		if err != nil {

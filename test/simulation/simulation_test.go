@@ -72,18 +72,22 @@ func (s *summary) String() string {
 	return text
 }
 
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { runSeeds(t, *seedCount, RunSeed) }
+
+func TestStepFaults(t *testing.T) { runSeeds(t, (*seedCount+2)/3, RunStepFaultSeed) }
+
+func runSeeds(t *testing.T, count uint64, runSeed func(uint64, io.Writer) (Report, error)) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	total := summary{eventCounts: map[string]int{}}
 	var startedCount atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for offset := startedCount.Add(1) - 1; offset < *seedCount; offset = startedCount.Add(1) - 1 {
-				report, err := RunSeed(*firstSeed+offset, getLogOutput())
+			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
+				report, err := runSeed(*firstSeed+offset, getLogOutput())
 				if err != nil {
-					t.Errorf("%v\nreplay: go test ./test/simulation -run RandomFaults -seed %d -seeds 1 -logs -v",
-						err, *firstSeed+offset)
+					t.Errorf("%v\nreplay: go test ./test/simulation -run %s -seed %d -seeds 1 -logs -v",
+						err, t.Name(), *firstSeed+offset)
 				}
 				if !total.addReport(report, err) {
 					return

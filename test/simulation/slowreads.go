@@ -44,6 +44,13 @@ func (f slowReadFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return f.File.ReadAt(buffer, offset)
 }
 
+func (f slowReadFile) WriteAt(data []byte, offset int64) (int, error) {
+	for f.machine.isLogErasureStalled && isLogFile(f.name) && len(data) > 0 && slices.Max(data) == 0 {
+		f.machine.sim.sleep(pollInterval)
+	}
+	return f.File.WriteAt(data, offset)
+}
+
 func (f slowReadFile) Sync() error {
 	for f.machine.isLogSyncStalled && isLogFile(f.name) {
 		f.machine.sim.sleep(pollInterval)

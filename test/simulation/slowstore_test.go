@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -173,6 +174,10 @@ func TestNodeWithoutStoreStaysNearItsBufferLimit(t *testing.T) {
 	runSteadyLoad(t, 1<<30, func(l *steadyLoad) {
 		l.store.intercept = func(call storeCall) storeOutcome {
 			return storeOutcome{isFailure: call.address == l.machines[2].address}
+		}
+		// With index files from the other replicas, the node would release its buffer.
+		l.network.dropsControlMessage = func(message *controllerpb.ControlMessage) bool {
+			return message.GetReadIndexPages() != nil
 		}
 		for range 60 {
 			l.runSecond()

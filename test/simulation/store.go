@@ -26,6 +26,9 @@ const maxEffectDelay = 15 * time.Second
 // objectStore is the bucket. Its content changes only in scheduler callbacks, so a task that reads
 // content without sleeping sees one instant.
 type objectStore struct {
+	// maxPutSizes holds, by address, the size above which the PUTs of a process fail.
+	maxPutSizes map[string]int
+
 	scheduler *simsched.Scheduler
 	random    generator
 	content   *memstore.Store
@@ -125,6 +128,9 @@ func (c *storeClient) Put(ctx context.Context, key string, data []byte) error {
 	data = slices.Clone(data)
 	if err := c.transferBytes(ctx, len(data)); err != nil {
 		return err
+	}
+	if limit, isLimited := c.maxPutSizes[c.address]; isLimited && len(data) > limit {
+		return c.runCall(ctx, "put", key, func(context.Context) error { return errStoreFault })
 	}
 	return c.runCall(ctx, "put", key, func(ctx context.Context) error { return c.content.Put(ctx, key, data) })
 }

@@ -11,16 +11,17 @@ import (
 	"github.com/spf13/pflag"
 )
 
-// Two rules hold for the input of every command:
+// Three rules hold for the input of every command:
 //
 //  1. No value is dropped. A list flag accumulates its values, and any other flag refuses a second value.
 //  2. No flag, list element, argument or environment variable is empty. A shell expands an unset variable to an
 //     empty value, and the default that would apply instead is often the widest scope.
+//  3. Integers are decimal, even with leading zeros.
 
 // DataArgumentsAnnotation marks a command whose arguments after the first are user data, which can be empty.
 const DataArgumentsAnnotation = "data-arguments"
 
-// strictValue applies both rules to a flag.
+// strictValue applies these rules to a flag.
 type strictValue struct {
 	pflag.Value
 	// previousText is empty until the flag is set.
@@ -37,6 +38,10 @@ func (v *strictValue) Set(text string) error {
 		return errors.New("the flag is repeated, but takes only one value")
 	}
 	v.previousText = text
+	text, err := normalizeIntegers(v.Type(), text)
+	if err != nil {
+		return err
+	}
 	if err := v.Value.Set(text); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -8,9 +9,14 @@ import (
 
 // PrintJSON writes value as one line.
 func PrintJSON(output io.Writer, value any) error {
-	encoder := json.NewEncoder(output)
+	var line bytes.Buffer
+	encoder := json.NewEncoder(&line)
 	encoder.SetEscapeHTML(false)
-	return encoder.Encode(value)
+	if err := encoder.Encode(value); err != nil {
+		return err
+	}
+	_, err := output.Write(EscapeJSON(output, line.Bytes()))
+	return err
 }
 
 // PrintReport prints the report of a verifying command, and returns an error if it has violations.

@@ -68,6 +68,8 @@ type Write struct {
 
 	// Each is nil if the request does not have it.
 	ExpectedVersion, TruncateFrom, TrimBefore *uint64
+	// IgnoresAppends lets ExpectedVersion match the later versions of the same history.
+	IgnoresAppends bool
 	// Metadata is nil to keep that of the session, and empty to clear it.
 	Metadata *string
 
@@ -84,6 +86,14 @@ type Write struct {
 
 	// Predecessors are the writes that the leader must have accepted before this one.
 	Predecessors []Predecessor
+}
+
+// MatchesVersion reports whether a session satisfies ExpectedVersion. A missing session has version 0.
+func (w *Write) MatchesVersion(version, rewriteVersion uint64) bool {
+	if w.ExpectedVersion == nil || *w.ExpectedVersion == version {
+		return true
+	}
+	return w.IgnoresAppends && rewriteVersion <= *w.ExpectedVersion && *w.ExpectedVersion < version
 }
 
 // GetMetadataSize returns 0 unless the write sets metadata.

@@ -36,3 +36,6 @@ func ConvertError(err error) *pb.Error {
 	}
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)
 }
+
+// FutureCommitIDMessagePrefix starts the refusal of a commit ID that is dated in the future, in every release.
+const FutureCommitIDMessagePrefix = "commit_id is dated "

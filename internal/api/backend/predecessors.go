@@ -27,7 +27,9 @@ func (w *Write) SetPredecessors(commitIDs []string) *pb.Error {
 		}
 		var earlier Write
 		if err := earlier.setIdentifiers(w.SessionID, commitID); err != nil {
-			return err
+			// That write was refused, and this one is valid without it.
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER,
+				"preceding_commit_ids[%d] names a write that no leader accepts: %s", index, err.Message)
 		}
 		w.Predecessors = append(w.Predecessors, Predecessor{earlier.DedupKey, earlier.CommitIDTime})
 	}

@@ -73,7 +73,7 @@ func summarizeContent(request *pb.CommitRequest) (payload.Summary, *pb.Error) {
 
 // PrepareDelete validates request. The Write's SessionID does not alias request.
 func PrepareDelete(request *pb.DeleteRequest) (Write, *pb.Error) {
-	write := Write{IsDelete: true, ExpectedVersion: request.ExpectedVersion}
+	write := Write{IsDelete: true, ExpectedVersion: request.ExpectedVersion, IgnoresAppends: request.IgnoresAppends}
 	if err := write.setIdentifiers(request.SessionId, request.CommitId); err != nil {
 		return Write{}, err
 	}
@@ -124,6 +124,7 @@ func (w *Write) setFingerprint(contentHash uint64) {
 	if w.Metadata != nil {
 		input = binary.LittleEndian.AppendUint64(append(input, 2), xxhash.Sum64String(*w.Metadata))
 	}
+	// IgnoresAppends is omitted, so that a retry has the same fingerprint on a node that does not know it.
 	w.Fingerprint = xxhash.Sum64(input)
 }
 

@@ -81,3 +81,12 @@ func TestPayloadIsBoundedByItsDecodedSize(t *testing.T) {
 		t.Errorf("got %v, expected too_large", err)
 	}
 }
+
+func TestInvalidPredecessorIsOutOfOrder(t *testing.T) {
+	write := prepareValidCommit(t, &pb.CommitRequest{SessionId: "s"})
+	for _, commitID := range []string{"turn-0\n", "\xff"} {
+		if err := write.SetPredecessors([]string{commitID}); err.GetCode() != pb.ErrorCode_ERROR_CODE_OUT_OF_ORDER {
+			t.Errorf("commit ID %q: error = %v; expected out_of_order", commitID, err)
+		}
+	}
+}

@@ -5,8 +5,8 @@ import "context"
 const (
 	// PageSize is the decoded size at which a read page ends, after a whole commit.
 	PageSize = 4 << 20
-	// maxUnrequestedSize bounds the other commits in the first and the last extent of a page.
-	maxUnrequestedSize = 256 << 10
+	// estimateMargin allows for the difference between the stored size of commits and their size in a page.
+	estimateMargin = 256 << 10
 )
 
 // ReadReservation accounts for the memory of one read response.
@@ -33,10 +33,11 @@ func ReserveReadMemory(ctx context.Context, size int) error {
 	return nil
 }
 
-// ReserveLoadMemory is ReserveReadMemory for the stored commits of a page, which Backend.Read is about to load.
-func ReserveLoadMemory(ctx context.Context, size int) error {
+// ReserveLoadMemory is ReserveReadMemory for the stored commits of a page, which Backend.Read is about to load. Of
+// their size, requestedSize is known to be within the requested range.
+func ReserveLoadMemory(ctx context.Context, size, requestedSize int) error {
 	if reservation, ok := ctx.Value(readReservationKey{}).(ReadReservation); ok {
-		return reservation.Reserve(size, min(size, PageSize)-maxUnrequestedSize)
+		return reservation.Reserve(size, min(requestedSize, PageSize)-estimateMargin)
 	}
 	return nil
 }

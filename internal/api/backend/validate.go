@@ -39,10 +39,10 @@ func validateIdentifier(field, value string, sizeLimit int) *pb.Error {
 			continue
 		}
 		if _, size := utf8.DecodeRuneInString(value[offset:]); character == utf8.RuneError && size == 1 {
-			return NewInvalidArgumentError("%s %q has invalid UTF-8 at byte %d", field, value, offset)
+			return NewInvalidArgumentError("%s %.100q has invalid UTF-8 at byte %d", field, value, offset)
 		}
 		if unicode.IsControl(character) {
-			return NewInvalidArgumentError("%s %q has the control character %U at byte %d",
+			return NewInvalidArgumentError("%s %.100q has the control character %U at byte %d",
 				field, value, character, offset)
 		}
 	}

@@ -39,5 +39,5 @@ func NewEraseSchedule(deadline time.Duration) EraseSchedule {
 func (v Values) GetEraseSchedule() EraseSchedule { return NewEraseSchedule(v.EraseDeadline) }
 
 // GetCollectionStart returns the age at which a removal's objects must be ready for deletion. From then on,
-// its erasure takes precedence over readers and over missing replacements.
+// its erasure takes precedence over readers.
 func (s EraseSchedule) GetCollectionStart() time.Duration { return s.BatchStage + s.RewriteStage }

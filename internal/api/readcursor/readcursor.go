@@ -6,7 +6,8 @@
 //	w1-<XXH64 of the session ID, 16 hexadecimal digits>-<rewrite_version>-<next_index>
 //
 // A replacement of the history reuses indexes, so an index alone identifies no position. Sessions of different
-// partitions can have equal versions, so the hash is needed to refuse the cursor of another session.
+// partitions can have equal versions, so the hash is needed to refuse the cursor of another session. The position in a
+// missing session has rewrite_version 0 and next_index 0, and any history that starts at index 0 continues it.
 package readcursor
 
 import (
@@ -23,9 +24,9 @@ const cursorFormat = "w1-%016x-%d-%d"
 // ErrHistoryChanged is returned by Position.Advance when a page does not continue the previous one.
 var ErrHistoryChanged = errors.New("session history changed between pages")
 
-// FormatCursor returns the text form of the position after page.
+// FormatCursor returns the text form of the position after page, which is nil for a missing session.
 func FormatCursor(sessionID string, page *pb.ReadResponse) string {
-	return fmt.Sprintf(cursorFormat, backend.HashSessionID(sessionID), page.RewriteVersion, page.NextIndex)
+	return fmt.Sprintf(cursorFormat, backend.HashSessionID(sessionID), page.GetRewriteVersion(), page.GetNextIndex())
 }
 
 // Position is the state between two reads of one session.
@@ -35,6 +36,8 @@ type Position struct {
 	// RewriteVersion is that of the previous page, or 0 before the first.
 	RewriteVersion uint64
 	IsLimitReached bool
+	// wasMissing is set once the session has been found missing, so that all its later messages are new.
+	wasMissing bool
 }
 
 // ApplyCursor replaces the start of p with cursor, unless that is empty.
@@ -44,7 +47,8 @@ func (p *Position) ApplyCursor(cursor string) *pb.Error {
 	}
 	var hash, rewriteVersion, nextIndex uint64
 	_, err := fmt.Sscanf(cursor, cursorFormat, &hash, &rewriteVersion, &nextIndex)
-	if err != nil || rewriteVersion == 0 || cursor != fmt.Sprintf(cursorFormat, hash, rewriteVersion, nextIndex) {
+	isValid := err == nil && (rewriteVersion > 0 || nextIndex == 0)
+	if !isValid || cursor != fmt.Sprintf(cursorFormat, hash, rewriteVersion, nextIndex) {
 		return backend.NewInvalidArgumentError("cursor is %.100q; expected the cursor of a watch", cursor)
 	}
 	if hash != backend.HashSessionID(p.Request.SessionId) {
@@ -52,6 +56,7 @@ func (p *Position) ApplyCursor(cursor string) *pb.Error {
 			cursor, p.Request.SessionId)
 	}
 	p.RewriteVersion, p.Request.FromIndex, p.Request.LastCount = rewriteVersion, &nextIndex, nil
+	p.wasMissing = rewriteVersion == 0
 	return nil
 }
 
@@ -67,7 +72,7 @@ func (p *Position) Advance(page *pb.ReadResponse, readError error) error {
 	case hasPage && (page.RewriteVersion != p.RewriteVersion || page.FirstIndex < request.GetFromIndex()):
 		return fmt.Errorf("%w: session %q was truncated, recreated or restored at version %d",
 			ErrHistoryChanged, request.SessionId, page.RewriteVersion)
-	case hasPage && request.FromIndex != nil && page.FirstIndex > *request.FromIndex:
+	case (hasPage || p.wasMissing) && request.FromIndex != nil && page.FirstIndex > *request.FromIndex:
 		return fmt.Errorf("%w: messages %d to %d of session %q were trimmed",
 			ErrHistoryChanged, *request.FromIndex, page.FirstIndex-1, request.SessionId)
 	}
@@ -87,8 +92,7 @@ func (p *Position) Advance(page *pb.ReadResponse, readError error) error {
 func (p *Position) AdvanceWatch(page *pb.ReadResponse, readError error, pollDuration time.Duration) error {
 	err := p.Advance(page, readError)
 	if isNotFound(err) {
-		// Every message of a session that is created later is new.
-		p.Request.LastCount = nil
+		p.wasMissing, p.Request.FromIndex, p.Request.LastCount = true, new(uint64), nil
 	} else if err != nil {
 		return err
 	}

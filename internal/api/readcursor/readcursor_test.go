@@ -47,3 +47,22 @@ func TestOnlyTheSameHistoryContinuesACursor(t *testing.T) {
 		}
 	}
 }
+
+func TestMissingSessionContinuesOnlyAtIndexZero(t *testing.T) {
+	for firstIndex, expected := range []error{nil, ErrHistoryChanged} {
+		waiting := Position{Request: &pb.ReadRequest{SessionId: "a", LastCount: new(uint64(1))}}
+		resumed := Position{Request: waiting.Request.CloneVT()}
+		if err := waiting.AdvanceWatch(nil, &pb.Error{Code: pb.ErrorCode_ERROR_CODE_NOT_FOUND}, 0); err != nil {
+			t.Fatal(err)
+		}
+		if err := resumed.ApplyCursor("w1-d24ec4f1a98c6e5b-0-0"); err != nil {
+			t.Error(err)
+		}
+		for _, position := range []Position{waiting, resumed} {
+			page := &pb.ReadResponse{RewriteVersion: 7, FirstIndex: uint64(firstIndex)}
+			if err := position.AdvanceWatch(page, nil, 0); !errors.Is(err, expected) {
+				t.Errorf("first_index %d: error = %v; expected %v", firstIndex, err, expected)
+			}
+		}
+	}
+}

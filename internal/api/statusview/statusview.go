@@ -151,12 +151,20 @@ func newNode(node *pb.NodeStatus) Node {
 	return row
 }
 
+// hasSilentLeader reports whether a partition without a leader address has followers that hear a leader.
+func hasSilentLeader(partition *pb.PartitionStatus) bool {
+	codes := partition.ProblemCodes
+	return slices.Contains(codes, "partition_underreplicated") && !slices.Contains(codes, "partition_unavailable")
+}
+
 func newPartition(partition *pb.PartitionStatus, isLive map[string]bool, isNodeIsolated bool) Partition {
 	row := Partition{PartitionStatus: partition, Leader: partition.LeaderAddress}
 	row.Usage = formatUsage(partition.Usage, 1, 1)
 	switch {
 	case partition.LeaderAddress == "" && isNodeIsolated:
 		row.Leader, row.Health, row.Usage = Unknown, Unknown, formatUsage(partition.Usage, 0, 1)
+	case partition.LeaderAddress == "" && hasSilentLeader(partition):
+		row.Leader, row.Health, row.Usage = Unknown, "underreplicated", formatUsage(partition.Usage, 0, 1)
 	case partition.LeaderAddress == "":
 		row.Leader, row.Health, row.Usage = "none", "no leader", formatUsage(partition.Usage, 0, 1)
 	case len(partition.ProblemCodes) > 0:

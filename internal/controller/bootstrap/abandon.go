@@ -7,14 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	grpcstatus "google.golang.org/grpc/status"
-
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/controller/placement"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/replication"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -36,21 +35,18 @@ type abandonment struct {
 	*Recoverer
 	request *pb.RecoverRequest
 	// members lists the answering nodes that still belong to the cluster.
-	members  []*clustermap.Node
+	members []*clustermap.Node
+	// settings is the highest revision that a member has reported.
+	settings *pb.ClusterSettings
 	response *pb.RecoverResponse
 }
 
 func (c *Recoverer) abandonCluster(ctx context.Context, request *pb.RecoverRequest) (*pb.RecoverResponse, error) {
 	b := &abandonment{Recoverer: c, request: request, response: &pb.RecoverResponse{}}
-	for _, step := range []func(context.Context) error{
-		b.findNodes, b.republishManifests, b.checkBucket, b.flushPartitions, b.abandonLogs,
-	} {
-		if err := step(ctx); err != nil {
-			if _, isStatus := grpcstatus.FromError(err); !isStatus {
-				err = grpcstatus.Errorf(codes.Unavailable, "%v; recover can be repeated", err)
-			}
-			return nil, err
-		}
+	err := runRecoverySteps(ctx, b.findNodes, b.checkLostNodes, b.republishManifests, b.checkBucket, b.flushPartitions,
+		b.storeSettings, b.abandonLogs)
+	if err != nil {
+		return nil, err
 	}
 	return b.response, nil
 }
@@ -76,7 +72,7 @@ func (b *abandonment) findNodes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for index, response := range b.probeAddresses(ctx, addresses) {
+	for index, response := range b.probeAddresses(ctx, addresses, lossProbeTimeout) {
 		address := addresses[index]
 		isLost := slices.ContainsFunc(b.request.LostNodes, func(name string) bool {
 			return name == address || b.Cluster.GetMap().FindNode(name).GetAddress() == address
@@ -87,9 +83,14 @@ func (b *abandonment) findNodes(ctx context.Context) error {
 		}
 		if response != nil {
 			b.response.Addresses = append(b.response.Addresses, address)
+		} else {
+			b.response.LostAddresses = append(b.response.LostAddresses, address)
 		}
 		if response.GetClusterId() != 0 {
 			b.members = append(b.members, response.GetReport().GetNode())
+			if settings := response.GetReport().GetSettings(); settings.GetRevision() > b.settings.GetRevision() {
+				b.settings = settings
+			}
 		}
 	}
 	if count := len(b.response.Addresses); count < placement.ReplicaCount {
@@ -100,12 +101,34 @@ func (b *abandonment) findNodes(ctx context.Context) error {
 	return nil
 }
 
+// checkLostNodes precedes every change, because the restore refuses a cluster that answers through the store.
+func (b *abandonment) checkLostNodes(ctx context.Context) error {
+	var nodeIDs []uint64
+	for _, node := range b.Cluster.GetMap().Nodes {
+		if clustermap.OccupiesAddress(node) && slices.Contains(b.response.LostAddresses, node.Address) {
+			nodeIDs = append(nodeIDs, node.Id)
+		}
+	}
+	if !b.request.Force || len(nodeIDs) == 0 {
+		return nil
+	}
+	return b.Ownership.CheckNodesAreStopped(ctx, nodeIDs)
+}
+
+// storeSettings precedes the end of the logs, which have the only copy of a revision that an older bucket lacks.
+func (b *abandonment) storeSettings(ctx context.Context) error {
+	if !b.request.Force || b.settings == nil {
+		return nil
+	}
+	return b.Cluster.StoreSettings(ctx, b.settings)
+}
+
 // probeAddresses returns the response from each address, or nil.
-func (b *abandonment) probeAddresses(ctx context.Context, addresses []string) []*channel.Message {
+func (c *Recoverer) probeAddresses(ctx context.Context, addresses []string, timeout time.Duration) []*channel.Message {
 	responses := make([]*channel.Message, len(addresses))
-	_ = sched.RunConcurrently(b.Runtime, 0, len(addresses), func(index int) error {
+	_ = sched.RunConcurrently(c.Runtime, 0, len(addresses), func(index int) error {
 		// Silence is a result.
-		responses[index], _ = b.Endpoint.Call(ctx, addresses[index], channel.NewProbe(0, ""), lossProbeTimeout)
+		responses[index], _ = c.Endpoint.Call(ctx, addresses[index], channel.NewProbe(0, ""), timeout)
 		return nil
 	})
 	return responses
@@ -174,13 +197,9 @@ func (b *abandonment) findBacklog(clusterMap *clustermap.Map, observed clusterma
 }
 
 func hasReportingQuorum(group *clustermap.Group, observed clustermap.Observations) bool {
-	voterIDs, replicaCount := clustermap.GetVoterNodeIDs(group.Membership), 0
-	for _, id := range voterIDs {
-		if findReplicaReport(observed.GetNodeReport(id), group) != nil {
-			replicaCount++
-		}
-	}
-	return replicaCount > len(voterIDs)/2
+	return replication.HasQuorum(group.Membership, func(member *rpb.Member) bool {
+		return findReplicaReport(observed.GetNodeReport(member.NodeId), group) != nil
+	})
 }
 
 // runStep returns the reports with which nodes answer step.
@@ -224,7 +243,7 @@ func (b *abandonment) abandonLogs(ctx context.Context) error {
 		for _, node := range remaining {
 			addresses = append(addresses, node.Address)
 		}
-		for index, response := range slices.Backward(b.probeAddresses(ctx, addresses)) {
+		for index, response := range slices.Backward(b.probeAddresses(ctx, addresses, lossProbeTimeout)) {
 			if response != nil && response.ClusterId == 0 {
 				remaining = slices.Delete(remaining, index, index+1)
 			}

@@ -10,17 +10,15 @@ import (
 
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/controller/ownership"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
-	"github.com/qcommit/qcommit/internal/replication"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // lossProbeTimeout is how long a node that is declared lost gets to answer.
 const lossProbeTimeout = 3 * time.Second
-
-const fromBucketAdvice = "nothing was changed; use recover --from-bucket"
 
 // Cluster is what a Recoverer asks of the node's agent.
 type Cluster interface {
@@ -33,6 +31,8 @@ type Cluster interface {
 	QueryAllNodes(ctx context.Context, timeout time.Duration) (*clustermap.Map, clustermap.Observations)
 	// ObserveReports takes reports by node ID, and returns the map with their splits and memberships.
 	ObserveReports(map[uint64]*controllerpb.NodeReport) (*clustermap.Map, clustermap.Observations)
+	// StoreSettings writes settings to the bucket, unless that has them or a higher revision.
+	StoreSettings(ctx context.Context, settings *pb.ClusterSettings) error
 	// CallLeader repeats an idempotent request to the controller leader.
 	CallLeader(ctx context.Context, request *channel.Message, timeout time.Duration) (*channel.Message, error)
 }
@@ -40,27 +40,34 @@ type Cluster interface {
 // Recoverer serves qcommit recover.
 type Recoverer struct {
 	LocalNode
-	Cluster Cluster
+	Cluster   Cluster
+	Ownership *ownership.Monitor
 }
 
 // recovery is one call of Recover.
 type recovery struct {
-	clusterMap *clustermap.Map
-	observed   clustermap.Observations
-	endpoint   *channel.Endpoint
-	loss       *controllerpb.LostNodes
-	response   *pb.RecoverResponse
-	// survivors lists the nodes that must force a membership.
-	survivors []*clustermap.Node
+	*Recoverer
+	request       *pb.RecoverRequest
+	clusterMap    *clustermap.Map
+	observed      clustermap.Observations
+	loss          *controllerpb.LostNodes
+	response      *pb.RecoverResponse
+	probedNodeIDs map[uint64]bool
+	// forcedGroups is the result of the last inspection.
+	forcedGroups []*forcedGroup
+	// hasChanges is true from the first revocation.
+	hasChanges bool
 }
 
-// Recover makes the surviving replica the only voter of each group that has lost its quorum with
-// the named nodes, and then records the loss, after which repair restores three replicas. It needs
+// Recover makes the replica with the newest surviving log the only member of each group that cannot elect a leader
+// without the named nodes, and then records the loss, after which repair restores three replicas. It needs
 // no controller quorum and can be repeated. Its errors are gRPC statuses. Its invariants:
 //
-//  1. Nothing changes unless every survivor's log contains its partition's published state.
+//  1. Nothing changes while a named node answers, directly or through the store, or unless every chosen log
+//     contains its partition's published state and the committed entries of the other surviving logs.
 //  2. The lost nodes' disks are revoked before any group is forced, so they never form a second quorum.
-//  3. After an interruption, each group has either its old membership and log, or the forced ones.
+//  3. A forced partition continues in a new generation, so nothing that the lost nodes wrote can replace its state.
+//  4. After an interruption, a group with the forced membership also has the forced entries.
 func (c *Recoverer) Recover(ctx context.Context, request *pb.RecoverRequest) (*pb.RecoverResponse, error) {
 	if request.AllowMissingData && !request.FromBucket {
 		return nil, grpcstatus.Error(codes.InvalidArgument, "--allow-missing-data requires --from-bucket")
@@ -75,55 +82,110 @@ func (c *Recoverer) Recover(ctx context.Context, request *pb.RecoverRequest) (*p
 	if _, err := c.Cluster.RequireMap(); err != nil {
 		return nil, err
 	}
-	r := &recovery{endpoint: c.Endpoint, loss: &controllerpb.LostNodes{}, response: &pb.RecoverResponse{}}
+	r := &recovery{Recoverer: c, request: request, loss: &controllerpb.LostNodes{}, response: &pb.RecoverResponse{}}
 	r.clusterMap, r.observed = c.Cluster.QueryAllNodes(ctx, lossProbeTimeout)
-	if err := ctx.Err(); err != nil {
-		return nil, err
+	r.probedNodeIDs = map[uint64]bool{}
+	for _, node := range r.clusterMap.Nodes {
+		r.probedNodeIDs[node.Id] = true
 	}
-	if err := r.resolveLostNodes(request.LostNodes); err != nil {
-		return nil, err
+	steps := []func(context.Context) error{r.checkMapHasAllNodes, r.resolveLostNodes, r.checkLostNodes, r.inspectGroups}
+	if request.Force {
+		steps = append(steps, r.revokeLostNodes, r.waitForElections, r.forceGroups, r.recordLoss)
 	}
-	for _, group := range r.clusterMap.Groups {
-		if err := r.inspectGroup(ctx, group); err != nil {
-			return nil, err
-		}
-	}
-	if !request.Force {
-		return r.response, nil
-	}
-	for _, id := range r.loss.NodeIds {
-		if err := replication.RevokeWitness(ctx, c.Guard, id); err != nil {
-			return nil, grpcstatus.Errorf(codes.Unavailable,
-				"revoke the disk of node %016x: %v; recover can be repeated", id, err)
-		}
-	}
-	for _, node := range r.survivors {
-		loss := r.loss.CloneVT()
-		for _, report := range r.observed.GetNodeReport(node.Id).Groups {
-			if group := r.clusterMap.GetGroup(report.FirstHash); group != nil {
-				loss.Groups = append(loss.Groups, group)
-			}
-		}
-		force := &channel.Message{
-			ToNodeId: node.Id, Content: &controllerpb.ControlMessage_ForceMembership{ForceMembership: loss},
-		}
-		if _, err := c.Endpoint.Call(ctx, node.Address, force, timeouts.OperatorRequest); err != nil {
-			return nil, grpcstatus.Errorf(codes.Unavailable,
-				"force the memberships on node %s: %v; recover can be repeated", node.Address, err)
-		}
-	}
-	if _, err := c.Cluster.CallLeader(ctx, &channel.Message{
-		Content: &controllerpb.ControlMessage_RecordLoss{RecordLoss: r.loss},
-	}, timeouts.OperatorRequest); err != nil {
+	if err := runRecoverySteps(ctx, steps...); err != nil {
 		return nil, err
 	}
 	return r.response, nil
 }
 
+// runRecoverySteps returns the first error as a gRPC status.
+func runRecoverySteps(ctx context.Context, steps ...func(context.Context) error) error {
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			if _, isStatus := grpcstatus.FromError(err); !isStatus {
+				err = grpcstatus.Errorf(codes.Unavailable, "%v; recover can be repeated", err)
+			}
+			return err
+		}
+	}
+	return nil
+}
+
+// checkMapHasAllNodes asks the recorded addresses at which no known node answers. This node may have been
+// stopped while others joined and received replicas, and only a controller leader would update its map.
+func (r *recovery) checkMapHasAllNodes(ctx context.Context) error {
+	if r.hasControllerLeader() {
+		return ctx.Err()
+	}
+	addresses, err := r.Guard.ReadOwnerAddresses(ctx, r.Cluster.GetClusterID())
+	if err != nil {
+		return err
+	}
+	answering := r.listAnsweringNodes()
+	addresses = slices.DeleteFunc(addresses, func(address string) bool {
+		return slices.ContainsFunc(answering, func(node *clustermap.Node) bool { return node.Address == address })
+	})
+	for _, response := range r.probeAddresses(ctx, addresses, timeouts.ControllerCall) {
+		report := response.GetReport()
+		isUnknown := response.GetClusterId() != 0 && r.Cluster.GetMap().GetNode(report.GetNode().GetId()) == nil
+		if isUnknown && len(report.GetGroups()) > 0 {
+			return channel.NewRefusal("node %s holds replicas but is not in the cluster map of node %s, and nothing "+
+				"was changed; repeat the command with --endpoints %[1]s, or stop that node if it was removed",
+				report.Node.Address, r.Address)
+		}
+	}
+	return ctx.Err()
+}
+
+// checkLostNodes needs force, because it writes a request to the bucket.
+func (r *recovery) checkLostNodes(ctx context.Context) error {
+	if !r.request.Force {
+		return nil
+	}
+	return r.Ownership.CheckNodesAreStopped(ctx, r.loss.NodeIds)
+}
+
+func (r *recovery) hasControllerLeader() bool {
+	return r.observed.GetLeaderReport(r.clusterMap.GetGroup(clustermap.ControllerID)) != nil
+}
+
+func (r *recovery) listAnsweringNodes() []*clustermap.Node {
+	return slices.DeleteFunc(slices.Clone(r.clusterMap.Nodes), func(node *clustermap.Node) bool {
+		return r.isLost(node.Id) || r.observed.GetNodeReport(node.Id) == nil
+	})
+}
+
+// inspectGroups sets forcedGroups, and adds the groups that cannot elect a leader to the response.
+func (r *recovery) inspectGroups(ctx context.Context) error {
+	r.forcedGroups = nil
+	for _, group := range r.collectGroups() {
+		if !r.hasLostQuorum(group) && !r.waitsForLostVoter(group) {
+			continue
+		}
+		recovered, forced, err := r.chooseSurvivor(ctx, group)
+		if err != nil {
+			return err
+		}
+		hasSameName := func(listed *pb.RecoveredGroup) bool { return listed.Name == recovered.Name }
+		r.response.Groups = append(slices.DeleteFunc(r.response.Groups, hasSameName), recovered)
+		if forced != nil {
+			r.forcedGroups = append(r.forcedGroups, forced)
+		}
+	}
+	return nil
+}
+
+func (r *recovery) getFromBucketAdvice() string {
+	if r.hasChanges {
+		return "use recover --from-bucket"
+	}
+	return "nothing was changed; use recover --from-bucket"
+}
+
 // resolveLostNodes finds the named nodes. An address means every silent node that has had it, so
 // an empty node may already run there.
-func (r *recovery) resolveLostNodes(names []string) error {
-	for _, name := range names {
+func (r *recovery) resolveLostNodes(context.Context) error {
+	for _, name := range r.request.LostNodes {
 		isKnown, isResolved := false, false
 		for _, node := range r.clusterMap.Nodes {
 			if node.Address != name && clustermap.FormatID(node.Id) != name || clustermap.HasLeft(node) {
@@ -154,43 +216,6 @@ func (r *recovery) resolveLostNodes(names []string) error {
 	return nil
 }
 
-// inspectGroup adds the group to the response if the lost nodes leave it without a quorum. It
-// chooses the survivor as replication.Host.ForceMembership does.
-func (r *recovery) inspectGroup(ctx context.Context, group *clustermap.Group) error {
-	voters := clustermap.GetVoterNodeIDs(group.Membership)
-	survivors := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool {
-		return slices.Contains(r.loss.NodeIds, id)
-	})
-	if len(survivors) > len(voters)/2 {
-		return nil
-	}
-	recovered := &pb.RecoveredGroup{Name: clustermap.FormatGroupID(group.FirstHash)}
-	r.response.Groups = append(r.response.Groups, recovered)
-	if len(survivors) == 0 {
-		return nil
-	}
-	node, report := r.clusterMap.GetNode(survivors[0]), r.observed.GetNodeReport(survivors[0])
-	if report == nil {
-		return grpcstatus.Errorf(codes.FailedPrecondition,
-			"node %016x at %q holds the surviving replica of group %s and does not answer; start it, "+
-				"or name it as lost",
-			survivors[0], node.GetAddress(), recovered.Name)
-	}
-	replica := findReplicaReport(report, group)
-	if replica == nil {
-		return channel.NewRefusal("node %s has no replica of group %s; %s",
-			node.Address, recovered.Name, fromBucketAdvice)
-	}
-	if err := r.compareWithBucket(ctx, node, group, replica); err != nil {
-		return err
-	}
-	recovered.SurvivorAddress, recovered.LastIndex = node.Address, replica.LastIndex
-	if !slices.Contains(r.survivors, node) {
-		r.survivors = append(r.survivors, node)
-	}
-	return nil
-}
-
 func findReplicaReport(report *controllerpb.NodeReport, group *clustermap.Group) *controllerpb.GroupReport {
 	for _, replica := range report.GetGroups() {
 		if replica.FirstHash == group.FirstHash {
@@ -212,14 +237,14 @@ func (r *recovery) compareWithBucket(
 		request := &channel.Message{
 			ToNodeId: node.Id, Content: &controllerpb.ControlMessage_CompareLog{CompareLog: group},
 		}
-		_, err = r.endpoint.Call(ctx, node.Address, request, timeouts.OperatorRequest)
+		_, err = r.Endpoint.Call(ctx, node.Address, request, timeouts.OperatorRequest)
 	}
 	switch cause := grpcstatus.Convert(err); cause.Code() {
 	case codes.OK:
 		return nil
 	case codes.FailedPrecondition:
 		return channel.NewRefusal("partition %016x on node %s: %s; %s",
-			group.FirstHash, node.Address, cause.Message(), fromBucketAdvice)
+			group.FirstHash, node.Address, cause.Message(), r.getFromBucketAdvice())
 	default:
 		return grpcstatus.Errorf(codes.Unavailable, "compare partition %016x on node %s with the bucket: %s",
 			group.FirstHash, node.Address, cause.Message())

@@ -75,7 +75,7 @@ func (m *Map) GetLayout(observations Observations) *placement.Layout {
 		partition := &partitions[index]
 		partition.Weight = weights[index]
 		partition.IsBusy = group.IsSplitRequested || IsMoving(group)
-		partition.IsLeaderless = observations.GetLeaderReport(group) == nil
+		partition.IsLeaderless = !HasLeader(group, observations)
 		partition.Leader, _ = m.searchNode(GetHomeNodeID(group))
 		for position, id := range group.TargetNodeIds {
 			partition.Replicas[position], _ = m.searchNode(id)

@@ -111,6 +111,16 @@ func (m *Map) FindNode(addressOrID string) (found *Node) {
 	return found
 }
 
+// ListOccupants returns the members at address. There are several if one has moved to that of a silent one.
+func (m *Map) ListOccupants(address string) (occupants []*Node) {
+	for _, node := range m.Nodes {
+		if node.Address == address && OccupiesAddress(node) {
+			occupants = append(occupants, node)
+		}
+	}
+	return occupants
+}
+
 // GetGroup returns the group with this ID, or nil.
 func (m *Map) GetGroup(id uint64) *Group {
 	if index, isFound := m.searchGroup(id); isFound {

@@ -62,6 +62,8 @@ type Guard struct {
 	startResult *sched.Future[struct{}]
 	// sharedStoreResult is set by Monitor.VerifySharedStore, or when a publication stops waiting for it.
 	sharedStoreResult *sched.Future[struct{}]
+	// comparisonDeadline is 0 before the first HasComparedStores.
+	comparisonDeadline atomic.Int64
 	// notifyPeers is set by NewMonitor.
 	notifyPeers func(*controllerpb.FenceNotice)
 

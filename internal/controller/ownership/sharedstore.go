@@ -50,6 +50,13 @@ func (g *Guard) waitForSharedStore(ctx context.Context) error {
 	return err
 }
 
+// HasComparedStores is waitForSharedStore for a caller that polls. Its timeout starts with the first call.
+func (g *Guard) HasComparedStores() bool {
+	now := g.options.Runtime.Elapsed()
+	g.comparisonDeadline.CompareAndSwap(0, int64(now+sharedStoreTimeout))
+	return g.sharedStoreResult.IsSet() || int64(now) >= g.comparisonDeadline.Load()
+}
+
 // findAnsweringPeers probes the other members of this node's groups, until one group has an answer.
 func (m *Monitor) findAnsweringPeers(ctx context.Context) (answering []*clustermap.Node) {
 	clusterMap, isProbed := m.options.GetMap(), map[uint64]bool{m.options.NodeID: true}

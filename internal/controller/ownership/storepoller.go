@@ -3,6 +3,7 @@ package ownership
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,7 +28,7 @@ type storePoller struct {
 func (m *Monitor) RunStorePoller(ctx context.Context) error {
 	poller, runtime := &storePoller{monitor: m}, m.runtime
 	for round := m.options.NodeID; sched.Sleep(ctx, runtime, timeouts.StorePollInterval) == nil; round++ {
-		roundsPerPoll := uint64(1 + len(m.options.GetMap().Nodes)/maxPollingNodeCount)
+		roundsPerPoll := m.getRoundsPerPoll()
 		isDue := m.options.IsControllerLeader() || !m.options.HasControllerContact() && round%roundsPerPoll == 0
 		if !isDue || m.options.GetClusterID() == 0 {
 			continue
@@ -37,6 +38,10 @@ func (m *Monitor) RunStorePoller(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+func (m *Monitor) getRoundsPerPoll() uint64 {
+	return uint64(1 + len(m.options.GetMap().Nodes)/maxPollingNodeCount)
 }
 
 func (p *storePoller) pollStore(ctx context.Context) error {
@@ -59,6 +64,24 @@ func (p *storePoller) pollStore(ctx context.Context) error {
 	return err
 }
 
+// findRunningNodes returns those of nodeIDs for which this node answers. The controller leader also answers for the
+// nodes that it reaches, because they do not poll.
+func (p *storePoller) findRunningNodes(ctx context.Context, nodeIDs []uint64) (runningIDs []uint64) {
+	options := &p.monitor.options
+	if slices.Contains(nodeIDs, options.NodeID) {
+		return []uint64{options.NodeID}
+	}
+	nodes := slices.DeleteFunc(slices.Clone(options.GetMap().Nodes), func(node *clustermap.Node) bool {
+		return !options.IsControllerLeader() || !slices.Contains(nodeIDs, node.Id)
+	})
+	for index, report := range p.monitor.endpoint.ProbeNodes(ctx, nodes, timeouts.ControlResendInterval) {
+		if report != nil {
+			runningIDs = append(runningIDs, nodes[index].Id)
+		}
+	}
+	return runningIDs
+}
+
 // answerTakeoverRequest bypasses the guard, because an emptied bucket needs the answer most.
 func (p *storePoller) answerTakeoverRequest(ctx context.Context, record *clusterRecord) error {
 	store := p.monitor.store
@@ -66,7 +89,13 @@ func (p *storePoller) answerTakeoverRequest(ctx context.Context, record *cluster
 	if request == nil || request.ClusterId == record.ClusterId || request.ClusterId == p.answeredRequesterID {
 		return err
 	}
-	p.monitor.logger.Warn("qcommit init or a node at a new address asks whether this cluster runs",
+	if len(request.LostNodeIds) > 0 {
+		record = record.CloneVT()
+		if record.LostNodeIds = p.findRunningNodes(ctx, request.LostNodeIds); len(record.LostNodeIds) == 0 {
+			return nil
+		}
+	}
+	p.monitor.logger.Warn("qcommit init, recover or a node at a new address asks whether this cluster runs",
 		"nodes", request.Addresses)
 	if err = store.Put(ctx, getAnswerKey(request.ClusterId), clustermap.EncodeRecord(record)); err == nil {
 		p.answeredRequesterID = request.ClusterId

@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/qcommit/qcommit/internal/controller/channel"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
@@ -178,20 +177,30 @@ func describeUnknownStore(cluster *clusterRecord, found probeResults) string {
 		cluster.ClusterId, found.describeAddresses(nodeOnUnknownStore))
 }
 
+// probeOldCluster omits the silent nodes that the operator has declared lost.
+func (t *takeover) probeOldCluster(ctx context.Context, cluster *clusterRecord) probeResults {
+	found := t.monitor.probeCluster(ctx, cluster, t.getProbeKey())
+	found[nodeSilent] = slices.DeleteFunc(found[nodeSilent], func(address string) bool {
+		return slices.Contains(t.Request.LostAddresses, address)
+	})
+	return found
+}
+
 func (t *takeover) probeOldClusters(ctx context.Context) error {
 	var remaining []*clusterRecord
 	for _, cluster := range t.oldClusters {
-		found := t.monitor.probeCluster(ctx, cluster, t.getProbeKey())
+		found := t.probeOldCluster(ctx, cluster)
 		switch {
 		case len(found[nodeOnOtherStore]) > 0 && len(found[nodeRunning]) == 0:
 			continue
+		case len(found[nodeOnUnknownStore]) > 0 && !t.Request.IsStoreCopy:
+			return channel.NewRefusal(
+				"%s, so they cannot be fenced, and nothing was changed; if this store is a copy of theirs, pass "+
+					"--store-is-copy, which leaves them running; otherwise stop them",
+				describeUnknownStore(cluster, found))
 		case t.Request.Force:
 		case len(found[nodeRunning]) > 0 && cluster.ClusterId == t.previous.GetOwner().ClusterID:
 			return newRunningClusterError(cluster.ClusterId, "at "+found.describeAddresses(nodeRunning))
-		case len(found[nodeOnUnknownStore]) > 0:
-			return channel.NewRefusal(
-				"%s, and nothing was changed; if this store is a copy of theirs, pass --force, which "+
-					"leaves them running; otherwise stop them", describeUnknownStore(cluster, found))
 		case len(found[nodeSilent]) > 0:
 			return channel.NewRefusal(
 				"cluster %016x may be running, because %s neither answer nor refuse a connection, "+
@@ -210,20 +219,12 @@ func (t *takeover) probeOldClusters(ctx context.Context) error {
 }
 
 func (t *takeover) requestTakeover(ctx context.Context) error {
-	request := newClusterRecord(t.cluster, t.Nodes)
-	if err := t.store.Put(ctx, takeoverRequestKey, clustermap.EncodeRecord(request)); err != nil {
-		return fmt.Errorf("write %s: %w", takeoverRequestKey, err)
-	}
-	if err := sched.Sleep(ctx, t.runtime, timeouts.Takeover); err != nil {
-		return err
-	}
-	stored, requestError := readClusterRecord(ctx, t.store, takeoverRequestKey)
-	answer, err := readClusterRecord(ctx, t.store, getAnswerKey(t.cluster.ClusterID))
-	switch err = errors.Join(requestError, err); {
+	answer, err := t.monitor.exchangeRecords(ctx, t.store, newClusterRecord(t.cluster, t.Nodes), timeouts.Takeover)
+	switch {
+	case errors.Is(err, errRequestReplaced):
+		return ErrCompetingInit
 	case err != nil:
 		return err
-	case !proto.Equal(request, stored):
-		return ErrCompetingInit
 	case answer == nil:
 		return nil
 	case !t.Request.Force:
@@ -240,13 +241,7 @@ func (t *takeover) claimGeneration(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("list the manifests: %w", err)
 	}
-	highest := t.previous.Marker.Generation
-	for _, id := range ids {
-		highest = max(highest, id.Generation)
-	}
-	for _, claim := range t.previous.Claims {
-		highest = max(highest, claim.Generation)
-	}
+	highest := t.previous.GetHighestGeneration(ids)
 	for _, cluster := range t.oldClusters {
 		highest = max(highest, cluster.Generation)
 		// A cluster of release 73c4f65 has no claim, and a repeated takeover must still find it.
@@ -296,9 +291,12 @@ func (t *takeover) waitUntilOldClustersStop(ctx context.Context) error {
 			if err := sched.Sleep(ctx, t.runtime, stopPollInterval); err != nil {
 				return err
 			}
-			found := t.monitor.probeCluster(ctx, cluster, t.getProbeKey())
+			found := t.probeOldCluster(ctx, cluster)
 			if !t.Request.Force {
-				found[nodeRunning] = slices.Concat(found[nodeRunning], found[nodeSilent], found[nodeOnUnknownStore])
+				found[nodeRunning] = slices.Concat(found[nodeRunning], found[nodeSilent])
+			}
+			if !t.Request.IsStoreCopy {
+				found[nodeRunning] = slices.Concat(found[nodeRunning], found[nodeOnUnknownStore])
 			}
 			if len(found[nodeRunning]) == 0 {
 				t.warnAboutUnknownStore(cluster, found)

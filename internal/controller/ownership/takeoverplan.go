@@ -28,20 +28,29 @@ func (t *takeover) checkPublishedState(ctx context.Context) error {
 	if !t.Request.Restore {
 		return nil
 	}
-	if _, err := t.loadCompleteManifests(ctx); err != nil {
+	if err := cmp.Or(t.checkBackupRestoreIsFinished(ctx), t.checkSettings(ctx)); err != nil {
 		return err
 	}
-	return t.checkUnpublishedChanges(ctx)
+	manifests, err := t.loadCompleteManifests(ctx)
+	if err != nil {
+		return err
+	}
+	return t.checkUnpublishedChanges(ctx, manifests)
 }
 
 // checkUnpublishedChanges lets the operator copy a lost manifest back before the new cluster deletes its objects. An
 // interrupted flush leaves the same bucket, so the flag that continues is separate from --allow-missing-data, which
 // would then be passed routinely.
-func (t *takeover) checkUnpublishedChanges(ctx context.Context) error {
+func (t *takeover) checkUnpublishedChanges(ctx context.Context, manifests []*format.Manifest) error {
 	if t.Request.DiscardUnpublished || t.Request.AllowMissingData {
 		return nil
 	}
-	unpublished, err := bucket.FindUnpublishedChanges(ctx, t.runtime, t.store, bucket.Shard{})
+	_, unpublished, err := t.indexCheck.AdoptFlushes(ctx, manifests)
+	if len(unpublished) > 0 { // A running cluster may have published and merged them since.
+		manifests, err = bucket.LoadManifests(ctx, t.store, format.AllHashes)
+		isPublished := func(changes bucket.UnpublishedChanges) bool { return changes.AreContainedIn(manifests) }
+		unpublished = slices.DeleteFunc(unpublished, isPublished)
+	}
 	if err != nil || len(unpublished) == 0 {
 		return err
 	}
@@ -76,16 +85,15 @@ func (t *takeover) loadCompleteManifests(ctx context.Context) ([]*format.Manifes
 			t.isChecked[id] = true
 		}
 	}
-	missing, err := t.describeMissingObjects(ctx, unchecked)
+	missing, err := describeMissingObjects(bucket.FindLostObjects(ctx, t.runtime, t.store, unchecked))
 	if missing != "" {
 		return nil, channel.NewRefusal("the store is incomplete: %s; %s", missing, missingDataAdvice)
 	}
 	return manifests, err
 }
 
-// describeMissingObjects returns "" if the store has every object that manifests reference.
-func (t *takeover) describeMissingObjects(ctx context.Context, manifests []*format.Manifest) (string, error) {
-	missing, err := bucket.FindMissingObjects(ctx, t.runtime, t.store, manifests)
+// describeMissingObjects takes the result of a check, and returns "" if no data object is missing.
+func describeMissingObjects(missing bucket.MissingObjects, err error) (string, error) {
 	examples := strings.Join(missing.Examples, "; ")
 	switch {
 	case err != nil:
@@ -94,6 +102,18 @@ func (t *takeover) describeMissingObjects(ctx context.Context, manifests []*form
 		return fmt.Sprintf("%d data objects are missing (%s)", missing.DataObjectCount, examples), nil
 	}
 	return "", nil
+}
+
+// describeQuarantine returns a warning for each manifest with damage that the old cluster had already found.
+func describeQuarantine(manifests []*format.Manifest) (warnings []string) {
+	for _, manifest := range manifests {
+		if objects := format.GetQuarantinedObjects(manifest.Runs...); len(objects) > 0 {
+			warnings = append(warnings, fmt.Sprintf("Partition %v already had %d missing or damaged data objects, "+
+				"such as %s. Reads of their messages fail with data_loss.",
+				format.GetRange(manifest), len(objects), objects[0].Key))
+		}
+	}
+	return warnings
 }
 
 // repairManifests replaces the damaged index files of restored manifests, and describes all missing data.
@@ -107,7 +127,7 @@ func (t *takeover) repairManifests(ctx context.Context, manifests []*format.Mani
 			warnings = append(warnings, loss)
 		}
 	}
-	missing, err := t.describeMissingObjects(ctx, manifests)
+	missing, err := describeMissingObjects(bucket.FindMissingObjects(ctx, t.runtime, t.store, manifests))
 	if missing != "" {
 		warnings = append(warnings, missing+".")
 	}
@@ -118,29 +138,38 @@ func (t *takeover) repairManifests(ctx context.Context, manifests []*format.Mani
 }
 
 // reportUnpublishedChanges also covers the flushes that the fencing of the old cluster has interrupted.
-func (t *takeover) reportUnpublishedChanges(ctx context.Context, plan *Plan) error {
-	if !t.Request.Restore {
-		return nil
-	}
-	unpublished, err := bucket.FindUnpublishedChanges(ctx, t.runtime, t.store, bucket.Shard{})
+func reportUnpublishedChanges(unpublished []bucket.UnpublishedChanges, plan *Plan) {
 	for _, changes := range unpublished {
 		plan.Warnings = append(plan.Warnings, changes.String())
 		namedCount := min(len(changes.SessionIDs), maxOutdatedSessionCount-len(plan.OutdatedSessionIDs))
 		plan.OutdatedSessionIDs = append(plan.OutdatedSessionIDs, changes.SessionIDs[:namedCount]...)
 	}
-	return err
 }
 
-func (t *takeover) buildManifests(ctx context.Context) ([]*format.Manifest, error) {
+// buildManifests also returns the changes in the bucket that the manifests lack.
+func (t *takeover) buildManifests(ctx context.Context) ([]*format.Manifest, []bucket.UnpublishedChanges, error) {
 	if !t.Request.Restore {
 		partitionCount := cmp.Or(int(t.Request.PartitionCount), placement.GetPartitionCount(len(t.Nodes)))
-		return clustermap.NewEmptyManifests(t.cluster.Generation, partitionCount), nil
+		return clustermap.NewEmptyManifests(t.cluster.Generation, partitionCount), nil, nil
 	}
 	manifests, err := t.loadCompleteManifests(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return bucket.BuildRestoredManifests(manifests, t.cluster.Generation, t.runtime.Uint64())
+	manifests, unpublished, err := t.indexCheck.AdoptFlushes(ctx, manifests)
+	if err != nil {
+		return nil, nil, fmt.Errorf("search for unpublished flushes: %w", err)
+	}
+	manifests, err = bucket.BuildRestoredManifests(manifests, t.cluster.Generation, t.runtime.Uint64())
+	for _, manifest := range manifests {
+		if t.previous.GetOwner().ClusterID == 0 {
+			manifest.ClockSamples = nil // Only the wall clock has measured the time spent in a backup.
+		} else {
+			// Any session may have a newer commit on the disks of the replaced cluster, which import can still add.
+			format.SuspendExpiry(manifest)
+		}
+	}
+	return manifests, unpublished, err
 }
 
 // listReplacedClusters returns the old clusters, and the clusters that those were still notifying.
@@ -160,7 +189,7 @@ func (t *takeover) listReplacedClusters(ctx context.Context) (replaced []*cluste
 }
 
 func (t *takeover) writePlan(ctx context.Context) (*Plan, error) {
-	manifests, err := t.buildManifests(ctx)
+	manifests, unpublished, err := t.buildManifests(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -171,16 +200,15 @@ func (t *takeover) writePlan(ctx context.Context) (*Plan, error) {
 	if err := t.CompleteMap(ctx, plan.ClusterMap); err != nil {
 		return nil, err
 	}
+	quarantineWarnings := describeQuarantine(manifests)
 	if t.Request.AllowMissingData {
 		plan.Warnings, err = t.repairManifests(ctx, manifests)
 		if err != nil {
 			return nil, err
 		}
 	}
-	if err := t.reportUnpublishedChanges(ctx, plan); err != nil {
-		return nil, err
-	}
-	plan.Warnings = append(plan.Warnings, t.warnings...)
+	reportUnpublishedChanges(unpublished, plan)
+	plan.Warnings = slices.Concat(plan.Warnings, quarantineWarnings, t.warnings)
 	for _, manifest := range manifests {
 		plan.Manifests = append(plan.Manifests, format.EncodeManifest(manifest))
 	}

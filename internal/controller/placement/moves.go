@@ -27,12 +27,21 @@ func (l *Layout) PlanRepairs() []Move {
 		if position < 0 || partition.IsLeaderless {
 			continue
 		}
-		if assignment, isFound := l.findReplacement(partition, position); isFound {
-			moves = append(moves, Move{Partition: index, Assignment: assignment})
-			l.applyMove(moves[len(moves)-1])
-		}
+		moves = append(moves, l.PlanReplacement(index, position)...)
 	}
 	return moves
+}
+
+// PlanReplacement moves the replica at position of the partition with index, if a live node can receive it, and
+// applies the move to the layout.
+func (l *Layout) PlanReplacement(index, position int) []Move {
+	assignment, isFound := l.findReplacement(&l.partitions[index], position)
+	if !isFound {
+		return nil
+	}
+	move := Move{Partition: index, Assignment: assignment}
+	l.applyMove(move)
+	return []Move{move}
 }
 
 // findReplacement returns the cheapest of the assignments that replace the replica at position and
@@ -134,10 +143,7 @@ func (l *Layout) planZoneMoves() []Move {
 				redundant = position
 			}
 		}
-		if assignment, isFound := l.findReplacement(partition, redundant); isFound {
-			moves = append(moves, Move{Partition: index, Assignment: assignment})
-			l.applyMove(moves[len(moves)-1])
-		}
+		moves = append(moves, l.PlanReplacement(index, redundant)...)
 	}
 	return moves
 }

@@ -1,9 +1,11 @@
 package status
 
 import (
+	"slices"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 )
 
 // getAgeMs returns the age of a map record's pending_erasure_time, or 0 if it has none.
@@ -26,10 +28,41 @@ func GetRecordedErasureAge(clusterMap *clustermap.Map, now time.Time) time.Durat
 	return time.Duration(ageMs) * time.Millisecond
 }
 
-// inspectErasures finds the overdue erasures. It omits the map record of a holder that has returned or
-// is clean, which ends without any action.
+// MayMissRemovals reports whether a node's disk may hold removed bytes that its report, which is nil for a
+// silent node, does not count.
+func MayMissRemovals(report *controllerpb.NodeReport, laggingReplicas ReplicaSet) bool {
+	isBehind := func(replica *controllerpb.GroupReport) bool {
+		return replica.WaitReason != "" || replica.FirstHash != clustermap.ControllerID &&
+			laggingReplicas[Replica{GroupID: replica.FirstHash, NodeID: report.Node.GetId()}]
+	}
+	return report == nil || report.HasSetAsideLog || slices.ContainsFunc(report.Groups, isBehind)
+}
+
+// getUnrecordedAgeMs returns the age of the oldest removal whose holders the map may lack, or 0.
+func getUnrecordedAgeMs(input Input) (ageMs int64) {
+	for _, node := range input.Map.Nodes {
+		ageMs = max(ageMs, input.Observations.GetNodeReport(node.Id).GetUnrecordedRemovalAgeMs())
+	}
+	return ageMs
+}
+
+// GetOverdueAge returns the age above which a removal is overdue. It exceeds deadline for that long after the
+// deadline was shortened.
+func GetOverdueAge(clusterMap *clustermap.Map, deadline time.Duration, now time.Time) time.Duration {
+	record := clusterMap.GetGroup(clustermap.ControllerID)
+	// The upper bound keeps a record from a fast clock from prolonging the transition.
+	remaining := time.UnixMicro(record.GetEraseTransitionEndTime()).Sub(now)
+	if remaining > 0 && remaining < 2*deadline {
+		return max(deadline, time.Duration(record.GetPreviousEraseDeadlineMs())*time.Millisecond)
+	}
+	return deadline
+}
+
+// inspectErasures finds the overdue erasures. It omits the map record of a holder that has returned within
+// the deadline or is clean, which ends without any action.
 func (f findings) inspectErasures(input Input) {
-	isOverdue := func(ageMs int64) bool { return input.EraseDeadline > 0 && toDuration(ageMs) > input.EraseDeadline }
+	overdueAge, unrecordedAgeMs := GetOverdueAge(input.Map, input.EraseDeadline, input.Now), getUnrecordedAgeMs(input)
+	isOverdue := func(ageMs int64) bool { return overdueAge > 0 && toDuration(ageMs) > overdueAge }
 	for _, group := range input.Map.GetPartitions() {
 		leader := input.Observations.GetLeaderReport(group)
 		ageMs := leader.GetUsage().GetOldestPendingErasureAgeMs()
@@ -43,8 +76,11 @@ func (f findings) inspectErasures(input Input) {
 	for _, node := range input.Map.Nodes {
 		report := input.Observations.GetNodeReport(node.Id)
 		ageMs := report.GetPendingErasureAgeMs()
-		if report == nil || report.HasSetAsideLog {
+		if input.OverdueNodes[node.Id] || MayMissRemovals(report, input.LaggingReplicas) {
 			ageMs = max(ageMs, getAgeMs(node.PendingErasureTime, input.Now))
+			if clustermap.OccupiesAddress(node) || node.HasUnerasedDisk {
+				ageMs = max(ageMs, unrecordedAgeMs)
+			}
 		}
 		if isOverdue(ageMs) {
 			f.addNode("disk_erasure_overdue", node, toDuration(ageMs).String())

@@ -45,10 +45,12 @@ var problemKinds = []problemKind{
 	},
 	{
 		"replica_waiting", "Replicas wait before they rejoin their groups",
-		"Restart the other replicas' nodes, or restore access to the object store.",
+		"Restart the other replicas' nodes, restore access to the object store, or run the named command.",
 	},
 	{"buffer_full", "Commits are limited or refused on nodes whose buffer is filling",
 		"Restore the store's throughput, lower the load, add nodes, enlarge the disks or raise the buffer limit."},
+	{"disk_failing", "Nodes cannot store index files or read their disks, and lead only if no other replica can",
+		"Free space and inodes, or replace the disk."},
 	{"store_unreadable", "Nodes cannot read the object store, so reads of uncached messages fail",
 		"Check the store's availability, the credentials and the bucket policy."},
 	{
@@ -71,8 +73,11 @@ var problemKinds = []problemKind{
 	},
 	{
 		"partition_underreplicated", "Groups with fewer than 3 live voters stop at the next failure",
-		"Restart the missing nodes or wait for the repair. Add a node if fewer than 3 are live.",
+		"Restart the missing nodes or wait for the repair. Add a node if fewer than 3 are live. " +
+			"Check a lagging node's disk and network.",
 	},
+	{"zone_shared", "Groups with two voters in one zone stop if that zone fails",
+		"Wait until the controller has moved the replicas. Until then, restart only one node at a time."},
 	{"tokens_differ", "The nodes accept different tokens, so a revoked token may still work, or a new one fail",
 		"Copy the current tokens.json to every node. qcommit credentials list-tokens shows what a node's file has."},
 	{"credentials_invalid", "Nodes cannot load their changed credentials, and keep the previous tokens or certificate",
@@ -90,8 +95,8 @@ var problemKinds = []problemKind{
 	{"bucket_versioned", "The bucket has versioning, so erased messages remain in noncurrent versions. Reported by",
 		"Add a lifecycle rule that expires noncurrent versions, and start the nodes with --allow-versioned-bucket."},
 	{"disk_erasure_overdue", "Disks may still hold removed messages after the erase deadline",
-		"Start each stopped node, and delete its former WAL directories. " +
-			"If its disk is gone, run qcommit decommission --disk-destroyed."},
+		"Start each stopped node, repair a running one's disk and network, and delete its former WAL directories. " +
+			"It then needs a quarter of the deadline. If its disk is gone, run qcommit decommission --disk-destroyed."},
 	{"abandoned_log", "Former logs may hold acknowledged commits that this cluster lacks",
 		"Read them with qcommit extract, commit what is needed again, and delete the directories."},
 	{
@@ -127,6 +132,7 @@ func findProblems(input Input, status *pb.ClusterStatus) findings {
 		found.inspectReplicas(input, group)
 		found.inspectLeader(input, group)
 	}
+	found.inspectZones(input)
 	found.inspectSettingFlags(input)
 	found.inspectErasures(input)
 	found.inspectDamage(status.Partitions)
@@ -150,11 +156,12 @@ func (f findings) reportIsolation(observer *clustermap.Node, status *pb.ClusterS
 	}
 }
 
-// IsUnderreplicated reports whether too few of the group's voters are on nodes that report.
-func IsUnderreplicated(group *clustermap.Group, observations clustermap.Observations) bool {
+// IsUnderreplicated reports whether too few of the group's voters are on nodes that report, and do not lag.
+func IsUnderreplicated(group *clustermap.Group, observations clustermap.Observations, laggingReplicas ReplicaSet) bool {
 	liveCount := 0
 	for _, member := range group.Membership.GetMembers() {
-		if !member.IsLearner && observations.GetNodeReport(member.NodeId) != nil {
+		isLagging := laggingReplicas[Replica{GroupID: group.FirstHash, NodeID: member.NodeId}]
+		if !member.IsLearner && !isLagging && observations.GetNodeReport(member.NodeId) != nil {
 			liveCount++
 		}
 	}
@@ -164,7 +171,7 @@ func IsUnderreplicated(group *clustermap.Group, observations clustermap.Observat
 func (f findings) inspectReplicas(input Input, group *clustermap.Group) {
 	name := clustermap.FormatGroupID(group.FirstHash)
 	isReplica := func(replica *controllerpb.GroupReport) bool { return replica.FirstHash == group.FirstHash }
-	var missingAddresses []string
+	var missingAddresses, details []string
 	for _, member := range group.Membership.GetMembers() {
 		if member.IsLearner {
 			continue
@@ -174,6 +181,9 @@ func (f findings) inspectReplicas(input Input, group *clustermap.Group) {
 			missingAddresses = append(missingAddresses, input.Map.GetMemberAddress(member))
 			continue
 		}
+		if input.LaggingReplicas[Replica{GroupID: group.FirstHash, NodeID: member.NodeId}] {
+			details = append(details, input.Map.GetMemberAddress(member)+" lags")
+		}
 		index := slices.IndexFunc(report.Groups, isReplica)
 		if index >= 0 && report.Groups[index].WaitReason != "" {
 			f.addSubject("replica_waiting", name, "%s on %s (%s)",
@@ -181,21 +191,22 @@ func (f findings) inspectReplicas(input Input, group *clustermap.Group) {
 		}
 		if index >= 0 && report.Groups[index].IsLoading {
 			f.addGroup("partition_underreplicated", name,
-				report.Node.GetAddress()+" votes, but is still fetching its index")
+				report.Node.GetAddress()+" votes, but is still fetching its index or lacks unflushed commits")
 		}
 	}
 	var detail string
 	if len(missingAddresses) > 0 {
 		slices.Sort(missingAddresses)
 		detail = "no report from " + strings.Join(missingAddresses, ", ")
+		details = append(details, detail)
 	}
-	switch leader := input.Observations.GetLeaderReport(group); {
-	case leader == nil && group.FirstHash == clustermap.ControllerID:
+	switch hasLeader := clustermap.HasLeader(group, input.Observations); {
+	case !hasLeader && group.FirstHash == clustermap.ControllerID:
 		f.addGroup("controller_unavailable", name, detail)
-	case leader == nil:
+	case !hasLeader:
 		f.addGroup("partition_unavailable", name, detail)
-	case IsUnderreplicated(group, input.Observations):
-		f.addGroup("partition_underreplicated", name, detail)
+	case IsUnderreplicated(group, input.Observations, input.LaggingReplicas):
+		f.addGroup("partition_underreplicated", name, strings.Join(details, ", "))
 	}
 }
 

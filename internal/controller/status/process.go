@@ -26,6 +26,9 @@ func (f findings) inspectProcesses(input Input) {
 		if process.CredentialsError != "" {
 			f.addNode("credentials_invalid", node, process.CredentialsError)
 		}
+		if process.DiskError != "" {
+			f.addNode("disk_failing", node, process.DiskError)
+		}
 		if process.HasUnexpectedVersioning {
 			f.addNode("bucket_versioned", node, "")
 		}

@@ -29,6 +29,10 @@ type Input struct {
 	Map          *clustermap.Map
 	Observations clustermap.Observations
 	Now          time.Time
+	// LaggingReplicas has the members that have not followed their group for several seconds.
+	LaggingReplicas ReplicaSet
+	// OverdueNodes has the IDs of the nodes whose erasure record became overdue before they caught up.
+	OverdueNodes map[uint64]bool
 	// Settings is nil until the cluster has adopted its first.
 	Settings *pb.ClusterSettings
 	// The settings that decide when a delay is a problem.
@@ -61,6 +65,7 @@ func BuildStatus(input Input) *pb.ClusterStatus {
 	for _, node := range status.Nodes {
 		addUsage(status.Total, &pb.PartitionUsage{OldestPendingErasureAgeMs: node.OldestPendingErasureAgeMs})
 	}
+	addUsage(status.Total, &pb.PartitionUsage{OldestPendingErasureAgeMs: getUnrecordedAgeMs(input)})
 	findProblems(input, status).applyToStatus(status)
 	return status
 }

@@ -14,8 +14,9 @@ import (
 
 // fakeObservations starts as a healthy cluster.
 type fakeObservations struct {
-	nodes   map[uint64]*controllerpb.NodeReport
-	leaders map[uint64]*controllerpb.GroupReport
+	nodes      map[uint64]*controllerpb.NodeReport
+	leaders    map[uint64]*controllerpb.GroupReport
+	clusterMap *clustermap.Map
 }
 
 func (o *fakeObservations) GetNodeReport(id uint64) *controllerpb.NodeReport { return o.nodes[id] }
@@ -41,6 +42,7 @@ func buildTestStatus(nodeCount int, injectFault func(*fakeObservations)) *pb.Clu
 			},
 		}
 	}
+	observed.clusterMap = clusterMap
 	injectFault(observed)
 	return BuildStatus(Input{
 		ClusterID: 1, Map: clusterMap, Observations: observed, FlushInterval: 10 * time.Second,

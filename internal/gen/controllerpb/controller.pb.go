@@ -91,6 +91,61 @@ func (NodeState) EnumDescriptor() ([]byte, []int) {
 	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{0}
 }
 
+// BucketState is the result of comparing the logs of all partitions with the bucket.
+type BucketState int32
+
+const (
+	// The sender does not lead the controller, or predates this field.
+	BucketState_BUCKET_STATE_UNSPECIFIED BucketState = 0
+	// A partition has no leader, or its leader has not compared them yet. No other has found a gap.
+	BucketState_BUCKET_UNCHECKED BucketState = 1
+	BucketState_BUCKET_CURRENT   BucketState = 2
+	BucketState_BUCKET_OUTDATED  BucketState = 3
+)
+
+// Enum value maps for BucketState.
+var (
+	BucketState_name = map[int32]string{
+		0: "BUCKET_STATE_UNSPECIFIED",
+		1: "BUCKET_UNCHECKED",
+		2: "BUCKET_CURRENT",
+		3: "BUCKET_OUTDATED",
+	}
+	BucketState_value = map[string]int32{
+		"BUCKET_STATE_UNSPECIFIED": 0,
+		"BUCKET_UNCHECKED":         1,
+		"BUCKET_CURRENT":           2,
+		"BUCKET_OUTDATED":          3,
+	}
+)
+
+func (x BucketState) Enum() *BucketState {
+	p := new(BucketState)
+	*p = x
+	return p
+}
+
+func (x BucketState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (BucketState) Descriptor() protoreflect.EnumDescriptor {
+	return file_qcommit_internal_controller_proto_enumTypes[1].Descriptor()
+}
+
+func (BucketState) Type() protoreflect.EnumType {
+	return &file_qcommit_internal_controller_proto_enumTypes[1]
+}
+
+func (x BucketState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use BucketState.Descriptor instead.
+func (BucketState) EnumDescriptor() ([]byte, []int) {
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{1}
+}
+
 // AbandonmentStep is a step of recover --from-bucket on one node.
 type AbandonmentStep int32
 
@@ -124,11 +179,11 @@ func (x AbandonmentStep) String() string {
 }
 
 func (AbandonmentStep) Descriptor() protoreflect.EnumDescriptor {
-	return file_qcommit_internal_controller_proto_enumTypes[1].Descriptor()
+	return file_qcommit_internal_controller_proto_enumTypes[2].Descriptor()
 }
 
 func (AbandonmentStep) Type() protoreflect.EnumType {
-	return &file_qcommit_internal_controller_proto_enumTypes[1]
+	return &file_qcommit_internal_controller_proto_enumTypes[2]
 }
 
 func (x AbandonmentStep) Number() protoreflect.EnumNumber {
@@ -137,7 +192,7 @@ func (x AbandonmentStep) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AbandonmentStep.Descriptor instead.
 func (AbandonmentStep) EnumDescriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{1}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{2}
 }
 
 type NodeRecord struct {
@@ -303,8 +358,12 @@ type GroupRecord struct {
 	Settings *qcommitv1.ClusterSettings `protobuf:"bytes,12,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Only in the controller's record: the newest format that merges may write. 0 means 1.
 	BucketFormatVersion uint32 `protobuf:"varint,80,opt,name=bucket_format_version,json=bucketFormatVersion,proto3" json:"bucket_format_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Only in the controller's record: when a shortened erase deadline starts to apply to earlier removals, in Unix
+	// microseconds, and the deadline that applies until then.
+	EraseTransitionEndTime  int64 `protobuf:"varint,140,opt,name=erase_transition_end_time,json=eraseTransitionEndTime,proto3" json:"erase_transition_end_time,omitempty"`
+	PreviousEraseDeadlineMs int64 `protobuf:"varint,141,opt,name=previous_erase_deadline_ms,json=previousEraseDeadlineMs,proto3" json:"previous_erase_deadline_ms,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -417,6 +476,20 @@ func (x *GroupRecord) GetSettings() *qcommitv1.ClusterSettings {
 func (x *GroupRecord) GetBucketFormatVersion() uint32 {
 	if x != nil {
 		return x.BucketFormatVersion
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetEraseTransitionEndTime() int64 {
+	if x != nil {
+		return x.EraseTransitionEndTime
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetPreviousEraseDeadlineMs() int64 {
+	if x != nil {
+		return x.PreviousEraseDeadlineMs
 	}
 	return 0
 }
@@ -707,8 +780,10 @@ type ClusterRecord struct {
 	Addresses []string `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// When another cluster replaced this one, in Unix microseconds. 0 in a claim.
 	ReplacementTime int64 `protobuf:"varint,5,opt,name=replacement_time,json=replacementTime,proto3" json:"replacement_time,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In the request of a recovery: the nodes that it declares lost. In the answer: the node that runs.
+	LostNodeIds   []uint64 `protobuf:"fixed64,6,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -774,6 +849,13 @@ func (x *ClusterRecord) GetReplacementTime() int64 {
 		return x.ReplacementTime
 	}
 	return 0
+}
+
+func (x *ClusterRecord) GetLostNodeIds() []uint64 {
+	if x != nil {
+		return x.LostNodeIds
+	}
+	return nil
 }
 
 // FenceState is a node's durable knowledge about the ownership of its store. It is stored in the WAL.
@@ -935,12 +1017,24 @@ type GroupReport struct {
 	WaitReason string `protobuf:"bytes,9,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
 	// The replica fetches its index, and cannot lead yet.
 	IsLoading bool `protobuf:"varint,80,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
+	// The term of the entry at last_index. 0 from release 0.3.
+	LastTerm uint64 `protobuf:"varint,130,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	// Absent unless the replica knows a committed membership that it has not applied.
+	UnappliedMembership *replicationpb.Membership `protobuf:"bytes,131,opt,name=unapplied_membership,json=unappliedMembership,proto3" json:"unapplied_membership,omitempty"`
+	// A recovery has started a generation that has no published manifest yet.
+	HasUnpublishedGeneration bool `protobuf:"varint,132,opt,name=has_unpublished_generation,json=hasUnpublishedGeneration,proto3" json:"has_unpublished_generation,omitempty"`
+	// 0 from release 0.3.
+	AppliedIndex uint64 `protobuf:"varint,140,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The replica's last comparison with the bucket has found its current manifest, or a later one.
+	IsManifestStored bool `protobuf:"varint,160,opt,name=is_manifest_stored,json=isManifestStored,proto3" json:"is_manifest_stored,omitempty"`
 	// Only a leader reports the fields below. The rates cover sample_seconds, which can be 0.
 	Usage         *qcommitv1.PartitionUsage `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
 	SampleSeconds float64                   `protobuf:"fixed64,11,opt,name=sample_seconds,json=sampleSeconds,proto3" json:"sample_seconds,omitempty"`
 	ReadsPerS     float64                   `protobuf:"fixed64,100,opt,name=reads_per_s,json=readsPerS,proto3" json:"reads_per_s,omitempty"`
 	// The members that could not take over the leadership now.
 	UnreadyNodeIds []uint64 `protobuf:"fixed64,101,rep,packed,name=unready_node_ids,json=unreadyNodeIds,proto3" json:"unready_node_ids,omitempty"`
+	// The members that have not synced the recent entries, are loading or are out of contact.
+	LaggingNodeIds []uint64 `protobuf:"fixed64,141,rep,packed,name=lagging_node_ids,json=laggingNodeIds,proto3" json:"lagging_node_ids,omitempty"`
 	StoreError     string   `protobuf:"bytes,12,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
 	// A split would not divide the load: one session has most of it, or the leader has not flushed yet.
 	IsLoadIndivisible bool `protobuf:"varint,13,opt,name=is_load_indivisible,json=isLoadIndivisible,proto3" json:"is_load_indivisible,omitempty"`
@@ -952,6 +1046,8 @@ type GroupReport struct {
 	Divergence string `protobuf:"bytes,40,opt,name=divergence,proto3" json:"divergence,omitempty"`
 	// What a bucket that is older than the log lacks.
 	BucketGap string `protobuf:"bytes,41,opt,name=bucket_gap,json=bucketGap,proto3" json:"bucket_gap,omitempty"`
+	// The leader has not compared its log with the bucket yet.
+	IsBucketUnchecked bool `protobuf:"varint,47,opt,name=is_bucket_unchecked,json=isBucketUnchecked,proto3" json:"is_bucket_unchecked,omitempty"`
 	// The last version of the manifest that the log records as published.
 	PublishedVersion uint64 `protobuf:"varint,42,opt,name=published_version,json=publishedVersion,proto3" json:"published_version,omitempty"`
 	// Absent unless the partition has damaged objects.
@@ -1064,6 +1160,41 @@ func (x *GroupReport) GetIsLoading() bool {
 	return false
 }
 
+func (x *GroupReport) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *GroupReport) GetUnappliedMembership() *replicationpb.Membership {
+	if x != nil {
+		return x.UnappliedMembership
+	}
+	return nil
+}
+
+func (x *GroupReport) GetHasUnpublishedGeneration() bool {
+	if x != nil {
+		return x.HasUnpublishedGeneration
+	}
+	return false
+}
+
+func (x *GroupReport) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *GroupReport) GetIsManifestStored() bool {
+	if x != nil {
+		return x.IsManifestStored
+	}
+	return false
+}
+
 func (x *GroupReport) GetUsage() *qcommitv1.PartitionUsage {
 	if x != nil {
 		return x.Usage
@@ -1088,6 +1219,13 @@ func (x *GroupReport) GetReadsPerS() float64 {
 func (x *GroupReport) GetUnreadyNodeIds() []uint64 {
 	if x != nil {
 		return x.UnreadyNodeIds
+	}
+	return nil
+}
+
+func (x *GroupReport) GetLaggingNodeIds() []uint64 {
+	if x != nil {
+		return x.LaggingNodeIds
 	}
 	return nil
 }
@@ -1132,6 +1270,13 @@ func (x *GroupReport) GetBucketGap() string {
 		return x.BucketGap
 	}
 	return ""
+}
+
+func (x *GroupReport) GetIsBucketUnchecked() bool {
+	if x != nil {
+		return x.IsBucketUnchecked
+	}
+	return false
 }
 
 func (x *GroupReport) GetPublishedVersion() uint64 {
@@ -1302,6 +1447,9 @@ type NodeReport struct {
 	AbandonedLogs []string `protobuf:"bytes,70,rep,name=abandoned_logs,json=abandonedLogs,proto3" json:"abandoned_logs,omitempty"`
 	// The age of the oldest removal whose bytes may be on this disk or in its partitions' objects. 0 means none.
 	PendingErasureAgeMs int64 `protobuf:"varint,20,opt,name=pending_erasure_age_ms,json=pendingErasureAgeMs,proto3" json:"pending_erasure_age_ms,omitempty"`
+	// The age of the oldest removal that has left the node's replicas, and whose other holders no controller leader
+	// has recorded. 0 means none.
+	UnrecordedRemovalAgeMs int64 `protobuf:"varint,140,opt,name=unrecorded_removal_age_ms,json=unrecordedRemovalAgeMs,proto3" json:"unrecorded_removal_age_ms,omitempty"`
 	// A leaving node sets this once its disk holds no message and no session ID.
 	IsDiskErased bool `protobuf:"varint,21,opt,name=is_disk_erased,json=isDiskErased,proto3" json:"is_disk_erased,omitempty"`
 	// The node erases its disk when it leaves.
@@ -1431,6 +1579,13 @@ func (x *NodeReport) GetPendingErasureAgeMs() int64 {
 	return 0
 }
 
+func (x *NodeReport) GetUnrecordedRemovalAgeMs() int64 {
+	if x != nil {
+		return x.UnrecordedRemovalAgeMs
+	}
+	return 0
+}
+
 func (x *NodeReport) GetIsDiskErased() bool {
 	if x != nil {
 		return x.IsDiskErased
@@ -1543,8 +1698,10 @@ type ProcessReport struct {
 	CommitLatency *qcommitv1.LatencyQuantiles `protobuf:"bytes,5,opt,name=commit_latency,json=commitLatency,proto3" json:"commit_latency,omitempty"`
 	// The mean duration of the last second's commits, with their wait for admission. 0 if there were none.
 	MeanCommitSeconds float64 `protobuf:"fixed64,6,opt,name=mean_commit_seconds,json=meanCommitSeconds,proto3" json:"mean_commit_seconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Empty unless a disk read hangs, or the disk cannot store or read an index file.
+	DiskError     string `protobuf:"bytes,20,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProcessReport) Reset() {
@@ -1619,6 +1776,13 @@ func (x *ProcessReport) GetMeanCommitSeconds() float64 {
 	return 0
 }
 
+func (x *ProcessReport) GetDiskError() string {
+	if x != nil {
+		return x.DiskError
+	}
+	return ""
+}
+
 type LeaderHint struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	FirstHash uint64                 `protobuf:"fixed64,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
@@ -1684,9 +1848,12 @@ type ReportReply struct {
 	// The node must echo this to prove that it occupies its address now.
 	Challenge uint64 `protobuf:"fixed64,5,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	// Where to report instead, if the sender does not lead.
-	RedirectAddress string `protobuf:"bytes,6,opt,name=redirect_address,json=redirectAddress,proto3" json:"redirect_address,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	RedirectAddress string      `protobuf:"bytes,6,opt,name=redirect_address,json=redirectAddress,proto3" json:"redirect_address,omitempty"`
+	BucketState     BucketState `protobuf:"varint,41,opt,name=bucket_state,json=bucketState,proto3,enum=qcommit.internal.BucketState" json:"bucket_state,omitempty"`
+	// The committed map has a pending_erasure_time for every node and partition that may hold unreported removed bytes.
+	HasRecordedErasureHolders bool `protobuf:"varint,140,opt,name=has_recorded_erasure_holders,json=hasRecordedErasureHolders,proto3" json:"has_recorded_erasure_holders,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *ReportReply) Reset() {
@@ -1759,6 +1926,20 @@ func (x *ReportReply) GetRedirectAddress() string {
 		return x.RedirectAddress
 	}
 	return ""
+}
+
+func (x *ReportReply) GetBucketState() BucketState {
+	if x != nil {
+		return x.BucketState
+	}
+	return BucketState_BUCKET_STATE_UNSPECIFIED
+}
+
+func (x *ReportReply) GetHasRecordedErasureHolders() bool {
+	if x != nil {
+		return x.HasRecordedErasureHolders
+	}
+	return false
 }
 
 type ProbeRequest struct {
@@ -1955,7 +2136,11 @@ type LostNodes struct {
 	NodeIds []uint64               `protobuf:"fixed64,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
 	// The highest map epoch on any surviving node.
 	MapEpoch uint64 `protobuf:"varint,2,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
-	// The newest known memberships of the recipient's groups.
+	// The groups of which the recipient becomes the only member.
+	ForcedGroups []*ForcedGroup `protobuf:"bytes,4,rep,name=forced_groups,json=forcedGroups,proto3" json:"forced_groups,omitempty"`
+	// The generation in which those partitions continue.
+	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Only in force_membership: the newest known memberships of the recipient's groups.
 	Groups        []*GroupRecord `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2005,11 +2190,86 @@ func (x *LostNodes) GetMapEpoch() uint64 {
 	return 0
 }
 
+func (x *LostNodes) GetForcedGroups() []*ForcedGroup {
+	if x != nil {
+		return x.ForcedGroups
+	}
+	return nil
+}
+
+func (x *LostNodes) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 func (x *LostNodes) GetGroups() []*GroupRecord {
 	if x != nil {
 		return x.Groups
 	}
 	return nil
+}
+
+// ForcedGroup has the highest term and the highest log or membership index of a group's surviving replicas.
+type ForcedGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstHash     uint64                 `protobuf:"fixed64,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
+	HighestTerm   uint64                 `protobuf:"varint,2,opt,name=highest_term,json=highestTerm,proto3" json:"highest_term,omitempty"`
+	HighestIndex  uint64                 `protobuf:"varint,3,opt,name=highest_index,json=highestIndex,proto3" json:"highest_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForcedGroup) Reset() {
+	*x = ForcedGroup{}
+	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForcedGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForcedGroup) ProtoMessage() {}
+
+func (x *ForcedGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForcedGroup.ProtoReflect.Descriptor instead.
+func (*ForcedGroup) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ForcedGroup) GetFirstHash() uint64 {
+	if x != nil {
+		return x.FirstHash
+	}
+	return 0
+}
+
+func (x *ForcedGroup) GetHighestTerm() uint64 {
+	if x != nil {
+		return x.HighestTerm
+	}
+	return 0
+}
+
+func (x *ForcedGroup) GetHighestIndex() uint64 {
+	if x != nil {
+		return x.HighestIndex
+	}
+	return 0
 }
 
 // IndexPagesRequest asks a node for stored pages of its local copy of an index file.
@@ -2023,7 +2283,7 @@ type IndexPagesRequest struct {
 
 func (x *IndexPagesRequest) Reset() {
 	*x = IndexPagesRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2295,7 @@ func (x *IndexPagesRequest) String() string {
 func (*IndexPagesRequest) ProtoMessage() {}
 
 func (x *IndexPagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2308,7 @@ func (x *IndexPagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPagesRequest.ProtoReflect.Descriptor instead.
 func (*IndexPagesRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{21}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *IndexPagesRequest) GetFile() *formatpb.IndexFile {
@@ -2078,7 +2338,7 @@ type CachedCommitsRequest struct {
 
 func (x *CachedCommitsRequest) Reset() {
 	*x = CachedCommitsRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2350,7 @@ func (x *CachedCommitsRequest) String() string {
 func (*CachedCommitsRequest) ProtoMessage() {}
 
 func (x *CachedCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2363,7 @@ func (x *CachedCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedCommitsRequest.ProtoReflect.Descriptor instead.
 func (*CachedCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{22}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CachedCommitsRequest) GetSessionId() []byte {
@@ -2144,7 +2404,7 @@ type CachedCommits struct {
 
 func (x *CachedCommits) Reset() {
 	*x = CachedCommits{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[23]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2416,7 @@ func (x *CachedCommits) String() string {
 func (*CachedCommits) ProtoMessage() {}
 
 func (x *CachedCommits) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[23]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2429,7 @@ func (x *CachedCommits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedCommits.ProtoReflect.Descriptor instead.
 func (*CachedCommits) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{23}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CachedCommits) GetCommits() []*CachedCommits_Commit {
@@ -2190,7 +2450,7 @@ type ControlError struct {
 
 func (x *ControlError) Reset() {
 	*x = ControlError{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[24]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2462,7 @@ func (x *ControlError) String() string {
 func (*ControlError) ProtoMessage() {}
 
 func (x *ControlError) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[24]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2475,7 @@ func (x *ControlError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlError.ProtoReflect.Descriptor instead.
 func (*ControlError) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{24}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ControlError) GetCode() uint32 {
@@ -2256,6 +2516,7 @@ type ControlMessage struct {
 	//	*ControlMessage_Error
 	//	*ControlMessage_FenceNotice
 	//	*ControlMessage_Probe
+	//	*ControlMessage_ForceGroups
 	//	*ControlMessage_ForceMembership
 	//	*ControlMessage_ReadIndexPages
 	//	*ControlMessage_ReadCachedCommits
@@ -2279,7 +2540,7 @@ type ControlMessage struct {
 
 func (x *ControlMessage) Reset() {
 	*x = ControlMessage{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[25]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2552,7 @@ func (x *ControlMessage) String() string {
 func (*ControlMessage) ProtoMessage() {}
 
 func (x *ControlMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[25]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2565,7 @@ func (x *ControlMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlMessage.ProtoReflect.Descriptor instead.
 func (*ControlMessage) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{25}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ControlMessage) GetProtocolVersion() uint32 {
@@ -2419,6 +2680,15 @@ func (x *ControlMessage) GetProbe() *ProbeRequest {
 	if x != nil {
 		if x, ok := x.Content.(*ControlMessage_Probe); ok {
 			return x.Probe
+		}
+	}
+	return nil
+}
+
+func (x *ControlMessage) GetForceGroups() *LostNodes {
+	if x != nil {
+		if x, ok := x.Content.(*ControlMessage_ForceGroups); ok {
+			return x.ForceGroups
 		}
 	}
 	return nil
@@ -2594,11 +2864,16 @@ type ControlMessage_FenceNotice struct {
 }
 
 type ControlMessage_Probe struct {
-	// Any node answers these: probe with a report, and force_membership without content.
+	// Any node answers these: probe with a report, and force_groups without content.
 	Probe *ProbeRequest `protobuf:"bytes,14,opt,name=probe,proto3,oneof"`
 }
 
+type ControlMessage_ForceGroups struct {
+	ForceGroups *LostNodes `protobuf:"bytes,72,opt,name=force_groups,json=forceGroups,proto3,oneof"`
+}
+
 type ControlMessage_ForceMembership struct {
+	// The force_groups of release 0.3, which compares no logs.
 	ForceMembership *LostNodes `protobuf:"bytes,15,opt,name=force_membership,json=forceMembership,proto3,oneof"`
 }
 
@@ -2681,6 +2956,8 @@ func (*ControlMessage_FenceNotice) isControlMessage_Content() {}
 
 func (*ControlMessage_Probe) isControlMessage_Content() {}
 
+func (*ControlMessage_ForceGroups) isControlMessage_Content() {}
+
 func (*ControlMessage_ForceMembership) isControlMessage_Content() {}
 
 func (*ControlMessage_ReadIndexPages) isControlMessage_Content() {}
@@ -2726,7 +3003,7 @@ type CachedCommits_Commit struct {
 
 func (x *CachedCommits_Commit) Reset() {
 	*x = CachedCommits_Commit{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[26]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +3015,7 @@ func (x *CachedCommits_Commit) String() string {
 func (*CachedCommits_Commit) ProtoMessage() {}
 
 func (x *CachedCommits_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[26]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +3028,7 @@ func (x *CachedCommits_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedCommits_Commit.ProtoReflect.Descriptor instead.
 func (*CachedCommits_Commit) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{23, 0}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *CachedCommits_Commit) GetVersion() uint64 {
@@ -2810,7 +3087,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\vslow_reason\x18\v \x01(\tR\n" +
 	"slowReason\x124\n" +
 	"\x16has_unrecorded_address\x18\f \x01(\bR\x14hasUnrecordedAddress\x12!\n" +
-	"\fis_saturated\x18\r \x01(\bR\visSaturated\"\xf8\x03\n" +
+	"\fis_saturated\x18\r \x01(\bR\visSaturated\"\xf2\x04\n" +
 	"\vGroupRecord\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x18\n" +
@@ -2827,7 +3104,9 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x12is_split_requested\x18\b \x01(\bR\x10isSplitRequested\x120\n" +
 	"\x14pending_erasure_time\x18\x14 \x01(\x03R\x12pendingErasureTime\x127\n" +
 	"\bsettings\x18\f \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\x122\n" +
-	"\x15bucket_format_version\x18P \x01(\rR\x13bucketFormatVersion\"p\n" +
+	"\x15bucket_format_version\x18P \x01(\rR\x13bucketFormatVersion\x12:\n" +
+	"\x19erase_transition_end_time\x18\x8c\x01 \x01(\x03R\x16eraseTransitionEndTime\x12<\n" +
+	"\x1aprevious_erase_deadline_ms\x18\x8d\x01 \x01(\x03R\x17previousEraseDeadlineMs\"p\n" +
 	"\x0eStoredSettings\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x127\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\"j\n" +
@@ -2847,7 +3126,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\fpredecessors\x18\n" +
 	" \x03(\v2\x1f.qcommit.internal.ClusterRecordR\fpredecessors\x12\x1a\n" +
 	"\bwarnings\x18F \x03(\tR\bwarnings\x12\x1b\n" +
-	"\torigin_id\x18G \x01(\x06R\boriginId\"\xbe\x01\n" +
+	"\torigin_id\x18G \x01(\x06R\boriginId\"\xe2\x01\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2856,7 +3135,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x1c\n" +
 	"\taddresses\x18\x04 \x03(\tR\taddresses\x12)\n" +
-	"\x10replacement_time\x18\x05 \x01(\x03R\x0freplacementTime\"\xe8\x01\n" +
+	"\x10replacement_time\x18\x05 \x01(\x03R\x0freplacementTime\x12\"\n" +
+	"\rlost_node_ids\x18\x06 \x03(\x06R\vlostNodeIds\"\xe8\x01\n" +
 	"\n" +
 	"FenceState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
@@ -2868,7 +3148,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
 	"\fsuccessor_id\x18\x03 \x01(\x06R\vsuccessorId\x12%\n" +
-	"\x0estore_location\x18\x04 \x01(\tR\rstoreLocationJ\x04\b\x02\x10\x03\"\xdb\a\n" +
+	"\x0estore_location\x18\x04 \x01(\tR\rstoreLocationJ\x04\b\x02\x10\x03\"\xba\n" +
+	"\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
@@ -2886,12 +3167,18 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\vwait_reason\x18\t \x01(\tR\n" +
 	"waitReason\x12\x1d\n" +
 	"\n" +
-	"is_loading\x18P \x01(\bR\tisLoading\x120\n" +
+	"is_loading\x18P \x01(\bR\tisLoading\x12\x1c\n" +
+	"\tlast_term\x18\x82\x01 \x01(\x04R\blastTerm\x12P\n" +
+	"\x14unapplied_membership\x18\x83\x01 \x01(\v2\x1c.qcommit.internal.MembershipR\x13unappliedMembership\x12=\n" +
+	"\x1ahas_unpublished_generation\x18\x84\x01 \x01(\bR\x18hasUnpublishedGeneration\x12$\n" +
+	"\rapplied_index\x18\x8c\x01 \x01(\x04R\fappliedIndex\x12-\n" +
+	"\x12is_manifest_stored\x18\xa0\x01 \x01(\bR\x10isManifestStored\x120\n" +
 	"\x05usage\x18\n" +
 	" \x01(\v2\x1a.qcommit.v1.PartitionUsageR\x05usage\x12%\n" +
 	"\x0esample_seconds\x18\v \x01(\x01R\rsampleSeconds\x12\x1e\n" +
 	"\vreads_per_s\x18d \x01(\x01R\treadsPerS\x12(\n" +
-	"\x10unready_node_ids\x18e \x03(\x06R\x0eunreadyNodeIds\x12\x1f\n" +
+	"\x10unready_node_ids\x18e \x03(\x06R\x0eunreadyNodeIds\x12)\n" +
+	"\x10lagging_node_ids\x18\x8d\x01 \x03(\x06R\x0elaggingNodeIds\x12\x1f\n" +
 	"\vstore_error\x18\f \x01(\tR\n" +
 	"storeError\x12.\n" +
 	"\x13is_load_indivisible\x18\r \x01(\bR\x11isLoadIndivisible\x120\n" +
@@ -2901,7 +3188,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"divergence\x18( \x01(\tR\n" +
 	"divergence\x12\x1d\n" +
 	"\n" +
-	"bucket_gap\x18) \x01(\tR\tbucketGap\x12+\n" +
+	"bucket_gap\x18) \x01(\tR\tbucketGap\x12.\n" +
+	"\x13is_bucket_unchecked\x18/ \x01(\bR\x11isBucketUnchecked\x12+\n" +
 	"\x11published_version\x18* \x01(\x04R\x10publishedVersion\x120\n" +
 	"\x06damage\x18\x1e \x01(\v2\x18.qcommit.v1.BucketDamageR\x06damage\x12)\n" +
 	"\x10compaction_error\x18\x1f \x01(\tR\x0fcompactionError\x12)\n" +
@@ -2916,7 +3204,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"round_trip\x18\x01 \x01(\v2 .qcommit.internal.LatencySummaryR\troundTrip\x12?\n" +
 	"\n" +
 	"loop_delay\x18\x02 \x01(\v2 .qcommit.internal.LatencySummaryR\tloopDelay\x124\n" +
-	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\x95\b\n" +
+	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\xd1\b\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.qcommit.internal.NodeRecordR\x04node\x125\n" +
@@ -2931,7 +3219,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\fhint_version\x18\a \x01(\x04R\vhintVersion\x12\x1c\n" +
 	"\tchallenge\x18\b \x01(\x06R\tchallenge\x12%\n" +
 	"\x0eabandoned_logs\x18F \x03(\tR\rabandonedLogs\x123\n" +
-	"\x16pending_erasure_age_ms\x18\x14 \x01(\x03R\x13pendingErasureAgeMs\x12$\n" +
+	"\x16pending_erasure_age_ms\x18\x14 \x01(\x03R\x13pendingErasureAgeMs\x12:\n" +
+	"\x19unrecorded_removal_age_ms\x18\x8c\x01 \x01(\x03R\x16unrecordedRemovalAgeMs\x12$\n" +
 	"\x0eis_disk_erased\x18\x15 \x01(\bR\fisDiskErased\x12$\n" +
 	"\x0ecan_erase_disk\x18\x16 \x01(\bR\fcanEraseDisk\x12)\n" +
 	"\x11has_set_aside_log\x18\x17 \x01(\bR\x0ehasSetAsideLog\x12\x1b\n" +
@@ -2945,7 +3234,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x10store_read_error\x18[ \x01(\tR\x0estoreReadError\x129\n" +
 	"\aprocess\x18\\ \x01(\v2\x1f.qcommit.internal.ProcessReportR\aprocess\x12*\n" +
 	"\x04disk\x18n \x01(\v2\x16.qcommit.v1.DiskStatusR\x04disk\x120\n" +
-	"\x14is_store_unconfirmed\x18x \x01(\bR\x12isStoreUnconfirmed\"\xb8\x02\n" +
+	"\x14is_store_unconfirmed\x18x \x01(\bR\x12isStoreUnconfirmed\"\xd7\x02\n" +
 	"\rProcessReport\x12(\n" +
 	"\x10token_set_digest\x18\x01 \x01(\x06R\x0etokenSetDigest\x12\x1f\n" +
 	"\vtoken_count\x18\x02 \x01(\rR\n" +
@@ -2953,12 +3242,14 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x11credentials_error\x18\x03 \x01(\tR\x10credentialsError\x12:\n" +
 	"\x19has_unexpected_versioning\x18\x04 \x01(\bR\x17hasUnexpectedVersioning\x12C\n" +
 	"\x0ecommit_latency\x18\x05 \x01(\v2\x1c.qcommit.v1.LatencyQuantilesR\rcommitLatency\x12.\n" +
-	"\x13mean_commit_seconds\x18\x06 \x01(\x01R\x11meanCommitSeconds\"D\n" +
+	"\x13mean_commit_seconds\x18\x06 \x01(\x01R\x11meanCommitSeconds\x12\x1d\n" +
+	"\n" +
+	"disk_error\x18\x14 \x01(\tR\tdiskError\"D\n" +
 	"\n" +
 	"LeaderHint\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\"\x81\x02\n" +
+	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\"\x85\x03\n" +
 	"\vReportReply\x123\n" +
 	"\x06update\x18\x01 \x01(\v2\x1b.qcommit.internal.MapUpdateR\x06update\x122\n" +
 	"\x05hints\x18\x02 \x03(\v2\x1c.qcommit.internal.LeaderHintR\x05hints\x12\x1d\n" +
@@ -2966,7 +3257,9 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"hint_epoch\x18\x03 \x01(\x04R\thintEpoch\x12!\n" +
 	"\fhint_version\x18\x04 \x01(\x04R\vhintVersion\x12\x1c\n" +
 	"\tchallenge\x18\x05 \x01(\x06R\tchallenge\x12)\n" +
-	"\x10redirect_address\x18\x06 \x01(\tR\x0fredirectAddress\"S\n" +
+	"\x10redirect_address\x18\x06 \x01(\tR\x0fredirectAddress\x12@\n" +
+	"\fbucket_state\x18) \x01(\x0e2\x1d.qcommit.internal.BucketStateR\vbucketState\x12@\n" +
+	"\x1chas_recorded_erasure_holders\x18\x8c\x01 \x01(\bR\x19hasRecordedErasureHolders\"S\n" +
 	"\fProbeRequest\x12\x1b\n" +
 	"\tstore_key\x18\x01 \x01(\tR\bstoreKey\x12&\n" +
 	"\x0fjoining_node_id\x18\x02 \x01(\x06R\rjoiningNodeId\"n\n" +
@@ -2978,11 +3271,20 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
 	"Invitation\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"z\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\xde\x01\n" +
 	"\tLostNodes\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\x12\x1b\n" +
-	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x125\n" +
-	"\x06groups\x18\x03 \x03(\v2\x1d.qcommit.internal.GroupRecordR\x06groups\"\\\n" +
+	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12B\n" +
+	"\rforced_groups\x18\x04 \x03(\v2\x1d.qcommit.internal.ForcedGroupR\fforcedGroups\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x04R\n" +
+	"generation\x125\n" +
+	"\x06groups\x18\x03 \x03(\v2\x1d.qcommit.internal.GroupRecordR\x06groups\"t\n" +
+	"\vForcedGroup\x12\x1d\n" +
+	"\n" +
+	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12!\n" +
+	"\fhighest_term\x18\x02 \x01(\x04R\vhighestTerm\x12#\n" +
+	"\rhighest_index\x18\x03 \x01(\x04R\fhighestIndex\"\\\n" +
 	"\x11IndexPagesRequest\x12/\n" +
 	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\x9a\x01\n" +
@@ -3005,7 +3307,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\apayload\x18\x05 \x01(\fR\apayload\"<\n" +
 	"\fControlError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xad\x0e\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xef\x0e\n" +
 	"\x0eControlMessage\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -3028,7 +3330,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"invitation\x126\n" +
 	"\x05error\x18\r \x01(\v2\x1e.qcommit.internal.ControlErrorH\x00R\x05error\x12B\n" +
 	"\ffence_notice\x18< \x01(\v2\x1d.qcommit.internal.FenceNoticeH\x00R\vfenceNotice\x126\n" +
-	"\x05probe\x18\x0e \x01(\v2\x1e.qcommit.internal.ProbeRequestH\x00R\x05probe\x12H\n" +
+	"\x05probe\x18\x0e \x01(\v2\x1e.qcommit.internal.ProbeRequestH\x00R\x05probe\x12@\n" +
+	"\fforce_groups\x18H \x01(\v2\x1b.qcommit.internal.LostNodesH\x00R\vforceGroups\x12H\n" +
 	"\x10force_membership\x18\x0f \x01(\v2\x1b.qcommit.internal.LostNodesH\x00R\x0fforceMembership\x12O\n" +
 	"\x10read_index_pages\x182 \x01(\v2#.qcommit.internal.IndexPagesRequestH\x00R\x0ereadIndexPages\x12X\n" +
 	"\x13read_cached_commits\x184 \x01(\v2&.qcommit.internal.CachedCommitsRequestH\x00R\x11readCachedCommits\x12H\n" +
@@ -3058,7 +3361,12 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\bREPLACED\x10\x03\x12\b\n" +
 	"\x04LOST\x10\x06\x12\x12\n" +
 	"\x0eDECOMMISSIONED\x10\x04\x12\v\n" +
-	"\aREMOVED\x10\x05*6\n" +
+	"\aREMOVED\x10\x05*j\n" +
+	"\vBucketState\x12\x1c\n" +
+	"\x18BUCKET_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10BUCKET_UNCHECKED\x10\x01\x12\x12\n" +
+	"\x0eBUCKET_CURRENT\x10\x02\x12\x13\n" +
+	"\x0fBUCKET_OUTDATED\x10\x03*6\n" +
 	"\x0fAbandonmentStep\x12\x12\n" +
 	"\x0eSUSPEND_WRITES\x10\x00\x12\x0f\n" +
 	"\vABANDON_LOG\x10\x01B6Z4github.com/qcommit/qcommit/internal/gen/controllerpbb\x06proto3"
@@ -3075,111 +3383,117 @@ func file_qcommit_internal_controller_proto_rawDescGZIP() []byte {
 	return file_qcommit_internal_controller_proto_rawDescData
 }
 
-var file_qcommit_internal_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_qcommit_internal_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_qcommit_internal_controller_proto_goTypes = []any{
 	(NodeState)(0),                          // 0: qcommit.internal.NodeState
-	(AbandonmentStep)(0),                    // 1: qcommit.internal.AbandonmentStep
-	(*NodeRecord)(nil),                      // 2: qcommit.internal.NodeRecord
-	(*GroupRecord)(nil),                     // 3: qcommit.internal.GroupRecord
-	(*StoredSettings)(nil),                  // 4: qcommit.internal.StoredSettings
-	(*SettingFlags)(nil),                    // 5: qcommit.internal.SettingFlags
-	(*MapUpdate)(nil),                       // 6: qcommit.internal.MapUpdate
-	(*BootstrapPlan)(nil),                   // 7: qcommit.internal.BootstrapPlan
-	(*ClusterRecord)(nil),                   // 8: qcommit.internal.ClusterRecord
-	(*FenceState)(nil),                      // 9: qcommit.internal.FenceState
-	(*FenceNotice)(nil),                     // 10: qcommit.internal.FenceNotice
-	(*GroupReport)(nil),                     // 11: qcommit.internal.GroupReport
-	(*LatencySummary)(nil),                  // 12: qcommit.internal.LatencySummary
-	(*NodeLatency)(nil),                     // 13: qcommit.internal.NodeLatency
-	(*NodeReport)(nil),                      // 14: qcommit.internal.NodeReport
-	(*ProcessReport)(nil),                   // 15: qcommit.internal.ProcessReport
-	(*LeaderHint)(nil),                      // 16: qcommit.internal.LeaderHint
-	(*ReportReply)(nil),                     // 17: qcommit.internal.ReportReply
-	(*ProbeRequest)(nil),                    // 18: qcommit.internal.ProbeRequest
-	(*JoinPermit)(nil),                      // 19: qcommit.internal.JoinPermit
-	(*GetSettingsRequest)(nil),              // 20: qcommit.internal.GetSettingsRequest
-	(*Invitation)(nil),                      // 21: qcommit.internal.Invitation
-	(*LostNodes)(nil),                       // 22: qcommit.internal.LostNodes
-	(*IndexPagesRequest)(nil),               // 23: qcommit.internal.IndexPagesRequest
-	(*CachedCommitsRequest)(nil),            // 24: qcommit.internal.CachedCommitsRequest
-	(*CachedCommits)(nil),                   // 25: qcommit.internal.CachedCommits
-	(*ControlError)(nil),                    // 26: qcommit.internal.ControlError
-	(*ControlMessage)(nil),                  // 27: qcommit.internal.ControlMessage
-	(*CachedCommits_Commit)(nil),            // 28: qcommit.internal.CachedCommits.Commit
-	(*replicationpb.Membership)(nil),        // 29: qcommit.internal.Membership
-	(*qcommitv1.ClusterSettings)(nil),       // 30: qcommit.v1.ClusterSettings
-	(*qcommitv1.PartitionUsage)(nil),        // 31: qcommit.v1.PartitionUsage
-	(*formatpb.PartitionRange)(nil),         // 32: qcommit.internal.PartitionRange
-	(*qcommitv1.BucketDamage)(nil),          // 33: qcommit.v1.BucketDamage
-	(*qcommitv1.DiskStatus)(nil),            // 34: qcommit.v1.DiskStatus
-	(*qcommitv1.LatencyQuantiles)(nil),      // 35: qcommit.v1.LatencyQuantiles
-	(*formatpb.IndexFile)(nil),              // 36: qcommit.internal.IndexFile
-	(*qcommitv1.GetStatusRequest)(nil),      // 37: qcommit.v1.GetStatusRequest
-	(*qcommitv1.DecommissionRequest)(nil),   // 38: qcommit.v1.DecommissionRequest
-	(*qcommitv1.ClusterStatus)(nil),         // 39: qcommit.v1.ClusterStatus
-	(*qcommitv1.DecommissionResponse)(nil),  // 40: qcommit.v1.DecommissionResponse
-	(*qcommitv1.ChangeSettingsRequest)(nil), // 41: qcommit.v1.ChangeSettingsRequest
+	(BucketState)(0),                        // 1: qcommit.internal.BucketState
+	(AbandonmentStep)(0),                    // 2: qcommit.internal.AbandonmentStep
+	(*NodeRecord)(nil),                      // 3: qcommit.internal.NodeRecord
+	(*GroupRecord)(nil),                     // 4: qcommit.internal.GroupRecord
+	(*StoredSettings)(nil),                  // 5: qcommit.internal.StoredSettings
+	(*SettingFlags)(nil),                    // 6: qcommit.internal.SettingFlags
+	(*MapUpdate)(nil),                       // 7: qcommit.internal.MapUpdate
+	(*BootstrapPlan)(nil),                   // 8: qcommit.internal.BootstrapPlan
+	(*ClusterRecord)(nil),                   // 9: qcommit.internal.ClusterRecord
+	(*FenceState)(nil),                      // 10: qcommit.internal.FenceState
+	(*FenceNotice)(nil),                     // 11: qcommit.internal.FenceNotice
+	(*GroupReport)(nil),                     // 12: qcommit.internal.GroupReport
+	(*LatencySummary)(nil),                  // 13: qcommit.internal.LatencySummary
+	(*NodeLatency)(nil),                     // 14: qcommit.internal.NodeLatency
+	(*NodeReport)(nil),                      // 15: qcommit.internal.NodeReport
+	(*ProcessReport)(nil),                   // 16: qcommit.internal.ProcessReport
+	(*LeaderHint)(nil),                      // 17: qcommit.internal.LeaderHint
+	(*ReportReply)(nil),                     // 18: qcommit.internal.ReportReply
+	(*ProbeRequest)(nil),                    // 19: qcommit.internal.ProbeRequest
+	(*JoinPermit)(nil),                      // 20: qcommit.internal.JoinPermit
+	(*GetSettingsRequest)(nil),              // 21: qcommit.internal.GetSettingsRequest
+	(*Invitation)(nil),                      // 22: qcommit.internal.Invitation
+	(*LostNodes)(nil),                       // 23: qcommit.internal.LostNodes
+	(*ForcedGroup)(nil),                     // 24: qcommit.internal.ForcedGroup
+	(*IndexPagesRequest)(nil),               // 25: qcommit.internal.IndexPagesRequest
+	(*CachedCommitsRequest)(nil),            // 26: qcommit.internal.CachedCommitsRequest
+	(*CachedCommits)(nil),                   // 27: qcommit.internal.CachedCommits
+	(*ControlError)(nil),                    // 28: qcommit.internal.ControlError
+	(*ControlMessage)(nil),                  // 29: qcommit.internal.ControlMessage
+	(*CachedCommits_Commit)(nil),            // 30: qcommit.internal.CachedCommits.Commit
+	(*replicationpb.Membership)(nil),        // 31: qcommit.internal.Membership
+	(*qcommitv1.ClusterSettings)(nil),       // 32: qcommit.v1.ClusterSettings
+	(*qcommitv1.PartitionUsage)(nil),        // 33: qcommit.v1.PartitionUsage
+	(*formatpb.PartitionRange)(nil),         // 34: qcommit.internal.PartitionRange
+	(*qcommitv1.BucketDamage)(nil),          // 35: qcommit.v1.BucketDamage
+	(*qcommitv1.DiskStatus)(nil),            // 36: qcommit.v1.DiskStatus
+	(*qcommitv1.LatencyQuantiles)(nil),      // 37: qcommit.v1.LatencyQuantiles
+	(*formatpb.IndexFile)(nil),              // 38: qcommit.internal.IndexFile
+	(*qcommitv1.GetStatusRequest)(nil),      // 39: qcommit.v1.GetStatusRequest
+	(*qcommitv1.DecommissionRequest)(nil),   // 40: qcommit.v1.DecommissionRequest
+	(*qcommitv1.ClusterStatus)(nil),         // 41: qcommit.v1.ClusterStatus
+	(*qcommitv1.DecommissionResponse)(nil),  // 42: qcommit.v1.DecommissionResponse
+	(*qcommitv1.ChangeSettingsRequest)(nil), // 43: qcommit.v1.ChangeSettingsRequest
 }
 var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	0,  // 0: qcommit.internal.NodeRecord.state:type_name -> qcommit.internal.NodeState
-	29, // 1: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
-	30, // 2: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
-	30, // 3: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
-	30, // 4: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
-	2,  // 5: qcommit.internal.MapUpdate.nodes:type_name -> qcommit.internal.NodeRecord
-	3,  // 6: qcommit.internal.MapUpdate.groups:type_name -> qcommit.internal.GroupRecord
-	6,  // 7: qcommit.internal.BootstrapPlan.map:type_name -> qcommit.internal.MapUpdate
-	8,  // 8: qcommit.internal.BootstrapPlan.predecessors:type_name -> qcommit.internal.ClusterRecord
-	8,  // 9: qcommit.internal.FenceState.predecessors:type_name -> qcommit.internal.ClusterRecord
-	29, // 10: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
-	31, // 11: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
-	32, // 12: qcommit.internal.GroupReport.oldest_ancestor:type_name -> qcommit.internal.PartitionRange
-	33, // 13: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
-	12, // 14: qcommit.internal.NodeLatency.round_trip:type_name -> qcommit.internal.LatencySummary
-	12, // 15: qcommit.internal.NodeLatency.loop_delay:type_name -> qcommit.internal.LatencySummary
-	12, // 16: qcommit.internal.NodeLatency.sync:type_name -> qcommit.internal.LatencySummary
-	2,  // 17: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
-	11, // 18: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
-	5,  // 19: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
-	30, // 20: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
-	13, // 21: qcommit.internal.NodeReport.latency:type_name -> qcommit.internal.NodeLatency
-	15, // 22: qcommit.internal.NodeReport.process:type_name -> qcommit.internal.ProcessReport
-	34, // 23: qcommit.internal.NodeReport.disk:type_name -> qcommit.v1.DiskStatus
-	35, // 24: qcommit.internal.ProcessReport.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
-	6,  // 25: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
-	16, // 26: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
-	8,  // 27: qcommit.internal.JoinPermit.predecessors:type_name -> qcommit.internal.ClusterRecord
-	3,  // 28: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
-	36, // 29: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
-	28, // 30: qcommit.internal.CachedCommits.commits:type_name -> qcommit.internal.CachedCommits.Commit
-	19, // 31: qcommit.internal.ControlMessage.join_permit:type_name -> qcommit.internal.JoinPermit
-	14, // 32: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
-	17, // 33: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
-	21, // 34: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
-	26, // 35: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
-	10, // 36: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
-	18, // 37: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
-	22, // 38: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
-	23, // 39: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
-	24, // 40: qcommit.internal.ControlMessage.read_cached_commits:type_name -> qcommit.internal.CachedCommitsRequest
-	25, // 41: qcommit.internal.ControlMessage.cached_commits:type_name -> qcommit.internal.CachedCommits
-	3,  // 42: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
-	1,  // 43: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
-	37, // 44: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
-	38, // 45: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
-	3,  // 46: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
-	22, // 47: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
-	39, // 48: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
-	40, // 49: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
-	20, // 50: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
-	41, // 51: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
-	30, // 52: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	31, // 1: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
+	32, // 2: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
+	32, // 3: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
+	32, // 4: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
+	3,  // 5: qcommit.internal.MapUpdate.nodes:type_name -> qcommit.internal.NodeRecord
+	4,  // 6: qcommit.internal.MapUpdate.groups:type_name -> qcommit.internal.GroupRecord
+	7,  // 7: qcommit.internal.BootstrapPlan.map:type_name -> qcommit.internal.MapUpdate
+	9,  // 8: qcommit.internal.BootstrapPlan.predecessors:type_name -> qcommit.internal.ClusterRecord
+	9,  // 9: qcommit.internal.FenceState.predecessors:type_name -> qcommit.internal.ClusterRecord
+	31, // 10: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
+	31, // 11: qcommit.internal.GroupReport.unapplied_membership:type_name -> qcommit.internal.Membership
+	33, // 12: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
+	34, // 13: qcommit.internal.GroupReport.oldest_ancestor:type_name -> qcommit.internal.PartitionRange
+	35, // 14: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
+	13, // 15: qcommit.internal.NodeLatency.round_trip:type_name -> qcommit.internal.LatencySummary
+	13, // 16: qcommit.internal.NodeLatency.loop_delay:type_name -> qcommit.internal.LatencySummary
+	13, // 17: qcommit.internal.NodeLatency.sync:type_name -> qcommit.internal.LatencySummary
+	3,  // 18: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
+	12, // 19: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
+	6,  // 20: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
+	32, // 21: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
+	14, // 22: qcommit.internal.NodeReport.latency:type_name -> qcommit.internal.NodeLatency
+	16, // 23: qcommit.internal.NodeReport.process:type_name -> qcommit.internal.ProcessReport
+	36, // 24: qcommit.internal.NodeReport.disk:type_name -> qcommit.v1.DiskStatus
+	37, // 25: qcommit.internal.ProcessReport.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
+	7,  // 26: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
+	17, // 27: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
+	1,  // 28: qcommit.internal.ReportReply.bucket_state:type_name -> qcommit.internal.BucketState
+	9,  // 29: qcommit.internal.JoinPermit.predecessors:type_name -> qcommit.internal.ClusterRecord
+	24, // 30: qcommit.internal.LostNodes.forced_groups:type_name -> qcommit.internal.ForcedGroup
+	4,  // 31: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
+	38, // 32: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
+	30, // 33: qcommit.internal.CachedCommits.commits:type_name -> qcommit.internal.CachedCommits.Commit
+	20, // 34: qcommit.internal.ControlMessage.join_permit:type_name -> qcommit.internal.JoinPermit
+	15, // 35: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
+	18, // 36: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
+	22, // 37: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
+	28, // 38: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
+	11, // 39: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
+	19, // 40: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
+	23, // 41: qcommit.internal.ControlMessage.force_groups:type_name -> qcommit.internal.LostNodes
+	23, // 42: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
+	25, // 43: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
+	26, // 44: qcommit.internal.ControlMessage.read_cached_commits:type_name -> qcommit.internal.CachedCommitsRequest
+	27, // 45: qcommit.internal.ControlMessage.cached_commits:type_name -> qcommit.internal.CachedCommits
+	4,  // 46: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
+	2,  // 47: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
+	39, // 48: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
+	40, // 49: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
+	4,  // 50: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
+	23, // 51: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
+	41, // 52: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
+	42, // 53: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
+	21, // 54: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
+	43, // 55: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
+	32, // 56: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_controller_proto_init() }
@@ -3187,13 +3501,14 @@ func file_qcommit_internal_controller_proto_init() {
 	if File_qcommit_internal_controller_proto != nil {
 		return
 	}
-	file_qcommit_internal_controller_proto_msgTypes[25].OneofWrappers = []any{
+	file_qcommit_internal_controller_proto_msgTypes[26].OneofWrappers = []any{
 		(*ControlMessage_Report)(nil),
 		(*ControlMessage_ReportReply)(nil),
 		(*ControlMessage_Invitation)(nil),
 		(*ControlMessage_Error)(nil),
 		(*ControlMessage_FenceNotice)(nil),
 		(*ControlMessage_Probe)(nil),
+		(*ControlMessage_ForceGroups)(nil),
 		(*ControlMessage_ForceMembership)(nil),
 		(*ControlMessage_ReadIndexPages)(nil),
 		(*ControlMessage_ReadCachedCommits)(nil),
@@ -3216,8 +3531,8 @@ func file_qcommit_internal_controller_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_controller_proto_rawDesc), len(file_qcommit_internal_controller_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   27,
+			NumEnums:      3,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

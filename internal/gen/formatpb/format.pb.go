@@ -72,7 +72,7 @@ func (x QuarantinedObject_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use QuarantinedObject_State.Descriptor instead.
 func (QuarantinedObject_State) EnumDescriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{7, 0}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Manifest describes everything that one partition has flushed. It is immutable once built.
@@ -98,6 +98,8 @@ type Manifest struct {
 	DedupSections []*DedupSection `protobuf:"bytes,10,rep,name=dedup_sections,json=dedupSections,proto3" json:"dedup_sections,omitempty"`
 	// Keys that nothing can reference again, ordered by log_index.
 	DeleteList []*DeleteBatch `protobuf:"bytes,11,rep,name=delete_list,json=deleteList,proto3" json:"delete_list,omitempty"`
+	// The replacements of the delete lists that a split or a restore has discarded, until the partition has confirmed them.
+	InheritedReplacements []*Replacements `protobuf:"bytes,30,rep,name=inherited_replacements,json=inheritedReplacements,proto3" json:"inherited_replacements,omitempty"`
 	// Edits of jobs before this position are rejected, so their objects are provably orphans.
 	Fence *KeyPosition `protobuf:"bytes,12,opt,name=fence,proto3" json:"fence,omitempty"`
 	// The version at which the last restore or recovery started the partition's history, or 0. Later commits
@@ -108,7 +110,12 @@ type Manifest struct {
 	UncertainVersions []uint64 `protobuf:"varint,71,rep,packed,name=uncertain_versions,json=uncertainVersions,proto3" json:"uncertain_versions,omitempty"`
 	// The deduplication window, in microseconds, with which sections last expired, or 0. A longer window does not
 	// restore their records.
-	ExpiryWindow  int64 `protobuf:"varint,72,opt,name=expiry_window,json=expiryWindow,proto3" json:"expiry_window,omitempty"`
+	ExpiryWindow int64      `protobuf:"varint,72,opt,name=expiry_window,json=expiryWindow,proto3" json:"expiry_window,omitempty"`
+	DedupLoss    *DedupLoss `protobuf:"bytes,31,opt,name=dedup_loss,json=dedupLoss,proto3" json:"dedup_loss,omitempty"`
+	// No commit ID with a time in these gaps has expired.
+	DedupWatermarkGaps []*TimeGap `protobuf:"bytes,80,rep,name=dedup_watermark_gaps,json=dedupWatermarkGaps,proto3" json:"dedup_watermark_gaps,omitempty"`
+	// Sorted by ascending time and descending age.
+	ClockSamples  []*ClockSample `protobuf:"bytes,81,rep,name=clock_samples,json=clockSamples,proto3" json:"clock_samples,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +227,13 @@ func (x *Manifest) GetDeleteList() []*DeleteBatch {
 	return nil
 }
 
+func (x *Manifest) GetInheritedReplacements() []*Replacements {
+	if x != nil {
+		return x.InheritedReplacements
+	}
+	return nil
+}
+
 func (x *Manifest) GetFence() *KeyPosition {
 	if x != nil {
 		return x.Fence
@@ -248,6 +262,189 @@ func (x *Manifest) GetExpiryWindow() int64 {
 	return 0
 }
 
+func (x *Manifest) GetDedupLoss() *DedupLoss {
+	if x != nil {
+		return x.DedupLoss
+	}
+	return nil
+}
+
+func (x *Manifest) GetDedupWatermarkGaps() []*TimeGap {
+	if x != nil {
+		return x.DedupWatermarkGaps
+	}
+	return nil
+}
+
+func (x *Manifest) GetClockSamples() []*ClockSample {
+	if x != nil {
+		return x.ClockSamples
+	}
+	return nil
+}
+
+// TimeGap is a range of Unix microseconds. Both bounds are exclusive.
+type TimeGap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeGap) Reset() {
+	*x = TimeGap{}
+	mi := &file_qcommit_internal_format_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeGap) ProtoMessage() {}
+
+func (x *TimeGap) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_format_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeGap.ProtoReflect.Descriptor instead.
+func (*TimeGap) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TimeGap) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *TimeGap) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+// ClockSample continues the wall clock of a flush in monotonic time. Both fields are in microseconds.
+type ClockSample struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lowest commit time of the flush, plus age.
+	Time int64 `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	// A lower bound of the monotonic time since the flush.
+	Age           int64 `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockSample) Reset() {
+	*x = ClockSample{}
+	mi := &file_qcommit_internal_format_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockSample) ProtoMessage() {}
+
+func (x *ClockSample) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_format_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
+func (*ClockSample) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClockSample) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *ClockSample) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+// DedupLoss describes the last restore that has lost deduplication records with callers' own commit IDs.
+type DedupLoss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In Unix microseconds.
+	RestoreTime    int64  `protobuf:"varint,1,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
+	HistoryVersion uint64 `protobuf:"varint,2,opt,name=history_version,json=historyVersion,proto3" json:"history_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DedupLoss) Reset() {
+	*x = DedupLoss{}
+	mi := &file_qcommit_internal_format_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DedupLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DedupLoss) ProtoMessage() {}
+
+func (x *DedupLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_format_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DedupLoss.ProtoReflect.Descriptor instead.
+func (*DedupLoss) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DedupLoss) GetRestoreTime() int64 {
+	if x != nil {
+		return x.RestoreTime
+	}
+	return 0
+}
+
+func (x *DedupLoss) GetHistoryVersion() uint64 {
+	if x != nil {
+		return x.HistoryVersion
+	}
+	return 0
+}
+
 // KeyPosition orders the objects that one partition writes in one generation.
 type KeyPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -259,7 +456,7 @@ type KeyPosition struct {
 
 func (x *KeyPosition) Reset() {
 	*x = KeyPosition{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[1]
+	mi := &file_qcommit_internal_format_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +468,7 @@ func (x *KeyPosition) String() string {
 func (*KeyPosition) ProtoMessage() {}
 
 func (x *KeyPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[1]
+	mi := &file_qcommit_internal_format_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +481,7 @@ func (x *KeyPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPosition.ProtoReflect.Descriptor instead.
 func (*KeyPosition) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{1}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeyPosition) GetTerm() uint64 {
@@ -312,7 +509,7 @@ type PartitionRange struct {
 
 func (x *PartitionRange) Reset() {
 	*x = PartitionRange{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[2]
+	mi := &file_qcommit_internal_format_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +521,7 @@ func (x *PartitionRange) String() string {
 func (*PartitionRange) ProtoMessage() {}
 
 func (x *PartitionRange) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[2]
+	mi := &file_qcommit_internal_format_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +534,7 @@ func (x *PartitionRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRange.ProtoReflect.Descriptor instead.
 func (*PartitionRange) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{2}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PartitionRange) GetFirstHash() uint64 {
@@ -371,7 +568,7 @@ type IndexFile struct {
 
 func (x *IndexFile) Reset() {
 	*x = IndexFile{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[3]
+	mi := &file_qcommit_internal_format_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +580,7 @@ func (x *IndexFile) String() string {
 func (*IndexFile) ProtoMessage() {}
 
 func (x *IndexFile) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[3]
+	mi := &file_qcommit_internal_format_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +593,7 @@ func (x *IndexFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexFile.ProtoReflect.Descriptor instead.
 func (*IndexFile) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{3}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *IndexFile) GetFirstHash() uint64 {
@@ -457,7 +654,7 @@ type IndexTable struct {
 
 func (x *IndexTable) Reset() {
 	*x = IndexTable{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[4]
+	mi := &file_qcommit_internal_format_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +666,7 @@ func (x *IndexTable) String() string {
 func (*IndexTable) ProtoMessage() {}
 
 func (x *IndexTable) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[4]
+	mi := &file_qcommit_internal_format_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +679,7 @@ func (x *IndexTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexTable.ProtoReflect.Descriptor instead.
 func (*IndexTable) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{4}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IndexTable) GetRootOffset() int64 {
@@ -574,7 +771,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[5]
+	mi := &file_qcommit_internal_format_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +783,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[5]
+	mi := &file_qcommit_internal_format_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +796,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{5}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Run) GetFile() *IndexFile {
@@ -751,11 +948,13 @@ func (x *Run) GetLastVersion() uint64 {
 
 // DedupSection holds the deduplication records of one flush.
 type DedupSection struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	File               *IndexFile             `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	Records            *IndexTable            `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
-	MaxCommitIdTime    int64                  `protobuf:"varint,3,opt,name=max_commit_id_time,json=maxCommitIdTime,proto3" json:"max_commit_id_time,omitempty"`
-	HasOpaqueCommitIds bool                   `protobuf:"varint,4,opt,name=has_opaque_commit_ids,json=hasOpaqueCommitIds,proto3" json:"has_opaque_commit_ids,omitempty"`
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	File            *IndexFile             `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Records         *IndexTable            `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
+	MaxCommitIdTime int64                  `protobuf:"varint,3,opt,name=max_commit_id_time,json=maxCommitIdTime,proto3" json:"max_commit_id_time,omitempty"`
+	// No record has a commit ID with a time in these gaps.
+	CommitIdTimeGaps   []*TimeGap `protobuf:"bytes,80,rep,name=commit_id_time_gaps,json=commitIdTimeGaps,proto3" json:"commit_id_time_gaps,omitempty"`
+	HasOpaqueCommitIds bool       `protobuf:"varint,4,opt,name=has_opaque_commit_ids,json=hasOpaqueCommitIds,proto3" json:"has_opaque_commit_ids,omitempty"`
 	// The file has no session table, and so no session ID.
 	HasOwnFile bool `protobuf:"varint,20,opt,name=has_own_file,json=hasOwnFile,proto3" json:"has_own_file,omitempty"`
 	// The oldest removal of a session ID or of metadata that may remain in the file of this or an older section.
@@ -767,7 +966,7 @@ type DedupSection struct {
 
 func (x *DedupSection) Reset() {
 	*x = DedupSection{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[6]
+	mi := &file_qcommit_internal_format_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +978,7 @@ func (x *DedupSection) String() string {
 func (*DedupSection) ProtoMessage() {}
 
 func (x *DedupSection) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[6]
+	mi := &file_qcommit_internal_format_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +991,7 @@ func (x *DedupSection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupSection.ProtoReflect.Descriptor instead.
 func (*DedupSection) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{6}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DedupSection) GetFile() *IndexFile {
@@ -814,6 +1013,13 @@ func (x *DedupSection) GetMaxCommitIdTime() int64 {
 		return x.MaxCommitIdTime
 	}
 	return 0
+}
+
+func (x *DedupSection) GetCommitIdTimeGaps() []*TimeGap {
+	if x != nil {
+		return x.CommitIdTimeGaps
+	}
+	return nil
 }
 
 func (x *DedupSection) GetHasOpaqueCommitIds() bool {
@@ -855,7 +1061,7 @@ type QuarantinedObject struct {
 
 func (x *QuarantinedObject) Reset() {
 	*x = QuarantinedObject{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[7]
+	mi := &file_qcommit_internal_format_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +1073,7 @@ func (x *QuarantinedObject) String() string {
 func (*QuarantinedObject) ProtoMessage() {}
 
 func (x *QuarantinedObject) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[7]
+	mi := &file_qcommit_internal_format_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1086,7 @@ func (x *QuarantinedObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantinedObject.ProtoReflect.Descriptor instead.
 func (*QuarantinedObject) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{7}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QuarantinedObject) GetKey() string {
@@ -935,7 +1141,7 @@ type DeleteBatch struct {
 
 func (x *DeleteBatch) Reset() {
 	*x = DeleteBatch{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[8]
+	mi := &file_qcommit_internal_format_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1153,7 @@ func (x *DeleteBatch) String() string {
 func (*DeleteBatch) ProtoMessage() {}
 
 func (x *DeleteBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[8]
+	mi := &file_qcommit_internal_format_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1166,7 @@ func (x *DeleteBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBatch.ProtoReflect.Descriptor instead.
 func (*DeleteBatch) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{8}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeleteBatch) GetLogIndex() uint64 {
@@ -1000,16 +1206,23 @@ func (x *DeleteBatch) GetReplacedRanges() []*PartitionRange {
 
 // Replacements names the data objects and index files that one compaction wrote.
 type Replacements struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Sequences     []uint64               `protobuf:"varint,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Term      uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Sequences []uint64               `protobuf:"varint,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	// The partition that wrote them. If writer is absent, that is the partition of the manifest.
+	Writer *PartitionRange `protobuf:"bytes,4,opt,name=writer,proto3" json:"writer,omitempty"`
+	// The session and object tables from which a lost data object is rebuilt. Absent if the compaction wrote none.
+	Inputs []*Run `protobuf:"bytes,5,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	Output *Run   `protobuf:"bytes,6,opt,name=output,proto3" json:"output,omitempty"`
+	// 0 means the generation of the manifest.
+	Generation    uint64 `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Replacements) Reset() {
 	*x = Replacements{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[9]
+	mi := &file_qcommit_internal_format_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1234,7 @@ func (x *Replacements) String() string {
 func (*Replacements) ProtoMessage() {}
 
 func (x *Replacements) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[9]
+	mi := &file_qcommit_internal_format_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1247,7 @@ func (x *Replacements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacements.ProtoReflect.Descriptor instead.
 func (*Replacements) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{9}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Replacements) GetTerm() uint64 {
@@ -1049,6 +1262,34 @@ func (x *Replacements) GetSequences() []uint64 {
 		return x.Sequences
 	}
 	return nil
+}
+
+func (x *Replacements) GetWriter() *PartitionRange {
+	if x != nil {
+		return x.Writer
+	}
+	return nil
+}
+
+func (x *Replacements) GetInputs() []*Run {
+	if x != nil {
+		return x.Inputs
+	}
+	return nil
+}
+
+func (x *Replacements) GetOutput() *Run {
+	if x != nil {
+		return x.Output
+	}
+	return nil
+}
+
+func (x *Replacements) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // Edit is one atomic change of a manifest.
@@ -1074,19 +1315,26 @@ type Edit struct {
 	Relocations []*DedupRelocation `protobuf:"bytes,20,rep,name=relocations,proto3" json:"relocations,omitempty"`
 	// Copied to the edit's delete batch.
 	Replacements *Replacements `protobuf:"bytes,30,opt,name=replacements,proto3" json:"replacements,omitempty"`
-	// The delete batches up to deleted_log_index that have not been executed.
+	// The delete batches up to deleted_log_index that have not been executed. Only release 0.3 sets it.
 	RetainedLogIndexes []uint64 `protobuf:"varint,31,rep,packed,name=retained_log_indexes,json=retainedLogIndexes,proto3" json:"retained_log_indexes,omitempty"`
+	// Clears the manifest's inherited_replacements.
+	ConfirmsInheritedReplacements bool `protobuf:"varint,32,opt,name=confirms_inherited_replacements,json=confirmsInheritedReplacements,proto3" json:"confirms_inherited_replacements,omitempty"`
 	// Raises the manifest's history version.
 	HistoryVersion uint64 `protobuf:"varint,70,opt,name=history_version,json=historyVersion,proto3" json:"history_version,omitempty"`
 	// Unless 0, replaces the manifest's expiry window.
-	ExpiryWindow  int64 `protobuf:"varint,72,opt,name=expiry_window,json=expiryWindow,proto3" json:"expiry_window,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpiryWindow int64 `protobuf:"varint,72,opt,name=expiry_window,json=expiryWindow,proto3" json:"expiry_window,omitempty"`
+	// The log index of the leader's manifest at the proposal, and the monotonic microseconds since the leader applied it.
+	BaseLogIndex uint64 `protobuf:"varint,80,opt,name=base_log_index,json=baseLogIndex,proto3" json:"base_log_index,omitempty"`
+	BaseAge      int64  `protobuf:"varint,81,opt,name=base_age,json=baseAge,proto3" json:"base_age,omitempty"`
+	// Unless 0, adds a clock sample.
+	OldestCommitTime int64 `protobuf:"varint,82,opt,name=oldest_commit_time,json=oldestCommitTime,proto3" json:"oldest_commit_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[10]
+	mi := &file_qcommit_internal_format_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1346,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[10]
+	mi := &file_qcommit_internal_format_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1359,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{10}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Edit) GetGeneration() uint64 {
@@ -1205,6 +1453,13 @@ func (x *Edit) GetRetainedLogIndexes() []uint64 {
 	return nil
 }
 
+func (x *Edit) GetConfirmsInheritedReplacements() bool {
+	if x != nil {
+		return x.ConfirmsInheritedReplacements
+	}
+	return false
+}
+
 func (x *Edit) GetHistoryVersion() uint64 {
 	if x != nil {
 		return x.HistoryVersion
@@ -1215,6 +1470,27 @@ func (x *Edit) GetHistoryVersion() uint64 {
 func (x *Edit) GetExpiryWindow() int64 {
 	if x != nil {
 		return x.ExpiryWindow
+	}
+	return 0
+}
+
+func (x *Edit) GetBaseLogIndex() uint64 {
+	if x != nil {
+		return x.BaseLogIndex
+	}
+	return 0
+}
+
+func (x *Edit) GetBaseAge() int64 {
+	if x != nil {
+		return x.BaseAge
+	}
+	return 0
+}
+
+func (x *Edit) GetOldestCommitTime() int64 {
+	if x != nil {
+		return x.OldestCommitTime
 	}
 	return 0
 }
@@ -1230,7 +1506,7 @@ type DedupRelocation struct {
 
 func (x *DedupRelocation) Reset() {
 	*x = DedupRelocation{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[11]
+	mi := &file_qcommit_internal_format_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1518,7 @@ func (x *DedupRelocation) String() string {
 func (*DedupRelocation) ProtoMessage() {}
 
 func (x *DedupRelocation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[11]
+	mi := &file_qcommit_internal_format_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1531,7 @@ func (x *DedupRelocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRelocation.ProtoReflect.Descriptor instead.
 func (*DedupRelocation) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{11}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DedupRelocation) GetSource() *IndexFile {
@@ -1274,18 +1550,20 @@ func (x *DedupRelocation) GetSection() *DedupSection {
 
 // FlushEdit appends a run and a deduplication section. Either can be absent.
 type FlushEdit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FlushedIndex  uint64                 `protobuf:"varint,1,opt,name=flushed_index,json=flushedIndex,proto3" json:"flushed_index,omitempty"`
-	LastVersion   uint64                 `protobuf:"varint,2,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	Run           *Run                   `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
-	DedupSection  *DedupSection          `protobuf:"bytes,4,opt,name=dedup_section,json=dedupSection,proto3" json:"dedup_section,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FlushedIndex uint64                 `protobuf:"varint,1,opt,name=flushed_index,json=flushedIndex,proto3" json:"flushed_index,omitempty"`
+	LastVersion  uint64                 `protobuf:"varint,2,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	Run          *Run                   `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
+	DedupSection *DedupSection          `protobuf:"bytes,4,opt,name=dedup_section,json=dedupSection,proto3" json:"dedup_section,omitempty"`
+	// The flushed_index that the manifest must have. Absent from release 0.3.
+	PreviousFlushedIndex *uint64 `protobuf:"varint,5,opt,name=previous_flushed_index,json=previousFlushedIndex,proto3,oneof" json:"previous_flushed_index,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *FlushEdit) Reset() {
 	*x = FlushEdit{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[12]
+	mi := &file_qcommit_internal_format_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1575,7 @@ func (x *FlushEdit) String() string {
 func (*FlushEdit) ProtoMessage() {}
 
 func (x *FlushEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[12]
+	mi := &file_qcommit_internal_format_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1588,7 @@ func (x *FlushEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushEdit.ProtoReflect.Descriptor instead.
 func (*FlushEdit) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{12}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FlushEdit) GetFlushedIndex() uint64 {
@@ -1341,6 +1619,13 @@ func (x *FlushEdit) GetDedupSection() *DedupSection {
 	return nil
 }
 
+func (x *FlushEdit) GetPreviousFlushedIndex() uint64 {
+	if x != nil && x.PreviousFlushedIndex != nil {
+		return *x.PreviousFlushedIndex
+	}
+	return 0
+}
+
 // CompactionEdit replaces consecutive runs.
 type CompactionEdit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1356,7 +1641,7 @@ type CompactionEdit struct {
 
 func (x *CompactionEdit) Reset() {
 	*x = CompactionEdit{}
-	mi := &file_qcommit_internal_format_proto_msgTypes[13]
+	mi := &file_qcommit_internal_format_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1653,7 @@ func (x *CompactionEdit) String() string {
 func (*CompactionEdit) ProtoMessage() {}
 
 func (x *CompactionEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_format_proto_msgTypes[13]
+	mi := &file_qcommit_internal_format_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1666,7 @@ func (x *CompactionEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionEdit.ProtoReflect.Descriptor instead.
 func (*CompactionEdit) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{13}
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CompactionEdit) GetInputs() []*IndexFile {
@@ -1409,7 +1694,7 @@ var File_qcommit_internal_format_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\n" +
-	"\x1dqcommit/internal/format.proto\x12\x10qcommit.internal\"\xee\x04\n" +
+	"\x1dqcommit/internal/format.proto\x12\x10qcommit.internal\"\x92\a\n" +
 	"\bManifest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1426,11 +1711,25 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\x0ededup_sections\x18\n" +
 	" \x03(\v2\x1e.qcommit.internal.DedupSectionR\rdedupSections\x12>\n" +
 	"\vdelete_list\x18\v \x03(\v2\x1d.qcommit.internal.DeleteBatchR\n" +
-	"deleteList\x123\n" +
+	"deleteList\x12U\n" +
+	"\x16inherited_replacements\x18\x1e \x03(\v2\x1e.qcommit.internal.ReplacementsR\x15inheritedReplacements\x123\n" +
 	"\x05fence\x18\f \x01(\v2\x1d.qcommit.internal.KeyPositionR\x05fence\x12'\n" +
 	"\x0fhistory_version\x18F \x01(\x04R\x0ehistoryVersion\x12-\n" +
 	"\x12uncertain_versions\x18G \x03(\x04R\x11uncertainVersions\x12#\n" +
-	"\rexpiry_window\x18H \x01(\x03R\fexpiryWindow\"=\n" +
+	"\rexpiry_window\x18H \x01(\x03R\fexpiryWindow\x12:\n" +
+	"\n" +
+	"dedup_loss\x18\x1f \x01(\v2\x1b.qcommit.internal.DedupLossR\tdedupLoss\x12K\n" +
+	"\x14dedup_watermark_gaps\x18P \x03(\v2\x19.qcommit.internal.TimeGapR\x12dedupWatermarkGaps\x12B\n" +
+	"\rclock_samples\x18Q \x03(\v2\x1d.qcommit.internal.ClockSampleR\fclockSamples\"1\n" +
+	"\aTimeGap\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"3\n" +
+	"\vClockSample\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x10\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\"W\n" +
+	"\tDedupLoss\x12!\n" +
+	"\frestore_time\x18\x01 \x01(\x03R\vrestoreTime\x12'\n" +
+	"\x0fhistory_version\x18\x02 \x01(\x04R\x0ehistoryVersion\"=\n" +
 	"\vKeyPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"L\n" +
@@ -1484,11 +1783,12 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\x12oldest_update_time\x18\x0f \x01(\x03R\x10oldestUpdateTime\x12!\n" +
 	"\fhas_metadata\x18\x10 \x01(\bR\vhasMetadata\x124\n" +
 	"\x16complete_after_version\x18\x11 \x01(\x04R\x14completeAfterVersion\x12!\n" +
-	"\flast_version\x18\x12 \x01(\x04R\vlastVersion\"\xc3\x02\n" +
+	"\flast_version\x18\x12 \x01(\x04R\vlastVersion\"\x8d\x03\n" +
 	"\fDedupSection\x12/\n" +
 	"\x04file\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x04file\x126\n" +
 	"\arecords\x18\x02 \x01(\v2\x1c.qcommit.internal.IndexTableR\arecords\x12+\n" +
-	"\x12max_commit_id_time\x18\x03 \x01(\x03R\x0fmaxCommitIdTime\x121\n" +
+	"\x12max_commit_id_time\x18\x03 \x01(\x03R\x0fmaxCommitIdTime\x12H\n" +
+	"\x13commit_id_time_gaps\x18P \x03(\v2\x19.qcommit.internal.TimeGapR\x10commitIdTimeGaps\x121\n" +
 	"\x15has_opaque_commit_ids\x18\x04 \x01(\bR\x12hasOpaqueCommitIds\x12 \n" +
 	"\fhas_own_file\x18\x14 \x01(\bR\n" +
 	"hasOwnFile\x121\n" +
@@ -1509,10 +1809,17 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12.\n" +
 	"\x13oldest_removal_time\x18\x03 \x01(\x03R\x11oldestRemovalTime\x12B\n" +
 	"\freplacements\x18\x1e \x01(\v2\x1e.qcommit.internal.ReplacementsR\freplacements\x12I\n" +
-	"\x0freplaced_ranges\x18\x1f \x03(\v2 .qcommit.internal.PartitionRangeR\x0ereplacedRanges\"@\n" +
+	"\x0freplaced_ranges\x18\x1f \x03(\v2 .qcommit.internal.PartitionRangeR\x0ereplacedRanges\"\xf8\x01\n" +
 	"\fReplacements\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xe0\x05\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\x128\n" +
+	"\x06writer\x18\x04 \x01(\v2 .qcommit.internal.PartitionRangeR\x06writer\x12-\n" +
+	"\x06inputs\x18\x05 \x03(\v2\x15.qcommit.internal.RunR\x06inputs\x12-\n" +
+	"\x06output\x18\x06 \x01(\v2\x15.qcommit.internal.RunR\x06output\x12\x1e\n" +
+	"\n" +
+	"generation\x18\n" +
+	" \x01(\x04R\n" +
+	"generation\"\x97\a\n" +
 	"\x04Edit\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1533,17 +1840,23 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	" \x01(\v2\x1d.qcommit.internal.KeyPositionR\x05fence\x12C\n" +
 	"\vrelocations\x18\x14 \x03(\v2!.qcommit.internal.DedupRelocationR\vrelocations\x12B\n" +
 	"\freplacements\x18\x1e \x01(\v2\x1e.qcommit.internal.ReplacementsR\freplacements\x120\n" +
-	"\x14retained_log_indexes\x18\x1f \x03(\x04R\x12retainedLogIndexes\x12'\n" +
+	"\x14retained_log_indexes\x18\x1f \x03(\x04R\x12retainedLogIndexes\x12F\n" +
+	"\x1fconfirms_inherited_replacements\x18  \x01(\bR\x1dconfirmsInheritedReplacements\x12'\n" +
 	"\x0fhistory_version\x18F \x01(\x04R\x0ehistoryVersion\x12#\n" +
-	"\rexpiry_window\x18H \x01(\x03R\fexpiryWindow\"\x80\x01\n" +
+	"\rexpiry_window\x18H \x01(\x03R\fexpiryWindow\x12$\n" +
+	"\x0ebase_log_index\x18P \x01(\x04R\fbaseLogIndex\x12\x19\n" +
+	"\bbase_age\x18Q \x01(\x03R\abaseAge\x12,\n" +
+	"\x12oldest_commit_time\x18R \x01(\x03R\x10oldestCommitTime\"\x80\x01\n" +
 	"\x0fDedupRelocation\x123\n" +
 	"\x06source\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x06source\x128\n" +
-	"\asection\x18\x02 \x01(\v2\x1e.qcommit.internal.DedupSectionR\asection\"\xc1\x01\n" +
+	"\asection\x18\x02 \x01(\v2\x1e.qcommit.internal.DedupSectionR\asection\"\x97\x02\n" +
 	"\tFlushEdit\x12#\n" +
 	"\rflushed_index\x18\x01 \x01(\x04R\fflushedIndex\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12'\n" +
 	"\x03run\x18\x03 \x01(\v2\x15.qcommit.internal.RunR\x03run\x12C\n" +
-	"\rdedup_section\x18\x04 \x01(\v2\x1e.qcommit.internal.DedupSectionR\fdedupSection\"\x99\x01\n" +
+	"\rdedup_section\x18\x04 \x01(\v2\x1e.qcommit.internal.DedupSectionR\fdedupSection\x129\n" +
+	"\x16previous_flushed_index\x18\x05 \x01(\x04H\x00R\x14previousFlushedIndex\x88\x01\x01B\x19\n" +
+	"\x17_previous_flushed_index\"\x99\x01\n" +
 	"\x0eCompactionEdit\x123\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x1b.qcommit.internal.IndexFileR\x06inputs\x12-\n" +
 	"\x06output\x18\x02 \x01(\v2\x15.qcommit.internal.RunR\x06output\x12#\n" +
@@ -1562,59 +1875,70 @@ func file_qcommit_internal_format_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_internal_format_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qcommit_internal_format_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_qcommit_internal_format_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_qcommit_internal_format_proto_goTypes = []any{
 	(QuarantinedObject_State)(0), // 0: qcommit.internal.QuarantinedObject.State
 	(*Manifest)(nil),             // 1: qcommit.internal.Manifest
-	(*KeyPosition)(nil),          // 2: qcommit.internal.KeyPosition
-	(*PartitionRange)(nil),       // 3: qcommit.internal.PartitionRange
-	(*IndexFile)(nil),            // 4: qcommit.internal.IndexFile
-	(*IndexTable)(nil),           // 5: qcommit.internal.IndexTable
-	(*Run)(nil),                  // 6: qcommit.internal.Run
-	(*DedupSection)(nil),         // 7: qcommit.internal.DedupSection
-	(*QuarantinedObject)(nil),    // 8: qcommit.internal.QuarantinedObject
-	(*DeleteBatch)(nil),          // 9: qcommit.internal.DeleteBatch
-	(*Replacements)(nil),         // 10: qcommit.internal.Replacements
-	(*Edit)(nil),                 // 11: qcommit.internal.Edit
-	(*DedupRelocation)(nil),      // 12: qcommit.internal.DedupRelocation
-	(*FlushEdit)(nil),            // 13: qcommit.internal.FlushEdit
-	(*CompactionEdit)(nil),       // 14: qcommit.internal.CompactionEdit
+	(*TimeGap)(nil),              // 2: qcommit.internal.TimeGap
+	(*ClockSample)(nil),          // 3: qcommit.internal.ClockSample
+	(*DedupLoss)(nil),            // 4: qcommit.internal.DedupLoss
+	(*KeyPosition)(nil),          // 5: qcommit.internal.KeyPosition
+	(*PartitionRange)(nil),       // 6: qcommit.internal.PartitionRange
+	(*IndexFile)(nil),            // 7: qcommit.internal.IndexFile
+	(*IndexTable)(nil),           // 8: qcommit.internal.IndexTable
+	(*Run)(nil),                  // 9: qcommit.internal.Run
+	(*DedupSection)(nil),         // 10: qcommit.internal.DedupSection
+	(*QuarantinedObject)(nil),    // 11: qcommit.internal.QuarantinedObject
+	(*DeleteBatch)(nil),          // 12: qcommit.internal.DeleteBatch
+	(*Replacements)(nil),         // 13: qcommit.internal.Replacements
+	(*Edit)(nil),                 // 14: qcommit.internal.Edit
+	(*DedupRelocation)(nil),      // 15: qcommit.internal.DedupRelocation
+	(*FlushEdit)(nil),            // 16: qcommit.internal.FlushEdit
+	(*CompactionEdit)(nil),       // 17: qcommit.internal.CompactionEdit
 }
 var file_qcommit_internal_format_proto_depIdxs = []int32{
-	6,  // 0: qcommit.internal.Manifest.runs:type_name -> qcommit.internal.Run
-	7,  // 1: qcommit.internal.Manifest.dedup_sections:type_name -> qcommit.internal.DedupSection
-	9,  // 2: qcommit.internal.Manifest.delete_list:type_name -> qcommit.internal.DeleteBatch
-	2,  // 3: qcommit.internal.Manifest.fence:type_name -> qcommit.internal.KeyPosition
-	4,  // 4: qcommit.internal.Run.file:type_name -> qcommit.internal.IndexFile
-	5,  // 5: qcommit.internal.Run.sessions:type_name -> qcommit.internal.IndexTable
-	3,  // 6: qcommit.internal.Run.data_ranges:type_name -> qcommit.internal.PartitionRange
-	5,  // 7: qcommit.internal.Run.requests:type_name -> qcommit.internal.IndexTable
-	5,  // 8: qcommit.internal.Run.removals:type_name -> qcommit.internal.IndexTable
-	8,  // 9: qcommit.internal.Run.quarantined_objects:type_name -> qcommit.internal.QuarantinedObject
-	3,  // 10: qcommit.internal.Run.encrypted_ranges:type_name -> qcommit.internal.PartitionRange
-	4,  // 11: qcommit.internal.DedupSection.file:type_name -> qcommit.internal.IndexFile
-	5,  // 12: qcommit.internal.DedupSection.records:type_name -> qcommit.internal.IndexTable
-	0,  // 13: qcommit.internal.QuarantinedObject.state:type_name -> qcommit.internal.QuarantinedObject.State
-	10, // 14: qcommit.internal.DeleteBatch.replacements:type_name -> qcommit.internal.Replacements
-	3,  // 15: qcommit.internal.DeleteBatch.replaced_ranges:type_name -> qcommit.internal.PartitionRange
-	2,  // 16: qcommit.internal.Edit.job:type_name -> qcommit.internal.KeyPosition
-	13, // 17: qcommit.internal.Edit.flush:type_name -> qcommit.internal.FlushEdit
-	14, // 18: qcommit.internal.Edit.compaction:type_name -> qcommit.internal.CompactionEdit
-	4,  // 19: qcommit.internal.Edit.expired_dedup_files:type_name -> qcommit.internal.IndexFile
-	2,  // 20: qcommit.internal.Edit.fence:type_name -> qcommit.internal.KeyPosition
-	12, // 21: qcommit.internal.Edit.relocations:type_name -> qcommit.internal.DedupRelocation
-	10, // 22: qcommit.internal.Edit.replacements:type_name -> qcommit.internal.Replacements
-	4,  // 23: qcommit.internal.DedupRelocation.source:type_name -> qcommit.internal.IndexFile
-	7,  // 24: qcommit.internal.DedupRelocation.section:type_name -> qcommit.internal.DedupSection
-	6,  // 25: qcommit.internal.FlushEdit.run:type_name -> qcommit.internal.Run
-	7,  // 26: qcommit.internal.FlushEdit.dedup_section:type_name -> qcommit.internal.DedupSection
-	4,  // 27: qcommit.internal.CompactionEdit.inputs:type_name -> qcommit.internal.IndexFile
-	6,  // 28: qcommit.internal.CompactionEdit.output:type_name -> qcommit.internal.Run
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	9,  // 0: qcommit.internal.Manifest.runs:type_name -> qcommit.internal.Run
+	10, // 1: qcommit.internal.Manifest.dedup_sections:type_name -> qcommit.internal.DedupSection
+	12, // 2: qcommit.internal.Manifest.delete_list:type_name -> qcommit.internal.DeleteBatch
+	13, // 3: qcommit.internal.Manifest.inherited_replacements:type_name -> qcommit.internal.Replacements
+	5,  // 4: qcommit.internal.Manifest.fence:type_name -> qcommit.internal.KeyPosition
+	4,  // 5: qcommit.internal.Manifest.dedup_loss:type_name -> qcommit.internal.DedupLoss
+	2,  // 6: qcommit.internal.Manifest.dedup_watermark_gaps:type_name -> qcommit.internal.TimeGap
+	3,  // 7: qcommit.internal.Manifest.clock_samples:type_name -> qcommit.internal.ClockSample
+	7,  // 8: qcommit.internal.Run.file:type_name -> qcommit.internal.IndexFile
+	8,  // 9: qcommit.internal.Run.sessions:type_name -> qcommit.internal.IndexTable
+	6,  // 10: qcommit.internal.Run.data_ranges:type_name -> qcommit.internal.PartitionRange
+	8,  // 11: qcommit.internal.Run.requests:type_name -> qcommit.internal.IndexTable
+	8,  // 12: qcommit.internal.Run.removals:type_name -> qcommit.internal.IndexTable
+	11, // 13: qcommit.internal.Run.quarantined_objects:type_name -> qcommit.internal.QuarantinedObject
+	6,  // 14: qcommit.internal.Run.encrypted_ranges:type_name -> qcommit.internal.PartitionRange
+	7,  // 15: qcommit.internal.DedupSection.file:type_name -> qcommit.internal.IndexFile
+	8,  // 16: qcommit.internal.DedupSection.records:type_name -> qcommit.internal.IndexTable
+	2,  // 17: qcommit.internal.DedupSection.commit_id_time_gaps:type_name -> qcommit.internal.TimeGap
+	0,  // 18: qcommit.internal.QuarantinedObject.state:type_name -> qcommit.internal.QuarantinedObject.State
+	13, // 19: qcommit.internal.DeleteBatch.replacements:type_name -> qcommit.internal.Replacements
+	6,  // 20: qcommit.internal.DeleteBatch.replaced_ranges:type_name -> qcommit.internal.PartitionRange
+	6,  // 21: qcommit.internal.Replacements.writer:type_name -> qcommit.internal.PartitionRange
+	9,  // 22: qcommit.internal.Replacements.inputs:type_name -> qcommit.internal.Run
+	9,  // 23: qcommit.internal.Replacements.output:type_name -> qcommit.internal.Run
+	5,  // 24: qcommit.internal.Edit.job:type_name -> qcommit.internal.KeyPosition
+	16, // 25: qcommit.internal.Edit.flush:type_name -> qcommit.internal.FlushEdit
+	17, // 26: qcommit.internal.Edit.compaction:type_name -> qcommit.internal.CompactionEdit
+	7,  // 27: qcommit.internal.Edit.expired_dedup_files:type_name -> qcommit.internal.IndexFile
+	5,  // 28: qcommit.internal.Edit.fence:type_name -> qcommit.internal.KeyPosition
+	15, // 29: qcommit.internal.Edit.relocations:type_name -> qcommit.internal.DedupRelocation
+	13, // 30: qcommit.internal.Edit.replacements:type_name -> qcommit.internal.Replacements
+	7,  // 31: qcommit.internal.DedupRelocation.source:type_name -> qcommit.internal.IndexFile
+	10, // 32: qcommit.internal.DedupRelocation.section:type_name -> qcommit.internal.DedupSection
+	9,  // 33: qcommit.internal.FlushEdit.run:type_name -> qcommit.internal.Run
+	10, // 34: qcommit.internal.FlushEdit.dedup_section:type_name -> qcommit.internal.DedupSection
+	7,  // 35: qcommit.internal.CompactionEdit.inputs:type_name -> qcommit.internal.IndexFile
+	9,  // 36: qcommit.internal.CompactionEdit.output:type_name -> qcommit.internal.Run
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_format_proto_init() }
@@ -1622,14 +1946,15 @@ func file_qcommit_internal_format_proto_init() {
 	if File_qcommit_internal_format_proto != nil {
 		return
 	}
-	file_qcommit_internal_format_proto_msgTypes[6].OneofWrappers = []any{}
+	file_qcommit_internal_format_proto_msgTypes[9].OneofWrappers = []any{}
+	file_qcommit_internal_format_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_format_proto_rawDesc), len(file_qcommit_internal_format_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -263,10 +263,16 @@ func (x *Member) GetIsLearner() bool {
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log index of the configuration change.
-	Index         uint64    `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Members       []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Index   uint64    `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Members []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// The term of that entry, or 0 if it is unknown.
+	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// Both are 0 unless the configuration is joint: a quorum is then a majority of the voters without the one,
+	// together with a majority of the voters without the other.
+	IncomingReplicaId uint64 `protobuf:"fixed64,4,opt,name=incoming_replica_id,json=incomingReplicaId,proto3" json:"incoming_replica_id,omitempty"`
+	OutgoingReplicaId uint64 `protobuf:"fixed64,5,opt,name=outgoing_replica_id,json=outgoingReplicaId,proto3" json:"outgoing_replica_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -311,6 +317,27 @@ func (x *Membership) GetMembers() []*Member {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Membership) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Membership) GetIncomingReplicaId() uint64 {
+	if x != nil {
+		return x.IncomingReplicaId
+	}
+	return 0
+}
+
+func (x *Membership) GetOutgoingReplicaId() uint64 {
+	if x != nil {
+		return x.OutgoingReplicaId
+	}
+	return 0
 }
 
 // ReplicaMetadata is the local, unreplicated state of a replica.
@@ -393,7 +420,9 @@ type Checkpoint struct {
 	Membership *Membership `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
 	State      []byte      `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// The first committed entry after each recent cold start, in log order.
-	ColdStarts    []*EntryPosition `protobuf:"bytes,4,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
+	ColdStarts []*EntryPosition `protobuf:"bytes,4,rep,name=cold_starts,json=coldStarts,proto3" json:"cold_starts,omitempty"`
+	// The entries at which this group has forked, in log order.
+	Forks         []*EntryPosition `protobuf:"bytes,5,rep,name=forks,proto3" json:"forks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +481,13 @@ func (x *Checkpoint) GetState() []byte {
 func (x *Checkpoint) GetColdStarts() []*EntryPosition {
 	if x != nil {
 		return x.ColdStarts
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetForks() []*EntryPosition {
+	if x != nil {
+		return x.Forks
 	}
 	return nil
 }
@@ -721,8 +757,10 @@ func (x *RaftMessage) GetLearnerMembershipIndex() uint64 {
 
 // ReplicaQuery asks a node for the state of its replica of a group.
 type ReplicaQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The round of the sender's rejoin check.
+	Round         uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +802,13 @@ func (x *ReplicaQuery) GetGroupId() uint64 {
 	return 0
 }
 
+func (x *ReplicaQuery) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 type ReplicaReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -779,8 +824,14 @@ type ReplicaReport struct {
 	WitnessedPositions []*Position `protobuf:"bytes,8,rep,name=witnessed_positions,json=witnessedPositions,proto3" json:"witnessed_positions,omitempty"`
 	// Whether the reporting node's witness record in the bucket agrees with its disk.
 	HasCheckedBucket bool `protobuf:"varint,9,opt,name=has_checked_bucket,json=hasCheckedBucket,proto3" json:"has_checked_bucket,omitempty"`
+	// The round of the query, or 0 for a report without one. Release 0.3.0 omits it.
+	Round *uint64 `protobuf:"varint,10,opt,name=round,proto3,oneof" json:"round,omitempty"`
 	// Whether the replica follows the log while it fetches what it needs to lead.
-	IsLoading     bool `protobuf:"varint,80,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
+	IsLoading bool `protobuf:"varint,80,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
+	// Whether committed entries wait for a disk read or for memory.
+	IsApplyBlocked bool `protobuf:"varint,81,opt,name=is_apply_blocked,json=isApplyBlocked,proto3" json:"is_apply_blocked,omitempty"`
+	// Whether another replica on the node can still create the missing one by a fork.
+	MayFork       bool `protobuf:"varint,82,opt,name=may_fork,json=mayFork,proto3" json:"may_fork,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -878,9 +929,30 @@ func (x *ReplicaReport) GetHasCheckedBucket() bool {
 	return false
 }
 
+func (x *ReplicaReport) GetRound() uint64 {
+	if x != nil && x.Round != nil {
+		return *x.Round
+	}
+	return 0
+}
+
 func (x *ReplicaReport) GetIsLoading() bool {
 	if x != nil {
 		return x.IsLoading
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetIsApplyBlocked() bool {
+	if x != nil {
+		return x.IsApplyBlocked
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetMayFork() bool {
+	if x != nil {
+		return x.MayFork
 	}
 	return false
 }
@@ -920,7 +992,9 @@ type Frame struct {
 	// A probe_time of the recipient plus the time for which the sender has held it, or 0.
 	EchoedProbeTime int64 `protobuf:"varint,19,opt,name=echoed_probe_time,json=echoedProbeTime,proto3" json:"echoed_probe_time,omitempty"`
 	// The sender's index of flushed data has reached its limit.
-	IsIndexFull   bool `protobuf:"varint,30,opt,name=is_index_full,json=isIndexFull,proto3" json:"is_index_full,omitempty"`
+	IsIndexFull bool `protobuf:"varint,30,opt,name=is_index_full,json=isIndexFull,proto3" json:"is_index_full,omitempty"`
+	// The bits of replication.Impairments. 0 from a release without this field.
+	Impairments   uint32 `protobuf:"varint,40,opt,name=impairments,proto3" json:"impairments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1102,6 +1176,13 @@ func (x *Frame) GetIsIndexFull() bool {
 	return false
 }
 
+func (x *Frame) GetImpairments() uint32 {
+	if x != nil {
+		return x.Impairments
+	}
+	return 0
+}
+
 var File_qcommit_internal_replication_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_replication_proto_rawDesc = "" +
@@ -1124,18 +1205,21 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"is_learner\x18\x04 \x01(\bR\tisLearner\"V\n" +
+	"is_learner\x18\x04 \x01(\bR\tisLearner\"\xca\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x122\n" +
-	"\amembers\x18\x02 \x03(\v2\x18.qcommit.internal.MemberR\amembers\"\x9a\x01\n" +
+	"\amembers\x18\x02 \x03(\v2\x18.qcommit.internal.MemberR\amembers\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12.\n" +
+	"\x13incoming_replica_id\x18\x04 \x01(\x06R\x11incomingReplicaId\x12.\n" +
+	"\x13outgoing_replica_id\x18\x05 \x01(\x06R\x11outgoingReplicaId\"\x9a\x01\n" +
 	"\x0fReplicaMetadata\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x06R\treplicaId\x12%\n" +
 	"\x0ecreation_index\x18\x02 \x01(\x04R\rcreationIndex\x12\x1d\n" +
 	"\n" +
 	"fork_index\x18\x03 \x01(\x04R\tforkIndex\x12\"\n" +
-	"\rlast_child_id\x18\x04 \x01(\x06R\vlastChildId\"\xc9\x01\n" +
+	"\rlast_child_id\x18\x04 \x01(\x06R\vlastChildId\"\x80\x02\n" +
 	"\n" +
 	"Checkpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12<\n" +
@@ -1144,7 +1228,8 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"membership\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\fR\x05state\x12@\n" +
 	"\vcold_starts\x18\x04 \x03(\v2\x1f.qcommit.internal.EntryPositionR\n" +
-	"coldStarts\"9\n" +
+	"coldStarts\x125\n" +
+	"\x05forks\x18\x05 \x03(\v2\x1f.qcommit.internal.EntryPositionR\x05forks\"9\n" +
 	"\rEntryPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"C\n" +
@@ -1168,9 +1253,10 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\f \x01(\fR\acontext\x12\x1a\n" +
 	"\bsnapshot\x18\r \x01(\fR\bsnapshot\x128\n" +
-	"\x18learner_membership_index\x18\x0e \x01(\x04R\x16learnerMembershipIndex\")\n" +
+	"\x18learner_membership_index\x18\x0e \x01(\x04R\x16learnerMembershipIndex\"?\n" +
 	"\fReplicaQuery\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\"\x8c\x03\n" +
+	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\xf6\x03\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1184,9 +1270,14 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"membership\x12\x19\n" +
 	"\bis_ready\x18\a \x01(\bR\aisReady\x12K\n" +
 	"\x13witnessed_positions\x18\b \x03(\v2\x1a.qcommit.internal.PositionR\x12witnessedPositions\x12,\n" +
-	"\x12has_checked_bucket\x18\t \x01(\bR\x10hasCheckedBucket\x12\x1d\n" +
+	"\x12has_checked_bucket\x18\t \x01(\bR\x10hasCheckedBucket\x12\x19\n" +
+	"\x05round\x18\n" +
+	" \x01(\x04H\x00R\x05round\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"is_loading\x18P \x01(\bR\tisLoading\"\xc8\x06\n" +
+	"is_loading\x18P \x01(\bR\tisLoading\x12(\n" +
+	"\x10is_apply_blocked\x18Q \x01(\bR\x0eisApplyBlocked\x12\x19\n" +
+	"\bmay_fork\x18R \x01(\bR\amayForkB\b\n" +
+	"\x06_round\"\xea\x06\n" +
 	"\x05Frame\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -1215,7 +1306,8 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\n" +
 	"probe_time\x18\x12 \x01(\x03R\tprobeTime\x12*\n" +
 	"\x11echoed_probe_time\x18\x13 \x01(\x03R\x0fechoedProbeTime\x12\"\n" +
-	"\ris_index_full\x18\x1e \x01(\bR\visIndexFullJ\x04\b\x18\x10\x19B7Z5github.com/qcommit/qcommit/internal/gen/replicationpbb\x06proto3"
+	"\ris_index_full\x18\x1e \x01(\bR\visIndexFull\x12 \n" +
+	"\vimpairments\x18( \x01(\rR\vimpairmentsJ\x04\b\x18\x10\x19B7Z5github.com/qcommit/qcommit/internal/gen/replicationpbb\x06proto3"
 
 var (
 	file_qcommit_internal_replication_proto_rawDescOnce sync.Once
@@ -1250,18 +1342,19 @@ var file_qcommit_internal_replication_proto_depIdxs = []int32{
 	3,  // 1: qcommit.internal.Membership.members:type_name -> qcommit.internal.Member
 	4,  // 2: qcommit.internal.Checkpoint.membership:type_name -> qcommit.internal.Membership
 	7,  // 3: qcommit.internal.Checkpoint.cold_starts:type_name -> qcommit.internal.EntryPosition
-	8,  // 4: qcommit.internal.RaftMessage.entries:type_name -> qcommit.internal.Entry
-	4,  // 5: qcommit.internal.ReplicaReport.membership:type_name -> qcommit.internal.Membership
-	1,  // 6: qcommit.internal.ReplicaReport.witnessed_positions:type_name -> qcommit.internal.Position
-	1,  // 7: qcommit.internal.Frame.position:type_name -> qcommit.internal.Position
-	9,  // 8: qcommit.internal.Frame.messages:type_name -> qcommit.internal.RaftMessage
-	10, // 9: qcommit.internal.Frame.queries:type_name -> qcommit.internal.ReplicaQuery
-	11, // 10: qcommit.internal.Frame.reports:type_name -> qcommit.internal.ReplicaReport
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 4: qcommit.internal.Checkpoint.forks:type_name -> qcommit.internal.EntryPosition
+	8,  // 5: qcommit.internal.RaftMessage.entries:type_name -> qcommit.internal.Entry
+	4,  // 6: qcommit.internal.ReplicaReport.membership:type_name -> qcommit.internal.Membership
+	1,  // 7: qcommit.internal.ReplicaReport.witnessed_positions:type_name -> qcommit.internal.Position
+	1,  // 8: qcommit.internal.Frame.position:type_name -> qcommit.internal.Position
+	9,  // 9: qcommit.internal.Frame.messages:type_name -> qcommit.internal.RaftMessage
+	10, // 10: qcommit.internal.Frame.queries:type_name -> qcommit.internal.ReplicaQuery
+	11, // 11: qcommit.internal.Frame.reports:type_name -> qcommit.internal.ReplicaReport
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_replication_proto_init() }
@@ -1269,6 +1362,7 @@ func file_qcommit_internal_replication_proto_init() {
 	if File_qcommit_internal_replication_proto != nil {
 		return
 	}
+	file_qcommit_internal_replication_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

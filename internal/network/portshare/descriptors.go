@@ -2,7 +2,7 @@ package portshare
 
 import (
 	"container/list"
-	"net"
+	"context"
 	"sync"
 	"time"
 
@@ -10,16 +10,16 @@ import (
 )
 
 const (
-	maxSilentCount = 4096
-	// minSilentTime is the least time that a connection gets for its first byte.
-	minSilentTime = 50 * time.Millisecond
+	maxPendingCount = 4096
+	// minPendingTime is the least time that a connection gets until another one can evict it.
+	minPendingTime = 50 * time.Millisecond
 	// initialTableLength is the number of descriptors for which GrowDescriptorTable takes 8 bytes of kernel memory.
 	initialTableLength = 32768
 )
 
 // GetClientConnectionLimit returns the share of the process's file descriptors for client connections.
-// Silent connections take up to a sixteenth more, and duplicates GetDuplicateLimit. The rest is for files, peers
-// and the object store.
+// The pending connections of a node's two Listeners take up to a sixteenth more, and duplicates GetDuplicateLimit.
+// The rest is for files, peers and the object store.
 func GetClientConnectionLimit() int {
 	limit := getDescriptorLimit()
 	return max(limit/2, limit*7/8-2048)
@@ -45,45 +45,52 @@ func getDescriptorLimit() int {
 	return int(min(limit.Cur, 1<<24))
 }
 
-// silentSet bounds the connections that have not sent a byte.
-type silentSet struct {
-	limit int
-	// mutex guards sockets, which holds a *silentSocket for each, oldest first.
-	mutex   sync.Mutex
-	sockets list.List
+// pendingSet bounds the accepted connections that no other limit counts yet: those that have sent no byte, wait for
+// Listener.Accept, or are in a peer handshake.
+type pendingSet struct {
+	// slots has one element for each such connection. An evicted one keeps it until its descriptor is closed.
+	slots chan struct{}
+	// mutex guards connections, which holds a *pendingConnection for each, oldest first.
+	mutex       sync.Mutex
+	connections list.List
 }
 
-type silentSocket struct {
-	net.Conn
+type pendingConnection struct {
+	evict      context.CancelFunc
 	acceptTime time.Time
 }
 
-// add closes the oldest socket if the set is full. Only one goroutine calls it.
-func (s *silentSet) add(socket net.Conn) (remove func()) {
-	now := time.Now()
-	_ = socket.SetReadDeadline(now.Add(firstByteTimeout)) // It fails only for a closed socket.
+// add blocks while the set is full, and evicts the oldest connection unless one leaves. Only one goroutine calls it.
+func (s *pendingSet) add(evict context.CancelFunc) (remove func()) {
+	s.acquireSlot()
 	s.mutex.Lock()
-	element := s.sockets.PushBack(&silentSocket{socket, now})
-	var oldest *silentSocket
-	if s.sockets.Len() > s.limit {
-		oldest = s.sockets.Front().Value.(*silentSocket)
-	}
-	s.mutex.Unlock()
-	if oldest != nil {
-		time.Sleep(minSilentTime - now.Sub(oldest.acceptTime))
-		s.closeExcess()
-	}
+	defer s.mutex.Unlock()
+	element := s.connections.PushBack(&pendingConnection{evict, time.Now()})
 	return func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.sockets.Remove(element)
+		s.connections.Remove(element)
+		<-s.slots
 	}
 }
 
-func (s *silentSet) closeExcess() {
+func (s *pendingSet) acquireSlot() {
+	if oldest := s.getOldestIfFull(); oldest != nil {
+		select {
+		case s.slots <- struct{}{}:
+			return
+		case <-time.After(minPendingTime - time.Since(oldest.acceptTime)):
+			oldest.evict()
+		}
+	}
+	s.slots <- struct{}{}
+}
+
+func (s *pendingSet) getOldestIfFull() *pendingConnection {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.sockets.Len() > s.limit {
-		s.sockets.Remove(s.sockets.Front()).(*silentSocket).Close()
+	if s.connections.Len() < cap(s.slots) {
+		return nil
 	}
+	return s.connections.Front().Value.(*pendingConnection)
 }

@@ -27,20 +27,24 @@ type Listener struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	sockets chan net.Conn
-	silent  silentSet
+	pending pendingSet
 }
 
 // NewListener returns a Listener that has connections while Run runs.
 func NewListener(source net.Listener) *Listener {
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &Listener{source: source, ctx: ctx, cancel: cancel, sockets: make(chan net.Conn)}
-	l.silent.limit = min(maxSilentCount, getDescriptorLimit()/16)
+	l.pending.slots = make(chan struct{}, min(maxPendingCount, getDescriptorLimit()/32))
 	return l
 }
 
+// DivertFunction takes ownership of socket. It returns once socket is closed, authenticated as a peer, or counted by
+// another limit. If it waits for the remote side, it closes socket when ctx ends.
+type DivertFunction func(ctx context.Context, socket net.Conn)
+
 // Run passes each connection that starts with firstByte to divert, on a goroutine of its own. When ctx
 // ends or the source is closed, it closes both listeners and waits for those goroutines.
-func (l *Listener) Run(ctx context.Context, firstByte byte, divert func(net.Conn), logger *slog.Logger) {
+func (l *Listener) Run(ctx context.Context, firstByte byte, divert DivertFunction, logger *slog.Logger) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer l.cancel()
@@ -53,8 +57,13 @@ func (l *Listener) Run(ctx context.Context, firstByte byte, divert func(net.Conn
 		socket, err := l.source.Accept()
 		switch {
 		case err == nil:
-			endSilence := l.silent.add(socket)
-			tasks.Go(func() { l.dispatchConnection(ctx, socket, endSilence, firstByte, divert) })
+			pendingContext, evict := context.WithTimeout(ctx, firstByteTimeout)
+			removePending := l.pending.add(evict)
+			tasks.Go(func() {
+				defer evict()
+				defer removePending()
+				l.dispatchConnection(pendingContext, socket, firstByte, divert)
+			})
 		case errors.Is(err, net.ErrClosed):
 			return
 		default:
@@ -64,25 +73,22 @@ func (l *Listener) Run(ctx context.Context, firstByte byte, divert func(net.Conn
 	}
 }
 
-func (l *Listener) dispatchConnection(
-	ctx context.Context, socket net.Conn, endSilence func(), divertedByte byte, divert func(net.Conn),
-) {
+func (l *Listener) dispatchConnection(ctx context.Context, socket net.Conn, divertedByte byte, divert DivertFunction) {
 	stopClosing := context.AfterFunc(ctx, func() { socket.Close() })
 	firstByte, err := peekFirstByte(socket)
-	endSilence()
 	if !stopClosing() || err != nil {
 		socket.Close()
 		return
 	}
 	if firstByte == divertedByte {
-		divert(socket)
+		divert(ctx, socket)
 		return
 	}
 	select {
 	case l.sockets <- socket:
 	case <-l.ctx.Done():
 		socket.Close()
-	case <-time.After(firstByteTimeout):
+	case <-ctx.Done():
 		socket.Close()
 	}
 }
@@ -107,7 +113,7 @@ func peekFirstByte(socket net.Conn) (byte, error) {
 	if err != nil || size <= 0 {
 		return 0, cmp.Or(err, peekError, io.EOF)
 	}
-	return buffer[0], socket.SetReadDeadline(time.Time{})
+	return buffer[0], nil
 }
 
 // Accept implements net.Listener.

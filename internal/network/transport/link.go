@@ -16,6 +16,8 @@ import (
 	"github.com/qcommit/qcommit/internal/network/poller"
 )
 
+var errHandshakeEvicted = errors.New("the handshake was incomplete at the limit of pending connections")
+
 // link is one established connection. It implements poller.Handler.
 type link struct {
 	network    *TCP
@@ -49,18 +51,24 @@ func (t *TCP) newLink(socket net.Conn) (*link, error) {
 	return l, nil
 }
 
-func (t *TCP) acceptLink(socket net.Conn) {
+func (t *TCP) acceptLink(ctx context.Context, socket net.Conn) {
 	l, err := t.newLink(socket)
 	if err != nil {
 		t.logIncomingFailure(socket, err)
 		return
 	}
-	if err = l.receiveHandshake(); err == nil {
+	stopClosing := context.AfterFunc(ctx, func() { l.cancel(errHandshakeEvicted) })
+	err = l.receiveHandshake()
+	if !stopClosing() {
+		err = errHandshakeEvicted
+	}
+	if err == nil {
 		t.incomingLinks.Store(l.key, l)
 		err = t.pollers[l.key.channel].Add(l.connection, l)
 	}
 	if err != nil {
 		l.cancel(err)
+		l.connection.Close() // The listener counts the descriptor only until this function returns.
 	}
 	context.AfterFunc(l.ctx, func() {
 		t.incomingLinks.CompareAndDelete(l.key, l)
@@ -70,8 +78,10 @@ func (t *TCP) acceptLink(socket net.Conn) {
 
 func (t *TCP) logIncomingFailure(socket net.Conn, err error) {
 	if !errors.Is(err, io.EOF) && t.ctx.Err() == nil {
-		t.options.Logger.Info("incoming peer connection failed",
-			"remote_address", socket.RemoteAddr().String(), "error", err)
+		t.failureLogLimiter.Do(func() {
+			t.options.Logger.Info("incoming peer connection failed",
+				"remote_address", socket.RemoteAddr().String(), "error", err)
+		})
 	}
 }
 

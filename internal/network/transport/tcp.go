@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/qcommit/qcommit/internal/network/poller"
 	"github.com/qcommit/qcommit/internal/network/portshare"
@@ -51,7 +52,9 @@ type TCP struct {
 	instanceID uint64
 	// incomingLinks maps a linkKey to its newest *link.
 	incomingLinks sync.Map
-	handlers      [ChannelCount]atomic.Pointer[Handler]
+	// failureLogLimiter bounds the log records that callers without credentials can cause.
+	failureLogLimiter rate.Sometimes
+	handlers          [ChannelCount]atomic.Pointer[Handler]
 
 	mutex            sync.RWMutex // guards the fields below; taken before sender.mutex
 	senders          [ChannelCount]map[string]*sender
@@ -76,6 +79,7 @@ func NewTCP(options TCPOptions) (*TCP, error) {
 	t := &TCP{options: options, metrics: newMetrics(options.Registerer)}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.clients = portshare.NewListener(options.Listener)
+	t.failureLogLimiter.First, t.failureLogLimiter.Interval = 10, time.Second
 	t.instanceID = rand.Uint64() | 1
 	t.pollers[Replication], t.pollers[Control] = cmp.Or(options.ReplicationPoller, ownPoller), ownPoller
 	for channel := range t.senders {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"runtime"
 	"time"
 
@@ -28,6 +29,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/goruntime"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/security"
 	"github.com/qcommit/qcommit/internal/server"
 )
@@ -160,6 +162,18 @@ func runNode(ctx context.Context, options Options, coreCount int) error {
 		StoreLocation:     objstore.GetLocation(store),
 		LoopSignal:        loopPoller, MeasureCPU: cpuusage.NewMeter(coreCount).MeasureUtilization,
 	}
+	var positionFile *os.File
+	defer func() { _ = positionFile.Close() }() // It is nil if it was not opened.
+	config.OpenPositionFile = func(nodeID uint64) replication.PositionFile {
+		file, err := openPositionFile(nodeID)
+		if err != nil {
+			options.Logger.Warn("cannot open the position file, so after a crash the node waits for all voters",
+				"error", err)
+			return nil
+		}
+		positionFile = file
+		return file
+	}
 	serverOptions := server.Options{
 		CoreCount: coreCount, Security: options.Security, Registerer: registry, Gatherer: registry,
 		Logger: options.Logger,
@@ -188,6 +202,7 @@ func serve(
 ) error {
 	agent := running.Agent()
 	options.Backend, options.GetRoutes, options.GetReadiness = running.Backend(), agent.GetRoutes, running.GetReadiness
+	options.HasOldReleasePeer = running.Host().HasOldReleasePeer
 	options.Leaderships = running.Leaderships()
 	options.Admin = controller.NewAdminServer(agent)
 	options.GetStatus = func(ctx context.Context) (proto.Message, error) { return agent.GetSettledStatus(ctx) }

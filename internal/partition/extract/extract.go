@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/qcommit/qcommit/internal/api/payload"
-	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
@@ -25,35 +24,45 @@ const extractionBatchSize = 8 << 20
 // StoredRange is a hash range with the newest of its logs on the disks of stopped nodes.
 type StoredRange struct {
 	format.HashRange
-	// ReplicaCount is the number of logs found. Any two replicas hold every acknowledged write.
+	// ReplicaCount is the number of current voters whose logs were found with a known end.
 	ReplicaCount int
+	// CoversEveryQuorum is true if no write can have been acknowledged without one of them.
+	CoversEveryQuorum bool
+	// DamagedEntryCount is the number of entries that no log has intact.
+	DamagedEntryCount int
 
-	log                                  *logstore.Group
-	checkpointIndex, lastTerm, lastIndex uint64
+	replicas replicaSet
 }
+
+// HasLog reports whether any log covers the range.
+func (r StoredRange) HasLog() bool { return len(r.replicas) > 0 }
+
+// IsComplete reports whether ExtractSessions has every acknowledged write that is not flushed.
+func (r StoredRange) IsComplete() bool { return r.CoversEveryQuorum && r.DamagedEntryCount == 0 }
 
 // FindStoredRanges divides all hashes among the partitions in logs, in order. A range that no log
 // covers has ReplicaCount 0.
-func FindStoredRanges(logs []*logstore.Store) ([]StoredRange, error) {
+func FindStoredRanges(logs []*logstore.ReadOnlyStore) ([]StoredRange, error) {
 	if err := checkIdentities(logs); err != nil {
 		return nil, err
 	}
-	newest := map[uint64]StoredRange{}
+	replicas := map[uint64]replicaSet{}
 	for _, log := range logs {
 		for _, group := range log.Groups() {
 			replica, err := inspectStoredReplica(group)
 			if err != nil {
 				return nil, fmt.Errorf("partition %016x: %w", group.ID(), err)
-			} else if replica.log == nil {
-				continue
+			} else if replica != nil {
+				replica.hasLostRecords = log.LostRecordCount > 0
+				replicas[group.ID()] = append(replicas[group.ID()], replica)
 			}
-			other := newest[group.ID()]
-			termOrder := cmp.Compare(replica.lastTerm, other.lastTerm)
-			if cmp.Or(termOrder, cmp.Compare(replica.lastIndex, other.lastIndex)) < 0 {
-				replica = other
-			}
-			replica.ReplicaCount = other.ReplicaCount + 1
-			newest[group.ID()] = replica
+		}
+	}
+	newest := map[uint64]StoredRange{}
+	for _, firstHash := range slices.Sorted(maps.Keys(replicas)) {
+		var err error
+		if newest[firstHash], err = combineReplicas(replicas[firstHash]); err != nil {
+			return nil, err
 		}
 	}
 	// A checkpoint can precede a split, so each range ends before the next partition at the latest.
@@ -73,7 +82,7 @@ func FindStoredRanges(logs []*logstore.Store) ([]StoredRange, error) {
 }
 
 // checkIdentities requires different nodes of one cluster.
-func checkIdentities(logs []*logstore.Store) error {
+func checkIdentities(logs []*logstore.ReadOnlyStore) error {
 	var nodeIDs []uint64
 	var expectedID uint64
 	for index, log := range logs {
@@ -95,31 +104,6 @@ func checkIdentities(logs []*logstore.Store) error {
 	return nil
 }
 
-// inspectStoredReplica returns the zero value for the controller's group and for a replica without state.
-func inspectStoredReplica(log *logstore.Group) (StoredRange, error) {
-	snapshot, err := log.Snapshot()
-	if log.ID() == format.AllHashes.Last || len(snapshot.GetData()) == 0 {
-		return StoredRange{}, err
-	}
-	var checkpoint rpb.Checkpoint
-	if err := checkpoint.UnmarshalVT(snapshot.GetData()); err != nil {
-		return StoredRange{}, err
-	}
-	manifest, err := format.DecodeManifest(checkpoint.State)
-	if err != nil {
-		return StoredRange{}, err
-	}
-	replica := StoredRange{
-		HashRange: format.HashRange{First: log.ID(), Last: manifest.LastHash},
-		log:       log, checkpointIndex: snapshot.GetMetadata().GetIndex(),
-	}
-	replica.lastIndex, err = log.LastIndex()
-	if err == nil {
-		replica.lastTerm, err = log.Term(replica.lastIndex)
-	}
-	return replica, err
-}
-
 // Session is the combined effect of a session's writes after the checkpoint.
 type Session struct {
 	ID   string
@@ -131,26 +115,45 @@ type Session struct {
 	// KeptEndIndex is the index from which these writes replace the session's older messages.
 	KeptEndIndex uint64
 
-	log *logstore.Group
+	log replicaSet
+	// writes identifies the head after each write, oldest first.
+	writes []headID
 	// commits have the bounds of their remaining messages.
 	commits []backlog.Commit
+}
+
+// headID includes the time, because a log from an old disk can reuse the versions of flushed writes.
+type headID struct {
+	version    uint64
+	updateTime int64
+}
+
+// DescribeConflict returns "" unless repeating the session's writes would undo later ones. stored is the head in
+// the bucket, or the zero value.
+func (s *Session) DescribeConflict(stored format.Head) string {
+	isLater := stored.Version >= s.writes[0].version &&
+		!slices.Contains(s.writes, headID{stored.Version, stored.UpdateTime})
+	switch {
+	case isLater && stored.IsDeleted && !s.Head.IsDeleted, stored.Version == 0 && s.KeptEndIndex > s.Head.FirstIndex:
+		return "the bucket no longer has the session"
+	case isLater && !stored.IsDeleted && s.HasRemoval:
+		return fmt.Sprintf("the bucket has version %d, which the logs lack, and which their removal could undo",
+			stored.Version)
+	case isLater && !stored.IsDeleted &&
+		(stored.RewriteVersion > s.Head.RewriteVersion || stored.FirstIndex > s.KeptEndIndex):
+		return fmt.Sprintf("the bucket has version %d, which the logs lack, and which may have removed their messages",
+			stored.Version)
+	}
+	return ""
 }
 
 // ExtractSessions returns the sessions that the log has writes of, sorted by ID. It includes the entries
 // after the stored commit index, which lags behind the acknowledgments. It keeps no payload in memory.
 func (r StoredRange) ExtractSessions() ([]*Session, error) {
 	sessions := map[string]*Session{}
-	for index := r.checkpointIndex + 1; index <= r.lastIndex; {
-		entries, err := r.log.Entries(index, r.lastIndex+1, extractionBatchSize)
-		if err != nil {
-			return nil, fmt.Errorf("read log index %d of partition %v: %w", index, r.HashRange, err)
-		}
-		for _, entry := range entries {
-			if err := r.extractEntry(sessions, entry); err != nil {
-				return nil, fmt.Errorf("decode log index %d of partition %v: %w", index, r.HashRange, err)
-			}
-			index++
-		}
+	_, err := r.replicas.visitEntries(func(entry *raftpb.Entry) error { return r.extractEntry(sessions, entry) })
+	if err != nil {
+		return nil, err
 	}
 	compareIDs := func(a, b *Session) int { return cmp.Compare(a.ID, b.ID) }
 	return slices.SortedFunc(maps.Values(sessions), compareIDs), nil
@@ -171,7 +174,7 @@ func (r StoredRange) extractEntry(sessions map[string]*Session, entry *raftpb.En
 		}
 		session := sessions[string(next.SessionID)]
 		if session == nil {
-			session = &Session{ID: string(next.SessionID), KeptEndIndex: next.Head.NextIndex, log: r.log}
+			session = &Session{ID: string(next.SessionID), KeptEndIndex: next.Head.NextIndex, log: r.replicas}
 			sessions[session.ID] = session
 		}
 		session.addRecord(entry.GetIndex(), &next)
@@ -182,6 +185,7 @@ func (r StoredRange) extractEntry(sessions map[string]*Session, entry *raftpb.En
 // addRecord treats a delete, whose head has no messages, as a truncation from index 0.
 func (s *Session) addRecord(entryIndex uint64, r *logentry.Record) {
 	firstIndex := r.Head.NextIndex - uint64(r.MessageCount)
+	s.writes = append(s.writes, headID{r.Head.Version, r.Head.UpdateTime})
 	metadata := s.Head.Metadata
 	if r.Flags&(logentry.HasMetadata|logentry.IsDelete) != 0 {
 		metadata = r.Metadata

@@ -19,7 +19,9 @@ const (
 	RelocationVersion = 3
 	// MetadataVersion is the version of a Writes entry with a HasMetadata record, and of an Edit entry with such a run.
 	MetadataVersion = 4
-	newestVersion   = MetadataVersion
+	// RecoveryVersion is the version of a Recovery entry.
+	RecoveryVersion = 5
+	newestVersion   = RecoveryVersion
 )
 
 // Kind selects the body of an entry.
@@ -38,6 +40,8 @@ const (
 	Split
 	// Fragment has a part of a large payload.
 	Fragment
+	// Recovery starts a generation. EncodeRecovery has its body.
+	Recovery
 )
 
 var errTruncatedEntry = errors.New("log entry is truncated")

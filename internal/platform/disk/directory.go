@@ -48,18 +48,20 @@ func (d *Directory) resolvePath(name string) string {
 	return filepath.Join(d.path, filepath.FromSlash(name))
 }
 
-// Open implements FS. Direct has no effect on a filesystem without direct I/O.
+// Open implements FS. On a filesystem without direct I/O, Direct gives a bufferedFile.
 func (d *Directory) Open(name string, flags OpenFlags) (File, error) {
 	mode := os.O_RDWR
 	if flags&Create != 0 {
 		mode |= os.O_CREATE
 	}
-	file, err := os.OpenFile(d.resolvePath(name), mode, 0o600)
+	file, err := waitForDescriptor(func() (*os.File, error) { return os.OpenFile(d.resolvePath(name), mode, 0o600) })
 	if err != nil {
 		return nil, err
 	}
 	if flags&Direct != 0 {
-		if err := bypassPageCache(file); err != nil && !errors.Is(err, unix.EINVAL) {
+		if err := bypassPageCache(file); errors.Is(err, unix.EINVAL) {
+			return newBufferedFile(file)
+		} else if err != nil {
 			file.Close()
 			return nil, &fs.PathError{Op: "enable direct I/O", Path: file.Name(), Err: err}
 		}
@@ -79,7 +81,7 @@ func (d *Directory) MakeDirectory(name string) error {
 
 // List implements FS.
 func (d *Directory) List(directory string) ([]string, error) {
-	entries, err := os.ReadDir(d.resolvePath(directory))
+	entries, err := waitForDescriptor(func() ([]os.DirEntry, error) { return os.ReadDir(d.resolvePath(directory)) })
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +134,7 @@ func makeDirectoryDurably(path string) error {
 }
 
 func syncPath(path string) error {
-	handle, err := os.Open(path)
+	handle, err := waitForDescriptor(func() (*os.File, error) { return os.Open(path) })
 	if err != nil {
 		return err
 	}

@@ -16,3 +16,6 @@ func syncData(file *os.File) error { return file.Sync() }
 
 // IsVolatile returns false, because a RAM disk of macOS has an ordinary filesystem.
 func (*Directory) IsVolatile() bool { return false }
+
+// dropCachedPages does nothing, because macOS has no posix_fadvise.
+func dropCachedPages(*os.File) error { return nil }

@@ -13,6 +13,10 @@ func bypassPageCache(file *os.File) error {
 	return err
 }
 
+func dropCachedPages(file *os.File) error {
+	return os.NewSyscallError("fadvise", unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+}
+
 func syncData(file *os.File) error {
 	for {
 		err := unix.Fdatasync(int(file.Fd()))

@@ -15,15 +15,9 @@ const footerReadCount = 16
 // recoverArchives finds the files of all archived entries, and marks the others as obsolete. It reads only
 // their footers, so that its time hardly depends on their size.
 func (s *Store) recoverArchives() error {
-	names, err := s.options.FS.List(archiveDirectory)
+	candidates, names, err := s.listArchives()
 	if err != nil {
 		return err
-	}
-	candidates := map[uint64][]archiveID{}
-	for _, name := range names {
-		if id, isValid := parseArchivePath(archiveDirectory + "/" + name); isValid {
-			candidates[id.incarnation] = append(candidates[id.incarnation], id)
-		}
 	}
 	neededPaths := map[string]bool{}
 	for _, group := range s.listGroupsLocked() {
@@ -40,6 +34,18 @@ func (s *Store) recoverArchives() error {
 		}
 	}
 	return nil
+}
+
+// listArchives returns the archives by the incarnation of their group, and the names of all files beside them.
+func (s *Store) listArchives() (map[uint64][]archiveID, []string, error) {
+	names, err := s.options.FS.List(archiveDirectory)
+	candidates := map[uint64][]archiveID{}
+	for _, name := range names {
+		if id, isValid := parseArchivePath(archiveDirectory + "/" + name); isValid {
+			candidates[id.incarnation] = append(candidates[id.incarnation], id)
+		}
+	}
+	return candidates, names, err
 }
 
 // openArchives selects files that cover the archived entries. A crash can leave overlapping ones. They hold

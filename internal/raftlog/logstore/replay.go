@@ -15,11 +15,7 @@ import (
 func (s *Store) replay(recovery *wal.Recovery) error {
 	s.lastSequence = recovery.LastSequence
 	headers := recovery.Headers
-	imageIndex := len(headers) - 1
-	for imageIndex >= 0 &&
-		(decodeLabel(&headers[imageIndex].Label).kind != kindStoreImage || headers[imageIndex].IsDamaged) {
-		imageIndex--
-	}
+	imageIndex := findNewestImage(headers)
 	if recovery.LastSequence > 0 {
 		if imageIndex < 0 {
 			return fmt.Errorf("%w: no intact store image up to sequence %d", ErrCorrupt, recovery.LastSequence)
@@ -34,6 +30,16 @@ func (s *Store) replay(recovery *wal.Recovery) error {
 	}
 	s.releaseFormerSpares(headers[imageIndex].Location.SegmentNumber)
 	return nil
+}
+
+// findNewestImage returns the index of the newest intact store image, or -1.
+func findNewestImage(headers []wal.Header) int {
+	imageIndex := len(headers) - 1
+	for imageIndex >= 0 &&
+		(decodeLabel(&headers[imageIndex].Label).kind != kindStoreImage || headers[imageIndex].IsDamaged) {
+		imageIndex--
+	}
+	return imageIndex
 }
 
 // releaseFormerSpares restores the reserve before the first write: recovery cannot tell a spare with
@@ -143,8 +149,22 @@ func (s *Store) findGroupLocked(record label) *Group {
 }
 
 func (s *Store) locateEntries(recovery *wal.Recovery) error {
-	groups, remainingCount := s.listGroupsLocked(), uint64(len(recovery.Headers))
-	for _, group := range groups {
+	if err := s.locateIntactEntries(recovery, uint64(len(recovery.Headers))); err != nil {
+		return err
+	}
+	for _, group := range s.listGroupsLocked() {
+		offset := slices.IndexFunc(group.entries, func(entry storedEntry) bool { return entry.segment == nil })
+		if offset >= 0 {
+			return fmt.Errorf("%w: entry %d of group %d is damaged or missing",
+				ErrCorrupt, group.image.getBaseIndex()+1+uint64(offset), group.ID())
+		}
+	}
+	return nil
+}
+
+// locateIntactEntries leaves the other entries without a segment. remainingCount bounds the number of all entries.
+func (s *Store) locateIntactEntries(recovery *wal.Recovery, remainingCount uint64) error {
+	for _, group := range s.listGroupsLocked() {
 		baseIndex := group.image.getBaseIndex()
 		entryCount := group.image.LastIndex - baseIndex
 		if group.image.LastIndex < baseIndex || entryCount > remainingCount {
@@ -173,13 +193,6 @@ func (s *Store) locateEntries(recovery *wal.Recovery) error {
 				sequence: header.Sequence, dataLength: header.Location.DataLength, entryType: record.entryType,
 			}
 			usages[header.Location.SegmentNumber].addEntry(group, record.index, entry, header.Location.Offset)
-		}
-	}
-	for _, group := range groups {
-		offset := slices.IndexFunc(group.entries, func(entry storedEntry) bool { return entry.segment == nil })
-		if offset >= 0 {
-			return fmt.Errorf("%w: entry %d of group %d is damaged or missing",
-				ErrCorrupt, group.image.getBaseIndex()+1+uint64(offset), group.ID())
 		}
 	}
 	return nil

@@ -62,6 +62,9 @@ type Options struct {
 	ArchiveDelay time.Duration
 	// OnSynced runs on a sync task after SyncedSequence advanced. It must not block.
 	OnSynced func()
+	// BeforeBoot, unless nil, runs before a log that has had a boot records the next one. Until then, BootID is that
+	// of the previous boot.
+	BeforeBoot func(log *Store, nextBootID uint64) error
 	// OnFailure runs once, after a failed write, sync or read. Nothing is synced afterwards.
 	OnFailure func(error)
 }
@@ -145,8 +148,13 @@ func Open(options Options) (*Store, error) {
 }
 
 func (s *Store) startBoot(lastSequence uint64) error {
-	s.mutex.Lock()
 	boot := &logstorepb.StoreBoot{Id: s.options.Runtime.Uint64() | 1, LastSequence: lastSequence}
+	if s.options.BeforeBoot != nil && len(s.boots) > 0 {
+		if err := s.options.BeforeBoot(s, boot.Id); err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
 	s.addBoot(boot)
 	if lastSequence == 0 || s.log.CanGrow(int64(s.buildImageLocked().SizeVT())) {
 		s.appendImageLocked()

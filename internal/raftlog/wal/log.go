@@ -42,6 +42,8 @@ type Options struct {
 	OnSynced func()
 	// OnFailure runs once, after the first failure. Nothing is reported as synced afterwards.
 	OnFailure func(error)
+	// IsReadOnly permits only Read and Close, and starts no task.
+	IsReadOnly bool
 }
 
 // Log appends records durably. Its methods are safe for concurrent use. Only Close, Read and
@@ -104,6 +106,9 @@ func Open(options Options) (*Log, *Recovery, error) {
 	l.submittedSequence = recovery.LastSequence
 	l.startedSequence = recovery.LastSequence
 	l.syncedSequence.Store(recovery.LastSequence)
+	if options.IsReadOnly {
+		return l, recovery, nil
+	}
 	for range maximumInFlightBatches {
 		l.startTask(l.runWriter)
 	}
@@ -256,6 +261,9 @@ func notifyAll(signals *[]sched.Signal) {
 
 // Close syncs the queued records and stops the log. It returns the log's failure, if any.
 func (l *Log) Close() error {
+	if l.options.IsReadOnly {
+		return l.closeFiles()
+	}
 	l.PrepareClose()
 	err := l.WaitUntilSynced()
 	l.mutex.Lock()

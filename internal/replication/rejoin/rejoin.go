@@ -7,6 +7,11 @@
 //  2. It adopts the highest reported term and does not vote in it.
 //  3. It votes only for logs as new as every reported one, until its own log is. The log of a voter
 //     that falls silent stops counting under the bucket condition of rule 1.
+//  4. Rules 1 and 3 omit a silent voter only if this replica's disk is proven complete, or that voter
+//     is lost. Otherwise it may hold the only copy of an entry that the two have acknowledged.
+//     A learner may follow a leader without that voter, but not vote.
+//  5. Without that proof, a voter's first report, or one of a shorter log, outdates the others. Until then that
+//     voter may have committed an entry with the lost acknowledgment and a later one, and then lost its own copy.
 //
 // The package has no I/O and no clock, and does not allocate. Package replication runs it, and package
 // rejoinmodel searches its states.
@@ -38,15 +43,24 @@ type Voter[N Number] struct {
 	HasReported bool
 	// IsSilent is set by the caller if the last report, or else the start of the check, is older than its timeout.
 	IsSilent bool
+	// IsLost is set by the caller if the voter's log is permanently unavailable.
+	IsLost bool
+	// IsOutdated is set by the caller as AddReport requires.
+	IsOutdated bool
 }
 
 // AddReport records report. It keeps the older log end: entries that were appended since the first
 // report do not depend on what this disk lost, and a shorter log means that the voter's tail is gone.
-func (v *Voter[N]) AddReport(report Report[N]) {
-	if v.HasReported && v.LogEnd.IsOlderThan(report.LogEnd) {
+//
+// If it returns true and the disk is not proven complete, the caller sets IsOutdated for the other voters, and
+// ignores the answers to its earlier queries.
+func (v *Voter[N]) AddReport(report Report[N]) (outdatesOthers bool) {
+	outdatesOthers = !v.HasReported || report.LogEnd.IsOlderThan(v.LogEnd)
+	if v.HasReported && !v.IsOutdated && v.LogEnd.IsOlderThan(report.LogEnd) {
 		report.LogEnd = v.LogEnd
 	}
 	*v = Voter[N]{Report: report, HasReported: true}
+	return outdatesOthers
 }
 
 // View is the input of a decision, for the newest committed membership that the replica knows.
@@ -55,6 +69,8 @@ type View[N Number] struct {
 	IsLearner bool
 	// IsFirstBoot is true if the node created its identity in this boot, so that no older copy of its disk exists.
 	IsFirstBoot bool
+	// IsDiskComplete is true if the disk is proven to hold every entry that the replica has acknowledged.
+	IsDiskComplete bool
 	// OtherVoters has every voter except the replica itself.
 	OtherVoters []Voter[N]
 }
@@ -75,9 +91,24 @@ func (v View[N]) hasVerifiedMajority() bool {
 	return v.Own.HasCheckedBucket && verifiedCount > voterCount/2
 }
 
+// MayNeedLog reports whether rule 4 forbids omitting voter.
+func (v View[N]) MayNeedLog(voter Voter[N]) bool {
+	return !v.IsDiskComplete && !v.IsLearner && !voter.IsLost
+}
+
+// lacksCurrentReport applies rule 5.
+func (v View[N]) lacksCurrentReport() bool {
+	for _, voter := range v.OtherVoters {
+		if v.MayNeedLog(voter) && (!voter.HasReported || voter.IsOutdated) {
+			return true
+		}
+	}
+	return false
+}
+
 func (v View[N]) isLogUpToDate(candidate LogEnd[N], mayOmitSilentVoters bool) bool {
 	for _, voter := range v.OtherVoters {
-		isOmitted := mayOmitSilentVoters && voter.IsSilent
+		isOmitted := mayOmitSilentVoters && voter.IsSilent && !v.MayNeedLog(voter)
 		if !isOmitted && candidate.IsOlderThan(voter.LogEnd) {
 			return false
 		}
@@ -115,7 +146,7 @@ func (c *Check[N]) TryPass(view View[N]) bool {
 	mayOmitSilentVoters := view.hasVerifiedMajority() || view.IsLearner && view.IsFirstBoot
 	term, highestIndex := view.Own.Term, view.Own.LogEnd.Index
 	for _, voter := range view.OtherVoters {
-		isOmitted := mayOmitSilentVoters && voter.IsSilent
+		isOmitted := mayOmitSilentVoters && voter.IsSilent && !view.MayNeedLog(voter)
 		if !isOmitted && !voter.HasReported {
 			return false
 		}
@@ -129,15 +160,20 @@ func (c *Check[N]) TryPass(view View[N]) bool {
 // TryEndVoteRestriction ends rule 3 if the replica's own log has reached every reported one. Raft's vote
 // rule then implies it. It reports whether this call ended the rule.
 func (c *Check[N]) TryEndVoteRestriction(view View[N]) bool {
-	if c.isPending || !c.restrictsVotes || !view.isLogUpToDate(view.Own.LogEnd, false) {
+	if c.isPending || !c.restrictsVotes || view.lacksCurrentReport() || !view.isLogUpToDate(view.Own.LogEnd, false) {
 		return false
 	}
-	c.restrictsVotes = false
+	// This log now has every entry that was committed before the boot.
+	c.restrictsVotes, c.highestIndex = false, min(c.highestIndex, view.Own.LogEnd.Index)
 	return true
 }
 
 // MayVote reports whether the replica may vote in term for a candidate, which can be itself.
 func (c *Check[N]) MayVote(view View[N], term N, candidate LogEnd[N]) bool {
+	view.IsLearner = false // A learner that is asked for its vote may have been promoted.
+	if c.restrictsVotes && view.lacksCurrentReport() {
+		return false
+	}
 	return !c.isPending && term > c.adoptedTerm && view.isLogUpToDate(candidate, view.hasVerifiedMajority())
 }
 

@@ -27,7 +27,7 @@ func TestCheckPassesWithoutSilentVotersOnlyForVerifiedMajority(t *testing.T) {
 		{"vs", true, false},
 		{"vvs", true, true},
 	} {
-		view := View[uint64]{Own: checked, IsLearner: test.isLearner}
+		view := View[uint64]{Own: checked, IsLearner: test.isLearner, IsDiskComplete: true}
 		for _, kind := range test.otherVoters {
 			view.OtherVoters = append(view.OtherVoters, kinds[kind])
 		}
@@ -74,5 +74,35 @@ func TestOnlyLearnerInFirstBootOmitsSilentVoterWithoutBucket(t *testing.T) {
 		if expected := view.IsLearner && view.IsFirstBoot; check.TryPass(view) != expected {
 			t.Errorf("%+v: TryPass returned %t", view, !expected)
 		}
+	}
+}
+
+func TestLearnerWithoutDiskProofFollowsButDoesNotVoteBesideSilentVoter(t *testing.T) {
+	checked := Report[uint64]{HasCheckedBucket: true, LogEnd: LogEnd[uint64]{Term: 1, Index: 5}}
+	verified := Voter[uint64]{Report: checked, HasReported: true}
+	view := View[uint64]{
+		Own: Report[uint64]{HasCheckedBucket: true}, IsLearner: true,
+		OtherVoters: []Voter[uint64]{verified, verified, {IsSilent: true}},
+	}
+	var check Check[uint64]
+	check.Start()
+	if !check.TryPass(view) || check.MayVote(view, 2, checked.LogEnd) {
+		t.Error("expected a passed check that permits no vote")
+	}
+	if view.OtherVoters[2].IsLost = true; !check.MayVote(view, 2, checked.LogEnd) {
+		t.Error("expected a vote once the silent voter is lost")
+	}
+}
+
+// An idle group would never apply the deposed leader's last index, and its node would never regain its disk proof.
+func TestTailOfDeposedLeaderDoesNotPredateBootOfCurrentLog(t *testing.T) {
+	deposed := Voter[uint64]{Report: Report[uint64]{LogEnd: LogEnd[uint64]{Term: 4, Index: 20}}, HasReported: true}
+	view := View[uint64]{Own: Report[uint64]{Term: 5, LogEnd: LogEnd[uint64]{Term: 5, Index: 11}}}
+	view.OtherVoters = []Voter[uint64]{deposed}
+	var check Check[uint64]
+	check.Start()
+	if !check.TryPass(view) || !check.TryEndVoteRestriction(view) || !check.MayPredateBoot(11) ||
+		check.MayPredateBoot(12) {
+		t.Errorf("the check is %+v, expected that only indexes up to 11 may predate the boot", check)
 	}
 }

@@ -22,6 +22,11 @@ func (s *Server) newOperationHandler(decode requestDecoder) httpHandler {
 		if mediaType, _, _ := mime.ParseMediaType(contentType); mediaType != jsonContentType {
 			return backend.NewInvalidArgumentError("Content-Type is %.200q; expected %s", contentType, jsonContentType)
 		}
+		// An ignored dry_run or expected_version would remove data. The query is not quoted: it can have a credential.
+		if request.URL.RawQuery != "" {
+			return backend.NewInvalidArgumentError("the URL has a query string; %s takes its fields only in the body",
+				request.URL.Path)
+		}
 		call := s.executor.StartCall(getConnection(request.Context()), principal)
 		defer call.ReleaseResponse()
 		response, encoding, err := s.executeOperation(writer, request, decode, call)

@@ -58,6 +58,8 @@ type Options struct {
 	Limits
 	// GetReadiness returns why the node should receive no new clients, or nil.
 	GetReadiness func() error
+	// HasOldReleasePeer, if set, reports whether another node is known to run release 0.3.0 or earlier.
+	HasOldReleasePeer func() bool
 	// GetStatus answers GET /v1/status, and Gatherer GET /metrics. The status page needs both.
 	GetStatus func(ctx context.Context) (proto.Message, error)
 	Gatherer  prometheus.Gatherer

@@ -1,9 +1,11 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/grpcwire"
@@ -29,6 +31,7 @@ type eventStream struct {
 	principal *security.Principal
 	// sentCursor is the ID of the last event.
 	sentCursor string
+	heartbeats *time.Ticker
 }
 
 // serveWatch answers only an invalid or denied request with an HTTP error. Every other failure is an event, because
@@ -76,6 +79,8 @@ func (e *eventStream) sendPages() error {
 		return err
 	}
 	defer release()
+	e.heartbeats = time.NewTicker(e.server.options.StallTimeout / 2)
+	defer e.heartbeats.Stop()
 	err = e.sendText([]byte(heartbeatComment))
 	for err == nil {
 		err = e.sendNextPage()
@@ -84,25 +89,37 @@ func (e *eventStream) sendPages() error {
 }
 
 func (e *eventStream) sendNextPage() error {
-	ctx := e.request.Context()
+	ctx, cancel := context.WithCancel(e.request.Context())
+	defer cancel()
 	call := e.server.executor.StartCall(getConnection(ctx), e.principal)
 	defer call.ReleaseResponse()
+	stopHeartbeats := e.startHeartbeats(cancel)
 	response, readError := call.Execute(ctx, e.position.Request.CloneVT())
+	if err := stopHeartbeats(); err != nil {
+		return err
+	}
 	if ctx.Err() != nil {
 		return errClientDisconnected
 	}
 	if denial := e.authorizeCaller(); denial != nil {
 		return denial
 	}
+	hasLastCount := e.position.Request.LastCount != nil
 	page, _ := response.(*pb.ReadResponse)
 	if err := e.position.AdvanceWatch(page, readError, e.server.options.StallTimeout/2); err != nil {
 		return err
 	}
-	// The first page is sent even without messages. Otherwise a client that has asked for the last 0 messages
+	// The first page is sent even without messages, and for a missing session. Otherwise a client with last_count
 	// would have no cursor, and would skip what is committed while it reconnects.
-	if page == nil || len(page.Messages) == 0 && e.sentCursor != "" {
-		call.ReleaseResponse()
-		return e.sendText([]byte(heartbeatComment))
+	if page == nil {
+		// Release 0.3.0 refuses the cursor of a missing session.
+		if hasOldPeer := e.server.options.HasOldReleasePeer; !hasLastCount && hasOldPeer != nil && hasOldPeer() {
+			return nil
+		}
+		page = new(pb.ReadResponse)
+	}
+	if len(page.Messages) == 0 && e.sentCursor != "" {
+		return nil
 	}
 	e.sentCursor = readcursor.FormatCursor(e.position.Request.SessionId, page)
 	buffer := grpcwire.BufferPool.Get(estimateJSONSize(page))
@@ -118,6 +135,38 @@ func (e *eventStream) sendNextPage() error {
 	call.GetOutput().StartTransfer()
 	defer call.GetOutput().EndTransfer()
 	return e.sendText(event)
+}
+
+// startHeartbeats checks the credentials and sends comments during a read, which without a quorum outlasts its
+// wait_ms. After a failure it calls cancelRead, and stop returns that failure.
+func (e *eventStream) startHeartbeats(cancelRead func()) (stop func() error) {
+	stopped, result := make(chan struct{}), make(chan error, 1)
+	go func() {
+		defer close(result)
+		for {
+			select {
+			case <-stopped:
+				return
+			case <-e.heartbeats.C:
+			}
+			if err := e.sendHeartbeat(); err != nil {
+				result <- err
+				cancelRead()
+				return
+			}
+		}
+	}()
+	return func() error {
+		close(stopped)
+		return <-result
+	}
+}
+
+func (e *eventStream) sendHeartbeat() error {
+	if denial := e.authorizeCaller(); denial != nil {
+		return denial
+	}
+	return e.sendText([]byte(heartbeatComment))
 }
 
 func appendPageEvent(event []byte, cursor string, page *pb.ReadResponse, encoding messageEncoding) ([]byte, error) {

@@ -5,10 +5,9 @@
 // deleting more:
 //
 //  1. A session that was created or truncated after the start is skipped. The start is a version of each partition,
-//     so no clock is involved.
-//  2. Every delete has the operation's ID as its commit ID, so it takes effect at most once per session ID. That
-//     protects a session that was recreated after another attempt had deleted it. An expected version would do so
-//     too, but would never delete a session that gets commits continuously.
+//     so no clock is involved. Each delete is conditional on the history that was compared with the start, so the
+//     leader refuses it if that history was replaced meanwhile. Appends do not fail the condition.
+//  2. Every delete has the operation's ID as its commit ID, so it takes effect at most once per session ID.
 package prefixdelete
 
 import (
@@ -46,13 +45,13 @@ type sessionResult struct {
 
 // DeletePage executes request, which has passed backend.ValidateDeletePrefix.
 func DeletePage(
-	ctx context.Context, cluster Cluster, request *pb.DeletePrefixRequest,
+	ctx context.Context, cluster Cluster, clusterID uint64, request *pb.DeletePrefixRequest,
 ) (_ *pb.DeletePrefixResponse, err error) {
 	o := operation{cluster: cluster, isDryRun: request.DryRun}
 	if request.Cursor != "" {
-		o.cursor, err = parseCursor(request.Cursor, request.Prefix)
+		o.cursor, err = parseCursor(request.Cursor, request.Prefix, clusterID)
 	} else {
-		o.prefixHash, o.nonce = backend.HashSessionID(request.Prefix), rand.Uint64()
+		o.prefixHash, o.nonce, o.clusterID = backend.HashSessionID(request.Prefix), rand.Uint64(), clusterID
 		o.start, err = cluster.FetchVersionBounds(ctx, request.Prefix)
 	}
 	if err != nil {
@@ -73,31 +72,40 @@ func DeletePage(
 
 // deleteEarlierSession deletes session if its history began before the operation.
 func (o operation) deleteEarlierSession(ctx context.Context, session *pb.SessionSummary) sessionResult {
-	if !o.start.IsEarlier(session.SessionId, session.Version) {
-		// A read of no message returns the rewrite version, and does not need the object store.
-		head, readError := o.cluster.Read(ctx, &pb.ReadRequest{SessionId: session.SessionId, LastCount: new(uint64)})
-		err := backend.ConvertError(readError)
-		switch {
-		case err.GetCode() == pb.ErrorCode_ERROR_CODE_NOT_FOUND:
-			return sessionResult{}
-		case err != nil:
-			return sessionResult{err: err}
-		case !o.start.IsEarlier(session.SessionId, head.RewriteVersion):
-			return sessionResult{isSkipped: true}
+	id, version := session.SessionId, session.Version
+	for needsRead := !o.start.IsEarlier(id, version); ; needsRead = true {
+		if needsRead {
+			// A read of no message returns the rewrite version, and does not need the object store.
+			head, readError := o.cluster.Read(ctx, &pb.ReadRequest{SessionId: id, LastCount: new(uint64)})
+			err := backend.ConvertError(readError)
+			switch {
+			case err.GetCode() == pb.ErrorCode_ERROR_CODE_NOT_FOUND:
+				return sessionResult{}
+			case err != nil:
+				return sessionResult{err: err}
+			case !o.start.IsEarlier(id, head.RewriteVersion):
+				return sessionResult{isSkipped: true}
+			}
+			version = head.Version
+		}
+		result := o.deleteSession(ctx, id, version)
+		if result.err.GetCode() != pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT {
+			return result
 		}
 	}
-	return o.deleteSession(ctx, session.SessionId)
 }
 
-func (o operation) deleteSession(ctx context.Context, sessionID string) sessionResult {
+// deleteSession deletes the session only if it still has the history that it had at version.
+func (o operation) deleteSession(ctx context.Context, sessionID string, version uint64) sessionResult {
 	if o.isDryRun {
 		return sessionResult{isMatched: true}
 	}
-	request := &pb.DeleteRequest{SessionId: sessionID, CommitId: o.formatOperationID()}
-	response, deleteError := o.cluster.Delete(ctx, request)
+	response, deleteError := o.cluster.Delete(ctx, &pb.DeleteRequest{
+		SessionId: sessionID, CommitId: o.formatOperationID(), ExpectedVersion: &version, IgnoresAppends: true,
+	})
 	err := backend.ConvertError(deleteError)
 	if err.GetCode() == pb.ErrorCode_ERROR_CODE_COMMIT_ID_REUSED {
-		// This operation has deleted the session before the deduplication window, and it was recreated.
+		// Another attempt of this operation has deleted the session, and it may have been recreated.
 		return sessionResult{isSkipped: true}
 	}
 	return sessionResult{isMatched: response.GetDeleted(), isDeleted: response.GetDeleted(), err: err}

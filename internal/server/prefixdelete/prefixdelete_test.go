@@ -13,13 +13,18 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-const startVersion = 100
+const startVersion, testClusterID = 100, 1 << 60
 
 // memoryCluster stores the versions of each session's commits.
 type memoryCluster struct {
 	mutex        sync.Mutex
 	sessions     map[string][]uint64
 	deleteErrors map[string]pb.ErrorCode
+	// replacements has the versions that each session gets directly before its next delete.
+	replacements map[string][]uint64
+	// isOldRelease makes deletes ignore IgnoresAppends.
+	isOldRelease  bool
+	conflictCount int
 }
 
 func (*memoryCluster) FetchVersionBounds(context.Context, string) (backend.VersionBounds, error) {
@@ -44,7 +49,8 @@ func (c *memoryCluster) List(_ context.Context, request *pb.ListRequest) (*pb.Li
 func (c *memoryCluster) Read(_ context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return &pb.ReadResponse{RewriteVersion: c.sessions[request.SessionId][0]}, nil
+	versions := c.sessions[request.SessionId]
+	return &pb.ReadResponse{Version: slices.Max(versions), RewriteVersion: versions[0]}, nil
 }
 
 func (c *memoryCluster) Delete(_ context.Context, request *pb.DeleteRequest) (*pb.DeleteResponse, error) {
@@ -53,13 +59,22 @@ func (c *memoryCluster) Delete(_ context.Context, request *pb.DeleteRequest) (*p
 	if code, isFailing := c.deleteErrors[request.SessionId]; isFailing {
 		return nil, &pb.Error{Code: code}
 	}
+	if versions, isReplaced := c.replacements[request.SessionId]; isReplaced {
+		c.sessions[request.SessionId] = versions
+	}
+	write, _ := backend.PrepareDelete(request)
+	write.IgnoresAppends = write.IgnoresAppends && !c.isOldRelease
+	if versions := c.sessions[request.SessionId]; !write.MatchesVersion(slices.Max(versions), versions[0]) {
+		c.conflictCount++
+		return nil, &pb.Error{Code: pb.ErrorCode_ERROR_CODE_VERSION_CONFLICT}
+	}
 	delete(c.sessions, request.SessionId)
 	return &pb.DeleteResponse{Deleted: true}, nil
 }
 
 func (c *memoryCluster) sendRequest(cursor string, isDryRun bool) (*pb.DeletePrefixResponse, error) {
 	request := &pb.DeletePrefixRequest{Prefix: "s", Cursor: cursor, DryRun: isDryRun}
-	return DeletePage(context.Background(), c, request)
+	return DeletePage(context.Background(), c, testClusterID, request)
 }
 
 // deleteAllPages returns the deleted_count of each page.
@@ -125,5 +140,31 @@ func TestCursorEndsBeforeAFailedDelete(t *testing.T) {
 	c.deleteAllPages(t, page.Cursor)
 	if len(c.sessions) > 0 {
 		t.Errorf("the sessions %v remain", c.sessions)
+	}
+}
+
+func TestHistoryReplacedAfterTheListRemains(t *testing.T) {
+	for isOldRelease, expectedConflictCount := range map[bool]int{false: 1, true: 2} {
+		c := &memoryCluster{
+			sessions:     map[string][]uint64{"s-appended": {1}, "s-replaced": {1}},
+			replacements: map[string][]uint64{"s-appended": {1, startVersion + 1}, "s-replaced": {startVersion + 1}},
+			isOldRelease: isOldRelease,
+		}
+		page, err := c.sendRequest("", false)
+		if err != nil || page.DeletedCount != 1 || page.SkippedCount != 1 || c.sessions["s-replaced"] == nil ||
+			c.conflictCount != expectedConflictCount {
+			t.Errorf("isOldRelease = %t: page = %v, error = %v, sessions = %v, conflictCount = %d",
+				isOldRelease, page, err, c.sessions, c.conflictCount)
+		}
+	}
+}
+
+func TestCursorOfAnotherClusterIsRefused(t *testing.T) {
+	c := &memoryCluster{sessions: map[string][]uint64{"s1": {1}}}
+	count, _ := c.sendRequest("", true)
+	request := &pb.DeletePrefixRequest{Prefix: "s", Cursor: count.StartCursor}
+	_, err := DeletePage(t.Context(), c, testClusterID+1, request)
+	if backend.ConvertError(err).GetCode() != pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT || len(c.sessions) != 1 {
+		t.Errorf("error = %v, sessions = %v; expected invalid_argument and no effect", err, c.sessions)
 	}
 }

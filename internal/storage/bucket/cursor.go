@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -17,6 +18,29 @@ type ExportCursor struct {
 	Ranges []remainingRange `json:"ranges"`
 	// HasSkipped is true if the export has skipped damaged sessions so far.
 	HasSkipped bool `json:"has_skipped,omitempty"`
+	// Source is set and checked by the caller of Export. It is the zero value in a token of release 0.3.0.
+	Source ExportSource `json:"source,omitzero"`
+}
+
+// ExportSource identifies the history that an export reads. A restore and a recovery each change Generation.
+type ExportSource struct {
+	ClusterID  uint64 `json:"cluster_id"`
+	Generation uint64 `json:"generation"`
+	BackupID   string `json:"backup_id,omitempty"`
+}
+
+func (s ExportSource) String() string {
+	text := fmt.Sprintf("cluster %016x in generation %d", s.ClusterID, s.Generation)
+	if s.BackupID != "" {
+		return fmt.Sprintf("backup %s of %s", s.BackupID, text)
+	}
+	return text
+}
+
+// GetExportSource returns the source of an export of the store, which presents backupID unless that is empty.
+func (o Ownership) GetExportSource(backupID string) ExportSource {
+	owner := o.GetOwner()
+	return ExportSource{owner.ClusterID, max(owner.Generation, o.recoveryGeneration), backupID}
 }
 
 type remainingRange struct {

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/qcommit/qcommit/internal/api/payload"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
@@ -23,7 +26,9 @@ var ErrDamageSkipped = errors.New("the bucket is damaged")
 // ExportOptions select the sessions of Export.
 type ExportOptions struct {
 	Prefix string
-	Shard  Shard
+	// IsExactID selects only the session whose ID is Prefix.
+	IsExactID bool
+	Shard     Shard
 	// Cursor, unless nil, continues an interrupted export with the same Prefix and Shard.
 	Cursor *ExportCursor
 	// OnProgress, if set, receives the estimated fraction of the stored bytes that is finished.
@@ -31,6 +36,18 @@ type ExportOptions struct {
 	// OnSkip, if set, receives each session that is omitted because of damage. sessionID is empty for
 	// sessions whose IDs are in the damaged bytes.
 	OnSkip func(sessionID string, damage error)
+}
+
+func (o *ExportOptions) matchesSession(sessionID string) bool {
+	return sessionID == o.Prefix || !o.IsExactID && strings.HasPrefix(sessionID, o.Prefix)
+}
+
+// getHashRange returns the range with which a partition must overlap to be read.
+func (o *ExportOptions) getHashRange() format.HashRange {
+	if hash := xxhash.Sum64String(o.Prefix); o.IsExactID {
+		return format.HashRange{First: hash, Last: hash}
+	}
+	return o.Shard.getRange()
 }
 
 type exporter struct {
@@ -121,7 +138,7 @@ func (e *exporter) exportRanges(ctx context.Context, ranges []remainingRange) er
 func (e *exporter) exportRange(
 	ctx context.Context, hashRange format.HashRange, afterID string, failureCount int,
 ) error {
-	shardRange := e.options.Shard.getRange()
+	shardRange := e.options.getHashRange()
 	if !shardRange.OverlapsRange(hashRange) {
 		return nil
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -85,7 +84,7 @@ func (t *manifestTask) queueIndexedSessions(ctx context.Context, firstID string)
 		return objects.getObject(extent), nil
 	}
 	sessions := tree.NewSessionIterator(runs, t.options.Shard.selectHashes(t.manifest), firstID)
-	for sessions.Next() && strings.HasPrefix(sessions.ID, t.options.Prefix) {
+	for sessions.Next() && t.options.matchesSession(sessions.ID) {
 		if err := objects.loadObjects(ctx, sessions.Extents); err != nil {
 			return err
 		}
@@ -103,7 +102,7 @@ func (t *manifestTask) queueSalvagedSessions(ctx context.Context, firstID string
 		return runs[extent.RunIndex].ReadObject(extent.ObjectIndex)
 	}
 	sessions := tree.NewSalvageIterator(runs, hashRange, firstID)
-	for sessions.Next() && strings.HasPrefix(sessions.ID, t.options.Prefix) {
+	for sessions.Next() && t.options.matchesSession(sessions.ID) {
 		if sessions.Damage != nil {
 			err = t.queueSessionEnd(ctx, &sessions.SessionIterator, sessions.Damage)
 		} else {

@@ -40,12 +40,18 @@ func FindExtents(
 	return extents, sessions.Err
 }
 
+// VerifyData checks that data is the stored form of the extent.
+func (e SessionExtent) VerifyData(data []byte) error {
+	_, err := format.DecodeExtent(nil, data, e.Extent, e.sessionHash, e.FirstIndex)
+	return err
+}
+
 // VerifyChecksum reads the extent from store.
 func (e SessionExtent) VerifyChecksum(ctx context.Context, runtime sched.Runtime, store objstore.Store) error {
 	loader := tree.NewLoader(runtime, store, prefetchBatchCount)
 	loader.AddExtent(e.ObjectID.GetDataKey(), e.Extent, func(data []byte, damage error) error {
 		if damage == nil {
-			_, damage = format.DecodeExtent(nil, data, e.Extent, e.sessionHash, e.FirstIndex)
+			damage = e.VerifyData(data)
 		}
 		return damage
 	})

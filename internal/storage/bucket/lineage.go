@@ -53,16 +53,19 @@ func listRangeObjects(
 	}
 }
 
-// LoadManifestsSince returns the newest manifest of each range within that of base, in the generation
-// of base, except those that precede base.
+// LoadManifestsSince returns the newest manifest of each range within that of base, except those that precede base.
 func LoadManifestsSince(ctx context.Context, store objstore.Store, base *format.Manifest) ([]StoredManifest, error) {
 	var stored []StoredManifest
 	err := ListRangeKeys(ctx, store, format.ManifestPrefix, format.GetRange(base), func(key string) error {
 		id, ok := format.ParseManifestKey(key)
-		if ok && id.Generation == base.Generation && !precedesManifest(id, base) {
-			// The keys of one range and generation sort by log index.
-			stored = slices.DeleteFunc(stored, func(older StoredManifest) bool { return older.ID.Range == id.Range })
+		if !ok || precedesManifest(id, base) {
+			return nil
+		}
+		// The keys of one range are consecutive.
+		if last := len(stored) - 1; last < 0 || stored[last].ID.Range != id.Range {
 			stored = append(stored, StoredManifest{ID: id})
+		} else if id.Compare(stored[last].ID) > 0 {
+			stored[last].ID = id
 		}
 		return nil
 	})
@@ -80,6 +83,10 @@ func LoadManifestsSince(ctx context.Context, store objstore.Store, base *format.
 
 // precedesManifest compares log indexes across depths, because both halves continue their parent's log.
 func precedesManifest(id format.ManifestID, base *format.Manifest) bool {
+	if id.Generation != base.Generation {
+		// A later generation starts at log index 0 only in a restore, which was abandoned or fences this cluster.
+		return id.Generation < base.Generation || id.LogIndex == 0
+	}
 	return id.LogIndex < base.LogIndex && id.Depth <= base.Depth
 }
 
@@ -87,7 +94,13 @@ func precedesManifest(id format.ManifestID, base *format.Manifest) bool {
 type Lineage []*format.Manifest
 
 // FindForeignManifest returns a stored manifest of the partition's sessions that the log did not produce.
+// Once a manifest of a recovery is stored, those of earlier generations do not count.
 func (l Lineage) FindForeignManifest(stored []StoredManifest) (format.ManifestID, bool) {
+	for _, candidate := range stored {
+		for candidate.ID.Generation > l[0].Generation && l.containsManifest(candidate) {
+			l = l[1:]
+		}
+	}
 	for _, candidate := range stored {
 		// The manifest with log index 0 is the start of every log of its generation.
 		if candidate.ID.LogIndex != 0 && l.isRelevant(candidate.ID) && !l.containsManifest(candidate) {

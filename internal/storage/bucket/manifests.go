@@ -3,6 +3,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,11 +47,21 @@ type RangeState struct {
 }
 
 // LoadRangeState is LoadManifests with the origin of the manifests.
-func LoadRangeState(
-	ctx context.Context, store objstore.Store, hashRange format.HashRange,
+func LoadRangeState(ctx context.Context, store objstore.Store, hashRange format.HashRange) (RangeState, error) {
+	return loadState(ctx, store, hashRange, hashRange)
+}
+
+// LoadOverlappingState is LoadRangeState, but does not split the manifests that extend beyond hashRange.
+func LoadOverlappingState(ctx context.Context, store objstore.Store, hashRange format.HashRange) (RangeState, error) {
+	return loadState(ctx, store, hashRange, format.AllHashes)
+}
+
+// loadState returns manifests that cover hashRange and lie within bounds.
+func loadState(
+	ctx context.Context, store objstore.Store, hashRange, bounds format.HashRange,
 ) (state RangeState, err error) {
 	for range maxLoadAttempts {
-		state, err = loadRangeStateOnce(ctx, store, hashRange)
+		state, err = loadRangeStateOnce(ctx, store, hashRange, bounds)
 		if !errors.Is(err, objstore.ErrNotFound) {
 			break
 		}
@@ -59,45 +70,90 @@ func LoadRangeState(
 }
 
 func loadRangeStateOnce(
-	ctx context.Context, store objstore.Store, hashRange format.HashRange,
+	ctx context.Context, store objstore.Store, hashRange, bounds format.HashRange,
 ) (state RangeState, err error) {
-	ids, err := ListManifests(ctx, store, "")
+	listing, err := listCurrentManifests(ctx, store)
 	if err != nil {
 		return RangeState{}, err
 	}
-	if len(ids) == 0 {
-		return RangeState{}, errors.New(
-			"the store holds no qcommit cluster; check the bucket and the prefix of the store URL")
-	}
-	generation, err := FindCurrentGeneration(ctx, store, ids)
-	if err != nil {
-		return RangeState{}, err
-	}
-	ids = slices.DeleteFunc(ids, func(id format.ManifestID) bool { return id.Generation > generation })
-	slices.SortStableFunc(ids, func(a, b format.ManifestID) int { return b.Compare(a) })
-	for hash := hashRange.First; ; hash++ {
-		index := slices.IndexFunc(ids, func(id format.ManifestID) bool { return id.Range.ContainsHash(hash) })
-		if index < 0 {
-			return RangeState{}, fmt.Errorf("no manifest covers hash %016x: %w", hash, objstore.ErrNotFound)
-		}
-		manifest, err := readManifest(ctx, store, ids[index])
+	for hash := hashRange.First; ; bounds.First = hash {
+		manifest, newerIDs, err := listing.readNewestManifest(ctx, hash)
 		if err != nil {
 			return RangeState{}, err
 		}
 		overlapsManifest := func(id format.ManifestID) bool { return id.Range.OverlapsRange(format.GetRange(manifest)) }
-		for manifest.FirstHash < hash || manifest.LastHash > hashRange.Last ||
-			slices.ContainsFunc(ids[:index], overlapsManifest) {
+		for !bounds.ContainsRange(format.GetRange(manifest)) || slices.ContainsFunc(newerIDs, overlapsManifest) {
 			left, right := format.SplitManifest(manifest, manifest.LogIndex)
 			manifest, state.HasDerivedManifest = left, true
 			if hash > left.LastHash {
 				manifest = right
 			}
 		}
-		state.Manifests, hash = append(state.Manifests, manifest), manifest.LastHash
-		if hash >= hashRange.Last {
+		state.Manifests, hash = append(state.Manifests, manifest), manifest.LastHash+1
+		if manifest.LastHash >= hashRange.Last {
 			return state, nil
 		}
 	}
+}
+
+// manifestListing holds the IDs of the manifests up to the current generation, newest first.
+type manifestListing struct {
+	store      objstore.Store
+	generation uint64
+	ids        []format.ManifestID
+}
+
+func listCurrentManifests(ctx context.Context, store objstore.Store) (*manifestListing, error) {
+	ids, err := ListManifests(ctx, store, "")
+	if err != nil {
+		return nil, err
+	}
+	if len(ids) == 0 {
+		return nil, errors.New("the store holds no qcommit cluster; check the bucket and the prefix of the store URL")
+	}
+	generation, err := FindCurrentGeneration(ctx, store, ids)
+	listing := &manifestListing{store: store, generation: generation}
+	listing.setIDs(slices.DeleteFunc(ids, func(id format.ManifestID) bool { return id.Generation > generation }))
+	return listing, err
+}
+
+func (l *manifestListing) setIDs(ids []format.ManifestID) {
+	slices.SortStableFunc(ids, func(a, b format.ManifestID) int { return b.Compare(a) })
+	l.ids = ids
+}
+
+// readNewestManifest returns the newest manifest with hash, and the IDs that sort before it. If that manifest has been
+// collected, only its range is listed again: in a large cluster, some manifest is collected during each pass.
+func (l *manifestListing) readNewestManifest(
+	ctx context.Context, hash uint64,
+) (*format.Manifest, []format.ManifestID, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		index := slices.IndexFunc(l.ids, func(id format.ManifestID) bool { return id.Range.ContainsHash(hash) })
+		if index < 0 {
+			return nil, nil, fmt.Errorf("no manifest covers hash %016x: %w", hash, objstore.ErrNotFound)
+		}
+		manifest, err := readManifest(ctx, l.store, l.ids[index])
+		if !errors.Is(err, objstore.ErrNotFound) || attemptCount == maxLoadAttempts {
+			return manifest, l.ids[:index], err
+		}
+		if hasSuccessor, listError := l.addSuccessors(ctx, l.ids[index]); listError != nil || !hasSuccessor {
+			return nil, nil, cmp.Or(listError, err)
+		}
+	}
+}
+
+// addSuccessors adds the manifests up to the listing's generation that supersede missing, if any exist.
+func (l *manifestListing) addSuccessors(ctx context.Context, missing format.ManifestID) (bool, error) {
+	var successors []format.ManifestID
+	err := ListRangeKeys(ctx, l.store, format.ManifestPrefix, missing.Range, func(key string) error {
+		id, ok := format.ParseManifestKey(key)
+		if ok && id.Generation <= l.generation && id.Compare(missing) > 0 && !slices.Contains(l.ids, id) {
+			successors = append(successors, id)
+		}
+		return nil
+	})
+	l.setIDs(append(l.ids, successors...))
+	return len(successors) > 0, err
 }
 
 func readManifest(

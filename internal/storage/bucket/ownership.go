@@ -15,12 +15,17 @@ const (
 	InitPrefix     = "init/"
 	claimKeyLayout = InitPrefix + "claim-%020d-%016x"
 	planKeyLayout  = InitPrefix + "plan-%016x"
+	// recoveryKeyLayout names an empty object.
+	recoveryKeyLayout = InitPrefix + "recovery-%020d"
 )
 
 // GetClaimKey returns the key with which a cluster reserves its generation.
 func GetClaimKey(cluster ClusterMarker) string {
 	return fmt.Sprintf(claimKeyLayout, cluster.Generation, cluster.ClusterID)
 }
+
+// GetRecoveryKey returns the key with which a recovery reserves the generation of the partitions that it forces.
+func GetRecoveryKey(generation uint64) string { return fmt.Sprintf(recoveryKeyLayout, generation) }
 
 // GetPlanKey returns the key of a cluster's bootstrap plan.
 func GetPlanKey(clusterID uint64) string { return fmt.Sprintf(planKeyLayout, clusterID) }
@@ -36,6 +41,8 @@ type Ownership struct {
 	Claims            []ClusterMarker
 	PlannedClusterIDs []uint64
 	recordedOriginID  uint64
+	// recoveryGeneration is the highest that a recovery has reserved, or 0.
+	recoveryGeneration uint64
 }
 
 // ReadOwnership makes one GET and one LIST.
@@ -53,6 +60,8 @@ func ReadOwnership(ctx context.Context, store objstore.Store) (Ownership, error)
 			ownership.PlannedClusterIDs = append(ownership.PlannedClusterIDs, cluster.ClusterID)
 		} else if _, err := fmt.Sscanf(object.Key, originKeyLayout, &cluster.ClusterID); err == nil {
 			ownership.recordedOriginID = cluster.ClusterID
+		} else if _, err := fmt.Sscanf(object.Key, recoveryKeyLayout, &cluster.Generation); err == nil {
+			ownership.recoveryGeneration = max(ownership.recoveryGeneration, cluster.Generation)
 		}
 		return nil
 	})
@@ -80,8 +89,24 @@ func (o Ownership) GetNewestPlanned() ClusterMarker {
 	return ClusterMarker{}
 }
 
-// HasCompetingClaim reports whether another cluster has claimed the generation of cluster or a higher one.
+// GetHighestGeneration returns the highest generation that is used, claimed or reserved. ids lists all manifests.
+func (o Ownership) GetHighestGeneration(ids []format.ManifestID) uint64 {
+	highest := max(o.Marker.Generation, o.recoveryGeneration)
+	for _, id := range ids {
+		highest = max(highest, id.Generation)
+	}
+	for _, claim := range o.Claims {
+		highest = max(highest, claim.Generation)
+	}
+	return highest
+}
+
+// HasCompetingClaim reports whether another cluster or a recovery has claimed the generation of cluster or a
+// higher one. cluster has not started.
 func (o Ownership) HasCompetingClaim(cluster ClusterMarker) bool {
+	if o.recoveryGeneration >= max(1, cluster.Generation) {
+		return true
+	}
 	return slices.ContainsFunc(o.Claims, func(claim ClusterMarker) bool {
 		return claim.Generation >= cluster.Generation && claim != cluster
 	})

@@ -34,12 +34,47 @@ func (m *MissingObjects) add(other MissingObjects) {
 // lists the store, which takes one call per 1,000 objects.
 func FindMissingObjects(
 	ctx context.Context, runtime sched.Runtime, store objstore.Store, manifests []*format.Manifest,
+) (MissingObjects, error) {
+	return sumMissingObjects(runtime, manifests, func(manifest *format.Manifest) (MissingObjects, error) {
+		return checkReferences(ctx, runtime, store, manifest)
+	})
+}
+
+// FindLostObjects is FindMissingObjects for published manifests of a cluster that may be running. An object counts only
+// if the newest manifest of its partition needs it.
+func FindLostObjects(
+	ctx context.Context, runtime sched.Runtime, store objstore.Store, manifests []*format.Manifest,
+) (MissingObjects, error) {
+	return findLostObjects(ctx, runtime, store, manifests, MaxManifestAttemptCount)
+}
+
+func findLostObjects(
+	ctx context.Context, runtime sched.Runtime, store objstore.Store, manifests []*format.Manifest, attemptCount int,
+) (MissingObjects, error) {
+	if attemptCount == 0 {
+		return MissingObjects{}, errCollected
+	}
+	return sumMissingObjects(runtime, manifests, func(manifest *format.Manifest) (MissingObjects, error) {
+		missing, err := checkReferences(ctx, runtime, store, manifest)
+		if err != nil || len(missing.Examples) == 0 {
+			return missing, err
+		}
+		successors, err := FindReplacingManifests(ctx, store, manifest, format.GetIndexFiles(manifest)...)
+		if len(successors) == 0 {
+			return missing, err
+		}
+		return findLostObjects(ctx, runtime, store, successors, attemptCount-1)
+	})
+}
+
+func sumMissingObjects(
+	runtime sched.Runtime, manifests []*format.Manifest, check func(*format.Manifest) (MissingObjects, error),
 ) (total MissingObjects, err error) {
 	results := make([]MissingObjects, len(manifests))
 	tasks := sched.NewGroup(runtime, referenceTaskCount)
 	for index := 0; index < len(manifests) && tasks.Err() == nil; index++ {
 		tasks.Go(func() (err error) {
-			results[index], err = checkReferences(ctx, runtime, store, manifests[index])
+			results[index], err = check(manifests[index])
 			return err
 		})
 	}

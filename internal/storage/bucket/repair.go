@@ -24,6 +24,8 @@ type IndexCheck struct {
 	// damage has each checked file, with nil if it is intact.
 	damage     map[format.ObjectID]error
 	lostRanges map[format.HashRange]error
+	// rebuiltRanges has the causes that AdoptFlushes has removed from lostRanges.
+	rebuiltRanges map[format.HashRange]error
 }
 
 // NewIndexCheck returns a check that has read nothing.
@@ -31,26 +33,47 @@ func NewIndexCheck(runtime sched.Runtime, store objstore.Store) *IndexCheck {
 	return &IndexCheck{runtime: runtime, store: store, damage: map[format.ObjectID]error{}}
 }
 
-// LoadManifests returns the published state after checking its index files. It starts again after finding
-// damage, because a running cluster may have collected the file.
+// LoadManifests returns the published state after checking its index files. A running cluster may have collected a
+// file, so it continues with the newer manifests of each partition that no longer uses a damaged one.
 func (c *IndexCheck) LoadManifests(ctx context.Context) (manifests []*format.Manifest, err error) {
-	for attemptCount := 1; ; attemptCount++ {
-		if c.AllowsLostManifests {
-			manifests, c.lostRanges, err = LoadReadableManifests(ctx, c.store)
+	if c.AllowsLostManifests {
+		manifests, c.lostRanges, err = LoadReadableManifests(ctx, c.store)
+	} else {
+		manifests, err = LoadManifests(ctx, c.store, format.AllHashes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c.checkManifests(ctx, manifests, MaxManifestAttemptCount)
+}
+
+func (c *IndexCheck) checkManifests(
+	ctx context.Context, manifests []*format.Manifest, attemptCount int,
+) (checked []*format.Manifest, err error) {
+	if attemptCount == 0 {
+		return nil, errCollected
+	}
+	if err := c.checkFiles(ctx, manifests); err != nil {
+		return nil, err
+	}
+	for _, manifest := range manifests {
+		isIntact := func(file *formatpb.IndexFile) bool { return !c.isDamaged(file) }
+		damagedFiles := slices.DeleteFunc(format.GetIndexFiles(manifest), isIntact)
+		successors, err := FindReplacingManifests(ctx, c.store, manifest, damagedFiles...)
+		if len(successors) > 0 {
+			successors, err = c.checkManifests(ctx, successors, attemptCount-1)
 		} else {
-			manifests, err = LoadManifests(ctx, c.store, format.AllHashes)
+			successors = []*format.Manifest{manifest}
 		}
 		if err != nil {
 			return nil, err
 		}
-		hasNewDamage, err := c.checkFiles(ctx, manifests)
-		if err != nil || !hasNewDamage || attemptCount == maxLoadAttempts {
-			return manifests, err
-		}
+		checked = append(checked, successors...)
 	}
+	return checked, nil
 }
 
-func (c *IndexCheck) checkFiles(ctx context.Context, manifests []*format.Manifest) (hasNewDamage bool, err error) {
+func (c *IndexCheck) checkFiles(ctx context.Context, manifests []*format.Manifest) error {
 	var files []*formatpb.IndexFile
 	for _, manifest := range manifests {
 		for _, file := range format.GetIndexFiles(manifest) {
@@ -73,13 +96,12 @@ func (c *IndexCheck) checkFiles(ctx context.Context, manifests []*format.Manifes
 	}
 	if err := tasks.Wait(); err != nil {
 		clear(c.damage)
-		return false, err
+		return err
 	}
 	for index, file := range files {
 		c.damage[format.GetFileID(file)] = damage[index]
-		hasNewDamage = hasNewDamage || damage[index] != nil
 	}
-	return hasNewDamage, nil
+	return nil
 }
 
 func (c *IndexCheck) isDamaged(file *formatpb.IndexFile) bool {
@@ -109,7 +131,12 @@ func (c *IndexCheck) RepairManifest(ctx context.Context, manifest *format.Manife
 			return "", fmt.Errorf("store %s: %w", key, err)
 		}
 		return fmt.Sprintf("Partition %v had no readable manifest (%v). All of its sessions are gone. Its objects "+
-			"stay in the bucket, without erasure, until you delete %s.", format.GetRange(manifest), cause, key), nil
+			"and those of its ancestors stay in the bucket, without erasure, until you delete %s.",
+			format.GetRange(manifest), cause, key), nil
+	}
+	if cause := c.rebuiltRanges[format.GetRange(manifest)]; cause != nil {
+		return fmt.Sprintf("Partition %v had a corrupt manifest (%v). It continues from an older manifest and all "+
+			"later index files.", format.GetRange(manifest), cause), nil
 	}
 	damage := c.ListDamage(manifest)
 	if len(damage) == 0 {
@@ -147,7 +174,11 @@ func (c *IndexCheck) dropDamagedSections(manifest *format.Manifest) {
 			continue
 		}
 		// An ID that is dated in the future must not block correct clients until then.
-		manifest.DedupWatermark = max(manifest.DedupWatermark, min(section.MaxCommitIdTime, now))
+		format.ExpireCommitIDTimes(manifest,
+			format.CommitIDTimes{Max: min(section.MaxCommitIdTime, now), Gaps: section.CommitIdTimeGaps})
+		if section.HasOpaqueCommitIds {
+			manifest.DedupLoss = &formatpb.DedupLoss{RestoreTime: now, HistoryVersion: manifest.HistoryVersion}
+		}
 		if deleteTime := section.GetOldestDeleteTime(); deleteTime != 0 && len(kept) > 0 {
 			// The files of the older sections can still have the ID of the deleted session.
 			previous := kept[len(kept)-1]
@@ -173,6 +204,6 @@ func describeLoss(result tree.RepairResult) string {
 	if len(sentences) == 0 {
 		sentences = append(sentences, "No session has lost a message with them.")
 	}
-	sentences = append(sentences, "A retry of an earlier request with the caller's own commit_id can be applied again.")
+	sentences = append(sentences, "For one deduplication window, a caller's own commit_id can get outcome_unknown.")
 	return strings.Join(sentences, " ")
 }

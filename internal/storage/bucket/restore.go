@@ -5,9 +5,13 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
+
+// UnfinishedRestoreKey exists while the store has only a part of a backup.
+const UnfinishedRestoreKey = "restore.json"
 
 // BuildRestoredManifests returns copies of published that are the first manifests of generation. Each starts
 // a new history. random must be uniformly distributed.
@@ -26,12 +30,27 @@ func BuildRestoredManifests(
 		}
 		manifest = manifest.CloneVT()
 		manifests = append(manifests, manifest)
+		manifest.InheritedReplacements = format.ListUnconfirmedReplacements(manifest)
 		manifest.HistoryVersion = format.DrawHistoryVersion(lastVersion, random)
 		manifest.Generation, manifest.LastVersion = generation, manifest.HistoryVersion
 		// The search for orphans finds the keys of the old delete list again.
-		manifest.LogIndex, manifest.FlushedIndex, manifest.Fence, manifest.DeleteList = 0, 0, nil, nil
+		manifest.LogIndex, manifest.FlushedIndex, manifest.Fence = 0, 0, nil
+		manifest.DeleteList = keepRemovalTime(manifest.DeleteList)
 	}
 	return manifests, nil
+}
+
+// keepRemovalTime reduces a delete list to a batch without keys, or to nothing if it erases no removal. The batch
+// keeps the erasure pending until the first collection and the disk stage after it, which covers a search for orphans.
+func keepRemovalTime(deleteList []*formatpb.DeleteBatch) []*formatpb.DeleteBatch {
+	var removalTime int64
+	for _, batch := range deleteList {
+		removalTime = format.GetOlderTime(removalTime, batch.OldestRemovalTime)
+	}
+	if removalTime == 0 {
+		return nil
+	}
+	return []*formatpb.DeleteBatch{{LogIndex: 1, OldestRemovalTime: removalTime}}
 }
 
 // FindCurrentGeneration returns the highest generation whose manifests count. ids lists all manifests.

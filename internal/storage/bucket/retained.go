@@ -43,9 +43,10 @@ func ListRetainedRanges(ctx context.Context, store objstore.Store) (ranges Retai
 	return ranges, err
 }
 
-// ContainsWriter reports whether the keys that the partition writer wrote in generation are retained.
+// ContainsWriter reports whether the keys that the partition writer wrote in generation are retained. That
+// includes the ancestors of a lost partition, whose objects it may have shared.
 func (ranges RetainedRanges) ContainsWriter(writer format.HashRange, generation uint64) bool {
 	return slices.ContainsFunc(ranges, func(r retainedRange) bool {
-		return generation < r.generation && r.hashRange.ContainsRange(writer)
+		return generation < r.generation && r.hashRange.OverlapsRange(writer)
 	})
 }

@@ -20,6 +20,8 @@ const (
 	// publicationTimeout is the time that a running cluster gets to publish a flush whose index file exists.
 	publicationTimeout      = 30 * time.Second
 	publicationPollInterval = time.Second
+	// outageDelay is the time by which a poll must exceed twice the fastest one to indicate an outage of the store.
+	outageDelay = 2 * time.Second
 	// concurrentSequenceCount exceeds the IDs that a partition's other jobs allocate during one flush. A merge
 	// copies at most 4,096 objects.
 	concurrentSequenceCount = 8192
@@ -45,6 +47,8 @@ func (c UnpublishedChanges) String() string {
 		c.Range, len(c.SessionIDs), c.newestKey, c.newestVersion, c.publishedVersion)
 }
 
+func (c UnpublishedChanges) isEmpty() bool { return len(c.SessionIDs) == 0 }
+
 // AreContainedIn reports whether manifests, which were loaded later, have the changes.
 func (c UnpublishedChanges) AreContainedIn(manifests []*format.Manifest) bool {
 	return slices.ContainsFunc(manifests, func(manifest *format.Manifest) bool {
@@ -53,22 +57,30 @@ func (c UnpublishedChanges) AreContainedIn(manifests []*format.Manifest) bool {
 }
 
 // WaitForPublication is FindUnpublishedChanges for a store whose cluster may be running. It omits the changes that
-// are published within publicationTimeout.
+// are published within publicationTimeout. That starts again after an outage of the store, and when a partition with
+// such changes publishes an earlier flush.
 func WaitForPublication(
 	ctx context.Context, runtime sched.Runtime, store objstore.Store, shard Shard,
 ) ([]UnpublishedChanges, error) {
+	startTime := runtime.Elapsed()
 	changes, err := FindUnpublishedChanges(ctx, runtime, store, shard)
 	if err != nil {
 		return nil, err
 	}
+	minPollDuration := runtime.Elapsed() - startTime
 	for deadline := runtime.Elapsed() + publicationTimeout; len(changes) > 0; {
-		isLastAttempt := runtime.Elapsed() >= deadline
+		startTime = runtime.Elapsed()
 		manifests, _, err := LoadReadableManifests(ctx, store)
 		if err != nil {
 			return nil, err
 		}
+		pollDuration := runtime.Elapsed() - startTime
 		changes = slices.DeleteFunc(changes, func(c UnpublishedChanges) bool { return c.AreContainedIn(manifests) })
-		if isLastAttempt || len(changes) == 0 {
+		if recordPublishedVersions(changes, manifests) || pollDuration > 2*minPollDuration+outageDelay {
+			deadline, minPollDuration = runtime.Elapsed()+publicationTimeout, pollDuration
+		}
+		minPollDuration = min(minPollDuration, pollDuration)
+		if startTime >= deadline || len(changes) == 0 {
 			break
 		}
 		if err := sched.Sleep(ctx, runtime, publicationPollInterval); err != nil {
@@ -76,6 +88,19 @@ func WaitForPublication(
 		}
 	}
 	return changes, nil
+}
+
+// recordPublishedVersions raises the published version of each of changes, and reports whether one has risen.
+func recordPublishedVersions(changes []UnpublishedChanges, manifests []*format.Manifest) (hasProgress bool) {
+	for index := range changes {
+		c := &changes[index]
+		for _, manifest := range manifests {
+			if format.GetRange(manifest).ContainsHash(c.newestHash) && manifest.LastVersion > c.publishedVersion {
+				c.publishedVersion, hasProgress = manifest.LastVersion, true
+			}
+		}
+	}
+	return hasProgress
 }
 
 // FindUnpublishedChanges examines the partitions that overlap shard and have a readable manifest.
@@ -106,7 +131,7 @@ func FindUnpublishedChanges(
 	if err != nil {
 		return nil, fmt.Errorf("search for lost manifests: %w", err)
 	}
-	return slices.DeleteFunc(changes, func(c UnpublishedChanges) bool { return len(c.SessionIDs) == 0 }), nil
+	return slices.DeleteFunc(changes, UnpublishedChanges.isEmpty), nil
 }
 
 // findStoredRange returns the range of the ancestor's manifest from which manifest is derived, or else its own.

@@ -83,9 +83,22 @@ func Verify(
 	if err := v.verifyRange(ctx, format.AllHashes); err != nil {
 		return v.report, err
 	}
-	_, err := ReadClusterMarker(ctx, store)
-	err = v.recordDamage(err)
+	_, _, err := ReadSettings(ctx, store)
+	err = errors.Join(v.recordDamage(err), v.recordDamage(verifyMarker(ctx, store)))
 	return v.report, err
+}
+
+// verifyMarker accepts the target of a backup's restore, which has no marker until a cluster starts on it.
+func verifyMarker(ctx context.Context, store objstore.Store) error {
+	_, markerError := ReadClusterMarker(ctx, store)
+	if !errors.Is(markerError, objstore.ErrNotFound) {
+		return markerError
+	}
+	ownership, err := ReadOwnership(ctx, store)
+	if err != nil || ownership.recordedOriginID != 0 && len(ownership.PlannedClusterIDs) == 0 {
+		return err
+	}
+	return markerError
 }
 
 func (v *verifier) reportUnpublishedChanges(ctx context.Context) error {

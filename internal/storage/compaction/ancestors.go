@@ -2,6 +2,7 @@ package compaction
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
@@ -21,7 +22,9 @@ type supersededRanges struct {
 	store   objstore.Store
 	options Options
 	own     *format.Manifest
-	// isComplete holds whether every object of a manifest exists.
+	// clusterGeneration is that of the store's owner, or 0 until it is needed.
+	clusterGeneration uint64
+	// isComplete holds whether every unconfirmed replacement of a manifest exists.
 	isComplete map[format.ManifestID]bool
 	isListed   map[string]bool
 	states     map[format.HashRange]bucket.RangeState
@@ -36,6 +39,8 @@ type supersededRanges struct {
 	hasNeededKeys bool
 	// hasNeededDedupFiles replaces it for the files that have only a deduplication section.
 	hasNeededDedupFiles bool
+	// retentionCause is nil unless keys remain because a replacement is damaged.
+	retentionCause error
 	// oldestAncestor covers the own range and the writers of the needed keys.
 	oldestAncestor format.HashRange
 }
@@ -139,31 +144,41 @@ func (s *supersededRanges) loadSuccessors(
 	if s.isListed[key] || len(s.keys) == maxOrphanCount || !isAncestor && generation == s.own.Generation {
 		return nil, nil
 	}
-	loadedRange := writer
-	if !isAncestor {
-		loadedRange = format.GetRange(s.own)
-	}
-	state, isLoaded := s.states[loadedRange]
+	state, isLoaded := s.states[writer]
 	if !isLoaded {
-		state, err = bucket.LoadRangeState(ctx, s.store, loadedRange)
+		// A restore joins adjacent lost partitions, so a successor can extend beyond writer, and can cover only a part.
+		state, err = bucket.LoadOverlappingState(ctx, s.store, writer)
 		if err != nil {
 			return nil, err
 		}
-		s.states[loadedRange] = state
+		s.states[writer] = state
 	}
-	if !s.supersedesWriter(state, writer) {
+	if isSuperseded, err := s.supersedesWriter(ctx, state, writer); !isSuperseded {
 		s.recordNeededKey(writer)
-		return nil, nil
+		return nil, err
 	}
 	return state.Manifests, nil
 }
 
 // supersedesWriter reports whether state shows every object of writer that is still needed. A half that
 // has not published may have inherited more than its parent has published.
-func (s *supersededRanges) supersedesWriter(state bucket.RangeState, writer format.HashRange) bool {
-	return !state.HasDerivedManifest && !slices.ContainsFunc(state.Manifests, func(manifest *format.Manifest) bool {
-		return manifest.Generation != s.own.Generation || format.GetRange(manifest) == writer
-	})
+// A manifest from before the cluster's restore proves nothing either.
+func (s *supersededRanges) supersedesWriter(
+	ctx context.Context, state bucket.RangeState, writer format.HashRange,
+) (bool, error) {
+	for _, manifest := range state.Manifests {
+		// A recovery leaves the partitions of one cluster with different generations.
+		if manifest.Generation != s.own.Generation && s.clusterGeneration == 0 {
+			ownership, err := bucket.ReadOwnership(ctx, s.options.Store)
+			if s.clusterGeneration = ownership.GetOwner().Generation; s.clusterGeneration == 0 {
+				return false, err
+			}
+		}
+		if min(manifest.Generation, s.own.Generation) < s.clusterGeneration || format.GetRange(manifest) == writer {
+			return false, nil
+		}
+	}
+	return !state.HasDerivedManifest, nil
 }
 
 func (s *supersededRanges) addUnreferencedKey(
@@ -175,7 +190,7 @@ func (s *supersededRanges) addUnreferencedKey(
 	keepsKey := func(manifest *format.Manifest) bool { return format.IsKeptInQuarantine(manifest, key) }
 	isReplaced := false
 	if !slices.ContainsFunc(successors, keepsKey) {
-		isReplaced, err = s.confirmReplacements(ctx, successors, writer)
+		isReplaced, err = s.confirmReplacements(ctx, successors)
 	}
 	if isReplaced {
 		s.keys = append(s.keys, key)
@@ -235,7 +250,10 @@ func (s *supersededRanges) removeSharedObjects(
 			return nil, false, err
 		}
 		state, err := bucket.LoadRangeState(ctx, s.store, format.GetRange(manifest))
-		if err != nil || reloadCount == 0 || !s.supersedesWriter(state, s.batchWriter) {
+		if err != nil || reloadCount == 0 {
+			return nil, false, err
+		}
+		if isSuperseded, err := s.supersedesWriter(ctx, state, s.batchWriter); !isSuperseded {
 			return nil, false, err
 		}
 		newer, isComplete, err := s.removeSharedObjects(ctx, state.Manifests, reloadCount-1)
@@ -247,23 +265,21 @@ func (s *supersededRanges) removeSharedObjects(
 	return read, true, nil
 }
 
-// confirmReplacements checks the manifests that have rewritten objects of writer, unless their own
-// collectors have confirmed the results.
-func (s *supersededRanges) confirmReplacements(
-	ctx context.Context, manifests []*format.Manifest, writer format.HashRange,
-) (bool, error) {
+// confirmReplacements checks the replacements that the collectors of manifests have not confirmed yet.
+func (s *supersededRanges) confirmReplacements(ctx context.Context, manifests []*format.Manifest) (bool, error) {
 	for _, manifest := range manifests {
-		if !hasUnconfirmedReplacement(manifest, writer) {
-			continue
-		}
 		id := format.GetManifestID(manifest)
 		if _, isChecked := s.isComplete[id]; !isChecked {
-			missing, err := bucket.FindMissingObjects(ctx, s.options.Runtime, s.options.Store,
-				[]*format.Manifest{manifest})
-			if err != nil {
+			damaged, err := bucket.FindDamagedReplacements(ctx, s.options.Runtime, s.options.Store, manifest, nil)
+			switch {
+			case tree.IsDamage(err):
+				s.retentionCause = fmt.Errorf("confirm the replacements of %s: %w", id.GetKey(), err)
+			case err != nil:
 				return false, err
+			case len(damaged) > 0:
+				s.retentionCause = newRetentionError(damaged[0].Key, errAwaitsRepair)
 			}
-			s.isComplete[id] = len(missing.Examples) == 0
+			s.isComplete[id] = err == nil && len(damaged) == 0
 		}
 		if !s.isComplete[id] {
 			return false, nil

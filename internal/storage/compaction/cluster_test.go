@@ -27,7 +27,9 @@ type testCluster struct {
 	history       *History
 	cancel        context.CancelFunc
 	maintainers   *sched.Group
-	isFlushLate   bool
+	// running has the maintainer of each partition.
+	running     []*Maintainer
+	isFlushLate bool
 	// hasOldNodes limits the merges to format version 1.
 	hasOldNodes bool
 }
@@ -66,9 +68,12 @@ func (c *testCluster) startMaintainers() {
 	var ctx context.Context
 	ctx, c.cancel = context.WithCancel(context.Background())
 	options := c.getOptions()
+	c.running = nil
 	for _, partition := range c.Partitions {
+		maintainer := NewMaintainer(options, partition)
+		c.running = append(c.running, maintainer)
 		c.maintainers.Go(func() error {
-			NewMaintainer(options, partition).Run(ctx)
+			maintainer.Run(ctx)
 			return nil
 		})
 	}

@@ -35,6 +35,8 @@ type collector struct {
 	hasCollectedAncestors, hasSearched atomic.Bool
 	// oldestAncestor is nil, or that of the last search that has deleted all other keys of ancestors.
 	oldestAncestor atomic.Pointer[format.HashRange]
+	// retainsAncestor is true if the last search has found objects of an ancestor that a restore has retained.
+	retainsAncestor atomic.Bool
 	// searchedAt is the time.Duration at which the last search succeeded, or the collector started.
 	searchedAt atomic.Int64
 
@@ -74,7 +76,8 @@ func (c *collector) collect(ctx context.Context, current *tree.Tree) error {
 	isDue := now-c.lastCollectionAt >= interval || now-c.changedAt >= idleTimeout/2 ||
 		isDeleteListFull(manifest, c.options.Trees.GetLayout())
 	expiredFiles := c.findExpiredSections(manifest, now)
-	if !isDue || c.isCollected && len(manifest.DeleteList) == 0 && len(expiredFiles) == 0 {
+	hasReplacedKeys := len(manifest.DeleteList) > 0 || len(manifest.InheritedReplacements) > 0
+	if !isDue || c.isCollected && !hasReplacedKeys && len(expiredFiles) == 0 {
 		return nil
 	}
 	edit := format.NewEdit(manifest)
@@ -90,8 +93,13 @@ func (c *collector) collect(ctx context.Context, current *tree.Tree) error {
 			return err
 		}
 	}
-	replacedKeys, retentionCause := c.selectBatches(ctx, current, edit)
-	keys = append(keys, replacedKeys...)
+	retentionCause := c.confirmReplacements(ctx, current)
+	if retentionCause == nil {
+		edit.ConfirmsInheritedReplacements = len(manifest.InheritedReplacements) > 0
+		for _, batch := range manifest.DeleteList {
+			keys, edit.DeletedLogIndex = append(keys, batch.Keys...), batch.LogIndex
+		}
+	}
 	if err := c.deleteKeys(ctx, keys); err != nil {
 		return err
 	}
@@ -99,7 +107,7 @@ func (c *collector) collect(ctx context.Context, current *tree.Tree) error {
 	if len(keys) > 0 {
 		c.lastCollectionAt = now
 	}
-	if edit.DeletedLogIndex == 0 && len(edit.ExpiredDedupFiles) == 0 {
+	if edit.DeletedLogIndex == 0 && len(edit.ExpiredDedupFiles) == 0 && !edit.ConfirmsInheritedReplacements {
 		return c.delayRetry(ctx, retentionCause)
 	}
 	return errors.Join(retentionCause, c.partition.CommitEdit(ctx, edit))

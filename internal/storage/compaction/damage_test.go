@@ -176,14 +176,17 @@ func TestLaterErasureCoversTheInputsOfAMissingReplacement(t *testing.T) {
 		current.Release()
 		c.Check(err)
 		c.runWithoutMaintainers(func() { c.DamageObject(output.ID.GetDataKey(), treetest.Deletion) })
+		c.Store.DelayPuts(func(key string) bool { return key == output.ID.GetDataKey() })
 		c.AdvanceTime(eraseDeadline)
 		if len(c.ListObjects(inputKey)) == 0 {
 			t.Fatalf("%s was deleted although its replacement is missing", inputKey)
 		}
 		c.Delete("session-0")
 		c.Flush()
+		c.Store.DelayPuts(nil)
 		c.AdvanceTime(eraseDeadline)
 		c.checkErased()
+		c.CheckBucket()
 	})
 }
 

@@ -63,12 +63,17 @@ func (m *Maintainer) GetHealth(manifest *format.Manifest) Health {
 	if m == nil {
 		return Health{Damage: scrub.DescribeQuarantine(manifest)}
 	}
-	return Health{
+	health := Health{
 		Damage:          m.scrubber.GetDamage(manifest),
 		CompactionError: getFirstError(&m.compactionTask),
 		CollectionError: getFirstError(&m.collectionTask),
 		ScrubError:      getFirstError(&m.inspectionTask, &m.scanTask, &m.sharingTask),
 	}
+	if health.CollectionError == "" && m.collector.retainsAncestor.Load() {
+		health.CollectionError = "a restore has retained objects that a lost partition shares with others, whose " +
+			"removed messages are not erased until the keys init/retained-* are deleted"
+	}
+	return health
 }
 
 // HasCollectedAncestors reports whether the last search has left no key of an ancestor that an erasure could

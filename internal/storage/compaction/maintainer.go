@@ -94,6 +94,8 @@ type Options struct {
 	IsFlushLate func() bool
 	// IsEncryptionEnabled reports whether every node reads format.EncryptedVersion. Any task may call it.
 	IsEncryptionEnabled func() bool
+	// IsIndexFull, unless nil, reports whether the index of a voter has reached its limit. Any task may call it.
+	IsIndexFull func() bool
 
 	// NewMaintainer derives schedule from EraseDeadline.
 	schedule clustersettings.EraseSchedule
@@ -243,6 +245,9 @@ func (m *Maintainer) usesEncryption(manifest *format.Manifest) bool {
 // choosePlan starts an erasure at the end of its oldest removal's batch stage.
 func (m *Maintainer) choosePlan(manifest *format.Manifest, findings scrub.Findings) (plan, bool) {
 	now, delay := m.options.Runtime.Elapsed(), m.options.schedule.BatchStage
+	if m.options.isIndexFull() {
+		delay = min(delay, idleTimeout)
+	}
 	m.observeFlushes(manifest, now)
 	m.observeRemovals(manifest, now)
 	cutoff := m.options.Runtime.Now().Add(-delay).UnixMicro()
@@ -275,6 +280,9 @@ func (m *Maintainer) choosePlan(manifest *format.Manifest, findings scrub.Findin
 	if !hasMerge && isIdle && m.usesEncryption(manifest) {
 		merge, hasMerge = policy.planEncryption(manifest.Runs)
 	}
+	if !hasMerge && m.options.isIndexFull() {
+		merge, hasMerge = planSectionRemoval(manifest)
+	}
 	merge.isIndexOnly = !isIdle && policy.isFlushLate
 	return merge, hasMerge
 }
@@ -303,7 +311,7 @@ func (m *Maintainer) mergeIfDue(ctx context.Context, current *tree.Tree) error {
 	if err != nil {
 		return err
 	}
-	edit.Replacements = job.GetReplacements()
+	edit.Replacements = job.DescribeMerge(manifest.Runs[selected.start:selected.end], edit.Compaction.Output)
 	// Objects that are missing from an older copy of the bucket are not damage.
 	if len(edit.Compaction.Output.GetQuarantinedObjects()) > 0 {
 		if err := m.partition.ConfirmPublication(ctx); err != nil {
@@ -345,13 +353,14 @@ func (m *Maintainer) mergeRuns(
 	selected.objectLimit = m.options.History.getObjectLimit(current.Manifest())
 	// The entries of such a run can still refer to an older one that its purge has emptied.
 	awaitsPurge := len(selected.newerRuns) == 0 && selected.end < findPurgeEnd(current.Manifest().Runs)
+	expiryTime := format.GetExpiryTime(current.Manifest(), m.partition.GetConfirmedTime(), format.ReplayWindow)
 	input := tree.MergeInput{
 		Manifest: current.Manifest(), Runs: current.GetRuns()[selected.start:selected.end], Pace: pace,
 		IncludesOldestRun:  selected.start == 0 && !awaitsPurge,
 		AreOlderRunsPurged: selected.start == 0 || selected.areOlderRunsPurged,
 		NeedsPurges:        selected.needsPurges, NewerRuns: selected.newerRuns,
 		Encrypts: m.usesEncryption(current.Manifest()), SegmentLimit: selected.getSegmentLimit(),
-		Now: m.partition.GetConfirmedTime().UnixMicro(), ConfirmedDamage: selected.findings.IsConfirmed,
+		Now: expiryTime.UnixMicro(), ConfirmedDamage: selected.findings.IsConfirmed,
 		IsUrgent: selected.isErasure && !m.options.IsFlushLate(), KeepsUnusedObjects: selected.keepsUnusedObjects,
 	}
 	input.Objects, err = tree.ReadObjectTables(input.Runs)

@@ -45,7 +45,8 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	}
 	keys = append(keys, others.keys...)
 	interval := min(orphanInterval, c.options.schedule.CollectionStage)
-	if others.hasNeededKeys || others.hasNeededDedupFiles || own.isFull() || len(keys) >= maxOrphanCount {
+	if others.hasNeededKeys || others.hasNeededDedupFiles || own.isFull() || len(keys) >= maxOrphanCount ||
+		c.retainsAncestor.Load() {
 		interval = min(ancestorInterval, c.options.schedule.CheckInterval)
 	}
 	c.isSearchFailing = false
@@ -59,6 +60,9 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 		return err
 	}
 	c.hasCollectedAncestors.Store(!others.hasNeededKeys)
+	if others.retentionCause != nil {
+		return others.retentionCause // The search counts as failed, so that the erasures remain pending.
+	}
 	c.searchedAt.Store(int64(c.options.Runtime.Elapsed()))
 	if len(keys) < maxOrphanCount {
 		c.oldestAncestor.Store(new(others.oldestAncestor))
@@ -76,10 +80,13 @@ func (c *collector) listKeys(
 	if err != nil {
 		return err
 	}
+	retainsAncestor := false
 	err = bucket.ListRangeKeys(ctx, c.options.Store, format.ObjectPrefix, ownRange, func(key string) error {
 		id, isData, ok := format.ParseObjectKey(key)
 		switch {
-		case !ok || id.Generation > manifest.Generation || retained.ContainsWriter(id.Range, id.Generation):
+		case !ok || id.Generation > manifest.Generation:
+		case retained.ContainsWriter(id.Range, id.Generation):
+			retainsAncestor = retainsAncestor || !ownRange.ContainsRange(id.Range)
 		case id.Range != format.GetRange(manifest):
 			return others.addObject(ctx, key, id, isData)
 		case id.Generation < manifest.Generation || format.ComparePositions(id.GetPosition(), fence) < 0:
@@ -88,6 +95,7 @@ func (c *collector) listKeys(
 		return nil
 	})
 	if err == nil {
+		c.retainsAncestor.Store(retainsAncestor)
 		err = others.finishBatch(ctx)
 	}
 	if err == nil {

@@ -5,122 +5,99 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
-	"github.com/qcommit/qcommit/internal/gen/formatpb"
-	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
-// confirmationCount is the number of replacements that are read at once.
-const confirmationCount = 16
+// confirmationTimeout bounds the repetitions of one store call of a confirmation. If each failure restarted all calls,
+// a long delete list would rarely be confirmed on a store that fails often.
+const confirmationTimeout = 3 * time.Second
 
-// replacement is an object that must exist before the keys of a delete batch are deleted.
-type replacement struct {
-	key  string
-	size int64
-}
-
-// selectBatches returns the keys on the delete list whose replacements are in the bucket, and records
-// their batches in edit. cause is nil, or explains why another batch is retained.
-//
-// The erasure of removed messages takes precedence after half of the erase deadline.
-func (c *collector) selectBatches(
-	ctx context.Context, current *tree.Tree, edit *formatpb.Edit,
-) (keys []string, cause error) {
-	erasureCutoff := c.partition.GetConfirmedTime().Add(-c.options.schedule.GetCollectionStart()).UnixMicro()
-	// A full list stops the erasure job that would record its removal time in the batches.
-	var waitingRemovalTime int64
-	if isDeleteListFull(current.Manifest(), c.options.Trees.GetLayout()) {
-		waitingRemovalTime = format.GetOldestPendingErasure(current.Manifest())
+// confirmReplacements returns nil if the bucket has everything that current needs of its unconfirmed replacements. It
+// rebuilds damaged ones. Until then the partition deletes no object, even for an erasure, because any replaced one may
+// hold the last copy of a live message, or its encryption key.
+func (c *collector) confirmReplacements(ctx context.Context, current *tree.Tree) error {
+	store := &bucket.RetryingStore{
+		Store: c.options.Store, Runtime: c.options.Runtime, Timeout: confirmationTimeout, OnOutage: func(error) {},
 	}
-	for _, batch := range current.Manifest().DeleteList {
-		var err error
-		removalTime := format.GetOlderTime(batch.OldestRemovalTime, waitingRemovalTime)
-		if batch.Replacements != nil && (removalTime == 0 || removalTime > erasureCutoff) {
-			err = c.confirmReplacements(ctx, current, batch.Replacements)
-		}
-		if err == nil {
-			keys, edit.DeletedLogIndex = append(keys, batch.Keys...), batch.LogIndex
+	manifest := current.Manifest()
+	damaged, err := bucket.FindDamagedReplacements(ctx, c.options.Runtime, store, manifest, current)
+	if err == nil && len(damaged) > 0 {
+		damaged, err = selectNeededReplacements(current, damaged)
+	}
+	if err != nil {
+		return err
+	}
+	var ids []format.ObjectID
+	var cause error
+	for _, replacement := range damaged {
+		if replacement.IsData {
+			ids = append(ids, replacement.ID)
 		} else {
-			edit.RetainedLogIndexes, cause = append(edit.RetainedLogIndexes, batch.LogIndex), err
+			c.options.Trees.ReportSuspectIndexKey(replacement.Key)
+		}
+		// The scrub repairs an index file. A released object will be deleted, so a merge must first copy it.
+		if !replacement.IsData || replacement.IsQuarantined && !format.IsKeptInQuarantine(manifest, replacement.Key) {
+			cause = newRetentionError(replacement.Key, errAwaitsRepair)
 		}
 	}
-	return keys, cause
+	if len(ids) == 0 {
+		return cause
+	}
+	if err := bucket.RebuildReplacements(ctx, c.options.Runtime, store, manifest, ids); err != nil {
+		return newRetentionError(ids[0].GetDataKey(), err)
+	}
+	c.options.Logger.Warn("rebuilt damaged data objects from the objects that they replace",
+		"count", len(ids), "first_key", ids[0].GetDataKey())
+	return cause
 }
 
-// delayRetry returns cause, after a collection interval if a replacement is missing or truncated.
+var errAwaitsRepair = errors.New("it is missing or damaged, and awaits its repair")
+
+func newRetentionError(key string, cause error) error {
+	return fmt.Errorf("replaced objects are kept until their replacement %s is readable: %w", key, cause)
+}
+
+// selectNeededReplacements omits from damaged the data objects in which current has no live message.
+func selectNeededReplacements(current *tree.Tree, damaged []bucket.Replacement) ([]bucket.Replacement, error) {
+	type position struct {
+		runIndex    int
+		objectIndex int64
+	}
+	isUnused, idsByPosition := map[format.ObjectID]bool{}, map[position]format.ObjectID{}
+	for _, replacement := range damaged {
+		isUnused[replacement.ID] = replacement.IsData
+	}
+	for runIndex := range current.Manifest().Runs {
+		err := current.OpenRun(runIndex).VisitObjects(func(objectIndex int64, object format.Object) {
+			if isUnused[object.ID] {
+				idsByPosition[position{runIndex, objectIndex}] = object.ID
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	sessions := tree.NewSessionIterator(current.GetRuns(), format.GetRange(current.Manifest()), "")
+	for len(idsByPosition) > 0 && sessions.Next() {
+		for _, extent := range sessions.Extents {
+			used := position{extent.RunIndex, extent.ObjectIndex}
+			delete(isUnused, idsByPosition[used])
+			delete(idsByPosition, used)
+		}
+	}
+	return slices.DeleteFunc(damaged, func(r bucket.Replacement) bool { return isUnused[r.ID] }), sessions.Err
+}
+
+// delayRetry returns cause, after a collection interval if a replacement cannot be rebuilt.
 func (c *collector) delayRetry(ctx context.Context, cause error) error {
-	if errors.Is(cause, objstore.ErrNotFound) || errors.Is(cause, objstore.ErrInvalidRange) {
+	if tree.IsDamage(cause) {
 		delay := min(collectionInterval, c.options.schedule.CheckInterval)
 		return errors.Join(cause, sched.Sleep(ctx, c.options.Runtime, delay))
 	}
 	return cause
-}
-
-// confirmReplacements reads the last byte of each object.
-func (c *collector) confirmReplacements(ctx context.Context, current *tree.Tree, written *formatpb.Replacements) error {
-	replacements, err := listReplacements(current, written)
-	if err != nil {
-		return err
-	}
-	reads := sched.NewGroup(c.options.Runtime, confirmationCount)
-	for _, object := range replacements {
-		reads.Go(func() error {
-			if _, err := c.options.Store.Get(ctx, object.key, object.size-1, 1); err != nil {
-				return fmt.Errorf("replaced objects are kept until their replacement %s is readable: %w",
-					object.key, err)
-			}
-			return nil
-		})
-	}
-	return reads.Wait()
-}
-
-// listReplacements omits the objects that a later compaction has replaced in turn.
-func listReplacements(current *tree.Tree, written *formatpb.Replacements) (replacements []replacement, err error) {
-	manifest := current.Manifest()
-	isWritten := func(id format.ObjectID) bool {
-		_, hasSequence := slices.BinarySearch(written.Sequences, id.Sequence)
-		return hasSequence && id.Term == written.Term &&
-			id.Generation == manifest.Generation && id.Range == format.GetRange(manifest)
-	}
-	for _, file := range format.GetIndexFiles(manifest) {
-		if id := format.GetFileID(file); isWritten(id) {
-			for partIndex := range format.GetPartCount(file) {
-				replacements = append(replacements, replacement{
-					id.GetIndexKey(partIndex), format.GetPartSize(file, partIndex),
-				})
-			}
-		}
-	}
-	for index, run := range manifest.Runs {
-		if err == nil && !precedesJob(manifest, format.GetFileID(run.File), written) {
-			err = current.OpenRun(index).VisitObjects(func(_ int64, object format.Object) {
-				if isWritten(object.ID) {
-					replacements = append(replacements, replacement{object.ID.GetDataKey(), object.Size})
-				}
-			})
-		}
-	}
-	return replacements, err
-}
-
-// precedesJob reports whether file was started before the job that wrote written, and so lists none of it.
-func precedesJob(manifest *format.Manifest, file format.ObjectID, written *formatpb.Replacements) bool {
-	if len(written.Sequences) == 0 || file.Generation != manifest.Generation ||
-		file.Range != format.GetRange(manifest) {
-		return true
-	}
-	start := &formatpb.KeyPosition{Term: written.Term, Sequence: written.Sequences[0]}
-	return format.ComparePositions(file.GetPosition(), start) < 0
-}
-
-// hasUnconfirmedReplacement reports whether manifest has yet to confirm what replaces objects of writer.
-func hasUnconfirmedReplacement(manifest *format.Manifest, writer format.HashRange) bool {
-	isWriter := func(replaced *formatpb.PartitionRange) bool { return format.GetRange(replaced) == writer }
-	return slices.ContainsFunc(manifest.DeleteList, func(batch *formatpb.DeleteBatch) bool {
-		return slices.ContainsFunc(batch.ReplacedRanges, isWriter)
-	})
 }

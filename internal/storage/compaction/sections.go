@@ -30,9 +30,11 @@ func hasDeletedSessionIDs(manifest *format.Manifest) bool {
 
 // findExpiredSections returns the files of the deduplication sections to drop.
 func (c *collector) findExpiredSections(manifest *format.Manifest, now time.Duration) (files []*formatpb.IndexFile) {
-	// Other expired sections only cost space, so an idle partition keeps them, unless its flushes wait for space.
+	// A section with a caller's own commit ID prevents its reuse. Other expired sections without a deleted session's
+	// ID only cost space, so an idle partition keeps them, unless its writes wait for space.
 	if manifest.FlushedIndex == c.collectedFlushedIndex && !hasDeletedSessionIDs(manifest) &&
-		manifest.SizeVT() < c.options.Trees.GetLayout().ManifestSizeLimit {
+		!slices.ContainsFunc(manifest.DedupSections, (*formatpb.DedupSection).GetHasOpaqueCommitIds) &&
+		!c.options.isIndexFull() && manifest.SizeVT() < c.options.Trees.GetLayout().ManifestSizeLimit {
 		return nil
 	}
 	// An ID dated in the future would raise the watermark there, and block correct clients until then.

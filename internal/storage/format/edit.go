@@ -39,6 +39,7 @@ func ApplyEdit(manifest *Manifest, edit *formatpb.Edit, logIndex uint64) (*Manif
 		return nil, fmt.Errorf("%w at log index %d: %w", ErrEditRejected, logIndex, err)
 	}
 	result.HistoryVersion = max(result.HistoryVersion, edit.HistoryVersion)
+	result.ClockSamples = advanceClockSamples(manifest, edit)
 	expireDedupSections(result, edit.ExpiredDedupFiles, batch)
 	result.ExpiryWindow = cmp.Or(edit.ExpiryWindow, result.ExpiryWindow)
 	if ComparePositions(edit.Fence, result.Fence) > 0 {
@@ -47,6 +48,9 @@ func ApplyEdit(manifest *Manifest, edit *formatpb.Edit, logIndex uint64) (*Manif
 	result.DeleteList = slices.DeleteFunc(result.DeleteList, func(listed *formatpb.DeleteBatch) bool {
 		return listed.LogIndex <= edit.DeletedLogIndex && !slices.Contains(edit.RetainedLogIndexes, listed.LogIndex)
 	})
+	if edit.ConfirmsInheritedReplacements {
+		result.InheritedReplacements = nil
+	}
 	if edit.Compaction != nil || len(edit.ExpiredDedupFiles) > 0 || len(edit.Relocations) > 0 {
 		batch.Keys = appendDroppedIndexKeys(batch.Keys, manifest, result)
 	}
@@ -78,6 +82,10 @@ func applyFlush(manifest *Manifest, flush *formatpb.FlushEdit) error {
 		return fmt.Errorf("flushed_index %d does not exceed the manifest's %d",
 			flush.FlushedIndex, manifest.FlushedIndex)
 	}
+	if previous := flush.PreviousFlushedIndex; previous != nil && *previous != manifest.FlushedIndex {
+		return fmt.Errorf("the flush follows flushed_index %d, but the manifest has %d",
+			*previous, manifest.FlushedIndex)
+	}
 	manifest.FlushedIndex = flush.FlushedIndex
 	manifest.LastVersion = max(manifest.LastVersion, flush.LastVersion)
 	if flush.Run != nil {
@@ -108,7 +116,6 @@ func applyCompaction(manifest *Manifest, compaction *formatpb.CompactionEdit, ba
 	for _, run := range manifest.Runs[start:end] {
 		batch.OldestRemovalTime = GetOlderTime(batch.OldestRemovalTime, getPendingRemovalTime(run))
 	}
-	markRemovalInDeleteList(manifest, batch.OldestRemovalTime)
 	batch.ReplacedRanges = listInheritedRanges(manifest, manifest.Runs[start:end])
 	manifest.Runs = slices.Delete(manifest.Runs, start, end)
 	if compaction.Output != nil {
@@ -117,18 +124,8 @@ func applyCompaction(manifest *Manifest, compaction *formatpb.CompactionEdit, ba
 	return nil
 }
 
-// markRemovalInDeleteList records that objects replaced earlier can also hold the removed bytes. A batch
-// whose replacement is missing would otherwise be kept forever.
-func markRemovalInDeleteList(manifest *Manifest, removalTime int64) {
-	for index, listed := range manifest.DeleteList {
-		if GetOlderTime(listed.OldestRemovalTime, removalTime) != listed.OldestRemovalTime {
-			manifest.DeleteList[index] = listed.CloneVT()
-			manifest.DeleteList[index].OldestRemovalTime = removalTime
-		}
-	}
-}
-
-// listInheritedRanges returns the ranges of the ancestors that wrote data objects of runs.
+// listInheritedRanges returns the ranges of the ancestors that wrote data objects of runs. Only the collector of
+// release 0.3 reads them.
 func listInheritedRanges(manifest *Manifest, runs []*formatpb.Run) (ranges []*formatpb.PartitionRange) {
 	isSeen := map[HashRange]bool{GetRange(manifest): true}
 	for _, run := range runs {
@@ -148,7 +145,7 @@ func expireDedupSections(manifest *Manifest, files []*formatpb.IndexFile, batch 
 		if !isExpired[GetFileID(section.File)] {
 			return false
 		}
-		manifest.DedupWatermark = max(manifest.DedupWatermark, section.MaxCommitIdTime)
+		ExpireCommitIDTimes(manifest, CommitIDTimes{section.MaxCommitIdTime, section.CommitIdTimeGaps})
 		batch.OldestRemovalTime = GetOlderTime(batch.OldestRemovalTime, section.GetOldestDeleteTime())
 		return true
 	})

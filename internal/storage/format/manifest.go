@@ -107,20 +107,22 @@ func copyManifest(manifest *Manifest, logIndex uint64) *Manifest {
 		Depth: manifest.Depth, LogIndex: logIndex, FlushedIndex: manifest.FlushedIndex,
 		LastVersion: manifest.LastVersion, DedupWatermark: manifest.DedupWatermark, Fence: manifest.Fence,
 		HistoryVersion: manifest.HistoryVersion, UncertainVersions: manifest.UncertainVersions,
-		ExpiryWindow:  manifest.ExpiryWindow,
+		ExpiryWindow: manifest.ExpiryWindow, DedupLoss: manifest.DedupLoss,
+		DedupWatermarkGaps: manifest.DedupWatermarkGaps, ClockSamples: manifest.ClockSamples,
 		Runs:          slices.Clone(manifest.Runs),
 		DedupSections: slices.Clone(manifest.DedupSections),
-		DeleteList:    slices.Clone(manifest.DeleteList),
+		DeleteList:    slices.Clone(manifest.DeleteList), InheritedReplacements: manifest.InheritedReplacements,
 	}
 }
 
 // SplitManifest returns the manifests of the two halves of a range with at least two hashes. They
-// inherit the runs and deduplication sections. The keys on the parent's delete list are left to the
-// collection of the parent's objects.
+// inherit the runs, deduplication sections and unconfirmed replacements. The keys on the parent's delete
+// list are left to the collection of the parent's objects.
 func SplitManifest(manifest *Manifest, logIndex uint64) (left, right *Manifest) {
 	newChild := func(firstHash, lastHash uint64) *Manifest {
 		child := copyManifest(manifest, logIndex)
 		child.FirstHash, child.LastHash, child.DeleteList, child.Fence = firstHash, lastHash, nil, nil
+		child.InheritedReplacements = ListUnconfirmedReplacements(manifest)
 		child.Depth++
 		for index, run := range child.Runs {
 			run = run.CloneVT()

@@ -77,6 +77,9 @@ func selectSessions(hashRange format.HashRange) func(sessionID string) bool {
 // ReportSuspectSession asks the scrubber to check a session that a read found damaged.
 func (s *IndexStore) ReportSuspectSession(sessionID string) { s.suspectSessions.addSuspect(sessionID) }
 
+// ReportSuspectIndexKey asks the scrubber to check, and to repair, the part of an index file with key.
+func (s *IndexStore) ReportSuspectIndexKey(key string) { s.suspectIndexKeys.addSuspect(key) }
+
 // TakeSuspectSessions removes and returns the reported sessions in the tree's range.
 func (t *Tree) TakeSuspectSessions() []string {
 	return t.store.suspectSessions.takeSuspects(selectSessions(format.GetRange(t.manifest)))

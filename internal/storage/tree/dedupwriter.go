@@ -27,7 +27,7 @@ func (w *runWriter) writeDedupSection(input *FlushInput) *formatpb.DedupSection 
 	return &formatpb.DedupSection{
 		Records: w.writeDedupTable(input.Dedup), MaxCommitIdTime: input.MaxCommitIDTime,
 		HasOpaqueCommitIds: input.HasOpaqueCommitIDs, HasOwnFile: input.HasOwnDedupFile,
-		OldestDeleteTime: new(input.OldestDeleteTime),
+		OldestDeleteTime: new(input.OldestDeleteTime), CommitIdTimeGaps: input.CommitIDTimeGaps,
 	}
 }
 
@@ -56,6 +56,7 @@ func (t *Tree) RelocateSections(ctx context.Context, job *Job, indexes []int) (*
 		section, err := t.store.writeDedupFile(ctx, job, &FlushInput{
 			Dedup: records, MaxCommitIDTime: source.MaxCommitIdTime, HasOpaqueCommitIDs: source.HasOpaqueCommitIds,
 			HasOwnDedupFile: true, OldestDeleteTime: source.GetOldestDeleteTime(),
+			CommitIDTimeGaps: source.CommitIdTimeGaps,
 		})
 		if err != nil {
 			return nil, err

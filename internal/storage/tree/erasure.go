@@ -1,6 +1,10 @@
 package tree
 
-import "time"
+import (
+	"time"
+
+	"github.com/qcommit/qcommit/internal/platform/disk"
+)
 
 // SetEraseInterval bounds the time for which an unused local file remains, provided that RemoveUnused
 // is called once per GetUnopenedFileLifetime.
@@ -47,4 +51,16 @@ func (s *IndexStore) expireFileLocked(file *localFile) bool {
 	}
 	file.isUnlinked.Store(true)
 	return true
+}
+
+// pinHandle lets the readers of retired trees continue after f, which may be nil, has left the directory.
+func (f *localFile) pinHandle() {
+	if f == nil {
+		return
+	}
+	if content := f.content.Load(); content != nil {
+		if file, isCached := content.file.(*disk.CachedFile); isCached {
+			file.PinHandle()
+		}
+	}
 }

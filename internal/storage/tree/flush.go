@@ -38,7 +38,10 @@ type FlushInput struct {
 	// Dedup is sorted in place.
 	Dedup              []format.DedupRecord
 	MaxCommitIDTime    int64
+	CommitIDTimeGaps   []*formatpb.TimeGap
 	HasOpaqueCommitIDs bool
+	// OldestCommitTime is the lowest time of all writes.
+	OldestCommitTime int64
 	// OldestRemovalTime is 0 if no write removed messages or metadata.
 	OldestRemovalTime int64
 	// HasOwnDedupFile keeps the deduplication section out of the file that has the session IDs.
@@ -72,7 +75,7 @@ func (s *IndexStore) WriteRun(ctx context.Context, job *Job, input FlushInput) (
 	}
 	edit := job.newEdit()
 	flush := &formatpb.FlushEdit{FlushedIndex: input.FlushedIndex, LastVersion: input.LastVersion, Run: w.finishRun()}
-	edit.Flush = flush
+	edit.Flush, edit.OldestCommitTime = flush, input.OldestCommitTime
 	sharesFile := input.needsDedupSection() && !input.HasOwnDedupFile
 	if sharesFile {
 		flush.DedupSection = w.writeDedupSection(&input)
@@ -86,6 +89,15 @@ func (s *IndexStore) WriteRun(ctx context.Context, job *Job, input FlushInput) (
 	if flush.Run == nil && !sharesFile {
 		return edit, nil
 	}
+	if run := flush.Run; run != nil {
+		run.FlushCount, run.OldestRemovalTime = 1, input.OldestRemovalTime
+		run.CompleteAfterVersion, run.LastVersion = min(input.PreviousVersion, input.LastVersion), input.LastVersion
+		format.WriteFlushTrailer(w.file, edit)
+	}
+	// Readers expect the manifest soon after the index file, however long the data objects take.
+	if err := w.uploads.Wait(); err != nil {
+		return nil, err
+	}
 	file, err := w.finishFile()
 	if err != nil {
 		return nil, err
@@ -94,8 +106,7 @@ func (s *IndexStore) WriteRun(ctx context.Context, job *Job, input FlushInput) (
 		flush.DedupSection.File = file
 	}
 	if run := flush.Run; run != nil {
-		run.File, run.FlushCount, run.OldestRemovalTime = file, 1, input.OldestRemovalTime
-		run.CompleteAfterVersion, run.LastVersion = min(input.PreviousVersion, input.LastVersion), input.LastVersion
+		run.File = file
 		run.RewriteCredit = (run.LiveBytes+format.GetRunIndexSize(run))*uploadBudgetPercent/100 - w.uploadedBytes
 	}
 	return edit, nil

@@ -82,7 +82,9 @@ func (j *Job) allocateID() format.ObjectID {
 func (j *Job) GetReplacements() *formatpb.Replacements {
 	j.allocator.mutex.Lock()
 	defer j.allocator.mutex.Unlock()
-	return &formatpb.Replacements{Term: j.allocator.term, Sequences: slices.Clone(j.sequences)}
+	written := &formatpb.Replacements{Term: j.allocator.term, Sequences: slices.Clone(j.sequences)}
+	format.SetReplacementWriter(written, j.allocator.manifest)
+	return written
 }
 
 func (j *Job) newEdit() *formatpb.Edit {

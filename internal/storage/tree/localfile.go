@@ -59,7 +59,10 @@ type localFile struct {
 // must still open new trees, because only that releases its buffer.
 type fileContent struct {
 	// file is nil if the content is only in the bucket.
-	file disk.File
+	file interface {
+		io.ReaderAt
+		io.Closer
+	}
 	size int64
 	// isDownloading means that the disk has not refused the content, but awaits it.
 	isDownloading bool
@@ -77,6 +80,7 @@ func (f *localFile) setContent(content *fileContent) {
 	old := f.content.Swap(content)
 	if old != nil {
 		f.store.localBytes.Add(-old.size)
+		f.store.unusable.removeContent(old)
 		if old.file != nil {
 			_ = old.file.Close() // The file is only read.
 		}
@@ -93,11 +97,12 @@ func (f *localFile) load(ctx context.Context, description *formatpb.IndexFile, i
 		return nil
 	}
 	if file, err := f.store.options.FS.Open(f.path, 0); err == nil {
-		if size, err := file.GetSize(); err == nil && size == format.GetFileStoredSize(description) {
-			f.setContent(&fileContent{file: file, size: size})
+		size, err := file.GetSize()
+		_ = file.Close() // Nothing was written.
+		if err == nil && size == format.GetFileStoredSize(description) {
+			f.setContent(&fileContent{file: f.store.handles.NewFile(f.path), size: size})
 			return nil
 		}
-		_ = file.Close() // The download replaces it.
 	}
 	if isDeferred {
 		f.startDownload(description)
@@ -111,7 +116,9 @@ func (f *localFile) download(ctx context.Context, description *formatpb.IndexFil
 	defer writer.abort()
 	buffer := partBuffers.Acquire()
 	defer partBuffers.Release(buffer)
-	source := partSource{store: f.store, file: description, mayAvoidStore: f.isRebuilding.Load()}
+	isRepair := f.isRepairing.Load()
+	mayAvoidStore := f.isRebuilding.Load() || isRepair || f.store.isStoreImpaired.Load()
+	source := partSource{store: f.store, file: description, mayAvoidStore: mayAvoidStore}
 	for partIndex := range format.GetPartCount(description) {
 		if writer.err != nil {
 			break
@@ -122,6 +129,9 @@ func (f *localFile) download(ctx context.Context, description *formatpb.IndexFil
 			return err
 		}
 		writer.writePart(part)
+	}
+	if isRepair && writer.err == nil {
+		_, writer.err = writer.file.ReadAt(make([]byte, 1), 0) // A disk can accept writes and fail all reads.
 	}
 	writer.finish(description)
 	return nil
@@ -223,21 +233,22 @@ func (w *fileWriter) writePart(part []byte) {
 // next boot looks for, and Store.syncFileNames makes that durable.
 func (w *fileWriter) finish(description *formatpb.IndexFile) {
 	f, options := w.target, &w.target.store.options
-	content := &fileContent{file: w.file, size: format.GetFileStoredSize(description)}
-	w.file = nil
+	content := &fileContent{size: format.GetFileStoredSize(description)}
+	if w.err == nil {
+		w.err = options.FS.Rename(f.path+temporarySuffix, f.path)
+	}
 	if w.err != nil {
+		w.abort()
 		options.Logger.Warn("cannot store an index file; lookups use the bucket", "path", f.path, "error", w.err)
-		f.store.repairs.Go(func() error {
-			f.retryOnFreeSpace(description, content, w.err)
-			return nil
-		})
-	} else if err := options.FS.Rename(f.path+temporarySuffix, f.path); err != nil {
-		options.Logger.Warn("an index file will be fetched again after a restart", "path", f.path, "error", err)
-		_ = options.FS.Remove(f.path + temporarySuffix) // The handle stays readable. RemoveUnused retries.
 	} else {
+		_ = w.file.Close() // The content is synced.
+		w.file, content.file = nil, f.store.handles.NewFile(f.path)
 		f.hasUnsyncedName.Store(true)
 	}
 	f.setContent(content)
+	if w.err != nil {
+		f.markUnusable(description, content, w.err)
+	}
 }
 
 // syncFileNames syncs the directory once for all of files. A new replica fetches hundreds of small ones, and its

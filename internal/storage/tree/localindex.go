@@ -42,10 +42,13 @@ func (x *LocalIndex) Close() { x.reader.file.setContent(nil) }
 
 // handleReadError starts a repair if the bucket has the file, and returns the error for the reader's caller.
 func (r cachedReader) handleReadError(err error) error {
-	switch {
+	switch content := r.file.content.Load(); {
 	case !r.file.isOnlyCopy:
+		if content != nil && content.file != nil {
+			r.file.markUnusable(r.description, content, err)
+		}
 		r.file.startRepair(r.description, err)
-	case r.file.content.Load() == nil:
+	case content == nil:
 		return ErrIndexClosed
 	default:
 		r.file.isDamaged.Store(true)

@@ -134,15 +134,24 @@ func (r cachedReader) getUncachedPage(pageIndex int64, buffer *[format.PageSize]
 	return page, err
 }
 
-// readPage reads and verifies a page, and adds it to the page cache.
+// readPage reads and verifies a page, and adds it to the page cache. The bucket supplies one that the disk cannot.
 func (r cachedReader) readPage(pageIndex int64, buffer *[format.PageSize]byte) ([]byte, error) {
 	page := buffer[:min(format.PageSize, format.GetFileStoredSize(r.description)-pageIndex*format.PageSize)]
-	err := r.file.readStored(page, pageIndex*format.PageSize)
-	if err == nil {
-		err = format.VerifyPages(r.file.id, pageIndex, page)
+	readVerified := func(read func(pages []byte, offset int64) error) error {
+		if err := read(page, pageIndex*format.PageSize); err != nil {
+			return err
+		}
+		return format.VerifyPages(r.file.id, pageIndex, page)
+	}
+	hasFallback := !r.file.isOnlyCopy && !r.file.isOnlyInBucket() && (r.access == nil || !r.access.isLocalOnly)
+	err := readVerified(r.file.readStored)
+	if err != nil {
+		if err = r.handleReadError(err); hasFallback {
+			err = readVerified(r.file.readFromBucket)
+		}
 	}
 	if err != nil {
-		return nil, r.handleReadError(err)
+		return nil, err
 	}
 	r.file.store.pageMisses.Inc()
 	r.file.store.pages.insertPage(r.getPageKey(pageIndex), page)

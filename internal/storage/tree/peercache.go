@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/payload"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/cache"
@@ -24,7 +25,13 @@ func (r *sessionReader) fetchExtents(
 	options := &r.tree.store.options
 	fetched := sched.NewFuture[[][]byte](options.Runtime)
 	isMissing := func(requested cache.Range) bool { return !options.Cache.IsCached(requested) }
-	if options.ReadPeerCaches == nil || r.cacheVersion == 0 || !slices.ContainsFunc(ranges, isMissing) {
+	needsStore := slices.ContainsFunc(ranges, isMissing)
+	if needsStore {
+		if err := backend.StartStoreWait(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if options.ReadPeerCaches == nil || r.cacheVersion == 0 || !needsStore {
 		fetched.Set(options.Cache.Read(ctx, ranges))
 	} else {
 		fetchCtx, cancel := context.WithCancel(ctx)

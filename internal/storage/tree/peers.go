@@ -30,6 +30,10 @@ func FetchBucketPart(
 	return part, nil
 }
 
+// SetStoreImpaired lets other replicas supply every download while the node's store calls fail. A follower would
+// otherwise never open the published tree, and so never release its buffer.
+func (s *IndexStore) SetStoreImpaired(isImpaired bool) { s.isStoreImpaired.Store(isImpaired) }
+
 // partSource supplies the parts of one download.
 type partSource struct {
 	store *IndexStore

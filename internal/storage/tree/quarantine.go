@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -143,15 +142,8 @@ func (m *merger) copyDamagedExtents(
 		copy(content[start:end], source[start:end])
 	}
 	key := m.writer.job.allocateID().GetDataKey()
-	if err := store.Put(ctx, key, content); err != nil {
-		return fmt.Errorf("store %s: %w", key, err)
-	}
-	stored, err := store.Get(ctx, key, 0, objstore.WholeObject)
-	if err != nil {
-		return fmt.Errorf("fetch %s: %w", key, err)
-	}
-	if !bytes.Equal(stored, content) {
-		return fmt.Errorf("the store returns other bytes for %s than it has just accepted", key)
+	if err := putAndReadBack(ctx, store, key, content); err != nil {
+		return err
 	}
 	output.CopyKey, output.CopiedBytes = key, damaged.size
 	return nil

@@ -45,11 +45,14 @@ func (t *Tree) ReadCommits(
 	}
 	reader := sessionReader{tree: t, sessionID: sessionID, sessionHash: backend.HashSessionID(sessionID), low: low}
 	page := selectPage(extents, sizeLimit)
-	var size int64
+	var size, requestedSize int64
 	for _, extent := range page {
 		size += max(extent.Length, extent.DecodedSize)
+		if !extent.HasRemovedMessages { // That is also set for an extent that reaches beyond [low, high).
+			requestedSize += extent.DecodedSize
+		}
 	}
-	if err := backend.ReserveLoadMemory(ctx, int(size)); err != nil {
+	if err := backend.ReserveLoadMemory(ctx, int(size), int(requestedSize)); err != nil {
 		return nil, err
 	}
 	if t.isMemoryView {

@@ -30,6 +30,8 @@ const (
 	uploadMemorySize = 128 << 20
 	// downloadCount is the number of index files that one Open fetches at once.
 	downloadCount = 4
+	// maxIdleHandleCount bounds the open index files. Each flush within the deduplication window has a file.
+	maxIdleHandleCount = 256
 	// Removals are spread over this part of a file's lifetime, because discarding blocks delays syncs of the WAL.
 	removalTimeDivisor = 32
 	// maxUnopenedFileLifetime keeps a file that this node wrote until its manifest is published.
@@ -65,6 +67,8 @@ type IndexStore struct {
 	cancel        context.CancelFunc
 	repairs       *sched.Group
 	pages         *pageCache
+	handles       *disk.HandleCache
+	unusable      unusableFiles
 	uploadMemory  *sched.Semaphore
 	eraseInterval atomic.Int64
 	fileCount     atomic.Uint64
@@ -76,7 +80,8 @@ type IndexStore struct {
 	backgroundDownloads               *sched.Semaphore
 	// isStoreFailing is true from a rebuild's failed GET until a part is fetched from the bucket again. Each GET takes
 	// seconds to fail, so a rebuild asks other replicas first during that time.
-	isStoreFailing atomic.Bool
+	isStoreFailing  atomic.Bool
+	isStoreImpaired atomic.Bool
 
 	mutex sync.Mutex // guards files, and each file's references and expiry
 	files map[string]*localFile
@@ -105,6 +110,8 @@ func NewIndexStore(options Options) (*IndexStore, error) {
 		promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "qcommit_cache_warming_bytes_total", Help: "Bytes downloaded to close gaps in the disk cache.",
 		}))
+	s.unusable.contents = map[*fileContent]bool{}
+	s.handles = disk.NewHandleCache(options.FS, maxIdleHandleCount)
 	s.backgroundDownloads = sched.NewSemaphore(options.Runtime, downloadCount)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s, nil
@@ -222,10 +229,12 @@ func (s *IndexStore) RemoveUnused() {
 	s.mutex.Unlock()
 	for _, name := range names {
 		s.mutex.Lock()
-		isUsed := !s.expireFileLocked(s.files[trimTemporarySuffix(name)])
+		file := s.files[trimTemporarySuffix(name)]
+		isUsed := !s.expireFileLocked(file)
 		s.mutex.Unlock()
-		// If an Open races with this removal, its handle stays readable and a restart fetches the file again.
+		// If an Open races with this removal, the first read that misses the file fetches it again.
 		if !isUsed {
+			file.pinHandle()
 			_ = s.options.FS.Remove(indexDirectory + "/" + name) // A concurrent call may have removed it.
 			pause := s.GetUnopenedFileLifetime() / removalTimeDivisor / time.Duration(len(names))
 			_ = sched.Sleep(s.ctx, s.options.Runtime, pause)

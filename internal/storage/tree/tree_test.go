@@ -174,16 +174,22 @@ func TestHeadsSurviveAPowerLossWithoutTheStore(t *testing.T) {
 	})
 }
 
-func TestDamagedLocalFileGivesAnErrorAndIsFetchedAgain(t *testing.T) {
+func TestDamagedLocalFileIsBypassedAndFetchedAgain(t *testing.T) {
 	treetest.Run(t, 1, func(c *treetest.Cluster) {
 		flushSessions(c, 2000, "")
 		c.Check(c.Disk.FlipBit(c.Disk.ListFiles()[0], 8*3*format.PageSize))
 		c.Restart()
-		err := acquireTree(c).ScanHeads("", "", func(string, format.Head) bool { return true })
-		if !errors.Is(err, format.ErrCorrupt) {
-			t.Fatalf("the scan returned %v, expected ErrCorrupt", err)
+		sessionCount := 0
+		c.Check(acquireTree(c).ScanHeads("", "", func(sessionID string, head format.Head) bool {
+			sessionCount++
+			return head == c.Sessions[sessionID].Head
+		}))
+		if err := c.Trees.GetDiskError(); sessionCount != 2000 || !errors.Is(err, format.ErrCorrupt) {
+			t.Fatalf("found %d sessions and the disk error %v, expected 2000 and ErrCorrupt", sessionCount, err)
 		}
 		c.AdvanceTime(time.Second)
+		c.Check(c.Trees.GetDiskError())
+		defer func() { c.Check(c.Trees.GetDiskError()) }()
 		c.CheckTrees()
 	})
 }

@@ -160,7 +160,12 @@ func (c *Cluster) Restart() {
 
 // Restore starts the next generation from the bucket, on an empty disk. Everything must be published.
 // It returns, for each partition, the description of what damaged index files have cost.
-func (c *Cluster) Restore() (losses []string) {
+func (c *Cluster) Restore() (losses []string) { return c.restoreGeneration(false) }
+
+// RestoreAllowingLostManifests is like Restore, but a partition without a readable manifest does not fail the test.
+func (c *Cluster) RestoreAllowingLostManifests() (losses []string) { return c.restoreGeneration(true) }
+
+func (c *Cluster) restoreGeneration(allowsLostManifests bool) (losses []string) {
 	c.Close()
 	ctx, generation := context.Background(), c.Partitions[0].GetManifest().Generation+1
 	c.Check(bucket.WriteOriginID(ctx, c.Store, 1))
@@ -168,7 +173,10 @@ func (c *Cluster) Restore() (losses []string) {
 		ClusterID: generation, Generation: generation,
 	}))
 	check := bucket.NewIndexCheck(c.Runtime, c.Store)
+	check.AllowsLostManifests = allowsLostManifests
 	published, err := check.LoadManifests(ctx)
+	c.Check(err)
+	published, _, err = check.AdoptFlushes(ctx, published)
 	c.Check(err)
 	manifests, err := bucket.BuildRestoredManifests(published, generation, 0)
 	c.Check(err)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -24,18 +25,23 @@ const (
 )
 
 // statePosition orders the states of a cluster. Each publication increases the sum of the partitions' log indexes,
-// both halves of a split inherit theirs, and a restore increases the generation.
+// both halves of a split inherit theirs, a recovery continues them, and a restore increases the generation.
 type statePosition struct{ generation, logIndexSum uint64 }
 
-func getPosition(manifests []*format.Manifest) (position statePosition) {
-	for _, manifest := range manifests {
-		position.generation = manifest.Generation
+// getClusterGeneration ignores the generations of recoveries, which the restore of an earlier bucket can use again.
+func (r *record) getClusterGeneration(manifest *format.Manifest) uint64 {
+	return min(manifest.Generation, cmp.Or(r.Cluster.Generation, manifest.Generation))
+}
+
+func (r *record) getPosition() (position statePosition) {
+	for _, manifest := range r.manifests {
+		position.generation = max(position.generation, r.getClusterGeneration(manifest))
 		position.logIndexSum += manifest.LogIndex
 	}
 	return position
 }
 
-// catalogEntry is a backup that has a catalog key, a record or both.
+// catalogEntry is a backup that has a catalog key, a record or a marker.
 type catalogEntry struct {
 	id       string
 	position statePosition
@@ -47,6 +53,9 @@ type catalogEntry struct {
 	catalogKeys []string
 	// positionError is set if the backup has neither a catalog key nor a readable record.
 	positionError error
+	// pendingMarker is the zero value if the backup has none.
+	pendingMarker        objstore.ObjectInfo
+	hasRecord, isAborted bool
 }
 
 func compareEntries(a, b *catalogEntry) int {
@@ -59,12 +68,16 @@ func compareEntries(a, b *catalogEntry) int {
 	)
 }
 
+// requireRepository recognizes a repository without repositoryKey by the keys of its backups.
 func requireRepository(ctx context.Context, repository objstore.Store) error {
 	err := readJSON(ctx, repository, repositoryKey, &bucket.ClusterMarker{})
-	if errors.Is(err, objstore.ErrNotFound) {
-		return fmt.Errorf("the prefix has no %s; expected the --to URL of qcommit backup", repositoryKey)
+	if !errors.Is(err, objstore.ErrNotFound) {
+		return ignoreDamage(err)
 	}
-	return ignoreDamage(err)
+	if entries, err := listEntries(ctx, repository); err != nil || len(entries) > 0 {
+		return err
+	}
+	return fmt.Errorf("the prefix has no %s; expected the --to URL of qcommit backup", repositoryKey)
 }
 
 // loadCatalog returns the completed backups, oldest first. Those with a positionError precede all others.
@@ -72,10 +85,15 @@ func loadCatalog(ctx context.Context, repository objstore.Store) ([]*catalogEntr
 	if err := requireRepository(ctx, repository); err != nil {
 		return nil, err
 	}
+	return listCompletedEntries(ctx, repository)
+}
+
+func listCompletedEntries(ctx context.Context, repository objstore.Store) ([]*catalogEntry, error) {
 	entries, err := listEntries(ctx, repository)
 	if err != nil {
 		return nil, err
 	}
+	maps.DeleteFunc(entries, func(_ string, entry *catalogEntry) bool { return !entry.isCompleted() })
 	for _, entry := range entries {
 		if len(entry.catalogKeys) > 0 {
 			continue
@@ -83,7 +101,7 @@ func loadCatalog(ctx context.Context, repository objstore.Store) ([]*catalogEntr
 		stored, err := readRecord(ctx, repository, entry.id)
 		switch {
 		case err == nil:
-			entry.position = getPosition(stored.manifests)
+			entry.position = stored.getPosition()
 		case tree.IsDamage(err):
 			entry.positionError = err
 		default:
@@ -93,15 +111,41 @@ func loadCatalog(ctx context.Context, repository objstore.Store) ([]*catalogEntr
 	return slices.SortedFunc(maps.Values(entries), compareEntries), nil
 }
 
+func (e *catalogEntry) formatCatalogKey() string {
+	return fmt.Sprintf(catalogKeyLayout, e.position.generation, e.position.logIndexSum, e.sequence, e.id)
+}
+
+func parseCatalogKey(key string) (entry catalogEntry, isValid bool) {
+	position := &entry.position
+	_, err := fmt.Sscanf(key, catalogKeyLayout, &position.generation, &position.logIndexSum, &entry.sequence, &entry.id)
+	return entry, err == nil && isBackupID(entry.id) && entry.formatCatalogKey() == key
+}
+
+func isBackupID(id string) bool {
+	_, err := time.Parse(idLayout, id)
+	return err == nil
+}
+
+// iterateRecords yields the records of entries, newest first, except missing and corrupt ones.
+func iterateRecords(ctx context.Context, repository objstore.Store, entries []*catalogEntry) iter.Seq2[*record, error] {
+	return func(yield func(*record, error) bool) {
+		for _, entry := range slices.Backward(entries) {
+			stored, err := readRecord(ctx, repository, entry.id)
+			if !tree.IsDamage(err) && !yield(stored, err) {
+				return
+			}
+		}
+	}
+}
+
+// listEntries includes the backups that are not completed.
 func listEntries(ctx context.Context, repository objstore.Store) (map[string]*catalogEntry, error) {
 	entries := map[string]*catalogEntry{}
 	addObject := func(object objstore.ObjectInfo) error {
-		var position statePosition
-		var sequence uint64
-		id, isRecord := strings.CutPrefix(object.Key, recordPrefix)
-		if !isRecord {
-			// Any other key leaves an invalid ID.
-			_, _ = fmt.Sscanf(object.Key, catalogKeyLayout, &position.generation, &position.logIndexSum, &sequence, &id)
+		id, isRecord := strings.CutPrefix(cutMarkerPrefix(object.Key), recordPrefix)
+		cataloged, isCatalogKey := parseCatalogKey(object.Key)
+		if isCatalogKey {
+			id = cataloged.id
 		}
 		startTime, _ := time.Parse(idLayout, id)
 		if startTime.IsZero() {
@@ -110,9 +154,16 @@ func listEntries(ctx context.Context, repository objstore.Store) (map[string]*ca
 		if entries[id] == nil {
 			entries[id] = &catalogEntry{id: id, startTime: startTime, storedTime: object.ModifiedTime}
 		}
-		if entry := entries[id]; !isRecord {
-			entry.position, entry.sequence = position, sequence
+		switch entry := entries[id]; {
+		case isRecord:
+			entry.hasRecord = true
+		case isCatalogKey:
+			entry.position, entry.sequence = cataloged.position, cataloged.sequence
 			entry.catalogKeys = append(entry.catalogKeys, object.Key)
+		case object.Key == pendingPrefix+id:
+			entry.pendingMarker = object
+		default:
+			entry.isAborted = true
 		}
 		return nil
 	}
@@ -146,7 +197,7 @@ func addBackup(ctx context.Context, repository objstore.Store, entries []*catalo
 	if err := writeJSON(ctx, repository, recordPrefix+created.ID, created); err != nil {
 		return err
 	}
-	added := &catalogEntry{id: created.ID, position: getPosition(created.manifests), sequence: 1}
+	added := &catalogEntry{id: created.ID, position: created.getPosition(), sequence: 1}
 	for _, entry := range entries {
 		added.sequence = max(added.sequence, entry.sequence+1)
 	}
@@ -154,9 +205,7 @@ func addBackup(ctx context.Context, repository objstore.Store, entries []*catalo
 		if len(entry.catalogKeys) > 0 || entry.positionError != nil {
 			continue
 		}
-		position := entry.position
-		key := fmt.Sprintf(catalogKeyLayout, position.generation, position.logIndexSum, entry.sequence, entry.id)
-		if err := writeJSON(ctx, repository, key, entry.id); err != nil {
+		if err := writeJSON(ctx, repository, entry.formatCatalogKey(), entry.id); err != nil {
 			return err
 		}
 	}

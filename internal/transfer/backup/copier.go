@@ -21,8 +21,7 @@ const (
 	// partitionTaskCount partitions are copied at once, each with fileTaskCount index files or runs.
 	partitionTaskCount = 4
 	fileTaskCount      = 16
-	// typicalObjectSize stands for an unknown size, and maxVerificationSize is what the check of a run prefetches.
-	typicalObjectSize   = 16 << 20
+	// maxVerificationSize is what the check of a run prefetches.
 	maxVerificationSize = 80 << 20
 )
 
@@ -77,16 +76,16 @@ func (t *transfer) completeCopy(ctx context.Context) (copyResult, error) {
 	t.progress.PartitionCount.Store(int64(len(manifests)))
 	recheck := selectRecheckedFiles(t.previous, manifests, t.options.recheckSize)
 	results := make([][]copiedPartition, len(manifests))
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(partitionTaskCount)
 	for index, manifest := range manifests {
 		group.Go(func() (err error) {
 			copier := &partitionCopier{transfer: t, runtime: sched.NewSystemRuntime()}
-			if err = copier.trustAncestor(ctx, manifest, recheck); err == nil {
-				err = copier.trustReceipts(ctx, manifest, listing)
+			if err = copier.trustAncestor(groupCtx, manifest, recheck); err == nil {
+				err = copier.trustReceipts(groupCtx, manifest, listing)
 			}
 			if err == nil {
-				results[index], err = copier.copyPartition(ctx, manifest, 1)
+				results[index], err = copier.copyPartition(groupCtx, manifest, 1)
 			}
 			if err != nil {
 				return fmt.Errorf("partition %v: %w", format.GetRange(manifest), err)
@@ -97,6 +96,9 @@ func (t *transfer) completeCopy(ctx context.Context) (copyResult, error) {
 	}
 	if err := group.Wait(); err != nil {
 		return copyResult{}, err
+	}
+	if err := t.verifyEarlierBackups(ctx); err != nil {
+		return copyResult{}, fmt.Errorf("verify the earlier backups: %w", err)
 	}
 	result := t.summarizeCopy(slices.Concat(results...))
 	result.lastRecheckedKey = recheck.lastKey
@@ -111,10 +113,15 @@ func (t *transfer) summarizeCopy(partitions []copiedPartition) copyResult {
 	isDamaged := getDamagedKeys(result.problems)
 	for key, cause := range t.targetDamage.iterateCauses {
 		switch {
-		case isDamaged[key]:
+		case isDamaged[key] || t.earlierDamage.containsKey(key):
 		case t.replaced.getCause(key) != nil:
 			result.repairedKeys = append(result.repairedKeys, key)
 		default:
+			t.earlierDamage.addCause(key, cause)
+		}
+	}
+	for key, cause := range t.earlierDamage.iterateCauses {
+		if !isDamaged[key] {
 			result.otherProblems = append(result.otherProblems, "earlier backup: "+formatProblem(key, cause))
 		}
 	}
@@ -247,7 +254,8 @@ func (c *partitionCopier) verifyManifest(ctx context.Context, manifest *format.M
 		if isTrusted || hasDamagedPart(run.File, damage.containsKey) {
 			return nil
 		}
-		damagedKeys, err := c.verifyAndRepairRun(ctx, manifest, run)
+		ignoreLoss := func(err error) error { return c.ignoreLoss(ctx, manifest, run, err) }
+		damagedKeys, err := c.verifyAndRepairRun(ctx, manifest, run, c.isTrusted, ignoreLoss)
 		for key, cause := range damagedKeys {
 			damage.addCause(key, cause)
 		}
@@ -255,29 +263,30 @@ func (c *partitionCopier) verifyManifest(ctx context.Context, manifest *format.M
 	})
 }
 
-// verifyAndRepairRun copies each damaged object again, and returns the damage that remains.
-func (c *partitionCopier) verifyAndRepairRun(
+// verifyAndRepairRun returns the damage that remains. filterError receives the result of each repair.
+func (t *transfer) verifyAndRepairRun(
 	ctx context.Context, manifest *format.Manifest, run *formatpb.Run,
+	isTrusted func(format.ObjectID) bool, filterError func(error) error,
 ) (damagedKeys map[string]error, err error) {
-	memorySize := min(run.LiveBytes+run.File.Size, maxVerificationSize)
+	runtime, memorySize := sched.NewSystemRuntime(), min(run.LiveBytes+run.File.Size, maxVerificationSize)
 	verifyRun := func() (err error) {
-		damagedKeys, err = bucket.VerifyRun(ctx, c.runtime, c.target, format.GetRange(manifest), run, c.isTrusted)
+		damagedKeys, err = bucket.VerifyRun(ctx, runtime, t.target, format.GetRange(manifest), run, isTrusted)
 		return err
 	}
-	if err := c.runWithMemory(ctx, memorySize, verifyRun); err != nil || len(damagedKeys) == 0 {
+	if err := t.runWithMemory(ctx, memorySize, verifyRun); err != nil || len(damagedKeys) == 0 {
 		return nil, err
 	}
 	initialDamage := damagedKeys
 	err = runForEach(slices.Collect(maps.Keys(damagedKeys)), func(key string) error {
-		return c.ignoreLoss(ctx, manifest, run, c.copyObject(ctx, key, typicalObjectSize))
+		return filterError(t.repairObject(ctx, run, key))
 	})
 	if err == nil {
-		err = c.runWithMemory(ctx, memorySize, verifyRun)
+		err = t.runWithMemory(ctx, memorySize, verifyRun)
 	}
 	for key, cause := range initialDamage {
 		if err == nil && damagedKeys[key] == nil {
-			c.targetDamage.addCause(key, cause)
-			c.replaced.addCause(key, cause)
+			t.targetDamage.addCause(key, cause)
+			t.replaced.addCause(key, cause)
 		}
 	}
 	return damagedKeys, err

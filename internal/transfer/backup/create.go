@@ -19,8 +19,11 @@ type CreateOptions struct {
 	CopyOptions
 	// VerifiesAll also reads and repairs all objects that the backup shares with the previous one.
 	VerifiesAll bool
-	// IsSourceConfirmed states that the source is still in use after a restore from the repository.
+	// IsSourceConfirmed states that the source is still in use after a restore from the repository, or that it has
+	// replaced the backed-up cluster of another store.
 	IsSourceConfirmed bool
+	// SourceLocation identifies the endpoint, bucket and prefix of the source.
+	SourceLocation string
 }
 
 // CreateBackup adds a backup of the cluster in source to repository. It only reads source. Damaged objects are no
@@ -36,7 +39,8 @@ func CreateBackup(
 		return Summary{}, errors.New("the source holds no qcommit cluster; expected the nodes' URL in --store, " +
 			"and that of the backups in --to")
 	}
-	if err := claimRepository(ctx, repository, ownership); err != nil {
+	repairedKeys, err := claimRepository(ctx, repository, ownership)
+	if err != nil {
 		return Summary{}, err
 	}
 	lease, err := acquireLease(ctx, repository, backupOperation)
@@ -48,12 +52,19 @@ func CreateBackup(
 	if err != nil {
 		return Summary{}, err
 	}
-	previous, err := loadPreviousRecord(ctx, repository, entries, ownership)
+	sourceLocation, err := checkSourceLocation(ctx, repository, entries, ownership, options)
+	if err != nil {
+		return Summary{}, err
+	}
+	previous, err := loadPreviousRecord(ctx, repository, entries)
 	if err != nil {
 		return Summary{}, err
 	}
 	job := newBackupJob(repository, entries, previous, options)
-	job.source, job.progress = source, progress
+	job.progress = progress
+	if err := job.setReadableSource(ctx, source, previous); err != nil {
+		return Summary{}, fmt.Errorf("source: %w", err)
+	}
 	if options.IsWorker {
 		return Summary{}, newTransfer(job).executeSharedTasks(ctx)
 	}
@@ -62,18 +73,35 @@ func CreateBackup(
 		return Summary{}, err
 	}
 	created.Cluster, created.OriginID = ownership.GetOwner(), ownership.GetOriginID()
-	created.OutdatedPartitions = append(created.OutdatedPartitions, describeRegressions(previous, created)...)
-	isUnchanged := len(entries) > 0 && entries[len(entries)-1].position == getPosition(created.manifests)
+	created.SourceLocation, created.RepairedKeys = sourceLocation, append(repairedKeys, created.RepairedKeys...)
+	if err := created.addSettings(ctx, source, previous); err != nil {
+		return Summary{}, err
+	}
+	return completeBackup(ctx, source, lease, entries, created, options)
+}
+
+// completeBackup compares created with the earlier backups in entries, and stores it.
+func completeBackup(
+	ctx context.Context, source objstore.Store, lease *lease, entries []*catalogEntry, created *record,
+	options CreateOptions,
+) (Summary, error) {
+	repository := lease.repository
+	if err := created.addRegressions(ctx, repository, entries); err != nil {
+		return Summary{}, err
+	}
+	isUnchanged := len(entries) > 0 && entries[len(entries)-1].position == created.getPosition()
 	usageError := checkSourceIsInUse(ctx, source, repository, isUnchanged, options.IsSourceConfirmed)
 	if usageError != nil && isUnchanged {
 		// Copies of an abandoned state would displace the earlier backups from --keep-last.
 		return Summary{}, fmt.Errorf("no backup was added: %w", usageError)
 	}
-	err = lease.runWhileValid(ctx, func(ctx context.Context) error {
+	err := lease.runWhileValid(ctx, func(ctx context.Context) error {
 		return addBackup(ctx, repository, entries, created)
 	})
 	if err == nil {
-		_ = deleteTasks(ctx, repository) // The backup is complete, and the next one or a prune deletes what remains.
+		// The backup is complete, and a prune deletes what remains.
+		_ = repository.Delete(ctx, []string{pendingPrefix + created.ID})
+		_ = deleteTasks(ctx, repository)
 	}
 	if err == nil && usageError != nil {
 		err = fmt.Errorf("backup %s is stored, but %w", created.ID, usageError)
@@ -89,7 +117,7 @@ func newBackupJob(repository objstore.Store, entries []*catalogEntry, previous *
 		scope, wasListed[recordPrefix+entry.id] = "after-"+entry.id, true
 	}
 	if options.VerifiesAll {
-		job.previous, scope = &record{}, "all-"+scope
+		job.previous, job.verifiedEntries, scope = &record{}, entries, "all-"+scope
 	}
 	job.taskStore = newTaskStore(repository, scope)
 	job.checkIsUnfinished = func(ctx context.Context) error {
@@ -106,6 +134,10 @@ func newBackupJob(repository objstore.Store, entries []*catalogEntry, previous *
 // copyState copies the objects of job.source, and returns the record that references them.
 func copyState(ctx context.Context, job copyJob) (*record, error) {
 	startTime := time.Now().UTC()
+	id := startTime.Format(idLayout)
+	if err := writeJSON(ctx, job.target, pendingPrefix+id, id); err != nil {
+		return nil, err
+	}
 	unpublished, err := bucket.WaitForPublication(ctx, sched.NewSystemRuntime(), job.source, bucket.Shard{})
 	if err != nil {
 		return nil, fmt.Errorf("source: %w", err)
@@ -115,60 +147,84 @@ func copyState(ctx context.Context, job copyJob) (*record, error) {
 		return nil, fmt.Errorf("%w; the backup is incomplete, and repeating the command resumes it", err)
 	}
 	created := newRecord(startTime, copied)
+	for hashRange, damage := range job.lostRanges {
+		created.OutdatedPartitions = append(created.OutdatedPartitions,
+			fmt.Sprintf("partition %v: the newest manifest is unreadable: %v", hashRange, damage))
+	}
+	slices.Sort(created.OutdatedPartitions)
 	for _, changes := range unpublished {
-		if !changes.AreContainedIn(created.manifests) {
+		if job.lostRanges[changes.Range] == nil && !changes.AreContainedIn(created.manifests) {
 			created.OutdatedPartitions = append(created.OutdatedPartitions, changes.String())
 		}
 	}
 	// Without a cluster marker, a reader would ignore the first manifests of the newer generation.
-	hasOtherGeneration := func(m *format.Manifest) bool { return m.Generation != created.manifests[0].Generation }
-	if slices.ContainsFunc(created.manifests, hasOtherGeneration) {
+	if hasPartialRestore(created.manifests) {
 		return nil, errors.New("the source is being restored; repeat the backup when qcommit init has finished")
-	}
-	created.Settings, err = readSettings(ctx, job.source)
-	if err != nil {
-		return nil, fmt.Errorf("read the cluster settings: %w", err)
 	}
 	return created, nil
 }
 
-// describeRegressions names the partitions of created of which previous has a newer state. A manifest is deleted only
-// after a newer one exists, so the source has lost that of previous.
-func describeRegressions(previous, created *record) (problems []string) {
-	for _, manifest := range created.manifests {
-		if previous.hasNewerState(manifest) {
-			problems = append(problems, fmt.Sprintf(
-				"partition %v: the source has lost a manifest, and backup %s has a newer state",
-				format.GetRange(manifest), previous.ID))
-		}
-	}
-	return problems
+// hasPartialRestore reports whether only some partitions have the first manifest of a restore. A recovery also
+// leaves several generations, but continues the log indexes.
+func hasPartialRestore(manifests []*format.Manifest) bool {
+	oldest := slices.MinFunc(manifests, func(a, b *format.Manifest) int {
+		return cmp.Compare(a.Generation, b.Generation)
+	})
+	return slices.ContainsFunc(manifests, func(manifest *format.Manifest) bool {
+		return manifest.LogIndex == 0 && manifest.Generation > oldest.Generation
+	})
 }
 
-// hasNewerState reports whether r has changes in the range of manifest that manifest lacks.
-func (r *record) hasNewerState(manifest *format.Manifest) bool {
+// addRegressions names the partitions of r of which any of entries has a newer state. A manifest is deleted only
+// after a newer one exists, so the source has lost that of the earlier backup.
+func (r *record) addRegressions(ctx context.Context, repository objstore.Store, entries []*catalogEntry) error {
+	isReported := map[*format.Manifest]bool{}
+	for earlier, err := range iterateRecords(ctx, repository, entries) {
+		if err != nil {
+			return err
+		}
+		for _, manifest := range r.manifests {
+			if !isReported[manifest] && earlier.hasNewerState(r, manifest) {
+				isReported[manifest] = true
+				r.OutdatedPartitions = append(r.OutdatedPartitions, fmt.Sprintf(
+					"partition %v: the source has lost a manifest, and backup %s has a newer state",
+					format.GetRange(manifest), earlier.ID))
+			}
+		}
+	}
+	return nil
+}
+
+// hasNewerState reports whether r has changes in the range of manifest that manifest, which belongs to other, lacks.
+func (r *record) hasNewerState(other *record, manifest *format.Manifest) bool {
 	return slices.ContainsFunc(r.manifests, func(own *format.Manifest) bool {
-		order := cmp.Or(cmp.Compare(own.Generation, manifest.Generation),
-			cmp.Compare(own.LastVersion, manifest.LastVersion))
+		order := cmp.Or(cmp.Compare(r.getClusterGeneration(own), other.getClusterGeneration(manifest)),
+			cmp.Compare(own.Generation, manifest.Generation), cmp.Compare(own.LastVersion, manifest.LastVersion))
 		return order > 0 && format.GetRange(own).OverlapsRange(format.GetRange(manifest))
 	})
 }
 
 // claimRepository accepts an empty prefix, or the repository of the source's cluster.
-func claimRepository(ctx context.Context, repository objstore.Store, source bucket.Ownership) error {
+func claimRepository(
+	ctx context.Context, repository objstore.Store, source bucket.Ownership,
+) (repairedKeys []string, _ error) {
 	// The listing comes first, because another process of the same backup can store repositoryKey at any time.
 	contentError := requireNoKeys(ctx, repository, "", "--to must be empty or hold backups, never a cluster")
 	var cluster bucket.ClusterMarker
 	if err := readJSON(ctx, repository, repositoryKey, &cluster); err == nil {
-		return requireSameLineage(cluster, source)
-	} else if !errors.Is(err, objstore.ErrNotFound) {
-		return fmt.Errorf("target: %w", err)
+		return nil, requireSameLineage(cluster, source)
+	} else if ignoreDamage(err) != nil {
+		return nil, fmt.Errorf("target: %w", err)
 	}
-	if contentError != nil {
-		return contentError
+	if contentError == nil {
+		marker := repositoryMarker{ClusterMarker: source.GetOwner(), HasCompleteCatalog: true}
+		return nil, writeJSON(ctx, repository, repositoryKey, marker)
 	}
-	marker := repositoryMarker{ClusterMarker: source.GetOwner(), HasCompleteCatalog: true}
-	return writeJSON(ctx, repository, repositoryKey, marker)
+	isRepaired, err := repairRepositoryMarker(ctx, repository, source)
+	if err != nil || !isRepaired {
+		return nil, cmp.Or(err, contentError)
+	}
+	return []string{repositoryKey}, nil
 }
 
 // requireSameLineage accepts the owner of source, and the clusters that it has replaced in the same store.
@@ -181,9 +237,7 @@ func requireSameLineage(cluster bucket.ClusterMarker, source bucket.Ownership) e
 }
 
 // loadPreviousRecord returns an empty record unless that of the newest backup is readable.
-func loadPreviousRecord(
-	ctx context.Context, repository objstore.Store, entries []*catalogEntry, source bucket.Ownership,
-) (*record, error) {
+func loadPreviousRecord(ctx context.Context, repository objstore.Store, entries []*catalogEntry) (*record, error) {
 	if len(entries) == 0 {
 		return &record{}, nil
 	}
@@ -191,7 +245,7 @@ func loadPreviousRecord(
 	if err != nil {
 		return &record{}, ignoreDamage(err)
 	}
-	return previous, requireSameLineage(previous.Cluster, source)
+	return previous, nil
 }
 
 func newRecord(startTime time.Time, copied copyResult) *record {
@@ -208,18 +262,4 @@ func newRecord(startTime time.Time, copied copyResult) *record {
 		created.StoredBytes += format.GetStoredBytes(partition.manifest)
 	}
 	return created
-}
-
-// readSettings returns the newest revision by its key, or nothing if source has none.
-func readSettings(ctx context.Context, source objstore.Store) (map[string][]byte, error) {
-	var lastKey string
-	err := objstore.ListAll(ctx, source, settingsPrefix+"0", func(object objstore.ObjectInfo) error {
-		lastKey = object.Key
-		return nil
-	})
-	if err != nil || lastKey == "" {
-		return nil, err
-	}
-	data, err := source.Get(ctx, lastKey, 0, objstore.WholeObject)
-	return map[string][]byte{lastKey: data}, err
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -93,12 +92,14 @@ func isRepositoryKey(prefix, key string) bool {
 		_, _, isObject := format.ParseObjectKey(key)
 		return isObject
 	case recordPrefix:
-		_, err := time.Parse(idLayout, name)
-		return err == nil
+		return isBackupID(name)
+	case catalogPrefix:
+		_, isCatalogKey := parseCatalogKey(key)
+		return isCatalogKey || isBackupID(cutMarkerPrefix(key))
 	case taskPrefix:
 		isTaskKey := strings.HasSuffix(name, receiptSuffix) || strings.Contains(name, claimInfix)
 		return isTaskKey && !strings.Contains(name, "/")
 	default:
-		return !strings.Contains(name, "/")
+		return leaseNamePattern.MatchString(name)
 	}
 }

@@ -71,7 +71,9 @@ func (p *pruner) keepNewerStates(
 		} else if err != nil {
 			return err
 		}
-		index := slices.IndexFunc(newest.manifests, candidate.hasNewerState)
+		index := slices.IndexFunc(newest.manifests, func(manifest *format.Manifest) bool {
+			return candidate.hasNewerState(newest, manifest)
+		})
 		if index < 0 {
 			continue
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,15 +28,23 @@ const (
 	optionalWriteTimeout = 10 * time.Second
 	deleteBatchSize      = 1000
 
-	backupOperation = "backup"
-	pruneOperation  = "prune"
+	backupOperation  = "backup"
+	pruneOperation   = "prune"
+	restoreOperation = "restore"
 )
+
+// leaseNamePattern matches the results of rand.Text.
+var leaseNamePattern = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
+
+var errLeaseNotStored = errors.New("the lease could not be stored")
 
 type leaseRecord struct {
 	Operation   string    `json:"operation"`
 	RenewalTime time.Time `json:"renewal_time"`
 	// HasMarkers is false in the leases of release 51fb73e, which count without an acquired marker.
 	HasMarkers bool `json:"has_markers"`
+	// IsRestore marks a restore. Its Operation is backupOperation, the only one that a backup of release 0.3.0 accepts.
+	IsRestore bool `json:"is_restore,omitempty"`
 }
 
 // lease excludes a prune from every other operation. Each writes its lease and then lists the others, so of two
@@ -58,10 +67,7 @@ func acquireLease(ctx context.Context, repository objstore.Store, operation stri
 	l := &lease{repository: repository, name: rand.Text(), operation: operation}
 	ctx, l.stopRenewals = context.WithCancel(ctx)
 	l.renewalTime.Store(time.Now().UnixNano())
-	err := l.renew(ctx)
-	if err == nil {
-		err = writeJSON(ctx, repository, acquiredPrefix+l.name, operation)
-	}
+	err := l.writeInitialKeys(ctx)
 	if err == nil {
 		err = l.checkOtherLeases(ctx)
 	}
@@ -80,6 +86,44 @@ func acquireLease(ctx context.Context, repository objstore.Store, operation stri
 		}
 	})
 	return l, nil
+}
+
+func (l *lease) writeInitialKeys(ctx context.Context) error {
+	if l.operation == restoreOperation {
+		// The credentials of a restore may be unable to write to the repository, and no retry changes that.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, optionalWriteTimeout)
+		defer cancel()
+	}
+	err := l.renew(ctx)
+	if err == nil {
+		err = writeJSON(ctx, l.repository, acquiredPrefix+l.name, l.operation)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errLeaseNotStored, err)
+	}
+	return nil
+}
+
+// AcquireRestoreLease excludes prunes and deletes until release is called. It must precede the read of the backup's
+// record. If repository is not writable, it calls reportWarning, which may be nil, and succeeds without a lease.
+func AcquireRestoreLease(
+	ctx context.Context, repository objstore.Store, id string, reportWarning func(string),
+) (release func(), _ error) {
+	// A prefix that has no such backup stays unchanged.
+	if _, err := readRecord(ctx, repository, id); err != nil {
+		return nil, err
+	}
+	held, err := acquireLease(ctx, repository, restoreOperation)
+	if err == nil {
+		return held.release, nil
+	} else if !errors.Is(err, errLeaseNotStored) || ctx.Err() != nil {
+		return nil, err
+	}
+	if reportWarning != nil {
+		reportWarning(fmt.Sprintf("suspend prunes until the restore ends, because %v", err))
+	}
+	return func() {}, nil
 }
 
 // checkOtherLeases measures ages by the store's times of the PUTs, so the clocks of the machines do not matter.
@@ -101,13 +145,22 @@ func (l *lease) checkOtherLeases(ctx context.Context) error {
 		_, isAcquired := putTimes[acquiredPrefix+name]
 		_, isReleased := putTimes[releasedPrefix+name]
 		remainingTime := renewalTime.Add(leaseDuration).Sub(l.acquisitionTime)
-		if remainingTime <= 0 {
+		// Another program may store keys under the same prefixes.
+		isLeaseName := leaseNamePattern.MatchString(name)
+		if remainingTime <= 0 && isLeaseName {
 			expiredKeys = append(expiredKeys, leasePrefix+name, acquiredPrefix+name, releasedPrefix+name)
-		} else if name != l.name && !isReleased {
-			if err := l.checkConflict(ctx, leasePrefix+name, isAcquired, remainingTime); err != nil {
+		} else if remainingTime > 0 && name != l.name && !isReleased {
+			err := l.checkConflict(ctx, leasePrefix+name, isAcquired, remainingTime)
+			if !isLeaseName {
+				err = ignoreDamage(err)
+			}
+			if err != nil {
 				return err
 			}
 		}
+	}
+	if l.operation == restoreOperation {
+		return nil // Its credentials may lack DELETE.
 	}
 	return l.repository.Delete(ctx, expiredKeys)
 }
@@ -122,8 +175,10 @@ func (l *lease) checkConflict(ctx context.Context, key string, isAcquired bool, 
 		return err
 	case other.HasMarkers && !isAcquired:
 		return nil
-	case l.operation == backupOperation && other.Operation == backupOperation:
+	case l.operation != pruneOperation && other.Operation == backupOperation:
 		return nil
+	case other.IsRestore:
+		other.Operation = restoreOperation
 	}
 	return fmt.Errorf("a %s is running on these backups; if its process was killed, wait %v or delete the object %s",
 		other.Operation, remainingTime.Round(time.Second), key)
@@ -132,7 +187,11 @@ func (l *lease) checkConflict(ctx context.Context, key string, isAcquired bool, 
 // renew never extends a lease that may have expired.
 func (l *lease) renew(ctx context.Context) error {
 	now := time.Now()
-	if err := writeJSON(ctx, l.repository, leasePrefix+l.name, leaseRecord{l.operation, now, true}); err != nil {
+	content := leaseRecord{Operation: l.operation, RenewalTime: now, HasMarkers: true}
+	if l.operation == restoreOperation {
+		content.Operation, content.IsRestore = backupOperation, true
+	}
+	if err := writeJSON(ctx, l.repository, leasePrefix+l.name, content); err != nil {
 		return err
 	}
 	if err := l.checkValidity(); err != nil {

@@ -53,6 +53,11 @@ func PruneBackups(ctx context.Context, repository objstore.Store, options PruneO
 		defer p.lease.release()
 	}
 	objects := newCollector(p)
+	// This precedes the selection, so that a late catalog key adds no backup that is aborted afterwards.
+	objects.keptGaps, err = p.abortUnfinishedBackups(ctx)
+	if err != nil {
+		return PruneResult{}, err
+	}
 	deleted, err := p.selectBackups(ctx, objects)
 	if err != nil {
 		return PruneResult{}, fmt.Errorf("nothing was deleted: %w", err)
@@ -88,10 +93,11 @@ func (p *pruner) selectBackups(ctx context.Context, objects *collector) (deleted
 	if err := p.keepLastIntactCopies(ctx, entries, isKept); err != nil {
 		return nil, err
 	}
-	objects.keptGaps, err = p.keepUnrecordedBackups(ctx, entries, isKept)
+	keptGaps, err := p.keepUnrecordedBackups(ctx, entries, isKept)
 	if err != nil {
 		return nil, err
 	}
+	objects.keptGaps = append(objects.keptGaps, keptGaps...)
 	for _, entry := range entries {
 		if !isKept[entry.id] {
 			deleted = append(deleted, entry)

@@ -21,11 +21,10 @@ const (
 	// LatestID selects the newest backup.
 	LatestID = "latest"
 
-	formatVersion  = 1
-	repositoryKey  = "repository.json"
-	recordPrefix   = "backups/"
-	settingsPrefix = "settings/"
-	idLayout       = "20060102T150405.000000Z"
+	formatVersion = 1
+	repositoryKey = "repository.json"
+	recordPrefix  = "backups/"
+	idLayout      = "20060102T150405.000000Z"
 )
 
 // repositoryMarker is the content of repositoryKey.
@@ -56,12 +55,14 @@ type Summary struct {
 // CountProblems returns the number of damaged objects and outdated partitions of the backup.
 func (s Summary) CountProblems() int { return len(s.Problems) + len(s.OutdatedPartitions) }
 
-// record is the object whose PUT completes a backup.
+// record describes one backup. It is written after the objects, and before the catalog key.
 type record struct {
 	Summary
 	Partitions []partitionRecord `json:"partitions"`
 	// OriginID is 0 in a backup of release 51fb73e, whose origin is Cluster.
 	OriginID uint64 `json:"origin_id,string,omitempty"`
+	// SourceLocation is the store in which another cluster may replace Cluster. It is empty up to release 0.3.0.
+	SourceLocation string `json:"source_location,omitempty"`
 	// Settings holds the newest revision of the cluster settings by its key.
 	Settings map[string][]byte `json:"settings"`
 	// LastRecheckedKey is the lastKey of the backup's indexRecheck.
@@ -75,7 +76,8 @@ type partitionRecord struct {
 	IsDamaged bool   `json:"is_damaged,omitempty"`
 }
 
-// envelope is the stored form of every JSON object of this package.
+// envelope is the stored form of every JSON object of this package. Checksum covers only Content. A later format must
+// include its version in the checksum, because a valid checksum beside another version counts as corruption.
 type envelope struct {
 	FormatVersion int             `json:"format_version"`
 	Checksum      uint32          `json:"checksum"`
@@ -102,10 +104,11 @@ func readJSON(ctx context.Context, store objstore.Store, key string, value any) 
 		return fmt.Errorf("read %s: %w", key, err)
 	}
 	var stored envelope
-	switch err := json.Unmarshal(data, &stored); {
-	case err == nil && stored.FormatVersion != formatVersion:
+	err = json.Unmarshal(data, &stored)
+	switch hasValidChecksum := stored.Checksum == crc32.ChecksumIEEE(stored.Content); {
+	case err == nil && stored.FormatVersion > formatVersion && !hasValidChecksum:
 		return fmt.Errorf("%s has format version %d, expected %d", key, stored.FormatVersion, formatVersion)
-	case err != nil || stored.Checksum != crc32.ChecksumIEEE(stored.Content):
+	case err != nil || !hasValidChecksum || stored.FormatVersion != formatVersion:
 		return fmt.Errorf("%w: %s has no valid checksum", format.ErrCorrupt, key)
 	}
 	return json.Unmarshal(stored.Content, value)

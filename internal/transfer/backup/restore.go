@@ -11,21 +11,28 @@ import (
 )
 
 // restoreKey holds the backup's ID in the target of an unfinished restore.
-const restoreKey = "restore.json"
+const restoreKey = bucket.UnfinishedRestoreKey
 
 // RestoreOptions configure RestoreCluster.
 type RestoreOptions struct {
 	CopyOptions
 	// AllowsDamage completes the restore of a backup with damaged objects.
 	AllowsDamage bool
+	// ReportWarning is the parameter of AcquireRestoreLease.
+	ReportWarning func(string)
 }
 
-// RestoreCluster copies a backup to the empty store target, for qcommit init --restore. It only reads repository.
+// RestoreCluster copies a backup to the empty store target, for qcommit init --restore. It holds a lease.
 // It writes no cluster marker or claim, so the new cluster neither contacts nor fences the original one.
 // A worker never completes the restore, and returns an empty Summary.
 func RestoreCluster(
 	ctx context.Context, repository, target objstore.Store, id string, options RestoreOptions, progress *Progress,
 ) (Summary, error) {
+	releaseLease, err := AcquireRestoreLease(ctx, repository, id, options.ReportWarning)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer releaseLease()
 	stored, err := readRecord(ctx, repository, id)
 	if err != nil {
 		return Summary{}, err
@@ -50,6 +57,11 @@ func RestoreCluster(
 		return Summary{}, fmt.Errorf("%w; the restore is incomplete, and --backup %s resumes it", err, stored.ID)
 	}
 	stored.Problems, stored.OtherProblems, stored.RepairedKeys = copied.problems, nil, nil
+	if len(stored.Problems) > 0 {
+		if _, err := readRecord(ctx, repository, stored.ID); errors.Is(err, objstore.ErrNotFound) {
+			return Summary{}, fmt.Errorf("backup %s was deleted during the restore; restore another", stored.ID)
+		}
+	}
 	if len(stored.Problems) > 0 && !options.AllowsDamage {
 		return Summary{}, fmt.Errorf("backup %s has %d damaged objects, such as %s; pass --allow-missing-data "+
 			"to restore the other sessions", stored.ID, len(stored.Problems), stored.Problems[0])

@@ -81,6 +81,10 @@ type copyJob struct {
 	// previous names the objects that the target should already have. It can be empty.
 	previous  *record
 	taskStore taskStore
+	// verifiedEntries names the earlier backups that are read completely after the copy.
+	verifiedEntries []*catalogEntry
+	// lostRanges holds the damage of each range whose newest manifest source replaces by an older one.
+	lostRanges map[format.HashRange]error
 	// checkIsUnfinished returns errCopyFinished once any process has completed the job.
 	checkIsUnfinished func(context.Context) error
 }
@@ -94,8 +98,8 @@ type transfer struct {
 	// keyLocks keeps the halves of a split from both copying a shared object. A lock is acquired before memory.
 	keyLocks [4096]sync.Mutex
 	// targetDamage holds the damaged objects that were found in the target, and replaced those that were copied again.
-	// sourceDamage holds the damaged index parts of the source.
-	targetDamage, replaced, sourceDamage damageSet
+	// sourceDamage holds the damaged index parts of the source, and earlierDamage what remains in verifiedEntries.
+	targetDamage, replaced, sourceDamage, earlierDamage damageSet
 }
 
 func newTransfer(job copyJob) *transfer {
@@ -196,11 +200,13 @@ func (t *transfer) storeObject(ctx context.Context, key string, data []byte) err
 	return t.target.Put(ctx, key, data)
 }
 
-// copyMissingObject copies key unless the target has at least size bytes of it.
+// copyMissingObject copies key unless the target has at least size bytes of it. It replaces no stored byte.
 func (t *transfer) copyMissingObject(ctx context.Context, key string, size int64) error {
 	defer t.lockKey(key)()
 	if _, err := t.target.Get(ctx, key, size-1, 1); !tree.IsObjectDamage(err) {
 		return err
+	} else if !errors.Is(err, objstore.ErrNotFound) {
+		return t.mergeObject(ctx, key, size, appendMissingBytes)
 	}
 	if t.tryCopyInStore(ctx, key, size) {
 		return nil

@@ -19,8 +19,8 @@ const (
 	// feedFormatVersion is that of the cursor file and of its session set.
 	feedFormatVersion = 1
 	sessionSetSuffix  = ".sessions"
-	restartAdvice     = "restore the cursor file and its " + sessionSetSuffix + " file from one copy, " +
-		"or start again with a new cursor file and an empty destination"
+	restartAdvice     = "restore the cursor file, its " + sessionSetSuffix + " file and the destination from one " +
+		"copy, or start again with a new cursor file and an empty destination"
 )
 
 // cursorFile is the content of a feed's cursor file.

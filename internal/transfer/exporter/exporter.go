@@ -38,10 +38,13 @@ type Options struct {
 	ForcesBase64 bool
 	// Progress is updated during the export.
 	Progress *Progress
-	// Shard, Cursor and OnSkip are those of bucket.ExportOptions.
-	Shard  bucket.Shard
-	Cursor *bucket.ExportCursor
-	OnSkip func(sessionID string, damage error)
+	// BackupID names the backup that the store presents, if any.
+	BackupID string
+	// IsExactID, Shard, Cursor and OnSkip are those of bucket.ExportOptions.
+	IsExactID bool
+	Shard     bucket.Shard
+	Cursor    *bucket.ExportCursor
+	OnSkip    func(sessionID string, damage error)
 	// OnOutdated, if set, receives each selected session whose last changes are in no manifest.
 	OnOutdated func(sessionID string)
 }
@@ -111,10 +114,24 @@ func Export(ctx context.Context, store objstore.Store, output Output, options Op
 func readCommits(
 	ctx context.Context, store objstore.Store, options Options, emit func(string, format.Commit) error,
 ) error {
-	return bucket.Export(ctx, sched.NewSystemRuntime(), store, bucket.ExportOptions{
+	ownership, err := bucket.ReadOwnership(ctx, store)
+	if err != nil {
+		return err
+	}
+	source := ownership.GetExportSource(options.BackupID)
+	if options.Cursor != nil && cmp.Or(options.Cursor.Source, source) != source {
+		return fmt.Errorf("the source is %v, but the interrupted export had %v; correct --store and --backup, "+
+			"or export again without --resume", source, options.Cursor.Source)
+	}
+	err = bucket.Export(ctx, sched.NewSystemRuntime(), store, bucket.ExportOptions{
 		Prefix: options.Prefix, Shard: options.Shard, Cursor: options.Cursor, OnSkip: options.OnSkip,
 		OnProgress: func(fraction float64) { options.Progress.Percent.Store(int64(100 * fraction)) },
+		IsExactID:  options.IsExactID,
 	}, emit)
+	if interruption, isResumable := errors.AsType[*bucket.InterruptedError](err); isResumable {
+		interruption.Cursor.Source = source
+	}
+	return err
 }
 
 func writeChunks(chunks <-chan *chunk, output Output, progress *Progress) error {

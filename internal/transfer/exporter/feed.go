@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 	"unicode/utf8"
 
 	"github.com/qcommit/qcommit/internal/objstore"
@@ -37,6 +38,9 @@ type FeedOptions struct {
 //  2. A batch is synced before the cursor that covers it.
 //  3. A deleted session's ID is removed from the set after that cursor.
 type Feed struct {
+	// nextCheckTime is 0 before the first CheckPublication.
+	nextCheckTime time.Duration
+
 	*sessionSet
 	options FeedOptions
 	source  bucket.Feed
@@ -64,12 +68,10 @@ func OpenFeed(runtime sched.Runtime, store objstore.Store, options FeedOptions) 
 		return nil, err
 	}
 	f := &Feed{sessionSet: set, options: options, cursor: cursor, deletedIDs: map[string]bool{}}
-	f.source = bucket.Feed{
-		Runtime: runtime, Store: store, Sink: f, Cursor: &f.cursor.FeedCursor, AllowsResync: options.AllowsResync,
-	}
+	f.source = bucket.Feed{Runtime: runtime, Store: store, Sink: f, Cursor: &f.cursor.FeedCursor}
 	f.output = batchStream{options.Stream}
 	if options.OutputDirectory != "" {
-		f.output, err = openBatchDirectory(options.OutputDirectory, options.Format, set.state.LastBatch)
+		f.output, err = openBatchDirectory(options.OutputDirectory, options.Format, set.state)
 	}
 	if err != nil {
 		return nil, errors.Join(err, set.database.Close())
@@ -80,19 +82,44 @@ func OpenFeed(runtime sched.Runtime, store objstore.Store, options FeedOptions) 
 // Close releases the files. It writes nothing.
 func (f *Feed) Close() error { return errors.Join(f.output.Close(), f.database.Close()) }
 
-// CheckPublication returns ErrOutdated if a lost manifest hides changes of selected sessions.
+const publicationCheckInterval = time.Minute
+
+// CheckPublication returns ErrOutdated if a lost manifest hides changes of selected sessions. ExportChanges then
+// repeats it once per publicationCheckInterval, and before each resync.
 func (f *Feed) CheckPublication(ctx context.Context) error {
+	f.nextCheckTime = f.source.Runtime.Elapsed() + publicationCheckInterval
 	return checkPublication(ctx, f.source.Runtime, f.source.Store, f.options.Options)
 }
 
 // ExportChanges writes the changes that are published by now. It saves its progress also after the cancellation of
 // ctx and after an error of the store.
 func (f *Feed) ExportChanges(ctx context.Context) error {
+	if f.nextCheckTime != 0 && f.source.Runtime.Elapsed() >= f.nextCheckTime {
+		if err := f.CheckPublication(ctx); err != nil {
+			return err
+		}
+	}
+	clear(f.isPrefixVerified[:])
 	err := f.source.ReadChanges(ctx)
+	if f.options.AllowsResync && errors.Is(err, bucket.ErrHistoryReplaced) {
+		err = f.readReplacedHistory(ctx)
+	}
 	if f.cursor.Revision == 0 {
 		return err // The cursor must not be bound to a store that was not read.
 	}
 	return cmp.Or(f.SaveCursor(), err)
+}
+
+// readReplacedHistory first excludes a lost manifest, whose predecessor looks like an older copy of the bucket.
+func (f *Feed) readReplacedHistory(ctx context.Context) error {
+	if f.nextCheckTime != 0 {
+		if err := f.CheckPublication(ctx); err != nil {
+			return err
+		}
+	}
+	source := f.source
+	source.AllowsResync = true
+	return source.ReadChanges(ctx)
 }
 
 // AddSessions implements bucket.ChangeSink.

@@ -142,10 +142,12 @@ func TestFeedRefusesReplacedHistoryUntilResync(t *testing.T) {
 			continued, deleted := *c.Sessions["continued"], *c.Sessions["deleted"]
 			c.Delete("deleted")
 			appendAndFlush(c, "continued", "lost")
+			lostKey := c.FindObjectOf("lost")
 			consumer.requireConvergence()
 			deleteNewestManifest(c)
 			c.Sessions = map[string]*treetest.Session{"continued": &continued, "deleted": &deleted}
 			if isRestored {
+				c.DamageObject(lostKey, treetest.Deletion) // The restore would otherwise adopt the flush.
 				c.Restore()
 				appendAndFlush(c, "new")
 			}

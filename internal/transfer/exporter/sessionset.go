@@ -28,6 +28,8 @@ var stateBucket, sessionBucket, stateKey = []byte("state"), []byte("sessions"), 
 type sessionSet struct {
 	database *bbolt.DB
 	state    sessionSetState
+	// isPrefixVerified is cleared before each poll.
+	isPrefixVerified [hashPrefixCount]bool
 }
 
 type sessionSetState struct {
@@ -38,6 +40,8 @@ type sessionSetState struct {
 	// The set has the sessions of every cursor with a revision in [FirstRevision, LastRevision].
 	FirstRevision uint64 `json:"first_revision"`
 	LastRevision  uint64 `json:"last_revision"`
+	// Checksums holds computePrefixChecksum of each hash prefix, because bbolt has no checksums of its data.
+	Checksums []uint64 `json:"checksums"`
 }
 
 // openDatabase first checks the size of an existing file, because bbolt gets SIGBUS when it opens a truncated one
@@ -64,7 +68,11 @@ func openDatabase(path string) (*bbolt.DB, error) {
 
 // openSessionSet creates the file if necessary, and locks it.
 func openSessionSet(path string) (*sessionSet, error) {
-	database, err := openDatabase(path)
+	var database *bbolt.DB
+	err := catchDamage(func() (err error) {
+		database, err = openDatabase(path)
+		return err
+	})
 	if errors.Is(err, bolterrors.ErrTimeout) {
 		return nil, fmt.Errorf("another export is using %q; each consumer needs its own cursor file", path)
 	} else if _, isPathError := errors.AsType[*fs.PathError](err); isPathError {
@@ -72,12 +80,14 @@ func openSessionSet(path string) (*sessionSet, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("open %q: %w; %s", path, err, restartAdvice)
 	}
-	set := &sessionSet{database, sessionSetState{FormatVersion: feedFormatVersion, FeedID: rand.Text()}}
-	err = database.View(func(transaction *bbolt.Tx) error {
-		if bucket := transaction.Bucket(stateBucket); bucket != nil {
-			return json.Unmarshal(bucket.Get(stateKey), &set.state)
+	set := &sessionSet{database: database}
+	set.state = sessionSetState{FormatVersion: feedFormatVersion, FeedID: rand.Text()}
+	err = set.runTransaction(database.View, func(transaction *bbolt.Tx) error {
+		bucket := transaction.Bucket(stateBucket)
+		if bucket != nil && json.Unmarshal(bucket.Get(stateKey), &set.state) != nil {
+			return errDamagedSet
 		}
-		return nil
+		return set.addMissingChecksums(transaction)
 	})
 	if err == nil {
 		err = checkFormatVersion(set.state.FormatVersion)
@@ -99,30 +109,41 @@ func encodeSessionKey(sessionID string) []byte {
 
 // writeUpdate stores s.state and the changes of the set atomically and durably.
 func (s *sessionSet) writeUpdate(addedKeys [][]byte, removedIDs map[string]bool) error {
-	return s.database.Update(func(transaction *bbolt.Tx) error {
+	updated := s.state
+	updated.Checksums = slices.Clone(updated.Checksums)
+	err := s.runTransaction(s.database.Update, func(transaction *bbolt.Tx) error {
 		states, statesError := transaction.CreateBucketIfNotExists(stateBucket)
 		sessions, sessionsError := transaction.CreateBucketIfNotExists(sessionBucket)
-		state, encodingError := json.Marshal(s.state)
-		if err := errors.Join(statesError, sessionsError, encodingError); err != nil {
+		if err := errors.Join(statesError, sessionsError); err != nil {
 			return err
 		}
 		for _, key := range addedKeys {
+			updated.Checksums[key[0]] += xxhash.Sum64(key)
 			if err := sessions.Put(key, []byte{}); err != nil {
 				return err
 			}
 		}
 		for sessionID := range removedIDs {
-			if err := sessions.Delete(encodeSessionKey(sessionID)); err != nil {
+			key := encodeSessionKey(sessionID)
+			if sessions.Get(key) != nil {
+				updated.Checksums[key[0]] -= xxhash.Sum64(key)
+			}
+			if err := sessions.Delete(key); err != nil {
 				return err
 			}
 		}
+		state, _ := json.Marshal(updated) // Every field can be encoded.
 		return states.Put(stateKey, state)
 	})
+	if err == nil {
+		s.state = updated
+	}
+	return err
 }
 
 func (s *sessionSet) addSessions(sessionIDs []string) error {
 	var newKeys [][]byte
-	err := s.database.View(func(transaction *bbolt.Tx) error {
+	err := s.runTransaction(s.database.View, func(transaction *bbolt.Tx) error {
 		sessions := transaction.Bucket(sessionBucket)
 		for _, sessionID := range sessionIDs {
 			if key := encodeSessionKey(sessionID); sessions.Get(key) == nil {
@@ -136,14 +157,17 @@ func (s *sessionSet) addSessions(sessionIDs []string) error {
 	}
 	// A transaction splits no page before its commit, so unsorted insertions would take quadratic time.
 	slices.SortFunc(newKeys, bytes.Compare)
-	return s.writeUpdate(newKeys, nil)
+	return s.writeUpdate(slices.CompactFunc(newKeys, bytes.Equal), nil)
 }
 
 // ListSessions implements bucket.ChangeSink.
 func (s *sessionSet) ListSessions(hashRange format.HashRange, afterID, lastID string) (sessionIDs []string, err error) {
-	err = s.database.View(func(transaction *bbolt.Tx) error {
+	err = s.runTransaction(s.database.View, func(transaction *bbolt.Tx) error {
 		cursor := transaction.Bucket(sessionBucket).Cursor()
 		for prefix := int(getHashPrefix(hashRange.First)); prefix <= int(getHashPrefix(hashRange.Last)); prefix++ {
+			if err := s.verifyPrefix(cursor.Bucket(), byte(prefix)); err != nil {
+				return err
+			}
 			key, _ := cursor.Seek(append([]byte{byte(prefix)}, afterID+"\x00"...))
 			for ; key != nil && key[0] == byte(prefix); key, _ = cursor.Next() {
 				if lastID != "" && string(key[1:]) > lastID {
@@ -151,7 +175,7 @@ func (s *sessionSet) ListSessions(hashRange format.HashRange, afterID, lastID st
 				}
 				hash := xxhash.Sum64(key[1:])
 				if getHashPrefix(hash) != key[0] {
-					return fmt.Errorf("%q is damaged; %s", s.database.Path(), restartAdvice)
+					return errDamagedSet
 				}
 				if hashRange.ContainsHash(hash) {
 					sessionIDs = append(sessionIDs, string(key[1:]))

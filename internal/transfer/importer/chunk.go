@@ -36,6 +36,12 @@ type chunk struct {
 	metadata []byte
 	// isContinuation is set if the input has earlier messages of the session.
 	isContinuation bool
+	// followsUnreadInput is set if damaged input may have earlier messages of the session.
+	followsUnreadInput bool
+	// flushedCount is the number of live messages before firstIndex that the output of extract omits.
+	flushedCount uint64
+	// unnumberedID is the session that an import created for this conversation if it was the only one of its file.
+	unnumberedID string
 	// location is that of the first record.
 	location location
 }

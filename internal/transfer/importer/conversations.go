@@ -17,6 +17,8 @@ type conversation struct {
 	id       string
 	messages [][]byte
 	location location
+	// unnumberedID is the field of chunk with the same name.
+	unnumberedID string
 }
 
 func (p *parser) parseConversation() error {
@@ -51,6 +53,9 @@ func (p *parser) parseConversation() error {
 			return errNoFileName
 		}
 		next.id = p.source.SessionID + "/" + strconv.Itoa(p.recordCount)
+		if p.recordCount == 1 && (p.source.IsSessionExplicit || p.isObjectDocument() || p.record.isArray()) {
+			next.unnumberedID = p.options.Prefix + p.source.SessionID
+		}
 		// A JSONL file can grow, so even its only conversation has a number.
 		if p.recordCount == 1 && (p.source.IsSessionExplicit || p.isObjectDocument()) {
 			p.firstConversation = next
@@ -188,6 +193,7 @@ func (p *parser) addConversation(next *conversation) error {
 	if err != nil {
 		return err
 	}
+	first.unnumberedID = next.unnumberedID
 	if err := p.replaceCurrent(first); err != nil {
 		return err
 	}

@@ -14,12 +14,18 @@ import (
 	"github.com/qcommit/qcommit/internal/api/messagetext"
 )
 
+var errChangeFeed = errors.New("the line is a record of the change feed, whose removals an import cannot apply; " +
+	"import the output of export without --cursor-file")
+
 // parseExport merges the commit into the current chunk, or starts another.
 func (p *parser) parseExport(line []byte) error {
 	next, err := p.decodeCommit(line)
-	if err != nil {
+	if errors.Is(err, errChangeFeed) {
+		return err
+	} else if err != nil {
 		return damageError{err}
 	}
+	next.followsUnreadInput, p.followsDamage = p.followsDamage, false
 	current := p.current
 	next.isContinuation = current != nil && current.sessionID == next.sessionID
 	switch {
@@ -48,6 +54,11 @@ type exportLine struct {
 	Messages   []json.RawMessage `json:"messages"`
 	// Metadata is nil if it is absent or null, as in an export that another tool has rewritten.
 	Metadata *json.RawMessage `json:"metadata"`
+	// SessionFirstIndex exists only in the output of extract.
+	SessionFirstIndex *uint64 `json:"session_first_index"`
+	// IsLast and TrimBefore exist only in the change feed.
+	IsLast     *json.RawMessage `json:"is_last"`
+	TrimBefore *json.RawMessage `json:"trim_before"`
 }
 
 // exportLayout holds the text around the values of a line as export writes it, without messages.
@@ -87,6 +98,9 @@ func decodeExportLine(line []byte) (decoded exportLine, err error) {
 			return decoded, fmt.Errorf("invalid export line: %w", err)
 		}
 	}
+	if decoded.IsLast != nil || decoded.TrimBefore != nil {
+		return decoded, errChangeFeed
+	}
 	if decoded.SessionID == nil || decoded.FirstIndex == nil || decoded.Encoding == "" || decoded.Messages == nil {
 		return decoded, errors.New("invalid export line: expected session_id, first_index, encoding and messages")
 	}
@@ -109,6 +123,10 @@ func (p *parser) decodeCommit(line []byte) (*chunk, error) {
 	next := &chunk{
 		sessionID: p.options.Prefix + *decoded.SessionID, firstIndex: *decoded.FirstIndex,
 		messages: make([][]byte, len(decoded.Messages)), location: p.location,
+	}
+	// A session under another ID is not expected to have the flushed messages.
+	if decoded.SessionFirstIndex != nil && p.options.Prefix == "" {
+		next.flushedCount = next.firstIndex - min(*decoded.SessionFirstIndex, next.firstIndex)
 	}
 	for index, value := range decoded.Messages {
 		next.messages[index] = value

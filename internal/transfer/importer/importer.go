@@ -85,7 +85,9 @@ func (o *Options) getMessagesFields() []string {
 // Progress holds counters that may be read during an import.
 type Progress struct {
 	FileCount, ReadBytes atomic.Int64
-	// Existing messages were stored before, and are equal to the input or trimmed.
+	// TrimmedMessageCount counts the messages below their session's first index, which are neither stored nor compared.
+	TrimmedMessageCount atomic.Int64
+	// Existing messages were stored before, and are equal to the input.
 	ImportedMessageCount, ExistingMessageCount atomic.Int64
 	CreatedSessionCount                        atomic.Int64
 	SkippedFileCount, SkippedRecordCount       atomic.Int64
@@ -140,12 +142,16 @@ func Import(ctx context.Context, cluster Cluster, sources []Source, options Opti
 func (i *importer) readConcurrently(ctx context.Context, sources []Source) {
 	var readers errgroup.Group
 	readers.SetLimit(min(i.options.Parallelism, 2*runtime.GOMAXPROCS(0), maxReaderCount))
+	var previous *sourceOrder
 	for _, source := range sources {
 		if ctx.Err() != nil {
 			break
 		}
+		order := newSourceOrder(previous)
+		previous = order
 		readers.Go(func() error {
-			if err := i.readSource(ctx, source); err != nil && ctx.Err() == nil {
+			defer close(order.finished)
+			if err := i.readSource(ctx, source, order); err != nil && ctx.Err() == nil {
 				i.reportError(err)
 			}
 			return nil
@@ -156,8 +162,11 @@ func (i *importer) readConcurrently(ctx context.Context, sources []Source) {
 
 // readInSequence stops at the first error, because later rows would take the indexes of the unread ones.
 func (i *importer) readInSequence(ctx context.Context, sources []Source) error {
+	if err := requireDistinctFiles(sources); err != nil {
+		return err
+	}
 	for index, source := range sources {
-		err := i.readSource(ctx, source)
+		err := i.readSource(ctx, source, newSourceOrder(nil))
 		if unreadCount := len(sources) - index - 1; err != nil && unreadCount > 0 {
 			return fmt.Errorf("%w; the %d later files were not read", err, unreadCount)
 		} else if err != nil {
@@ -167,15 +176,22 @@ func (i *importer) readInSequence(ctx context.Context, sources []Source) error {
 	return i.rows.emitChunks(func(c *chunk) error { return i.enqueueChunk(ctx, c) })
 }
 
-func (i *importer) readSource(ctx context.Context, source Source) error {
+func (i *importer) readSource(ctx context.Context, source Source, order *sourceOrder) error {
 	input, err := source.Open()
 	if err != nil {
+		order.hasUnreadEnd = true
 		return err
 	}
 	defer input.Close()
 	defer i.options.Progress.FileCount.Add(1)
-	p := i.newParser(source, func(c *chunk) error { return i.enqueueChunk(ctx, c) })
+	p := i.newParser(source, func(c *chunk) error {
+		if c.firstIndex > 0 && !c.isContinuation && order.waitForEarlierSources() {
+			c.followsUnreadInput = true
+		}
+		return i.enqueueChunk(ctx, c)
+	})
 	err = p.parseSource(io.TeeReader(input, byteCounter{&i.options.Progress.ReadBytes}))
+	order.hasUnreadEnd = (err != nil || p.followsDamage) && (p.format == FormatExport || p.format == FormatAuto)
 	if source.isInDirectory && errors.Is(err, errNoConversation) {
 		i.options.Progress.SkippedFileCount.Add(1)
 		i.reportWarning("skipped %v", err)
@@ -211,6 +227,7 @@ func (i *importer) runWriter(ctx context.Context, queue <-chan *chunk) error {
 	w := writer{
 		cluster: i.cluster, progress: i.options.Progress, continuesSessions: i.options.ContinuesSessions,
 		matchedVersions: map[uint64]uint64{}, reportWarning: i.reportWarning,
+		paddedIndexes: map[uint64]uint64{}, uncomparedSessions: map[string]location{},
 	}
 	failedSessions := map[string]bool{}
 	for c := range queue {
@@ -223,11 +240,19 @@ func (i *importer) runWriter(ctx context.Context, queue <-chan *chunk) error {
 			continue
 		}
 		err = fmt.Errorf("%s: session %q: %w", c.location, c.sessionID, err)
-		if !errors.Is(err, errMismatch) {
+		if errors.Is(err, client.ErrDataLoss) {
+			err = fmt.Errorf("%w; delete the session or use another prefix", err)
+		} else if !errors.Is(err, errMismatch) {
 			return err
 		}
 		failedSessions[c.sessionID] = true
 		i.reportError(err)
+	}
+	for sessionID, start := range w.uncomparedSessions {
+		if !failedSessions[sessionID] && ctx.Err() == nil {
+			i.reportError(fmt.Errorf("%s: session %q: %w: they have no message in common, because the session is "+
+				"trimmed beyond the input's end; delete it or use another prefix", start, sessionID, errMismatch))
+		}
 	}
 	return nil
 }

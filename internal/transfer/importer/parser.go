@@ -52,6 +52,8 @@ type parser struct {
 	// recordCount includes damaged records, so that their repair changes no session ID.
 	recordCount int
 	current     *chunk
+	// followsDamage is set if a record was skipped after the last valid line of an export.
+	followsDamage bool
 
 	// firstSessionValues holds the first value of each session field in a conversation file.
 	firstSessionValues sessionValues
@@ -124,6 +126,7 @@ func (p *parser) skipDamage(damage error, locationPrefix string) error {
 	if !p.options.SkipsDamaged {
 		return fmt.Errorf("%w (--skip-damaged skips it)", damage)
 	}
+	p.followsDamage = true
 	p.options.Progress.SkippedRecordCount.Add(1)
 	p.reportWarning("skipped %s%v", locationPrefix, damage)
 	return nil
@@ -171,7 +174,7 @@ func (p *parser) finishSource() error {
 	}
 	if first := p.firstConversation; first != nil {
 		if p.recordCount == 1 {
-			first.id = p.source.SessionID
+			first.id, first.unnumberedID = p.source.SessionID, ""
 		}
 		if err := p.addConversation(first); err != nil {
 			return fmt.Errorf("%s: %w", first.location, err)

@@ -169,6 +169,9 @@ func (r *record) detectFormat(options Options) Format {
 	// The values are ignored, so that an export with an invalid one is an error and not a conversation.
 	case !hasFieldOption && r.hasField("session_id") && r.hasField("encoding") && r.hasField("messages"):
 		return FormatExport
+	// parseExport refuses the change feed.
+	case !hasFieldOption && r.hasField("session_id") && r.hasField("is_last") && r.hasField("trim_before"):
+		return FormatExport
 	case messages != nil && (hasFieldOption || !r.hasField("role")):
 		return FormatConversations
 	case options.SessionField != "":

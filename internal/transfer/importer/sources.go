@@ -22,6 +22,8 @@ type Source struct {
 	IsSessionExplicit bool
 	Open              func() (io.ReadCloser, error)
 	isInDirectory     bool
+	// isFile is set if Name is a path.
+	isFile bool
 }
 
 func (s *Source) hasJSONExtension() bool {
@@ -41,7 +43,33 @@ func splitExtension(path string) (stem, extension string) {
 func newFileSource(path, name string) Source {
 	stem, _ := splitExtension(name)
 	open := func() (io.ReadCloser, error) { return os.Open(path) }
-	return Source{Name: path, SessionID: filepath.ToSlash(stem), Open: open}
+	return Source{Name: path, SessionID: filepath.ToSlash(stem), Open: open, isFile: true}
+}
+
+// requireDistinctFiles refuses two paths of one file, and a file beside its compressed copy.
+func requireDistinctFiles(sources []Source) error {
+	const errorLayout = "%s and %s are the same file or its gzip copy, whose rows would be stored twice; pass only one"
+	pathsByName, pathsByFile := map[string]string{}, map[os.FileInfo]string{}
+	filesBySizeAndTime := map[[2]int64][]os.FileInfo{}
+	for _, source := range sources {
+		info, err := os.Stat(source.Name)
+		if !source.isFile || err != nil {
+			continue // Open reports the error.
+		}
+		stem, extension := splitExtension(filepath.Clean(source.Name))
+		if other, isRepeated := pathsByName[stem+extension]; isRepeated {
+			return fmt.Errorf(errorLayout, other, source.Name)
+		}
+		key := [2]int64{info.Size(), info.ModTime().UnixNano()}
+		for _, other := range filesBySizeAndTime[key] {
+			if os.SameFile(other, info) {
+				return fmt.Errorf(errorLayout, pathsByFile[other], source.Name)
+			}
+		}
+		pathsByName[stem+extension], pathsByFile[info] = source.Name, source.Name
+		filesBySizeAndTime[key] = append(filesBySizeAndTime[key], info)
+	}
+	return nil
 }
 
 // SourcePatterns describes the files that are imported from a directory.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/api/backend"
@@ -24,6 +25,10 @@ type writer struct {
 	continuesSessions bool
 	// matchedVersions holds, by session hash, the last version that is known to have the history of the input.
 	matchedVersions map[uint64]uint64
+	// paddedIndexes holds, by session hash, the index up to which this import has padded.
+	paddedIndexes map[uint64]uint64
+	// uncomparedSessions holds the sessions that have trimmed all of their input so far.
+	uncomparedSessions map[string]location
 	// The last known head of sessionID. A missing session has version 0.
 	sessionID                      string
 	version, firstIndex, nextIndex uint64
@@ -40,11 +45,14 @@ func (w *writer) writeChunk(ctx context.Context, c *chunk) error {
 		// long sequences of existing sessions.
 		w.sessionID, w.version, w.firstIndex, w.nextIndex = c.sessionID, 0, 0, 0
 		w.metadata = nil
-		if c.firstIndex > 0 || w.isResuming {
+		if c.firstIndex > 0 || w.isResuming || c.unnumberedID != "" {
 			if err := w.loadHead(ctx); err != nil {
 				return err
 			}
 		}
+	}
+	if err := w.checkUnnumberedSession(ctx, c); err != nil {
+		return err
 	}
 	for {
 		err := w.appendMissing(ctx, c)
@@ -55,6 +63,24 @@ func (w *writer) writeChunk(ctx context.Context, c *chunk) error {
 			return err
 		}
 	}
+}
+
+// checkUnnumberedSession refuses to create a second session for the first conversation of a file that has grown.
+func (w *writer) checkUnnumberedSession(ctx context.Context, c *chunk) error {
+	if c.unnumberedID == "" || w.version != 0 || len(c.messages) == 0 {
+		return nil
+	}
+	page, err := w.cluster.Read(ctx, &client.ReadRequest{SessionId: c.unnumberedID, Limit: uint64(len(c.messages))})
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	stored, expected := page.GetMessages(), c.messages[min(page.GetFirstIndex(), c.getNextIndex()):]
+	count := min(len(stored), len(expected))
+	if count == 0 || !slices.EqualFunc(stored[:count], expected[:count], bytes.Equal) {
+		return nil
+	}
+	return fmt.Errorf("%w: the conversation was imported as session %q when it was the only one of its file; "+
+		"delete that session and repeat the command", errMismatch, c.unnumberedID)
 }
 
 func (w *writer) loadHead(ctx context.Context) error {
@@ -69,6 +95,11 @@ func (w *writer) loadHead(ctx context.Context) error {
 }
 
 func (w *writer) appendMissing(ctx context.Context, c *chunk) error {
+	if paddedIndex := w.paddedIndexes[backend.HashSessionID(w.sessionID)]; c.firstIndex < paddedIndex {
+		return fmt.Errorf("%w: the input is out of order: index %d follows index %d, at which the session now starts; "+
+			"delete the session, and pass its lines and files in order", errMismatch, c.firstIndex, paddedIndex)
+	}
+	trimmedCount := min(max(w.firstIndex, c.firstIndex), c.getNextIndex()) - c.firstIndex
 	existingCount := min(max(w.nextIndex, c.firstIndex), c.getNextIndex()) - c.firstIndex
 	if err := w.compareExisting(ctx, c, c.firstIndex+existingCount); err != nil {
 		return err
@@ -76,7 +107,7 @@ func (w *writer) appendMissing(ctx context.Context, c *chunk) error {
 	missing := c.messages[existingCount:]
 	var err error
 	switch {
-	case w.nextIndex < c.firstIndex:
+	case w.nextIndex < c.firstIndex || w.hasOnlyPadding(c):
 		err = w.commitAfterPadding(ctx, c)
 	case len(missing) == 0 && w.version != 0:
 	case w.hasInputHistory():
@@ -94,8 +125,23 @@ func (w *writer) appendMissing(ctx context.Context, c *chunk) error {
 		return err
 	}
 	w.progress.ImportedMessageCount.Add(int64(len(missing)))
-	w.progress.ExistingMessageCount.Add(int64(existingCount))
+	w.progress.ExistingMessageCount.Add(int64(existingCount - trimmedCount))
+	w.progress.TrimmedMessageCount.Add(int64(trimmedCount))
+	if w.hasInputHistory() {
+		delete(w.uncomparedSessions, w.sessionID)
+	} else if trimmedCount > 0 {
+		w.uncomparedSessions[w.sessionID] = c.location
+	}
 	return nil
+}
+
+// hasOnlyPadding reports whether the session is as commitAfterPadding leaves it before a separate commit of c.
+func (w *writer) hasOnlyPadding(c *chunk) bool {
+	if c.isContinuation || c.firstIndex == 0 || w.firstIndex != c.firstIndex || w.nextIndex != c.firstIndex {
+		return false
+	}
+	lastPaddingCount := (c.firstIndex-1)%backend.MaxMessageCount + 1
+	return lastPaddingCount+uint64(len(c.messages)) > backend.MaxMessageCount
 }
 
 // getMissingMetadata returns nil if the session has metadata, because an import removes nothing.
@@ -111,7 +157,7 @@ func (w *writer) completeMetadata(ctx context.Context, c *chunk) error {
 	if c.metadata == nil || bytes.Equal(c.metadata, w.metadata) {
 		return nil
 	}
-	if len(w.metadata) > 0 || !w.hasInputHistory() {
+	if len(w.metadata) > 0 || w.nextIndex != c.getNextIndex() || !w.hasInputHistory() {
 		w.reportWarning("%s: session %q keeps its current metadata, which differs from that of the input",
 			c.location, c.sessionID)
 		return nil
@@ -130,13 +176,23 @@ func (w *writer) hasInputHistory() bool {
 // index that is a multiple of backend.MaxMessageCount.
 func (w *writer) commitAfterPadding(ctx context.Context, c *chunk) error {
 	isPadding := w.firstIndex == w.nextIndex && (w.nextIndex%backend.MaxMessageCount == 0 || w.continuesSessions)
-	if c.isContinuation || !isPadding {
+	if c.isContinuation || !isPadding && !w.hasOnlyPadding(c) {
 		return fmt.Errorf("%w: its next index is %d, but the input continues at %d",
 			errMismatch, w.nextIndex, c.firstIndex)
 	}
 	if c.firstIndex > maxPaddingCount {
 		return fmt.Errorf("%w: first_index is %d; the limit is %d", errMismatch, c.firstIndex, maxPaddingCount)
 	}
+	if c.followsUnreadInput {
+		return fmt.Errorf("%w: the input starts at index %d, and the damaged input before it may have earlier "+
+			"messages; repair or remove that", errMismatch, c.firstIndex)
+	}
+	if c.flushedCount > 0 {
+		return fmt.Errorf("%w: it lacks the %d messages before index %d, which were flushed and have since expired, "+
+			"been deleted or been lost; restore them with backup restore-sessions, or import only the rest with "+
+			"--prefix", errMismatch, c.flushedCount, c.firstIndex)
+	}
+	w.paddedIndexes[backend.HashSessionID(w.sessionID)] = c.firstIndex
 	for w.nextIndex < c.getNextIndex() {
 		count := min(c.firstIndex-w.nextIndex, backend.MaxMessageCount)
 		request := &client.CommitRequest{Messages: make([][]byte, count), TrimBefore: new(w.nextIndex + count)}

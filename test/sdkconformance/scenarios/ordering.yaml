@@ -46,3 +46,13 @@
   steps:
     - run: {count: 500, expected_version: 7, error: version_conflict}
     - expect_traffic: {attempt_count: [500, 1000]}
+
+- name: a delete proceeds after a commit that a full buffer has failed
+  steps:
+    - respond: [{error: buffer_full, retry_after_ms: 600000}]
+    - hold_requests: 0
+    - start: {error: buffer_full}
+    - start: {operation: delete}
+    - wait_for_attempt_count: 2
+    - release_requests: 0
+    - wait_for_results: {}

@@ -42,6 +42,8 @@
 - name: an error after an unknown outcome is final only if no attempt can succeed
   steps:
     - respond: [{error: outcome_unknown}, {error: commit_id_reused}]
+    - run: {error: outcome_unknown}
+    - respond: [{error: outcome_unknown}, {error: commit_id_reused, is_expired: true}]
     - run: {error: commit_id_reused}
     - respond: [{error: outcome_unknown}, {error: version_conflict, current_version: 6}]
     - run: {expected_version: 5, error: version_conflict}
@@ -55,7 +57,7 @@
     - run: {error: outcome_unknown}
     - respond: [{error: outcome_unknown}, {error: permission_denied}]
     - run: {error: outcome_unknown}
-    - expect_traffic: {attempt_count: [14, 14]}
+    - expect_traffic: {attempt_count: [16, 16]}
 
 - name: refusals do not resolve an unknown outcome
   steps:

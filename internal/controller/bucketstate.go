@@ -1,0 +1,74 @@
+package controller
+
+import (
+	"bytes"
+
+	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+)
+
+// A copy of the bucket can be outdated for only some partitions. The others would flush into it and release their logs,
+// and the return to the original would lose those commits. A node therefore suspends its flushes and deletions when any
+// partition finds a gap, and when it starts with another store location. It resumes once all have found none.
+
+// confirmedStoreKey names the log's record of the store for which that was last true. The record is absent before the
+// first confirmation, and unconfirmedStore after a gap.
+const (
+	confirmedStoreKey = "confirmed-store"
+	unconfirmedStore  = "none"
+)
+
+// getBucketState combines the leaders' comparisons of their logs with the bucket.
+func (o *observations) getBucketState(clusterMap *clustermap.Map) controllerpb.BucketState {
+	state := controllerpb.BucketState_BUCKET_CURRENT
+	for _, group := range clusterMap.GetPartitions() {
+		switch report := o.GetLeaderReport(group); {
+		case report == nil || report.IsBucketUnchecked:
+			state = controllerpb.BucketState_BUCKET_UNCHECKED
+		case report.BucketGap != "":
+			return controllerpb.BucketState_BUCKET_OUTDATED
+		}
+	}
+	return state
+}
+
+func (a *Agent) encodeStoreLocation() []byte {
+	return []byte("store " + a.options.Guard.GetStoreLocation())
+}
+
+// loadBucketState must precede the start of the event loop.
+func (a *Agent) loadBucketState() {
+	confirmed := a.options.Log.GetMetadata(confirmedStoreKey)
+	if confirmed != nil && !bytes.Equal(confirmed, a.encodeStoreLocation()) {
+		a.locationProbe.isNeeded = string(confirmed) != unconfirmedStore
+		a.setFlushesSuspended(true)
+	}
+}
+
+// followBucketState applies the state in a reply of the controller leader. A leader of release 0.3 reports none,
+// which leaves the decision to each partition.
+func (a *Agent) followBucketState(reply *controllerpb.ReportReply) {
+	switch {
+	case reply.BucketState == controllerpb.BucketState_BUCKET_OUTDATED:
+		a.recordBucketState(true)
+	case reply.HintEpoch != 0 && reply.BucketState != controllerpb.BucketState_BUCKET_UNCHECKED &&
+		a.options.Guard.HasComparedStores(): // Otherwise the reply may describe another store than this node's.
+		a.recordBucketState(false)
+	}
+}
+
+func (a *Agent) recordBucketState(isOutdated bool) {
+	record := a.encodeStoreLocation()
+	if isOutdated {
+		record = []byte(unconfirmedStore)
+	}
+	a.locationProbe.isNeeded = false
+	if !bytes.Equal(record, a.options.Log.GetMetadata(confirmedStoreKey)) {
+		a.options.Log.SetMetadata(confirmedStoreKey, record)
+		a.setFlushesSuspended(isOutdated)
+	}
+}
+
+func (a *Agent) setFlushesSuspended(isSuspended bool) {
+	a.options.Host.Post(func() { a.options.Partitions.SetFlushesSuspended(isSuspended) })
+}

@@ -1,0 +1,29 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+)
+
+// Merges put an ancestor's encrypted objects on the delete list, again and again.
+func TestDeletionOfSharedObjectsDoesNotProlongErasure(t *testing.T) {
+	group := &clustermap.Group{LastHash: 1<<63 - 1, Depth: 1, PendingErasureTime: 1}
+	l := &leader{observations: newObservations(), erasure: newErasureTracker(), clusterMap: &clustermap.Map{}}
+	l.clusterMap.Groups = []*clustermap.Group{group, {FirstHash: GroupID, LastHash: GroupID}}
+	for second := range time.Duration(13) {
+		report := &controllerpb.GroupReport{Depth: 1, HasAncestorObjects: second%2 == 1}
+		if report.HasAncestorObjects {
+			report.OldestAncestor = &formatpb.PartitionRange{LastHash: group.LastHash}
+		}
+		l.observations.leaders[0] = report
+		step := erasureStep{now: second * time.Second, eraseInterval: testEraseInterval, wallTime: 2}
+		group.PendingErasureTime = l.updateGroupErasure(group, step)
+	}
+	if group.PendingErasureTime != 0 {
+		t.Errorf("pending_erasure_time is %d after the erase interval, expected 0", group.PendingErasureTime)
+	}
+}

@@ -1,0 +1,65 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/controller/status"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+)
+
+// replicaProgress compares a replica with an earlier state of its group, because the nodes report at different times.
+type replicaProgress struct {
+	// targetIndex is the highest index that any member had applied at targetTime.
+	targetIndex uint64
+	targetTime  time.Duration
+	// currentTime is the last targetTime whose index the replica has applied while in contact with a leader.
+	currentTime time.Duration
+}
+
+// getLagTimeout returns the age of replicaProgress.currentTime from which a replica lags. That of a healthy
+// replica reaches two report intervals.
+func getLagTimeout(intervals agentIntervals) time.Duration {
+	return intervals.getUnreachableTimeout() + 2*intervals.getReportInterval()
+}
+
+// getAppliedIndex falls back to the end of the log for release 0.3, which reports only that.
+func getAppliedIndex(replica *controllerpb.GroupReport) uint64 {
+	return cmp.Or(replica.GetAppliedIndex(), replica.GetLastIndex())
+}
+
+// trackReplicaLag finds the members that have not shown within timeout that they follow their group.
+func (o *observations) trackReplicaLag(clusterMap *clustermap.Map, now, timeout time.Duration) {
+	previous := o.progress
+	o.progress, o.laggingReplicas = make(map[status.Replica]replicaProgress, len(previous)), status.ReplicaSet{}
+	for _, group := range clusterMap.Groups {
+		var groupIndex uint64
+		for _, member := range group.Membership.GetMembers() {
+			groupIndex = max(groupIndex, clustermap.FindReplicaReport(group, member.NodeId, o).GetAppliedIndex())
+		}
+		for _, member := range group.Membership.GetMembers() {
+			key := status.Replica{GroupID: group.FirstHash, NodeID: member.NodeId}
+			progress, isKnown := previous[key]
+			if !isKnown {
+				progress = replicaProgress{targetIndex: groupIndex, targetTime: now, currentTime: now}
+			}
+			replica := clustermap.FindReplicaReport(group, member.NodeId, o)
+			isFollowing := replica.GetLeaderNodeId() != 0 &&
+				!slices.Contains(o.GetLeaderReport(group).GetLaggingNodeIds(), member.NodeId)
+			// A recovery can lower groupIndex.
+			hasReachedTarget := getAppliedIndex(replica) >= min(progress.targetIndex, groupIndex)
+			if isFollowing && hasReachedTarget {
+				progress.currentTime = progress.targetTime
+			}
+			if !isFollowing || hasReachedTarget {
+				progress.targetIndex, progress.targetTime = groupIndex, now
+			}
+			o.progress[key] = progress
+			if now-progress.currentTime > timeout {
+				o.laggingReplicas[key] = true
+			}
+		}
+	}
+}

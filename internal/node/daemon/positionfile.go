@@ -1,0 +1,31 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+)
+
+// openPositionFile returns the replication.PositionFile of a node. It refuses a file that another user has
+// placed in the shared directory.
+func openPositionFile(nodeID uint64) (*os.File, error) {
+	path := fmt.Sprintf("/dev/shm/qcommit-%d-%016x", os.Geteuid(), nodeID)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	var status syscall.Stat_t
+	err = syscall.Fstat(int(file.Fd()), &status)
+	if err == nil && int(status.Uid) != os.Geteuid() {
+		err = fmt.Errorf("%s belongs to user %d, expected %d", path, status.Uid, os.Geteuid())
+	}
+	if err == nil && status.Size == 0 {
+		// One byte is no record. It allocates the page, so that no later write needs space.
+		_, err = file.Write([]byte{0})
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}

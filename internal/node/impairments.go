@@ -1,0 +1,119 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/platform/timeouts"
+	"github.com/qcommit/qcommit/internal/replication"
+)
+
+const (
+	impairmentCheckInterval = time.Second
+	// storeProbeTimeout is the time without a successful probe from which the store counts as impaired.
+	storeProbeTimeout = 5 * time.Second
+)
+
+// storeProbe tests the node's own access to the store. It runs only while the node or a peer has a sign of failure,
+// because a follower may make no other call that would tell an outage from a fault of its leader.
+type storeProbe struct {
+	signal sched.Signal
+	// startTime is the monotonic time of the first attempt that no success has followed, or 0.
+	startTime atomic.Int64
+	// hasSmallRequestFailed describes the last attempt. Only probeStore uses it.
+	hasSmallRequestFailed bool
+}
+
+// monitorImpairments runs until the node stops.
+func (n *Node) monitorImpairments() error {
+	var previous replication.Impairments
+	for sched.Sleep(n.ctx, n.config.Runtime, impairmentCheckInterval) == nil {
+		current := n.measureImpairments()
+		if current != previous {
+			n.config.Logger.Warn("the node's impairments changed", "disk_error", n.getDiskError(),
+				"is_store_failing", current&replication.ImpairedStore != 0)
+		}
+		previous = current
+		n.trees.SetStoreImpaired(current&replication.ImpairedStore != 0)
+		n.host.Post(func() {
+			if n.host.UpdateImpairments(current)&replication.ImpairedStore != 0 || n.partitions.SuspectsStore() {
+				n.storeProbe.signal.Notify()
+			}
+		})
+	}
+	return nil
+}
+
+func (n *Node) measureImpairments() (impairments replication.Impairments) {
+	if n.getDiskError() != nil {
+		impairments |= replication.ImpairedFiles
+	}
+	startTime := time.Duration(n.storeProbe.startTime.Load())
+	if startTime != 0 && n.config.Runtime.Elapsed()-startTime >= storeProbeTimeout {
+		impairments |= replication.ImpairedStore
+	}
+	return impairments
+}
+
+// getDiskError returns nil unless a read hangs, or the disk cannot store or read an index file.
+func (n *Node) getDiskError() error {
+	if n.reads.GetOldestReadAge() > timeouts.PageLoad {
+		return fmt.Errorf("a disk read has been pending for over %v", timeouts.PageLoad)
+	}
+	return n.trees.GetDiskError()
+}
+
+// probeStore runs until the node stops. Its key, like that of the witness record, belongs to no other node.
+func (n *Node) probeStore() error {
+	probe, key := &n.storeProbe, fmt.Sprintf("witness/%016x.probe", n.host.NodeID())
+	for n.ctx.Err() == nil && probe.signal.Wait(n.ctx, sched.NoTimeout) {
+		probe.startTime.CompareAndSwap(0, int64(n.config.Runtime.Elapsed()))
+		if n.checkStoreAccess(key) == nil {
+			probe.startTime.Store(0)
+		} else {
+			probe.signal.Notify()
+		}
+		_ = sched.Sleep(n.ctx, n.config.Runtime, impairmentCheckInterval) // The loop checks the context.
+	}
+	return nil
+}
+
+// checkStoreAccess also tries the size of an upload that has failed while small requests succeeded, because a path can
+// lose only large ones. After an outage that would take bandwidth from the drain.
+func (n *Node) checkStoreAccess(key string) error {
+	err := n.guard.Put(n.ctx, key, []byte{0})
+	if err == nil {
+		_, err = n.guard.Get(n.ctx, key, 0, objstore.WholeObject)
+	}
+	if n.storeProbe.hasSmallRequestFailed {
+		n.partitions.ClearFailedUploads()
+	}
+	n.storeProbe.hasSmallRequestFailed = err != nil
+	size := n.partitions.GetFailedUploadSize()
+	if err != nil || size == 0 {
+		return err
+	}
+	if err := n.guard.Put(n.ctx, key, make([]byte, size)); err != nil {
+		return err
+	}
+	n.partitions.ClearFailedUploads()
+	return n.guard.Put(n.ctx, key, []byte{0})
+}
+
+// describeProcess adds the error of the disk to Config.DescribeProcess.
+func (n *Node) describeProcess() *controllerpb.ProcessReport {
+	report := &controllerpb.ProcessReport{}
+	if n.config.DescribeProcess != nil {
+		report = cmp.Or(n.config.DescribeProcess(), report)
+	}
+	if err := n.getDiskError(); err != nil {
+		report.DiskError = strings.ToValidUTF8(err.Error(), "?")
+	}
+	return report
+}

@@ -1,0 +1,164 @@
+package replication
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+)
+
+// PositionFile is memory that outlives the process and that a rollback of the disk leaves unchanged. It is
+// never synced, so it must be empty after a reboot.
+type PositionFile interface {
+	io.ReaderAt
+	io.WriterAt
+}
+
+// positionRecord is the content of a PositionFile, little-endian.
+type positionRecord struct {
+	// bootID and sequence cover everything that the node has acknowledged.
+	bootID, sequence uint64
+	// nextBootID is 0, or a later boot that has acknowledged nothing.
+	nextBootID uint64
+	// baseBootID is 0, or the boot since whose end the disk has lost nothing.
+	baseBootID uint64
+	isComplete bool
+}
+
+const positionRecordSize = 33
+
+func (r positionRecord) encode(data *[positionRecordSize]byte) {
+	for index, value := range [...]uint64{r.bootID, r.sequence, r.nextBootID, r.baseBootID} {
+		binary.LittleEndian.PutUint64(data[8*index:], value)
+	}
+	data[32] = 0
+	if r.isComplete {
+		data[32] = 1
+	}
+}
+
+func decodePositionRecord(data *[positionRecordSize]byte) positionRecord {
+	getField := func(index int) uint64 { return binary.LittleEndian.Uint64(data[8*index:]) }
+	return positionRecord{getField(0), getField(1), getField(2), getField(3), data[32] == 1}
+}
+
+// DiskProof decides whether the disk holds every entry and vote that this node has acknowledged. The disk cannot
+// show that itself: a snapshot is a valid state, and damage to the last batch looks like a torn write.
+// Each of these is a proof:
+//
+//   - The node has created its identity in this boot.
+//   - The PositionFile is from the disk's previous boot, and the disk contains its position and was complete then.
+//   - The bucket has a shutdown record of the disk's previous boot, or of one that the PositionFile links to it.
+//   - Every replica has caught up with the reports of its rejoin check.
+type DiskProof struct {
+	// OpenFile returns the PositionFile of a node. It is nil, or returns nil, on a machine that has none.
+	OpenFile func(nodeID uint64) PositionFile
+
+	file       PositionFile
+	baseBootID uint64
+	isComplete atomic.Bool
+	// hasCaughtUp is true once every replica has passed its rejoin check and caught up.
+	hasCaughtUp atomic.Bool
+	// written and buffer belong to the event loop once that runs.
+	written positionRecord
+	buffer  [positionRecordSize]byte
+}
+
+func (p *DiskProof) openFile(nodeID uint64) {
+	if p.OpenFile != nil && p.file == nil && nodeID != 0 {
+		p.file = p.OpenFile(nodeID)
+	}
+}
+
+// StartBoot is logstore.Options.BeforeBoot. It names the next boot in the file first, so that a process that
+// is killed during its start keeps the proof.
+func (p *DiskProof) StartBoot(log *logstore.Store, nextBootID uint64) error {
+	nodeID, _, err := ReadIdentity(log)
+	if err != nil {
+		return err
+	}
+	p.baseBootID = log.BootID()
+	if p.openFile(nodeID); p.file == nil {
+		return nil
+	}
+	_, err = p.file.ReadAt(p.buffer[:], 0)
+	switch record := decodePositionRecord(&p.buffer); {
+	case errors.Is(err, io.EOF):
+	case err != nil:
+		return fmt.Errorf("read the position file: %w", err)
+	case !log.ContainsPosition(record.bootID, record.sequence):
+		p.baseBootID = 0
+	case log.BootID() == record.bootID || log.BootID() == record.nextBootID:
+		p.baseBootID = record.baseBootID
+		p.isComplete.Store(record.isComplete)
+	}
+	return p.recordPosition(log.BootID(), log.SyncedSequence(), nextBootID)
+}
+
+// recordPosition must precede every acknowledgment of the records up to sequence.
+func (p *DiskProof) recordPosition(bootID, sequence, nextBootID uint64) error {
+	record := positionRecord{bootID, sequence, nextBootID, p.baseBootID, p.isComplete.Load()}
+	if p.file == nil || record == p.written {
+		return nil
+	}
+	p.written = record
+	record.encode(&p.buffer)
+	if _, err := p.file.WriteAt(p.buffer[:], 0); err != nil {
+		return fmt.Errorf("write the position file: %w", err)
+	}
+	return nil
+}
+
+// getShutdownKey returns the key of the position at which the node last shut down with a complete disk. It is
+// separate from the witness record, which a late PUT of an earlier position can replace.
+func getShutdownKey(nodeID uint64) string { return getWitnessKey(nodeID) + ".shutdown" }
+
+func (h *Host) writeShutdownRecord(ctx context.Context) error {
+	if !h.isDiskComplete() {
+		return nil
+	}
+	return h.options.Store.Put(ctx, getShutdownKey(h.nodeID), encodeWitness(h.getPosition()))
+}
+
+// readShutdownRecord must follow the comparison with the witness record, which reveals later boots.
+func (h *Host) readShutdownRecord(ctx context.Context) error {
+	if h.isDiskComplete() {
+		return nil
+	}
+	data, err := h.options.Store.Get(ctx, getShutdownKey(h.nodeID), 0, objstore.WholeObject)
+	if err != nil && !errors.Is(err, objstore.ErrNotFound) {
+		return err
+	}
+	// A missing or damaged record proves nothing.
+	if position, _ := decodeWitness(data); position != nil && position.BootId == h.diskProof.baseBootID &&
+		h.options.Log.ContainsPosition(position.BootId, position.Sequence) {
+		h.diskProof.isComplete.Store(true)
+	}
+	return nil
+}
+
+func (h *Host) isDiskComplete() bool { return h.diskProof.isComplete.Load() }
+
+// tickDiskProof completes the proof once what the replicas have regained is synced.
+func (h *Host) tickDiskProof() {
+	if !h.diskProof.hasCaughtUp.Load() && !slices.ContainsFunc(h.sortedGroups, (*Group).mayLackEarlierState) {
+		h.AfterSync(func() {
+			h.diskProof.isComplete.Store(true)
+			h.diskProof.hasCaughtUp.Store(true)
+		})
+	}
+}
+
+// mayLackEarlierState reports whether the replica may lack an entry that an earlier boot acknowledged, or has
+// yet to apply a fork whose group may.
+func (g *Group) mayLackEarlierState() bool {
+	check := &g.rejoinCheck
+	return check.NeedsReports() ||
+		check.MayPredateBoot(g.appliedIndex+1) && g.coldStarts.appliedTerm <= check.AdoptedTerm()
+}

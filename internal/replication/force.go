@@ -1,0 +1,57 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+)
+
+// paddingBatchLength bounds the empty entries in one mutation of the log.
+const paddingBatchLength = 4096
+
+// ForcedLog describes how a recovery extends the log of a group's survivor.
+type ForcedLog struct {
+	// HighestTerm and HighestIndex cover the logs and the memberships of all surviving replicas.
+	HighestTerm, HighestIndex uint64
+	// StateIndex is the highest log index in the state machine. A snapshot's state can be newer than the log.
+	StateIndex uint64
+	// Entries follow the whole log. The first has the index of the forced membership.
+	Entries [][]byte
+}
+
+// ForceMembership makes the local replica, which may be a learner, the only member of its group. That commits its
+// whole log. The new entries are above all indexes in forced, so that no index has two meanings. It does nothing
+// if the replica knows a membership after forced.HighestIndex, such as that of an earlier call.
+func (h *Host) ForceMembership(groupID uint64, forced ForcedLog) {
+	if g := h.groups[groupID]; g != nil {
+		g.process()
+	}
+	g := h.groups[groupID]
+	if g == nil || h.err != nil || len(g.membership.Members) == 0 || g.knownMembership.Index > forced.HighestIndex {
+		return
+	}
+	lastIndex := g.getLogEnd().index
+	index, term := max(lastIndex, forced.HighestIndex, forced.StateIndex)+1, max(g.term, forced.HighestTerm)+1
+	_, commitIndex := g.log.GetLastCommitted()
+	hardState := &raftpb.HardState{Term: &term, Vote: new(raft.None), Commit: &commitIndex}
+	var entries []*raftpb.Entry
+	for next := lastIndex + 1; next < index+uint64(max(1, len(forced.Entries))); next++ {
+		entry := &raftpb.Entry{Index: new(next), Term: &term}
+		entries = append(entries, entry)
+		if next >= index && len(forced.Entries) > 0 {
+			entry.Data = forced.Entries[next-index]
+		} else if len(entries) == paddingBatchLength {
+			g.log.Append(hardState, entries)
+			entries = nil
+		}
+	}
+	g.log.Append(hardState, entries)
+	// The checkpoint is the last record, so after a crash the forced membership implies the forced entries.
+	self := &rpb.Member{ReplicaId: g.replicaID, NodeId: h.nodeID, Address: h.options.Address}
+	g.setMembership(&rpb.Membership{Index: index, Members: []*rpb.Member{self}})
+	g.Checkpoint(g.checkpointIndex, g.checkpointState)
+	g.close()
+	h.loadGroup(g.log)
+	g.logger.Warn("forced a membership with one voter", "last_index", lastIndex)
+}

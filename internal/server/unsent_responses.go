@@ -1,0 +1,93 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/qcommit/qcommit/internal/admission"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+const (
+	// responseOverhead is the memory of a queued response without its error message and its query result.
+	responseOverhead = 256
+	// maxUnreservedResponseSize is what a stream may queue without a reservation, so that few streams need one.
+	maxUnreservedResponseSize = 16 << 10
+)
+
+// unsentResponses reserves the memory of a stream's queued responses. Their size is known only once they exist, so
+// the stream stops receiving until it is reserved. That wait also disconnects the clients that do not read.
+type unsentResponses struct {
+	caller       *caller
+	wakeReceiver chan struct{}
+	isWaiting    atomic.Bool
+
+	mutex              sync.Mutex // guards the fields below, and changes of isWaiting
+	size, reservedSize int
+	grants             []sizedGrant
+	cancelWait         context.CancelFunc
+}
+
+type sizedGrant struct {
+	grant
+	size int
+}
+
+func estimateQueuedSize(responses ...*pb.Response) (size int) {
+	for _, response := range responses {
+		size += responseOverhead + len(response.Error.GetMessage())
+	}
+	return size
+}
+
+// addSize does not block. sizeChange is negative for responses that are sent or discarded.
+func (u *unsentResponses) addSize(sizeChange int) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.size += sizeChange
+	u.adjustReservationLocked()
+}
+
+func (u *unsentResponses) adjustReservationLocked() {
+	for last := len(u.grants) - 1; last >= 0 && u.reservedSize-u.grants[last].size >= u.size; last-- {
+		u.grants[last].release()
+		u.reservedSize -= u.grants[last].size
+		u.grants = u.grants[:last]
+	}
+	missingSize := u.size - u.reservedSize
+	switch {
+	case u.isWaiting.Load():
+		if missingSize <= maxUnreservedResponseSize {
+			u.cancelWait()
+		}
+	case missingSize > maxUnreservedResponseSize:
+		request := admission.Request{Key: u.caller.getConnectionKey(), Cost: missingSize, Size: waitingRequestSize}
+		if memory, isAcquired := u.caller.resources.unsentResponses.tryAcquire(request.Key, request.Cost); isAcquired {
+			u.addGrantLocked(memory, missingSize)
+			return
+		}
+		ctx, cancel := context.WithCancel(context.Background())
+		u.cancelWait = cancel
+		u.isWaiting.Store(true)
+		go u.waitForMemory(ctx, request)
+	}
+}
+
+func (u *unsentResponses) addGrantLocked(memory grant, size int) {
+	u.grants = append(u.grants, sizedGrant{memory, size})
+	u.reservedSize += size
+}
+
+func (u *unsentResponses) waitForMemory(ctx context.Context, request admission.Request) {
+	memory, err := u.caller.resources.unsentResponses.acquire(ctx, request)
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if err == nil {
+		u.addGrantLocked(memory, request.Cost)
+	}
+	u.cancelWait()
+	u.isWaiting.Store(false)
+	u.adjustReservationLocked()
+	signal(u.wakeReceiver)
+}

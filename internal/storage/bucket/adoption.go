@@ -1,0 +1,159 @@
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
+)
+
+// AdoptFlushes takes the result of LoadManifests. It adds to each manifest the completely uploaded flushes that
+// continue it without a gap, and returns the changes that the results still lack. Only committed ones are flushed.
+//
+// It also replaces the empty manifest of a range whose newest one is corrupt, if an older one and such flushes account
+// for the corrupt manifests and for every version in the range's index files.
+func (c *IndexCheck) AdoptFlushes(
+	ctx context.Context, manifests []*format.Manifest,
+) (adopted []*format.Manifest, unpublished []UnpublishedChanges, err error) {
+	storedIDs, err := ListManifests(ctx, c.store, "")
+	if err != nil {
+		return nil, nil, err
+	}
+	adopted, unpublished = slices.Clone(manifests), make([]UnpublishedChanges, len(manifests))
+	err = sched.RunConcurrently(c.runtime, referenceTaskCount, len(manifests), func(index int) (err error) {
+		if c.lostRanges[format.GetRange(manifests[index])] != nil {
+			adopted[index], err = c.rebuildManifest(ctx, manifests[index], storedIDs)
+		} else {
+			adopted[index], unpublished[index], err = c.adoptPartitionFlushes(ctx, manifests[index], storedIDs)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	c.rebuiltRanges = map[format.HashRange]error{}
+	for index, manifest := range manifests {
+		if hashRange := format.GetRange(manifest); c.lostRanges[hashRange] != nil && adopted[index] != manifest {
+			c.rebuiltRanges[hashRange] = c.lostRanges[hashRange]
+			delete(c.lostRanges, hashRange)
+		}
+	}
+	return adopted, slices.DeleteFunc(unpublished, UnpublishedChanges.isEmpty), nil
+}
+
+// rebuildManifest returns empty unless the newest readable manifest of its range can replace the corrupt ones.
+func (c *IndexCheck) rebuildManifest(
+	ctx context.Context, empty *format.Manifest, storedIDs []format.ManifestID,
+) (*format.Manifest, error) {
+	ids := slices.DeleteFunc(slices.Clone(storedIDs), func(id format.ManifestID) bool {
+		return !id.Range.OverlapsRange(format.GetRange(empty))
+	})
+	slices.SortFunc(ids, func(a, b format.ManifestID) int { return b.Compare(a) })
+	for index, id := range ids {
+		if id.Range != format.GetRange(empty) || id.Generation != ids[0].Generation {
+			break
+		}
+		older, err := readManifest(ctx, c.store, id)
+		if tree.IsDamage(err) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		// A collected file shows that a merge may have dropped the tombstone of one of its sessions.
+		if isIntact, err := c.areFilesIntact(ctx, older); !isIntact {
+			return empty, err
+		}
+		rebuilt, unpublished, err := c.adoptPartitionFlushes(ctx, older, storedIDs)
+		if err != nil || !unpublished.isEmpty() {
+			return empty, err
+		}
+		// Unless a flush follows its predecessor, the newest manifest may have published one whose index file is lost.
+		if rebuilt == older || index > 1 && rebuilt.FlushedIndex < ids[1].LogIndex {
+			return empty, nil
+		}
+		if isIntact, err := c.areUnreferencedFilesIntact(ctx, rebuilt); !isIntact {
+			return empty, err
+		}
+		return rebuilt, nil
+	}
+	return empty, nil
+}
+
+func (c *IndexCheck) adoptPartitionFlushes(
+	ctx context.Context, manifest *format.Manifest, storedIDs []format.ManifestID,
+) (*format.Manifest, UnpublishedChanges, error) {
+	files, err := listUnreferencedFiles(ctx, c.store, manifest, findStoredRange(storedIDs, manifest))
+	if err != nil {
+		return nil, UnpublishedChanges{}, err
+	}
+	edits, err := c.readFlushEdits(ctx, files)
+	for index := 0; index < len(edits) && err == nil; index++ {
+		manifest, err = c.adoptFlush(ctx, manifest, edits[index])
+	}
+	if err != nil {
+		return nil, UnpublishedChanges{}, err
+	}
+	unpublished, err := readNewerSessions(ctx, c.runtime, c.store, manifest, files)
+	return manifest, unpublished, err
+}
+
+// readFlushEdits returns the edits in the readable trailers of files, in log order.
+func (c *IndexCheck) readFlushEdits(ctx context.Context, files []*formatpb.IndexFile) ([]*formatpb.Edit, error) {
+	var edits []*formatpb.Edit
+	for _, file := range files {
+		edit, err := format.ReadFlushTrailer(newRemoteReader(ctx, c.runtime, c.store, file), file)
+		if err != nil && !tree.IsDamage(err) {
+			return nil, err
+		} else if edit != nil {
+			edits = append(edits, edit)
+		}
+	}
+	slices.SortStableFunc(edits, func(a, b *formatpb.Edit) int {
+		return cmp.Compare(a.Flush.FlushedIndex, b.Flush.FlushedIndex)
+	})
+	return edits, nil
+}
+
+// adoptFlush returns manifest unchanged unless edit continues it, and the store has all objects of edit.
+func (c *IndexCheck) adoptFlush(
+	ctx context.Context, manifest *format.Manifest, edit *formatpb.Edit,
+) (*format.Manifest, error) {
+	flush := edit.Flush
+	// ApplyEdit also rejects a job before the fence, whose objects a delayed deletion may yet remove.
+	next, rejection := format.ApplyEdit(manifest, edit, manifest.LogIndex+1)
+	if isNext := rejection == nil && flush.Run.CompleteAfterVersion == format.GetVersionCounter(manifest); !isNext {
+		return manifest, nil
+	}
+	added := &format.Manifest{Runs: []*formatpb.Run{flush.Run}}
+	added.DedupSections = next.DedupSections[len(manifest.DedupSections):]
+	if isIntact, err := c.areFilesIntact(ctx, added); !isIntact {
+		return manifest, err
+	}
+	missing, err := checkReferences(ctx, c.runtime, c.store, added)
+	if err != nil || len(missing.Examples) > 0 {
+		return manifest, err
+	}
+	return next, nil
+}
+
+func (c *IndexCheck) areFilesIntact(ctx context.Context, manifest *format.Manifest) (bool, error) {
+	check := NewIndexCheck(c.runtime, c.store)
+	err := check.checkFiles(ctx, []*format.Manifest{manifest})
+	return err == nil && len(check.ListDamage(manifest)) == 0, err
+}
+
+// areUnreferencedFilesIntact reports whether every index file that can be newer than manifest is readable.
+func (c *IndexCheck) areUnreferencedFilesIntact(ctx context.Context, manifest *format.Manifest) (bool, error) {
+	files, err := listUnreferencedFiles(ctx, c.store, manifest, format.GetRange(manifest))
+	for index := 0; index < len(files) && err == nil; index++ {
+		err = format.VerifyFile(newRemoteReader(ctx, c.runtime, c.store, files[index]), files[index])
+		if tree.IsDamage(err) || files[index].Size < format.HeaderSize {
+			return false, nil
+		}
+	}
+	return err == nil, err
+}

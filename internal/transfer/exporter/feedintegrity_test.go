@@ -1,0 +1,79 @@
+package exporter
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"go.etcd.io/bbolt"
+
+	"github.com/qcommit/qcommit/internal/storage/compactiontest"
+	"github.com/qcommit/qcommit/internal/storage/treetest"
+)
+
+func TestResyncDeliversNoStateBeforeALostManifest(t *testing.T) {
+	runFeedTest(t, func(c *treetest.Cluster, consumer *consumer) {
+		appendAndFlush(c, "a")
+		consumer.options.AllowsResync = true
+		feed, err := OpenFeed(c.Runtime, c.Store, consumer.options)
+		c.Check(err)
+		defer feed.Close()
+		c.Check(errors.Join(feed.CheckPublication(t.Context()), feed.ExportChanges(t.Context())))
+		deleteNewestManifest(c)
+		if err := feed.ExportChanges(t.Context()); !errors.Is(err, ErrOutdated) || consumer.sessions["a"] == nil {
+			t.Errorf("the error is %v; expected %v and no delete", err, ErrOutdated)
+		}
+	})
+}
+
+func TestFeedRefusesCursorThatIsOlderThanItsDirectory(t *testing.T) {
+	runFeedTest(t, func(c *treetest.Cluster, consumer *consumer) {
+		options, copyDirectory := &consumer.options, t.TempDir()
+		options.OutputDirectory, options.Format = t.TempDir(), JSONLines
+		c.Check(consumer.runFeed(t.Context()))
+		c.Check(os.CopyFS(copyDirectory, os.DirFS(filepath.Dir(options.CursorPath))))
+		appendAndFlush(c, "a")
+		c.Check(consumer.runFeed(t.Context()))
+		c.Check(os.Remove(filepath.Join(options.OutputDirectory, "000000000001.jsonl")))
+		options.CursorPath = filepath.Join(copyDirectory, filepath.Base(options.CursorPath))
+		consumer.requireError("has received batch 1")
+		options.CursorPath += ".new"
+		c.Check(consumer.runFeed(t.Context()))
+	})
+}
+
+func TestFeedReportsSessionSetThatLacksAnID(t *testing.T) {
+	runFeedTest(t, func(c *treetest.Cluster, consumer *consumer) {
+		appendAndFlush(c, "erased", "kept")
+		consumer.requireConvergence()
+		database, err := openDatabase(consumer.options.CursorPath + sessionSetSuffix)
+		c.Check(err)
+		c.Check(errors.Join(database.Update(func(transaction *bbolt.Tx) error {
+			return transaction.Bucket(sessionBucket).Delete(encodeSessionKey("erased"))
+		}), database.Close()))
+		c.Delete("erased")
+		c.Flush()
+		compactiontest.RunMaintainers(c, 1)
+		consumer.requireError("is damaged")
+	})
+}
+
+func TestFeedReportsZeroedPageOfSessionSet(t *testing.T) {
+	runFeedTest(t, func(c *treetest.Cluster, consumer *consumer) {
+		for index := range 300 {
+			c.Append(fmt.Sprint("chat/", index))
+		}
+		c.Flush()
+		consumer.requireConvergence()
+		path, pageSize := consumer.options.CursorPath+sessionSetSuffix, os.Getpagesize()
+		content, err := os.ReadFile(path)
+		c.Check(err)
+		clear(content[bytes.Index(content, []byte("chat/150"))/pageSize*pageSize:][:pageSize])
+		c.Check(os.WriteFile(path, content, 0o600))
+		appendAndFlush(c, "chat/150")
+		consumer.requireError("is damaged")
+	})
+}

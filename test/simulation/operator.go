@@ -1,0 +1,79 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/controller/clustermap"
+	"github.com/qcommit/qcommit/internal/node"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+const operatorInterval = 2 * time.Second
+
+// startOperator follows the advice of status when a replica waits for a log that no machine has any more.
+func (sim *simulatedCluster) startOperator() {
+	sim.main.Go(func() {
+		healthyNodes := map[*machine]*node.Node{}
+		for {
+			sim.sleep(operatorInterval)
+			isHealthy := sim.checkReplication() == nil
+			for _, m := range sim.machines {
+				if !isHealthy {
+					delete(healthyNodes, m)
+					continue
+				}
+				m.mayLackDiskProof = m.mayLackDiskProof && healthyNodes[m] != m.node
+				healthyNodes[m] = m.node
+			}
+			for _, view := range sim.inspectGroups() {
+				for _, member := range view.membership.Members {
+					sim.declareLostIfAwaited(view, member.NodeId)
+				}
+			}
+		}
+	})
+}
+
+// declareLostIfAwaited does nothing for a machine whose processes were only killed or stopped, because that must
+// need no operator.
+func (sim *simulatedCluster) declareLostIfAwaited(view *groupView, nodeID uint64) {
+	if slices.ContainsFunc(sim.machines, func(m *machine) bool { return !m.isRemoved && m.lastNodeID == nodeID }) {
+		return
+	}
+	for _, m := range sim.machines {
+		if m.node == nil || !m.mayLackDiskProof && !m.mayRetire {
+			continue
+		}
+		replica := m.node.Host().GetGroup(view.id)
+		if replica == nil || !strings.Contains(replica.GetStatus().WaitReason, "qcommit recover") {
+			continue
+		}
+		if sim.declareLost(m, nodeID) == nil {
+			sim.countEvent("awaited node declared lost")
+		}
+		return
+	}
+}
+
+// declareLost runs recover through caller, unless a group needs the node for its quorum. Forcing that group
+// could hide a bug.
+func (sim *simulatedCluster) declareLost(caller *machine, nodeID uint64) error {
+	for _, view := range sim.inspectGroups() {
+		voterIDs := clustermap.GetVoterNodeIDs(view.membership)
+		if len(voterIDs) < replicaCount && slices.Contains(voterIDs, nodeID) {
+			return fmt.Errorf("group %016x has no quorum without node %016x", view.id, nodeID)
+		}
+	}
+	for _, m := range sim.machines {
+		m.isDeclaredLost = m.isDeclaredLost || m.isRemoved && m.lastNodeID == nodeID
+	}
+	request := &pb.RecoverRequest{LostNodes: []string{clustermap.FormatID(nodeID)}, Force: true}
+	response, err := sim.callRecover(caller, request)
+	if len(response.GetGroups()) > 0 && !sim.isRecovering {
+		sim.fail("the loss of node %016x alone made recover force the groups %v", nodeID, response.Groups)
+	}
+	return err
+}

@@ -1,0 +1,34 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+func TestRestoredClusterKeepsSessionWithUnflushedCommit(t *testing.T) {
+	configure := func(s *settings) { s.Retention, s.FlushInterval = 2*time.Minute, 10*time.Minute }
+	runScenario(t, configure, func(s *scenario) {
+		operationCount := len(s.operations) // The history has no record of a retention delete.
+		s.requireWrite(s.newAppend("expiring"))
+		s.requireFlush()
+		s.sleep(s.settings.Retention - 20*time.Second)
+		s.requireWrite(s.newAppend("expiring"))
+		expiryTime := s.scheduler.Elapsed() + s.settings.Retention
+		r := s.startRestoration()
+		s.requireSuccess(r.attemptRestore(true))
+		r.finishRestore()
+		s.sleep(expiryTime - 10*time.Second - s.scheduler.Elapsed())
+		reader := s.newClient()
+		if _, err := reader.statSession("expiring", 100); err != nil {
+			s.fail("stat of a session whose unflushed commit is younger than the retention time: %v", err)
+		}
+		s.sleep(s.settings.Retention)
+		if _, err := reader.statSession("expiring", 100); !isErrorCode(err, pb.ErrorCode_ERROR_CODE_NOT_FOUND) {
+			s.fail("stat returned the error %v after the retention time, expected not_found", err)
+		}
+		s.requireFlush() // The final checks time out before FlushInterval.
+		s.operations = s.operations[:operationCount]
+	})
+}
