@@ -1,0 +1,9 @@
+# A backup stored an earlier retention after the loss of a settings object
+
+- **Found by:** the tester of the operator's tools.
+- **Symptom:** the bucket lost the revision that had turned the retention off. The cluster restored from the next backup deleted all sessions.
+- **Cause:** the backup copied the last listed revision without any check, and the controller read the bucket only once per term.
+- **Fix:** the controller [stores a missing revision again](bug-recover-reverts-retention.md). A backup reports a corrupt revision, or one below
+  that of the same cluster's previous backup, and keeps that backup's copy.
+- **Remaining:** without a running cluster or an earlier backup, nothing shows that the newest revision is missing.
+- **Test:** `TestBackupReportsDamagedSettingsAndKeepsThePreviousCopy`.
