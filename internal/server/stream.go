@@ -102,7 +102,7 @@ func (s *stream) receiveBatch(receive func() (requestBuffer, error)) error {
 // processBatch takes ownership of buffer. It does not block if the outbox has
 // capacity and the batch has at most maxSubmissionCount requests.
 func (s *stream) processBatch(buffer requestBuffer, submit func(backend.Submission)) error {
-	batch := &receivedBatch{buffer: buffer, startTime: time.Now()}
+	batch := &receivedBatch{buffer: buffer, size: len(*buffer.data), startTime: time.Now()}
 	batch.retain()
 	defer batch.release()
 	s.tracked.recordActivity()

@@ -11,9 +11,11 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-// receivedBatch is an encoded RequestBatch. Its unanswered writes alias the buffer.
+// receivedBatch is an encoded RequestBatch. Its unanswered writes alias the buffer. A request with its own data
+// holds no reference, and may use only the other fields.
 type receivedBatch struct {
 	buffer         requestBuffer
+	size           int
 	startTime      time.Time
 	principal      *security.Principal
 	referenceCount atomic.Int64
@@ -24,6 +26,7 @@ func (b *receivedBatch) retain() { b.referenceCount.Add(1) }
 func (b *receivedBatch) release() {
 	if b.referenceCount.Add(-1) == 0 {
 		b.buffer.release()
+		b.buffer = requestBuffer{}
 	}
 }
 
@@ -97,7 +100,7 @@ func (r *requestRun) addWrite(request *pb.Request, pending pendingRequest) *pb.E
 		err = write.SetPredecessors(request.PrecedingCommitIds)
 	}
 	if err == nil {
-		write.FirstSendTime, err = r.stream.getFirstSendTime(request.Age, batch.startTime, len(*batch.buffer.data))
+		write.FirstSendTime, err = r.stream.getFirstSendTime(request.Age, batch.startTime, batch.size)
 	}
 	if err != nil {
 		return err
