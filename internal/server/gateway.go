@@ -98,7 +98,7 @@ func (s *stream) forwardWrite(request *pb.Request, pending pendingRequest) *pb.E
 	if err := authorizeWrite(pending.batch.principal, request.Commit, request.Delete); err != nil {
 		return err
 	}
-	firstSendTime, err := s.getFirstSendTime(request.Age, pending.batch.startTime, len(*pending.batch.buffer.data))
+	firstSendTime, err := s.getFirstSendTime(request.Age, pending.batch.startTime, pending.batch.size)
 	if err != nil {
 		return err
 	}
