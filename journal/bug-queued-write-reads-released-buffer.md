@@ -8,4 +8,5 @@ of another batch, and get a wrong allowance for its upload time. No release had 
 
 **Fix.** `receivedBatch` stores its size, and clears its buffer when the last reference ends. A later use then fails in every run.
 
-**Test.** `TestWaitingWritesAreServedInOrder` panics if the buffer is cleared and the size is still read from it.
+**Test.** `TestWaitingWritesAreServedInOrder` and `TestGatewayForwardsQueuedWritesAfterTheirBatchIsReleased` panic
+if the buffer is cleared and the size is still read from it.

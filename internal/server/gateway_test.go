@@ -197,3 +197,17 @@ func TestGatewayRefusesWritesBeyondItsCapacityOrLimits(t *testing.T) {
 	held.release()
 	requireResponseCode(t, executeRequest(t, stream, newGatewayCommit("s", 1)), 0)
 }
+
+func TestGatewayForwardsQueuedWritesAfterTheirBatchIsReleased(t *testing.T) {
+	const count = 100
+	gateway := startGateway(t, startFixture(t, Options{}))
+	execution := gateway.server.gatewayResources.execution
+	held, _ := execution.tryAcquire(admission.Key{}, admission.ExecutionCapacity)
+	stream := gateway.openFramedStream("")
+	sendCommits(t, stream, "a", count, 1, longTimeoutMs)
+	waitUntil(t, "all commits wait", func() bool { return execution.countWaiters() == count })
+	held.release()
+	for _, response := range receiveResponses(t, stream, count) {
+		requireResponseCode(t, response, 0)
+	}
+}
