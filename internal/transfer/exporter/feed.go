@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 )
@@ -27,6 +28,8 @@ type FeedOptions struct {
 	// Format applies to the files in OutputDirectory.
 	Format       Format
 	AllowsResync bool
+	// IsCursorConfirmed states that the destination has received no batch after the cursor, even if that is a copy.
+	IsCursorConfirmed bool
 	// BatchSize is the size as JSON lines from which a batch ends with its current session. 0 selects the default.
 	BatchSize int
 }
@@ -70,7 +73,7 @@ func OpenFeed(runtime sched.Runtime, store objstore.Store, options FeedOptions) 
 	f := &Feed{sessionSet: set, options: options, cursor: cursor, deletedIDs: map[string]bool{}}
 	f.source = bucket.Feed{Runtime: runtime, Store: store, Sink: f, Cursor: &f.cursor.FeedCursor}
 	f.output = batchStream{options.Stream}
-	if options.OutputDirectory != "" {
+	if err = f.detectCopiedCursor(); err == nil && options.OutputDirectory != "" {
 		f.output, err = openBatchDirectory(options.OutputDirectory, options.Format, set.state)
 	}
 	if err != nil {
@@ -107,7 +110,11 @@ func (f *Feed) ExportChanges(ctx context.Context) error {
 	if f.cursor.Revision == 0 {
 		return err // The cursor must not be bound to a store that was not read.
 	}
-	return cmp.Or(f.SaveCursor(), err)
+	if err := cmp.Or(f.SaveCursor(), err); err != nil || !f.state.IsCopy {
+		return err
+	}
+	f.state.IsCopy = false
+	return f.writeUpdate(nil, nil)
 }
 
 // readReplacedHistory first excludes a lost manifest, whose predecessor looks like an older copy of the bucket.
@@ -196,14 +203,21 @@ func (f *Feed) saveCursor() error {
 		return fmt.Errorf("write batch %d: %w", f.state.LastBatch, err)
 	}
 	f.state.LastRevision++
+	f.state.CursorIdentity = "" // After a crash, either file can exist.
 	if err := f.writeUpdate(nil, nil); err != nil {
 		return err
 	}
 	f.cursor.Revision = f.state.LastRevision
-	if err := f.cursor.writeFile(f.options.CursorPath); err != nil || len(f.deletedIDs) == 0 {
+	err := f.cursor.writeFile(f.options.CursorPath)
+	if err == nil {
+		f.state.CursorIdentity, err = disk.GetFileIdentity(f.options.CursorPath)
+	}
+	if err != nil {
 		return err
 	}
-	f.state.FirstRevision = f.cursor.Revision
+	if len(f.deletedIDs) > 0 {
+		f.state.FirstRevision = f.cursor.Revision
+	}
 	defer clear(f.deletedIDs)
 	return f.writeUpdate(nil, f.deletedIDs)
 }

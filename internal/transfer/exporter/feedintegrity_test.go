@@ -77,3 +77,32 @@ func TestFeedReportsZeroedPageOfSessionSet(t *testing.T) {
 		consumer.requireError("is damaged")
 	})
 }
+
+func TestRestoredCursorDeliversEachDeleteOrFails(t *testing.T) {
+	for _, isErased := range []bool{false, true} {
+		runFeedTest(t, func(c *treetest.Cluster, consumer *consumer) {
+			options, copyDirectory := &consumer.options, t.TempDir()
+			appendAndFlush(c, "earlier", "kept")
+			consumer.requireConvergence()
+			c.Check(os.CopyFS(copyDirectory, os.DirFS(filepath.Dir(options.CursorPath))))
+			appendAndFlush(c, "later")
+			consumer.requireConvergence()
+			c.Delete("later")
+			c.Flush()
+			options.CursorPath = filepath.Join(copyDirectory, filepath.Base(options.CursorPath))
+			if isErased {
+				compactiontest.RunMaintainers(c, 1)
+				consumer.requireError("the cursor file is a copy")
+				consumer.requireError("the cursor file is a copy")
+				delete(consumer.sessions, "later")
+			}
+			options.IsCursorConfirmed = isErased
+			consumer.requireConvergence()
+			options.IsCursorConfirmed = false
+			c.Delete("earlier")
+			c.Flush()
+			compactiontest.RunMaintainers(c, 1)
+			consumer.requireConvergence()
+		})
+	}
+}
