@@ -67,6 +67,7 @@ Repeating an import resumes it: stored messages are compared with the input, and
 		"continue after invalid records and a truncated end; the exit status is still 1")
 	flagSet.BoolVar(&options.ContinuesSessions, "continue-sessions", false,
 		"for the output of extract: append to sessions that have no message in common with the input")
+	registerTrimmedFlag(command, &options.AllowsTrimmed)
 	flagSet.BoolVar(&flags.isDryRun, "dry-run", false, "print the sessions that would change, and store nothing")
 	flagSet.IntVar(&options.Parallelism, "parallelism", 1024, "number of sessions written concurrently")
 	command.MarkFlagsMutuallyExclusive("session", "session-field")
@@ -119,6 +120,11 @@ func describeImport(progress *importer.Progress, sourceCount int) string {
 		text += fmt.Sprintf(", %d damaged records skipped", count)
 	}
 	return text
+}
+
+func registerTrimmedFlag(command *cobra.Command, allowsTrimmed *bool) {
+	command.Flags().BoolVar(allowsTrimmed, "allow-trimmed", false,
+		"succeed although messages below the first index of a stored session are neither stored nor compared")
 }
 
 func (f *importFlags) run(command *cobra.Command, cluster importer.Cluster, sources []importer.Source) error {

@@ -53,7 +53,7 @@ func (c *chunk) getMemorySize() int64 {
 }
 
 func (c *chunk) hasCapacity(messageCount, size int) bool {
-	return len(c.messages) == 0 ||
+	return len(c.messages) == 0 || messageCount == 0 ||
 		c.size+size <= targetChunkSize && len(c.messages)+messageCount <= backend.MaxMessageCount
 }
 

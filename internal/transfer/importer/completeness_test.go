@@ -109,8 +109,11 @@ func TestChangeFeedIsRefused(t *testing.T) {
 func TestTrimmedSessionNeedsACommonMessage(t *testing.T) {
 	cluster := startClient(t)
 	requireImport(t, cluster, newSource("export", formatExportLine("s", 10_000, "json", "[1]")))
-	requireImport(t, cluster, newSessionSource("s", strings.Repeat("1\n", 10_001)))
-	requireError(t, importWithOptions(t, cluster, Options{}, newSessionSource("s", "7\n8")), "no message in common")
+	options, source := Options{AllowsTrimmed: true}, newSessionSource("s", strings.Repeat("1\n", 10_001))
+	if err := importWithOptions(t, cluster, options, source); err != nil {
+		t.Fatal(err)
+	}
+	requireError(t, importWithOptions(t, cluster, options, newSessionSource("s", "7\n8")), "no message in common")
 }
 
 // metadataCluster records the last committed metadata, which the fake cluster does not support.
@@ -122,6 +125,7 @@ type metadataCluster struct {
 func (c *metadataCluster) Commit(ctx context.Context, request *client.CommitRequest) (*client.CommitResponse, error) {
 	response, err := c.Cluster.Commit(ctx, &client.CommitRequest{
 		SessionId: request.SessionId, ExpectedVersion: request.ExpectedVersion, Messages: request.Messages,
+		TrimBefore: request.TrimBefore,
 	})
 	if err == nil {
 		c.metadata = request.Metadata
@@ -130,13 +134,36 @@ func (c *metadataCluster) Commit(ctx context.Context, request *client.CommitRequ
 }
 
 func TestClearedMetadataDoesNotReturn(t *testing.T) {
-	cluster := &metadataCluster{Cluster: startClient(t)}
-	source := newSource("export", formatExportLine("s", 0, "json", `[1],"metadata":{"a":1}`))
-	requireImport(t, cluster, newSessionSource("s", "1\n2"))
-	requireImport(t, cluster, source)
-	if cluster.metadata != nil {
-		t.Fatalf("metadata = %s; expected none", cluster.metadata)
+	for stored, imported := range map[string]string{"[1,2]": "[1]", "[1]": "[1]", "[]": "[]"} {
+		cluster := &metadataCluster{Cluster: startClient(t)}
+		requireImport(t, cluster, newSource("stored", formatExportLine("s", 0, "json", stored)))
+		requireImport(t, cluster, newSource("export", formatExportLine("s", 0, "json", imported+`,"metadata":1`)))
+		if cluster.metadata != nil {
+			t.Errorf("metadata of the session with %s = %s; expected none", stored, cluster.metadata)
+		}
 	}
+}
+
+// An interruption before a separate commit would leave a session whose metadata seems cleared.
+func TestMetadataSharesTheCommitOfTheLastMessages(t *testing.T) {
+	largeLine := formatExportLine("s", 0, "json", `["`+strings.Repeat("x", targetChunkSize)+`"]`)
+	for name, content := range map[string]string{
+		"padded": formatExportLine("s", 2, "json", `[3],"metadata":1`),
+		"large":  largeLine + formatExportLine("s", 1, "json", `[],"metadata":1`),
+	} {
+		cluster := NewDryRun(emptyCluster{})
+		requireImport(t, cluster, newSource(name, content))
+		if session := cluster.sessions["s"]; session.version != 1 || string(session.metadata) != "1" {
+			t.Errorf("%s: %d commits and metadata %q; expected 1 and 1", name, session.version, session.metadata)
+		}
+	}
+}
+
+func TestInputBelowPaddingOfAnEarlierImportIsReported(t *testing.T) {
+	cluster, second := startClient(t), newSource("second", formatExportLine("s", 2, "json", "[3]"))
+	requireImport(t, cluster, second)
+	first := newSource("first", formatExportLine("s", 0, "json", "[1,2]"))
+	requireError(t, importWithOptions(t, cluster, Options{}, first, second), "2 messages precede its first index")
 }
 
 func TestImportResumesAfterSeparatePadding(t *testing.T) {

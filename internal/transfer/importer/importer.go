@@ -51,6 +51,8 @@ type Options struct {
 	SkipsDamaged bool
 	// ContinuesSessions appends at a session's next index although no message shows that the input has its history.
 	ContinuesSessions bool
+	// AllowsTrimmed accepts input below the first index of a session whose later messages match.
+	AllowsTrimmed bool
 	// Parallelism is the number of sessions that are written concurrently.
 	Parallelism int
 	// ReportError receives each error that ends only one source or session, and ReportWarning each part
@@ -227,7 +229,8 @@ func (i *importer) runWriter(ctx context.Context, queue <-chan *chunk) error {
 	w := writer{
 		cluster: i.cluster, progress: i.options.Progress, continuesSessions: i.options.ContinuesSessions,
 		matchedVersions: map[uint64]uint64{}, reportWarning: i.reportWarning,
-		paddedIndexes: map[uint64]uint64{}, uncomparedSessions: map[string]location{},
+		paddedIndexes: map[uint64]uint64{}, writtenVersions: map[uint64]uint64{},
+		trimmedSessions: map[string]*trimmedInput{},
 	}
 	failedSessions := map[string]bool{}
 	for c := range queue {
@@ -248,10 +251,10 @@ func (i *importer) runWriter(ctx context.Context, queue <-chan *chunk) error {
 		failedSessions[c.sessionID] = true
 		i.reportError(err)
 	}
-	for sessionID, start := range w.uncomparedSessions {
-		if !failedSessions[sessionID] && ctx.Err() == nil {
-			i.reportError(fmt.Errorf("%s: session %q: %w: they have no message in common, because the session is "+
-				"trimmed beyond the input's end; delete it or use another prefix", start, sessionID, errMismatch))
+	for sessionID, trimmed := range w.trimmedSessions {
+		err := trimmed.checkIsAllowed(i.options.AllowsTrimmed)
+		if err != nil && !failedSessions[sessionID] && ctx.Err() == nil {
+			i.reportError(fmt.Errorf("%s: session %q: %w", trimmed.start, sessionID, err))
 		}
 	}
 	return nil

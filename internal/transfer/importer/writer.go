@@ -17,6 +17,28 @@ const maxPaddingCount = 100_000_000
 // errMismatch marks an error that concerns one session, after which the import continues.
 var errMismatch = errors.New("the session does not match the input")
 
+// trimmedInput describes the messages of one session that were neither stored nor compared.
+type trimmedInput struct {
+	start        location
+	messageCount uint64
+	// hasCommonMessage is set once a later message of the input matches the session.
+	hasCommonMessage bool
+}
+
+// checkIsAllowed returns nil only for the trimmed start of a matching session, and only with allowsTrimmed.
+func (t *trimmedInput) checkIsAllowed(allowsTrimmed bool) error {
+	switch {
+	case !t.hasCommonMessage:
+		return fmt.Errorf("%w: they have no message in common, because the session is trimmed beyond the input's "+
+			"end; delete it or use another prefix", errMismatch)
+	case !allowsTrimmed:
+		return fmt.Errorf("%w: %d messages precede its first index, and were neither stored nor compared; if a "+
+			"later part of the input was imported first, delete the session and repeat the command, and if the "+
+			"session was trimmed, pass --allow-trimmed", errMismatch, t.messageCount)
+	}
+	return nil
+}
+
 // writer commits the chunks of the sessions assigned to it, in order.
 type writer struct {
 	cluster           Cluster
@@ -25,10 +47,12 @@ type writer struct {
 	continuesSessions bool
 	// matchedVersions holds, by session hash, the last version that is known to have the history of the input.
 	matchedVersions map[uint64]uint64
+	// writtenVersions holds, by session hash, the version of this import's last commit.
+	writtenVersions map[uint64]uint64
 	// paddedIndexes holds, by session hash, the index up to which this import has padded.
 	paddedIndexes map[uint64]uint64
-	// uncomparedSessions holds the sessions that have trimmed all of their input so far.
-	uncomparedSessions map[string]location
+	// trimmedSessions holds the sessions with input below their first index.
+	trimmedSessions map[string]*trimmedInput
 	// The last known head of sessionID. A missing session has version 0.
 	sessionID                      string
 	version, firstIndex, nextIndex uint64
@@ -127,12 +151,18 @@ func (w *writer) appendMissing(ctx context.Context, c *chunk) error {
 	w.progress.ImportedMessageCount.Add(int64(len(missing)))
 	w.progress.ExistingMessageCount.Add(int64(existingCount - trimmedCount))
 	w.progress.TrimmedMessageCount.Add(int64(trimmedCount))
-	if w.hasInputHistory() {
-		delete(w.uncomparedSessions, w.sessionID)
-	} else if trimmedCount > 0 {
-		w.uncomparedSessions[w.sessionID] = c.location
-	}
+	w.recordTrimmedInput(c, trimmedCount)
 	return nil
+}
+
+func (w *writer) recordTrimmedInput(c *chunk, trimmedCount uint64) {
+	if trimmedCount > 0 && w.trimmedSessions[w.sessionID] == nil {
+		w.trimmedSessions[w.sessionID] = &trimmedInput{start: c.location}
+	}
+	if trimmed := w.trimmedSessions[w.sessionID]; trimmed != nil {
+		trimmed.messageCount += trimmedCount
+		trimmed.hasCommonMessage = w.hasInputHistory()
+	}
 }
 
 // hasOnlyPadding reports whether the session is as commitAfterPadding leaves it before a separate commit of c.
@@ -152,12 +182,14 @@ func (w *writer) getMissingMetadata(c *chunk) []byte {
 	return c.metadata
 }
 
-// completeMetadata sets the metadata of c if no commit of its messages has done so.
+// completeMetadata sets the metadata of c if no commit of its messages has done so. Any commit of another
+// writer may have cleared it, so only this import's own version gets it, unless the input continues the session.
 func (w *writer) completeMetadata(ctx context.Context, c *chunk) error {
 	if c.metadata == nil || bytes.Equal(c.metadata, w.metadata) {
 		return nil
 	}
-	if len(w.metadata) > 0 || w.nextIndex != c.getNextIndex() || !w.hasInputHistory() {
+	isInputNewer := w.continuesSessions || w.writtenVersions[backend.HashSessionID(w.sessionID)] == w.version
+	if len(w.metadata) > 0 || w.nextIndex != c.getNextIndex() || !isInputNewer {
 		w.reportWarning("%s: session %q keeps its current metadata, which differs from that of the input",
 			c.location, c.sessionID)
 		return nil
@@ -198,6 +230,7 @@ func (w *writer) commitAfterPadding(ctx context.Context, c *chunk) error {
 		request := &client.CommitRequest{Messages: make([][]byte, count), TrimBefore: new(w.nextIndex + count)}
 		if c.getNextIndex()-w.nextIndex <= backend.MaxMessageCount {
 			request.Messages = append(request.Messages, c.messages...)
+			request.Metadata = w.getMissingMetadata(c)
 		}
 		if err := w.commit(ctx, request); err != nil {
 			return err
@@ -244,6 +277,7 @@ func (w *writer) commit(ctx context.Context, request *client.CommitRequest) erro
 		w.metadata = request.Metadata
 	}
 	w.version, w.nextIndex = response.Version, response.NextIndex
+	w.writtenVersions[backend.HashSessionID(w.sessionID)] = w.version
 	w.matchedVersions[backend.HashSessionID(w.sessionID)] = w.version
 	return nil
 }
