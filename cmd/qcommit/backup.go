@@ -147,7 +147,7 @@ interrupted backup. Run "qcommit flush" first to include the newest commits.`,
 				return fmt.Errorf("the backup is stored with %d damaged objects; qcommit verify names the sessions",
 					len(summary.Problems))
 			case len(summary.OutdatedPartitions) > 0:
-				return fmt.Errorf("the backup is stored with an older state of %d partitions; "+
+				return fmt.Errorf("the backup is stored with an older state of %d partitions, or without them; "+
 					"qcommit verify of the source names the sessions", len(summary.OutdatedPartitions))
 			case len(summary.OtherProblems) > 0:
 				return fmt.Errorf(

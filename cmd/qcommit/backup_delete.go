@@ -22,8 +22,9 @@ func newBackupDeleteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "delete --from URL {--backup ID | --all}",
 		Short: "Delete one backup, or all backups with their objects",
-		Long: `With --backup, delete one backup, also if its record is missing or corrupt. The next prune
-deletes its objects. With --all, delete every backup and object. Repeating the command resumes it.`,
+		Long: `With --backup, delete one backup, also if its record is missing or corrupt. A prune deletes
+its objects once a newer backup exists. With --all, delete every backup and object.
+Repeating the command resumes it.`,
 		Example: "  qcommit backup delete --from s3://backups/retired --all --yes",
 		RunE:    func(command *cobra.Command, _ []string) error { return flags.run(command) },
 	}

@@ -21,10 +21,15 @@ func registerBackupID(command *cobra.Command, backupID *string) {
 	_ = command.MarkFlagRequired("backup") // The flag exists.
 }
 
+func registerLeaseFlag(command *cobra.Command, omitsLease *bool) {
+	command.Flags().BoolVar(omitsLease, "without-lease", false,
+		"for a read-only --from: do not exclude prunes, which can then delete the backup during the restore")
+}
+
 func newBackupRestoreCommand() *cobra.Command {
 	var flags backupFlags
 	var backupID string
-	var allowsDamage, isDrill bool
+	var allowsDamage, isDrill, omitsLease bool
 	command := &cobra.Command{
 		Use:     "restore --from URL --backup ID --to URL",
 		Short:   "Copy a backup to an empty prefix, on which qcommit init --restore starts a cluster",
@@ -34,7 +39,7 @@ func newBackupRestoreCommand() *cobra.Command {
 				source, target objstore.Store, copyOptions backup.CopyOptions, progress *backup.Progress,
 			) (backup.Summary, error) {
 				options := backup.RestoreOptions{CopyOptions: copyOptions, AllowsDamage: allowsDamage}
-				options.ReportWarning = func(warning string) { fmt.Fprintln(command.ErrOrStderr(), warning) }
+				options.OmitsLease = omitsLease
 				summary, err := backup.RestoreCluster(command.Context(), source, target, backupID, options, progress)
 				if err == nil && !isDrill && !flags.isWorker {
 					recordRestore(command, source, summary.ID)
@@ -51,6 +56,7 @@ func newBackupRestoreCommand() *cobra.Command {
 	}
 	flags.register(command, "from", repositoryUsage)
 	registerBackupID(command, &backupID)
+	registerLeaseFlag(command, &omitsLease)
 	flags.registerCopy(command, "`URL` of an empty prefix, the store of the new cluster")
 	command.Flags().BoolVar(&allowsDamage, "allow-missing-data", false, "finish even if objects are damaged")
 	command.Flags().BoolVar(&isDrill, "drill", false, "the original cluster stays in use; leave no note in --from")
@@ -72,6 +78,7 @@ type restoreSessionsFlags struct {
 	clientFlags
 	outageFlags
 	repositoryURL, backupID, sessionID, prefix, addedPrefix string
+	omitsLease, allowsTrimmed                               bool
 }
 
 func newBackupRestoreSessionsCommand() *cobra.Command {
@@ -91,6 +98,8 @@ delete it first, or restore it under another ID with --add-prefix. The same two 
 	flags.clientFlags.register(command)
 	flags.outageFlags.register(command)
 	registerBackupID(command, &flags.backupID)
+	registerLeaseFlag(command, &flags.omitsLease)
+	registerTrimmedFlag(command, &flags.allowsTrimmed)
 	command.Flags().StringVar(&flags.repositoryURL, "from", "", repositoryUsage)
 	command.Flags().StringVar(&flags.sessionID, "session", "", "restore the session with this `ID`")
 	command.Flags().StringVar(&flags.prefix, "prefix", "", "restore the sessions whose ID starts with this")
@@ -106,8 +115,7 @@ func (f *restoreSessionsFlags) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	releaseLease, err := backup.AcquireRestoreLease(command.Context(), repository, f.backupID,
-		func(warning string) { fmt.Fprintln(command.ErrOrStderr(), warning) })
+	releaseLease, err := backup.AcquireRestoreLease(command.Context(), repository, f.backupID, f.omitsLease)
 	if err != nil {
 		return err
 	}
@@ -161,6 +169,7 @@ func (f *restoreSessionsFlags) copySessions(
 	source := importer.Source{Name: "backup", Open: func() (io.ReadCloser, error) { return reader, nil }}
 	err := importer.Import(ctx, cluster, []importer.Source{source}, importer.Options{
 		Format: importer.FormatExport, Prefix: f.addedPrefix, Parallelism: restoreParallelism, Progress: progress,
+		AllowsTrimmed: f.allowsTrimmed,
 		ReportError:   func(err error) { fmt.Fprintln(errorOutput, err) },
 		ReportWarning: func(warning string) { fmt.Fprintln(errorOutput, warning) },
 	})

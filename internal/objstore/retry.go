@@ -45,6 +45,7 @@ func (s *s3Store) runWithRetries(
 			s.metrics.latency.WithLabelValues(operation).Observe(time.Since(startTime).Seconds())
 			return nil
 		}
+		reportFailedAttempt(ctx, err)
 		subject := fmt.Sprintf("%s s3://%s/%s%s", operation, s.bucket, s.prefix, key)
 		if err = translateError(err); ctx.Err() != nil {
 			return fmt.Errorf("%s: %w", subject, ctx.Err())

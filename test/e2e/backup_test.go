@@ -9,6 +9,7 @@ import (
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/internal/devtools/bench"
 	"github.com/qcommit/qcommit/internal/devtools/devcluster"
+	"github.com/qcommit/qcommit/internal/devtools/fakestore"
 	"github.com/qcommit/qcommit/internal/transfer/backup"
 )
 
@@ -98,6 +99,8 @@ func TestBackupUnderLoadRestoresSessionsAndCluster(t *testing.T) {
 	}
 	_, err := f.RunCommand(f.ctx, "backup", "delete", "--from", repositoryURL, "--all")
 	requireErrorText(t, err, "confirm with --yes")
+	// After a failed DELETE, a backup refuses the prefix.
+	requireNoError(t, f.Store.UpdateFaults(f.ctx, func(faults *fakestore.Faults) { faults.FailureRate = 0 }))
 	runCommand("backup", "delete", "--from", repositoryURL, "--all", "--yes")
 	runCommand("backup", "--store", restoredURL, "--to", repositoryURL)
 }

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -17,7 +18,8 @@ const (
 )
 
 // RetryingStore repeats failed GETs, LISTs and PUTs, so that a long export, verification or backup survives an
-// outage. Until one call has succeeded it repeats none, because the URL or the credentials may be wrong.
+// outage. Until one call has succeeded it repeats none, because the URL or the credentials may be wrong. Until one
+// PUT has succeeded it repeats no refused PUT, because the credentials may be read-only.
 type RetryingStore struct {
 	objstore.Store
 	Runtime sched.Runtime
@@ -26,7 +28,7 @@ type RetryingStore struct {
 	// OnOutage receives the first error after each success. Any task may call it.
 	OnOutage func(error)
 
-	hasSucceeded, isFailing atomic.Bool
+	hasSucceeded, hasWritten, isFailing atomic.Bool
 }
 
 // Get implements objstore.Store.
@@ -51,7 +53,17 @@ func (s *RetryingStore) List(
 
 // Put implements objstore.Store.
 func (s *RetryingStore) Put(ctx context.Context, key string, data []byte) error {
-	return s.retryCall(ctx, func() error { return s.Store.Put(ctx, key, data) })
+	var refusal error
+	err := s.retryCall(ctx, func() error {
+		err := s.Store.Put(ctx, key, data)
+		if err == nil {
+			s.hasWritten.Store(true)
+		} else if objstore.IsRefusal(err) && !s.hasWritten.Load() {
+			refusal, err = err, nil
+		}
+		return err
+	})
+	return cmp.Or(refusal, err)
 }
 
 func (s *RetryingStore) retryCall(ctx context.Context, call func() error) error {

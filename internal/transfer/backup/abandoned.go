@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/qcommit/qcommit/internal/objstore"
-	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // lastRestoreKey exists in a repository from a restore until the operator confirms that the source is still in use.
@@ -20,9 +18,6 @@ var errAbandonedSource = errors.New("--store seems abandoned: a cluster was rest
 // RecordRestore makes later backups to repository fail if their source has stopped changing. Otherwise a timer would
 // keep reporting backups of the old store, while the restored cluster has none.
 func RecordRestore(ctx context.Context, repository objstore.Store, id string) error {
-	// The credentials of a restore may be unable to write to the repository, and no retry changes that.
-	ctx, cancel := context.WithTimeout(ctx, optionalWriteTimeout)
-	defer cancel()
 	return writeJSON(ctx, repository, lastRestoreKey, id)
 }
 
@@ -39,13 +34,7 @@ func checkSourceIsInUse(ctx context.Context, source, repository objstore.Store, 
 	case isUnchanged:
 		return errAbandonedSource
 	}
-	var publicationTime time.Time
-	err = objstore.ListAll(ctx, source, format.ManifestPrefix, func(object objstore.ObjectInfo) error {
-		if object.ModifiedTime.After(publicationTime) {
-			publicationTime = object.ModifiedTime
-		}
-		return nil
-	})
+	publicationTime, err := readPublicationTime(ctx, source)
 	if err != nil {
 		return fmt.Errorf("source: %w", err)
 	}

@@ -212,15 +212,15 @@ func addBackup(ctx context.Context, repository objstore.Store, entries []*catalo
 	return nil
 }
 
-// deleteBackups deletes the catalog keys first, so that an interruption does not look like a loss of records.
+// deleteBackups hides entries permanently before it deletes their keys, which a late duplicate of a PUT can restore.
 func deleteBackups(ctx context.Context, held *lease, entries []*catalogEntry) error {
-	var catalogKeys, recordKeys []string
-	for _, entry := range entries {
-		catalogKeys = append(catalogKeys, entry.catalogKeys...)
-		recordKeys = append(recordKeys, recordPrefix+entry.id)
-	}
-	if err := held.deleteKeys(ctx, catalogKeys); err != nil {
+	hideEntry := func(entry *catalogEntry) error { return held.writeMarker(ctx, abortedPrefix, entry.id) }
+	if err := runForEach(entries, hideEntry); err != nil {
 		return err
 	}
-	return held.deleteKeys(ctx, recordKeys)
+	var keys []string
+	for _, entry := range entries {
+		keys = append(append(keys, entry.catalogKeys...), recordPrefix+entry.id)
+	}
+	return held.deleteKeys(ctx, keys)
 }

@@ -31,7 +31,7 @@ type CreateOptions struct {
 func CreateBackup(
 	ctx context.Context, source, repository objstore.Store, options CreateOptions, progress *Progress,
 ) (Summary, error) {
-	ownership, err := bucket.ReadOwnership(ctx, source)
+	ownership, err := readSourceOwnership(ctx, source, options.SourceLocation)
 	if err != nil {
 		return Summary{}, fmt.Errorf("source: %w", err)
 	}
@@ -39,7 +39,7 @@ func CreateBackup(
 		return Summary{}, errors.New("the source holds no qcommit cluster; expected the nodes' URL in --store, " +
 			"and that of the backups in --to")
 	}
-	repairedKeys, err := claimRepository(ctx, repository, ownership)
+	repairedKeys, err := claimRepository(ctx, repository, ownership.Ownership)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -52,7 +52,7 @@ func CreateBackup(
 	if err != nil {
 		return Summary{}, err
 	}
-	sourceLocation, err := checkSourceLocation(ctx, repository, entries, ownership, options)
+	identity, err := checkSourceLocation(ctx, repository, entries, ownership, options.IsSourceConfirmed)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -68,12 +68,12 @@ func CreateBackup(
 	if options.IsWorker {
 		return Summary{}, newTransfer(job).executeSharedTasks(ctx)
 	}
-	created, err := copyState(ctx, job)
+	created, err := copyState(ctx, source, job)
 	if err != nil {
 		return Summary{}, err
 	}
 	created.Cluster, created.OriginID = ownership.GetOwner(), ownership.GetOriginID()
-	created.SourceLocation, created.RepairedKeys = sourceLocation, append(repairedKeys, created.RepairedKeys...)
+	created.sourceIdentity, created.RepairedKeys = identity, append(repairedKeys, created.RepairedKeys...)
 	if err := created.addSettings(ctx, source, previous); err != nil {
 		return Summary{}, err
 	}
@@ -131,14 +131,14 @@ func newBackupJob(repository objstore.Store, entries []*catalogEntry, previous *
 	return job
 }
 
-// copyState copies the objects of job.source, and returns the record that references them.
-func copyState(ctx context.Context, job copyJob) (*record, error) {
+// copyState copies the objects of job.source, the readable view of source, and returns their record.
+func copyState(ctx context.Context, source objstore.Store, job copyJob) (*record, error) {
 	startTime := time.Now().UTC()
 	id := startTime.Format(idLayout)
 	if err := writeJSON(ctx, job.target, pendingPrefix+id, id); err != nil {
 		return nil, err
 	}
-	unpublished, err := bucket.WaitForPublication(ctx, sched.NewSystemRuntime(), job.source, bucket.Shard{})
+	unpublished, err := bucket.WaitForPublication(ctx, sched.NewSystemRuntime(), source, bucket.Shard{})
 	if err != nil {
 		return nil, fmt.Errorf("source: %w", err)
 	}
@@ -148,8 +148,12 @@ func copyState(ctx context.Context, job copyJob) (*record, error) {
 	}
 	created := newRecord(startTime, copied)
 	for hashRange, damage := range job.lostRanges {
+		description := "the newest manifest is unreadable"
+		if slices.ContainsFunc(created.OmittedRanges, hashRange.OverlapsRange) {
+			description = "its sessions are omitted, because no manifest is readable"
+		}
 		created.OutdatedPartitions = append(created.OutdatedPartitions,
-			fmt.Sprintf("partition %v: the newest manifest is unreadable: %v", hashRange, damage))
+			fmt.Sprintf("partition %v: %s: %v", hashRange, description, damage))
 	}
 	slices.Sort(created.OutdatedPartitions)
 	for _, changes := range unpublished {
@@ -183,7 +187,7 @@ func (r *record) addRegressions(ctx context.Context, repository objstore.Store, 
 		if err != nil {
 			return err
 		}
-		for _, manifest := range r.manifests {
+		for _, manifest := range r.listManifestsAndPlaceholders() {
 			if !isReported[manifest] && earlier.hasNewerState(r, manifest) {
 				isReported[manifest] = true
 				r.OutdatedPartitions = append(r.OutdatedPartitions, fmt.Sprintf(
@@ -208,6 +212,9 @@ func (r *record) hasNewerState(other *record, manifest *format.Manifest) bool {
 func claimRepository(
 	ctx context.Context, repository objstore.Store, source bucket.Ownership,
 ) (repairedKeys []string, _ error) {
+	if err := requireConfirmedDeletes(ctx, repository); err != nil {
+		return nil, err
+	}
 	// The listing comes first, because another process of the same backup can store repositoryKey at any time.
 	contentError := requireNoKeys(ctx, repository, "", "--to must be empty or hold backups, never a cluster")
 	var cluster bucket.ClusterMarker
@@ -250,16 +257,20 @@ func loadPreviousRecord(ctx context.Context, repository objstore.Store, entries 
 
 func newRecord(startTime time.Time, copied copyResult) *record {
 	created := &record{Summary: Summary{
-		ID: startTime.Format(idLayout), PartitionCount: len(copied.partitions),
-		StartTime: startTime, EndTime: time.Now().UTC(),
+		ID: startTime.Format(idLayout), StartTime: startTime, EndTime: time.Now().UTC(),
 		Problems: copied.problems, OtherProblems: copied.otherProblems, RepairedKeys: copied.repairedKeys,
 	}, LastRecheckedKey: copied.lastRecheckedKey}
 	for _, partition := range copied.partitions {
+		if isPlaceholder(partition.manifest) {
+			created.OmittedRanges = append(created.OmittedRanges, format.GetRange(partition.manifest))
+			continue
+		}
 		partition.manifest.DeleteList = nil
 		encoded := format.EncodeManifest(partition.manifest)
 		created.Partitions = append(created.Partitions, partitionRecord{encoded, len(partition.problems) > 0})
 		created.manifests = append(created.manifests, partition.manifest)
 		created.StoredBytes += format.GetStoredBytes(partition.manifest)
 	}
+	created.PartitionCount = len(created.Partitions)
 	return created
 }

@@ -10,7 +10,11 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
-// DeleteBackup deletes one backup, also if its record is missing or corrupt. The next prune deletes its objects.
+// unconfirmedDeletePrefix starts the marker of a DeleteRepository whose requests may still delete objects.
+const unconfirmedDeletePrefix = "unconfirmed-delete/"
+
+// DeleteBackup deletes one backup, also if its record is missing or corrupt. A prune deletes its objects once a newer
+// backup exists.
 func DeleteBackup(ctx context.Context, repository objstore.Store, id string) error {
 	held, err := acquireExclusiveLease(ctx, repository)
 	if err != nil {
@@ -21,11 +25,17 @@ func DeleteBackup(ctx context.Context, repository objstore.Store, id string) err
 	if err != nil {
 		return err
 	}
-	entries = slices.DeleteFunc(entries, func(entry *catalogEntry) bool { return entry.id != id })
-	if len(entries) == 0 {
+	index := slices.IndexFunc(entries, func(entry *catalogEntry) bool { return entry.id == id })
+	if index < 0 {
 		return fmt.Errorf("there is no backup %q; expected an ID from qcommit backup list", id)
 	}
-	return deleteBackups(ctx, held, entries)
+	if index == len(entries)-1 {
+		// The source may still use its objects, so a prune must treat it as an unfinished backup.
+		if err := held.writeMarker(ctx, pendingPrefix, id); err != nil {
+			return err
+		}
+	}
+	return deleteBackups(ctx, held, entries[index:index+1])
 }
 
 // DeleteRepository deletes all backups and their objects, and no other keys. Repeating it continues it.
@@ -34,7 +44,10 @@ func DeleteRepository(ctx context.Context, repository objstore.Store) error {
 	if err != nil {
 		return err
 	}
-	err = deletePrefixes(ctx, held, taskPrefix, catalogPrefix, recordPrefix, format.ObjectPrefix)
+	err = deletePrefixes(ctx, held, taskPrefix, catalogPrefix, recordPrefix)
+	if err == nil {
+		err = deleteAllObjects(ctx, held)
+	}
 	if err == nil {
 		err = held.deleteKeys(ctx, []string{lastRestoreKey, repositoryKey})
 	}
@@ -43,6 +56,25 @@ func DeleteRepository(ctx context.Context, repository objstore.Store) error {
 		return err
 	}
 	return deletePrefixes(ctx, held, leasePrefix, acquiredPrefix, releasedPrefix)
+}
+
+// deleteAllObjects leaves a marker if the process ends early, or if the outcome of any attempt is unknown.
+func deleteAllObjects(ctx context.Context, held *lease) error {
+	if err := held.writeMarker(ctx, unconfirmedDeletePrefix, held.name); err != nil {
+		return err
+	}
+	hasUnknownOutcome := false
+	deleteContext := objstore.WithUnknownOutcomeHandler(ctx, func() { hasUnknownOutcome = true })
+	if err := deletePrefixes(deleteContext, held, format.ObjectPrefix); err != nil || hasUnknownOutcome {
+		return err
+	}
+	return held.deleteKeys(ctx, []string{unconfirmedDeletePrefix + held.name})
+}
+
+// requireConfirmedDeletes refuses a prefix in which a late request could delete the objects of a new backup.
+func requireConfirmedDeletes(ctx context.Context, repository objstore.Store) error {
+	return requireNoKeys(ctx, repository, unconfirmedDeletePrefix, "a failed request of backup delete --all can "+
+		"still delete objects here, so use another --to, or delete that key if the store has no delayed request")
 }
 
 // acquireExclusiveLease refuses a store that is no repository, or in which a cluster has been started.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
@@ -46,4 +47,40 @@ func TestRestoreExcludesPrunesButNoBackups(t *testing.T) {
 	_, err := RestoreCluster(f.ctx, f.repository, memstore.New(), id, options, &Progress{})
 	f.requireError(pruneError, "a restore is running")
 	f.Check(errors.Join(err, backupError, DeleteBackup(f.ctx, f.repository, id)))
+}
+
+func TestCloneAtTheSameLocationIsRefused(t *testing.T) {
+	f := newFixture(t)
+	predecessor, err := bucket.ReadClusterMarker(f.ctx, f.Store)
+	f.Check(err)
+	publishState := func(store *timedStore) {
+		for key, content := range f.readObjects(f.Store) {
+			f.Check(store.Put(f.ctx, key, []byte(content)))
+		}
+	}
+	createStore := func(claimDelay time.Duration) *timedStore {
+		store := newTimedStore()
+		store.advanceClock(claimDelay)
+		f.Check(store.Put(f.ctx, bucket.GetClaimKey(predecessor), nil))
+		publishState(store)
+		return store
+	}
+	createBackup := func(source objstore.Store) error {
+		_, err := CreateBackup(f.ctx, source, f.repository, CreateOptions{SourceLocation: "same"}, &Progress{})
+		return err
+	}
+	startSuccessor := func(store *timedStore) objstore.Store {
+		f.Check(bucket.WriteClusterMarker(f.ctx, store, bucket.ClusterMarker{ClusterID: 77, Generation: 9}))
+		f.Check(store.Put(f.ctx, bucket.GetPlanKey(77), nil))
+		return store
+	}
+	original, cloneWithEqualTimes := createStore(0), startSuccessor(createStore(0))
+	original.advanceClock(time.Minute)
+	publishState(original)
+	f.Check(createBackup(original))
+	f.requireError(createBackup(cloneWithEqualTimes), "another cluster")
+	laterCopy := createStore(time.Hour)
+	f.Check(createBackup(laterCopy))
+	f.requireError(createBackup(startSuccessor(laterCopy)), "another cluster")
+	f.Check(createBackup(startSuccessor(original)))
 }

@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/objstore/memstore"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/treetest"
 )
@@ -187,4 +189,33 @@ func TestCorruptManifestIsReplacedByAnOlderState(t *testing.T) {
 		})
 		f.requireRestore(LatestID, expected)
 	}
+}
+
+func TestFirstBackupOmitsOnlyThePartitionWithoutAManifest(t *testing.T) {
+	f := newFixture(t)
+	f.Split(0)
+	flushSessions(f.Cluster)
+	lostRange := format.GetRange(f.Partitions[0].GetManifest())
+	intactRange := format.GetRange(f.Partitions[1].GetManifest())
+	source, target := f.cloneStore(f.Store), memstore.New()
+	for key := range f.readObjects(source) {
+		if id, isManifest := format.ParseManifestKey(key); isManifest && id.Range != intactRange {
+			f.Check(source.Put(f.ctx, key, []byte("corrupt")))
+		}
+	}
+	summary, err := CreateBackup(f.ctx, source, f.repository, CreateOptions{}, &Progress{})
+	if err != nil || summary.PartitionCount != 1 || len(summary.OutdatedPartitions) != 1 {
+		t.Fatalf("backup = %+v, %v; expected one stored and one reported partition", summary, err)
+	}
+	_, err = RestoreCluster(f.ctx, f.repository, target, LatestID, RestoreOptions{}, &Progress{})
+	f.requireError(err, "--allow-missing-data")
+	options := RestoreOptions{AllowsDamage: true}
+	restored, err := RestoreCluster(f.ctx, f.repository, target, LatestID, options, &Progress{})
+	f.Check(err)
+	_, lostRanges, err := bucket.LoadReadableManifests(f.ctx, target)
+	if err != nil || len(lostRanges) != 1 || lostRanges[lostRange] == nil || len(restored.Problems) > 0 {
+		t.Fatalf("lost ranges = %v, %v, problems = %q; expected only %v", lostRanges, err, restored.Problems, lostRange)
+	}
+	f.pruneBackups(PruneOptions{KeepCount: 1}, f.createBackup().ID)
+	f.requireRestore(LatestID, f.exportSessions(f.Store))
 }

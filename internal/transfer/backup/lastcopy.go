@@ -61,6 +61,7 @@ func (p *pruner) keepLastIntactCopies(ctx context.Context, entries []*catalogEnt
 func (p *pruner) keepNewerStates(
 	ctx context.Context, entries []*catalogEntry, newest *record, isKept map[string]bool,
 ) error {
+	manifests := newest.listManifestsAndPlaceholders()
 	for _, entry := range entries {
 		if isKept[entry.id] {
 			continue
@@ -71,7 +72,7 @@ func (p *pruner) keepNewerStates(
 		} else if err != nil {
 			return err
 		}
-		index := slices.IndexFunc(newest.manifests, func(manifest *format.Manifest) bool {
+		index := slices.IndexFunc(manifests, func(manifest *format.Manifest) bool {
 			return candidate.hasNewerState(newest, manifest)
 		})
 		if index < 0 {
@@ -80,7 +81,7 @@ func (p *pruner) keepNewerStates(
 		isKept[entry.id] = true
 		p.result.Problems = append(p.result.Problems, fmt.Sprintf("backup %s stays, because it has a newer state of "+
 			"partition %v than the newest backup; make a backup of that state, or run "+
-			"qcommit backup delete --backup %[1]s", entry.id, format.GetRange(newest.manifests[index])))
+			"qcommit backup delete --backup %[1]s", entry.id, format.GetRange(manifests[index])))
 	}
 	return nil
 }

@@ -36,8 +36,6 @@ const (
 // leaseNamePattern matches the results of rand.Text.
 var leaseNamePattern = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
 
-var errLeaseNotStored = errors.New("the lease could not be stored")
-
 type leaseRecord struct {
 	Operation   string    `json:"operation"`
 	RenewalTime time.Time `json:"renewal_time"`
@@ -89,41 +87,32 @@ func acquireLease(ctx context.Context, repository objstore.Store, operation stri
 }
 
 func (l *lease) writeInitialKeys(ctx context.Context) error {
-	if l.operation == restoreOperation {
-		// The credentials of a restore may be unable to write to the repository, and no retry changes that.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, optionalWriteTimeout)
-		defer cancel()
+	if err := l.renew(ctx); err != nil {
+		return err
 	}
-	err := l.renew(ctx)
-	if err == nil {
-		err = writeJSON(ctx, l.repository, acquiredPrefix+l.name, l.operation)
-	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", errLeaseNotStored, err)
-	}
-	return nil
+	return writeJSON(ctx, l.repository, acquiredPrefix+l.name, l.operation)
 }
 
-// AcquireRestoreLease excludes prunes and deletes until release is called. It must precede the read of the backup's
-// record. If repository is not writable, it calls reportWarning, which may be nil, and succeeds without a lease.
+// AcquireRestoreLease excludes prunes and deletes until release is called, unless omitsLease is set. It must precede
+// the read of the backup's record.
 func AcquireRestoreLease(
-	ctx context.Context, repository objstore.Store, id string, reportWarning func(string),
+	ctx context.Context, repository objstore.Store, id string, omitsLease bool,
 ) (release func(), _ error) {
+	if omitsLease {
+		return func() {}, nil
+	}
 	// A prefix that has no such backup stays unchanged.
 	if _, err := readRecord(ctx, repository, id); err != nil {
 		return nil, err
 	}
 	held, err := acquireLease(ctx, repository, restoreOperation)
-	if err == nil {
-		return held.release, nil
-	} else if !errors.Is(err, errLeaseNotStored) || ctx.Err() != nil {
+	if objstore.IsRefusal(err) {
+		return nil, fmt.Errorf("--from refuses the lease that keeps a prune from deleting the backup: %w; use "+
+			"credentials that may write there, or suspend prunes and pass --without-lease", err)
+	} else if err != nil {
 		return nil, err
 	}
-	if reportWarning != nil {
-		reportWarning(fmt.Sprintf("suspend prunes until the restore ends, because %v", err))
-	}
-	return func() {}, nil
+	return held.release, nil
 }
 
 // checkOtherLeases measures ages by the store's times of the PUTs, so the clocks of the machines do not matter.

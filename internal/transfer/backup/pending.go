@@ -10,7 +10,7 @@ import (
 
 // A failed PUT of a record or of a catalog key can take effect at any later time. So a backup writes a pending marker
 // first, which hides its record until it has a catalog key. A prune writes an aborted marker before it deletes any
-// object. That marker hides the backup permanently.
+// object. That marker hides the backup permanently, and so a deleted backup gets one too.
 const (
 	pendingPrefix = catalogPrefix + "pending-"
 	abortedPrefix = catalogPrefix + "aborted-"
@@ -21,27 +21,37 @@ func cutMarkerPrefix(key string) string {
 	return strings.TrimPrefix(strings.TrimPrefix(key, pendingPrefix), abortedPrefix)
 }
 
+func (l *lease) writeMarker(ctx context.Context, prefix, name string) error {
+	return l.runWhileValid(ctx, func(ctx context.Context) error {
+		return writeJSON(ctx, l.repository, prefix+name, name)
+	})
+}
+
 func (e *catalogEntry) isCompleted() bool {
 	return !e.isAborted && (len(e.catalogKeys) > 0 || e.pendingMarker.Key == "")
 }
 
-// abortUnfinishedBackups returns the period, if any, in which unfinished backups have followed the last completed
-// one. Its objects must stay: the next backup uses their keys again, and a failed delete can take effect after it.
+// abortUnfinishedBackups returns the periods in which unfinished or deleted backups have followed the last completed
+// one. Their objects must stay: the next backup uses their keys again, and a failed delete can take effect after it.
 func (p *pruner) abortUnfinishedBackups(ctx context.Context) (keptGaps []*recordGap, _ error) {
 	entries, err := listEntries(ctx, p.repository)
 	if err != nil {
 		return nil, err
 	}
-	var lastCompletionTime time.Time
+	lastCompleted := &catalogEntry{}
 	for _, entry := range entries {
-		if entry.isCompleted() && entry.storedTime.After(lastCompletionTime) {
-			lastCompletionTime = entry.storedTime
+		if entry.isCompleted() && entry.storedTime.After(lastCompleted.storedTime) {
+			lastCompleted = entry
 		}
 	}
 	for _, entry := range entries {
 		marker := entry.pendingMarker
-		if marker.Key != "" && !entry.isCompleted() && !marker.ModifiedTime.Before(lastCompletionTime) {
-			keptGaps = append(keptGaps, &recordGap{previous: &catalogEntry{storedTime: marker.ModifiedTime}})
+		if marker.Key != "" && !entry.isCompleted() && !marker.ModifiedTime.Before(lastCompleted.storedTime) {
+			startTime, err := readStartTime(ctx, p.repository, lastCompleted)
+			if err != nil {
+				return nil, err
+			}
+			keptGaps = append(keptGaps, &recordGap{previous: &catalogEntry{storedTime: startTime}})
 			marker = objstore.ObjectInfo{}
 		}
 		if p.IsDryRun {
@@ -54,6 +64,16 @@ func (p *pruner) abortUnfinishedBackups(ctx context.Context) (keptGaps []*record
 	return keptGaps, nil
 }
 
+// readStartTime returns the start of entry's backup by the store's clock, or the zero value if it is unknown. The
+// source no longer uses an object that was copied before that time, unless that backup references it.
+func readStartTime(ctx context.Context, repository objstore.Store, entry *catalogEntry) (time.Time, error) {
+	stored, err := readRecord(ctx, repository, entry.id)
+	if err != nil {
+		return time.Time{}, ignoreDamage(err)
+	}
+	return entry.getStoreStartTime(stored), nil
+}
+
 // resolveEntry aborts entry unless it is completed, and then deletes obsoleteKey unless that is empty.
 func (p *pruner) resolveEntry(ctx context.Context, entry *catalogEntry, obsoleteKey string) error {
 	var keys []string
@@ -64,10 +84,7 @@ func (p *pruner) resolveEntry(ctx context.Context, entry *catalogEntry, obsolete
 		return p.lease.deleteKeys(ctx, keys)
 	}
 	if !entry.isAborted {
-		err := p.lease.runWhileValid(ctx, func(ctx context.Context) error {
-			return writeJSON(ctx, p.repository, abortedPrefix+entry.id, entry.id)
-		})
-		if err != nil {
+		if err := p.lease.writeMarker(ctx, abortedPrefix, entry.id); err != nil {
 			return err
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
-	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
 // readableSource presents a source without its corrupt manifests, and with substitutes from the previous backup.
@@ -51,7 +50,24 @@ func (s readableSource) List(
 	return slices.CompactFunc(objects, func(a, b objstore.ObjectInfo) bool { return a.Key == b.Key }), false, nil
 }
 
-// setReadableSource sets source and lostRanges. Each such range gets its newest readable state in source or previous.
+// newPlaceholder returns an empty manifest that any other one supersedes. It lets a copy pass a range without a
+// manifest. It is never stored in a target, where it would look like an intact partition.
+func newPlaceholder(hashRange format.HashRange) *format.Manifest {
+	return format.NewManifest(0, hashRange.First, hashRange.Last)
+}
+
+func isPlaceholder(manifest *format.Manifest) bool { return manifest.Generation == 0 }
+
+func (r *record) listManifestsAndPlaceholders() []*format.Manifest {
+	manifests := slices.Clone(r.manifests)
+	for _, hashRange := range r.OmittedRanges {
+		manifests = append(manifests, newPlaceholder(hashRange))
+	}
+	return manifests
+}
+
+// setReadableSource sets source and lostRanges. Each such range gets its newest readable state in source or previous,
+// or else a placeholder.
 func (j *copyJob) setReadableSource(ctx context.Context, source objstore.Store, previous *record) (err error) {
 	j.source = source
 	if _, j.lostRanges, err = bucket.LoadReadableManifests(ctx, source); err != nil || len(j.lostRanges) == 0 {
@@ -61,18 +77,22 @@ func (j *copyJob) setReadableSource(ctx context.Context, source objstore.Store, 
 	if readable.isCorrupt, err = bucket.FindCorruptManifests(ctx, source); err != nil {
 		return err
 	}
-	for _, manifest := range previous.manifests {
-		for hashRange := range j.lostRanges {
+	var lastDamage error
+	for hashRange, damage := range j.lostRanges {
+		lastDamage = damage
+		for _, manifest := range append(slices.Clone(previous.manifests), newPlaceholder(hashRange)) {
 			if err == nil && hashRange.OverlapsRange(format.GetRange(manifest)) {
 				err = bucket.PublishManifest(ctx, readable.substitutes, manifest)
 			}
 		}
 	}
-	if j.source = readable; err == nil {
-		_, err = bucket.LoadManifests(ctx, readable, format.AllHashes)
+	if err != nil {
+		return err
 	}
-	if tree.IsDamage(err) {
-		return fmt.Errorf("%w, here or in the previous backup; qcommit export saves the other partitions", err)
+	j.source = readable
+	manifests, err := bucket.LoadManifests(ctx, readable, format.AllHashes)
+	if err == nil && len(slices.DeleteFunc(manifests, isPlaceholder)) == 0 {
+		return fmt.Errorf("no partition has a readable manifest, here or in the previous backup: %w", lastDamage)
 	}
 	return err
 }

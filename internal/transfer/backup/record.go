@@ -61,8 +61,9 @@ type record struct {
 	Partitions []partitionRecord `json:"partitions"`
 	// OriginID is 0 in a backup of release 51fb73e, whose origin is Cluster.
 	OriginID uint64 `json:"origin_id,string,omitempty"`
-	// SourceLocation is the store in which another cluster may replace Cluster. It is empty up to release 0.3.0.
-	SourceLocation string `json:"source_location,omitempty"`
+	sourceIdentity
+	// OmittedRanges holds the ranges that Partitions lacks, because no manifest of them was readable.
+	OmittedRanges []format.HashRange `json:"omitted_ranges,omitempty"`
 	// Settings holds the newest revision of the cluster settings by its key.
 	Settings map[string][]byte `json:"settings"`
 	// LastRecheckedKey is the lastKey of the backup's indexRecheck.

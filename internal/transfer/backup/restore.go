@@ -18,8 +18,8 @@ type RestoreOptions struct {
 	CopyOptions
 	// AllowsDamage completes the restore of a backup with damaged objects.
 	AllowsDamage bool
-	// ReportWarning is the parameter of AcquireRestoreLease.
-	ReportWarning func(string)
+	// OmitsLease is the parameter of AcquireRestoreLease.
+	OmitsLease bool
 }
 
 // RestoreCluster copies a backup to the empty store target, for qcommit init --restore. It holds a lease.
@@ -28,7 +28,7 @@ type RestoreOptions struct {
 func RestoreCluster(
 	ctx context.Context, repository, target objstore.Store, id string, options RestoreOptions, progress *Progress,
 ) (Summary, error) {
-	releaseLease, err := AcquireRestoreLease(ctx, repository, id, options.ReportWarning)
+	releaseLease, err := AcquireRestoreLease(ctx, repository, id, options.OmitsLease)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -36,6 +36,10 @@ func RestoreCluster(
 	stored, err := readRecord(ctx, repository, id)
 	if err != nil {
 		return Summary{}, err
+	}
+	if len(stored.OmittedRanges) > 0 && !options.AllowsDamage {
+		return Summary{}, fmt.Errorf("backup %s lacks the partitions %v; pass --allow-missing-data to restore the "+
+			"others", stored.ID, stored.OmittedRanges)
 	}
 	source, err := stored.openView(ctx, repository)
 	if err != nil {
@@ -45,9 +49,12 @@ func RestoreCluster(
 		return Summary{}, err
 	}
 	job := copyJob{
-		source: source, target: target, options: options.CopyOptions, progress: progress,
+		target: target, options: options.CopyOptions, progress: progress,
 		previous: &record{}, taskStore: newTaskStore(target, "restore-"+stored.ID),
 		checkIsUnfinished: func(ctx context.Context) error { return checkRestoreIsUnfinished(ctx, target, stored.ID) },
+	}
+	if err := job.setReadableSource(ctx, source, job.previous); err != nil {
+		return Summary{}, err
 	}
 	if options.IsWorker {
 		return Summary{}, newTransfer(job).executeSharedTasks(ctx)
@@ -57,6 +64,13 @@ func RestoreCluster(
 		return Summary{}, fmt.Errorf("%w; the restore is incomplete, and --backup %s resumes it", err, stored.ID)
 	}
 	stored.Problems, stored.OtherProblems, stored.RepairedKeys = copied.problems, nil, nil
+	return completeRestore(ctx, repository, target, stored, options)
+}
+
+// completeRestore publishes the state of stored in target, which has its objects except stored.Problems.
+func completeRestore(
+	ctx context.Context, repository, target objstore.Store, stored *record, options RestoreOptions,
+) (Summary, error) {
 	if len(stored.Problems) > 0 {
 		if _, err := readRecord(ctx, repository, stored.ID); errors.Is(err, objstore.ErrNotFound) {
 			return Summary{}, fmt.Errorf("backup %s was deleted during the restore; restore another", stored.ID)

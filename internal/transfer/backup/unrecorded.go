@@ -18,6 +18,11 @@ import (
 // recordDelay covers the time from the end of a backup to the PUT of its record, and the rounding of the store's times.
 const recordDelay = 2 * time.Second
 
+// getStoreStartTime returns when the backup with the record stored started, by the store's clock.
+func (e *catalogEntry) getStoreStartTime(stored *record) time.Time {
+	return e.storedTime.Add(stored.StartTime.Sub(stored.EndTime) - recordDelay)
+}
+
 // recordGap is the period between two consecutive records, by the store's clock.
 type recordGap struct {
 	// previous is nil before the first record, and next after the last.
@@ -104,7 +109,7 @@ func findUnrecordedFiles(
 			return err
 		}
 		if index < len(gaps) {
-			gaps[index].nextStartTime = entry.storedTime.Add(stored.StartTime.Sub(stored.EndTime) - recordDelay)
+			gaps[index].nextStartTime = entry.getStoreStartTime(stored)
 		}
 		for _, manifest := range stored.manifests {
 			for _, file := range format.GetIndexFiles(manifest) {
