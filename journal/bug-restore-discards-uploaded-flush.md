@@ -7,3 +7,5 @@
   fenced, and has all of its objects. `export`, `backup` and `verify` still report such a flush as unpublished.
 - **Cost:** about 130 bytes per flush. A flush of release 0.3, or the first of a split's half, cannot be adopted.
 - **Tests:** `TestRestoreAdoptsFlushesWithoutReadableManifest`, `TestRestoreAdoptsNoFlushAfterAnIncompleteOne`; `e2e`: `TestRestoreAdoptsAFlushWithoutManifest`.
+- **Masked check:** adoption also saves a flush whose manifest arrives after the restore, so the simulation notices a missing read of the
+  marker only in `publish-after-fence-without-adoption`. `TestManifestOfReplacedClusterDoesNotCountAsStored` catches `publish-after-fence`.

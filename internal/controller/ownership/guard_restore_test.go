@@ -1,8 +1,10 @@
 package ownership_test
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 
 	"github.com/qcommit/qcommit/internal/controller/ownership"
 	"github.com/qcommit/qcommit/internal/objstore"
@@ -11,12 +13,14 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
-// openReplacedGuard returns a guard that has stored "object", after which another cluster has taken the store.
-func openReplacedGuard(t *testing.T) (*ownership.Guard, objstore.Store) {
-	ctx, store := t.Context(), memstore.New()
-	runtime := sched.NewSystemRuntime()
+var successorMarker = bucket.ClusterMarker{ClusterID: 2, Generation: 2}
+
+// openGuard returns a guard that owns store and has stored "object".
+func openGuard(t *testing.T, store objstore.Store) *ownership.Guard {
+	ctx, runtime := t.Context(), sched.NewSystemRuntime()
 	log, err := logstore.Open(logstore.Options{FS: memdisk.New(memdisk.Options{}).Mount(), Runtime: runtime})
 	if err != nil {
 		t.Fatal(err)
@@ -28,11 +32,43 @@ func openReplacedGuard(t *testing.T) (*ownership.Guard, objstore.Store) {
 	if err := errors.Join(err,
 		bucket.WriteClusterMarker(ctx, store, bucket.ClusterMarker{ClusterID: 1, Generation: 1}),
 		guarded.Put(ctx, "object", []byte("content")),
-		bucket.WriteClusterMarker(ctx, store, bucket.ClusterMarker{ClusterID: 2, Generation: 2}),
 	); err != nil {
 		t.Fatal(err)
 	}
+	return guarded
+}
+
+// openReplacedGuard is openGuard, after which another cluster takes the store.
+func openReplacedGuard(t *testing.T) (*ownership.Guard, objstore.Store) {
+	store := memstore.New()
+	guarded := openGuard(t, store)
+	if err := bucket.WriteClusterMarker(t.Context(), store, successorMarker); err != nil {
+		t.Fatal(err)
+	}
 	return guarded, store
+}
+
+// takeoverStore gets successorMarker while the PUT of triggerKey is in flight.
+type takeoverStore struct {
+	objstore.Store
+	triggerKey string
+}
+
+func (s takeoverStore) Put(ctx context.Context, key string, data []byte) (err error) {
+	if key == s.triggerKey {
+		err = bucket.WriteClusterMarker(ctx, s.Store, successorMarker)
+	}
+	return errors.Join(err, s.Store.Put(ctx, key, data))
+}
+
+func TestManifestOfReplacedClusterDoesNotCountAsStored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		manifest := format.NewManifest(1, format.AllHashes.First, format.AllHashes.Last)
+		guarded := openGuard(t, takeoverStore{memstore.New(), format.GetManifestID(manifest).GetKey()})
+		if err := bucket.PublishManifest(t.Context(), guarded, manifest); !errors.Is(err, ownership.ErrWrongStore) {
+			t.Errorf("PublishManifest returned %v, expected ErrWrongStore", err)
+		}
+	})
 }
 
 func TestReplacedClusterCannotDeleteObjects(t *testing.T) {
