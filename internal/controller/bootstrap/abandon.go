@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/controller/channel"
@@ -179,15 +180,15 @@ func (b *abandonment) findBacklog(clusterMap *clustermap.Map, observed clusterma
 	b.response.Groups = nil
 	for _, group := range clusterMap.GetPartitions() {
 		leader := observed.GetLeaderReport(group)
-		cause := cmp.Or(leader.GetDivergence(), leader.GetBucketGap())
+		cause, mayElect := cmp.Or(leader.GetDivergence(), leader.GetBucketGap()), false
 		if leader == nil {
-			cause = "it has no leader"
+			cause, mayElect = inspectElection(group, observed)
 		}
 		if cause != "" {
 			name := clustermap.FormatGroupID(group.FirstHash)
 			b.response.Groups = append(b.response.Groups, &pb.RecoveredGroup{Name: name, Cause: cause})
 		}
-		if leader == nil && hasReportingQuorum(group, observed) {
+		if mayElect {
 			electing = group
 		} else if cause == "" && leader.GetUsage().GetBufferedBytes() > 0 {
 			flushing = group
@@ -196,10 +197,23 @@ func (b *abandonment) findBacklog(clusterMap *clustermap.Map, observed clusterma
 	return cmp.Or(flushing, electing)
 }
 
-func hasReportingQuorum(group *clustermap.Group, observed clustermap.Observations) bool {
-	return replication.HasQuorum(group.Membership, func(member *rpb.Member) bool {
-		return findReplicaReport(observed.GetNodeReport(member.NodeId), group) != nil
+// inspectElection takes a group without a leader. It cannot elect one with a replica that needs the log of an absent
+// node, because every node has answered or is lost.
+func inspectElection(group *clustermap.Group, observed clustermap.Observations) (cause string, mayElect bool) {
+	cause = "it has no leader"
+	mayElect = replication.HasQuorum(group.Membership, func(member *rpb.Member) bool {
+		replica := findReplicaReport(observed.GetNodeReport(member.NodeId), group)
+		for _, other := range group.Membership.GetMembers() {
+			// A wait reason has the ID of a node only if nothing but that node or a recovery can end the wait.
+			isAwaited := strings.Contains(replica.GetWaitReason(), clustermap.FormatID(other.NodeId))
+			if isAwaited && observed.GetNodeReport(other.NodeId) == nil {
+				cause = "it has no leader, and " + replica.WaitReason
+				return false
+			}
+		}
+		return replica != nil
 	})
+	return cause, mayElect
 }
 
 // runStep returns the reports with which nodes answer step.

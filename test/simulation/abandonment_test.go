@@ -1,0 +1,28 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
+)
+
+func TestRecoverFromBucketDoesNotWaitForElectionThatNeedsLostNode(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		s.commitToAllSessions()
+		s.requireFlush()
+		release := s.c.holdDown(true)
+		s.b.holdDown(true)()
+		s.requireWaitFor(s.c)
+		s.isRecovering = true
+		s.c.replaceDisk(s.newDisk())
+		release()
+		response, err := s.callRecover(s.a, &pb.RecoverRequest{FromBucket: true, Force: true})
+		s.requireSuccess(err)
+		if len(response.Groups) == 0 || !strings.Contains(response.Groups[0].Cause, "needs the log of") {
+			s.fail("the partitions that cannot flush are %v, expected one that needs the lost log", response.Groups)
+		}
+		s.recoverFromBucket()
+		s.removeAbandonedLogs()
+	})
+}
