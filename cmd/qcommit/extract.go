@@ -199,7 +199,7 @@ func (e *extraction) skipConflicts(
 		return nil, fmt.Errorf("compare the hashes %v with --store: %w", hashRange, err)
 	}
 	return slices.DeleteFunc(sessions, func(session *extract.Session) bool {
-		conflict := session.DescribeConflict(heads[session.ID])
+		conflict := session.DescribeConflict(heads[session.ID].Head, heads[session.ID].Manifest)
 		if conflict != "" {
 			e.skippedSessionCount++
 			fmt.Fprintf(e.errorOutput, "skipped session %q: %s\n", session.ID, conflict)

@@ -115,9 +115,13 @@ type Manifest struct {
 	// No commit ID with a time in these gaps has expired.
 	DedupWatermarkGaps []*TimeGap `protobuf:"bytes,80,rep,name=dedup_watermark_gaps,json=dedupWatermarkGaps,proto3" json:"dedup_watermark_gaps,omitempty"`
 	// Sorted by ascending time and descending age.
-	ClockSamples  []*ClockSample `protobuf:"bytes,81,rep,name=clock_samples,json=clockSamples,proto3" json:"clock_samples,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClockSamples []*ClockSample `protobuf:"bytes,81,rep,name=clock_samples,json=clockSamples,proto3" json:"clock_samples,omitempty"`
+	// The last_commit_time of the last flush that had a run.
+	LastCommitTime int64 `protobuf:"varint,73,opt,name=last_commit_time,json=lastCommitTime,proto3" json:"last_commit_time,omitempty"`
+	// Up to 16 consecutive histories that precede history_version, oldest first. Release 0.3 discards them.
+	EarlierHistories []*History `protobuf:"bytes,74,rep,name=earlier_histories,json=earlierHistories,proto3" json:"earlier_histories,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -279,6 +283,20 @@ func (x *Manifest) GetDedupWatermarkGaps() []*TimeGap {
 func (x *Manifest) GetClockSamples() []*ClockSample {
 	if x != nil {
 		return x.ClockSamples
+	}
+	return nil
+}
+
+func (x *Manifest) GetLastCommitTime() int64 {
+	if x != nil {
+		return x.LastCommitTime
+	}
+	return 0
+}
+
+func (x *Manifest) GetEarlierHistories() []*History {
+	if x != nil {
+		return x.EarlierHistories
 	}
 	return nil
 }
@@ -1557,8 +1575,10 @@ type FlushEdit struct {
 	DedupSection *DedupSection          `protobuf:"bytes,4,opt,name=dedup_section,json=dedupSection,proto3" json:"dedup_section,omitempty"`
 	// The flushed_index that the manifest must have. Absent from release 0.3.
 	PreviousFlushedIndex *uint64 `protobuf:"varint,5,opt,name=previous_flushed_index,json=previousFlushedIndex,proto3,oneof" json:"previous_flushed_index,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The highest update time in run. 0 from release 0.3.
+	LastCommitTime int64 `protobuf:"varint,73,opt,name=last_commit_time,json=lastCommitTime,proto3" json:"last_commit_time,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FlushEdit) Reset() {
@@ -1622,6 +1642,13 @@ func (x *FlushEdit) GetDedupSection() *DedupSection {
 func (x *FlushEdit) GetPreviousFlushedIndex() uint64 {
 	if x != nil && x.PreviousFlushedIndex != nil {
 		return *x.PreviousFlushedIndex
+	}
+	return 0
+}
+
+func (x *FlushEdit) GetLastCommitTime() int64 {
+	if x != nil {
+		return x.LastCommitTime
 	}
 	return 0
 }
@@ -1690,11 +1717,73 @@ func (x *CompactionEdit) GetReplacedKeys() []string {
 	return nil
 }
 
+// The flushed writes of a partition between two restores or recoveries: those in (history_version, last_version].
+type History struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	HistoryVersion uint64                 `protobuf:"varint,1,opt,name=history_version,json=historyVersion,proto3" json:"history_version,omitempty"`
+	LastVersion    uint64                 `protobuf:"varint,2,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	// 0 if it is unknown.
+	LastCommitTime int64 `protobuf:"varint,3,opt,name=last_commit_time,json=lastCommitTime,proto3" json:"last_commit_time,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_qcommit_internal_format_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_format_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_format_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *History) GetHistoryVersion() uint64 {
+	if x != nil {
+		return x.HistoryVersion
+	}
+	return 0
+}
+
+func (x *History) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
+func (x *History) GetLastCommitTime() int64 {
+	if x != nil {
+		return x.LastCommitTime
+	}
+	return 0
+}
+
 var File_qcommit_internal_format_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\n" +
-	"\x1dqcommit/internal/format.proto\x12\x10qcommit.internal\"\x92\a\n" +
+	"\x1dqcommit/internal/format.proto\x12\x10qcommit.internal\"\x84\b\n" +
 	"\bManifest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1720,7 +1809,9 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\n" +
 	"dedup_loss\x18\x1f \x01(\v2\x1b.qcommit.internal.DedupLossR\tdedupLoss\x12K\n" +
 	"\x14dedup_watermark_gaps\x18P \x03(\v2\x19.qcommit.internal.TimeGapR\x12dedupWatermarkGaps\x12B\n" +
-	"\rclock_samples\x18Q \x03(\v2\x1d.qcommit.internal.ClockSampleR\fclockSamples\"1\n" +
+	"\rclock_samples\x18Q \x03(\v2\x1d.qcommit.internal.ClockSampleR\fclockSamples\x12(\n" +
+	"\x10last_commit_time\x18I \x01(\x03R\x0elastCommitTime\x12F\n" +
+	"\x11earlier_histories\x18J \x03(\v2\x19.qcommit.internal.HistoryR\x10earlierHistories\"1\n" +
 	"\aTimeGap\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\"3\n" +
@@ -1849,18 +1940,23 @@ const file_qcommit_internal_format_proto_rawDesc = "" +
 	"\x12oldest_commit_time\x18R \x01(\x03R\x10oldestCommitTime\"\x80\x01\n" +
 	"\x0fDedupRelocation\x123\n" +
 	"\x06source\x18\x01 \x01(\v2\x1b.qcommit.internal.IndexFileR\x06source\x128\n" +
-	"\asection\x18\x02 \x01(\v2\x1e.qcommit.internal.DedupSectionR\asection\"\x97\x02\n" +
+	"\asection\x18\x02 \x01(\v2\x1e.qcommit.internal.DedupSectionR\asection\"\xc1\x02\n" +
 	"\tFlushEdit\x12#\n" +
 	"\rflushed_index\x18\x01 \x01(\x04R\fflushedIndex\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12'\n" +
 	"\x03run\x18\x03 \x01(\v2\x15.qcommit.internal.RunR\x03run\x12C\n" +
 	"\rdedup_section\x18\x04 \x01(\v2\x1e.qcommit.internal.DedupSectionR\fdedupSection\x129\n" +
-	"\x16previous_flushed_index\x18\x05 \x01(\x04H\x00R\x14previousFlushedIndex\x88\x01\x01B\x19\n" +
+	"\x16previous_flushed_index\x18\x05 \x01(\x04H\x00R\x14previousFlushedIndex\x88\x01\x01\x12(\n" +
+	"\x10last_commit_time\x18I \x01(\x03R\x0elastCommitTimeB\x19\n" +
 	"\x17_previous_flushed_index\"\x99\x01\n" +
 	"\x0eCompactionEdit\x123\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x1b.qcommit.internal.IndexFileR\x06inputs\x12-\n" +
 	"\x06output\x18\x02 \x01(\v2\x15.qcommit.internal.RunR\x06output\x12#\n" +
-	"\rreplaced_keys\x18\x03 \x03(\tR\freplacedKeysB2Z0github.com/qcommit/qcommit/internal/gen/formatpbb\x06proto3"
+	"\rreplaced_keys\x18\x03 \x03(\tR\freplacedKeys\"\x7f\n" +
+	"\aHistory\x12'\n" +
+	"\x0fhistory_version\x18\x01 \x01(\x04R\x0ehistoryVersion\x12!\n" +
+	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12(\n" +
+	"\x10last_commit_time\x18\x03 \x01(\x03R\x0elastCommitTimeB2Z0github.com/qcommit/qcommit/internal/gen/formatpbb\x06proto3"
 
 var (
 	file_qcommit_internal_format_proto_rawDescOnce sync.Once
@@ -1875,7 +1971,7 @@ func file_qcommit_internal_format_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_internal_format_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qcommit_internal_format_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_qcommit_internal_format_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_qcommit_internal_format_proto_goTypes = []any{
 	(QuarantinedObject_State)(0), // 0: qcommit.internal.QuarantinedObject.State
 	(*Manifest)(nil),             // 1: qcommit.internal.Manifest
@@ -1895,6 +1991,7 @@ var file_qcommit_internal_format_proto_goTypes = []any{
 	(*DedupRelocation)(nil),      // 15: qcommit.internal.DedupRelocation
 	(*FlushEdit)(nil),            // 16: qcommit.internal.FlushEdit
 	(*CompactionEdit)(nil),       // 17: qcommit.internal.CompactionEdit
+	(*History)(nil),              // 18: qcommit.internal.History
 }
 var file_qcommit_internal_format_proto_depIdxs = []int32{
 	9,  // 0: qcommit.internal.Manifest.runs:type_name -> qcommit.internal.Run
@@ -1905,40 +2002,41 @@ var file_qcommit_internal_format_proto_depIdxs = []int32{
 	4,  // 5: qcommit.internal.Manifest.dedup_loss:type_name -> qcommit.internal.DedupLoss
 	2,  // 6: qcommit.internal.Manifest.dedup_watermark_gaps:type_name -> qcommit.internal.TimeGap
 	3,  // 7: qcommit.internal.Manifest.clock_samples:type_name -> qcommit.internal.ClockSample
-	7,  // 8: qcommit.internal.Run.file:type_name -> qcommit.internal.IndexFile
-	8,  // 9: qcommit.internal.Run.sessions:type_name -> qcommit.internal.IndexTable
-	6,  // 10: qcommit.internal.Run.data_ranges:type_name -> qcommit.internal.PartitionRange
-	8,  // 11: qcommit.internal.Run.requests:type_name -> qcommit.internal.IndexTable
-	8,  // 12: qcommit.internal.Run.removals:type_name -> qcommit.internal.IndexTable
-	11, // 13: qcommit.internal.Run.quarantined_objects:type_name -> qcommit.internal.QuarantinedObject
-	6,  // 14: qcommit.internal.Run.encrypted_ranges:type_name -> qcommit.internal.PartitionRange
-	7,  // 15: qcommit.internal.DedupSection.file:type_name -> qcommit.internal.IndexFile
-	8,  // 16: qcommit.internal.DedupSection.records:type_name -> qcommit.internal.IndexTable
-	2,  // 17: qcommit.internal.DedupSection.commit_id_time_gaps:type_name -> qcommit.internal.TimeGap
-	0,  // 18: qcommit.internal.QuarantinedObject.state:type_name -> qcommit.internal.QuarantinedObject.State
-	13, // 19: qcommit.internal.DeleteBatch.replacements:type_name -> qcommit.internal.Replacements
-	6,  // 20: qcommit.internal.DeleteBatch.replaced_ranges:type_name -> qcommit.internal.PartitionRange
-	6,  // 21: qcommit.internal.Replacements.writer:type_name -> qcommit.internal.PartitionRange
-	9,  // 22: qcommit.internal.Replacements.inputs:type_name -> qcommit.internal.Run
-	9,  // 23: qcommit.internal.Replacements.output:type_name -> qcommit.internal.Run
-	5,  // 24: qcommit.internal.Edit.job:type_name -> qcommit.internal.KeyPosition
-	16, // 25: qcommit.internal.Edit.flush:type_name -> qcommit.internal.FlushEdit
-	17, // 26: qcommit.internal.Edit.compaction:type_name -> qcommit.internal.CompactionEdit
-	7,  // 27: qcommit.internal.Edit.expired_dedup_files:type_name -> qcommit.internal.IndexFile
-	5,  // 28: qcommit.internal.Edit.fence:type_name -> qcommit.internal.KeyPosition
-	15, // 29: qcommit.internal.Edit.relocations:type_name -> qcommit.internal.DedupRelocation
-	13, // 30: qcommit.internal.Edit.replacements:type_name -> qcommit.internal.Replacements
-	7,  // 31: qcommit.internal.DedupRelocation.source:type_name -> qcommit.internal.IndexFile
-	10, // 32: qcommit.internal.DedupRelocation.section:type_name -> qcommit.internal.DedupSection
-	9,  // 33: qcommit.internal.FlushEdit.run:type_name -> qcommit.internal.Run
-	10, // 34: qcommit.internal.FlushEdit.dedup_section:type_name -> qcommit.internal.DedupSection
-	7,  // 35: qcommit.internal.CompactionEdit.inputs:type_name -> qcommit.internal.IndexFile
-	9,  // 36: qcommit.internal.CompactionEdit.output:type_name -> qcommit.internal.Run
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	18, // 8: qcommit.internal.Manifest.earlier_histories:type_name -> qcommit.internal.History
+	7,  // 9: qcommit.internal.Run.file:type_name -> qcommit.internal.IndexFile
+	8,  // 10: qcommit.internal.Run.sessions:type_name -> qcommit.internal.IndexTable
+	6,  // 11: qcommit.internal.Run.data_ranges:type_name -> qcommit.internal.PartitionRange
+	8,  // 12: qcommit.internal.Run.requests:type_name -> qcommit.internal.IndexTable
+	8,  // 13: qcommit.internal.Run.removals:type_name -> qcommit.internal.IndexTable
+	11, // 14: qcommit.internal.Run.quarantined_objects:type_name -> qcommit.internal.QuarantinedObject
+	6,  // 15: qcommit.internal.Run.encrypted_ranges:type_name -> qcommit.internal.PartitionRange
+	7,  // 16: qcommit.internal.DedupSection.file:type_name -> qcommit.internal.IndexFile
+	8,  // 17: qcommit.internal.DedupSection.records:type_name -> qcommit.internal.IndexTable
+	2,  // 18: qcommit.internal.DedupSection.commit_id_time_gaps:type_name -> qcommit.internal.TimeGap
+	0,  // 19: qcommit.internal.QuarantinedObject.state:type_name -> qcommit.internal.QuarantinedObject.State
+	13, // 20: qcommit.internal.DeleteBatch.replacements:type_name -> qcommit.internal.Replacements
+	6,  // 21: qcommit.internal.DeleteBatch.replaced_ranges:type_name -> qcommit.internal.PartitionRange
+	6,  // 22: qcommit.internal.Replacements.writer:type_name -> qcommit.internal.PartitionRange
+	9,  // 23: qcommit.internal.Replacements.inputs:type_name -> qcommit.internal.Run
+	9,  // 24: qcommit.internal.Replacements.output:type_name -> qcommit.internal.Run
+	5,  // 25: qcommit.internal.Edit.job:type_name -> qcommit.internal.KeyPosition
+	16, // 26: qcommit.internal.Edit.flush:type_name -> qcommit.internal.FlushEdit
+	17, // 27: qcommit.internal.Edit.compaction:type_name -> qcommit.internal.CompactionEdit
+	7,  // 28: qcommit.internal.Edit.expired_dedup_files:type_name -> qcommit.internal.IndexFile
+	5,  // 29: qcommit.internal.Edit.fence:type_name -> qcommit.internal.KeyPosition
+	15, // 30: qcommit.internal.Edit.relocations:type_name -> qcommit.internal.DedupRelocation
+	13, // 31: qcommit.internal.Edit.replacements:type_name -> qcommit.internal.Replacements
+	7,  // 32: qcommit.internal.DedupRelocation.source:type_name -> qcommit.internal.IndexFile
+	10, // 33: qcommit.internal.DedupRelocation.section:type_name -> qcommit.internal.DedupSection
+	9,  // 34: qcommit.internal.FlushEdit.run:type_name -> qcommit.internal.Run
+	10, // 35: qcommit.internal.FlushEdit.dedup_section:type_name -> qcommit.internal.DedupSection
+	7,  // 36: qcommit.internal.CompactionEdit.inputs:type_name -> qcommit.internal.IndexFile
+	9,  // 37: qcommit.internal.CompactionEdit.output:type_name -> qcommit.internal.Run
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_format_proto_init() }
@@ -1954,7 +2052,7 @@ func file_qcommit_internal_format_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_format_proto_rawDesc), len(file_qcommit_internal_format_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

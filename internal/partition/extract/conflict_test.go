@@ -1,10 +1,15 @@
 package extract
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/partition/logentry"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/compactiontest"
 	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/treetest"
 )
 
 func TestAppendConflictsWithLaterRemovalInBucket(t *testing.T) {
@@ -22,8 +27,69 @@ func TestAppendConflictsWithLaterRemovalInBucket(t *testing.T) {
 		"trim of the message":    {format.Head{Version: 9, RewriteVersion: 2, FirstIndex: 4, NextIndex: 4}, true},
 		"truncation":             {format.Head{Version: 9, RewriteVersion: 9, NextIndex: 3}, true},
 	} {
-		if conflict := session.DescribeConflict(test.stored); (conflict != "") != test.isConflict {
+		if conflict := session.DescribeConflict(test.stored, &format.Manifest{}); (conflict != "") != test.isConflict {
 			t.Errorf("%s: DescribeConflict = %q, expected a conflict: %t", name, conflict, test.isConflict)
 		}
 	}
+}
+
+func readStoredHead(c *treetest.Cluster) bucket.StoredHead {
+	heads, err := bucket.ReadHeads(context.Background(), c.Runtime, c.Store, format.AllHashes, []string{"a"})
+	c.Check(err)
+	return heads["a"]
+}
+
+// describeCreationConflict compares the bucket with a log that has created the session "a".
+func describeCreationConflict(c *treetest.Cluster, version uint64, commitTime int64) string {
+	var record logentry.Record
+	record.Head = logentry.Head{Version: version, RewriteVersion: version, NextIndex: 1, UpdateTime: commitTime}
+	record.MessageCount = 1
+	session, stored := &Session{KeptEndIndex: 1}, readStoredHead(c)
+	session.addRecord(1, &record)
+	return session.DescribeConflict(stored.Head, stored.Manifest)
+}
+
+func TestFlushedCreationConflictsWithErasure(t *testing.T) {
+	treetest.Run(t, 1, func(c *treetest.Cluster) {
+		c.Append("a", c.NewMessages(1, 20)...)
+		c.Flush()
+		created := readStoredHead(c)
+		c.Delete("a")
+		c.Flush()
+		compactiontest.RunMaintainers(c, 1)
+		if stored := readStoredHead(c); stored.Version != 0 {
+			t.Fatalf("the bucket has the head %+v, expected none", stored.Head)
+		}
+		for restoreCount := range 3 {
+			if describeCreationConflict(c, created.Version, created.UpdateTime) == "" {
+				t.Errorf("after %d restores, the erased session has no conflict", restoreCount)
+			}
+			laterTime := c.Runtime.Now().Add(time.Minute).UnixMicro()
+			if conflict := describeCreationConflict(c, created.Version, laterTime); conflict != "" {
+				t.Errorf("after %d restores, a version that old disks reused has conflict %q", restoreCount, conflict)
+			}
+			if conflict := describeCreationConflict(c, created.Version+10, created.UpdateTime); conflict != "" {
+				t.Errorf("after %d restores, an unflushed creation has conflict %q", restoreCount, conflict)
+			}
+			c.Restore()
+		}
+	})
+}
+
+func TestDroppedCreationDoesNotConflictWithSecondCreation(t *testing.T) {
+	treetest.Run(t, 1, func(c *treetest.Cluster) {
+		c.Append("other", c.NewMessages(1, 20)...)
+		c.Flush()
+		flushedVersion, commitTime := c.Partitions[0].GetManifest().LastVersion, c.Runtime.Now().UnixMicro()
+		c.Restore()
+		c.Truncate("a", 0) // In treetest, only this sets the rewrite version.
+		c.Append("a", c.NewMessages(1, 20)...)
+		c.Flush()
+		if conflict := describeCreationConflict(c, flushedVersion+1, commitTime); conflict != "" {
+			t.Errorf("the dropped creation has conflict %q", conflict)
+		}
+		if describeCreationConflict(c, flushedVersion, commitTime) == "" {
+			t.Error("a flushed creation has no conflict with a later one")
+		}
+	})
 }

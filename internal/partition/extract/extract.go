@@ -118,6 +118,8 @@ type Session struct {
 	log replicaSet
 	// writes identifies the head after each write, oldest first.
 	writes []headID
+	// firstLiveWrite is the oldest write that no delete follows, or the zero value.
+	firstLiveWrite headID
 	// commits have the bounds of their remaining messages.
 	commits []backlog.Commit
 }
@@ -129,18 +131,22 @@ type headID struct {
 }
 
 // DescribeConflict returns "" unless repeating the session's writes would undo later ones. stored is the head in
-// the bucket, or the zero value.
-func (s *Session) DescribeConflict(stored format.Head) string {
+// the bucket's manifest, or the zero value.
+func (s *Session) DescribeConflict(stored format.Head, manifest *format.Manifest) string {
 	isLater := stored.Version >= s.writes[0].version &&
 		!slices.Contains(s.writes, headID{stored.Version, stored.UpdateTime})
+	first := s.firstLiveWrite
+	wasStored := s.KeptEndIndex > s.Head.FirstIndex || format.IsFlushedWrite(manifest, first.version, first.updateTime)
+	// If a restore has dropped the session's creation, a later rewrite version is that of a second creation.
+	isCreationDropped := first.version == s.Head.RewriteVersion && format.IsDroppedVersion(manifest, first.version)
+	isRewritten := stored.RewriteVersion > s.Head.RewriteVersion && !isCreationDropped
 	switch {
-	case isLater && stored.IsDeleted && !s.Head.IsDeleted, stored.Version == 0 && s.KeptEndIndex > s.Head.FirstIndex:
+	case isLater && stored.IsDeleted && !s.Head.IsDeleted, stored.Version == 0 && wasStored:
 		return "the bucket no longer has the session"
 	case isLater && !stored.IsDeleted && s.HasRemoval:
 		return fmt.Sprintf("the bucket has version %d, which the logs lack, and which their removal could undo",
 			stored.Version)
-	case isLater && !stored.IsDeleted &&
-		(stored.RewriteVersion > s.Head.RewriteVersion || stored.FirstIndex > s.KeptEndIndex):
+	case isLater && !stored.IsDeleted && (isRewritten || stored.FirstIndex > s.KeptEndIndex):
 		return fmt.Sprintf("the bucket has version %d, which the logs lack, and which may have removed their messages",
 			stored.Version)
 	}
@@ -186,6 +192,11 @@ func (r StoredRange) extractEntry(sessions map[string]*Session, entry *raftpb.En
 func (s *Session) addRecord(entryIndex uint64, r *logentry.Record) {
 	firstIndex := r.Head.NextIndex - uint64(r.MessageCount)
 	s.writes = append(s.writes, headID{r.Head.Version, r.Head.UpdateTime})
+	if r.Flags&logentry.IsDelete != 0 {
+		s.firstLiveWrite = headID{}
+	} else if s.firstLiveWrite.version == 0 {
+		s.firstLiveWrite = s.writes[len(s.writes)-1]
+	}
 	metadata := s.Head.Metadata
 	if r.Flags&(logentry.HasMetadata|logentry.IsDelete) != 0 {
 		metadata = r.Metadata

@@ -133,7 +133,7 @@ func (c *IndexCheck) adoptFlush(
 	if isIntact, err := c.areFilesIntact(ctx, added); !isIntact {
 		return manifest, err
 	}
-	missing, err := checkReferences(ctx, c.runtime, c.store, added)
+	missing, err := checkReferences(ctx, c.runtime, c.store, added, ignoreQuarantined)
 	if err != nil || len(missing.Examples) > 0 {
 		return manifest, err
 	}

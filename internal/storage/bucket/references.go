@@ -16,6 +16,14 @@ const (
 	maxExampleCount    = 5
 )
 
+// quarantineRule selects whether a missing object counts although its manifest names it as damaged.
+type quarantineRule bool
+
+const (
+	ignoreQuarantined  quarantineRule = false
+	includeQuarantined quarantineRule = true
+)
+
 // MissingObjects counts the referenced objects that are absent or have the wrong size.
 type MissingObjects struct {
 	IndexPartCount, DataObjectCount int
@@ -36,12 +44,12 @@ func FindMissingObjects(
 	ctx context.Context, runtime sched.Runtime, store objstore.Store, manifests []*format.Manifest,
 ) (MissingObjects, error) {
 	return sumMissingObjects(runtime, manifests, func(manifest *format.Manifest) (MissingObjects, error) {
-		return checkReferences(ctx, runtime, store, manifest)
+		return checkReferences(ctx, runtime, store, manifest, ignoreQuarantined)
 	})
 }
 
 // FindLostObjects is FindMissingObjects for published manifests of a cluster that may be running. An object counts only
-// if the newest manifest of its partition needs it.
+// if the newest manifest of its partition needs it, and then also if it is quarantined.
 func FindLostObjects(
 	ctx context.Context, runtime sched.Runtime, store objstore.Store, manifests []*format.Manifest,
 ) (MissingObjects, error) {
@@ -55,7 +63,7 @@ func findLostObjects(
 		return MissingObjects{}, errCollected
 	}
 	return sumMissingObjects(runtime, manifests, func(manifest *format.Manifest) (MissingObjects, error) {
-		missing, err := checkReferences(ctx, runtime, store, manifest)
+		missing, err := checkReferences(ctx, runtime, store, manifest, includeQuarantined)
 		if err != nil || len(missing.Examples) == 0 {
 			return missing, err
 		}
@@ -86,7 +94,7 @@ func sumMissingObjects(
 }
 
 func checkReferences(
-	ctx context.Context, runtime sched.Runtime, store objstore.Store, manifest *format.Manifest,
+	ctx context.Context, runtime sched.Runtime, store objstore.Store, manifest *format.Manifest, rule quarantineRule,
 ) (missing MissingObjects, err error) {
 	addProblem := func(isData bool, problem string) {
 		found := MissingObjects{Examples: []string{format.GetManifestID(manifest).GetKey() + ": " + problem}}
@@ -108,7 +116,7 @@ func checkReferences(
 		return readers[runIndex%openRunCount]
 	}
 	check.OnMismatch = func(found tree.Mismatch) {
-		if !found.IsQuarantined {
+		if !found.IsQuarantined || rule == includeQuarantined {
 			addProblem(found.IsData, fmt.Sprintf("%s with %d bytes does not exist", found.Key, found.ExpectedSize))
 		}
 	}

@@ -31,7 +31,7 @@ func BuildRestoredManifests(
 		manifest = manifest.CloneVT()
 		manifests = append(manifests, manifest)
 		manifest.InheritedReplacements = format.ListUnconfirmedReplacements(manifest)
-		manifest.HistoryVersion = format.DrawHistoryVersion(lastVersion, random)
+		format.StartHistory(manifest, format.DrawHistoryVersion(lastVersion, random))
 		manifest.Generation, manifest.LastVersion = generation, manifest.HistoryVersion
 		// The search for orphans finds the keys of the old delete list again.
 		manifest.LogIndex, manifest.FlushedIndex, manifest.Fence = 0, 0, nil

@@ -38,7 +38,9 @@ func ApplyEdit(manifest *Manifest, edit *formatpb.Edit, logIndex uint64) (*Manif
 	if err != nil {
 		return nil, fmt.Errorf("%w at log index %d: %w", ErrEditRejected, logIndex, err)
 	}
-	result.HistoryVersion = max(result.HistoryVersion, edit.HistoryVersion)
+	if edit.HistoryVersion > result.HistoryVersion {
+		StartHistory(result, edit.HistoryVersion)
+	}
 	result.ClockSamples = advanceClockSamples(manifest, edit)
 	expireDedupSections(result, edit.ExpiredDedupFiles, batch)
 	result.ExpiryWindow = cmp.Or(edit.ExpiryWindow, result.ExpiryWindow)
@@ -90,6 +92,7 @@ func applyFlush(manifest *Manifest, flush *formatpb.FlushEdit) error {
 	manifest.LastVersion = max(manifest.LastVersion, flush.LastVersion)
 	if flush.Run != nil {
 		manifest.Runs = append(manifest.Runs, flush.Run)
+		recordFlushedWrites(manifest, flush)
 	}
 	if flush.DedupSection != nil {
 		manifest.DedupSections = append(manifest.DedupSections, flush.DedupSection)

@@ -6,7 +6,7 @@ package format
 func StartGeneration(manifest *Manifest, generation, random, logIndex uint64) *Manifest {
 	result := copyManifest(manifest, logIndex)
 	result.Generation, result.Fence = max(generation, manifest.Generation+1), nil
-	result.HistoryVersion = DrawHistoryVersion(GetVersionCounter(manifest), random)
+	StartHistory(result, DrawHistoryVersion(GetVersionCounter(manifest), random))
 	for index, batch := range result.DeleteList {
 		if batch.Replacements != nil && batch.Replacements.Writer == nil {
 			result.DeleteList[index] = batch.CloneVT()

@@ -109,6 +109,7 @@ func copyManifest(manifest *Manifest, logIndex uint64) *Manifest {
 		HistoryVersion: manifest.HistoryVersion, UncertainVersions: manifest.UncertainVersions,
 		ExpiryWindow: manifest.ExpiryWindow, DedupLoss: manifest.DedupLoss,
 		DedupWatermarkGaps: manifest.DedupWatermarkGaps, ClockSamples: manifest.ClockSamples,
+		LastCommitTime: manifest.LastCommitTime, EarlierHistories: manifest.EarlierHistories,
 		Runs:          slices.Clone(manifest.Runs),
 		DedupSections: slices.Clone(manifest.DedupSections),
 		DeleteList:    slices.Clone(manifest.DeleteList), InheritedReplacements: manifest.InheritedReplacements,

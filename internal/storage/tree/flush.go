@@ -55,7 +55,9 @@ type FlushInput struct {
 func (s *IndexStore) WriteRun(ctx context.Context, job *Job, input FlushInput) (*formatpb.Edit, error) {
 	w := s.newRunWriter(ctx, job, writerOptions{hasMetadata: input.HasMetadata})
 	defer w.close()
+	var lastCommitTime int64
 	for change := range input.Sessions {
+		lastCommitTime = max(lastCommitTime, change.Head.UpdateTime)
 		if err := validateChange(change, w.key); err != nil {
 			return nil, err
 		}
@@ -76,6 +78,7 @@ func (s *IndexStore) WriteRun(ctx context.Context, job *Job, input FlushInput) (
 	edit := job.newEdit()
 	flush := &formatpb.FlushEdit{FlushedIndex: input.FlushedIndex, LastVersion: input.LastVersion, Run: w.finishRun()}
 	edit.Flush, edit.OldestCommitTime = flush, input.OldestCommitTime
+	flush.LastCommitTime = lastCommitTime
 	sharesFile := input.needsDedupSection() && !input.HasOwnDedupFile
 	if sharesFile {
 		flush.DedupSection = w.writeDedupSection(&input)
