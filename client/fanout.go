@@ -101,11 +101,12 @@ func (c *Client) List(ctx context.Context, request *ListRequest) (*ListResponse,
 	if err := backend.ValidateList(request.Prefix, request.Limit); err != nil {
 		return nil, newRequestError(err)
 	}
-	if err := backend.ValidateCursor(request.Order, request.Cursor); err != nil {
-		return nil, newRequestError(err)
+	afterKey, refusal := backend.ParseListCursor(request.Order, request.Cursor)
+	if refusal != nil {
+		return nil, newRequestError(refusal)
 	}
 	limit := int(cmp.Or(request.Limit, backend.DefaultListLimit))
-	response := &ListResponse{Cursor: request.Cursor}
+	response := &ListResponse{Cursor: afterKey}
 	for {
 		round, err := c.listAfter(ctx, request, response.Cursor, limit-len(response.Sessions), 0)
 		isRecent := request.Order == OrderRecent
@@ -119,6 +120,9 @@ func (c *Client) List(ctx context.Context, request *ListRequest) (*ListResponse,
 		response.Sessions, response.Cursor = append(response.Sessions, round.sessions...), round.lastKey
 		if len(response.Sessions) > limit {
 			response.Sessions, response.Cursor = response.Sessions[:limit], getSortKey(response.Sessions[limit-1])
+		}
+		if isRecent && response.Cursor != "" {
+			response.Cursor = backend.RecentCursorMarker + response.Cursor
 		}
 		if len(response.Sessions) == limit || round.lastKey == "" || round.isShort || isRecent {
 			return response, nil

@@ -86,8 +86,9 @@ func (f *watchFlags) saveStartCursor(
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return "", err
 	}
-	cursor := client.FormatCursor(request.SessionId,
-		&client.ReadResponse{RewriteVersion: page.GetRewriteVersion(), NextIndex: page.GetFirstIndex()})
+	cursor := client.FormatCursor(request.SessionId, &client.ReadResponse{
+		RewriteVersion: page.GetRewriteVersion(), NextIndex: page.GetFirstIndex(), ClusterId: page.GetClusterId(),
+	})
 	return cursor, f.saveCursor(cursor)
 }
 

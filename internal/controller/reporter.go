@@ -16,7 +16,6 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
-	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 const (
@@ -67,7 +66,7 @@ func (a *Agent) newReportMessage() *message {
 		SettingFlags: a.options.SettingFlags, Settings: a.options.Settings.GetRecord(), Process: a.describeProcess(),
 		Utilization: a.local.utilization.value, Disk: a.local.disk,
 		IsStoreUnconfirmed:     !a.options.Guard.IsStoreConfirmed(),
-		MaxBucketFormatVersion: cmp.Or(a.options.MaxBucketFormatVersion, format.MetadataVersion),
+		MaxBucketFormatVersion: cmp.Or(a.options.MaxBucketFormatVersion, clustermap.MaxFormatVersion),
 	})
 	return &message{Content: &controllerpb.ControlMessage_Report{Report: report}}
 }

@@ -74,6 +74,7 @@ func (q *streamQuery) readFromMemory() *pb.Response {
 		return nil
 	}
 	q.read = q.stream.server.options.Backend.Read
+	q.stream.server.setClusterID(page)
 	response := &pb.Response{Id: q.id, Read: page}
 	size := response.SizeVT()
 	if err := q.memory.Reserve(size, size); err != nil {

@@ -144,12 +144,12 @@ func (s *Server) newRequestContext(ctx context.Context, request message) (contex
 func (s *Server) executeQuery(ctx context.Context, request message, memory *reservation) (message, error) {
 	switch request := request.(type) {
 	case *pb.ReadRequest:
-		return queryLeader(ctx, s, request, deductWaitTime(s.options.Backend.Read),
+		return queryLeader(ctx, s, request, deductWaitTime(s.readLocalPage),
 			reserveBeforeTransfer(deductWaitTime(s.forwarder.Read), memory))
 	case *pb.StatRequest:
 		return queryLeader(ctx, s, request, s.options.Backend.Stat, s.forwarder.Stat)
 	case *pb.ListRequest:
-		return forward(ctx, s, request, s.forwarder.List)
+		return forward(ctx, s, request, s.listSessions)
 	default:
 		return forward(ctx, s, request.(*pb.FlushRequest), s.forwarder.Flush)
 	}

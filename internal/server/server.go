@@ -60,6 +60,8 @@ type Options struct {
 	GetReadiness func() error
 	// HasOldReleasePeer, if set, reports whether another node is known to run release 0.3.0 or earlier.
 	HasOldReleasePeer func() bool
+	// IsCursorFormatEnabled, if set, reports whether every node accepts the cursors that release 0.3.0 refuses.
+	IsCursorFormatEnabled func() bool
 	// Security is nil to serve without TLS and tokens.
 	Security   *security.Config
 	Registerer prometheus.Registerer

@@ -130,6 +130,7 @@ func (q *streamQuery) load(ctx context.Context) (_ *pb.Response, err error) {
 	switch request := q.request.(type) {
 	case *pb.ReadRequest:
 		response.Read, err = deductWaitTime(q.read)(ctx, request)
+		q.stream.server.setClusterID(response.Read)
 		q.read = b.Read
 	case *pb.StatRequest:
 		response.Stat, err = b.Stat(ctx, request)

@@ -826,7 +826,9 @@ type ReadResponse struct {
 	// The messages in the stored payload encoding, in order, instead of the messages field.
 	Payloads [][]byte `protobuf:"bytes,7,rep,name=payloads,proto3" json:"payloads,omitempty"`
 	// With with_commit_times: the commit time of each message.
-	CommitTimes   []int64 `protobuf:"varint,8,rep,packed,name=commit_times,json=commitTimes,proto3" json:"commit_times,omitempty"`
+	CommitTimes []int64 `protobuf:"varint,8,rep,packed,name=commit_times,json=commitTimes,proto3" json:"commit_times,omitempty"`
+	// The cluster that assigned the versions. 0 until all its nodes accept a cursor that names it.
+	ClusterId     uint64 `protobuf:"fixed64,9,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -915,6 +917,13 @@ func (x *ReadResponse) GetCommitTimes() []int64 {
 		return x.CommitTimes
 	}
 	return nil
+}
+
+func (x *ReadResponse) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
 }
 
 type StatRequest struct {
@@ -2493,7 +2502,7 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\x11with_commit_times\x18\t \x01(\bR\x0fwithCommitTimesB\r\n" +
 	"\v_from_indexB\r\n" +
 	"\v_last_countB\x10\n" +
-	"\x0e_after_version\"\x87\x02\n" +
+	"\x0e_after_version\"\xa6\x02\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bmessages\x18\x01 \x03(\fR\bmessages\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -2504,7 +2513,9 @@ const file_qcommit_v1_sessions_proto_rawDesc = "" +
 	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12'\n" +
 	"\x0frewrite_version\x18\x06 \x01(\x04R\x0erewriteVersion\x12\x1a\n" +
 	"\bpayloads\x18\a \x03(\fR\bpayloads\x12!\n" +
-	"\fcommit_times\x18\b \x03(\x03R\vcommitTimes\",\n" +
+	"\fcommit_times\x18\b \x03(\x03R\vcommitTimes\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\t \x01(\x06R\tclusterId\",\n" +
 	"\vStatRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\tR\tsessionId\"\xbf\x01\n" +

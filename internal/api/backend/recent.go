@@ -13,6 +13,14 @@ import (
 // sortPrefixSize is the number of hexadecimal digits in SessionSummary.sort_prefix.
 const sortPrefixSize = 16
 
+const (
+	// RecentCursorMarker precedes the sort key in the cursor of a list by recency. No session ID contains it, so a list
+	// by ID refuses that cursor.
+	RecentCursorMarker = "\x01"
+	// legacyRecentCursorPrefix starts the sort keys of the years 1970 to 2112, which release 0.3.0 returns as cursors.
+	legacyRecentCursorPrefix = "7ff"
+)
+
 // RecentKey is a position in the order by recency.
 type RecentKey struct {
 	UpdateTime int64
@@ -57,6 +65,18 @@ func ValidateCursor(order pb.ListOrder, cursor string) *pb.Error {
 		return newCursorError(cursor)
 	}
 	return nil
+}
+
+// ParseListCursor checks order, and returns the sort key in the cursor of a ListRequest.
+func ParseListCursor(order pb.ListOrder, cursor string) (string, *pb.Error) {
+	if order != pb.ListOrder_LIST_ORDER_RECENT || cursor == "" {
+		return cursor, ValidateCursor(order, cursor)
+	}
+	sortKey, hasMarker := strings.CutPrefix(cursor, RecentCursorMarker)
+	if sortKey == "" || !hasMarker && !strings.HasPrefix(cursor, legacyRecentCursorPrefix) {
+		return "", newCursorError(cursor)
+	}
+	return sortKey, ValidateCursor(order, sortKey)
 }
 
 // isRecentCursor reports whether cursor can only come from a list of prefix by recency. It is also a valid session ID,

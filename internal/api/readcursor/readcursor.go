@@ -3,14 +3,16 @@
 //
 // The text form of a position, which the other SDKs implement too, is
 //
-//	w1-<XXH64 of the session ID, 16 hexadecimal digits>-<rewrite_version>-<next_index>
+//	w1-<XXH64 of the session ID, 16 hexadecimal digits>-<rewrite_version>-<next_index>[-<cluster_id, 16 digits>]
 //
 // A replacement of the history reuses indexes, so an index alone identifies no position. Sessions of different
 // partitions can have equal versions, so the hash is needed to refuse the cursor of another session. The position in a
 // missing session has rewrite_version 0 and next_index 0, and any history that starts at index 0 continues it.
+// Unrelated clusters assign equal versions too, so the cursor ends with the page's cluster_id unless that is 0.
 package readcursor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -19,14 +21,23 @@ import (
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
-const cursorFormat = "w1-%016x-%d-%d"
+const cursorFormat, clusterIDFormat = "w1-%016x-%d-%d", "-%016x"
 
 // ErrHistoryChanged is returned by Position.Advance when a page does not continue the previous one.
 var ErrHistoryChanged = errors.New("session history changed between pages")
 
 // FormatCursor returns the text form of the position after page, which is nil for a missing session.
 func FormatCursor(sessionID string, page *pb.ReadResponse) string {
-	return fmt.Sprintf(cursorFormat, backend.HashSessionID(sessionID), page.GetRewriteVersion(), page.GetNextIndex())
+	hash := backend.HashSessionID(sessionID)
+	return formatFields(hash, page.GetRewriteVersion(), page.GetNextIndex(), page.GetClusterId())
+}
+
+func formatFields(hash, rewriteVersion, nextIndex, clusterID uint64) string {
+	cursor := fmt.Sprintf(cursorFormat, hash, rewriteVersion, nextIndex)
+	if clusterID != 0 {
+		cursor += fmt.Sprintf(clusterIDFormat, clusterID)
+	}
+	return cursor
 }
 
 // Position is the state between two reads of one session.
@@ -38,6 +49,8 @@ type Position struct {
 	IsLimitReached bool
 	// wasMissing is set once the session has been found missing, so that all its later messages are new.
 	wasMissing bool
+	// clusterID is that of the cluster that assigned RewriteVersion, or 0 if it is unknown.
+	clusterID uint64
 }
 
 // ApplyCursor replaces the start of p with cursor, unless that is empty.
@@ -45,10 +58,11 @@ func (p *Position) ApplyCursor(cursor string) *pb.Error {
 	if cursor == "" {
 		return nil
 	}
-	var hash, rewriteVersion, nextIndex uint64
-	_, err := fmt.Sscanf(cursor, cursorFormat, &hash, &rewriteVersion, &nextIndex)
-	isValid := err == nil && (rewriteVersion > 0 || nextIndex == 0)
-	if !isValid || cursor != fmt.Sprintf(cursorFormat, hash, rewriteVersion, nextIndex) {
+	var hash, rewriteVersion, nextIndex, clusterID uint64
+	// After any error other than a missing cluster ID, the comparison with the formatted cursor fails.
+	_, _ = fmt.Sscanf(cursor, cursorFormat+clusterIDFormat, &hash, &rewriteVersion, &nextIndex, &clusterID)
+	isValid := rewriteVersion > 0 || nextIndex == 0
+	if !isValid || cursor != formatFields(hash, rewriteVersion, nextIndex, clusterID) {
 		return backend.NewInvalidArgumentError("cursor is %.100q; expected the cursor of a watch", cursor)
 	}
 	if hash != backend.HashSessionID(p.Request.SessionId) {
@@ -56,7 +70,7 @@ func (p *Position) ApplyCursor(cursor string) *pb.Error {
 			cursor, p.Request.SessionId)
 	}
 	p.RewriteVersion, p.Request.FromIndex, p.Request.LastCount = rewriteVersion, &nextIndex, nil
-	p.wasMissing = rewriteVersion == 0
+	p.wasMissing, p.clusterID = rewriteVersion == 0, clusterID
 	return nil
 }
 
@@ -69,6 +83,9 @@ func (p *Position) Advance(page *pb.ReadResponse, readError error) error {
 		return fmt.Errorf("%w: session %q was deleted", ErrHistoryChanged, request.SessionId)
 	case readError != nil:
 		return readError
+	case p.clusterID != 0 && page.ClusterId != 0 && page.ClusterId != p.clusterID:
+		return fmt.Errorf("%w: session %q was restored or replaced: the cluster ID is %016x, and was %016x",
+			ErrHistoryChanged, request.SessionId, page.ClusterId, p.clusterID)
 	case hasPage && (page.RewriteVersion != p.RewriteVersion || page.FirstIndex < request.GetFromIndex()):
 		return fmt.Errorf("%w: session %q was truncated, recreated or restored at version %d",
 			ErrHistoryChanged, request.SessionId, page.RewriteVersion)
@@ -76,7 +93,7 @@ func (p *Position) Advance(page *pb.ReadResponse, readError error) error {
 		return fmt.Errorf("%w: messages %d to %d of session %q were trimmed",
 			ErrHistoryChanged, *request.FromIndex, page.FirstIndex-1, request.SessionId)
 	}
-	p.RewriteVersion = page.RewriteVersion
+	p.RewriteVersion, p.clusterID = page.RewriteVersion, cmp.Or(page.ClusterId, p.clusterID)
 	p.Request = &pb.ReadRequest{
 		SessionId: request.SessionId, FromIndex: new(page.NextIndex), WithCommitTimes: request.WithCommitTimes,
 	}

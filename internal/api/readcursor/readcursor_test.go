@@ -66,3 +66,24 @@ func TestMissingSessionContinuesOnlyAtIndexZero(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheSameClusterContinuesACursor(t *testing.T) {
+	cursor := FormatCursor("a", &pb.ReadResponse{RewriteVersion: 7, NextIndex: 12, ClusterId: 0xc1})
+	if expected := exampleCursor + "-00000000000000c1"; cursor != expected {
+		t.Errorf("cursor = %q; expected %q", cursor, expected)
+	}
+	for _, test := range []struct {
+		cursor    string
+		clusterID uint64
+		expected  error
+	}{{cursor, 0xc1, nil}, {cursor, 0xc2, ErrHistoryChanged}, {cursor, 0, nil}, {exampleCursor, 0xc2, nil}} {
+		position := Position{Request: &pb.ReadRequest{SessionId: "a"}}
+		if err := position.ApplyCursor(test.cursor); err != nil {
+			t.Fatal(err)
+		}
+		page := &pb.ReadResponse{RewriteVersion: 7, FirstIndex: 12, NextIndex: 13, ClusterId: test.clusterID}
+		if err := position.Advance(page, nil); !errors.Is(err, test.expected) {
+			t.Errorf("cursor %q, cluster %x: error = %v; expected %v", test.cursor, test.clusterID, err, test.expected)
+		}
+	}
+}

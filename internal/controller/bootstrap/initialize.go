@@ -279,7 +279,7 @@ func (i *initialization) completeMap(ctx context.Context, initialMap *clustermap
 
 // addBucketFormat gives a new cluster the newest format that all of its nodes read.
 func (i *initialization) addBucketFormat(initialMap *clustermap.Map) {
-	version := uint32(format.MetadataVersion)
+	version := uint32(clustermap.MaxFormatVersion)
 	for _, node := range i.nodes {
 		version = min(version, node.maxBucketFormatVersion)
 	}

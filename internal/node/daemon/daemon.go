@@ -203,6 +203,7 @@ func serve(
 	agent := running.Agent()
 	options.Backend, options.GetRoutes, options.GetReadiness = running.Backend(), agent.GetRoutes, running.GetReadiness
 	options.HasOldReleasePeer = running.Host().HasOldReleasePeer
+	options.IsCursorFormatEnabled = agent.IsCursorFormatEnabled
 	options.Leaderships = running.Leaderships()
 	options.Admin = controller.NewAdminServer(agent)
 	options.GetStatus = func(ctx context.Context) (proto.Message, error) { return agent.GetSettledStatus(ctx) }

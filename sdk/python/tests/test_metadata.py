@@ -89,3 +89,16 @@ async def test_page_by_recency_has_sessions_that_change_meanwhile(client, sessio
 
     monkeypatch.setattr(qcommit._fanout, "_list_after", commit_before_round)
     assert len((await client.list(f"{session_id}/", order="recent", limit=201)).sessions) == 200
+
+
+async def test_list_refuses_the_cursor_of_the_other_order(client, session_id):
+    prefix = f"0123456789abcdef{session_id}"
+    for suffix in "ab":
+        await client.commit(prefix + suffix, [b"1"])
+    cursor_by_id = (await client.list(prefix, limit=1)).cursor
+    recent_cursor = (await client.list(prefix, order="recent", limit=1)).cursor
+    for order, cursor in (("id", recent_cursor), ("recent", cursor_by_id)):
+        with pytest.raises(qcommit.InvalidArgumentError, match="with this order"):
+            await client.list(order=order, cursor=cursor)
+    legacy_cursor = recent_cursor[1:]
+    assert len((await client.list(prefix, order="recent", cursor=legacy_cursor)).sessions) == 1

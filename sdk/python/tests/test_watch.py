@@ -61,3 +61,12 @@ async def test_watch_of_a_missing_session_detects_a_trim(client, session_id, mon
     for cursor in (None, qcommit.format_cursor(session_id, qcommit.ReadPage([], 0, 0, 0, False, 0))):
         with pytest.raises(qcommit.HistoryChangedError, match="trimmed"):
             await anext(client.watch(session_id, cursor=cursor))
+
+
+async def test_cursor_of_another_cluster_is_a_changed_history(client, session_id):
+    await client.commit(session_id, [b"a", b"b"])
+    page = await client.read(session_id, limit=1)
+    assert qcommit.format_cursor(session_id, page).endswith(f"-1-{page.cluster_id:016x}")
+    page.cluster_id ^= 1
+    with pytest.raises(qcommit.HistoryChangedError, match="cluster ID"):
+        await anext(client.watch(session_id, cursor=qcommit.format_cursor(session_id, page)))

@@ -76,6 +76,7 @@ function decodeRead(reader: FieldReader): types.Page {
     else if (reader.fieldNumber === 5) page.hasMore = reader.integer !== 0;
     else if (reader.fieldNumber === 6) page.rewriteVersion = reader.integer;
     else if (reader.fieldNumber === 8) page.commitTimes = reader.getPackedIntegers().map(convertTime);
+    else if (reader.fieldNumber === 9) page.clusterId = reader.getFixed64().toString(16).padStart(16, "0");
   }
   return page;
 }

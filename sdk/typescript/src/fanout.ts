@@ -1,6 +1,7 @@
 import type { Dispatcher } from "./dispatcher.js";
 import { type HashRange, maxHash } from "./routing.js";
 import type { ListOptions, RequestOptions, SessionList, SessionSummary } from "./types.js";
+import { parseListCursor, recentCursorMarker } from "./validation.js";
 import { getResult } from "./wire.js";
 
 /** Computes the XXH64 hash of a session ID. */
@@ -40,13 +41,13 @@ export async function listSessions(
   options: ListOptions,
 ): Promise<SessionList> {
   const { prefix = "", limit = 1000 } = options;
-  let cursor: string | undefined = options.cursor ?? "";
+  const isRecent = options.order === "recent";
+  let cursor: string | undefined = parseListCursor(options.cursor ?? "", isRecent);
   let entries: Entry[] = [];
   const requestOptions = dispatcher.shareDeadline(options);
   while (cursor !== undefined && entries.length < limit) {
     const round: RoundOptions = { ...options, prefix, cursor, limit: limit - entries.length, minLimit: 0 };
     let page = await listAfterCursor(dispatcher, hashId, requestOptions, round);
-    const isRecent = options.order === "recent";
     if (isRecent && page.cursor !== undefined && page.entries.length < limit) {
       // A page by recency is one round, because a session that changes between two would be in neither.
       page = await listAfterCursor(dispatcher, hashId, requestOptions, { ...round, minLimit: limit });
@@ -56,6 +57,7 @@ export async function listSessions(
     if (page.isShort || isRecent) break;
   }
   if (entries.length > limit) cursor = entries[limit - 1]?.cursor;
+  if (isRecent && cursor !== undefined) cursor = recentCursorMarker + cursor;
   return { sessions: entries.slice(0, limit).map(({ session }) => session), cursor };
 }
 

@@ -20,6 +20,7 @@ class PageReader {
     private readonly read: ReadFunction,
     public options: ReadOptions,
     rewriteVersion?: number,
+    private clusterId?: string,
   ) {
     this.#rewriteVersion = rewriteVersion;
   }
@@ -35,6 +36,10 @@ class PageReader {
     const page = await this.read(this.options).catch((error: unknown) => {
       throw this.#rewriteVersion && error instanceof NotFoundError ? this.#createError("was deleted") : error;
     });
+    if (this.clusterId && page.clusterId && page.clusterId !== this.clusterId) {
+      throw this.#createError(`was restored or replaced (cluster ID ${page.clusterId}, before ${this.clusterId})`);
+    }
+    this.clusterId ??= page.clusterId;
     if (this.#rewriteVersion !== undefined) {
       if ((this.#rewriteVersion > 0 && page.rewriteVersion !== this.#rewriteVersion) || page.firstIndex < fromIndex) {
         throw this.#createError(`was truncated, recreated or restored at version ${page.rewriteVersion}`);
@@ -74,7 +79,7 @@ export async function* iteratePages(
 export async function* watchPages(
   sessionId: string,
   read: ReadFunction,
-  { rewriteVersion, ...options }: WatchOptions,
+  { rewriteVersion, clusterId, ...options }: WatchOptions & Pick<Page, "clusterId">,
 ): AsyncGenerator<Page, void> {
   // A replacement of the history reuses indexes, so an index alone does not identify a position.
   if (options.fromIndex && !rewriteVersion) {
@@ -83,7 +88,7 @@ export async function* watchPages(
         "pass the cursor or the rewriteVersion of the last page read, so that a replaced history is detected",
     );
   }
-  const reader = new PageReader(sessionId, read, options, rewriteVersion);
+  const reader = new PageReader(sessionId, read, options, rewriteVersion, clusterId);
   while (!reader.isLimitReached) {
     const page = await reader.readPage().catch((error: unknown) => {
       if (!(error instanceof NotFoundError)) throw error;

@@ -90,6 +90,8 @@ export interface Page {
   hasMore: boolean;
   /** The version that created or last truncated the session. */
   rewriteVersion: number;
+  /** The cluster that assigned the versions. Undefined while it has nodes of release 0.3.0 or earlier. */
+  clusterId?: string;
   /** With `withCommitTimes`: the commit time of each message. */
   commitTimes?: Date[];
 }

@@ -24,6 +24,9 @@ function convertValue(value: unknown, name = ""): unknown {
   if (value instanceof Uint8Array) return Buffer.from(value);
   if (Array.isArray(value)) return value.map((element) => convertValue(element));
   if (typeof value !== "object" || value === null) return value;
+  if ("messages" in value && "clusterId" in value && typeof value.clusterId === "bigint") {
+    return convertValue({ ...value, clusterId: value.clusterId.toString(16).padStart(16, "0") });
+  }
   const entries = Object.entries(value).filter(([key]) => key !== "payloads" && key !== "requiredSize");
   return Object.fromEntries(entries.map(([key, property]) => [key, convertValue(property, key)]));
 }
@@ -66,6 +69,7 @@ function createResponseBatch(integer: number): generated.ResponseBatch {
         hasMore: integer > 0,
         rewriteVersion: version + 3n,
         payloads: [],
+        clusterId: lastHash,
         commitTimes: [updateTime, updateTime + 1000n],
       },
     },

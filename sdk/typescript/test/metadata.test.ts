@@ -57,3 +57,15 @@ test("adds commit times to every page", async () => {
   expect(commitTimes).toEqual([first.commitTime, first.commitTime, second.commitTime]);
   expect((await client.read("times", { lastCount: 1 })).commitTimes).toBeUndefined();
 });
+
+test("a list refuses the cursor of the other order", async () => {
+  const { client } = cluster;
+  const prefix = "0123456789abcdef/";
+  for (const suffix of "ab") await client.commit(prefix + suffix, ["1"]);
+  const byId = await client.list({ prefix, limit: 1 });
+  const recent = await client.list({ prefix, order: "recent", limit: 1 });
+  await expect(client.list({ cursor: recent.cursor })).rejects.toThrow("with this order");
+  await expect(client.list({ order: "recent", cursor: byId.cursor })).rejects.toThrow("with this order");
+  const legacyCursor = recent.cursor?.slice(1);
+  expect((await client.list({ prefix, order: "recent", cursor: legacyCursor })).sessions).toHaveLength(1);
+});

@@ -40,7 +40,7 @@ test("resumes from a cursor in the shared format, and only in its session", asyn
   const { client } = cluster;
   const { version } = await client.commit("a", ["a", "b"]);
   const cursor = (await client.watch("a", { lastCount: 1 }).next()).value?.cursor;
-  expect(cursor).toBe(`w1-d24ec4f1a98c6e5b-${version}-2`);
+  expect(cursor).toBe(`w1-d24ec4f1a98c6e5b-${version}-2-${(await client.read("a")).clusterId}`);
   await client.commit("a", ["c", "d"]);
   const { value } = await client.watch("a", { lastCount: 1, cursor }).next();
   expect(value && decodeMessages(value)).toEqual(["c", "d"]);
@@ -59,4 +59,12 @@ test("detects a trim of a session that was missing", async () => {
   onTestFinished(() => spy.mockRestore());
   await expect(client.watch("missing").next()).rejects.toThrow("trimmed");
   await expect(client.watch("missing", { cursor }).next()).rejects.toThrow("trimmed");
+});
+
+test("does not resume from the cursor of another cluster", async () => {
+  const { client } = cluster;
+  await client.commit("foreign", ["a", "b"]);
+  const page = await client.read("foreign", { limit: 1 });
+  const cursor = client.formatCursor("foreign", { ...page, clusterId: "00000000000000c1" });
+  await expect(client.watch("foreign", { cursor }).next()).rejects.toBeInstanceOf(HistoryChangedError);
 });

@@ -17,7 +17,6 @@ from ._fanout import create_flush_call, flush_partitions, list_sessions
 from ._payload import compress_messages
 from ._results import CommitResult, DeletePrefixResult, ListPage, ReadPage, SessionStat, SessionSummary, convert_time
 from ._validation import (
-    MAX_CURSOR_SIZE,
     check_commit_id,
     check_control_characters,
     check_limit,
@@ -30,6 +29,7 @@ from ._validation import (
     check_unsigned,
     create_type_error,
     parse_endpoints,
+    parse_list_cursor,
 )
 from .v1 import sessions_pb2 as pb
 
@@ -183,6 +183,7 @@ class AsyncClient:
         result = ReadPage(
             page.messages[:], page.first_index, page.next_index, page.version, page.has_more, page.rewrite_version
         )
+        result.cluster_id = page.cluster_id
         if with_commit_times:
             result.commit_times = [convert_time(commit_time) for commit_time in page.commit_times]
         return result
@@ -285,12 +286,11 @@ class AsyncClient:
         limit = check_limit(limit)
         if limit > MAX_LIST_LIMIT:
             raise InvalidArgumentError(f"limit is {limit}; expected at most {MAX_LIST_LIMIT}")
-        if cursor is not None:
-            check_control_characters("cursor", check_text("cursor", cursor, MAX_CURSOR_SIZE))
+        after_key = "" if cursor is None else parse_list_cursor(cursor, order == "recent")
         check_text("prefix", prefix)
         query = pb.ListRequest(prefix=prefix, order=_LIST_ORDERS[order])
         return await self._executor.run_function(
-            list_sessions, query, cursor or "", limit or _DEFAULT_LIST_LIMIT, self._get_timeout(timeout)
+            list_sessions, query, after_key, limit or _DEFAULT_LIST_LIMIT, self._get_timeout(timeout)
         )
 
     async def list_all(self, prefix: str = "", *, timeout: float | None = None) -> AsyncIterator[SessionSummary]:

@@ -9,13 +9,14 @@ from ._errors import HistoryChangedError, InvalidArgumentError, NotFoundError
 from ._results import ReadPage
 from ._validation import check_session_id, check_text
 
-_CURSOR_PATTERN = re.compile(r"w1-([0-9a-f]{16})-(0(?=-0)|[1-9][0-9]{0,15})-(0|[1-9][0-9]{0,15})")
+_CURSOR_PATTERN = re.compile(r"w1-([0-9a-f]{16})-(0(?=-0)|[1-9][0-9]{0,15})-(0|[1-9][0-9]{0,15})(?:-([0-9a-f]{16}))?")
 
 
 def format_cursor(session_id: str, page: ReadPage) -> str:
     """Return the position after `page`, from which any watch of the session can resume."""
     check_session_id(session_id)
-    return f"w1-{hash_session_id(session_id):016x}-{page.rewrite_version}-{page.next_index}"
+    cursor = f"w1-{hash_session_id(session_id):016x}-{page.rewrite_version}-{page.next_index}"
+    return f"{cursor}-{page.cluster_id:016x}" if page.cluster_id else cursor
 
 
 @dataclass(slots=True)
@@ -28,6 +29,7 @@ class Position:
     session_id: str
     rewrite_version: int | None = None
     next_index: int | None = None
+    cluster_id: int = 0
 
     def apply_cursor(self, cursor: str) -> None:
         match = _CURSOR_PATTERN.fullmatch(check_text("cursor", cursor))
@@ -36,6 +38,7 @@ class Position:
         if int(match[1], 16) != hash_session_id(self.session_id):
             raise InvalidArgumentError(f"cursor {cursor!r} belongs to another session than {self.session_id!r}")
         self.rewrite_version, self.next_index = int(match[2]), int(match[3])
+        self.cluster_id = int(match[4] or "0", 16)
 
     async def receive_page(self, read: Awaitable[ReadPage]) -> ReadPage:
         """Move behind the result of `read`, or raise `HistoryChangedError` if it does not continue the last page."""
@@ -45,6 +48,12 @@ class Position:
             if not self.rewrite_version:
                 raise
             raise HistoryChangedError(f"session {self.session_id!r} was deleted") from None
+        if self.cluster_id and page.cluster_id not in (0, self.cluster_id):
+            raise HistoryChangedError(
+                f"session {self.session_id!r} was restored or replaced: "
+                f"the cluster ID is {page.cluster_id:016x}, and was {self.cluster_id:016x}"
+            )
+        self.cluster_id = page.cluster_id or self.cluster_id
         if self.next_index is not None:
             if self.rewrite_version not in (0, page.rewrite_version) or page.first_index < self.next_index:
                 raise HistoryChangedError(

@@ -10,6 +10,7 @@ from ._call import Call, StreamClass, hash_session_id
 from ._dispatcher import Dispatcher
 from ._results import ListPage, SessionSummary, convert_time
 from ._router import HASH_COUNT
+from ._validation import RECENT_CURSOR_MARKER
 from .v1 import sessions_pb2 as pb
 
 _MAX_CONCURRENT_CALL_COUNT = 128
@@ -79,6 +80,8 @@ async def list_sessions(
         sessions += found
         if len(sessions) > limit:
             sessions, cursor = sessions[:limit], sessions[limit - 1][0]
+        if query.order and cursor:
+            cursor = RECENT_CURSOR_MARKER + cursor
         if len(sessions) == limit or not cursor or is_short or query.order:
             return ListPage([session for _, session in sessions], cursor or None)
 

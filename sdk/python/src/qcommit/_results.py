@@ -28,6 +28,8 @@ class ReadPage:
     """With `with_commit_times`: the commit time of each message."""
     cursor: str | None = None
     """In a page of `watch`: the position after it."""
+    cluster_id: int = 0
+    """The cluster that assigned the versions, or 0 while it has nodes of release 0.3.0 or earlier."""
 
 
 @dataclass(slots=True)

@@ -15,8 +15,12 @@ from ._errors import InvalidArgumentError, TooLargeError
 _MAX_SESSION_ID_SIZE = 1024
 _MAX_COMMIT_ID_SIZE = 128
 _MAX_METADATA_SIZE = 1024
-# A cursor is a session ID after a sort prefix.
-MAX_CURSOR_SIZE = _MAX_SESSION_ID_SIZE + 16
+# A sort key is a session ID after a sort prefix.
+_MAX_SORT_KEY_SIZE = _MAX_SESSION_ID_SIZE + 16
+# It precedes the sort key in the cursor of a list by recency. No session ID contains it.
+RECENT_CURSOR_MARKER = "\x01"
+# Release 0.3.0 returns sort keys as cursors. Those of the years 1970 to 2112 have this prefix.
+_LEGACY_RECENT_CURSOR_PREFIX = "7ff"
 MAX_MESSAGE_COUNT = 10_000
 MAX_COMMIT_SIZE = 16 << 20
 
@@ -131,3 +135,17 @@ def parse_endpoints(endpoints: object) -> list[str]:
 def _is_address(text: str) -> bool:
     match = re.fullmatch(r"[^/\s]+:([0-9]{1,5})", text)
     return match is not None and int(match[1]) < 1 << 16
+
+
+def parse_list_cursor(cursor: str, is_recent: bool) -> str:
+    """Return the sort key in `cursor`."""
+    sort_key = check_text("cursor", cursor, len(RECENT_CURSOR_MARKER) + _MAX_SORT_KEY_SIZE)
+    if is_recent and cursor:
+        sort_key = cursor.removeprefix(RECENT_CURSOR_MARKER)
+        is_valid = bool(sort_key) and cursor.startswith((RECENT_CURSOR_MARKER, _LEGACY_RECENT_CURSOR_PREFIX))
+    else:
+        is_valid = not cursor.startswith(RECENT_CURSOR_MARKER)
+    if not is_valid:
+        raise InvalidArgumentError(f"cursor is {cursor[:100]!r}; expected the cursor of a list with this order")
+    check_control_characters("cursor", sort_key)
+    return sort_key

@@ -160,7 +160,7 @@ class ReadRequest(_message.Message):
     def __init__(self, session_id: _Optional[str] = ..., from_index: _Optional[int] = ..., last_count: _Optional[int] = ..., limit: _Optional[int] = ..., after_version: _Optional[int] = ..., wait_ms: _Optional[int] = ..., size_limit: _Optional[int] = ..., accepts_payloads: _Optional[bool] = ..., with_commit_times: _Optional[bool] = ...) -> None: ...
 
 class ReadResponse(_message.Message):
-    __slots__ = ("messages", "first_index", "next_index", "version", "has_more", "rewrite_version", "payloads", "commit_times")
+    __slots__ = ("messages", "first_index", "next_index", "version", "has_more", "rewrite_version", "payloads", "commit_times", "cluster_id")
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
     FIRST_INDEX_FIELD_NUMBER: _ClassVar[int]
     NEXT_INDEX_FIELD_NUMBER: _ClassVar[int]
@@ -169,6 +169,7 @@ class ReadResponse(_message.Message):
     REWRITE_VERSION_FIELD_NUMBER: _ClassVar[int]
     PAYLOADS_FIELD_NUMBER: _ClassVar[int]
     COMMIT_TIMES_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     messages: _containers.RepeatedScalarFieldContainer[bytes]
     first_index: int
     next_index: int
@@ -177,7 +178,8 @@ class ReadResponse(_message.Message):
     rewrite_version: int
     payloads: _containers.RepeatedScalarFieldContainer[bytes]
     commit_times: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, messages: _Optional[_Iterable[bytes]] = ..., first_index: _Optional[int] = ..., next_index: _Optional[int] = ..., version: _Optional[int] = ..., has_more: _Optional[bool] = ..., rewrite_version: _Optional[int] = ..., payloads: _Optional[_Iterable[bytes]] = ..., commit_times: _Optional[_Iterable[int]] = ...) -> None: ...
+    cluster_id: int
+    def __init__(self, messages: _Optional[_Iterable[bytes]] = ..., first_index: _Optional[int] = ..., next_index: _Optional[int] = ..., version: _Optional[int] = ..., has_more: _Optional[bool] = ..., rewrite_version: _Optional[int] = ..., payloads: _Optional[_Iterable[bytes]] = ..., commit_times: _Optional[_Iterable[int]] = ..., cluster_id: _Optional[int] = ...) -> None: ...
 
 class StatRequest(_message.Message):
     __slots__ = ("session_id",)

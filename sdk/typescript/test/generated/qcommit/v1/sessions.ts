@@ -160,6 +160,8 @@ export interface ReadResponse {
   payloads: Uint8Array[];
   /** With with_commit_times: the commit time of each message. */
   commitTimes: bigint[];
+  /** The cluster that assigned the versions. 0 until all its nodes accept a cursor that names it. */
+  clusterId: bigint;
 }
 
 export interface StatRequest {
@@ -1202,6 +1204,7 @@ function createBaseReadResponse(): ReadResponse {
     rewriteVersion: 0n,
     payloads: [],
     commitTimes: [],
+    clusterId: 0n,
   };
 }
 
@@ -1249,6 +1252,12 @@ export const ReadResponse: MessageFns<ReadResponse> = {
         writer.int64(v);
       }
       writer.join();
+    }
+    if (message.clusterId !== 0n) {
+      if (BigInt.asUintN(64, message.clusterId) !== message.clusterId) {
+        throw new globalThis.Error("value provided for field message.clusterId of type fixed64 too large");
+      }
+      writer.uint32(73).fixed64(message.clusterId);
     }
     return writer;
   },
@@ -1339,6 +1348,14 @@ export const ReadResponse: MessageFns<ReadResponse> = {
             }
 
             break;
+          }
+          case 9: {
+            if (tag !== 73) {
+              break;
+            }
+
+            message.clusterId = reader.fixed64() as bigint;
+            continue;
           }
         }
         if ((tag & 7) === 4 || tag === 0) {
