@@ -5,5 +5,5 @@
 - **Cause:** an older manifest alone could bring deleted sessions back, so the restore used an empty one.
 - **Fix:** it uses the newest readable manifest and [adopts](bug-restore-discards-uploaded-flush.md) the later flushes, provided that
   all of their index files are intact and that no other index file has a newer version.
-- **Remaining:** an idle partition has only one manifest. It still starts empty, and its objects are retained.
+- **Idle partitions** have only one manifest, and [use its copy](bug-corrupt-only-manifest-empties-partition.md).
 - **Test:** `TestRestoreAdoptsFlushesWithoutReadableManifest`.

@@ -28,6 +28,9 @@ func (b *publisher) startPublication(onStored func()) {
 	b.isPublishing = true
 	m.startTask(func() {
 		err := bucket.PublishManifest(b.ctx, m.options.Store, manifest)
+		if err == nil {
+			err = bucket.WriteManifestCopy(b.ctx, m.options.Store, manifest)
+		}
 		if err == nil && !isRepublication {
 			err = b.verifyContinuity(b.ctx)
 		}

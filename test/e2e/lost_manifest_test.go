@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
@@ -34,7 +35,10 @@ func startFixtureWithTwoFlushes(t *testing.T) (f *fixture, continued, deleted st
 
 func (f *fixture) deleteManifestsOfFirstPartition() {
 	store, keys := f.listStoreKeys()
-	isOtherKey := func(key string) bool { return !strings.HasPrefix(key, format.ManifestPrefix+"0000000000000000") }
+	isOtherKey := func(key string) bool {
+		return !strings.HasPrefix(key, format.ManifestPrefix+"0000000000000000") &&
+			!strings.HasPrefix(key, bucket.ManifestCopyPrefix+"0000000000000000")
+	}
 	requireNoError(f.t, store.Delete(f.ctx, slices.DeleteFunc(keys, isOtherKey)))
 }
 

@@ -19,8 +19,8 @@ func TestRecoverFromBucketDoesNotWaitForElectionThatNeedsLostNode(t *testing.T) 
 		release()
 		response, err := s.callRecover(s.a, &pb.RecoverRequest{FromBucket: true, Force: true})
 		s.requireSuccess(err)
-		if len(response.Groups) == 0 || !strings.Contains(response.Groups[0].Cause, "needs the log of") {
-			s.fail("the partitions that cannot flush are %v, expected one that needs the lost log", response.Groups)
+		if len(response.GetGroups()) == 0 || !strings.Contains(response.Groups[0].Cause, "needs the log of") {
+			s.fail("the partitions that cannot flush are %v, expected one that needs the lost log", response)
 		}
 		s.recoverFromBucket()
 		s.removeAbandonedLogs()

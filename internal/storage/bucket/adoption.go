@@ -45,7 +45,7 @@ func (c *IndexCheck) AdoptFlushes(
 	return adopted, slices.DeleteFunc(unpublished, UnpublishedChanges.isEmpty), nil
 }
 
-// rebuildManifest returns empty unless the newest readable manifest of its range can replace the corrupt ones.
+// rebuildManifest returns empty unless the copy or the newest readable manifest of its range can replace the corrupt ones.
 func (c *IndexCheck) rebuildManifest(
 	ctx context.Context, empty *format.Manifest, storedIDs []format.ManifestID,
 ) (*format.Manifest, error) {
@@ -53,6 +53,9 @@ func (c *IndexCheck) rebuildManifest(
 		return !id.Range.OverlapsRange(format.GetRange(empty))
 	})
 	slices.SortFunc(ids, func(a, b format.ManifestID) int { return b.Compare(a) })
+	if rebuilt, err := c.rebuildFromCopy(ctx, empty, ids); err != nil || rebuilt != empty {
+		return rebuilt, err
+	}
 	for index, id := range ids {
 		if id.Range != format.GetRange(empty) || id.Generation != ids[0].Generation {
 			break

@@ -42,6 +42,8 @@ type FeedPosition struct {
 	Version     uint64 `json:"version"`
 	ScanVersion uint64 `json:"scan_version,omitempty"`
 	LastID      string `json:"last_id,omitempty"`
+	// UnpublishedVersion is 0, or the first version of an adopted flush. The manifests may still lack it.
+	UnpublishedVersion uint64 `json:"unpublished_version,omitempty"`
 }
 
 // NewFeedCursor returns a cursor before the first commit.
@@ -90,6 +92,8 @@ type Feed struct {
 	// AllowsResync replaces ErrHistoryReplaced by reading the affected ranges from the start.
 	AllowsResync bool
 
+	// adopted has the successors that AdoptFlushes has built for published manifests.
+	adopted map[format.ManifestID]*format.Manifest
 	// lock guards Sink and Cursor.
 	lock *sched.Semaphore
 }
@@ -167,6 +171,9 @@ func (f *Feed) planScans(
 			if err := f.checkHistory(position, manifest); err != nil {
 				return err
 			}
+			if manifest = f.selectManifest(position, manifest); manifest == nil {
+				continue
+			}
 			scan := &feedScan{Feed: f, position: position, manifest: manifest, requiredVersion: manifest.LastVersion}
 			scans = append(scans, scan)
 		}
@@ -179,7 +186,7 @@ func (f *Feed) planScans(
 func (f *Feed) checkHistory(position *FeedPosition, manifest *format.Manifest) error {
 	receivedVersion := max(position.Version, position.ScanVersion)
 	if position.Generation == manifest.Generation && position.HistoryVersion == manifest.HistoryVersion &&
-		receivedVersion <= manifest.LastVersion {
+		(receivedVersion <= manifest.LastVersion || position.isAheadByAdoption(manifest)) {
 		return nil
 	}
 	if position.Generation != 0 && !f.AllowsResync {
@@ -213,6 +220,9 @@ func (f *Feed) finishScan(ctx context.Context, scan *feedScan, failureCount int)
 	}
 	if failureCount == maxLoadAttempts {
 		return fmt.Errorf("%w, %d times; repeat the command", errCollected, maxLoadAttempts)
+	}
+	if err := f.discardAdoption(ctx, scan.manifest); err != nil {
+		return err
 	}
 	scans, err := f.planScans(ctx, manifests, scan.position.getRange())
 	for index := 0; index < len(scans) && err == nil; index++ {

@@ -135,8 +135,8 @@ func (c *IndexCheck) RepairManifest(ctx context.Context, manifest *format.Manife
 			format.GetRange(manifest), cause, key), nil
 	}
 	if cause := c.rebuiltRanges[format.GetRange(manifest)]; cause != nil {
-		return fmt.Sprintf("Partition %v had a corrupt manifest (%v). It continues from an older manifest and all "+
-			"later index files.", format.GetRange(manifest), cause), nil
+		return fmt.Sprintf("Partition %v had no readable manifest (%v). It continues from its copy or an older "+
+			"manifest, and all later index files.", format.GetRange(manifest), cause), nil
 	}
 	damage := c.ListDamage(manifest)
 	if len(damage) == 0 {

@@ -34,6 +34,8 @@ type UnpublishedChanges struct {
 	Range format.HashRange
 	// SessionIDs is sorted.
 	SessionIDs []string
+	// HasUnknownSessions is true if an index file is lost too, so that any session of Range may lack changes.
+	HasUnknownSessions bool
 	// publishedVersion is that of the manifest. The other fields describe the change with the highest version.
 	publishedVersion          uint64
 	newestVersion, newestHash uint64
@@ -42,12 +44,17 @@ type UnpublishedChanges struct {
 
 // String names no session, because plans and backup records store it, and no erasure reaches those.
 func (c UnpublishedChanges) String() string {
+	if c.HasUnknownSessions {
+		return fmt.Sprintf("partition %v: the newest manifest is lost with an index file, so any session may lack its "+
+			"last commits or its delete (%s has version %d, but the manifests end with version %d)",
+			c.Range, c.newestKey, c.newestVersion, c.publishedVersion)
+	}
 	return fmt.Sprintf("partition %v: the newest manifest is lost, or a flush did not finish, so %d sessions lack "+
 		"their last commits or deletes (%s has version %d, but the manifests end with version %d)",
 		c.Range, len(c.SessionIDs), c.newestKey, c.newestVersion, c.publishedVersion)
 }
 
-func (c UnpublishedChanges) isEmpty() bool { return len(c.SessionIDs) == 0 }
+func (c UnpublishedChanges) isEmpty() bool { return len(c.SessionIDs) == 0 && !c.HasUnknownSessions }
 
 // AreContainedIn reports whether manifests, which were loaded later, have the changes.
 func (c UnpublishedChanges) AreContainedIn(manifests []*format.Manifest) bool {
@@ -233,5 +240,6 @@ func readNewerSessions(
 		}
 	}
 	changes.SessionIDs = slices.Sorted(maps.Keys(isChanged))
-	return changes, nil
+	err := addCopiedVersions(ctx, store, manifest, &changes)
+	return changes, err
 }

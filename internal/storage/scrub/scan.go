@@ -130,7 +130,7 @@ func (s *Scrubber) checkListing(ctx context.Context, current *tree.Tree, positio
 	return nil
 }
 
-// repairManifest stores manifest again if it is the newest one and corrupt.
+// repairManifest stores manifest again if it is the newest one and corrupt, and otherwise repairs its copy.
 func (s *Scrubber) repairManifest(ctx context.Context, manifest *format.Manifest) error {
 	id := format.GetManifestID(manifest)
 	data, err := s.scanStore.Get(ctx, id.GetKey(), 0, objstore.WholeObject)
@@ -140,7 +140,7 @@ func (s *Scrubber) repairManifest(ctx context.Context, manifest *format.Manifest
 		return err
 	}
 	if _, err := format.DecodeManifest(data); !errors.Is(err, format.ErrCorrupt) {
-		return nil
+		return bucket.RefreshManifestCopy(ctx, s.options.Store, manifest)
 	}
 	newest, err := s.loadNewestManifest(ctx, id.Range)
 	if errors.Is(err, errOutdated) || err == nil && format.GetManifestID(newest) != id {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	"github.com/qcommit/qcommit/internal/storage/treetest"
@@ -48,6 +49,7 @@ func (c *testCluster) flushSessions(count, size int) {
 		c.Append(fmt.Sprintf("session-%02d", index), c.NewMessages(1, size)...)
 	}
 	c.Flush()
+	c.Check(bucket.WriteManifestCopy(context.Background(), c.Store, c.Partitions[0].GetManifest()))
 }
 
 func (c *testCluster) scrubTree(current *tree.Tree, duration time.Duration) {
@@ -171,8 +173,23 @@ func TestIntactPartitionCostsFewCallsAndNoWrites(t *testing.T) {
 		before := c.Store.GetCallCounts()
 		c.scrubFor(time.Hour)
 		after, passCount := c.Store.GetCallCounts(), int(time.Hour/listingInterval)
-		if after.Put != before.Put || after.List-before.List != passCount || after.Get-before.Get != 3*passCount {
+		if after.Put != before.Put || after.List-before.List != passCount || after.Get-before.Get != 4*passCount {
 			t.Fatalf("the calls rose from %+v to %+v in %d passes", before, after, passCount)
 		}
 	})
+}
+
+func TestScrubStoresDamagedManifestCopyAgain(t *testing.T) {
+	for _, damage := range treetest.Damages {
+		runScrubTest(t, func(c *testCluster) {
+			c.flushSessions(1, 100)
+			key := c.ListObjects(bucket.ManifestCopyPrefix)[0].Key
+			original := c.DamageObject(key, damage)
+			c.scrubFor(2 * firstScanDelay)
+			data, err := c.Store.Get(context.Background(), key, 0, int64(len(original)))
+			if err != nil || !slices.Equal(data, original) {
+				t.Errorf("%s: the copy is %x with error %v, expected %x", damage, data, err, original)
+			}
+		})
+	}
 }

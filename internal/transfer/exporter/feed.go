@@ -87,11 +87,15 @@ func (f *Feed) Close() error { return errors.Join(f.output.Close(), f.database.C
 
 const publicationCheckInterval = time.Minute
 
-// CheckPublication returns ErrOutdated if a lost manifest hides changes of selected sessions. ExportChanges then
-// repeats it once per publicationCheckInterval, and before each resync.
+// CheckPublication adopts the flushes without a manifest, and returns ErrOutdated if selected sessions still lack
+// changes. ExportChanges then repeats it once per publicationCheckInterval, and before each resync.
 func (f *Feed) CheckPublication(ctx context.Context) error {
 	f.nextCheckTime = f.source.Runtime.Elapsed() + publicationCheckInterval
-	return checkPublication(ctx, f.source.Runtime, f.source.Store, f.options.Options)
+	unpublished, err := bucket.WaitForPublication(ctx, f.source.Runtime, f.source.Store, f.options.Shard)
+	if err == nil {
+		unpublished, err = f.source.AdoptFlushes(ctx, unpublished)
+	}
+	return cmp.Or(err, reportOutdatedSessions(unpublished, f.options.Options))
 }
 
 // ExportChanges writes the changes that are published by now. It saves its progress also after the cancellation of

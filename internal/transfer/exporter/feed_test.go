@@ -125,7 +125,7 @@ func deleteNewestManifest(c *treetest.Cluster) {
 func TestFeedReportsLostManifest(t *testing.T) {
 	runFeedTest(t, func(c *treetest.Cluster, consumer *consumer) {
 		appendAndFlush(c, "a")
-		deleteNewestManifest(c)
+		deleteNewestManifestAndData(c, "a")
 		feed, err := OpenFeed(c.Runtime, c.Store, consumer.options)
 		c.Check(err)
 		defer feed.Close()

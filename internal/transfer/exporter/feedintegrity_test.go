@@ -22,7 +22,7 @@ func TestResyncDeliversNoStateBeforeALostManifest(t *testing.T) {
 		c.Check(err)
 		defer feed.Close()
 		c.Check(errors.Join(feed.CheckPublication(t.Context()), feed.ExportChanges(t.Context())))
-		deleteNewestManifest(c)
+		deleteNewestManifestAndData(c, "a")
 		if err := feed.ExportChanges(t.Context()); !errors.Is(err, ErrOutdated) || consumer.sessions["a"] == nil {
 			t.Errorf("the error is %v; expected %v and no delete", err, ErrOutdated)
 		}

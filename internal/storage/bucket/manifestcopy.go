@@ -1,0 +1,83 @@
+package bucket
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
+)
+
+// ManifestCopyPrefix starts the key of each partition's copy of a manifest. The copy is stored after the manifest, so it
+// proves that the bucket had that one. It can be older than the newest: a late PUT replaces it, and release 0.3 writes
+// none. The left half of a split continues its parent's key, so no copy needs a collection.
+const ManifestCopyPrefix = "latest/"
+
+func getManifestCopyKey(firstHash uint64) string {
+	return fmt.Sprintf("%s%016x-manifest", ManifestCopyPrefix, firstHash)
+}
+
+// WriteManifestCopy must follow the publication of manifest.
+func WriteManifestCopy(ctx context.Context, store objstore.Store, manifest *format.Manifest) error {
+	return store.Put(ctx, getManifestCopyKey(manifest.FirstHash), format.EncodeManifest(manifest))
+}
+
+// RefreshManifestCopy is WriteManifestCopy, unless store has an intact copy of manifest or of a later one.
+func RefreshManifestCopy(ctx context.Context, store objstore.Store, manifest *format.Manifest) error {
+	copied, err := readManifestCopy(ctx, store, getManifestCopyKey(manifest.FirstHash))
+	if err != nil || copied != nil && format.GetManifestID(copied).Compare(format.GetManifestID(manifest)) >= 0 {
+		return err
+	}
+	return WriteManifestCopy(ctx, store, manifest)
+}
+
+// readManifestCopy returns nil if the copy is missing or corrupt.
+func readManifestCopy(ctx context.Context, store objstore.Store, key string) (copied *format.Manifest, err error) {
+	data, err := store.Get(ctx, key, 0, objstore.WholeObject)
+	if err == nil {
+		copied, err = format.DecodeManifest(data)
+	}
+	if err != nil && !tree.IsDamage(err) {
+		return nil, fmt.Errorf("read %s: %w", key, err)
+	}
+	return copied, nil
+}
+
+// addCopiedVersions adds to changes the versions that only a copy of a lost successor of manifest shows.
+func addCopiedVersions(
+	ctx context.Context, store objstore.Store, manifest *format.Manifest, changes *UnpublishedChanges,
+) error {
+	return ListRangeKeys(ctx, store, ManifestCopyPrefix, changes.Range, func(key string) error {
+		copied, err := readManifestCopy(ctx, store, key)
+		isNewer := copied.GetLastVersion() > max(changes.publishedVersion, changes.newestVersion)
+		if isNewer && copied.Generation >= manifest.Generation {
+			changes.newestVersion, changes.newestHash, changes.newestKey = copied.LastVersion, copied.FirstHash, key
+			changes.HasUnknownSessions = true
+		}
+		return err
+	})
+}
+
+// rebuildFromCopy returns empty unless its range has a copy that is as new as ids, whose index files are intact, and
+// that accounts for all other index files.
+func (c *IndexCheck) rebuildFromCopy(
+	ctx context.Context, empty *format.Manifest, ids []format.ManifestID,
+) (*format.Manifest, error) {
+	copied, err := readManifestCopy(ctx, c.store, getManifestCopyKey(empty.FirstHash))
+	if copied == nil || format.GetRange(copied) != format.GetRange(empty) ||
+		len(ids) > 0 && format.GetManifestID(copied).Compare(ids[0]) < 0 {
+		return empty, err
+	}
+	if isIntact, err := c.areFilesIntact(ctx, copied); !isIntact {
+		return empty, err
+	}
+	rebuilt, unpublished, err := c.adoptPartitionFlushes(ctx, copied, ids)
+	if err != nil || !unpublished.isEmpty() {
+		return empty, err
+	}
+	if isIntact, err := c.areUnreferencedFilesIntact(ctx, rebuilt); !isIntact {
+		return empty, err
+	}
+	return rebuilt, nil
+}
