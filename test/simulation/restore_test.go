@@ -451,7 +451,8 @@ func TestRestoreWithLostManifestSavesOtherPartitions(t *testing.T) {
 				manifests, err := bucket.LoadManifests(context.Background(), s.store.content, format.AllHashes)
 				s.requireSuccess(err)
 				lost := format.GetManifestID(manifests[0])
-				for _, key := range s.listKeys(format.ManifestPrefix + "0000000000000000") {
+				keys := s.listKeys(format.ManifestPrefix + "0000000000000000")
+				for _, key := range append(keys, s.listKeys(bucket.ManifestCopyPrefix+"0000000000000000")...) {
 					_, err = treetest.ApplyDamage(context.Background(), s.store.content, key, damage)
 					s.requireSuccess(err)
 				}

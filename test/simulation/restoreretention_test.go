@@ -28,7 +28,12 @@ func TestRestoredClusterKeepsSessionWithUnflushedCommit(t *testing.T) {
 		if _, err := reader.statSession("expiring", 100); !isErrorCode(err, pb.ErrorCode_ERROR_CODE_NOT_FOUND) {
 			s.fail("stat returned the error %v after the retention time, expected not_found", err)
 		}
-		s.requireFlush() // The final checks time out before FlushInterval.
+		s.requireFlush()
+		// The final checks commit, and their wait for an empty buffer times out before FlushInterval.
+		s.main.Go(func() {
+			s.sleep(30 * time.Second)
+			s.requireFlush()
+		})
 		s.operations = s.operations[:operationCount]
 	})
 }

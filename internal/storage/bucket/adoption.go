@@ -45,7 +45,7 @@ func (c *IndexCheck) AdoptFlushes(
 	return adopted, slices.DeleteFunc(unpublished, UnpublishedChanges.isEmpty), nil
 }
 
-// rebuildManifest returns empty unless the copy or the newest readable manifest of its range can replace the corrupt ones.
+// rebuildManifest returns empty unless the copy or the newest readable manifest of its range is usable.
 func (c *IndexCheck) rebuildManifest(
 	ctx context.Context, empty *format.Manifest, storedIDs []format.ManifestID,
 ) (*format.Manifest, error) {

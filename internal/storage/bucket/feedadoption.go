@@ -9,7 +9,7 @@ import (
 )
 
 // AdoptFlushes makes ReadChanges deliver the completely uploaded flushes among unpublished, as a restore would use
-// them, and returns the other changes. A flush has only committed writes, so its later publication or repetition has the
+// them, and returns the other changes. A flush has only committed writes, so its publication or repetition has the
 // same versions.
 func (f *Feed) AdoptFlushes(ctx context.Context, unpublished []UnpublishedChanges) ([]UnpublishedChanges, error) {
 	f.adopted = map[format.ManifestID]*format.Manifest{}

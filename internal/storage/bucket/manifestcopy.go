@@ -9,7 +9,7 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
-// ManifestCopyPrefix starts the key of each partition's copy of a manifest. The copy is stored after the manifest, so it
+// ManifestCopyPrefix starts the key of each partition's copy of a manifest. The copy follows the manifest, so it
 // proves that the bucket had that one. It can be older than the newest: a late PUT replaces it, and release 0.3 writes
 // none. The left half of a split continues its parent's key, so no copy needs a collection.
 const ManifestCopyPrefix = "latest/"
