@@ -182,8 +182,9 @@ func (r *localReplicas) readReplicas() (snapshots []replicaSnapshot) {
 		status := group.GetStatus()
 		snapshots = append(snapshots, replicaSnapshot{partition: partitionReport, report: &controllerpb.GroupReport{
 			FirstHash: partitionReport.FirstHash, LastHash: partitionReport.LastHash, Depth: partitionReport.Depth,
-			Membership: group.Membership(), Term: status.Term, LeaderNodeId: group.Leader().GetNodeId(),
-			IsLeading: group.IsLeading(), LastIndex: status.LastIndex, WaitReason: status.WaitReason,
+			Membership: group.GetCommittedMembership(), Term: status.Term, LeaderNodeId: group.Leader().GetNodeId(),
+			IsLeading: group.IsLeading() || group.IsBlocked(),
+			LastIndex: status.LastIndex, WaitReason: status.WaitReason,
 			IsLoading: status.IsLoading, UnreadyNodeIds: status.UnreadyNodeIDs,
 			LastTerm: status.LastTerm, UnappliedMembership: status.UnappliedMembership,
 			AppliedIndex: status.AppliedIndex, LaggingNodeIds: status.LaggingNodeIDs,

@@ -18,6 +18,8 @@ const (
 	impairmentCheckInterval = time.Second
 	// storeProbeTimeout is the time without a successful probe from which the store counts as impaired.
 	storeProbeTimeout = 5 * time.Second
+	// fullLogHoldTime keeps the leaderships from returning whenever a flush frees a few segments of a full disk.
+	fullLogHoldTime = 30 * time.Second
 )
 
 // storeProbe tests the node's own access to the store. It runs only while the node or a peer has a sign of failure,
@@ -33,11 +35,19 @@ type storeProbe struct {
 // monitorImpairments runs until the node stops.
 func (n *Node) monitorImpairments() error {
 	var previous replication.Impairments
+	var logFullUntil time.Duration
 	for sched.Sleep(n.ctx, n.config.Runtime, impairmentCheckInterval) == nil {
 		current := n.measureImpairments()
+		if n.partitions.TakeFullLogFlag() {
+			logFullUntil = n.config.Runtime.Elapsed() + fullLogHoldTime
+		}
+		if n.config.Runtime.Elapsed() < logFullUntil {
+			current |= replication.ImpairedLog
+		}
 		if current != previous {
 			n.config.Logger.Warn("the node's impairments changed", "disk_error", n.getDiskError(),
-				"is_store_failing", current&replication.ImpairedStore != 0)
+				"is_store_failing", current&replication.ImpairedStore != 0,
+				"is_wal_full", current&replication.ImpairedLog != 0)
 		}
 		previous = current
 		n.trees.SetStoreImpaired(current&replication.ImpairedStore != 0)

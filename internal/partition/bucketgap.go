@@ -28,3 +28,20 @@ func (m *Manager) describeBucketGap(ctx context.Context, manifest *format.Manife
 	newestKey := slices.MaxFunc(ids, format.ManifestID.Compare).GetKey()
 	return fmt.Sprintf("the bucket ends with %s, and lacks objects of %s", newestKey, missing.Examples[0]), nil
 }
+
+// compareWithBucket loads the newest manifests. For a leader, it also examines a bucket that has none of lineage.
+func (m *Manager) compareWithBucket(ctx context.Context, lineage bucket.Lineage, isLeader bool) checkResult {
+	// A check makes one call per ancestor of the range. If it started again after each failure, it would
+	// rarely finish on a store that fails often.
+	store := &bucket.RetryingStore{
+		Store: m.options.Store, Runtime: m.options.Runtime, Timeout: firstCheckTimeout, OnOutage: func(error) {},
+	}
+	var gap string
+	stored, err := bucket.LoadManifestsSince(ctx, store, lineage[0])
+	_, isForeign := lineage.FindForeignManifest(stored)
+	isBehind := err == nil && isLeader && !isForeign && !lineage.IsStored(stored)
+	if isBehind {
+		gap, err = m.describeBucketGap(ctx, lineage[len(lineage)-1])
+	}
+	return checkResult{stored: stored, isBehind: isBehind, gap: gap, err: err}
+}

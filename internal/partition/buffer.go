@@ -72,6 +72,9 @@ func (m *Manager) updateBufferFill() {
 
 func (m *Manager) updateAdmission() {
 	m.updateBufferFill()
+	if m.bufferFill >= unreadyBufferFill && m.getCapacity() < m.getBufferLimit() {
+		m.wasLogFull.Store(true)
+	}
 	m.admission.SetLimit(max(m.getCapacity(), m.getResidentLimit()))
 	m.uploadWeight.Store(getUploadWeight(m.bufferFill, m.admission.IsThrottling()))
 	m.admission.SetLedShare(m.host.Now(), m.getLedShare())
@@ -111,12 +114,21 @@ func (m *Manager) admit(write *backend.Write, sessionBytes int64, quorumFill flo
 		isAdmitted = max(m.bufferFill, quorumFill) < maxDeleteFill
 	case size <= m.writableBytes:
 		retryAfter, isAdmitted = m.admission.Admit(m.host.Now(), size, sessionBytes, write.ClientKey, quorumFill)
+	default:
+		m.wasLogFull.Store(true)
 	}
-	if isAdmitted {
+	// writableBytes is not current. The fragments of a larger write have their own check.
+	if isAdmitted && m.options.Log.AdmitEntries(min(size, int64(m.options.FragmentSize)), true) {
 		m.writableBytes -= size
 		return nil
 	}
 	return m.newBufferFullError(retryAfter)
+}
+
+// TakeFullLogFlag reports whether the disk has lacked space for commits since the last call. Any task may call it.
+func (m *Manager) TakeFullLogFlag() bool {
+	hasRefusal := m.options.Log.TakeRefusalFlag()
+	return m.wasLogFull.Swap(false) || hasRefusal
 }
 
 // hasSpaceForFragments reports whether the disks of this leader and of its quorum can take more.

@@ -15,7 +15,7 @@ const lateFlushDelay = 5 * time.Second
 
 var errFlusherStopped = errors.New("the partition split or its leader stepped down")
 
-// flushTerm is what the stages of a flusher share. Its context ends with the leader's term, or at a split.
+// flushTerm is what the stages of a flusher share. Its context ends with the leader's term, a split or a blockage.
 type flushTerm struct {
 	partition *partition
 	ctx       context.Context
@@ -76,11 +76,17 @@ type flusher struct {
 	firstManifestIndex uint64
 }
 
-func newFlusher(p *partition) *flusher {
+func (p *partition) newFlushTerm() flushTerm {
 	ctx, cancel := context.WithCancel(p.manager.ctx)
 	keys := tree.NewKeyAllocator(p.manifest, p.group.Term())
 	keys.StartAt(p.manager.options.Runtime.Now())
-	term := flushTerm{partition: p, ctx: ctx, cancel: cancel, keys: keys}
+	keys.StartAfter(p.lastKeys)
+	p.lastKeys = keys
+	return flushTerm{partition: p, ctx: ctx, cancel: cancel, keys: keys}
+}
+
+func newFlusher(p *partition) *flusher {
+	term := p.newFlushTerm()
 	f := &flusher{
 		flushTerm: term,
 		sealer:    sealer{firstHash: p.group.ID()},
@@ -132,7 +138,7 @@ func (f *flusher) advance() {
 		f.updateUrgency(p.group.GetQuorumFill())
 	}
 	if f.lineage.mayWriteBucket() {
-		f.uploader.startUploads()
+		f.uploader.startUploads(p.manifest, p.findSealedMemtable)
 	}
 	f.expediteUrgentUploads()
 	f.publishIfDue()

@@ -22,8 +22,8 @@ func (m *Manager) SetFlushesSuspended(isSuspended bool) {
 }
 
 // isSuspended is false during SuspendWrites, by which recover --from-bucket accepts the bucket as it is.
-func (l *leaderLineage) isSuspended() bool {
-	m := l.partition.manager
+func (t *flushTerm) isSuspended() bool {
+	m := t.partition.manager
 	return m.isFlushSuspended && m.host.Now() >= m.suspendedUntil
 }
 

@@ -86,6 +86,7 @@ type Manager struct {
 	uploadWeight      atomic.Int64
 
 	failedUploadSize, failedUploadClearTime atomic.Int64
+	wasLogFull                              atomic.Bool
 
 	pageLoadSlots   *sched.Semaphore
 	bucketLoadSlots *sched.Semaphore
@@ -342,6 +343,9 @@ func (m *Manager) GetReports() []Report {
 			report.HasCheckedBucket = f.lineage.hasResult
 			report.PublishedVersion = p.published.LastVersion
 			report.LastStoreError = cmp.Or(report.LastStoreError, f.lineage.storeError, f.lineage.describeSuspension())
+		}
+		if f := p.blockedFlusher; f != nil {
+			report.HasCheckedBucket, report.PublishedVersion = f.checkedIndex != 0, p.published.LastVersion
 		}
 		reports = append(reports, report)
 	}

@@ -30,7 +30,8 @@ const storeRetryDelay = 250 * time.Millisecond
 // partition is the state machine of one replica. Its group ID is the first hash of its range.
 //
 // The manifests are ordered: checkpoint <= tree.Manifest() <= published <= manifest. The memtables start at
-// tree.Manifest().FlushedIndex, which is also the Raft checkpoint.
+// tree.Manifest().FlushedIndex, which is also the Raft checkpoint. The snapshot of a blockedFlusher has a later index,
+// but no write lies between the two.
 type partition struct {
 	manager *Manager
 	group   *replication.Group
@@ -66,6 +67,11 @@ type partition struct {
 	// writer and flusher are nil unless the replica is leading.
 	writer  *writer
 	flusher *flusher
+	// blockedFlusher is nil unless the replica is a blocked leader.
+	blockedFlusher *blockedFlusher
+	offeredFlush   offeredFlush
+	// lastKeys is nil or the allocator of the newest flushTerm.
+	lastKeys *tree.KeyAllocator
 	// manifestAppliedAt is the monotonic time at which manifest was set.
 	manifestAppliedAt time.Duration
 	// retention outlives the flushers, so that elections neither postpone nor restart a scan.
@@ -161,6 +167,9 @@ func (p *partition) SetLeading(isLeading bool) {
 func (p *partition) Process() {
 	if p.flusher != nil {
 		p.flusher.advance()
+	}
+	if p.blockedFlusher != nil {
+		p.blockedFlusher.advance()
 	}
 	p.advanceLineage()
 	p.processWrites()

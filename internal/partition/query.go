@@ -59,6 +59,8 @@ func (m *Manager) confirmLeader(
 			callback(nil, m.newNotLeaderError(hash))
 		case !p.IsReady():
 			callback(nil, p.newUnreadyError())
+		case p.isSessionUndecided(hash):
+			callback(nil, p.newStalledError())
 		default:
 			p.readCount++
 			callback(p, nil)
@@ -71,7 +73,7 @@ func (m *Manager) confirmLeader(
 func reuseBarrier(confirmedGroup *replication.Group) func(*replication.Group, func(bool)) {
 	return func(group *replication.Group, callback func(bool)) {
 		if group == confirmedGroup {
-			callback(group.IsLeading())
+			callback(group.IsLeading() || group.IsBlocked())
 		} else {
 			group.Barrier(callback)
 		}
@@ -115,7 +117,7 @@ func querySession[T any](
 
 // newBarrierError explains a barrier that was not confirmed.
 func (p *partition) newBarrierError(hash uint64) *pb.Error {
-	if !p.group.IsLeading() {
+	if !p.group.IsLeading() && !p.group.IsBlocked() {
 		return p.manager.newNotLeaderError(hash)
 	}
 	return p.newStalledError()
@@ -151,6 +153,9 @@ func (m *Manager) FlushPartition(
 	for {
 		response := &pb.FlushPartitionResponse{}
 		publication, err := queryLeader(m, request.FirstHash, func(p *partition) (*sched.Future[struct{}], error) {
+			if p.flusher == nil {
+				return nil, p.newStalledError()
+			}
 			response.LastHash = p.manifest.LastHash
 			return p.flusher.requestFlush(), nil
 		})

@@ -122,7 +122,8 @@ func (p *partition) getSessionView(request *pb.ReadRequest, head format.Head, ma
 	case getLiveVersion(head) == 0:
 		return sessionView{}, newNotFoundError(request.SessionId)
 	}
-	view := sessionView{head: head, backlog: p.backlog.index, log: p.group.Log(), tree: p.tree, manifest: p.manifest}
+	view := sessionView{head: head, backlog: p.backlog.index, log: p.group.Log(), tree: p.tree}
+	view.manifest = p.getNewestManifest()
 	for _, table := range slices.Backward(p.memtables) {
 		if records, ok := table.findChain(key); ok {
 			view.chains = append(view.chains, records)

@@ -33,6 +33,11 @@ type unappliedLog struct {
 	rightHalves []bucket.Lineage
 }
 
+func (p *partition) newUnappliedLog() *unappliedLog {
+	status := p.group.GetStatus()
+	return &unappliedLog{p.group.Log(), status.AppliedIndex + 1, status.LastIndex, p.getLineage(), nil}
+}
+
 // CompareLogWithBucket returns nil if a replica would contain the bucket's state after applying its whole
 // log, as the survivor of a recovery does. The length of the log does not decide that: a deposed leader
 // has entries of its own term at the indexes of its successor's edits. Any task may call it.
@@ -42,13 +47,12 @@ func (m *Manager) CompareLogWithBucket(ctx context.Context, firstHash uint64) er
 		if p == nil || p.group.ID() != firstHash {
 			return nil, fmt.Errorf("%w: it has no state", ErrLogBehindBucket)
 		}
-		status := p.group.GetStatus()
-		return &unappliedLog{p.group.Log(), status.AppliedIndex + 1, status.LastIndex, p.getLineage(), nil}, nil
+		return p.newUnappliedLog(), nil
 	})
 	if err != nil {
 		return err
 	}
-	if err := unapplied.replayEntries(); err != nil {
+	if err := unapplied.visitEntries(unapplied.replayEntry); err != nil {
 		return fmt.Errorf("read the log: %w", err)
 	}
 	stored, err := bucket.LoadManifestsSince(ctx, m.options.Store, unapplied.lineage[0])
@@ -60,15 +64,14 @@ func (m *Manager) CompareLogWithBucket(ctx context.Context, firstHash uint64) er
 	return err
 }
 
-// replayEntries extends the lineage by the edits and splits among the entries.
-func (u *unappliedLog) replayEntries() error {
+func (u *unappliedLog) visitEntries(visit func(*raftpb.Entry) error) error {
 	for index := u.firstIndex; index <= u.lastIndex; {
 		entries, err := u.log.Entries(index, u.lastIndex+1, replayBatchSize)
 		if err != nil {
 			return err
 		}
 		for _, entry := range entries {
-			if err := u.replayEntry(entry); err != nil {
+			if err := visit(entry); err != nil {
 				return fmt.Errorf("index %d: %w", entry.GetIndex(), err)
 			}
 		}
@@ -77,6 +80,7 @@ func (u *unappliedLog) replayEntries() error {
 	return nil
 }
 
+// replayEntry extends the lineage if entry changes the manifest.
 func (u *unappliedLog) replayEntry(entry *raftpb.Entry) error {
 	manifest, data := u.lineage[len(u.lineage)-1], entry.GetData()
 	if entry.GetType() != raftpb.EntryNormal || len(data) == 0 || entry.GetIndex() <= manifest.LogIndex {

@@ -41,14 +41,15 @@ type uploader struct {
 	isUrgent atomic.Bool
 }
 
-func (u *uploader) startUploads() {
+// startUploads starts those of the memtables that follow manifest.
+func (u *uploader) startUploads(manifest *formatpb.Manifest, findSealedMemtable func(index uint64) *memtable) {
 	p := u.partition
-	startedIndex := p.manifest.FlushedIndex
+	startedIndex := manifest.FlushedIndex
 	if len(u.uploads) > 0 {
 		startedIndex = u.uploads[len(u.uploads)-1].sealIndex
 	}
 	for len(u.uploads) < maxUploadCount {
-		table := p.findSealedMemtable(startedIndex)
+		table := findSealedMemtable(startedIndex)
 		if table == nil || !u.checkManifestSize() {
 			return
 		}
@@ -61,7 +62,6 @@ func (u *uploader) startUploads() {
 			previousStored = u.uploads[len(u.uploads)-1].stored
 		}
 		u.uploads = append(u.uploads, started)
-		manifest := p.manifest
 		p.manager.startTask(func() { u.runUpload(started, previousStored, table, manifest) })
 	}
 }

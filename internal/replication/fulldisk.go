@@ -9,10 +9,8 @@ func (g *Group) hasSpaceFor(message *raftpb.Message) bool {
 	for _, entry := range message.GetEntries() {
 		size += int64(len(entry.GetData()))
 	}
-	if size > 0 && g.isRebuildAppend(message) {
-		return size <= g.host.options.Log.GetWritableBytes() // The node's voters need the reserve for their flushes.
-	}
-	return size == 0 || g.host.options.Log.HasSpace(size)
+	// A rebuild leaves the reserve to the flushes of the node's voters.
+	return size == 0 || g.host.options.Log.AdmitEntries(size, !g.isRebuildAppend(message))
 }
 
 // isRebuildAppend reports whether message brings this learner a part of the backlog that further parts must follow.

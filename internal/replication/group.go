@@ -40,6 +40,8 @@ type Group struct {
 	checkpointIndex uint64
 	checkpointState []byte
 	forks           forks
+	// priorMembership is nil unless the snapshot of a blocked leader awaits its sync.
+	priorMembership *rpb.Membership
 	// proposedIndex is the last index of a leader's log.
 	proposedIndex uint64
 	isAwake       bool
@@ -50,9 +52,10 @@ type Group struct {
 	coldStarts  coldStarts
 	barriers    barriers
 	logLoader   logLoader
-	// followers and reconfigurer have a leader's state for one term.
+	// followers, reconfigurer and blockage have a leader's state for one term.
 	followers    followerTracker
 	reconfigurer reconfigurer
+	blockage     blockage
 }
 
 // CreateGroup bootstraps a group. Each member's node calls it once, with the same arguments.
@@ -120,6 +123,7 @@ func (h *Host) loadGroup(log *logstore.Group) *Group {
 }
 
 func (g *Group) resetLeaderState() {
+	g.endBlockage()
 	g.handoverTickCount = 0
 	g.followers = followerTracker{replicaState: &g.replicaState, host: g.host, group: g, buffer: g.machine}
 	g.reconfigurer = reconfigurer{replicaState: &g.replicaState, host: g.host, group: g, followers: &g.followers}
@@ -142,7 +146,7 @@ func (g *Group) restore(snapshot *raftpb.Snapshot) {
 	if !g.failOnError(err) {
 		return
 	}
-	g.setMembership(checkpoint.Membership)
+	g.restoreMembership(checkpoint.Membership)
 	g.checkpointIndex, g.checkpointState = snapshot.GetMetadata().GetIndex(), checkpoint.State
 	g.appliedIndex = g.checkpointIndex
 	g.coldStarts = coldStarts{firstEntries: checkpoint.ColdStarts, appliedTerm: snapshot.GetMetadata().GetTerm()}
@@ -184,7 +188,7 @@ func (g *Group) Propose(data []byte) (index uint64, ok bool) {
 		g.logger.Error("refused an oversized proposal", "size", len(data), "limit", MaxEntrySize)
 		return 0, false
 	}
-	if !g.CanPropose() || g.node.Propose(data) != nil {
+	if !g.CanPropose() && !g.CanProposeWhileBlocked() || g.node.Propose(data) != nil {
 		return 0, false
 	}
 	g.proposedIndex++
@@ -223,6 +227,7 @@ func (g *Group) tick() {
 		g.handoverTickCount = max(0, g.handoverTickCount-1)
 		g.node.Tick()
 		g.followers.tick()
+		g.detectBlockage()
 		g.host.isDegraded = g.host.isDegraded || g.followers.hasLaggingVoter
 		g.reconfigurer.tick(g.logLoader.isApplyBlocked())
 	}
@@ -273,6 +278,9 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 			return
 		}
 	case raftpb.MsgHeartbeatResp:
+		if g.barriers.handleConfirmation(wire) {
+			return
+		}
 		g.followers.handleHeartbeatResponse(wire)
 	}
 	if message.GetType() == raftpb.MsgPreVote {
@@ -285,6 +293,9 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 	}
 	if message.GetType() == raftpb.MsgSnap && g.forkBeforeSnapshot(message.GetSnapshot()) {
 		return // The leader repeats the snapshot.
+	}
+	if message.GetType() == raftpb.MsgSnap && !g.acceptSnapshot(message) {
+		return
 	}
 	_ = g.node.Step(message) // The only error is a response from a replica that has left the group.
 	g.Wake()

@@ -19,6 +19,9 @@ const (
 	ImpairedFiles
 	// ImpairedStore means that calls to the object store fail or hang.
 	ImpairedStore
+	// ImpairedLog means that the WAL has no space for commits. Such a leader still reads and flushes, so this bit
+	// counts only between nodes whose other bits are equal.
+	ImpairedLog
 )
 
 // The times for which a peer must lack an impairment of this node before it gets the leaderships. Nodes notice the
@@ -28,6 +31,9 @@ const (
 	storeHandoverDelay = 15 * time.Second
 )
 
+// maxHandoverFill is the buffer fill below which a voter can replace one with ImpairedLog in a quorum.
+const maxHandoverFill = 0.8
+
 // peerHealth compares the impairments of a peer with those of this node.
 type peerHealth struct {
 	impairments Impairments
@@ -36,11 +42,17 @@ type peerHealth struct {
 	isPreferred bool
 	// isWorse is true if the peer has an impairment that this node lacks.
 	isWorse bool
+	// differsOnlyInLog is true if ImpairedLog is the only difference between the two nodes.
+	differsOnlyInLog bool
 }
 
 func (h *peerHealth) compareImpairments(local Impairments, now time.Duration) {
-	h.isWorse = h.impairments&^local != 0
-	difference := local &^ h.impairments
+	var ignored Impairments
+	if h.differsOnlyInLog = h.impairments^local == ImpairedLog; !h.differsOnlyInLog {
+		ignored = ImpairedLog
+	}
+	h.isWorse = h.impairments&^local&^ignored != 0
+	difference := local &^ h.impairments &^ ignored
 	if h.isWorse || difference == 0 || difference&impairmentsReported != 0 {
 		h.betterSince, h.isPreferred = 0, false
 		return
@@ -74,6 +86,16 @@ func (r *reconfigurer) hasPreferredMember() bool {
 }
 
 func (r *reconfigurer) isPreferred(member *rpb.Member) bool {
-	return member.ReplicaId != r.replicaID && r.isInTarget(member.NodeId) &&
-		r.host.getMemberPeer(member).health.isPreferred
+	if member.ReplicaId == r.replicaID || !r.isInTarget(member.NodeId) {
+		return false
+	}
+	health := r.host.getMemberPeer(member).health
+	return health.isPreferred && (!health.differsOnlyInLog || HasQuorum(r.membership, r.hasSpaceForCommits))
+}
+
+// hasSpaceForCommits is false for this replica. Without a quorum of such voters another leader would refuse commits
+// too, and its election would take space from the reserves.
+func (r *reconfigurer) hasSpaceForCommits(member *rpb.Member) bool {
+	return member.ReplicaId != r.replicaID && r.followers.isCurrent(member) &&
+		r.host.getMemberPeer(member).bufferFill < maxHandoverFill
 }

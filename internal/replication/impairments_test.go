@@ -18,6 +18,11 @@ func TestOnlyAPeerWithFewerImpairmentsIsPreferred(t *testing.T) {
 		{healthy | ImpairedStore, healthy | ImpairedStore, time.Hour, false, false},
 		{healthy | ImpairedStore | ImpairedFiles, healthy | ImpairedStore, diskHandoverDelay, true, false},
 		{healthy | ImpairedStore, healthy | ImpairedFiles, time.Hour, false, true},
+		{healthy | ImpairedLog, healthy, diskHandoverDelay, true, false},
+		{healthy, healthy | ImpairedLog, time.Hour, false, true},
+		{healthy | ImpairedStore | ImpairedLog, healthy | ImpairedStore, diskHandoverDelay, true, false},
+		{healthy | ImpairedStore, healthy | ImpairedLog, storeHandoverDelay, true, false},
+		{healthy | ImpairedLog, 0, time.Hour, false, false},
 		{healthy | ImpairedStore, 0, time.Hour, false, false},
 	} {
 		health := peerHealth{impairments: test.peer}

@@ -198,7 +198,10 @@ func (g *Group) applyEntries(message *raftpb.Message) bool {
 	for _, response := range message.GetResponses() {
 		g.failOnError(g.node.Step(response))
 	}
-	if g.state == raft.StateLeader && entries[len(entries)-1].GetTerm() == g.term {
+	if g.IsBlocked() && g.appliedIndex >= g.proposedIndex {
+		g.endBlockage()
+	}
+	if g.state == raft.StateLeader && entries[len(entries)-1].GetTerm() == g.term && !g.IsBlocked() {
 		g.setLeading(true)
 	}
 	return true

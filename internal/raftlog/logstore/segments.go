@@ -138,16 +138,17 @@ func (s *Store) Maintain() {
 		return
 	}
 	now, syncedSequence := s.options.Runtime.Elapsed(), s.log.SyncedSequence()
-	active, needsImage := s.segments[len(s.segments)-1], false
+	active, needsImage, awaitsRelease := s.segments[len(s.segments)-1], false, false
 	s.segments = slices.DeleteFunc(s.segments, func(usage *segmentUsage) bool {
 		if usage == active || usage.liveBytes > 0 {
 			return false
 		}
 		if usage.lastSequence >= s.imageSequence {
-			needsImage = true
+			needsImage, awaitsRelease = true, true
 			return false
 		}
 		if syncedSequence < max(usage.releaseSequence, s.imageSequence) {
+			awaitsRelease = true
 			return false
 		}
 		s.log.ReleaseSegment(usage.number)
@@ -161,6 +162,9 @@ func (s *Store) Maintain() {
 	}
 	if needsImage && syncedSequence >= s.imageSequence {
 		s.appendImageLocked()
+	}
+	if awaitsRelease {
+		s.log.ExpectRelease(s.lastSequence)
 	}
 	s.log.Submit()
 	s.startCopyLocked(now)

@@ -99,6 +99,8 @@ type Store struct {
 	// pinnedSize is the data of the entries that pinLimit has admitted.
 	pinnedSize, pinLimit int64
 
+	admission entryAdmission
+
 	createdGroupCount int
 	// hasArchiveVersion is true while the WAL's format version announces archives. archiveSequence is that of the
 	// last record that may refer to one.
@@ -237,7 +239,10 @@ func (s *Store) applyMetadata(pair *logstorepb.StoreMetadata) {
 }
 
 // Submit starts to sync and returns the sequence that covers every mutation so far.
-func (s *Store) Submit() uint64 { return s.log.Submit() }
+func (s *Store) Submit() uint64 {
+	s.admission.isCurrent.Store(false)
+	return s.log.Submit()
+}
 
 // GetFailure returns the error that was passed to Options.OnFailure, or nil.
 func (s *Store) GetFailure() error { return s.log.GetFailure() }

@@ -53,11 +53,21 @@ func (l *Log) GetWritableBytes() int64 {
 // HasSpace reports whether records of size bytes leave half of the reserve, and as much space again for
 // smaller records.
 func (l *Log) HasSpace(size int64) bool {
+	allocatedBytes, diskBytes := l.GetEntrySpace()
+	return 2*size <= allocatedBytes+diskBytes
+}
+
+// GetEntrySpace returns the space beyond half of the reserve. allocatedBytes is in the log's files, and can be
+// negative. Another program can take diskBytes at any time.
+func (l *Log) GetEntrySpace() (allocatedBytes, diskBytes int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	pool := &l.pool
-	return 2*size <= pool.freeDiskBytes+pool.getAllocatedFreeBytes()-l.unsyncedBytes-pool.getReserveSize()/2
+	return pool.getAllocatedFreeBytes() - l.unsyncedBytes - pool.getReserveSize()/2, pool.freeDiskBytes
 }
+
+// RefreshFreeSpace measures the disk now. After a failure the last value remains, and the maintenance task reports it.
+func (l *Log) RefreshFreeSpace() { _ = l.measureFreeDiskBytes() }
 
 // CanGrow reports whether the disk has free space for a record of size bytes.
 func (l *Log) CanGrow(size int64) bool {
@@ -70,12 +80,24 @@ func (p *segmentPool) getAllocatedFreeBytes() int64 {
 	return sumSizes(p.spares) + p.getActiveFreeBytes()
 }
 
-// keepSpaceForRestarts waits until a batch of size bytes leaves a quarter of the reserve, which only the
-// first batch of a boot may use. Even a failed write of the batch would use that space up.
+// ExpectRelease announces that a segment can be released once the records up to sequence are synced. Their batches
+// need to leave only a sixteenth of the reserve, because no space would become free while they wait.
+func (l *Log) ExpectRelease(sequence uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.releasingSequence = sequence
+}
+
+// keepSpaceForRestarts waits until a batch of size bytes leaves a quarter of the reserve, which is for the first batch
+// of a boot and for ExpectRelease. Even a failed write of the batch would use that space up.
 func (l *Log) keepSpaceForRestarts(current *batch, active *segment, size int64) error {
 	for {
 		l.mutex.Lock()
-		missingBytes := disk.AlignUp(size + l.pool.getReserveSize()/4 - l.pool.getAllocatedFreeBytes())
+		keptBytes := l.pool.getReserveSize() / 4
+		if current.records[0].Sequence <= l.releasingSequence {
+			keptBytes /= 4
+		}
+		missingBytes := disk.AlignUp(size + keptBytes - l.pool.getAllocatedFreeBytes())
 		hasSpace := missingBytes <= l.pool.freeDiskBytes || l.isBootingLocked()
 		start := max(active.size, active.offset)
 		l.mutex.Unlock()

@@ -77,6 +77,22 @@ func TestBatchLargerThanTheReserveWaitsForSpace(t *testing.T) {
 	})
 }
 
+func TestBatchBeforeAReleaseDoesNotWaitForSpace(t *testing.T) {
+	runSimulation(t, func(runtime sched.Runtime, device *memdisk.Disk) {
+		log := openOnFullDisk(t, runtime, device)
+		for log.GetUnsyncedBytes() == 0 {
+			log.Append(newRecords(1)...)
+			log.Submit()
+			advanceTime(runtime, time.Millisecond)
+		}
+		log.ExpectRelease(log.Submit())
+		advanceTime(runtime, time.Second)
+		if size := log.GetUnsyncedBytes(); size != 0 {
+			t.Fatalf("%d bytes are unsynced, expected 0", size)
+		}
+	})
+}
+
 func TestExhaustedLogStillClosesAndRestarts(t *testing.T) {
 	runSimulation(t, func(runtime sched.Runtime, device *memdisk.Disk) {
 		log := openOnFullDisk(t, runtime, device)

@@ -79,6 +79,8 @@ type Log struct {
 	isReporting       bool          // one writer is running OnWritten
 	bursts            burstMeter
 	isClosing         bool
+	// releasingSequence is the argument of the last ExpectRelease.
+	releasingSequence uint64
 	isClosed          bool
 	failure           error
 }

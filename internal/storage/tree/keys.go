@@ -39,6 +39,18 @@ func NewKeyAllocator(manifest *format.Manifest, term uint64) *KeyAllocator {
 // Copies of the same disks can elect leaders in the same term, whose keys must differ too.
 func (a *KeyAllocator) StartAt(now time.Time) { a.nextSequence = uint64(max(0, now.UnixMicro())) }
 
+// StartAfter must precede the first job. If previous, which may be nil, has the same term and range, it makes the
+// sequences exceed those of previous even after a jump of the clock. The gap is for canceled jobs that still run.
+func (a *KeyAllocator) StartAfter(previous *KeyAllocator) {
+	const sequenceGap = 1 << 20
+	if previous == nil || previous.term != a.term || format.GetRange(previous.manifest) != format.GetRange(a.manifest) {
+		return
+	}
+	previous.mutex.Lock()
+	defer previous.mutex.Unlock()
+	a.nextSequence = max(a.nextSequence, previous.nextSequence+sequenceGap)
+}
+
 // BeginJob starts a job. The caller ends it when its edit is applied or abandoned.
 func (a *KeyAllocator) BeginJob() *Job {
 	a.mutex.Lock()
