@@ -31,7 +31,9 @@ func (s *Server) execute(
 	report := requestReport{
 		operation: getOperationLabel(request), sessionID: getSessionID(request), size: request.SizeVT(),
 	}
-	_, report.isDelete = request.(*pb.DeleteRequest)
+	commit, _ := request.(*pb.CommitRequest)
+	deletion, _ := request.(*pb.DeleteRequest)
+	report.removal = getRemoval(commit, deletion)
 	response, err := s.executeOperation(ctx, &report, principal, request, memory)
 	if report.operation == operationLongPoll {
 		if refusal := s.reauthorizeQuery(principal, request); refusal != nil {

@@ -32,8 +32,9 @@ type requestReport struct {
 	// sessionID may alias a request buffer.
 	sessionID string
 	size      int
-	isDelete  bool
-	err       *pb.Error
+	// removal is the result of getRemoval.
+	removal string
+	err     *pb.Error
 	// duration includes the waits for execution, for the confirmation of the leader, and for response memory.
 	duration, queueTime, confirmationTime, memoryTime time.Duration
 }
@@ -46,8 +47,8 @@ func (s *Server) reportRequest(c *caller, report requestReport) {
 		if s.auditLog.admitRecord(c.token.denialLogLimit) {
 			s.auditLog.addRecord(slog.LevelWarn, "denied request", report.getAttributes(c)...)
 		}
-	case report.isDelete && report.mayHaveSucceeded():
-		s.auditLog.addRecord(slog.LevelInfo, "delete", report.getAttributes(c)...)
+	case report.removal != "" && report.mayHaveSucceeded():
+		s.auditLog.addRecord(slog.LevelInfo, report.removal, report.getAttributes(c)...)
 	}
 	message := report.getSlowLogMessage()
 	if message == "" || !s.slowLog.admitRecord(c.token.slowLogLimit) {
@@ -61,6 +62,19 @@ func (s *Server) reportRequest(c *caller, report requestReport) {
 		slog.Duration("memory", report.memoryTime),
 		slog.Duration("execution", report.duration-report.queueTime-report.confirmationTime-report.memoryTime),
 	)...)
+}
+
+// getRemoval returns the audit message of a write that can remove messages, and otherwise "". Both may be nil.
+func getRemoval(commit *pb.CommitRequest, deletion *pb.DeleteRequest) string {
+	switch {
+	case deletion != nil:
+		return "delete"
+	case commit != nil && commit.TruncateFrom != nil:
+		return "truncation"
+	case commit.GetTrimBefore() > 0:
+		return "trim"
+	}
+	return ""
 }
 
 func (r *requestReport) mayHaveSucceeded() bool {

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
 	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/framing"
@@ -75,6 +77,34 @@ func TestAuditLogHasDeletesAdminCallsAndDenials(t *testing.T) {
 	}
 	f.requireMetrics(t, `token_requests_total{token="writer"} 3\n`, `token_errors_total{token="writer"} 0\n`,
 		`token_errors_total{token="reader"} 3\n`, `request_errors_total{code="permission_denied"} 4\n`)
+}
+
+func TestAuditLogHasTruncationsAndTrims(t *testing.T) {
+	f, waitForLog := startLoggingFixture(t)
+	token := f.tokens["writer"]
+	unary, stream := pb.NewSessionsClient(f.dial(token)), f.openFramedStream(token)
+	var log string
+	for _, test := range []struct{ fields, expected string }{
+		{``, ""}, {`,"trim_before":0`, ""}, {`,"truncate_from":0`, "truncation"}, {`,"trim_before":1`, "trim"},
+	} {
+		body := `{"session_id":"a","messages":["MQ=="]` + test.fields + `}`
+		commit := new(pb.CommitRequest)
+		requireNoError(t, protojson.Unmarshal([]byte(body), commit))
+		f.post("commit", body, "Authorization", "Bearer "+token).expect(t, 200, "version")
+		_, err := unary.Commit(t.Context(), commit)
+		requireNoError(t, err)
+		requireResponseCode(t, executeRequest(t, stream, &pb.Request{Commit: commit}), 0)
+		if test.expected == "" {
+			continue
+		}
+		for _, protocol := range []string{protocolStream, protocolGRPC, protocolHTTP} {
+			log = waitForLog(fmt.Sprintf(`msg=%s log=audit token=writer .* protocol=%s .* session_hash=%016x\n`,
+				test.expected, protocol, backend.HashSessionID("a")))
+		}
+	}
+	if strings.Count(log, "log=audit") != 6 {
+		t.Errorf("expected 6 audit records, got:\n%s", log)
+	}
 }
 
 func TestSlowLogHasTheStagesAndIsLimitedPerToken(t *testing.T) {

@@ -38,7 +38,7 @@ type pendingRequest struct {
 	size      int
 	execution grant
 	waitTime  time.Duration
-	isDelete  bool
+	removal   string
 	// Unless hasOwnData is set, the request and sessionID alias the buffer of batch.
 	hasOwnData bool
 }
@@ -57,7 +57,7 @@ func (p *pendingRequest) releaseData() {
 
 func (p *pendingRequest) newReport(operation string, err *pb.Error) requestReport {
 	return requestReport{
-		operation: operation, sessionID: p.sessionID, size: p.size, isDelete: p.isDelete, err: err,
+		operation: operation, sessionID: p.sessionID, size: p.size, removal: p.removal, err: err,
 		duration: time.Since(p.batch.startTime), queueTime: p.waitTime,
 	}
 }
@@ -79,7 +79,7 @@ type requestRun struct {
 // startRequest validates request, and starts or refuses it.
 func (r *requestRun) startRequest(request *pb.Request, pending pendingRequest) {
 	var err *pb.Error
-	pending.isDelete = request.Delete != nil
+	pending.removal = getRemoval(request.Commit, request.Delete)
 	switch {
 	case request.Commit == nil && request.Delete == nil:
 		err = r.stream.startQuery(request, pending, r.submit)
