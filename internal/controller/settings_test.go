@@ -212,6 +212,23 @@ func TestRestoreRefusesUnfinishedCopyOfABackup(t *testing.T) {
 	})
 }
 
+// The target of backup restore has no plan of a cluster.
+func TestRestoreAcceptsLostManifestInFinishedCopyOfABackup(t *testing.T) {
+	runInitializedCluster(t, 3, func(c *testCluster) {
+		c.emptyAllDisks()
+		deleteObject := func(object objstore.ObjectInfo) error { return c.store.Delete(c.ctx, []string{object.Key}) }
+		corruptObject := func(object objstore.ObjectInfo) error { return c.store.Put(c.ctx, object.Key, nil) }
+		err := errors.Join(objstore.ListAll(c.ctx, c.store, "init/plan-", deleteObject),
+			objstore.ListAll(c.ctx, c.store, "manifests/0000000000000000", corruptObject))
+		if err == nil {
+			_, err = c.restoreWithMissingData()
+		}
+		if err != nil {
+			c.Fatal(err)
+		}
+	})
+}
+
 func TestInitRefusesSettingsOfAnotherCluster(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
 		if err := c.store.Put(c.ctx, "settings/0000000000000002", []byte("foreign")); err != nil {

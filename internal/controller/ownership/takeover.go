@@ -75,8 +75,7 @@ func (m *Monitor) TakeOverStore(
 		cluster: bucket.ClusterMarker{ClusterID: m.runtime.Uint64() | 1}, isChecked: map[format.ManifestID]bool{},
 		indexCheck: bucket.NewIndexCheck(m.runtime, m.store),
 	}
-	// A store on which no cluster has run lacks manifests until qcommit backup restore has finished.
-	t.indexCheck.AllowsLostManifests = t.Request.AllowMissingData && len(previous.PlannedClusterIDs) > 0
+	t.indexCheck.AllowsLostManifests = t.Request.AllowMissingData
 	if err := t.checkContent(ctx); err != nil {
 		return nil, cluster, err
 	}
