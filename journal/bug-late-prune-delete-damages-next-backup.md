@@ -4,6 +4,5 @@
 - **Symptom:** `latest` had no readable session, although the prune and the backup had succeeded.
 - **Cause:** The prune deleted the objects of an unfinished backup, whose keys the next backup wrote again.
 - **Fix:** Objects that were stored since the start of an unfinished backup stay until a later backup completes.
-- **Cost:** They use space until then. Not covered: a late delete after `backup delete` of the newest or of all backups. The next backup's
-  listing finds that damage.
+- **Cost:** They use space until then.
 - **Test:** `TestLateCallsOfAnInterruptedBackupAndItsPruneDamageNoBackup`.

@@ -1,5 +1,5 @@
 """The first PUT of a backup's record or catalog key is delayed, and its retry completes the backup. The delayed PUT
-arrives after a prune has deleted that backup. --control drops the delayed PUT."""
+arrives after backup delete --all and a new backup in the same prefix. --control drops the delayed PUT."""
 
 import json
 
@@ -23,8 +23,8 @@ def run_scenario(workspace):
     backup_id = json.loads(workspace.run_command(*backup_arguments).stdout)["id"]
     cluster.call_api("delete", session_id="chat/1")
     wait_until(lambda: initial_keys - set(store.list_keys("cluster/objects/")), 60, "erasure of chat/1")
+    workspace.run_command("backup", "delete", "--from", backup_url, "--all", "--yes")
     workspace.run_command(*backup_arguments)
-    workspace.run_command("backup", "prune", "--from", backup_url, "--keep-last", "1")
     if not IS_CONTROL:
         assert send_request(store.port, *proxy.delayed_requests[0])[0] == 200
     listed = workspace.run_command("backup", "list", "--from", backup_url, check=False)

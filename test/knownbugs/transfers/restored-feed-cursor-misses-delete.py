@@ -1,5 +1,5 @@
-"""A feed's cursor files are restored from an older copy. It must deliver every delete or fail. Variant "stdout" has
-no output directory. Variant "same-volume" restores the output directory from the same copy. --control restores nothing."""
+"""A feed's volume is rolled back to a snapshot, for which hard links stand. It must deliver every delete or fail.
+Variant "stdout" has no output directory, and "same-volume" has it on that volume. --control restores nothing."""
 
 import glob
 import json
@@ -37,14 +37,15 @@ def run_scenario(workspace):
 
     cluster.commit_messages("chat/1", ["kept"])
     assert run_feed() == 0
-    shutil.copytree(volume, volume + "-copy")
+    shutil.copytree(volume, volume + "-copy", ignore=shutil.ignore_patterns("cursor"))
+    os.link(volume + "/cursor", volume + "-copy/cursor")
     cluster.commit_messages("chat/2", ["private"])
     assert run_feed() == 0
     assert "error" not in cluster.call_api("delete", session_id="chat/2")
     time.sleep(15)
     if not IS_CONTROL:
         shutil.rmtree(volume)
-        shutil.copytree(volume + "-copy", volume)
+        os.rename(volume + "-copy", volume)
     cluster.commit_messages("chat/1", ["later"])
     if run_feed() == 0 and "chat/2" in session_ids:
         return "the feed exited with 0 and is up to date, but the consumer keeps the deleted session chat/2"
