@@ -60,6 +60,9 @@ type Options struct {
 	DisableGateways bool
 	// GetRoutes, if set, supplies the partition map instead of Endpoints. It may return nil.
 	GetRoutes func() *pb.Routes
+	// DialFallback is for nodes. If set, it is called after a failed handshake, and returns a connection that carries
+	// frames until ctx ends.
+	DialFallback func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // Client is a connection to a cluster.

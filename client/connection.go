@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"context"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -24,6 +25,15 @@ type connection struct {
 	startTime time.Time
 	// hasNewInput is set by every read, so that a large frame on a slow network does not count as silence.
 	hasNewInput atomic.Bool
+}
+
+// newConnection takes socket after its handshake, and closes it when ctx ends.
+func newConnection(ctx context.Context, socket net.Conn, class streamClass) *connection {
+	context.AfterFunc(ctx, func() { socket.Close() })
+	established := &connection{socket: socket, startTime: time.Now()}
+	established.reader = bufio.NewReaderSize(established, readBufferSizes[class])
+	established.hasNewInput.Store(true)
+	return established
 }
 
 // Read implements io.Reader.

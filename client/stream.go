@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/api/framing"
 	"github.com/qcommit/qcommit/internal/platform/median"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -108,6 +109,11 @@ func (c *Client) getStreamLocked(key streamKey) *stream {
 // runStream connects and receives until the stream fails.
 func (c *Client) runStream(ctx context.Context, s *stream, clusterID uint64) error {
 	connection, err := c.dialer.connect(ctx, s.streamKey, clusterID)
+	if c.options.DialFallback != nil && errors.Is(err, framing.ErrHandshake) {
+		if socket, fallbackError := c.options.DialFallback(ctx, s.address); fallbackError == nil {
+			connection, err = newConnection(ctx, socket, s.class), nil
+		}
+	}
 	if err != nil {
 		return err
 	}

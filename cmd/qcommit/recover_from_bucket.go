@@ -27,7 +27,7 @@ func recoverFromBucket(command *cobra.Command, flags *clientFlags, request *pb.R
 	member, err := findMemberEndpoint(ctx, called)
 	if member != "" {
 		called.endpoints = []string{member}
-		response, err = callAdmin(ctx, &called, pb.AdminClient.Recover, request)
+		response, err = requestAbandonment(ctx, &called, request)
 	}
 	if err != nil {
 		return err
@@ -64,6 +64,24 @@ func recoverFromBucket(command *cobra.Command, flags *clientFlags, request *pb.R
 		fmt.Fprintf(command.OutOrStdout(), "continuing as cluster %s (generation %d) with %d nodes and %d partitions\n",
 			restored.ClusterId, restored.Generation, restored.NodeCount, restored.PartitionCount)
 	})
+}
+
+// requestAbandonment refuses nodes of the first release, which report no version. They ignore from_bucket, and would
+// perform an ordinary recovery.
+func requestAbandonment(
+	ctx context.Context, member *connectionFlags, request *pb.RecoverRequest,
+) (*pb.RecoverResponse, error) {
+	status, err := callAdmin(ctx, member, pb.AdminClient.GetStatus, &pb.GetStatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range status.Nodes {
+		if node.Version == "" && !node.IsSilent {
+			return nil, fmt.Errorf("node %s reports no version, so it does not support --from-bucket, and nothing was "+
+				"changed; start all nodes with the current binary", node.Address)
+		}
+	}
+	return callAdmin(ctx, member, pb.AdminClient.Recover, request)
 }
 
 // findMemberEndpoint returns the first endpoint that belongs to a cluster, or "" if all answer and none does.

@@ -113,7 +113,9 @@ func (f *settingsSetFlags) changeSettings(command *cobra.Command) error {
 	if isDeleting && !f.isConfirmed && !promptForConfirmation(command) {
 		return errors.New("nothing was changed; confirm the retention with --yes")
 	}
-	request := &pb.ChangeSettingsRequest{Settings: next, IsDeletionConfirmed: isDeleting}
+	request := &pb.ChangeSettingsRequest{
+		Settings: next, IsDeletionConfirmed: isDeleting, IsLimitRemovalConfirmed: true,
+	}
 	if _, err := callAdmin(command.Context(), &f.connectionFlags, pb.AdminClient.ChangeSettings, request); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/controller"
+	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/node"
 	"github.com/qcommit/qcommit/internal/objstore"
@@ -53,6 +54,8 @@ type machine struct {
 	handlers     [transport.ChannelCount]transport.Handler
 	// retentionFlag, unless 0, is the --retention of the next start.
 	retentionFlag time.Duration
+	// editMessage, unless nil, changes a copy of each control message that the machine sends.
+	editMessage func(*controllerpb.ControlMessage)
 	// exitError is the result of the last node that stopped by itself.
 	exitError error
 	// expectedRefusal, unless nil, is the error with which node.Start may fail.
@@ -159,6 +162,11 @@ func (m *machine) SetHandler(channel transport.Channel, handler transport.Handle
 }
 
 func (m *machine) Send(channel transport.Channel, address string, message transport.Message) {
+	if control, isControl := message.(*controllerpb.ControlMessage); isControl && m.editMessage != nil {
+		control = control.CloneVT()
+		m.editMessage(control)
+		message = control
+	}
 	c, data := m.cluster, make([]byte, message.SizeVT())
 	if _, err := message.MarshalToSizedBufferVT(data); err != nil {
 		c.Fatal(err)

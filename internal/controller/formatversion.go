@@ -21,6 +21,13 @@ func (a *Agent) IsCursorFormatEnabled() bool {
 	return a.getMap().GetFormatVersion() >= clustermap.CursorFormatVersion
 }
 
+// MayHaveFirstReleaseNode reports whether the node has a map, and some member has never reported a later release than
+// the first. Any task may call it.
+func (a *Agent) MayHaveFirstReleaseNode() bool {
+	clusterMap := a.getMap()
+	return clusterMap.GetGroup(GroupID) != nil && clusterMap.GetFormatVersion() == 0
+}
+
 // raiseBucketFormat waits for every node, because any of them can get a replica of any partition.
 func (l *leader) raiseBucketFormat(draft *clustermap.Draft) {
 	var version uint32 = clustermap.MaxFormatVersion

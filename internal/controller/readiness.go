@@ -28,7 +28,7 @@ func (a *Agent) CheckMembership() error {
 		return nil
 	// A controller of a release without the joining state reveals only a former identity at the same address.
 	case record.IsJoining || a.HasFormerIdentity():
-		return errors.New("the node is new, and waits until every partition has three live replicas")
+		return errJoining
 	}
 	return nil
 }

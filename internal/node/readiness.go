@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/controller"
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 )
@@ -34,6 +35,8 @@ type readiness struct {
 	// expiresAt is the monotonic time until which the node is ready.
 	expiresAt atomic.Int64
 	lastError atomic.Pointer[error]
+	// legacyJoin belongs to monitorReadiness.
+	legacyJoin controller.LegacyJoin
 }
 
 // GetReadiness returns why the node is not ready, or nil. It does not block.
@@ -70,7 +73,7 @@ func (n *Node) monitorReadiness() error {
 }
 
 func (n *Node) checkReplicas() error {
-	if err := n.agent.CheckMembership(); err != nil {
+	if err := cmp.Or(n.agent.CheckMembership(), n.readiness.legacyJoin.CheckProgress(n.ctx, n.agent)); err != nil {
 		return err
 	}
 	return n.queryLoop(func() error {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
@@ -62,7 +63,8 @@ func (p *partition) measureWriteAge(firstSendTime time.Time) (age, window time.D
 }
 
 func (p *partition) admitWrite(write queuedWrite, head format.Head, quorumFill float64) *pb.Error {
-	if write.GetMetadataSize() > 0 && !p.manager.options.IsMetadataEnabled() {
+	if write.GetMetadataSize() > 0 &&
+		(!p.manager.options.IsMetadataEnabled() || p.group.LacksEntryVersion(logentry.MetadataVersion)) {
 		return errMetadataDisabled
 	}
 	if err := p.checkIndexBudget(write.Write, head); err != nil {

@@ -25,6 +25,18 @@ func (v *memberView) SupportsEntryVersion(version uint32) bool {
 	})
 }
 
+// LacksEntryVersion reports whether the last frame from a member's node announced less than version. Unlike the
+// negation of SupportsEntryVersion, it ignores a node that has sent no frame.
+func (v *memberView) LacksEntryVersion(version uint32) bool {
+	return slices.ContainsFunc(v.membership.Members, func(member *rpb.Member) bool {
+		if member.NodeId == v.host.NodeID() {
+			return false
+		}
+		p := v.host.getMemberPeer(member)
+		return p.isOldRelease && p.maxEntryVersion < version
+	})
+}
+
 // Data expires when a commit time is old compared with a confirmed time. Two clocks must agree on each,
 // and each errs toward keeping the data, so one wrong clock deletes nothing early.
 

@@ -62,6 +62,8 @@ type Options struct {
 	HasOldReleasePeer func() bool
 	// IsCursorFormatEnabled, if set, reports whether every node accepts the cursors that release 0.3.0 refuses.
 	IsCursorFormatEnabled func() bool
+	// MayHaveFirstReleaseNode, if set, reports whether a leader may lack the framed protocol.
+	MayHaveFirstReleaseNode func() bool
 	// Security is nil to serve without TLS and tokens.
 	Security   *security.Config
 	Registerer prometheus.Registerer
@@ -122,6 +124,7 @@ func New(options Options) (*Server, error) {
 		GetRoutes:        func() *pb.Routes { return gateway.selectRoutes(gatewaySeed) },
 		TLS:              options.Security.NewPeerClientTLS(),
 		FailOnBufferFull: true,
+		DialFallback:     options.dialFirstRelease,
 		// The limiters bound each token's requests. All tokens would share a bound of the client, so none is reachable.
 		MaxInFlightCount: 4 * callCapacity, MaxInFlightBytes: 1 << 44,
 	})

@@ -1410,8 +1410,11 @@ type ChangeSettingsRequest struct {
 	Settings *ClusterSettings `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Required if the change enables or shortens the retention.
 	IsDeletionConfirmed bool `protobuf:"varint,2,opt,name=is_deletion_confirmed,json=isDeletionConfirmed,proto3" json:"is_deletion_confirmed,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Required if the change removes the last limit and also changes a duration. A client of version 0.2 does not know
+	// the limits, and sends such a request unintentionally.
+	IsLimitRemovalConfirmed bool `protobuf:"varint,3,opt,name=is_limit_removal_confirmed,json=isLimitRemovalConfirmed,proto3" json:"is_limit_removal_confirmed,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ChangeSettingsRequest) Reset() {
@@ -1454,6 +1457,13 @@ func (x *ChangeSettingsRequest) GetSettings() *ClusterSettings {
 func (x *ChangeSettingsRequest) GetIsDeletionConfirmed() bool {
 	if x != nil {
 		return x.IsDeletionConfirmed
+	}
+	return false
+}
+
+func (x *ChangeSettingsRequest) GetIsLimitRemovalConfirmed() bool {
+	if x != nil {
+		return x.IsLimitRemovalConfirmed
 	}
 	return false
 }
@@ -1911,10 +1921,11 @@ const file_qcommit_v1_admin_proto_rawDesc = "" +
 	"\x11erase_deadline_ms\x18\x03 \x01(\x03R\x0feraseDeadlineMs\x12&\n" +
 	"\x0fdedup_window_ms\x18\x04 \x01(\x03R\rdedupWindowMs\x12,\n" +
 	"\x12buffer_limit_bytes\x18\x05 \x01(\x03R\x10bufferLimitBytes\x12*\n" +
-	"\x11index_limit_bytes\x18\x06 \x01(\x03R\x0findexLimitBytes\"\x84\x01\n" +
+	"\x11index_limit_bytes\x18\x06 \x01(\x03R\x0findexLimitBytes\"\xc1\x01\n" +
 	"\x15ChangeSettingsRequest\x127\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1b.qcommit.v1.ClusterSettingsR\bsettings\x122\n" +
-	"\x15is_deletion_confirmed\x18\x02 \x01(\bR\x13isDeletionConfirmed\"\"\n" +
+	"\x15is_deletion_confirmed\x18\x02 \x01(\bR\x13isDeletionConfirmed\x12;\n" +
+	"\x1ais_limit_removal_confirmed\x18\x03 \x01(\bR\x17isLimitRemovalConfirmed\"\"\n" +
 	"\fSplitRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\"a\n" +
 	"\rSplitResponse\x12&\n" +

@@ -441,6 +441,7 @@ func (m *ChangeSettingsRequest) CloneVT() *ChangeSettingsRequest {
 	r := new(ChangeSettingsRequest)
 	r.Settings = m.Settings.CloneVT()
 	r.IsDeletionConfirmed = m.IsDeletionConfirmed
+	r.IsLimitRemovalConfirmed = m.IsLimitRemovalConfirmed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1823,6 +1824,16 @@ func (m *ChangeSettingsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLimitRemovalConfirmed {
+		i--
+		if m.IsLimitRemovalConfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IsDeletionConfirmed {
 		i--
 		if m.IsDeletionConfirmed {
@@ -2649,6 +2660,9 @@ func (m *ChangeSettingsRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsDeletionConfirmed {
+		n += 2
+	}
+	if m.IsLimitRemovalConfirmed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5897,6 +5911,26 @@ func (m *ChangeSettingsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDeletionConfirmed = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLimitRemovalConfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLimitRemovalConfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9849,6 +9883,26 @@ func (m *ChangeSettingsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDeletionConfirmed = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLimitRemovalConfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLimitRemovalConfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -114,7 +114,8 @@ func (sim *simulatedCluster) recordExport() map[marker]bool {
 func (sim *simulatedCluster) checkStatus() error {
 	m := drawElement(sim.random, sim.getMembers()...)
 	status, err := sim.getStatus(m)
-	if err == nil && (!status.IsHealthy || status.Total.GetBufferedBytes() > 0) {
+	isHealthy := status.GetIsHealthy() || sim.isOnlyOutdated(status)
+	if err == nil && (!isHealthy || status.Total.GetBufferedBytes() > 0) {
 		return fmt.Errorf("problems %v, %d buffered bytes", status.Problems, status.Total.GetBufferedBytes())
 	}
 	return err

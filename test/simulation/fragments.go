@@ -8,6 +8,7 @@ import (
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/node"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // fragmentHeader starts a log entry that holds a fragment, and fragmentedWritesHeader one that refers to fragments.
@@ -78,4 +79,15 @@ func (n *versionedNetwork) inspectEntries(address string, frame *rpb.Frame) {
 	if n.isOld {
 		n.machine.oldTokens[frame.Token] = true
 	}
+}
+
+// isOnlyOutdated reports whether the only problem in status is node_outdated, and names only older binaries.
+func (sim *simulatedCluster) isOnlyOutdated(status *pb.ClusterStatus) bool {
+	isWronglyNamed := func(node *pb.NodeStatus) bool {
+		return len(node.ProblemCodes) > 0 && !slices.ContainsFunc(sim.machines, func(m *machine) bool {
+			return m.address == node.Address && m.hasOldBinary
+		})
+	}
+	return len(status.GetProblems()) == 1 && status.Problems[0].Code == "node_outdated" &&
+		!slices.ContainsFunc(status.Nodes, isWronglyNamed)
 }

@@ -123,3 +123,14 @@ func TestDowngradedReplicaCatchesUpWithoutFragments(t *testing.T) {
 		s.requireLargeCommit(false)
 	})
 }
+
+// upgradeAllNodes precedes a change of the limits, which an older binary does not know.
+func (s *scenario) upgradeAllNodes() {
+	for _, m := range s.machines {
+		if m.hasOldBinary {
+			s.restartWithBinary(m, false)
+			s.sleep(5 * time.Second)
+			s.assignRoles()
+		}
+	}
+}

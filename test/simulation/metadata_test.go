@@ -167,3 +167,28 @@ func TestMetadataRequiresEveryNodeToBeUpgraded(t *testing.T) {
 		release()
 	})
 }
+
+func TestDowngradedNodeIsReportedAndSuspendsMetadata(t *testing.T) {
+	runScenario(t, func(s *settings) { s.oldBinaryProbability, s.upgradeProbability = 0, 0 }, func(s *scenario) {
+		downgraded := s.c
+		s.restartWithBinary(downgraded, true)
+		s.sleep(5 * time.Second)
+		s.assignRoles()
+		if status, err := s.getStatus(s.a); !s.isOnlyOutdated(status) {
+			s.fail("status has the problems %v and the error %w, expected node_outdated", status.GetProblems(), err)
+		}
+		// An emulated older binary does not refuse metadata as a leader, and loses its leadership by a restart.
+		for s.a == downgraded {
+			s.restartWithBinary(downgraded, true)
+			s.sleep(2 * time.Second)
+			s.assignRoles()
+		}
+		_, err := s.writeSession(s.newRename(), workloadAttemptLimit)
+		if !isErrorCode(err, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT) {
+			s.fail("a commit with metadata returned the error %w, expected invalid_argument", err)
+		}
+		s.restartWithBinary(downgraded, false)
+		s.sleep(5 * time.Second)
+		s.requireWrite(s.newRename())
+	})
+}

@@ -76,6 +76,8 @@ var problemKinds = []problemKind{
 		"Restart the missing nodes or wait for the repair. Add a node if fewer than 3 are live. " +
 			"Check a lagging node's disk and network.",
 	},
+	{"node_outdated", "Nodes run an older release than the cluster's formats need, so their replicas can stall",
+		"Start each with the current binary before you stop any other node, even if it is ready."},
 	{"zone_shared", "Groups with two voters in one zone stop if that zone fails",
 		"Wait until the controller has moved the replicas. Until then, restart only one node at a time."},
 	{"tokens_differ", "The nodes accept different tokens, so a revoked token may still work, or a new one fail",
@@ -134,6 +136,7 @@ func findProblems(input Input, status *pb.ClusterStatus) findings {
 	}
 	found.inspectZones(input)
 	found.inspectSettingFlags(input)
+	found.inspectFormatVersions(input)
 	found.inspectErasures(input)
 	found.inspectDamage(status.Partitions)
 	found.inspectProcesses(input)

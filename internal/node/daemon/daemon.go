@@ -204,6 +204,7 @@ func serve(
 	options.Backend, options.GetRoutes, options.GetReadiness = running.Backend(), agent.GetRoutes, running.GetReadiness
 	options.HasOldReleasePeer = running.Host().HasOldReleasePeer
 	options.IsCursorFormatEnabled = agent.IsCursorFormatEnabled
+	options.MayHaveFirstReleaseNode = agent.MayHaveFirstReleaseNode
 	options.Leaderships = running.Leaderships()
 	options.Admin = controller.NewAdminServer(agent)
 	options.GetStatus = func(ctx context.Context) (proto.Message, error) { return agent.GetSettledStatus(ctx) }
