@@ -249,7 +249,10 @@ func (i *initialization) publishManifests(
 		if err != nil {
 			return err
 		}
-		return bucket.PublishManifest(ctx, i.Store, manifest)
+		if err := bucket.PublishManifest(ctx, i.Store, manifest); err != nil {
+			return err
+		}
+		return bucket.WriteManifestCopy(ctx, i.Store, manifest)
 	})
 }
 
