@@ -4,8 +4,9 @@
 - **Symptom:** for 10 s the URL led to a copy that lacked one partition's flush. The others flushed into it and released their logs.
 - **Cause:** each partition compared only its own manifest, and only before it wrote.
 - **Fix:** after the PUTs of each edit and publication, the leader requires the last publication that any replica of its node knows.
-  Otherwise the write does not count, and is repeated from the log.
-- **Cost:** two GETs per flush. A deleted manifest can delay the flushes of its replicas' nodes until its leader publishes it again.
-- **Remaining:** with more than three nodes, a copy can be current for all replicas of a node, which then flushes into it until the controller
-  reports the gap. An endpoint that alternates between single calls also escapes the check.
-- **Test:** `TestFailoverToOutdatedBucketLosesNoCommit`.
+  Otherwise the write does not count, and is repeated from the log. With more than three nodes, a copy can be current for all replicas of a node,
+  so the controller's replies also name the last publication that any node has reported.
+- **Cost:** two GETs per flush, or up to four with more than three nodes, and about 70 bytes per report and reply. A deleted manifest can delay all flushes until its leader publishes it again.
+- **Remaining:** a node accepts a copy that has the last publications that it knows. Those of other nodes reach it within two report
+  intervals, normally 2 s. An endpoint that alternates between single calls also escapes the check.
+- **Tests:** `TestFailoverToOutdatedBucketLosesNoCommit`, `TestNodeWithoutOutdatedPartitionDetectsFailover`.

@@ -56,6 +56,9 @@ type Partitions interface {
 	GetDiskStatus() *pb.DiskStatus
 	SuspendWrites(duration time.Duration)
 	SetFlushesSuspended(isSuspended bool)
+	// GetLastManifestKey and SetClusterManifestKey may be called by any task.
+	GetLastManifestKey() string
+	SetClusterManifestKey(key string)
 	IsManifestStored(firstHash uint64) bool
 	HasUnflushedWrites() bool
 	ForcePartition(firstHash, generation uint64, forced replication.ForcedLog)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // A copy of the bucket can be outdated for only some partitions. The others would flush into it and release their logs,
@@ -32,6 +33,21 @@ func (o *observations) getBucketState(clusterMap *clustermap.Map) controllerpb.B
 	return state
 }
 
+// exchangeLastManifestKey must precede the recording of report. It returns "" while the manifest's partition has no
+// leader, because nothing would publish it again after a loss, and all flushes would wait.
+func (l *leader) exchangeLastManifestKey(report *controllerpb.NodeReport) string {
+	key := report.LastManifestKey
+	if key != "" && key != l.observations.GetNodeReport(report.Node.Id).GetLastManifestKey() {
+		l.lastManifestKey = key
+	}
+	id, isValid := format.ParseManifestKey(l.lastManifestKey)
+	group := l.clusterMap.GetGroup(id.Range.First)
+	if !isValid || group == nil || l.observations.GetLeaderReport(group) == nil {
+		return ""
+	}
+	return l.lastManifestKey
+}
+
 func (a *Agent) encodeStoreLocation() []byte {
 	return []byte("store " + a.options.Guard.GetStoreLocation())
 }
@@ -48,6 +64,9 @@ func (a *Agent) loadBucketState() {
 // followBucketState applies the state in a reply of the controller leader. A leader of release 0.3 reports none,
 // which leaves the decision to each partition.
 func (a *Agent) followBucketState(reply *controllerpb.ReportReply) {
+	if reply.HintEpoch != 0 {
+		a.options.Partitions.SetClusterManifestKey(reply.LastManifestKey)
+	}
 	switch {
 	case reply.BucketState == controllerpb.BucketState_BUCKET_OUTDATED:
 		a.recordBucketState(true)

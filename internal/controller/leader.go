@@ -68,6 +68,8 @@ type leader struct {
 	leaderships  leaderships
 	requests     []pendingRequest
 	bucketState  controllerpb.BucketState
+	// lastManifestKey is the last publication that a node has reported.
+	lastManifestKey string
 	// joinTimes holds, by node ID, when this leader first saw each joining node.
 	joinTimes map[uint64]time.Duration
 	// emptyLearnerSince holds, by replica ID, since when each learner has waited for its first snapshot.
@@ -137,6 +139,7 @@ func describeTargets(clusterMap *clustermap.Map, group *clustermap.Group) (descr
 // recordReport notes a node's report and completes the reply.
 func (l *leader) recordReport(report *controllerpb.NodeReport, reply *controllerpb.ReportReply) {
 	l.metrics.reports.Inc()
+	reply.LastManifestKey = l.exchangeLastManifestKey(report)
 	reply.Challenge = l.recordContact(report)
 	reply.HasRecordedErasureHolders = l.erasure.hasRecordedHolders
 	l.addHints(report, reply)

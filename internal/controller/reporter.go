@@ -65,6 +65,7 @@ func (a *Agent) newReportMessage() *message {
 		Version: a.options.Version, StoreReadError: a.options.StoreHealth.GetReadError(),
 		SettingFlags: a.options.SettingFlags, Settings: a.options.Settings.GetRecord(), Process: a.describeProcess(),
 		Utilization: a.local.utilization.value, Disk: a.local.disk,
+		LastManifestKey:        a.options.Partitions.GetLastManifestKey(),
 		IsStoreUnconfirmed:     !a.options.Guard.IsStoreConfirmed(),
 		MaxBucketFormatVersion: cmp.Or(a.options.MaxBucketFormatVersion, clustermap.MaxFormatVersion),
 	})

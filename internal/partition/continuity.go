@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/replication"
@@ -13,6 +14,18 @@ import (
 
 var errBucketOutdated = errors.New("the bucket may be an older copy")
 
+// manifestKeys holds the keys of the last publications of this process and of the cluster, as strings.
+type manifestKeys struct{ own, cluster atomic.Value }
+
+// GetLastManifestKey returns the last manifest that this process has published, or "". Any task may call it.
+func (m *Manager) GetLastManifestKey() string {
+	key, _ := m.manifestKeys.own.Load().(string)
+	return key
+}
+
+// SetClusterManifestKey names a manifest that the bucket must have for a flush to count, or none. Any task may call it.
+func (m *Manager) SetClusterManifestKey(key string) { m.manifestKeys.cluster.Store(key) }
+
 // observePublication records when the replica learned of its published manifest.
 func (p *partition) observePublication() {
 	if s := &p.lineage; s.observed != p.published {
@@ -20,12 +33,8 @@ func (p *partition) observePublication() {
 	}
 }
 
-// findLastPublication returns the replica that has most recently learned of a publication. It returns nil during
-// SuspendWrites, by which recover --from-bucket accepts the bucket as it is.
+// findLastPublication returns the replica that has most recently learned of a publication, or nil.
 func (m *Manager) findLastPublication() (last *partition) {
-	if m.host.Now() < m.suspendedUntil {
-		return nil
-	}
 	for _, p := range m.partitions {
 		if p.lineage.observed.GetLogIndex() != 0 && (last == nil || p.lineage.observedAt > last.lineage.observedAt) {
 			last = p
@@ -34,22 +43,42 @@ func (m *Manager) findLastPublication() (last *partition) {
 	return last
 }
 
-// verifyContinuity fails unless the bucket has the last publication that any replica of this node knows. It follows
-// the PUTs of each edit and publication: the store's endpoint can lead to an older copy at any time, and that copy can
-// be current for this partition. It runs in any task.
+// listRequiredManifests returns the last publications that this node's replicas and the controller know. It returns
+// none during SuspendWrites, by which recover --from-bucket accepts the bucket as it is.
+func (m *Manager) listRequiredManifests() (ids []format.ManifestID) {
+	if m.host.Now() < m.suspendedUntil {
+		return nil
+	}
+	if p := m.findLastPublication(); p != nil {
+		ids = append(ids, format.GetManifestID(p.lineage.observed))
+	}
+	key, _ := m.manifestKeys.cluster.Load().(string)
+	// A local replica learns of its partition's publications before the controller does.
+	if id, isValid := format.ParseManifestKey(key); isValid && m.findPartition(id.Range.First) == nil {
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// verifyContinuity fails unless the bucket has the last publications that this node knows. It follows the PUTs of each
+// edit and publication: the store's endpoint can lead to an older copy at any time, and that copy can be current for
+// this partition. It runs in any task.
 func (t *flushTerm) verifyContinuity(ctx context.Context) error {
 	m := t.partition.manager
-	last, err := replication.RunOnLoop(ctx, m.host, sched.NoTimeout, func() (*format.Manifest, error) {
-		if p := m.findLastPublication(); p != nil {
-			return p.lineage.observed, nil
-		}
-		return nil, nil
+	ids, err := replication.RunOnLoop(ctx, m.host, sched.NoTimeout, func() ([]format.ManifestID, error) {
+		return m.listRequiredManifests(), nil
 	})
-	if last == nil {
-		return err
+	for index := 0; index < len(ids) && err == nil; index++ {
+		err = t.requireManifest(ctx, ids[index])
 	}
-	id := format.GetManifestID(last)
-	if isStored, err := m.findManifestSince(ctx, last); isStored || err != nil {
+	return err
+}
+
+func (t *flushTerm) requireManifest(ctx context.Context, id format.ManifestID) error {
+	m := t.partition.manager
+	base := format.NewManifest(id.Generation, id.Range.First, id.Range.Last)
+	base.Depth, base.LogIndex = id.Depth, id.LogIndex
+	if isStored, err := m.findManifestSince(ctx, base); isStored || err != nil {
 		return err
 	}
 	t.post(func() {

@@ -76,6 +76,8 @@ type Options struct {
 
 // Manager holds a node's partitions and implements backend.Backend.
 type Manager struct {
+	manifestKeys manifestKeys
+
 	ctx               context.Context
 	options           Options
 	host              *replication.Host

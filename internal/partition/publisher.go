@@ -6,6 +6,7 @@ import (
 	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // publisher stores manifests in the bucket, one at a time, and proposes the entries that record it.
@@ -42,6 +43,7 @@ func (b *publisher) startPublication(onStored func()) {
 			p.recordStoreResult("publish the manifest", err)
 			if err == nil {
 				b.storedIndex = manifest.LogIndex
+				m.manifestKeys.own.Store(format.GetManifestID(manifest).GetKey())
 				onStored()
 			}
 		})

@@ -1475,8 +1475,10 @@ type NodeReport struct {
 	Disk    *qcommitv1.DiskStatus `protobuf:"bytes,110,opt,name=disk,proto3" json:"disk,omitempty"`
 	// This process has not yet read in its store that the store belongs to its cluster.
 	IsStoreUnconfirmed bool `protobuf:"varint,120,opt,name=is_store_unconfirmed,json=isStoreUnconfirmed,proto3" json:"is_store_unconfirmed,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The last manifest that this process has published, or empty.
+	LastManifestKey string `protobuf:"bytes,173,opt,name=last_manifest_key,json=lastManifestKey,proto3" json:"last_manifest_key,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -1684,6 +1686,13 @@ func (x *NodeReport) GetIsStoreUnconfirmed() bool {
 	return false
 }
 
+func (x *NodeReport) GetLastManifestKey() string {
+	if x != nil {
+		return x.LastManifestKey
+	}
+	return ""
+}
+
 // ProcessReport describes the parts of a node's process that serve clients and call the object store.
 type ProcessReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1850,6 +1859,8 @@ type ReportReply struct {
 	// Where to report instead, if the sender does not lead.
 	RedirectAddress string      `protobuf:"bytes,6,opt,name=redirect_address,json=redirectAddress,proto3" json:"redirect_address,omitempty"`
 	BucketState     BucketState `protobuf:"varint,41,opt,name=bucket_state,json=bucketState,proto3,enum=qcommit.internal.BucketState" json:"bucket_state,omitempty"`
+	// Empty, or the newest last_manifest_key of any node. A bucket without it or a successor is an older copy.
+	LastManifestKey string `protobuf:"bytes,173,opt,name=last_manifest_key,json=lastManifestKey,proto3" json:"last_manifest_key,omitempty"`
 	// The committed map has a pending_erasure_time for every node and partition that may hold unreported removed bytes.
 	HasRecordedErasureHolders bool `protobuf:"varint,140,opt,name=has_recorded_erasure_holders,json=hasRecordedErasureHolders,proto3" json:"has_recorded_erasure_holders,omitempty"`
 	unknownFields             protoimpl.UnknownFields
@@ -1933,6 +1944,13 @@ func (x *ReportReply) GetBucketState() BucketState {
 		return x.BucketState
 	}
 	return BucketState_BUCKET_STATE_UNSPECIFIED
+}
+
+func (x *ReportReply) GetLastManifestKey() string {
+	if x != nil {
+		return x.LastManifestKey
+	}
+	return ""
 }
 
 func (x *ReportReply) GetHasRecordedErasureHolders() bool {
@@ -3204,7 +3222,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"round_trip\x18\x01 \x01(\v2 .qcommit.internal.LatencySummaryR\troundTrip\x12?\n" +
 	"\n" +
 	"loop_delay\x18\x02 \x01(\v2 .qcommit.internal.LatencySummaryR\tloopDelay\x124\n" +
-	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\xd1\b\n" +
+	"\x04sync\x18\x03 \x01(\v2 .qcommit.internal.LatencySummaryR\x04sync\"\xfe\b\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.qcommit.internal.NodeRecordR\x04node\x125\n" +
@@ -3234,7 +3252,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x10store_read_error\x18[ \x01(\tR\x0estoreReadError\x129\n" +
 	"\aprocess\x18\\ \x01(\v2\x1f.qcommit.internal.ProcessReportR\aprocess\x12*\n" +
 	"\x04disk\x18n \x01(\v2\x16.qcommit.v1.DiskStatusR\x04disk\x120\n" +
-	"\x14is_store_unconfirmed\x18x \x01(\bR\x12isStoreUnconfirmed\"\xd7\x02\n" +
+	"\x14is_store_unconfirmed\x18x \x01(\bR\x12isStoreUnconfirmed\x12+\n" +
+	"\x11last_manifest_key\x18\xad\x01 \x01(\tR\x0flastManifestKey\"\xd7\x02\n" +
 	"\rProcessReport\x12(\n" +
 	"\x10token_set_digest\x18\x01 \x01(\x06R\x0etokenSetDigest\x12\x1f\n" +
 	"\vtoken_count\x18\x02 \x01(\rR\n" +
@@ -3249,7 +3268,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"LeaderHint\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\"\x85\x03\n" +
+	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\"\xb2\x03\n" +
 	"\vReportReply\x123\n" +
 	"\x06update\x18\x01 \x01(\v2\x1b.qcommit.internal.MapUpdateR\x06update\x122\n" +
 	"\x05hints\x18\x02 \x03(\v2\x1c.qcommit.internal.LeaderHintR\x05hints\x12\x1d\n" +
@@ -3258,7 +3277,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\fhint_version\x18\x04 \x01(\x04R\vhintVersion\x12\x1c\n" +
 	"\tchallenge\x18\x05 \x01(\x06R\tchallenge\x12)\n" +
 	"\x10redirect_address\x18\x06 \x01(\tR\x0fredirectAddress\x12@\n" +
-	"\fbucket_state\x18) \x01(\x0e2\x1d.qcommit.internal.BucketStateR\vbucketState\x12@\n" +
+	"\fbucket_state\x18) \x01(\x0e2\x1d.qcommit.internal.BucketStateR\vbucketState\x12+\n" +
+	"\x11last_manifest_key\x18\xad\x01 \x01(\tR\x0flastManifestKey\x12@\n" +
 	"\x1chas_recorded_erasure_holders\x18\x8c\x01 \x01(\bR\x19hasRecordedErasureHolders\"S\n" +
 	"\fProbeRequest\x12\x1b\n" +
 	"\tstore_key\x18\x01 \x01(\tR\bstoreKey\x12&\n" +

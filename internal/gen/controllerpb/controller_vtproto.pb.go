@@ -439,6 +439,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.StoreReadError = m.StoreReadError
 	r.Process = m.Process.CloneVT()
 	r.IsStoreUnconfirmed = m.IsStoreUnconfirmed
+	r.LastManifestKey = m.LastManifestKey
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupReport, len(rhs))
 		for k, v := range rhs {
@@ -538,6 +539,7 @@ func (m *ReportReply) CloneVT() *ReportReply {
 	r.Challenge = m.Challenge
 	r.RedirectAddress = m.RedirectAddress
 	r.BucketState = m.BucketState
+	r.LastManifestKey = m.LastManifestKey
 	r.HasRecordedErasureHolders = m.HasRecordedErasureHolders
 	if rhs := m.Hints; rhs != nil {
 		tmpContainer := make([]*LeaderHint, len(rhs))
@@ -2318,6 +2320,15 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LastManifestKey) > 0 {
+		i -= len(m.LastManifestKey)
+		copy(dAtA[i:], m.LastManifestKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastManifestKey)))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.UnrecordedRemovalAgeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnrecordedRemovalAgeMs))
 		i--
@@ -2740,6 +2751,15 @@ func (m *ReportReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LastManifestKey) > 0 {
+		i -= len(m.LastManifestKey)
+		copy(dAtA[i:], m.LastManifestKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastManifestKey)))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xea
 	}
 	if m.HasRecordedErasureHolders {
 		i--
@@ -4678,6 +4698,10 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.UnrecordedRemovalAgeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnrecordedRemovalAgeMs))
 	}
+	l = len(m.LastManifestKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4772,6 +4796,10 @@ func (m *ReportReply) SizeVT() (n int) {
 	}
 	if m.HasRecordedErasureHolders {
 		n += 3
+	}
+	l = len(m.LastManifestKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8975,6 +9003,38 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 173:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastManifestKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastManifestKey = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9505,6 +9565,38 @@ func (m *ReportReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasRecordedErasureHolders = bool(v != 0)
+		case 173:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastManifestKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastManifestKey = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15627,6 +15719,42 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 173:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastManifestKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.LastManifestKey = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16169,6 +16297,42 @@ func (m *ReportReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasRecordedErasureHolders = bool(v != 0)
+		case 173:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastManifestKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.LastManifestKey = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
