@@ -23,6 +23,9 @@ const (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
+// probeFrame has an empty message, which the recipient drops.
+var probeFrame = binary.LittleEndian.AppendUint32(make([]byte, 4), computeFrameChecksum(make([]byte, 4), nil))
+
 func computeFrameChecksum(header, message []byte) uint32 {
 	return crc32.Update(crc32.Checksum(header[:4], castagnoliTable), castagnoliTable, message)
 }

@@ -137,7 +137,7 @@ func (l *link) HandleClose(err error) { l.cancel(err) }
 
 func (l *link) deliverMessage(message []byte) {
 	l.network.metrics.receivedBytes.Add(float64(frameHeaderSize + len(message)))
-	if handler := l.network.getHandler(l.key.channel); handler != nil {
+	if handler := l.network.getHandler(l.key.channel); handler != nil && len(message) > 0 {
 		handler.HandleMessage(message)
 	}
 }

@@ -22,8 +22,10 @@ const (
 	dialTimeout           = time.Second
 	// progressTimeout closes a stalled connection, whose retransmission backoff would outlast a partition.
 	progressTimeout = 2 * time.Second
-	minDialBackoff  = 5 * time.Millisecond
-	maxDialBackoff  = 80 * time.Millisecond
+	// probeInterval is the period of empty frames on a dialed connection that carries no messages of this node.
+	probeInterval  = time.Second
+	minDialBackoff = 5 * time.Millisecond
+	maxDialBackoff = 80 * time.Millisecond
 	// idleTickCount is the number of idle checks per IdleTimeout. They use a ticker, because a timer would need a reset
 	// on each write.
 	idleTickCount = 4
@@ -64,13 +66,26 @@ type sender struct {
 	dialed, current *link
 }
 
+func (s *sender) prefersIncomingLink() bool {
+	return s.dialed.key.instanceID != 0 && s.dialed.key.instanceID < s.network.instanceID
+}
+
+// probeDialedLink makes the dialed link fail after progressTimeout if the peer's port is unreachable. That peer
+// would otherwise keep its leaderships over the links that it has dialed, although no client reaches it.
+func (s *sender) probeDialedLink() error {
+	if err := s.writeQueue(); err != nil || s.current == s.dialed {
+		return err
+	}
+	return s.dialed.write(probeFrame)
+}
+
 // selectLink sets s.current, which must have no unwritten data.
 func (s *sender) selectLink() {
 	if s.current != s.dialed && s.current.ctx.Err() == nil {
 		return
 	}
 	s.current = s.dialed
-	if peerID := s.dialed.key.instanceID; peerID == 0 || peerID >= s.network.instanceID {
+	if !s.prefersIncomingLink() {
 		return
 	}
 	if value, isFound := s.network.incomingLinks.Load(s.dialed.key); isFound {
@@ -221,8 +236,18 @@ func (s *sender) runConnection() (wasEstablished bool, err error) {
 	ctx := s.dialed.ctx
 	idleTicker := time.NewTicker(s.network.options.IdleTimeout / idleTickCount)
 	defer idleTicker.Stop()
+	var probeTicks <-chan time.Time
+	// Release 0.3.0 logs an error for an empty frame on any other channel.
+	if s.channel == Replication && s.prefersIncomingLink() {
+		probeTicks = time.Tick(probeInterval)
+	}
 	for idleTicks := 0; ; {
 		select {
+		case <-probeTicks:
+			if err := s.probeDialedLink(); err != nil {
+				return true, err
+			}
+			s.setConnected(true)
 		case <-s.wakeup:
 			if err := s.writeQueue(); err != nil {
 				return true, err

@@ -101,9 +101,9 @@ func TestMessagesArriveInOrderOnTheirChannel(t *testing.T) {
 	for _, options := range []TCPOptions{{}, newTLSOptions(t)} {
 		source, destination, control := startNode(t, options), startNode(t, options), newRecorder()
 		destination.SetHandler(Control, control)
-		sizes := []int{0, 1, writeSize, 20 << 20, maxRetainedBufferSize}
+		sizes := []int{1, writeSize, 20 << 20, maxRetainedBufferSize}
 		for index := range 2000 {
-			sizes = append(sizes, index)
+			sizes = append(sizes, 1+index)
 		}
 		source.Send(Replication, destination.address, make(rawMessage, MaxMessageSize+1))
 		source.Send(Control, destination.address, rawMessage("control"))
@@ -268,6 +268,40 @@ func TestTwoNodesShareOneConnection(t *testing.T) {
 		}
 		first.Close()
 		receiveValue(t, second.disconnects)
+	}
+}
+
+// Only unacknowledged data reveals that the peer's port is blocked.
+func TestDialedConnectionIsProbedWhileMessagesUseAnother(t *testing.T) {
+	source, listener := startNode(t, TCPOptions{}), startListener(t, "127.0.0.1:0")
+	const lowestInstanceID = "\x01\x00\x00\x00\x00\x00\x00\x00"
+	const request, reply = peerMagic + "\x02\x00" + lowestInstanceID, "\x02" + lowestInstanceID
+	readBytes := func(socket net.Conn, size int) []byte {
+		data := make([]byte, size)
+		requireSuccess(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+		_, err := io.ReadFull(socket, data)
+		requireSuccess(t, err)
+		return data
+	}
+	incoming, err := net.Dial("tcp", source.address)
+	requireSuccess(t, err)
+	defer incoming.Close()
+	_, err = io.WriteString(incoming, request)
+	requireSuccess(t, err)
+	readBytes(incoming, len(reply))
+	for isRegistered := false; !isRegistered; time.Sleep(time.Millisecond) {
+		_, isRegistered = source.incomingLinks.Load(linkKey{1, Replication})
+	}
+	source.Send(Replication, listener.Addr().String(), rawMessage("message"))
+	dialed, err := listener.Accept()
+	requireSuccess(t, err)
+	defer dialed.Close()
+	readBytes(dialed, len(request))
+	_, err = io.WriteString(dialed, reply)
+	requireSuccess(t, err)
+	readBytes(incoming, frameHeaderSize+len("message"))
+	if message, isValid := cutFrame(readBytes(dialed, frameHeaderSize)); !isValid {
+		t.Fatalf("the dialed connection has the invalid frame %q, expected a probe", message)
 	}
 }
 
