@@ -32,7 +32,7 @@ type dialer struct {
 func (d *dialer) connect(ctx context.Context, key streamKey, clusterID uint64) (*connection, error) {
 	hello := d.hello.CloneVT()
 	hello.ClusterId = clusterID
-	socket, _, err := framing.Dial(ctx, key.address, d.tlsConfig, hello)
+	socket, err := d.dialNode(ctx, key.address, hello)
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -28,7 +27,11 @@ func (s *Server) acceptFramedConnection(_ context.Context, socket net.Conn) {
 // openFramedConnection performs the handshake, and passes the connection to the request poller.
 func (s *Server) openFramedConnection(connection *poller.Conn, tracked *trackedConnection) {
 	var hello pb.Hello
-	credential, err := s.receiveHello(connection, &hello)
+	credential, isRelayRequest, err := s.receiveHello(connection, &hello)
+	if err == nil && isRelayRequest {
+		s.relayConnection(tracked, &hello, credential)
+		return
+	}
 	handshakeTime := time.Now()
 	var principal *security.Principal
 	if err == nil {
@@ -47,8 +50,13 @@ func (s *Server) openFramedConnection(connection *poller.Conn, tracked *trackedC
 	}
 }
 
-func (s *Server) receiveHello(connection *poller.Conn, hello *pb.Hello) (credential security.Credential, err error) {
-	err = cmp.Or(connection.SetDeadline(time.Now().Add(s.options.StallTimeout/2)), framing.ReadMagic(connection))
+func (s *Server) receiveHello(
+	connection *poller.Conn, hello *pb.Hello,
+) (credential security.Credential, isRelayRequest bool, err error) {
+	err = connection.SetDeadline(time.Now().Add(s.options.StallTimeout / 2))
+	if err == nil {
+		isRelayRequest, err = framing.ReadRequestMagic(connection)
+	}
 	var state *tls.ConnectionState
 	if err == nil && s.framedTLS != nil {
 		state, err = connection.StartTLS(tls.Server, s.framedTLS)
@@ -57,13 +65,13 @@ func (s *Server) receiveHello(connection *poller.Conn, hello *pb.Hello) (credent
 		err = framing.ReadMessage(connection, framing.MaxHelloSize, hello)
 	}
 	if err != nil {
-		return credential, err
+		return credential, false, err
 	}
 	var authorization string
 	if hello.Token != "" {
 		authorization = "Bearer " + hello.Token
 	}
-	return security.ParseCredential(authorization, state), nil
+	return security.ParseCredential(authorization, state), isRelayRequest, nil
 }
 
 // answerHello checks the cluster before the token, because a client takes a refused token as final.

@@ -17,6 +17,8 @@ import (
 const (
 	// Magic starts with a byte that starts neither HTTP, TLS nor the peer protocol, and ends with the version.
 	Magic = "\xc8QC1"
+	// relayMagic replaces Magic in the request of DialRelay, whose Hello is followed by a Route with the leader_address.
+	relayMagic = "\xc8QR1"
 	// HeaderSize is the size of the little-endian length before each message.
 	HeaderSize = 4
 	// MaxHelloSize bounds the client's first message, and maxHelloResponseSize the node's.
@@ -87,14 +89,23 @@ func ReadMessage(source io.Reader, sizeLimit int, message Message) error {
 
 // ReadMagic fails unless source continues with Magic.
 func ReadMagic(source io.Reader) error {
+	isRelayRequest, err := ReadRequestMagic(source)
+	if isRelayRequest {
+		return fmt.Errorf("magic is %q, expected %q", relayMagic, Magic)
+	}
+	return err
+}
+
+// ReadRequestMagic is ReadMagic for a node, which also accepts the connections of DialRelay.
+func ReadRequestMagic(source io.Reader) (isRelayRequest bool, err error) {
 	magic := make([]byte, len(Magic))
 	if _, err := io.ReadFull(source, magic); err != nil {
-		return err
+		return false, err
 	}
-	if string(magic) != Magic {
-		return fmt.Errorf("magic is %q, expected %q", magic, Magic)
+	if string(magic) != Magic && string(magic) != relayMagic {
+		return false, fmt.Errorf("magic is %q, expected %q", magic, Magic)
 	}
-	return nil
+	return string(magic) == relayMagic, nil
 }
 
 // Dial connects to a node and returns its answer to hello. tlsConfig is nil for a plain connection. ctx
@@ -102,19 +113,33 @@ func ReadMagic(source io.Reader) error {
 func Dial(
 	ctx context.Context, address string, tlsConfig *tls.Config, hello *pb.Hello,
 ) (net.Conn, *pb.ResponseBatch, error) {
+	return dialWithRequest(ctx, address, tlsConfig, AppendFrame([]byte(Magic), hello))
+}
+
+// DialRelay connects a node to the node at address, through the one at relayAddress.
+func DialRelay(
+	ctx context.Context, relayAddress, address string, tlsConfig *tls.Config, hello *pb.Hello,
+) (net.Conn, error) {
+	request := AppendFrame(AppendFrame([]byte(relayMagic), hello), &pb.Route{LeaderAddress: address})
+	socket, _, err := dialWithRequest(ctx, relayAddress, tlsConfig, request)
+	return socket, err
+}
+
+func dialWithRequest(
+	ctx context.Context, address string, tlsConfig *tls.Config, request []byte,
+) (net.Conn, *pb.ResponseBatch, error) {
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 	connection, helloResponse := socket, new(pb.ResponseBatch)
-	request := AppendFrame([]byte(Magic), hello)
 	if tlsConfig != nil {
 		tlsConfig = tlsConfig.Clone()
 		if tlsConfig.ServerName == "" {
 			tlsConfig.ServerName, _, _ = net.SplitHostPort(address) // The dial has validated address.
 		}
-		_, _ = io.WriteString(socket, Magic) // The next write fails too.
+		_, _ = socket.Write(request[:len(Magic)]) // The next write fails too.
 		connection, request = tls.Client(socket, tlsConfig), request[len(Magic):]
 	}
 	if _, err = connection.Write(request); err == nil {
