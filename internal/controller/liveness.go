@@ -62,6 +62,10 @@ func (l *leader) recordContact(report *controllerpb.NodeReport) (challenge uint6
 		delete(candidates, node.Address)
 		return 0
 	}
+	if record != nil && record.Address != node.Address &&
+		l.observations.reports[node.Id].GetNode().GetAddress() == record.Address {
+		return 0 // The node still reports from its address, so the sender runs on a copy of its disk.
+	}
 	claim := candidates[node.Address]
 	if claim == nil && len(candidates) >= maxCandidateCount {
 		return 0

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -94,5 +95,29 @@ func TestIdleOriginalReplacesWitnessRecordOfCopy(t *testing.T) {
 		duplicate.removePermanently()
 		s.sleep(70 * time.Second)
 		s.loseAllPower()
+	})
+}
+
+func TestStaleDirectoryAtEarlierAddressDoesNotChangeClusterMap(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		s.waitForInitialSplits()
+		startStaleCopy := s.b.holdDown(false)
+		moved := s.newMachine("moved-" + s.b.address)
+		moved.disk, moved.recorder, s.b.disk = s.b.disk, s.b.recorder, s.b.disk.Clone()
+		s.b.recorder = s.newMachine("").recorder
+		s.machines[slices.Index(s.machines, s.b)] = moved
+		moved.startProcess()
+		s.waitUntil("the readiness of the moved node", moved.checkReadiness)
+		s.sleep(5 * time.Second)
+		s.store.outageCount++
+		startStaleCopy()
+		for range 100 {
+			s.sleep(137 * time.Millisecond)
+			if !s.isRegistered(moved) {
+				s.fail("the cluster map has lost the address %s", moved.address)
+			}
+		}
+		s.b.removePermanently()
+		s.store.outageCount--
 	})
 }
