@@ -254,11 +254,7 @@ func (n *Node) supervise() {
 }
 
 func (n *Node) writeFinalWitness() {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	written := sched.NewFuture[struct{}](n.config.Runtime)
-	n.config.Runtime.Go(func() { written.Set(struct{}{}, n.host.WriteWitness(ctx)) })
-	if _, err := written.Wait(ctx, drainTimeout); err != nil {
+	if err := n.host.RecordShutdown(drainTimeout); err != nil {
 		n.config.Logger.Warn("cannot write the witness record at shutdown", "error", err)
 	}
 }

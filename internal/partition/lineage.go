@@ -31,7 +31,8 @@ var errUnconfirmedPublication = errors.New("the newest manifest in the bucket is
 //  1. A leader uploads nothing and proposes no edit or split until a check in its term has passed. Each
 //     publication and each deletion follows a check of its own.
 //  2. A replica does not serve while it knows a manifest that its log does not contain. It makes its
-//     first check when it starts, so a later failover does not wait for the store.
+//     first check when it starts, so a later failover does not wait for the store. With evidence of a
+//     rollback, it waits for that check without a timeout.
 //  3. While the bucket is behind the log, nothing is deleted. The leader publishes again only if that
 //     replaces no older state by one with missing objects. The other partitions wait too; see SetFlushesSuspended.
 //
@@ -83,9 +84,16 @@ func (p *partition) getLineage() bucket.Lineage {
 	return append(bucket.Lineage{p.published}, p.unpublished...)
 }
 
+func (p *partition) requiresFirstCheck() bool {
+	return !p.lineage.hasAnswer && p.manager.host.SuspectsRollback()
+}
+
 // mayServe implements invariant 2.
 func (p *partition) mayServe() bool {
 	s := &p.lineage
+	if p.requiresFirstCheck() {
+		return false
+	}
 	hasTimedOut := s.lastNumber != 0 && p.manager.host.Now()-s.firstCheckAt >= firstCheckTimeout
 	return s.unmatched == nil && (hasTimedOut || s.hasAnswer && p.manager.host.HasVerifiedWitness())
 }
@@ -287,6 +295,10 @@ func (p *partition) newUnreadyError() *pb.Error {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"partition %016x has stopped, because its disks are older than the bucket: %s; see qcommit status",
 			p.group.ID(), p.flusher.lineage.divergence)
+	}
+	if p.requiresFirstCheck() {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"partition %016x waits for the object store, because its disks have lost synced writes", p.group.ID())
 	}
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 		"the leader of partition %016x is not ready to serve", p.group.ID())

@@ -8,10 +8,16 @@ import (
 	"io"
 	"slices"
 	"sync/atomic"
+	"time"
 
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 )
+
+// shutdownFrameDelay lets the network send a node's last frames before its process exits.
+const shutdownFrameDelay = 100 * time.Millisecond
 
 // PositionFile is memory that outlives the process and that a rollback of the disk leaves unchanged. It is
 // never synced, so it must be empty after a reboot.
@@ -27,25 +33,27 @@ type positionRecord struct {
 	// nextBootID is 0, or a later boot that has acknowledged nothing.
 	nextBootID uint64
 	// baseBootID is 0, or the boot since whose end the disk has lost nothing.
-	baseBootID uint64
-	isComplete bool
+	baseBootID                   uint64
+	isComplete, suspectsRollback bool
 }
 
-const positionRecordSize = 33
+const positionRecordSize = 34
 
 func (r positionRecord) encode(data *[positionRecordSize]byte) {
 	for index, value := range [...]uint64{r.bootID, r.sequence, r.nextBootID, r.baseBootID} {
 		binary.LittleEndian.PutUint64(data[8*index:], value)
 	}
-	data[32] = 0
-	if r.isComplete {
-		data[32] = 1
+	for index, isSet := range [...]bool{r.isComplete, r.suspectsRollback} {
+		data[32+index] = 0
+		if isSet {
+			data[32+index] = 1
+		}
 	}
 }
 
 func decodePositionRecord(data *[positionRecordSize]byte) positionRecord {
 	getField := func(index int) uint64 { return binary.LittleEndian.Uint64(data[8*index:]) }
-	return positionRecord{getField(0), getField(1), getField(2), getField(3), data[32] == 1}
+	return positionRecord{getField(0), getField(1), getField(2), getField(3), data[32] == 1, data[33] == 1}
 }
 
 // DiskProof decides whether the disk holds every entry and vote that this node has acknowledged. The disk cannot
@@ -54,20 +62,24 @@ func decodePositionRecord(data *[positionRecordSize]byte) positionRecord {
 //
 //   - The node has created its identity in this boot.
 //   - The PositionFile is from the disk's previous boot, and the disk contains its position and was complete then.
-//   - The bucket has a shutdown record of the disk's previous boot, or of one that the PositionFile links to it.
+//   - The bucket or a peer has a shutdown record of the disk's previous boot, or of one that the PositionFile links
+//     to it, and this boot has written its witness record, which keeps a snapshot of that shutdown from the same proof.
 //   - Every replica has caught up with the reports of its rejoin check.
 type DiskProof struct {
 	// OpenFile returns the PositionFile of a node. It is nil, or returns nil, on a machine that has none.
 	OpenFile func(nodeID uint64) PositionFile
 
 	file       PositionFile
-	baseBootID uint64
+	baseBootID atomic.Uint64
 	isComplete atomic.Bool
 	// hasCaughtUp is true once every replica has passed its rejoin check and caught up.
 	hasCaughtUp atomic.Bool
-	// written and buffer belong to the event loop once that runs.
-	written positionRecord
-	buffer  [positionRecordSize]byte
+	// hasShutdownRecord is true once a record of the end of baseBootID was found.
+	hasShutdownRecord atomic.Bool
+	// The remaining fields belong to the event loop while that runs.
+	suspectsRollback bool
+	written          positionRecord
+	buffer           [positionRecordSize]byte
 }
 
 func (p *DiskProof) openFile(nodeID uint64) {
@@ -83,7 +95,7 @@ func (p *DiskProof) StartBoot(log *logstore.Store, nextBootID uint64) error {
 	if err != nil {
 		return err
 	}
-	p.baseBootID = log.BootID()
+	p.baseBootID.Store(log.BootID())
 	if p.openFile(nodeID); p.file == nil {
 		return nil
 	}
@@ -93,17 +105,25 @@ func (p *DiskProof) StartBoot(log *logstore.Store, nextBootID uint64) error {
 	case err != nil:
 		return fmt.Errorf("read the position file: %w", err)
 	case !log.ContainsPosition(record.bootID, record.sequence):
-		p.baseBootID = 0
+		p.recordRollback()
 	case log.BootID() == record.bootID || log.BootID() == record.nextBootID:
-		p.baseBootID = record.baseBootID
+		p.suspectsRollback = record.suspectsRollback
+		p.baseBootID.Store(record.baseBootID)
 		p.isComplete.Store(record.isComplete)
 	}
 	return p.recordPosition(log.BootID(), log.SyncedSequence(), nextBootID)
 }
 
+// recordRollback follows evidence that the disk has lost synced writes. Only catching up restores the proof.
+func (p *DiskProof) recordRollback() {
+	p.suspectsRollback = true
+	p.baseBootID.Store(0)
+	p.isComplete.Store(false)
+}
+
 // recordPosition must precede every acknowledgment of the records up to sequence.
 func (p *DiskProof) recordPosition(bootID, sequence, nextBootID uint64) error {
-	record := positionRecord{bootID, sequence, nextBootID, p.baseBootID, p.isComplete.Load()}
+	record := positionRecord{bootID, sequence, nextBootID, p.baseBootID.Load(), p.isComplete.Load(), p.suspectsRollback}
 	if p.file == nil || record == p.written {
 		return nil
 	}
@@ -119,6 +139,28 @@ func (p *DiskProof) recordPosition(bootID, sequence, nextBootID uint64) error {
 // separate from the witness record, which a late PUT of an earlier position can replace.
 func getShutdownKey(nodeID uint64) string { return getWitnessKey(nodeID) + ".shutdown" }
 
+// RecordShutdown passes the proof on to the next boot: through the bucket, or else through the peers. The event loop
+// must have ended, and the log must be closed.
+func (h *Host) RecordShutdown(storeTimeout time.Duration) error {
+	runtime := h.options.Runtime
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	written := sched.NewFuture[struct{}](runtime)
+	runtime.Go(func() { written.Set(struct{}{}, h.writeFinalWitness(ctx)) })
+	_, err := written.Wait(ctx, storeTimeout)
+	if !h.isDiskComplete() {
+		return err
+	}
+	if err != nil || !h.HasVerifiedWitness() {
+		h.announceShutdown()
+		return errors.Join(err, sched.Sleep(ctx, runtime, shutdownFrameDelay))
+	}
+	// With a proof from the PositionFile, the next boot could acknowledge entries and leave the record valid.
+	h.diskProof.isComplete.Store(false)
+	h.diskProof.baseBootID.Store(h.options.Log.BootID())
+	return h.diskProof.recordPosition(h.options.Log.BootID(), h.options.Log.SyncedSequence(), 0)
+}
+
 func (h *Host) writeShutdownRecord(ctx context.Context) error {
 	if !h.isDiskComplete() {
 		return nil
@@ -128,25 +170,44 @@ func (h *Host) writeShutdownRecord(ctx context.Context) error {
 
 // readShutdownRecord must follow the comparison with the witness record, which reveals later boots.
 func (h *Host) readShutdownRecord(ctx context.Context) error {
-	if h.isDiskComplete() {
+	if h.isDiskComplete() || h.diskProof.hasShutdownRecord.Load() {
 		return nil
 	}
 	data, err := h.options.Store.Get(ctx, getShutdownKey(h.nodeID), 0, objstore.WholeObject)
 	if err != nil && !errors.Is(err, objstore.ErrNotFound) {
 		return err
 	}
-	// A missing or damaged record proves nothing.
-	if position, _ := decodeWitness(data); position != nil && position.BootId == h.diskProof.baseBootID &&
-		h.options.Log.ContainsPosition(position.BootId, position.Sequence) {
-		h.diskProof.isComplete.Store(true)
-	}
+	record, _ := decodeWitness(data) // A missing or damaged record proves nothing.
+	h.noteShutdown(record.GetPosition())
 	return nil
+}
+
+// noteShutdown takes the position of a shutdown record, or nil. Any task may call it.
+func (h *Host) noteShutdown(position *rpb.Position) {
+	if position != nil && position.BootId == h.diskProof.baseBootID.Load() &&
+		h.options.Log.ContainsPosition(position.BootId, position.Sequence) {
+		h.diskProof.hasShutdownRecord.Store(true)
+	}
+}
+
+// noteShutdownOfOldRelease accepts a witness record of release 0.3.0 or earlier that names the last position of its
+// boot, as the one of a clean shutdown does.
+func (h *Host) noteShutdownOfOldRelease(record *rpb.Witness) {
+	position := record.GetPosition()
+	if !record.GetHasSeparateShutdownRecord() &&
+		!h.options.Log.ContainsPosition(position.GetBootId(), position.GetSequence()+1) {
+		h.noteShutdown(position)
+	}
 }
 
 func (h *Host) isDiskComplete() bool { return h.diskProof.isComplete.Load() }
 
-// tickDiskProof completes the proof once what the replicas have regained is synced.
+// tickDiskProof completes the proof from a shutdown record, or once what the replicas have regained is synced.
 func (h *Host) tickDiskProof() {
+	h.tickRollbackSuspicion()
+	if h.diskProof.hasShutdownRecord.Load() && h.diskProof.baseBootID.Load() != 0 && h.witness.isWritten.Load() {
+		h.diskProof.isComplete.Store(true)
+	}
 	if !h.diskProof.hasCaughtUp.Load() && !slices.ContainsFunc(h.sortedGroups, (*Group).mayLackEarlierState) {
 		h.AfterSync(func() {
 			h.diskProof.isComplete.Store(true)

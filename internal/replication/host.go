@@ -114,7 +114,6 @@ type Host struct {
 	impairments    Impairments
 	isDegraded     bool
 	hasColdStart   bool
-	hasNewIdentity bool
 	err            error
 }
 
@@ -127,7 +126,7 @@ func NewHost(options Options) (*Host, error) {
 	h.witness = newWitness(h)
 	data := options.Log.GetMetadata(identityKey)
 	if data == nil {
-		h.nodeID, h.hasNewIdentity = h.generateID(), true
+		h.nodeID = h.generateID()
 		h.diskProof.openFile(h.nodeID)
 		h.diskProof.isComplete.Store(true)
 		h.SetClusterID(0)
@@ -151,8 +150,6 @@ func (h *Host) generateID() uint64 { return h.options.Runtime.Uint64()>>1 | 1 }
 
 // NodeID returns the ID of this data directory. Any task may call it.
 func (h *Host) NodeID() uint64 { return h.nodeID }
-
-func (h *Host) isFirstBoot() bool { return h.hasNewIdentity }
 
 // ClusterID returns 0 until the node belongs to a cluster. Any task may call it.
 func (h *Host) ClusterID() uint64 { return h.clusterID.Load() }

@@ -34,6 +34,8 @@ type peer struct {
 
 	bootID    uint64
 	positions []*rpb.Position
+	// currentBoot and previousBoot are nil until the first frame with a token.
+	currentBoot, previousBoot *rpb.PeerBoot
 	// token is issued to the peer's current boot, and echoedToken was issued by the peer.
 	token, echoedToken uint64
 
@@ -107,7 +109,10 @@ func (h *Host) GetAddress(member *rpb.Member) string {
 }
 
 // MarkNodeRemoved ignores all further frames from a node that has left the cluster.
-func (h *Host) MarkNodeRemoved(nodeID uint64) { h.removedNodeIDs[nodeID] = true }
+func (h *Host) MarkNodeRemoved(nodeID uint64) {
+	h.removedNodeIDs[nodeID] = true
+	h.deletePeerBoot(nodeID)
+}
 
 func (h *Host) isNodeRemoved(nodeID uint64) bool { return h.removedNodeIDs[nodeID] }
 
@@ -149,10 +154,7 @@ func (h *Host) sendFrames() {
 func (h *Host) sendFrame(p *peer) {
 	frame := p.frame
 	p.frame, p.frameEntryBytes, p.lastSend = nil, 0, h.now
-	frame.ProtocolVersion, frame.ClusterId = protocolVersion, h.ClusterID()
-	frame.FromNodeId, frame.ToNodeId, frame.FromAddress = h.nodeID, p.nodeID, h.options.Address
-	frame.Position, frame.WallTime = h.getPosition(), h.options.Runtime.Now().UnixMicro()
-	frame.Token, frame.EchoedToken, frame.MaxEntryVersion = p.token, p.echoedToken, MaxEntryVersion
+	h.fillFrameHeader(p, frame)
 	frame.BufferFill = float32(h.application.GetBufferFill())
 	frame.IsIndexFull = h.application.IsIndexFull()
 	frame.RefusesLeadership, frame.IsDegraded, frame.IsIdle = h.refusesLeadership(), h.isDegraded, h.IsIdle()
@@ -160,6 +162,13 @@ func (h *Host) sendFrame(p *peer) {
 	h.announceKeepalives(p, frame)
 	p.roundTrips.fillFrame(h.now, frame)
 	h.options.Network.Send(transport.Replication, p.address, frame)
+}
+
+func (h *Host) fillFrameHeader(p *peer, frame *rpb.Frame) {
+	frame.ProtocolVersion, frame.ClusterId = protocolVersion, h.ClusterID()
+	frame.FromNodeId, frame.ToNodeId, frame.FromAddress = h.nodeID, p.nodeID, h.options.Address
+	frame.Position, frame.WallTime = h.getPosition(), h.options.Runtime.Now().UnixMicro()
+	frame.Token, frame.EchoedToken, frame.MaxEntryVersion = p.token, p.echoedToken, MaxEntryVersion
 }
 
 // getPosition returns the synced position of the local disk. Any task may call it.
@@ -206,6 +215,9 @@ func (h *Host) removePeerIfExpired(p *peer) bool {
 		return false
 	}
 	h.setOldRelease(p, false)
+	if p.currentBoot != nil {
+		h.deletePeerBoot(p.nodeID)
+	}
 	delete(h.peers, p.nodeID)
 	for _, group := range h.sortedGroups {
 		group.election.contacts = slices.DeleteFunc(group.election.contacts, func(entry contact) bool {
@@ -253,6 +265,10 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 	}
 	p := h.getPeer(frame.FromNodeId, frame.FromAddress)
 	p.recordPosition(frame.Position, frame.EchoedToken == p.token)
+	if frame.IsShutdown {
+		h.handleShutdownFrame(p, frame)
+		return
+	}
 	if p.bootID != frame.Position.BootId {
 		if p.isLive(h.now) {
 			return // The sender is an earlier boot, or runs on a copy of the peer's disk.
@@ -272,6 +288,9 @@ func (h *Host) handleFrame(frame *rpb.Frame) {
 	}
 	if frame.EchoedToken != p.token {
 		return
+	}
+	if p.currentBoot.GetPosition().GetBootId() != p.bootID {
+		h.recordPeerBoot(p, frame.Position)
 	}
 	if !p.isLive(h.now) {
 		p.contactStart = h.now

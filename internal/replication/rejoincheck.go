@@ -33,6 +33,8 @@ type rejoinCheck struct {
 	replicaIDs map[uint64]uint64
 	// round increases whenever the reports become outdated.
 	round uint64
+	// hasIntactVoter is true once a voter has reported a complete disk, and no suspicion of a rollback.
+	hasIntactVoter bool
 	// contact is the last node that sent a Raft message. It knows the membership if this replica does not.
 	contact *peer
 }
@@ -50,16 +52,19 @@ func (c *rejoinCheck) start() {
 }
 
 func (c *rejoinCheck) buildView() rejoin.View[uint64] {
-	view := rejoin.View[uint64]{IsLearner: true, IsFirstBoot: c.host.isFirstBoot()}
+	view := rejoin.View[uint64]{IsLearner: true}
 	view.Own.Term, view.Own.LogEnd = c.term, c.getLogEnd().toRejoinLogEnd()
 	view.Own.HasCheckedBucket = c.host.HasVerifiedWitness()
 	view.IsDiskComplete = c.host.isDiskComplete()
+	// A slow store must have time to reveal a revoked or old disk.
+	awaitsStore := !view.Own.HasCheckedBucket &&
+		c.host.Now()-c.closedAt < timeouts.RejoinSilence+timeouts.UnverifiedStart
 	for _, member := range c.knownMembership.Members {
 		if member.ReplicaId == c.replicaID {
 			view.IsLearner = member.IsLearner
 		} else if !member.IsLearner {
 			report := c.reports[member.ReplicaId]
-			isAwaited := !report.HasReported && c.host.Now() < c.startWait.deadline
+			isAwaited := awaitsStore || !report.HasReported && c.host.Now() < c.startWait.deadline
 			report.IsSilent = !isAwaited && c.host.Now()-max(c.closedAt, report.receivedAt) >= timeouts.RejoinSilence
 			report.IsLost = c.isLost(member)
 			view.OtherVoters = append(view.OtherVoters, report.Voter)
@@ -82,9 +87,10 @@ func (c *rejoinCheck) addReport(report *rpb.ReplicaReport) bool {
 	c.updateStartWait(report)
 	voter := c.reports[report.ReplicaId].Voter
 	outdatesOthers := voter.AddReport(rejoin.Report[uint64]{
-		Term:             report.Term,
-		LogEnd:           rejoin.LogEnd[uint64]{Term: report.LastTerm, Index: report.LastIndex},
-		HasCheckedBucket: report.HasCheckedBucket,
+		Term:                 report.Term,
+		LogEnd:               rejoin.LogEnd[uint64]{Term: report.LastTerm, Index: report.LastIndex},
+		HasCheckedBucket:     report.HasCheckedBucket,
+		HasRejoinedWithProof: report.HasRejoined && report.IsDiskComplete,
 	})
 	c.reports[report.ReplicaId] = voterReport{voter, c.host.Now()}
 	if !outdatesOthers || c.host.isDiskComplete() {

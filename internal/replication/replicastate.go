@@ -38,7 +38,6 @@ type nodeView interface {
 	NodeID() uint64
 	GetAddress(member *rpb.Member) string
 	HasVerifiedWitness() bool
-	isFirstBoot() bool
 	isDiskComplete() bool
 	isNodeRemoved(nodeID uint64) bool
 	getMemberPeer(member *rpb.Member) *peer

@@ -60,13 +60,14 @@ func (g *Group) query(p *peer) {
 func (h *Host) sendReport(p *peer, groupID, round uint64) {
 	report := &rpb.ReplicaReport{
 		GroupId: groupID, WitnessedPositions: slices.Clone(p.positions), HasCheckedBucket: h.witness.isVerified.Load(),
-		Round: &round,
+		Round: &round, SuspectsRollback: h.SuspectsRollback(), PreviousBoot: p.previousBoot,
 	}
 	if g := h.groups[groupID]; g != nil {
 		end := g.getLogEnd()
 		report.ReplicaId, report.Term = g.replicaID, g.node.BasicStatus().GetTerm()
 		report.LastTerm, report.LastIndex = end.term, end.index
 		report.Membership, report.IsReady = g.knownMembership, !g.rejoinCheck.IsPending() && g.machine.IsReady()
+		report.HasRejoined, report.IsDiskComplete = !g.rejoinCheck.IsPending(), h.isDiskComplete()
 		report.IsLoading, report.IsApplyBlocked = g.isLoading(), g.logLoader.isApplyBlocked()
 	} else {
 		report.MayFork = h.mayFork(groupID)
@@ -91,6 +92,7 @@ func (h *Host) handleReport(p *peer, report *rpb.ReplicaReport) {
 		}
 	}
 	p.isChecked = true
+	h.checkPreviousBoot(report.PreviousBoot)
 	if report.Membership != nil {
 		h.ObserveMembership(report.GroupId, report.Membership)
 	}
@@ -106,6 +108,7 @@ func (h *Host) handleReport(p *peer, report *rpb.ReplicaReport) {
 	if report.ReplicaId == 0 {
 		return
 	}
+	g.noteRollbackEvidence(report)
 	if g.rejoinCheck.addReport(report) {
 		g.queryMembers()
 	}

@@ -35,6 +35,8 @@ type witness struct {
 	signal sched.Signal
 	// isVerified is true once the record of earlier boots was read and agrees with the disk.
 	isVerified atomic.Bool
+	// isWritten is true once the bucket has a record of this boot.
+	isWritten atomic.Bool
 	// hasForeignRecord is true while the record is damaged, or that of a copy, which would retire the next boot.
 	hasForeignRecord atomic.Bool
 	// nextRoutineWrite belongs to the event loop.
@@ -67,7 +69,7 @@ func (h *Host) MayBeDeclaredLost() bool {
 			data, err := h.options.Store.Get(ctx, getWitnessKey(h.nodeID), 0, objstore.WholeObject)
 			if errors.Is(err, objstore.ErrNotFound) {
 				return nil
-			} else if position, _ := decodeWitness(data); position.GetSequence() == math.MaxUint64 {
+			} else if record, _ := decodeWitness(data); record.GetPosition().GetSequence() == math.MaxUint64 {
 				return ErrRevoked
 			}
 			return err
@@ -109,6 +111,7 @@ func (h *Host) RunWitness(ctx context.Context) {
 		if err == nil && (isWriteDue || w.hasForeignRecord.Load()) {
 			if err = w.write(ctx); err == nil {
 				written = position
+				w.isWritten.Store(true)
 				w.hasForeignRecord.Store(false)
 			}
 		}
@@ -153,7 +156,8 @@ func (w *witness) verify(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	switch position, err := decodeWitness(data); {
+	record, err := decodeWitness(data)
+	switch position := record.GetPosition(); {
 	case err != nil && w.isVerified.Load():
 		w.hasForeignRecord.Store(true)
 	case err != nil && w.host.diskProof.hasCaughtUp.Load():
@@ -169,6 +173,7 @@ func (w *witness) verify(ctx context.Context) error {
 		return fmt.Errorf("%w: the bucket recorded sequence %d of boot %016x",
 			ErrOldDisk, position.GetSequence(), position.GetBootId())
 	}
+	w.host.noteShutdownOfOldRelease(record)
 	if err := w.host.readShutdownRecord(ctx); err != nil {
 		return err
 	}
@@ -179,8 +184,8 @@ func (w *witness) verify(ctx context.Context) error {
 // HasVerifiedWitness reports whether the bucket's record has agreed with the disk. Any task may call it.
 func (h *Host) HasVerifiedWitness() bool { return h.witness.isVerified.Load() }
 
-// WriteWitness records a shutdown, unless the earlier record is unverified. The event loop must have ended.
-func (h *Host) WriteWitness(ctx context.Context) error {
+// writeFinalWitness records a shutdown, unless the earlier record is unverified.
+func (h *Host) writeFinalWitness(ctx context.Context) error {
 	if !h.witness.isVerified.Load() {
 		return nil
 	}
@@ -191,11 +196,11 @@ func (h *Host) WriteWitness(ctx context.Context) error {
 }
 
 func encodeWitness(position *rpb.Position) []byte {
-	data := encode(&rpb.Witness{FormatVersion: formatVersion, Position: position})
+	data := encode(&rpb.Witness{FormatVersion: formatVersion, Position: position, HasSeparateShutdownRecord: true})
 	return binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data))
 }
 
-func decodeWitness(data []byte) (*rpb.Position, error) {
+func decodeWitness(data []byte) (*rpb.Witness, error) {
 	size := len(data) - witnessChecksumSize
 	if size < 0 || binary.LittleEndian.Uint64(data[size:]) != xxhash.Sum64(data[:size]) {
 		return nil, fmt.Errorf("witness record of %d bytes has a wrong checksum", len(data))
@@ -207,5 +212,5 @@ func decodeWitness(data []byte) (*rpb.Position, error) {
 	if record.FormatVersion != formatVersion {
 		return nil, fmt.Errorf("witness record has format version %d, expected %d", record.FormatVersion, formatVersion)
 	}
-	return record.Position, nil
+	return &record, nil
 }

@@ -46,7 +46,8 @@ func TestNodeForwardsThroughRelayIfLeaderIsUnreachable(t *testing.T) {
 			})
 		}
 		relay := startNode(leaderAddress)
-		relay.backend.update(func() { relay.backend.refusal = pb.NewError(pb.ErrorCode_ERROR_CODE_DATA_LOSS, "not relayed") })
+		refusal := pb.NewError(pb.ErrorCode_ERROR_CODE_DATA_LOSS, "not relayed")
+		relay.backend.update(func() { relay.backend.refusal = refusal })
 		origin := startNode(leaderAddress, relay.grpcAddress)
 		request := &pb.CommitRequest{SessionId: "s", Messages: [][]byte{make([]byte, 1<<20)}}
 		_, err := origin.server.forwarder.Commit(t.Context(), request)

@@ -133,11 +133,17 @@ func TestCommitOnOldDisksCanBeExtracted(t *testing.T) {
 	setStoreDown := func(isDown bool) {
 		requireNoError(t, f.Store.UpdateFaults(f.ctx, func(faults *fakestore.Faults) { faults.Down = isDown }))
 	}
+	status, err := f.Nodes[0].GetStatus(f.ctx)
+	requireNoError(t, err)
 	f.takeSnapshots()
 	f.commitMessages("s", `"flushed"`)
 	f.flushAll()
 	f.KillNodes()
 	setStoreDown(true)
+	// A reboot removes the position files, which would reveal the snapshots.
+	for _, node := range status.Nodes {
+		requireNoError(t, os.RemoveAll(fmt.Sprintf("/dev/shm/qcommit-%d-%s", os.Geteuid(), node.NodeId)))
+	}
 	f.startFromSnapshots()
 	f.commitMessages("s", `"during the outage"`)
 	setStoreDown(false)

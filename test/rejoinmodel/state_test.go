@@ -112,9 +112,10 @@ type message struct {
 	term     uint8
 	log      raftLog
 	// isNewerThanBackup is B's position: its own if B is the sender, the witnessed one in a report to B.
-	isNewerThanBackup bool
-	isFromEarlierBoot bool
-	hasCheckedBucket  bool
+	isNewerThanBackup    bool
+	isFromEarlierBoot    bool
+	hasCheckedBucket     bool
+	hasRejoinedWithProof bool
 }
 
 func (m message) String() string {

@@ -3,12 +3,17 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
+	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 )
@@ -103,6 +108,7 @@ func TestRestartBesideDeadNodeNeedsNoOperator(t *testing.T) {
 	for name, restart := range map[string]func(*scenario){
 		"kill":         func(s *scenario) { s.b.holdDown(false)() },
 		"kill of both": func(s *scenario) { s.crashMachines(false, s.b, s.c) },
+		"shutdown":     func(s *scenario) { s.shutDown(s.b)() },
 		"shutdown and reboot": func(s *scenario) {
 			release := s.shutDown(s.b)
 			s.b.stopProcess(true)
@@ -124,6 +130,21 @@ func TestRestartBesideDeadNodeNeedsNoOperator(t *testing.T) {
 			s.sleep(5 * time.Second)
 			s.b.holdDown(false)()
 			s.store.outageCount--
+		},
+		"shutdown without the store and reboot": func(s *scenario) {
+			s.store.outageCount++
+			release := s.shutDown(s.b)
+			s.b.stopProcess(true)
+			s.c.holdDown(false)()
+			s.store.outageCount--
+			release()
+		},
+		"shutdown of release 0.3.0": func(s *scenario) {
+			key := s.b.getWitnessKey()
+			release := s.shutDown(s.b)
+			s.convertToOldWitnessRecord(key)
+			s.b.stopProcess(true)
+			release()
 		},
 		"kills during the start": func(s *scenario) {
 			for count := range time.Duration(40) {
@@ -184,4 +205,107 @@ func TestDamagedWitnessRecordIsRewrittenOnceAllVotersHaveReported(t *testing.T) 
 		s.crashMachines(false, s.b, s.c)
 		s.commitToAllSessions()
 	})
+}
+
+// convertToOldWitnessRecord leaves the objects that release 0.3.0 writes.
+func (s *scenario) convertToOldWitnessRecord(key string) {
+	const checksumSize = 8
+	var record rpb.Witness
+	ctx := context.Background()
+	data, err := s.store.content.Get(ctx, key, 0, objstore.WholeObject)
+	if err != nil || record.UnmarshalVT(data[:len(data)-checksumSize]) != nil {
+		s.fail("%s has the content %x and the error %v, expected a witness record", key, data, err)
+	}
+	data, err = (&rpb.Witness{FormatVersion: record.FormatVersion, Position: record.Position}).MarshalVT()
+	data = binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data))
+	err = errors.Join(err, s.store.content.Put(ctx, key, data),
+		s.store.content.Delete(ctx, []string{key + ".shutdown"}))
+	if err != nil {
+		s.fail("convert %s: %w", key, err)
+	}
+}
+
+func TestRestartsBesideDeadNodeNeedNoStore(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		s.waitForInitialSplits()
+		s.commitToAllSessions()
+		s.store.outageCount++
+		defer s.a.holdDown(true)()
+		for _, m := range []*machine{s.b, s.c} {
+			s.commitToAllSessions()
+			m.holdDown(false)()
+			s.commitToAllSessions()
+			s.shutDown(m)()
+		}
+		s.commitToAllSessions()
+		s.store.outageCount--
+	})
+}
+
+func TestOldDisksWaitForStoreIfOnePositionFileRevealsThem(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		saved := s.takeUnwitnessedSnapshots(s.machines...)
+		s.publishChanges()
+		s.sleep(time.Second)
+		s.store.outageCount++
+		survivingFile := s.b.positionFile
+		s.startFromSnapshots(saved, getRestartDelay)
+		s.b.positionFile = survivingFile
+		s.requireNoService(20 * time.Second)
+		s.crashMachines(false, s.machines...) // The next boots have position files that match the disks.
+		s.requireNoService(20 * time.Second)
+		s.store.outageCount--
+		s.requireNoService(20 * time.Second)
+		s.store.intercept = nil
+		s.recoverFromBucket()
+		s.removeAbandonedLogs()
+	})
+}
+
+// B's disk returns to a copy that once had a proof. No later boot of B could write to the bucket, C has restarted,
+// and only A has the last commit.
+func TestCopyFromEarlierBootFormsNoQuorum(t *testing.T) {
+	for name, test := range map[string]struct{ isShutdown, isVoterAbsent bool }{
+		"directory on an earlier machine":        {},
+		"snapshot of a shutdown":                 {isShutdown: true},
+		"later boot has only reached the leader": {isShutdown: true, isVoterAbsent: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, useUnfragmentedCommits, func(s *scenario) {
+				s.waitForInitialSplits()
+				s.selectGroup(0)
+				var startB, releaseC func()
+				if test.isVoterAbsent {
+					releaseC = s.c.holdDown(false)
+				}
+				if test.isShutdown {
+					startB = s.shutDown(s.b)
+				} else {
+					startB = s.b.holdDown(false)
+				}
+				s.store.intercept = func(call storeCall) storeOutcome {
+					return storeOutcome{isFailure: call.isPut("witness/")}
+				}
+				backup, earlierFile := s.b.disk.Clone(), slices.Clone(s.b.positionFile.content)
+				startB()
+				if test.isVoterAbsent {
+					s.requireNoService(15 * time.Second)
+				} else {
+					s.sleep(5 * time.Second)
+					releaseC = s.c.holdDown(false)
+					s.commitMarker()
+				}
+				releaseA, releaseB := s.a.holdDown(false), s.b.holdDown(true)
+				if s.b.disk, s.b.mayRetire = backup, true; !test.isShutdown {
+					s.b.positionFile.content = earlierFile
+				}
+				releaseB()
+				releaseC()
+				s.requireNoService(20 * time.Second)
+				releaseA()
+				s.readAllSessions()
+				s.store.intercept = nil
+			})
+		})
+	}
 }

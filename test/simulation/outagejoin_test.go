@@ -157,3 +157,17 @@ func TestNodeThatJoinsRestoredClusterDuringOutageHasItsOrigin(t *testing.T) {
 		s.store.outageCount--
 	})
 }
+
+func TestReplacementThatRestartsIsRebuiltDuringOutage(t *testing.T) {
+	runScenario(t, useBacklog, func(s *scenario) {
+		s.startOutageWithBacklog()
+		s.b.replaceDisk(s.newDisk())
+		for s.b.getReplica(0) == nil {
+			s.sleep(time.Millisecond)
+		}
+		s.sleep(4 * s.settings.syncLatency)
+		s.b.holdDown(false)()
+		s.waitUntil("the repair of all groups", s.checkReplication)
+		s.store.outageCount--
+	})
+}

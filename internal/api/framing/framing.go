@@ -17,7 +17,7 @@ import (
 const (
 	// Magic starts with a byte that starts neither HTTP, TLS nor the peer protocol, and ends with the version.
 	Magic = "\xc8QC1"
-	// relayMagic replaces Magic in the request of DialRelay, whose Hello is followed by a Route with the leader_address.
+	// relayMagic replaces Magic in the request of DialRelay, whose Hello is followed by a Route to the target.
 	relayMagic = "\xc8QR1"
 	// HeaderSize is the size of the little-endian length before each message.
 	HeaderSize = 4

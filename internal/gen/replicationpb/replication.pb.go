@@ -143,8 +143,10 @@ type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Position      *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// False from release 0.3.0 or earlier, whose only record of a clean shutdown is this object.
+	HasSeparateShutdownRecord bool `protobuf:"varint,3,opt,name=has_separate_shutdown_record,json=hasSeparateShutdownRecord,proto3" json:"has_separate_shutdown_record,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *Witness) Reset() {
@@ -191,6 +193,67 @@ func (x *Witness) GetPosition() *Position {
 	return nil
 }
 
+func (x *Witness) GetHasSeparateShutdownRecord() bool {
+	if x != nil {
+		return x.HasSeparateShutdownRecord
+	}
+	return false
+}
+
+// PeerBoot is the newest boot of another node, which a node stores in its WAL.
+type PeerBoot struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The boot has ended at position with a complete disk.
+	IsShutdown    bool `protobuf:"varint,2,opt,name=is_shutdown,json=isShutdown,proto3" json:"is_shutdown,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerBoot) Reset() {
+	*x = PeerBoot{}
+	mi := &file_qcommit_internal_replication_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerBoot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerBoot) ProtoMessage() {}
+
+func (x *PeerBoot) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_replication_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerBoot.ProtoReflect.Descriptor instead.
+func (*PeerBoot) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PeerBoot) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *PeerBoot) GetIsShutdown() bool {
+	if x != nil {
+		return x.IsShutdown
+	}
+	return false
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReplicaId     uint64                 `protobuf:"fixed64,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
@@ -203,7 +266,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[3]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +278,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[3]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +291,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{3}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Member) GetReplicaId() uint64 {
@@ -277,7 +340,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[4]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +352,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[4]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +365,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{4}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -356,7 +419,7 @@ type ReplicaMetadata struct {
 
 func (x *ReplicaMetadata) Reset() {
 	*x = ReplicaMetadata{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[5]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +431,7 @@ func (x *ReplicaMetadata) String() string {
 func (*ReplicaMetadata) ProtoMessage() {}
 
 func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[5]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +444,7 @@ func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMetadata.ProtoReflect.Descriptor instead.
 func (*ReplicaMetadata) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{5}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaMetadata) GetReplicaId() uint64 {
@@ -429,7 +492,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[6]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +504,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[6]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +517,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{6}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Checkpoint) GetFormatVersion() uint32 {
@@ -502,7 +565,7 @@ type EntryPosition struct {
 
 func (x *EntryPosition) Reset() {
 	*x = EntryPosition{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[7]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +577,7 @@ func (x *EntryPosition) String() string {
 func (*EntryPosition) ProtoMessage() {}
 
 func (x *EntryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[7]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +590,7 @@ func (x *EntryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryPosition.ProtoReflect.Descriptor instead.
 func (*EntryPosition) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{7}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EntryPosition) GetTerm() uint64 {
@@ -555,7 +618,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[8]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +630,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[8]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +643,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{8}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -629,7 +692,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[9]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +704,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[9]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +717,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{9}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaftMessage) GetGroupId() uint64 {
@@ -767,7 +830,7 @@ type ReplicaQuery struct {
 
 func (x *ReplicaQuery) Reset() {
 	*x = ReplicaQuery{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[10]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +842,7 @@ func (x *ReplicaQuery) String() string {
 func (*ReplicaQuery) ProtoMessage() {}
 
 func (x *ReplicaQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[10]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +855,7 @@ func (x *ReplicaQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaQuery.ProtoReflect.Descriptor instead.
 func (*ReplicaQuery) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{10}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaQuery) GetGroupId() uint64 {
@@ -826,6 +889,14 @@ type ReplicaReport struct {
 	HasCheckedBucket bool `protobuf:"varint,9,opt,name=has_checked_bucket,json=hasCheckedBucket,proto3" json:"has_checked_bucket,omitempty"`
 	// The round of the query, or 0 for a report without one. Release 0.3.0 omits it.
 	Round *uint64 `protobuf:"varint,10,opt,name=round,proto3,oneof" json:"round,omitempty"`
+	// Whether the reporting node's disk is proven complete.
+	IsDiskComplete bool `protobuf:"varint,11,opt,name=is_disk_complete,json=isDiskComplete,proto3" json:"is_disk_complete,omitempty"`
+	// Whether the replica has passed its rejoin check.
+	HasRejoined bool `protobuf:"varint,14,opt,name=has_rejoined,json=hasRejoined,proto3" json:"has_rejoined,omitempty"`
+	// Whether the reporting node's logs may stem from a disk that is known to have lost writes.
+	SuspectsRollback bool `protobuf:"varint,12,opt,name=suspects_rollback,json=suspectsRollback,proto3" json:"suspects_rollback,omitempty"`
+	// The last boot of the recipient that the reporting node has seen before the current one.
+	PreviousBoot *PeerBoot `protobuf:"bytes,13,opt,name=previous_boot,json=previousBoot,proto3" json:"previous_boot,omitempty"`
 	// Whether the replica follows the log while it fetches what it needs to lead.
 	IsLoading bool `protobuf:"varint,80,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	// Whether committed entries wait for a disk read or for memory.
@@ -838,7 +909,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[11]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +921,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[11]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +934,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{11}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaReport) GetGroupId() uint64 {
@@ -936,6 +1007,34 @@ func (x *ReplicaReport) GetRound() uint64 {
 	return 0
 }
 
+func (x *ReplicaReport) GetIsDiskComplete() bool {
+	if x != nil {
+		return x.IsDiskComplete
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetHasRejoined() bool {
+	if x != nil {
+		return x.HasRejoined
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetSuspectsRollback() bool {
+	if x != nil {
+		return x.SuspectsRollback
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetPreviousBoot() *PeerBoot {
+	if x != nil {
+		return x.PreviousBoot
+	}
+	return nil
+}
+
 func (x *ReplicaReport) GetIsLoading() bool {
 	if x != nil {
 		return x.IsLoading
@@ -994,14 +1093,16 @@ type Frame struct {
 	// The sender's index of flushed data has reached its limit.
 	IsIndexFull bool `protobuf:"varint,30,opt,name=is_index_full,json=isIndexFull,proto3" json:"is_index_full,omitempty"`
 	// The bits of replication.Impairments. 0 from a release without this field.
-	Impairments   uint32 `protobuf:"varint,40,opt,name=impairments,proto3" json:"impairments,omitempty"`
+	Impairments uint32 `protobuf:"varint,40,opt,name=impairments,proto3" json:"impairments,omitempty"`
+	// The sender has shut down at position with a complete disk, and could not record that in the bucket.
+	IsShutdown    bool `protobuf:"varint,41,opt,name=is_shutdown,json=isShutdown,proto3" json:"is_shutdown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_qcommit_internal_replication_proto_msgTypes[12]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1114,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_replication_proto_msgTypes[12]
+	mi := &file_qcommit_internal_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1127,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{12}
+	return file_qcommit_internal_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Frame) GetProtocolVersion() uint32 {
@@ -1183,6 +1284,13 @@ func (x *Frame) GetImpairments() uint32 {
 	return 0
 }
 
+func (x *Frame) GetIsShutdown() bool {
+	if x != nil {
+		return x.IsShutdown
+	}
+	return false
+}
+
 var File_qcommit_internal_replication_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_replication_proto_rawDesc = "" +
@@ -1195,10 +1303,15 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"?\n" +
 	"\bPosition\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"h\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xa9\x01\n" +
 	"\aWitness\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
-	"\bposition\x18\x02 \x01(\v2\x1a.qcommit.internal.PositionR\bposition\"y\n" +
+	"\bposition\x18\x02 \x01(\v2\x1a.qcommit.internal.PositionR\bposition\x12?\n" +
+	"\x1chas_separate_shutdown_record\x18\x03 \x01(\bR\x19hasSeparateShutdownRecord\"c\n" +
+	"\bPeerBoot\x126\n" +
+	"\bposition\x18\x01 \x01(\v2\x1a.qcommit.internal.PositionR\bposition\x12\x1f\n" +
+	"\vis_shutdown\x18\x02 \x01(\bR\n" +
+	"isShutdown\"y\n" +
 	"\x06Member\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x06R\treplicaId\x12\x17\n" +
@@ -1256,7 +1369,7 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\x18learner_membership_index\x18\x0e \x01(\x04R\x16learnerMembershipIndex\"?\n" +
 	"\fReplicaQuery\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"\xf6\x03\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\xb1\x05\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1272,12 +1385,16 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\x13witnessed_positions\x18\b \x03(\v2\x1a.qcommit.internal.PositionR\x12witnessedPositions\x12,\n" +
 	"\x12has_checked_bucket\x18\t \x01(\bR\x10hasCheckedBucket\x12\x19\n" +
 	"\x05round\x18\n" +
-	" \x01(\x04H\x00R\x05round\x88\x01\x01\x12\x1d\n" +
+	" \x01(\x04H\x00R\x05round\x88\x01\x01\x12(\n" +
+	"\x10is_disk_complete\x18\v \x01(\bR\x0eisDiskComplete\x12!\n" +
+	"\fhas_rejoined\x18\x0e \x01(\bR\vhasRejoined\x12+\n" +
+	"\x11suspects_rollback\x18\f \x01(\bR\x10suspectsRollback\x12?\n" +
+	"\rprevious_boot\x18\r \x01(\v2\x1a.qcommit.internal.PeerBootR\fpreviousBoot\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18P \x01(\bR\tisLoading\x12(\n" +
 	"\x10is_apply_blocked\x18Q \x01(\bR\x0eisApplyBlocked\x12\x19\n" +
 	"\bmay_fork\x18R \x01(\bR\amayForkB\b\n" +
-	"\x06_round\"\xea\x06\n" +
+	"\x06_round\"\x8b\a\n" +
 	"\x05Frame\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -1307,7 +1424,9 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"probe_time\x18\x12 \x01(\x03R\tprobeTime\x12*\n" +
 	"\x11echoed_probe_time\x18\x13 \x01(\x03R\x0fechoedProbeTime\x12\"\n" +
 	"\ris_index_full\x18\x1e \x01(\bR\visIndexFull\x12 \n" +
-	"\vimpairments\x18( \x01(\rR\vimpairmentsJ\x04\b\x18\x10\x19B7Z5github.com/qcommit/qcommit/internal/gen/replicationpbb\x06proto3"
+	"\vimpairments\x18( \x01(\rR\vimpairments\x12\x1f\n" +
+	"\vis_shutdown\x18) \x01(\bR\n" +
+	"isShutdownJ\x04\b\x18\x10\x19B7Z5github.com/qcommit/qcommit/internal/gen/replicationpbb\x06proto3"
 
 var (
 	file_qcommit_internal_replication_proto_rawDescOnce sync.Once
@@ -1321,40 +1440,43 @@ func file_qcommit_internal_replication_proto_rawDescGZIP() []byte {
 	return file_qcommit_internal_replication_proto_rawDescData
 }
 
-var file_qcommit_internal_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_qcommit_internal_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_qcommit_internal_replication_proto_goTypes = []any{
 	(*Identity)(nil),        // 0: qcommit.internal.Identity
 	(*Position)(nil),        // 1: qcommit.internal.Position
 	(*Witness)(nil),         // 2: qcommit.internal.Witness
-	(*Member)(nil),          // 3: qcommit.internal.Member
-	(*Membership)(nil),      // 4: qcommit.internal.Membership
-	(*ReplicaMetadata)(nil), // 5: qcommit.internal.ReplicaMetadata
-	(*Checkpoint)(nil),      // 6: qcommit.internal.Checkpoint
-	(*EntryPosition)(nil),   // 7: qcommit.internal.EntryPosition
-	(*Entry)(nil),           // 8: qcommit.internal.Entry
-	(*RaftMessage)(nil),     // 9: qcommit.internal.RaftMessage
-	(*ReplicaQuery)(nil),    // 10: qcommit.internal.ReplicaQuery
-	(*ReplicaReport)(nil),   // 11: qcommit.internal.ReplicaReport
-	(*Frame)(nil),           // 12: qcommit.internal.Frame
+	(*PeerBoot)(nil),        // 3: qcommit.internal.PeerBoot
+	(*Member)(nil),          // 4: qcommit.internal.Member
+	(*Membership)(nil),      // 5: qcommit.internal.Membership
+	(*ReplicaMetadata)(nil), // 6: qcommit.internal.ReplicaMetadata
+	(*Checkpoint)(nil),      // 7: qcommit.internal.Checkpoint
+	(*EntryPosition)(nil),   // 8: qcommit.internal.EntryPosition
+	(*Entry)(nil),           // 9: qcommit.internal.Entry
+	(*RaftMessage)(nil),     // 10: qcommit.internal.RaftMessage
+	(*ReplicaQuery)(nil),    // 11: qcommit.internal.ReplicaQuery
+	(*ReplicaReport)(nil),   // 12: qcommit.internal.ReplicaReport
+	(*Frame)(nil),           // 13: qcommit.internal.Frame
 }
 var file_qcommit_internal_replication_proto_depIdxs = []int32{
 	1,  // 0: qcommit.internal.Witness.position:type_name -> qcommit.internal.Position
-	3,  // 1: qcommit.internal.Membership.members:type_name -> qcommit.internal.Member
-	4,  // 2: qcommit.internal.Checkpoint.membership:type_name -> qcommit.internal.Membership
-	7,  // 3: qcommit.internal.Checkpoint.cold_starts:type_name -> qcommit.internal.EntryPosition
-	7,  // 4: qcommit.internal.Checkpoint.forks:type_name -> qcommit.internal.EntryPosition
-	8,  // 5: qcommit.internal.RaftMessage.entries:type_name -> qcommit.internal.Entry
-	4,  // 6: qcommit.internal.ReplicaReport.membership:type_name -> qcommit.internal.Membership
-	1,  // 7: qcommit.internal.ReplicaReport.witnessed_positions:type_name -> qcommit.internal.Position
-	1,  // 8: qcommit.internal.Frame.position:type_name -> qcommit.internal.Position
-	9,  // 9: qcommit.internal.Frame.messages:type_name -> qcommit.internal.RaftMessage
-	10, // 10: qcommit.internal.Frame.queries:type_name -> qcommit.internal.ReplicaQuery
-	11, // 11: qcommit.internal.Frame.reports:type_name -> qcommit.internal.ReplicaReport
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	1,  // 1: qcommit.internal.PeerBoot.position:type_name -> qcommit.internal.Position
+	4,  // 2: qcommit.internal.Membership.members:type_name -> qcommit.internal.Member
+	5,  // 3: qcommit.internal.Checkpoint.membership:type_name -> qcommit.internal.Membership
+	8,  // 4: qcommit.internal.Checkpoint.cold_starts:type_name -> qcommit.internal.EntryPosition
+	8,  // 5: qcommit.internal.Checkpoint.forks:type_name -> qcommit.internal.EntryPosition
+	9,  // 6: qcommit.internal.RaftMessage.entries:type_name -> qcommit.internal.Entry
+	5,  // 7: qcommit.internal.ReplicaReport.membership:type_name -> qcommit.internal.Membership
+	1,  // 8: qcommit.internal.ReplicaReport.witnessed_positions:type_name -> qcommit.internal.Position
+	3,  // 9: qcommit.internal.ReplicaReport.previous_boot:type_name -> qcommit.internal.PeerBoot
+	1,  // 10: qcommit.internal.Frame.position:type_name -> qcommit.internal.Position
+	10, // 11: qcommit.internal.Frame.messages:type_name -> qcommit.internal.RaftMessage
+	11, // 12: qcommit.internal.Frame.queries:type_name -> qcommit.internal.ReplicaQuery
+	12, // 13: qcommit.internal.Frame.reports:type_name -> qcommit.internal.ReplicaReport
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_replication_proto_init() }
@@ -1362,14 +1484,14 @@ func file_qcommit_internal_replication_proto_init() {
 	if File_qcommit_internal_replication_proto != nil {
 		return
 	}
-	file_qcommit_internal_replication_proto_msgTypes[11].OneofWrappers = []any{}
+	file_qcommit_internal_replication_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_replication_proto_rawDesc), len(file_qcommit_internal_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

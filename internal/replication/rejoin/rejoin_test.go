@@ -27,7 +27,7 @@ func TestCheckPassesWithoutSilentVotersOnlyForVerifiedMajority(t *testing.T) {
 		{"vs", true, false},
 		{"vvs", true, true},
 	} {
-		view := View[uint64]{Own: checked, IsLearner: test.isLearner, IsDiskComplete: true}
+		view := View[uint64]{Own: checked, IsLearner: test.isLearner, IsDiskComplete: !test.isLearner}
 		for _, kind := range test.otherVoters {
 			view.OtherVoters = append(view.OtherVoters, kinds[kind])
 		}
@@ -64,14 +64,14 @@ func TestCheckAppliesReportsWithoutAllocating(t *testing.T) {
 	}
 }
 
-func TestOnlyLearnerInFirstBootOmitsSilentVoterWithoutBucket(t *testing.T) {
+func TestOnlyLearnerWithDiskProofOmitsSilentVoterWithoutVerifiedMajority(t *testing.T) {
 	for _, view := range []View[uint64]{
-		{}, {IsLearner: true}, {IsFirstBoot: true}, {IsLearner: true, IsFirstBoot: true},
+		{}, {IsLearner: true}, {IsDiskComplete: true}, {IsLearner: true, IsDiskComplete: true},
 	} {
 		view.OtherVoters = []Voter[uint64]{{HasReported: true}, {HasReported: true}, {IsSilent: true}}
 		var check Check[uint64]
 		check.Start()
-		if expected := view.IsLearner && view.IsFirstBoot; check.TryPass(view) != expected {
+		if expected := view.IsLearner && view.IsDiskComplete; check.TryPass(view) != expected {
 			t.Errorf("%+v: TryPass returned %t", view, !expected)
 		}
 	}
