@@ -9,15 +9,14 @@ func (g *Group) hasSpaceFor(message *raftpb.Message) bool {
 	for _, entry := range message.GetEntries() {
 		size += int64(len(entry.GetData()))
 	}
-	// A rebuild leaves the reserve to the flushes of the node's voters.
-	return size == 0 || g.host.options.Log.AdmitEntries(size, !g.isRebuildAppend(message))
+	return size == 0 || g.host.options.Log.AdmitEntries(size, g.mayUseReserve(message))
 }
 
-// isRebuildAppend reports whether message brings this learner a part of the backlog that further parts must follow.
-func (g *Group) isRebuildAppend(message *raftpb.Message) bool {
-	if message.GetIndex()+uint64(len(message.GetEntries())) >= message.GetCommit() {
-		return false
+// mayUseReserve is false if message has a part of the backlog that further parts must follow. Elections and flushes
+// need the reserve, and a blocked leader drains without that part. A leader of release 0.3.0 needs its voters to try.
+func (g *Group) mayUseReserve(message *raftpb.Message) bool {
+	if message.GetIndex()+uint64(len(message.GetEntries())) >= message.GetCommit() || g.machine.GetBufferLimit() == 0 {
+		return true
 	}
-	self := findMember(g.knownMembership, g.replicaID)
-	return self != nil && self.IsLearner && g.machine.GetBufferLimit() != 0
+	return g.host.HasOldReleasePeer() && !findMember(g.knownMembership, g.replicaID).GetIsLearner()
 }

@@ -183,7 +183,7 @@ func TestBlockedLogWithMembershipChangeDrains(t *testing.T) {
 	runScenario(t, useSmallDisks, func(s *scenario) {
 		defer s.c.disk.SetCapacity(0)
 		s.exceedVoterCapacity()
-		_ = s.flushSessions("", 3) // It only seals the memtables, so the next entry is the change.
+		_ = s.flushSessions(s.sessions[0].id, 3) // It only seals the memtable, so the next entry is the change.
 		s.sleep(time.Second)
 		replica := s.getFirstReplica(s.a)
 		appliedIndex := replica.AppliedIndex()
@@ -216,5 +216,23 @@ func TestLeaderWithFullLogHandsOver(t *testing.T) {
 			s.requireWrite(s.newLargeAppend(s.sessions[0].id))
 		}
 		s.store.outageCount--
+	})
+}
+
+// One node crashes at a random time of the drain, and the third voter returns at another.
+func TestBlockedFlushSurvivesCrash(t *testing.T) {
+	runScenario(t, useSmallDisks, func(s *scenario) {
+		defer s.c.disk.SetCapacity(0)
+		_, restart := s.blockLeader()
+		s.store.outageCount--
+		if s.random.drawChance(0.5) {
+			s.scheduler.AfterFunc(s.random.drawDuration(time.Millisecond, 3*time.Second), restart)
+		} else {
+			defer restart()
+		}
+		s.sleep(s.random.drawDuration(time.Millisecond, 3*time.Second))
+		drawElement(s.random, s.a, s.c).holdDown(false)()
+		s.requireFlush()
+		s.readAllSessions()
 	})
 }

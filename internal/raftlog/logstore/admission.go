@@ -27,10 +27,8 @@ func (s *Store) AdmitEntries(size int64, mayUseReserve bool) bool {
 		a.allocatedBytes, a.diskBytes = s.log.GetEntrySpace()
 		a.hasMeasuredDisk = true
 	}
-	if !mayUseReserve && a.admittedBytes+size > s.log.GetWritableBytes() {
-		return false
-	}
-	if mayUseReserve && neededBytes > a.allocatedBytes+a.diskBytes {
+	if mayUseReserve && neededBytes > a.allocatedBytes+a.diskBytes ||
+		!mayUseReserve && a.admittedBytes+size > s.log.GetWritableBytes() {
 		a.hasRefusal.Store(true)
 		return false
 	}
@@ -38,5 +36,5 @@ func (s *Store) AdmitEntries(size int64, mayUseReserve bool) bool {
 	return true
 }
 
-// TakeRefusalFlag reports whether AdmitEntries has refused entries with mayUseReserve since the last call.
+// TakeRefusalFlag reports whether AdmitEntries has refused entries since the last call.
 func (s *Store) TakeRefusalFlag() bool { return s.admission.hasRefusal.Swap(false) }
