@@ -5,5 +5,5 @@
 - **Cause:** The first [fix for a blocked drain](bug-full-follower-blocks-drain.md) limited the backlog beside a full voter to 64 KiB unless an
   upload had recently succeeded.
 - **Fix:** The limit is removed.
-- **Cost:** A full follower can block the drain after the failure of another node, as in release 0.3.0.
+- **Cost:** A full follower could block the drain again, which needed another fix.
 - **Test:** `TestFullFollowerStopsNoCommitsInAStoreOutage`.

@@ -6,6 +6,6 @@
 - **Cause:** Since b4a36fa, a full voter that the quorum needed replaced its log with a snapshot without the unflushed commits. A recent answer
   from the store was the only guard, and it does not show that a drain will finish.
 - **Fix:** Partial snapshots are removed. A snapshot again replaces only commits that the bucket has.
-- **Cost:** A [full](bug-full-follower-blocks-drain.md) or [lagging and full](bug-lagging-full-voter-blocks-drain.md) voter blocks the drain
-  while another node is down, as in release 0.3.0.
+- **Cost:** A [full](bug-full-follower-blocks-drain.md) or [lagging and full](bug-lagging-full-voter-blocks-drain.md) voter blocked the drain
+  again, which needed another fix.
 - **Test:** `TestFullVoterKeepsItsUnflushedEntries`.

@@ -29,8 +29,8 @@ The wrong guess was that an eighth of the reserve suffices for restarts. With th
 segments until after that image. Recovery now releases them first, and a boot on a full disk writes one block.
 The first release ignores that record, so a downgrade at that moment retires the node, which is safe.
 
-A leader with a full disk keeps its leadership and refuses a part of its commits, which is why one full disk costs as much
-as three.
+A leader with a full disk kept its leadership and refused a part of its commits, which is why one full disk cost as much
+as three. It now [hands over](bug-leader-with-full-wal-keeps-partitions.md).
 
 ## Index files and retired logs
 

@@ -183,7 +183,6 @@ func TestBlockedLogWithMembershipChangeDrains(t *testing.T) {
 	runScenario(t, useSmallDisks, func(s *scenario) {
 		defer s.c.disk.SetCapacity(0)
 		s.exceedVoterCapacity()
-		_ = s.flushSessions(s.sessions[0].id, 3) // It only seals the memtable, so the next entry is the change.
 		s.sleep(time.Second)
 		replica := s.getFirstReplica(s.a)
 		appliedIndex := replica.AppliedIndex()
