@@ -41,3 +41,9 @@ a write that needs an uncached page is refused.
 A retired log used to stay until its replicas were rebuilt, and the rebuild needed its space. On a full disk it now goes
 once every group has two voters elsewhere that have reached their leader's last index. A file of 1 MiB holds the space in
 which the new log starts.
+
+## Elections on a full disk
+
+Each synced vote takes a block of the reserve, and in a store outage nothing releases a segment. Enough elections therefore stop the WAL until
+the disk has free space. Seed 23 of `TestBlockedFlushSurvivesCrash` did that with a sixteenth of the default reserve. With real processes, 100
+restarts of the other two nodes did not. Parts of a backlog no longer use the reserve, but a bound needs votes that are overwritten in place.
