@@ -177,21 +177,10 @@ func (p *partition) startCheck() {
 	s.lastNumber = s.requestCheck()
 	s.isChecking, s.lastCheckAt = true, m.host.Now()
 	m.startTask(func() {
-		var gap string
-		// A check makes one call per ancestor of the range. If it started again after each failure, it would
-		// rarely finish on a store that fails often.
-		store := &bucket.RetryingStore{
-			Store: m.options.Store, Runtime: m.options.Runtime, Timeout: firstCheckTimeout, OnOutage: func(error) {},
-		}
-		stored, err := bucket.LoadManifestsSince(m.ctx, store, lineage[0])
-		_, isForeign := lineage.FindForeignManifest(stored)
-		isBehind := err == nil && f != nil && !isForeign && !lineage.IsStored(stored)
-		if isBehind {
-			gap, err = m.describeBucketGap(m.ctx, lineage[len(lineage)-1])
-		}
+		result := m.compareWithBucket(m.ctx, lineage, f != nil)
 		m.host.Post(func() {
 			s.isChecking = false
-			p.finishCheck(checkResult{stored, isBehind, gap, err})
+			p.finishCheck(result)
 		})
 	})
 }
