@@ -102,7 +102,7 @@ func Run(ctx context.Context, options Options) error {
 }
 
 // runNode runs one identity of the node.
-func runNode(ctx context.Context, options Options, coreCount int) error {
+func runNode(ctx context.Context, options Options, coreCount int) (err error) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -163,7 +163,7 @@ func runNode(ctx context.Context, options Options, coreCount int) error {
 		LoopSignal:        loopPoller, MeasureCPU: cpuusage.NewMeter(coreCount).MeasureUtilization,
 	}
 	var positionFile *os.File
-	defer func() { _ = positionFile.Close() }() // It is nil if it was not opened.
+	defer func() { closePositionFile(positionFile, errors.Is(err, node.ErrRetired)) }()
 	config.OpenPositionFile = func(nodeID uint64) replication.PositionFile {
 		file, err := openPositionFile(nodeID)
 		if err != nil {

@@ -29,3 +29,15 @@ func openPositionFile(nodeID uint64) (*os.File, error) {
 	}
 	return file, nil
 }
+
+// closePositionFile accepts nil. It removes the file of a retired identity, which no later start opens.
+func closePositionFile(file *os.File, isRetired bool) {
+	if file == nil {
+		return
+	}
+	// A failure leaves one page allocated until the next reboot.
+	_ = file.Close()
+	if isRetired {
+		_ = os.Remove(file.Name())
+	}
+}
