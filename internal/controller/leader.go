@@ -72,8 +72,8 @@ type leader struct {
 	lastManifestKey string
 	// joinTimes holds, by node ID, when this leader first saw each joining node.
 	joinTimes map[uint64]time.Duration
-	// emptyLearnerSince holds, by replica ID, since when each learner has waited for its first snapshot.
-	emptyLearnerSince map[uint64]time.Duration
+	// waitingLearners holds, by replica ID, the learners that wait for a snapshot or for entries.
+	waitingLearners map[uint64]learnerWait
 
 	// hintEpoch distinguishes this leader's hint versions from those of any other.
 	hintEpoch, hintVersion uint64

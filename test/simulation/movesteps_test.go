@@ -159,6 +159,11 @@ func TestMoveKeepsHealthyVoterWhileAnotherIsDown(t *testing.T) {
 }
 
 func TestRepairReplacesDestinationThatLeaderCannotReach(t *testing.T) {
+	t.Run("before the snapshot", func(t *testing.T) { checkUnreachableDestination(t, false) })
+	t.Run("after the snapshot", func(t *testing.T) { checkUnreachableDestination(t, true) })
+}
+
+func checkUnreachableDestination(t *testing.T, receivesSnapshot bool) {
 	configure := func(s *settings) { s.nodeCount, s.partitionCount, s.DeadNodeTimeout = 5, 8, 5*time.Second }
 	runScenario(t, configure, func(s *scenario) {
 		g := s.selectGroup(0)
@@ -167,7 +172,7 @@ func TestRepairReplacesDestinationThatLeaderCannotReach(t *testing.T) {
 			if unreachable == nil && message.LearnerMembershipIndex != 0 {
 				unreachable = to
 			}
-			return to != unreachable
+			return to != unreachable || receivesSnapshot && (to.getReplica(0) == nil || g.getLastIndex(to) == 0)
 		}
 		isFollower := func(m *machine) bool { return m != s.a && m.getReplica(0) != nil }
 		release := s.machines[slices.IndexFunc(s.machines, isFollower)].holdDown(false)
