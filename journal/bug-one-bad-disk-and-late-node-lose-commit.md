@@ -8,7 +8,7 @@
 - **Fix:** a replica omits a silent voter only if its own disk is proven complete (`internal/replication/diskproof.go`), or that voter is lost.
   The rule is local, so it protects an upgraded node whatever its peers run.
 - **Cost:** after a power loss beside a dead or emptied node, the common partitions wait for that node or for `qcommit recover ADDRESS --force`.
-  So does the first start after the upgrade, which has no proof yet. The commit path has one `pwrite` to a tmpfs for each completed sync.
+  So does an upgrade after a crash, which leaves no proof. The commit path has one `pwrite` to a tmpfs for each completed sync.
   A start without a proof needs up to two more rounds of queries.
 - **Tests:** `TestLateVoterKeepsCommitThatAnotherDiskHasLost`, `TestRestartBesideDeadNodeNeedsNoOperator` and
   `TestPowerLossBesideDeadNodeWaitsUntilItIsDeclaredLost` in the simulation; "rollback is unwitnessed" in `test/rejoinmodel`. The random
@@ -25,6 +25,4 @@
 
 ## What remains
 
-The proof of a clean shutdown is false for a snapshot of that shutdown, if no later boot could write its witness record and the machine has
-rebooted since. The simulation showed that. Closing it needs a store write before a node's first acknowledgment, or a durable record of each
-boot on the peers. It is listed with `old-disks-lose-commits`.
+A proof can be false for a copy from an earlier boot; see [old disks](bug-old-disks-lose-commits.md).

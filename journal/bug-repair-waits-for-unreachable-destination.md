@@ -4,7 +4,7 @@
 - **Symptom:** A node died while the link between a leader and the chosen spare node was down. The partition kept its dead voter,
   although the leader could reach other spare nodes.
 - **Cause:** The controller changed a target only if it named a leaving node, and the spare node still reported.
-- **Fix:** The controller chooses another destination for a learner that has received no snapshot for the dead node timeout, and
+- **Fix:** The controller chooses another destination for a lagging learner that has received nothing for the dead node timeout, and
   for at least 20 s.
-- **Cost:** None measured. A link that fails after the first snapshot still stalls the move.
+- **Cost:** None measured.
 - **Test:** `TestRepairReplacesDestinationThatLeaderCannotReach` in `test/simulation`.
