@@ -240,7 +240,7 @@ func (g *Group) step(p *peer, wire *rpb.RaftMessage) {
 		g.logger.Warn("dropped a Raft message", "peer", p.address, "error", err)
 		return
 	}
-	if g.host.witness.suspensionCheck.isPending(g.host.now) {
+	if !g.passSuspensionCheck() {
 		return
 	}
 	if g.rejoinCheck.IsPending() {

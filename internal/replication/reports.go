@@ -59,8 +59,9 @@ func (g *Group) query(p *peer) {
 
 func (h *Host) sendReport(p *peer, groupID, round uint64) {
 	report := &rpb.ReplicaReport{
-		GroupId: groupID, WitnessedPositions: slices.Clone(p.positions), HasCheckedBucket: h.witness.isVerified.Load(),
-		Round: &round, SuspectsRollback: h.SuspectsRollback(), PreviousBoot: p.previousBoot,
+		GroupId: groupID, WitnessedPositions: slices.Clone(p.positions),
+		HasCheckedBucket: h.witness.isVerified.Load() && !h.witness.suspensionCheck.isUnverified(h.now),
+		Round:            &round, SuspectsRollback: h.SuspectsRollback(), PreviousBoot: p.previousBoot,
 	}
 	if g := h.groups[groupID]; g != nil {
 		end := g.getLogEnd()
@@ -92,6 +93,7 @@ func (h *Host) handleReport(p *peer, report *rpb.ReplicaReport) {
 		}
 	}
 	p.isChecked = true
+	h.witness.suspensionCheck.addReport(h.now, p.nodeID, report)
 	h.checkPreviousBoot(report.PreviousBoot)
 	if report.Membership != nil {
 		h.ObserveMembership(report.GroupId, report.Membership)

@@ -1,16 +1,13 @@
-"""Two of three nodes are separated from the third, are declared lost, and continue to serve. Variants: they are paused,
-and resume while the store answers in 3 s (slow-store); they do not reach the store (outage). --control resumes them
-with a fast store."""
+"""Two of three nodes reach neither the third nor the store, are declared lost, and continue to serve. --control pauses
+them instead."""
 
 import signal
 import time
 
 from harness import IS_CONTROL, Cluster, Store, call_node, log, run_script, wait_until
 from link_proxy import ProxiedNode
-from steps import get_variant, log_result
+from steps import log_result
 from store_proxy import StoreProxy
-
-VARIANT = "control" if IS_CONTROL else get_variant("slow-store", "outage")
 
 
 def run_scenario(workspace):
@@ -35,7 +32,7 @@ def run_scenario(workspace):
         for node in majority:
             node.process.send_signal(signal_number)
 
-    if VARIANT == "outage":
+    if not IS_CONTROL:
         time.sleep(5)
         majority_proxy.before_call = lambda method, path: False
     else:
@@ -48,8 +45,6 @@ def run_scenario(workspace):
     join_flags = ["--join", isolated.advertised_address]
     cluster.nodes += [ProxiedNode(workspace, f"new-{index}", isolated.store_url, join_flags, 1) for index in range(2)]
     wait_until(lambda: "error" not in call_node(isolated, "delete", session_id="chat/1"), 60, "delete after recover")
-    if VARIANT == "slow-store":
-        majority_proxy.before_call = lambda method, path: time.sleep(3)
     signal_majority(signal.SIGCONT)
     start_time, stale_count, commit_count, last_time = time.monotonic(), 0, 0, 0
     while time.monotonic() - start_time < 12:
@@ -62,7 +57,7 @@ def run_scenario(workspace):
     log("chat/2 in the recovered cluster:", cluster.read_session("chat/2"))
     if stale_count or commit_count:
         return (
-            f"revoked nodes that reach the store returned a deleted session {stale_count} times and acknowledged "
+            f"revoked nodes returned a deleted session {stale_count} times and acknowledged "
             f"{commit_count} commits, for {last_time:.1f} s"
         )
 
