@@ -28,13 +28,7 @@ func (b *publisher) startPublication(onStored func()) {
 	manifest, isRepublication := p.manifest, !b.hasUnstoredManifest()
 	b.isPublishing = true
 	m.startTask(func() {
-		err := bucket.PublishManifest(b.ctx, m.options.Store, manifest)
-		if err == nil {
-			err = bucket.WriteManifestCopy(b.ctx, m.options.Store, manifest)
-		}
-		if err == nil && !isRepublication {
-			err = b.verifyContinuity(b.ctx)
-		}
+		err := b.storeManifest(manifest, isRepublication)
 		if err != nil {
 			_ = sched.Sleep(b.ctx, m.options.Runtime, storeRetryDelay) // post checks the context.
 		}
@@ -48,6 +42,20 @@ func (b *publisher) startPublication(onStored func()) {
 			}
 		})
 	})
+}
+
+// storeManifest writes the copy during the check of the continuity, because each step of an erasure awaits both.
+func (b *publisher) storeManifest(manifest *format.Manifest, isRepublication bool) error {
+	options := &b.partition.manager.options
+	if err := bucket.PublishManifest(b.ctx, options.Store, manifest); err != nil {
+		return err
+	}
+	tasks := sched.NewGroup(options.Runtime, 0)
+	tasks.Go(func() error { return bucket.WriteManifestCopy(b.ctx, options.Store, manifest) })
+	if !isRepublication {
+		tasks.Go(func() error { return b.verifyContinuity(b.ctx) })
+	}
+	return tasks.Wait()
 }
 
 func (b *publisher) hasProposal() bool { return b.storedIndex > b.announcedIndex }
