@@ -45,5 +45,8 @@ which the new log starts.
 ## Elections on a full disk
 
 Each synced vote takes a block of the reserve, and in a store outage nothing releases a segment. Enough elections therefore stop the WAL until
-the disk has free space. Seed 23 of `TestBlockedFlushSurvivesCrash` did that with a sixteenth of the default reserve. With real processes, 100
-restarts of the other two nodes did not. Parts of a backlog no longer use the reserve, but a bound needs votes that are overwritten in place.
+the disk has free space. `TestBlockedFlushSurvivesCrash` did that in about one of 20 seeds with a sixteenth of the default reserve. With the
+default reserve, which it now uses, none of 120 seeds did, nor did 100 restarts of real nodes.
+
+Parts of a backlog no longer use the reserve. Delaying batches by 20 ms, so that votes share blocks, did not help and is removed.
+A bound needs votes that are overwritten in place.

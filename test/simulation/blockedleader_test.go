@@ -37,7 +37,8 @@ func (s *scenario) exceedVoterCapacity() {
 	s.store.outageCount++
 	s.commitToAllSessions()
 	s.c.disk.SetCapacity(s.c.disk.GetUsedBytes() + 256<<10)
-	for usedBytes := s.a.disk.GetUsedBytes(); s.a.disk.GetUsedBytes() < usedBytes+3<<20; {
+	backlogSize := max(3<<20, 20*s.settings.SegmentSize)
+	for usedBytes := s.a.disk.GetUsedBytes(); s.a.disk.GetUsedBytes() < usedBytes+backlogSize; {
 		s.requireWrite(s.newLargeAppend(s.sessions[0].id))
 	}
 }
@@ -220,7 +221,11 @@ func TestLeaderWithFullLogHandsOver(t *testing.T) {
 
 // One node crashes at a random time of the drain, and the third voter returns at another.
 func TestBlockedFlushSurvivesCrash(t *testing.T) {
-	runScenario(t, useSmallDisks, func(s *scenario) {
+	configure := func(s *settings) {
+		useSmallDisks(s)
+		s.SegmentSize = 512 << 10 // This gives a real node's reserve. A vote takes a whole block at any segment size.
+	}
+	runScenario(t, configure, func(s *scenario) {
 		defer s.c.disk.SetCapacity(0)
 		_, restart := s.blockLeader()
 		s.store.outageCount--
