@@ -10,10 +10,12 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
-from chat_graph import Chat, get_expected_texts
+from chat_graph import AgentState, Chat, get_expected_texts
 from conftest import BINARY, ENVIRONMENT, run_cluster
+from langchain_core.runnables import RunnableLambda
 from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.checkpoint.memory import InMemorySaver
+from langgraph.graph import START, StateGraph
 from langgraph.types import interrupt
 
 import qcommit
@@ -184,3 +186,44 @@ def test_opens_a_thread_of_release_51fb73e(client, thread_id, name, turn_names, 
     assert chat.read_texts() == history[0].values["texts"] == get_expected_texts(*turn_names)
     chat.run_turn("4")
     assert Chat(QCommitSaver(client), thread_id).read_texts() == get_expected_texts(*turn_names, "4")
+
+
+@pytest.mark.parametrize("has_integer_id", [False, True])
+def test_fails_a_run_that_names_a_pruned_checkpoint_of_a_piped_subgraph(client, thread_id, has_integer_id):
+    builder = StateGraph(AgentState).add_sequence([("draft", lambda _: {}), ("confirm", lambda _: interrupt("?"))])
+    node = RunnableLambda(lambda state: state) | builder.add_edge(START, "draft").compile(True)
+    saver = QCommitSaver(client, prefix=f"{thread_id}/")
+    graph = StateGraph(AgentState).add_node("agent", node).add_edge(START, "agent").compile(saver)
+    graph.invoke({"history": ["first"]}, create_config("7"))
+    config = graph.get_state(create_config("7"), subgraphs=True).tasks[0].state.parent_config
+    config["configurable"]["thread_id"] = 7 if has_integer_id else "7"
+    saver.prune(["7"])
+    with pytest.raises(qcommit.HistoryChangedError):
+        graph.invoke(None, config)
+
+
+def test_copies_an_updated_thread_newest_first(client, thread_id):
+    source, saver = Chat(InMemorySaver(), thread_id), QCommitSaver(client)
+    source.run_turn("1")
+    source.graph.update_state(source.config, {"texts": ["correction"]})
+    source.run_turn("2")
+    for entry in source.graph.checkpointer.list(create_config(thread_id)):
+        config = entry.parent_config or create_config(thread_id)
+        saver.put(config, entry.checkpoint, entry.metadata, entry.checkpoint["channel_versions"])
+    assert Chat(saver, thread_id).read_texts() == source.read_texts()
+
+
+def test_runs_a_graph_on_another_thread_from_a_node(client, thread_id):
+    def run_turns(saver):
+        nested = Chat(saver, f"{thread_id}/nested")
+
+        def invoke_nested(state, config):
+            fields = config["configurable"] | create_config(f"{thread_id}/nested")["configurable"]
+            nested.graph.invoke({"texts": state["history"]}, {"configurable": fields})
+
+        graph = StateGraph(AgentState).add_node("agent", invoke_nested).add_edge(START, "agent").compile(saver)
+        for name in "12":
+            graph.invoke({"history": [name]}, create_config(thread_id))
+        return nested.read_texts()
+
+    assert run_turns(QCommitSaver(client)) == run_turns(InMemorySaver())

@@ -13,6 +13,15 @@ export interface NewCheckpoint {
   metadata: CheckpointMetadata;
   /** The versions whose values an earlier checkpoint has stored. */
   inheritedVersions: [channel: string, version: string | number][];
+  belongsToRun: boolean;
+}
+
+/**
+ * A `put` outside a run that has all its values can precede its parent, as in the copy of a listing. An update with
+ * a `step` of 0 or less cannot, because LangGraph gives that to the update of a checkpoint that it did not find.
+ */
+function canPrecedeParent({ belongsToRun, inheritedVersions, metadata }: NewCheckpoint): boolean {
+  return !belongsToRun && inheritedVersions.length === 0 && (metadata.source !== "update" || metadata.step > 0);
 }
 
 export function hasInheritedValues(log: ThreadLog, { namespace, inheritedVersions }: NewCheckpoint): boolean {
@@ -29,6 +38,7 @@ function getParentDependencies(log: ThreadLog, child: NewCheckpoint): Dependency
   const { namespace, parentId, metadata } = child;
   if (parentId === undefined) return [];
   const parentKey = { namespace, checkpointId: parentId };
+  if (canPrecedeParent(child)) return [parentKey];
   const inheritsValues = child.inheritedVersions.length > 0;
   // A copy has the values and the parent of its original, whose parent `prunedIds` may no longer list.
   const isCopy = metadata.source === "fork" && inheritsValues && hasInheritedValues(log, child);
@@ -40,16 +50,18 @@ function getParentDependencies(log: ThreadLog, child: NewCheckpoint): Dependency
 /** Describes what the thread lacks for `child` to be read as it was written, if anything. */
 export async function findMissingHistory(
   reader: ThreadReader,
-  { namespace, parentId, checkpoint, metadata }: NewCheckpoint,
+  child: NewCheckpoint,
   run: GraphRun | undefined,
 ): Promise<string | undefined> {
   const { log } = reader;
+  const { namespace, parentId, checkpoint, metadata } = child;
   const deltaChannels = getDeltaChannels(metadata);
   if (run?.hasLostWrites(log, { namespace, checkpointId: checkpoint.id })) {
     return `pending writes of checkpoint ${checkpoint.id} were removed during the run`;
   }
   if (parentId === undefined) return undefined;
   const parentKey = { namespace, checkpointId: parentId };
+  if (canPrecedeParent(child) && !log.isKnown(parentKey)) return undefined;
   const rebuiltChannels = getWrittenChannels(checkpoint, metadata).filter(
     (name) => deltaChannels.includes(name) && !log.getValue(namespace, name, checkpoint.channel_versions[name] ?? ""),
   );

@@ -13,24 +13,46 @@ const runKey = Symbol("qcommit.run");
 
 /** LangGraph adds `writer` to its own copy of a run's config, so a config without it is never modified. */
 type RunConfig = Omit<RunnableConfig, "configurable"> & {
-  writer?: unknown;
+  writer?: object;
   configurable?: Record<string, unknown> & { [runKey]?: GraphRun };
 };
 
+/**
+ * If an invocation names a subgraph's checkpoint, LangGraph reads with a copy of the config that nothing inherits.
+ * Its writes and subgraphs find their run by the `writer` of the outermost graph.
+ */
+const runsByWriter = new WeakMap<object, GraphRun>();
+
+/** Reports whether `config` belongs to an invocation of a graph, even if `getRun` does not know its run. */
+export function isRunConfig({ writer }: RunConfig): boolean {
+  return writer !== undefined;
+}
+
+/** A graph that a node invokes on another thread inherits the ID of the enclosing thread's checkpoint. */
+export function hasInheritedCheckpointId({ configurable = {} }: RunConfig): boolean {
+  const checkpointMap = configurable.checkpoint_map as Record<string, string> | undefined;
+  return configurable.__pregel_read !== undefined && checkpointMap?.[""] === configurable.checkpoint_id;
+}
+
 /** Returns the run to which `config` belongs, if it is known. */
 export function getRun({ writer, configurable }: RunConfig): GraphRun | undefined {
-  const run = configurable?.[runKey];
-  return writer && run?.threadId === configurable?.thread_id ? run : undefined;
+  if (!writer || !configurable) return undefined;
+  return [configurable[runKey], runsByWriter.get(writer)].find((run) => run?.threadId === configurable.thread_id);
 }
 
 /** Like `getRun`, for a read. The read of the outermost graph that has a checkpointer starts a run. */
 export function attachRun(config: RunConfig, threadId: string): GraphRun | undefined {
   const { writer, configurable } = config;
   if (!writer || !configurable) return undefined;
-  const isSubgraph = configurable.__pregel_read !== undefined && configurable.__pregel_checkpointer !== undefined;
-  const hasOtherThread = (configurable[runKey]?.threadId ?? threadId) !== threadId;
-  if (!isSubgraph || hasOtherThread) configurable[runKey] = new GraphRun(threadId);
-  return configurable[runKey];
+  const isNested = configurable.__pregel_read !== undefined;
+  const isSubgraph = isNested && configurable.__pregel_checkpointer !== undefined;
+  let run = configurable[runKey] ?? runsByWriter.get(writer);
+  // LangGraph reads the latest checkpoint too, with a copy of the config of its first read.
+  const isFirstRead = !configurable[runKey] || configurable[runKey] !== runsByWriter.get(writer);
+  if (!isSubgraph || (run && run.threadId !== threadId)) run = new GraphRun(threadId);
+  if (run && !isNested && isFirstRead) runsByWriter.set(writer, run);
+  configurable[runKey] = run;
+  return run;
 }
 
 /** The records that one invocation of a graph, with its subgraphs, has read or stored. */

@@ -31,7 +31,7 @@ import { RunOrder } from "./langgraph-order.js";
 import { ignoreForeignThread } from "./langgraph-owner.js";
 import { selectLatestRecords } from "./langgraph-prune.js";
 import { type DeltaHistories, ThreadReader } from "./langgraph-reader.js";
-import { attachRun, getRun, type GraphRun } from "./langgraph-run.js";
+import { attachRun, getRun, type GraphRun, hasInheritedCheckpointId, isRunConfig } from "./langgraph-run.js";
 import { ThreadStore } from "./langgraph-store.js";
 import { validateOptions } from "./options.js";
 import { validateArray, validateClient, validateObject, validateString } from "./validation.js";
@@ -80,7 +80,8 @@ export class QcommitSaver extends BaseCheckpointSaver {
     const record = await reader.findCheckpoint(namespace, checkpointId);
     if (!record) {
       // The run would start from an empty state, and store that as the latest one.
-      const hidesState = run && checkpointId !== undefined && reader.log.latestCheckpoints.has(namespace);
+      const namesCheckpoint = checkpointId !== undefined && isRunConfig(config) && !hasInheritedCheckpointId(config);
+      const hidesState = namesCheckpoint && reader.log.latestCheckpoints.has(namespace);
       if (hidesState) throw createMissingCheckpointError(threadId, checkpointId);
       return undefined;
     }
@@ -121,7 +122,8 @@ export class QcommitSaver extends BaseCheckpointSaver {
       const reader = await this.#readThread(listedId, run).catch(threadId ? undefined : ignoreForeignThread);
       if (!reader) continue;
       // LangGraph starts a replayed subgraph from the result of this query, or from an empty state.
-      if (run && namespace && beforeId && options.limit === 1) await reader.checkReplay(namespace, beforeId);
+      if (isRunConfig(config) && namespace && beforeId && options.limit === 1)
+        await reader.checkReplay(namespace, beforeId);
       for await (const record of reader.listCheckpoints(namespace, checkpointId, beforeId)) {
         const metadata = await reader.loadValue<Record<string, unknown>>(record.metadata);
         if (!filter.every(([key, value]) => isDeepStrictEqual(metadata[key], value))) continue;
@@ -155,7 +157,7 @@ export class QcommitSaver extends BaseCheckpointSaver {
       this.#serialize(metadata),
       Promise.all(pendingValues),
     ]);
-    const child = { namespace, parentId, checkpoint, metadata, inheritedVersions };
+    const child = { namespace, parentId, checkpoint, metadata, inheritedVersions, belongsToRun: isRunConfig(config) };
     const run = getRun(config);
     const [key, order] = [{ namespace, checkpointId }, run?.order ?? new RunOrder()];
     const attempt = { hasInheritedValues: false };

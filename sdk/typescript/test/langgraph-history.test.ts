@@ -5,6 +5,7 @@ import { type BaseCheckpointSaver, type CheckpointTuple, interrupt, MemorySaver 
 import { type CheckpointListOptions, emptyCheckpoint } from "@langchain/langgraph-checkpoint";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { HistoryChangedError } from "../src/index.js";
+import { getRun } from "../src/langgraph-run.js";
 import { QcommitSaver } from "../src/langgraph.js";
 import { createChat, createThreadConfig, getExpectedTexts } from "./chat-graph.js";
 import { useCluster } from "./cluster.js";
@@ -112,13 +113,63 @@ test("orders a subgraph's checkpoint after the root checkpoint that it has overt
   expect(await listTuples(saver, threadId, "agent", { before })).toEqual([]);
 });
 
-test("keeps the order of a thread that is copied newest first", async () => {
-  const [threadId, saver, source] = [randomUUID(), createSaver(), new MemorySaver()];
-  await createChat(source).runTurn(threadId, "1");
-  const tuples = await listTuples(source, threadId);
-  for (const { parentConfig = createThreadConfig(threadId), checkpoint, metadata } of tuples) {
-    await saver.put(parentConfig, checkpoint, metadata as never, checkpoint.channel_versions);
-  }
-  expect((await listTuples(saver, threadId)).map(({ config }) => config)).toEqual(tuples.map(({ config }) => config));
-  expect(await createChat(saver).readTexts(threadId)).toEqual(getExpectedTexts("1"));
+test.each([false, true])(
+  "keeps the order of a thread that is copied newest first, with isDelta %s",
+  async (isDelta) => {
+    const [threadId, saver, source] = [randomUUID(), createSaver(), new MemorySaver()];
+    const chat = createChat(source, { isDelta });
+    await chat.runTurn(threadId, "1");
+    await chat.graph.updateState(createThreadConfig(threadId), { texts: getExpectedTexts("2") });
+    await chat.runTurn(threadId, "3");
+    const tuples = await listTuples(source, threadId);
+    for (const { parentConfig = createThreadConfig(threadId), checkpoint, metadata, pendingWrites = [] } of tuples) {
+      const config = await saver.put(parentConfig, checkpoint, metadata as never, checkpoint.channel_versions);
+      for (const [taskId, channel, value] of pendingWrites) {
+        if (channel === "texts") await saver.putWrites(config, [[channel, value]], taskId);
+      }
+    }
+    expect((await listTuples(saver, threadId)).map(({ config }) => config)).toEqual(tuples.map(({ config }) => config));
+    expect(await createChat(saver, { isDelta }).readTexts(threadId)).toEqual(getExpectedTexts("1", "2", "3"));
+  },
+);
+
+/** Runs two turns, and returns the config of the subgraph's checkpoint before its last node. */
+async function createSubgraphConfig(saver: QcommitSaver, threadId: string) {
+  for (const name of ["1", "2"]) await createChat(saver).runTurn(threadId, name);
+  const [, tuple] = await listTuples(saver, threadId, "agent");
+  const configurable = tuple?.config.configurable as { checkpoint_id: string };
+  const checkpointMap = { ...tuple?.metadata?.parents, agent: configurable.checkpoint_id };
+  return { configurable: { ...configurable, checkpoint_map: checkpointMap } };
+}
+
+test("fails a run that names a pruned checkpoint of a subgraph", async () => {
+  const [threadId, saver] = [randomUUID(), createSaver()];
+  const config = await createSubgraphConfig(saver, threadId);
+  const getTuple = saver.getTuple.bind(saver);
+  vi.spyOn(saver, "getTuple").mockImplementation(async (readConfig) => {
+    if (readConfig.configurable?.checkpoint_ns) await saver.prune([threadId]);
+    return getTuple(readConfig);
+  });
+  await expect(createChat(saver).graph.invoke(null, config)).rejects.toThrow(HistoryChangedError);
+});
+
+test("relates all checkpoints of a run that names a subgraph's checkpoint to its first read", async () => {
+  const saver = createSaver();
+  const config = await createSubgraphConfig(saver, randomUUID());
+  const [getTuple, put] = [vi.spyOn(saver, "getTuple"), vi.spyOn(saver, "put")];
+  await createChat(saver).graph.invoke(null, config);
+  const run = getRun(getTuple.mock.calls[0]?.[0] ?? {});
+  expect(run).toBeDefined();
+  expect(put).toHaveBeenCalled();
+  for (const [putConfig] of put.mock.calls) expect(getRun(putConfig)).toBe(run);
+});
+
+test("runs a graph on another thread from a node as MemorySaver does", async () => {
+  const runTurns = async (saver: BaseCheckpointSaver) => {
+    const configurable = { thread_id: randomUUID(), checkpoint_ns: "" };
+    const beforeReply = () => createChat(saver).graph.invoke({ texts: ["nested"] }, { configurable });
+    for (const name of ["1", "2"]) await createChat(saver, { beforeReply }).runTurn(randomUUID(), name);
+    return createChat(saver).readTexts(configurable.thread_id);
+  };
+  expect(await runTurns(createSaver())).toEqual(await runTurns(new MemorySaver()));
 });

@@ -21,6 +21,7 @@ class NewCheckpoint:
     versions: ChannelVersions
     # The channels whose values an earlier checkpoint has stored.
     inherited_channels: list[str]
+    belongs_to_run: bool
 
     def has_inherited_values(self, log: ThreadLog) -> bool:
         return all(self._has_value(log, channel) for channel in self.inherited_channels)
@@ -31,6 +32,8 @@ class NewCheckpoint:
         dependencies = [Dependency("", root_id)] if self.namespace and root_id is not None else []
         if self.parent_id is None:
             return dependencies
+        if self._can_precede_parent():
+            return [*dependencies, Dependency(self.namespace, self.parent_id)]
         # A copy has the values and the parent of its original, whose parent `prunedIds` may no longer list.
         is_copy = source == "fork" and self.inherited_channels and self.has_inherited_values(log)
         if is_copy and log.is_referenced(self.namespace, self.parent_id):
@@ -47,6 +50,8 @@ class NewCheckpoint:
         if parent_id is None:
             return None
         parent_key = self.namespace, parent_id
+        if self._can_precede_parent() and not log.is_known(*parent_key):
+            return None
         channels = get_written_channels(self.versions, self.metadata).intersection(get_delta_channels(self.metadata))
         if rebuilt_channels := [channel for channel in channels if not self._has_value(log, channel)]:
             parent = log.get_checkpoint(*parent_key)
@@ -61,6 +66,14 @@ class NewCheckpoint:
         if is_update and log.is_known(*parent_key) and not reader.find_checkpoint(*parent_key):
             return f"checkpoint {parent_id} was pruned, and an update of its state needs it"
         return None
+
+    def _can_precede_parent(self) -> bool:
+        """A `put` outside a run that has all its values can precede its parent, as in the copy of a listing.
+
+        LangGraph gives a `step` of 0 or less to the update of a checkpoint that it did not find.
+        """
+        may_lack_state = self.metadata.get("source") == "update" and self.metadata.get("step", 0) <= 0
+        return not (self.belongs_to_run or self.inherited_channels or may_lack_state)
 
     def _has_value(self, log: ThreadLog, channel: str) -> bool:
         return log.has_value(self.namespace, channel, self.versions.get(channel))

@@ -31,7 +31,7 @@ from ._order import RunOrder
 from ._owner import ForeignThreadError
 from ._prune import select_latest_records
 from ._reader import ThreadReader
-from ._run import GraphRun, attach_run, get_run
+from ._run import GraphRun, attach_run, get_run, has_inherited_checkpoint_id, is_run_config
 from ._session import ThreadSession
 from ._store import StorePool, ThreadWrite
 
@@ -58,7 +58,8 @@ class Operations:
         record = reader.find_checkpoint(namespace, fields.checkpoint_id)
         if record is None:
             # The run would start from an empty state, and store that as the latest one.
-            if run and fields.checkpoint_id and namespace in reader.log.latest_checkpoints:
+            needs_checkpoint = is_run_config(config) and not has_inherited_checkpoint_id(config)
+            if needs_checkpoint and fields.checkpoint_id and namespace in reader.log.latest_checkpoints:
                 raise _create_missing_checkpoint_error(thread_id, fields.checkpoint_id)
             return None
         if run:
@@ -99,7 +100,7 @@ class Operations:
                     raise
                 continue
             # LangGraph starts a replayed subgraph from the result of this query, or from an empty state.
-            if run and namespace and before_id and limit == 1:
+            if config and is_run_config(config) and namespace and before_id and limit == 1:
                 reader.check_replay(namespace, before_id)
             for record in reader.list_checkpoints(namespace, checkpoint_id, before_id):
                 metadata = reader.load_value(record["metadata"])
@@ -130,7 +131,15 @@ class Operations:
         serialized_checkpoint = self._serialize({**checkpoint, "channel_values": {}})
         # get_checkpoint_metadata adds the fields of config, but removes null characters from those of metadata.
         serialized_metadata = self._serialize({**get_checkpoint_metadata(config, metadata), **metadata})
-        child = NewCheckpoint(namespace, checkpoint["id"], fields.checkpoint_id, metadata, versions, inherited_channels)
+        child = NewCheckpoint(
+            namespace,
+            checkpoint["id"],
+            fields.checkpoint_id,
+            metadata,
+            versions,
+            inherited_channels,
+            is_run_config(config),
+        )
         run = get_run(config, thread_id)
         key, order = (namespace, checkpoint["id"]), run.order if run else RunOrder()
         has_inherited_values = False

@@ -56,6 +56,17 @@ class GraphRun:
 _runs_by_writer = WeakKeyDictionary[FunctionType, GraphRun]()
 
 
+def is_run_config(config: RunnableConfig) -> bool:
+    """Report whether `config` belongs to an invocation of a graph, even if `get_run` does not know its run."""
+    return _get_writer(config) is not None
+
+
+def has_inherited_checkpoint_id(config: RunnableConfig) -> bool:
+    """A graph that a node invokes on another thread inherits the ID of the enclosing thread's checkpoint."""
+    fields = config["configurable"]
+    return "__pregel_task_id" in fields and (fields.get("checkpoint_map") or {}).get("") == fields.get("checkpoint_id")
+
+
 def get_run(config: RunnableConfig, thread_id: str) -> GraphRun | None:
     """Return the run to which `config` belongs, if it is known."""
     run: GraphRun | None = config["configurable"].get(_RUN_FIELD)
