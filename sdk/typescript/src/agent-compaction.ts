@@ -2,19 +2,33 @@
 import { type History, isControl } from "./agent-history.js";
 import type { Message } from "./types.js";
 
+/** The messages that others have added to a source, or undefined if the history lacks a message of the source. */
+export type Comparison = Buffer[] | "unknown" | undefined;
+
+/** Returns the result that is safe for each of several sources: it keeps the messages that any of them lacks. */
+export function combineComparisons(history: History, comparisons: Comparison[]): Comparison {
+  if (comparisons.includes(undefined)) return undefined;
+  if (comparisons.length === 0 || comparisons.includes("unknown")) return "unknown";
+  const concurrentMessages = new Set(comparisons.flat());
+  return history.messages.filter((message) => concurrentMessages.has(message));
+}
+
 /** The messages that one caller has read or written. */
 export class CompactionSource {
   /** With a `start`, the earlier messages belong to the source too, and are identified by their position. */
   constructor(
     private messages: Message[],
-    private readonly start?: { index: number; rewriteVersion: number },
+    private readonly start?: { firstIndex: number; index: number; rewriteVersion: number },
   ) {}
 
   /** Returns a source for the session up to the end of `history`, which keeps only the last item in memory. */
   static fromLastItem({ messages, indexes, rewriteVersion }: History): CompactionSource {
     const index = indexes[messages.findLastIndex((message) => !isControl(message))];
     const copies = messages.filter((_, offset) => indexes[offset] === index).map((message) => Buffer.from(message));
-    return new CompactionSource(copies, index === undefined ? undefined : { index, rewriteVersion });
+    return new CompactionSource(
+      copies,
+      index === undefined ? undefined : { firstIndex: indexes[0] ?? index, index, rewriteVersion },
+    );
   }
 
   /** Records that the caller has replaced the messages `before` with `after`. */
@@ -27,8 +41,8 @@ export class CompactionSource {
   /** Returns the messages that others have added to `history`, or undefined if it lacks a message of this source. */
   findConcurrentMessages({ messages, indexes, rewriteVersion }: History): Buffer[] | undefined {
     const { start } = this;
-    // A replacement in parts changes the indexes, but not rewriteVersion.
-    if (start && (rewriteVersion !== start.rewriteVersion || !indexes.includes(start.index))) return undefined;
+    // A trim or a replacement in parts changes the indexes, but not rewriteVersion.
+    if (start && (rewriteVersion !== start.rewriteVersion || !indexes.includes(start.firstIndex))) return undefined;
     const compared = start ? messages.slice(indexes.indexOf(start.index)) : messages;
     const added = subtractMessages(compared, this.messages);
     const isIntact = compared.length - added.length === this.messages.length;

@@ -1,187 +1,167 @@
-// Relates the calls that a session gets from the runner of the OpenAI Agents SDK to runs, which have no ID. Nested and
-// successive runs can share a RunContext, a subclass can omit it, and a resumed run does not read its input again.
-import type { AgentInputItem, RunContext } from "@openai/agents";
-import { CompactionSource } from "./agent-compaction.js";
-import { encodeControl, type History } from "./agent-history.js";
-import { decodeItem } from "./agent-items.js";
+// Relates the calls that a session gets from the runner of the OpenAI Agents SDK to runs, which have no ID. Runs can
+// share a RunContext, a subclass can omit it, and the session does not observe the end of a failed run.
+//
+// So a compaction must be valid for every run that can have made it. A run's input is only known from its read or from
+// the control message of its pause, and is never inferred from the current items.
+import { AsyncLocalStorage } from "node:async_hooks";
+import { type AgentInputItem, getCurrentSpan, type RunContext } from "@openai/agents";
+import { combineComparisons, CompactionSource, type Comparison } from "./agent-compaction.js";
+import type { History } from "./agent-history.js";
+import { getDecidedIds, ResumedSource } from "./agent-pauses.js";
+import { findPendingIds, getCallId, getResultId } from "./agent-tool-calls.js";
 import type { Message } from "./types.js";
 
-/** Bounds the sources of failed runs, whose end the session does not observe. */
-const maxSourceCount = 16;
+/** Bounds the runs that a RunContext or an asynchronous context retains. */
+const maxRunCount = 16;
 
-type RunSource = CompactionSource | ResumedSource;
+/** The IDs of the reads that the caller has started or inherited, oldest first. */
+const callerReadIds = new AsyncLocalStorage<number[]>();
+let lastReadId = 0;
+
+export interface RunStart {
+  readId: number;
+  /** The read was in a span, as of a tool or a hook, so the run of an earlier read can enclose it. */
+  isNested: boolean;
+  /** The number of calls that were approved or rejected before the read. */
+  decisionCount: number;
+}
+
+interface Run extends RunStart {
+  /** Undefined once the run has ended or paused. */
+  source: CompactionSource | undefined;
+}
 
 interface Read {
-  source: CompactionSource;
-  runs: ActiveRuns;
+  run: Run;
+  runs: ContextRuns;
 }
 
-function getCallId(item: AgentInputItem | undefined): string | undefined {
-  return item && "callId" in item && typeof item.callId === "string" ? item.callId : undefined;
+/** Must precede the first `await` of a read, so that the later calls of its run inherit the ID. */
+export function startRead(runContext: RunContext | undefined): RunStart {
+  const readId = ++lastReadId;
+  if (runContext) callerReadIds.enterWith([...(callerReadIds.getStore() ?? []), readId].slice(-maxRunCount));
+  return {
+    readId,
+    isNested: getCurrentSpan() !== null,
+    decisionCount: runContext ? getDecidedIds(runContext).size : 0,
+  };
 }
 
-function isToolResult({ type }: AgentInputItem): boolean {
-  return /_(result|output)$/.test(type ?? "");
+/** The runner stores a model's output when a run ends or pauses. */
+function hasModelOutput(items: AgentInputItem[]): boolean {
+  const lastItem = items.at(-1);
+  return lastItem && "role" in lastItem ? lastItem.role === "assistant" : items.some(getCallId);
 }
 
-/** Returns the call IDs of the tool calls that have no result in `items`, or of the results that have no call. */
-function findUnpairedIds(items: AgentInputItem[], kind: "call" | "result"): string[] {
-  const getIds = (isResult: boolean) =>
-    items.flatMap((item) => (isToolResult(item) === isResult ? (getCallId(item) ?? []) : []));
-  const pairedIds = new Set(getIds(kind !== "result"));
-  return getIds(kind === "result").filter((callId) => !pairedIds.has(callId));
-}
+/** The recent runs of one `RunContext`. */
+export class ContextRuns {
+  /** Oldest first. */
+  #runs: Run[] = [];
+  /** What a paused run has appended since its pause, and `lastReadId` at its last write. */
+  #resumption: { messages: Message[]; readId: number } | undefined;
 
-/** Means that the run which stored `callId` had read other items than those before it. Older SDKs accept this kind. */
-function encodeDivergenceMarker(callId: string): string {
-  return encodeControl("transaction", `qcommit/diverged/${callId}`, "");
-}
-
-/** Returns a marker for each tool call in `items` that awaits an approval. */
-export function createDivergenceMarkers(items: AgentInputItem[]): string[] {
-  return findUnpairedIds(items, "call").map(encodeDivergenceMarker);
-}
-
-/** The source of a run that was resumed with the results of `callIds`: the history up to those calls, and its writes. */
-class ResumedSource {
-  readonly #writes: [before: Message[], after: Message[]][] = [];
-
-  constructor(private readonly callIds: string[]) {}
-
-  recordWrite(before: Message[], after: Message[]): void {
-    this.#writes.push([before, after]);
+  addRun(run: Run): void {
+    if (!this.#runs.includes(run)) this.#runs.push(run);
+    if (this.#runs.length > maxRunCount) this.removeRun(this.#runs.find(({ source }) => !source) ?? this.#runs[1]);
   }
 
-  findConcurrentMessages(history: History): Buffer[] | "unknown" | undefined {
-    const markers = this.callIds.map((callId) => Buffer.from(encodeDivergenceMarker(callId)));
-    if (history.messages.some((message) => markers.some((marker) => marker.equals(message)))) return "unknown";
-    const items = history.messages.map((message) => decodeItem(message));
-    const storedIds = items.map((item) => (item && isToolResult(item) ? undefined : getCallId(item)));
-    const offsets = this.callIds.map((callId) => storedIds.indexOf(callId));
-    if (offsets.includes(-1)) return undefined;
-    let readCount = Math.max(...offsets) + 1;
-    // The adjacent calls belong to the same response of the model.
-    while (storedIds[readCount] !== undefined) readCount++;
-    const readIds = new Set(storedIds.slice(0, readCount).filter((id) => id !== undefined));
-    const source = new CompactionSource(history.messages.slice(0, readCount));
-    for (const write of this.#writes) source.recordWrite(...write);
-    return source.findConcurrentMessages(history)?.filter((message) => {
-      const callId = getCallId(decodeItem(message));
-      return callId === undefined || !readIds.has(callId) || storedIds.includes(callId, readCount);
-    });
-  }
-}
-
-/** The runs of one `RunContext` that have not stored their result. */
-export class ActiveRuns {
-  /** Oldest first. A write belongs to the last one, as with nested runs. */
-  #sources: RunSource[] = [];
-
-  get isEmpty(): boolean {
-    return this.#sources.length === 0;
-  }
-
-  addSource(source: RunSource): void {
-    if (!this.#sources.includes(source)) this.#sources.push(source);
-    if (this.#sources.length > maxSourceCount) this.#sources.splice(1, 1);
-  }
-
-  removeSource(source: RunSource): void {
-    this.#sources = this.#sources.filter((other) => other !== source);
+  removeRun(run: Run | undefined): void {
+    this.#runs = this.#runs.filter((other) => other !== run);
   }
 
   recordWrite(before: Message[], after: Message[]): void {
-    this.#sources.at(-1)?.recordWrite(before, after);
+    this.#findCallers().at(-1)?.source?.recordWrite(before, after);
   }
 
-  /**
-   * Returns a callback that records the write of `items`, encoded as `messages`, for the run that is the last one now.
-   * The runner stores a model's output when a run ends or pauses.
-   */
-  prepareWrite(items: AgentInputItem[], messages: Message[]): () => void {
-    const source = this.#sources.at(-1);
-    const lastItem = items.at(-1);
-    const lastRole = lastItem && "role" in lastItem ? lastItem.role : undefined;
-    const hasToolCall = items.some((item) => getCallId(item) && !isToolResult(item));
-    const endsRun = lastRole ? lastRole === "assistant" : hasToolCall;
+  /** Returns a callback that records the append of `items`, encoded as `messages`, for the caller's innermost run. */
+  prepareAppend(items: AgentInputItem[], messages: Message[], runContext: RunContext | undefined): () => void {
+    const run = this.#findCallers().at(-1);
+    const decidedIds = new Set<string | undefined>(runContext && getDecidedIds(runContext));
     return () => {
-      if (source && endsRun) this.removeSource(source);
-      else source?.recordWrite([], messages);
+      if (hasModelOutput(items)) {
+        if (run) run.source = undefined;
+        this.#resumption = findPendingIds(items).length > 0 ? { messages: [], readId: lastReadId } : undefined;
+        return;
+      }
+      run?.source?.recordWrite([], messages);
+      if (items.some((item) => decidedIds.has(getResultId(item)))) this.#resumption = { messages, readId: lastReadId };
     };
   }
 
-  /** Ends all runs after a compaction. Only a single run whose summary was stored can continue, from an empty source. */
+  /** Ends all runs after a compaction. Only a known caller whose summary was stored continues, from an empty source. */
   resetSources(isReplaced: boolean): void {
-    this.#sources = isReplaced && this.#sources.length === 1 ? [new CompactionSource([])] : [];
+    const [caller, ...otherCallers] = this.#findCallers();
+    for (const run of this.#runs) run.source = undefined;
+    this.#resumption = undefined;
+    if (caller && isReplaced && otherCallers.length === 0) caller.source = new CompactionSource([]);
   }
 
-  /** Returns the messages that the oldest run has not seen, or undefined if `history` lacks one that any run has. */
-  findConcurrentMessages(history: History): Buffer[] | "unknown" | undefined {
-    const results = this.#sources.map((source) => source.findConcurrentMessages(history));
-    if (results.includes(undefined)) return undefined;
-    return this.isEmpty || results.includes("unknown") ? "unknown" : results[0];
+  /** Compares `history` with the input of every run that can be the caller. */
+  findConcurrentMessages(history: History, runContext: RunContext): Comparison {
+    const callers = this.#findCallers();
+    const comparisons: Comparison[] = callers.map(({ source }) => source?.findConcurrentMessages(history));
+    const decidedIds = getDecidedIds(runContext);
+    const { readId = 0, decisionCount = 0 } = callers[0] ?? {};
+    // A resumed run has no read, so it can inherit that of a failed run with the same context.
+    if (decidedIds.size > (this.#resumption ? 0 : decisionCount)) {
+      const source = new ResumedSource(history, decidedIds, this.#resumption?.messages ?? []);
+      const mayBeResumed = (this.#resumption?.readId ?? 0) >= readId || source.findUnansweredIds().length > 0;
+      if (mayBeResumed) comparisons.push(source.findConcurrentMessages());
+    }
+    return combineComparisons(history, comparisons);
+  }
+
+  /** Returns the active runs that can be the caller: all, unless the asynchronous context names the outermost one. */
+  #findCallers(): Run[] {
+    const readIds = callerReadIds.getStore() ?? [];
+    const inherited = readIds.flatMap((readId) => this.#runs.find((run) => run.readId === readId) ?? []);
+    const outermostIndex = inherited.findLastIndex(({ isNested }) => !isNested);
+    return (outermostIndex < 0 ? this.#runs : inherited.slice(outermostIndex)).filter(({ source }) => source);
   }
 }
 
 /** Distinguishes the reads that start a run from those that the model does not receive. */
 export class RunTracker {
-  readonly #runsByContext = new WeakMap<RunContext, ActiveRuns>();
-  readonly #runsWithoutContext = new ActiveRuns();
+  readonly #runsByContext = new WeakMap<RunContext, ContextRuns>();
+  readonly #runsWithoutContext = new ContextRuns();
+  /** A read had a `RunContext`, so no subclass omits it. */
+  #receivesContexts = false;
   /** By the returned array, and by each of its items. */
   readonly #reads = new WeakMap<object, Read>();
   /** The last read until the runner uses it. It identifies a read whose items a subclass has copied. */
   #unusedRead: Read | undefined;
 
-  getRuns(runContext: RunContext | undefined): ActiveRuns {
-    return (runContext && this.#runsByContext.get(runContext)) ?? this.#runsWithoutContext;
-  }
-
-  /** Like `getRuns`, for an append of `items`. A resumed run first stores the results of the calls that paused it. */
-  getAppendingRuns(items: AgentInputItem[], runContext: RunContext | undefined): ActiveRuns {
-    const callIds = findUnpairedIds(items, "result");
-    if (!runContext || callIds.length === 0) return this.getRuns(runContext);
-    const runs = this.#registerContext(runContext);
-    if (runs.isEmpty) runs.addSource(new ResumedSource(callIds));
+  getRuns(runContext: RunContext | undefined): ContextRuns {
+    if (!runContext || !this.#receivesContexts) return this.#runsWithoutContext;
+    const runs = this.#runsByContext.get(runContext) ?? new ContextRuns();
+    this.#runsByContext.set(runContext, runs);
     return runs;
   }
 
-  /** After a rejection or a model error, a resumed run appends no result first. Its approvals identify its calls. */
-  restoreResumedSource(history: History, runContext: RunContext): void {
-    if (!this.getRuns(runContext).isEmpty) return;
-    const decisions = Object.values(runContext.toJSON().approvals);
-    const decidedIds = new Set(decisions.flatMap(({ approved, rejected }) => [approved, rejected].flat()));
-    const storedIds = history.messages.flatMap((message) => getCallId(decodeItem(message)) ?? []);
-    const callIds = storedIds.filter((callId) => decidedIds.has(callId));
-    if (callIds.length > 0) this.#registerContext(runContext).addSource(new ResumedSource(callIds));
-  }
-
   /** Without `runContext`, a read of items is the application's own until `confirmModelInput`. */
-  recordRead(items: AgentInputItem[], source: CompactionSource, runContext: RunContext | undefined): void {
-    const read = { source, runs: runContext ? this.#registerContext(runContext) : this.#runsWithoutContext };
+  recordRead(items: AgentInputItem[], run: Run, runContext: RunContext | undefined): void {
+    if (runContext) this.#receivesContexts = true;
+    const read = { run, runs: this.getRuns(runContext) };
     for (const key of [items, ...items]) this.#reads.set(key, read);
     this.#unusedRead = read;
-    if (runContext || items.length === 0) read.runs.addSource(source);
+    // An empty read is never confirmed. It may be the application's own, so it must not rule out a resumed run.
+    if (!runContext && items.length === 0) run.readId = 0;
+    if (runContext || items.length === 0) read.runs.addRun(run);
   }
 
   confirmModelInput(item: AgentInputItem): void {
     const read = this.#takeRead(item);
-    read?.runs.addSource(read.source);
+    read?.runs.addRun(read.run);
   }
 
   discardRead(items: AgentInputItem[]): void {
     const read = this.#takeRead(items);
-    read?.runs.removeSource(read.source);
+    read?.runs.removeRun(read.run);
   }
 
   #takeRead(key: object): Read | undefined {
     const read = this.#reads.get(key) ?? this.#unusedRead;
     this.#unusedRead = undefined;
     return read;
-  }
-
-  #registerContext(runContext: RunContext): ActiveRuns {
-    const runs = this.#runsByContext.get(runContext) ?? new ActiveRuns();
-    this.#runsByContext.set(runContext, runs);
-    return runs;
   }
 }

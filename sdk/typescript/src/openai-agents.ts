@@ -10,7 +10,9 @@ import {
 import { CompactionSource } from "./agent-compaction.js";
 import { type History, HistoryStore, isControl } from "./agent-history.js";
 import { decodeItem, encodeItems } from "./agent-items.js";
-import { type ActiveRuns, createDivergenceMarkers, RunTracker } from "./agent-runs.js";
+import { decodePause, encodePause } from "./agent-pauses.js";
+import { RunTracker, startRead } from "./agent-runs.js";
+import { findPendingIds } from "./agent-tool-calls.js";
 import { applyTransaction, encodeTransaction } from "./agent-transactions.js";
 import type { QcommitClient } from "./client.js";
 import { retryOnConflict, runExclusive } from "./concurrency.js";
@@ -40,7 +42,7 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
   readonly #sessionId: string;
   readonly #itemCache = new ItemCache();
   readonly #store: HistoryStore;
-  /** The last read without a `RunContext`, unless this object has since rewritten the history. */
+  /** The last read or compaction without a `RunContext`. */
   #directSource: CompactionSource | undefined;
   readonly #tracker = new RunTracker();
 
@@ -60,6 +62,7 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
   async getItems(limit = Infinity, runContext?: RunContext): Promise<AgentInputItem[]> {
     validateLimit("limit", limit);
     if (limit <= 0) return [];
+    const start = startRead(runContext);
     for (let lastCount = limit; ; lastCount *= 2) {
       const history = await this.#store.readHistory(lastCount === Infinity ? undefined : lastCount);
       const isWholeSession = history.nextIndex - history.firstIndex < lastCount;
@@ -68,7 +71,7 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
       if (items.length < limit && !isWholeSession) continue;
       const source = isWholeSession ? new CompactionSource(history.messages) : CompactionSource.fromLastItem(history);
       const lastItems = items.slice(-limit);
-      this.#tracker.recordRead(lastItems, source, runContext);
+      this.#tracker.recordRead(lastItems, { ...start, source }, runContext);
       if (!runContext) this.#directSource = CompactionSource.fromLastItem(history);
       return lastItems;
     }
@@ -96,15 +99,18 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
   async addItems(items: AgentInputItem[], runContext?: RunContext): Promise<void> {
     const messages = encodeItems(items);
     if (messages.length === 0) return;
-    const runs = this.#tracker.getAppendingRuns(items, runContext);
-    const markers = runContext ? createDivergenceMarkers(items) : [];
+    // The caller may reuse its array during the write.
+    items = [...items];
+    const pausesRun = runContext && findPendingIds(items).length > 0;
     await this.#runWrite(async () => {
       // A read during the write creates another source, which may have `messages` already.
       const directSource = runContext ? undefined : this.#directSource;
       // Without runContext, the items may be the application's own, which no run has received.
-      const recordItems = runs.prepareWrite(items, runContext ? messages : []);
-      if (markers.length === 0) await this.#store.writeMessages(messages, { kind: "append" });
-      else await retryOnConflict(() => this.#appendPendingCalls(messages, markers, runs));
+      const recordItems = this.#tracker
+        .getRuns(runContext)
+        .prepareAppend(items, runContext ? messages : [], runContext);
+      if (pausesRun) await retryOnConflict(() => this.#appendPendingCalls(items, messages, runContext));
+      else await this.#store.writeMessages(messages, { kind: "append" });
       directSource?.recordWrite([], messages);
       recordItems();
     });
@@ -137,7 +143,6 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
     validateOptions(options, replaceSchema);
     const messages = encodeItems(items);
     await this.#runWrite(() => this.#store.writeMessages(messages, { ...options, kind: "replace" }));
-    this.#directSource = undefined;
   }
 
   /**
@@ -148,14 +153,13 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
    */
   async replaceHistoryWithCompaction(items: AgentInputItem[], runContext?: RunContext): Promise<void> {
     const messages = encodeItems(items);
-    const summaryCount = items.findLastIndex(({ type }) => type === "compaction") + 1 || items.length;
-    const markers = runContext ? createDivergenceMarkers(items) : [];
+    items = [...items];
     const outcome = await this.#runWrite(() =>
-      retryOnConflict(() => this.#replaceReadHistory(messages, summaryCount, markers, runContext)),
+      retryOnConflict(() => this.#replaceReadHistory(items, messages, runContext)),
     );
     const runs = this.#tracker.getRuns(runContext);
     runs.resetSources(outcome === "replaced");
-    runs.prepareWrite(items, messages)();
+    runs.prepareAppend(items, messages, runContext)();
     if (outcome !== "refused") return;
     throw new HistoryChangedError(
       `session ${JSON.stringify(this.#sessionId)} was deleted or truncated after the read of the compacted history`,
@@ -175,42 +179,40 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
     await this.#updateMessages((messages) => applyTransaction(messages, transaction), runContext);
   }
 
-  /** The run may resume in another process, so the session itself must tell whether the run has read all of it. */
-  async #appendPendingCalls(messages: Message[], markers: Message[], runs: ActiveRuns): Promise<void> {
+  async #appendPendingCalls(items: AgentInputItem[], messages: Message[], runContext: RunContext): Promise<void> {
     const history = await this.#store.readHistory();
-    const concurrentMessages = runs.findConcurrentMessages(history);
-    const hasDiverged = !Array.isArray(concurrentMessages) || concurrentMessages.length > 0;
-    await this.#store.updateHistory(history, [...history.messages, ...(hasDiverged ? markers : []), ...messages]);
+    const unreadMessages = this.#tracker.getRuns(runContext).findConcurrentMessages(history, runContext);
+    const itemMessages = [...history.messages.filter((message) => !isControl(message)), ...messages];
+    const controls = Array.isArray(unreadMessages) ? [encodePause(items, itemMessages, unreadMessages)] : [];
+    await this.#store.updateHistory(history, [...history.messages, ...controls, ...messages]);
   }
 
   async #replaceReadHistory(
+    items: AgentInputItem[],
     replacement: Message[],
-    summaryCount: number,
-    markers: Message[],
     runContext?: RunContext,
   ): Promise<"replaced" | "appended" | "refused"> {
+    const summaryCount = items.findLastIndex(({ type }) => type === "compaction") + 1 || items.length;
     const history = await this.#store.readHistory();
-    if (runContext) this.#tracker.restoreResumedSource(history, runContext);
-    const source = runContext ? this.#tracker.getRuns(runContext) : this.#directSource;
-    const concurrentMessages = source ? source.findConcurrentMessages(history) : [];
+    const concurrentMessages = runContext
+      ? this.#tracker.getRuns(runContext).findConcurrentMessages(history, runContext)
+      : (this.#directSource ?? CompactionSource.fromLastItem(history)).findConcurrentMessages(history);
     if (!concurrentMessages) return "refused";
     if (concurrentMessages === "unknown") {
-      await this.#store.updateHistory(history, [...history.messages, ...markers, ...replacement.slice(summaryCount)]);
+      await this.#store.updateHistory(history, [...history.messages, ...replacement.slice(summaryCount)]);
       process.emitWarning(
         `session ${JSON.stringify(this.#sessionId)}: omitted a compaction item, because its run's input is unknown`,
         "QcommitWarning",
       );
       return "appended";
     }
-    const messages = [
-      ...history.messages.filter(isControl),
-      ...replacement.slice(0, summaryCount),
-      ...concurrentMessages,
-      ...(concurrentMessages.length > 0 ? markers : []),
-      ...replacement.slice(summaryCount),
-    ];
-    await this.#store.writeMessages(messages, { kind: "replace", expectedVersion: history.version });
-    this.#directSource = undefined;
+    const messages = [...replacement.slice(0, summaryCount), ...concurrentMessages, ...replacement.slice(summaryCount)];
+    const controls: Message[] = history.messages.filter((message) => isControl(message) && !decodePause(message));
+    // The runner omits a pending call that precedes the compaction item.
+    const mayPauseRun = findPendingIds(items).length > 0 || !items.some((item) => "role" in item);
+    if (runContext && mayPauseRun) controls.push(encodePause(items, messages, concurrentMessages));
+    await this.#store.writeMessages([...controls, ...messages], { kind: "replace", expectedVersion: history.version });
+    if (!runContext) this.#directSource &&= new CompactionSource(replacement);
     return "replaced";
   }
 
@@ -228,11 +230,7 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
   }
 
   #runUpdate<Result>(update: () => Promise<Result>): Promise<Result> {
-    return this.#runWrite(async () => {
-      const result = await retryOnConflict(update);
-      this.#directSource = undefined;
-      return result;
-    });
+    return this.#runWrite(() => retryOnConflict(update));
   }
 
   #decodeHistory(history: History): AgentInputItem[] {

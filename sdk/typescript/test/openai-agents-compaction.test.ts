@@ -1,9 +1,11 @@
 // Changes by other workers between a run's read and its compaction.
+import { AsyncLocalStorage } from "node:async_hooks";
 import { randomUUID } from "node:crypto";
 import {
   Agent,
   type AgentInputItem,
   type AgentOutputItem,
+  hostedMcpTool,
   type Model,
   RunContext,
   Runner,
@@ -99,21 +101,36 @@ function createAgent(outputs: AgentOutputItem[][], tools: Agent["tools"] = [], b
   return new Agent({ name: "assistant", model, tools });
 }
 
-async function runWithApproval(sessionId: string, beforePause?: () => unknown, duringPause?: () => unknown) {
-  const parameters = { type: "object" as const, properties: {}, required: [], additionalProperties: false as const };
-  const tools = ["pay", "search"].map((name) =>
-    tool({ name, description: name, parameters, needsApproval: name === "pay", execute: () => "done" }),
-  );
-  const outputs = [
-    [createCall("pay"), createCall("search")],
-    [summary, assistantMessage("reply")],
+interface ApprovalOptions {
+  /** The model's responses before its compaction. */
+  outputs?: AgentOutputItem[][];
+  beforePause?: () => unknown;
+  duringPause?: () => unknown;
+  alwaysReject?: boolean;
+}
+
+const parameters = { type: "object" as const, properties: {}, required: [], additionalProperties: false as const };
+const approvalTools = ["pay", "search"].map((name) =>
+  tool({ name, description: name, parameters, needsApproval: name === "pay", execute: () => "done" }),
+);
+
+async function runWithApproval(sessionId: string, options: ApprovalOptions) {
+  const { outputs = [[createCall("pay"), createCall("search")]], alwaysReject } = options;
+  const tools = [
+    ...approvalTools,
+    hostedMcpTool({ serverLabel: "mcp", connectorId: "mcp", requireApproval: "always" }),
   ];
-  const agent = createAgent(outputs, tools, beforePause);
-  const result = await runner.run(agent, "question", { session: new QcommitSession(cluster.client, sessionId) });
-  await duringPause?.();
-  const state = await RunState.fromString(agent, result.state.toString());
-  for (const interruption of state.getInterruptions()) state.approve(interruption);
-  await runner.run(agent, state, { session: new QcommitSession(cluster.client, sessionId) });
+  const agent = createAgent([...outputs, [summary, assistantMessage("reply")]], tools, options.beforePause);
+  let result = await runner.run(agent, "question", { session: new QcommitSession(cluster.client, sessionId) });
+  do {
+    await options.duringPause?.();
+    const state = await RunState.fromString<undefined, typeof agent>(agent, result.state.toString());
+    for (const interruption of state.getInterruptions()) {
+      if (alwaysReject) state.reject(interruption, { alwaysReject });
+      else state.approve(interruption);
+    }
+    result = await runner.run(agent, state, { session: new QcommitSession(cluster.client, sessionId) });
+  } while (result.interruptions.length > 0);
 }
 
 class ContextlessSession extends QcommitSession {
@@ -129,7 +146,7 @@ class CopyingSession extends QcommitSession {
 }
 
 describe.each<[string, (sessionId: string, changeSession: () => unknown) => Promise<unknown>]>([
-  ["a resumed run", (sessionId, change) => runWithApproval(sessionId, undefined, change)],
+  ["a resumed run", (sessionId, change) => runWithApproval(sessionId, { duringPause: change })],
   ["a subclass", (sessionId, change) => runTurn(new ContextlessSession(cluster.client, sessionId), true, change)],
   ["a copying subclass", (sessionId, change) => runTurn(new CopyingSession(cluster.client, sessionId), false, change)],
   [
@@ -157,15 +174,16 @@ describe.each<[string, (sessionId: string, changeSession: () => unknown) => Prom
   });
 });
 
-test.each([false, true])("omits the summary after a change before a run's pause, with deletion %s", async (deletes) => {
+test.each([false, true])("keeps an item that was added before a run's pause, with deletion %s", async (deletes) => {
   const { session } = await createSessions();
-  await runWithApproval(await session.getSessionId(), async () => {
+  const beforePause = async () => {
     if (deletes) await session.clearSession();
     await session.addItems([user("cancel")]);
-  });
+  };
+  await runWithApproval(await session.getSessionId(), { beforePause });
   const items = await session.getItems();
+  expect(items).toEqual(deletes ? expect.not.arrayContaining([summary]) : [summary, user("cancel"), reply]);
   expect(items).toEqual(expect.arrayContaining([user("cancel"), reply]));
-  expect(items).not.toContainEqual(summary);
 });
 
 test("compacts with a reused RunContext after clearSession", async () => {
@@ -184,4 +202,77 @@ test("compacts after a rejected approval", async () => {
   for (const interruption of state.getInterruptions()) state.reject(interruption);
   await runner.run(agent, state, { session });
   expect(await session.getItems()).toEqual([summary, reply]);
+});
+
+const mcpRequest = {
+  type: "hosted_tool_call",
+  id: "request",
+  name: "mcp_approval_request",
+  providerData: { type: "mcp_approval_request", id: "request", server_label: "mcp", name: "pay", arguments: "{}" },
+} satisfies AgentOutputItem;
+
+test.each<[string, ApprovalOptions]>([
+  ["text that follows the call", { outputs: [[createCall("pay"), assistantMessage("wait")]] }],
+  ["a summarized call", { outputs: [[createCall("pay"), { ...summary, encrypted_content: "earlier" }]] }],
+  ["a permanent rejection", { outputs: [[createCall("pay")], [createCall("search")]], alwaysReject: true }],
+  ["two pauses", { outputs: [[createCall("pay")], [{ ...createCall("pay"), callId: "second" }]] }],
+  ["a hosted MCP approval", { outputs: [[mcpRequest]] }],
+])("compacts a resumed run after %s", async (_, options) => {
+  const { session } = await createSessions();
+  await runWithApproval(await session.getSessionId(), options);
+  expect(await session.getItems()).toEqual([summary, reply]);
+});
+
+describe.each(["replaceItems", "popItem", "trimBefore"])("after a removal by %s", (method) => {
+  async function removeItem(session: QcommitSession, otherSession: QcommitSession) {
+    if (method === "popItem") await session.popItem();
+    else if (method === "trimBefore") await cluster.client.commit(await session.getSessionId(), [], { trimBefore: 1 });
+    else await session.replaceItems((await otherSession.getItems()).with(0, user("redacted")));
+  }
+
+  test("stores no summary of a resumed run", async () => {
+    const { session, otherSession } = await createSessions();
+    const run = runWithApproval(await session.getSessionId(), { duringPause: () => removeItem(session, otherSession) });
+    // replaceItems removes the control message of the pause too, so the run's input is unknown.
+    if (method === "replaceItems") expect(await run.then(() => session.getItems())).toContainEqual(user("redacted"));
+    else await expect(run).rejects.toThrow(HistoryChangedError);
+    expect(await session.getItems()).not.toContainEqual(summary);
+  });
+
+  test("refuses a direct compaction by the same object", async () => {
+    const { session, otherSession } = await createSessions();
+    await session.getItems();
+    await removeItem(session, otherSession);
+    await expect(session.replaceHistoryWithCompaction([summary])).rejects.toThrow(HistoryChangedError);
+  });
+});
+
+async function failTurn(session: QcommitSession, context: RunContext) {
+  const run = runTurn(session, false, () => Promise.reject(new Error("rate limit")), context);
+  await expect(run).rejects.toThrow("rate limit");
+}
+
+test.each([false, true])("compacts with the RunContext of a failed run, with stream %s", async (stream) => {
+  const [{ session }, context] = [await createSessions(), new RunContext()];
+  await failTurn(session, context);
+  await session.popItem();
+  await runTurn(session, stream, undefined, context);
+  expect(await session.getItems()).toEqual([summary, reply]);
+});
+
+test("does not attribute a compaction to a later run with the same RunContext", async () => {
+  const [{ session }, context] = [await createSessions(), new RunContext()];
+  const runOutsideModel = AsyncLocalStorage.snapshot();
+  const beforeResponse = () => runOutsideModel(() => session.clearSession().then(() => failTurn(session, context)));
+  await expect(runTurn(session, false, beforeResponse, context)).rejects.toThrow(HistoryChangedError);
+});
+
+test("does not attribute a resumed run's compaction to a failed run that read no items", async () => {
+  const [session, context] = [new QcommitSession(cluster.client, randomUUID()), new RunContext()];
+  await failTurn(session, context);
+  const agent = createAgent([[createCall("pay")], [summary, assistantMessage("reply")]], approvalTools);
+  const { state } = await runner.run(agent, "secret", { session, context });
+  await session.clearSession();
+  for (const interruption of state.getInterruptions()) state.approve(interruption);
+  await expect(runner.run(agent, state, { session })).rejects.toThrow(HistoryChangedError);
 });
