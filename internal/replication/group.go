@@ -219,6 +219,9 @@ func (g *Group) Wake() {
 }
 
 func (g *Group) tick() {
+	if g.hasAppliedRemoval() && g.tryRemove(g.membership.Index) {
+		return
+	}
 	g.commitKnownMembership()
 	g.tickRejoinCheck()
 	g.recordCommitIndex()

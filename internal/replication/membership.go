@@ -66,6 +66,13 @@ func (h *Host) ObserveMembership(groupID uint64, membership *rpb.Membership) {
 	}
 }
 
+// hasAppliedRemoval reports whether the replica has applied a membership that excludes it, because tryRemove had to
+// wait. ObserveMembership ignores that membership from then on.
+func (g *Group) hasAppliedRemoval() bool {
+	return len(g.membership.Members) > 0 && g.membership.Index >= g.getMembershipIndex() &&
+		findMember(g.membership, g.replicaID) == nil
+}
+
 // tryRemove deletes a replica that the membership at index excludes. It first lets the replica apply its committed
 // entries before index, because a group that one of them forks counts it as a voter. The callers repeat the attempt.
 func (g *Group) tryRemove(index uint64) bool {

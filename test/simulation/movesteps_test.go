@@ -187,3 +187,30 @@ func checkUnreachableDestination(t *testing.T, receivesSnapshot bool) {
 		release()
 	})
 }
+
+// A node deletes no replica before it has read its witness record.
+func TestReplicaThatAppliesItsRemovalBeforeTheWitnessReadIsDeleted(t *testing.T) {
+	runScenario(t, useCurrentBinaries, func(base *scenario) {
+		s := &moveScenario{groupScenario: base.selectGroup(0), stepNumber: len(moveSteps) - 1}
+		s.filterFromStep(func(_, to *machine, message *rpb.RaftMessage) bool {
+			if to == s.c && findMembershipEntry(message) == s.getStepIndex() {
+				message.Commit = s.getStepIndex() // Under load, the next append carries it.
+			}
+			return true
+		})
+		s.store.intercept = func(call storeCall) storeOutcome {
+			if call.address != s.c.address {
+				return storeOutcome{}
+			}
+			return storeOutcome{responseDelay: 20 * time.Second, isFailure: true}
+		}
+		s.c.holdDown(false)()
+		s.startMove()
+		s.waitForState("the applied removal", func() bool {
+			replica := s.c.getReplica(0)
+			return s.getStepIndex() != 0 && replica != nil && replica.Membership().Index == s.getStepIndex()
+		})
+		s.store.intercept, s.filter = nil, nil
+		s.waitForMoveEnd()
+	})
+}
