@@ -61,8 +61,7 @@ type Controller struct {
 
 	isThrottling bool
 	throttleTime time.Duration // when isThrottling was set
-	tokens       float64       // in bytes; negative after a commit that was larger than the balance
-	refillTime   time.Duration
+	tokenBucket
 }
 
 // NewController returns the Controller of an empty buffer of limitBytes, which must be positive.
@@ -104,6 +103,11 @@ func (c *Controller) CancelUpload(now time.Duration, upload Upload) {
 
 // IsThrottling reports whether the token bucket is in use.
 func (c *Controller) IsThrottling() bool { return c.isThrottling }
+
+// IsLightClient reports whether the client with clientKey holds so little of the buffer that it is served first.
+func (c *Controller) IsLightClient(clientKey uint64) bool {
+	return c.clients.isLight(c.clients.getBytes(clientKey))
+}
 
 // StartUpload reports the start of an attempt to upload size bytes of the buffer. EndUpload must follow.
 func (c *Controller) StartUpload(now time.Duration, size int64) Upload {
@@ -150,13 +154,8 @@ func (c *Controller) Admit(
 		return maximumRetryDelay, false
 	}
 	if fill >= nearlyEmptyFill && !math.IsInf(rate, 1) {
-		deficit := -c.tokens
-		if c.clients.isLight(clientBytes) {
-			deficit -= burstSeconds * rate
-		}
-		if deficit > 0 {
-			seconds := min(deficit/rate, maximumRetryDelay.Seconds())
-			return max(time.Duration(seconds*float64(time.Second)), minimumRetryDelay), false
+		if delay := c.getRetryDelay(rate, c.clients.isLight(clientBytes)); delay > 0 {
+			return delay, false
 		}
 		c.tokens -= float64(size)
 	}
@@ -168,12 +167,7 @@ func (c *Controller) Admit(
 // refillTokens returns the current rate.
 func (c *Controller) refillTokens(now time.Duration) float64 {
 	rate := c.updateRate(now)
-	if math.IsInf(rate, 1) {
-		c.tokens = rate
-	} else {
-		c.tokens = min(c.tokens+rate*(now-c.refillTime).Seconds(), rate*burstSeconds)
-	}
-	c.refillTime = now
+	c.addTokens(now, rate)
 	return rate
 }
 

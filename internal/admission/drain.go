@@ -96,6 +96,11 @@ func (e *drainEstimator) removeUpload(now time.Duration, upload Upload) {
 	e.pendingServiceTime -= e.serviceTime - upload.startServiceTime
 }
 
+// getServiceTime returns what upload has been charged at updateTime.
+func (e *drainEstimator) getServiceTime(upload Upload) time.Duration {
+	return max(e.serviceTime-upload.startServiceTime, time.Millisecond)
+}
+
 // endUpload restarts the estimate after a failure, because an outage says nothing about the rate after it.
 func (e *drainEstimator) endUpload(now time.Duration, upload Upload, isStored bool) {
 	e.removeUpload(now, upload)
@@ -110,7 +115,7 @@ func (e *drainEstimator) endUpload(now time.Duration, upload Upload, isStored bo
 		e.longestDuration = duration // It has outlasted an outage, unless the next one is as slow.
 		return
 	}
-	serviceTime := max(e.serviceTime-upload.startServiceTime, time.Millisecond)
+	serviceTime := e.getServiceTime(upload)
 	isStoreActive := now-e.releaseTime < duration/2
 	e.samples = append(e.samples, drainSample{
 		now, duration, float64(upload.size), serviceTime.Seconds(), isStoreActive,

@@ -70,5 +70,5 @@ func (p *partition) admitWrite(write queuedWrite, head format.Head, quorumFill f
 	if err := p.checkIndexBudget(write.Write, head); err != nil {
 		return err
 	}
-	return p.manager.admit(write.Write, p.getSessionBytes(&write), quorumFill)
+	return p.admitToBacklog(&write, quorumFill)
 }

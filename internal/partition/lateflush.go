@@ -21,10 +21,10 @@ func (m *Manager) estimateInflowRate(table *memtable) float64 {
 	return float64(table.size) * float64(leaderCount) / m.getFlushInterval().Seconds()
 }
 
-// updateUrgency makes late flushes urgent if a caller waits for them, or if a buffer is filling.
+// updateUrgency makes late flushes urgent if a caller waits for them, a buffer is filling or commits are throttled.
 func (f *flusher) updateUrgency(quorumFill float64) {
 	fill := max(f.partition.manager.bufferFill, quorumFill)
-	f.uploader.isUrgent.Store(len(f.requests) > 0 || fill > maxPacedFill)
+	f.uploader.isUrgent.Store(len(f.requests) > 0 || fill > maxPacedFill || f.partition.isThrottling())
 }
 
 // waitForLateFlush returns the schedule of a late flush of size bytes once it may start, or once the term has ended.

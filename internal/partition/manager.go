@@ -254,7 +254,7 @@ func (m *Manager) StartIteration() {
 	m.updateForecast()
 	m.updateIndexFill()
 	m.metrics.update(m)
-	m.isFlushLate.Store(m.backlogFill > minLateFill || slices.ContainsFunc(m.partitions, (*partition).isFlushLate))
+	m.isFlushLate.Store(m.backlogFill > minLateFill || slices.ContainsFunc(m.partitions, (*partition).needsBandwidth))
 	m.advanceCacheWarming()
 	// A canceled job leaves files that no later change of an idle partition would remove.
 	m.hasUnusedFiles = m.hasUnusedFiles || m.host.Now()-m.lastFileRemoval >= m.options.Trees.GetUnopenedFileLifetime()

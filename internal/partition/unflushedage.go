@@ -12,7 +12,7 @@ func (p *partition) getOldestUnflushedAge() time.Duration {
 }
 
 // getReportedUnflushedAge also counts the time before this process started. That relies on the clocks,
-// so it is only reported and decides nothing.
+// so no timer uses it.
 func (p *partition) getReportedUnflushedAge() time.Duration {
 	m := p.manager
 	oldest, _ := p.findOldestUnpublished()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
@@ -35,6 +36,7 @@ type uploader struct {
 	// uploads is in log order. An upload leaves it when its edit is applied.
 	uploads      []*upload
 	manifestSize manifestSizeCheck
+	limiter      admission.BacklogLimiter
 	// isLoadDivisible is true if the last sealed memtable had no dominant session.
 	isLoadDivisible bool
 	// isUrgent gives late flushes the node's whole rate. The uploads' tasks read it.
@@ -96,7 +98,7 @@ func (u *uploader) runUpload(
 		} else {
 			m.options.Scheduler.ChargeWork(pacing.Flush, table.size)
 		}
-		err = m.measureUpload(table.size, func() error { return u.attemptUpload(target, schedule, table, manifest) })
+		err = u.measureUpload(table.size, func() error { return u.attemptUpload(target, schedule, table, manifest) })
 		m.uploadSlots.Release(weight)
 		if err == nil {
 			target.stored.Set(struct{}{}, nil)

@@ -52,13 +52,19 @@ func (u *uploader) acquireUploadSlot(previousStored *sched.Future[struct{}], isR
 }
 
 // measureUpload runs attempt, which uploads size bytes of the buffer, and reports it to the admission.
-func (m *Manager) measureUpload(size int64, attempt func() error) error {
-	var measured admission.Upload
-	m.host.Post(func() { measured = m.admission.StartUpload(m.host.Now(), size) })
+func (u *uploader) measureUpload(size int64, attempt func() error) error {
+	m := u.partition.manager
+	var measured, limited admission.Upload
+	m.host.Post(func() {
+		measured, limited = m.admission.StartUpload(m.host.Now(), size), u.limiter.StartUpload(m.host.Now(), size)
+	})
 	startTime := m.options.Runtime.Elapsed()
 	err := attempt()
 	m.recordUploadResult(startTime, size, err)
 	m.host.Post(func() {
+		if u.ctx.Err() == nil {
+			u.limiter.EndUpload(m.host.Now(), limited, err == nil, u.partition.describeBacklog())
+		}
 		if errors.Is(err, context.Canceled) {
 			m.admission.CancelUpload(m.host.Now(), measured)
 		} else {

@@ -217,6 +217,7 @@ func (w *writer) completeProposal(index uint64, bufferedSize int64) {
 		m.respond(write.sink, responses[offset].fill(write.RequestID, write.IsDelete, write.outcome))
 	}
 	m.admission.ChargeOverhead(bufferedSize)
+	w.partition.flusher.uploader.limiter.ChargeBytes(bufferedSize)
 	m.metrics.writes.Add(float64(len(completed.writes)))
 	latency := m.host.Now() - completed.proposedAt
 	m.pacer.latency.Add(latency)

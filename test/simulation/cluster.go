@@ -120,9 +120,6 @@ type simulatedCluster struct {
 	responseLossProbability float64
 	lastCommitNumber        int
 	lastMarker              marker
-
-	// limitsFlushBacklog makes the workload no faster than the flushes.
-	limitsFlushBacklog bool
 }
 
 // RunSeed runs a random workload under random faults, ends the faults, and returns an error if the

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/qcommit/qcommit/internal/objstore"
-	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -92,36 +91,8 @@ func (sim *simulatedCluster) checkErasureAfterFaults() {
 	if sim.settings.EraseDeadline < timeLimit && sim.random.drawChance(1.0/3) {
 		_ = sim.workload.Wait() // the tasks return no errors
 		sim.waitUntil("the repair of all groups", sim.checkReplication)
-		sim.limitsFlushBacklog = true
-		sim.waitForFlushBacklog()
 		sim.checkErasureUnderLoad(2 * sim.settings.EraseDeadline)
-		sim.limitsFlushBacklog = false
 	}
-}
-
-// waitForFlushBacklog keeps the load within what the store takes, which the erase deadline assumes. With memtables of
-// a few kilobytes, the workload can exceed that, and a removal would wait for its flush without bound.
-func (sim *simulatedCluster) waitForFlushBacklog() {
-	// The slowest store takes this many memtables within the first stage of the shortest deadline.
-	const maxMemtableCount = 32
-	if !sim.limitsFlushBacklog {
-		return
-	}
-	sim.waitUntil("the drain of the flush backlog", func() error {
-		for _, m := range sim.getMembers() {
-			if m.node == nil {
-				continue
-			}
-			for _, report := range m.node.Backend().(*partition.Manager).GetReports() {
-				if report.IsLeading && report.BufferedBytes > maxMemtableCount*sim.settings.MemtableSize &&
-					report.OldestUnflushedAge > sim.settings.GetEraseSchedule().CheckInterval {
-					sim.countEvent("wait for the flush backlog")
-					return fmt.Errorf("partition %016x buffers %d bytes", report.FirstHash, report.BufferedBytes)
-				}
-			}
-		}
-		return nil
-	})
 }
 
 // checkFinalErasure requires, of an idle cluster, that everything except liveMarkers is erased within

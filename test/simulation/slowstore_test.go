@@ -31,6 +31,7 @@ type steadyLoad struct {
 	*simulatedCluster
 	payloads          *rand.ChaCha8
 	acknowledgedCount int
+	bufferFullCount   int
 	highestFills      [replicaCount]float64
 }
 
@@ -39,6 +40,8 @@ func (l *steadyLoad) Deliver(batch *pb.ResponseBatch) {
 	for _, response := range batch.Responses {
 		if response.Error == nil {
 			l.acknowledgedCount++
+		} else if response.Error.Code == pb.ErrorCode_ERROR_CODE_BUFFER_FULL {
+			l.bufferFullCount++
 		}
 	}
 }
@@ -80,15 +83,20 @@ func (l *steadyLoad) runSecond() int {
 }
 
 func runSteadyLoad(t *testing.T, bufferLimit int64, script func(*steadyLoad)) {
+	runConfiguredLoad(t, func(s *settings) { s.BufferLimit = bufferLimit / loadScale }, script)
+}
+
+func runConfiguredLoad(t *testing.T, configure func(*settings), script func(*steadyLoad)) {
 	t.Parallel()
 	for offset := range max(1, *seedCount/60) {
 		_, err := runScriptWithin(timeLimit+*slowStoreDuration, *firstSeed+offset,
 			getLogOutput(), func(sim *simulatedCluster) {
 				s := &sim.settings
 				s.nodeCount, s.partitionCount, s.oldBinaryProbability = replicaCount, 6, 0
-				s.BufferLimit, s.MemtableSize, s.SegmentSize = bufferLimit/loadScale, 64<<20/loadScale, 1<<20
+				s.MemtableSize, s.SegmentSize = 64<<20/loadScale, 1<<20
 				s.FlushInterval, s.EraseDeadline, s.DeadNodeTimeout = 10*time.Second, 24*time.Hour, 24*time.Hour
 				s.MaxProposalCount, s.FragmentSize, s.DiskCacheSize = 16, 128<<10, 0
+				configure(s)
 				sim.startCluster()
 				load := &steadyLoad{simulatedCluster: sim, payloads: rand.NewChaCha8([32]byte{})}
 				for range 20 {

@@ -31,7 +31,6 @@ func (sim *simulatedCluster) chooseSession() *session {
 // runWorkload issues random operations until the workload is stopped.
 func (c *client) runWorkload() {
 	for c.isWorkloadRunning {
-		c.waitForFlushBacklog()
 		c.runRandomOperation()
 		c.sleep(c.random.drawDuration(c.settings.thinkTime/30, c.settings.thinkTime))
 	}

@@ -270,6 +270,8 @@ func (m *Maintainer) choosePlan(manifest *format.Manifest, findings scrub.Findin
 	erasure, hasErasure := policy.planErasure(manifest, erasureTriggers{isRemovalDue, isInheritanceDue})
 	// A long erasure yields to a merge of later runs between its jobs, but not to a series of partial ones.
 	if hasErasure && (!hasMerge || merge.start < erasure.end || m.wasLastJobPartial) {
+		// On a saturated store, optional copies would take the time that the erasure has.
+		erasure.isIndexOnly = policy.isFlushLate
 		return erasure, true
 	}
 	// Jobs that start or end a quarantine alternate with merges, so that neither waits for a series of the other.
