@@ -58,7 +58,13 @@ func (q *editQueue) releaseEdits(treeIndex uint64) {
 }
 
 // mayWaitForFlush reports whether the edits can share the manifest of the next flush. The rewrite of a
-// single run does not wait, because an erasure can consist of many in sequence.
+// single run does not wait, because an erasure can consist of many in sequence. Nor do the edits of a search for
+// orphans, which an erasure repeats after a split.
 func (q editQueue) mayWaitForFlush(now, maxDelay time.Duration) bool {
-	return len(q) > 0 && len(q[len(q)-1].edit.GetCompaction().GetInputs()) != 1 && now-q[0].submittedAt < maxDelay
+	if len(q) == 0 {
+		return false
+	}
+	last := q[len(q)-1].edit
+	isFromSearch := last.GetFence() != nil || len(last.GetOrphanKeys()) > 0
+	return len(last.GetCompaction().GetInputs()) != 1 && !isFromSearch && now-q[0].submittedAt < maxDelay
 }

@@ -1,12 +1,14 @@
 package compaction
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"github.com/qcommit/qcommit/internal/gen/formatpb"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
@@ -14,6 +16,9 @@ import (
 
 // maxReloadCount bounds the newer manifests that a search tries after an unreadable index file.
 const maxReloadCount = 2
+
+// successorCheckCount bounds the successors whose replacements are read at once.
+const successorCheckCount = 4
 
 // supersededRanges collects the keys of partitions that no longer exist: ancestors, and ranges of
 // earlier generations. A key is an orphan once every partition that overlaps its range has published
@@ -267,23 +272,31 @@ func (s *supersededRanges) removeSharedObjects(
 
 // confirmReplacements checks the replacements that the collectors of manifests have not confirmed yet.
 func (s *supersededRanges) confirmReplacements(ctx context.Context, manifests []*format.Manifest) (bool, error) {
-	for _, manifest := range manifests {
-		id := format.GetManifestID(manifest)
-		if _, isChecked := s.isComplete[id]; !isChecked {
-			damaged, err := bucket.FindDamagedReplacements(ctx, s.options.Runtime, s.options.Store, manifest, nil)
-			switch {
-			case tree.IsDamage(err):
-				s.retentionCause = fmt.Errorf("confirm the replacements of %s: %w", id.GetKey(), err)
-			case err != nil:
-				return false, err
-			case len(damaged) > 0:
-				s.retentionCause = newRetentionError(damaged[0].Key, errAwaitsRepair)
-			}
-			s.isComplete[id] = err == nil && len(damaged) == 0
+	unchecked := slices.DeleteFunc(slices.Clone(manifests), func(manifest *format.Manifest) bool {
+		_, isChecked := s.isComplete[format.GetManifestID(manifest)]
+		return isChecked
+	})
+	causes := make([]error, len(unchecked))
+	if err := sched.RunConcurrently(s.options.Runtime, successorCheckCount, len(unchecked), func(index int) error {
+		manifest := unchecked[index]
+		damaged, err := bucket.FindDamagedReplacements(ctx, s.options.Runtime, s.options.Store, manifest, nil)
+		switch {
+		case tree.IsDamage(err):
+			key := format.GetManifestID(manifest).GetKey()
+			causes[index] = fmt.Errorf("confirm the replacements of %s: %w", key, err)
+		case err != nil:
+			return err
+		case len(damaged) > 0:
+			causes[index] = newRetentionError(damaged[0].Key, errAwaitsRepair)
 		}
-		if !s.isComplete[id] {
-			return false, nil
-		}
+		return nil
+	}); err != nil {
+		return false, err
 	}
-	return true, nil
+	for index, cause := range causes {
+		s.isComplete[format.GetManifestID(unchecked[index])] = cause == nil
+		s.retentionCause = cmp.Or(cause, s.retentionCause)
+	}
+	isIncomplete := func(manifest *format.Manifest) bool { return !s.isComplete[format.GetManifestID(manifest)] }
+	return !slices.ContainsFunc(manifests, isIncomplete), nil
 }
