@@ -1,6 +1,6 @@
 # The demotion of a briefly disconnected voter left no quorum
 
-- **Found by:** the random fault simulation (seed 52014 at 010b2ce).
+- **Found by:** the random fault simulation.
 - **Symptom:** A partition stopped permanently with two voters and two learners. The disk of one voter had been emptied.
 - **Cause:** During a move, the leader checked the other voters only if the outgoing voter was in contact. One voter was lost, and
   the outgoing one was disconnected at one tick. The restarted leader had no entry version of the lost voter, so it used no joint

@@ -7,14 +7,14 @@ Each comparison has three alternating runs on an otherwise idle machine with 32 
 | Build | Median | p99 |
 | --- | --- | --- |
 | `bd29a1d` | 1.90, 1.85, 1.85 | 8.9, 4.4, 4.2 |
-| `e04f83b` | 1.85, 1.82, 1.89 | 5.1, 4.1, 4.3 |
+| Shortly before `3f2babe` | 1.85, 1.82, 1.89 | 5.1, 4.1, 4.3 |
 
 `benchmarks/faults/run.sh --hold 10s --recovery 15s` sends 30,000 commits/s through eight faults. No run had a violation.
 
 | Build | Failed requests | Healthy p99 | p99 in the rolling restart |
 | --- | --- | --- | --- |
 | `bd29a1d` | 0, 0, 2 | 147, 46, 44 | 225, 297, 285 |
-| `636bcf1` | 0, 0, 0 | 43, 44, 53 | 532, 795, 319 |
+| Shortly before `3f2babe` | 0, 0, 0 | 43, 44, 53 | 532, 795, 319 |
 
 The first run of `bd29a1d` had 66 core-seconds of steal time. The rolling restart is slower in all three pairs; we have not found the cause.
 The waits that the fixes add are in each bug's file, above all [the disk proof](bug-one-bad-disk-and-late-node-lose-commit.md).
