@@ -27,7 +27,7 @@ type InitializeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The addresses of 3 to 1,000 running nodes, as the called node reaches them.
 	Addresses []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	// 0 selects one per node. It must be 0 with restore.
+	// 0 selects two to four per node, or one per node above 250 nodes. It must be 0 with restore.
 	PartitionCount uint32 `protobuf:"varint,2,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	// Start from the last published state in the bucket.
 	Restore bool `protobuf:"varint,3,opt,name=restore,proto3" json:"restore,omitempty"`
@@ -792,7 +792,7 @@ type DiskStatus struct {
 	SecondsUntilFull *int64 `protobuf:"varint,1,opt,name=seconds_until_full,json=secondsUntilFull,proto3,oneof" json:"seconds_until_full,omitempty"`
 	// Absent unless a backlog is shrinking.
 	SecondsUntilDrained *int64 `protobuf:"varint,2,opt,name=seconds_until_drained,json=secondsUntilDrained,proto3,oneof" json:"seconds_until_drained,omitempty"`
-	// The used fraction of the index's limit. At 1, new sessions and callers' own commit IDs are refused.
+	// The used fraction of the index's limit. At 1, new sessions, larger metadata and callers' own commit IDs are refused.
 	IndexFill     float64 `protobuf:"fixed64,3,opt,name=index_fill,json=indexFill,proto3" json:"index_fill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1326,7 +1326,7 @@ type ClusterSettings struct {
 	DedupWindowMs int64 `protobuf:"varint,4,opt,name=dedup_window_ms,json=dedupWindowMs,proto3" json:"dedup_window_ms,omitempty"`
 	// Unless 0, it replaces the --buffer-limit of every node.
 	BufferLimitBytes int64 `protobuf:"varint,5,opt,name=buffer_limit_bytes,json=bufferLimitBytes,proto3" json:"buffer_limit_bytes,omitempty"`
-	// Unless 0, the size of a node's index at which new sessions and callers' own commit IDs are refused.
+	// Unless 0, a node's index size at which new sessions, larger metadata and callers' own commit IDs are refused.
 	IndexLimitBytes int64 `protobuf:"varint,6,opt,name=index_limit_bytes,json=indexLimitBytes,proto3" json:"index_limit_bytes,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

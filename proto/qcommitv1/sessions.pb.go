@@ -821,7 +821,8 @@ type ReadResponse struct {
 	NextIndex  uint64                 `protobuf:"varint,3,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
 	Version    uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	HasMore    bool                   `protobuf:"varint,5,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	// The version that created or last truncated the session. Pages with equal values belong to one history.
+	// Changes at a creation, a truncation, a restore and a recovery. After the last two it can exceed version.
+	// Pages with equal values belong to one history.
 	RewriteVersion uint64 `protobuf:"varint,6,opt,name=rewrite_version,json=rewriteVersion,proto3" json:"rewrite_version,omitempty"`
 	// The messages in the stored payload encoding, in order, instead of the messages field.
 	Payloads [][]byte `protobuf:"bytes,7,rep,name=payloads,proto3" json:"payloads,omitempty"`

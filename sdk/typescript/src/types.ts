@@ -88,7 +88,7 @@ export interface Page {
   nextIndex: number;
   version: number;
   hasMore: boolean;
-  /** The version that created or last truncated the session. */
+  /** Changes at a creation, a truncation, a restore and a recovery. After the last two it can exceed `version`. */
   rewriteVersion: number;
   /** The cluster that assigned the versions. Undefined while it has nodes of release 0.3.0 or earlier. */
   clusterId?: string;

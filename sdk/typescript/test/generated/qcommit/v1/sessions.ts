@@ -154,7 +154,10 @@ export interface ReadResponse {
   nextIndex: bigint;
   version: bigint;
   hasMore: boolean;
-  /** The version that created or last truncated the session. Pages with equal values belong to one history. */
+  /**
+   * Changes at a creation, a truncation, a restore and a recovery. After the last two it can exceed version.
+   * Pages with equal values belong to one history.
+   */
   rewriteVersion: bigint;
   /** The messages in the stored payload encoding, in order, instead of the messages field. */
   payloads: Uint8Array[];
