@@ -136,6 +136,9 @@ func (f *exportFlags) runSnapshot(command *cobra.Command, store objstore.Store, 
 		err = exporter.Export(command.Context(), store, output, options)
 	}
 	stopProgress()
+	if err == nil && len(f.outdatedPartitions) > 0 {
+		err = fmt.Errorf("%w: backup %s lacks flushed commits or deletes", exporter.ErrOutdated, f.backupID)
+	}
 	isFinished := err == nil || errors.Is(err, bucket.ErrDamageSkipped) || errors.Is(err, exporter.ErrOutdated)
 	if closeError := output.Close(); closeError != nil {
 		err, isFinished = closeError, false

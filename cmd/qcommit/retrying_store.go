@@ -17,6 +17,8 @@ type retryingStoreFlags struct {
 	storeFlags
 	outageFlags
 	backupID string
+	// outdatedPartitions are those of the backup that openStore has opened.
+	outdatedPartitions []string
 }
 
 func (f *retryingStoreFlags) register(command *cobra.Command) {
@@ -34,7 +36,7 @@ func (f *retryingStoreFlags) openStore(command *cobra.Command) (objstore.Store, 
 		return store, nil
 	}
 	view, summary, err := openBackup(command, store, f.backupID)
-	f.backupID = summary.ID
+	f.backupID, f.outdatedPartitions = summary.ID, summary.OutdatedPartitions
 	return view, err
 }
 

@@ -51,6 +51,7 @@ func (f *verifyFlags) run(command *cobra.Command) error {
 	if err != nil {
 		return fmt.Errorf("the check is incomplete: %w", err)
 	}
+	report.Problems = append(report.Problems, f.outdatedPartitions...)
 	output := command.OutOrStdout()
 	if f.isJSON {
 		err = cli.PrintJSON(output, report)

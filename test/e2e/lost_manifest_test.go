@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -66,11 +65,7 @@ func TestEveryReaderReportsTheLossOfTheNewestManifest(t *testing.T) {
 	commands.Go(func() { requireReport(true, []string{cause}, "backup", "--store", f.StoreURL, "--to", backupURL) })
 	commands.Wait()
 	for _, name := range []string{"verify", "export"} {
-		output, err := exec.CommandContext(f.ctx, executable, name, "--store", backupURL, "--backup=latest").
-			CombinedOutput()
-		if err != nil || !strings.Contains(string(output), cause) {
-			t.Errorf("%s of the backup = %s, %v; expected %q", name, output, err, cause)
-		}
+		requireReport(true, []string{cause}, name, "--store", backupURL, "--backup=latest")
 	}
 	restore := []string{"init", "--restore", "--json", "--endpoints", strings.Join(f.GetEndpoints(), ",")}
 	// Without its data object, the restore cannot adopt the flush.
