@@ -28,21 +28,27 @@ func (firstReleaseAdmin) Recover(_ context.Context, request *pb.RecoverRequest) 
 	return &pb.RecoverResponse{}, nil
 }
 
-func TestRecoverFromBucketForcesNothingOnTheFirstRelease(t *testing.T) {
+// runWithAdminServer runs a command whose only endpoint is admin.
+func runWithAdminServer(t *testing.T, admin pb.AdminServer, arguments ...string) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	server := grpc.NewServer()
 	defer server.Stop()
-	pb.RegisterAdminServer(server, firstReleaseAdmin{})
+	pb.RegisterAdminServer(server, admin)
 	go func() { _ = server.Serve(listener) }()
 	root := newRootCommand()
-	root.SetArgs([]string{"recover", "--from-bucket", "--force", "--endpoints", listener.Addr().String()})
+	root.SetArgs(append(arguments, "--endpoints", listener.Addr().String()))
 	root.SetOut(io.Discard)
 	root.SetErr(io.Discard)
+	return root.ExecuteContext(t.Context())
+}
+
+func TestRecoverFromBucketForcesNothingOnTheFirstRelease(t *testing.T) {
 	const expected = "does not support --from-bucket"
-	if err := root.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), expected) {
+	err := runWithAdminServer(t, firstReleaseAdmin{}, "recover", "--from-bucket", "--force")
+	if err == nil || !strings.Contains(err.Error(), expected) {
 		t.Errorf("error = %v; expected one with %q", err, expected)
 	}
 }

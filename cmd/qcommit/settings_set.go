@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,9 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/qcommit/qcommit/client"
 	"github.com/qcommit/qcommit/cmd/internal/cli"
@@ -116,10 +120,27 @@ func (f *settingsSetFlags) changeSettings(command *cobra.Command) error {
 	request := &pb.ChangeSettingsRequest{
 		Settings: next, IsDeletionConfirmed: isDeleting, IsLimitRemovalConfirmed: true,
 	}
-	if _, err := callAdmin(command.Context(), &f.connectionFlags, pb.AdminClient.ChangeSettings, request); err != nil {
+	if err := f.sendChange(command.Context(), request); err != nil {
 		return err
 	}
 	return f.printResult(command, result, "revision %d: %s", next.Revision, formatSettings(next))
+}
+
+// sendChange distinguishes a refusal from a call that ended after the node may have received it.
+func (f *settingsSetFlags) sendChange(ctx context.Context, request *pb.ChangeSettingsRequest) error {
+	var code codes.Code
+	_, err := callAdmin(ctx, &f.connectionFlags, func(
+		admin pb.AdminClient, ctx context.Context, request *pb.ChangeSettingsRequest, options ...grpc.CallOption,
+	) (*pb.ClusterSettings, error) {
+		settings, err := admin.ChangeSettings(ctx, request, options...)
+		code = status.Code(err)
+		return settings, err
+	}, request)
+	isInterrupted := code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled
+	if isInterrupted && !errors.Is(err, errUnreachable) {
+		return fmt.Errorf("%w\nthe change can take effect despite this error; check it with qcommit settings", err)
+	}
+	return err
 }
 
 func (f *settingsSetFlags) countExpiredSessions(
