@@ -68,6 +68,14 @@ type erasureStep struct {
 	hasUnobservedRemoval bool
 }
 
+// correctAge subtracts the lead of the node's clock from ageMs, an age in report. A node that starts with a fast
+// clock counts that lead as downtime. The result is 0 only if ageMs is.
+func (s erasureStep) correctAge(report *controllerpb.NodeReport, ageMs int64) time.Duration {
+	age := time.Duration(ageMs) * time.Millisecond
+	clockLead := time.Duration(max(0, report.WallTime-s.wallTime)) * time.Microsecond
+	return max(age-clockLead, min(age, time.Millisecond))
+}
+
 // getPendingTime returns the next value of a record's pending_erasure_time.
 func (s erasureStep) getPendingTime(
 	recorded int64, isHolder bool, cleanSince map[uint64]time.Duration, id uint64,
@@ -93,6 +101,10 @@ func (l *leader) getClusterTime() time.Time {
 }
 
 func (l *leader) trackErasures(draft *clustermap.Draft, now time.Duration) {
+	if len(l.observations.reports) < min(2, len(draft.GetGroup(GroupID).GetMembership().GetMembers())) {
+		l.erasure.hasRecordedHolders = false
+		return // A record keeps its time, so one clock, which may be slow, must not date it.
+	}
 	step := erasureStep{now: now, eraseInterval: l.agent.getEraseInterval() + l.agent.getReportInterval()}
 	input := l.agent.newStatusInput(l.clusterMap, l.observations)
 	step.wallTime = input.Now.UnixMicro()
@@ -100,8 +112,8 @@ func (l *leader) trackErasures(draft *clustermap.Draft, now time.Duration) {
 	step.knowsHolders = now-l.startTime > getLagTimeout(l.agent)
 	var unrecordedAge time.Duration
 	for _, report := range l.observations.reports {
-		step.pendingAge = max(step.pendingAge, time.Duration(report.PendingErasureAgeMs)*time.Millisecond)
-		unrecordedAge = max(unrecordedAge, time.Duration(report.UnrecordedRemovalAgeMs)*time.Millisecond)
+		step.pendingAge = max(step.pendingAge, step.correctAge(report, report.PendingErasureAgeMs))
+		unrecordedAge = max(unrecordedAge, step.correctAge(report, report.UnrecordedRemovalAgeMs))
 	}
 	step.hasUnobservedRemoval = !step.knowsHolders && unrecordedAge > 0
 	// A lagging node is detected late. A partition reports its ancestors at once, so it holds a removal that has

@@ -49,13 +49,23 @@ type agentIntervals interface {
 	getUnreachableTimeout() time.Duration
 }
 
+// removalTimes dates a removal by the wall clock, within bounds on the monotonic clock. An age that a fast
+// clock has inflated therefore shrinks when that clock is corrected.
+type removalTimes struct {
+	// removedAt and observedAt are the earliest and the latest possible time on the monotonic clock.
+	removedAt, observedAt time.Duration
+	// wallTime is the later of the commit time and this node's estimate, in Unix microseconds.
+	wallTime int64
+}
+
+func (t removalTimes) getAge(now time.Duration, wallTime time.Time) time.Duration {
+	return max(min(wallTime.Sub(time.UnixMicro(t.wallTime)), now-t.removedAt), now-t.observedAt, time.Millisecond)
+}
+
 // observedRemoval was the oldest pending removal of the node's replicas.
 type observedRemoval struct {
 	removalTime int64
-	// removedAt is removalTime on the monotonic clock.
-	removedAt time.Duration
-	// wallTime is removedAt on this node's wall clock, in Unix microseconds.
-	wallTime int64
+	removalTimes
 	// resolvedDuration is the running time since a replica last reported it.
 	resolvedDuration time.Duration
 	// expiredAt advances until resolvedDuration exceeds one erase interval.
@@ -75,7 +85,7 @@ func (a *Agent) updateErasure(clusterMap *clustermap.Map, snapshots []replicaSna
 	a.erasure.observeRemovals(snapshots)
 	a.erasure.savePendingErasure()
 	a.observeDeparture(clusterMap)
-	age := a.erasure.getPendingAge(a.options.Runtime.Elapsed())
+	age := a.erasure.getPendingAge(a.options.Runtime.Elapsed(), a.options.Runtime.Now())
 	for _, report := range a.local.groups {
 		age = max(age, time.Duration(report.Usage.GetOldestPendingErasureAgeMs())*time.Millisecond)
 	}
@@ -88,7 +98,7 @@ func (a *Agent) updateErasure(clusterMap *clustermap.Map, snapshots []replicaSna
 // observeRemovals keeps each removal pending for one erase interval after the replicas have dropped it,
 // and then until the log has erased it, and the cache, whose writes are paced, has erased what has expired.
 func (e *localErasure) observeRemovals(snapshots []replicaSnapshot) {
-	now := e.runtime.Elapsed()
+	now, wallTime := e.runtime.Elapsed(), e.runtime.Now()
 	// A suspended process erases nothing.
 	runningTime := min(now-e.lastObservation, e.intervals.getUnreachableTimeout())
 	for index := range e.removals {
@@ -103,8 +113,9 @@ func (e *localErasure) observeRemovals(snapshots []replicaSnapshot) {
 		e.removals[index].resolvedDuration = 0
 	} else if oldestTime != 0 {
 		// The removal reached this node after its last observation without one, whatever the wall clocks say.
-		age := min(e.runtime.Now().Sub(time.UnixMicro(oldestTime)), e.getPendingAge(now)+runningTime)
-		e.removals = append(e.removals, e.newRemoval(oldestTime, age))
+		age := min(wallTime.Sub(time.UnixMicro(oldestTime)), e.getPendingAge(now, wallTime)+runningTime)
+		e.removals = append(e.removals,
+			observedRemoval{removalTime: oldestTime, removalTimes: e.newRemovalTimes(oldestTime, age)})
 	}
 	interval, erasedUntil := e.intervals.getEraseInterval()+e.intervals.getReportInterval(), e.getCacheErasedUntil()
 	for index, known := range e.removals {
@@ -112,7 +123,7 @@ func (e *localErasure) observeRemovals(snapshots []replicaSnapshot) {
 			e.removals[index].expiredAt = now
 		}
 		if known.logBarrier == nil && known.removalTime != oldestTime {
-			e.unrecorded.addRemoval(known.removedAt, now)
+			e.unrecorded.addRemoval(known.removalTimes, now)
 		}
 		e.removals[index].observeLog(e.newLogBarrier, known.removalTime == oldestTime)
 	}
@@ -122,10 +133,11 @@ func (e *localErasure) observeRemovals(snapshots []replicaSnapshot) {
 	e.lastObservation = now
 }
 
-func (e *localErasure) newRemoval(removalTime int64, age time.Duration) observedRemoval {
+func (e *localErasure) newRemovalTimes(removalTime int64, age time.Duration) removalTimes {
 	age = max(0, age)
-	return observedRemoval{
-		removalTime: removalTime, removedAt: e.runtime.Elapsed() - age, wallTime: e.runtime.Now().Add(-age).UnixMicro(),
+	now := e.runtime.Elapsed()
+	return removalTimes{
+		removedAt: now - age, observedAt: now, wallTime: max(removalTime, e.runtime.Now().Add(-age).UnixMicro()),
 	}
 }
 
@@ -172,11 +184,12 @@ func (e *localErasure) loadPendingErasure() {
 	if value == nil {
 		return
 	}
-	var age time.Duration
+	savedTime := e.runtime.Now().UnixMicro()
 	if len(value) == 8 {
-		age = e.runtime.Now().Sub(time.UnixMicro(int64(binary.LittleEndian.Uint64(value))))
+		savedTime = int64(binary.LittleEndian.Uint64(value))
 	}
-	e.removals = []observedRemoval{e.newRemoval(unknownRemovalTime, age)}
+	age := e.runtime.Now().Sub(time.UnixMicro(savedTime))
+	e.removals = []observedRemoval{{removalTime: unknownRemovalTime, removalTimes: e.newRemovalTimes(savedTime, age)}}
 	e.lastObservation = e.runtime.Elapsed()
 }
 
@@ -193,17 +206,18 @@ func (a *Agent) observeDeparture(clusterMap *clustermap.Map) {
 }
 
 // getPendingAge returns 0 if no removal is pending.
-func (e *localErasure) getPendingAge(now time.Duration) (age time.Duration) {
+func (e *localErasure) getPendingAge(now time.Duration, wallTime time.Time) (age time.Duration) {
 	for _, removal := range e.removals {
-		age = max(age, now-removal.removedAt, time.Millisecond)
+		age = max(age, removal.getAge(now, wallTime))
 	}
 	return age
 }
 
 func (e *localErasure) describeErasure(report *controllerpb.NodeReport) *controllerpb.NodeReport {
-	report.PendingErasureAgeMs = e.getPendingAge(e.runtime.Elapsed()).Milliseconds()
-	report.UnrecordedRemovalAgeMs = e.unrecorded.getOldestAge(e.runtime.Elapsed()).Milliseconds()
-	report.WallTime = e.runtime.Now().UnixMicro()
+	now, wallTime := e.runtime.Elapsed(), e.runtime.Now()
+	report.PendingErasureAgeMs = e.getPendingAge(now, wallTime).Milliseconds()
+	report.UnrecordedRemovalAgeMs = e.unrecorded.getOldestAge(now, wallTime).Milliseconds()
+	report.WallTime = wallTime.UnixMicro()
 	report.HasSetAsideLog = e.hasSetAsideLog.Load()
 	report.CanEraseDisk = !report.HasSetAsideLog
 	report.IsDiskErased = report.CanEraseDisk && e.isDiskErased.Load()

@@ -90,7 +90,7 @@ func TestRemovalStaysPendingForRunningTimeAndUntilTheCacheIsErased(t *testing.T)
 			agent.now += test.step
 			erasure.observeRemovals(nil)
 		}
-		if age := erasure.getPendingAge(agent.now); (age > 0) != test.isPending {
+		if age := erasure.getPendingAge(agent.now, agent.Now()); (age > 0) != test.isPending {
 			t.Errorf("%s: the pending age is %v, expected isPending %t", name, age, test.isPending)
 		}
 	}

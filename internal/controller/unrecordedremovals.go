@@ -9,17 +9,22 @@ import (
 // has recorded who else may hold their bytes. A removal can begin and end while the controller has no leader.
 type unrecordedRemovals []unrecordedRemoval
 
-// unrecordedRemoval has times of the monotonic clock.
-type unrecordedRemoval struct{ removedAt, resolvedAt time.Duration }
+type unrecordedRemoval struct {
+	removalTimes
+	// resolvedAt is a time of the monotonic clock.
+	resolvedAt time.Duration
+}
 
 // maxUnrecordedRemovalCount bounds the list during a controller outage. The last entry covers all later removals.
 const maxUnrecordedRemovalCount = 64
 
-func (u *unrecordedRemovals) addRemoval(removedAt, now time.Duration) {
+func (u *unrecordedRemovals) addRemoval(times removalTimes, now time.Duration) {
 	if count := len(*u); count == maxUnrecordedRemovalCount {
-		removedAt, *u = min(removedAt, (*u)[count-1].removedAt), (*u)[:count-1]
+		last := (*u)[count-1]
+		times.removedAt, times.observedAt = min(times.removedAt, last.removedAt), min(times.observedAt, last.observedAt)
+		times.wallTime, *u = min(times.wallTime, last.wallTime), (*u)[:count-1]
 	}
-	*u = append(*u, unrecordedRemoval{removedAt: removedAt, resolvedAt: now})
+	*u = append(*u, unrecordedRemoval{removalTimes: times, resolvedAt: now})
 }
 
 func (u *unrecordedRemovals) dropResolvedBefore(cutoff time.Duration) {
@@ -27,9 +32,9 @@ func (u *unrecordedRemovals) dropResolvedBefore(cutoff time.Duration) {
 }
 
 // getOldestAge returns 0 if the list is empty.
-func (u *unrecordedRemovals) getOldestAge(now time.Duration) (age time.Duration) {
+func (u *unrecordedRemovals) getOldestAge(now time.Duration, wallTime time.Time) (age time.Duration) {
 	for _, removal := range *u {
-		age = max(age, now-removal.removedAt, time.Millisecond)
+		age = max(age, removal.getAge(now, wallTime))
 	}
 	return age
 }
