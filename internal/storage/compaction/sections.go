@@ -53,14 +53,22 @@ func (c *collector) findExpiredSections(manifest *format.Manifest, now time.Dura
 	return files[:min(len(files), maxExpiredSectionCount)]
 }
 
-// isExpiryTooLate reports whether the settings, or the age of a delete, leave no time for the expiry of sections.
+// isExpiryTooLate reports whether the settings, the age of a delete or a wrong clock leave no time for the expiry
+// of sections.
 func (m *Maintainer) isExpiryTooLate(manifest *format.Manifest) bool {
 	cutoff := m.options.Runtime.Now().Add(-m.options.schedule.GetCollectionStart()).UnixMicro()
 	hasLateDelete := func(section *formatpb.DedupSection) bool {
 		return section.GetOldestDeleteTime() != 0 && section.GetOldestDeleteTime() < cutoff
 	}
+	// NeedsOwnDedupFile assumes that no section is dated later than this, whichever clock is the wrong one.
+	latestTime := m.options.Runtime.Now().Add(maxSectionDelay).UnixMicro()
+	isFutureDated := func(section *formatpb.DedupSection) bool {
+		return section.GetOldestDeleteTime() > latestTime ||
+			format.HasSessionIDs(section) && section.MaxCommitIdTime > latestTime
+	}
 	return NeedsOwnDedupFile(m.options.DedupWindow, m.options.schedule) ||
-		slices.ContainsFunc(manifest.DedupSections, hasLateDelete)
+		slices.ContainsFunc(manifest.DedupSections, hasLateDelete) ||
+		slices.ContainsFunc(manifest.DedupSections, isFutureDated)
 }
 
 // relocateSections copies sections out of the files that an erasure waits for, if they expire too late.
