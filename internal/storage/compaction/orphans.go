@@ -39,15 +39,21 @@ func (c *collector) searchOrphans(ctx context.Context, current *tree.Tree) error
 	if err := c.listKeys(ctx, own, others, fence); err != nil {
 		return err
 	}
-	keys, err := c.findOwnOrphans(ctx, own, fence)
-	if err != nil {
-		return err
+	// Erasures wait for an ancestor's keys, so those do not wait for the fence, which takes one more publication.
+	keys, defersOwnKeys := others.keys, len(others.keys) > 0
+	if !defersOwnKeys {
+		var err error
+		if keys, err = c.findOwnOrphans(ctx, own, fence); err != nil {
+			return err
+		}
 	}
-	keys = append(keys, others.keys...)
-	interval := min(orphanInterval, c.options.schedule.CollectionStage)
+	// An orphan can hold removed bytes, so the next search and its deletes must end within the stage too.
+	interval := min(orphanInterval, c.options.schedule.CollectionStage-c.options.schedule.JobDuration)
 	if others.hasNeededKeys || others.hasNeededDedupFiles || own.isFull() || len(keys) >= maxOrphanCount ||
 		c.retainsAncestor.Load() {
 		interval = min(ancestorInterval, c.options.schedule.CheckInterval)
+	} else if defersOwnKeys {
+		interval = 0
 	}
 	c.isSearchFailing = false
 	if isScheduled {

@@ -1,0 +1,74 @@
+package compaction
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/qcommit/qcommit/internal/gen/formatpb"
+	"github.com/qcommit/qcommit/internal/storage/format"
+)
+
+// putOrphan stores an object of an earlier term of the partition with manifest.
+func (c *testCluster) putOrphan(manifest *format.Manifest, content []byte) {
+	id := format.ObjectID{Range: format.GetRange(manifest), Generation: manifest.Generation}
+	c.Check(c.Store.Put(context.Background(), id.GetDataKey(), content))
+}
+
+func TestOrphanIsDeletedWithinCollectionStage(t *testing.T) {
+	for delay := 10 * time.Second; delay < 16*time.Second; delay += 300 * time.Millisecond {
+		runClusterTest(t, shortEraseDeadline, func(c *testCluster) {
+			content := []byte("orphan")
+			c.AdvanceTime(delay)
+			c.putOrphan(c.Partitions[0].GetManifest(), content)
+			c.AdvanceTime(c.running[0].options.schedule.CollectionStage)
+			if key := c.FindBytes([][]byte{content}); key != "" {
+				t.Errorf("the orphan %q, stored at %v, remains after the collection stage", key, delay)
+			}
+		})
+	}
+}
+
+// editObserver calls observeEdit before each edit of its Partition.
+type editObserver struct {
+	Partition
+	observeEdit func(*formatpb.Edit)
+}
+
+func (o editObserver) CommitEdit(ctx context.Context, edit *formatpb.Edit) error {
+	o.observeEdit(edit)
+	return o.Partition.CommitEdit(ctx, edit)
+}
+
+func TestAncestorKeysDoNotWaitForFence(t *testing.T) {
+	runClusterTest(t, shortEraseDeadline, func(c *testCluster) {
+		c.runWithoutMaintainers(func() {
+			content, fenceCount := []byte("ancestor"), 0
+			c.putOrphan(c.Partitions[0].GetManifest(), content)
+			c.Split(0)
+			for _, half := range c.Partitions[:2] {
+				c.Check(half.Publish())
+			}
+			c.putOrphan(c.Partitions[0].GetManifest(), []byte("own"))
+			maintainer := NewMaintainer(c.getOptions(), editObserver{c.Partitions[0], func(edit *formatpb.Edit) {
+				if edit.Fence == nil {
+					return
+				}
+				fenceCount++
+				if key := c.FindBytes([][]byte{content}); key != "" {
+					t.Errorf("the fence precedes the deletion of the ancestor's key %q", key)
+				}
+			}})
+			for range 2 {
+				c.AdvanceTime(maintainer.options.schedule.CheckInterval)
+				current, err := c.Partitions[0].AcquireTree(context.Background())
+				c.Check(err)
+				c.Check(maintainer.collector.searchOrphans(context.Background(), current))
+				current.Release()
+			}
+			if fenceCount != 1 {
+				t.Errorf("the searches committed %d fences, expected 1", fenceCount)
+			}
+		})
+	})
+}
