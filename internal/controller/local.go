@@ -37,6 +37,7 @@ type localReplicas struct {
 	latency     *controllerpb.NodeLatency
 	samples     map[uint64]rateSample
 	utilization utilizationSample
+	lagTimer    lagTimer
 }
 
 // utilizationSample holds the event loop's busy time at one time, and the node's utilization in the period before.
@@ -234,6 +235,7 @@ func (r *localReplicas) completeReports(snapshots []replicaSnapshot) (reports []
 		report.CompactionError, report.CollectionError = health.CompactionError, health.CollectionError
 	}
 	r.samples = samples
+	r.lagTimer.addLagDurations(reports, now)
 	return reports
 }
 

@@ -19,6 +19,32 @@ type replicaProgress struct {
 	currentTime time.Duration
 }
 
+// lagTimer measures the lag of followers on their leader's node, so that the result outlasts a controller election.
+type lagTimer struct {
+	startTimes map[status.Replica]time.Duration
+}
+
+func (t *lagTimer) addLagDurations(reports []*controllerpb.GroupReport, now time.Duration) {
+	previous := t.startTimes
+	t.startTimes = map[status.Replica]time.Duration{}
+	for _, report := range reports {
+		for _, nodeID := range report.LaggingNodeIds {
+			key := status.Replica{GroupID: report.FirstHash, NodeID: nodeID}
+			t.startTimes[key] = cmp.Or(previous[key], now)
+			report.LagDurationsMs = append(report.LagDurationsMs, (now - t.startTimes[key]).Milliseconds())
+		}
+	}
+}
+
+// getReportedLag returns 0 if leader is nil, runs release 0.3 or does not list nodeID.
+func getReportedLag(leader *controllerpb.GroupReport, nodeID uint64) time.Duration {
+	index := slices.Index(leader.GetLaggingNodeIds(), nodeID)
+	if index < 0 || index >= len(leader.LagDurationsMs) {
+		return 0
+	}
+	return time.Duration(leader.LagDurationsMs[index]) * time.Millisecond
+}
+
 // getLagTimeout returns the age of replicaProgress.currentTime from which a replica lags. That of a healthy
 // replica reaches two report intervals.
 func getLagTimeout(intervals agentIntervals) time.Duration {
@@ -57,7 +83,7 @@ func (o *observations) trackReplicaLag(clusterMap *clustermap.Map, now, timeout 
 				progress.targetIndex, progress.targetTime = groupIndex, now
 			}
 			o.progress[key] = progress
-			if now-progress.currentTime > timeout {
+			if max(now-progress.currentTime, getReportedLag(o.GetLeaderReport(group), member.NodeId)) > timeout {
 				o.laggingReplicas[key] = true
 			}
 		}

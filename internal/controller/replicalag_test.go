@@ -30,3 +30,18 @@ func TestOnlyReplicaThatStopsApplyingLags(t *testing.T) {
 		t.Error("node 3 does not count as a holder of removed bytes")
 	}
 }
+
+// Node 3 has lagged for 9 s when the controller leader starts, and node 2 for 2 s.
+func TestNewControllerLeaderKnowsEarlierLag(t *testing.T) {
+	nodes := []*clustermap.Node{{Id: 1, Address: "a:1"}, {Id: 2, Address: "b:1"}, {Id: 3, Address: "c:1"}}
+	clusterMap, observed := clustermap.NewInitialMap(nodes, clustermap.NewEmptyManifests(1, 1)), newObservations()
+	var timer lagTimer
+	for index, laggingNodeIDs := range [][]uint64{{2, 3}, {3}, {3}, {3}, {3}, {3}, {3}, {2, 3}, {2, 3}, {2, 3}} {
+		observed.leaders[0] = &controllerpb.GroupReport{LeaderNodeId: 1, LaggingNodeIds: laggingNodeIDs}
+		timer.addLagDurations([]*controllerpb.GroupReport{observed.leaders[0]}, time.Duration(index+1)*time.Second)
+	}
+	observed.trackReplicaLag(clusterMap, time.Minute, 5*time.Second)
+	if expected := (status.ReplicaSet{{NodeID: 3}: true}); !maps.Equal(observed.laggingReplicas, expected) {
+		t.Errorf("the lagging replicas are %v, expected %v", observed.laggingReplicas, expected)
+	}
+}

@@ -55,6 +55,7 @@ func (a *Agent) GetStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 			return result, nil
 		}
 	}
+	observed.trackReplicaLag(clusterMap, a.options.Runtime.Elapsed(), getLagTimeout(a))
 	input := a.newStatusInput(clusterMap, observed)
 	if a.isIsolated(ctx, clusterMap, observed) {
 		input.IsolatedNode = a.describeNode()

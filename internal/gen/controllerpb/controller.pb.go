@@ -1035,7 +1035,9 @@ type GroupReport struct {
 	UnreadyNodeIds []uint64 `protobuf:"fixed64,101,rep,packed,name=unready_node_ids,json=unreadyNodeIds,proto3" json:"unready_node_ids,omitempty"`
 	// The members that have not synced the recent entries, are loading or are out of contact.
 	LaggingNodeIds []uint64 `protobuf:"fixed64,141,rep,packed,name=lagging_node_ids,json=laggingNodeIds,proto3" json:"lagging_node_ids,omitempty"`
-	StoreError     string   `protobuf:"bytes,12,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
+	// For each of lagging_node_ids, how long this leader has seen it lag.
+	LagDurationsMs []int64 `protobuf:"varint,142,rep,packed,name=lag_durations_ms,json=lagDurationsMs,proto3" json:"lag_durations_ms,omitempty"`
+	StoreError     string  `protobuf:"bytes,12,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
 	// A split would not divide the load: one session has most of it, or the leader has not flushed yet.
 	IsLoadIndivisible bool `protobuf:"varint,13,opt,name=is_load_indivisible,json=isLoadIndivisible,proto3" json:"is_load_indivisible,omitempty"`
 	// The partition needs, or has yet to delete, objects of an ancestor that hold messages or session IDs.
@@ -1226,6 +1228,13 @@ func (x *GroupReport) GetUnreadyNodeIds() []uint64 {
 func (x *GroupReport) GetLaggingNodeIds() []uint64 {
 	if x != nil {
 		return x.LaggingNodeIds
+	}
+	return nil
+}
+
+func (x *GroupReport) GetLagDurationsMs() []int64 {
+	if x != nil {
+		return x.LagDurationsMs
 	}
 	return nil
 }
@@ -3166,7 +3175,7 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
 	"\fsuccessor_id\x18\x03 \x01(\x06R\vsuccessorId\x12%\n" +
-	"\x0estore_location\x18\x04 \x01(\tR\rstoreLocationJ\x04\b\x02\x10\x03\"\xba\n" +
+	"\x0estore_location\x18\x04 \x01(\tR\rstoreLocationJ\x04\b\x02\x10\x03\"\xe5\n" +
 	"\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
@@ -3196,7 +3205,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\x0esample_seconds\x18\v \x01(\x01R\rsampleSeconds\x12\x1e\n" +
 	"\vreads_per_s\x18d \x01(\x01R\treadsPerS\x12(\n" +
 	"\x10unready_node_ids\x18e \x03(\x06R\x0eunreadyNodeIds\x12)\n" +
-	"\x10lagging_node_ids\x18\x8d\x01 \x03(\x06R\x0elaggingNodeIds\x12\x1f\n" +
+	"\x10lagging_node_ids\x18\x8d\x01 \x03(\x06R\x0elaggingNodeIds\x12)\n" +
+	"\x10lag_durations_ms\x18\x8e\x01 \x03(\x03R\x0elagDurationsMs\x12\x1f\n" +
 	"\vstore_error\x18\f \x01(\tR\n" +
 	"storeError\x12.\n" +
 	"\x13is_load_indivisible\x18\r \x01(\bR\x11isLoadIndivisible\x120\n" +
