@@ -8,5 +8,4 @@
 - **Cost:** about 13 bytes per section in the manifest, and three comparisons per applied record.
 - **Rejected:** keeping the records during a jump. A correction of slow clocks looks the same, and the records would fill the index.
 - **Test:** `simulation`: `TestCorrectedClocksAcceptNewCommitIDsAndRefuseExpiredOnes`; `format`: `TestExpiredCommitIDTimesContainEveryTimeOfEachSection`.
-- **Open:** while the corrected time repeats that of IDs which did expire, a new ID of an SDK looks like their replay, and is refused. That lasts for the
-  size or the duration of the jump, whichever is shorter. A fix needs each SDK to send the age of a call that has generated its ID.
+- **See also:** [the time that repeats that of expired IDs](bug-repeated-time-refuses-generated-ids.md).

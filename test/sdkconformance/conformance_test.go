@@ -190,7 +190,8 @@ func newScriptInterceptor(script []scriptedResponse) fakecluster.Interceptor {
 			return nil
 		}
 		return &pb.Response{Error: &pb.Error{
-			Code: pb.ErrorCode(pb.ErrorCode_value["ERROR_CODE_"+strings.ToUpper(next.Error)]), Message: "scripted",
+			Code:         pb.ErrorCode(pb.ErrorCode_value["ERROR_CODE_"+strings.ToUpper(next.Error)]),
+			Message:      cmp.Or(next.Message, "scripted"),
 			RetryAfterMs: next.RetryAfterMs, CurrentVersion: next.CurrentVersion, IsExpired: next.IsExpired,
 		}}
 	}

@@ -70,6 +70,7 @@ type call struct {
 // unless IsApplied.
 type scriptedResponse struct {
 	Error          string
+	Message        string
 	RetryAfterMs   uint32 `yaml:"retry_after_ms"`
 	CurrentVersion uint64 `yaml:"current_version"`
 	IsExpired      bool   `yaml:"is_expired"`

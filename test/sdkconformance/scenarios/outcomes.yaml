@@ -32,6 +32,25 @@
     - run: {}
     - expect_traffic: {nodes: [0, 0]}
 
+- name: a generated commit ID whose time is refused is replaced once
+  steps:
+    - respond: [{error: outcome_unknown, is_expired: true}]
+    - run: {}
+    - expect_traffic: {nodes: [0, 0], attempts: [{}, {call_ms: [0, 0]}]}
+    - respond: [{error: invalid_argument, message: commit_id is dated 2100}]
+    - run: {operation: delete}
+    - expect_traffic: {nodes: [0, 0], attempts: [{}, {call_ms: [0, 0]}]}
+    - respond: [{error: outcome_unknown, is_expired: true, is_repeated: true}]
+    - run: {error: outcome_unknown}
+    - expect_traffic: {nodes: [0, 0]}
+
+- name: a generated commit ID is not replaced after an unknown outcome
+  steps:
+    - respond: [{error: outcome_unknown}, {error: outcome_unknown, is_expired: true}]
+    - run: {error: outcome_unknown}
+    - respond: [{error: outcome_unknown}, {error: invalid_argument, message: commit_id is dated 2100}]
+    - run: {error: outcome_unknown}
+
 - name: an error after a definite refusal is final
   steps:
     - respond: [{error: not_leader}, {error: permission_denied}]
