@@ -50,6 +50,8 @@ type maintainer struct {
 	shrinkTime          time.Duration
 	minimumSurplusBytes int64 // since shrinkTime
 	removableBytes      int64
+	// hasRemovedSpare limits the removals to one between two pauses, because discarding blocks delays syncs.
+	hasRemovedSpare bool
 
 	startTime, deactivationTime time.Duration
 	minimumUsableBytes          int64 // since deactivationTime
@@ -67,6 +69,7 @@ func (l *Log) runMaintenance() error {
 		if err != nil || !madeProgress {
 			l.maintenanceSignal.Wait(context.Background(),
 				min(maintenanceInterval, max(l.getEraseDelay()/2, zeroStepInterval)))
+			m.hasRemovedSpare = false
 		}
 	}
 	return nil
@@ -92,7 +95,8 @@ func (m *maintainer) runStep() (madeProgress bool, err error) {
 	case newSegmentSize > 0:
 		return true, m.prepareSegment(newSegmentSize)
 	case removed != nil:
-		return false, m.deleteSegment(removed) // one per step, because discarding blocks delays syncs
+		m.hasRemovedSpare = true
+		return erased, m.deleteSegment(removed)
 	}
 	return erased, nil
 }
@@ -159,6 +163,9 @@ func (m *maintainer) planPoolChange() (newSegmentSize int64, removed *segment) {
 
 // takeRemovableSpareLocked chooses the largest spare, so that an idle log returns to small segments.
 func (m *maintainer) takeRemovableSpareLocked() *segment {
+	if m.hasRemovedSpare {
+		return nil
+	}
 	pool := &m.pool
 	largest := slices.MaxFunc(pool.spares, func(a, b *segment) int { return cmp.Compare(a.size, b.size) })
 	if m.removableBytes <= 0 && !pool.isHeadroomLow || sumSizes(pool.spares)-largest.size < pool.getReserveSize() {
