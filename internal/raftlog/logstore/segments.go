@@ -115,7 +115,18 @@ func (s *Store) recordLocations(records []wal.Record) {
 // getEraseDelay returns how long each of the two stages of erasure waits: garbage waits for its
 // segment to be emptied, and a released segment waits for reuse. The other half of EraseInterval is
 // left for the I/O.
-func (s *Store) getEraseDelay() time.Duration { return s.options.EraseInterval / 4 }
+//
+// The age of recovered garbage is unknown. After a restart the delay therefore grows with the uptime, so that
+// both stages end early in each process.
+func (s *Store) getEraseDelay() time.Duration {
+	const initialDelayDivisor, uptimeDivisor = 64, 4
+	delay := s.options.EraseInterval / 4
+	if !s.isRestarted {
+		return delay
+	}
+	uptime := s.options.Runtime.Elapsed() - s.openTime
+	return min(delay, max(delay/initialDelayDivisor, uptime/uptimeDivisor))
+}
 
 // SetEraseInterval replaces Options.EraseInterval, also for entries that are already discarded.
 func (s *Store) SetEraseInterval(interval time.Duration) {
@@ -137,6 +148,7 @@ func (s *Store) Maintain() {
 	if !s.isOpen {
 		return
 	}
+	s.log.SetEraseDelay(s.getEraseDelay())
 	now, syncedSequence := s.options.Runtime.Elapsed(), s.log.SyncedSequence()
 	active, needsImage, awaitsRelease := s.segments[len(s.segments)-1], false, false
 	s.segments = slices.DeleteFunc(s.segments, func(usage *segmentUsage) bool {

@@ -88,6 +88,14 @@ func TestDiscardedEntriesAreErased(t *testing.T) {
 			h.openStore()
 			h.runMaintenance(eraseInterval)
 		},
+		"frequent restarts": func(h *harness, _ *Group) {
+			const restartCount = 5
+			for range restartCount {
+				h.syncStore()
+				h.openStore()
+				h.runMaintenance(eraseInterval / restartCount)
+			}
+		},
 	} {
 		for _, entryCount := range []int{1, 50} {
 			runSimulation(t, 1, func(h *harness) {

@@ -56,7 +56,7 @@ type Options struct {
 	// SegmentSize is the size of new segments at high write rates. CacheSize bounds the data that
 	// stays in memory for entries that are synced and applied.
 	SegmentSize, CacheSize int64
-	// EraseInterval bounds how long the bytes of a discarded entry stay on disk. It restarts at Open.
+	// EraseInterval bounds how long the bytes of a discarded entry stay on disk, in running time.
 	EraseInterval time.Duration
 	// ArchiveDelay is the age from which applied entries may move from the WAL to archive files.
 	ArchiveDelay time.Duration
@@ -91,6 +91,9 @@ type Store struct {
 	cache         entryCache
 	readAhead     readAhead
 	lastRollTime  time.Duration
+	// isRestarted is true if Open, at openTime, has recovered records.
+	isRestarted   bool
+	openTime      time.Duration
 	obsoleteFiles []obsoleteFile
 	isCopying     bool
 	isArchiving   bool
@@ -136,6 +139,7 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	s.log = log
+	s.isRestarted, s.openTime = recovery.LastSequence > 0, options.Runtime.Elapsed()
 	s.hasArchiveVersion, s.archiveSequence = recovery.HasExternalFiles, recovery.LastSequence
 	if err = s.replay(recovery); err == nil {
 		err = s.recoverArchives()
