@@ -3,8 +3,11 @@ package simulation
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"time"
+
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
@@ -43,6 +46,8 @@ type objectStore struct {
 	pendingCounts map[string]int
 	// latePuts holds the PUTs that take effect after their failure, and when they do.
 	latePuts map[string]time.Duration
+	// unreadableKey is empty, or a key whose GETs fail with the status 500.
+	unreadableKey string
 	// intercept, unless nil, decides each call for which it returns a nonzero outcome.
 	intercept func(call storeCall) storeOutcome
 }
@@ -139,6 +144,10 @@ func (c *storeClient) Put(ctx context.Context, key string, data []byte) error {
 func (c *storeClient) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
 	var data []byte
 	if err := c.runCall(ctx, "get", key, func(ctx context.Context) (err error) {
+		if key == c.unreadableKey {
+			response := &http.Response{StatusCode: http.StatusInternalServerError}
+			return &smithyhttp.ResponseError{Response: &smithyhttp.Response{Response: response}, Err: errStoreFault}
+		}
 		data, err = c.content.Get(ctx, key, offset, length)
 		return err
 	}); err != nil {

@@ -33,7 +33,7 @@ type inspectedObject struct {
 	// quarantined is nil unless the run lists the object.
 	quarantined *formatpb.QuarantinedObject
 
-	exists, hasIntactExtent, hasDamagedExtent bool
+	exists, isUnreadable, hasIntactExtent, hasDamagedExtent bool
 	// isNamed is set if the object is among the maxNamedCount that the report names.
 	isNamed bool
 }
@@ -184,9 +184,10 @@ func (i *inspection) probeObjects(ctx context.Context, keys []string) error {
 			i.objects = append(i.objects, object)
 			i.objectsByPosition[objectPosition{runIndex, objectIndex}] = object
 			probes.Go(func() error {
-				_, err := i.inspectionStore.Get(ctx, object.key, 0, 1)
+				_, err := tree.DetectUnreadableObjects(i.inspectionStore, manifest).Get(ctx, object.key, 0, 1)
 				object.exists = !errors.Is(err, objstore.ErrNotFound)
-				if tree.IsObjectDamage(err) {
+				object.isUnreadable = errors.Is(err, tree.ErrUnreadable)
+				if tree.IsObjectDamage(err) || object.isUnreadable {
 					return nil
 				}
 				return err
@@ -238,7 +239,7 @@ func (i *inspection) checkRuns(
 				continue
 			}
 			recordResult := func(isIntact bool) { record(sessionID, object, isIntact) }
-			if object.exists {
+			if object.exists && !object.isUnreadable {
 				queueCheck(loader, object.key, sessions, extent.Extent, recordResult)
 			} else {
 				loader.AddStep(func() error { recordResult(false); return nil })
@@ -345,7 +346,8 @@ func (i *inspection) buildFindings(previous *Findings) *Findings {
 	for _, object := range i.objects {
 		if object.hasDamagedExtent {
 			if !slices.Contains(previous.damagedKeys, object.key) {
-				i.options.Logger.Error("a data object is damaged", "key", object.key, "is_missing", !object.exists)
+				i.options.Logger.Error("a data object is damaged", "key", object.key, "is_missing", !object.exists,
+					"is_unreadable", object.isUnreadable)
 			}
 			findings.Damage = i.damage
 			findings.damagedKeys = append(findings.damagedKeys, object.key)
@@ -353,7 +355,7 @@ func (i *inspection) buildFindings(previous *Findings) *Findings {
 			object.isNamed = i.damage.ObjectCount <= maxNamedCount
 			i.damage.ObjectKeys = appendName(i.damage.ObjectKeys, object.key)
 		}
-		if object.hasDamagedExtent && object.exists {
+		if object.hasDamagedExtent && object.exists && !object.isUnreadable {
 			since, wasCorrupt := previous.corruptSince[object.ID]
 			if !wasCorrupt {
 				since = now

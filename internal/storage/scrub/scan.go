@@ -234,6 +234,7 @@ type suspectSearch struct {
 }
 
 func (s *Scrubber) newSuspectSearch(current *tree.Tree, store objstore.Store) *suspectSearch {
+	store = tree.DetectUnreadableObjects(store, current.Manifest())
 	return &suspectSearch{
 		state: s.getState(current.Manifest()), runs: current.GetRuns(),
 		loader: tree.NewLoader(s.options.Runtime, store, 0), keys: map[objectPosition]string{},

@@ -93,7 +93,7 @@ func (s *loadStep) execute() error {
 }
 
 // ExtentFunc receives the unverified bytes of an extent, or the damage that has removed them: its
-// object is missing or truncated.
+// object is missing, truncated or unreadable.
 type ExtentFunc func(data []byte, damage error) error
 
 // NewLoader returns a Loader that fetches prefetchCount batches while it runs the steps of another.
@@ -204,7 +204,7 @@ func (l *Loader) fetchRange(
 		// A truncated object can still hold the first extents.
 		data, err = l.store.Get(ctx, covering.Key, covering.Offset, objstore.WholeObject)
 	}
-	if IsObjectDamage(err) {
+	if IsObjectDamage(err) || errors.Is(err, ErrUnreadable) {
 		damage = err
 	} else if err != nil {
 		return fmt.Errorf("fetch %s: %w", covering.Key, err)

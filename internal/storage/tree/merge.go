@@ -113,7 +113,8 @@ type merger struct {
 
 // MergeRuns uploads one run that replaces the input runs, and returns the edit that installs it.
 func (s *IndexStore) MergeRuns(ctx context.Context, job *Job, input MergeInput) (*formatpb.Edit, error) {
-	m := &merger{MergeInput: input, loader: NewLoader(s.options.Runtime, s.options.Store, 1)}
+	store := DetectUnreadableObjects(s.options.Store, input.Manifest)
+	m := &merger{MergeInput: input, loader: NewLoader(s.options.Runtime, store, 1)}
 	m.damaged = map[format.ObjectID]*damagedObject{}
 	m.damageLimit = input.getDamageLimit()
 	m.keepStep, m.sessionStep, m.copyStep = m.keepNextExtent, m.finishNextSession, m.copyNextExtent

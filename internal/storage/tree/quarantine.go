@@ -27,6 +27,8 @@ func (i *MergeInput) getDamageLimit() int {
 type damagedObject struct {
 	id        format.ObjectID
 	isMissing bool
+	// isUnreadable is set if the store has refused an extent, which may be intact.
+	isUnreadable bool
 	// extents holds the damaged extents without removed messages, whose bytes may stay in the bucket.
 	extents []format.Extent
 	size    int64
@@ -49,6 +51,7 @@ func (m *merger) keepDamagedExtent(extent RunExtent, object format.Object, cause
 		m.damaged[object.ID] = damaged
 	}
 	damaged.isMissing = errors.Is(cause, objstore.ErrNotFound)
+	damaged.isUnreadable = damaged.isUnreadable || errors.Is(cause, ErrUnreadable)
 	if !extent.HasRemovedMessages {
 		damaged.extents = append(damaged.extents, extent.Extent)
 		damaged.size += extent.Length
@@ -112,7 +115,7 @@ func (m *merger) quarantineObject(
 		output.OldestRemovalTime = m.writer.store.options.Runtime.Now().UnixMicro()
 	default:
 		output.OldestRemovalTime = format.GetOlderTime(input.GetOldestRemovalTime(), m.getOldestRemovalTime())
-		if m.ConfirmedDamage[damaged.id] && format.NeedsRelease(m.Manifest, output) {
+		if m.ConfirmedDamage[damaged.id] && format.NeedsRelease(m.Manifest, output) && !damaged.isUnreadable {
 			output.State, output.OldestRemovalTime = formatpb.QuarantinedObject_RELEASED, 0
 			return output, m.copyDamagedExtents(ctx, output.Key, damaged, output)
 		}
