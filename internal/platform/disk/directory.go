@@ -50,14 +50,23 @@ func (d *Directory) resolvePath(name string) string {
 
 // Open implements FS. On a filesystem without direct I/O, Direct gives a bufferedFile.
 func (d *Directory) Open(name string, flags OpenFlags) (File, error) {
+	file, err := d.openHandle(name, flags)
+	if err != nil {
+		return nil, err
+	}
+	return newFile(file, flags)
+}
+
+func (d *Directory) openHandle(name string, flags OpenFlags) (*os.File, error) {
 	mode := os.O_RDWR
 	if flags&Create != 0 {
 		mode |= os.O_CREATE
 	}
-	file, err := waitForDescriptor(func() (*os.File, error) { return os.OpenFile(d.resolvePath(name), mode, 0o600) })
-	if err != nil {
-		return nil, err
-	}
+	return waitForDescriptor(func() (*os.File, error) { return os.OpenFile(d.resolvePath(name), mode, 0o600) })
+}
+
+// newFile takes the ownership of file.
+func newFile(file *os.File, flags OpenFlags) (File, error) {
 	if flags&Direct != 0 {
 		if err := bypassPageCache(file); errors.Is(err, unix.EINVAL) {
 			return newBufferedFile(file)

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/qcommit/qcommit/internal/platform/disk"
@@ -34,7 +35,8 @@ type file struct {
 	name     string
 	sequence uint64
 	// handle is nil for a file that only awaits its removal.
-	handle disk.File
+	handle   disk.File
+	isClosed atomic.Bool
 	// startedAt is the monotonic time at which this use began. oldestWriteAt is that of the oldest byte, which
 	// belongs to the previous use until all its staleSize bytes are overwritten.
 	startedAt, oldestWriteAt time.Duration
@@ -44,7 +46,7 @@ type file struct {
 func (f *file) getPosition(offset int64) uint64 { return f.sequence<<offsetBitCount + uint64(offset) }
 
 func (f *file) close() {
-	if f.handle != nil {
+	if !f.isClosed.Swap(true) && f.handle != nil {
 		_ = f.handle.Close() // Checksums detect a lost write.
 	}
 }
@@ -196,6 +198,7 @@ func (c *Cache) removeFile(removed *file) error {
 	if c.active == removed {
 		c.active = nil
 	}
+	removed.close() // The space of an open file is freed later, and the caller would remove more files for it.
 	if err := c.options.FS.Remove(removed.name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("remove %s: %w", removed.name, err)
 	}
@@ -203,7 +206,6 @@ func (c *Cache) removeFile(removed *file) error {
 		return err
 	}
 	c.updateFiles(removed, nil)
-	removed.close()
 	return nil
 }
 

@@ -148,7 +148,8 @@ func (c *Cache) discardExtent(key sessionKey, damaged extent) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	indexed := c.index.findSession(key)
-	if indexed == nil || c.findFileLocked(damaged.position) == nil {
+	container := c.findFileLocked(damaged.position)
+	if indexed == nil || container == nil || container.isClosed.Load() {
 		return // The read lost a race with the eviction of its file.
 	}
 	c.metrics.errors.Inc()
