@@ -14,6 +14,7 @@ import (
 	"github.com/qcommit/qcommit/internal/gen/controllerpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/bootclock"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
@@ -29,6 +30,10 @@ type Config struct {
 	Network    transport.Network
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// BootClock is optional.
+	BootClock bootclock.Clock
+	// HasPendingOverwrites, if set, reports whether FS has yet to overwrite a removed file.
+	HasPendingOverwrites func() bool
 	// LoopSignal, if set, is what the event loop waits on instead of a signal of Runtime.
 	LoopSignal sched.Signal
 	// OpenPositionFile is replication.DiskProof.OpenFile.

@@ -177,7 +177,7 @@ func (n *Node) openReplicas(store *ownership.Guard) (err error) {
 	n.partitions = partition.NewManager(n.ctx, partition.Options{
 		Backlog: n.backlog, BacklogTables: backlogTables, ResidentLimit: c.ResidentLimit, SpillDelay: c.SpillDelay,
 		Runtime: c.Runtime, Host: n.host, Log: n.log, Store: store, Trees: n.trees, Logger: c.Logger,
-		Registerer: c.Registerer, Tasks: n.tasks,
+		Registerer: c.Registerer, Tasks: n.tasks, BootClock: c.BootClock,
 		FindRoute:   func(hash uint64) *pb.Route { return n.agent.FindRoute(hash) },
 		BufferLimit: c.BufferLimit, MemtableSize: c.MemtableSize, FlushInterval: c.FlushInterval,
 		ConfirmSettings: func(ctx context.Context, values clustersettings.Values) error {

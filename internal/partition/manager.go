@@ -16,6 +16,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	"github.com/qcommit/qcommit/internal/api/clustersettings"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/bootclock"
 	"github.com/qcommit/qcommit/internal/platform/pacing"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
@@ -33,6 +34,7 @@ import (
 // Options configure a Manager. None has a default.
 type Options struct {
 	Runtime    sched.Runtime
+	BootClock  bootclock.Clock
 	Host       *replication.Host
 	Log        *logstore.Store
 	Store      objstore.Store
@@ -99,6 +101,9 @@ type Manager struct {
 	// startTime and startedAt are the wall time and the monotonic time of NewManager.
 	startTime time.Time
 	startedAt time.Duration
+	// previousManifestTimes are those that the previous process has saved.
+	previousManifestTimes []manifestTime
+	nextManifestTimesAt   time.Duration
 
 	// partitions is sorted by first hash.
 	partitions []*partition
@@ -141,7 +146,8 @@ func NewManager(ctx context.Context, options Options) *Manager {
 	return &Manager{
 		startTime: options.Runtime.Now(), startedAt: options.Runtime.Elapsed(),
 		isFlushLate: isFlushLate, ctx: ctx, options: options, host: options.Host,
-		metrics: newMetrics(options.Registerer),
+		metrics:               newMetrics(options.Registerer),
+		previousManifestTimes: decodeManifestTimes(options.Log.GetMetadata(manifestTimesKey)),
 		maintainerOptions: compaction.Options{
 			Scheduler: options.Scheduler,
 			Runtime:   options.Runtime, Trees: options.Trees, Store: options.Store, Logger: options.Logger,
@@ -253,6 +259,7 @@ func (m *Manager) StartIteration() {
 	m.updatePinLimit()
 	m.updateForecast()
 	m.updateIndexFill()
+	m.saveManifestTimes()
 	m.metrics.update(m)
 	m.isFlushLate.Store(m.backlogFill > minLateFill || slices.ContainsFunc(m.partitions, (*partition).needsBandwidth))
 	m.advanceCacheWarming()

@@ -109,7 +109,7 @@ func (p *partition) Restore(index uint64, state []byte) error {
 	p.forkSkippedSplits(manifest.Depth)
 	p.releaseState()
 	p.manifest, p.published, p.unpublished = manifest, manifest, nil
-	p.manifestAppliedAt = p.manager.options.Runtime.Elapsed()
+	p.recordManifestTime()
 	p.memtables, p.lastVersion = []*memtable{newMemtable(index, nil)}, manifest.LastVersion
 	p.backlog, p.checkpoint = newPartitionBacklog(p.manager.ctx), manifest
 	p.requestWarming(index)
@@ -243,7 +243,7 @@ func (p *partition) applyWrites(index uint64, data []byte) error {
 
 func (p *partition) setManifest(manifest *format.Manifest) {
 	p.manifest, p.unpublished = manifest, append(p.unpublished, manifest)
-	p.manifestAppliedAt = p.manager.options.Runtime.Elapsed()
+	p.recordManifestTime()
 }
 
 // applyEdit skips an edit that the checkpoint's manifest already contains.

@@ -11,6 +11,7 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/bootstrap"
 	"github.com/qcommit/qcommit/internal/controller/ownership"
 	"github.com/qcommit/qcommit/internal/node"
+	"github.com/qcommit/qcommit/internal/platform/bootclock"
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
 	"github.com/qcommit/qcommit/internal/platform/simsched"
 	"github.com/qcommit/qcommit/internal/replication"
@@ -18,6 +19,9 @@ import (
 
 // machine is an address with a disk, and a supervisor that restarts its process.
 type machine struct {
+	// bootTime is the time of the last power loss.
+	bootTime time.Duration
+
 	sim      *simulatedCluster
 	address  string
 	disk     *memdisk.Disk
@@ -123,6 +127,7 @@ func (m *machine) startProcess() {
 		DescribeProcess:  m.commitDurations.describeProcess,
 		OpenPositionFile: func(uint64) replication.PositionFile { return &m.positionFile },
 	}
+	config.BootClock = bootclock.Clock{ID: 1 + uint64(m.bootTime), Offset: sim.scheduler.Elapsed() - m.bootTime}
 	if m.copiedStore != nil {
 		config.Store = &storeClient{m.copiedStore, m.process, m.address}
 		if !m.sharesStoreLocation {
@@ -183,6 +188,7 @@ func (m *machine) handleExit(err error) {
 func (m *machine) stopProcess(isPowerLoss bool) {
 	if isPowerLoss {
 		m.disk.Crash()
+		m.bootTime = m.sim.scheduler.Elapsed()
 		m.positionFile, m.mayLackDiskProof = positionFile{}, true
 	} else {
 		m.disk.KillProcess()

@@ -23,6 +23,7 @@ import (
 	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/node"
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/bootclock"
 	"github.com/qcommit/qcommit/internal/platform/buildinfo"
 	"github.com/qcommit/qcommit/internal/platform/bulk"
 	"github.com/qcommit/qcommit/internal/platform/cpuusage"
@@ -151,9 +152,12 @@ func runNode(ctx context.Context, options Options, coreCount int) (err error) {
 			"use a disk, or --allow-tmpfs for a test", options.DataDirectory)
 	}
 
+	filesystem := disk.NewOverwritingFS(directory, options.Logger)
+	defer filesystem.FinishOverwrites()
+
 	config := node.Config{
 		Version: buildinfo.GetVersion(), StoreHealth: storeHealth,
-		Runtime: sched.NewSystemRuntime(), FS: directory, Store: store, Network: network, Logger: options.Logger,
+		Runtime: sched.NewSystemRuntime(), FS: filesystem, Store: store, Network: network, Logger: options.Logger,
 		Registerer:  registry,
 		Address:     cmp.Or(options.AdvertiseAddress, listener.Addr().String()),
 		HTTPAddress: httpListener.Addr().String(),
@@ -162,6 +166,8 @@ func runNode(ctx context.Context, options Options, coreCount int) (err error) {
 		StoreLocation:     objstore.GetLocation(store),
 		LoopSignal:        loopPoller, MeasureCPU: cpuusage.NewMeter(coreCount).MeasureUtilization,
 	}
+	config.BootClock = bootclock.ReadSystemClock(config.Runtime)
+	config.HasPendingOverwrites = filesystem.HasPendingOverwrites
 	var positionFile *os.File
 	defer func() { closePositionFile(positionFile, errors.Is(err, node.ErrRetired)) }()
 	config.OpenPositionFile = func(nodeID uint64) replication.PositionFile {
