@@ -14,6 +14,15 @@ import (
 
 // The leftmost partition deletes the objects of all its ancestors, and each split interrupts that work.
 func TestErasureMeetsDeadlineDuringRepeatedSplits(t *testing.T) {
+	runRepeatedSplits(t, func(s *scenario) time.Duration { return s.random.drawDuration(time.Second, 3*time.Second) })
+}
+
+func TestErasureMeetsDeadlineWithSplitEveryTwoSeconds(t *testing.T) {
+	const period = 2 * time.Second
+	runRepeatedSplits(t, func(s *scenario) time.Duration { return period - s.scheduler.Elapsed()%period })
+}
+
+func runRepeatedSplits(t *testing.T, getPause func(*scenario) time.Duration) {
 	runScenario(t, func(s *settings) {
 		useShortErasure(s)
 		s.DedupWindow, s.sessionCount = 3*time.Second, 12
@@ -21,7 +30,7 @@ func TestErasureMeetsDeadlineDuringRepeatedSplits(t *testing.T) {
 		s.store.latency = 60 * time.Millisecond
 		s.main.Go(func() {
 			for range 5 {
-				s.sleep(s.random.drawDuration(time.Second, 3*time.Second))
+				s.sleep(getPause(s))
 				// The controller may be splitting the partition already.
 				_, _ = callMachine(s.simulatedCluster, s.a,
 					10*time.Second, func(ctx context.Context) (*pb.SplitResponse, error) {
