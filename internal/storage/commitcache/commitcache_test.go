@@ -291,6 +291,8 @@ func TestMaxAgeHoldsAcrossRestartsAndReuseOfFiles(t *testing.T) {
 		}
 		time.Sleep(testMaxAge / 3)
 		f.disk.Crash()
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
 		if files := f.disk.ListFiles(); len(files) > 0 || len(f.index.sessions) > 0 {
 			f.t.Errorf("the files %v and %d sessions remain", files, len(f.index.sessions))
 		}
