@@ -7,3 +7,6 @@
 - **Fix:** A clean partition stays clean while its search and its manifest name no ancestor.
 - **Cost:** None.
 - **Test:** `TestDeletionOfSharedObjectsDoesNotProlongErasure`.
+
+The same scenario later showed the other case. Such a deletion started a new record for a partition without one, with the time of the oldest removal in any
+partition. The rule now also covers a partition without a record: `TestDeletionOfSharedObjectsStartsNoErasureRecord`.

@@ -21,3 +21,6 @@ store looks like a hanging one, for which no commit may be refused. The script d
 
 Of 52 simulations that were selected for a long outage, a slow store and a high load, 4 missed their deadline before the fix and 2 after it (seeds 1358 and 6041).
 The first began the check with a backlog that was 20 s old, for a deadline of 10 s. A fix needs flushes out of log order, and a log that drops unflushed entries.
+
+Each split or election also starts the measurement again. With real processes, commits of 3.7 MB/s, a store of 3 MB/s and a deadline of 80 s, throttling
+began after about 20 s, and ended after what was probably a split. The next uploads took 70 s each, and the deadline was missed. It must be many times the duration of one upload.

@@ -160,7 +160,7 @@ func (l *leader) updateGroupErasure(group *clustermap.Group, step erasureStep) i
 	isHolder := report.GetHasAncestorObjects() || report == nil && recorded != 0
 	_, wasClean := l.erasure.groupsCleanSince[group.FirstHash]
 	oldest := report.GetOldestAncestor()
-	if wasClean && oldest != nil && format.GetRange(oldest) == format.GetRange(group) {
+	if (wasClean || recorded == 0) && oldest != nil && format.GetRange(oldest) == format.GetRange(group) {
 		// The ancestors are collected. The delete list has only their encrypted objects or deduplication files.
 		isHolder = false
 	}

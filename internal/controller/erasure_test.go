@@ -27,3 +27,16 @@ func TestDeletionOfSharedObjectsDoesNotProlongErasure(t *testing.T) {
 		t.Errorf("pending_erasure_time is %d after the erase interval, expected 0", group.PendingErasureTime)
 	}
 }
+
+func TestDeletionOfSharedObjectsStartsNoErasureRecord(t *testing.T) {
+	group := &clustermap.Group{LastHash: 1<<63 - 1, Depth: 1}
+	l := &leader{observations: newObservations(), erasure: newErasureTracker(), clusterMap: &clustermap.Map{}}
+	l.clusterMap.Groups = []*clustermap.Group{group, {FirstHash: GroupID, LastHash: GroupID}}
+	l.observations.leaders[0] = &controllerpb.GroupReport{
+		Depth: 1, HasAncestorObjects: true, OldestAncestor: &formatpb.PartitionRange{LastHash: group.LastHash},
+	}
+	step := erasureStep{eraseInterval: testEraseInterval, wallTime: 5_000_000, pendingAge: time.Second}
+	if pendingTime := l.updateGroupErasure(group, step); pendingTime != 0 {
+		t.Errorf("pending_erasure_time is %d for another partition's removal, expected 0", pendingTime)
+	}
+}
