@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// manifestTimesKey is log metadata with one little-endian manifestTime per replica. Its suffix is the format version.
+	// manifestTimesKey is log metadata with one little-endian manifestTime per replica. Its suffix is the version.
 	manifestTimesKey      = "manifest-times/1"
 	manifestTimesInterval = time.Second
 )

@@ -23,7 +23,7 @@ type unreadableDetector struct {
 	runs []*formatpb.Run
 }
 
-// DetectUnreadableObjects returns a Store whose Get tells ErrUnreadable from an outage, for the data objects of manifest.
+// DetectUnreadableObjects returns a Store whose Get tells ErrUnreadable from an outage, for objects of manifest.
 func DetectUnreadableObjects(store objstore.Store, manifest *format.Manifest) objstore.Store {
 	return unreadableDetector{store, manifest.Runs}
 }
