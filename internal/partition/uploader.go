@@ -21,6 +21,8 @@ type upload struct {
 	previousIndex, sealIndex uint64
 	schedule                 *pacing.Schedule
 	job                      *tree.Job
+	// isUncommitted is true if the seal was unapplied at the start, as only that of a blocked leader can be.
+	isUncommitted bool
 	// inflowRate is the result of estimateInflowRate.
 	inflowRate float64
 	// stored is set when an attempt has succeeded.
@@ -57,6 +59,7 @@ func (u *uploader) startUploads(manifest *formatpb.Manifest, findSealedMemtable 
 		}
 		started := &upload{sealIndex: table.sealIndex, schedule: p.manager.newFlushSchedule(table)}
 		started.previousIndex, startedIndex = startedIndex, table.sealIndex
+		started.isUncommitted = table.sealIndex > p.group.AppliedIndex()
 		started.inflowRate = p.manager.estimateInflowRate(table)
 		started.stored = sched.NewFuture[struct{}](p.manager.options.Runtime)
 		var previousStored *sched.Future[struct{}]
@@ -118,8 +121,8 @@ func (u *uploader) attemptUpload(
 	target *upload, schedule *pacing.Schedule, table *memtable, manifest *formatpb.Manifest,
 ) error {
 	p := u.partition
-	job := u.keys.BeginJob()
-	edit, err := p.manager.writeRun(pacing.WithSchedule(u.ctx, schedule), job, p.group.Log(), table, manifest)
+	ctx, job := pacing.WithSchedule(u.ctx, schedule), u.keys.BeginJob()
+	edit, err := p.manager.writeRun(ctx, job, p.group.Log(), table, manifest, target.isUncommitted)
 	if err == nil {
 		err = u.verifyContinuity(u.ctx)
 	}

@@ -14,6 +14,13 @@ const (
 	maxTrailerSize    = 4096
 )
 
+// uncommittedMarker starts with an invalid field length, at which ScanSessionHeads ends, also that of release 0.3.
+const uncommittedMarker = "\xff\xff\xff\xff\xffUNCOMMITTED"
+
+// WriteUncommittedMarker must be the first write to file, which then gets no trailer. Only a manifest that names such
+// a file proves that its writes were committed, so the search for unpublished changes finds none in it.
+func WriteUncommittedMarker(file *FileWriter) { file.write([]byte(uncommittedMarker)) }
+
 // WriteFlushTrailer must be the last write to file.
 func WriteFlushTrailer(file *FileWriter, edit *formatpb.Edit) {
 	data, _ := edit.MarshalVT() // It fails only for field types that the schema lacks.

@@ -49,12 +49,17 @@ type FlushInput struct {
 	// OldestDeleteTime is 0 unless the file of this or an older section can have a deleted session's ID
 	// or removed metadata.
 	OldestDeleteTime int64
+	// IsUncommitted is true if another leader can still replace log entries up to FlushedIndex.
+	IsUncommitted bool
 }
 
 // WriteRun uploads input and returns the edit that adds it to the manifest.
 func (s *IndexStore) WriteRun(ctx context.Context, job *Job, input FlushInput) (*formatpb.Edit, error) {
 	w := s.newRunWriter(ctx, job, writerOptions{hasMetadata: input.HasMetadata})
 	defer w.close()
+	if input.IsUncommitted {
+		format.WriteUncommittedMarker(w.file)
+	}
 	var lastCommitTime int64
 	for change := range input.Sessions {
 		lastCommitTime = max(lastCommitTime, change.Head.UpdateTime)
@@ -95,7 +100,9 @@ func (s *IndexStore) WriteRun(ctx context.Context, job *Job, input FlushInput) (
 	if run := flush.Run; run != nil {
 		run.FlushCount, run.OldestRemovalTime = 1, input.OldestRemovalTime
 		run.CompleteAfterVersion, run.LastVersion = min(input.PreviousVersion, input.LastVersion), input.LastVersion
-		format.WriteFlushTrailer(w.file, edit)
+		if !input.IsUncommitted {
+			format.WriteFlushTrailer(w.file, edit)
+		}
 	}
 	// Readers expect the manifest soon after the index file, however long the data objects take.
 	if err := w.uploads.Wait(); err != nil {
