@@ -9,6 +9,7 @@ import (
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
+	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 // blockedFlusher drains the log of a leader that can commit nothing, because its quorum needs a full voter:
@@ -28,8 +29,14 @@ type blockedFlusher struct {
 	isTaskRunning bool
 }
 
-// offeredFlush describes the last snapshot of a blockedFlusher.
-type offeredFlush struct{ term, flushedIndex uint64 }
+// offeredFlush describes the snapshots that the blockedFlushers of one term have sent.
+type offeredFlush struct {
+	term, flushedIndex uint64
+	// The snapshots commit the versions in (appliedVersion, lastVersion].
+	appliedVersion, lastVersion uint64
+	// isRecipient is keyed by replica ID.
+	isRecipient map[uint64]bool
+}
 
 // SetBlocked implements replication.StateMachine.
 func (p *partition) SetBlocked(isBlocked bool) {
@@ -59,8 +66,20 @@ func (f *blockedFlusher) advance() {
 	case f.checkedIndex < tail.lastIndex:
 		f.startCheck()
 	default:
-		p.offeredFlush = offeredFlush{tail.term, tail.getManifest().FlushedIndex}
-		p.group.OfferSnapshot(tail.membershipEntry, func() []byte { return format.EncodeManifest(tail.getManifest()) })
+		f.offerSnapshot()
+	}
+}
+
+func (f *blockedFlusher) offerSnapshot() {
+	p, manifest := f.partition, f.tail.getManifest()
+	encodeState := func() []byte { return format.EncodeManifest(manifest) }
+	for _, recipient := range p.group.OfferSnapshot(f.tail.membershipEntry, encodeState) {
+		offered := &p.offeredFlush
+		if !p.hasUnreplicatedWrites() {
+			*offered = offeredFlush{term: f.tail.term, appliedVersion: p.lastVersion, isRecipient: map[uint64]bool{}}
+		}
+		offered.flushedIndex, offered.lastVersion = manifest.FlushedIndex, manifest.LastVersion
+		offered.isRecipient[recipient.ReplicaId] = true
 	}
 }
 
@@ -136,9 +155,18 @@ func (f *blockedFlusher) startTask(operation string, attempt func() error, onSuc
 	})
 }
 
-// awaitsBlockedFlush is true from a blockage until its writes are published. Some are on one disk only, so not even
-// their retries are acknowledged.
-func (p *partition) awaitsBlockedFlush() bool {
-	return p.blockedFlusher != nil ||
-		p.offeredFlush.term == p.group.Term() && p.published.GetFlushedIndex() < p.offeredFlush.flushedIndex
+// hasUnreplicatedWrites reports whether the writes of offeredFlush are neither published nor in a second log.
+func (p *partition) hasUnreplicatedWrites() bool {
+	offered := &p.offeredFlush
+	return offered.term == p.group.Term() && p.published.GetFlushedIndex() < offered.flushedIndex &&
+		!p.group.HasFollowerSynced(offered.flushedIndex, offered.isRecipient)
+}
+
+// checkRetry implements committedState.
+func (p *partition) checkRetry(version uint64) *pb.Error {
+	if version <= p.offeredFlush.appliedVersion || version > p.offeredFlush.lastVersion || !p.hasUnreplicatedWrites() {
+		return nil
+	}
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"partition %016x has the write with this commit_id on one disk only, and has not published it", p.group.ID())
 }

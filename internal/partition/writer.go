@@ -77,7 +77,7 @@ func (p *partition) processQueue() {
 	canServe := p.writer != nil && p.mayAcceptWrites() && p.group.GetVoterCount() > 1
 	switch {
 	case len(p.queue) == 0:
-	case canServe && p.writer.isBlocked(), p.group.IsElected() && p.awaitsBlockedFlush():
+	case canServe && p.writer.isBlocked(), p.group.IsElected() && p.blockedFlusher != nil:
 		p.refuseQueue(p.newStalledError())
 	case canServe && p.group.CanPropose():
 		consumedCount := 0

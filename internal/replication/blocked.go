@@ -116,18 +116,18 @@ func (g *Group) endBlockage() {
 // OfferSnapshot sends the blocking voters a snapshot of a blocked leader's whole log. The caller repeats it until
 // the blockage ends. encodeState returns the state after that log, which must need none of its entries.
 // membershipEntry is nil, or the last membership change among the entries that were unapplied at SetBlocked.
-func (g *Group) OfferSnapshot(membershipEntry *raftpb.Entry, encodeState func() []byte) {
+func (g *Group) OfferSnapshot(membershipEntry *raftpb.Entry, encodeState func() []byte) (recipients []*rpb.Member) {
 	index := g.proposedIndex
 	voters := g.listBlockingVoters(index)
 	if len(voters) == 0 || g.host.now < g.blockage.nextOfferAt || g.appliedIndex < g.node.BasicStatus().GetCommit() {
-		return
+		return nil
 	}
 	g.blockage.nextOfferAt = g.host.now + snapshotOfferInterval
 	checkpoint := &rpb.Checkpoint{Membership: g.membership, State: encodeState(), Forks: g.forks.entries}
 	if membershipEntry.GetIndex() > g.membership.Index {
 		var err error
 		if _, checkpoint.Membership, err = decodeMembershipChange(membershipEntry); !g.failOnError(err) {
-			return
+			return nil
 		}
 	}
 	starts := coldStarts{firstEntries: slices.Clone(g.coldStarts.firstEntries), appliedTerm: g.coldStarts.appliedTerm}
@@ -143,6 +143,17 @@ func (g *Group) OfferSnapshot(membershipEntry *raftpb.Entry, encodeState func() 
 			Snapshot: encodeCheckpoint(index, g.term, checkpoint), Context: []byte(uncommittedContext),
 		})
 	}
+	return voters
+}
+
+// HasFollowerSynced reports whether another replica, whose ID is not in isExcluded, has acknowledged index.
+func (g *Group) HasFollowerSynced(index uint64, isExcluded map[uint64]bool) bool {
+	for replicaID, matchIndex := range g.getMatchIndexes() {
+		if replicaID != g.replicaID && !isExcluded[replicaID] && matchIndex >= index {
+			return true
+		}
+	}
+	return false
 }
 
 // acceptSnapshot returns false if the snapshot in message must be ignored. That of a blocked leader is committed only

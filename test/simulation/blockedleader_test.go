@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/qcommit/qcommit/internal/api/backend"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/replication"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -238,5 +240,60 @@ func TestBlockedFlushSurvivesCrash(t *testing.T) {
 		drawElement(s.random, s.a, s.c).holdDown(false)()
 		s.requireFlush()
 		s.readAllSessions()
+	})
+}
+
+// The uploads of s.a end, but no voter gets its snapshot.
+func TestReadersIgnoreUncommittedFlush(t *testing.T) {
+	runScenario(t, useSmallDisks, func(s *scenario) {
+		defer s.c.disk.SetCapacity(0)
+		_, restart := s.blockLeader()
+		defer restart()
+		committedVersion := s.requireFirstSessionStat().Version
+		groupID, offerError := s.getFirstReplica(s.a).ID(), errors.New("the leader has sent no uncommitted snapshot")
+		s.dropMessages(s.c, func(message *rpb.RaftMessage) bool {
+			isOffer := message.GroupId == groupID && string(message.Context) == "uncommitted"
+			if isOffer {
+				offerError = nil
+			}
+			return isOffer
+		})
+		s.store.outageCount--
+		s.waitUntil("the end of the uploads", func() error { return offerError })
+		defer s.a.holdDown(false)()
+		s.network.filterFrame = nil
+
+		check, hash := bucket.NewIndexCheck(s.main, s.store.content), backend.HashSessionID(s.sessions[0].id)
+		manifests, err := check.LoadManifests(context.Background())
+		s.requireSuccess(err)
+		manifests = slices.DeleteFunc(manifests, func(m *format.Manifest) bool {
+			return !format.GetRange(m).ContainsHash(hash)
+		})
+		adopted, unpublished, err := check.AdoptFlushes(context.Background(), manifests)
+		s.requireSuccess(err)
+		if adopted[0].LastVersion > committedVersion || len(unpublished) > 0 {
+			s.fail("the adopted manifest has version %d and lacks %v; expected at most %d and no missing change",
+				adopted[0].LastVersion, unpublished, committedVersion)
+		}
+	})
+}
+
+func (s *scenario) requireFirstSessionStat() (stat *pb.StatResponse) {
+	s.waitUntil("a stat of "+s.sessions[0].id, func() (err error) {
+		stat, err = s.statSession(s.sessions[0].id, 1)
+		return err
+	})
+	return stat
+}
+
+func TestCommitsResumeBeforePublicationOfBlockedFlush(t *testing.T) {
+	runScenario(t, useSmallDisks, func(s *scenario) {
+		defer s.c.disk.SetCapacity(0)
+		pending, restart := s.blockLeader()
+		s.installUnpublishedSnapshot()
+		restart()
+		s.commitToAllSessions()
+		s.requireWrite(pending)
+		s.store.intercept = nil
 	})
 }
