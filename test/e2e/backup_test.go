@@ -10,6 +10,7 @@ import (
 	"github.com/qcommit/qcommit/internal/devtools/bench"
 	"github.com/qcommit/qcommit/internal/devtools/devcluster"
 	"github.com/qcommit/qcommit/internal/devtools/fakestore"
+	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/transfer/backup"
 )
 
@@ -99,8 +100,11 @@ func TestBackupUnderLoadRestoresSessionsAndCluster(t *testing.T) {
 	}
 	_, err := f.RunCommand(f.ctx, "backup", "delete", "--from", repositoryURL, "--all")
 	requireErrorText(t, err, "confirm with --yes")
-	// After a failed DELETE, a backup refuses the prefix.
-	requireNoError(t, f.Store.UpdateFaults(f.ctx, func(faults *fakestore.Faults) { faults.FailureRate = 0 }))
 	runCommand("backup", "delete", "--from", repositoryURL, "--all", "--yes")
+	// A failed DELETE leaves a marker. An operator may remove it, because this store delays no request.
+	repository, err := objstore.Open(f.ctx, repositoryURL, objstore.Options{Credentials: fakestore.Credentials})
+	requireNoError(t, err)
+	deleteObject := func(object objstore.ObjectInfo) error { return repository.Delete(f.ctx, []string{object.Key}) }
+	requireNoError(t, objstore.ListAll(f.ctx, repository, "unconfirmed-delete/", deleteObject))
 	runCommand("backup", "--store", restoredURL, "--to", repositoryURL)
 }

@@ -39,6 +39,7 @@ func (sim *simulatedCluster) checkRecovery() {
 		})
 	}
 	sim.waitUntil("the repair of all groups", sim.checkReplication)
+	sim.sleep(3 * time.Second) // Until the next reports, the status does not include these commits.
 	sim.waitUntil("a healthy status without a backlog", sim.checkStatus)
 	sim.waitUntil("the readiness of all nodes", sim.checkReadiness)
 	sim.waitUntil("a list", func() error { return c.listSessions("", "", len(sim.sessions)+1, 1) })

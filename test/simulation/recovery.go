@@ -207,6 +207,19 @@ func (sim *simulatedCluster) removeAbandonedLogs() {
 	sim.waitUntil("the repair of all groups", sim.checkReplication)
 	sim.isRecovering = false
 	for _, m := range sim.getMembers() {
+		sim.waitUntil("the report of the abandoned log of "+m.address, func() error {
+			isSetAside := func(name string) bool { return strings.Contains(name, "-wal-") }
+			if !slices.ContainsFunc(m.disk.ListFiles(), isSetAside) {
+				return nil
+			}
+			status, err := sim.getStatus(m)
+			for _, node := range status.GetNodes() {
+				if node.Address == m.address && slices.Contains(node.ProblemCodes, "abandoned_log") {
+					return nil
+				}
+			}
+			return fmt.Errorf("status has the problems %v and the error %w", status.GetProblems(), err)
+		})
 		for _, name := range m.disk.ListFiles() {
 			if directory, _, _ := strings.Cut(name, "/"); strings.Contains(directory, "-wal-") {
 				_ = m.disk.Remove(directory) // An earlier iteration or the node may have removed it.

@@ -106,3 +106,18 @@ func TestRestoredCursorDeliversEachDeleteOrFails(t *testing.T) {
 		})
 	}
 }
+
+func TestResyncKeepsSessionOfAnAdoptedFlush(t *testing.T) {
+	runFeedTest(t, func(c *treetest.Cluster, consumer *consumer) {
+		appendAndFlush(c, "a")
+		consumer.options.AllowsResync = true
+		feed, err := OpenFeed(c.Runtime, c.Store, consumer.options)
+		c.Check(err)
+		defer feed.Close()
+		c.Check(errors.Join(feed.CheckPublication(t.Context()), feed.ExportChanges(t.Context())))
+		deleteNewestManifest(c)
+		if err := feed.ExportChanges(t.Context()); err != nil || consumer.sessions["a"] == nil {
+			t.Errorf("the error is %v; expected none, and no delete", err)
+		}
+	})
+}
