@@ -36,6 +36,7 @@ type testCluster struct {
 
 func runSeededTest(t treetest.T, seed uint64, eraseDeadline time.Duration, test func(*testCluster)) {
 	treetest.Run(t, seed, func(cluster *treetest.Cluster) {
+		cluster.WritesManifestCopies = true
 		c := &testCluster{
 			Cluster: cluster, eraseDeadline: eraseDeadline, history: NewHistory(),
 			maintainers: sched.NewGroup(cluster.Runtime, 0),

@@ -264,6 +264,7 @@ func TestDedupSectionsOutliveTheirRunsAndExpireAfterTheWindow(t *testing.T) {
 func TestSteadyLoadStaysWithinTheBudgetsAndEndsCompacted(t *testing.T) {
 	runClusterTest(t, defaultEraseDeadline, func(c *testCluster) {
 		const flushCount = 300
+		c.WritesManifestCopies = false // The budget excludes the copy of each manifest.
 		for round := range flushCount {
 			c.appendToSessions(10, 4000)
 			c.Dedup = []format.DedupRecord{{Key: [16]byte{byte(round)}, CommitTime: c.Runtime.Now().UnixMicro()}}

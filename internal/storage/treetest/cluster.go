@@ -68,6 +68,8 @@ type Cluster struct {
 	Layout tree.Layout
 	// ForgetsSegments saves memory, but hides the encrypted bytes from FindBytes.
 	ForgetsSegments bool
+	// WritesManifestCopies makes partitions publish as a node does. Otherwise they write no copy, like release 0.3.
+	WritesManifestCopies bool
 
 	isUnflushed           map[string]bool
 	version, flushedIndex uint64

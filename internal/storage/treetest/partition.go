@@ -87,6 +87,11 @@ func (p *Partition) publishManifest(ctx context.Context) error {
 	if err := bucket.PublishManifest(ctx, p.cluster.Store, manifest); err != nil {
 		return err
 	}
+	if p.cluster.WritesManifestCopies {
+		if err := bucket.WriteManifestCopy(ctx, p.cluster.Store, manifest); err != nil {
+			return err
+		}
+	}
 	opened, err := p.cluster.Trees.Open(ctx, manifest)
 	if err != nil {
 		return err
