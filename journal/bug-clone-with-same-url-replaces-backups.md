@@ -3,7 +3,7 @@
 - **Found by:** a tester of the fixes to import, backup and the change feed.
 - **Symptom:** The clone became `latest`, and the original's backups were refused and pruned.
 - **Cause:** Only the URL distinguished a restore in place from the restore of a copy.
-- **Fix:** A record also has the PUT times of the cluster's claim and newest manifest. A new cluster needs `--confirm-source` if that claim
+- **Fix:** A record also has the PUT times of the cluster's plan and newest manifest. A new cluster needs `--confirm-source` if that plan
   has another time, as in a copy, or if its own plan is older than that manifest.
 - **Cost:** Two more listings per backup.
 - **Test:** `TestCloneAtTheSameLocationIsRefused`.

@@ -58,10 +58,11 @@ func TestCloneAtTheSameLocationIsRefused(t *testing.T) {
 			f.Check(store.Put(f.ctx, key, []byte(content)))
 		}
 	}
-	createStore := func(claimDelay time.Duration) *timedStore {
+	createStore := func(planDelay time.Duration) *timedStore {
 		store := newTimedStore()
-		store.advanceClock(claimDelay)
+		store.advanceClock(planDelay)
 		f.Check(store.Put(f.ctx, bucket.GetClaimKey(predecessor), nil))
+		f.Check(store.Put(f.ctx, bucket.GetPlanKey(predecessor.ClusterID), nil))
 		publishState(store)
 		return store
 	}
@@ -82,5 +83,7 @@ func TestCloneAtTheSameLocationIsRefused(t *testing.T) {
 	laterCopy := createStore(time.Hour)
 	f.Check(createBackup(laterCopy))
 	f.requireError(createBackup(startSuccessor(laterCopy)), "another cluster")
+	// A change of the node addresses rewrites the claim.
+	f.Check(original.Put(f.ctx, bucket.GetClaimKey(predecessor), nil))
 	f.Check(createBackup(startSuccessor(original)))
 }

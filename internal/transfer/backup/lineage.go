@@ -15,8 +15,8 @@ import (
 // network. The times are those of PUTs, by that store's clock. All fields are empty up to release 0.3.0.
 type sourceIdentity struct {
 	SourceLocation string `json:"source_location,omitempty"`
-	// ClaimTime belongs to the cluster's claim, and PublicationTime to the newest manifest.
-	ClaimTime       time.Time `json:"claim_time,omitzero"`
+	// PlanTime belongs to the cluster's plan, which is written only once, and PublicationTime to the newest manifest.
+	PlanTime        time.Time `json:"plan_time,omitzero"`
 	PublicationTime time.Time `json:"publication_time,omitzero"`
 }
 
@@ -42,7 +42,7 @@ func readSourceOwnership(ctx context.Context, source objstore.Store, location st
 		s.putTimes[object.Key] = object.ModifiedTime
 		return nil
 	})
-	s.identity = sourceIdentity{location, s.putTimes[bucket.GetClaimKey(s.GetOwner())], publicationTime}
+	s.identity = sourceIdentity{location, s.getPlanTime(s.GetOwner()), publicationTime}
 	return s, err
 }
 
@@ -57,16 +57,20 @@ func readPublicationTime(ctx context.Context, source objstore.Store) (publicatio
 	return publicationTime, err
 }
 
+func (s sourceOwnership) getPlanTime(cluster bucket.ClusterMarker) time.Time {
+	return s.putTimes[bucket.GetPlanKey(cluster.ClusterID)]
+}
+
 // isStoreOf reports whether backup was made from this store. A copy of an object has the time of the copy.
 func (s sourceOwnership) isStoreOf(backup *record) bool {
-	isCopy := !backup.ClaimTime.IsZero() && !backup.ClaimTime.Equal(s.putTimes[bucket.GetClaimKey(backup.Cluster)])
+	isCopy := !backup.PlanTime.IsZero() && !backup.PlanTime.Equal(s.getPlanTime(backup.Cluster))
 	return backup.SourceLocation == s.identity.SourceLocation && !isCopy
 }
 
 // hasStartedBefore reports whether the cluster of backup still owned its store after the start of this store's owner.
 // That also reveals a copy that preserves the times of objects.
 func (s sourceOwnership) hasStartedBefore(backup *record) bool {
-	planTime := s.putTimes[bucket.GetPlanKey(s.GetOwner().ClusterID)]
+	planTime := s.getPlanTime(s.GetOwner())
 	return !planTime.IsZero() && planTime.Before(backup.PublicationTime)
 }
 
