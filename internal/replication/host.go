@@ -52,13 +52,22 @@ type Application interface {
 	FinishIteration()
 }
 
+// GuardedStore is a store that stops the node once a restore has replaced its cluster.
+type GuardedStore interface {
+	objstore.Store
+	// VerifyOwner returns nil if a new read shows that the store belongs to the node's cluster.
+	VerifyOwner(ctx context.Context) error
+	// HasFenceNotice reports whether a successor has announced itself, and the store has not refuted that.
+	HasFenceNotice() bool
+}
+
 // Options configure a Host.
 type Options struct {
 	Runtime    sched.Runtime
 	Log        *logstore.Store
 	Network    transport.Network
 	Scheduler  *pacing.Scheduler
-	Store      objstore.Store
+	Store      GuardedStore
 	Address    string
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

@@ -14,10 +14,11 @@ import (
 )
 
 // suspensionCheck treats a process that was suspended for timeouts.Takeover like one that starts. It could not
-// answer a recovery, which may have revoked its disk, so it reads its witness record before it takes part in Raft.
+// answer a restore or a recovery, so it reads the store's owner and its witness record before it takes part in Raft.
 //
-// If that read is slow, the other voters decide for each group. The survivors of a recovery ignore the node, and the
-// other revoked nodes were suspended or stopped too. So an answer from all voters, or from one with a current record,
+// If those reads do not succeed within timeouts.UnverifiedStart, a restored cluster has had the time to send its fence
+// notice, and the other members decide for each group. The survivors of a recovery ignore the node, and the other
+// revoked nodes were suspended or stopped too. So an answer from all members, or from a voter with a current record,
 // shows that the group has not continued without the node.
 type suspensionCheck struct {
 	// deadline is the time.Duration until which no such suspension can have ended, or 0 before run.
@@ -55,21 +56,24 @@ func (c *suspensionCheck) addReport(now time.Duration, nodeID uint64, report *rp
 	}
 }
 
-// passSuspensionCheck reports whether the replica may process a Raft message, and otherwise queries the other voters.
+// passSuspensionCheck reports whether the replica may process a Raft message, and otherwise queries the other members.
 func (g *Group) passSuspensionCheck() bool {
 	h, c := g.host, &g.host.witness.suspensionCheck
-	if !c.isUnverified(h.now) {
+	if h.options.Store.HasFenceNotice() {
+		return false
+	} else if !c.isUnverified(h.now) {
 		return true
 	} else if c.isPending(h.now) {
 		return false
 	}
 	answers, hasAllAnswers := c.getAnswers(), true
-	otherVoters := slices.DeleteFunc(slices.Clone(g.knownMembership.GetMembers()), func(member *rpb.Member) bool {
-		return member.IsLearner || member.NodeId == h.nodeID
+	// A recovery can continue from a learner alone.
+	otherMembers := slices.DeleteFunc(slices.Clone(g.knownMembership.GetMembers()), func(member *rpb.Member) bool {
+		return member.NodeId == h.nodeID
 	})
-	for _, member := range otherVoters {
+	for _, member := range otherMembers {
 		hasCheckedBucket, hasAnswered := answers[member.NodeId]
-		if hasCheckedBucket {
+		if hasCheckedBucket && !member.IsLearner {
 			return true
 		}
 		hasAllAnswers = hasAllAnswers && hasAnswered
@@ -77,7 +81,7 @@ func (g *Group) passSuspensionCheck() bool {
 	if hasAllAnswers {
 		return true
 	}
-	for _, member := range otherVoters {
+	for _, member := range otherMembers {
 		frame := h.getFrame(h.getMemberPeer(member), true)
 		frame.Queries = append(frame.Queries, &rpb.ReplicaQuery{GroupId: g.id, Round: c.answerRound})
 	}
@@ -87,7 +91,12 @@ func (g *Group) passSuspensionCheck() bool {
 // readRecord reports whether the record has stopped the node.
 func (c *suspensionCheck) readRecord(ctx context.Context, w *witness, timeout time.Duration) (hasFailed bool) {
 	count := c.count.Load()
-	err := sched.RunWithTimeout(ctx, w.host.options.Runtime, timeout, w.verify)
+	err := sched.RunWithTimeout(ctx, w.host.options.Runtime, timeout, func(ctx context.Context) error {
+		if err := w.host.options.Store.VerifyOwner(ctx); err != nil {
+			return err
+		}
+		return w.verify(ctx)
+	})
 	if errors.Is(err, ErrOldDisk) {
 		w.host.Post(func() { w.host.Fail(err) })
 		return true
@@ -131,6 +140,10 @@ func (c *suspensionCheck) run(ctx context.Context, w *witness) {
 				c.repeatReads(ctx, w, count)
 				return nil
 			})
+			noticeDelay := max(0, now+timeouts.UnverifiedStart-runtime.Elapsed())
+			if c.verifiedCount.Load() != count && sched.Sleep(ctx, runtime, noticeDelay) != nil {
+				return
+			}
 		}
 		c.deadline.Store(int64(now + timeouts.Takeover))
 		if sched.Sleep(ctx, runtime, witnessInterval) != nil {

@@ -57,3 +57,40 @@ func TestPausedNodesResumeInStoreOutage(t *testing.T) {
 		})
 	}
 }
+
+func TestPausedClusterDoesNotServeAfterRestore(t *testing.T) {
+	for name, test := range map[string]struct {
+		outcome     storeOutcome
+		noticeDelay time.Duration
+	}{
+		"only the store": {noticeDelay: 11 * time.Second},
+		"slow store":     {outcome: storeOutcome{effectDelay: 4 * time.Second, responseDelay: 5 * time.Second}},
+		"outage":         {outcome: storeOutcome{isFailure: true}, noticeDelay: time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, nil, func(s *scenario) {
+				s.writeFlushedAndUnflushed()
+				r := s.startRestoration()
+				for _, m := range s.machines {
+					m.process.Pause()
+				}
+				unblock := r.separateNetworks() // No notice waits in the input of a paused process.
+				s.requireSuccess(r.attemptRestore(true))
+				s.sleep(10 * time.Second)
+				s.store.intercept = func(call storeCall) storeOutcome {
+					if s.findMachine(call.address) == nil {
+						return storeOutcome{}
+					}
+					return test.outcome
+				}
+				s.scheduler.AfterFunc(test.noticeDelay, unblock)
+				for _, m := range s.machines {
+					m.process.Resume()
+				}
+				s.requireNoService(10 * time.Second)
+				s.store.intercept = nil
+				r.finishRestore()
+			})
+		})
+	}
+}

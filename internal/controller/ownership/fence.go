@@ -53,8 +53,8 @@ type GuardOptions struct {
 //     nodes and stops. It does not start again unless the store confirms its cluster.
 //  3. A fence notice makes the node read the store, which decides. A notice from a successor also
 //     fences a node that cannot read the store, if both have the same store location. A successor on
-//     a copy of the store therefore stops no node.
-//  4. A starting node waits up to timeouts.UnverifiedStart for the store or a notice. No commit waits for either.
+//     a copy of the store therefore stops no node. The node takes no part in Raft while it checks such a notice.
+//  4. A node that starts, or resumes after a suspension, waits up to timeouts.UnverifiedStart for the store or a notice.
 type Guard struct {
 	options GuardOptions
 	signal  sched.Signal
@@ -126,7 +126,7 @@ func (g *Guard) WaitUntilStartIsAllowed(ctx context.Context) error {
 		return nil
 	}
 	_, err := g.startResult.Wait(ctx, timeouts.UnverifiedStart)
-	if errors.Is(err, sched.ErrTimeout) && !g.isBinding(g.notice.Load()) && g.getState().FenceReason == "" {
+	if errors.Is(err, sched.ErrTimeout) && !g.HasFenceNotice() && g.getState().FenceReason == "" {
 		g.options.Logger.Warn("starting before the store has confirmed that it belongs to this cluster")
 		return nil
 	}
@@ -150,7 +150,9 @@ func (g *Guard) Run(ctx context.Context) {
 			return
 		}
 		g.handleVerification(notice, err)
-		g.notice.CompareAndSwap(notice, nil)
+		if err == nil || !g.isBinding(notice) {
+			g.notice.CompareAndSwap(notice, nil)
+		}
 		if g.owner.Load() == nil {
 			g.signal.Wait(ctx, retryDelay)
 		} else {
@@ -163,6 +165,9 @@ func (g *Guard) Run(ctx context.Context) {
 func (g *Guard) isBinding(notice *controllerpb.FenceNotice) bool {
 	return notice.GetSuccessorId() != 0 && notice.StoreLocation == g.options.StoreLocation
 }
+
+// HasFenceNotice implements replication.GuardedStore.
+func (g *Guard) HasFenceNotice() bool { return g.isBinding(g.notice.Load()) }
 
 func (g *Guard) newNotice(clusterID, successorID uint64) *controllerpb.FenceNotice {
 	return &controllerpb.FenceNotice{

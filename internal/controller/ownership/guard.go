@@ -134,6 +134,9 @@ func (g *Guard) verifyMarker(ctx context.Context) error {
 	return err
 }
 
+// VerifyOwner implements replication.GuardedStore.
+func (g *Guard) VerifyOwner(ctx context.Context) error { return g.verifyMarker(ctx) }
+
 func (g *Guard) requireOwnership(ctx context.Context) error {
 	if g.isVerified() {
 		return nil
