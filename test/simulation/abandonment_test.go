@@ -26,3 +26,11 @@ func TestRecoverFromBucketDoesNotWaitForElectionThatNeedsLostNode(t *testing.T) 
 		s.removeAbandonedLogs()
 	})
 }
+
+func TestRecoverFromBucketRefusesUnknownLostNode(t *testing.T) {
+	runScenario(t, nil, func(s *scenario) {
+		_, err := s.callRecover(s.a, &pb.RecoverRequest{LostNodes: []string{"other:7400"}, FromBucket: true, Force: true})
+		s.requireErrorText(err, `no node of the cluster has the address or ID "other:7400"`)
+		s.commitToAllSessions()
+	})
+}

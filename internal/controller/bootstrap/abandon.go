@@ -73,6 +73,12 @@ func (b *abandonment) findNodes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	for _, name := range b.request.LostNodes {
+		if !slices.Contains(addresses, name) && b.Cluster.GetMap().FindNode(name) == nil {
+			return channel.NewRefusal("no node of the cluster has the address or ID %q, and nothing was changed; "+
+				"its addresses are %s", name, strings.Join(addresses, ", "))
+		}
+	}
 	for index, response := range b.probeAddresses(ctx, addresses, lossProbeTimeout) {
 		address := addresses[index]
 		isLost := slices.ContainsFunc(b.request.LostNodes, func(name string) bool {
