@@ -13,11 +13,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/qcommit/qcommit/internal/controller/ownership"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/partition/extract"
 	"github.com/qcommit/qcommit/internal/platform/disk"
 	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
+	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/transfer/exporter"
@@ -35,14 +37,16 @@ var setAsideLogName = regexp.MustCompile(`-wal-[0-9a-f]{16}`)
 type extraction struct {
 	allowsSingleReplica bool
 	storeFlags
+	outageFlags
 
 	// store is nil without --store.
 	store objstore.Store
 	// withholdsRemovals is true if only the bucket could show that a removal is unflushed.
-	withholdsRemovals   bool
-	skippedSessionCount int
-	output              *exporter.StreamOutput
-	errorOutput         io.Writer
+	withholdsRemovals    bool
+	skippedSessionCount  int
+	skippedMetadataCount int
+	output               *exporter.StreamOutput
+	errorOutput          io.Writer
 	// closers run in reverse order at the end.
 	closers                                 []func() error
 	sessionCount, commitCount, removalCount int
@@ -65,10 +69,15 @@ in a log that a node has set aside (*-wal-*) are listed only with --store.`,
 		Example: "  qcommit extract --store s3://bucket/prefix old/node-0 old/node-1 > unflushed.jsonl\n" +
 			"  qcommit import --continue-sessions unflushed.jsonl",
 		Args: withUsageHint(cobra.MinimumNArgs(1)),
-		RunE: func(command *cobra.Command, paths []string) error {
+		RunE: func(command *cobra.Command, paths []string) (err error) {
+			if e.storeURL != "" {
+				if e.store, err = e.openRetryingStore(command, "store", e.storeURL); err != nil {
+					return err
+				}
+			}
 			e.output, e.errorOutput = exporter.NewStreamOutput(command.OutOrStdout()), command.ErrOrStderr()
 			e.closers = append(e.closers, e.output.Close)
-			err := e.extractDirectories(command.Context(), paths)
+			err = e.extractDirectories(command.Context(), paths)
 			for _, closer := range slices.Backward(e.closers) {
 				err = errors.Join(err, closer())
 			}
@@ -77,7 +86,8 @@ in a log that a node has set aside (*-wal-*) are listed only with --store.`,
 	}
 	command.Flags().BoolVar(&e.allowsSingleReplica, "allow-single-replica", false,
 		"also extract partitions with one replica or with damage, which can lack commits and hold deleted messages")
-	e.register(command)
+	e.storeFlags.register(command)
+	e.outageFlags.register(command)
 	return command
 }
 
@@ -128,14 +138,12 @@ func (e *extraction) openLog(path string, cacheSize int64) (*logstore.ReadOnlySt
 }
 
 func (e *extraction) extractDirectories(ctx context.Context, paths []string) (err error) {
-	if e.storeURL != "" {
-		if e.store, err = objstore.Open(ctx, e.storeURL, objstore.Options{}); err != nil {
-			return err
-		}
-	}
 	var logs []*logstore.ReadOnlyStore
 	for _, path := range paths {
 		log, err := e.openLog(path, extractionCacheSize/int64(len(paths)))
+		if err == nil && e.store != nil {
+			err = e.checkLineage(ctx, log)
+		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
@@ -179,11 +187,36 @@ func (e *extraction) extractDirectories(ctx context.Context, paths []string) (er
 	if e.skippedSessionCount > 0 {
 		err = errors.Join(err, fmt.Errorf("%d sessions were skipped", e.skippedSessionCount))
 	}
+	if e.skippedMetadataCount > 0 {
+		err = errors.Join(err, fmt.Errorf("the metadata of %d sessions was skipped", e.skippedMetadataCount))
+	}
 	if e.withholdsRemovals && e.removalCount > 0 {
 		err = errors.Join(err, errors.New("the removals were not listed, because a log that was set aside can be "+
 			"older than the bucket; repeat the command with --store before any import"))
 	}
 	return err
+}
+
+// checkLineage refuses a store whose data has another origin than that of log, because versions would not compare.
+func (e *extraction) checkLineage(ctx context.Context, log *logstore.ReadOnlyStore) error {
+	_, clusterID, err := replication.ReadIdentity(log)
+	if err != nil || clusterID == 0 {
+		return err
+	}
+	originID, err := ownership.ReadOriginID(log)
+	if err != nil {
+		return err
+	}
+	records, err := bucket.ReadOwnership(ctx, e.store)
+	if err != nil {
+		return fmt.Errorf("--store: %w", err)
+	}
+	if slices.Contains([]uint64{0, clusterID, originID}, records.GetOriginID()) ||
+		slices.Contains(records.PlannedClusterIDs, clusterID) {
+		return nil
+	}
+	return fmt.Errorf("the log belongs to cluster %016x, but --store has the data of the unrelated cluster %016x; "+
+		"check the bucket and the prefix", clusterID, records.GetOriginID())
 }
 
 // skipConflicts returns the sessions whose changes undo nothing in the bucket.
@@ -203,6 +236,10 @@ func (e *extraction) skipConflicts(
 		if conflict != "" {
 			e.skippedSessionCount++
 			fmt.Fprintf(e.errorOutput, "skipped session %q: %s\n", session.ID, conflict)
+		} else if stored := heads[session.ID].Head; session.OmitOutdatedMetadata(stored) {
+			e.skippedMetadataCount++
+			fmt.Fprintf(e.errorOutput, "skipped the metadata of session %q: the bucket has version %d, which the logs "+
+				"lack, and which may have removed it\n", session.ID, stored.Version)
 		}
 		return conflict != ""
 	}), nil

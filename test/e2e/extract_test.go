@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/qcommit/qcommit/client"
+	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
 )
 
 func TestExtractListsNoRemovalThatUndoesFlushedCommits(t *testing.T) {
@@ -41,4 +43,38 @@ func TestExtractListsNoRemovalThatUndoesFlushedCommits(t *testing.T) {
 			requireSubstring(t, string(output), text)
 		}
 	}
+}
+
+func TestExtractOmitsClearedMetadataAndRefusesUnrelatedStore(t *testing.T) {
+	f := startFixture(t, "--flush-interval=1h")
+	f.flushAll()
+	f.Store.Pause() // No flush releases the commit.
+	f.commitMetadata("cleared", `"secret"`, "a")
+	f.KillNodes()
+	f.Store.Resume()
+	arguments := []string{"extract"}
+	for _, node := range f.Nodes {
+		path := t.TempDir()
+		requireNoError(t, os.CopyFS(path, os.DirFS(filepath.Join(node.DataDirectory, "wal"))))
+		arguments = append(arguments, path)
+	}
+	requireSubstring(t, string(f.runCommand(append(arguments, "--store", f.StoreURL)...)), "secret")
+	for _, node := range f.Nodes {
+		requireNoError(t, node.Start())
+	}
+	requireNoError(t, f.WaitUntilReady(f.ctx))
+	f.commitMetadata("cleared", "")
+	f.flushAll()
+	output, err := exec.CommandContext(f.ctx, executable, append(arguments, "--store", f.StoreURL)...).CombinedOutput()
+	if err == nil || strings.Contains(string(output), "secret") {
+		t.Fatalf("extract = %s, %v; expected an error and no metadata", output, err)
+	}
+	requireSubstring(t, string(output), `skipped the metadata of session "cleared"`)
+
+	unrelatedURL := strings.Replace(f.StoreURL, "?", "/unrelated?", 1)
+	unrelated, err := objstore.Open(f.ctx, unrelatedURL, objstore.Options{})
+	requireNoError(t, err)
+	requireNoError(t, bucket.WriteClusterMarker(f.ctx, unrelated, bucket.ClusterMarker{ClusterID: 7, Generation: 1}))
+	_, err = f.RunCommand(f.ctx, append(arguments, "--store", unrelatedURL)...)
+	requireErrorText(t, err, "unrelated cluster 0000000000000007")
 }

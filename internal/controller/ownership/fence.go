@@ -99,6 +99,17 @@ func NewGuard(options GuardOptions) (*Guard, error) {
 	return g, nil
 }
 
+// ReadOriginID is Guard.GetOriginID for the log of a stopped node.
+func ReadOriginID(log *logstore.ReadOnlyStore) (uint64, error) {
+	var state controllerpb.FenceState
+	if data := log.GetMetadata(fenceStateKey); data != nil {
+		if err := clustermap.DecodeRecord(data, &state); err != nil {
+			return 0, fmt.Errorf("decode the fence state: %w", err)
+		}
+	}
+	return state.OriginId, nil
+}
+
 // getState returns an immutable state.
 func (g *Guard) getState() *controllerpb.FenceState {
 	g.mutex.Lock()

@@ -130,12 +130,25 @@ type headID struct {
 	updateTime int64
 }
 
+// isLaterHead reports whether stored has a write that the logs lack, and that does not precede theirs.
+func (s *Session) isLaterHead(stored format.Head) bool {
+	return stored.Version >= s.writes[0].version &&
+		!slices.Contains(s.writes, headID{stored.Version, stored.UpdateTime})
+}
+
+// OmitOutdatedMetadata removes the metadata if a later write in stored may have cleared or replaced it.
+func (s *Session) OmitOutdatedMetadata(stored format.Head) (isOmitted bool) {
+	if s.Head.Metadata == "" || s.Head.Metadata == stored.Metadata || !s.isLaterHead(stored) {
+		return false
+	}
+	s.Head.Metadata = ""
+	return true
+}
+
 // DescribeConflict returns "" unless repeating the session's writes would undo later ones. stored is the head in
 // the bucket's manifest, or the zero value.
 func (s *Session) DescribeConflict(stored format.Head, manifest *format.Manifest) string {
-	isLater := stored.Version >= s.writes[0].version &&
-		!slices.Contains(s.writes, headID{stored.Version, stored.UpdateTime})
-	first := s.firstLiveWrite
+	isLater, first := s.isLaterHead(stored), s.firstLiveWrite
 	wasStored := s.KeptEndIndex > s.Head.FirstIndex || format.IsFlushedWrite(manifest, first.version, first.updateTime)
 	// If a restore has dropped the session's creation, a later rewrite version is that of a second creation.
 	isCreationDropped := first.version == s.Head.RewriteVersion && format.IsDroppedVersion(manifest, first.version)
