@@ -103,20 +103,24 @@ func (t *takeover) getProbeKey() string {
 
 // checkContent requires data for a restore, and none otherwise.
 func (t *takeover) checkContent(ctx context.Context) error {
-	for _, prefix := range []string{format.ManifestPrefix, format.ObjectPrefix, "settings/"} {
+	prefixes := []string{format.ManifestPrefix, format.ObjectPrefix, "settings/"}
+	if t.Request.Restore {
+		prefixes = []string{format.ManifestPrefix, bucket.ManifestCopyPrefix}
+	}
+	for _, prefix := range prefixes {
 		objects, _, err := t.store.List(ctx, prefix, "")
 		switch {
 		case err != nil:
 			return fmt.Errorf("list the store: %w", err)
-		case t.Request.Restore && len(objects) == 0:
-			return channel.NewRefusal(
-				"the store has no manifest, so there is nothing to restore; check the nodes' --store")
-		case t.Request.Restore:
+		case len(objects) > 0 && t.Request.Restore:
 			return nil
 		case len(objects) > 0:
 			return channel.NewRefusal("the store already holds a cluster (%s); use another bucket or prefix, "+
 				"or --restore if all disks of that cluster are lost", objects[0].Key)
 		}
+	}
+	if t.Request.Restore {
+		return channel.NewRefusal("the store has no manifest, so there is nothing to restore; check the nodes' --store")
 	}
 	return nil
 }

@@ -66,8 +66,8 @@ func (t *takeover) loadCompleteManifests(ctx context.Context) ([]*format.Manifes
 	if errors.Is(err, objstore.ErrNotFound) || errors.Is(err, format.ErrCorrupt) {
 		return nil, channel.NewRefusal(
 			"the store is incomplete: %v; %s; if it comes from a backup, repeat qcommit backup "+
-				"restore; otherwise --allow-missing-data starts that partition empty and "+
-				"restores the others", err, copyAdvice)
+				"restore; otherwise --allow-missing-data restores that partition from its copy under latest/, "+
+				"or starts it empty if the copy is unusable, and restores the others", err, copyAdvice)
 	} else if err != nil {
 		return nil, fmt.Errorf("read the manifests: %w", err)
 	}
@@ -118,6 +118,7 @@ func describeQuarantine(manifests []*format.Manifest) (warnings []string) {
 
 // repairManifests replaces the damaged index files of restored manifests, and describes all missing data.
 func (t *takeover) repairManifests(ctx context.Context, manifests []*format.Manifest) (warnings []string, err error) {
+	hasLoss := false
 	for _, manifest := range manifests {
 		loss, err := t.indexCheck.RepairManifest(ctx, manifest)
 		if err != nil {
@@ -125,13 +126,14 @@ func (t *takeover) repairManifests(ctx context.Context, manifests []*format.Mani
 		}
 		if loss != "" {
 			warnings = append(warnings, loss)
+			hasLoss = hasLoss || !t.indexCheck.IsRebuilt(manifest)
 		}
 	}
 	missing, err := describeMissingObjects(bucket.FindMissingObjects(ctx, t.runtime, t.store, manifests))
 	if missing != "" {
 		warnings = append(warnings, missing+".")
 	}
-	if len(warnings) > 0 {
+	if hasLoss || missing != "" {
 		warnings = append(warnings, "Reads of lost messages fail with data_loss. qcommit verify names their sessions.")
 	}
 	return warnings, err

@@ -49,10 +49,7 @@ func (c *IndexCheck) AdoptFlushes(
 func (c *IndexCheck) rebuildManifest(
 	ctx context.Context, empty *format.Manifest, storedIDs []format.ManifestID,
 ) (*format.Manifest, error) {
-	ids := slices.DeleteFunc(slices.Clone(storedIDs), func(id format.ManifestID) bool {
-		return !id.Range.OverlapsRange(format.GetRange(empty))
-	})
-	slices.SortFunc(ids, func(a, b format.ManifestID) int { return b.Compare(a) })
+	ids := selectOverlappingIDs(storedIDs, format.GetRange(empty))
 	if rebuilt, err := c.rebuildFromCopy(ctx, empty, ids); err != nil || rebuilt != empty {
 		return rebuilt, err
 	}

@@ -138,8 +138,7 @@ func (e *exporter) exportRanges(ctx context.Context, ranges []remainingRange) er
 func (e *exporter) exportRange(
 	ctx context.Context, hashRange format.HashRange, afterID string, failureCount int,
 ) error {
-	shardRange := e.options.getHashRange()
-	if !shardRange.OverlapsRange(hashRange) {
+	if !e.options.getHashRange().OverlapsRange(hashRange) {
 		return nil
 	}
 	manifests, err := LoadManifests(ctx, e.store, hashRange)
@@ -149,6 +148,15 @@ func (e *exporter) exportRange(
 		e.remaining = append(e.remaining, remainingRange{hashRange, afterID})
 		return err
 	}
+	return e.exportManifests(ctx, manifests, afterID, failureCount)
+}
+
+// exportManifests takes manifests with adjacent ranges.
+func (e *exporter) exportManifests(
+	ctx context.Context, manifests []*format.Manifest, afterID string, failureCount int,
+) error {
+	hashRange := format.HashRange{First: manifests[0].FirstHash, Last: manifests[len(manifests)-1].LastHash}
+	shardRange := e.options.getHashRange()
 	manifests = slices.DeleteFunc(manifests, func(manifest *format.Manifest) bool {
 		return !shardRange.OverlapsRange(format.GetRange(manifest))
 	})
@@ -190,14 +198,21 @@ func (e *exporter) exportRange(
 	return nil
 }
 
-// exportIntactParts exports the parts of hashRange that do not need a corrupt manifest.
+// exportIntactParts exports the parts of hashRange that have a readable manifest or a current copy.
 func (e *exporter) exportIntactParts(
 	ctx context.Context, hashRange format.HashRange, afterID string, damage error,
 ) error {
 	parts, err := divideRange(ctx, e.store, hashRange)
+	var copied *format.Manifest
+	if len(parts) == 1 {
+		copied, err = LoadCurrentCopy(ctx, e.runtime, e.store, hashRange)
+	}
 	if err != nil {
 		e.remaining = append(e.remaining, remainingRange{hashRange, afterID})
 		return err
+	}
+	if copied != nil {
+		return e.exportManifests(ctx, []*format.Manifest{copied}, afterID, 0)
 	}
 	if len(parts) == 1 {
 		e.skipUnknownSessions(hashRange, damage)

@@ -28,7 +28,11 @@ func LoadReadableManifests(
 		if tree.IsDamage(err) {
 			lostRanges[part] = err
 			loaded = []*format.Manifest{format.NewManifest(0, part.First, part.Last)}
-		} else if err != nil {
+			err = visitManifestCopies(ctx, store, part, func(_ string, copied *format.Manifest) {
+				highestVersion = max(highestVersion, format.GetVersionCounter(copied))
+			})
+		}
+		if err != nil {
 			return nil, nil, err
 		}
 		for _, manifest := range loaded {

@@ -3,8 +3,10 @@ package bucket
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/qcommit/qcommit/internal/objstore"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/tree"
 )
@@ -44,19 +46,60 @@ func readManifestCopy(ctx context.Context, store objstore.Store, key string) (co
 	return copied, nil
 }
 
+// visitManifestCopies passes the intact copies whose first hash is in hashRange to visit.
+func visitManifestCopies(
+	ctx context.Context, store objstore.Store, hashRange format.HashRange, visit func(string, *format.Manifest),
+) error {
+	return ListRangeKeys(ctx, store, ManifestCopyPrefix, hashRange, func(key string) error {
+		copied, err := readManifestCopy(ctx, store, key)
+		if copied != nil {
+			visit(key, copied)
+		}
+		return err
+	})
+}
+
 // addCopiedVersions adds to changes the versions that only a copy of a lost successor of manifest shows.
 func addCopiedVersions(
 	ctx context.Context, store objstore.Store, manifest *format.Manifest, changes *UnpublishedChanges,
 ) error {
-	return ListRangeKeys(ctx, store, ManifestCopyPrefix, changes.Range, func(key string) error {
-		copied, err := readManifestCopy(ctx, store, key)
+	return visitManifestCopies(ctx, store, changes.Range, func(key string, copied *format.Manifest) {
 		isNewer := copied.GetLastVersion() > max(changes.publishedVersion, changes.newestVersion)
 		if isNewer && copied.Generation >= manifest.Generation {
 			changes.newestVersion, changes.newestHash, changes.newestKey = copied.LastVersion, copied.FirstHash, key
 			changes.HasUnknownSessions = true
 		}
-		return err
 	})
+}
+
+// LoadCurrentCopy takes a range without a readable manifest. It returns nil unless the range has a copy, and the
+// bucket shows no later change.
+func LoadCurrentCopy(
+	ctx context.Context, runtime sched.Runtime, store objstore.Store, hashRange format.HashRange,
+) (*format.Manifest, error) {
+	copied, err := readManifestCopy(ctx, store, getManifestCopyKey(hashRange.First))
+	if copied == nil {
+		return nil, err
+	}
+	ids, err := ListManifests(ctx, store, "")
+	if err != nil {
+		return nil, err
+	}
+	empty := format.NewManifest(0, hashRange.First, hashRange.Last)
+	rebuilt, err := NewIndexCheck(runtime, store).rebuildFromCopy(ctx, empty, selectOverlappingIDs(ids, hashRange))
+	if err != nil || format.GetManifestID(rebuilt) != format.GetManifestID(copied) {
+		return nil, err
+	}
+	return copied, nil
+}
+
+// selectOverlappingIDs returns the newest first.
+func selectOverlappingIDs(storedIDs []format.ManifestID, hashRange format.HashRange) []format.ManifestID {
+	ids := slices.DeleteFunc(slices.Clone(storedIDs), func(id format.ManifestID) bool {
+		return !id.Range.OverlapsRange(hashRange)
+	})
+	slices.SortFunc(ids, func(a, b format.ManifestID) int { return b.Compare(a) })
+	return ids
 }
 
 // rebuildFromCopy returns empty unless its range has a copy that is as new as ids, whose index files are intact, and

@@ -2,6 +2,7 @@ package bucket_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/qcommit/qcommit/internal/storage/bucket"
@@ -45,5 +46,39 @@ func TestRestoreUsesOnlyCurrentCopyOfDamagedManifest(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestReadersUseCopiesOfAdjacentLostManifests(t *testing.T) {
+	for _, lostIndexes := range [][]int{{0, 1}, {1, 2}, {0, 1, 2, 3}} {
+		treetest.Run(t, 1, func(c *treetest.Cluster) {
+			for _, index := range []int{0, 1, 0} {
+				c.Split(index)
+			}
+			for index := range 40 {
+				c.Append(fmt.Sprint(index), c.NewMessages(1, 20)...)
+			}
+			c.Flush()
+			ids, err := bucket.ListManifests(context.Background(), c.Store, "")
+			c.Check(err)
+			for _, index := range lostIndexes {
+				manifest := c.Partitions[index].GetManifest()
+				c.Check(bucket.RefreshManifestCopy(context.Background(), c.Store, manifest))
+				for _, id := range ids {
+					if id.Range.OverlapsRange(format.GetRange(manifest)) {
+						c.Check(c.Store.Delete(context.Background(), []string{id.GetKey()}))
+					}
+				}
+			}
+			report, err := bucket.Verify(context.Background(), c.Runtime, c.Store, nil)
+			if err != nil || report.SessionCount != 40 || len(report.Problems) != len(lostIndexes) {
+				t.Errorf("%v: Verify = %+v, %v; expected 40 sessions and the lost manifests", lostIndexes, report, err)
+			}
+			if sessionCount := len(c.Export("")); sessionCount != 40 {
+				t.Errorf("%v: the export has %d sessions, expected 40", lostIndexes, sessionCount)
+			}
+			c.RestoreAllowingLostManifests()
+			c.CheckTrees()
+		})
 	}
 }

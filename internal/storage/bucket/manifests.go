@@ -109,12 +109,22 @@ func listCurrentManifests(ctx context.Context, store objstore.Store) (*manifestL
 		return nil, err
 	}
 	if len(ids) == 0 {
-		return nil, errors.New("the store holds no qcommit cluster; check the bucket and the prefix of the store URL")
+		return nil, explainMissingManifests(ctx, store)
 	}
 	generation, err := FindCurrentGeneration(ctx, store, ids)
 	listing := &manifestListing{store: store, generation: generation}
 	listing.setIDs(slices.DeleteFunc(ids, func(id format.ManifestID) bool { return id.Generation > generation }))
 	return listing, err
+}
+
+// explainMissingManifests returns the error for a store without any manifest.
+func explainMissingManifests(ctx context.Context, store objstore.Store) error {
+	copies, _, err := store.List(ctx, ManifestCopyPrefix, "")
+	if len(copies) > 0 {
+		return fmt.Errorf("the store has lost all keys under %s: %w", format.ManifestPrefix, objstore.ErrNotFound)
+	}
+	return cmp.Or(err,
+		errors.New("the store holds no qcommit cluster; check the bucket and the prefix of the store URL"))
 }
 
 func (l *manifestListing) setIDs(ids []format.ManifestID) {

@@ -122,6 +122,11 @@ func (c *IndexCheck) ListDamage(manifests ...*format.Manifest) (damage []error) 
 	return damage
 }
 
+// IsRebuilt reports whether AdoptFlushes has replaced the lost manifest of manifest's range without a loss.
+func (c *IndexCheck) IsRebuilt(manifest *format.Manifest) bool {
+	return c.rebuiltRanges[format.GetRange(manifest)] != nil
+}
+
 // RepairManifest removes the damaged index files from manifest, which BuildRestoredManifests has returned.
 // It returns a description of the loss for the operator, or "" if there is no damage.
 func (c *IndexCheck) RepairManifest(ctx context.Context, manifest *format.Manifest) (string, error) {

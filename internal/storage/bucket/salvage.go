@@ -35,7 +35,7 @@ func (c *lossChecker) confirmLoss(ctx context.Context, key string) error {
 		return nil
 	}
 	manifests, err := LoadManifests(ctx, c.store, format.GetRange(c.manifest))
-	if err != nil {
+	if err != nil && !tree.IsDamage(err) { // c.manifest may be a copy.
 		return err
 	}
 	for _, newest := range manifests {
@@ -113,9 +113,31 @@ func openDamagedRuns(ctx context.Context, losses *lossChecker) (runs []tree.RunR
 	return runs
 }
 
-// divideRange cuts hashRange at the bounds of all manifests, so that a corrupt one affects only its parts.
+// divideRange cuts hashRange at the bounds of all manifests, so that a corrupt one affects only its parts. Where no
+// manifest exists, the bounds are those of the copies.
 func divideRange(ctx context.Context, store objstore.Store, hashRange format.HashRange) ([]format.HashRange, error) {
 	ids, err := ListManifests(ctx, store, "")
+	if err != nil {
+		return nil, err
+	}
+	var parts []format.HashRange
+	for _, part := range cutRange(hashRange, ids) {
+		var copiedIDs []format.ManifestID
+		if !slices.ContainsFunc(ids, func(id format.ManifestID) bool { return id.Range.OverlapsRange(part) }) {
+			err := visitManifestCopies(ctx, store, part, func(_ string, copied *format.Manifest) {
+				copiedIDs = append(copiedIDs, format.GetManifestID(copied))
+			})
+			if err != nil {
+				return nil, err
+			}
+		}
+		parts = append(parts, cutRange(part, copiedIDs)...)
+	}
+	return parts, nil
+}
+
+// cutRange cuts hashRange at the bounds of ids.
+func cutRange(hashRange format.HashRange, ids []format.ManifestID) []format.HashRange {
 	lastHashes := []uint64{hashRange.Last}
 	for _, id := range ids {
 		lastHashes = append(lastHashes, id.Range.First-1, id.Range.Last)
@@ -129,5 +151,5 @@ func divideRange(ctx context.Context, store objstore.Store, hashRange format.Has
 			firstHash = lastHash + 1
 		}
 	}
-	return parts, err
+	return parts
 }

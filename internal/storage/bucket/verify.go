@@ -124,7 +124,7 @@ func (v *verifier) verifyRange(ctx context.Context, hashRange format.HashRange) 
 		return err
 	}
 	if len(parts) == 1 {
-		return v.recordDamage(damage)
+		return errors.Join(v.recordDamage(damage), v.verifyCopy(ctx, hashRange))
 	}
 	for _, part := range parts {
 		if err := v.verifyRange(ctx, part); err != nil {
@@ -132,6 +132,15 @@ func (v *verifier) verifyRange(ctx context.Context, hashRange format.HashRange) 
 		}
 	}
 	return nil
+}
+
+// verifyCopy checks the state from which a restore would continue a range without a readable manifest.
+func (v *verifier) verifyCopy(ctx context.Context, hashRange format.HashRange) error {
+	copied, err := LoadCurrentCopy(ctx, v.runtime, v.store, hashRange)
+	if copied == nil {
+		return err
+	}
+	return v.recordDamage(v.verifyPartition(ctx, copied))
 }
 
 // recordDamage returns the errors that say nothing about the bucket's content.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -193,4 +194,21 @@ func TestPruneKeepsABackupWithANewerStateOfOnePartition(t *testing.T) {
 	}
 	f.requireRestore(complete.ID, expected)
 	f.pruneBackups(PruneOptions{KeepCount: 1}, f.createBackup().ID)
+}
+
+func TestFirstBackupUsesTheCopyOfALostManifest(t *testing.T) {
+	for _, damage := range treetest.Damages {
+		f := newFixture(t)
+		expected := f.exportSessions(f.Store)
+		f.Check(bucket.RefreshManifestCopy(f.ctx, f.Store, f.Partitions[0].GetManifest()))
+		for _, object := range f.ListObjects(format.ManifestPrefix) {
+			f.DamageObject(object.Key, damage)
+		}
+		summary, target := f.createBackup(), memstore.New()
+		_, err := RestoreCluster(f.ctx, f.repository, target, summary.ID, RestoreOptions{AllowsDamage: true}, &Progress{})
+		f.Check(err)
+		if !reflect.DeepEqual(f.exportSessions(target), expected) || len(summary.OutdatedPartitions) != 1 {
+			t.Errorf("%s: the backup %+v lacks sessions or does not report the lost manifest", damage, summary)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,11 +10,12 @@ import (
 
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/objstore/memstore"
+	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
-// readableSource presents a source without its corrupt manifests, and with substitutes from the previous backup.
+// readableSource presents a source without its corrupt manifests, and with their copies or those of a backup.
 type readableSource struct {
 	objstore.Store
 	isCorrupt   map[string]bool
@@ -80,14 +82,15 @@ func (j *copyJob) setReadableSource(ctx context.Context, source objstore.Store, 
 	var lastDamage error
 	for hashRange, damage := range j.lostRanges {
 		lastDamage = damage
-		for _, manifest := range append(slices.Clone(previous.manifests), newPlaceholder(hashRange)) {
+		copied, err := bucket.LoadCurrentCopy(ctx, sched.NewSystemRuntime(), source, hashRange)
+		for _, manifest := range append(slices.Clone(previous.manifests), cmp.Or(copied, newPlaceholder(hashRange))) {
 			if err == nil && hashRange.OverlapsRange(format.GetRange(manifest)) {
 				err = bucket.PublishManifest(ctx, readable.substitutes, manifest)
 			}
 		}
-	}
-	if err != nil {
-		return err
+		if err != nil {
+			return err
+		}
 	}
 	j.source = readable
 	manifests, err := bucket.LoadManifests(ctx, readable, format.AllHashes)
