@@ -29,7 +29,8 @@ func TestRecoverFromBucketDoesNotWaitForElectionThatNeedsLostNode(t *testing.T) 
 
 func TestRecoverFromBucketRefusesUnknownLostNode(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
-		_, err := s.callRecover(s.a, &pb.RecoverRequest{LostNodes: []string{"other:7400"}, FromBucket: true, Force: true})
+		request := &pb.RecoverRequest{LostNodes: []string{"other:7400"}, FromBucket: true, Force: true}
+		_, err := s.callRecover(s.a, request)
 		s.requireErrorText(err, `no node of the cluster has the address or ID "other:7400"`)
 		s.commitToAllSessions()
 	})

@@ -54,7 +54,7 @@ type GuardOptions struct {
 //  3. A fence notice makes the node read the store, which decides. A notice from a successor also
 //     fences a node that cannot read the store, if both have the same store location. A successor on
 //     a copy of the store therefore stops no node. The node takes no part in Raft while it checks such a notice.
-//  4. A node that starts, or resumes after a suspension, waits up to timeouts.UnverifiedStart for the store or a notice.
+//  4. A node that starts, or resumes after a pause, waits up to timeouts.UnverifiedStart for the store or a notice.
 type Guard struct {
 	options GuardOptions
 	signal  sched.Signal

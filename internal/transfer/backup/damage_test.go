@@ -205,7 +205,8 @@ func TestFirstBackupUsesTheCopyOfALostManifest(t *testing.T) {
 			f.DamageObject(object.Key, damage)
 		}
 		summary, target := f.createBackup(), memstore.New()
-		_, err := RestoreCluster(f.ctx, f.repository, target, summary.ID, RestoreOptions{AllowsDamage: true}, &Progress{})
+		options := RestoreOptions{AllowsDamage: true}
+		_, err := RestoreCluster(f.ctx, f.repository, target, summary.ID, options, &Progress{})
 		f.Check(err)
 		if !reflect.DeepEqual(f.exportSessions(target), expected) || len(summary.OutdatedPartitions) != 1 {
 			t.Errorf("%s: the backup %+v lacks sessions or does not report the lost manifest", damage, summary)
