@@ -20,3 +20,20 @@ func TestPositionFileIsRemovedOnlyAtRetirement(t *testing.T) {
 		}
 	}
 }
+
+func TestRetiredCopyKeepsPositionFileOfRunningNode(t *testing.T) {
+	nodeID := rand.Uint64()
+	runningFile, err := openPositionFile(nodeID)
+	if err != nil {
+		t.Skip(err)
+	}
+	defer closePositionFile(runningFile, true)
+	retiredFile, err := openPositionFile(nodeID)
+	if err != nil {
+		t.Fatal(err)
+	}
+	closePositionFile(retiredFile, true)
+	if _, err := os.Stat(runningFile.Name()); err != nil {
+		t.Errorf("Stat returned %v, expected the position file of the running node", err)
+	}
+}
