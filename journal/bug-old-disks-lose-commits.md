@@ -23,4 +23,4 @@ snapshots. No rule can tell the two apart without the store. Waiting in both cas
 which is within the fault model, to detect some rollbacks of all disks, which are not. The script now shows this case.
 
 A proof is still false if neither the bucket nor the reachable voter has recorded any later boot. To those two, the start equals a restart
-beside a dead node, which must be served. `TestFalsePositionFileLosesEntryWithoutBucket` has the counterexample.
+beside a dead node, which must be served. `TestUnwitnessedRollbackWithFalseProofLosesEntry` has the counterexample.

@@ -1,12 +1,15 @@
 # A restart in a store outage stops a running quorum
 
+Fixed for learners, and open for voters.
+
 - **Found by:** the tester of the documented limits.
-- **Symptom:** in a store outage, a restart beside a dead node stopped their partitions, and a replacement that restarted was not rebuilt.
-- **Cause:** the rejoin check omitted a silent voter only with witness records, although the position file is more exact.
-- **Fix:** a disk that is proven complete verifies its own replica, and any other that has already passed its check. A learner with such
-  a disk needs no verified majority. Both first give the store 3 s to reveal a revocation.
-- **Tests:** `TestRestartsBesideDeadNodeNeedNoStore` and `TestReplacementThatRestartsIsRebuiltDuringOutage` in the simulation, and "rollback is
-  unwitnessed" in `test/rejoinmodel`. That model's false proof now verifies no voter before the bucket answers, like a shutdown record.
-- **Cost:** during an outage, only a peer can reveal a [false position file](bug-old-disks-lose-commits.md#what-remains).
-- **Waits that remain by design:** if all nodes stop in an outage and only two return with their disks, they wait for the store. Both may
-  have been revoked by a `recover` of the third, and no running process can rule that out.
+- **Symptom:** in a store outage, a restart beside a dead node stops their partitions until the store or that node returns.
+  A replacement that restarted was not rebuilt.
+- **Cause:** the rejoin check omits a silent voter only after it has read the witness record.
+- **Fix for learners:** a proven disk replaces a learner's own record, if a majority of the voters have verified theirs. The learner first
+  gives the store 3 s to reveal a revocation. `TestReplacementThatRestartsIsRebuiltDuringOutage` in the simulation shows it.
+- **Failed attempt:** the same for a voter whose partner had already passed its check. It lost acknowledged commits with a
+  [revoked node](bug-restarted-revoked-node-forms-quorum.md) and with a [stale directory](bug-stale-directory-forms-second-quorum.md), and
+  passed `test/rejoinmodel` only with a weaker false-proof fault. Both the rule and the change of the model were undone.
+- **Why it stays open:** a position file shows that the disk has lost nothing, but not that the node is still a member or that no copy has
+  succeeded it. The two reachable nodes have the same state in all three cases. Only the store or the third node can tell them apart.

@@ -69,6 +69,9 @@ type DiskProof struct {
 	// OpenFile returns the PositionFile of a node. It is nil, or returns nil, on a machine that has none.
 	OpenFile func(nodeID uint64) PositionFile
 
+	// hadIdentity is true if the disk had a node ID before this boot.
+	hadIdentity bool
+
 	file       PositionFile
 	baseBootID atomic.Uint64
 	isComplete atomic.Bool
@@ -95,6 +98,7 @@ func (p *DiskProof) StartBoot(log *logstore.Store, nextBootID uint64) error {
 	if err != nil {
 		return err
 	}
+	p.hadIdentity = nodeID != 0
 	p.baseBootID.Store(log.BootID())
 	if p.openFile(nodeID); p.file == nil {
 		return nil
@@ -177,8 +181,8 @@ func (h *Host) readShutdownRecord(ctx context.Context) error {
 	if err != nil && !errors.Is(err, objstore.ErrNotFound) {
 		return err
 	}
-	record, _ := decodeWitness(data) // A missing or damaged record proves nothing.
-	h.noteShutdown(record.GetPosition())
+	position, _ := decodeWitness(data) // A missing or damaged record proves nothing.
+	h.noteShutdown(position)
 	return nil
 }
 
@@ -190,15 +194,7 @@ func (h *Host) noteShutdown(position *rpb.Position) {
 	}
 }
 
-// noteShutdownOfOldRelease accepts a witness record of release 0.3.0 or earlier that names the last position of its
-// boot, as the one of a clean shutdown does.
-func (h *Host) noteShutdownOfOldRelease(record *rpb.Witness) {
-	position := record.GetPosition()
-	if !record.GetHasSeparateShutdownRecord() &&
-		!h.options.Log.ContainsPosition(position.GetBootId(), position.GetSequence()+1) {
-		h.noteShutdown(position)
-	}
-}
+func (h *Host) isFirstBoot() bool { return !h.diskProof.hadIdentity }
 
 func (h *Host) isDiskComplete() bool { return h.diskProof.isComplete.Load() }
 

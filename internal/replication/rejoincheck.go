@@ -52,7 +52,7 @@ func (c *rejoinCheck) start() {
 }
 
 func (c *rejoinCheck) buildView() rejoin.View[uint64] {
-	view := rejoin.View[uint64]{IsLearner: true}
+	view := rejoin.View[uint64]{IsLearner: true, IsFirstBoot: c.host.isFirstBoot()}
 	view.Own.Term, view.Own.LogEnd = c.term, c.getLogEnd().toRejoinLogEnd()
 	view.Own.HasCheckedBucket = c.host.HasVerifiedWitness()
 	view.IsDiskComplete = c.host.isDiskComplete()
@@ -87,10 +87,9 @@ func (c *rejoinCheck) addReport(report *rpb.ReplicaReport) bool {
 	c.updateStartWait(report)
 	voter := c.reports[report.ReplicaId].Voter
 	outdatesOthers := voter.AddReport(rejoin.Report[uint64]{
-		Term:                 report.Term,
-		LogEnd:               rejoin.LogEnd[uint64]{Term: report.LastTerm, Index: report.LastIndex},
-		HasCheckedBucket:     report.HasCheckedBucket,
-		HasRejoinedWithProof: report.HasRejoined && report.IsDiskComplete,
+		Term:             report.Term,
+		LogEnd:           rejoin.LogEnd[uint64]{Term: report.LastTerm, Index: report.LastIndex},
+		HasCheckedBucket: report.HasCheckedBucket,
 	})
 	c.reports[report.ReplicaId] = voterReport{voter, c.host.Now()}
 	if !outdatesOthers || c.host.isDiskComplete() {

@@ -38,6 +38,7 @@ type nodeView interface {
 	NodeID() uint64
 	GetAddress(member *rpb.Member) string
 	HasVerifiedWitness() bool
+	isFirstBoot() bool
 	isDiskComplete() bool
 	isNodeRemoved(nodeID uint64) bool
 	getMemberPeer(member *rpb.Member) *peer

@@ -68,7 +68,7 @@ func (h *Host) sendReport(p *peer, groupID, round uint64) {
 		report.ReplicaId, report.Term = g.replicaID, g.node.BasicStatus().GetTerm()
 		report.LastTerm, report.LastIndex = end.term, end.index
 		report.Membership, report.IsReady = g.knownMembership, !g.rejoinCheck.IsPending() && g.machine.IsReady()
-		report.HasRejoined, report.IsDiskComplete = !g.rejoinCheck.IsPending(), h.isDiskComplete()
+		report.IsDiskComplete = h.isDiskComplete()
 		report.IsLoading, report.IsApplyBlocked = g.isLoading(), g.logLoader.isApplyBlocked()
 	} else {
 		report.MayFork = h.mayFork(groupID)

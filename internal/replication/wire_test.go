@@ -38,7 +38,7 @@ func TestAppendSurvivesTheWire(t *testing.T) {
 func TestEveryBitFlipInAWitnessRecordIsDetected(t *testing.T) {
 	expected := &rpb.Position{BootId: 77, Sequence: 12345}
 	data := encodeWitness(expected)
-	if actual, err := decodeWitness(data); err != nil || !proto.Equal(actual.Position, expected) {
+	if actual, err := decodeWitness(data); err != nil || !proto.Equal(actual, expected) {
 		t.Fatalf("decoded %v with error %v, expected %v", actual, err, expected)
 	}
 	for bit := range 8 * len(data) {

@@ -69,7 +69,7 @@ func (h *Host) MayBeDeclaredLost() bool {
 			data, err := h.options.Store.Get(ctx, getWitnessKey(h.nodeID), 0, objstore.WholeObject)
 			if errors.Is(err, objstore.ErrNotFound) {
 				return nil
-			} else if record, _ := decodeWitness(data); record.GetPosition().GetSequence() == math.MaxUint64 {
+			} else if position, _ := decodeWitness(data); position.GetSequence() == math.MaxUint64 {
 				return ErrRevoked
 			}
 			return err
@@ -156,8 +156,7 @@ func (w *witness) verify(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	record, err := decodeWitness(data)
-	switch position := record.GetPosition(); {
+	switch position, err := decodeWitness(data); {
 	case err != nil && w.isVerified.Load():
 		w.hasForeignRecord.Store(true)
 	case err != nil && w.host.diskProof.hasCaughtUp.Load():
@@ -173,7 +172,6 @@ func (w *witness) verify(ctx context.Context) error {
 		return fmt.Errorf("%w: the bucket recorded sequence %d of boot %016x",
 			ErrOldDisk, position.GetSequence(), position.GetBootId())
 	}
-	w.host.noteShutdownOfOldRelease(record)
 	if err := w.host.readShutdownRecord(ctx); err != nil {
 		return err
 	}
@@ -196,11 +194,11 @@ func (h *Host) writeFinalWitness(ctx context.Context) error {
 }
 
 func encodeWitness(position *rpb.Position) []byte {
-	data := encode(&rpb.Witness{FormatVersion: formatVersion, Position: position, HasSeparateShutdownRecord: true})
+	data := encode(&rpb.Witness{FormatVersion: formatVersion, Position: position})
 	return binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data))
 }
 
-func decodeWitness(data []byte) (*rpb.Witness, error) {
+func decodeWitness(data []byte) (*rpb.Position, error) {
 	size := len(data) - witnessChecksumSize
 	if size < 0 || binary.LittleEndian.Uint64(data[size:]) != xxhash.Sum64(data[:size]) {
 		return nil, fmt.Errorf("witness record of %d bytes has a wrong checksum", len(data))
@@ -212,5 +210,5 @@ func decodeWitness(data []byte) (*rpb.Witness, error) {
 	if record.FormatVersion != formatVersion {
 		return nil, fmt.Errorf("witness record has format version %d, expected %d", record.FormatVersion, formatVersion)
 	}
-	return &record, nil
+	return record.Position, nil
 }

@@ -67,11 +67,6 @@ func TestUnwitnessedRollbackWithFalseProofLosesEntry(t *testing.T) {
 	checkModel(t, model{fault: anyRollback, canReadBucket: true, hasFalseProof: true}, minimalBounds, lostEntry)
 }
 
-// So is this: to the running voters, the start equals that of a killed process during a store outage.
-func TestFalsePositionFileLosesEntryWithoutBucket(t *testing.T) {
-	checkModel(t, model{fault: witnessedRollback, hasFalsePositionFile: true}, minimalBounds, lostEntry)
-}
-
 func TestEveryRuleIsNecessary(t *testing.T) {
 	for _, test := range []struct {
 		name     string

@@ -78,7 +78,6 @@ func (m *model) newReport(s *state, from, to nodeID) message {
 	}
 	response := s.newMessage(report, from, to, log)
 	response.hasCheckedBucket = s.nodes[from].hasCheckedBucket || !m.has(ruleReporterBucketWitness)
-	response.hasRejoinedWithProof = s.nodes[from].isActive() && !s.nodes[from].lacksDiskProof && !m.hasFalseProof
 	if to == nodeB {
 		response.isNewerThanBackup = s.nodes[from].hasWitnessedB
 	}

@@ -11,9 +11,6 @@ const bothVoters voterSet = 0b11
 
 // buildView returns a view that points into n, which must be a copy if silentVoters is not empty.
 func (m *model) buildView(n *node, silentVoters voterSet) rejoin.View[uint8] {
-	if m.hasFalseProof && !n.hasCheckedBucket && m.has(ruleBucketWitness) {
-		silentVoters = 0
-	}
 	for index := range n.otherVoters {
 		n.otherVoters[index].IsSilent = silentVoters&(1<<index) != 0
 	}
@@ -62,11 +59,7 @@ func (m *model) addReport(recipient *node, response message) (startsRound bool) 
 	if !recipient.check.NeedsReports() {
 		return false
 	}
-	received := rejoin.Report[uint8]{
-		HasCheckedBucket: response.hasCheckedBucket,
-		// The second condition merges equivalent states.
-		HasRejoinedWithProof: response.hasRejoinedWithProof && !response.hasCheckedBucket,
-	}
+	received := rejoin.Report[uint8]{HasCheckedBucket: response.hasCheckedBucket}
 	if m.has(ruleAdoptTerm) {
 		received.Term = response.term
 	}

@@ -24,9 +24,8 @@ type model struct {
 	omittedRule   rule
 	fault         diskFault
 	canReadBucket bool
-	// hasFalseProof lets the disk count as complete after its fault. Like a shutdown record, it verifies no voter
-	// before the bucket has answered, whereas hasFalsePositionFile does.
-	hasFalseProof, hasFalsePositionFile bool
+	// hasFalseProof lets the disk count as complete after its fault.
+	hasFalseProof bool
 	bounds
 }
 
@@ -217,8 +216,7 @@ func (m *model) replaceDisk(s *state, replacement disk) {
 	s.nodes[nodeB] = node{disk: replacement}
 	s.phase, s.backup = afterDiskFault, disk{}
 	m.restart(s, nodeB)
-	s.nodes[nodeB].lacksDiskProof = m.fault != emptiedDisk && !m.hasFalseProof && !m.hasFalsePositionFile &&
-		m.has(ruleDiskProof)
+	s.nodes[nodeB].lacksDiskProof = m.fault != emptiedDisk && !m.hasFalseProof && m.has(ruleDiskProof)
 }
 
 // result is the outcome of a search. The counterexample is a shortest one.

@@ -112,10 +112,9 @@ type message struct {
 	term     uint8
 	log      raftLog
 	// isNewerThanBackup is B's position: its own if B is the sender, the witnessed one in a report to B.
-	isNewerThanBackup    bool
-	isFromEarlierBoot    bool
-	hasCheckedBucket     bool
-	hasRejoinedWithProof bool
+	isNewerThanBackup bool
+	isFromEarlierBoot bool
+	hasCheckedBucket  bool
 }
 
 func (m message) String() string {

@@ -139,13 +139,6 @@ func TestRestartBesideDeadNodeNeedsNoOperator(t *testing.T) {
 			s.store.outageCount--
 			release()
 		},
-		"shutdown of release 0.3.0": func(s *scenario) {
-			key := s.b.getWitnessKey()
-			release := s.shutDown(s.b)
-			s.convertToOldWitnessRecord(key)
-			s.b.stopProcess(true)
-			release()
-		},
 		"kills during the start": func(s *scenario) {
 			for count := range time.Duration(40) {
 				s.b.holdDown(false)()
@@ -207,6 +200,28 @@ func TestDamagedWitnessRecordIsRewrittenOnceAllVotersHaveReported(t *testing.T) 
 	})
 }
 
+// Release 0.3.0 writes the same witness record periodically and at a clean shutdown.
+func TestWitnessRecordAtEndOfDiskIsNoProof(t *testing.T) {
+	runScenario(t, useUnfragmentedCommits, func(s *scenario) {
+		s.waitForInitialSplits()
+		s.selectGroup(0)
+		releaseC := s.shutDown(s.c)
+		s.commitMarker()
+		s.sleep(5 * time.Second)
+		s.store.intercept = func(call storeCall) storeOutcome { return storeOutcome{isFailure: call.isPut("")} }
+		key, backup := s.b.getWitnessKey(), s.b.disk.Clone()
+		s.commitMarker()
+		releaseA, releaseB := s.a.holdDown(false), s.b.holdDown(true)
+		s.convertToOldWitnessRecord(key)
+		s.b.disk, s.b.mayRetire, s.store.intercept = backup, true, nil
+		releaseB()
+		releaseC()
+		s.requireNoService(20 * time.Second)
+		releaseA()
+		s.readAllSessions()
+	})
+}
+
 // convertToOldWitnessRecord leaves the objects that release 0.3.0 writes.
 func (s *scenario) convertToOldWitnessRecord(key string) {
 	const checksumSize = 8
@@ -225,20 +240,29 @@ func (s *scenario) convertToOldWitnessRecord(key string) {
 	}
 }
 
-func TestRestartsBesideDeadNodeNeedNoStore(t *testing.T) {
-	runScenario(t, nil, func(s *scenario) {
+// B moves with a copy of its directory and commits with A. Its earlier directory then starts beside C, which has
+// missed that boot, so only the witness record can reveal it.
+func TestStaleDirectoryFormsNoQuorumWithoutStore(t *testing.T) {
+	runScenario(t, useUnfragmentedCommits, func(s *scenario) {
 		s.waitForInitialSplits()
-		s.commitToAllSessions()
+		s.selectGroup(0)
+		s.sleep(5 * time.Second)
+		reconnectC := s.isolateMachine(s.c)
+		startB := s.b.holdDown(false)
+		backup, earlierFile := s.b.disk.Clone(), slices.Clone(s.b.positionFile.content)
+		startB()
+		s.sleep(15 * time.Second)
+		s.commitMarker()
+		releaseA, releaseB := s.a.holdDown(false), s.b.holdDown(true)
+		s.b.disk, s.b.mayRetire, s.b.positionFile.content = backup, true, earlierFile
 		s.store.outageCount++
-		defer s.a.holdDown(true)()
-		for _, m := range []*machine{s.b, s.c} {
-			s.commitToAllSessions()
-			m.holdDown(false)()
-			s.commitToAllSessions()
-			s.shutDown(m)()
-		}
-		s.commitToAllSessions()
+		s.sleep(5 * time.Second)
+		reconnectC()
+		releaseB()
+		s.requireNoService(20 * time.Second)
 		s.store.outageCount--
+		releaseA()
+		s.readAllSessions()
 	})
 }
 

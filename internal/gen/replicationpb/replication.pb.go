@@ -143,10 +143,8 @@ type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Position      *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
-	// False from release 0.3.0 or earlier, whose only record of a clean shutdown is this object.
-	HasSeparateShutdownRecord bool `protobuf:"varint,3,opt,name=has_separate_shutdown_record,json=hasSeparateShutdownRecord,proto3" json:"has_separate_shutdown_record,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Witness) Reset() {
@@ -191,13 +189,6 @@ func (x *Witness) GetPosition() *Position {
 		return x.Position
 	}
 	return nil
-}
-
-func (x *Witness) GetHasSeparateShutdownRecord() bool {
-	if x != nil {
-		return x.HasSeparateShutdownRecord
-	}
-	return false
 }
 
 // PeerBoot is the newest boot of another node, which a node stores in its WAL.
@@ -891,8 +882,6 @@ type ReplicaReport struct {
 	Round *uint64 `protobuf:"varint,10,opt,name=round,proto3,oneof" json:"round,omitempty"`
 	// Whether the reporting node's disk is proven complete.
 	IsDiskComplete bool `protobuf:"varint,11,opt,name=is_disk_complete,json=isDiskComplete,proto3" json:"is_disk_complete,omitempty"`
-	// Whether the replica has passed its rejoin check.
-	HasRejoined bool `protobuf:"varint,14,opt,name=has_rejoined,json=hasRejoined,proto3" json:"has_rejoined,omitempty"`
 	// Whether the reporting node's logs may stem from a disk that is known to have lost writes.
 	SuspectsRollback bool `protobuf:"varint,12,opt,name=suspects_rollback,json=suspectsRollback,proto3" json:"suspects_rollback,omitempty"`
 	// The last boot of the recipient that the reporting node has seen before the current one.
@@ -1010,13 +999,6 @@ func (x *ReplicaReport) GetRound() uint64 {
 func (x *ReplicaReport) GetIsDiskComplete() bool {
 	if x != nil {
 		return x.IsDiskComplete
-	}
-	return false
-}
-
-func (x *ReplicaReport) GetHasRejoined() bool {
-	if x != nil {
-		return x.HasRejoined
 	}
 	return false
 }
@@ -1303,11 +1285,10 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"?\n" +
 	"\bPosition\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xa9\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"h\n" +
 	"\aWitness\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
-	"\bposition\x18\x02 \x01(\v2\x1a.qcommit.internal.PositionR\bposition\x12?\n" +
-	"\x1chas_separate_shutdown_record\x18\x03 \x01(\bR\x19hasSeparateShutdownRecord\"c\n" +
+	"\bposition\x18\x02 \x01(\v2\x1a.qcommit.internal.PositionR\bposition\"c\n" +
 	"\bPeerBoot\x126\n" +
 	"\bposition\x18\x01 \x01(\v2\x1a.qcommit.internal.PositionR\bposition\x12\x1f\n" +
 	"\vis_shutdown\x18\x02 \x01(\bR\n" +
@@ -1369,7 +1350,7 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\x18learner_membership_index\x18\x0e \x01(\x04R\x16learnerMembershipIndex\"?\n" +
 	"\fReplicaQuery\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"\xb1\x05\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\x8e\x05\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1386,8 +1367,7 @@ const file_qcommit_internal_replication_proto_rawDesc = "" +
 	"\x12has_checked_bucket\x18\t \x01(\bR\x10hasCheckedBucket\x12\x19\n" +
 	"\x05round\x18\n" +
 	" \x01(\x04H\x00R\x05round\x88\x01\x01\x12(\n" +
-	"\x10is_disk_complete\x18\v \x01(\bR\x0eisDiskComplete\x12!\n" +
-	"\fhas_rejoined\x18\x0e \x01(\bR\vhasRejoined\x12+\n" +
+	"\x10is_disk_complete\x18\v \x01(\bR\x0eisDiskComplete\x12+\n" +
 	"\x11suspects_rollback\x18\f \x01(\bR\x10suspectsRollback\x12?\n" +
 	"\rprevious_boot\x18\r \x01(\v2\x1a.qcommit.internal.PeerBootR\fpreviousBoot\x12\x1d\n" +
 	"\n" +

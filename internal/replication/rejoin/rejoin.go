@@ -2,12 +2,13 @@
 // back. A disk cannot reveal its own rollback, so after every start:
 //
 //  1. The replica steps no Raft message until every other voter has reported, or until the rest are
-//     silent and a majority are verified. A voter is verified if its witness record in the bucket agrees with its
-//     disk. Without the bucket, a disk that is proven complete verifies this replica, and any other that has
-//     passed its own check. A learner with such a disk needs no majority.
+//     silent and a majority have found their witness records in the bucket in agreement with their disks.
+//     A learner on a node that created its identity in this boot needs no such majority. Any other learner
+//     does, but a disk that is proven complete replaces its own record. It never replaces that of a voter,
+//     because only the bucket reveals that the node was revoked, or has moved to a copy of the disk.
 //  2. It adopts the highest reported term and does not vote in it.
 //  3. It votes only for logs as new as every reported one, until its own log is. The log of a voter
-//     that falls silent stops counting under the majority condition of rule 1.
+//     that falls silent stops counting under the bucket condition of rule 1.
 //  4. Rules 1 and 3 omit a silent voter only if this replica's disk is proven complete, or that voter
 //     is lost. Otherwise it may hold the only copy of an entry that the two have acknowledged.
 //     A learner may follow a leader without that voter, but not vote.
@@ -36,8 +37,6 @@ type Report[N Number] struct {
 	LogEnd LogEnd[N]
 	// HasCheckedBucket is true once the node, in this boot, has found its witness record in agreement with its disk.
 	HasCheckedBucket bool
-	// HasRejoinedWithProof is true if the replica has passed its check, and its disk is proven complete.
-	HasRejoinedWithProof bool
 }
 
 // Voter is what a replica has received from another voter since its check started. The zero value is nothing.
@@ -70,13 +69,16 @@ func (v *Voter[N]) AddReport(report Report[N]) (outdatesOthers bool) {
 type View[N Number] struct {
 	Own       Report[N]
 	IsLearner bool
+	// IsFirstBoot is true if the node created its identity in this boot, so that no older copy of its disk exists.
+	IsFirstBoot bool
 	// IsDiskComplete is true if the disk is proven to hold every entry that the replica has acknowledged.
 	IsDiskComplete bool
 	// OtherVoters has every voter except the replica itself.
 	OtherVoters []Voter[N]
 }
 
-// hasVerifiedMajority reports whether this node and a majority of the voters, all in contact, are verified.
+// hasVerifiedMajority reports whether this node and a majority of the voters, all in contact, have
+// found their disks in agreement with the bucket. A learner may have a disk proof instead.
 func (v View[N]) hasVerifiedMajority() bool {
 	voterCount, verifiedCount := 1, 1
 	if v.IsLearner {
@@ -84,11 +86,11 @@ func (v View[N]) hasVerifiedMajority() bool {
 	}
 	for _, voter := range v.OtherVoters {
 		voterCount++
-		if (voter.HasCheckedBucket || voter.HasRejoinedWithProof) && !voter.IsSilent {
+		if voter.HasCheckedBucket && !voter.IsSilent {
 			verifiedCount++
 		}
 	}
-	return (v.Own.HasCheckedBucket || v.IsDiskComplete) && verifiedCount > voterCount/2
+	return (v.Own.HasCheckedBucket || v.IsLearner && v.IsDiskComplete) && verifiedCount > voterCount/2
 }
 
 // MayNeedLog reports whether rule 4 forbids omitting voter.
@@ -143,7 +145,7 @@ func (c *Check[N]) TryPass(view View[N]) bool {
 	if !c.isPending {
 		return false
 	}
-	mayOmitSilentVoters := view.hasVerifiedMajority() || view.IsLearner && view.IsDiskComplete
+	mayOmitSilentVoters := view.hasVerifiedMajority() || view.IsLearner && view.IsFirstBoot
 	term, highestIndex := view.Own.Term, view.Own.LogEnd.Index
 	for _, voter := range view.OtherVoters {
 		isOmitted := mayOmitSilentVoters && voter.IsSilent && !view.MayNeedLog(voter)

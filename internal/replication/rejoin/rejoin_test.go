@@ -27,7 +27,7 @@ func TestCheckPassesWithoutSilentVotersOnlyForVerifiedMajority(t *testing.T) {
 		{"vs", true, false},
 		{"vvs", true, true},
 	} {
-		view := View[uint64]{Own: checked, IsLearner: test.isLearner, IsDiskComplete: !test.isLearner}
+		view := View[uint64]{Own: checked, IsLearner: test.isLearner, IsDiskComplete: true}
 		for _, kind := range test.otherVoters {
 			view.OtherVoters = append(view.OtherVoters, kinds[kind])
 		}
@@ -64,14 +64,14 @@ func TestCheckAppliesReportsWithoutAllocating(t *testing.T) {
 	}
 }
 
-func TestOnlyLearnerWithDiskProofOmitsSilentVoterWithoutVerifiedMajority(t *testing.T) {
+func TestOnlyLearnerInFirstBootOmitsSilentVoterWithoutBucket(t *testing.T) {
 	for _, view := range []View[uint64]{
-		{}, {IsLearner: true}, {IsDiskComplete: true}, {IsLearner: true, IsDiskComplete: true},
+		{}, {IsLearner: true}, {IsFirstBoot: true}, {IsLearner: true, IsFirstBoot: true},
 	} {
 		view.OtherVoters = []Voter[uint64]{{HasReported: true}, {HasReported: true}, {IsSilent: true}}
 		var check Check[uint64]
 		check.Start()
-		if expected := view.IsLearner && view.IsDiskComplete; check.TryPass(view) != expected {
+		if expected := view.IsLearner && view.IsFirstBoot; check.TryPass(view) != expected {
 			t.Errorf("%+v: TryPass returned %t", view, !expected)
 		}
 	}
@@ -104,5 +104,26 @@ func TestTailOfDeposedLeaderDoesNotPredateBootOfCurrentLog(t *testing.T) {
 	if !check.TryPass(view) || !check.TryEndVoteRestriction(view) || !check.MayPredateBoot(11) ||
 		check.MayPredateBoot(12) {
 		t.Errorf("the check is %+v, expected that only indexes up to 11 may predate the boot", check)
+	}
+}
+
+func TestDiskProofReplacesWitnessRecordOnlyForLearnerBesideVerifiedMajority(t *testing.T) {
+	verified := Voter[uint64]{Report: Report[uint64]{HasCheckedBucket: true}, HasReported: true}
+	unverified, silent := Voter[uint64]{HasReported: true}, Voter[uint64]{IsSilent: true}
+	for _, test := range []struct {
+		otherVoters         []Voter[uint64]
+		isLearner, expected bool
+	}{
+		{[]Voter[uint64]{verified, silent}, false, false},
+		{[]Voter[uint64]{verified, silent, silent}, true, false},
+		{[]Voter[uint64]{verified, unverified, silent}, true, false},
+		{[]Voter[uint64]{verified, verified, silent}, true, true},
+	} {
+		view := View[uint64]{IsLearner: test.isLearner, IsDiskComplete: true, OtherVoters: test.otherVoters}
+		var check Check[uint64]
+		check.Start()
+		if actual := check.TryPass(view); actual != test.expected {
+			t.Errorf("%+v: TryPass returned %t, expected %t", view, actual, test.expected)
+		}
 	}
 }
