@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -8,8 +9,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/qcommit/qcommit/internal/api/backend"
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
-	"github.com/qcommit/qcommit/internal/partition"
 	"github.com/qcommit/qcommit/internal/platform/memdisk"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
@@ -135,42 +136,63 @@ func TestInterruptedRecoverFromBucketLeavesOldCluster(t *testing.T) {
 	})
 }
 
-// C misses the replacement of B, so its own membership seems to keep a quorum without the lost nodes.
+// withholdEntriesFromC drops the appends and snapshots for C, once it has every manifest of the bucket.
+func (s *scenario) withholdEntriesFromC() {
+	s.commitToAllSessions()
+	s.requireFlush()
+	s.sleep(2 * time.Minute) // The maintenance publishes its last manifest.
+	s.assignRoles()
+	s.network.filterFrame = func(route link, frame *rpb.Frame) bool {
+		frame.Messages = slices.DeleteFunc(frame.Messages, func(message *rpb.RaftMessage) bool {
+			return route.to == s.c.address && (hasType(message, raftpb.MsgApp) || hasType(message, raftpb.MsgSnap))
+		})
+		return true
+	}
+}
+
+// recoverAfterMissedReplacement replaces B, destroys the disks of A and of the replacement, and returns the error of
+// recover. C's own membership then seems to keep a quorum without the lost nodes.
+func (s *scenario) recoverAfterMissedReplacement() error {
+	added := s.addMachine()
+	s.b.isLeaving = true
+	s.waitForDecommission(s.b)
+	s.b.removePermanently()
+	s.a.replaceDisk(s.newDisk())
+	added.replaceDisk(s.newDisk())
+	s.network.filterFrame = nil
+	s.sleep(2 * time.Second)
+	_, err := s.callRecover(s.c, &pb.RecoverRequest{LostNodes: []string{s.a.address, added.address}, Force: true})
+	return err
+}
+
 func TestRecoverForcesSurvivorThatMissedMembershipChange(t *testing.T) {
 	runScenario(t, func(s *settings) {
-		useThreePartitions(s)
+		s.partitionCount = 8                 // The added node causes no split.
 		s.DeadNodeTimeout = 15 * time.Second // C's controller has missed the decommissioning too.
 	}, func(s *scenario) {
-		s.commitToAllSessions()
-		s.requireFlush()
-		s.sleep(2 * time.Minute) // The maintenance publishes its last manifest.
-		s.network.filterFrame = func(route link, frame *rpb.Frame) bool {
-			frame.Messages = slices.DeleteFunc(frame.Messages, func(message *rpb.RaftMessage) bool {
-				return route.to == s.c.address && (hasType(message, raftpb.MsgApp) || hasType(message, raftpb.MsgSnap))
-			})
-			return true
+		s.withholdEntriesFromC()
+		if err := s.recoverAfterMissedReplacement(); err != nil {
+			s.fail("recover: %w", err)
 		}
-		added := s.addMachine()
-		s.b.isLeaving = true
 		s.waitForDecommission(s.b)
-		s.b.removePermanently()
-		// The added node can cause a split, which C misses too. Its replica then cannot continue both halves.
-		partitionCount := len(s.inspectGroups()) - 1 // One group is the controller.
-		lacksSplit := len(s.c.node.Backend().(*partition.Manager).GetReports()) < partitionCount
-		s.a.replaceDisk(s.newDisk())
-		added.replaceDisk(s.newDisk())
-		s.network.filterFrame = nil
-		s.sleep(2 * time.Second)
-		request := &pb.RecoverRequest{LostNodes: []string{s.a.address, added.address}, Force: true}
-		_, err := s.callRecover(s.c, request)
-		switch {
-		case !lacksSplit && err == nil:
-			s.waitForDecommission(s.b)
-		case lacksSplit && err != nil && strings.Contains(err.Error(), "older than the bucket"):
-			s.recoverFromBucket()
-			s.removeAbandonedLogs()
-		default:
-			s.fail("recover returned %v, and lacksSplit is %t", err, lacksSplit)
+	})
+}
+
+// C's replica cannot continue both halves.
+func TestRecoverRefusesSurvivorThatMissedSplit(t *testing.T) {
+	runScenario(t, func(s *settings) {
+		useThreePartitions(s)
+		s.DeadNodeTimeout = 15 * time.Second
+	}, func(s *scenario) {
+		s.withholdEntriesFromC()
+		if err := s.splitAtHash(fmt.Sprintf("%016x", backend.HashSessionID(s.sessions[0].id))); err != nil {
+			s.fail("split: %w", err)
 		}
+		err := s.recoverAfterMissedReplacement()
+		if err == nil || !strings.Contains(err.Error(), "older than the bucket") {
+			s.fail("recover returned %v, expected the refusal of a replica that is older than the bucket", err)
+		}
+		s.recoverFromBucket()
+		s.removeAbandonedLogs()
 	})
 }

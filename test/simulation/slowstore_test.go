@@ -116,6 +116,17 @@ func runConfiguredLoad(t *testing.T, configure func(*settings), script func(*ste
 	}
 }
 
+// runAnsweredSecond is runSecond, but requires that the commits are acknowledged or get buffer_full. Those of the last
+// quarter of a second may be in progress.
+func (l *steadyLoad) runAnsweredSecond() int {
+	previousCount := l.bufferFullCount
+	count := l.runSecond()
+	if refusedCount := l.bufferFullCount - previousCount; count+refusedCount < loadCommitRate*3/4 {
+		l.fail("of %d commits, %d were acknowledged and %d got buffer_full", loadCommitRate, count, refusedCount)
+	}
+	return count
+}
+
 // waitForFirstUpload passes the time in which no node can know the store's rate. A partial second in it is not
 // the start of throttling: the buffer has filled up, or has released what was uploaded before an outage.
 func (l *steadyLoad) waitForFirstUpload() {
@@ -127,7 +138,11 @@ func (l *steadyLoad) waitForFirstUpload() {
 		return storeOutcome{}
 	}
 	for seconds := 0; !hasUploaded; seconds++ {
-		if l.runSecond() == 0 && seconds >= maxSeconds {
+		isRefusing := l.runAnsweredSecond() < 0.9*loadCommitRate
+		if highestFill := slices.Max(l.highestFills[:]); isRefusing && highestFill < 0.9 {
+			l.fail("commits are refused before the first upload at a fill of %.2f, expected a full buffer", highestFill)
+		}
+		if isRefusing && seconds >= maxSeconds {
 			l.fail("the buffers are full, and no upload has ended within %d s", maxSeconds)
 		}
 	}
@@ -135,29 +150,28 @@ func (l *steadyLoad) waitForFirstUpload() {
 
 // requireEvenRate limits the store to 60% of the load. From 3 s after all nodes have started to
 // throttle, every second must be within 20% of the mean, which must be near what the store can take.
+// The lower bound applies from the first upload.
 func (l *steadyLoad) requireEvenRate(t *testing.T) {
 	const drainRate = 0.6 * loadCommitRate
 	l.store.uploadBytesPerSecond = drainRate * loadMessageSize
 	l.waitForFirstUpload()
-	for slices.Min(l.highestFills[:]) <= 0.5 {
-		l.runSecond()
+	var initialCounts []int
+	for isThrottled := false; !isThrottled; {
+		isHalfFull, count := slices.Min(l.highestFills[:]) > 0.5, l.runAnsweredSecond()
+		isThrottled, initialCounts = isHalfFull && count <= 0.9*loadCommitRate, append(initialCounts, count)
 	}
-	for count := 0; count < 0.1*loadCommitRate || count > 0.9*loadCommitRate; {
-		count = l.runSecond()
-	}
-	l.runSecond()
-	l.runSecond()
+	initialCounts = append(initialCounts, l.runAnsweredSecond(), l.runAnsweredSecond())
 	counts, sum := make([]int, *slowStoreDuration/time.Second), 0
 	for index := range counts {
-		counts[index] = l.runSecond()
+		counts[index] = l.runAnsweredSecond()
 		sum += counts[index]
 	}
 	mean := float64(sum) / float64(len(counts))
 	lowest, highest := float64(slices.Min(counts))/mean, float64(slices.Max(counts))/mean
 	t.Logf("the mean is %.2f of the store's bandwidth, and seconds are %.2f to %.2f of it",
 		mean/drainRate, lowest, highest)
-	if lowest < 0.8 || highest > 1.2 || mean < 0.8*drainRate {
-		l.fail("the rate is uneven or low: %v", counts)
+	if lowest < 0.8 || highest > 1.2 || mean < 0.8*drainRate || float64(slices.Min(initialCounts)) < 0.8*mean {
+		l.fail("the rate is uneven or low: %v, and then %v", initialCounts, counts)
 	}
 }
 
