@@ -35,6 +35,8 @@ type election struct {
 	// campaignCount and voteCount count pre-votes and votes since the last contact with a leader.
 	campaignCount, voteCount int
 	contacts                 contacts
+	// successorID is the replica that should replace the failed target leader, or 0 while there is a leader.
+	successorID uint64
 }
 
 // electionGroup is what an election uses of its Group.
@@ -79,7 +81,11 @@ func (c *contacts) record(replicaID uint64, p *peer) {
 // than failedLeaderID.
 func (e *election) startTimer(failedLeaderID uint64) {
 	e.leaderlessSince, e.deadline = e.host.Now(), e.host.Now()
-	for _, member := range e.GetSuccession() {
+	succession := e.GetSuccession()
+	if len(succession) > 1 && succession[0].ReplicaId == failedLeaderID && e.target.LeaderNodeID != 0 {
+		e.successorID = succession[1].ReplicaId
+	}
+	for _, member := range succession {
 		if member.ReplicaId == e.replicaID {
 			return
 		}
@@ -119,7 +125,7 @@ func (e *election) recordMessage(sender *peer, message *raftpb.Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		e.campaignCount, e.voteCount = 0, 0
+		e.campaignCount, e.voteCount, e.successorID = 0, 0, 0
 		e.deadline = e.host.Now() + getSilenceTimeout(sender.isIdle)
 	case raftpb.MsgForgetLeader:
 		if e.state != raft.StateLeader {
@@ -191,8 +197,9 @@ func (e *election) handleTimeout() {
 		e.forgetLeader()
 		return
 	}
-	if status.GetCommit() > e.appliedIndex && e.leaderlessSince == e.host.Now() {
-		// This iteration has yet to apply what the leader's last frame has committed.
+	if status.GetTerm() > e.term || status.GetCommit() > e.appliedIndex && e.leaderlessSince == e.host.Now() {
+		// This iteration has yet to extend the deadline for a vote, or to apply what the leader's last frame has
+		// committed. A campaign would depose the candidate that has just received that vote.
 		e.deadline = e.host.Now() + time.Millisecond
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
@@ -96,5 +97,21 @@ func TestVoteTimeoutFollowsTheRoundTrip(t *testing.T) {
 		if actual := e.getVoteTimeout(); actual != test.expected {
 			t.Errorf("%+v: the timeout is %v", test, actual)
 		}
+	}
+}
+
+func TestTimeoutInTheIterationOfAVoteStartsNoCampaign(t *testing.T) {
+	f, e := newFollowerElection(t, 3)
+	e.handleDisconnect(1)
+	f.now += timeouts.PreVoteLifetime
+	request := newPreVote(2)
+	request.Type = raftpb.MsgVote.Enum()
+	if err := f.node.Step(request); err != nil {
+		t.Fatal(err)
+	}
+	e.handleTimeout()
+	if status := f.node.BasicStatus(); status.GetVote() != 2 || status.RaftState != raft.StateFollower {
+		t.Errorf("the state is %v with a vote for %d, expected a follower that has voted for 2",
+			status.RaftState, status.GetVote())
 	}
 }

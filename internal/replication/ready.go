@@ -95,6 +95,10 @@ func (g *Group) setLeading(isLeading bool) {
 	g.proposedIndex = g.getLogEnd().index
 	g.machine.SetLeading(isLeading)
 	g.barriers.fail()
+	if isLeading {
+		g.reconfigurer.querySuccessor(g.election.successorID)
+		g.election.successorID = 0
+	}
 }
 
 func (g *Group) send(message *raftpb.Message) {

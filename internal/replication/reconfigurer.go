@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/platform/timeouts"
@@ -64,6 +65,8 @@ type reconfigurer struct {
 	transferRetryTime time.Duration
 	// blockedTickCount is the number of consecutive ticks at which committed entries were waiting.
 	blockedTickCount int
+	// successorID is the follower that should have won the election of this term, or 0.
+	successorID uint64
 }
 
 // SetTarget sets the placement to which this replica moves the group whenever it leads.
@@ -112,6 +115,9 @@ func (r *reconfigurer) recordFollowerReport(p *peer, report *rpb.ReplicaReport) 
 		}
 		if report.IsReady && p.nodeID == r.target.LeaderNodeID && r.couldLead(member) && r.mayReconfigure() {
 			r.tryTransferLeadership()
+		}
+		if report.IsReady && member.ReplicaId == r.successorID {
+			r.tryTransferToSuccessor(member)
 		}
 	} else if report.MayFork {
 		f.missingSince = 0
@@ -175,14 +181,42 @@ func (r *reconfigurer) tryTransferLeadership() bool {
 		isSelected := member.NodeId == r.target.LeaderNodeID && !isWorse || isLeaving && r.isInTarget(member.NodeId) ||
 			r.isPreferred(member)
 		if (isUrgent || isSelected && r.couldLead(member)) && r.isServiceable(member) && r.knowsMembership(member) {
-			r.transferRetryTime = r.host.Now() + transferRetryDelay
-			r.followers.getFollower(member.ReplicaId).needsAppend = true
-			r.node.TransferLeader(member.ReplicaId)
-			r.group.Wake()
+			r.transferLeadership(member)
 			return true
 		}
 	}
 	return false
+}
+
+func (r *reconfigurer) transferLeadership(member *rpb.Member) {
+	r.transferRetryTime = r.host.Now() + transferRetryDelay
+	r.followers.getFollower(member.ReplicaId).needsAppend = true
+	r.node.TransferLeader(member.ReplicaId)
+	r.group.Wake()
+}
+
+// querySuccessor starts to correct an election that successorID should have won. The longer log wins regardless of the
+// order of succession, and usually one follower has it in all partitions of the failed node.
+func (r *reconfigurer) querySuccessor(successorID uint64) {
+	if successor := findMember(r.membership, successorID); successor != nil && successorID != r.replicaID {
+		r.successorID = successorID
+		r.group.query(r.host.getMemberPeer(successor))
+	}
+}
+
+// tryTransferToSuccessor requires that successor has caught up and reported within lagTicks of the election. One that
+// takes longer has no spare capacity, and the controller then chooses the leader.
+func (r *reconfigurer) tryTransferToSuccessor(successor *rpb.Member) {
+	r.successorID = 0
+	f := r.followers.getFollower(successor.ReplicaId)
+	if r.followers.tickCount > lagTicks || !r.CanPropose() || r.hasPendingChange() ||
+		r.node.Status().Progress[successor.ReplicaId].State != tracker.StateReplicate {
+		return
+	}
+	if r.isEligibleLeader(successor) && r.isInTarget(successor.NodeId) && r.knowsMembership(successor) &&
+		!f.isApplyBlocked && !r.host.getMemberPeer(successor).health.isWorse {
+		r.transferLeadership(successor)
+	}
 }
 
 // knowsMembership reports whether member has reported the current membership. raft does not campaign before it has
@@ -196,8 +230,13 @@ func (r *reconfigurer) knowsMembership(member *rpb.Member) bool {
 
 // couldLead reports whether a follower is eligible for a leadership transfer that balances load.
 func (r *reconfigurer) couldLead(member *rpb.Member) bool {
+	return r.isEligibleLeader(member) && r.followers.byReplicaID[member.ReplicaId].isCurrent
+}
+
+// isEligibleLeader has the conditions of couldLead that do not depend on the follower's log.
+func (r *reconfigurer) isEligibleLeader(member *rpb.Member) bool {
 	f, p := r.followers.byReplicaID[member.ReplicaId], r.host.getMemberPeer(member)
-	return f != nil && f.isCurrent && !f.isLoading && !member.IsLearner && !p.refusesLeadership &&
+	return f != nil && !f.isLoading && !member.IsLearner && !p.refusesLeadership &&
 		member.ReplicaId != r.membership.OutgoingReplicaId && r.host.Now()-p.contactStart >= transferRetryDelay
 }
 

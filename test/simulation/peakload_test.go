@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,6 +24,8 @@ const (
 	// settleDuration after a disturbance, the cluster must be as it was before.
 	settleDuration = 8 * time.Second
 )
+
+var checksKnownBugs = flag.Bool("known-bugs", false, "add the checks that are expected to fail in some seeds")
 
 // fleetFigures describe the calls that started in some period.
 type fleetFigures struct {
@@ -59,24 +62,6 @@ func (f fleetFigures) countFailures() int {
 // getHighestLoad returns the share of the busiest machine, in units of an equal share.
 func (f fleetFigures) getHighestLoad() float64 {
 	return float64(slices.Max(f.servedCounts)*len(f.servedCounts)) / float64(f.outcomeCounts[callAcknowledged])
-}
-
-// removeArrivalBursts drops a machine's acknowledged calls of any 100 ms of the sample from start in which the random
-// arrivals alone overloaded it. That is 5 standard deviations above both its own mean and an equal share.
-func (f *fleet) removeArrivalBursts(start time.Duration) {
-	const window, burstFactor = 100 * time.Millisecond, 1.65
-	for index, servedCount := range f.computeFigures(start, start+sampleDuration).servedCounts {
-		meanRate := max(float64(servedCount)/sampleDuration.Seconds(), fleetRate/float64(len(f.machines)))
-		for from := start; from < start+sampleDuration; from += window {
-			remaining := slices.DeleteFunc(slices.Clone(f.calls), func(call *fleetCall) bool {
-				return call.startTime >= from && call.startTime < from+window && call.attemptCount == 1 &&
-					call.outcome == callAcknowledged && call.lastTarget == f.machines[index]
-			})
-			if float64(len(f.calls)-len(remaining)) > burstFactor*meanRate*window.Seconds() {
-				f.calls = remaining
-			}
-		}
-	}
 }
 
 func (f *fleet) describeSeconds() string {
@@ -133,7 +118,6 @@ func runAtPeakLoad(t *testing.T, disturb func(*fleet), check func(f *fleet, star
 		t.Logf("the disturbance lasted from %v to %v\n%s", start-f.startTime, end-f.startTime, f.describeSeconds())
 		check(f, start, end)
 		before := f.computeFigures(start-sampleDuration, start)
-		f.removeArrivalBursts(end + settleDuration)
 		after := f.computeFigures(end+settleDuration, end+settleDuration+sampleDuration)
 		if after.countFailures() > 0 || after.p99 > before.p99*3/2 {
 			sim.fail("%v after the disturbance, p99 is %v and %d calls fail; expected at most 1.5 times %v and none",
@@ -233,11 +217,41 @@ func TestKillBesideSaturatedNodeAtPeakLoadRecovers(t *testing.T) {
 		saturated.cpu.costFactor /= 2
 		f.sleep(faultDuration)
 		restart()
-	}, func(f *fleet, start, _ time.Duration) {
+	}, func(f *fleet, start, end time.Duration) {
+		if *checksKnownBugs {
+			requireNoFailure(f, start, end) // kill-beside-saturated-node-fails-commits
+		}
 		if count := f.computeFigures(start+5*time.Second, timeLimit).countFailures(); count > 0 {
 			f.fail("%d calls failed while the killed node was the only fault; expected none", count)
 		}
 	})
+}
+
+// One follower lacks the leader's last entries, so only the other can win the elections. That one has less capacity.
+func TestLaggingFollowerAtPeakLoadInheritsItsShare(t *testing.T) {
+	runAtPeakLoad(t, func(f *fleet) {
+		route := drawElement(f.random, f.fetchRoutes()...)
+		followers := slices.DeleteFunc(route.replicas, func(m *machine) bool { return m == route.leader })
+		lagging, current := followers[0], followers[1]
+		f.network.filterFrame = func(path link, frame *rpb.Frame) bool {
+			frame.Messages = slices.DeleteFunc(frame.Messages, func(message *rpb.RaftMessage) bool {
+				return path.from == route.leader.address && path.to == lagging.address && len(message.Entries) > 0
+			})
+			return true
+		}
+		f.sleep(50 * time.Millisecond)
+		current.cpu.costFactor = 1.2 * fleetScale
+		route.leader.process.Pause()
+		f.network.filterFrame = nil
+		const failoverDuration = 900 * time.Millisecond
+		f.sleep(failoverDuration)
+		if count := f.countLedPartitions(current); count > 6 {
+			f.fail("one node leads %d partitions %v after the fault; expected at most 6", count, failoverDuration)
+		}
+		f.sleep(faultDuration - failoverDuration)
+		route.leader.process.Resume()
+		current.cpu.costFactor = fleetScale
+	}, requireNoFailure)
 }
 
 func TestBurstAtPeakLoadFailsNoCommit(t *testing.T) {
@@ -253,12 +267,18 @@ func TestOverloadAtPeakLoadKeepsGoodput(t *testing.T) {
 		f.rate = 3 * fleetRate
 		f.sleep(6 * time.Second)
 		f.rate = fleetRate
-	}, func(f *fleet, _, end time.Duration) {
-		// The calls of the last fleetTimeout are left out, because they are served after the overload.
-		counts := f.computeFigures(end-fleetTimeout-time.Second, end-fleetTimeout).outcomeCounts
-		if counts[callAcknowledged] < fleetRate || counts[callRefused] == 0 || counts[callTimedOut] > 0 {
-			f.fail("in one second, %d calls were acknowledged, %d refused and %d timed out; expected %d, some and none",
-				counts[callAcknowledged], counts[callRefused], counts[callTimedOut], fleetRate)
+	}, func(f *fleet, start, end time.Duration) {
+		if count := f.computeFigures(0, timeLimit).outcomeCounts[callTimedOut]; count > 0 {
+			f.fail("%d calls timed out; expected only refusals", count)
+		}
+		for second := start; second < end; second += time.Second {
+			counts := f.computeFigures(second, second+time.Second).outcomeCounts
+			// The calls of the first fleetTimeout fit into the backlog, and those of the last are served later.
+			isExcessRefused := second >= start+fleetTimeout && second < end-fleetTimeout
+			if counts[callAcknowledged] < fleetRate || isExcessRefused && counts[callRefused] == 0 {
+				f.fail("in the second from %v, %d calls were acknowledged and %d refused; expected %d and the excess",
+					second-start, counts[callAcknowledged], counts[callRefused], fleetRate)
+			}
 		}
 	})
 }

@@ -42,7 +42,7 @@ type Node struct {
 	// IsSaturated reports a recent backlog. It affects only the order of succession.
 	IsSaturated bool
 	// IsSettling reports that a slow or saturated node has just gained a leadership. It receives the next one only when
-	// the measurements show that it has room.
+	// the measurements show that it has room, or if it is not saturated and the transfer relieves a backlog.
 	IsSettling bool
 	// Cost is the utilization per unit of load. It is positive; see CostModel.
 	Cost float64
@@ -92,7 +92,10 @@ func PlanTransfers(nodes []Node, partitions []Partition) []Transfer {
 		if p.nodes[source].IsTransferring && !p.nodes[source].HasBacklog {
 			continue
 		}
-		search := chainSearch{planner: p, pressureLimit: (1 - minGain) * p.getPressure(source, 0)}
+		search := chainSearch{
+			planner: p, pressureLimit: (1 - minGain) * p.getPressure(source, 0),
+			relievesBacklog: p.nodes[source].HasBacklog,
+		}
 		search.extendChain(chain{}, source, 0)
 		for _, transfer := range search.best.transfers {
 			p.nodes[partitions[transfer.Partition].Leader].IsTransferring = true
@@ -164,14 +167,17 @@ func (c chain) isBetterThan(other chain) bool {
 type chainSearch struct {
 	*planner
 	pressureLimit float64
-	best          chain
+	// relievesBacklog is the HasBacklog of the chain's first node.
+	relievesBacklog bool
+	best            chain
 }
 
 // canReceive is false for a source of prefix, which would close a cycle.
 func (s *chainSearch) canReceive(prefix chain, index int) bool {
 	node := s.nodes[index]
 	isSource := func(transfer Transfer) bool { return s.partitions[transfer.Partition].Leader == index }
-	hasRoom := node.IsLive && !node.HasBacklog && !node.IsSettling
+	isSettling := node.IsSettling && (node.IsSaturated || !s.relievesBacklog)
+	hasRoom := node.IsLive && !node.HasBacklog && !isSettling
 	return hasRoom && !node.IsTransferring && !slices.ContainsFunc(prefix.transfers, isSource)
 }
 

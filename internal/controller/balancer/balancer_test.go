@@ -237,3 +237,18 @@ func TestBalancingEndsAndNeverRaisesTheHighestPressure(t *testing.T) {
 		}
 	})
 }
+
+func TestSettlingNodeReceivesOnlyToRelieveABacklog(t *testing.T) {
+	partitions := slices.Repeat([]Partition{{Weight: 0.25, Replicas: []int{0, 1}, Receivers: []int{1}}}, 4)
+	for _, hasBacklog := range []bool{false, true} {
+		for _, isSaturated := range []bool{false, true} {
+			transfers := PlanTransfers([]Node{
+				{IsLive: true, Cost: 0.25, HasBacklog: hasBacklog},
+				{IsLive: true, Cost: 0.25, IsSlow: true, IsSettling: true, IsSaturated: isSaturated},
+			}, partitions)
+			if isExpected := hasBacklog && !isSaturated; (len(transfers) > 0) != isExpected {
+				t.Errorf("the transfers are %v with hasBacklog=%t and isSaturated=%t", transfers, hasBacklog, isSaturated)
+			}
+		}
+	}
+}
