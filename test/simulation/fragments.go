@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
 	"github.com/qcommit/qcommit/internal/network/transport"
 	"github.com/qcommit/qcommit/internal/node"
@@ -47,18 +49,29 @@ type versionedNetwork struct {
 
 // Send implements transport.Network.
 func (n *versionedNetwork) Send(channel transport.Channel, address string, message transport.Message) {
-	if n.isOld && len(n.machine.sim.segments) > 0 {
-		// All members were upgraded at some time, after which an older binary cannot serve.
+	frame, isFrame := message.(*rpb.Frame)
+	if n.isOld && (len(n.machine.sim.segments) > 0 || isFrame && slices.ContainsFunc(frame.Messages, hasJointEntry)) {
+		// All members were upgraded at some time, after which an older binary cannot serve. Or this process, which
+		// runs the current code, has proposed a joint configuration, as no older binary does.
 		n.isOld = false
 		clear(n.machine.oldTokens)
 	}
-	if frame, isFrame := message.(*rpb.Frame); isFrame {
+	if isFrame {
 		if n.isOld {
 			frame.MaxEntryVersion = 0
 		}
 		n.inspectEntries(address, frame)
 	}
 	n.Network.Send(channel, address, message)
+}
+
+func hasJointEntry(message *rpb.RaftMessage) bool {
+	for _, entry := range message.Entries {
+		if raftpb.EntryType(entry.Type) == raftpb.EntryConfChangeV2 && entry.Term == message.Term {
+			return true
+		}
+	}
+	return false
 }
 
 func (n *versionedNetwork) inspectEntries(address string, frame *rpb.Frame) {

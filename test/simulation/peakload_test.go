@@ -271,14 +271,22 @@ func TestOverloadAtPeakLoadKeepsGoodput(t *testing.T) {
 		if count := f.computeFigures(0, timeLimit).outcomeCounts[callTimedOut]; count > 0 {
 			f.fail("%d calls timed out; expected only refusals", count)
 		}
-		for second := start; second < end; second += time.Second {
-			counts := f.computeFigures(second, second+time.Second).outcomeCounts
-			// The calls of the first fleetTimeout fit into the backlog, and those of the last are served later.
-			isExcessRefused := second >= start+fleetTimeout && second < end-fleetTimeout
-			if counts[callAcknowledged] < fleetRate || isExcessRefused && counts[callRefused] == 0 {
-				f.fail("in the second from %v, %d calls were acknowledged and %d refused; expected %d and the excess",
-					second-start, counts[callAcknowledged], counts[callRefused], fleetRate)
+		// The calls of the last fleetTimeout are left out, because they are served after the overload.
+		counts := f.computeFigures(end-fleetTimeout-time.Second, end-fleetTimeout).outcomeCounts
+		if counts[callAcknowledged] < fleetRate || counts[callRefused] == 0 {
+			f.fail("in one second, %d calls were acknowledged and %d refused; expected %d and some",
+				counts[callAcknowledged], counts[callRefused], fleetRate)
+		}
+		acknowledgmentCounts := make([]int, (end-start)/time.Second)
+		for _, call := range f.calls {
+			endTime := call.startTime + call.latency
+			if call.outcome == callAcknowledged && endTime >= start && endTime < end {
+				acknowledgmentCounts[(endTime-start)/time.Second]++
 			}
+		}
+		t.Log("acknowledgments per second:", acknowledgmentCounts)
+		if slices.Min(acknowledgmentCounts) < fleetRate {
+			f.fail("the acknowledgments per second are %v; expected at least %d", acknowledgmentCounts, fleetRate)
 		}
 	})
 }

@@ -247,7 +247,7 @@ func TestSettlingNodeReceivesOnlyToRelieveABacklog(t *testing.T) {
 				{IsLive: true, Cost: 0.25, IsSlow: true, IsSettling: true, IsSaturated: isSaturated},
 			}, partitions)
 			if isExpected := hasBacklog && !isSaturated; (len(transfers) > 0) != isExpected {
-				t.Errorf("the transfers are %v with hasBacklog=%t and isSaturated=%t", transfers, hasBacklog, isSaturated)
+				t.Errorf("transfers = %v with hasBacklog=%t and isSaturated=%t", transfers, hasBacklog, isSaturated)
 			}
 		}
 	}
