@@ -5,6 +5,7 @@ import type { AgentInputItem, RunContext } from "@openai/agents";
 import { combineComparisons, CompactionSource, type Comparison } from "./agent-compaction.js";
 import { decodeControl, encodeControl, type History, isControl } from "./agent-history.js";
 import { decodeItem } from "./agent-items.js";
+import type { PauseReference } from "./agent-pause-references.js";
 import { findPendingIds, getCallId, getResultId } from "./agent-tool-calls.js";
 import type { Message } from "./types.js";
 
@@ -12,8 +13,7 @@ import type { Message } from "./types.js";
 const pauseOperationId = "qcommit/pause";
 
 interface Pause {
-  /** The tool calls without a result. It is empty if the runner omitted them, because a compaction item followed. */
-  callIds: string[];
+  pauseId: string;
   /** The number of items in the session after the write, and their digest. */
   itemCount: number;
   digest: string;
@@ -40,11 +40,11 @@ function computeDigest(messages: Message[]): string {
   return hash.digest("base64url");
 }
 
-/** `messages` are all items of the session after the write of `items`. `unreadMessages` are elements of it. */
-export function encodePause(items: AgentInputItem[], messages: Message[], unreadMessages: Message[]): string {
+/** `messages` are all items of the session after the write. `unreadMessages` are elements of it. */
+export function encodePause(pauseId: string, messages: Message[], unreadMessages: Message[]): string {
   const unread = new Set(unreadMessages);
   const pause: Pause = {
-    callIds: findPendingIds(items),
+    pauseId,
     itemCount: messages.length,
     digest: computeDigest(messages),
     unreadOffsets: messages.flatMap((message, offset) => (unread.has(message) ? offset : [])),
@@ -69,6 +69,7 @@ export class ResumedSource {
   constructor(
     private readonly history: History,
     private readonly decidedIds: Set<string | undefined>,
+    private readonly references: PauseReference[],
     private readonly addedMessages: Message[],
   ) {
     this.#messages = history.messages.filter((message) => !isControl(message));
@@ -83,30 +84,40 @@ export class ResumedSource {
   }
 
   findConcurrentMessages(): Comparison {
-    const lastPause =
-      this.#pauses.findLast(({ callIds }) => callIds.some((callId) => this.decidedIds.has(callId))) ??
-      this.#pauses.findLast((pause) => this.#hasOnlyOmittedCalls(pause));
-    if (!lastPause) {
-      // The runner stores a call before its result, so one that was not summarized has been removed.
-      const mayHaveCall = this.#items.some(
-        (item) => item?.type === "compaction" || this.decidedIds.has(getCallId(item)),
-      );
-      return mayHaveCall || this.#addedResultIds.length === 0 ? "unknown" : undefined;
+    const decidedReferences = this.#findReferences([...this.decidedIds]);
+    const resumedReferences = this.#findReferences(this.#addedResultIds);
+    if (decidedReferences.length === 0 || (this.#addedResultIds.length > 0 && resumedReferences.length === 0)) {
+      return this.#compareWithoutPause();
     }
-    // A shared RunContext can have the decisions of a later run too.
-    const otherPauses = [...this.#addedResultIds, ...this.findUnansweredIds()].flatMap(
-      (callId) => this.#pauses.findLast(({ callIds }) => callIds.includes(callId)) ?? [],
-    );
-    const comparisons = [...new Set([lastPause, ...otherPauses])].map((pause) => this.#comparePause(pause));
+    // A shared RunContext can have the references and decisions of other runs too.
+    const candidates = new Set([
+      ...decidedReferences.slice(-1),
+      ...decidedReferences.filter(({ pauseId, isAnswered }) => !isAnswered && !this.#findPause(pauseId)),
+      ...resumedReferences,
+      ...this.#findReferences(this.findUnansweredIds()),
+    ]);
+    const comparisons = [...candidates].map((reference) => this.#comparePause(reference));
     return combineComparisons(this.history, comparisons);
   }
 
-  /** No ID relates such a pause to its run, so nothing but that run's results may follow it. */
-  #hasOnlyOmittedCalls({ callIds, itemCount }: Pause): boolean {
-    return callIds.length === 0 && this.#items.slice(itemCount).every((item) => this.decidedIds.has(getResultId(item)));
+  #findReferences(callIds: (string | undefined)[]): PauseReference[] {
+    return this.references.filter((reference) => reference.callIds.some((callId) => callIds.includes(callId)));
   }
 
-  #comparePause({ callIds, itemCount, digest, unreadOffsets }: Pause): Comparison {
+  #findPause(pauseId: string): Pause | undefined {
+    return this.#pauses.find((pause) => pause.pauseId === pauseId);
+  }
+
+  #compareWithoutPause(): Comparison {
+    // The runner stores a call before its result, so one that was not summarized has been removed.
+    const mayHaveCall = this.#items.some((item) => item?.type === "compaction" || this.decidedIds.has(getCallId(item)));
+    return mayHaveCall || this.#addedResultIds.length === 0 ? "unknown" : undefined;
+  }
+
+  #comparePause({ pauseId, callIds }: PauseReference): Comparison {
+    const pause = this.#findPause(pauseId);
+    if (!pause) return this.#compareWithoutPause();
+    const { itemCount, digest, unreadOffsets } = pause;
     const messages = this.#messages.slice(0, itemCount);
     if (computeDigest(messages) !== digest) return undefined;
     const unread = new Set(unreadOffsets);
@@ -117,7 +128,7 @@ export class ResumedSource {
     });
     if (!laterMessages) return undefined;
     // An earlier attempt to resume the run may have stored results. Each call has only one.
-    const ownIds = new Set<string | undefined>(callIds.length > 0 ? callIds : this.decidedIds);
+    const ownIds = new Set<string | undefined>(callIds);
     for (const callId of this.#addedResultIds) ownIds.delete(callId);
     return [
       ...messages.filter((_, offset) => unread.has(offset)),

@@ -7,6 +7,7 @@ import { AsyncLocalStorage } from "node:async_hooks";
 import { type AgentInputItem, getCurrentSpan, type RunContext } from "@openai/agents";
 import { combineComparisons, CompactionSource, type Comparison } from "./agent-compaction.js";
 import type { History } from "./agent-history.js";
+import { getPauseReferences } from "./agent-pause-references.js";
 import { getDecidedIds, ResumedSource } from "./agent-pauses.js";
 import { findPendingIds, getCallId, getResultId } from "./agent-tool-calls.js";
 import type { Message } from "./types.js";
@@ -60,6 +61,8 @@ export class ContextRuns {
   /** What a paused run has appended since its pause, and `lastReadId` at its last write. */
   #resumption: { messages: Message[]; readId: number } | undefined;
 
+  constructor(private readonly sessionId: string) {}
+
   addRun(run: Run): void {
     if (!this.#runs.includes(run)) this.#runs.push(run);
     if (this.#runs.length > maxRunCount) this.removeRun(this.#runs.find(({ source }) => !source) ?? this.#runs[1]);
@@ -104,7 +107,8 @@ export class ContextRuns {
     const { readId = 0, decisionCount = 0 } = callers[0] ?? {};
     // A resumed run has no read, so it can inherit that of a failed run with the same context.
     if (decidedIds.size > (this.#resumption ? 0 : decisionCount)) {
-      const source = new ResumedSource(history, decidedIds, this.#resumption?.messages ?? []);
+      const references = getPauseReferences(runContext, this.sessionId);
+      const source = new ResumedSource(history, decidedIds, references, this.#resumption?.messages ?? []);
       const mayBeResumed = (this.#resumption?.readId ?? 0) >= readId || source.findUnansweredIds().length > 0;
       if (mayBeResumed) comparisons.push(source.findConcurrentMessages());
     }
@@ -123,7 +127,7 @@ export class ContextRuns {
 /** Distinguishes the reads that start a run from those that the model does not receive. */
 export class RunTracker {
   readonly #runsByContext = new WeakMap<RunContext, ContextRuns>();
-  readonly #runsWithoutContext = new ContextRuns();
+  readonly #runsWithoutContext: ContextRuns;
   /** A read had a `RunContext`, so no subclass omits it. */
   #receivesContexts = false;
   /** By the returned array, and by each of its items. */
@@ -131,9 +135,13 @@ export class RunTracker {
   /** The last read until the runner uses it. It identifies a read whose items a subclass has copied. */
   #unusedRead: Read | undefined;
 
+  constructor(private readonly sessionId: string) {
+    this.#runsWithoutContext = new ContextRuns(sessionId);
+  }
+
   getRuns(runContext: RunContext | undefined): ContextRuns {
     if (!runContext || !this.#receivesContexts) return this.#runsWithoutContext;
-    const runs = this.#runsByContext.get(runContext) ?? new ContextRuns();
+    const runs = this.#runsByContext.get(runContext) ?? new ContextRuns(this.sessionId);
     this.#runsByContext.set(runContext, runs);
     return runs;
   }

@@ -1,3 +1,4 @@
+import { randomUUID } from "node:crypto";
 import {
   type AgentInputItem,
   applySessionHistoryMutations,
@@ -10,13 +11,14 @@ import {
 import { CompactionSource } from "./agent-compaction.js";
 import { type History, HistoryStore, isControl } from "./agent-history.js";
 import { decodeItem, encodeItems } from "./agent-items.js";
-import { decodePause, encodePause } from "./agent-pauses.js";
+import { markPausesAnswered, setPauseReference } from "./agent-pause-references.js";
+import { decodePause, encodePause, getDecidedIds } from "./agent-pauses.js";
 import { RunTracker, startRead } from "./agent-runs.js";
-import { findPendingIds } from "./agent-tool-calls.js";
+import { findPendingIds, getResultId } from "./agent-tool-calls.js";
 import { applyTransaction, encodeTransaction } from "./agent-transactions.js";
 import type { QcommitClient } from "./client.js";
 import { retryOnConflict, runExclusive } from "./concurrency.js";
-import { HistoryChangedError } from "./errors.js";
+import { HistoryChangedError, StoreUnavailableError } from "./errors.js";
 import { ItemCache } from "./item-cache.js";
 import { type Schema, validateOptions } from "./options.js";
 import type { Message, WriteOptions } from "./types.js";
@@ -44,7 +46,7 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
   readonly #store: HistoryStore;
   /** The last read or compaction without a `RunContext`. */
   #directSource: CompactionSource | undefined;
-  readonly #tracker = new RunTracker();
+  readonly #tracker: RunTracker;
 
   constructor(client: QcommitClient, sessionId: string) {
     validateClient(client);
@@ -52,6 +54,7 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
     this.#client = client;
     this.#sessionId = sessionId;
     this.#store = new HistoryStore(client, sessionId);
+    this.#tracker = new RunTracker(sessionId);
   }
 
   getSessionId(): Promise<string> {
@@ -101,7 +104,7 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
     if (messages.length === 0) return;
     // The caller may reuse its array during the write.
     items = [...items];
-    const pausesRun = runContext && findPendingIds(items).length > 0;
+    const pauseId = runContext && this.#registerPause(items, runContext);
     await this.#runWrite(async () => {
       // A read during the write creates another source, which may have `messages` already.
       const directSource = runContext ? undefined : this.#directSource;
@@ -109,10 +112,11 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
       const recordItems = this.#tracker
         .getRuns(runContext)
         .prepareAppend(items, runContext ? messages : [], runContext);
-      if (pausesRun) await retryOnConflict(() => this.#appendPendingCalls(items, messages, runContext));
+      if (pauseId) await retryOnConflict(() => this.#appendPendingCalls(pauseId, messages, runContext));
       else await this.#store.writeMessages(messages, { kind: "append" });
       directSource?.recordWrite([], messages);
       recordItems();
+      if (runContext) markPausesAnswered(runContext, this.#sessionId, new Set(items.map(getResultId)));
     });
   }
 
@@ -154,9 +158,13 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
   async replaceHistoryWithCompaction(items: AgentInputItem[], runContext?: RunContext): Promise<void> {
     const messages = encodeItems(items);
     items = [...items];
+    const pauseId = runContext && this.#registerPause(items, runContext);
     const outcome = await this.#runWrite(() =>
-      retryOnConflict(() => this.#replaceReadHistory(items, messages, runContext)),
+      retryOnConflict(() => this.#replaceReadHistory(items, messages, runContext, pauseId)),
     );
+    if (runContext && outcome === "replaced") {
+      markPausesAnswered(runContext, this.#sessionId, getDecidedIds(runContext));
+    }
     const runs = this.#tracker.getRuns(runContext);
     runs.resetSources(outcome === "replaced");
     runs.prepareAppend(items, messages, runContext)();
@@ -179,18 +187,35 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
     await this.#updateMessages((messages) => applyTransaction(messages, transaction), runContext);
   }
 
-  async #appendPendingCalls(items: AgentInputItem[], messages: Message[], runContext: RunContext): Promise<void> {
-    const history = await this.#store.readHistory();
+  /** Returns a new pause ID, to which `runContext` then refers, or undefined if `items` have no pending call. */
+  #registerPause(items: AgentInputItem[], runContext: RunContext): string | undefined {
+    const callIds = findPendingIds(items);
+    if (callIds.length === 0) return undefined;
+    const pauseId = randomUUID();
+    setPauseReference(runContext, { sessionId: this.#sessionId, pauseId, callIds, isAnswered: false });
+    return pauseId;
+  }
+
+  async #appendPendingCalls(pauseId: string, messages: Message[], runContext: RunContext): Promise<void> {
+    let history: History;
+    try {
+      history = await this.#store.readHistory();
+    } catch (error) {
+      if (!(error instanceof StoreUnavailableError)) throw error;
+      // An append must succeed without the object store. Only a later compaction needs the control message.
+      return this.#store.writeMessages(messages, { kind: "append" });
+    }
     const unreadMessages = this.#tracker.getRuns(runContext).findConcurrentMessages(history, runContext);
     const itemMessages = [...history.messages.filter((message) => !isControl(message)), ...messages];
-    const controls = Array.isArray(unreadMessages) ? [encodePause(items, itemMessages, unreadMessages)] : [];
+    const controls = Array.isArray(unreadMessages) ? [encodePause(pauseId, itemMessages, unreadMessages)] : [];
     await this.#store.updateHistory(history, [...history.messages, ...controls, ...messages]);
   }
 
   async #replaceReadHistory(
     items: AgentInputItem[],
     replacement: Message[],
-    runContext?: RunContext,
+    runContext: RunContext | undefined,
+    pauseId: string | undefined,
   ): Promise<"replaced" | "appended" | "refused"> {
     const summaryCount = items.findLastIndex(({ type }) => type === "compaction") + 1 || items.length;
     const history = await this.#store.readHistory();
@@ -208,9 +233,7 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
     }
     const messages = [...replacement.slice(0, summaryCount), ...concurrentMessages, ...replacement.slice(summaryCount)];
     const controls: Message[] = history.messages.filter((message) => isControl(message) && !decodePause(message));
-    // The runner omits a pending call that precedes the compaction item.
-    const mayPauseRun = findPendingIds(items).length > 0 || !items.some((item) => "role" in item);
-    if (runContext && mayPauseRun) controls.push(encodePause(items, messages, concurrentMessages));
+    if (pauseId) controls.push(encodePause(pauseId, messages, concurrentMessages));
     await this.#store.writeMessages([...controls, ...messages], { kind: "replace", expectedVersion: history.version });
     if (!runContext) this.#directSource &&= new CompactionSource(replacement);
     return "replaced";

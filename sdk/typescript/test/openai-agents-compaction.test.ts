@@ -15,8 +15,8 @@ import {
   user,
 } from "@openai/agents";
 import { assistantMessage } from "@openai/agents/testing";
-import { describe, expect, test } from "vitest";
-import { HistoryChangedError } from "../src/index.js";
+import { describe, expect, onTestFinished, test, vi } from "vitest";
+import { HistoryChangedError, StoreUnavailableError } from "../src/index.js";
 import { QcommitSession } from "../src/openai-agents.js";
 import { useCluster } from "./cluster.js";
 
@@ -213,7 +213,6 @@ const mcpRequest = {
 
 test.each<[string, ApprovalOptions]>([
   ["text that follows the call", { outputs: [[createCall("pay"), assistantMessage("wait")]] }],
-  ["a summarized call", { outputs: [[createCall("pay"), { ...summary, encrypted_content: "earlier" }]] }],
   ["a permanent rejection", { outputs: [[createCall("pay")], [createCall("search")]], alwaysReject: true }],
   ["two pauses", { outputs: [[createCall("pay")], [{ ...createCall("pay"), callId: "second" }]] }],
   ["a hosted MCP approval", { outputs: [[mcpRequest]] }],
@@ -275,4 +274,54 @@ test("does not attribute a resumed run's compaction to a failed run that read no
   await session.clearSession();
   for (const interruption of state.getInterruptions()) state.approve(interruption);
   await expect(runner.run(agent, state, { session })).rejects.toThrow(HistoryChangedError);
+});
+
+const otherSummary = { ...summary, encrypted_content: "other summary" };
+
+test("omits the summary of a run whose pending call the runner did not store", async () => {
+  const { session } = await createSessions();
+  await runWithApproval(await session.getSessionId(), { outputs: [[createCall("pay"), otherSummary]] });
+  const result = expect.objectContaining({ type: "function_call_result" }) as unknown;
+  expect(await session.getItems()).toEqual([otherSummary, result, reply]);
+});
+
+describe.each<[string, AgentOutputItem[]]>([
+  ["ends with a compaction item", [assistantMessage("other reply"), otherSummary]],
+  ["pauses with the same call ID", [createCall("pay")]],
+  ["pauses with another call ID", [{ ...createCall("pay"), callId: "other" }]],
+])("after another run that %s", (_, otherOutput) => {
+  const cases = [false, true].flatMap((deletes) =>
+    [false, true].flatMap((sharesContext) => [false, true].map((rejects) => ({ deletes, sharesContext, rejects }))),
+  );
+
+  test.each(cases)("a resumed run compacts only its own input: %o", async ({ deletes, sharesContext, rejects }) => {
+    const { session, otherSession } = await createSessions();
+    const context = sharesContext ? new RunContext() : undefined;
+    const agent = createAgent([[createCall("pay")], otherOutput, [summary, assistantMessage("reply")]], approvalTools);
+    const pausedRun = await runner.run(agent, "question", { session, context });
+    if (deletes) await otherSession.clearSession();
+    const otherRun = await runner.run(agent, [user("other question")], { session: otherSession, context });
+    for (const { state } of [otherRun, pausedRun]) {
+      for (const interruption of state.getInterruptions()) state[rejects ? "reject" : "approve"](interruption);
+    }
+    await runner.run(agent, pausedRun.state, { session }).catch((error: unknown) => {
+      if (!deletes || !(error instanceof HistoryChangedError)) throw error;
+    });
+    const items = await session.getItems();
+    expect(items).toContainEqual(otherOutput.includes(otherSummary) ? otherSummary : user("other question"));
+    if (deletes) expect(items).not.toContainEqual(summary);
+  });
+});
+
+test("stores a pending call although the history is unreadable during a store outage", async () => {
+  const { session } = await createSessions();
+  const readAll = vi.spyOn(cluster.client, "readAll");
+  onTestFinished(() => readAll.mockRestore());
+  const failReads = () => void readAll.mockRejectedValue(new StoreUnavailableError("the store is down"));
+  const result = await runner.run(createAgent([[createCall("pay")]], approvalTools, failReads), "question", {
+    session,
+  });
+  readAll.mockRestore();
+  expect(result.interruptions).toHaveLength(1);
+  expect((await session.getItems()).at(-1)).toMatchObject(createCall("pay"));
 });

@@ -1,0 +1,12 @@
+# A resumed run's compaction keeps the summarized items (open)
+
+- **Found by:** the tester of the clients, by comparing random runs with the Agents SDK's `MemorySession`.
+- **Symptom:** The session keeps items that the run has summarized. In the first two cases below, the summary is omitted with a warning.
+- **Cause:** The runner gives a session no run ID, and a compaction replaces only what its run is known to have read.
+  1. If a compaction item follows the pending call, the runner omits the call, so the write looks like the end of a run.
+  2. With an output guardrail and `stop_on_first_tool`, it stores no call at the pause. Only the same session object knows the input.
+  3. After a resumed run has failed, a later one with the same `RunContext` cannot be distinguished from its retry.
+- **Failed attempt:** For the first case, every compaction without a later message stored a pause. That
+  [lost other runs' turns](bug-resumed-run-adopts-foreign-pause.md). Inferring the input from the current items
+  [restored removed ones](bug-resumed-compaction-restores-removed-items.md).
+- **Test:** `test/knownbugs/frameworks/resumed-run-skips-compaction.mjs`, which is expected to fail.
