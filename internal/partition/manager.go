@@ -167,7 +167,7 @@ func NewManager(ctx context.Context, options Options) *Manager {
 		leaderships:     backend.NewLeaderships(),
 		outgoingBatches: map[backend.Sink]*pb.ResponseBatch{},
 		admission:       admission.NewController(options.ResidentLimit), hasUnusedFiles: true,
-		spiller: spiller{unclaimedTables: options.BacklogTables},
+		spiller: spiller{unclaimedTables: options.BacklogTables}, writableBytes: options.Log.GetWritableBytes(),
 	}
 }
 
