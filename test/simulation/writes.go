@@ -161,7 +161,8 @@ func (sim *simulatedCluster) checkSyncedCopies(acknowledged *attempt) {
 				copyCount++
 			}
 		}
-		if copyCount < 2 && !sim.isPublished(value) {
+		isDurable := copyCount >= 2 || copyCount == 1 && sim.network.hasUncommittedSnapshot && sim.isPublished(value)
+		if !isDurable {
 			sim.fail("%s: a commit to %q was acknowledged while %d disks had synced it",
 				history.PropertyDurability, acknowledged.request.getSessionID(), copyCount)
 		}
