@@ -28,7 +28,7 @@ func (m *Manager) SetClusterManifestKey(key string) { m.manifestKeys.cluster.Sto
 
 // observePublication records when the replica learned of its published manifest.
 func (p *partition) observePublication() {
-	if s := &p.lineage; s.observed != p.published {
+	if s := &p.lineage; s.observed != p.published && !p.isPublicationPending {
 		s.observed, s.observedAt = p.published, p.manager.host.Now()
 	}
 }

@@ -132,7 +132,9 @@ func (f *flusher) advance() {
 	if !f.maintenance.isStarted && f.lineage.mayWriteBucket() && p.tree.Manifest().LogIndex >= f.firstManifestIndex {
 		f.maintenance.startTasks()
 	}
-	f.requests.releaseWaiters(p.published.FlushedIndex, &f.lineage, p.manager.host.Now())
+	if !p.isPublicationPending {
+		f.requests.releaseWaiters(p.published.FlushedIndex, &f.lineage, p.manager.host.Now())
+	}
 	f.edits.releaseEdits(p.tree.Manifest().LogIndex)
 	if len(p.memtables) > 1 || len(p.backlog.memtables) > 0 {
 		f.updateUrgency(p.group.GetQuorumFill())
@@ -187,7 +189,7 @@ func (f *flusher) publishIfDue() {
 		return
 	}
 	isFlushDue := p.getActiveMemtable().size > 0 || len(f.uploader.uploads) > 0
-	hasNewFlush := p.manifest.FlushedIndex != p.published.FlushedIndex
+	hasNewFlush := p.manifest.FlushedIndex != p.published.FlushedIndex || p.isPublicationPending
 	maxDelay := min(m.options.FlushInterval, m.options.Settings.Get().GetEraseSchedule().MaxPause)
 	if isFlushDue && !hasNewFlush && f.edits.mayWaitForFlush(m.host.Now(), maxDelay) {
 		return

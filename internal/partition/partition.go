@@ -42,6 +42,8 @@ type partition struct {
 	// unpublished holds the manifests after published, oldest first.
 	unpublished []*format.Manifest
 	published   *format.Manifest
+	// isPublicationPending is true while published is from a blockedFlusher's snapshot, and no entry has announced it.
+	isPublicationPending bool
 	// tree is nil until the checkpoint's small index files are on the local disk.
 	tree       *tree.Tree
 	cachedView tree.CachedView
@@ -100,7 +102,8 @@ func (p *partition) addBufferedBytes(size int64) {
 	}
 }
 
-// Restore implements replication.StateMachine. The state is an encoded, published manifest.
+// Restore implements replication.StateMachine. The state is an encoded manifest. An edit follows its seal, so only the
+// snapshot of a blockedFlusher, and each checkpoint that repeats it, includes the entry that produced its manifest.
 func (p *partition) Restore(index uint64, state []byte) error {
 	manifest, err := format.DecodeManifest(state)
 	if err != nil {
@@ -109,6 +112,7 @@ func (p *partition) Restore(index uint64, state []byte) error {
 	p.forkSkippedSplits(manifest.Depth)
 	p.releaseState()
 	p.manifest, p.published, p.unpublished = manifest, manifest, nil
+	p.isPublicationPending = manifest.LogIndex != 0 && manifest.LogIndex <= index
 	p.recordManifestTime()
 	p.memtables, p.lastVersion = []*memtable{newMemtable(index, nil)}, manifest.LastVersion
 	p.backlog, p.checkpoint = newPartitionBacklog(p.manager.ctx), manifest
@@ -266,6 +270,7 @@ func (p *partition) applyEdit(index uint64, body []byte) error {
 }
 
 func (p *partition) applyPublished(manifestIndex uint64) {
+	p.isPublicationPending = p.isPublicationPending && manifestIndex < p.published.LogIndex
 	for len(p.unpublished) > 0 && p.unpublished[0].LogIndex <= manifestIndex {
 		p.published = p.unpublished[0]
 		p.unpublished = slices.Delete(p.unpublished, 0, 1)

@@ -19,7 +19,8 @@ type publisher struct {
 }
 
 func (b *publisher) hasUnstoredManifest() bool {
-	return b.partition.manifest.LogIndex > max(b.partition.published.LogIndex, b.storedIndex)
+	p := b.partition
+	return p.manifest.LogIndex > b.storedIndex && (p.manifest.LogIndex > p.published.LogIndex || p.isPublicationPending)
 }
 
 // startPublication stores the partition's manifest. onStored runs on the event loop if that succeeds.

@@ -141,7 +141,7 @@ func (m *Manager) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatRe
 		}
 		return &pb.StatResponse{
 			Version: head.Version, FirstIndex: head.FirstIndex, NextIndex: head.NextIndex, UpdateTime: head.UpdateTime,
-			Flushed: head.Version <= p.published.LastVersion, Metadata: copyMetadata(head),
+			Flushed: head.Version <= p.published.LastVersion && !p.isPublicationPending, Metadata: copyMetadata(head),
 		}, nil
 	})
 }

@@ -24,6 +24,7 @@ func (m *Manager) HasUnflushedWrites() bool {
 	return slices.ContainsFunc(m.partitions, func(p *partition) bool {
 		status := p.group.GetStatus()
 		_, hasUnpublishedWrite := p.findOldestUnpublished()
-		return status.AppliedIndex < status.LastIndex || hasUnpublishedWrite
+		return status.AppliedIndex < status.LastIndex || hasUnpublishedWrite ||
+			p.isPublicationPending && p.group.IsElected()
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -252,7 +253,7 @@ func TestReadersIgnoreUncommittedFlush(t *testing.T) {
 		committedVersion := s.requireFirstSessionStat().Version
 		groupID, offerError := s.getFirstReplica(s.a).ID(), errors.New("the leader has sent no uncommitted snapshot")
 		s.dropMessages(s.c, func(message *rpb.RaftMessage) bool {
-			isOffer := message.GroupId == groupID && string(message.Context) == "uncommitted"
+			isOffer := message.GroupId == groupID && isUncommittedSnapshot(message)
 			if isOffer {
 				offerError = nil
 			}
@@ -295,5 +296,63 @@ func TestCommitsResumeBeforePublicationOfBlockedFlush(t *testing.T) {
 		s.commitToAllSessions()
 		s.requireWrite(pending)
 		s.store.intercept = nil
+	})
+}
+
+func TestUnpublishedSnapshotConfirmsNoFlush(t *testing.T) {
+	configure := func(s *settings) {
+		useSmallDisks(s)
+		s.sessionCount = 1
+	}
+	runScenario(t, configure, func(s *scenario) {
+		_, restart := s.blockLeader()
+		s.installUnpublishedSnapshot()
+		s.store.intercept = func(call storeCall) storeOutcome {
+			return storeOutcome{isFailure: strings.HasPrefix(call.key, format.ManifestPrefix)}
+		}
+		defer s.a.holdDown(false)()
+		s.c.disk.SetCapacity(0)
+		restart()
+		for range 2 {
+			isFlushed := s.requireFirstSessionStat().Flushed
+			if err := s.flushSessions(s.sessions[0].id, 3); err == nil || isFlushed {
+				s.fail("the flush returned %v and stat flushed=%t, expected an error and false", err, isFlushed)
+			}
+			s.b.holdDown(false)()
+			s.c.holdDown(false)()
+		}
+		s.store.intercept = nil
+		s.requireFlush()
+		if !s.requireFirstSessionStat().Flushed {
+			s.fail("stat did not return flushed after a flush")
+		}
+	})
+}
+
+// This test expects an open bug; see journal/bug-elections-exhaust-wal-reserve.md.
+func TestKnownBugElectionsExhaustWALReserve(t *testing.T) {
+	runScenario(t, useSmallDisks, func(s *scenario) {
+		output := &strings.Builder{}
+		s.logOutput = output
+		s.c.holdDown(false)() // Only this process logs to output.
+		s.sleep(3 * time.Second)
+		s.logOutput = getLogOutput()
+		s.exceedVoterCapacity()
+		for index := range 40 {
+			restart := []*machine{s.a, s.b}[index%2].holdDown(false)
+			s.sleep(2 * time.Second)
+			restart()
+			s.sleep(2 * time.Second)
+		}
+		defer s.b.holdDown(false)()
+		s.store.outageCount--
+		s.sleep(time.Minute)
+		err, isExhausted := s.flushSessions("", 5), strings.Contains(output.String(), "reserve are full")
+		if err == nil || !isExhausted {
+			s.fail("the flush returned %v, and isExhausted is %t; expected an error and true", err, isExhausted)
+		}
+		s.c.disk.SetCapacity(0)
+		s.requireFlush()
+		s.readAllSessions()
 	})
 }
