@@ -47,8 +47,12 @@ func TestIdlePartitionPublishesDeletedManifestAgain(t *testing.T) {
 		s.waitForInitialSplits()
 		s.publishChanges()
 		s.sleep(2 * time.Minute)
-		_ = s.store.content.Delete(context.Background(), s.listKeys(format.ManifestPrefix))
+		deletedKeys := s.listKeys(format.ManifestPrefix)
+		_ = s.store.content.Delete(context.Background(), deletedKeys)
 		s.sleep(62 * time.Second)
+		if keys := s.listKeys(format.ManifestPrefix); !slices.Contains(keys, slices.Max(deletedKeys)) {
+			s.fail("the bucket has the manifests %v, expected %s", keys, slices.Max(deletedKeys))
+		}
 		s.recordExport()
 	})
 }
