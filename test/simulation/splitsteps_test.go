@@ -108,7 +108,7 @@ func (s *splitScenario) sendSnapshotsToFollowers(isCommitKnown bool, editSnapsho
 		if to == s.c && hasType(message, raftpb.MsgHeartbeat) {
 			message.Commit = 0
 		}
-		return true
+		return !hasType(message, raftpb.MsgTimeoutNow) // As the leader, B could send C entries instead of a snapshot.
 	}
 	s.waitForState("a snapshot for C", func() bool { return isSent })
 	s.sleep(time.Second)
