@@ -32,7 +32,7 @@ func findUncutMarkers(markers []marker, payload []byte, fragmentSize int) (uncut
 // log entries, if the machine is not upgraded. It also checks and counts the entries that it sends.
 func (m *machine) emulateEntryVersion(config *node.Config) {
 	sim := m.sim
-	if m.hasOldBinary && sim.random.drawChance(sim.settings.upgradeProbability) {
+	if m.hasOldBinary && (sim.random.drawChance(sim.settings.upgradeProbability) || m.hasSentJointEntry) {
 		m.hasOldBinary = false
 	}
 	if m.hasOldBinary {
@@ -50,7 +50,10 @@ type versionedNetwork struct {
 // Send implements transport.Network.
 func (n *versionedNetwork) Send(channel transport.Channel, address string, message transport.Message) {
 	frame, isFrame := message.(*rpb.Frame)
-	if n.isOld && (len(n.machine.sim.segments) > 0 || isFrame && slices.ContainsFunc(frame.Messages, hasJointEntry)) {
+	if n.isOld && isFrame && slices.ContainsFunc(frame.Messages, hasJointEntry) {
+		n.machine.hasSentJointEntry = true
+	}
+	if n.isOld && (len(n.machine.sim.segments) > 0 || n.machine.hasSentJointEntry) {
 		// All members were upgraded at some time, after which an older binary cannot serve. Or this process, which
 		// runs the current code, has proposed a joint configuration, as no older binary does.
 		n.isOld = false

@@ -86,6 +86,8 @@ type machine struct {
 	// hasOldBinary applies to the next process. oldTokens holds the tokens that such processes have issued.
 	hasOldBinary bool
 	oldTokens    map[uint64]bool
+	// hasSentJointEntry forces an upgrade at the next start, because an older binary would then be a downgrade.
+	hasSentJointEntry bool
 }
 
 func (sim *simulatedCluster) newMachine(address string) *machine {
