@@ -163,7 +163,7 @@ func NewAgent(options AgentOptions) (*Agent, error) {
 	}
 	a.createLocalParts()
 	a.createParts()
-	a.erasure.loadPendingErasure()
+	a.erasure.loadPendingErasure(a.options.Log.GetMetadata(pendingErasureKey))
 	a.loadBucketState()
 	a.clusterID.Store(options.Host.ClusterID())
 	// Fence notices must arrive before Run.

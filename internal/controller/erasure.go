@@ -16,6 +16,8 @@ const (
 	erasureProbeTimeout = 300 * time.Millisecond
 	// maxErasureProbeCount bounds the status requests that probe the nodes at once.
 	maxErasureProbeCount = 16
+	// maxErasureCheckpointCount bounds the checkpoints of a node per erase interval.
+	maxErasureCheckpointCount = 64
 )
 
 // erasureTracker follows the two holders of removed bytes that the removal's partition cannot report: a
@@ -25,6 +27,8 @@ const (
 type erasureTracker struct {
 	// nodesCleanSince and groupsCleanSince are indexed by ID, and have only holders with a pending erasure.
 	nodesCleanSince, groupsCleanSince map[uint64]time.Duration
+	// lastCheckpoints holds the time at which this leader last called addErasureCheckpoint for each node.
+	lastCheckpoints map[uint64]time.Duration
 	// groupsErasedUntil holds the wall time before which each partition has reported no pending removal.
 	groupsErasedUntil map[uint64]int64
 	// ancestorsErasedUntil holds the last such time of each range that has split. Its objects hold no earlier removal.
@@ -39,7 +43,7 @@ func newErasureTracker() erasureTracker {
 	return erasureTracker{
 		nodesCleanSince: map[uint64]time.Duration{}, groupsCleanSince: map[uint64]time.Duration{},
 		groupsErasedUntil: map[uint64]int64{}, isDiskErased: map[uint64]bool{},
-		ancestorsErasedUntil: map[format.HashRange]int64{},
+		ancestorsErasedUntil: map[format.HashRange]int64{}, lastCheckpoints: map[uint64]time.Duration{},
 	}
 }
 
@@ -188,14 +192,41 @@ func (l *leader) trackNodeErasure(draft *clustermap.Draft, node *clustermap.Node
 		l.erasure.hasRecordedHolders = false
 	}
 	pendingTime := step.getPendingTime(node.PendingErasureTime, isHolder, l.erasure.nodesCleanSince, node.Id)
+	if cleanSince, isClean := l.erasure.nodesCleanSince[node.Id]; isClean && pendingTime != 0 {
+		cleanDuration := step.now - max(cleanSince, l.erasure.lastCheckpoints[node.Id])
+		if step.knowsHolders && cleanDuration >= max(progressSaveInterval, step.eraseInterval/maxErasureCheckpointCount) {
+			node, l.erasure.lastCheckpoints[node.Id] = draft.EditNode(node), step.now
+			step.addErasureCheckpoint(node, cleanDuration)
+			pendingTime = node.PendingErasureTime
+		}
+	}
 	if pendingTime == 0 || pendingTime >= step.overdueTime {
 		delete(l.observations.overdueNodes, node.Id)
 	} else if mayMissRemovals || !step.knowsHolders { // A new leader cannot tell when the node returned.
 		l.observations.overdueNodes[node.Id] = true
 	}
 	if pendingTime != node.PendingErasureTime {
-		draft.EditNode(node).PendingErasureTime = pendingTime
+		edited := draft.EditNode(node)
+		edited.PendingErasureTime, edited.ErasureCheckpoints = pendingTime, nil
 	}
+}
+
+// addErasureCheckpoint adds cleanDuration to the checkpoints of node, and advances its record to those that have
+// reached one erase interval. A node that restarts often is never clean for a whole interval.
+func (s erasureStep) addErasureCheckpoint(node *clustermap.Node, cleanDuration time.Duration) {
+	newest := &controllerpb.ErasureCheckpoint{Time: s.wallTime - s.pendingAge.Microseconds()}
+	var remaining []*controllerpb.ErasureCheckpoint
+	for _, checkpoint := range node.ErasureCheckpoints {
+		checkpoint.Time = min(checkpoint.Time, newest.Time) // The clocks may have been set back.
+		checkpoint.CleanDurationMs += cleanDuration.Milliseconds()
+		if checkpoint.CleanDurationMs > s.eraseInterval.Milliseconds() {
+			node.PendingErasureTime = max(node.PendingErasureTime, checkpoint.Time)
+		} else {
+			remaining = append(remaining, checkpoint)
+		}
+	}
+	remaining = append(remaining, newest)
+	node.ErasureCheckpoints = remaining
 }
 
 // forgetDisk records that the disk of node holds nothing any more.
@@ -203,7 +234,7 @@ func forgetDisk(draft *clustermap.Draft, node *clustermap.Node) {
 	if node.HasUnerasedDisk || node.PendingErasureTime != 0 {
 		edited := draft.EditNode(node)
 		edited.HasUnerasedDisk = false
-		edited.PendingErasureTime = 0
+		edited.PendingErasureTime, edited.ErasureCheckpoints = 0, nil
 	}
 }
 

@@ -134,13 +134,13 @@ func (l *leader) registerNode(draft *clustermap.Draft, reported *clustermap.Node
 	node.State = controllerpb.NodeState_ACTIVE
 	node.HasUnrecordedAddress = hasUnrecordedAddress
 	node.IsJoining = record == nil || record.IsJoining || isReplacement
-	node.PendingErasureTime = record.GetPendingErasureTime()
+	node.PendingErasureTime, node.ErasureCheckpoints = record.GetPendingErasureTime(), record.GetErasureCheckpoints()
 	if record.GetState() == controllerpb.NodeState_DECOMMISSIONING {
 		node.State = record.State
 	}
 	if isReplacement {
 		if l.observations.reports[node.Id].GetHasSetAsideLog() {
-			node.PendingErasureTime = addressOwner.PendingErasureTime
+			node.PendingErasureTime, node.ErasureCheckpoints = addressOwner.PendingErasureTime, nil
 		}
 		draft.ReplaceNode(addressOwner, node.Id)
 		delete(l.observations.reports, addressOwner.Id)

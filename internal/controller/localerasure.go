@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"encoding/binary"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,14 +13,6 @@ import (
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
-const (
-	// pendingErasureKey is log metadata that exists while a removal is pending or unrecorded. Its suffix is the format
-	// version. A value of 8 bytes is the oldest observedRemoval.wallTime, little-endian. Any other has no meaning.
-	pendingErasureKey = "pending-erasure/1"
-	// unknownRemovalTime differs from every time that a replica reports.
-	unknownRemovalTime = -1
-)
-
 // localErasure is what a node knows about the removed bytes on its disk.
 type localErasure struct {
 	runtime             sched.Runtime
@@ -30,10 +21,11 @@ type localErasure struct {
 	getCacheErasedUntil func() time.Duration
 	newLogBarrier       func() logBarrier
 
-	// removals, unrecorded and lastObservation belong to the agent's task.
-	unrecorded      unrecordedRemovals
-	removals        []observedRemoval
-	lastObservation time.Duration
+	// removals, unrecorded, lastObservation and lastProgressSave belong to the agent's task.
+	unrecorded       unrecordedRemovals
+	removals         []observedRemoval
+	lastObservation  time.Duration
+	lastProgressSave time.Duration
 
 	// isLeaving is true once a decommissioning has moved the last replica.
 	isLeaving, isDiskErased, hasSetAsideLog atomic.Bool
@@ -68,6 +60,10 @@ type observedRemoval struct {
 	removalTimes
 	// resolvedDuration is the running time since a replica last reported it.
 	resolvedDuration time.Duration
+	// savedDuration is the part of resolvedDuration that survives a restart.
+	savedDuration time.Duration
+	// resolvedWallTime is the start of resolvedDuration, in Unix microseconds.
+	resolvedWallTime int64
 	// expiredAt advances until resolvedDuration exceeds one erase interval.
 	expiredAt time.Duration
 	// logBarrier is nil while a replica reports the removal. A stalled or slow disk passes it after the interval.
@@ -110,7 +106,7 @@ func (e *localErasure) observeRemovals(snapshots []replicaSnapshot) {
 	}
 	index := slices.IndexFunc(e.removals, func(known observedRemoval) bool { return known.removalTime == oldestTime })
 	if index >= 0 {
-		e.removals[index].resolvedDuration = 0
+		e.removals[index].resolvedDuration, e.removals[index].savedDuration = 0, 0
 	} else if oldestTime != 0 {
 		// The removal reached this node after its last observation without one, whatever the wall clocks say.
 		age := min(wallTime.Sub(time.UnixMicro(oldestTime)), e.getPendingAge(now, wallTime)+runningTime)
@@ -119,6 +115,9 @@ func (e *localErasure) observeRemovals(snapshots []replicaSnapshot) {
 	}
 	interval, erasedUntil := e.intervals.getEraseInterval()+e.intervals.getReportInterval(), e.getCacheErasedUntil()
 	for index, known := range e.removals {
+		if known.resolvedDuration == 0 {
+			e.removals[index].resolvedWallTime = wallTime.UnixMicro()
+		}
 		if known.resolvedDuration-runningTime <= interval {
 			e.removals[index].expiredAt = now
 		}
@@ -157,40 +156,6 @@ func (r *observedRemoval) observeLog(newBarrier func() logBarrier, isReported bo
 		r.logBarrier = newBarrier()
 	}
 	r.isLogErased = r.logBarrier.Poll()
-}
-
-// savePendingErasure writes to the log only when the oldest pending removal changes.
-func (e *localErasure) savePendingErasure() {
-	var value []byte
-	if len(e.removals) > 0 {
-		oldestTime := e.removals[0].wallTime
-		for _, removal := range e.removals {
-			oldestTime = min(oldestTime, removal.wallTime)
-		}
-		value = binary.LittleEndian.AppendUint64(nil, uint64(oldestTime))
-	} else if len(e.unrecorded) > 0 {
-		value = []byte{1}
-	}
-	if !slices.Equal(value, e.log.GetMetadata(pendingErasureKey)) {
-		e.log.SetMetadata(pendingErasureKey, value)
-		e.log.Submit()
-	}
-}
-
-// loadPendingErasure keeps the removals of the previous process pending for another erase interval. The replicas may
-// no longer report them, although the log, the cache or the index directory still has their bytes.
-func (e *localErasure) loadPendingErasure() {
-	value := e.log.GetMetadata(pendingErasureKey)
-	if value == nil {
-		return
-	}
-	savedTime := e.runtime.Now().UnixMicro()
-	if len(value) == 8 {
-		savedTime = int64(binary.LittleEndian.Uint64(value))
-	}
-	age := e.runtime.Now().Sub(time.UnixMicro(savedTime))
-	e.removals = []observedRemoval{{removalTime: unknownRemovalTime, removalTimes: e.newRemovalTimes(savedTime, age)}}
-	e.lastObservation = e.runtime.Elapsed()
 }
 
 func (a *Agent) observeDeparture(clusterMap *clustermap.Map) {

@@ -113,3 +113,47 @@ func TestSettingsUploaderNeverWritesARevisionBelowThatOfTheBucket(t *testing.T) 
 		}
 	}
 }
+
+// hourlyAgent has an erase interval of one hour.
+type hourlyAgent struct{ *fakeAgent }
+
+func (hourlyAgent) getEraseInterval() time.Duration { return time.Hour }
+
+func TestRemovalStaysPendingForRestOfItsIntervalAfterRestart(t *testing.T) {
+	for name, test := range map[string]struct{ clockChange, expected time.Duration }{
+		"immediate restart": {0, 20 * time.Minute},
+		"long downtime":     {5 * time.Hour, 20 * time.Minute},
+		"clock set back":    {-30 * time.Minute, 50 * time.Minute},
+	} {
+		agent := &fakeAgent{now: time.Hour}
+		before := localErasure{runtime: agent, intervals: hourlyAgent{agent}}
+		before.getCacheErasedUntil = agent.Elapsed
+		before.newLogBarrier = func() logBarrier { return fixedLogBarrier(true) }
+		after := before
+		before.observeRemovals([]replicaSnapshot{{partition: partition.Report{OldestPendingErasure: 1}}})
+		for range 40 * 60 {
+			agent.now += time.Second
+			before.observeRemovals(nil)
+		}
+		value := before.encodePendingErasure()
+		agent.now += test.clockChange
+		startTime := agent.now
+		for after.loadPendingErasure(value); len(after.removals) > 0; after.observeRemovals(nil) {
+			agent.now += time.Second
+		}
+		if actual := agent.now - startTime; actual.Truncate(time.Minute) != test.expected {
+			t.Errorf("%s: the removal was pending for %v after the restart, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestErasureRecordAdvancesOneCleanIntervalAfterCheckpoint(t *testing.T) {
+	node := &clustermap.Node{PendingErasureTime: 1}
+	for index, expected := range []int64{1, 1, 1, 100, 200} {
+		step := erasureStep{eraseInterval: time.Hour, wallTime: int64(1100 + 100*index), pendingAge: time.Millisecond}
+		step.addErasureCheckpoint(node, 25*time.Minute)
+		if node.PendingErasureTime != expected {
+			t.Errorf("checkpoint %d: the record is %v, expected the time %d", index, node, expected)
+		}
+	}
+}

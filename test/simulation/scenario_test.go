@@ -23,9 +23,13 @@ type scenario struct {
 // runScenario runs script and the final checks with several seeds, which vary the latencies and the
 // order of tasks. configure, unless nil, changes the settings.
 func runScenario(t *testing.T, configure func(*settings), script func(*scenario)) {
+	runScenarioWithin(t, timeLimit, configure, script)
+}
+
+func runScenarioWithin(t *testing.T, limit time.Duration, configure func(*settings), script func(*scenario)) {
 	t.Parallel()
 	for offset := range max(1, *seedCount/20) {
-		if _, err := runScript(*firstSeed+offset, getLogOutput(), func(sim *simulatedCluster) {
+		if _, err := runScriptWithin(limit, *firstSeed+offset, getLogOutput(), func(sim *simulatedCluster) {
 			sim.settings.nodeCount, sim.settings.partitionCount, sim.settings.sessionCount = replicaCount, 1, 4
 			sim.settings.BufferLimit, sim.settings.MemtableSize, sim.settings.largeMessageProbability = 64<<20, 1<<20, 0
 			sim.settings.FlushInterval, sim.settings.EraseDeadline = time.Minute, 24*time.Hour

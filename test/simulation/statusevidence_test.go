@@ -119,3 +119,27 @@ func TestErasureStaysOverdueAfterNodeReturns(t *testing.T) {
 		s.waitForErasure()
 	})
 }
+
+func TestErasureCompletesDespiteFrequentRestarts(t *testing.T) {
+	const deadline = 20 * time.Minute
+	for name, restart := range map[string]func(*scenario){
+		"one node":  func(s *scenario) { s.c.holdDown(false)() },
+		"all nodes": func(s *scenario) { s.loseAllPower() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenarioWithin(t, 2*time.Hour, func(s *settings) { s.EraseDeadline = deadline }, func(s *scenario) {
+				uptime := s.settings.GetEraseSchedule().DiskStage / 2
+				for range deadline/uptime + 2 {
+					s.requireWrite(s.createTransientSession())
+					restart(s)
+					s.sleep(uptime)
+					for _, problem := range s.requireClusterStatus(s.a).Problems {
+						if strings.HasSuffix(problem.Code, "erasure_overdue") {
+							s.fail("got the problem %v with a restart every %v", problem, uptime)
+						}
+					}
+				}
+			})
+		})
+	}
+}

@@ -206,6 +206,8 @@ type NodeRecord struct {
 	State       NodeState `protobuf:"varint,6,opt,name=state,proto3,enum=qcommit.internal.NodeState" json:"state,omitempty"`
 	// The oldest removal whose bytes the disk may hold because the node was silent. 0 means none.
 	PendingErasureTime int64 `protobuf:"varint,20,opt,name=pending_erasure_time,json=pendingErasureTime,proto3" json:"pending_erasure_time,omitempty"`
+	// The future values of pending_erasure_time, oldest first.
+	ErasureCheckpoints []*ErasureCheckpoint `protobuf:"bytes,22,rep,name=erasure_checkpoints,json=erasureCheckpoints,proto3" json:"erasure_checkpoints,omitempty"`
 	// The node was decommissioned while silent, so its disk may still hold sessions.
 	HasUnerasedDisk bool `protobuf:"varint,21,opt,name=has_unerased_disk,json=hasUnerasedDisk,proto3" json:"has_unerased_disk,omitempty"`
 	// True from the node's registration until every group has been complete once. The node may be the
@@ -300,6 +302,13 @@ func (x *NodeRecord) GetPendingErasureTime() int64 {
 	return 0
 }
 
+func (x *NodeRecord) GetErasureCheckpoints() []*ErasureCheckpoint {
+	if x != nil {
+		return x.ErasureCheckpoints
+	}
+	return nil
+}
+
 func (x *NodeRecord) GetHasUnerasedDisk() bool {
 	if x != nil {
 		return x.HasUnerasedDisk
@@ -335,6 +344,61 @@ func (x *NodeRecord) GetIsSaturated() bool {
 	return false
 }
 
+// ErasureCheckpoint records that a node had received all removals before a time.
+type ErasureCheckpoint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In Unix microseconds.
+	Time int64 `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	// For how long the node has run since then without missing removals.
+	CleanDurationMs int64 `protobuf:"varint,2,opt,name=clean_duration_ms,json=cleanDurationMs,proto3" json:"clean_duration_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ErasureCheckpoint) Reset() {
+	*x = ErasureCheckpoint{}
+	mi := &file_qcommit_internal_controller_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErasureCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErasureCheckpoint) ProtoMessage() {}
+
+func (x *ErasureCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_qcommit_internal_controller_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErasureCheckpoint.ProtoReflect.Descriptor instead.
+func (*ErasureCheckpoint) Descriptor() ([]byte, []int) {
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ErasureCheckpoint) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *ErasureCheckpoint) GetCleanDurationMs() int64 {
+	if x != nil {
+		return x.CleanDurationMs
+	}
+	return 0
+}
+
 // GroupRecord describes a partition, or the controller if first_hash is the maximum.
 type GroupRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -368,7 +432,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[1]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +444,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[1]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +457,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{1}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GroupRecord) GetFirstHash() uint64 {
@@ -505,7 +569,7 @@ type StoredSettings struct {
 
 func (x *StoredSettings) Reset() {
 	*x = StoredSettings{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[2]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +581,7 @@ func (x *StoredSettings) String() string {
 func (*StoredSettings) ProtoMessage() {}
 
 func (x *StoredSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[2]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +594,7 @@ func (x *StoredSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSettings.ProtoReflect.Descriptor instead.
 func (*StoredSettings) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{2}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoredSettings) GetFormatVersion() uint32 {
@@ -560,7 +624,7 @@ type SettingFlags struct {
 
 func (x *SettingFlags) Reset() {
 	*x = SettingFlags{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[3]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +636,7 @@ func (x *SettingFlags) String() string {
 func (*SettingFlags) ProtoMessage() {}
 
 func (x *SettingFlags) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[3]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +649,7 @@ func (x *SettingFlags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingFlags.ProtoReflect.Descriptor instead.
 func (*SettingFlags) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{3}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SettingFlags) GetValues() *qcommitv1.ClusterSettings {
@@ -619,7 +683,7 @@ type MapUpdate struct {
 
 func (x *MapUpdate) Reset() {
 	*x = MapUpdate{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[4]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +695,7 @@ func (x *MapUpdate) String() string {
 func (*MapUpdate) ProtoMessage() {}
 
 func (x *MapUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[4]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +708,7 @@ func (x *MapUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapUpdate.ProtoReflect.Descriptor instead.
 func (*MapUpdate) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{4}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MapUpdate) GetFormatVersion() uint32 {
@@ -707,7 +771,7 @@ type BootstrapPlan struct {
 
 func (x *BootstrapPlan) Reset() {
 	*x = BootstrapPlan{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[5]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +783,7 @@ func (x *BootstrapPlan) String() string {
 func (*BootstrapPlan) ProtoMessage() {}
 
 func (x *BootstrapPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[5]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +796,7 @@ func (x *BootstrapPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapPlan.ProtoReflect.Descriptor instead.
 func (*BootstrapPlan) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{5}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BootstrapPlan) GetMap() *MapUpdate {
@@ -788,7 +852,7 @@ type ClusterRecord struct {
 
 func (x *ClusterRecord) Reset() {
 	*x = ClusterRecord{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[6]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +864,7 @@ func (x *ClusterRecord) String() string {
 func (*ClusterRecord) ProtoMessage() {}
 
 func (x *ClusterRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[6]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +877,7 @@ func (x *ClusterRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterRecord.ProtoReflect.Descriptor instead.
 func (*ClusterRecord) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{6}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClusterRecord) GetFormatVersion() uint32 {
@@ -875,7 +939,7 @@ type FenceState struct {
 
 func (x *FenceState) Reset() {
 	*x = FenceState{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[7]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +951,7 @@ func (x *FenceState) String() string {
 func (*FenceState) ProtoMessage() {}
 
 func (x *FenceState) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[7]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +964,7 @@ func (x *FenceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceState.ProtoReflect.Descriptor instead.
 func (*FenceState) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{7}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FenceState) GetFormatVersion() uint32 {
@@ -952,7 +1016,7 @@ type FenceNotice struct {
 
 func (x *FenceNotice) Reset() {
 	*x = FenceNotice{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[8]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1028,7 @@ func (x *FenceNotice) String() string {
 func (*FenceNotice) ProtoMessage() {}
 
 func (x *FenceNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[8]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1041,7 @@ func (x *FenceNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceNotice.ProtoReflect.Descriptor instead.
 func (*FenceNotice) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{8}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FenceNotice) GetClusterId() uint64 {
@@ -1064,7 +1128,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[9]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1140,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[9]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1153,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{9}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GroupReport) GetFirstHash() uint64 {
@@ -1334,7 +1398,7 @@ type LatencySummary struct {
 
 func (x *LatencySummary) Reset() {
 	*x = LatencySummary{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[10]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1410,7 @@ func (x *LatencySummary) String() string {
 func (*LatencySummary) ProtoMessage() {}
 
 func (x *LatencySummary) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[10]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1423,7 @@ func (x *LatencySummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencySummary.ProtoReflect.Descriptor instead.
 func (*LatencySummary) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{10}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LatencySummary) GetMedianUs() int64 {
@@ -1390,7 +1454,7 @@ type NodeLatency struct {
 
 func (x *NodeLatency) Reset() {
 	*x = NodeLatency{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[11]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1466,7 @@ func (x *NodeLatency) String() string {
 func (*NodeLatency) ProtoMessage() {}
 
 func (x *NodeLatency) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[11]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1479,7 @@ func (x *NodeLatency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeLatency.ProtoReflect.Descriptor instead.
 func (*NodeLatency) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{11}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeLatency) GetRoundTrip() *LatencySummary {
@@ -1492,7 +1556,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[12]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1568,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[12]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1581,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{12}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeReport) GetNode() *NodeRecord {
@@ -1724,7 +1788,7 @@ type ProcessReport struct {
 
 func (x *ProcessReport) Reset() {
 	*x = ProcessReport{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1800,7 @@ func (x *ProcessReport) String() string {
 func (*ProcessReport) ProtoMessage() {}
 
 func (x *ProcessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[13]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1813,7 @@ func (x *ProcessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessReport.ProtoReflect.Descriptor instead.
 func (*ProcessReport) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{13}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProcessReport) GetTokenSetDigest() uint64 {
@@ -1812,7 +1876,7 @@ type LeaderHint struct {
 
 func (x *LeaderHint) Reset() {
 	*x = LeaderHint{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1888,7 @@ func (x *LeaderHint) String() string {
 func (*LeaderHint) ProtoMessage() {}
 
 func (x *LeaderHint) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[14]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1901,7 @@ func (x *LeaderHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHint.ProtoReflect.Descriptor instead.
 func (*LeaderHint) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{14}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LeaderHint) GetFirstHash() uint64 {
@@ -1878,7 +1942,7 @@ type ReportReply struct {
 
 func (x *ReportReply) Reset() {
 	*x = ReportReply{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +1954,7 @@ func (x *ReportReply) String() string {
 func (*ReportReply) ProtoMessage() {}
 
 func (x *ReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[15]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +1967,7 @@ func (x *ReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReply.ProtoReflect.Descriptor instead.
 func (*ReportReply) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{15}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReportReply) GetUpdate() *MapUpdate {
@@ -1981,7 +2045,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2057,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[16]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2070,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{16}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProbeRequest) GetStoreKey() string {
@@ -2034,7 +2098,7 @@ type JoinPermit struct {
 
 func (x *JoinPermit) Reset() {
 	*x = JoinPermit{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2110,7 @@ func (x *JoinPermit) String() string {
 func (*JoinPermit) ProtoMessage() {}
 
 func (x *JoinPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[17]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2123,7 @@ func (x *JoinPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinPermit.ProtoReflect.Descriptor instead.
 func (*JoinPermit) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{17}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JoinPermit) GetPredecessors() []*ClusterRecord {
@@ -2084,7 +2148,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2160,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[18]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2173,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{18}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{19}
 }
 
 // Invitation asks a node without a cluster ID to join a cluster.
@@ -2122,7 +2186,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2198,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[19]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2211,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{19}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Invitation) GetClusterId() uint64 {
@@ -2175,7 +2239,7 @@ type LostNodes struct {
 
 func (x *LostNodes) Reset() {
 	*x = LostNodes{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[20]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2251,7 @@ func (x *LostNodes) String() string {
 func (*LostNodes) ProtoMessage() {}
 
 func (x *LostNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[20]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2264,7 @@ func (x *LostNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostNodes.ProtoReflect.Descriptor instead.
 func (*LostNodes) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{20}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LostNodes) GetNodeIds() []uint64 {
@@ -2250,7 +2314,7 @@ type ForcedGroup struct {
 
 func (x *ForcedGroup) Reset() {
 	*x = ForcedGroup{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2326,7 @@ func (x *ForcedGroup) String() string {
 func (*ForcedGroup) ProtoMessage() {}
 
 func (x *ForcedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[21]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2339,7 @@ func (x *ForcedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedGroup.ProtoReflect.Descriptor instead.
 func (*ForcedGroup) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{21}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ForcedGroup) GetFirstHash() uint64 {
@@ -2310,7 +2374,7 @@ type IndexPagesRequest struct {
 
 func (x *IndexPagesRequest) Reset() {
 	*x = IndexPagesRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2386,7 @@ func (x *IndexPagesRequest) String() string {
 func (*IndexPagesRequest) ProtoMessage() {}
 
 func (x *IndexPagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[22]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2399,7 @@ func (x *IndexPagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPagesRequest.ProtoReflect.Descriptor instead.
 func (*IndexPagesRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{22}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IndexPagesRequest) GetFile() *formatpb.IndexFile {
@@ -2365,7 +2429,7 @@ type CachedCommitsRequest struct {
 
 func (x *CachedCommitsRequest) Reset() {
 	*x = CachedCommitsRequest{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[23]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2441,7 @@ func (x *CachedCommitsRequest) String() string {
 func (*CachedCommitsRequest) ProtoMessage() {}
 
 func (x *CachedCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[23]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2454,7 @@ func (x *CachedCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedCommitsRequest.ProtoReflect.Descriptor instead.
 func (*CachedCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{23}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CachedCommitsRequest) GetSessionId() []byte {
@@ -2431,7 +2495,7 @@ type CachedCommits struct {
 
 func (x *CachedCommits) Reset() {
 	*x = CachedCommits{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[24]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2507,7 @@ func (x *CachedCommits) String() string {
 func (*CachedCommits) ProtoMessage() {}
 
 func (x *CachedCommits) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[24]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2520,7 @@ func (x *CachedCommits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedCommits.ProtoReflect.Descriptor instead.
 func (*CachedCommits) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{24}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CachedCommits) GetCommits() []*CachedCommits_Commit {
@@ -2477,7 +2541,7 @@ type ControlError struct {
 
 func (x *ControlError) Reset() {
 	*x = ControlError{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[25]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2553,7 @@ func (x *ControlError) String() string {
 func (*ControlError) ProtoMessage() {}
 
 func (x *ControlError) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[25]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2566,7 @@ func (x *ControlError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlError.ProtoReflect.Descriptor instead.
 func (*ControlError) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{25}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ControlError) GetCode() uint32 {
@@ -2567,7 +2631,7 @@ type ControlMessage struct {
 
 func (x *ControlMessage) Reset() {
 	*x = ControlMessage{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[26]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2643,7 @@ func (x *ControlMessage) String() string {
 func (*ControlMessage) ProtoMessage() {}
 
 func (x *ControlMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[26]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2656,7 @@ func (x *ControlMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlMessage.ProtoReflect.Descriptor instead.
 func (*ControlMessage) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{26}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ControlMessage) GetProtocolVersion() uint32 {
@@ -3030,7 +3094,7 @@ type CachedCommits_Commit struct {
 
 func (x *CachedCommits_Commit) Reset() {
 	*x = CachedCommits_Commit{}
-	mi := &file_qcommit_internal_controller_proto_msgTypes[27]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3106,7 @@ func (x *CachedCommits_Commit) String() string {
 func (*CachedCommits_Commit) ProtoMessage() {}
 
 func (x *CachedCommits_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_qcommit_internal_controller_proto_msgTypes[27]
+	mi := &file_qcommit_internal_controller_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3119,7 @@ func (x *CachedCommits_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedCommits_Commit.ProtoReflect.Descriptor instead.
 func (*CachedCommits_Commit) Descriptor() ([]byte, []int) {
-	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{24, 0}
+	return file_qcommit_internal_controller_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *CachedCommits_Commit) GetVersion() uint64 {
@@ -3097,7 +3161,7 @@ var File_qcommit_internal_controller_proto protoreflect.FileDescriptor
 
 const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\n" +
-	"!qcommit/internal/controller.proto\x12\x10qcommit.internal\x1a\x1dqcommit/internal/format.proto\x1a\"qcommit/internal/replication.proto\x1a\x16qcommit/v1/admin.proto\"\xb1\x03\n" +
+	"!qcommit/internal/controller.proto\x12\x10qcommit.internal\x1a\x1dqcommit/internal/format.proto\x1a\"qcommit/internal/replication.proto\x1a\x16qcommit/v1/admin.proto\"\x87\x04\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -3106,7 +3170,8 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\fhttp_address\x18\x04 \x01(\tR\vhttpAddress\x12\x12\n" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x121\n" +
 	"\x05state\x18\x06 \x01(\x0e2\x1b.qcommit.internal.NodeStateR\x05state\x120\n" +
-	"\x14pending_erasure_time\x18\x14 \x01(\x03R\x12pendingErasureTime\x12*\n" +
+	"\x14pending_erasure_time\x18\x14 \x01(\x03R\x12pendingErasureTime\x12T\n" +
+	"\x13erasure_checkpoints\x18\x16 \x03(\v2#.qcommit.internal.ErasureCheckpointR\x12erasureCheckpoints\x12*\n" +
 	"\x11has_unerased_disk\x18\x15 \x01(\bR\x0fhasUnerasedDisk\x12\x1d\n" +
 	"\n" +
 	"is_joining\x18\n" +
@@ -3114,7 +3179,10 @@ const file_qcommit_internal_controller_proto_rawDesc = "" +
 	"\vslow_reason\x18\v \x01(\tR\n" +
 	"slowReason\x124\n" +
 	"\x16has_unrecorded_address\x18\f \x01(\bR\x14hasUnrecordedAddress\x12!\n" +
-	"\fis_saturated\x18\r \x01(\bR\visSaturated\"\xf2\x04\n" +
+	"\fis_saturated\x18\r \x01(\bR\visSaturated\"S\n" +
+	"\x11ErasureCheckpoint\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12*\n" +
+	"\x11clean_duration_ms\x18\x02 \x01(\x03R\x0fcleanDurationMs\"\xf2\x04\n" +
 	"\vGroupRecord\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x18\n" +
@@ -3414,116 +3482,118 @@ func file_qcommit_internal_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_qcommit_internal_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_qcommit_internal_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_qcommit_internal_controller_proto_goTypes = []any{
 	(NodeState)(0),                          // 0: qcommit.internal.NodeState
 	(BucketState)(0),                        // 1: qcommit.internal.BucketState
 	(AbandonmentStep)(0),                    // 2: qcommit.internal.AbandonmentStep
 	(*NodeRecord)(nil),                      // 3: qcommit.internal.NodeRecord
-	(*GroupRecord)(nil),                     // 4: qcommit.internal.GroupRecord
-	(*StoredSettings)(nil),                  // 5: qcommit.internal.StoredSettings
-	(*SettingFlags)(nil),                    // 6: qcommit.internal.SettingFlags
-	(*MapUpdate)(nil),                       // 7: qcommit.internal.MapUpdate
-	(*BootstrapPlan)(nil),                   // 8: qcommit.internal.BootstrapPlan
-	(*ClusterRecord)(nil),                   // 9: qcommit.internal.ClusterRecord
-	(*FenceState)(nil),                      // 10: qcommit.internal.FenceState
-	(*FenceNotice)(nil),                     // 11: qcommit.internal.FenceNotice
-	(*GroupReport)(nil),                     // 12: qcommit.internal.GroupReport
-	(*LatencySummary)(nil),                  // 13: qcommit.internal.LatencySummary
-	(*NodeLatency)(nil),                     // 14: qcommit.internal.NodeLatency
-	(*NodeReport)(nil),                      // 15: qcommit.internal.NodeReport
-	(*ProcessReport)(nil),                   // 16: qcommit.internal.ProcessReport
-	(*LeaderHint)(nil),                      // 17: qcommit.internal.LeaderHint
-	(*ReportReply)(nil),                     // 18: qcommit.internal.ReportReply
-	(*ProbeRequest)(nil),                    // 19: qcommit.internal.ProbeRequest
-	(*JoinPermit)(nil),                      // 20: qcommit.internal.JoinPermit
-	(*GetSettingsRequest)(nil),              // 21: qcommit.internal.GetSettingsRequest
-	(*Invitation)(nil),                      // 22: qcommit.internal.Invitation
-	(*LostNodes)(nil),                       // 23: qcommit.internal.LostNodes
-	(*ForcedGroup)(nil),                     // 24: qcommit.internal.ForcedGroup
-	(*IndexPagesRequest)(nil),               // 25: qcommit.internal.IndexPagesRequest
-	(*CachedCommitsRequest)(nil),            // 26: qcommit.internal.CachedCommitsRequest
-	(*CachedCommits)(nil),                   // 27: qcommit.internal.CachedCommits
-	(*ControlError)(nil),                    // 28: qcommit.internal.ControlError
-	(*ControlMessage)(nil),                  // 29: qcommit.internal.ControlMessage
-	(*CachedCommits_Commit)(nil),            // 30: qcommit.internal.CachedCommits.Commit
-	(*replicationpb.Membership)(nil),        // 31: qcommit.internal.Membership
-	(*qcommitv1.ClusterSettings)(nil),       // 32: qcommit.v1.ClusterSettings
-	(*qcommitv1.PartitionUsage)(nil),        // 33: qcommit.v1.PartitionUsage
-	(*formatpb.PartitionRange)(nil),         // 34: qcommit.internal.PartitionRange
-	(*qcommitv1.BucketDamage)(nil),          // 35: qcommit.v1.BucketDamage
-	(*qcommitv1.DiskStatus)(nil),            // 36: qcommit.v1.DiskStatus
-	(*qcommitv1.LatencyQuantiles)(nil),      // 37: qcommit.v1.LatencyQuantiles
-	(*formatpb.IndexFile)(nil),              // 38: qcommit.internal.IndexFile
-	(*qcommitv1.GetStatusRequest)(nil),      // 39: qcommit.v1.GetStatusRequest
-	(*qcommitv1.DecommissionRequest)(nil),   // 40: qcommit.v1.DecommissionRequest
-	(*qcommitv1.ClusterStatus)(nil),         // 41: qcommit.v1.ClusterStatus
-	(*qcommitv1.DecommissionResponse)(nil),  // 42: qcommit.v1.DecommissionResponse
-	(*qcommitv1.ChangeSettingsRequest)(nil), // 43: qcommit.v1.ChangeSettingsRequest
+	(*ErasureCheckpoint)(nil),               // 4: qcommit.internal.ErasureCheckpoint
+	(*GroupRecord)(nil),                     // 5: qcommit.internal.GroupRecord
+	(*StoredSettings)(nil),                  // 6: qcommit.internal.StoredSettings
+	(*SettingFlags)(nil),                    // 7: qcommit.internal.SettingFlags
+	(*MapUpdate)(nil),                       // 8: qcommit.internal.MapUpdate
+	(*BootstrapPlan)(nil),                   // 9: qcommit.internal.BootstrapPlan
+	(*ClusterRecord)(nil),                   // 10: qcommit.internal.ClusterRecord
+	(*FenceState)(nil),                      // 11: qcommit.internal.FenceState
+	(*FenceNotice)(nil),                     // 12: qcommit.internal.FenceNotice
+	(*GroupReport)(nil),                     // 13: qcommit.internal.GroupReport
+	(*LatencySummary)(nil),                  // 14: qcommit.internal.LatencySummary
+	(*NodeLatency)(nil),                     // 15: qcommit.internal.NodeLatency
+	(*NodeReport)(nil),                      // 16: qcommit.internal.NodeReport
+	(*ProcessReport)(nil),                   // 17: qcommit.internal.ProcessReport
+	(*LeaderHint)(nil),                      // 18: qcommit.internal.LeaderHint
+	(*ReportReply)(nil),                     // 19: qcommit.internal.ReportReply
+	(*ProbeRequest)(nil),                    // 20: qcommit.internal.ProbeRequest
+	(*JoinPermit)(nil),                      // 21: qcommit.internal.JoinPermit
+	(*GetSettingsRequest)(nil),              // 22: qcommit.internal.GetSettingsRequest
+	(*Invitation)(nil),                      // 23: qcommit.internal.Invitation
+	(*LostNodes)(nil),                       // 24: qcommit.internal.LostNodes
+	(*ForcedGroup)(nil),                     // 25: qcommit.internal.ForcedGroup
+	(*IndexPagesRequest)(nil),               // 26: qcommit.internal.IndexPagesRequest
+	(*CachedCommitsRequest)(nil),            // 27: qcommit.internal.CachedCommitsRequest
+	(*CachedCommits)(nil),                   // 28: qcommit.internal.CachedCommits
+	(*ControlError)(nil),                    // 29: qcommit.internal.ControlError
+	(*ControlMessage)(nil),                  // 30: qcommit.internal.ControlMessage
+	(*CachedCommits_Commit)(nil),            // 31: qcommit.internal.CachedCommits.Commit
+	(*replicationpb.Membership)(nil),        // 32: qcommit.internal.Membership
+	(*qcommitv1.ClusterSettings)(nil),       // 33: qcommit.v1.ClusterSettings
+	(*qcommitv1.PartitionUsage)(nil),        // 34: qcommit.v1.PartitionUsage
+	(*formatpb.PartitionRange)(nil),         // 35: qcommit.internal.PartitionRange
+	(*qcommitv1.BucketDamage)(nil),          // 36: qcommit.v1.BucketDamage
+	(*qcommitv1.DiskStatus)(nil),            // 37: qcommit.v1.DiskStatus
+	(*qcommitv1.LatencyQuantiles)(nil),      // 38: qcommit.v1.LatencyQuantiles
+	(*formatpb.IndexFile)(nil),              // 39: qcommit.internal.IndexFile
+	(*qcommitv1.GetStatusRequest)(nil),      // 40: qcommit.v1.GetStatusRequest
+	(*qcommitv1.DecommissionRequest)(nil),   // 41: qcommit.v1.DecommissionRequest
+	(*qcommitv1.ClusterStatus)(nil),         // 42: qcommit.v1.ClusterStatus
+	(*qcommitv1.DecommissionResponse)(nil),  // 43: qcommit.v1.DecommissionResponse
+	(*qcommitv1.ChangeSettingsRequest)(nil), // 44: qcommit.v1.ChangeSettingsRequest
 }
 var file_qcommit_internal_controller_proto_depIdxs = []int32{
 	0,  // 0: qcommit.internal.NodeRecord.state:type_name -> qcommit.internal.NodeState
-	31, // 1: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
-	32, // 2: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
-	32, // 3: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
-	32, // 4: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
-	3,  // 5: qcommit.internal.MapUpdate.nodes:type_name -> qcommit.internal.NodeRecord
-	4,  // 6: qcommit.internal.MapUpdate.groups:type_name -> qcommit.internal.GroupRecord
-	7,  // 7: qcommit.internal.BootstrapPlan.map:type_name -> qcommit.internal.MapUpdate
-	9,  // 8: qcommit.internal.BootstrapPlan.predecessors:type_name -> qcommit.internal.ClusterRecord
-	9,  // 9: qcommit.internal.FenceState.predecessors:type_name -> qcommit.internal.ClusterRecord
-	31, // 10: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
-	31, // 11: qcommit.internal.GroupReport.unapplied_membership:type_name -> qcommit.internal.Membership
-	33, // 12: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
-	34, // 13: qcommit.internal.GroupReport.oldest_ancestor:type_name -> qcommit.internal.PartitionRange
-	35, // 14: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
-	13, // 15: qcommit.internal.NodeLatency.round_trip:type_name -> qcommit.internal.LatencySummary
-	13, // 16: qcommit.internal.NodeLatency.loop_delay:type_name -> qcommit.internal.LatencySummary
-	13, // 17: qcommit.internal.NodeLatency.sync:type_name -> qcommit.internal.LatencySummary
-	3,  // 18: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
-	12, // 19: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
-	6,  // 20: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
-	32, // 21: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
-	14, // 22: qcommit.internal.NodeReport.latency:type_name -> qcommit.internal.NodeLatency
-	16, // 23: qcommit.internal.NodeReport.process:type_name -> qcommit.internal.ProcessReport
-	36, // 24: qcommit.internal.NodeReport.disk:type_name -> qcommit.v1.DiskStatus
-	37, // 25: qcommit.internal.ProcessReport.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
-	7,  // 26: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
-	17, // 27: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
-	1,  // 28: qcommit.internal.ReportReply.bucket_state:type_name -> qcommit.internal.BucketState
-	9,  // 29: qcommit.internal.JoinPermit.predecessors:type_name -> qcommit.internal.ClusterRecord
-	24, // 30: qcommit.internal.LostNodes.forced_groups:type_name -> qcommit.internal.ForcedGroup
-	4,  // 31: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
-	38, // 32: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
-	30, // 33: qcommit.internal.CachedCommits.commits:type_name -> qcommit.internal.CachedCommits.Commit
-	20, // 34: qcommit.internal.ControlMessage.join_permit:type_name -> qcommit.internal.JoinPermit
-	15, // 35: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
-	18, // 36: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
-	22, // 37: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
-	28, // 38: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
-	11, // 39: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
-	19, // 40: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
-	23, // 41: qcommit.internal.ControlMessage.force_groups:type_name -> qcommit.internal.LostNodes
-	23, // 42: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
-	25, // 43: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
-	26, // 44: qcommit.internal.ControlMessage.read_cached_commits:type_name -> qcommit.internal.CachedCommitsRequest
-	27, // 45: qcommit.internal.ControlMessage.cached_commits:type_name -> qcommit.internal.CachedCommits
-	4,  // 46: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
-	2,  // 47: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
-	39, // 48: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
-	40, // 49: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
-	4,  // 50: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
-	23, // 51: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
-	41, // 52: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
-	42, // 53: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
-	21, // 54: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
-	43, // 55: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
-	32, // 56: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	4,  // 1: qcommit.internal.NodeRecord.erasure_checkpoints:type_name -> qcommit.internal.ErasureCheckpoint
+	32, // 2: qcommit.internal.GroupRecord.membership:type_name -> qcommit.internal.Membership
+	33, // 3: qcommit.internal.GroupRecord.settings:type_name -> qcommit.v1.ClusterSettings
+	33, // 4: qcommit.internal.StoredSettings.settings:type_name -> qcommit.v1.ClusterSettings
+	33, // 5: qcommit.internal.SettingFlags.values:type_name -> qcommit.v1.ClusterSettings
+	3,  // 6: qcommit.internal.MapUpdate.nodes:type_name -> qcommit.internal.NodeRecord
+	5,  // 7: qcommit.internal.MapUpdate.groups:type_name -> qcommit.internal.GroupRecord
+	8,  // 8: qcommit.internal.BootstrapPlan.map:type_name -> qcommit.internal.MapUpdate
+	10, // 9: qcommit.internal.BootstrapPlan.predecessors:type_name -> qcommit.internal.ClusterRecord
+	10, // 10: qcommit.internal.FenceState.predecessors:type_name -> qcommit.internal.ClusterRecord
+	32, // 11: qcommit.internal.GroupReport.membership:type_name -> qcommit.internal.Membership
+	32, // 12: qcommit.internal.GroupReport.unapplied_membership:type_name -> qcommit.internal.Membership
+	34, // 13: qcommit.internal.GroupReport.usage:type_name -> qcommit.v1.PartitionUsage
+	35, // 14: qcommit.internal.GroupReport.oldest_ancestor:type_name -> qcommit.internal.PartitionRange
+	36, // 15: qcommit.internal.GroupReport.damage:type_name -> qcommit.v1.BucketDamage
+	14, // 16: qcommit.internal.NodeLatency.round_trip:type_name -> qcommit.internal.LatencySummary
+	14, // 17: qcommit.internal.NodeLatency.loop_delay:type_name -> qcommit.internal.LatencySummary
+	14, // 18: qcommit.internal.NodeLatency.sync:type_name -> qcommit.internal.LatencySummary
+	3,  // 19: qcommit.internal.NodeReport.node:type_name -> qcommit.internal.NodeRecord
+	13, // 20: qcommit.internal.NodeReport.groups:type_name -> qcommit.internal.GroupReport
+	7,  // 21: qcommit.internal.NodeReport.setting_flags:type_name -> qcommit.internal.SettingFlags
+	33, // 22: qcommit.internal.NodeReport.settings:type_name -> qcommit.v1.ClusterSettings
+	15, // 23: qcommit.internal.NodeReport.latency:type_name -> qcommit.internal.NodeLatency
+	17, // 24: qcommit.internal.NodeReport.process:type_name -> qcommit.internal.ProcessReport
+	37, // 25: qcommit.internal.NodeReport.disk:type_name -> qcommit.v1.DiskStatus
+	38, // 26: qcommit.internal.ProcessReport.commit_latency:type_name -> qcommit.v1.LatencyQuantiles
+	8,  // 27: qcommit.internal.ReportReply.update:type_name -> qcommit.internal.MapUpdate
+	18, // 28: qcommit.internal.ReportReply.hints:type_name -> qcommit.internal.LeaderHint
+	1,  // 29: qcommit.internal.ReportReply.bucket_state:type_name -> qcommit.internal.BucketState
+	10, // 30: qcommit.internal.JoinPermit.predecessors:type_name -> qcommit.internal.ClusterRecord
+	25, // 31: qcommit.internal.LostNodes.forced_groups:type_name -> qcommit.internal.ForcedGroup
+	5,  // 32: qcommit.internal.LostNodes.groups:type_name -> qcommit.internal.GroupRecord
+	39, // 33: qcommit.internal.IndexPagesRequest.file:type_name -> qcommit.internal.IndexFile
+	31, // 34: qcommit.internal.CachedCommits.commits:type_name -> qcommit.internal.CachedCommits.Commit
+	21, // 35: qcommit.internal.ControlMessage.join_permit:type_name -> qcommit.internal.JoinPermit
+	16, // 36: qcommit.internal.ControlMessage.report:type_name -> qcommit.internal.NodeReport
+	19, // 37: qcommit.internal.ControlMessage.report_reply:type_name -> qcommit.internal.ReportReply
+	23, // 38: qcommit.internal.ControlMessage.invitation:type_name -> qcommit.internal.Invitation
+	29, // 39: qcommit.internal.ControlMessage.error:type_name -> qcommit.internal.ControlError
+	12, // 40: qcommit.internal.ControlMessage.fence_notice:type_name -> qcommit.internal.FenceNotice
+	20, // 41: qcommit.internal.ControlMessage.probe:type_name -> qcommit.internal.ProbeRequest
+	24, // 42: qcommit.internal.ControlMessage.force_groups:type_name -> qcommit.internal.LostNodes
+	24, // 43: qcommit.internal.ControlMessage.force_membership:type_name -> qcommit.internal.LostNodes
+	26, // 44: qcommit.internal.ControlMessage.read_index_pages:type_name -> qcommit.internal.IndexPagesRequest
+	27, // 45: qcommit.internal.ControlMessage.read_cached_commits:type_name -> qcommit.internal.CachedCommitsRequest
+	28, // 46: qcommit.internal.ControlMessage.cached_commits:type_name -> qcommit.internal.CachedCommits
+	5,  // 47: qcommit.internal.ControlMessage.compare_log:type_name -> qcommit.internal.GroupRecord
+	2,  // 48: qcommit.internal.ControlMessage.abandonment_step:type_name -> qcommit.internal.AbandonmentStep
+	40, // 49: qcommit.internal.ControlMessage.get_status:type_name -> qcommit.v1.GetStatusRequest
+	41, // 50: qcommit.internal.ControlMessage.decommission:type_name -> qcommit.v1.DecommissionRequest
+	5,  // 51: qcommit.internal.ControlMessage.split:type_name -> qcommit.internal.GroupRecord
+	24, // 52: qcommit.internal.ControlMessage.record_loss:type_name -> qcommit.internal.LostNodes
+	42, // 53: qcommit.internal.ControlMessage.cluster_status:type_name -> qcommit.v1.ClusterStatus
+	43, // 54: qcommit.internal.ControlMessage.decommission_progress:type_name -> qcommit.v1.DecommissionResponse
+	22, // 55: qcommit.internal.ControlMessage.get_settings:type_name -> qcommit.internal.GetSettingsRequest
+	44, // 56: qcommit.internal.ControlMessage.change_settings:type_name -> qcommit.v1.ChangeSettingsRequest
+	33, // 57: qcommit.internal.ControlMessage.cluster_settings:type_name -> qcommit.v1.ClusterSettings
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_qcommit_internal_controller_proto_init() }
@@ -3531,7 +3601,7 @@ func file_qcommit_internal_controller_proto_init() {
 	if File_qcommit_internal_controller_proto != nil {
 		return
 	}
-	file_qcommit_internal_controller_proto_msgTypes[26].OneofWrappers = []any{
+	file_qcommit_internal_controller_proto_msgTypes[27].OneofWrappers = []any{
 		(*ControlMessage_Report)(nil),
 		(*ControlMessage_ReportReply)(nil),
 		(*ControlMessage_Invitation)(nil),
@@ -3562,7 +3632,7 @@ func file_qcommit_internal_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcommit_internal_controller_proto_rawDesc), len(file_qcommit_internal_controller_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
