@@ -107,3 +107,13 @@ and with 4 KiB each that was less than half of the workload. The oldest unflushe
 A variant in which every seed has a deadline of 10 s, and must erase within 85% of it under load, failed 1 of 500 seeds. A fast clock
 had dated a session in the future, so only the leader's own timer made its removal due, and three elections restarted that. A new
 leader now starts such an erasure at once. Doing so at any time was rejected: one slow clock would cause a round for every flush.
+
+## One failure in 1,700 runs from seed 2000000
+
+These were 1,020 seeds of the random faults, and 340 each of the step faults and the recovery steps.
+
+In seed 2000015 of the step faults, the controller committed nothing after a disk loss. The harness was wrong: an emulated old binary had proposed a joint
+configuration, as no real one does, and the next leader withheld the entry that ends it. Such a process now announces the current version, also after a restart.
+
+Seed 5 of `TestSnapshotDoesNotDiscardLogOfUnappliedSplit` was an error of its script. The balancer moved the leadership to the other follower, after which
+the snapshot that the script waits for was never sent. The script now drops transfers in that phase too.

@@ -126,10 +126,13 @@ func TestRemovalStaysPendingForRestOfItsIntervalAfterRestart(t *testing.T) {
 		"clock set back":    {-30 * time.Minute, 50 * time.Minute},
 	} {
 		agent := &fakeAgent{now: time.Hour}
-		before := localErasure{runtime: agent, intervals: hourlyAgent{agent}}
-		before.getCacheErasedUntil = agent.Elapsed
-		before.newLogBarrier = func() logBarrier { return fixedLogBarrier(true) }
-		after := before
+		newErasure := func() *localErasure {
+			return &localErasure{
+				runtime: agent, intervals: hourlyAgent{agent}, getCacheErasedUntil: agent.Elapsed,
+				newLogBarrier: func() logBarrier { return fixedLogBarrier(true) },
+			}
+		}
+		before, after := newErasure(), newErasure()
 		before.observeRemovals([]replicaSnapshot{{partition: partition.Report{OldestPendingErasure: 1}}})
 		for range 40 * 60 {
 			agent.now += time.Second
