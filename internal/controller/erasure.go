@@ -194,7 +194,8 @@ func (l *leader) trackNodeErasure(draft *clustermap.Draft, node *clustermap.Node
 	pendingTime := step.getPendingTime(node.PendingErasureTime, isHolder, l.erasure.nodesCleanSince, node.Id)
 	if cleanSince, isClean := l.erasure.nodesCleanSince[node.Id]; isClean && pendingTime != 0 {
 		cleanDuration := step.now - max(cleanSince, l.erasure.lastCheckpoints[node.Id])
-		if step.knowsHolders && cleanDuration >= max(progressSaveInterval, step.eraseInterval/maxErasureCheckpointCount) {
+		checkpointInterval := max(progressSaveInterval, step.eraseInterval/maxErasureCheckpointCount)
+		if step.knowsHolders && cleanDuration >= checkpointInterval {
 			node, l.erasure.lastCheckpoints[node.Id] = draft.EditNode(node), step.now
 			step.addErasureCheckpoint(node, cleanDuration)
 			pendingTime = node.PendingErasureTime
