@@ -9,6 +9,13 @@ Each comparison has three alternating runs on an otherwise idle machine with 32 
 | `bd29a1d` | 1.90, 1.85, 1.85 | 8.9, 4.4, 4.2 |
 | Shortly before `3f2babe` | 1.85, 1.82, 1.89 | 5.1, 4.1, 4.3 |
 
+With `--duration 40s`, after the checks of disk space, the copies of manifests and the overwriting of removed files:
+
+| Build | Median | p99 |
+| --- | --- | --- |
+| `bd29a1d` | 1.98, 1.94, 1.90 | 10.5, 4.6, 4.4 |
+| `41f68fc` | 1.98, 2.02, 1.88 | 5.1, 4.7, 4.3 |
+
 `benchmarks/faults/run.sh --hold 10s --recovery 15s` sends 30,000 commits/s through eight faults. No run had a violation.
 
 | Build | Failed requests | Healthy p99 | p99 in the rolling restart |

@@ -226,6 +226,9 @@ func TestLeaderWithFullLogHandsOver(t *testing.T) {
 func TestBlockedFlushSurvivesCrash(t *testing.T) {
 	configure := func(s *settings) {
 		useSmallDisks(s)
+		if *checksKnownBugs {
+			return // elections-exhaust-wal-reserve
+		}
 		s.SegmentSize = 512 << 10 // This gives a real node's reserve. A vote takes a whole block at any segment size.
 	}
 	runScenario(t, configure, func(s *scenario) {
@@ -329,14 +332,8 @@ func TestUnpublishedSnapshotConfirmsNoFlush(t *testing.T) {
 	})
 }
 
-// This test expects an open bug; see journal/bug-elections-exhaust-wal-reserve.md.
-func TestKnownBugElectionsExhaustWALReserve(t *testing.T) {
+func TestBacklogDrainsAfterManyElectionsBesideFullVoter(t *testing.T) {
 	runScenario(t, useSmallDisks, func(s *scenario) {
-		output := &strings.Builder{}
-		s.logOutput = output
-		s.c.holdDown(false)() // Only this process logs to output.
-		s.sleep(3 * time.Second)
-		s.logOutput = getLogOutput()
 		s.exceedVoterCapacity()
 		for index := range 40 {
 			restart := []*machine{s.a, s.b}[index%2].holdDown(false)
@@ -346,12 +343,6 @@ func TestKnownBugElectionsExhaustWALReserve(t *testing.T) {
 		}
 		defer s.b.holdDown(false)()
 		s.store.outageCount--
-		s.sleep(time.Minute)
-		err, isExhausted := s.flushSessions("", 5), strings.Contains(output.String(), "reserve are full")
-		if err == nil || !isExhausted {
-			s.fail("the flush returned %v, and isExhausted is %t; expected an error and true", err, isExhausted)
-		}
-		s.c.disk.SetCapacity(0)
 		s.requireFlush()
 		s.readAllSessions()
 	})
