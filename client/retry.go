@@ -3,10 +3,8 @@ package client
 import (
 	"context"
 	"math/rand/v2"
-	"strings"
 	"time"
 
-	"github.com/qcommit/qcommit/internal/api/backend"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -57,11 +55,6 @@ func (c *Client) handleErrorLocked(call *call, details *Error) {
 		c.failOverLocked(call, details)
 	}
 	call.endAttemptLocked()
-	if !c.isForwarder && call.replaceRefusedCommitID(details) {
-		call.queue.startRecovery()
-		c.advanceLocked(call.queue)
-		return
-	}
 	if details.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && call.isWrite() {
 		call.isOutcomeUnknown = true
 	}
@@ -89,25 +82,6 @@ func (c *Client) handleErrorLocked(call *call, details *Error) {
 	default:
 		c.failLocked(call, newRequestError(details))
 	}
-}
-
-// replaceRefusedCommitID gives call a commit ID without a time, if refusal concerns the time of its generated ID
-// and no other attempt can take effect. The call then follows the rules for a caller's ID, which need no wall clock.
-func (call *call) replaceRefusedCommitID(refusal *Error) bool {
-	isTimeRefused := refusal.IsExpired || strings.HasPrefix(refusal.Message, backend.FutureCommitIDMessagePrefix)
-	if !isTimeRefused || !call.isWrite() || call.hasCallerCommitID || call.isOutcomeUnknown {
-		return false
-	}
-	commitID := call.selectCommitID(strings.Replace(call.getCommitID(), "qc1-", "qc0-", 1))
-	// A stream encodes the requests without the client's lock.
-	if call.request.Commit != nil {
-		call.request.Commit = call.request.Commit.CloneVT()
-		call.request.Commit.CommitId = commitID
-	} else {
-		call.request.Delete = call.request.Delete.CloneVT()
-		call.request.Delete.CommitId = commitID
-	}
-	return true
 }
 
 // handleBackpressureLocked retries call at the node that has refused it with reason, if its deadline allows.

@@ -1,15 +1,14 @@
-# Wrong clocks failed SDK writes with generated commit IDs
+# Wrong clocks fail SDK writes with generated commit IDs (open)
 
 - **Found by:** the tester of the core, and the simulation (two slow clocks).
-- **Symptom:** after fast clocks were corrected, new writes got `outcome_unknown` while the time repeated that of expired IDs. With two slow node clocks, they
-  got `invalid_argument`.
+- **Symptom:** after fast clocks are corrected, new writes get `outcome_unknown` while the time repeats that of expired IDs. That lasts for the size or the
+  duration of the jump, whichever is shorter. With two slow node clocks, they get `invalid_argument`.
 - **Cause:** the leader knows only the time in the ID. It cannot tell a new ID from the replay of an expired one, nor two slow clocks from a fast follower and
-  a fast client. Only the client knows that the attempt was its call's first.
-- **Fix:** if the time of a generated ID is refused and no earlier attempt has an unknown outcome, each SDK repeats the write with an ID without a time. That
-  follows the rules for a caller's ID, which compare only durations. The protocol is unchanged.
+  a fast client.
+- **Failed attempt:** each SDK repeated a refused first attempt with an ID without a time. That
+  [applied a commit twice](bug-gateway-retry-applies-commit-twice.md), and was reverted.
 - **Rejected:** a retryable error for an ID from the future only postpones the failure to the timeout. Accepting it on the evidence of one clock lets one fast
   node keep the deduplication sections of every partition that it follows.
-- **Cost:** two attempts and index space for each such write.
-- **Test:** `sdkconformance`: "a generated commit ID whose time is refused is replaced once", for all three SDKs.
-- **Open:** the leader still refuses such an attempt, so a caller that passes its own ID in the `qc1-` format sees the error. The simulation's client does that,
-  and its checker therefore still allows a refusal without effect while two clocks are slow.
+- **Not tried:** a protocol field with which the leader and every forwarding node state that no earlier attempt exists. A node without it must count as unknown.
+- **Script:** `test/knownbugs/core/repeated-time-refuses-generated-ids.py`. It sends an ID in the SDKs' format over HTTP, so it cannot confirm a fix in the SDKs.
+  The simulation's checker allows a refusal without effect while two clocks are slow.

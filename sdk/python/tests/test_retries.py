@@ -23,7 +23,6 @@ async def client(node):
 
 async def test_unknown_outcome_has_commit_id(client, node):
     task = asyncio.create_task(client.commit("session"))
-    await node.answer_commit("OUTCOME_UNKNOWN")
     commit = await node.answer_commit("OUTCOME_UNKNOWN", is_expired=True)
     with pytest.raises(qcommit.OutcomeUnknownError) as unknown:
         await task

@@ -21,7 +21,7 @@ export interface Target {
 export class Call {
   readonly size: number;
   /** Undefined for a read. */
-  commitId: string | undefined;
+  readonly commitId: string | undefined;
   hasCallerCommitId = false;
   readonly #expectedVersion: number;
   trafficClass: TrafficClass;
@@ -72,19 +72,6 @@ export class Call {
     if (read?.sizeLimit === undefined) return false;
     read.sizeLimit = undefined;
     this.trafficClass = "reads";
-    return true;
-  }
-
-  /**
-   * Removes the time from a generated commit ID, if `failure` refuses it and no other attempt can take effect. The
-   * call then follows the rules for a caller's ID, which need no wall clock.
-   */
-  replaceRefusedCommitId(failure: pb.Error): boolean {
-    const write = this.operation.commit ?? this.operation.delete;
-    const isTimeRefused = failure.isExpired || failure.message.startsWith("commit_id is dated ");
-    if (!isTimeRefused || !write || this.hasCallerCommitId || this.isOutcomeUnknown) return false;
-    this.commitId = write.commitId = write.commitId.replace("qc1-", "qc0-");
-    this.hasCallerCommitId = true;
     return true;
   }
 

@@ -185,11 +185,6 @@ export class Dispatcher {
   }
 
   #handleFailure(call: Call, queue: CallQueue, failure: pb.Error, isSent: boolean): void {
-    if (call.replaceRefusedCommitId(failure)) {
-      queue.recordRefusal();
-      this.#advanceQueue(queue);
-      return;
-    }
     const { code } = failure;
     const isOutOfOrder = code === pb.ErrorCode.ERROR_CODE_OUT_OF_ORDER;
     if (code === pb.ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN && call.commitId !== undefined) call.isOutcomeUnknown = true;

@@ -32,17 +32,31 @@
     - run: {}
     - expect_traffic: {nodes: [0, 0]}
 
-- name: a generated commit ID whose time is refused is replaced once
+# A gateway's first attempt was applied, and its retry reached the leader after the deduplication window.
+- name: a delayed refusal of an applied commit is not retried
+  ignores_watches: true
   steps:
-    - respond: [{error: outcome_unknown, is_expired: true}]
-    - run: {}
-    - expect_traffic: {nodes: [0, 0], attempts: [{}, {call_ms: [0, 0]}]}
+    - respond: [{error: outcome_unknown, is_expired: true, is_applied: true}]
+    - hold_requests: 0
+    - start: {message: a, error: outcome_unknown}
+    - wait_for_attempt_count: 1
+    - sleep: 300ms
+    - release_requests: 0
+    - wait_for_results: {}
+    - expect_traffic: {nodes: [0]}
+    - run: {operation: read, messages: [a]}
+
+# A client whose clocks stop during a suspension measures no delay before the same refusal.
+- name: an immediate refusal of the time in a generated commit ID is not retried
+  steps:
+    - respond: [{error: outcome_unknown, is_expired: true, is_applied: true}]
+    - run: {message: a, error: outcome_unknown}
+    - run: {operation: read, messages: [a]}
+    - respond: [{error: outcome_unknown, is_expired: true, is_applied: true}]
+    - run: {operation: delete, error: outcome_unknown}
     - respond: [{error: invalid_argument, message: commit_id is dated 2100}]
-    - run: {operation: delete}
-    - expect_traffic: {nodes: [0, 0], attempts: [{}, {call_ms: [0, 0]}]}
-    - respond: [{error: outcome_unknown, is_expired: true, is_repeated: true}]
-    - run: {error: outcome_unknown}
-    - expect_traffic: {nodes: [0, 0]}
+    - run: {error: invalid_argument}
+    - expect_traffic: {nodes: [0, 0, 0, 0]}
 
 - name: a generated commit ID is not replaced after an unknown outcome
   steps:

@@ -187,17 +187,6 @@ class Call:
         self.request.read.size_limit, self.stream_class = 0, StreamClass.LARGE_READS
         return True
 
-    def replace_refused_commit_id(self, error: pb.Error) -> bool:
-        """Remove the time from a generated commit ID, if `error` refuses it and no other attempt can take effect.
-
-        The call then follows the rules for a caller's ID, which need no wall clock.
-        """
-        is_time_refused = error.is_expired or error.message.startswith("commit_id is dated ")
-        if not is_time_refused or not self.is_write or self.has_caller_commit_id or self.is_outcome_unknown:
-            return False
-        self.commit_id, self.has_caller_commit_id = self.commit_id.replace("qc1-", "qc0-", 1), True
-        return True
-
     def get_wait_duration(self) -> float:
         """Return 0 unless the call is a long poll."""
         return 0.0 if self.request is None else self.request.read.wait_ms / 1000

@@ -208,10 +208,6 @@ class Dispatcher:
         is_blocked_commit = error.code == pb.ERROR_CODE_OUT_OF_ORDER and call.messages is not None
         if is_blocked_commit and queue.last_error and is_backpressure(queue.last_error):
             error = queue.last_error
-        if call.replace_refused_commit_id(error):
-            queue.record_refusal()
-            self._advance_queue(queue)
-            return
         if error.code == pb.ERROR_CODE_OUTCOME_UNKNOWN and call.is_write:
             call.is_outcome_unknown = True
         if error.code == pb.ERROR_CODE_OUT_OF_ORDER or (error.required_size and call.remove_size_limit()):
