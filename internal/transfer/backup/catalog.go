@@ -212,10 +212,18 @@ func addBackup(ctx context.Context, repository objstore.Store, entries []*catalo
 	return nil
 }
 
+func hideBackups(ctx context.Context, held *lease, entries []*catalogEntry) error {
+	return runForEach(entries, func(entry *catalogEntry) error {
+		if entry.isAborted {
+			return nil
+		}
+		return held.writeMarker(ctx, abortedPrefix, entry.id)
+	})
+}
+
 // deleteBackups hides entries permanently before it deletes their keys, which a late duplicate of a PUT can restore.
 func deleteBackups(ctx context.Context, held *lease, entries []*catalogEntry) error {
-	hideEntry := func(entry *catalogEntry) error { return held.writeMarker(ctx, abortedPrefix, entry.id) }
-	if err := runForEach(entries, hideEntry); err != nil {
+	if err := hideBackups(ctx, held, entries); err != nil {
 		return err
 	}
 	var keys []string

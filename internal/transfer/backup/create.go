@@ -216,7 +216,7 @@ func claimRepository(
 		return nil, err
 	}
 	// The listing comes first, because another process of the same backup can store repositoryKey at any time.
-	contentError := requireNoKeys(ctx, repository, "", "--to must be empty or hold backups, never a cluster")
+	contentError := requireUnusedPrefix(ctx, repository)
 	var cluster bucket.ClusterMarker
 	if err := readJSON(ctx, repository, repositoryKey, &cluster); err == nil {
 		return nil, requireSameLineage(cluster, source)

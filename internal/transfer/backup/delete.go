@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -39,12 +40,19 @@ func DeleteBackup(ctx context.Context, repository objstore.Store, id string) err
 }
 
 // DeleteRepository deletes all backups and their objects, and no other keys. Repeating it continues it.
+// The aborted marker of each backup stays, because a late duplicate of a PUT can restore its keys.
 func DeleteRepository(ctx context.Context, repository objstore.Store) error {
 	held, err := acquireExclusiveLease(ctx, repository)
 	if err != nil {
 		return err
 	}
-	err = deletePrefixes(ctx, held, taskPrefix, catalogPrefix, recordPrefix)
+	entries, err := listEntries(ctx, repository)
+	if err == nil {
+		err = hideBackups(ctx, held, slices.Collect(maps.Values(entries)))
+	}
+	if err == nil {
+		err = deletePrefixes(ctx, held, taskPrefix, catalogPrefix, recordPrefix)
+	}
 	if err == nil {
 		err = deleteAllObjects(ctx, held)
 	}
@@ -75,6 +83,26 @@ func deleteAllObjects(ctx context.Context, held *lease) error {
 func requireConfirmedDeletes(ctx context.Context, repository objstore.Store) error {
 	return requireNoKeys(ctx, repository, unconfirmedDeletePrefix, "a failed request of backup delete --all can "+
 		"still delete objects here, so use another --to, or delete that key if the store has no delayed request")
+}
+
+// requireUnusedPrefix accepts only the aborted markers of a DeleteRepository, and the late keys that they hide.
+func requireUnusedPrefix(ctx context.Context, repository objstore.Store) error {
+	entries, err := listEntries(ctx, repository)
+	if err != nil {
+		return err
+	}
+	isHidden := map[string]bool{}
+	for id, entry := range entries {
+		for _, key := range append(entry.catalogKeys, recordPrefix+id, pendingPrefix+id, abortedPrefix+id) {
+			isHidden[key] = entry.isAborted
+		}
+	}
+	return objstore.ListAll(ctx, repository, "", func(object objstore.ObjectInfo) error {
+		if isHidden[object.Key] {
+			return nil
+		}
+		return newNotEmptyError(object.Key, "--to must be empty or hold backups, never a cluster")
+	})
 }
 
 // acquireExclusiveLease refuses a store that is no repository, or in which a cluster has been started.
@@ -116,7 +144,7 @@ func deletePrefixes(ctx context.Context, held *lease, prefixes ...string) error 
 	return nil
 }
 
-// isRepositoryKey excludes the keys of other programs, and those of a store whose prefix lies below prefix.
+// isRepositoryKey excludes aborted markers, the keys of other programs, and those of a store below prefix.
 func isRepositoryKey(prefix, key string) bool {
 	name := strings.TrimPrefix(key, prefix)
 	switch prefix {
@@ -127,7 +155,7 @@ func isRepositoryKey(prefix, key string) bool {
 		return isBackupID(name)
 	case catalogPrefix:
 		_, isCatalogKey := parseCatalogKey(key)
-		return isCatalogKey || isBackupID(cutMarkerPrefix(key))
+		return isCatalogKey || isBackupID(strings.TrimPrefix(key, pendingPrefix))
 	case taskPrefix:
 		isTaskKey := strings.HasSuffix(name, receiptSuffix) || strings.Contains(name, claimInfix)
 		return isTaskKey && !strings.Contains(name, "/")

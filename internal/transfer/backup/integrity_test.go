@@ -112,16 +112,17 @@ func TestEveryBackupReportsARegressedPartition(t *testing.T) {
 
 func TestForeignKeysBesideLeasesAndCatalogStay(t *testing.T) {
 	f := newFixture(t)
-	f.createBackup()
+	firstID := f.createBackup().ID
 	foreignKeys := []string{"catalog/database.dump", "lease-acquired/notes.txt", "leases/contract.pdf"}
 	for _, key := range foreignKeys {
 		f.Check(f.repository.Put(f.ctx, key, nil))
 	}
-	f.createBackup()
+	secondID := f.createBackup().ID
 	f.repository.advanceClock(leaseDuration)
 	f.Check(DeleteRepository(f.ctx, f.repository))
-	if keys := slices.Sorted(maps.Keys(f.readObjects(f.repository))); !slices.Equal(keys, foreignKeys) {
-		t.Fatalf("the remaining keys are %q; expected %q", keys, foreignKeys)
+	expectedKeys := slices.Sorted(slices.Values(append(foreignKeys, abortedPrefix+firstID, abortedPrefix+secondID)))
+	if keys := slices.Sorted(maps.Keys(f.readObjects(f.repository))); !slices.Equal(keys, expectedKeys) {
+		t.Fatalf("the remaining keys are %q; expected %q", keys, expectedKeys)
 	}
 }
 

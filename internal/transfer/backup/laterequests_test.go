@@ -104,6 +104,21 @@ func TestDuplicatePutListsNoPrunedBackup(t *testing.T) {
 	}
 }
 
+func TestDuplicatePutListsNoBackupOfADeletedRepository(t *testing.T) {
+	for _, prefix := range []string{recordPrefix, catalogPrefix} {
+		f := newFixture(t)
+		f.createBackup()
+		objects := f.readObjects(f.repository)
+		f.Check(DeleteRepository(f.ctx, f.repository))
+		for key, content := range objects {
+			if strings.HasPrefix(key, prefix) {
+				f.Check(f.repository.Put(f.ctx, key, []byte(content)))
+			}
+		}
+		f.pruneBackups(PruneOptions{KeepCount: 9}, f.createBackup().ID)
+	}
+}
+
 // outageStore fails every PUT before endTime.
 type outageStore struct {
 	objstore.Store

@@ -100,7 +100,8 @@ func TestPruneRefusesLostRecords(t *testing.T) {
 
 func TestDeleteRepositoryLeavesOnlyForeignKeys(t *testing.T) {
 	f := newFixture(t)
-	f.Check(RecordRestore(f.ctx, f.repository, f.createBackup().ID))
+	id := f.createBackup().ID
+	f.Check(RecordRestore(f.ctx, f.repository, id))
 	foreignKeys := []string{"backups/other/repository.json", "notes.txt", "objects/notes.txt"}
 	for _, key := range append(foreignKeys, format.ManifestPrefix+"a") {
 		f.Check(f.repository.Put(f.ctx, key, nil))
@@ -109,8 +110,9 @@ func TestDeleteRepositoryLeavesOnlyForeignKeys(t *testing.T) {
 	f.requireError(DeleteRepository(f.ctx, f.repository), "a cluster uses this prefix")
 	f.deleteKeysWithPrefix(format.ManifestPrefix)
 	f.Check(DeleteRepository(f.ctx, f.repository))
-	if keys := slices.Sorted(maps.Keys(f.readObjects(f.repository))); !slices.Equal(keys, foreignKeys) {
-		t.Fatalf("the remaining keys are %q; expected %q", keys, foreignKeys)
+	expectedKeys := slices.Sorted(slices.Values(append(foreignKeys, abortedPrefix+id)))
+	if keys := slices.Sorted(maps.Keys(f.readObjects(f.repository))); !slices.Equal(keys, expectedKeys) {
+		t.Fatalf("the remaining keys are %q; expected %q", keys, expectedKeys)
 	}
 }
 

@@ -191,7 +191,11 @@ func (r *record) publishState(ctx context.Context, store objstore.Store) error {
 func requireNoKeys(ctx context.Context, target objstore.Store, prefix, advice string) error {
 	objects, _, err := target.List(ctx, prefix, "")
 	if err == nil && len(objects) > 0 {
-		return fmt.Errorf("the target is not empty (it has %q), and nothing was changed; %s", objects[0].Key, advice)
+		return newNotEmptyError(objects[0].Key, advice)
 	}
 	return err
+}
+
+func newNotEmptyError(key, advice string) error {
+	return fmt.Errorf("the target is not empty (it has %q), and nothing was changed; %s", key, advice)
 }
