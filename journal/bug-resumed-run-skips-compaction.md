@@ -6,6 +6,8 @@
   1. If a compaction item follows the pending call, the runner omits the call, so the write looks like the end of a run.
   2. With an output guardrail and `stop_on_first_tool`, it stores no call at the pause. Only the same session object knows the input.
   3. After a resumed run has failed, a later one with the same `RunContext` cannot be distinguished from its retry.
+  4. A run that resumes with a rejection [cannot be distinguished](bug-shared-context-adopts-foreign-pause.md) from others with its
+     `RunContext`, so its summary is omitted too.
 - **Failed attempt:** For the first case, every compaction without a later message stored a pause. That
   [lost other runs' turns](bug-resumed-run-adopts-foreign-pause.md). Inferring the input from the current items
   [restored removed ones](bug-resumed-compaction-restores-removed-items.md).

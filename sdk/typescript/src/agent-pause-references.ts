@@ -18,6 +18,10 @@ interface RestorableContext {
   _mergeApprovals?(approvals: ReturnType<RunContext["toJSON"]>["approvals"]): void;
 }
 
+export function isPauseReference(approvalKey: string): boolean {
+  return approvalKey.startsWith(keyPrefix);
+}
+
 export function setPauseReference(runContext: RunContext, { isAnswered, ...identity }: PauseReference): void {
   const key = keyPrefix + JSON.stringify(identity);
   (runContext as RestorableContext)._mergeApprovals?.({ [key]: { approved: [], rejected: isAnswered || [] } });
@@ -26,7 +30,7 @@ export function setPauseReference(runContext: RunContext, { isAnswered, ...ident
 /** Returns the references to pauses in `sessionId`, oldest first. */
 export function getPauseReferences(runContext: RunContext, sessionId: string): PauseReference[] {
   return Object.entries(runContext.toJSON().approvals).flatMap(([key, { rejected }]) => {
-    if (!key.startsWith(keyPrefix)) return [];
+    if (!isPauseReference(key)) return [];
     const identity = JSON.parse(key.slice(keyPrefix.length)) as Omit<PauseReference, "isAnswered">;
     return identity.sessionId === sessionId ? { ...identity, isAnswered: rejected === true } : [];
   });

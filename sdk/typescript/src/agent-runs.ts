@@ -9,6 +9,7 @@ import { combineComparisons, CompactionSource, type Comparison } from "./agent-c
 import type { History } from "./agent-history.js";
 import { getPauseReferences } from "./agent-pause-references.js";
 import { getDecidedIds, ResumedSource } from "./agent-pauses.js";
+import { getRejectionTracker, type RejectionTracker } from "./agent-rejections.js";
 import { findPendingIds, getCallId, getResultId } from "./agent-tool-calls.js";
 import type { Message } from "./types.js";
 
@@ -59,9 +60,12 @@ export class ContextRuns {
   /** Oldest first. */
   #runs: Run[] = [];
   /** What a paused run has appended since its pause, and `lastReadId` at its last write. */
-  #resumption: { messages: Message[]; readId: number } | undefined;
+  #resumption: { messages: Message[]; readId: number; lacksPause?: boolean } | undefined;
 
-  constructor(private readonly sessionId: string) {}
+  constructor(
+    private readonly sessionId: string,
+    readonly rejections?: RejectionTracker,
+  ) {}
 
   addRun(run: Run): void {
     if (!this.#runs.includes(run)) this.#runs.push(run);
@@ -80,6 +84,8 @@ export class ContextRuns {
   prepareAppend(items: AgentInputItem[], messages: Message[], runContext: RunContext | undefined): () => void {
     const run = this.#findCallers().at(-1);
     const decidedIds = new Set<string | undefined>(runContext && getDecidedIds(runContext));
+    const resultIds = items.map(getResultId);
+    const lacksPause = !runContext || !this.#hasUnansweredPause(runContext, resultIds);
     return () => {
       if (hasModelOutput(items)) {
         if (run) run.source = undefined;
@@ -87,7 +93,9 @@ export class ContextRuns {
         return;
       }
       run?.source?.recordWrite([], messages);
-      if (items.some((item) => decidedIds.has(getResultId(item)))) this.#resumption = { messages, readId: lastReadId };
+      if (resultIds.some((callId) => decidedIds.has(callId))) {
+        this.#resumption = { messages, readId: lastReadId, lacksPause };
+      }
     };
   }
 
@@ -105,14 +113,28 @@ export class ContextRuns {
     const comparisons: Comparison[] = callers.map(({ source }) => source?.findConcurrentMessages(history));
     const decidedIds = getDecidedIds(runContext);
     const { readId = 0, decisionCount = 0 } = callers[0] ?? {};
+    const references = getPauseReferences(runContext, this.sessionId);
+    const rejections = getRejectionTracker(runContext, this.sessionId);
+    const rejectedIds = rejections.findUnansweredIds();
+    const hasRejectedPause = this.#hasUnansweredPause(runContext, rejectedIds);
+    if (rejections.runCount > 1 && rejectedIds.length > 0) comparisons.push("unknown");
     // A resumed run has no read, so it can inherit that of a failed run with the same context.
-    if (decidedIds.size > (this.#resumption ? 0 : decisionCount)) {
-      const references = getPauseReferences(runContext, this.sessionId);
+    if (hasRejectedPause || decidedIds.size > (this.#resumption ? 0 : decisionCount)) {
       const source = new ResumedSource(history, decidedIds, references, this.#resumption?.messages ?? []);
       const mayBeResumed = (this.#resumption?.readId ?? 0) >= readId || source.findUnansweredIds().length > 0;
-      if (mayBeResumed) comparisons.push(source.findConcurrentMessages());
+      if (hasRejectedPause || mayBeResumed) comparisons.push(source.findConcurrentMessages());
+      // The references belong to other runs if the caller's decision has none.
+      const referencedIds = references.flatMap(({ callIds }) => callIds);
+      const isRejectionUnreferenced = !hasRejectedPause && rejectedIds.some((id) => !referencedIds.includes(id));
+      if (mayBeResumed && (this.#resumption?.lacksPause || isRejectionUnreferenced)) comparisons.push("unknown");
     }
     return combineComparisons(history, comparisons);
+  }
+
+  #hasUnansweredPause(runContext: RunContext, callIds: (string | undefined)[]): boolean {
+    return getPauseReferences(runContext, this.sessionId).some(
+      (reference) => !reference.isAnswered && reference.callIds.some((callId) => callIds.includes(callId)),
+    );
   }
 
   /** Returns the active runs that can be the caller: all, unless the asynchronous context names the outermost one. */
@@ -141,7 +163,8 @@ export class RunTracker {
 
   getRuns(runContext: RunContext | undefined): ContextRuns {
     if (!runContext || !this.#receivesContexts) return this.#runsWithoutContext;
-    const runs = this.#runsByContext.get(runContext) ?? new ContextRuns(this.sessionId);
+    const rejections = getRejectionTracker(runContext, this.sessionId);
+    const runs = this.#runsByContext.get(runContext) ?? new ContextRuns(this.sessionId, rejections);
     this.#runsByContext.set(runContext, runs);
     return runs;
   }
@@ -152,6 +175,7 @@ export class RunTracker {
     const read = { run, runs: this.getRuns(runContext) };
     for (const key of [items, ...items]) this.#reads.set(key, read);
     this.#unusedRead = read;
+    if (read.runs.rejections) read.runs.rejections.runCount++;
     // An empty read is never confirmed. It may be the application's own, so it must not rule out a resumed run.
     if (!runContext && items.length === 0) run.readId = 0;
     if (runContext || items.length === 0) read.runs.addRun(run);
@@ -165,6 +189,7 @@ export class RunTracker {
   discardRead(items: AgentInputItem[]): void {
     const read = this.#takeRead(items);
     read?.runs.removeRun(read.run);
+    if (read?.runs.rejections) read.runs.rejections.runCount--;
   }
 
   #takeRead(key: object): Read | undefined {

@@ -13,12 +13,13 @@ import { type History, HistoryStore, isControl } from "./agent-history.js";
 import { decodeItem, encodeItems } from "./agent-items.js";
 import { markPausesAnswered, setPauseReference } from "./agent-pause-references.js";
 import { decodePause, encodePause, getDecidedIds } from "./agent-pauses.js";
+import { getRejectionTracker } from "./agent-rejections.js";
 import { RunTracker, startRead } from "./agent-runs.js";
 import { findPendingIds, getResultId } from "./agent-tool-calls.js";
 import { applyTransaction, encodeTransaction } from "./agent-transactions.js";
 import type { QcommitClient } from "./client.js";
 import { retryOnConflict, runExclusive } from "./concurrency.js";
-import { HistoryChangedError, StoreUnavailableError } from "./errors.js";
+import { HistoryChangedError, StoreUnavailableError, UnavailableError } from "./errors.js";
 import { ItemCache } from "./item-cache.js";
 import { type Schema, validateOptions } from "./options.js";
 import type { Message, WriteOptions } from "./types.js";
@@ -116,7 +117,7 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
       else await this.#store.writeMessages(messages, { kind: "append" });
       directSource?.recordWrite([], messages);
       recordItems();
-      if (runContext) markPausesAnswered(runContext, this.#sessionId, new Set(items.map(getResultId)));
+      if (runContext) this.#markAnswered(runContext, new Set(items.map(getResultId)));
     });
   }
 
@@ -162,8 +163,10 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
     const outcome = await this.#runWrite(() =>
       retryOnConflict(() => this.#replaceReadHistory(items, messages, runContext, pauseId)),
     );
-    if (runContext && outcome === "replaced") {
-      markPausesAnswered(runContext, this.#sessionId, getDecidedIds(runContext));
+    if (runContext) {
+      const decidedIds = getDecidedIds(runContext);
+      if (outcome === "replaced") markPausesAnswered(runContext, this.#sessionId, decidedIds);
+      getRejectionTracker(runContext, this.#sessionId).markAnswered(decidedIds);
     }
     const runs = this.#tracker.getRuns(runContext);
     runs.resetSources(outcome === "replaced");
@@ -196,12 +199,17 @@ export class QcommitSession implements SessionHistoryRewriteAwareSession, Sessio
     return pauseId;
   }
 
+  #markAnswered(runContext: RunContext, callIds: Set<string | undefined>): void {
+    markPausesAnswered(runContext, this.#sessionId, callIds);
+    getRejectionTracker(runContext, this.#sessionId).markAnswered(callIds);
+  }
+
   async #appendPendingCalls(pauseId: string, messages: Message[], runContext: RunContext): Promise<void> {
     let history: History;
     try {
       history = await this.#store.readHistory();
     } catch (error) {
-      if (!(error instanceof StoreUnavailableError)) throw error;
+      if (!(error instanceof StoreUnavailableError || error instanceof UnavailableError)) throw error;
       // An append must succeed without the object store. Only a later compaction needs the control message.
       return this.#store.writeMessages(messages, { kind: "append" });
     }

@@ -16,7 +16,7 @@ import {
 } from "@openai/agents";
 import { assistantMessage } from "@openai/agents/testing";
 import { describe, expect, onTestFinished, test, vi } from "vitest";
-import { HistoryChangedError, StoreUnavailableError } from "../src/index.js";
+import { HistoryChangedError, StoreUnavailableError, UnavailableError } from "../src/index.js";
 import { QcommitSession } from "../src/openai-agents.js";
 import { useCluster } from "./cluster.js";
 
@@ -313,15 +313,76 @@ describe.each<[string, AgentOutputItem[]]>([
   });
 });
 
-test("stores a pending call although the history is unreadable during a store outage", async () => {
+const readErrors = [new StoreUnavailableError("the store is down"), new UnavailableError("the read timed out")];
+
+test.each(readErrors)("stores a pending call although the read of the history fails with $name", async (readError) => {
   const { session } = await createSessions();
   const readAll = vi.spyOn(cluster.client, "readAll");
   onTestFinished(() => readAll.mockRestore());
-  const failReads = () => void readAll.mockRejectedValue(new StoreUnavailableError("the store is down"));
+  const failReads = () => void readAll.mockRejectedValue(readError);
   const result = await runner.run(createAgent([[createCall("pay")]], approvalTools, failReads), "question", {
     session,
   });
   readAll.mockRestore();
   expect(result.interruptions).toHaveLength(1);
   expect((await session.getItems()).at(-1)).toMatchObject(createCall("pay"));
+});
+
+describe.each(["stored", "unstored", "summarized"])(
+  "a rejected run with a shared RunContext and a %s pause",
+  (pause) => {
+    const cases = [false, true].flatMap((deletes) =>
+      ["fails", "pauses", "pauses with the same call ID"].map((laterRun) => ({ deletes, laterRun })),
+    );
+
+    test.each(cases)("is not attributed to a later run: %o", async ({ deletes, laterRun }) => {
+      const [{ session, otherSession }, context] = [await createSessions(), new RunContext()];
+      const readAll = vi.spyOn(cluster.client, "readAll");
+      onTestFinished(() => readAll.mockRestore());
+      const output = pause === "summarized" ? [createCall("pay"), otherSummary] : [createCall("pay")];
+      const agent = createAgent([output, [summary, assistantMessage("reply")]], approvalTools, () => {
+        if (pause === "unstored") readAll.mockRejectedValue(new StoreUnavailableError("the store is down"));
+      });
+      const { state } = await runner.run(agent, "question", { session, context });
+      readAll.mockRestore();
+      if (deletes) await otherSession.clearSession();
+      await otherSession.addItems([user("cancel")]);
+      if (laterRun === "fails") await failTurn(session, context);
+      else {
+        const call = laterRun === "pauses" ? { ...createCall("pay"), callId: "other" } : createCall("pay");
+        const result = await runner.run(createAgent([[call]], approvalTools), "other question", { session, context });
+        for (const interruption of result.interruptions) result.state.reject(interruption);
+      }
+      for (const interruption of state.getInterruptions()) state.reject(interruption);
+      await runner.run(agent, state, { session }).catch((error: unknown) => {
+        if (!deletes || !(error instanceof HistoryChangedError)) throw error;
+      });
+      const items = await otherSession.getItems();
+      expect(items).toContainEqual(user("cancel"));
+      if (deletes) expect(items).not.toContainEqual(summary);
+      await session.clearSession();
+      await runTurn(session, false, undefined, context);
+      expect(await session.getItems()).toEqual([summary, reply]);
+    });
+  },
+);
+
+test.each(["approve", "reject"] as const)("does not use the pause of a finished run after %s", async (decision) => {
+  const [{ session }, context] = [await createSessions(), new RunContext()];
+  const output = decision === "approve" ? [createCall("pay"), otherSummary] : [{ ...createCall("pay"), callId: "own" }];
+  const agent = createAgent([output, [summary, assistantMessage("reply")]], approvalTools);
+  let { state } = await runner.run(agent, "question", {
+    session,
+    context: decision === "approve" ? context : new RunContext(),
+  });
+  const otherAgent = createAgent([[createCall("pay")], [assistantMessage("other reply")]], approvalTools);
+  const otherRun = await runner.run(otherAgent, [user("other question")], { session, context });
+  for (const interruption of otherRun.interruptions) otherRun.state.approve(interruption);
+  await runner.run(otherAgent, otherRun.state, { session });
+  if (decision === "reject") {
+    state = await RunState.fromStringWithContext(agent, state.toString(), context, { contextStrategy: "replace" });
+  }
+  for (const interruption of state.getInterruptions()) state[decision](interruption);
+  await runner.run(agent, state, { session });
+  expect(await session.getItems()).toContainEqual(user("other question"));
 });

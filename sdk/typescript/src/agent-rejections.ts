@@ -1,0 +1,41 @@
+// A run that resumes with a rejection calls no session method before its compaction, and the runner can omit its pending
+// call. So nothing distinguishes it from the other runs of a shared RunContext.
+import type { RunContext } from "@openai/agents";
+import { isPauseReference } from "./agent-pause-references.js";
+import { getDecidedIds } from "./agent-pauses.js";
+
+/** After a permanent rejection, which has no call IDs, it returns the IDs of all decided calls. */
+function getRejectedIds(runContext: RunContext): string[] {
+  return Object.entries(runContext.toJSON().approvals).flatMap(([key, { rejected }]) => {
+    if (isPauseReference(key) || !rejected) return [];
+    return rejected === true ? [...getDecidedIds(runContext)] : rejected;
+  });
+}
+
+/** Tracks the runs and rejections of one `RunContext` in one session, across session objects. */
+export class RejectionTracker {
+  runCount = 0;
+  readonly #answeredIds = new Set<string>();
+
+  constructor(private readonly runContext: RunContext) {}
+
+  markAnswered(callIds: Set<string | undefined>): void {
+    for (const callId of getRejectedIds(this.runContext)) {
+      if (callIds.has(callId)) this.#answeredIds.add(callId);
+    }
+  }
+
+  /** Returns the rejected calls that neither a stored result nor a compaction has followed. */
+  findUnansweredIds(): string[] {
+    return getRejectedIds(this.runContext).filter((callId) => !this.#answeredIds.has(callId));
+  }
+}
+
+const trackersByContext = new WeakMap<RunContext, Map<string, RejectionTracker>>();
+
+export function getRejectionTracker(runContext: RunContext, sessionId: string): RejectionTracker {
+  const trackers = trackersByContext.get(runContext) ?? new Map<string, RejectionTracker>();
+  const tracker = trackers.get(sessionId) ?? new RejectionTracker(runContext);
+  trackersByContext.set(runContext, trackers.set(sessionId, tracker));
+  return tracker;
+}
