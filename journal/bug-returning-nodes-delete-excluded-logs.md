@@ -6,5 +6,6 @@
 - **Fix:** after a start or a pause, a node deletes no replica until its read of the witness record has ended. A revoked node with
   unflushed writes keeps its WAL as `diverged-wal-*`, which status reports.
 - **Cost:** the operator deletes that directory, also if the cluster has all its commits.
-- **Remaining:** if that read fails, a peer's report can still delete a replica before the node learns of its removal.
+- **Remaining:** if that read fails, a peer's report can still delete a replica before the node learns of its removal. That did not
+  reproduce on three nodes, of which two restarted or resumed without the store after `recover` had finished.
 - **Test:** `TestNodesDeclaredLostKeepTheirUnflushedCommits`.
