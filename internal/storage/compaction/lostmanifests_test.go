@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	"github.com/qcommit/qcommit/internal/storage/treetest"
 )
@@ -31,6 +32,7 @@ func TestRestoreOfAdjacentLostPartitionsKeepsSharedObjects(t *testing.T) {
 				for _, lost := range c.Partitions[:2] {
 					deleteKeys(format.ManifestPrefix + format.GetRange(lost.GetManifest()).String())
 				}
+				deleteKeys(bucket.ManifestCopyPrefix)
 				c.RestoreAllowingLostManifests()
 			})
 			var intactIDs []string
