@@ -28,7 +28,7 @@ func (c *IndexCheck) AdoptFlushes(
 		if c.lostRanges[format.GetRange(manifests[index])] != nil {
 			adopted[index], err = c.rebuildManifest(ctx, manifests[index], storedIDs)
 		} else {
-			adopted[index], unpublished[index], err = c.adoptPartitionFlushes(ctx, manifests[index], storedIDs)
+			adopted[index], unpublished[index], err = c.advanceManifest(ctx, manifests[index], storedIDs)
 		}
 		return err
 	})
@@ -43,6 +43,26 @@ func (c *IndexCheck) AdoptFlushes(
 		}
 	}
 	return adopted, slices.DeleteFunc(unpublished, UnpublishedChanges.isEmpty), nil
+}
+
+// advanceManifest is adoptPartitionFlushes, but continues from the copy of a lost successor of manifest if only that
+// accounts for all changes. The flush of a blocked leader has no trailer.
+func (c *IndexCheck) advanceManifest(
+	ctx context.Context, manifest *format.Manifest, storedIDs []format.ManifestID,
+) (*format.Manifest, UnpublishedChanges, error) {
+	adopted, unpublished, err := c.adoptPartitionFlushes(ctx, manifest, storedIDs)
+	if err != nil || unpublished.isEmpty() {
+		return adopted, unpublished, err
+	}
+	rebuilt, err := c.rebuildFromCopy(ctx, manifest, selectOverlappingIDs(storedIDs, format.GetRange(manifest)))
+	if err != nil || rebuilt == manifest || rebuilt.Generation != manifest.Generation {
+		return adopted, unpublished, err
+	}
+	missing, err := checkReferences(ctx, c.runtime, c.store, rebuilt, ignoreQuarantined)
+	if err != nil || len(missing.Examples) > 0 {
+		return adopted, unpublished, err
+	}
+	return rebuilt, UnpublishedChanges{}, nil
 }
 
 // rebuildManifest returns empty unless the copy or the newest readable manifest of its range is usable.

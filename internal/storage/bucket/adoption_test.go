@@ -98,3 +98,14 @@ func TestRestoreRebuildsNoManifestWhoseFlushIsDamaged(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreUsesCopyForFlushWithoutTrailer(t *testing.T) {
+	treetest.Run(t, 1, func(c *treetest.Cluster) {
+		c.AdjustInput = func(input *tree.FlushInput) { input.IsUncommitted = true }
+		flushWithDamagedManifests(c, treetest.Deletion)
+		c.Check(bucket.RefreshManifestCopy(context.Background(), c.Store, c.Partitions[0].GetManifest()))
+		c.Restore()
+		c.CheckTrees()
+		c.CheckBucket()
+	})
+}
