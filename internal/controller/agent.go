@@ -37,6 +37,7 @@ import (
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/commitcache"
+	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
@@ -61,6 +62,9 @@ type Partitions interface {
 	SetClusterManifestKey(key string)
 	IsManifestStored(firstHash uint64) bool
 	HasUnflushedWrites() bool
+	ListPendingManifests() []*format.Manifest
+	// PublishPendingManifests runs in any task.
+	PublishPendingManifests(ctx context.Context, manifests []*format.Manifest) error
 	ForcePartition(firstHash, generation uint64, forced replication.ForcedLog)
 	// CompareLogWithBucket runs in any task.
 	CompareLogWithBucket(ctx context.Context, firstHash uint64) error

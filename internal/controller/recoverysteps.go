@@ -78,16 +78,39 @@ func (a *Agent) handleAbandonmentStep(ctx context.Context, tasks *sched.Group, r
 	if a.exchangeWithGroups(ctx) != nil {
 		return
 	}
-	a.endpoint.Respond(request, a.newReportMessage())
 	if request.GetAbandonmentStep() != controllerpb.AbandonmentStep_ABANDON_LOG {
+		a.confirmSuspension(ctx, tasks, request)
 		return
 	}
+	a.endpoint.Respond(request, a.newReportMessage())
 	tasks.Go(func() error {
 		if sched.Sleep(ctx, a.options.Runtime, bootstrap.AbandonmentDelay) == nil {
 			host.Post(func() {
 				host.Fail(&bootstrap.AbandonedError{HasUnflushedWrites: partitions.HasUnflushedWrites()})
 			})
 		}
+		return nil
+	})
+}
+
+// confirmSuspension first publishes the manifests of blocked leaders' snapshots. Such a snapshot has replaced the
+// entries of acknowledged writes, and a restore finds their flush only through its manifest.
+func (a *Agent) confirmSuspension(ctx context.Context, tasks *sched.Group, request *message) {
+	manifests, err := runOnLoop(ctx, a, a.options.Partitions.ListPendingManifests)
+	if err != nil {
+		return
+	}
+	response := a.newReportMessage()
+	if len(manifests) == 0 {
+		a.endpoint.Respond(request, response)
+		return
+	}
+	response = response.CloneVT() // The report shares memory with the agent's task.
+	tasks.Go(func() error {
+		if err := a.options.Partitions.PublishPendingManifests(ctx, manifests); err != nil {
+			response = channel.NewErrorResponse(codes.Unavailable, "publish the manifest of a snapshot: %v", err)
+		}
+		a.endpoint.Respond(request, response)
 		return nil
 	})
 }

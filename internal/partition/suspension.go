@@ -1,8 +1,12 @@
 package partition
 
 import (
+	"context"
 	"slices"
 	"time"
+
+	"github.com/qcommit/qcommit/internal/storage/bucket"
+	"github.com/qcommit/qcommit/internal/storage/format"
 )
 
 // SuspendWrites refuses the node's writes for duration, and flushes the partitions that it leads.
@@ -27,4 +31,25 @@ func (m *Manager) HasUnflushedWrites() bool {
 		return status.AppliedIndex < status.LastIndex || hasUnpublishedWrite ||
 			p.isPublicationPending && p.group.IsElected()
 	})
+}
+
+// ListPendingManifests returns the manifests from blocked leaders' snapshots that the bucket may lack.
+func (m *Manager) ListPendingManifests() (manifests []*format.Manifest) {
+	for _, p := range m.partitions {
+		if p.isPublicationPending {
+			manifests = append(manifests, p.published)
+		}
+	}
+	return manifests
+}
+
+// PublishPendingManifests takes the result of ListPendingManifests, and runs in any task. It needs no leader, because
+// an installed snapshot is committed.
+func (m *Manager) PublishPendingManifests(ctx context.Context, manifests []*format.Manifest) error {
+	for _, manifest := range manifests {
+		if err := bucket.PublishPendingManifest(ctx, m.options.Runtime, m.options.Store, manifest); err != nil {
+			return err
+		}
+	}
+	return nil
 }
