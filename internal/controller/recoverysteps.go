@@ -106,8 +106,15 @@ func (a *Agent) confirmSuspension(ctx context.Context, tasks *sched.Group, reque
 		return
 	}
 	response = response.CloneVT() // The report shares memory with the agent's task.
+	// A blocked leader's snapshot is committed only once this node has synced it.
+	host, synced := a.options.Host, sched.NewFuture[struct{}](a.options.Runtime)
+	host.Post(func() { host.AfterSync(func() { synced.Set(struct{}{}, nil) }) })
 	tasks.Go(func() error {
-		if err := a.options.Partitions.PublishPendingManifests(ctx, manifests); err != nil {
+		_, err := synced.Wait(ctx, suspensionTimeout)
+		if err == nil {
+			err = a.options.Partitions.PublishPendingManifests(ctx, manifests)
+		}
+		if err != nil {
 			response = channel.NewErrorResponse(codes.Unavailable, "publish the manifest of a snapshot: %v", err)
 		}
 		a.endpoint.Respond(request, response)
