@@ -7,3 +7,4 @@
   It refuses while a node that may hold a replica is neither answering nor named as lost.
 - **Cost:** nodes of release 0.3 report no last term, so they must be upgraded before they can be survivors in a mixed cluster.
 - **Test:** `TestRecoverContinuesFromNewestLog`.
+- **The original script** no longer reaches its trigger: its move proposes no promotion while the follower is down.

@@ -28,3 +28,10 @@ The waits that the fixes add are in each bug's file, above all [the disk proof](
 
 Reading the code shows three new waits in a rolling restart. The PUT and the GET of the shutdown record each add one store call to the
 time with only two voters. A leadership transfer also waits until its recipient has reported the current membership. None was measured alone.
+
+With `--healthy 10s --faults kill,partition,lost-disk,rolling-restart`, no run had a failed request or a violation. The rolling restart is still slower:
+
+| Build | Healthy p99 | p99 in the rolling restart |
+| --- | --- | --- |
+| `bd29a1d` | 74, 101, 66 | 216, 291, 214 |
+| `7eec560` | 33, 74, 48 | 324, 354, 259 |
