@@ -33,17 +33,17 @@ type positionRecord struct {
 	// nextBootID is 0, or a later boot that has acknowledged nothing.
 	nextBootID uint64
 	// baseBootID is 0, or the boot since whose end the disk has lost nothing.
-	baseBootID                   uint64
-	isComplete, suspectsRollback bool
+	baseBootID                                         uint64
+	isComplete, suspectsRollback, hasAnnouncedShutdown bool
 }
 
-const positionRecordSize = 34
+const positionRecordSize = 35
 
 func (r positionRecord) encode(data *[positionRecordSize]byte) {
 	for index, value := range [...]uint64{r.bootID, r.sequence, r.nextBootID, r.baseBootID} {
 		binary.LittleEndian.PutUint64(data[8*index:], value)
 	}
-	for index, isSet := range [...]bool{r.isComplete, r.suspectsRollback} {
+	for index, isSet := range [...]bool{r.isComplete, r.suspectsRollback, r.hasAnnouncedShutdown} {
 		data[32+index] = 0
 		if isSet {
 			data[32+index] = 1
@@ -53,7 +53,9 @@ func (r positionRecord) encode(data *[positionRecordSize]byte) {
 
 func decodePositionRecord(data *[positionRecordSize]byte) positionRecord {
 	getField := func(index int) uint64 { return binary.LittleEndian.Uint64(data[8*index:]) }
-	return positionRecord{getField(0), getField(1), getField(2), getField(3), data[32] == 1, data[33] == 1}
+	return positionRecord{
+		getField(0), getField(1), getField(2), getField(3), data[32] == 1, data[33] == 1, data[34] == 1,
+	}
 }
 
 // DiskProof decides whether the disk holds every entry and vote that this node has acknowledged. The disk cannot
@@ -81,8 +83,10 @@ type DiskProof struct {
 	hasShutdownRecord atomic.Bool
 	// The remaining fields belong to the event loop while that runs.
 	suspectsRollback bool
-	written          positionRecord
-	buffer           [positionRecordSize]byte
+	// hasAnnouncedShutdown is true from announceShutdown until a later boot has written its witness record.
+	hasAnnouncedShutdown bool
+	written              positionRecord
+	buffer               [positionRecordSize]byte
 }
 
 func (p *DiskProof) openFile(nodeID uint64) {
@@ -111,7 +115,7 @@ func (p *DiskProof) StartBoot(log *logstore.Store, nextBootID uint64) error {
 	case !log.ContainsPosition(record.bootID, record.sequence):
 		p.recordRollback()
 	case log.BootID() == record.bootID || log.BootID() == record.nextBootID:
-		p.suspectsRollback = record.suspectsRollback
+		p.suspectsRollback, p.hasAnnouncedShutdown = record.suspectsRollback, record.hasAnnouncedShutdown
 		p.baseBootID.Store(record.baseBootID)
 		p.isComplete.Store(record.isComplete)
 	}
@@ -127,7 +131,10 @@ func (p *DiskProof) recordRollback() {
 
 // recordPosition must precede every acknowledgment of the records up to sequence.
 func (p *DiskProof) recordPosition(bootID, sequence, nextBootID uint64) error {
-	record := positionRecord{bootID, sequence, nextBootID, p.baseBootID.Load(), p.isComplete.Load(), p.suspectsRollback}
+	record := positionRecord{
+		bootID, sequence, nextBootID, p.baseBootID.Load(),
+		p.isComplete.Load(), p.suspectsRollback, p.hasAnnouncedShutdown,
+	}
 	if p.file == nil || record == p.written {
 		return nil
 	}
@@ -156,12 +163,20 @@ func (h *Host) RecordShutdown(storeTimeout time.Duration) error {
 		return err
 	}
 	if err != nil || !h.HasVerifiedWitness() {
+		h.diskProof.hasAnnouncedShutdown = true
+		if fileError := h.recordFinalPosition(); fileError != nil {
+			return errors.Join(err, fileError)
+		}
 		h.announceShutdown()
 		return errors.Join(err, sched.Sleep(ctx, runtime, shutdownFrameDelay))
 	}
 	// With a proof from the PositionFile, the next boot could acknowledge entries and leave the record valid.
 	h.diskProof.isComplete.Store(false)
 	h.diskProof.baseBootID.Store(h.options.Log.BootID())
+	return h.recordFinalPosition()
+}
+
+func (h *Host) recordFinalPosition() error {
 	return h.diskProof.recordPosition(h.options.Log.BootID(), h.options.Log.SyncedSequence(), 0)
 }
 
@@ -198,9 +213,18 @@ func (h *Host) isFirstBoot() bool { return !h.diskProof.hadIdentity }
 
 func (h *Host) isDiskComplete() bool { return h.diskProof.isComplete.Load() }
 
+// hasCurrentWitness reports whether the witness record can replace the report of a silent voter. That voter may have
+// the record of an announced shutdown, which proves a snapshot of that shutdown until the bucket shows a later boot.
+func (h *Host) hasCurrentWitness() bool {
+	return h.HasVerifiedWitness() && !h.diskProof.hasAnnouncedShutdown
+}
+
 // tickDiskProof completes the proof from a shutdown record, or once what the replicas have regained is synced.
 func (h *Host) tickDiskProof() {
 	h.tickRollbackSuspicion()
+	if h.witness.isWritten.Load() {
+		h.diskProof.hasAnnouncedShutdown = false
+	}
 	if h.diskProof.hasShutdownRecord.Load() && h.diskProof.baseBootID.Load() != 0 && h.witness.isWritten.Load() {
 		h.diskProof.isComplete.Store(true)
 	}

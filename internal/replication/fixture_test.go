@@ -93,7 +93,7 @@ func (f *fixture) isNodeRemoved(nodeID uint64) bool           { return nodeID ==
 func (f *fixture) NodeID() uint64                             { return f.replicaID }
 func (f *fixture) GetAddress(member *rpb.Member) string       { return fmt.Sprint("node-", member.NodeId) }
 func (f *fixture) isFirstBoot() bool                          { return false }
-func (f *fixture) HasVerifiedWitness() bool                   { return f.isWitnessVerified }
+func (f *fixture) hasCurrentWitness() bool                    { return f.isWitnessVerified }
 func (f *fixture) Wake()                                      {}
 func (f *fixture) getMemberPeer(member *rpb.Member) *peer     { return f.peers[member.NodeId] }
 func (f *fixture) getScheduler() *pacing.Scheduler            { return f.scheduler }

@@ -36,6 +36,8 @@ type peer struct {
 	positions []*rpb.Position
 	// currentBoot and previousBoot are nil until the first frame with a token.
 	currentBoot, previousBoot *rpb.PeerBoot
+	// unsyncedBootCount is the number of records that replace a shutdown record and are not synced.
+	unsyncedBootCount int
 	// token is issued to the peer's current boot, and echoedToken was issued by the peer.
 	token, echoedToken uint64
 

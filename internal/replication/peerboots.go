@@ -12,12 +12,17 @@ import (
 
 func getPeerBootKey(nodeID uint64) string { return fmt.Sprintf("peer/%016x", nodeID) }
 
+func (h *Host) readPeerBoot(nodeID uint64) *rpb.PeerBoot {
+	boot := &rpb.PeerBoot{}
+	if err := boot.UnmarshalVT(h.options.Log.GetMetadata(getPeerBootKey(nodeID))); err != nil {
+		h.Fail(fmt.Errorf("decode the boot of node %016x: %w", nodeID, err))
+	}
+	return boot
+}
+
 func (h *Host) recordPeerBoot(p *peer, position *rpb.Position) {
 	if p.currentBoot == nil {
-		p.currentBoot = &rpb.PeerBoot{}
-		if err := p.currentBoot.UnmarshalVT(h.options.Log.GetMetadata(getPeerBootKey(p.nodeID))); err != nil {
-			h.Fail(fmt.Errorf("decode the boot of node %016x: %w", p.nodeID, err))
-		}
+		p.currentBoot = h.readPeerBoot(p.nodeID)
 	}
 	if p.currentBoot.Position.GetBootId() != position.BootId {
 		p.previousBoot = p.currentBoot
@@ -25,11 +30,17 @@ func (h *Host) recordPeerBoot(p *peer, position *rpb.Position) {
 	}
 }
 
-// storePeerBoot leaves the reserve of a full disk to the records that release space.
+// storePeerBoot leaves the reserve of a full disk to the records that release space, except to replace a shutdown
+// record. That would prove a snapshot of the shutdown, so a later boot gets no report before the replacement is synced.
 func (h *Host) storePeerBoot(p *peer, boot *rpb.PeerBoot) {
+	replacesShutdown := h.readPeerBoot(p.nodeID).IsShutdown
 	p.currentBoot = boot
-	if h.options.Log.GetWritableBytes() > 0 {
+	if replacesShutdown || h.options.Log.GetWritableBytes() > 0 {
 		h.options.Log.SetMetadata(getPeerBootKey(p.nodeID), encode(boot))
+	}
+	if replacesShutdown {
+		p.unsyncedBootCount++
+		h.AfterSync(func() { p.unsyncedBootCount-- })
 	}
 }
 

@@ -54,7 +54,7 @@ func (c *rejoinCheck) start() {
 func (c *rejoinCheck) buildView() rejoin.View[uint64] {
 	view := rejoin.View[uint64]{IsLearner: true, IsFirstBoot: c.host.isFirstBoot()}
 	view.Own.Term, view.Own.LogEnd = c.term, c.getLogEnd().toRejoinLogEnd()
-	view.Own.HasCheckedBucket = c.host.HasVerifiedWitness()
+	view.Own.HasCheckedBucket = c.host.hasCurrentWitness()
 	view.IsDiskComplete = c.host.isDiskComplete()
 	// A slow store must have time to reveal a revoked or old disk.
 	awaitsStore := !view.Own.HasCheckedBucket &&
@@ -137,7 +137,7 @@ func (c *rejoinCheck) describeWait() string {
 			silent = append(silent, c.host.GetAddress(member))
 		}
 	}
-	if !c.host.HasVerifiedWitness() {
+	if !c.host.hasCurrentWitness() {
 		return fmt.Sprintf(
 			"after its start the replica needs an answer from %v, or from the object store and a majority", silent)
 	}

@@ -37,7 +37,7 @@ type nodeView interface {
 	Now() time.Duration
 	NodeID() uint64
 	GetAddress(member *rpb.Member) string
-	HasVerifiedWitness() bool
+	hasCurrentWitness() bool
 	isFirstBoot() bool
 	isDiskComplete() bool
 	isNodeRemoved(nodeID uint64) bool

@@ -58,6 +58,9 @@ func (g *Group) query(p *peer) {
 }
 
 func (h *Host) sendReport(p *peer, groupID, round uint64) {
+	if p.unsyncedBootCount > 0 {
+		return // The peer repeats its query.
+	}
 	report := &rpb.ReplicaReport{
 		GroupId: groupID, WitnessedPositions: slices.Clone(p.positions),
 		HasCheckedBucket: h.witness.isVerified.Load() && !h.witness.suspensionCheck.isUnverified(h.now),

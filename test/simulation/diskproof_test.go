@@ -333,3 +333,55 @@ func TestCopyFromEarlierBootFormsNoQuorum(t *testing.T) {
 		})
 	}
 }
+
+// Only A and C record B's shutdown. B's next boot has the proof of its position file, and cannot write its witness
+// record. B then returns to a snapshot of the shutdown, and must not continue with C unless that has every commit.
+func TestShutdownRecordOfPeerProvesNoOldDisk(t *testing.T) {
+	for name, missBoot := range map[string]func(s *scenario, startB func()) (releaseC func()){
+		"voter is down": func(s *scenario, startB func()) func() {
+			defer startB()
+			return s.c.holdDown(false)
+		},
+		"voter crashes before its sync": func(s *scenario, startB func()) func() {
+			s.c.isLogSyncStalled = true
+			defer func() { s.c.isLogSyncStalled = false }()
+			for range 10 { // These batches occupy all writers, so later records stay in memory.
+				s.c.node.Host().Post(func() { s.c.node.Log().SetMetadata("padding", []byte{1}) })
+				s.sleep(100 * time.Millisecond)
+			}
+			startB()
+			s.sleep(5 * time.Second)
+			return s.c.holdDown(false)
+		},
+		"voter has a full disk": func(s *scenario, startB func()) func() {
+			defer s.keepDisksFull(s.c)()
+			s.submitLargeCommits(5 * time.Second)
+			startB()
+			s.sleep(5 * time.Second)
+			return s.c.holdDown(false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, useSmallSegments, func(s *scenario) {
+				s.waitForInitialSplits()
+				s.commitToAllSessions()
+				s.store.intercept = func(call storeCall) storeOutcome {
+					return storeOutcome{isFailure: call.isPut("")}
+				}
+				startB := s.shutDown(s.b)
+				s.sleep(time.Second)
+				backup := s.b.disk.Clone()
+				releaseC := missBoot(s, startB)
+				s.sleep(15 * time.Second)
+				_, _ = s.writeSession(s.newAppend(s.sessions[0].id), 5) // The history checks either result.
+				releaseA, releaseB := s.a.holdDown(false), s.b.holdDown(true)
+				s.b.disk, s.b.mayRetire, s.store.intercept = backup, true, nil
+				releaseB()
+				releaseC()
+				s.sleep(20 * time.Second)
+				releaseA()
+				s.readAllSessions()
+			})
+		})
+	}
+}
