@@ -170,6 +170,10 @@ func (e *extraction) extractDirectories(ctx context.Context, paths []string) (er
 			fmt.Fprintf(e.errorOutput, "the hashes %v have %d log entries that are damaged in every directory\n",
 				stored.HashRange, stored.DamagedEntryCount)
 		}
+		if stored.LacksSnapshotEntries {
+			fmt.Fprintf(e.errorOutput, "a node with a full disk has replaced log entries of the hashes %v by a flush "+
+				"that may be unpublished; the directory of its leader has them\n", stored.HashRange)
+		}
 		if !stored.HasLog() || !stored.IsComplete() && !e.allowsSingleReplica {
 			skippedCount++
 			fmt.Fprintf(e.errorOutput, "skipped the hashes %v: %d of 3 replicas found that are current voters\n",

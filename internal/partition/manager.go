@@ -260,6 +260,9 @@ func (m *Manager) StartIteration() {
 	m.updateForecast()
 	m.updateIndexFill()
 	m.saveManifestTimes()
+	for _, p := range m.partitions {
+		p.publishWithoutLeader()
+	}
 	m.metrics.update(m)
 	m.isFlushLate.Store(m.backlogFill > minLateFill || slices.ContainsFunc(m.partitions, (*partition).needsBandwidth))
 	m.advanceCacheWarming()

@@ -44,6 +44,8 @@ type partition struct {
 	published   *format.Manifest
 	// isPublicationPending is true while published is from a blockedFlusher's snapshot, and no entry has announced it.
 	isPublicationPending bool
+	// leaderlessPublication is the manifest that publishWithoutLeader is storing or has stored, or nil.
+	leaderlessPublication *format.Manifest
 	// tree is nil until the checkpoint's small index files are on the local disk.
 	tree       *tree.Tree
 	cachedView tree.CachedView
@@ -112,7 +114,7 @@ func (p *partition) Restore(index uint64, state []byte) error {
 	p.forkSkippedSplits(manifest.Depth)
 	p.releaseState()
 	p.manifest, p.published, p.unpublished = manifest, manifest, nil
-	p.isPublicationPending = manifest.LogIndex != 0 && manifest.LogIndex <= index
+	p.isPublicationPending = logentry.PrecedesPublication(manifest, index)
 	p.recordManifestTime()
 	p.memtables, p.lastVersion = []*memtable{newMemtable(index, nil)}, manifest.LastVersion
 	p.backlog, p.checkpoint = newPartitionBacklog(p.manager.ctx), manifest

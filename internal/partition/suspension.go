@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/qcommit/qcommit/internal/platform/sched"
 	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 )
@@ -52,4 +53,23 @@ func (m *Manager) PublishPendingManifests(ctx context.Context, manifests []*form
 		}
 	}
 	return nil
+}
+
+// publishWithoutLeader publishes the manifest of a blocked leader's snapshot while no leader can. It may be the only
+// reference to the writes whose entries this replica has dropped.
+func (p *partition) publishWithoutLeader() {
+	m, manifest := p.manager, p.published
+	if !p.isPublicationPending || p.leaderlessPublication == manifest || p.group.Leader() != nil ||
+		m.isFlushSuspended || !m.host.HasVerifiedWitness() {
+		return
+	}
+	p.leaderlessPublication = manifest
+	publish := func() {
+		if err := m.PublishPendingManifests(m.ctx, []*format.Manifest{manifest}); err != nil && m.ctx.Err() == nil {
+			p.logger.Warn("cannot publish the manifest of a snapshot", "error", err)
+			_ = sched.Sleep(m.ctx, m.options.Runtime, storeRetryDelay) // The event loop ends with the context.
+			m.host.Post(func() { p.leaderlessPublication = nil })
+		}
+	}
+	m.host.AfterSync(func() { m.startTask(publish) }) // The sync commits the snapshot.
 }

@@ -1,13 +1,18 @@
 package simulation
 
-import "testing"
+import (
+	"fmt"
+	"slices"
+	"testing"
+)
+
+func useSmallDisksAndOneSession(s *settings) {
+	useSmallDisks(s)
+	s.sessionCount = 1
+}
 
 func TestRecoverFromBucketPublishesSurvivorsSnapshot(t *testing.T) {
-	configure := func(s *settings) {
-		useSmallDisks(s)
-		s.sessionCount = 1
-	}
-	runScenario(t, configure, func(s *scenario) {
+	runScenario(t, useSmallDisksAndOneSession, func(s *scenario) {
 		_, restartB := s.blockLeader()
 		committedVersion := s.requireFirstSessionStat().Version
 		s.installUnpublishedSnapshot()
@@ -24,5 +29,46 @@ func TestRecoverFromBucketPublishesSurvivorsSnapshot(t *testing.T) {
 		}
 		s.readAllSessions()
 		s.removeAbandonedLogs()
+	})
+}
+
+func (s storedSessions) checkVersion(sessionID string, version uint64) error {
+	if !slices.ContainsFunc(s[sessionID], func(commit storedCommit) bool { return commit.version == version }) {
+		return fmt.Errorf("none of the %d commits of %q has version %d", len(s[sessionID]), sessionID, version)
+	}
+	return nil
+}
+
+// The logs of s.c and s.a end with the same entry, but only the latter has the writes.
+func TestExtractionReadsEntriesOfUnpublishedSnapshot(t *testing.T) {
+	runScenario(t, useSmallDisksAndOneSession, func(s *scenario) {
+		defer s.c.disk.SetCapacity(0)
+		_, restartB := s.blockLeader()
+		defer restartB()
+		committedVersion := s.requireFirstSessionStat().Version
+		s.installUnpublishedSnapshot()
+		sessions := s.readBucket()
+		s.requireSuccess(s.extractSessions([]*machine{s.c, s.a}, sessions))
+		s.requireSuccess(sessions.checkVersion(s.sessions[0].id, committedVersion))
+		s.store.intercept = nil
+	})
+}
+
+// A restore would otherwise lack commits that no remaining log has.
+func TestVoterWithoutLeaderPublishesItsSnapshot(t *testing.T) {
+	runScenario(t, useSmallDisksAndOneSession, func(s *scenario) {
+		defer s.c.disk.SetCapacity(0)
+		_, restartB := s.blockLeader()
+		defer restartB()
+		committedVersion := s.requireFirstSessionStat().Version
+		s.installUnpublishedSnapshot()
+		defer s.a.holdDown(false)()
+		if s.random.drawChance(0.5) {
+			s.c.holdDown(false)()
+		}
+		s.store.intercept = nil
+		s.waitUntil("the publication", func() error {
+			return s.readBucket().checkVersion(s.sessions[0].id, committedVersion)
+		})
 	})
 }

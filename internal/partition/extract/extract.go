@@ -30,6 +30,9 @@ type StoredRange struct {
 	CoversEveryQuorum bool
 	// DamagedEntryCount is the number of entries that no log has intact.
 	DamagedEntryCount int
+	// LacksSnapshotEntries is true if no log has all entries that a blocked leader's snapshot has replaced, and the
+	// newest log does not record the publication of its manifest.
+	LacksSnapshotEntries bool
 
 	replicas replicaSet
 }
@@ -38,7 +41,9 @@ type StoredRange struct {
 func (r StoredRange) HasLog() bool { return len(r.replicas) > 0 }
 
 // IsComplete reports whether ExtractSessions has every acknowledged write that is not flushed.
-func (r StoredRange) IsComplete() bool { return r.CoversEveryQuorum && r.DamagedEntryCount == 0 }
+func (r StoredRange) IsComplete() bool {
+	return r.CoversEveryQuorum && r.DamagedEntryCount == 0 && !r.LacksSnapshotEntries
+}
 
 // FindStoredRanges divides all hashes among the partitions in logs, in order. A range that no log
 // covers has ReplicaCount 0.

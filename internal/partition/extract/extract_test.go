@@ -42,20 +42,29 @@ func encodeWrite(index uint64) []byte {
 }
 
 func (r testReplica) openLog(t *testing.T, membership *rpb.Membership) *logstore.ReadOnlyStore {
+	return r.openLogAfterSnapshot(t, membership, 0, encodeWrite)
+}
+
+// openLogAfterSnapshot replaces the entries up to snapshotIndex, unless that is 0, by a blocked leader's snapshot.
+func (r testReplica) openLogAfterSnapshot(
+	t *testing.T, membership *rpb.Membership, snapshotIndex uint64, encodeEntry func(index uint64) []byte,
+) *logstore.ReadOnlyStore {
 	device := memdisk.New(memdisk.Options{Runtime: sched.NewSystemRuntime()})
 	options := logstore.Options{FS: device, Runtime: sched.NewSystemRuntime(), SegmentSize: 128 << 10}
 	log := requireValue(logstore.Open(options))
 	log.SetMetadata("identity", requireValue(proto.Marshal(&rpb.Identity{NodeId: r.id, ClusterId: 1})))
-	state := format.EncodeManifest(format.NewManifest(1, 0, format.AllHashes.Last))
+	manifest, checkpointIndex := format.NewManifest(1, 0, format.AllHashes.Last), max(1, snapshotIndex)
+	manifest.LogIndex = snapshotIndex
+	state := format.EncodeManifest(manifest)
 	group := log.CreateGroup(0, logstore.GroupState{
 		Metadata: requireValue(proto.Marshal(&rpb.ReplicaMetadata{ReplicaId: r.id})),
 		Snapshot: &raftpb.Snapshot{
 			Data:     requireValue(proto.Marshal(&rpb.Checkpoint{Membership: membership, State: state})),
-			Metadata: &raftpb.SnapshotMetadata{Index: new(uint64(1)), Term: new(uint64(1))},
+			Metadata: &raftpb.SnapshotMetadata{Index: &checkpointIndex, Term: new(min(checkpointIndex, 2))},
 		},
 	})
-	for index := uint64(2); index <= r.lastIndex; index++ {
-		group.Append(nil, []*raftpb.Entry{{Index: new(index), Term: new(uint64(2)), Data: encodeWrite(index)}})
+	for index := checkpointIndex + 1; index <= r.lastIndex; index++ {
+		group.Append(nil, []*raftpb.Entry{{Index: new(index), Term: new(uint64(2)), Data: encodeEntry(index)}})
 		// A damaged header hides the rest of its batch.
 		for sequence := log.Submit(); index%50 == 0 && log.SyncedSequence() < sequence; {
 			runtime.Gosched()
@@ -73,6 +82,22 @@ func (r testReplica) openLog(t *testing.T, membership *rpb.Membership) *logstore
 	opened := requireValue(logstore.OpenReadOnly(options))
 	t.Cleanup(func() { requireValue(0, opened.Close()) })
 	return opened
+}
+
+func requireExtraction(t *testing.T, logs []*logstore.ReadOnlyStore, isComplete bool, expectedCount int) {
+	t.Helper()
+	stored, commitCount := requireValue(FindStoredRanges(logs))[0], 0
+	for _, session := range requireValue(stored.ExtractSessions()) {
+		requireValue(0, session.ReadCommits(func(commit format.Commit) error {
+			commitCount++
+			_, err := commit.DecodeMessages()
+			return err
+		}))
+	}
+	if stored.IsComplete() != isComplete || commitCount != expectedCount {
+		t.Errorf("IsComplete = %t with %d commits; expected %t with %d",
+			stored.IsComplete(), commitCount, isComplete, expectedCount)
+	}
 }
 
 func TestRangeIsCompleteOnlyWithEveryAcknowledgedWrite(t *testing.T) {
@@ -96,18 +121,35 @@ func TestRangeIsCompleteOnlyWithEveryAcknowledgedWrite(t *testing.T) {
 			for _, replica := range test.replicas {
 				logs = append(logs, replica.openLog(t, &rpb.Membership{Index: 1, Members: members}))
 			}
-			stored, commitCount := requireValue(FindStoredRanges(logs))[0], 0
-			for _, session := range requireValue(stored.ExtractSessions()) {
-				requireValue(0, session.ReadCommits(func(commit format.Commit) error {
-					commitCount++
-					_, err := commit.DecodeMessages()
-					return err
-				}))
+			requireExtraction(t, logs, test.isComplete, test.sessionCount)
+		})
+	}
+}
+
+func TestRangeWithUnpublishedSnapshotNeedsReplacedEntries(t *testing.T) {
+	const snapshotIndex, lastIndex = 20, 25
+	membership := &rpb.Membership{Index: 1, Members: []*rpb.Member{{ReplicaId: 1}, {ReplicaId: 2}, {ReplicaId: 3}}}
+	for name, test := range map[string]struct {
+		otherLastIndex uint64
+		publishedIndex byte
+		isComplete     bool
+		sessionCount   int
+	}{
+		"leader":        {snapshotIndex + 2, snapshotIndex - 1, true, 23},
+		"lagging voter": {10, snapshotIndex - 1, false, 13},
+		"published":     {10, snapshotIndex, true, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			encodeEntry := func(index uint64) []byte {
+				if index == lastIndex {
+					return append(logentry.AppendHeader(nil, logentry.Published), test.publishedIndex)
+				}
+				return encodeWrite(index)
 			}
-			if stored.IsComplete() != test.isComplete || commitCount != test.sessionCount {
-				t.Errorf("IsComplete = %t with %d commits; expected %t with %d",
-					stored.IsComplete(), commitCount, test.isComplete, test.sessionCount)
-			}
+			full, other := testReplica{id: 1, lastIndex: lastIndex}, testReplica{id: 2, lastIndex: test.otherLastIndex}
+			requireExtraction(t, []*logstore.ReadOnlyStore{
+				full.openLogAfterSnapshot(t, membership, snapshotIndex, encodeEntry), other.openLog(t, membership),
+			}, test.isComplete, test.sessionCount)
 		})
 	}
 }

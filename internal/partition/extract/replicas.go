@@ -2,12 +2,15 @@ package extract
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	rpb "github.com/qcommit/qcommit/internal/gen/replicationpb"
+	"github.com/qcommit/qcommit/internal/partition/logentry"
 	"github.com/qcommit/qcommit/internal/raftlog/logstore"
 	"github.com/qcommit/qcommit/internal/replication"
 	"github.com/qcommit/qcommit/internal/storage/format"
@@ -25,6 +28,8 @@ type storedReplica struct {
 	membership *rpb.Membership
 	// hasLostRecords is true if the log can end early or have replaced entries.
 	hasLostRecords bool
+	// unpublishedTerm is 0, or the term of a checkpoint that has replaced entries whose manifest the bucket may lack.
+	unpublishedTerm uint64
 }
 
 // inspectStoredReplica returns nil for the controller's group and for a replica without state.
@@ -50,11 +55,29 @@ func inspectStoredReplica(log *logstore.Group) (*storedReplica, error) {
 	if err == nil {
 		replica.lastTerm, err = log.Term(replica.lastIndex)
 	}
+	if err == nil && logentry.PrecedesPublication(manifest, replica.checkpointIndex) &&
+		!replica.hasPublishedEntry(manifest.LogIndex) {
+		replica.unpublishedTerm = snapshot.GetMetadata().GetTerm()
+	}
 	return replica, err
 }
 
+// hasPublishedEntry reports whether an entry announces the manifest with manifestIndex, or a later one.
+func (r *storedReplica) hasPublishedEntry(manifestIndex uint64) (isPublished bool) {
+	_, _ = replicaSet{r}.visitEntries(func(entry *raftpb.Entry) error { // The visitor returns no error.
+		if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
+			if kind, err := logentry.DecodeKind(entry.GetData()); err == nil && kind == logentry.Published {
+				index, _ := binary.Uvarint(entry.GetData()[logentry.HeaderSize:])
+				isPublished = isPublished || index >= manifestIndex
+			}
+		}
+		return nil
+	})
+	return isPublished
+}
+
 // replicaSet holds the logs of one partition, newest first. It reads the first, and takes its damaged entries
-// from the others.
+// from the others, as well as those that an unpublished snapshot has replaced.
 type replicaSet []*storedReplica
 
 // combineReplicas ignores the logs with lost records if the others are complete.
@@ -96,18 +119,44 @@ func (s replicaSet) describeRange() (StoredRange, error) {
 			stored.ReplicaCount++
 		}
 	}
+	stored.LacksSnapshotEntries = s.lacksSnapshotEntries()
 	stored.CoversEveryQuorum = current.GetIndex() <= s[0].lastIndex &&
 		!replication.HasQuorum(current, isMissing) && !replication.HasQuorum(previous, isMissing)
 	return stored, err
 }
 
-// visitEntries passes the entries after the checkpoint to visit, except those that are damaged in every log.
+// selectEarlierLogs returns the logs that start before the checkpoint of the newest, if that is unpublished.
+func (s replicaSet) selectEarlierLogs() replicaSet {
+	return slices.DeleteFunc(slices.Clone(s), func(replica *storedReplica) bool {
+		return s[0].unpublishedTerm == 0 || replica.checkpointIndex >= s[0].checkpointIndex
+	})
+}
+
+func (s replicaSet) lacksSnapshotEntries() bool {
+	earlier := s.selectEarlierLogs()
+	if len(earlier) == 0 {
+		return s[0].unpublishedTerm != 0
+	}
+	term, err := earlier[0].log.Term(s[0].checkpointIndex)
+	return err != nil || term != s[0].unpublishedTerm || earlier.lacksSnapshotEntries()
+}
+
+// visitEntries passes the entries after the published checkpoint to visit, except those that are damaged in every log.
 func (s replicaSet) visitEntries(visit func(*raftpb.Entry) error) (damagedCount int, err error) {
+	return s.visitEntriesUpTo(math.MaxUint64, visit)
+}
+
+func (s replicaSet) visitEntriesUpTo(lastIndex uint64, visit func(*raftpb.Entry) error) (damagedCount int, err error) {
 	if len(s) == 0 {
 		return 0, nil
 	}
-	for index := s[0].checkpointIndex + 1; index <= s[0].lastIndex; {
-		endIndex := min(index+extractionBatchLength, s[0].lastIndex+1)
+	lastIndex = min(lastIndex, s[0].lastIndex)
+	damagedCount, err = s.selectEarlierLogs().visitEntriesUpTo(min(lastIndex, s[0].checkpointIndex), visit)
+	if err != nil {
+		return 0, err
+	}
+	for index := s[0].checkpointIndex + 1; index <= lastIndex; {
+		endIndex := min(index+extractionBatchLength, lastIndex+1)
 		entries := s[0].log.ReadIntactEntries(index, endIndex, extractionBatchSize)
 		if len(entries) == 0 {
 			entries = s.readEntry(index)
@@ -129,6 +178,11 @@ func (s replicaSet) visitEntries(visit func(*raftpb.Entry) error) (damagedCount 
 // listCopies returns the logs that have the newest log's entry at index. Two logs with equal terms at one index
 // are equal up to it, which also identifies an entry whose own term is lost.
 func (s replicaSet) listCopies(index uint64) (logs []*logstore.Group) {
+	if len(s) == 0 {
+		return nil
+	} else if index <= s[0].checkpointIndex {
+		return s.selectEarlierLogs().listCopies(index)
+	}
 	var term uint64
 	for ; index <= s[0].lastIndex && term == 0; index++ {
 		term, _ = s[0].log.Term(index) // The term is 0 after an error.
