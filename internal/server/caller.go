@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/qcommit/qcommit/internal/admission"
 	"github.com/qcommit/qcommit/internal/api/backend"
@@ -13,10 +14,12 @@ import (
 
 // caller is the origin of a stream or of one unary or HTTP request, to which limiters and metrics charge it.
 type caller struct {
-	protocol  string
-	token     *tokenMetrics
-	tracked   *trackedConnection
-	resources *resources
+	protocol     string
+	token        *tokenMetrics
+	tracked      *trackedConnection
+	resources    *resources
+	spool        *spool
+	stallTimeout time.Duration
 	// queueClient is the admission.Key.Client of the requests that wait for execution.
 	queueClient any
 	// requestMemory holds the body of a unary or HTTP request. It is nil for a stream and for an event stream.
@@ -25,7 +28,10 @@ type caller struct {
 
 func (s *Server) newCaller(protocol string, principal *security.Principal, tracked *trackedConnection) *caller {
 	token := s.metrics.getToken(principal.Name)
-	c := &caller{protocol: protocol, token: token, tracked: tracked, resources: s.unaryResources, queueClient: tracked}
+	c := &caller{
+		protocol: protocol, token: token, tracked: tracked, resources: s.unaryResources, queueClient: tracked,
+		spool: s.spool, stallTimeout: s.options.StallTimeout,
+	}
 	if protocol == protocolStream {
 		c.resources = s.streamResources
 	}

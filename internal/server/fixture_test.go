@@ -342,7 +342,7 @@ func receiveResponses(t testing.TB, stream pb.Sessions_StreamClient, count int) 
 func (f *fixture) waitUntilReleased(t *testing.T) {
 	t.Helper()
 	s := f.server
-	limiters := []*limiter{s.prefixDeletes, s.eventStreams}
+	limiters := []*limiter{s.prefixDeletes, s.eventStreams, s.spool.space}
 	for _, r := range []*resources{s.streamResources, s.gatewayResources, s.unaryResources} {
 		limiters = slices.Concat(limiters, []*limiter{r.execution, r.lists, r.calls, r.unsentResponses},
 			r.requests[:], r.responses[:])

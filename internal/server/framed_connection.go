@@ -101,25 +101,26 @@ func (c *framedConnection) receiveFrame(source io.Reader) (requestBuffer, error)
 	if _, err := io.ReadFull(source, *head); err != nil {
 		return requestBuffer{}, err
 	}
-	buffer, err := c.acquireRequestBuffer(c.ctx, size, len(*head))
-	if err != nil {
-		return requestBuffer{}, err
+	return c.receiveBody(c.ctx, bodySource{
+		head: *head, rest: frameReader{source, &c.tracked.input}, size: size, bufferedSize: len(*head),
+		setReadDeadline: c.connection.SetReadDeadline,
+	})
+}
+
+// frameReader reads within a frame, and records its progress.
+type frameReader struct {
+	source io.Reader
+	input  *progress
+}
+
+// Read implements io.Reader.
+func (r frameReader) Read(buffer []byte) (int, error) {
+	size, err := r.source.Read(buffer)
+	r.input.addBytes(size)
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
 	}
-	copy(*buffer.data, *head)
-	c.tracked.input.StartTransfer()
-	defer c.tracked.input.EndTransfer()
-	for offset := len(*head); offset < size; offset += minProgressSize {
-		if offset%transferChunkSize == headSize {
-			c.tracked.recordActivity()
-			c.extendReadDeadline()
-		}
-		if _, err := io.ReadFull(source, (*buffer.data)[offset:min(offset+minProgressSize, size)]); err != nil {
-			buffer.release()
-			return requestBuffer{}, err
-		}
-		c.tracked.input.addBytes(minProgressSize)
-	}
-	return buffer, nil
+	return size, err
 }
 
 func (c *framedConnection) extendReadDeadline() {

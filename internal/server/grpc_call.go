@@ -92,35 +92,35 @@ func (c *grpcCall) receiveRest(origin *caller, size int, head mem.BufferSlice) (
 	if c.hasInputEnded {
 		bufferedSize = size
 	}
-	buffer, err := origin.acquireRequestBuffer(c.Context(), size, bufferedSize)
-	if err != nil {
-		return requestBuffer{}, err
-	}
-	if err := c.readMessage(*buffer.data, head); err != nil {
-		buffer.release()
-		return requestBuffer{}, err
-	}
-	return buffer, nil
+	flatHead := head.MaterializeToBuffer(grpcwire.BufferPool)
+	defer flatHead.Free()
+	rest := &grpcBodyReader{call: c}
+	return origin.receiveBody(c.Context(), bodySource{
+		head: flatHead.ReadOnlyData(), rest: rest, size: size, bufferedSize: bufferedSize,
+		setReadDeadline: rest.setDeadline,
+	})
 }
 
-// readMessage fills data with the message that starts with head.
-func (c *grpcCall) readMessage(data []byte, head mem.BufferSlice) error {
-	size := len(data)
-	if size > headSize {
-		c.connection.input.StartTransfer()
-		defer c.connection.input.EndTransfer()
-	}
-	for offset := head.CopyTo(data); offset < size; {
-		timer := time.AfterFunc(c.stallTimeout, c.connection.closeStalled)
-		chunk, err := c.readBytes(min(size-offset, transferChunkSize))
-		timer.Stop()
-		if err != nil {
-			return err
-		}
-		offset += chunk.CopyTo(data[offset:])
-		chunk.Free()
-	}
+// grpcBodyReader reads within a message, and closes the connection if a read lasts beyond deadline.
+type grpcBodyReader struct {
+	call     *grpcCall
+	deadline time.Time
+}
+
+func (r *grpcBodyReader) setDeadline(deadline time.Time) error {
+	r.deadline = deadline
 	return nil
+}
+
+// Read implements io.Reader. It fills buffer, or fails.
+func (r *grpcBodyReader) Read(buffer []byte) (int, error) {
+	defer time.AfterFunc(time.Until(r.deadline), r.call.connection.closeStalled).Stop()
+	data, err := r.call.readBytes(len(buffer))
+	if err != nil {
+		return 0, err
+	}
+	defer data.Free()
+	return data.CopyTo(buffer), nil
 }
 
 // receiveOnly receives the request of a unary call.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
@@ -173,6 +174,14 @@ func (c *controlCall) RecvMsg(request any) error {
 	}
 }
 
+// readRest fills rest with the part of a message that follows its head.
+func (c *controlCall) readRest(rest []byte) error {
+	c.connection.input.StartTransfer()
+	defer c.connection.input.EndTransfer()
+	_, err := io.ReadFull(&grpcBodyReader{c.grpcCall, time.Now().Add(c.stallTimeout)}, rest)
+	return err
+}
+
 func (c *controlCall) receiveRequest(request any) error {
 	receiveHead := c.receiveOnlyHead
 	if c.hasClientStream {
@@ -184,7 +193,7 @@ func (c *controlCall) receiveRequest(request any) error {
 	}
 	defer head.Free()
 	data := make([]byte, size)
-	if err := c.readMessage(data, head); err != nil {
+	if err := c.readRest(data[head.CopyTo(data):]); err != nil {
 		return err
 	}
 	if err := (serverCodec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, request); err != nil {

@@ -44,8 +44,11 @@ type httpCall struct {
 	response  reservation
 }
 
-func (c *httpCall) AcquireRequestBuffer(ctx context.Context, size, bufferedSize int) ([]byte, error) {
-	buffer, err := c.response.caller.acquireRequestBuffer(ctx, size, min(size, bufferedSize))
+func (c *httpCall) ReceiveBody(ctx context.Context, body httpapi.Body) ([]byte, error) {
+	buffer, err := c.response.caller.receiveBody(ctx, bodySource{
+		head: body.Head, rest: body.Rest, size: body.MaxSize, bufferedSize: len(body.Head),
+		setReadDeadline: body.SetReadDeadline,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +64,5 @@ func (c *httpCall) Execute(ctx context.Context, request message) (message, error
 }
 
 func (c *httpCall) ReleaseResponse() { c.response.release() }
-
-func (c *httpCall) GetInput() httpapi.TransferTracker { return &c.response.caller.tracked.input }
 
 func (c *httpCall) GetOutput() httpapi.TransferTracker { return &c.response.caller.tracked.output }

@@ -227,7 +227,7 @@ func (l *limiter) runDispatcher() {
 		select {
 		case <-l.wakeDispatcher:
 		case <-ticker.C:
-			l.closeStalledConnections()
+			l.reclaimStalledMemory()
 		}
 	}
 }
@@ -251,17 +251,17 @@ func (l *limiter) dequeueRound() (round []*admission.Waiter[resumeFunction], isF
 	return round, false
 }
 
-// closeStalledConnections reclaims everything that a stalled client holds while another client waits for it.
+// reclaimStalledMemory reclaims everything that a stalled client holds while another client waits for it.
 // A busy client also pauses, so it gets half of the time that the most urgent waiting request has left.
-func (l *limiter) closeStalledConnections() {
+func (l *limiter) reclaimStalledMemory() {
 	l.mutex.Lock()
 	groups := l.queue.GetBlockingGroups()
 	remainingTime := l.queue.GetNextExpiry() - time.Since(clockOrigin)
 	l.mutex.Unlock()
 	timeout := min(max(remainingTime/2, minContendedStallTimeout), maxContendedStallTimeout)
 	for _, group := range groups {
-		if connection, isConnection := group.(*trackedConnection); isConnection && connection.isStalled(timeout) {
-			connection.closeStalled()
+		if connection, isConnection := group.(*trackedConnection); isConnection {
+			connection.reclaimMemory(timeout)
 		}
 	}
 }

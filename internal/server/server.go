@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -82,6 +83,9 @@ type Options struct {
 	// RequestTimeout is the timeout of an HTTP request, and of a unary one without a deadline. Reads and flushes
 	// get a multiple of it.
 	RequestTimeout time.Duration
+	// CreateSpoolFile returns an empty, unlinked file for the body of a client that pauses while others wait for its
+	// memory. If it is nil or fails, that client is disconnected.
+	CreateSpoolFile func() (*os.File, error)
 }
 
 // Server is the client-facing side of a node.
@@ -91,6 +95,7 @@ type Server struct {
 	forwarder *client.Client
 	gateway   *gateway
 	announcer *announcer
+	spool     *spool
 	grpc      *grpc.Server
 	http      *httpapi.Server
 
@@ -137,6 +142,7 @@ func New(options Options) (*Server, error) {
 		forwarder: forwarder,
 		gateway:   gateway,
 		announcer: newAnnouncer(options),
+		spool:     &spool{options.CreateSpoolFile, newLimiter("paused uploads", SpoolCapacity, 0)},
 	}
 	listCount := max(1, options.CoreCount/coresPerList)
 	s.streamResources = s.newResources(listCount)

@@ -3,6 +3,7 @@ package server
 import (
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -26,6 +27,8 @@ type trackedConnection struct {
 	requestCount   atomic.Int32
 	input, output  progress
 	isStallCounted atomic.Bool
+	// uploads has each *upload in the request memory as a key. Each counts as a transfer of input.
+	uploads sync.Map
 }
 
 // progress detects that one direction of a connection has stalled while the node waits for it.
@@ -57,8 +60,35 @@ func (p *progress) isStalled(timeout time.Duration) bool {
 	return p.transferCount.Load() > 0 && time.Since(clockOrigin)-time.Duration(p.lastTime.Load()) >= timeout
 }
 
-func (c *trackedConnection) isStalled(timeout time.Duration) bool {
-	return c.input.isStalled(timeout) || c.output.isStalled(timeout)
+func (c *trackedConnection) addUpload(u *upload) {
+	c.input.StartTransfer()
+	c.uploads.Store(u, nil)
+}
+
+func (c *trackedConnection) removeUpload(u *upload) (wasPresent bool) {
+	if _, wasPresent = c.uploads.LoadAndDelete(u); wasPresent {
+		c.input.EndTransfer()
+	}
+	return wasPresent
+}
+
+// reclaimMemory frees what c holds if it has made no progress for timeout. It does not block. Incomplete bodies move to
+// spool files. Anything else is freed only by closing c.
+func (c *trackedConnection) reclaimMemory(timeout time.Duration) {
+	if c.input.isStalled(timeout) {
+		for key := range c.uploads.Range {
+			if u := key.(*upload); c.removeUpload(u) {
+				go func() {
+					if u.moveToFile() != nil {
+						c.closeStalled()
+					}
+				}()
+			}
+		}
+	}
+	if c.input.isStalled(timeout) || c.output.isStalled(timeout) {
+		c.closeStalled()
+	}
 }
 
 func (c *trackedConnection) recordActivity() { c.activityTime.Store(int64(time.Since(clockOrigin))) }

@@ -10,7 +10,6 @@ import (
 	"flag"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -153,18 +152,6 @@ func connectHTTPReaders(f *fixture) requestFunction {
 	}
 }
 
-// smallBufferClient bounds each send buffer. Otherwise this process would copy 4 GiB of waiting uploads into the
-// kernel, and pause the admitted ones for so long that the node closes them as stalled.
-var smallBufferClient = &http.Client{Transport: &http.Transport{
-	DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := new(net.Dialer).DialContext(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return connection, connection.(*net.TCPConn).SetWriteBuffer(128 << 10)
-	},
-}}
-
 func (f *fixture) postWithTimeout(ctx context.Context, index int, operation, body string) error {
 	url := "http://" + f.Nodes[index%len(f.Nodes)].HTTPAddress + "/v1/" + operation
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
@@ -173,7 +160,7 @@ func (f *fixture) postWithTimeout(ctx context.Context, index int, operation, bod
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("Qcommit-Timeout-Ms", fmt.Sprint(testTimeout.Milliseconds()))
-	response, err := smallBufferClient.Do(request)
+	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return err
 	}

@@ -182,7 +182,8 @@ func runNode(ctx context.Context, options Options, coreCount int) (err error) {
 	}
 	serverOptions := server.Options{
 		CoreCount: coreCount, Security: options.Security, Registerer: registry, Gatherer: registry,
-		Logger: options.Logger,
+		Logger:          options.Logger,
+		CreateSpoolFile: func() (*os.File, error) { return createSpoolFile(directory, options.DataDirectory) },
 	}
 	serverOptions.ClientRouting = options.ClientRouting
 	reporter := &processReporter{options: options, storeHealth: storeHealth}

@@ -50,7 +50,12 @@ func (s *Server) newOperationHandler(decode requestDecoder) httpHandler {
 func (s *Server) executeOperation(
 	writer http.ResponseWriter, request *http.Request, decode requestDecoder, call Call,
 ) (backend.Message, messageEncoding, error) {
-	body, err := s.readBody(writer, request, call)
+	ctx, cancel, err := applyTimeoutHeader(request)
+	if err != nil {
+		return nil, "", err
+	}
+	defer cancel()
+	body, err := s.readBody(ctx, writer, request, call)
 	if err != nil {
 		return nil, "", err
 	}
@@ -61,11 +66,6 @@ func (s *Server) executeOperation(
 	if err != nil {
 		return nil, "", err
 	}
-	ctx, cancel, err := applyTimeoutHeader(request)
-	if err != nil {
-		return nil, "", err
-	}
-	defer cancel()
 	response, err := call.Execute(ctx, operation)
 	return response, encoding, err
 }
@@ -88,7 +88,9 @@ func applyTimeoutHeader(request *http.Request) (context.Context, context.CancelF
 
 // readBody returns the body in the request buffer of call, which it acquires once the first HeadSize bytes have
 // arrived. After an error, call holds no buffer.
-func (s *Server) readBody(writer http.ResponseWriter, request *http.Request, call Call) ([]byte, error) {
+func (s *Server) readBody(
+	ctx context.Context, writer http.ResponseWriter, request *http.Request, call Call,
+) ([]byte, error) {
 	if request.ContentLength > backend.MaxRequestSize {
 		return nil, backend.NewTooLargeError("the request body", int(request.ContentLength),
 			backend.MaxRequestSize, "bytes")
@@ -112,48 +114,32 @@ func (s *Server) readBody(writer http.ResponseWriter, request *http.Request, cal
 			capacity = backend.MaxRequestSize
 		}
 	}
-	buffer, err := call.AcquireRequestBuffer(request.Context(), capacity, headLimit)
-	if err != nil {
-		return nil, err
-	}
-	if capacity > len(head) {
-		call.GetInput().StartTransfer()
-		defer call.GetInput().EndTransfer()
-	}
-	size, err := s.readBodyRest(writer, request.Body, buffer, copy(buffer, head))
-	if err != nil {
-		call.ReleaseRequestBuffer()
-		return nil, err
-	}
-	return buffer[:size], nil
+	rest := &bodyReader{source: request.Body, size: len(head)}
+	return call.ReceiveBody(ctx, Body{
+		Head: head, Rest: rest, MaxSize: capacity, SetReadDeadline: http.NewResponseController(writer).SetReadDeadline,
+	})
 }
 
-// readBodyRest fills buffer from offset to the end of body, and returns the body's size.
-func (s *Server) readBodyRest(writer http.ResponseWriter, body io.Reader, buffer []byte, offset int) (int, error) {
-	controller := http.NewResponseController(writer)
-	for nextDeadlineOffset := offset; offset < len(buffer); {
-		if offset >= nextDeadlineOffset {
-			_ = controller.SetReadDeadline(time.Now().Add(s.options.StallTimeout))
-			nextDeadlineOffset += s.options.TransferChunkSize
+// bodyReader converts the errors of source, and fails if that continues after backend.MaxRequestSize bytes.
+type bodyReader struct {
+	source io.Reader
+	size   int
+}
+
+// Read implements io.Reader.
+func (r *bodyReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	r.size += count
+	if err == nil && r.size == backend.MaxRequestSize {
+		var excess int64
+		if excess, err = io.CopyN(io.Discard, r.source, maxDiscardedSize); excess > 0 {
+			return 0, backend.NewTooLargeError("the request body", r.size+int(excess), backend.MaxRequestSize, "bytes")
 		}
-		count, err := body.Read(buffer[offset:])
-		offset += count
-		if errors.Is(err, io.EOF) {
-			return offset, nil
-		} else if err != nil {
-			return 0, newBodyError(offset, err)
-		}
 	}
-	if offset < backend.MaxRequestSize {
-		return offset, nil
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = newBodyError(r.size, err)
 	}
-	excess, err := io.CopyN(io.Discard, body, maxDiscardedSize)
-	if excess > 0 {
-		return 0, backend.NewTooLargeError("the request body", offset+int(excess), backend.MaxRequestSize, "bytes")
-	} else if !errors.Is(err, io.EOF) {
-		return 0, newBodyError(offset, err)
-	}
-	return offset, nil
+	return count, err
 }
 
 func newBodyError(size int, err error) error {

@@ -7,6 +7,7 @@ package httpapi
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -34,16 +35,23 @@ type Executor interface {
 
 // Call is one operation on sessions, and the memory that it holds.
 type Call interface {
-	// AcquireRequestBuffer waits for size bytes, of which up to bufferedSize arrive in the node's memory meanwhile.
-	AcquireRequestBuffer(ctx context.Context, size, bufferedSize int) ([]byte, error)
+	// ReceiveBody returns body in a request buffer, for which it waits within ctx. After an error it holds none.
+	ReceiveBody(ctx context.Context, body Body) ([]byte, error)
 	// ReleaseRequestBuffer invalidates every slice and string that aliases the buffer.
 	ReleaseRequestBuffer()
 	// Execute admits, authorizes and runs request, and reserves the memory of the response until ReleaseResponse.
 	Execute(ctx context.Context, request backend.Message) (backend.Message, error)
 	ReleaseResponse()
-	// GetInput and GetOutput return the two directions of the connection.
-	GetInput() TransferTracker
+	// GetOutput returns the sending direction of the connection.
 	GetOutput() TransferTracker
+}
+
+// Body is a request body of which Head has been received. It ends with Rest, or after MaxSize bytes in total.
+type Body struct {
+	Head            []byte
+	Rest            io.Reader
+	MaxSize         int
+	SetReadDeadline func(time.Time) error
 }
 
 // TransferTracker records when a call holds memory while it waits for the client, so that a stalled client can be

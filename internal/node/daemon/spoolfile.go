@@ -1,0 +1,31 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/qcommit/qcommit/internal/platform/disk"
+	"github.com/qcommit/qcommit/internal/server"
+)
+
+// createSpoolFile implements server.Options.CreateSpoolFile in the data directory at path. Spool files take at most
+// half of the free space.
+func createSpoolFile(directory disk.FS, path string) (*os.File, error) {
+	const minFreeBytes = 2 * server.SpoolCapacity
+	freeBytes, err := directory.GetFreeBytes()
+	if err != nil {
+		return nil, err
+	}
+	if freeBytes < minFreeBytes {
+		return nil, fmt.Errorf("the disk has %d free bytes; expected at least %d", freeBytes, minFreeBytes)
+	}
+	file, err := os.CreateTemp(path, "spool-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
