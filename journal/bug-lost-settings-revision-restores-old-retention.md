@@ -1,11 +1,14 @@
-# A backup stored an earlier retention after the loss of a settings object
+# A restore or a backup used an earlier retention after the loss of a settings object
 
 - **Found by:** the tester of the operator's tools.
-- **Symptom:** the bucket lost the revision that had turned the retention off. The cluster restored from the next backup deleted all sessions.
-- **Cause:** the backup copied the last listed revision without any check, and the controller read the bucket only once per term.
-- **Fix:** the controller [stores a missing revision again](bug-recover-reverts-retention.md). A backup reports a corrupt revision, or one below
-  that of the same cluster's previous backup, and keeps that backup's copy.
-- **Open:** without a running cluster or an earlier backup, nothing shows that the newest revision is missing. `init --restore` then succeeds,
-  and the earlier retention deletes sessions: `test/knownbugs/recovery/lost-settings-revision-restores-old-retention.py`, which is expected
-  to fail. A fix needs a second record of each revision in the bucket, and was not attempted.
-- **Test:** `TestBackupReportsDamagedSettingsAndKeepsThePreviousCopy`.
+- **Symptom:** the bucket lost the revision that had turned the retention off. A cluster restored from it, or from its next backup, deleted all sessions.
+- **Cause:** only the object itself showed that its revision had existed, so readers took the previous one as the newest. The controller read
+  the bucket only once per term.
+- **Fix:** each revision has a copy under `latest/settings/`, and `settings set` succeeds only after both PUTs. All readers take the highest
+  revision of either prefix, from whichever object is intact. The controller [writes both again](bug-recover-reverts-retention.md) if one is
+  missing, which also adds the copy after an upgrade. A backup keeps the same cluster's previous backup's revision if that is higher.
+- **Rejected:** one key for the newest revision, which a late PUT could set back. A key under `settings/` would be lost with that prefix.
+- **Cost:** one more PUT per revision, and one more LIST and GET per minute.
+- **Limit:** a bucket that has lost both objects equals that of an earlier time. A controller leader of 0.3.0 writes no copy.
+- **Tests:** `TestRestoreUsesCopyOfLostSettingsRevision`, `TestFirstBackupUsesTheCopyOfDamagedSettings`,
+  `TestBackupReportsDamagedSettingsAndKeepsThePreviousCopy`.

@@ -3,10 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -16,26 +13,26 @@ import (
 	"github.com/qcommit/qcommit/internal/controller/clustermap"
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/platform/sched"
+	"github.com/qcommit/qcommit/internal/storage/bucket"
 	"github.com/qcommit/qcommit/internal/storage/format"
 	pb "github.com/qcommit/qcommit/proto/qcommitv1"
 )
 
 const (
-	// settingsPrefix has one object per revision, so that a late PUT cannot replace newer settings.
-	settingsPrefix        = "settings/"
 	settingsRetryInterval = 2 * time.Second
 	// settingsCheckInterval is the period at which the leader looks for a lost or damaged object.
 	settingsCheckInterval = time.Minute
 )
 
-func getSettingsKey(revision uint64) string { return fmt.Sprintf("%s%016x", settingsPrefix, revision) }
+func getSettingsKey(revision uint64) string { return bucket.GetSettingsKey(revision) }
 
 // bucketSettings is the bucket's highest revision, as read or written in one term of the controller.
 type bucketSettings struct {
 	leaderTerm uint64
-	// settings is nil if the bucket has none. If isDamaged, it has the object's revision and the default
-	// values, which delete nothing.
-	settings  *pb.ClusterSettings
+	// settings is nil if the bucket has none. If the revision is unreadable, it has the default values, which
+	// delete nothing.
+	settings *pb.ClusterSettings
+	// isDamaged is true if the object or its copy is missing or corrupt.
 	isDamaged bool
 }
 
@@ -114,38 +111,22 @@ func (u *settingsUploader) writeIfMissing(
 	if settings.GetRevision() < known.settings.GetRevision() || proto.Equal(settings, known.getIntactSettings()) {
 		return false, nil
 	}
-	key := getSettingsKey(settings.Revision)
-	if err := u.store.Put(ctx, key, clustermap.EncodeSettings(settings)); err != nil {
-		return false, fmt.Errorf("write %s: %w", key, err)
-	}
-	return true, nil
+	err = bucket.WriteSettings(ctx, u.store, getSettingsKey(settings.Revision), clustermap.EncodeSettings(settings))
+	return err == nil, err
 }
 
 func (u *settingsUploader) readBucketSettings(ctx context.Context, store objstore.Store) (*bucketSettings, error) {
-	var revision uint64
-	err := objstore.ListAll(ctx, store, settingsPrefix, func(object objstore.ObjectInfo) error {
-		listed, err := strconv.ParseUint(strings.TrimPrefix(object.Key, settingsPrefix), 16, 64)
-		if err == nil && object.Key == getSettingsKey(listed) {
-			revision = max(revision, listed)
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, fmt.Errorf("list %s: %w", settingsPrefix, err)
+	var settings *pb.ClusterSettings
+	stored, err := bucket.ReadSettings(ctx, store)
+	if stored.Revision == 0 {
+		return &bucketSettings{}, err
+	} else if err == nil {
+		settings, err = clustermap.DecodeSettings(stored.Data)
 	}
-	if revision == 0 {
-		return &bucketSettings{}, nil
-	}
-	key := getSettingsKey(revision)
-	data, err := store.Get(ctx, key, 0, objstore.WholeObject)
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", key, err)
-	}
-	settings, err := clustermap.DecodeSettings(data)
 	if errors.Is(err, format.ErrCorrupt) {
 		u.logger.Error("replacing damaged settings in the bucket with the cluster's, or else the defaults",
-			"key", key, "error", err)
-		return &bucketSettings{settings: clustersettings.GetDefaults().ToProto(revision), isDamaged: true}, nil
+			"key", stored.Key, "error", err)
+		return &bucketSettings{settings: clustersettings.GetDefaults().ToProto(stored.Revision), isDamaged: true}, nil
 	}
-	return &bucketSettings{settings: settings}, err
+	return &bucketSettings{settings: settings, isDamaged: !stored.IsRedundant}, err
 }

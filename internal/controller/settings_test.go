@@ -187,8 +187,10 @@ func TestRestoreKeepsSettingsAndIgnoresFlags(t *testing.T) {
 		c.restoreOnEmptyDisks()
 		c.expectRetention(time.Hour)
 		c.changeRetention(3, 2*time.Hour)
-		if err := c.store.Put(c.ctx, "settings/0000000000000003", []byte("damaged")); err != nil {
-			c.Fatal(err)
+		for _, key := range []string{"settings/0000000000000003", "latest/settings/0000000000000003"} {
+			if err := c.store.Put(c.ctx, key, []byte("damaged")); err != nil {
+				c.Fatal(err)
+			}
 		}
 		// The intact earlier revision has a shorter retention, so it is no substitute.
 		c.emptyAllDisks()
@@ -199,6 +201,31 @@ func TestRestoreKeepsSettingsAndIgnoresFlags(t *testing.T) {
 		}
 		c.expectRetention(0)
 	})
+}
+
+func TestRestoreUsesCopyOfLostSettingsRevision(t *testing.T) {
+	const key = "settings/0000000000000003"
+	for name, damageStore := range map[string]func(c *testCluster) error{
+		"missing": func(c *testCluster) error { return c.store.Delete(c.ctx, []string{key}) },
+		"corrupt": func(c *testCluster) error { return c.store.Put(c.ctx, key, []byte("damaged")) },
+		"missing after an upgrade from a release without copies": func(c *testCluster) error {
+			err := c.store.Delete(c.ctx, []string{"latest/" + key})
+			c.sleep(70 * time.Second)
+			return errors.Join(err, c.store.Delete(c.ctx, []string{key}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInitializedCluster(t, 3, func(c *testCluster) {
+				c.changeRetention(2, time.Hour)
+				c.changeRetention(3, 2*time.Hour)
+				if err := damageStore(c); err != nil {
+					c.Fatal(err)
+				}
+				c.restoreOnEmptyDisks()
+				c.expectRetention(2 * time.Hour)
+			})
+		})
+	}
 }
 
 func TestRestoreRefusesUnfinishedCopyOfABackup(t *testing.T) {

@@ -1,37 +1,103 @@
 package bucket
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"strconv"
+	"strings"
 
 	"github.com/qcommit/qcommit/internal/objstore"
 	"github.com/qcommit/qcommit/internal/storage/format"
+	"github.com/qcommit/qcommit/internal/storage/tree"
 )
 
-// settingsKeyPrefix includes the first of the 16 hexadecimal digits of a revision.
-const settingsKeyPrefix = "settings/0"
+// settingsPrefix has one object per revision, so that a late PUT cannot replace newer settings.
+const settingsPrefix = "settings/"
 
-// ReadSettings returns the key and the content of the newest revision of the cluster settings, or "" if store has none.
-// It also returns them with an error that wraps format.ErrCorrupt.
-func ReadSettings(ctx context.Context, store objstore.Store) (key string, data []byte, err error) {
-	err = objstore.ListAll(ctx, store, settingsKeyPrefix, func(object objstore.ObjectInfo) error {
-		if len(object.Key) == len(settingsKeyPrefix)+15 {
-			key = object.Key
+// GetSettingsKey returns the key of a revision of the cluster settings.
+func GetSettingsKey(revision uint64) string { return fmt.Sprintf("%s%016x", settingsPrefix, revision) }
+
+// getSettingsCopyKey names the second record of a revision. Without it, the loss of key would make the previous
+// revision the newest, whose retention can be shorter. Release 0.3 writes no copy.
+func getSettingsCopyKey(key string) string { return ManifestCopyPrefix + key }
+
+// StoredSettings is the newest revision of the cluster settings, or the zero value if a store has none.
+type StoredSettings struct {
+	Revision uint64
+	Key      string
+	Data     []byte
+	// Damage is set if the object at Key is missing or corrupt.
+	Damage error
+	// IsRedundant is true if that object and its copy are intact and equal.
+	IsRedundant bool
+}
+
+// WriteSettings stores data at key, and then its copy.
+func WriteSettings(ctx context.Context, store objstore.Store, key string, data []byte) error {
+	for _, key := range []string{key, getSettingsCopyKey(key)} {
+		if err := store.Put(ctx, key, data); err != nil {
+			return fmt.Errorf("write %s: %w", key, err)
 		}
-		return nil
-	})
-	if err != nil || key == "" {
-		return "", nil, err
 	}
-	data, err = store.Get(ctx, key, 0, objstore.WholeObject)
+	return nil
+}
+
+// ReadSettings uses the copy of a missing or corrupt revision. If neither is intact, it returns the revision with an
+// error that wraps format.ErrCorrupt.
+func ReadSettings(ctx context.Context, store objstore.Store) (StoredSettings, error) {
+	revision, err := findNewestSettingsRevision(ctx, store)
+	if err != nil || revision == 0 {
+		return StoredSettings{}, err
+	}
+	stored := StoredSettings{Revision: revision, Key: GetSettingsKey(revision)}
+	stored.Data, stored.Damage = readSettingsObject(ctx, store, stored.Key)
+	copied, copyDamage := readSettingsObject(ctx, store, getSettingsCopyKey(stored.Key))
+	for _, err := range []error{stored.Damage, copyDamage} {
+		if err != nil && !tree.IsDamage(err) {
+			return StoredSettings{}, err
+		}
+	}
+	switch {
+	case stored.Damage == nil:
+		stored.IsRedundant = bytes.Equal(stored.Data, copied)
+	case copyDamage == nil:
+		stored.Data = copied
+	default:
+		return stored, fmt.Errorf("%w: settings revision %d is unreadable: %w; %w",
+			format.ErrCorrupt, revision, stored.Damage, copyDamage)
+	}
+	return stored, nil
+}
+
+func findNewestSettingsRevision(ctx context.Context, store objstore.Store) (newest uint64, err error) {
+	for _, prefix := range []string{settingsPrefix, getSettingsCopyKey(settingsPrefix)} {
+		err := objstore.ListAll(ctx, store, prefix, func(object objstore.ObjectInfo) error {
+			name := strings.TrimPrefix(object.Key, prefix)
+			revision, err := strconv.ParseUint(name, 16, 64)
+			if err == nil && settingsPrefix+name == GetSettingsKey(revision) {
+				newest = max(newest, revision)
+			}
+			return nil
+		})
+		if err != nil {
+			return 0, fmt.Errorf("list %s: %w", prefix, err)
+		}
+	}
+	return newest, nil
+}
+
+// readSettingsObject also returns corrupt data.
+func readSettingsObject(ctx context.Context, store objstore.Store, key string) ([]byte, error) {
+	data, err := store.Get(ctx, key, 0, objstore.WholeObject)
 	if err != nil {
-		return "", nil, fmt.Errorf("read %s: %w", key, err)
+		return nil, fmt.Errorf("read %s: %w", key, err)
 	}
 	size := len(data) - crc32.Size
-	if size < 0 || crc32.ChecksumIEEE(data[:size]) != binary.LittleEndian.Uint32(data[size:]) {
+	if size <= 0 || crc32.ChecksumIEEE(data[:size]) != binary.LittleEndian.Uint32(data[size:]) {
 		err = fmt.Errorf("%w: %s has an invalid checksum", format.ErrCorrupt, key)
 	}
-	return key, data, err
+	return data, err
 }

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,8 +84,8 @@ func Verify(
 	if err := v.verifyRange(ctx, format.AllHashes); err != nil {
 		return v.report, err
 	}
-	_, _, err := ReadSettings(ctx, store)
-	err = errors.Join(v.recordDamage(err), v.recordDamage(verifyMarker(ctx, store)))
+	settings, err := ReadSettings(ctx, store)
+	err = errors.Join(v.recordDamage(cmp.Or(err, settings.Damage)), v.recordDamage(verifyMarker(ctx, store)))
 	return v.report, err
 }
 

@@ -175,7 +175,7 @@ func ListBackups(ctx context.Context, repository objstore.Store) ([]Summary, err
 // publishState writes the settings and then the manifests under their original keys.
 func (r *record) publishState(ctx context.Context, store objstore.Store) error {
 	for key, data := range r.Settings {
-		if err := store.Put(ctx, key, data); err != nil {
+		if err := bucket.WriteSettings(ctx, store, key, data); err != nil {
 			return err
 		}
 	}

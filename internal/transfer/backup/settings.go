@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,17 +14,18 @@ import (
 // addSettings gives r the newest settings of source. If source has lost or damaged the revision that previous has, r
 // keeps that one, because an earlier revision can have a shorter retention.
 func (r *record) addSettings(ctx context.Context, source objstore.Store, previous *record) error {
-	key, data, damage := bucket.ReadSettings(ctx, source)
-	if damage != nil && !errors.Is(damage, format.ErrCorrupt) {
-		return fmt.Errorf("read the cluster settings: %w", damage)
+	stored, err := bucket.ReadSettings(ctx, source)
+	if err != nil && !errors.Is(err, format.ErrCorrupt) {
+		return fmt.Errorf("read the cluster settings: %w", err)
 	}
-	if key != "" {
-		r.Settings = map[string][]byte{key: data}
+	if stored.Key != "" {
+		r.Settings = map[string][]byte{stored.Key: stored.Data}
 	}
+	damage := cmp.Or(err, stored.Damage)
 	for previousKey := range previous.Settings {
-		if previous.Cluster == r.Cluster && previousKey > key {
+		if previous.Cluster == r.Cluster && previousKey > stored.Key {
 			r.Settings, damage = previous.Settings, fmt.Errorf("%s of backup %s is missing", previousKey, previous.ID)
-		} else if previous.Cluster == r.Cluster && previousKey == key && damage != nil {
+		} else if previous.Cluster == r.Cluster && previousKey == stored.Key && err != nil {
 			r.Settings = previous.Settings
 		}
 	}

@@ -32,3 +32,23 @@ func TestBackupReportsDamagedSettingsAndKeepsThePreviousCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstBackupUsesTheCopyOfDamagedSettings(t *testing.T) {
+	for _, damage := range treetest.Damages {
+		f, newestKey := newFixture(t), bucket.GetSettingsKey(2)
+		for _, key := range []string{bucket.GetSettingsKey(1), newestKey} {
+			content := binary.LittleEndian.AppendUint32([]byte(key), crc32.ChecksumIEEE([]byte(key)))
+			f.Check(bucket.WriteSettings(f.ctx, f.Store, key, content))
+		}
+		expected := f.DamageObject(newestKey, damage)
+		created, err := readRecord(f.ctx, f.repository, f.createBackup().ID)
+		f.Check(err)
+		if len(created.OtherProblems) != 1 || !bytes.Equal(created.Settings[newestKey], expected) {
+			t.Errorf("%s: the backup has the problems %q and the settings %q, expected one problem and %q",
+				damage, created.OtherProblems, created.Settings, expected)
+		}
+		if report, err := bucket.Verify(f.ctx, f.Runtime, f.Store, nil); err != nil || len(report.Problems) != 1 {
+			t.Errorf("%s: Verify returned the problems %q and error %v, expected one", damage, report.Problems, err)
+		}
+	}
+}
